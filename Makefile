@@ -1,0 +1,44 @@
+# Entry points. Each one installs the Debian packages that it needs.
+PYTHON := PYTHONPATH=tests:tools /usr/bin/python3
+JOBS ?= $(shell nproc)
+
+.PHONY: release sanitize test test-unit test-system test-sanitize lint format clean
+.NOTPARALLEL:
+
+release sanitize: packages-build
+	cmake --preset $@ --log-level=WARNING
+	cmake --build --preset $@
+
+sanitize: packages-test
+
+packages-%:
+	@tools/install_packages.sh $*
+
+test: test-unit test-system test-sanitize
+
+test-unit: release packages-test
+	ctest --preset release --parallel $(JOBS)
+
+test-system: release packages-test
+	$(PYTHON) -m pytest -q --numprocesses $$((($(JOBS) + 3) / 4)) --dist loadfile
+
+test-sanitize: sanitize
+	ctest --preset sanitize --parallel $(JOBS)
+
+# Debian 12 does not package ruff.
+build/ruff/bin/ruff:
+	micromamba create --yes --quiet --prefix $(CURDIR)/build/ruff --channel conda-forge ruff
+
+lint format: export PATH := $(CURDIR)/build/ruff/bin:$(PATH)
+
+lint: release packages-test packages-lint build/ruff/bin/ruff
+	tools/lint.sh
+
+format: packages-lint build/ruff/bin/ruff
+	git ls-files '*.cpp' '*.hpp' | xargs clang-format-19 -i
+	ruff format --quiet
+
+clean:
+	rm -rf build
+
+include $(wildcard make/*.mk)

@@ -1,0 +1,144 @@
+#include "core/file.hpp"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <array>
+#include <cerrno>
+
+#include "core/scope_exit.hpp"
+
+namespace larkspur {
+namespace {
+
+std::unexpected<Error> make_file_error(std::string_view verb, const std::filesystem::path& path) {
+  const int error_number = errno;
+  auto error = make_system_error(error_number, fmt::format("cannot {} '{}'", verb, path.string()));
+  if (error_number == ENOENT) error.error().code = ErrorCode::kNotFound;
+  if (error_number == EEXIST) error.error().code = ErrorCode::kAlreadyExists;
+  return error;
+}
+
+// Repeats `transfer(done_count)` until `size` bytes are transferred or it returns 0.
+template <typename Transfer>
+Result<size_t> transfer_all(std::string_view verb, const std::filesystem::path& path, size_t size,
+                            Transfer transfer) {
+  size_t done_count = 0;
+  while (done_count < size) {
+    const ssize_t count = TEMP_FAILURE_RETRY(transfer(done_count));
+    if (count < 0) return make_file_error(verb, path);
+    if (count == 0) break;
+    done_count += count;
+  }
+  return done_count;
+}
+
+std::filesystem::path get_parent(const std::filesystem::path& path) {
+  return path.has_parent_path() ? path.parent_path() : ".";
+}
+
+}  // namespace
+
+Result<File> File::open(const std::filesystem::path& path, int flags, mode_t mode) {
+  const int descriptor = ::open(path.c_str(), flags | O_CLOEXEC, mode);
+  if (descriptor < 0) return make_file_error("open", path);
+  return File(descriptor, path);
+}
+
+File& File::operator=(File other) noexcept {
+  std::swap(descriptor_, other.descriptor_);
+  std::swap(path_, other.path_);
+  return *this;
+}
+
+File::~File() {
+  if (descriptor_ >= 0) close(descriptor_);
+}
+
+Result<size_t> File::read(std::span<char> buffer) const {
+  return transfer_all("read", path_, buffer.size(), [&](size_t done_count) {
+    return ::read(descriptor_, &buffer[done_count], buffer.size() - done_count);
+  });
+}
+
+Result<size_t> File::read_at(uint64_t offset, std::span<char> buffer) const {
+  return transfer_all("read", path_, buffer.size(), [&](size_t done_count) {
+    return pread(descriptor_, &buffer[done_count], buffer.size() - done_count,
+                 static_cast<off_t>(offset + done_count));
+  });
+}
+
+Result<> File::write_at(uint64_t offset, std::string_view bytes) const {
+  ASSIGN_OR_RETURN(const size_t count,
+                   transfer_all("write", path_, bytes.size(), [&](size_t done_count) {
+                     return pwrite(descriptor_, &bytes[done_count], bytes.size() - done_count,
+                                   static_cast<off_t>(offset + done_count));
+                   }));
+  if (count == bytes.size()) return {};
+  return make_error(ErrorCode::kIoError, "wrote {} of {} bytes to '{}'", count, bytes.size(),
+                    path_.string());
+}
+
+Result<> File::sync() const {
+  if (fsync(descriptor_) != 0) return make_file_error("sync", path_);
+  return {};
+}
+
+Result<> File::lock() const {
+  if (flock(descriptor_, LOCK_EX | LOCK_NB) == 0) return {};
+  if (errno != EWOULDBLOCK) return make_file_error("lock", path_);
+  return make_error(ErrorCode::kBusy, "'{}' is locked by another process", path_.string());
+}
+
+Result<std::string> read_file(const std::filesystem::path& path, size_t max_size) {
+  ASSIGN_OR_RETURN(const File file, File::open(path, O_RDONLY));
+  std::string bytes;
+  std::array<char, 4096> block{};
+  while (bytes.size() <= max_size) {
+    ASSIGN_OR_RETURN(const size_t count, file.read(block));
+    if (count == 0) return bytes;
+    bytes.append(block.data(), count);
+  }
+  return make_error(ErrorCode::kInvalidArgument, "'{}' is larger than the limit of {} bytes",
+                    path.string(), max_size);
+}
+
+Result<> write_file(const std::filesystem::path& path, std::string_view bytes, Overwrite overwrite,
+                    mode_t mode) {
+  std::string temporary_path = path.string() + ".XXXXXX";
+  const File file(mkostemp(temporary_path.data(), O_CLOEXEC), path);
+  if (file.get_descriptor() < 0) return make_file_error("create", path);
+  const ScopeExit remove_temporary([&] { unlink(temporary_path.c_str()); });
+  if (fchmod(file.get_descriptor(), mode) != 0) return make_file_error("set the mode of", path);
+  RETURN_IF_ERROR(file.write_at(0, bytes));
+  RETURN_IF_ERROR(file.sync());
+  const unsigned flags = overwrite == Overwrite::kYes ? 0 : RENAME_NOREPLACE;
+  if (renameat2(AT_FDCWD, temporary_path.c_str(), AT_FDCWD, path.c_str(), flags) != 0) {
+    return make_file_error("create", path);
+  }
+  return sync_directory(get_parent(path));
+}
+
+Result<> sync_directory(const std::filesystem::path& path) {
+  ASSIGN_OR_RETURN(const File directory, File::open(path, O_RDONLY | O_DIRECTORY));
+  return directory.sync();
+}
+
+Result<> ensure_directory(const std::filesystem::path& path, mode_t mode) {
+  std::error_code ignored;
+  if (std::filesystem::is_directory(path, ignored)) return {};
+  // A trailing separator makes parent_path() the directory itself.
+  if (!path.has_filename() && path.has_relative_path()) {
+    return ensure_directory(path.parent_path(), mode);
+  }
+  if (path.has_parent_path()) RETURN_IF_ERROR(ensure_directory(path.parent_path(), 0777));
+  if (mkdir(path.c_str(), mode) != 0) {
+    auto error = make_file_error("create directory", path);
+    if (!std::filesystem::is_directory(path, ignored)) return error;
+  }
+  return sync_directory(get_parent(path));
+}
+
+}  // namespace larkspur

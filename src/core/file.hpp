@@ -1,0 +1,60 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <span>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "core/result.hpp"
+
+// Blocking file operations. Every error message names the path.
+namespace larkspur {
+
+class File {
+ public:
+  // `flags` and `mode` are those of open(2); O_CLOEXEC is added.
+  static Result<File> open(const std::filesystem::path& path, int flags, mode_t mode = 0600);
+
+  // Takes ownership of `descriptor`.
+  File(int descriptor, std::filesystem::path path)
+      : descriptor_(descriptor), path_(std::move(path)) {}
+  File(File&& other) noexcept
+      : descriptor_(std::exchange(other.descriptor_, -1)), path_(std::move(other.path_)) {}
+  File& operator=(File other) noexcept;
+  ~File();
+
+  int get_descriptor() const { return descriptor_; }
+  const std::filesystem::path& get_path() const { return path_; }
+
+  // Both return fewer than buffer.size() bytes only at the end of the file.
+  Result<size_t> read(std::span<char> buffer) const;
+  Result<size_t> read_at(uint64_t offset, std::span<char> buffer) const;
+  Result<> write_at(uint64_t offset, std::string_view bytes) const;
+  Result<> sync() const;
+  // Takes an exclusive lock until the file is closed. Returns kBusy if another process holds it.
+  Result<> lock() const;
+
+ private:
+  int descriptor_;
+  std::filesystem::path path_;
+};
+
+// Returns kNotFound if `path` does not exist, and kInvalidArgument if it exceeds `max_size`.
+Result<std::string> read_file(const std::filesystem::path& path, size_t max_size);
+
+enum class Overwrite { kNo, kYes };
+
+// Writes `path` atomically and durably. With Overwrite::kNo, an existing file is kAlreadyExists.
+Result<> write_file(const std::filesystem::path& path, std::string_view bytes, Overwrite overwrite,
+                    mode_t mode = 0600);
+
+// Makes the creations, renames and removals in directory `path` durable.
+Result<> sync_directory(const std::filesystem::path& path);
+
+// Durably creates `path` with `mode`, and its missing parents.
+Result<> ensure_directory(const std::filesystem::path& path, mode_t mode = 0700);
+
+}  // namespace larkspur

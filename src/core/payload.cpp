@@ -1,0 +1,26 @@
+#include "core/payload.hpp"
+
+#include <algorithm>
+
+namespace larkspur {
+
+Payload Payload::copy_from(std::string_view bytes) {
+  PayloadBuffer buffer(bytes.size());
+  std::ranges::copy(bytes, buffer.get_span().begin());
+  return std::move(buffer).to_payload();
+}
+
+Payload Payload::make_size_only(std::string_view bytes, size_t size) {
+  Payload payload = copy_from(bytes);
+  payload.size_ = size;
+  return payload;
+}
+
+PayloadBuffer::PayloadBuffer(size_t size) : data_(new char[size]), size_(size) {}
+
+Payload PayloadBuffer::to_payload() && {
+  const std::string_view bytes(data_.get(), size_);
+  return {std::move(data_), bytes};
+}
+
+}  // namespace larkspur

@@ -1,0 +1,47 @@
+#include <gtest/gtest.h>
+
+#include "core/endpoint.hpp"
+#include "core/hash.hpp"
+#include "core/units.hpp"
+
+namespace larkspur {
+namespace {
+
+TEST(Units, ParsesSizesWithBinarySuffixes) {
+  EXPECT_EQ(parse_size("512"), 512);
+  EXPECT_EQ(parse_size("30M"), 30 * kMiB);
+  EXPECT_EQ(parse_size(" 1.5 GiB\r\n"), 1536 * kMiB);
+  for (const auto* text : {"", "M", "-1", "1,5G", "5X", "nan", "1e3", "99999P"}) {
+    EXPECT_FALSE(parse_size(text)) << text;
+  }
+}
+
+TEST(Units, ParsesAndFormatsDurations) {
+  EXPECT_EQ(parse_duration("1.5h"), 90min);
+  EXPECT_FALSE(parse_duration("5ms"));
+  EXPECT_EQ(format_duration(125min), "2h05m");
+  EXPECT_EQ(format_size(1536 * kMiB), "1.5 GiB");
+}
+
+TEST(Endpoint, ParsesHostAndPort) {
+  EXPECT_EQ(HostPort::from_text("[::1]:80"), (HostPort{"::1", 80}));
+  EXPECT_EQ(HostPort::from_text(" example.org:7000 "), (HostPort{"example.org", 7000}));
+  for (const auto* text : {"", "host", ":80", "host:", "host:65536", "::1:80", "http://host:80"}) {
+    EXPECT_FALSE(HostPort::from_text(text)) << text;
+  }
+}
+
+TEST(Endpoint, ComputesSubnets) {
+  EXPECT_EQ(IpAddress::from_text("127.1.2.3")->get_subnet().to_text(), "127.1.2.0");
+  EXPECT_EQ(IpAddress::from_text("2001:db8:1:2::3")->get_subnet().to_text(), "2001:db8:1::");
+}
+
+TEST(Hash, MatchesPublishedVectors) {
+  EXPECT_EQ(compute_sha256({"a", "bc"}),
+            Digest::from_hex("BA7816BF8F01CFEA414140DE5DAE2223B00361A396177A9CB410FF61F20015AD"));
+  EXPECT_EQ(compute_hmac("Jefe", "what do ya want for nothing?").to_hex(),
+            "5bdcc146bf60754e6a042426089575c75a003f089d2739839dec58b964ec3843");
+}
+
+}  // namespace
+}  // namespace larkspur

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "core/result.hpp"
+
+namespace larkspur {
+
+// Parses a byte count with an optional binary suffix: "512", "30M", "1.5 GiB", "2TB".
+Result<uint64_t> parse_size(std::string_view text);
+// Parses a duration with the suffix s, m, h or d. A bare number is seconds.
+Result<Duration> parse_duration(std::string_view text);
+
+// Returns, for example, "1.5 GiB".
+std::string format_size(uint64_t byte_count);
+// Returns, for example, "2h05m", "3m20s" or "12s".
+std::string format_duration(Duration duration);
+
+}  // namespace larkspur

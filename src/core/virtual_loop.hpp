@@ -1,0 +1,36 @@
+#pragma once
+
+#include "core/check.hpp"
+#include "core/event_loop.hpp"
+#include "core/task.hpp"
+#include "core/timer_queue.hpp"
+
+namespace larkspur {
+
+// A deterministic EventLoop whose clock jumps to the next timer. Offloaded work takes no time.
+class VirtualLoop final : public EventLoop {
+ public:
+  TimePoint get_time() const override { return time_; }
+  UnixTime get_unix_time() const override;
+  TimerId schedule_timer(Duration delay, Callback callback) override;
+  void cancel_timer(TimerId id) override { timers_.cancel_timer(id); }
+  void offload_work(WorkKind kind, Callback work, Callback completion) override;
+
+  void run_for(Duration duration);
+
+  // Runs timers until `task` is done, and returns its result.
+  template <typename T>
+  T run_task(Task<T> task) {
+    task.start();
+    while (!task.is_done()) run_next_timer();
+    return task.await_resume();
+  }
+
+ private:
+  void run_next_timer();
+
+  TimerQueue timers_;
+  TimePoint time_;
+};
+
+}  // namespace larkspur

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/payload.hpp"
+#include "core/result.hpp"
+#include "core/task.hpp"
+#include "protocol/types.hpp"
+
+namespace larkspur {
+
+struct StoredChunk {
+  Payload payload;
+  std::string proof;  // The serialized wire::Signed payment proof.
+};
+
+struct ChunkEntry {
+  ChunkAddress address;
+  uint32_t size = 0;
+  bool operator==(const ChunkEntry&) const = default;
+};
+
+// An order-independent summary of a set of chunks.
+struct RangeSummary {
+  uint64_t chunk_count = 0;
+  uint64_t byte_count = 0;
+  // The sums, modulo 2^64, of the third and of the fourth big-endian word of the addresses.
+  std::array<uint64_t, 2> fingerprint{};
+
+  static RangeSummary from_entry(const ChunkEntry& entry) {
+    return {1,
+            entry.size,
+            {decode_big_endian<uint64_t>(&entry.address.bytes[16]),
+             decode_big_endian<uint64_t>(&entry.address.bytes[24])}};
+  }
+  RangeSummary& operator+=(const RangeSummary& other) {
+    chunk_count += other.chunk_count;
+    byte_count += other.byte_count;
+    fingerprint[0] += other.fingerprint[0];
+    fingerprint[1] += other.fingerprint[1];
+    return *this;
+  }
+  bool operator==(const RangeSummary&) const = default;
+};
+
+struct StoreUsage {
+  uint64_t chunk_count = 0;
+  uint64_t stored_bytes = 0;
+  // The configured capacity, lowered to what the file system can hold above its free-space reserve.
+  uint64_t capacity_bytes = 0;
+};
+
+// A node's chunks. It verifies no payment proof. A chunk is visible to every method only once it
+// is durable. Cancelling a Task never leaves the store inconsistent, though the operation may
+// still take effect. A stalled disk stalls the Task, so callers set timeouts.
+class ChunkStore {
+ public:
+  virtual ~ChunkStore() = default;
+
+  // Succeeds once the chunk and its proof survive a power loss. Idempotent, also when concurrent.
+  // The caller has verified that the payload hashes to `address`. Fails with kDiskFull or kIoError.
+  virtual Task<Result<>> put_chunk(ChunkAddress address, StoredChunk chunk) = 0;
+
+  // Returns only a payload that hashes to `address`, with an intact proof. Fails with kNotFound,
+  // kIoError, or kCorruptData after it has removed the damaged chunk.
+  virtual Task<Result<StoredChunk>> get_chunk(ChunkAddress address) = 0;
+
+  // Returns the proof without reading the payload. Fails as get_chunk does.
+  virtual Task<Result<std::string>> get_proof(ChunkAddress address) = 0;
+
+  // Returns the chunk's space to the file system. Succeeds if the chunk is absent.
+  virtual Task<Result<>> remove_chunk(ChunkAddress address) = 0;
+
+  // Returns the first `limit` chunks in `range` whose address exceeds `after`, in address order.
+  virtual Task<Result<std::vector<ChunkEntry>>> list_chunks(AddressRange range,
+                                                            std::optional<ChunkAddress> after,
+                                                            size_t limit) = 0;
+
+  // Returns one summary per range. The cost does not grow with the number of chunks in a range.
+  virtual Task<Result<std::vector<RangeSummary>>> summarize_ranges(
+      std::vector<AddressRange> ranges) = 0;
+
+  // Succeeds if a small write and sync succeed, which tells when a failed disk works again.
+  virtual Task<Result<>> probe_disk() = 0;
+
+  virtual StoreUsage get_usage() const = 0;
+};
+
+}  // namespace larkspur

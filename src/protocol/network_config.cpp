@@ -1,0 +1,185 @@
+#include "protocol/network_config.hpp"
+
+#include <nlohmann/json.hpp>
+
+#include "core/file.hpp"
+
+namespace larkspur {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr int kFormatVersion = 1;
+constexpr size_t kMaxFileSize = kMiB;
+constexpr int64_t kMaxPrice = 1'000'000'000;
+constexpr int64_t kMaxSeconds = 365 * 86400;
+
+template <typename... Arguments>
+std::unexpected<Error> make_config_error(fmt::format_string<Arguments...> format,
+                                         Arguments&&... arguments) {
+  return make_error(ErrorCode::kInvalidNetworkFile, format, std::forward<Arguments>(arguments)...);
+}
+
+Json get_member(const Json& object, const char* name) {
+  return object.contains(name) ? object[name] : Json();
+}
+
+std::string describe_value(const Json& value) {
+  if (value.is_structured()) return fmt::format("an {}", value.type_name());
+  return value.is_null() ? "missing" : value.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+Result<> set_parameter(NetworkParameters& parameters, std::string_view name, const Json& value) {
+  const auto get_integer = [&](int64_t min, int64_t max) -> Result<int64_t> {
+    if (value.is_number_integer() && value >= min && value <= max) return value.get<int64_t>();
+    return make_config_error("parameter {} is {}, expected an integer from {} to {}", name,
+                             describe_value(value), min, max);
+  };
+  if (name == "group_size") {
+    ASSIGN_OR_RETURN(parameters.group_size, get_integer(3, 9));
+  } else if (name == "standby_count") {
+    ASSIGN_OR_RETURN(parameters.standby_count, get_integer(0, 7));
+  } else if (name == "position_count") {
+    ASSIGN_OR_RETURN(parameters.position_count, get_integer(1, kMaxPositionCount));
+  } else if (name == "price_floor") {
+    ASSIGN_OR_RETURN(parameters.price_floor.value, get_integer(1, kMaxPrice));
+  } else if (name == "price_ceiling") {
+    ASSIGN_OR_RETURN(parameters.price_ceiling.value, get_integer(1, kMaxPrice));
+  } else if (name == "epoch_s") {
+    ASSIGN_OR_RETURN(const int64_t seconds, get_integer(1, kMaxSeconds));
+    parameters.epoch_duration = seconds * 1s;
+  } else if (name == "standby_refill_delay_s") {
+    ASSIGN_OR_RETURN(const int64_t seconds, get_integer(0, kMaxSeconds));
+    parameters.standby_refill_delay = seconds * 1s;
+  } else if (name == "failure_domain") {
+    if (value != "subnet" && value != "node") {
+      return make_config_error("parameter failure_domain is {}, expected subnet or node",
+                               describe_value(value));
+    }
+    parameters.failure_domain = value == "node" ? FailureDomain::kNode : FailureDomain::kSubnet;
+  } else {
+    return make_config_error("parameter '{}' is unknown", name);
+  }
+  return {};
+}
+
+template <typename Id>
+Result<Id> parse_hex_id(const Json& value, std::string_view name) {
+  const auto id =
+      value.is_string() ? Id::from_hex(trim_text(value.get<std::string>())) : std::nullopt;
+  if (id) return *id;
+  return make_config_error("{} is {}, expected 64 hexadecimal digits", name, describe_value(value));
+}
+
+Result<std::vector<HostPort>> parse_endpoints(const Json& value, std::string_view name) {
+  if (!value.is_array() || value.empty()) {
+    return make_config_error("{} is {}, expected at least one HOST:PORT in an array", name,
+                             describe_value(value));
+  }
+  std::vector<HostPort> endpoints;
+  for (const Json& item : value) {
+    const auto endpoint =
+        HostPort::from_text(item.is_string() ? item.get<std::string>() : describe_value(item));
+    if (!endpoint) return make_config_error("{}: {}", name, endpoint.error().message);
+    endpoints.push_back(*endpoint);
+  }
+  return endpoints;
+}
+
+Json format_endpoints(const std::vector<HostPort>& endpoints) {
+  Json array = Json::array();
+  for (const HostPort& endpoint : endpoints) array.push_back(endpoint.to_text());
+  return array;
+}
+
+Result<Json> parse_document(std::string_view text) {
+  // Copying a value is recursive, so unbounded nesting would overflow the stack.
+  constexpr int kMaxDepth = 8;
+  try {
+    return Json::parse(
+        text, [](int depth, auto /*event*/, Json& /*value*/) { return depth <= kMaxDepth; });
+  } catch (const Json::exception& exception) {
+    return make_config_error("not JSON in UTF-8: {}", exception.what());
+  }
+}
+
+}  // namespace
+
+Result<> NetworkParameters::apply_assignment(std::string_view assignment) {
+  const size_t separator = assignment.find('=');
+  if (separator == std::string_view::npos) {
+    return make_error(ErrorCode::kInvalidArgument, "parameter '{}' is not NAME=VALUE", assignment);
+  }
+  const std::string_view text = trim_text(assignment.substr(separator + 1));
+  const Json value = Json::parse(text, nullptr, false);
+  auto result = set_parameter(*this, trim_text(assignment.substr(0, separator)),
+                              value.is_discarded() ? Json(text) : value);
+  if (!result) result.error().code = ErrorCode::kInvalidArgument;
+  return result;
+}
+
+Result<> NetworkParameters::validate() const {
+  if (price_floor <= price_ceiling) return {};
+  return make_config_error("price_floor {} exceeds price_ceiling {}", price_floor.value,
+                           price_ceiling.value);
+}
+
+Result<NetworkConfig> NetworkConfig::from_json(std::string_view text) {
+  ASSIGN_OR_RETURN(const Json document, parse_document(text));
+  const Json version = get_member(document, "format_version");
+  if (version != kFormatVersion) {
+    const bool is_newer = version.is_number_integer() && version > kFormatVersion;
+    return make_error(is_newer ? ErrorCode::kUnsupportedVersion : ErrorCode::kInvalidNetworkFile,
+                      "format_version is {}, but this program reads version {}",
+                      describe_value(version), kFormatVersion);
+  }
+  NetworkConfig config;
+  const Json ledger = get_member(document, "ledger");
+  ASSIGN_OR_RETURN(config.id,
+                   parse_hex_id<NetworkId>(get_member(document, "network_id"), "network_id"));
+  ASSIGN_OR_RETURN(config.ledger_key,
+                   parse_hex_id<PublicKey>(get_member(ledger, "public_key"), "ledger.public_key"));
+  ASSIGN_OR_RETURN(config.ledger_endpoints,
+                   parse_endpoints(get_member(ledger, "endpoints"), "ledger.endpoints"));
+  ASSIGN_OR_RETURN(config.bootstrap_endpoints,
+                   parse_endpoints(get_member(document, "bootstrap"), "bootstrap"));
+  const Json parameters = get_member(document, "parameters");
+  if (!parameters.is_object()) {
+    return make_config_error("parameters is {}, expected an object", describe_value(parameters));
+  }
+  for (auto item = parameters.begin(); item != parameters.end(); ++item) {
+    RETURN_IF_ERROR(set_parameter(config.parameters, item.key(), item.value()));
+  }
+  RETURN_IF_ERROR(config.parameters.validate());
+  return config;
+}
+
+Result<NetworkConfig> NetworkConfig::from_file(const std::filesystem::path& path) {
+  const auto text = read_file(path, kMaxFileSize);
+  if (!text) return make_config_error("network file: {}", text.error().message);
+  auto config = from_json(*text);
+  if (config) return config;
+  return make_error(config.error().code, "network file '{}': {}", path.string(),
+                    config.error().message);
+}
+
+std::string NetworkConfig::to_json() const {
+  const Json document = {
+      {"format_version", kFormatVersion},
+      {"network_id", id.to_hex()},
+      {"ledger",
+       {{"public_key", ledger_key.to_hex()}, {"endpoints", format_endpoints(ledger_endpoints)}}},
+      {"bootstrap", format_endpoints(bootstrap_endpoints)},
+      {"parameters",
+       {{"group_size", parameters.group_size},
+        {"standby_count", parameters.standby_count},
+        {"position_count", parameters.position_count},
+        {"failure_domain", parameters.failure_domain == FailureDomain::kNode ? "node" : "subnet"},
+        {"price_floor", parameters.price_floor.value},
+        {"price_ceiling", parameters.price_ceiling.value},
+        {"epoch_s", parameters.epoch_duration / 1s},
+        {"standby_refill_delay_s", parameters.standby_refill_delay / 1s}}}};
+  return document.dump(2) + "\n";
+}
+
+}  // namespace larkspur

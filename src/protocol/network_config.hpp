@@ -1,0 +1,52 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "core/endpoint.hpp"
+#include "protocol/types.hpp"
+
+namespace larkspur {
+
+inline constexpr int kMaxPositionCount = 64;
+
+enum class FailureDomain { kSubnet, kNode };
+
+// The rules on which all nodes, clients and the ledger of one network must agree.
+struct NetworkParameters {
+  size_t group_size = 5;
+  size_t standby_count = 2;
+  size_t position_count = 16;
+  // kNode marks a test network, which also keys no limit by IP address.
+  FailureDomain failure_domain = FailureDomain::kSubnet;
+  Amount price_floor{100};
+  Amount price_ceiling{1000};
+  Duration epoch_duration = 24h;
+  Duration standby_refill_delay = 1h;
+
+  size_t get_majority() const { return group_size / 2 + 1; }
+  size_t get_copy_count() const { return group_size + standby_count; }
+
+  // Applies "name=value", with a name of the network file. Call validate() after the last one.
+  Result<> apply_assignment(std::string_view assignment);
+  Result<> validate() const;
+  bool operator==(const NetworkParameters&) const = default;
+};
+
+// The content of a network file.
+struct NetworkConfig {
+  NetworkId id;
+  PublicKey ledger_key;
+  std::vector<HostPort> ledger_endpoints;
+  std::vector<HostPort> bootstrap_endpoints;
+  NetworkParameters parameters;
+
+  // Both return kInvalidNetworkFile, or kUnsupportedVersion for a newer format.
+  static Result<NetworkConfig> from_json(std::string_view text);
+  static Result<NetworkConfig> from_file(const std::filesystem::path& path);
+  std::string to_json() const;
+  bool operator==(const NetworkConfig&) const = default;
+};
+
+}  // namespace larkspur

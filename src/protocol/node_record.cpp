@@ -1,0 +1,115 @@
+#include "protocol/node_record.hpp"
+
+#include <array>
+#include <limits>
+
+namespace larkspur {
+namespace {
+
+constexpr size_t kMaxRecordSize = 512;
+
+Result<RecordPtr> decode_record(const StatementCodec& codec, std::string_view encoded) {
+  if (encoded.size() > kMaxRecordSize) {
+    return make_error(ErrorCode::kProtocolError, "node record has {} bytes, limit is {}",
+                      encoded.size(), kMaxRecordSize);
+  }
+  ASSIGN_OR_RETURN(const auto envelope, parse_message<wire::Signed>(encoded));
+  ASSIGN_OR_RETURN(const auto unverified, parse_message<wire::NodeRecord>(envelope.body()));
+  ASSIGN_OR_RETURN(const auto certificate, verify_certificate(codec, unverified.certificate()));
+  ASSIGN_OR_RETURN(const auto body, codec.verify<wire::NodeRecord>(certificate.key, envelope));
+
+  const auto address = IpAddress::from_bytes(body.ip_address());
+  const uint64_t used_mask = body.active_mask() | body.syncing_mask();
+  if (!address || body.port() > std::numeric_limits<uint16_t>::max() ||
+      !wire::NodeState_IsValid(body.state()) || (body.active_mask() & body.syncing_mask()) != 0 ||
+      (used_mask & ~make_position_mask(certificate.position_limit)) != 0) {
+    return make_error(ErrorCode::kProtocolError,
+                      "record of node {} has an invalid endpoint, state or position mask",
+                      certificate.id.to_hex());
+  }
+  return std::make_shared<const NodeRecord>(
+      NodeRecord{{{*address, static_cast<uint16_t>(body.port())},
+                  static_cast<NodeState>(body.state()),
+                  body.active_mask(),
+                  body.syncing_mask(),
+                  body.sequence()},
+                 certificate.id,
+                 certificate.key,
+                 compute_positions(certificate.id, body.active_mask()),
+                 compute_positions(certificate.id, body.syncing_mask()),
+                 std::string(encoded)});
+}
+
+}  // namespace
+
+std::string_view get_state_name(NodeState state) {
+  constexpr std::array kNames = {"probing", "unreachable", "syncing", "active", "leaving"};
+  return kNames.at(std::to_underlying(state));
+}
+
+NodeId compute_node_id(const PublicKey& key, std::string_view salt) {
+  return {compute_sha256({key.get_view(), salt}).bytes};
+}
+
+Digest compute_position_hash(const NodeId& id, uint32_t index) {
+  return compute_sha256({id.get_view(), encode_big_endian(index)});
+}
+
+std::vector<Position> compute_positions(const NodeId& id, uint64_t mask) {
+  std::vector<Position> positions;
+  positions.reserve(std::popcount(mask));
+  for (; mask != 0; mask &= mask - 1) {
+    positions.push_back(compute_position_hash(id, std::countr_zero(mask)).get_prefix());
+  }
+  return positions;
+}
+
+uint64_t make_position_mask(size_t position_count) {
+  return position_count >= kMaxPositionCount ? ~uint64_t{0} : (uint64_t{1} << position_count) - 1;
+}
+
+Result<NodeCertificate> verify_certificate(const StatementCodec& codec,
+                                           const wire::Signed& envelope) {
+  ASSIGN_OR_RETURN(const auto body, codec.verify_from_ledger<wire::Certificate>(envelope));
+  ASSIGN_OR_RETURN(const auto key, parse_id<PublicKey>(body.public_key(), "public_key"));
+  ASSIGN_OR_RETURN(const auto account,
+                   parse_id<PublicKey>(body.payout_account(), "payout_account"));
+  return NodeCertificate{compute_node_id(key, body.salt()), key, {account}, body.position_limit()};
+}
+
+std::string sign_record(const StatementCodec& codec, const NodeIdentity& identity,
+                        const NodeAnnouncement& announcement) {
+  wire::NodeRecord body;
+  *body.mutable_certificate() = identity.certificate;
+  body.set_ip_address(announcement.endpoint.address.to_bytes());
+  body.set_port(announcement.endpoint.port);
+  body.set_state(static_cast<wire::NodeState>(announcement.state));
+  body.set_active_mask(announcement.active_mask);
+  body.set_syncing_mask(announcement.syncing_mask);
+  body.set_sequence(announcement.sequence);
+  return codec.sign(identity.key_pair, body).SerializeAsString();
+}
+
+Result<RecordPtr> RecordVerifier::verify_record(std::string_view encoded) {
+  if (RecordPtr cached = find_cached(encoded)) return cached;
+  ASSIGN_OR_RETURN(RecordPtr record, decode_record(codec_, encoded));
+  const std::scoped_lock lock(mutex_);
+  add_to_cache(record);
+  return record;
+}
+
+RecordPtr RecordVerifier::find_cached(std::string_view encoded) {
+  const std::scoped_lock lock(mutex_);
+  if (const auto entry = current_.find(encoded); entry != current_.end()) return entry->second;
+  const auto entry = previous_.extract(encoded);
+  if (entry.empty()) return nullptr;
+  add_to_cache(entry.mapped());
+  return entry.mapped();
+}
+
+void RecordVerifier::add_to_cache(const RecordPtr& record) {
+  if (current_.size() >= cache_size_) previous_ = std::exchange(current_, {});
+  current_.emplace(record->encoded, record);
+}
+
+}  // namespace larkspur

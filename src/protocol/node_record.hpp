@@ -1,0 +1,96 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "core/endpoint.hpp"
+#include "core/hash.hpp"
+#include "protocol/signing.hpp"
+#include "protocol/types.hpp"
+
+namespace larkspur {
+
+// The values equal those of wire::NodeState.
+enum class NodeState { kProbing, kUnreachable, kSyncing, kActive, kLeaving };
+
+std::string_view get_state_name(NodeState state);
+
+NodeId compute_node_id(const PublicKey& key, std::string_view salt);
+// Returns SHA-256(node id, `index` as 4 big-endian bytes). Its prefix is the Position.
+Digest compute_position_hash(const NodeId& id, uint32_t index);
+// Returns the positions whose index bit is set in `mask`, in index order.
+std::vector<Position> compute_positions(const NodeId& id, uint64_t mask);
+// Returns the mask of the first `position_count` positions.
+uint64_t make_position_mask(size_t position_count);
+
+// The content of a verified wire::Certificate.
+struct NodeCertificate {
+  NodeId id;
+  PublicKey key;
+  AccountId payout_account;
+  uint32_t position_limit = 0;
+};
+
+Result<NodeCertificate> verify_certificate(const StatementCodec& codec,
+                                           const wire::Signed& envelope);
+
+// What a node needs to act as itself.
+struct NodeIdentity {
+  NodeId id;
+  KeyPair key_pair;
+  uint32_t position_limit = 0;
+  wire::Signed certificate;
+};
+
+// The part of a record that its node chooses.
+struct NodeAnnouncement {
+  Endpoint endpoint;
+  NodeState state = NodeState::kProbing;
+  uint64_t active_mask = 0;
+  uint64_t syncing_mask = 0;
+  uint64_t sequence = 0;
+  bool operator==(const NodeAnnouncement&) const = default;
+};
+
+// A record with valid signatures. It says nothing about whether the node is reachable.
+struct NodeRecord : NodeAnnouncement {
+  NodeId id;
+  PublicKey key;
+  std::vector<Position> active_positions;
+  std::vector<Position> syncing_positions;
+  std::string encoded;  // The serialized wire::Signed, which messages carry as a bytes field.
+};
+
+using RecordPtr = std::shared_ptr<const NodeRecord>;
+
+// Returns the encoded record.
+std::string sign_record(const StatementCodec& codec, const NodeIdentity& identity,
+                        const NodeAnnouncement& announcement);
+
+// Verifies records, and caches between `cache_size` and twice as many of the most recently used
+// ones, so that equal records share memory and cost one verification. Thread-safe.
+class RecordVerifier {
+ public:
+  RecordVerifier(StatementCodec codec, size_t cache_size)
+      : codec_(codec), cache_size_(cache_size) {}
+
+  Result<RecordPtr> verify_record(std::string_view encoded);
+
+ private:
+  // Each key views NodeRecord::encoded of its value.
+  using Generation = std::unordered_map<std::string_view, RecordPtr>;
+
+  RecordPtr find_cached(std::string_view encoded);
+  void add_to_cache(const RecordPtr& record);
+
+  StatementCodec codec_;
+  size_t cache_size_;
+  std::mutex mutex_;
+  Generation current_;
+  Generation previous_;
+};
+
+}  // namespace larkspur

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <limits>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "protocol/network_config.hpp"
+#include "protocol/node_record.hpp"
+
+// The one definition of which nodes hold an address, for nodes, clients and the ledger.
+namespace larkspur {
+
+// Groups are made of active positions only. Catch-up and reads also rank syncing ones.
+enum class PositionSet { kActive, kActiveAndSyncing };
+
+// Returns the least XOR distance, or nothing if `positions` is empty.
+std::optional<uint64_t> compute_distance(std::span<const Position> positions, Position target);
+std::optional<uint64_t> compute_distance(const NodeRecord& record, Position target,
+                                         PositionSet set);
+
+// Returns at most `count` of `candidates`, nearest to `target` first, ties in node id order. It
+// omits a node without a position in `set`, and a node that shares its failure domain with a nearer
+// one. `candidates` has at most one record per node.
+//
+// With `count` = get_copy_count(), the first group_size nodes are the close group and the rest are
+// its standbys.
+std::vector<RecordPtr> rank_nodes(std::span<const RecordPtr> candidates, Position target,
+                                  size_t count, FailureDomain failure_domain,
+                                  PositionSet set = PositionSet::kActive);
+
+// Returns whether a member at `distance` from an address fits the density in `beacon`. An honest
+// member fails this with a probability below 1e-15. Every distance passes below 100 nodes.
+bool is_plausible_distance(uint64_t distance, const wire::Beacon& beacon);
+
+}  // namespace larkspur

@@ -1,0 +1,116 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/endpoint.hpp"
+#include "core/payload.hpp"
+#include "core/result.hpp"
+#include "core/signature.hpp"
+#include "core/task.hpp"
+#include "protocol/types.hpp"
+
+namespace larkspur {
+
+using MethodId = uint16_t;
+
+inline constexpr size_t kMaxBodySize = 512 * kKiB;
+inline constexpr size_t kMaxPayloadSize = kMaxChunkSize;
+
+// The class of a request and of its response. Bodies are sent before any queued payload bytes;
+// client and urgent repair payloads share a link, and background payloads yield to both.
+enum class Priority : uint8_t { kControl, kClient, kUrgentRepair, kBackground };
+
+struct Message {
+  std::string body;  // A serialized Protocol Buffers message of at most kMaxBodySize bytes.
+  Payload payload;   // At most kMaxPayloadSize bytes.
+};
+
+struct Destination {
+  Endpoint endpoint;
+  // The key that the peer must prove, or kWrongPeer. Absent only for a bootstrap endpoint.
+  std::optional<PublicKey> key;
+};
+
+struct CallOptions {
+  // Covers everything: waiting for a dial slot, dialling, the handshake and both transfers.
+  Duration timeout = 10s;
+  Priority priority = Priority::kControl;
+  // The caller has reserved this much memory. A larger response payload is kProtocolError.
+  size_t max_response_payload_size = 0;
+  // Dials a new connection for this call alone, to test reachability.
+  bool use_fresh_connection = false;
+};
+
+struct CallResult {
+  Message message;
+  PublicKey peer_key;
+};
+
+class IncomingRequest {
+ public:
+  virtual ~IncomingRequest() = default;
+
+  // Lets the peer send the payload and returns it. Until then it occupies no memory here, and if
+  // the handler returns without calling this, a large payload is never sent. Call it at most once.
+  // Fails with kTimeout if the peer sends below the minimum rate.
+  virtual Task<Result<Payload>> read_payload() = 0;
+
+  MethodId method = 0;
+  Priority priority = Priority::kControl;
+  std::string body;
+  size_t payload_size = 0;
+  PublicKey peer_key;      // Authenticated.
+  Endpoint peer_endpoint;  // As observed; its port is not the peer's listening port.
+};
+
+class RequestHandler {
+ public:
+  virtual ~RequestHandler() = default;
+  // The transport cancels the Task if the caller cancels or the connection closes. It keeps the
+  // response's Payload until the last byte is sent, so the payload's owner can hold a pool permit.
+  virtual Task<Result<Message>> handle_request(IncomingRequest& request) = 0;
+};
+
+struct TransportStatistics {
+  uint64_t sent_bytes = 0;
+  uint64_t received_bytes = 0;
+  uint64_t sent_payload_bytes = 0;
+  uint64_t received_payload_bytes = 0;
+  uint64_t dial_count = 0;
+  size_t connection_count = 0;
+};
+
+// Authenticated, encrypted and multiplexed requests under one key. Requests flow only from the
+// dialling side of a connection, so an answer proves that the destination was dialable. The
+// transport reuses connections, closes idle ones and bounds their number.
+class Transport {
+ public:
+  virtual ~Transport() = default;
+
+  // An error of the peer's handler has `is_answer` set. The local errors are kTimeout,
+  // kConnectionFailed, kWrongPeer, kUnsupportedVersion, kProtocolError, and kBusy when a local
+  // bound prevented the attempt, which says nothing about the peer. Cancelling the Task resets the
+  // request.
+  virtual Task<Result<CallResult>> call(Destination destination, MethodId method, Message request,
+                                        CallOptions options) = 0;
+
+  // Returns at least one endpoint, or kConnectionFailed. An IP address needs no name lookup.
+  virtual Task<Result<std::vector<Endpoint>>> resolve_host(HostPort host_port) = 0;
+
+  // Replaces the handler and cancels the running requests of the previous one. Without a handler,
+  // requests are answered with kBusy.
+  virtual void set_handler(RequestHandler* handler) = 0;
+
+  // Returns whether a call to `key` would reuse an open connection.
+  virtual bool is_connected(const PublicKey& key) const = 0;
+  // Closes the outbound connections to `key`. Their calls fail with kConnectionFailed.
+  virtual void disconnect(const PublicKey& key) = 0;
+  // Returns when this transport last dialled or sent to `address`, if within the last 10 minutes.
+  virtual std::optional<TimePoint> get_last_contact_time(const IpAddress& address) const = 0;
+
+  virtual TransportStatistics get_statistics() const = 0;
+};
+
+}  // namespace larkspur

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "protocol/placement.hpp"
+
+namespace larkspur {
+
+enum class Reachability { kProbing, kReachable, kUnreachable };
+
+// A node's view of itself and of the peers that it has verified by its own dial. Routing
+// implements it; replication and the chunk services use it.
+class Membership {
+ public:
+  virtual ~Membership() = default;
+
+  virtual RecordPtr get_own_record() const = 0;
+  virtual Reachability get_reachability() const = 0;
+  // Returns the cause and the fix, for the operator, unless the node is reachable.
+  virtual std::string get_reachability_reason() const = 0;
+
+  // Signs a new own record and pushes it to the peers near its positions. `state` is kSyncing,
+  // kActive or kLeaving. While the node is not reachable, its record has the state kProbing or
+  // kUnreachable and no positions instead, and the caller must publish again afterwards.
+  virtual void publish_positions(NodeState state, uint64_t active_mask, uint64_t syncing_mask) = 0;
+
+  // Returns whether the lookups for all published positions have converged since they were
+  // published or the node was last cut off, so that the table holds their neighbors.
+  virtual bool has_complete_view() const = 0;
+
+  // Ranks the table and the own record with rank_nodes.
+  virtual std::vector<RecordPtr> rank_nearest(Position target, size_t count,
+                                              PositionSet set) const = 0;
+  // Returns null unless the node is in the table.
+  virtual RecordPtr find_peer(const NodeId& id) const = 0;
+  // Returns the table, without the own record, in a deterministic order.
+  virtual std::vector<RecordPtr> list_peers() const = 0;
+
+  // Sets the peers that exchange heartbeats with this node, so that a dead one is out within 60 s.
+  virtual void set_co_holders(std::vector<NodeId> ids) = 0;
+  // Reports that a call to a peer got no answer. Routing confirms that before it evicts the peer.
+  virtual void report_failure(const NodeId& id) = 0;
+  // Offers a record that was learned elsewhere as a candidate, or as a peer's newer record.
+  virtual void nominate_candidate(RecordPtr record) = 0;
+
+  // Adds a function that is called from the loop after a burst of changes to the table, a record,
+  // the reachability or has_complete_view().
+  virtual void add_change_listener(std::function<void()> listener) = 0;
+};
+
+}  // namespace larkspur
