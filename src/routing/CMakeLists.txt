@@ -1,0 +1,1 @@
+larkspur_add_module(routing PUBLIC larkspur_protocol)

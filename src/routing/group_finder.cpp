@@ -1,0 +1,1 @@
+#include "routing/group_finder.hpp"
