@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "core/time.hpp"
+
+namespace larkspur {
+
+// Totals since the start of the process.
+struct ReplicationCounters {
+  uint64_t fetched_chunk_count = 0;
+  uint64_t fetched_bytes = 0;  // Received by pull repair and handoff.
+  uint64_t served_bytes = 0;   // Read for other nodes' repair, and handed off.
+  uint64_t reconciliation_count = 0;
+  uint64_t reconciliation_bytes = 0;  // Requests and responses of those that this node started.
+  uint64_t deleted_chunk_count = 0;
+  uint64_t corrupt_chunk_count = 0;
+  uint64_t scrubbed_bytes = 0;
+  uint64_t busy_count = 0;  // Requests that the payload pool refused.
+};
+
+struct ReplicationStatus {
+  // Why the node is not simply active, for the operator. Empty if it is.
+  std::string state_reason;
+  // What this node lacks and is fetching, catch-up included.
+  uint64_t backlog_chunk_count = 0;
+  uint64_t backlog_bytes = 0;
+  // The time to fetch the backlog at the recent rate. Absent while that rate is unknown.
+  std::optional<Duration> backlog_duration;
+  uint64_t pool_used_bytes = 0;
+  bool is_leaving = false;
+  // The node is leaving, and the group of each of its chunks has that chunk.
+  bool is_safe_to_switch_off = false;
+  ReplicationCounters counters;
+};
+
+}  // namespace larkspur
