@@ -1,0 +1,66 @@
+#pragma once
+
+#include <memory>
+
+#include "client/types.hpp"
+#include "core/payload.hpp"
+#include "core/semaphore.hpp"
+#include "protocol/ledger_client.hpp"
+#include "protocol/network_context.hpp"
+
+namespace larkspur {
+
+// Saves, fetches and probes single chunks. All methods may run concurrently, may be cancelled, and
+// end in bounded time. The Client must outlive their Tasks and permits.
+class Client {
+ public:
+  // `ledger` calls under the account key. Reads do not need it to answer. `context.transport`
+  // should have an unrelated key, so that nodes cannot link chunks to the account.
+  Client(NetworkContext context, LedgerClient& ledger, ClientOptions options);
+  ~Client();
+
+  // Back-pressure for the producer: acquire a permit before producing a chunk of `byte_count`
+  // bytes, and keep it until save_chunk has returned.
+  Task<Semaphore::Permit> acquire_upload_permit(uint64_t byte_count);
+
+  // Returns once a majority of the group has signed receipts. `address` is the SHA-256 of
+  // `payload`. A chunk that is already paid is not paid again, nor a saved one sent again.
+  //
+  // kNoAgreement means that the chunk is certainly unpaid and that its group cannot take it: save
+  // its content under the next variant key. The other errors are kOverloaded, kNetworkFull,
+  // kNetworkUnreachable, kUnavailable, kLedgerUnavailable, kInsufficientFunds, kAccountFrozen,
+  // kPriceTooHigh and kSpendingLimit.
+  Task<Result<SavedChunk>> save_chunk(ChunkAddress address, Payload payload);
+
+  // Estimates the cost of `chunk_count` unpaid chunks from free quotes. Fails with kPriceTooHigh if
+  // most sampled groups exceed the price cap.
+  Task<Result<CostEstimate>> estimate_cost(uint64_t chunk_count);
+  // Fails with kInsufficientFunds or kSpendingLimit if `chunk_count` unpaid chunks would exceed the
+  // balance or `max_total` even at the floor price.
+  Task<Result<>> check_funds(uint64_t chunk_count);
+  // Returns how many of `addresses` the ledger has a payment for. It costs nothing.
+  Task<Result<uint64_t>> count_paid_chunks(std::vector<ChunkAddress> addresses);
+
+  // Returns bytes that hash to `address`, or kNotFound, kUnavailable, kOverloaded or
+  // kNetworkUnreachable. Transfers start in call order as the link allows, so a caller keeps many
+  // calls pending (about 128 fill any link) and bounds its memory by their number.
+  Task<Result<Payload>> fetch_chunk(ChunkAddress address);
+
+  // Challenges the group and its standbys. Without `payload` it fetches the chunk to check their
+  // answers. A chunk that no node supplies is a result without holders, not an error.
+  Task<Result<ChunkProbe>> probe_chunk(ChunkAddress address, std::optional<Payload> payload = {});
+
+  // Returns the latest error of a chunk that is still being retried, if there is one.
+  std::optional<Error> get_delay_reason() const;
+  ClientStatistics get_statistics() const;
+
+  // The cache is only a hint: import ignores whatever it cannot verify.
+  std::string export_peer_cache() const;
+  void import_peer_cache(std::string_view encoded);
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace larkspur

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "node/node_status.hpp"
+#include "protocol/chunk_store.hpp"
+#include "protocol/network_context.hpp"
+#include "protocol/state_store.hpp"
+#include "replication/replicator.hpp"
+#include "routing/router.hpp"
+
+namespace larkspur {
+
+struct NodeOptions {
+  RouterOptions routing;
+  ReplicatorOptions replication;
+};
+
+// A storage node. From its construction until its destruction it takes part in the network and is
+// the handler of `context.transport`, whose key is that of `identity`.
+class Node {
+ public:
+  // `chunk_store` and `state_store` must outlive the Node.
+  Node(NetworkContext context, NodeIdentity identity, ChunkStore& chunk_store,
+       StateStore& state_store, NodeOptions options);
+  ~Node();
+
+  // Never waits. It starts a request for the earnings if the last one is over a minute old, so a
+  // node that nobody watches never calls the ledger.
+  NodeStatus get_status();
+  // Returns the routing table.
+  std::vector<RecordPtr> list_peers() const;
+  const Membership& get_membership() const;
+
+  // These forward to the Router.
+  void set_advertised_endpoint(std::optional<Endpoint> endpoint);
+  void recheck_reachability();
+
+  // These forward to the Replicator.
+  void start_leaving();
+  void cancel_leaving();
+  void apply_capacity_change(size_t position_count);
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace larkspur

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "protocol/chunk_store.hpp"
+#include "protocol/node_record.hpp"
+#include "protocol/transport.hpp"
+#include "replication/replication_status.hpp"
+#include "routing/router.hpp"
+
+namespace larkspur {
+
+struct Earnings {
+  Amount earned_amount;
+  uint64_t passed_audit_count = 0;
+  uint64_t failed_audit_count = 0;
+};
+
+// Counters since the start of the node.
+struct ChunkServiceStatistics {
+  uint64_t quote_count = 0;
+  uint64_t receipt_count = 0;
+  uint64_t forwarded_chunk_count = 0;
+  uint64_t served_chunk_count = 0;
+  uint64_t possession_proof_count = 0;
+};
+
+struct NodeStatus {
+  RecordPtr record;  // The node's id, endpoint, state and positions.
+  std::string state_reason;
+  Amount price;
+  StoreUsage usage;
+  std::optional<Earnings> earnings;  // Absent until the ledger has answered.
+  ReplicationStatus replication;
+  RoutingStatistics routing;
+  ChunkServiceStatistics chunk_service;
+  TransportStatistics transport;
+};
+
+}  // namespace larkspur

@@ -1,0 +1,1 @@
+larkspur_add_module(pricing PUBLIC larkspur_protocol)
