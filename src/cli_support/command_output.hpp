@@ -15,9 +15,9 @@ struct CommandOutput {
   // Printed with --json. Null prints nothing, for a command that wrote stdout itself.
   Json json = Json::object();
   // Printed without --json, with a final newline.
-  std::string text;
+  std::string text{};
   // A failure that still has results. It becomes the member "error" and sets the exit status.
-  std::optional<Error> error;
+  std::optional<Error> error{};
 };
 
 // Returns `value` on one line. Invalid UTF-8, as in some file names, becomes U+FFFD.

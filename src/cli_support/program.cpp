@@ -31,7 +31,7 @@ Program::Program(const std::string& name, const std::string& description)
   // Subcommands inherit both settings.
   root_.fallthrough()->require_subcommand(0, 1);
   root_.set_version_flag("--version", name + " " LARKSPUR_VERSION);
-  root_.add_flag("--json", "Print one JSON object on stdout, also on failure");
+  root_.add_flag("--json")->description("Print one JSON object on stdout, also on failure");
   root_.add_option("--log-level", log_level_, "The least severe level that is logged on stderr")
       ->check(CLI::IsMember({"debug", "info", "warning", "error", "off"}))
       ->envname("LARKSPUR_LOG_LEVEL")
