@@ -1,0 +1,185 @@
+#include "transport/asio_loop.hpp"
+
+#include <algorithm>
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/posix/stream_descriptor.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/signal_set.hpp>
+#include <boost/asio/thread_pool.hpp>
+#include <csignal>
+#include <optional>
+
+#include "core/condition.hpp"
+#include "core/timer_queue.hpp"
+
+namespace larkspur {
+namespace {
+
+namespace asio = boost::asio;
+
+// Marks the id of a timer without delay. TimerQueue keeps a slot index in the low 32 bits.
+constexpr uint64_t kImmediateTimerBit = uint64_t{1} << 31;
+// Callbacks that keep scheduling each other must not starve the sockets.
+constexpr size_t kMaxImmediateBatchSize = 256;
+constexpr Duration kMinPollDuration = 200us;
+constexpr Duration kMaxPollDuration = 1s;
+
+// Returns to the loop, so that `work` is destroyed there.
+struct OffloadedWork {
+  Callback work;
+  Callback completion;
+  void operator()() { completion(); }
+};
+
+}  // namespace
+
+struct AsioLoop::State {
+  void run_immediate_timers() {
+    for (size_t count = 0; count < kMaxImmediateBatchSize && has_immediate_timer(); ++count) {
+      immediate_timers.pop_callback()();
+    }
+  }
+
+  bool has_immediate_timer() const { return immediate_timers.get_next_deadline().has_value(); }
+
+  asio::thread_pool& get_pool(WorkKind kind) {
+    const bool is_compute = kind == WorkKind::kCompute;
+    std::optional<asio::thread_pool>& pool = is_compute ? compute_pool : blocking_io_pool;
+    if (!pool) {
+      pool.emplace(is_compute ? options.compute_thread_count : options.blocking_io_thread_count);
+    }
+    return *pool;
+  }
+
+  AsioLoopOptions options;
+  // Timers without delay continue work that is in progress, so they precede expired timeouts.
+  TimerQueue immediate_timers;
+  TimerQueue delayed_timers;
+  asio::io_context context{1};
+  asio::executor_work_guard<asio::io_context::executor_type> work_guard{context.get_executor()};
+  std::optional<asio::thread_pool> compute_pool;
+  std::optional<asio::thread_pool> blocking_io_pool;
+};
+
+AsioLoop::AsioLoop(AsioLoopOptions options) : state_(std::make_unique<State>(options)) {}
+
+AsioLoop::~AsioLoop() = default;
+
+TimePoint AsioLoop::get_time() const {
+  return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now());
+}
+
+UnixTime AsioLoop::get_unix_time() const {
+  return std::chrono::time_point_cast<Duration>(std::chrono::system_clock::now());
+}
+
+TimerId AsioLoop::schedule_timer(Duration delay, Callback callback) {
+  if (delay > 0s) return state_->delayed_timers.add_timer(get_time() + delay, std::move(callback));
+  const TimerId id = state_->immediate_timers.add_timer({}, std::move(callback));
+  return TimerId{std::to_underlying(id) | kImmediateTimerBit};
+}
+
+void AsioLoop::cancel_timer(TimerId id) {
+  const uint64_t value = std::to_underlying(id);
+  TimerQueue& timers =
+      (value & kImmediateTimerBit) != 0 ? state_->immediate_timers : state_->delayed_timers;
+  timers.cancel_timer(TimerId{value & ~kImmediateTimerBit});
+}
+
+void AsioLoop::offload_work(WorkKind kind, Callback work, Callback completion) {
+  asio::post(state_->get_pool(kind),
+             [&context = state_->context,
+              offloaded = OffloadedWork{std::move(work), std::move(completion)}]() mutable {
+               offloaded.work();
+               asio::post(context, std::move(offloaded));
+             });
+}
+
+void AsioLoop::post(Callback callback) { asio::post(state_->context, std::move(callback)); }
+
+Task<int> AsioLoop::wait_for_stop_signal() {
+  struct Delivery {
+    explicit Delivery(EventLoop& loop) : arrived(loop) {}
+    Condition arrived;
+    int signal_number = 0;
+  };
+  const auto delivery = std::make_shared<Delivery>(*this);
+  asio::signal_set signals(state_->context, SIGINT, SIGTERM);
+  signals.async_wait([delivery](const boost::system::error_code&, int signal_number) {
+    delivery->signal_number = signal_number;
+    delivery->arrived.notify_all();
+  });
+  co_await delivery->arrived.wait();
+  co_return delivery->signal_number;
+}
+
+void AsioLoop::run_iteration() {
+  State& state = *state_;
+  const TimePoint start_time = get_time();
+  const auto get_deadline = [&] {
+    return state.delayed_timers.get_next_deadline().value_or(start_time + 1h);
+  };
+  if (get_deadline() <= start_time) {
+    // The later the timer, the more input has accumulated. The bound keeps a saturated process
+    // from starving its timers.
+    const TimePoint poll_end_time = start_time + std::clamp((start_time - get_deadline()) / 2,
+                                                            kMinPollDuration, kMaxPollDuration);
+    do {
+      state.run_immediate_timers();
+    } while (state.context.poll_one() > 0 && get_time() < poll_end_time);
+    state.run_immediate_timers();
+    while (get_deadline() <= start_time) {
+      state.delayed_timers.pop_callback()();
+      state.run_immediate_timers();
+    }
+  } else if (state.has_immediate_timer()) {
+    state.context.poll_one();
+  } else {
+    state.context.run_one_until(get_deadline());
+  }
+  state.run_immediate_timers();
+}
+
+struct WatchedSocket::State {
+  struct Watch {
+    Callback callback;
+    bool is_pending = false;
+  };
+
+  static void start_watch(const std::shared_ptr<State>& state, Watch& watch,
+                          asio::posix::descriptor_base::wait_type type) {
+    if (std::exchange(watch.is_pending, true)) return;
+    state->descriptor.async_wait(type, [state, &watch](const boost::system::error_code&) {
+      watch.is_pending = false;
+      if (state->descriptor.is_open()) watch.callback();
+    });
+  }
+
+  asio::posix::basic_stream_descriptor<asio::io_context::executor_type> descriptor;
+  Watch readable;
+  Watch writable;
+};
+
+WatchedSocket::WatchedSocket(AsioLoop& loop, int descriptor, Callback on_readable,
+                             Callback on_writable)
+    : state_(new State{.descriptor{loop.state_->context, descriptor},
+                       .readable{std::move(on_readable)},
+                       .writable{std::move(on_writable)}}) {}
+
+WatchedSocket::~WatchedSocket() {
+  boost::system::error_code ignored_error;
+  std::ignore = state_->descriptor.close(ignored_error);
+}
+
+int WatchedSocket::get_descriptor() const { return state_->descriptor.native_handle(); }
+
+void WatchedSocket::watch_readable() {
+  State::start_watch(state_, state_->readable, asio::posix::descriptor_base::wait_read);
+}
+
+void WatchedSocket::watch_writable() {
+  State::start_watch(state_, state_->writable, asio::posix::descriptor_base::wait_write);
+}
+
+}  // namespace larkspur

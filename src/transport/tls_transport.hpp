@@ -1,0 +1,23 @@
+#pragma once
+
+#include <memory>
+
+#include "protocol/transport.hpp"
+#include "transport/asio_loop.hpp"
+#include "transport/transport_options.hpp"
+
+namespace larkspur {
+
+// The Transport of a real process: TCP and mutual TLS 1.3 with Ed25519 keys. It must outlive the
+// Tasks that it returns. docs/transport.md has the wire format.
+class TlsTransport : public Transport {
+ public:
+  // Fails with kIoError, naming the endpoint, if it cannot listen or the source address is not
+  // local. Raises the process's limit on open files to the hard limit.
+  static Result<std::unique_ptr<TlsTransport>> create(AsioLoop& loop, TransportOptions options);
+
+  // Returns the endpoint with the port that was bound, or nothing if it does not listen.
+  virtual std::optional<Endpoint> get_listen_endpoint() const = 0;
+};
+
+}  // namespace larkspur

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <optional>
+
+#include "core/endpoint.hpp"
+#include "core/signature.hpp"
+#include "core/time.hpp"
+#include "protocol/types.hpp"
+
+namespace larkspur {
+
+// The bounds of one TlsTransport. The defaults are those of a storage node.
+struct TransportLimits {
+  static TransportLimits make_for_client();
+  static TransportLimits make_for_ledger();
+
+  // At either bound the least recently used idle connection is closed.
+  size_t max_outbound_connection_count = 384;
+  size_t max_inbound_connection_count = 512;
+  // At this bound the oldest inbound handshake is closed.
+  size_t max_inbound_handshake_count = 64;
+  size_t max_concurrent_dial_count = 64;
+  // Dials in any 120 s, the time for which a NAT router remembers a closed connection.
+  std::optional<size_t> max_dial_count_per_window;
+
+  // Inbound requests, and the bytes of their bodies, inline payloads and unsent response bodies,
+  // over all connections. Requests past a bound are answered with kBusy.
+  size_t max_request_count = 2048;
+  size_t max_buffered_bytes = 8 * kMiB;
+
+  // For connecting and the TLS handshake together.
+  Duration handshake_timeout = 10s;
+  // The dialling side closes a connection without requests after this time; the listening side
+  // after twice this time.
+  Duration idle_timeout = 60s;
+  // A connection that has a transfer in progress is closed if it moves fewer than
+  // `min_progress_bytes` in `progress_interval`, unless the local link or rate limit is the cause.
+  size_t min_progress_bytes = 16 * kKiB;
+  Duration progress_interval = 15s;
+};
+
+struct TransportOptions {
+  KeyPair key_pair;
+  NetworkId network_id;
+  // Port 0 selects a free port. The address :: accepts IPv4 too.
+  std::optional<Endpoint> listen_endpoint;
+  // The source of dials to its address family. Defaults to the listen address if that is specific.
+  std::optional<IpAddress> source_address;
+  // In bytes per second, over all connections. Control messages count, but are never delayed.
+  std::optional<uint64_t> upload_rate_limit;
+  std::optional<uint64_t> download_rate_limit;
+  TransportLimits limits;
+};
+
+inline TransportLimits TransportLimits::make_for_client() {
+  return {.max_outbound_connection_count = 256,
+          .max_concurrent_dial_count = 128,
+          .max_dial_count_per_window = 4000,
+          .idle_timeout = 60s};
+}
+
+inline TransportLimits TransportLimits::make_for_ledger() {
+  return {.max_outbound_connection_count = 1024,
+          .max_inbound_connection_count = 8192,
+          .max_inbound_handshake_count = 1024,
+          .max_concurrent_dial_count = 256,
+          .max_request_count = 16384,
+          .max_buffered_bytes = 256 * kMiB};
+}
+
+}  // namespace larkspur
