@@ -1,0 +1,1 @@
+larkspur_add_module(sim PUBLIC larkspur_protocol PRIVATE Threads::Threads)

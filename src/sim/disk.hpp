@@ -1,0 +1,85 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "core/random.hpp"
+#include "core/task_scope.hpp"
+#include "protocol/chunk_store.hpp"
+#include "protocol/state_store.hpp"
+
+namespace larkspur::sim {
+
+// What survives a power loss. Copy it to take a backup, and assign it while no store is open to
+// restore or wipe the disk.
+struct DiskContent {
+  struct Replica {
+    StoredChunk chunk;
+    bool is_corrupt = false;
+  };
+  std::map<ChunkAddress, Replica> replicas;
+  std::map<std::string, std::string> values;
+};
+
+struct Disk {
+  DiskContent content;
+  uint64_t capacity_bytes = 1024 * kGiB;
+  Duration sync_latency = 5ms;
+  bool is_failing = false;  // Writes fail with kIoError.
+  bool is_stalled = false;  // Reads and writes wait.
+
+  uint64_t put_count = 0;  // Completed writes, duplicates included.
+  uint64_t put_bytes = 0;
+};
+
+// Both stores of one process. A write becomes durable when its sync completes; destroying this
+// object is a power loss, which keeps a random half of the writes in progress.
+class SimulatedStore final : public ChunkStore, public StateStore {
+ public:
+  SimulatedStore(EventLoop& loop, Random& random, Disk& disk);
+  ~SimulatedStore() override;
+
+  Task<Result<>> put_chunk(ChunkAddress address, StoredChunk chunk) override;
+  Task<Result<StoredChunk>> get_chunk(ChunkAddress address) override;
+  Task<Result<std::string>> get_proof(ChunkAddress address) override;
+  Task<Result<>> remove_chunk(ChunkAddress address) override;
+  Task<Result<std::vector<ChunkEntry>>> list_chunks(AddressRange range,
+                                                    std::optional<ChunkAddress> after,
+                                                    size_t limit) override;
+  Task<Result<std::vector<RangeSummary>>> summarize_ranges(
+      std::vector<AddressRange> ranges) override;
+  Task<Result<>> probe_disk() override;
+  StoreUsage get_usage() const override;
+
+  Task<Result<std::string>> load_value(std::string name) override;
+  Task<Result<>> save_value(std::string name, std::string value) override;
+
+ private:
+  using Write = std::move_only_function<Result<>()>;
+
+  // Applies `write` after the sync latency, even if the returned Task is cancelled.
+  Task<Result<>> sync_write(Write write);
+  Task<> run_writer();
+  Task<> wait_while_stalled();
+  Result<> add_replica(const ChunkAddress& address, StoredChunk chunk);
+  void erase_replica(const ChunkAddress& address);
+  std::vector<ChunkEntry> list_entries(AddressRange range, std::optional<ChunkAddress> after,
+                                       size_t limit) const;
+
+  struct PendingWrite {
+    Write write;
+    std::optional<Result<>> result;
+  };
+
+  EventLoop& loop_;
+  Random& random_;
+  Disk& disk_;
+  uint64_t stored_bytes_ = 0;
+  std::map<AddressRange, RangeSummary> summary_cache_;
+  uint64_t cached_length_mask_ = 0;  // Bit n is set if a cached range has prefix length n.
+  std::vector<std::shared_ptr<PendingWrite>> pending_writes_;
+  Condition changed_;
+  TaskScope scope_;
+};
+
+}  // namespace larkspur::sim

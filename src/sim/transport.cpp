@@ -1,0 +1,448 @@
+#include "sim/transport.hpp"
+
+#include "core/async.hpp"
+#include "core/check.hpp"
+
+namespace larkspur::sim {
+namespace {
+
+constexpr size_t kHeaderSize = 120;      // TCP/IP, TLS and frame headers, and the acknowledgement.
+constexpr size_t kHandshakeSize = 1500;  // Each way.
+constexpr size_t kBlockSize = 128 * kKiB;
+constexpr size_t kWindowBlockCount = 4;
+constexpr size_t kMaxDialCount = 64;
+constexpr uint16_t kFirstEphemeralPort = 32768;
+constexpr Duration kIdleTimeout = 60s;
+constexpr Duration kStallTimeout = 30s;
+constexpr Duration kNatTimeout = 2min;
+constexpr Duration kContactLifetime = 10min;
+
+SimulatedTransport* find_transport(Host& host, uint16_t port) {
+  const auto entry = host.transports_by_port.find(port);
+  return entry == host.transports_by_port.end() ? nullptr : entry->second;
+}
+
+// The sender's payload may own a pool permit, which must not reach another host's thread.
+Payload copy_payload(const Payload& payload) {
+  return payload.get_size() > 0 ? Payload::make_size_only(payload.get_bytes(), payload.get_size())
+                                : Payload();
+}
+
+}  // namespace
+
+// One end of a request.
+struct SimulatedTransport::Stream {
+  explicit Stream(SimulatedTransport& owner)
+      : transport(owner), id(owner.create_stream_id()), changed(owner.host_.loop) {
+    transport.streams_[id] = this;
+  }
+  Stream(const Stream&) = delete;
+  virtual ~Stream() {
+    transport.streams_.erase(id);
+    if (peer.stream_id != 0 && !is_closed) transport.send_reset(peer);
+  }
+  virtual void handle_reset() = 0;
+  virtual bool is_served() const { return false; }
+
+  SimulatedTransport& transport;
+  uint64_t id;
+  StreamAddress peer;
+  bool is_closed = false;
+  size_t unacknowledged_block_count = 0;
+  size_t received_size = 0;
+  TimePoint receive_end_time;  // When the blocks received so far will have crossed the downlink.
+  Condition changed;
+};
+
+struct SimulatedTransport::OutgoingCall final : Stream {
+  using Stream::Stream;
+  void handle_reset() override {
+    fail_call({ErrorCode::kConnectionFailed, "connection reset by peer"});
+  }
+  void fail_call(Error error) {
+    if (is_complete()) return;
+    result = std::unexpected(std::move(error));
+    peer_instance.reset();
+    changed.notify_all();
+  }
+  bool is_complete() const {
+    return result && (!*result || received_size >= (*result)->message.payload.get_size());
+  }
+
+  std::optional<PublicKey> expected_key;
+  std::optional<uint32_t> peer_instance;  // Set once the peer's process has answered.
+  std::optional<Semaphore::Permit> dial_slot;
+  bool is_payload_requested = false;
+  std::optional<Result<CallResult>> result;
+};
+
+struct SimulatedTransport::RequestPacket {
+  StreamAddress caller;
+  PublicKey caller_key;
+  Destination destination;
+  std::optional<uint32_t> connected_instance;  // Absent on a new connection.
+  MethodId method = 0;
+  Priority priority = Priority::kControl;
+  Message message;
+};
+
+struct SimulatedTransport::ServedRequest final : Stream, IncomingRequest {
+  explicit ServedRequest(SimulatedTransport& owner)
+      : Stream(owner), close_timer(owner.host_.loop) {}
+  void handle_reset() override {
+    is_closed = true;
+    transport.close_request(id);
+  }
+  bool is_served() const override { return true; }
+  Task<Result<Payload>> read_payload() override;
+  // Tells the caller the id of this end, which it needs to cancel or to send the payload.
+  void announce_stream(bool is_payload_requested);
+
+  Payload payload;
+  Timer close_timer;
+  Task<> task;
+};
+
+template <typename Action>
+void SimulatedTransport::send_to_stream(const Stream& sender, size_t size, bool is_bulk,
+                                        Action action) {
+  statistics_.sent_bytes += size;
+  network_.send_packet(host_, sender.peer.endpoint.address, size, is_bulk, 0,
+                       [size, is_to_caller = sender.is_served(),
+                        source = get_stream_address(sender.id), target = sender.peer,
+                        action = std::move(action)](Host& host, Duration downlink_delay) mutable {
+                         SimulatedTransport* transport = find_transport(host, target.endpoint.port);
+                         if (transport == nullptr) return;
+                         transport->statistics_.received_bytes += size;
+                         Stream* stream = find_stream(host, target);
+                         if (stream == nullptr) {
+                           if (is_to_caller) transport->send_reset(source);
+                           return;
+                         }
+                         stream->peer.stream_id = source.stream_id;
+                         action(*stream, downlink_delay);
+                       });
+}
+
+void SimulatedTransport::ServedRequest::announce_stream(bool is_payload_requested) {
+  transport.send_to_stream(
+      *this, kHeaderSize, false,
+      [is_payload_requested, instance = transport.instance_](Stream& stream, Duration) {
+        auto& call = static_cast<OutgoingCall&>(stream);
+        call.peer_instance = instance;
+        call.dial_slot.reset();
+        call.is_payload_requested |= is_payload_requested;
+        call.changed.notify_all();
+      });
+}
+
+Task<Result<Payload>> SimulatedTransport::ServedRequest::read_payload() {
+  if (payload_size > 0) announce_stream(true);
+  while (received_size < payload_size) {
+    if (!co_await changed.wait_for(kStallTimeout)) {
+      co_return make_error(ErrorCode::kTimeout, "the payload arrives below the minimum rate");
+    }
+  }
+  EventLoop& loop = transport.host_.loop;
+  co_await sleep_for(loop, receive_end_time - loop.get_time());
+  co_return std::move(payload);
+}
+
+SimulatedTransport::SimulatedTransport(Network& network, Host& host, PublicKey key,
+                                       std::optional<uint16_t> listen_port)
+    : network_(network),
+      host_(host),
+      key_(key),
+      instance_(++host.transport_count),
+      port_(listen_port.value_or(kFirstEphemeralPort + instance_ % kFirstEphemeralPort)),
+      dial_slots_(host.loop, kMaxDialCount) {
+  check_invariant(host.transports_by_port.emplace(port_, this).second, "a port has one transport");
+}
+
+SimulatedTransport::~SimulatedTransport() {
+  set_handler(nullptr);
+  check_invariant(streams_.empty(), "calls are cancelled before their transport is destroyed");
+  host_.transports_by_port.erase(port_);
+}
+
+Task<Result<CallResult>> SimulatedTransport::call(Destination destination, MethodId method,
+                                                  Message request, CallOptions options) {
+  check_invariant(
+      request.body.size() <= kMaxBodySize && request.payload.get_size() <= kMaxPayloadSize,
+      "a request is within the size limits");
+  const TimePoint deadline = host_.loop.get_time() + options.timeout;
+  OutgoingCall call(*this);
+  call.peer.endpoint = destination.endpoint;
+  call.expected_key = destination.key;
+  RequestPacket packet{get_stream_address(call.id),
+                       key_,
+                       destination,
+                       std::nullopt,
+                       method,
+                       options.priority,
+                       {std::move(request.body), copy_payload(request.payload)}};
+
+  const Connection* connection = destination.key ? find_connection(*destination.key) : nullptr;
+  if (connection != nullptr && connection->endpoint == destination.endpoint &&
+      !options.use_fresh_connection) {
+    packet.connected_instance = connection->peer_instance;
+  } else if (call.dial_slot = dial_slots_.try_acquire(); !call.dial_slot) {
+    const auto acquire = [](Semaphore& slots) -> Task<Result<Semaphore::Permit>> {
+      co_return co_await slots.acquire();
+    };
+    auto slot = co_await run_with_timeout(host_.loop, options.timeout, acquire(dial_slots_));
+    if (!slot)
+      co_return make_error(ErrorCode::kBusy, "all {} dial slots are in use", kMaxDialCount);
+    call.dial_slot = std::move(*slot);
+  }
+
+  auto result = co_await exchange_messages(call, std::move(packet), deadline);
+  if (destination.key && !options.use_fresh_connection) {
+    const uint64_t key_prefix = destination.key->get_prefix();
+    if (call.peer_instance) {
+      connections_by_key_prefix_[key_prefix] = {destination.endpoint, host_.address,
+                                                *call.peer_instance, host_.loop.get_time()};
+    } else {
+      connections_by_key_prefix_.erase(key_prefix);
+    }
+  }
+  if (result && result->message.payload.get_size() > options.max_response_payload_size) {
+    co_return make_error(ErrorCode::kProtocolError,
+                         "the response payload exceeds max_response_payload_size");
+  }
+  co_return result;
+}
+
+Task<Result<CallResult>> SimulatedTransport::exchange_messages(OutgoingCall& call,
+                                                               RequestPacket packet,
+                                                               TimePoint deadline) {
+  const bool is_dial = !packet.connected_instance;
+  const size_t payload_size = packet.message.payload.get_size();
+  const size_t size = kHeaderSize + packet.message.body.size() + (is_dial ? kHandshakeSize : 0);
+  statistics_.dial_count += is_dial ? 1 : 0;
+  statistics_.sent_bytes += size;
+  record_contact(call.peer.endpoint.address);
+  network_.send_packet(
+      host_, call.peer.endpoint.address, size, false, is_dial ? 2 : 0,
+      [&network = network_, packet = std::move(packet)](Host& host, Duration) mutable {
+        receive_request(network, host, std::move(packet));
+      });
+
+  EventLoop& loop = host_.loop;
+  Task<> upload;
+  while (!call.is_complete() && loop.get_time() < deadline) {
+    if (std::exchange(call.is_payload_requested, false)) {
+      upload = send_blocks(call, payload_size);
+      upload.start();
+    }
+    co_await call.changed.wait_for(deadline - loop.get_time());
+  }
+  call.is_closed = call.is_complete();
+  if (call.is_closed && call.receive_end_time > loop.get_time()) {
+    co_await sleep_for(loop, std::min(call.receive_end_time, deadline) - loop.get_time());
+  }
+  if (call.is_closed && call.receive_end_time <= loop.get_time()) co_return std::move(*call.result);
+  co_return make_error(ErrorCode::kTimeout, "the request to {} timed out",
+                       call.peer.endpoint.to_text());
+}
+
+void SimulatedTransport::send_reset(const StreamAddress& target) {
+  statistics_.sent_bytes += kHeaderSize;
+  network_.send_packet(host_, target.endpoint.address, kHeaderSize, false, 0,
+                       [target](Host& host, Duration) {
+                         if (Stream* stream = find_stream(host, target)) stream->handle_reset();
+                       });
+}
+
+void SimulatedTransport::send_acknowledgement(const Stream& receiver, Duration delay) {
+  const auto acknowledge = [target = receiver.peer](Host& host, Duration) {
+    if (Stream* stream = find_stream(host, target)) {
+      --stream->unacknowledged_block_count;
+      stream->changed.notify_all();
+    }
+  };
+  host_.loop.schedule_timer(delay, [&network = network_, &host = host_,
+                                    address = receiver.peer.endpoint.address, acknowledge] {
+    network.send_packet(host, address, kHeaderSize, false, 0, acknowledge);
+  });
+}
+
+SimulatedTransport::Stream* SimulatedTransport::find_stream(Host& host,
+                                                            const StreamAddress& address) {
+  SimulatedTransport* transport = find_transport(host, address.endpoint.port);
+  if (transport == nullptr) return nullptr;
+  const auto entry = transport->streams_.find(address.stream_id);
+  return entry == transport->streams_.end() ? nullptr : entry->second;
+}
+
+Task<> SimulatedTransport::send_blocks(Stream& stream, size_t size) {
+  for (size_t offset = 0; offset < size; offset += kBlockSize) {
+    const size_t block_size = std::min(kBlockSize, size - offset);
+    ++stream.unacknowledged_block_count;
+    statistics_.sent_payload_bytes += block_size;
+    send_to_stream(stream, block_size, true,
+                   [block_size](Stream& receiver, Duration downlink_delay) {
+                     SimulatedTransport& transport = receiver.transport;
+                     transport.statistics_.received_payload_bytes += block_size;
+                     receiver.received_size += block_size;
+                     receiver.receive_end_time = transport.host_.loop.get_time() + downlink_delay;
+                     receiver.changed.notify_all();
+                     transport.send_acknowledgement(receiver, downlink_delay);
+                   });
+    while (offset + block_size < size && stream.unacknowledged_block_count >= kWindowBlockCount) {
+      if (!co_await stream.changed.wait_for(kStallTimeout)) co_return;
+    }
+  }
+}
+
+void SimulatedTransport::receive_request(Network& network, Host& host, RequestPacket packet) {
+  SimulatedTransport* server = find_transport(host, packet.destination.endpoint.port);
+  const auto refuse = [&](ErrorCode code, const char* message) {
+    network.send_packet(host, packet.caller.endpoint.address, kHeaderSize, false, 0,
+                        [caller = packet.caller, code, message](Host& caller_host, Duration) {
+                          if (Stream* stream = find_stream(caller_host, caller)) {
+                            static_cast<OutgoingCall*>(stream)->fail_call({code, message});
+                          }
+                        });
+  };
+  // A caller whose connection was to an earlier process has seen it close, and dials again.
+  const bool is_dial = server == nullptr || packet.connected_instance != server->instance_;
+  if (is_dial) {
+    const auto contact_time = server != nullptr
+                                  ? server->get_last_contact_time(packet.caller.endpoint.address)
+                                  : std::nullopt;
+    const bool has_mapping = contact_time > host.loop.get_time() - kNatTimeout;
+    if (host.firewall == Firewall::kDrop ||
+        (host.firewall == Firewall::kStatefulNat && !has_mapping))
+      return;
+    if (server == nullptr || host.firewall == Firewall::kReject) {
+      return refuse(ErrorCode::kConnectionFailed, "connection refused");
+    }
+    server->statistics_.sent_bytes += kHandshakeSize;
+    server->statistics_.received_bytes += kHandshakeSize;
+  }
+  if (packet.destination.key.value_or(server->key_) != server->key_) {
+    return refuse(ErrorCode::kWrongPeer, "the peer has another key");
+  }
+  server->accept_request(std::move(packet));
+}
+
+void SimulatedTransport::accept_request(RequestPacket packet) {
+  statistics_.received_bytes += kHeaderSize + packet.message.body.size();
+  record_contact(packet.caller.endpoint.address);
+  auto owner = std::make_unique<ServedRequest>(*this);
+  ServedRequest& request = *owner;
+  served_requests_.emplace(request.id, std::move(owner));
+  request.peer = packet.caller;
+  request.method = packet.method;
+  request.priority = packet.priority;
+  request.body = std::move(packet.message.body);
+  request.payload_size = packet.message.payload.get_size();
+  request.payload = std::move(packet.message.payload);
+  request.peer_key = packet.caller_key;
+  request.peer_endpoint = packet.caller.endpoint;
+  request.task = serve_request(request);
+  request.task.start();
+  if (!request.task.is_done()) request.announce_stream(false);
+}
+
+Task<> SimulatedTransport::serve_request(ServedRequest& request) {
+  Result<Message> response = make_error(ErrorCode::kBusy, "no request handler");
+  if (handler_ != nullptr) response = co_await handler_->handle_request(request);
+  Result<CallResult> result;
+  if (response) {
+    check_invariant(response->body.size() <= kMaxBodySize, "a response is within the size limit");
+    result = {{std::move(response->body), copy_payload(response->payload)}, key_};
+  } else {
+    response.error().is_answer = true;
+    result = std::unexpected(std::move(response.error()));
+  }
+  const size_t size =
+      kHeaderSize + (result ? result->message.body.size() : result.error().message.size());
+  send_to_stream(
+      request, size, false,
+      [result = std::move(result), instance = instance_](Stream& stream, Duration) mutable {
+        auto& call = static_cast<OutgoingCall&>(stream);
+        call.peer_instance = instance;
+        call.dial_slot.reset();
+        if (!call.result) call.result = std::move(result);
+        call.changed.notify_all();
+      });
+  if (response && response->payload.get_size() > 0)
+    co_await send_blocks(request, response->payload.get_size());
+  // The payload, and any pool permit that it owns, is held until its blocks have left the link.
+  while (request.unacknowledged_block_count > 0 &&
+         co_await request.changed.wait_for(kStallTimeout)) {
+  }
+  request.is_closed = request.unacknowledged_block_count == 0;
+  request.close_timer.schedule(0s, [this, id = request.id] { close_request(id); });
+}
+
+void SimulatedTransport::close_request(uint64_t stream_id) {
+  // The request is destroyed outside the map, because its destructor runs the handler's.
+  const auto entry = served_requests_.extract(stream_id);
+}
+
+Task<Result<std::vector<Endpoint>>> SimulatedTransport::resolve_host(HostPort host_port) {
+  const auto address = IpAddress::from_text(host_port.host);
+  if (!address)
+    co_return make_error(ErrorCode::kConnectionFailed, "host '{}' is unknown", host_port.host);
+  co_return std::vector{Endpoint{*address, host_port.port}};
+}
+
+void SimulatedTransport::set_handler(RequestHandler* handler) {
+  handler_ = handler;
+  while (!served_requests_.empty()) close_request(served_requests_.begin()->first);
+}
+
+bool SimulatedTransport::is_connected(const PublicKey& key) const {
+  return find_connection(key) != nullptr;
+}
+
+void SimulatedTransport::disconnect(const PublicKey& key) {
+  connections_by_key_prefix_.erase(key.get_prefix());
+  for (const auto& [id, stream] : streams_) {
+    auto* call = dynamic_cast<OutgoingCall*>(stream);
+    if (call != nullptr && call->expected_key == key) call->handle_reset();
+  }
+}
+
+std::optional<TimePoint> SimulatedTransport::get_last_contact_time(const IpAddress& address) const {
+  const auto entry = contact_times_.find(get_v4_bits(address));
+  if (entry == contact_times_.end() || host_.loop.get_time() - entry->second > kContactLifetime)
+    return std::nullopt;
+  return entry->second;
+}
+
+TransportStatistics SimulatedTransport::get_statistics() const {
+  TransportStatistics statistics = statistics_;
+  statistics.connection_count = std::ranges::count_if(
+      connections_by_key_prefix_, [&](const auto& entry) { return is_open(entry.second); });
+  return statistics;
+}
+
+bool SimulatedTransport::is_open(const Connection& connection) const {
+  return connection.local_address == host_.address &&
+         host_.loop.get_time() - connection.last_used_time <= kIdleTimeout;
+}
+
+const SimulatedTransport::Connection* SimulatedTransport::find_connection(
+    const PublicKey& key) const {
+  const auto entry = connections_by_key_prefix_.find(key.get_prefix());
+  return entry != connections_by_key_prefix_.end() && is_open(entry->second) ? &entry->second
+                                                                             : nullptr;
+}
+
+void SimulatedTransport::record_contact(const IpAddress& address) {
+  const TimePoint now = host_.loop.get_time();
+  contact_times_[get_v4_bits(address)] = now;
+  if (now < next_prune_time_) return;
+  next_prune_time_ = now + kIdleTimeout;
+  erase_if(contact_times_,
+           [&](const auto& entry) { return now - entry.second > kContactLifetime; });
+  erase_if(connections_by_key_prefix_, [&](const auto& entry) { return !is_open(entry.second); });
+  contact_times_.rehash(0);
+  connections_by_key_prefix_.rehash(0);
+}
+
+}  // namespace larkspur::sim
