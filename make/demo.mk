@@ -1,0 +1,4 @@
+.PHONY: demo
+
+demo: release
+	@tools/demo.sh

@@ -1,0 +1,1 @@
+"""Drives the built programs, for system tests and benchmarks."""

@@ -1,0 +1,63 @@
+"""Runs the programs of one build."""
+
+import json
+import os
+import subprocess
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, TypeVar
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+PROGRAM_DIRECTORY = Path(os.environ.get("LARKSPUR_BIN", REPOSITORY / "build/release/bin"))
+COMMAND_TIMEOUT_S = 600
+
+Json = dict[str, Any]
+T = TypeVar("T")
+
+
+@dataclass(frozen=True)
+class Outcome:
+    """The result of a command that ran with --json."""
+
+    exit_status: int
+    output: Json
+    stderr: str
+
+    def get_error_code(self) -> str | None:
+        code: str | None = self.output.get("error", {}).get("code")
+        return code
+
+    def require_success(self) -> Json:
+        if self.exit_status != 0:
+            raise RuntimeError(f"exit status {self.exit_status}: {self.output}\n{self.stderr}")
+        return self.output
+
+
+def build_command(program: str, *arguments: object) -> list[str]:
+    return [str(PROGRAM_DIRECTORY / program), *map(str, arguments)]
+
+
+def run_json_command(command: list[str], stdin: bytes = b"") -> Outcome:
+    """Runs `command` with --json, whatever its exit status."""
+    process = subprocess.run(
+        [*command, "--json"], input=stdin, capture_output=True, timeout=COMMAND_TIMEOUT_S
+    )
+    stderr = process.stderr.decode(errors="replace")
+    return Outcome(process.returncode, json.loads(process.stdout or "{}"), stderr)
+
+
+def run_program(program: str, *arguments: object) -> Json:
+    """Returns the JSON output of a command that must succeed."""
+    return run_json_command(build_command(program, *arguments)).require_success()
+
+
+def wait_until(predicate: Callable[[], T], timeout_s: float, description: str) -> T:
+    """Returns the first true value of `predicate`, or raises TimeoutError."""
+    deadline = time.monotonic() + timeout_s
+    while not (value := predicate()):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"not within {timeout_s} s: {description}")
+        time.sleep(0.1)
+    return value
