@@ -22,6 +22,10 @@ class Payload {
   std::string_view get_bytes() const { return bytes_; }
   // Returns the size for accounting. It exceeds get_bytes().size() only in simulations.
   size_t get_size() const { return size_; }
+  // Returns a part of the bytes that shares their buffer.
+  Payload get_slice(size_t offset, size_t size) const {
+    return {owner_, bytes_.substr(offset, size)};
+  }
 
  private:
   std::shared_ptr<const void> owner_;

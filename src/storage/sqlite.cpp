@@ -88,10 +88,10 @@ Result<Database> Database::open(const std::filesystem::path& path, const Options
   Database database(connection, path);
   if (code != SQLITE_OK) return database.get_last_error();
   RETURN_IF_ERROR(database.execute_script(
-      fmt::format("PRAGMA busy_timeout = {}; PRAGMA journal_mode = WAL; PRAGMA synchronous = {};"
-                  "PRAGMA cache_size = -{}; PRAGMA foreign_keys = ON",
-                  options.busy_timeout / 1ms, options.is_commit_durable ? "FULL" : "NORMAL",
-                  options.cache_size / kKiB)));
+      fmt::format("PRAGMA busy_timeout = {}; PRAGMA locking_mode = {}; PRAGMA journal_mode = WAL;"
+                  "PRAGMA synchronous = {}; PRAGMA cache_size = -{}; PRAGMA foreign_keys = ON",
+                  options.busy_timeout / 1ms, options.is_exclusive ? "EXCLUSIVE" : "NORMAL",
+                  options.is_commit_durable ? "FULL" : "NORMAL", options.cache_size / kKiB)));
   return database;
 }
 

@@ -60,6 +60,8 @@ class Row {
 struct Options {
   // If false, a power loss may undo the last transactions, but never corrupts the database.
   bool is_commit_durable = true;
+  // Excludes other connections, and so needs no shared-memory file: it opens on a full disk.
+  bool is_exclusive = false;
   size_t cache_size = 2 * kMiB;
   // How long a statement waits for the lock of another connection.
   Duration busy_timeout = 10s;

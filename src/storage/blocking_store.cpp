@@ -1,0 +1,193 @@
+#include "storage/blocking_store.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <map>
+
+#include "storage/recovery.hpp"
+
+namespace larkspur::storage {
+namespace {
+
+// For steps whose failure costs only disk space.
+void log_failure(const Result<>& result) {
+  if (!result) spdlog::warn("chunk store: {}", result.error().message);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<BlockingStore>> BlockingStore::open(SegmentStoreOptions options) {
+  RETURN_IF_ERROR(ensure_directory(options.directory));
+  SegmentDirectory segments(options.directory, options.sync_segment);
+  // Any other error is left to the first put, so that a full disk still serves reads.
+  if (const auto probe = segments.probe_disk();
+      !probe && probe.error().code == ErrorCode::kInvalidDataDirectory) {
+    return std::unexpected(probe.error());
+  }
+  ASSIGN_OR_RETURN(auto index, recover_index(options.directory / "index.sqlite", segments));
+  auto store =
+      std::make_unique<BlockingStore>(std::move(options), std::move(segments), std::move(index));
+  log_failure(store->collect_garbage());
+  ASSIGN_OR_RETURN(const auto segment_sizes, store->segments_.list_segments());
+  for (const auto& [id, size] : segment_sizes) log_failure(store->segments_.remove_if_empty(id));
+  RETURN_IF_ERROR(store->refresh_capacity());
+  return store;
+}
+
+BlockingStore::BlockingStore(SegmentStoreOptions options, SegmentDirectory segments,
+                             std::unique_ptr<ChunkIndex> index)
+    : options_(std::move(options)), segments_(std::move(segments)), index_(std::move(index)) {}
+
+std::vector<Result<>> BlockingStore::put_chunks(const std::vector<NewChunk>& chunks) {
+  const std::scoped_lock lock(write_mutex_);
+  if (const auto updated = update_capacity(); !updated) return {chunks.size(), updated};
+
+  // For each distinct address: whether it is written now, or why it is refused.
+  std::map<ChunkAddress, Result<bool>> admissions;
+  std::vector<const NewChunk*> admitted_chunks;
+  uint64_t admitted_bytes = 0;
+  for (const NewChunk& chunk : chunks) {
+    const auto [admission, is_first] = admissions.try_emplace(chunk.address);
+    if (!is_first) continue;
+    admission->second = admit_chunk(chunk, admitted_bytes);
+    if (admission->second.value_or(false)) admitted_chunks.push_back(&chunk);
+  }
+  const Result<> appended = admitted_chunks.empty() ? Result<>() : append_chunks(admitted_chunks);
+
+  std::vector<Result<>> results;
+  for (const NewChunk& chunk : chunks) {
+    const Result<bool>& admission = admissions[chunk.address];
+    if (!admission) {
+      results.emplace_back(std::unexpected(admission.error()));
+    } else {
+      results.push_back(*admission ? appended : Result<>());
+    }
+  }
+  return results;
+}
+
+Result<StoredChunk> BlockingStore::get_chunk(const ChunkAddress& address) {
+  return read_or_discard(address, &SegmentDirectory::read_chunk);
+}
+
+Result<std::string> BlockingStore::get_proof(const ChunkAddress& address) {
+  return read_or_discard(address, &SegmentDirectory::read_proof);
+}
+
+Result<> BlockingStore::remove_chunk(const ChunkAddress& address) {
+  const std::scoped_lock lock(write_mutex_);
+  ASSIGN_OR_RETURN(const auto location, index_->find_record(address));
+  return location ? remove_record(*location) : Result<>();
+}
+
+Result<> BlockingStore::refresh_capacity() {
+  const std::scoped_lock lock(write_mutex_);
+  return update_capacity();
+}
+
+StoreUsage BlockingStore::get_usage() const {
+  return {index_->get_chunk_count(), index_->get_byte_count(), capacity_bytes_};
+}
+
+template <typename T>
+Result<T> BlockingStore::read_or_discard(const ChunkAddress& address, ReadMethod<T> read) {
+  // A read without the lock fails if it races with a removal, so only a second one, with the lock,
+  // proves corruption.
+  std::unique_lock lock(write_mutex_, std::defer_lock);
+  while (true) {
+    ASSIGN_OR_RETURN(const auto location, map_to_disk_error(index_->find_record(address)));
+    if (!location) {
+      return make_error(ErrorCode::kNotFound, "chunk {} is not stored", address.to_hex());
+    }
+    Result<T> result = (segments_.*read)(*location);
+    if (result || result.error().code != ErrorCode::kCorruptData) return result;
+    if (!lock) {
+      lock.lock();
+      continue;
+    }
+    spdlog::warn("removing corrupt chunk {} of segment {:016x}: {}", address.to_hex(),
+                 std::to_underlying(location->segment_id), result.error().message);
+    RETURN_IF_ERROR(map_to_disk_error(remove_record(*location)));
+    return result;
+  }
+}
+
+Result<> BlockingStore::update_capacity() {
+  std::error_code error;
+  const uint64_t free_bytes = std::filesystem::space(options_.directory, error).available;
+  if (error) {
+    return make_system_error(error.value(), fmt::format("cannot get the free space of '{}'",
+                                                        options_.directory.string()));
+  }
+  const uint64_t usable_bytes = index_->get_byte_count() + free_bytes;
+  capacity_bytes_ = std::min(options_.capacity_bytes,
+                             usable_bytes - std::min(usable_bytes, options_.min_free_bytes));
+  return {};
+}
+
+// Returns whether `chunk` must be written. A damaged copy is replaced, also in a full store.
+Result<bool> BlockingStore::admit_chunk(const NewChunk& chunk, uint64_t& admitted_bytes) {
+  ASSIGN_OR_RETURN(const auto location, index_->find_record(chunk.address));
+  if (location) return !segments_.read_chunk(*location).has_value();
+  const uint64_t size = chunk.chunk.payload.get_bytes().size();
+  const StoreUsage usage = get_usage();
+  if (usage.stored_bytes + admitted_bytes + size > usage.capacity_bytes) {
+    return make_error(ErrorCode::kDiskFull, "the store holds {} bytes and its capacity is {} bytes",
+                      usage.stored_bytes + admitted_bytes, usage.capacity_bytes);
+  }
+  admitted_bytes += size;
+  return true;
+}
+
+Result<> BlockingStore::append_chunks(const std::vector<const NewChunk*>& chunks) {
+  if (!writer_) {
+    ASSIGN_OR_RETURN(writer_, segments_.create_segment());
+  }
+  const uint64_t committed_size = writer_->get_size();
+  const auto locations = writer_->append_chunks(chunks);
+  const Result<> result =
+      locations ? index_->add_records(writer_->get_id(), writer_->get_size(), *locations)
+                : std::unexpected(locations.error());
+  if (!result) {
+    // The kernel reports a failed write-back once, so a later sync of this file proves nothing.
+    log_failure(writer_->truncate(committed_size));
+    close_segment();
+    return result;
+  }
+  if (writer_->get_size() >= options_.segment_size) close_segment();
+  log_failure(collect_garbage());
+  return {};
+}
+
+void BlockingStore::close_segment() {
+  log_failure(segments_.remove_if_empty(writer_->get_id()));
+  writer_.reset();
+}
+
+// The index changes first, so that it never lists an erased record. Only if it has no space for
+// that does the record go first.
+Result<> BlockingStore::remove_record(const RecordLocation& location) {
+  if (const auto removed = index_->remove_record(location); !removed) {
+    if (removed.error().code != ErrorCode::kDiskFull) return removed;
+    RETURN_IF_ERROR(segments_.erase_record(location));
+    RETURN_IF_ERROR(index_->remove_record(location));
+  }
+  log_failure(collect_garbage());
+  return update_capacity();
+}
+
+// A record that cannot be erased is tried once: a bad sector must not delay every later write.
+Result<> BlockingStore::collect_garbage() {
+  ASSIGN_OR_RETURN(const auto locations, index_->list_garbage());
+  for (const RecordLocation& location : locations) {
+    log_failure(segments_.erase_record(location));
+    if (!writer_ || writer_->get_id() != location.segment_id) {
+      log_failure(segments_.remove_if_empty(location.segment_id));
+    }
+    RETURN_IF_ERROR(index_->forget_garbage(location));
+  }
+  return {};
+}
+
+}  // namespace larkspur::storage

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <memory>
+#include <type_traits>
+
+#include "core/async.hpp"
+#include "core/semaphore.hpp"
+
+namespace larkspur::storage {
+
+// Runs blocking functions on worker threads, a bounded number at a time and started in call order.
+// A function keeps its slot when its Task is cancelled, so work cannot accumulate behind a stalled
+// disk, and with one slot the functions never overlap.
+class BoundedOffloader {
+ public:
+  BoundedOffloader(EventLoop& loop, uint64_t slot_count)
+      : loop_(loop), slots_(std::make_shared<Semaphore>(loop, slot_count)) {}
+
+  // `function` must own, or share ownership of, all that it uses.
+  template <typename Function, typename T = std::invoke_result_t<Function&>>
+  Task<T> run(Function function) {
+    struct Work {
+      T operator()() { return function(); }
+
+      std::shared_ptr<Semaphore> slots;
+      Semaphore::Permit permit;
+      Function function;
+    };
+    Semaphore::Permit permit = co_await slots_->acquire();
+    co_return co_await run_offloaded(loop_, WorkKind::kBlockingIo,
+                                     Work{slots_, std::move(permit), std::move(function)});
+  }
+
+ private:
+  EventLoop& loop_;
+  std::shared_ptr<Semaphore> slots_;
+};
+
+}  // namespace larkspur::storage

@@ -1,0 +1,139 @@
+#include <gtest/gtest.h>
+
+#include "core/hash.hpp"
+#include "storage/sqlite.hpp"
+#include "storage/store_fixture.hpp"
+
+namespace larkspur::storage {
+namespace {
+
+// Starts with one segment of three records.
+class CorruptionTest : public StoreFixture {
+ protected:
+  void SetUp() override {
+    reopen_store();
+    for (const NewChunk& chunk : {first, middle, last}) ASSERT_TRUE(put_chunk(chunk));
+    segment_path = list_segments().at(0);
+  }
+
+  void execute_on_index(const std::string& sql) {
+    store.reset();
+    ASSERT_TRUE(sqlite::Database::open(index_path).value().execute_script(sql));
+  }
+
+  const NewChunk first = make_chunk(1);
+  const NewChunk middle = make_chunk(2);
+  const NewChunk last = make_chunk(3);
+  const size_t record_size = first.get_record_size();
+  std::filesystem::path segment_path;
+};
+
+struct Field {
+  const char* name;
+  size_t offset;
+};
+
+class DamagedFieldTest : public CorruptionTest, public testing::WithParamInterface<Field> {
+ protected:
+  void SetUp() override {
+    CorruptionTest::SetUp();
+    const size_t offset = record_size + GetParam().offset;
+    const char damaged = static_cast<char>(read_file(segment_path, kMiB)->at(offset) ^ 0x10);
+    overwrite_bytes(segment_path, offset, {&damaged, 1});
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Record, DamagedFieldTest,
+                         testing::Values(Field{"Magic", 0}, Field{"Checksum", 4},
+                                         Field{"Version", 21}, Field{"ProofSize", 22},
+                                         Field{"PayloadSize", 24}, Field{"Address", 28},
+                                         Field{"Proof", 60}, Field{"Payload", 9000}),
+                         [](const auto& info) { return info.param.name; });
+
+TEST_P(DamagedFieldTest, ReadRemovesOnlyTheDamagedChunk) {
+  EXPECT_EQ(get_chunk(middle).error().code, ErrorCode::kCorruptData);
+  EXPECT_EQ(get_chunk(middle).error().code, ErrorCode::kNotFound);
+  expect_exact_content({first, last});
+}
+
+TEST_P(DamagedFieldTest, RebuildSkipsOnlyTheDamagedRecord) {
+  reopen_without_index();
+  expect_exact_content({first, last});
+}
+
+TEST_P(DamagedFieldTest, PutReplacesTheDamagedCopy) {
+  ASSERT_TRUE(put_chunk(middle));
+  expect_exact_content({first, middle, last});
+  reopen_without_index();
+  expect_exact_content({first, middle, last});
+}
+
+TEST_F(CorruptionTest, GetProofDetectsDamagedProof) {
+  overwrite_bytes(segment_path, kRecordHeaderSize, "x");
+  EXPECT_EQ(loop.run_task(store->get_proof(first.address)).error().code, ErrorCode::kCorruptData);
+  expect_exact_content({middle, last});
+}
+
+TEST_F(CorruptionTest, TruncatedSegmentLosesOnlyItsTail) {
+  std::filesystem::resize_file(segment_path, 2 * record_size + 5000);
+  reopen_store();
+  expect_exact_content({first, middle});
+}
+
+TEST_F(CorruptionTest, DeletedSegmentLeavesTheIndex) {
+  std::filesystem::remove(segment_path);
+  EXPECT_EQ(get_chunk(first).error().code, ErrorCode::kCorruptData);
+  reopen_store();
+  expect_exact_content({});
+}
+
+TEST_F(CorruptionTest, MisdirectedWriteIsNotARecord) {
+  const std::string bytes = read_file(segment_path, kMiB).value();
+  ASSERT_TRUE(remove_chunk(first));
+  overwrite_bytes(segment_path, record_size, bytes.substr(0, record_size));
+  reopen_without_index();
+  expect_exact_content({last});
+}
+
+TEST_F(CorruptionTest, DamagedIndexIsRebuilt) {
+  for (const size_t page_index : {0, 2}) {
+    store.reset();
+    overwrite_bytes(index_path, page_index * 4096, std::string(100, 'x'));
+    reopen_store();
+    expect_exact_content({first, middle, last});
+  }
+}
+
+TEST_F(CorruptionTest, WrongIndexEntryDestroysNoOtherRecord) {
+  execute_on_index(fmt::format("UPDATE chunks SET offset = 0 WHERE offset = {}", record_size));
+  reopen_store();
+  EXPECT_EQ(get_chunk(middle).error().code, ErrorCode::kCorruptData);
+  expect_exact_content({first, last});
+}
+
+TEST_F(CorruptionTest, InterruptedRemovalIsCompleted) {
+  execute_on_index(
+      "INSERT INTO garbage SELECT * FROM chunks WHERE offset = 0; "
+      "DELETE FROM chunks WHERE offset = 0");
+  reopen_store();
+  reopen_without_index();
+  expect_exact_content({middle, last});
+}
+
+TEST_F(CorruptionTest, NewerIndexFormatIsRefused) {
+  execute_on_index("PRAGMA user_version = 2");
+  EXPECT_EQ(SegmentStore::open(loop, options).error().code, ErrorCode::kUnsupportedVersion);
+}
+
+TEST_F(CorruptionTest, NewerRecordFormatIsRefused) {
+  store.reset();
+  std::filesystem::remove(index_path);
+  const std::string fields = encode_big_endian(uint16_t{2}) + std::string(38, '\0');
+  const Digest checksum = compute_sha256(
+      {*decode_hex(segment_path.stem().string()), encode_big_endian(uint64_t{0}), fields});
+  overwrite_bytes(segment_path, 0, "LKCH" + checksum.to_bytes().substr(0, 16) + fields);
+  EXPECT_EQ(SegmentStore::open(loop, options).error().code, ErrorCode::kUnsupportedVersion);
+}
+
+}  // namespace
+}  // namespace larkspur::storage

@@ -1,0 +1,47 @@
+#include "storage/file_state_store.hpp"
+
+#include <gtest/gtest.h>
+
+#include "core/file.hpp"
+#include "core/hash.hpp"
+#include "core/temporary_directory.hpp"
+#include "core/virtual_loop.hpp"
+
+namespace larkspur {
+namespace {
+
+class FileStateStoreTest : public testing::Test {
+ protected:
+  Result<std::string> load_peers() { return loop.run_task(store.load_value("peers")); }
+
+  TemporaryDirectory directory;
+  VirtualLoop loop;
+  FileStateStore store{loop, directory.get_path()};
+};
+
+TEST_F(FileStateStoreTest, AppliesConcurrentSavesInCallOrder) {
+  EXPECT_EQ(load_peers().error().code, ErrorCode::kNotFound);
+  std::vector<Task<Result<>>> saves;
+  for (const char* value : {"first", "second", "third"}) {
+    saves.push_back(store.save_value("peers", value));
+  }
+  EXPECT_EQ(loop.run_task(gather(loop, std::move(saves))), std::vector<Result<>>(3));
+  EXPECT_EQ(load_peers(), "third");
+}
+
+TEST_F(FileStateStoreTest, TreatsDamagedValueAsMissing) {
+  ASSERT_TRUE(loop.run_task(store.save_value("peers", "value")));
+  const auto path = directory.get_path() / "peers";
+  std::filesystem::resize_file(path, std::filesystem::file_size(path) - 1);
+  EXPECT_EQ(load_peers().error().code, ErrorCode::kNotFound);
+}
+
+TEST_F(FileStateStoreTest, RefusesNewerFormat) {
+  const std::string content = encode_big_endian(uint16_t{2});
+  ASSERT_TRUE(write_file(directory.get_path() / "peers",
+                         compute_sha256({content}).to_bytes() + content, Overwrite::kNo));
+  EXPECT_EQ(load_peers().error().code, ErrorCode::kUnsupportedVersion);
+}
+
+}  // namespace
+}  // namespace larkspur

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "protocol/chunk_store.hpp"
+
+// The bytes of one record of a segment file, as docs/storage.md specifies them.
+namespace larkspur::storage {
+
+// Records start at multiples of this size, so that O_DIRECT can write them, a torn write cannot
+// damage an earlier record, and a hole frees all of a record's space.
+inline constexpr size_t kBlockSize = 4096;
+inline constexpr size_t kRecordHeaderSize = 60;
+inline constexpr size_t kMaxProofSize = kBlockSize - kRecordHeaderSize;
+inline constexpr size_t kMaxRecordSize = kBlockSize + kMaxChunkSize;
+
+// Random, and part of each record's checksum. A client therefore cannot embed bytes in a payload
+// that a scan would accept as a record.
+enum class SegmentId : uint64_t {};
+
+struct RecordLocation {
+  ChunkAddress address;
+  SegmentId segment_id{};
+  uint64_t offset = 0;
+  uint32_t proof_size = 0;
+  uint32_t payload_size = 0;
+
+  size_t get_payload_offset() const { return kRecordHeaderSize + proof_size; }
+  // Includes the padding.
+  size_t get_record_size() const {
+    return (get_payload_offset() + payload_size + kBlockSize - 1) / kBlockSize * kBlockSize;
+  }
+  bool operator==(const RecordLocation&) const = default;
+};
+
+// Fills `output`, which has location.get_record_size() bytes.
+void encode_record(const RecordLocation& location, const StoredChunk& chunk,
+                   std::span<char> output);
+
+// Verifies the header and the proof at the start of `bytes`, which were read at `offset`. Returns
+// kCorruptData, or kUnsupportedVersion for an intact record of a newer format.
+Result<RecordLocation> decode_record_header(SegmentId segment_id, uint64_t offset,
+                                            std::string_view bytes);
+
+}  // namespace larkspur::storage

@@ -1,0 +1,228 @@
+#include "storage/segment_directory.hpp"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <array>
+#include <cerrno>
+#include <memory>
+
+#include "core/random.hpp"
+#include "core/scope_exit.hpp"
+
+namespace larkspur::storage {
+namespace {
+
+constexpr std::string_view kSegmentExtension = ".segment";
+
+std::unexpected<Error> make_file_error(std::string_view verb, const std::filesystem::path& path) {
+  const int error_number = errno;
+  return make_system_error(error_number, fmt::format("cannot {} '{}'", verb, path.string()));
+}
+
+std::optional<SegmentId> parse_segment_name(const std::filesystem::path& path) {
+  const auto id_bytes = decode_hex(path.stem().string());
+  if (path.extension() != kSegmentExtension || !id_bytes || id_bytes->size() != sizeof(SegmentId)) {
+    return std::nullopt;
+  }
+  return SegmentId{decode_big_endian<uint64_t>(id_bytes->data())};
+}
+
+Result<> punch_hole(const File& file, uint64_t offset, uint64_t size) {
+  if (fallocate(file.get_descriptor(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                static_cast<off_t>(offset), static_cast<off_t>(size)) == 0) {
+    return {};
+  }
+  if (errno != EOPNOTSUPP) return make_file_error("punch a hole in", file.get_path());
+  return make_error(ErrorCode::kInvalidDataDirectory,
+                    "the file system of '{}' does not support hole punching; use ext4, XFS, Btrfs "
+                    "or ZFS",
+                    file.get_path().parent_path().string());
+}
+
+// Returns the offset of the first block at or after `offset` that is not a hole.
+Result<std::optional<uint64_t>> find_data_block(const File& file, uint64_t offset) {
+  const off_t data_offset = lseek(file.get_descriptor(), static_cast<off_t>(offset), SEEK_DATA);
+  if (data_offset >= 0) return data_offset / kBlockSize * kBlockSize;
+  if (errno == ENXIO) return std::nullopt;
+  return make_file_error("seek in", file.get_path());
+}
+
+Result<RecordLocation> read_header(const File& file, SegmentId id, uint64_t offset) {
+  std::array<char, kBlockSize> block;
+  ASSIGN_OR_RETURN(const size_t size, file.read_at(offset, block));
+  return decode_record_header(id, offset, {block.data(), size});
+}
+
+// Writes to a file that was deleted while it was open succeed, but do not survive the process.
+Result<> check_is_linked(const File& file) {
+  struct stat status{};
+  if (fstat(file.get_descriptor(), &status) != 0) return make_file_error("stat", file.get_path());
+  if (status.st_nlink > 0) return {};
+  return make_error(ErrorCode::kIoError, "'{}' was deleted", file.get_path().string());
+}
+
+}  // namespace
+
+Result<> sync_file_data(const File& file) {
+  if (fdatasync(file.get_descriptor()) != 0) return make_file_error("sync", file.get_path());
+  return {};
+}
+
+RecordLocation NewChunk::get_location(SegmentId segment_id, uint64_t offset) const {
+  return {address, segment_id, offset, static_cast<uint32_t>(chunk.proof.size()),
+          static_cast<uint32_t>(chunk.payload.get_bytes().size())};
+}
+
+Result<std::vector<RecordLocation>> SegmentWriter::append_chunks(
+    const std::vector<const NewChunk*>& chunks) {
+  struct alignas(kBlockSize) AlignedBuffer : std::array<char, kMaxRecordSize> {};
+  const auto buffer = std::make_unique_for_overwrite<AlignedBuffer>();
+  size_t buffered_size = 0;
+  const auto flush = [&]() -> Result<> {
+    RETURN_IF_ERROR(file_.write_at(size_, {buffer->data(), buffered_size}));
+    size_ += std::exchange(buffered_size, 0);
+    return {};
+  };
+
+  std::vector<RecordLocation> locations;
+  for (const NewChunk* chunk : chunks) {
+    const size_t record_size = chunk->get_record_size();
+    if (buffered_size + record_size > buffer->size()) RETURN_IF_ERROR(flush());
+    locations.push_back(chunk->get_location(id_, size_ + buffered_size));
+    encode_record(locations.back(), chunk->chunk, {&(*buffer)[buffered_size], record_size});
+    buffered_size += record_size;
+  }
+  RETURN_IF_ERROR(flush());
+  RETURN_IF_ERROR(sync_(file_));
+  RETURN_IF_ERROR(check_is_linked(file_));
+  return locations;
+}
+
+Result<> SegmentWriter::truncate(uint64_t size) {
+  if (ftruncate(file_.get_descriptor(), static_cast<off_t>(size)) != 0) {
+    return make_file_error("truncate", file_.get_path());
+  }
+  size_ = size;
+  return {};
+}
+
+Result<std::map<SegmentId, uint64_t>> SegmentDirectory::list_segments() const {
+  std::map<SegmentId, uint64_t> sizes;
+  try {
+    for (const auto& entry : std::filesystem::directory_iterator(path_)) {
+      if (const auto id = parse_segment_name(entry.path())) sizes[*id] = entry.file_size();
+    }
+  } catch (const std::filesystem::filesystem_error& error) {
+    return make_error(ErrorCode::kIoError, "{}", error.what());
+  }
+  return sizes;
+}
+
+Result<SegmentWriter> SegmentDirectory::create_segment() const {
+  const SegmentId id{SystemRandom()()};
+  ASSIGN_OR_RETURN(File file, File::open(get_segment_path(id), O_WRONLY | O_CREAT | O_EXCL));
+  // A file system that refuses O_DIRECT keeps buffered writes, which are equally durable.
+  fcntl(file.get_descriptor(), F_SETFL, O_DIRECT);
+  RETURN_IF_ERROR(sync_directory(path_));
+  return SegmentWriter(id, std::move(file), sync_);
+}
+
+Result<> SegmentDirectory::remove_if_empty(SegmentId id) const {
+  const auto file = File::open(get_segment_path(id), O_RDONLY);
+  if (!file && file.error().code == ErrorCode::kNotFound) return {};
+  if (!file) return std::unexpected(file.error());
+  ASSIGN_OR_RETURN(const auto data_offset, find_data_block(*file, 0));
+  if (data_offset || unlink(file->get_path().c_str()) == 0) return {};
+  return make_file_error("delete", file->get_path());
+}
+
+Result<StoredChunk> SegmentDirectory::read_chunk(const RecordLocation& location) const {
+  const size_t payload_offset = location.get_payload_offset();
+  ASSIGN_OR_RETURN(const Payload record,
+                   read_record(location, payload_offset + location.payload_size));
+  Payload payload = record.get_slice(payload_offset, location.payload_size);
+  if (compute_chunk_address(payload.get_bytes()) != location.address) {
+    return make_error(ErrorCode::kCorruptData, "the payload at offset {} has a wrong hash",
+                      location.offset);
+  }
+  return StoredChunk{std::move(payload), std::string(record.get_bytes().substr(
+                                             kRecordHeaderSize, location.proof_size))};
+}
+
+Result<std::string> SegmentDirectory::read_proof(const RecordLocation& location) const {
+  ASSIGN_OR_RETURN(const Payload record, read_record(location, location.get_payload_offset()));
+  return std::string(record.get_bytes().substr(kRecordHeaderSize));
+}
+
+Result<> SegmentDirectory::scan_segment(SegmentId id, uint64_t offset,
+                                        const RecordVisitor& visit) const {
+  ASSIGN_OR_RETURN(const File file, File::open(get_segment_path(id), O_RDONLY));
+  // The previous process may have ended before its sync, or its sync may have failed and left
+  // pages in the cache that are not on the disk.
+  RETURN_IF_ERROR(sync_(file));
+  posix_fadvise(file.get_descriptor(), static_cast<off_t>(offset), 0, POSIX_FADV_DONTNEED);
+  while (true) {
+    const auto location = read_header(file, id, offset);
+    if (location) {
+      RETURN_IF_ERROR(visit(*location));
+      offset += location->get_record_size();
+      continue;
+    }
+    const Error& error = location.error();
+    if (error.code == ErrorCode::kUnsupportedVersion) return std::unexpected(error);
+    if (error.code == ErrorCode::kIoError) spdlog::warn("offset {}: {}", offset, error.message);
+    ASSIGN_OR_RETURN(const auto next_offset, find_data_block(file, offset + kBlockSize));
+    if (!next_offset) return {};
+    offset = *next_offset;
+  }
+}
+
+Result<> SegmentDirectory::erase_record(const RecordLocation& location) const {
+  if (const auto proof = read_proof(location); !proof) {
+    if (proof.error().code == ErrorCode::kCorruptData) return {};
+    return std::unexpected(proof.error());
+  }
+  ASSIGN_OR_RETURN(const File file, File::open(get_segment_path(location.segment_id), O_WRONLY));
+  RETURN_IF_ERROR(punch_hole(file, location.offset, location.get_record_size()));
+  return sync_(file);
+}
+
+Result<> SegmentDirectory::probe_disk() const {
+  ASSIGN_OR_RETURN(const File file, File::open(path_ / "probe", O_WRONLY | O_CREAT));
+  const ScopeExit remove_file([&] { unlink(file.get_path().c_str()); });
+  RETURN_IF_ERROR(file.write_at(0, std::string(kBlockSize, 'x')));
+  RETURN_IF_ERROR(sync_(file));
+  return punch_hole(file, 0, kBlockSize);
+}
+
+std::filesystem::path SegmentDirectory::get_segment_path(SegmentId id) const {
+  return path_ / fmt::format("{:016x}{}", std::to_underlying(id), kSegmentExtension);
+}
+
+Result<Payload> SegmentDirectory::read_record(const RecordLocation& location, size_t size) const {
+  const auto file = File::open(get_segment_path(location.segment_id), O_RDONLY);
+  if (!file) {
+    const bool is_missing = file.error().code == ErrorCode::kNotFound;
+    return std::unexpected(
+        Error{is_missing ? ErrorCode::kCorruptData : ErrorCode::kIoError, file.error().message});
+  }
+  // Adjacent records are unrelated, and read-ahead could race with a direct write.
+  posix_fadvise(file->get_descriptor(), 0, 0, POSIX_FADV_RANDOM);
+  PayloadBuffer buffer(std::min(size, kMaxRecordSize));
+  ASSIGN_OR_RETURN(const size_t read_size, file->read_at(location.offset, buffer.get_span()));
+  Payload record = std::move(buffer).to_payload();
+  ASSIGN_OR_RETURN(const RecordLocation stored_location,
+                   decode_record_header(location.segment_id, location.offset,
+                                        record.get_bytes().substr(0, read_size)));
+  if (read_size < size || stored_location != location) {
+    return make_error(ErrorCode::kCorruptData,
+                      "the record at offset {} is truncated or differs from its index entry",
+                      location.offset);
+  }
+  return record;
+}
+
+}  // namespace larkspur::storage

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "core/file.hpp"
+#include "storage/record_format.hpp"
+
+namespace larkspur::storage {
+
+// The most record bytes that are written between two syncs, and so the most that a crash can tear.
+inline constexpr size_t kMaxBatchSize = 8 * kMiB;
+static_assert(kMaxBatchSize >= kMaxRecordSize);
+
+// Makes the writes to a segment durable. Tests substitute one that injects faults.
+using SyncFunction = std::function<Result<>(const File&)>;
+
+// Calls fdatasync.
+Result<> sync_file_data(const File& file);
+
+struct NewChunk {
+  ChunkAddress address;
+  StoredChunk chunk;
+
+  RecordLocation get_location(SegmentId segment_id, uint64_t offset) const;
+  size_t get_record_size() const { return get_location({}, 0).get_record_size(); }
+};
+
+// Appends to one new segment file.
+class SegmentWriter {
+ public:
+  SegmentWriter(SegmentId id, File file, SyncFunction sync)
+      : id_(id), file_(std::move(file)), sync_(std::move(sync)) {}
+
+  // Returns once the records are durable. After an error, call only truncate().
+  Result<std::vector<RecordLocation>> append_chunks(const std::vector<const NewChunk*>& chunks);
+  Result<> truncate(uint64_t size);
+
+  SegmentId get_id() const { return id_; }
+  uint64_t get_size() const { return size_; }
+
+ private:
+  SegmentId id_;
+  File file_;
+  SyncFunction sync_;
+  uint64_t size_ = 0;
+};
+
+// Blocking, thread-safe access to the segment files of one directory.
+class SegmentDirectory {
+ public:
+  using RecordVisitor = std::function<Result<>(const RecordLocation&)>;
+
+  SegmentDirectory(std::filesystem::path path, SyncFunction sync)
+      : path_(std::move(path)), sync_(std::move(sync)) {}
+
+  // Returns the size of each segment.
+  Result<std::map<SegmentId, uint64_t>> list_segments() const;
+  Result<SegmentWriter> create_segment() const;
+  // Deletes the segment file if all of it is a hole.
+  Result<> remove_if_empty(SegmentId id) const;
+
+  // Both return kCorruptData unless `location` holds the intact record that it describes.
+  Result<StoredChunk> read_chunk(const RecordLocation& location) const;
+  Result<std::string> read_proof(const RecordLocation& location) const;
+
+  // Syncs the segment, then visits each record from `offset` on whose header is intact.
+  Result<> scan_segment(SegmentId id, uint64_t offset, const RecordVisitor& visit) const;
+
+  // Durably replaces the record by a hole. Does nothing unless its header confirms `location`, so
+  // a damaged index cannot destroy another record.
+  Result<> erase_record(const RecordLocation& location) const;
+
+  // Writes, syncs and erases one block. Returns kInvalidDataDirectory if holes are unsupported.
+  Result<> probe_disk() const;
+
+ private:
+  std::filesystem::path get_segment_path(SegmentId id) const;
+  // Returns the first `size` bytes of the record, after verifying its header.
+  Result<Payload> read_record(const RecordLocation& location, size_t size) const;
+
+  std::filesystem::path path_;
+  SyncFunction sync_;
+};
+
+}  // namespace larkspur::storage

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <list>
+#include <memory>
+
+#include "core/condition.hpp"
+#include "core/event_loop.hpp"
+#include "core/task_scope.hpp"
+#include "protocol/chunk_store.hpp"
+#include "storage/bounded_offloader.hpp"
+#include "storage/store_options.hpp"
+
+namespace larkspur {
+namespace storage {
+class BlockingStore;
+}
+
+// The ChunkStore of a real node: append-only segment files and an index, as docs/storage.md
+// describes them. Concurrent puts share one sync. It must outlive its callers' Tasks.
+class SegmentStore final : public ChunkStore {
+ public:
+  // Recovers from a crash, and blocks while it does so.
+  static Result<std::unique_ptr<SegmentStore>> open(EventLoop& loop, SegmentStoreOptions options);
+  SegmentStore(EventLoop& loop, std::unique_ptr<storage::BlockingStore> store);
+
+  Task<Result<>> put_chunk(ChunkAddress address, StoredChunk chunk) override;
+  Task<Result<StoredChunk>> get_chunk(ChunkAddress address) override;
+  Task<Result<std::string>> get_proof(ChunkAddress address) override;
+  Task<Result<>> remove_chunk(ChunkAddress address) override;
+  Task<Result<std::vector<ChunkEntry>>> list_chunks(AddressRange range,
+                                                    std::optional<ChunkAddress> after,
+                                                    size_t limit) override;
+  Task<Result<std::vector<RangeSummary>>> summarize_ranges(
+      std::vector<AddressRange> ranges) override;
+  Task<Result<>> probe_disk() override;
+  StoreUsage get_usage() const override;
+
+ private:
+  struct PendingPut;
+
+  Task<> commit_batches();
+  Task<> commit_next_batch();
+  Task<> refresh_capacity_periodically();
+
+  EventLoop& loop_;
+  // Shared with offloaded work, which may outlive this object.
+  std::shared_ptr<storage::BlockingStore> store_;
+  storage::BoundedOffloader readers_;
+  // One slot: writers exclude each other, so a second one would only occupy a thread.
+  storage::BoundedOffloader writer_;
+  std::list<std::shared_ptr<PendingPut>> pending_puts_;
+  Condition put_queued_;
+  TaskScope tasks_;
+};
+
+}  // namespace larkspur

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <filesystem>
+
+#include "storage/segment_directory.hpp"
+
+namespace larkspur {
+
+struct SegmentStoreOptions {
+  // Created if it is missing.
+  std::filesystem::path directory;
+  // A put that would raise the sum of the payload sizes above this fails with kDiskFull.
+  uint64_t capacity_bytes = 0;
+  // So does a put that would leave the file system with less free space than this.
+  uint64_t min_free_bytes = 0;
+  // A segment that has reached this size gets no further records.
+  uint64_t segment_size = kGiB;
+  storage::SyncFunction sync_segment = storage::sync_file_data;
+};
+
+}  // namespace larkspur
