@@ -16,6 +16,13 @@ Payload Payload::make_size_only(std::string_view bytes, size_t size) {
   return payload;
 }
 
+Payload Payload::attach_resource(std::shared_ptr<const void> resource) const {
+  using Owners = std::pair<std::shared_ptr<const void>, std::shared_ptr<const void>>;
+  Payload payload = *this;
+  payload.owner_ = std::make_shared<Owners>(std::move(resource), owner_);
+  return payload;
+}
+
 PayloadBuffer::PayloadBuffer(size_t size) : data_(new char[size]), size_(size) {}
 
 Payload PayloadBuffer::to_payload() && {

@@ -19,6 +19,9 @@ class Payload {
   // in buffer pools and on disks.
   static Payload make_size_only(std::string_view bytes, size_t size);
 
+  // Returns a copy that also keeps `resource`, such as a pool permit, alive.
+  Payload attach_resource(std::shared_ptr<const void> resource) const;
+
   std::string_view get_bytes() const { return bytes_; }
   // Returns the size for accounting. It exceeds get_bytes().size() only in simulations.
   size_t get_size() const { return size_; }

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "core/task.hpp"
 #include "protocol/placement.hpp"
 
 namespace larkspur {
@@ -33,6 +34,10 @@ class Membership {
   // Ranks the table and the own record with rank_nodes.
   virtual std::vector<RecordPtr> rank_nearest(Position target, size_t count,
                                               PositionSet set) const = 0;
+  // Looks up `target` in the network, as GroupFinder::find_nearest does. The result includes this
+  // node if it ranks. It works in every state.
+  virtual Task<Result<std::vector<RecordPtr>>> find_nearest(Position target, size_t count,
+                                                            PositionSet set) = 0;
   // Returns null unless the node is in the table.
   virtual RecordPtr find_peer(const NodeId& id) const = 0;
   // Returns the table, without the own record, in a deterministic order.

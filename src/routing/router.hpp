@@ -43,6 +43,8 @@ class Router final : public Membership {
   bool has_complete_view() const override;
   std::vector<RecordPtr> rank_nearest(Position target, size_t count,
                                       PositionSet set) const override;
+  Task<Result<std::vector<RecordPtr>>> find_nearest(Position target, size_t count,
+                                                    PositionSet set) override;
   RecordPtr find_peer(const NodeId& id) const override;
   std::vector<RecordPtr> list_peers() const override;
   void set_co_holders(std::vector<NodeId> ids) override;
@@ -55,10 +57,6 @@ class Router final : public Membership {
   void set_advertised_endpoint(std::optional<Endpoint> endpoint);
   // Repeats the self-check now.
   void recheck_reachability();
-
-  // Looks up `target` in the network, as GroupFinder::find_nearest does. The result includes this
-  // node if it ranks. It works in every state.
-  Task<Result<std::vector<RecordPtr>>> find_nearest(Position target, size_t count, PositionSet set);
 
   RoutingStatistics get_statistics() const;
 
