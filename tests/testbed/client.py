@@ -1,0 +1,170 @@
+"""Drives one client: its uploads in order, or its reads in order."""
+
+import shutil
+import threading
+from collections.abc import Callable, Iterable
+from pathlib import Path
+from typing import Any
+
+from testbed import content
+from testbed.administration import observe_report, run_until_success
+from testbed.command import ObservedCommand
+from testbed.context import HostContext
+from testbed.plan import ClientPlan, Read, Upload
+from testbed.product import TEMPORARY_FAILURE_STATUS, ClientCommands, Command
+from testbed.system import run_program
+
+RERUN_DELAY_S = 2
+
+
+class Client:
+    def __init__(self, context: HostContext, plan: ClientPlan) -> None:
+        self.plan = plan
+        self._context = context
+        self._recorder = context.recorder
+        self._directory = context.paths.work / "clients" / plan.name
+        self._commands = ClientCommands(
+            context.paths.programs, self._directory / "home", plan.address
+        )
+        self._running_command: ObservedCommand | None = None
+        self._home_lost = threading.Event()
+        context.set_link(plan.address, plan.link)
+
+    def set_up(self) -> str:
+        """Creates the funded home and the input files, and returns the account."""
+        self._directory.mkdir(parents=True)
+        command = self._commands.init(self._context.paths.network_file)
+        account = str(run_until_success(self._recorder, command)["account"])
+        if self.plan.balance:
+            ledger = self._context.paths.ledger_commands
+            deposit = ledger.deposit(account, self.plan.balance, reference=self.plan.name)
+            run_until_success(self._recorder, deposit)
+        self._recorder.record_event(
+            "account", client=self.plan.name, account=account, deposit=self.plan.balance
+        )
+        if self.plan.uploads:
+            key = run_until_success(self._recorder, self._commands.export_key())["recovery_key"]
+            (self._directory / "recovery-key").write_text(key)
+        if self.plan.cold:
+            shutil.copytree(self._commands.home, self._directory / "cold-home")
+        for upload in self.plan.uploads:
+            self._prepare_upload(upload)
+        return account
+
+    def run_workload(self, uploads: dict[str, Upload], is_expired: Callable[[], bool]) -> None:
+        for upload in self.plan.uploads:
+            if self._recorder.wait_until(self.plan.start_s):
+                self._save_upload(upload, is_expired)
+        for read in self.plan.reads:
+            self._recorder.wait_until(read.at_s)
+            link = self._context.saved_links.get(read.upload)
+            if link and not is_expired():
+                self._read_upload(uploads[read.upload], link, read, is_expired)
+            else:
+                reason = "run_ended" if link else "not_saved"
+                self._recorder.record_event(
+                    "read_skipped", client=self.plan.name, upload=read.upload, reason=reason
+                )
+
+    def crash(self, lose_home: bool) -> dict[str, Any]:
+        command = self._running_command
+        if command:
+            if lose_home:
+                self._home_lost.set()
+            command.crash()
+        return {"was_running": command is not None}
+
+    def report_wallet(self) -> None:
+        for report in ("balance", "history"):
+            observation = observe_report(self._recorder, self._commands.wallet(report))
+            self._record_command(f"wallet_{report}", observation)
+
+    def _prepare_upload(self, upload: Upload) -> None:
+        if upload.stream:
+            sha256 = content.hash_range(upload.content_key, 0, upload.size)
+        else:
+            content.write_upload(upload, self._directory / upload.name)
+            sha256 = content.hash_path(self._directory / upload.name)
+        self._recorder.record_event("input", upload=upload.name, bytes=upload.size, sha256=sha256)
+
+    def _save_upload(self, upload: Upload, is_expired: Callable[[], bool]) -> None:
+        source = None if upload.stream else self._directory / upload.name
+        # Without a shaper, the client's own rate limit stands in for its uplink.
+        rate = None if self._context.shaper else round(self.plan.link.up_mbit * 1e6 / 8)
+        for attempt in range(self.plan.attempt_count):
+            stdin = () if source else content.generate_bytes(upload.content_key, 0, upload.size)
+            observation = self._run_command(self._commands.put(source, rate), is_expired, stdin)
+            self._record_command("put", observation, upload=upload.name, attempt=attempt)
+            if observation["exit_status"] == 0:
+                self._context.saved_links[upload.name] = observation["stdout"]["link"]
+                self._report_receipts(upload)
+                break
+            is_temporary = observation["exit_status"] == TEMPORARY_FAILURE_STATUS
+            if not (is_temporary or observation["killed_by"] == "crash"):
+                break
+            if not self._recorder.wait_until(self._recorder.get_elapsed_s() + RERUN_DELAY_S):
+                break
+            self._recover_lost_home()
+        if source:
+            _remove_path(source)
+
+    def _recover_lost_home(self) -> None:
+        if self._home_lost.is_set():
+            self._home_lost.clear()
+            shutil.rmtree(self._commands.home)
+            key_file = self._directory / "recovery-key"
+            command = self._commands.init(self._context.paths.network_file, key_file)
+            self._record_command("recover", observe_report(self._recorder, command))
+
+    def _report_receipts(self, upload: Upload) -> None:
+        command = self._commands.receipts(self._context.saved_links[upload.name])
+        observation = observe_report(self._recorder, command)
+        if observation["exit_status"] == 0:
+            chunks = observation["stdout"]["chunks"]
+            observation["chunk_count"] = len(chunks)
+            observation["price_sum"] = sum(chunk["price"] for chunk in chunks)
+            chunks[:] = [c for c in chunks if self._context.is_sampled_address(c["address"])]
+        self._record_command("receipts", observation, upload=upload.name)
+
+    def _read_upload(
+        self, upload: Upload, link: str, read: Read, is_expired: Callable[[], bool]
+    ) -> None:
+        if self.plan.cold:
+            shutil.rmtree(self._commands.home)
+            shutil.copytree(self._directory / "cold-home", self._commands.home)
+        if read.length is None and not upload.stream:
+            output_path = self._directory / "output" / upload.name
+            output_path.parent.mkdir()
+            observation = self._run_command(self._commands.get(link, output_path), is_expired)
+            sha256 = content.hash_path(output_path) if output_path.exists() else None
+            self._record_command("get", observation, upload=upload.name, output_sha256=sha256)
+            _remove_path(output_path.parent)
+            return
+        observation = self._run_command(self._commands.cat(link, read), is_expired)
+        # Hashing as many bytes as were written also checks the output of a read that failed.
+        length = min(observation["output_bytes"], upload.size - read.offset)
+        self._record_command(
+            "cat",
+            observation,
+            upload=upload.name,
+            offset=read.offset,
+            length=upload.size if read.length is None else read.length,
+            expected_sha256=content.hash_range(upload.content_key, read.offset, length),
+        )
+
+    def _run_command(
+        self, command: Command, is_expired: Callable[[], bool], stdin: Iterable[bytes] = ()
+    ) -> dict[str, Any]:
+        self._running_command = ObservedCommand(command, stdin)
+        observation = self._running_command.run(is_expired)
+        self._running_command = None
+        return observation
+
+    def _record_command(self, operation: str, observation: dict[str, Any], **fields: Any) -> None:
+        self._recorder.record_event(
+            "command", client=self.plan.name, operation=operation, **fields, **observation
+        )
+
+
+def _remove_path(path: Path) -> None:
+    run_program("rm", "--recursive", "--", path)

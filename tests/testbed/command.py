@@ -1,0 +1,100 @@
+"""Runs one short-lived product command, and observes it from outside."""
+
+import contextlib
+import hashlib
+import json
+import os
+import subprocess
+import threading
+import time
+from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor, wait
+from typing import IO, Any
+
+from testbed.product import Command
+from testbed.system import read_process_usage
+
+POLL_INTERVAL_S = 0.2
+STDERR_TAIL_LINE_COUNT = 10
+
+
+class ObservedCommand:
+    def __init__(self, command: Command, stdin: Iterable[bytes] = ()) -> None:
+        """Stdout is parsed if the command has `--json`, and hashed otherwise."""
+        self._command = command
+        self._stdin = stdin
+        self._crash_requested = threading.Event()
+        self._started = time.time()
+
+    def crash(self) -> None:
+        self._crash_requested.set()
+
+    def run(self, is_expired: Callable[[], bool]) -> dict[str, Any]:
+        """Returns the fields of a `command` event. Kills the process once `is_expired()`."""
+        pipe = subprocess.PIPE
+        with (
+            subprocess.Popen(self._command, stdin=pipe, stdout=pipe, stderr=pipe) as process,
+            ThreadPoolExecutor() as pool,
+        ):
+            assert process.stdin and process.stdout and process.stderr
+            writer = pool.submit(self._write_stdin, process.stdin)
+            stdout = pool.submit(self._read_stdout, process.stdout)
+            stderr = pool.submit(self._read_stderr, process.stderr)
+            waiter = pool.submit(self._wait_for_exit, process.pid)
+            observation: dict[str, Any] = {"killed_by": None}
+            while not waiter.done():
+                for name, value in read_process_usage(process.pid).items():
+                    observation[name] = max(value, observation.get(name, 0))
+                if self._crash_requested.is_set() or is_expired():
+                    reason = "crash" if self._crash_requested.is_set() else "timeout"
+                    observation["killed_by"] = reason
+                    process.kill()
+                wait([waiter], timeout=POLL_INTERVAL_S)
+            writer.result()
+            observation |= stdout.result() | stderr.result()
+            return {
+                "arguments": self._command[1:],
+                "started": round(self._started, 3),
+                "elapsed_s": waiter.result(),
+                "exit_status": process.wait(),
+                **observation,
+            }
+
+    def _get_elapsed_s(self) -> float:
+        return round(time.time() - self._started, 3)
+
+    def _wait_for_exit(self, pid: int) -> float:
+        # WNOWAIT leaves the exit status to Popen, whose kill() may already have collected it.
+        with contextlib.suppress(ChildProcessError):
+            os.waitid(os.P_PID, pid, os.WEXITED | os.WNOWAIT)
+        return self._get_elapsed_s()
+
+    def _write_stdin(self, pipe: IO[bytes]) -> None:
+        with contextlib.suppress(BrokenPipeError), pipe:
+            pipe.writelines(self._stdin)
+
+    def _read_stdout(self, pipe: IO[bytes]) -> dict[str, Any]:
+        if "--json" in self._command:
+            text = pipe.read().decode(errors="replace")
+            try:
+                return {"stdout": json.loads(text)}
+            except json.JSONDecodeError:
+                return {"stdout": None, "stdout_text": text}
+        digest, length, first_byte_s = hashlib.sha256(), 0, None
+        while block := os.read(pipe.fileno(), 1 << 20):
+            first_byte_s = first_byte_s or self._get_elapsed_s()
+            length += len(block)
+            digest.update(block)
+        return {
+            "output_sha256": digest.hexdigest(),
+            "output_bytes": length,
+            "first_byte_s": first_byte_s,
+        }
+
+    def _read_stderr(self, pipe: IO[bytes]) -> dict[str, Any]:
+        times: list[float] = []
+        tail: list[str] = []
+        for line in pipe:
+            times.append(self._get_elapsed_s())
+            tail = [*tail, line.decode(errors="replace").rstrip()][-STDERR_TAIL_LINE_COUNT:]
+        return {"stderr_times_s": times, "stderr_tail": tail}

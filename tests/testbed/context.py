@@ -1,0 +1,48 @@
+"""What the parts of one host's runner share."""
+
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from testbed.firewall import Firewall
+from testbed.plan import Link, Plan
+from testbed.product import NETWORK_FILE_NAME, LedgerCommands
+from testbed.recorder import Recorder
+from testbed.shaper import Shaper
+
+
+@dataclass(frozen=True)
+class Paths:
+    programs: Path
+    tools: Path
+    work: Path
+    output: Path
+
+    @property
+    def ledger_directory(self) -> Path:
+        return self.work / "data" / "ledger"
+
+    @property
+    def network_file(self) -> Path:
+        return self.ledger_directory / NETWORK_FILE_NAME
+
+    @property
+    def ledger_commands(self) -> LedgerCommands:
+        return LedgerCommands(self.programs, self.ledger_directory)
+
+
+@dataclass(frozen=True)
+class HostContext:
+    plan: Plan
+    paths: Paths
+    recorder: Recorder
+    firewall: Firewall
+    shaper: Shaper | None
+    saved_links: dict[str, str] = field(default_factory=dict)
+    """The link of each saved upload, by the upload's name."""
+
+    def set_link(self, address: str, link: Link) -> None:
+        if self.shaper:
+            self.shaper.set_link(address, link)
+
+    def is_sampled_address(self, address: str) -> bool:
+        return int(address[:8], 16) < self.plan.scenario.sampling.address_fraction * 2**32

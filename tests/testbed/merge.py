@@ -1,0 +1,69 @@
+"""Combines the hosts' outputs into the run directory that the checker reads."""
+
+import json
+import lzma
+import shutil
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+from testbed.host import EVENT_FILE_NAME
+from testbed.plan import Plan
+from testbed.product import LEDGER_DATABASE_NAME, NETWORK_FILE_NAME
+
+FORMAT_VERSION = 1
+
+Event = dict[str, Any]
+
+
+def merge_outputs(plan: Plan, host_outputs: Sequence[Path], run_directory: Path) -> list[str]:
+    """`host_outputs` are in the order of the hosts. Returns why the run is invalid, if it is."""
+    run_directory.mkdir(parents=True, exist_ok=True)
+    events = [
+        event | {"host": index}
+        for index, directory in enumerate(host_outputs)
+        for event in _read_events(directory)
+    ]
+    events.sort(key=lambda event: float(event["t"]))
+    invalid_reasons = _list_invalid_reasons(plan, events)
+    start_time = min((e["start_time"] for e in events if e["kind"] == "host_ready"), default=0)
+    with (run_directory / EVENT_FILE_NAME).open("w") as file:
+        for event in events:
+            times = {k: round(event[k] - start_time, 3) for k in ("t", "started") if k in event}
+            print(json.dumps(event | times), file=file)
+    for name in (NETWORK_FILE_NAME, LEDGER_DATABASE_NAME):
+        if (path := host_outputs[plan.ledger.host] / name).exists():
+            shutil.copy(path, run_directory)
+    (run_directory / "plan.json").write_text(plan.format_json())
+    summary = {
+        "version": FORMAT_VERSION,
+        "start_time": start_time,
+        "valid": not invalid_reasons,
+        "invalid_reasons": invalid_reasons,
+    }
+    (run_directory / "run.json").write_text(json.dumps(summary, indent=2))
+    return invalid_reasons
+
+
+def _read_events(directory: Path) -> list[Event]:
+    """A host that did not finish has left an uncompressed log, whose last line may be partial."""
+    path = directory / EVENT_FILE_NAME
+    compressed_path = path.with_suffix(".jsonl.xz")
+    if compressed_path.exists():
+        content = lzma.decompress(compressed_path.read_bytes())
+    else:
+        content = path.read_bytes() if path.exists() else b""
+    return [json.loads(line) for line in content.split(b"\n")[:-1]]
+
+
+def _list_invalid_reasons(plan: Plan, events: Sequence[Event]) -> list[str]:
+    reasons = [f"host {e['host']}: {e['reason']}" for e in events if e["kind"] == "invalid"]
+    finished_hosts = {event["host"] for event in events if event["kind"] == "host_finished"}
+    if unfinished_hosts := set(range(max(1, len(plan.hosts)))) - finished_hosts:
+        reasons.append(f"hosts {sorted(unfinished_hosts)} did not finish")
+    ready_events = [event for event in events if event["kind"] == "host_ready"]
+    if {event["plan_sha256"] for event in ready_events} - {plan.compute_digest()}:
+        reasons.append("a host ran another plan: the scenario or the arguments differ")
+    if len({event["start_time"] for event in ready_events}) > 1:
+        reasons.append("the hosts' start times differ")
+    return reasons

@@ -1,0 +1,121 @@
+"""The plan: every process and action of a run, with all random choices made."""
+
+import hashlib
+import json
+from dataclasses import asdict, dataclass
+from typing import Any
+
+from testbed.scenario import Behavior, Reachability, Scenario
+
+LEDGER = "ledger"
+NETWORK = "network"
+
+
+@dataclass(frozen=True)
+class Link:
+    up_mbit: float
+    down_mbit: float
+    latency_ms: float
+    jitter_ms: float
+    loss_percent: float
+    queue_ms: float
+
+
+@dataclass(frozen=True)
+class Endpoint:
+    address: str
+    port: int
+
+    def __str__(self) -> str:
+        return f"{self.address}:{self.port}"
+
+
+@dataclass(frozen=True)
+class LedgerPlan:
+    host: int
+    listen: Endpoint
+    link: Link
+
+
+@dataclass(frozen=True)
+class NodePlan:
+    name: str
+    class_name: str
+    host: int
+    listen: Endpoint
+    advertise: Endpoint
+    status_port: int
+    reachability: Reachability
+    link: Link
+    capacity: int
+    behavior: Behavior | None
+    is_bootstrap: bool
+    start_s: float
+    records_peer_table: bool
+
+
+@dataclass(frozen=True)
+class Upload:
+    name: str
+    size: int
+    file_count: int
+    stream: bool
+    content_key: str
+
+
+@dataclass(frozen=True)
+class Read:
+    at_s: float
+    upload: str
+    offset: int = 0
+    length: int | None = None
+    """None reads the whole upload."""
+
+
+@dataclass(frozen=True)
+class ClientPlan:
+    name: str
+    class_name: str
+    host: int
+    address: str
+    link: Link
+    start_s: float = 0
+    balance: int = 0
+    attempt_count: int = 1
+    cold: bool = False
+    uploads: tuple[Upload, ...] = ()
+    reads: tuple[Read, ...] = ()
+
+
+@dataclass(frozen=True)
+class Action:
+    """A call of the method `operation`, with `arguments`, on the runner's object for `target`."""
+
+    at_s: float
+    target: str
+    operation: str
+    arguments: dict[str, Any]
+    fault_index: int | None = None
+
+
+@dataclass(frozen=True)
+class Plan:
+    scenario: Scenario
+    hosts: tuple[str, ...]
+    """Empty for a run on one machine, which has a shaper and an address for each process."""
+    ledger: LedgerPlan
+    nodes: tuple[NodePlan, ...]
+    clients: tuple[ClientPlan, ...]
+    verifiers: tuple[ClientPlan, ...]
+    actions: tuple[Action, ...]
+    omitted_fault_indexes: tuple[int, ...]
+
+    @property
+    def is_shaped(self) -> bool:
+        return not self.hosts
+
+    def compute_digest(self) -> str:
+        return hashlib.sha256(repr(self).encode()).hexdigest()
+
+    def format_json(self) -> str:
+        return json.dumps(asdict(self))

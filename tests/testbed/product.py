@@ -1,0 +1,103 @@
+"""All that the test bed knows about the product: command lines, and a few file names."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from testbed.plan import Endpoint, NodePlan, Read
+
+TEMPORARY_FAILURE_STATUS = 75
+NETWORK_FILE_NAME = "network.json"
+LEDGER_DATABASE_NAME = "ledger.sqlite"
+IDENTITY_FILE_PATTERNS = ("identity*", "*.key", "certificate*")
+SEGMENT_FILE_PATTERN = "**/*.segment"
+
+Command = list[str]
+
+
+def _build_command(*words: object) -> Command:
+    return [str(word) for word in words]
+
+
+@dataclass(frozen=True)
+class LedgerCommands:
+    programs: Path
+    directory: Path
+
+    def init(
+        self, endpoint: Endpoint, bootstrap: Sequence[Endpoint], parameters: Mapping[str, object]
+    ) -> Command:
+        words = [word for item in bootstrap for word in ("--bootstrap", item)]
+        for name, value in parameters.items():
+            words += ["--param", f"{name}={value}"]
+        return self._build("init", "--endpoint", endpoint, *words, "--test-network")
+
+    def serve(self, listen: Endpoint) -> Command:
+        database = f"sqlite:{self.directory / LEDGER_DATABASE_NAME}"
+        return self._build("serve", "--listen", listen, "--database", database)
+
+    def invite(self, use_count: int) -> Command:
+        return self._build("invite", "--uses", use_count, "--json")
+
+    def deposit(self, account: str, amount: int, reference: str) -> Command:
+        return self._build("deposit", account, amount, "--reference", reference, "--json")
+
+    def check(self) -> Command:
+        return self._build("check", "--json")
+
+    def _build(self, *words: object) -> Command:
+        return _build_command(self.programs / "larkspur-ledger", *words, "--dir", self.directory)
+
+
+@dataclass(frozen=True)
+class NodeCommands:
+    programs: Path
+    network_file: Path
+    invitation: str
+    payout_account: str
+
+    def serve(self, node: NodePlan, data_directory: Path) -> Command:
+        program = "larkspur-node-dishonest" if node.behavior else "larkspur-node"
+        return _build_command(
+            self.programs / program,
+            *("--data-dir", data_directory, "--network", self.network_file),
+            *("--listen", node.listen, "--advertise", node.advertise),
+            *("--status-listen", f"127.0.0.1:{node.status_port}", "--capacity", node.capacity),
+            *("--invite", self.invitation, "--payout-account", self.payout_account),
+            *(("--behavior", node.behavior) if node.behavior else ()),
+        )
+
+
+@dataclass(frozen=True)
+class ClientCommands:
+    programs: Path
+    home: Path
+    bind_address: str
+
+    def init(self, network_file: Path, recovery_key_file: Path | None = None) -> Command:
+        recovery = ("--recovery-key", recovery_key_file) if recovery_key_file else ()
+        return self._build("init", "--network", network_file, *recovery, "--json")
+
+    def export_key(self) -> Command:
+        return self._build("key", "export", "--json")
+
+    def put(self, source: Path | None, bytes_per_second: int | None) -> Command:
+        limit = ("--bwlimit", f"{bytes_per_second // 1024}K") if bytes_per_second else ()
+        return self._build("put", source or "-", *limit, "--json")
+
+    def get(self, link: str, output_path: Path) -> Command:
+        return self._build("get", link, output_path, "--json")
+
+    def cat(self, link: str, read: Read) -> Command:
+        bounds = () if read.length is None else ("--offset", read.offset, "--length", read.length)
+        return self._build("cat", link, *bounds)
+
+    def receipts(self, link: str) -> Command:
+        return self._build("receipts", link, "--json")
+
+    def wallet(self, report: str) -> Command:
+        return self._build("wallet", report, "--json")
+
+    def _build(self, *words: object) -> Command:
+        options = ("--home", self.home, "--bind-address", self.bind_address)
+        return _build_command(self.programs / "larkspur", *options, *words)

@@ -1,0 +1,149 @@
+"""Periodic observations of one host's processes: status, routing tables, stores and traffic."""
+
+import http.client
+import json
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+from testbed.context import HostContext
+from testbed.service import Node, Service
+from testbed.system import read_device_counters, read_process_usage
+
+HTTP_TIMEOUT_S = 3
+REQUEST_CONCURRENCY = 8
+WATCH_INTERVAL_S = 0.25
+STATUS_KEYS = (
+    "node_id",
+    "state",
+    "state_reason",
+    "positions",
+    "chunk_count",
+    "stored_bytes",
+    "repair_backlog_bytes",
+)
+REQUEST_ERRORS = (OSError, http.client.HTTPException, ValueError)
+
+
+class Sampler:
+    """Records only changes, so that thousands of nodes and samples fit in a small log."""
+
+    def __init__(self, context: HostContext, services: Sequence[Service]) -> None:
+        self._context = context
+        self._recorder = context.recorder
+        self._services = services
+        self._nodes = [service for service in services if isinstance(service, Node)]
+        self._undialable_endpoints = {
+            str(endpoint)
+            for node in context.plan.nodes
+            if node.reachability != "dialable"
+            for endpoint in (node.listen, node.advertise)
+        }
+        self._statuses: dict[str, dict[str, Any]] = {service.name: {} for service in services}
+        self._peers: dict[str, set[tuple[str, str]]] = {node.name: set() for node in self._nodes}
+        self._chunks: dict[str, set[str]] = {node.name: set() for node in self._nodes}
+
+    def watch_processes(self) -> None:
+        """Records unplanned exits, and each start's identity and store before repair alters it."""
+        observed_starts = {node.name: 0 for node in self._nodes}
+        while not self._recorder.stopping.wait(WATCH_INTERVAL_S):
+            for service in self._services:
+                service.detect_unplanned_exit()
+            for node in self._nodes:
+                start_count = node.start_count
+                if observed_starts[node.name] != start_count and self._record_start(node):
+                    observed_starts[node.name] = start_count
+
+    def sample_status(self) -> None:
+        with ThreadPoolExecutor(REQUEST_CONCURRENCY) as pool:
+            samples = list(pool.map(_read_status, self._services))
+        changes = {}
+        for service, sample in zip(self._services, samples, strict=True):
+            status = self._statuses[service.name]
+            if change := {k: v for k, v in sample.items() if k not in status or status[k] != v}:
+                changes[service.name] = change
+                status.update(change)
+        self._recorder.record_event("status", changes=changes)
+        traffic: dict[str, Any] = {"devices": read_device_counters()}
+        if shaper := self._context.shaper:
+            traffic |= shaper.read_counters()
+            traffic["shaper_cpu_s"] = read_process_usage(shaper.process.pid)["cpu_s"]
+            traffic["unbound_dial_count"] = self._context.firewall.count_unbound_dials()
+        self._recorder.record_event("traffic", **traffic)
+
+    def sample_inventories(self) -> None:
+        nodes = [node for node in self._nodes if _can_answer(node)]
+        with ThreadPoolExecutor(REQUEST_CONCURRENCY) as pool:
+            inventories = pool.map(self._read_inventory, nodes)
+            by_name = {node.name: item for node, item in zip(nodes, inventories, strict=True)}
+        self._recorder.record_event("inventory", nodes=by_name)
+
+    def _record_start(self, node: Node) -> bool:
+        try:
+            node_id = _can_answer(node) and _fetch_json(node, "/status")["node_id"]
+            if not node_id:
+                return False
+            addresses = self._list_chunks(node)
+        except REQUEST_ERRORS:
+            return False
+        self._recorder.record_event(
+            "node_started", target=node.name, node_id=node_id, chunks=sorted(addresses)
+        )
+        return True
+
+    def _read_inventory(self, node: Node) -> dict[str, Any]:
+        try:
+            peers = {(p["node_id"], p["endpoint"]) for p in _fetch_json(node, "/peers")["peers"]}
+            chunks = self._list_chunks(node)
+        except REQUEST_ERRORS as error:
+            return {"error": str(error)}
+        inventory: dict[str, Any] = {
+            "undialable_peers": sorted({e for _, e in peers} & self._undialable_endpoints),
+            "chunks_added": sorted(chunks - self._chunks[node.name]),
+            "chunks_removed": sorted(self._chunks[node.name] - chunks),
+        }
+        self._chunks[node.name] = chunks
+        if node.plan.records_peer_table:
+            inventory["peers_added"] = sorted(peers - self._peers[node.name])
+            inventory["peers_removed"] = sorted(self._peers[node.name] - peers)
+            self._peers[node.name] = peers
+        return {"peer_count": len(peers)} | {
+            key: items for key, items in inventory.items() if items
+        }
+
+    def _list_chunks(self, node: Node) -> set[str]:
+        addresses: set[str] = set()
+        query = ""
+        while page := _fetch_json(node, f"/chunks{query}")["addresses"]:
+            addresses.update(filter(self._context.is_sampled_address, page))
+            if not self._context.is_sampled_address(page[-1]):
+                break
+            query = f"?after={page[-1]}"
+        return addresses
+
+
+def _can_answer(service: Service) -> bool:
+    return service.is_running and not service.is_paused
+
+
+def _read_status(service: Service) -> dict[str, Any]:
+    sample: dict[str, Any] = {"running": service.is_running, **service.read_usage(), "error": None}
+    if isinstance(service, Node) and _can_answer(service):
+        try:
+            status = _fetch_json(service, "/status")
+            sample |= {key: status.get(key) for key in STATUS_KEYS}
+        except REQUEST_ERRORS as error:
+            sample["error"] = str(error)
+    return sample
+
+
+def _fetch_json(node: Node, path: str) -> Any:
+    connection = http.client.HTTPConnection("127.0.0.1", node.plan.status_port, HTTP_TIMEOUT_S)
+    try:
+        connection.request("GET", path)
+        response = connection.getresponse()
+        if response.status != http.HTTPStatus.OK:
+            raise http.client.HTTPException(f"GET {path}: status {response.status}")
+        return json.load(response)
+    finally:
+        connection.close()

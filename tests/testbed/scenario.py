@@ -1,0 +1,209 @@
+"""The scenario file. docs/testbed.md describes each key."""
+
+import tomllib
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, Literal
+
+from testbed.errors import ScenarioError
+from testbed.schema import Interval, Size, parse_dataclass
+
+Reachability = Literal["dialable", "drop", "reject", "nat", "wrong-address"]
+Direction = Literal["both", "inbound", "outbound"]
+Behavior = Literal[
+    "wrong-bytes",
+    "receipt-without-storing",
+    "extreme-quotes",
+    "withheld-quotes",
+    "false-neighbors",
+    "endless-busy",
+    "trickled-bytes",
+    "silence",
+]
+FaultKind = Literal[
+    "kill",
+    "terminate",
+    "pause",
+    "power-loss",
+    "partition",
+    "change-address",
+    "change-link",
+    "change-reachability",
+    "disk-full",
+    "disk-slow",
+    "disk-failing",
+    "corrupt-replicas",
+    "clock-skew",
+    "client-crash",
+    "ledger-crash",
+]
+
+ZERO = Interval(0, 0)
+DEFAULT_CAPACITY = Size(100 << 30)
+DEFAULT_NODE_START_S = Interval(0, 10)
+DEFAULT_RANGE_SIZE = Size(1 << 20)
+DEFAULT_CLOCK_OFFSET_S = Interval(-7200, 7200)
+
+
+@dataclass(frozen=True)
+class NetworkSettings:
+    mtu: int = 9000
+    congestion_control: str = "bbr"
+    shaper_thread_count: int = 8
+    nat_timeout_s: int = 120
+    undialable_fraction: float = 1 / 3
+    bootstrap_count: int = 3
+    ledger_link: str = "datacenter"
+
+
+@dataclass(frozen=True)
+class Sampling:
+    status_interval_s: float = 5
+    inventory_interval_s: float = 15
+    peer_table_fraction: float = 1
+    address_fraction: float = 1
+    copy_ledger: bool = True
+
+
+@dataclass(frozen=True)
+class FinalReads:
+    link: str = "client-1000"
+    concurrency: int = 4
+    timeout_s: float = 120
+    max_upload_count: int | None = None
+
+
+@dataclass(frozen=True)
+class LinkClass:
+    up_mbit: Interval
+    down_mbit: Interval
+    latency_ms: Interval
+    jitter_ms: Interval = ZERO
+    loss_percent: Interval = ZERO
+    queue_ms: float = 100
+
+
+@dataclass(frozen=True)
+class NodeClass:
+    name: str
+    count: int
+    links: tuple[str, ...]
+    capacity: Size = DEFAULT_CAPACITY
+    start_s: Interval = DEFAULT_NODE_START_S
+    behavior: Behavior | None = None
+
+
+@dataclass(frozen=True)
+class ClientClass:
+    name: str
+    count: int
+    link: str
+    start_s: Interval
+    size: Size
+    upload_count: int = 1
+    file_count: int = 1
+    stream: bool = False
+    attempt_count: int = 5
+    balance: int = 10**15
+
+    def __post_init__(self) -> None:
+        if self.file_count < 1 or (self.stream and self.file_count > 1):
+            raise ValueError("file_count must be at least 1, and exactly 1 with stream")
+
+
+@dataclass(frozen=True)
+class ReaderClass:
+    name: str
+    count: int
+    link: str
+    source: str
+    start_s: float
+    end_s: float
+    mean_interval_s: float
+    zipf_exponent: float = 1
+    range_fraction: float = 0.8
+    range_size: Size = DEFAULT_RANGE_SIZE
+    cold: bool = False
+
+    def __post_init__(self) -> None:
+        if self.mean_interval_s == 0:
+            raise ValueError("mean_interval_s must be positive")
+
+
+@dataclass(frozen=True)
+class Fault:
+    kind: FaultKind
+    at_s: float
+    spread_s: float = 0
+    duration_s: float | None = None
+    count: int = 1
+    fraction: float | None = None
+    target_class: str | None = None
+    include_bootstrap: bool = False
+    include_undialable: bool = False
+    whole_hosts: bool = False
+    disk: Literal["intact", "old", "empty", "empty-store"] = "intact"
+    backup_age_s: float = 60
+    stall_s: float = 2
+    direction: Direction = "both"
+    link: str | None = None
+    reachability: Literal["dialable", "drop", "reject", "nat"] = "drop"
+    delay_ms: int = 500
+    fail_reads: bool = False
+    corruption_count: int = 3
+    offset_s: Interval = DEFAULT_CLOCK_OFFSET_S
+    lose_home: bool = False
+
+    def __post_init__(self) -> None:
+        if self.kind == "change-link" and self.link is None:
+            raise ValueError("kind 'change-link' needs link")
+        if self.disk == "old" and self.backup_age_s >= self.at_s:
+            raise ValueError(f"backup_age_s {self.backup_age_s} must be less than at_s {self.at_s}")
+
+
+@dataclass(frozen=True)
+class Scenario:
+    version: Literal[1]
+    seed: int
+    duration_s: float
+    links: Mapping[str, LinkClass]
+    nodes: tuple[NodeClass, ...]
+    clients: tuple[ClientClass, ...] = ()
+    readers: tuple[ReaderClass, ...] = ()
+    faults: tuple[Fault, ...] = ()
+    parameters: Mapping[str, object] = field(default_factory=dict)
+    stop_when_idle: bool = False
+    network: NetworkSettings = NetworkSettings()
+    sampling: Sampling = Sampling()
+    final_reads: FinalReads = FinalReads()
+
+
+def load_scenario(path: Path, overrides: Sequence[str] = ()) -> Scenario:
+    """Reads `path` over the files in its `include` list. An override is a line of TOML."""
+    table = _read_table(path)
+    for override in overrides:
+        table = _merge_tables(table, _parse_toml(override, f"override {override!r}"))
+    return parse_dataclass(Scenario, table, path.stem)
+
+
+def _read_table(path: Path) -> dict[str, Any]:
+    table = _parse_toml(path.read_text(encoding="utf-8-sig"), str(path))
+    for name in reversed(table.pop("include", [])):
+        table = _merge_tables(_read_table(path.parent / name), table)
+    return table
+
+
+def _parse_toml(text: str, origin: str) -> dict[str, Any]:
+    try:
+        return tomllib.loads(text)
+    except tomllib.TOMLDecodeError as error:
+        raise ScenarioError(f"{origin}: {error}") from error
+
+
+def _merge_tables(base: dict[str, Any], update: dict[str, Any]) -> dict[str, Any]:
+    merged = dict(base)
+    for key, value in update.items():
+        is_nested = isinstance(value, dict) and isinstance(base.get(key), dict)
+        merged[key] = _merge_tables(base[key], value) if is_nested else value
+    return merged

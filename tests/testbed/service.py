@@ -1,0 +1,194 @@
+"""A long-running product process, and the operations that a plan applies to it."""
+
+import os
+import signal
+import subprocess
+import threading
+from collections.abc import Collection
+from dataclasses import replace
+from random import Random
+from typing import Any
+
+from testbed.context import HostContext
+from testbed.disk import Disk
+from testbed.plan import LEDGER, Endpoint, Link, NodePlan
+from testbed.product import Command, NodeCommands
+from testbed.scenario import Reachability
+from testbed.system import read_process_usage
+
+TERMINATION_TIMEOUT_S = 30
+LOG_TAIL_LENGTH = 2000
+
+
+class Service:
+    """One thread applies the operations; the dictionary that one returns is recorded."""
+
+    def __init__(self, context: HostContext, name: str, operations: Collection[str]) -> None:
+        """`operations` are those planned for it: a library is preloaded only if one needs it."""
+        work = context.paths.work
+        self.name = name
+        self.is_paused = False
+        self.start_count = 0
+        self._context = context
+        self._operations = operations
+        self._disk = Disk(work / "data" / name, work / "faults" / name, context.paths.tools)
+        self._clock_file = work / "faults" / name / "clock"
+        self._backup_directory = work / "faults" / name / "backup"
+        self._log_file = work / "logs" / f"{name}.log"
+        self._log_file.parent.mkdir(exist_ok=True)
+        self._process: subprocess.Popen[bytes] | None = None
+        self._lock = threading.RLock()
+        self.set_clock(0)
+
+    @property
+    def is_running(self) -> bool:
+        return self._process is not None
+
+    def build_command(self) -> Command:
+        raise NotImplementedError
+
+    def start(self) -> dict[str, Any]:
+        with self._log_file.open("ab") as log:
+            self._process = process = subprocess.Popen(
+                self.build_command(),
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                env=os.environ | self._get_fault_environment(),
+            )
+        self.is_paused = False
+        self.start_count += 1
+        return {"pid": process.pid}
+
+    def kill(self) -> dict[str, Any]:
+        return self._stop_process(signal.SIGKILL)
+
+    def terminate(self) -> dict[str, Any]:
+        return self._stop_process(signal.SIGTERM)
+
+    def pause(self) -> None:
+        self.is_paused = True
+        self._send_signal(signal.SIGSTOP)
+
+    def resume(self) -> None:
+        self._send_signal(signal.SIGCONT)
+        self.is_paused = False
+
+    def set_disk(self, **faults: Any) -> None:
+        self._disk.set_faults(**faults)
+
+    def set_clock(self, offset_s: int) -> None:
+        temporary_file = self._clock_file.with_suffix(".new")
+        temporary_file.write_text(f"{offset_s:+d}\n")
+        temporary_file.replace(self._clock_file)
+
+    def drop_unsynced_writes(self, keep_snapshot: bool) -> dict[str, Any]:
+        result: dict[str, Any] = {"reverted_write_count": self._disk.drop_unsynced_writes()}
+        return result | self.take_snapshot() if keep_snapshot else result
+
+    def take_snapshot(self) -> dict[str, Any]:
+        """Keeps the disk as a power loss left it, since repair soon hides what was lost."""
+        snapshot = f"snapshots/{self.name}-{self._context.recorder.get_elapsed_s():.0f}"
+        self._disk.copy_to(self._context.paths.work / snapshot)
+        return {"snapshot": snapshot}
+
+    def back_up_disk(self) -> None:
+        self.pause()
+        self._disk.copy_to(self._backup_directory)
+        self.resume()
+
+    def restore_disk(self) -> None:
+        self._disk.replace_with(self._backup_directory)
+
+    def wipe_disk(self, keep_identity: bool) -> None:
+        self._disk.wipe(keep_identity)
+
+    def corrupt_replicas(self, count: int, seed: int) -> dict[str, Any]:
+        return {"corruptions": self._disk.corrupt_segments(count, Random(seed))}
+
+    def read_usage(self) -> dict[str, float]:
+        process = self._process
+        return read_process_usage(process.pid) if process else {}
+
+    def detect_unplanned_exit(self) -> None:
+        with self._lock:
+            if self._process and (exit_status := self._process.poll()) is not None:
+                self._process = None
+                log_tail = self._log_file.read_text(errors="replace")[-LOG_TAIL_LENGTH:]
+                self._context.recorder.record_event(
+                    "unplanned_exit", target=self.name, exit_status=exit_status, log_tail=log_tail
+                )
+
+    def _send_signal(self, signal_number: int) -> None:
+        if process := self._process:
+            process.send_signal(signal_number)
+
+    def _stop_process(self, signal_number: int) -> dict[str, Any]:
+        with self._lock:
+            self.detect_unplanned_exit()
+            usage = self.read_usage()
+            process, self._process = self._process, None
+        if not process:
+            return {}
+        process.send_signal(signal_number)
+        try:
+            process.wait(TERMINATION_TIMEOUT_S)
+        except subprocess.TimeoutExpired:
+            process.kill()
+        return {"exit_status": process.wait(), **usage}
+
+    def _get_fault_environment(self) -> dict[str, str]:
+        environment = self._disk.get_environment() if "set_disk" in self._operations else {}
+        if "set_clock" in self._operations:
+            library = (self._context.paths.tools / "libfaketime.so").resolve(strict=True)
+            environment |= {
+                "LD_PRELOAD": f"{environment.get('LD_PRELOAD', '')} {library}",
+                "FAKETIME_TIMESTAMP_FILE": str(self._clock_file),
+                "FAKETIME_CACHE_DURATION": "1",
+                "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+                "FAKETIME_FORCE_MONOTONIC_FIX": "0",
+                "FAKETIME_DISABLE_SHM": "1",
+                "NO_FAKE_STAT": "1",
+            }
+        return environment
+
+
+class Ledger(Service):
+    def __init__(self, context: HostContext, operations: Collection[str]) -> None:
+        super().__init__(context, LEDGER, operations)
+        context.set_link(context.plan.ledger.listen.address, context.plan.ledger.link)
+
+    def build_command(self) -> Command:
+        return self._context.paths.ledger_commands.serve(self._context.plan.ledger.listen)
+
+
+class Node(Service):
+    def __init__(
+        self,
+        context: HostContext,
+        plan: NodePlan,
+        operations: Collection[str],
+        commands: NodeCommands,
+    ) -> None:
+        super().__init__(context, plan.name, operations)
+        self.plan = plan
+        self._commands = commands
+        context.set_link(plan.listen.address, plan.link)
+
+    def build_command(self) -> Command:
+        return self._commands.serve(self.plan, self._disk.directory)
+
+    def set_link(self, **link: float) -> None:
+        self.plan = replace(self.plan, link=Link(**link))
+        self._context.set_link(self.plan.listen.address, self.plan.link)
+
+    def set_reachability(self, reachability: Reachability) -> None:
+        self.plan = replace(self.plan, reachability=reachability)
+        self._context.firewall.set_reachabilities({self.plan.advertise: reachability})
+
+    def set_endpoint(self, address: str, port: int) -> None:
+        """The new endpoint is dialable, and packets to the old one get no answer."""
+        endpoint = Endpoint(address, port)
+        self._context.firewall.set_reachabilities({self.plan.advertise: "drop"})
+        self.plan = replace(self.plan, listen=endpoint, advertise=endpoint, reachability="dialable")
+        self._context.set_link(address, self.plan.link)

@@ -1,0 +1,46 @@
+"""System programs, and the kernel's accounting of processes and network devices."""
+
+import os
+import subprocess
+from pathlib import Path
+
+from testbed.errors import RunError
+
+
+def run_program(*words: object, stdin: str = "") -> str:
+    command = [str(word) for word in words]
+    result = subprocess.run(command, input=stdin, capture_output=True, text=True, check=False)
+    if result.returncode != 0:
+        raise RunError(f"{' '.join(command)}: status {result.returncode}: {result.stderr.strip()}")
+    return result.stdout
+
+
+def read_process_usage(pid: int) -> dict[str, float]:
+    """Returns nothing for a process that has exited."""
+    directory = Path(f"/proc/{pid}")
+    try:
+        status = dict(
+            line.split(":", 1) for line in (directory / "status").read_text().splitlines()
+        )
+        user_ticks, system_ticks = (directory / "stat").read_text().rsplit(")")[-1].split()[11:13]
+        return {
+            "rss_kib": int(status["VmRSS"].split()[0]),
+            "peak_rss_kib": int(status["VmHWM"].split()[0]),
+            "cpu_s": (int(user_ticks) + int(system_ticks)) / os.sysconf("SC_CLK_TCK"),
+            "descriptor_count": len(list((directory / "fd").iterdir())),
+        }
+    except (FileNotFoundError, ProcessLookupError, KeyError):
+        return {}
+
+
+def read_device_counters() -> dict[str, dict[str, int]]:
+    counters = {}
+    for line in Path("/proc/thread-self/net/dev").read_text().splitlines()[2:]:
+        name, columns = line.split(":")
+        values = [int(value) for value in columns.split()]
+        counters[name.strip()] = {
+            "received_bytes": values[0],
+            "sent_bytes": values[8],
+            "send_drop_count": values[11],
+        }
+    return counters

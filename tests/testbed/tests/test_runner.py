@@ -1,0 +1,120 @@
+"""The command line from plan to run directory, with a mock in place of the product."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+
+DIRECTORY = Path(__file__).parent
+
+
+@pytest.fixture
+def start_testbed(network_namespace, tmp_path, tools):
+    programs = tmp_path / "bin"
+    (programs / "store").mkdir(parents=True)
+    for name in ("larkspur", "larkspur-node", "larkspur-node-dishonest", "larkspur-ledger"):
+        (programs / name).symlink_to(DIRECTORY / "mock_product.py")
+    environment = os.environ | {
+        "PYTHONPATH": str(DIRECTORY.parents[1]),
+        "TESTBED_PROGRAMS": str(programs),
+        "TESTBED_TOOLS": str(tools),
+    }
+
+    def start(command, *words):
+        arguments = [sys.executable, "-m", "testbed", command, DIRECTORY / "runner.toml", *words]
+        return subprocess.Popen(
+            [str(word) for word in arguments], cwd=tmp_path, env=environment, process_group=0
+        )
+
+    return start
+
+
+def find_events(run_directory, kind, **fields):
+    events = map(json.loads, (run_directory / "events.jsonl").read_text().splitlines())
+    return [e for e in events if e["kind"] == kind and fields.items() <= e.items()]
+
+
+def wait_for_text(path, text):
+    deadline = time.monotonic() + 60
+    while not (path.exists() and text in path.read_text()):
+        assert time.monotonic() < deadline, f"{text!r} is not in {path}"
+        time.sleep(0.1)
+
+
+def assert_uploads_were_read_back(run_directory):
+    inputs = {event["upload"]: event["sha256"] for event in find_events(run_directory, "input")}
+    outputs = {
+        event["upload"]: event["output_sha256"]
+        for event in find_events(run_directory, "command")
+        if str(event["client"]).startswith("verifier")
+    }
+    assert outputs == inputs
+    assert len(inputs) == 2
+
+
+def test_one_machine_records_every_action_and_observation(start_testbed, tmp_path):
+    run = tmp_path / "run"
+    assert start_testbed("run", "--output", run).wait() == 0
+
+    plan = json.loads((run / "plan.json").read_text())
+    actions = sorted((e["target"], e["operation"]) for e in find_events(run, "action"))
+    assert actions == sorted((action["target"], action["operation"]) for action in plan["actions"])
+    assert_uploads_were_read_back(run)
+
+    puts = find_events(run, "command", operation="put", client="crashing-0")
+    assert [(put["killed_by"], put["stderr_tail"]) for put in puts] == [
+        ("crash", []),
+        (None, ["uploading"]),
+    ]
+    reads = find_events(run, "command", client="viewer-0")
+    assert reads
+    assert all(read["output_sha256"] == read["expected_sha256"] for read in reads)
+    receipts = find_events(run, "command", operation="receipts")[0]
+    assert (receipts["price_sum"], len(receipts["stdout"]["chunks"])) == (5, 1)
+
+    (failure,) = find_events(run, "unplanned_exit")
+    assert (failure["target"], failure["log_tail"]) == ("node-10", "simulated failure\n")
+    (snapshot_file,) = run.glob("work/snapshots/*/unsynced")
+    assert snapshot_file.read_text() == ""
+
+    skewed_node = find_events(run, "action", operation="set_clock")[0]["target"]
+    node_time = find_events(run, "status")[-1]["changes"][skewed_node]["state_reason"]
+    assert float(node_time) - time.time() == pytest.approx(86400, abs=600)
+    inventories = [item for e in find_events(run, "inventory") for item in e["nodes"].values()]
+    assert sum(item.get("chunks_added") == ["00" * 32] for item in inventories) == 10
+    assert sum("undialable_peers" in item for item in inventories) >= 2
+    assert (run / "ledger.sqlite").exists()
+
+
+def test_hosts_run_independently_resume_and_merge(start_testbed, tmp_path):
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    (tmp_path / "hosts").write_text("127.0.0.2\n127.0.0.3\n127.0.0.4\n")
+    options = ["--hosts", "hosts", "--client-host-count", 1]
+    assert start_testbed("prepare", *options, "--output", "ledger").wait() == 0
+    host_options = [*options, "--ledger", "ledger", "--start-time", time.time() + 9]
+
+    def start_host(index, *words):
+        paths = [f"--work=work{index}", f"--output=out{index}"]
+        return start_testbed("host", *host_options, f"--index={index}", *paths, *words)
+
+    hosts = [start_host(index) for index in range(3)]
+    wait_for_text(tmp_path / "out2/events.jsonl", "heal_partition")
+    os.killpg(hosts[2].pid, signal.SIGKILL)
+    hosts[2].wait()
+    hosts[2] = start_host(2, "--resume")
+    assert [host.wait() for host in hosts] == [0, 0, 0]
+
+    merge_options = [*options, "--inputs", "out{index}", "--output", "run"]
+    assert start_testbed("merge", *merge_options).wait() == 0
+    assert_uploads_were_read_back(tmp_path / "run")
+    (resumption,) = find_events(tmp_path / "run", "host_resumed", host=2)
+    starts = find_events(tmp_path / "run", "node_started")
+    assert len({event["target"] for event in starts if event["t"] > resumption["t"]}) == 10
+
+    assert start_testbed("merge", *merge_options, "--set", "seed=2").wait() == 1
+    assert "another plan" in (tmp_path / "run/run.json").read_text()

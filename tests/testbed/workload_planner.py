@@ -1,0 +1,130 @@
+"""Plans the clients: their uploads, their Zipf-distributed reads, and the final reads."""
+
+from collections.abc import Sequence
+from itertools import cycle
+from random import Random
+
+from testbed.errors import ScenarioError
+from testbed.plan import ClientPlan, Read, Upload
+from testbed.planning_context import PlanningContext
+from testbed.scenario import ClientClass, ReaderClass
+
+
+def plan_clients(context: PlanningContext) -> tuple[ClientPlan, ...]:
+    host_indexes = cycle(context.hosts.client_indexes)
+    uploaders = [
+        _plan_uploader(context, client_class, f"{client_class.name}-{index}", next(host_indexes))
+        for client_class in context.scenario.clients
+        for index in range(client_class.count)
+    ]
+    readers = [
+        reader
+        for reader_class in context.scenario.readers
+        for reader in _plan_readers(context, reader_class, uploaders)
+    ]
+    class_names = [item.name for item in context.scenario.clients]
+    class_names += [item.name for item in context.scenario.readers] + ["node", "verifier"]
+    if len(set(class_names)) != len(class_names):
+        raise ScenarioError(f"client and reader class names must be distinct: {class_names}")
+    return (*uploaders, *readers)
+
+
+def plan_verifiers(
+    context: PlanningContext, clients: Sequence[ClientPlan]
+) -> tuple[ClientPlan, ...]:
+    """Plans clients that, on each host, read its uploads once at the end."""
+    settings = context.scenario.final_reads
+    random = context.create_random("verifiers")
+    verifiers: list[ClientPlan] = []
+    for host in context.hosts.client_indexes:
+        uploads = _list_uploads(clients, host)[: settings.max_upload_count]
+        reads = tuple(Read(at_s=0, upload=upload.name) for upload in uploads)
+        verifiers += [
+            ClientPlan(
+                name=f"verifier-{host}-{index}",
+                class_name="verifier",
+                host=host,
+                address=context.allocator.allocate_address(host),
+                link=context.draw_link(settings.link, random),
+                reads=reads[index :: settings.concurrency],
+            )
+            for index in range(min(settings.concurrency, len(reads)))
+        ]
+    return tuple(verifiers)
+
+
+def _list_uploads(clients: Sequence[ClientPlan], host: int) -> list[Upload]:
+    return [upload for client in clients if client.host == host for upload in client.uploads]
+
+
+def _plan_uploader(
+    context: PlanningContext, client_class: ClientClass, name: str, host: int
+) -> ClientPlan:
+    random = context.create_random(name)
+    return ClientPlan(
+        name=name,
+        class_name=client_class.name,
+        host=host,
+        address=context.allocator.allocate_address(host),
+        link=context.draw_link(client_class.link, random),
+        start_s=client_class.start_s.draw_value(random),
+        balance=client_class.balance,
+        attempt_count=client_class.attempt_count,
+        uploads=tuple(
+            Upload(
+                name=f"{name}.{index}",
+                size=client_class.size,
+                file_count=client_class.file_count,
+                stream=client_class.stream,
+                content_key=random.randbytes(16).hex(),
+            )
+            for index in range(client_class.upload_count)
+        ),
+    )
+
+
+def _plan_readers(
+    context: PlanningContext, reader_class: ReaderClass, uploaders: Sequence[ClientPlan]
+) -> list[ClientPlan]:
+    sources = [client for client in uploaders if client.class_name == reader_class.source]
+    if not sources or any(u.file_count > 1 for client in sources for u in client.uploads):
+        raise ScenarioError(
+            f"readers {reader_class.name!r}: source {reader_class.source!r} must be a client "
+            "class that uploads single files"
+        )
+    readers = []
+    # Hosts exchange nothing during a run, so a reader knows only the links saved on its host.
+    for index, source in zip(range(reader_class.count), cycle(sources)):
+        name = f"{reader_class.name}-{index}"
+        random = context.create_random(name)
+        readers.append(
+            ClientPlan(
+                name=name,
+                class_name=reader_class.name,
+                host=source.host,
+                address=context.allocator.allocate_address(source.host),
+                link=context.draw_link(reader_class.link, random),
+                cold=reader_class.cold,
+                reads=_draw_reads(reader_class, _list_uploads(sources, source.host), random),
+            )
+        )
+    return readers
+
+
+def _draw_reads(
+    reader_class: ReaderClass, uploads: Sequence[Upload], random: Random
+) -> tuple[Read, ...]:
+    weights = [(rank + 1) ** -reader_class.zipf_exponent for rank in range(len(uploads))]
+    reads = []
+    at_s = reader_class.start_s
+    while (
+        at_s := at_s + random.expovariate(1 / reader_class.mean_interval_s)
+    ) < reader_class.end_s:
+        upload = random.choices(uploads, weights)[0]
+        if random.random() < reader_class.range_fraction:
+            length = min(reader_class.range_size, upload.size)
+            offset = random.randint(0, upload.size - length)
+            reads.append(Read(round(at_s, 3), upload.name, offset, length))
+        else:
+            reads.append(Read(round(at_s, 3), upload.name))
+    return tuple(reads)
