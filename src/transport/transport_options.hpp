@@ -17,14 +17,15 @@ struct TransportLimits {
   // At either bound the least recently used idle connection is closed.
   size_t max_outbound_connection_count = 384;
   size_t max_inbound_connection_count = 512;
-  // At this bound the oldest inbound handshake is closed.
-  size_t max_inbound_handshake_count = 64;
+  // At this bound new connections wait in the kernel, until a handshake ends or is 2 s old.
+  size_t max_inbound_handshake_count = 128;
   size_t max_concurrent_dial_count = 64;
   // Dials in any 120 s, the time for which a NAT router remembers a closed connection.
   std::optional<size_t> max_dial_count_per_window;
 
   // Inbound requests, and the bytes of their bodies, inline payloads and unsent response bodies,
-  // over all connections. Requests past a bound are answered with kBusy.
+  // over all connections. One key gets at most a quarter of each. Requests past a bound are
+  // answered with kBusy.
   size_t max_request_count = 2048;
   size_t max_buffered_bytes = 8 * kMiB;
 
@@ -33,9 +34,9 @@ struct TransportLimits {
   // The dialling side closes a connection without requests after this time; the listening side
   // after twice this time.
   Duration idle_timeout = 60s;
-  // A connection that has a transfer in progress is closed if it moves fewer than
-  // `min_progress_bytes` in `progress_interval`, unless the local link or rate limit is the cause.
-  size_t min_progress_bytes = 16 * kKiB;
+  // A request fails if its connection moves fewer bytes than this in an interval in which the
+  // request or its response is in transit. The rate is low because many transfers share a link.
+  size_t min_progress_bytes = 32 * kKiB;
   Duration progress_interval = 15s;
 };
 
@@ -55,8 +56,7 @@ struct TransportOptions {
 inline TransportLimits TransportLimits::make_for_client() {
   return {.max_outbound_connection_count = 256,
           .max_concurrent_dial_count = 128,
-          .max_dial_count_per_window = 4000,
-          .idle_timeout = 60s};
+          .max_dial_count_per_window = 4000};
 }
 
 inline TransportLimits TransportLimits::make_for_ledger() {

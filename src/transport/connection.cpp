@@ -1,0 +1,206 @@
+#include "transport/connection.hpp"
+
+#include <algorithm>
+
+namespace larkspur::transport {
+namespace {
+
+// Urgent items are encrypted without asking the kernel for room, so this bounds what a peer that
+// does not read leaves in this process.
+constexpr size_t kMaxUrgentBatchSize = 8 * kKiB;
+// Only a peer that provokes refusals and does not read them reaches this.
+constexpr size_t kMaxQueuedControlSize = 32 * kKiB;
+
+}  // namespace
+
+Connection::Connection(ConnectionContext& context, const Endpoint& peer_endpoint)
+    : context_(context),
+      peer_endpoint_(peer_endpoint),
+      last_use_time_(context.loop.get_time()),
+      download_waiter_(bind_step(&Connection::grant_credit)),
+      upload_waiter_(bind_step(&Connection::send_batch)),
+      send_timer_(context.loop) {}
+
+void Connection::open(int descriptor, TlsRole role) {
+  socket_.emplace(context_.loop, descriptor, bind_step(&Connection::receive_batch),
+                  bind_step(&Connection::send_batch));
+  stream_.emplace(context_.tls, context_.buffers, descriptor, role);
+  ++context_.statistics.connection_count;
+  socket_->watch_readable();
+  if (role == TlsRole::kDialler) bind_step (&Connection::continue_handshake)();
+}
+
+void Connection::close(const Error& error) {
+  if (std::exchange(is_closed_, true)) return;
+  const auto self = shared_from_this();
+  if (socket_) --context_.statistics.connection_count;
+  stream_.reset();
+  socket_.reset();
+  download_waiter_.unlink();
+  upload_waiter_.unlink();
+  send_timer_.cancel();
+  on_closed(error);
+}
+
+Callback Connection::bind_step(Result<> (Connection::*step)()) {
+  return [this, step] {
+    const auto self = shared_from_this();
+    if (const Result<> result = (this->*step)(); !result) close(result.error());
+  };
+}
+
+void Connection::send_control_frame(const Frame& frame) {
+  send_queue_.add_control_frame(frame);
+  schedule_send();
+}
+
+void Connection::send_message(OutgoingMessage& message) {
+  send_queue_.add_message(message);
+  schedule_send();
+}
+
+void Connection::add_send_credit(OutgoingMessage& message, size_t byte_count) {
+  send_queue_.add_credit(message, byte_count);
+  schedule_send();
+}
+
+void Connection::schedule_send() {
+  if (peer_key_ && !is_closed_) send_timer_.schedule(0s, bind_step(&Connection::send_batch));
+}
+
+Result<> Connection::receive_batch() {
+  ASSIGN_OR_RETURN(const size_t size, stream_->receive());
+  counters_.received_bytes += size;
+  context_.statistics.received_bytes += size;
+  const uint64_t previous_payload_size = context_.statistics.received_payload_bytes;
+  if (!peer_key_) RETURN_IF_ERROR(continue_handshake());
+  while (peer_key_ && !is_closed_) {
+    ASSIGN_OR_RETURN(const std::string_view plaintext, stream_->decrypt());
+    if (plaintext.empty()) break;
+    RETURN_IF_ERROR(dispatch_frames(plaintext));
+  }
+  // Payload bytes were charged when the peer got credit for them.
+  const uint64_t payload_size = context_.statistics.received_payload_bytes - previous_payload_size;
+  context_.download_limiter.charge_bytes(static_cast<int64_t>(size - payload_size));
+
+  if (send_queue_.get_control_size() > kMaxQueuedControlSize && !is_closed_) {
+    RETURN_IF_ERROR(send_batch());
+    if (send_queue_.get_control_size() > kMaxQueuedControlSize) {
+      return make_error(ErrorCode::kProtocolError, "the peer sends requests but does not read");
+    }
+  }
+  if (!is_closed_) socket_->watch_readable();
+  return {};
+}
+
+Result<> Connection::continue_handshake() {
+  const Result<std::optional<PublicKey>> peer_key = stream_->continue_handshake();
+  // After a failure this sends the alert that tells the peer the cause.
+  const Result<> sent = send_ciphertext();
+  ASSIGN_OR_RETURN(peer_key_, peer_key);
+  if (!sent || !peer_key_) return sent;
+  RETURN_IF_ERROR(on_established());
+  schedule_send();
+  return {};
+}
+
+Result<> Connection::dispatch_frames(std::string_view plaintext) {
+  while (!is_closed_) {
+    ASSIGN_OR_RETURN(const std::optional<Frame> frame, parser_.parse_frame(plaintext));
+    if (!frame) break;
+    RETURN_IF_ERROR(on_frame(*frame));
+  }
+  return {};
+}
+
+Result<> Connection::receive_data(IncomingMessage& message, std::string_view bytes) {
+  ASSIGN_OR_RETURN(const size_t payload_size, message.append_bytes(bytes));
+  counters_.received_message_bytes += bytes.size();
+  context_.statistics.received_payload_bytes += payload_size;
+  return {};
+}
+
+void Connection::accept_payload(IncomingMessage& message) {
+  if (message.get_uncredited_size() == 0) return;
+  const auto position = std::ranges::find_if(uncredited_messages_, [&](const auto& queued) {
+    return queued.get_priority() == Priority::kBackground &&
+           message.get_priority() != Priority::kBackground;
+  });
+  uncredited_messages_.insert(position, message);
+  download_waiter_.on_turn();
+}
+
+Result<> Connection::grant_credit() {
+  while (!uncredited_messages_.empty()) {
+    IncomingMessage& message = uncredited_messages_.front();
+    const size_t allowance = context_.download_limiter.request_allowance(
+        download_waiter_, message.get_priority() == Priority::kBackground);
+    if (allowance == 0) break;
+    const auto size = static_cast<uint32_t>(std::min(allowance, message.get_uncredited_size()));
+    context_.download_limiter.charge_bytes(size);
+    message.add_credit(size);
+    send_control_frame(CreditFrame{message.get_stream_id(), size});
+    if (message.get_uncredited_size() == 0) message.unlink();
+  }
+  return {};
+}
+
+Result<> Connection::send_batch() {
+  if (stream_->has_unsent_bytes()) RETURN_IF_ERROR(send_ciphertext());
+  if (stream_->has_unsent_bytes() || !peer_key_) return {};
+
+  for (size_t size = 0; size < kMaxUrgentBatchSize && send_queue_.has_urgent();) {
+    size += encrypt_item(send_queue_.take_urgent());
+  }
+  if (!send_queue_.has_urgent()) encrypt_bulk_items();
+  const uint64_t previous_sent_bytes = counters_.sent_bytes;
+  RETURN_IF_ERROR(send_ciphertext());
+  if (counters_.sent_bytes > previous_sent_bytes) {
+    context_.contacts.record_contact(peer_endpoint_.address, context_.loop.get_time());
+  }
+  // Returning to the loop between batches lets other connections and this one's input run.
+  if (send_queue_.has_urgent() || send_queue_.has_long_body() ||
+      (send_queue_.has_payload() && !upload_waiter_.is_linked())) {
+    socket_->watch_writable();
+  }
+  return {};
+}
+
+void Connection::encrypt_bulk_items() {
+  if (!send_queue_.has_long_body() && !send_queue_.has_payload()) return;
+  size_t capacity =
+      std::min(send_window_.measure_capacity(socket_->get_descriptor()), kMaxBatchSize);
+  while (capacity > 0 && send_queue_.has_long_body()) {
+    capacity -= std::min(capacity, encrypt_item(send_queue_.take_long_body(capacity)));
+  }
+  if (capacity == 0 || !send_queue_.has_payload()) return;
+
+  const size_t allowance = context_.upload_limiter.request_allowance(
+      upload_waiter_, !send_queue_.has_foreground_payload());
+  if (allowance == 0) ++counters_.upload_limiter_wait_count;
+  capacity = std::min(capacity, allowance);
+  while (capacity > 0 && send_queue_.has_payload()) {
+    const SendItem item = send_queue_.take_payload(capacity);
+    capacity -= item.content.size();
+    context_.statistics.sent_payload_bytes += item.content.size();
+    encrypt_item(item);
+  }
+}
+
+size_t Connection::encrypt_item(const SendItem& item) {
+  stream_->encrypt(item.prefix);
+  stream_->encrypt(item.content);
+  if (item.completed_stream_id) on_message_sent(*item.completed_stream_id);
+  return item.prefix.size() + item.content.size();
+}
+
+Result<> Connection::send_ciphertext() {
+  ASSIGN_OR_RETURN(const size_t size, stream_->send());
+  counters_.sent_bytes += size;
+  context_.statistics.sent_bytes += size;
+  context_.upload_limiter.charge_bytes(static_cast<int64_t>(size));
+  if (stream_->has_unsent_bytes()) socket_->watch_writable();
+  return {};
+}
+
+}  // namespace larkspur::transport

@@ -1,0 +1,138 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "transport/asio_loop.hpp"
+#include "transport/contact_log.hpp"
+#include "transport/incoming_message.hpp"
+#include "transport/rate_limiter.hpp"
+#include "transport/send_queue.hpp"
+#include "transport/socket.hpp"
+#include "transport/tls_stream.hpp"
+#include "transport/transport_options.hpp"
+
+namespace larkspur::transport {
+
+// What all connections of one transport share.
+struct ConnectionContext {
+  ConnectionContext(AsioLoop& event_loop, const TransportOptions& options)
+      : loop(event_loop),
+        limits(options.limits),
+        tls(options.key_pair, options.network_id),
+        upload_limiter(event_loop, options.upload_rate_limit),
+        download_limiter(event_loop, options.download_rate_limit) {}
+
+  AsioLoop& loop;
+  TransportLimits limits;
+  TlsContext tls;
+  TlsBuffers buffers;
+  RateLimiter upload_limiter;
+  RateLimiter download_limiter;
+  ContactLog contacts;
+  TransportStatistics statistics;
+};
+
+// Moves frames over one TLS connection within the rate limits. Its subclasses give the frames their
+// meaning. It is owned by a shared_ptr, which its owner may release in on_closed.
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  virtual ~Connection() = default;
+
+  // Has no effect on a closed connection.
+  void close(const Error& error);
+
+  bool is_closed() const { return is_closed_; }
+  // Is set once the handshake has finished.
+  const std::optional<PublicKey>& get_peer_key() const { return peer_key_; }
+  // Returns when the connection was created or last finished a request.
+  TimePoint get_last_use_time() const { return last_use_time_; }
+
+ protected:
+  // Totals since the connection was opened.
+  struct Counters {
+    uint64_t sent_bytes = 0;
+    uint64_t received_bytes = 0;
+    // The body and payload bytes of open streams.
+    uint64_t received_message_bytes = 0;
+    uint64_t upload_limiter_wait_count = 0;
+  };
+
+  Connection(ConnectionContext& context, const Endpoint& peer_endpoint);
+
+  // An error of on_established or on_frame closes the connection.
+  virtual Result<> on_established() = 0;
+  virtual Result<> on_frame(const Frame& frame) = 0;
+  virtual void on_message_sent(StreamId stream_id) = 0;
+  virtual void on_closed(const Error& error) = 0;
+
+  // Takes ownership of `descriptor` and starts the handshake.
+  void open(int descriptor, TlsRole role);
+
+  // These send from the loop, so that the frames of one iteration share a system call.
+  void send_control_frame(const Frame& frame);
+  void send_message(OutgoingMessage& message);
+  void add_send_credit(OutgoingMessage& message, size_t byte_count);
+  // Gives the peer credit for the rest of the payload, as fast as the download limit allows.
+  void accept_payload(IncomingMessage& message);
+  Result<> receive_data(IncomingMessage& message, std::string_view bytes);
+
+  ConnectionContext& get_context() const { return context_; }
+  const Endpoint& get_peer_endpoint() const { return peer_endpoint_; }
+  const Counters& get_counters() const { return counters_; }
+  // Returns whether the local upload limit delayed a payload since the counters were `previous`.
+  bool was_upload_throttled_since(const Counters& previous) const {
+    return upload_waiter_.is_linked() ||
+           counters_.upload_limiter_wait_count > previous.upload_limiter_wait_count;
+  }
+  void record_use() { last_use_time_ = context_.loop.get_time(); }
+
+ private:
+  // Returns a callback that runs `step` and closes the connection if that fails.
+  Callback bind_step(Result<> (Connection::*step)());
+  void schedule_send();
+
+  Result<> receive_batch();
+  Result<> continue_handshake();
+  Result<> dispatch_frames(std::string_view plaintext);
+  Result<> grant_credit();
+
+  Result<> send_batch();
+  void encrypt_bulk_items();
+  size_t encrypt_item(const SendItem& item);
+  Result<> send_ciphertext();
+
+  ConnectionContext& context_;
+  Endpoint peer_endpoint_;
+  std::optional<PublicKey> peer_key_;
+  bool is_closed_ = false;
+  TimePoint last_use_time_;
+  Counters counters_;
+
+  std::optional<WatchedSocket> socket_;
+  std::optional<TlsStream> stream_;
+  FrameParser parser_;
+  // Messages that have not been given all their credit, in the order in which they get it.
+  IntrusiveList<IncomingMessage> uncredited_messages_;
+  RateLimiter::Waiter download_waiter_;
+
+  SendQueue send_queue_;
+  SendWindow send_window_;
+  RateLimiter::Waiter upload_waiter_;
+  Timer send_timer_;
+};
+
+// Returns the least recently used of `connections` that satisfies `predicate`, or null.
+template <typename Range, typename Predicate>
+auto find_least_recently_used(const Range& connections, Predicate predicate) {
+  typename Range::value_type::element_type* found = nullptr;
+  for (const auto& connection : connections) {
+    if (predicate(*connection) &&
+        (found == nullptr || connection->get_last_use_time() < found->get_last_use_time())) {
+      found = connection.get();
+    }
+  }
+  return found;
+}
+
+}  // namespace larkspur::transport

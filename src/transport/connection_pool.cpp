@@ -1,0 +1,137 @@
+#include "transport/connection_pool.hpp"
+
+#include <algorithm>
+
+namespace larkspur::transport {
+namespace {
+
+constexpr size_t kMaxQueuedDialCount = 2048;
+constexpr Duration kDialWindow = 120s;
+// The share of a window's dials that may happen at once. The rest are spread over the window.
+constexpr double kDialBurstShare = 0.25;
+
+Result<> validate_sizes(const Message& request) {
+  if (request.body.size() <= kMaxBodySize && request.payload.get_size() <= kMaxPayloadSize) {
+    return {};
+  }
+  return make_error(ErrorCode::kProtocolError,
+                    "the request has {} body and {} payload bytes, the limits are {} and {}",
+                    request.body.size(), request.payload.get_size(), kMaxBodySize, kMaxPayloadSize);
+}
+
+}  // namespace
+
+ConnectionPool::ConnectionPool(ConnectionContext& context, std::optional<IpAddress> source_address)
+    : context_(context), source_address_(source_address), dial_timer_(context.loop) {
+  if (const auto limit = context.limits.max_dial_count_per_window) {
+    const auto dial_count = static_cast<double>(*limit);
+    dial_bucket_.emplace(dial_count * (1 - kDialBurstShare) / to_seconds(kDialWindow),
+                         std::max(1.0, dial_count * kDialBurstShare), context.loop.get_time());
+  }
+}
+
+Task<Result<CallResult>> ConnectionPool::call(Destination destination, MethodId method,
+                                              Message request, CallOptions options) {
+  CO_RETURN_IF_ERROR(validate_sizes(request));
+  const TimePoint deadline = context_.loop.get_time() + options.timeout;
+  for (bool is_first_attempt = true;; is_first_attempt = false) {
+    CO_ASSIGN_OR_RETURN(const ConnectionPointer connection,
+                        find_or_queue_connection(destination, options.use_fresh_connection));
+    auto outcome = co_await connection->run_call(method, request, options);
+    options.timeout = deadline - context_.loop.get_time();
+    if (!outcome.was_stale || !is_first_attempt || options.timeout <= 0s) {
+      co_return std::move(outcome.result);
+    }
+  }
+}
+
+bool ConnectionPool::is_connected(const PublicKey& key) const {
+  for (auto entry = current_connections_.lower_bound({key, {}});
+       entry != current_connections_.end() && entry->first.first == key; ++entry) {
+    if (entry->second->is_reusable() && entry->second->get_peer_key()) return true;
+  }
+  return false;
+}
+
+void ConnectionPool::disconnect(const PublicKey& key) {
+  const auto has_key = [&](const ConnectionPointer& connection) {
+    return connection->get_destination().key == key || connection->get_peer_key() == key;
+  };
+  std::vector<ConnectionPointer> connections;
+  std::ranges::copy_if(queued_connections_, std::back_inserter(connections), has_key);
+  std::ranges::copy_if(dialled_connections_, std::back_inserter(connections), has_key);
+  for (const ConnectionPointer& connection : connections) {
+    connection->abort_calls({ErrorCode::kConnectionFailed, "the connection was closed locally"});
+  }
+}
+
+Result<ConnectionPool::ConnectionPointer> ConnectionPool::find_or_queue_connection(
+    const Destination& destination, bool is_fresh) {
+  const std::pair index_key(destination.key, destination.endpoint);
+  const auto entry = current_connections_.find(index_key);
+  if (!is_fresh && entry != current_connections_.end() && entry->second->is_reusable()) {
+    return entry->second;
+  }
+  if (queued_connections_.size() >= kMaxQueuedDialCount) {
+    return make_error(ErrorCode::kBusy, "{} dials are already queued", kMaxQueuedDialCount);
+  }
+  const auto connection = std::make_shared<OutboundConnection>(
+      context_, destination, [this](OutboundConnection& changed) { handle_change(changed); });
+  if (is_fresh) {
+    connection->retire();
+  } else {
+    current_connections_[index_key] = connection;
+  }
+  queued_connections_.push_back(connection);
+  schedule_dials(0s);
+  return connection;
+}
+
+void ConnectionPool::handle_change(OutboundConnection& connection) {
+  if (connection.is_closed()) {
+    const auto is_same = [&](const ConnectionPointer& other) { return other.get() == &connection; };
+    const Destination& destination = connection.get_destination();
+    const auto entry = current_connections_.find({destination.key, destination.endpoint});
+    if (entry != current_connections_.end() && is_same(entry->second)) {
+      current_connections_.erase(entry);
+    }
+    if (dialled_connections_.remove_if(is_same) == 0) queued_connections_.remove_if(is_same);
+  }
+  if (!queued_connections_.empty()) schedule_dials(0s);
+}
+
+void ConnectionPool::schedule_dials(Duration delay) {
+  dial_timer_.schedule(delay, [this] { start_dials(); });
+}
+
+void ConnectionPool::start_dials() {
+  while (!queued_connections_.empty()) {
+    const TimePoint time = context_.loop.get_time();
+    const Duration delay = dial_bucket_ ? dial_bucket_->get_delay(1, time) : 0s;
+    if (delay > 0s) return schedule_dials(delay);
+    if (!make_room_for_dial()) return;
+    if (dial_bucket_) dial_bucket_->remove_tokens(1, time);
+    dialled_connections_.splice(dialled_connections_.end(), queued_connections_,
+                                queued_connections_.begin());
+    dialled_connections_.back()->start_dial(source_address_);
+  }
+}
+
+bool ConnectionPool::make_room_for_dial() {
+  const size_t dial_count =
+      std::ranges::count_if(dialled_connections_, &OutboundConnection::is_dialling);
+  const bool needs_dial_slot = dial_count >= context_.limits.max_concurrent_dial_count;
+  if (!needs_dial_slot &&
+      dialled_connections_.size() < context_.limits.max_outbound_connection_count) {
+    return true;
+  }
+  // A dial whose calls were cancelled continues, for later calls, only while its slot is free.
+  OutboundConnection* evicted =
+      find_least_recently_used(dialled_connections_, [&](const OutboundConnection& connection) {
+        return connection.is_idle() && (!needs_dial_slot || connection.is_dialling());
+      });
+  if (evicted != nullptr) evicted->close({ErrorCode::kConnectionFailed, "evicted"});
+  return evicted != nullptr;
+}
+
+}  // namespace larkspur::transport

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <list>
+#include <map>
+
+#include "transport/outbound_connection.hpp"
+
+namespace larkspur::transport {
+
+// The outbound connections of a transport: reuses them, and bounds their number and dial rate.
+class ConnectionPool {
+ public:
+  ConnectionPool(ConnectionContext& context, std::optional<IpAddress> source_address);
+
+  // These implement the methods of Transport.
+  Task<Result<CallResult>> call(Destination destination, MethodId method, Message request,
+                                CallOptions options);
+  bool is_connected(const PublicKey& key) const;
+  void disconnect(const PublicKey& key);
+
+ private:
+  using ConnectionPointer = std::shared_ptr<OutboundConnection>;
+
+  Result<ConnectionPointer> find_or_queue_connection(const Destination& destination, bool is_fresh);
+  void handle_change(OutboundConnection& connection);
+  void schedule_dials(Duration delay);
+  void start_dials();
+  // Closes an idle connection if a bound requires that. Returns whether a dial may start.
+  bool make_room_for_dial();
+
+  ConnectionContext& context_;
+  std::optional<IpAddress> source_address_;
+  std::optional<TokenBucket> dial_bucket_;
+  // Each connection is in one of these two lists.
+  std::list<ConnectionPointer> queued_connections_;
+  std::list<ConnectionPointer> dialled_connections_;
+  // The connection that the next call to each destination uses, unless it is retired.
+  std::map<std::pair<std::optional<PublicKey>, Endpoint>, ConnectionPointer> current_connections_;
+  Timer dial_timer_;
+};
+
+}  // namespace larkspur::transport

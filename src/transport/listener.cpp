@@ -1,0 +1,76 @@
+#include "transport/listener.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace larkspur::transport {
+namespace {
+
+// A handshake is not evicted before this age. Otherwise a burst of dials would evict each
+// handshake before it could finish.
+constexpr Duration kMinHandshakeDuration = 2s;
+constexpr Duration kAcceptRetryDelay = 1s;
+
+}  // namespace
+
+Listener::Listener(ConnectionContext& context, int descriptor)
+    : context_(context),
+      budget_(context.limits),
+      socket_(
+          context.loop, descriptor, [this] { accept_connection(); }, nullptr),
+      resume_timer_(context.loop) {
+  socket_.watch_readable();
+}
+
+void Listener::set_handler(RequestHandler* handler) {
+  handler_ = handler;
+  for (const auto& connection : admitted_connections_) connection->cancel_requests();
+}
+
+void Listener::accept_connection() {
+  if (pending_connections_.size() >= context_.limits.max_inbound_handshake_count) {
+    InboundConnection& oldest = *pending_connections_.front();
+    const Duration age = context_.loop.get_time() - oldest.get_last_use_time();
+    if (age < kMinHandshakeDuration) return pause_accepting(kMinHandshakeDuration - age);
+    oldest.close({ErrorCode::kTimeout, "evicted during the handshake"});
+  }
+  const auto accepted = accept_socket(socket_.get_descriptor());
+  if (!accepted) {
+    spdlog::warn("{}", accepted.error().message);
+    return pause_accepting(kAcceptRetryDelay);
+  }
+  if (const std::optional<AcceptedSocket>& socket = *accepted) {
+    Owner& owner = *this;
+    pending_connections_.push_back(
+        std::make_shared<InboundConnection>(context_, owner, socket->peer_endpoint));
+    pending_connections_.back()->start(socket->descriptor);
+  }
+  socket_.watch_readable();
+}
+
+void Listener::pause_accepting(Duration duration) {
+  resume_timer_.schedule(duration, [this] { socket_.watch_readable(); });
+}
+
+bool Listener::admit_connection(InboundConnection& connection) {
+  if (admitted_connections_.size() >= context_.limits.max_inbound_connection_count) {
+    InboundConnection* evicted =
+        find_least_recently_used(admitted_connections_, std::mem_fn(&InboundConnection::is_idle));
+    if (evicted == nullptr) return false;
+    evicted->close({ErrorCode::kConnectionFailed, "evicted while idle"});
+  }
+  const auto position = std::ranges::find_if(
+      pending_connections_, [&](const auto& pending) { return pending.get() == &connection; });
+  admitted_connections_.splice(admitted_connections_.end(), pending_connections_, position);
+  socket_.watch_readable();
+  return true;
+}
+
+void Listener::remove_connection(InboundConnection& connection) {
+  const auto is_same = [&](const auto& other) { return other.get() == &connection; };
+  if (pending_connections_.remove_if(is_same) == 0) admitted_connections_.remove_if(is_same);
+  socket_.watch_readable();
+}
+
+}  // namespace larkspur::transport

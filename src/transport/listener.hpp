@@ -1,0 +1,39 @@
+#pragma once
+
+#include <list>
+
+#include "transport/inbound_connection.hpp"
+
+namespace larkspur::transport {
+
+// Accepts connections and bounds their number.
+class Listener final : InboundConnection::Owner {
+ public:
+  // Takes ownership of the listening socket `descriptor`.
+  Listener(ConnectionContext& context, int descriptor);
+
+  Endpoint get_endpoint() const { return get_local_endpoint(socket_.get_descriptor()); }
+  void set_handler(RequestHandler* handler);
+
+ private:
+  using ConnectionList = std::list<std::shared_ptr<InboundConnection>>;
+
+  bool admit_connection(InboundConnection& connection) override;
+  void remove_connection(InboundConnection& connection) override;
+  RequestHandler* get_handler() const override { return handler_; }
+  RequestBudget& get_budget() override { return budget_; }
+
+  void accept_connection();
+  void pause_accepting(Duration duration);
+
+  ConnectionContext& context_;
+  RequestHandler* handler_ = nullptr;
+  RequestBudget budget_;
+  WatchedSocket socket_;
+  Timer resume_timer_;
+  // In the handshake or not admitted, oldest first.
+  ConnectionList pending_connections_;
+  ConnectionList admitted_connections_;
+};
+
+}  // namespace larkspur::transport

@@ -1,0 +1,66 @@
+#include "transport/rate_limiter.hpp"
+
+#include <limits>
+
+#include "core/bytes.hpp"
+
+namespace larkspur::transport {
+namespace {
+
+constexpr uint64_t kTurnsPerSecond = 200;
+constexpr uint64_t kMinTurnSize = 4 * kKiB;
+constexpr uint64_t kMaxTurnSize = 256 * kKiB;
+// Lets a late event loop catch up.
+constexpr double kBurstSeconds = 0.1;
+
+}  // namespace
+
+RateLimiter::RateLimiter(EventLoop& loop, std::optional<uint64_t> bytes_per_second)
+    : loop_(loop), timer_(loop) {
+  if (!bytes_per_second) return;
+  turn_size_ = std::clamp(*bytes_per_second / kTurnsPerSecond, kMinTurnSize, kMaxTurnSize);
+  const auto rate = static_cast<double>(*bytes_per_second);
+  bucket_.emplace(rate, rate * kBurstSeconds + static_cast<double>(turn_size_), loop.get_time());
+}
+
+size_t RateLimiter::request_allowance(Waiter& waiter, bool is_background) {
+  if (!bucket_) return std::numeric_limits<size_t>::max();
+  if (served_waiter_ == &waiter) {
+    served_waiter_ = nullptr;
+    return turn_size_;
+  }
+  if (!has_waiter()) {
+    const Duration delay = get_delay();
+    if (delay == 0s) return turn_size_;
+    timer_.schedule(delay, [this] { serve_waiters(); });
+  }
+  // A connection that waited with a background payload may have another payload by now.
+  if (waiter.is_background != is_background) waiter.unlink();
+  waiter.is_background = is_background;
+  if (!waiter.is_linked()) {
+    (is_background ? background_waiters_ : foreground_waiters_).push_back(waiter);
+  }
+  return 0;
+}
+
+void RateLimiter::charge_bytes(int64_t byte_count) {
+  if (bucket_) bucket_->remove_tokens(static_cast<double>(byte_count), loop_.get_time());
+}
+
+Duration RateLimiter::get_delay() const {
+  return bucket_->get_delay(static_cast<double>(turn_size_), loop_.get_time());
+}
+
+void RateLimiter::serve_waiters() {
+  while (has_waiter() && get_delay() == 0s) {
+    Waiter& waiter =
+        (foreground_waiters_.empty() ? background_waiters_ : foreground_waiters_).front();
+    waiter.unlink();
+    served_waiter_ = &waiter;
+    waiter.on_turn();
+    served_waiter_ = nullptr;
+  }
+  if (has_waiter()) timer_.schedule(get_delay(), [this] { serve_waiters(); });
+}
+
+}  // namespace larkspur::transport

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <optional>
+
+#include "core/event_loop.hpp"
+#include "transport/intrusive_list.hpp"
+#include "transport/token_bucket.hpp"
+
+namespace larkspur::transport {
+
+// Shares one direction's rate limit between connections in turns. All bytes are charged, but only
+// payloads wait, so control messages take their share from the payloads and are never delayed.
+class RateLimiter {
+ public:
+  struct Waiter : ListHook {
+    explicit Waiter(Callback callback) : on_turn(std::move(callback)) {}
+    Callback on_turn;
+    bool is_background = false;
+  };
+
+  RateLimiter(EventLoop& loop, std::optional<uint64_t> bytes_per_second);
+
+  bool is_limited() const { return bucket_.has_value(); }
+  // Returns how many payload bytes may move now. If that is zero, `waiter` is called once at its
+  // turn, and asks again. Background waiters have a turn only when no other is queued.
+  size_t request_allowance(Waiter& waiter, bool is_background);
+  // A negative `byte_count` is a refund.
+  void charge_bytes(int64_t byte_count);
+
+ private:
+  bool has_waiter() const { return !foreground_waiters_.empty() || !background_waiters_.empty(); }
+  Duration get_delay() const;
+  void serve_waiters();
+
+  EventLoop& loop_;
+  size_t turn_size_ = 0;
+  std::optional<TokenBucket> bucket_;
+  IntrusiveList<Waiter> foreground_waiters_;
+  IntrusiveList<Waiter> background_waiters_;
+  const Waiter* served_waiter_ = nullptr;
+  Timer timer_;
+};
+
+}  // namespace larkspur::transport

@@ -1,0 +1,137 @@
+#include "transport/tls_context.hpp"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+
+#include "core/check.hpp"
+
+namespace larkspur::transport {
+namespace {
+
+// A peer's certificate has about 200 bytes. The default of 100 KiB would let a peer fill memory.
+constexpr long kMaxCertificateListSize = 2048;
+
+void install_key(SSL_CTX* context, const KeyPair& key_pair) {
+  const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key(
+      EVP_PKEY_new_raw_private_key(EVP_PKEY_ED25519, nullptr, key_pair.seed.bytes.data(),
+                                   KeySeed::kSize),
+      EVP_PKEY_free);
+  const std::unique_ptr<X509, decltype(&X509_free)> certificate(X509_new(), X509_free);
+  // No peer reads the validity period, but the encoding requires one.
+  const bool is_installed = key && certificate &&
+                            ASN1_TIME_set(X509_getm_notBefore(certificate.get()), 0) != nullptr &&
+                            ASN1_TIME_set(X509_getm_notAfter(certificate.get()), 0) != nullptr &&
+                            X509_set_pubkey(certificate.get(), key.get()) == 1 &&
+                            X509_sign(certificate.get(), key.get(), nullptr) > 0 &&
+                            SSL_CTX_use_certificate(context, certificate.get()) == 1 &&
+                            SSL_CTX_use_PrivateKey(context, key.get()) == 1;
+  check_invariant(is_installed, "OpenSSL accepts an Ed25519 key");
+}
+
+void configure_context(SSL_CTX* context) {
+  const bool is_configured = context != nullptr &&
+                             SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
+                             SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1 &&
+                             SSL_CTX_set1_groups_list(context, "X25519") == 1 &&
+                             SSL_CTX_set1_sigalgs_list(context, "ed25519") == 1;
+  check_invariant(is_configured, "OpenSSL supports TLS 1.3 with Ed25519");
+  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
+  SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
+  // Resumption would save little, and would skip the proof of the key.
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_num_tickets(context, 0);
+  SSL_CTX_set_max_cert_list(context, kMaxCertificateListSize);
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  // This replaces only the chain check. OpenSSL still verifies the peer's handshake signature.
+  SSL_CTX_set_cert_verify_callback(context, [](X509_STORE_CTX*, void*) { return 1; }, nullptr);
+}
+
+}  // namespace
+
+TlsContext::TlsContext(const KeyPair& key_pair, const NetworkId& network_id,
+                       std::string_view protocol_name)
+    // A label of a host name has at most 63 characters.
+    : server_name_(network_id.to_hex().insert(NetworkId::kSize, ".")),
+      protocol_list_(static_cast<char>(protocol_name.size()) + std::string(protocol_name)),
+      context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
+  configure_context(context_.get());
+  install_key(context_.get(), key_pair);
+  SSL_CTX_set_tlsext_servername_callback(context_.get(), check_server_name);
+  SSL_CTX_set_tlsext_servername_arg(context_.get(), this);
+  SSL_CTX_set_alpn_select_cb(context_.get(), select_protocol, this);
+}
+
+SslPointer TlsContext::create_session(TlsRole role) const {
+  SslPointer session(SSL_new(context_.get()), SSL_free);
+  check_invariant(session != nullptr, "OpenSSL allocates a session");
+  if (role == TlsRole::kListener) {
+    SSL_set_accept_state(session.get());
+  } else {
+    SSL_set_connect_state(session.get());
+    SSL_set_tlsext_host_name(session.get(), server_name_.c_str());
+    SSL_set_alpn_protos(session.get(), get_unsigned_data(protocol_list_), protocol_list_.size());
+  }
+  return session;
+}
+
+Result<PublicKey> TlsContext::get_peer_key(const SSL* session) const {
+  const unsigned char* protocol = nullptr;
+  unsigned int protocol_size = 0;
+  SSL_get0_alpn_selected(session, &protocol, &protocol_size);
+  if (std::string_view(reinterpret_cast<const char*>(protocol), protocol_size) !=
+      std::string_view(protocol_list_).substr(1)) {
+    return make_version_error();
+  }
+  const EVP_PKEY* peer_key = X509_get0_pubkey(SSL_get0_peer_certificate(session));
+  PublicKey key;
+  size_t key_size = PublicKey::kSize;
+  if (peer_key == nullptr || EVP_PKEY_get_id(peer_key) != EVP_PKEY_ED25519 ||
+      EVP_PKEY_get_raw_public_key(peer_key, key.bytes.data(), &key_size) != 1) {
+    return make_error(ErrorCode::kProtocolError, "the peer's certificate has no Ed25519 key");
+  }
+  return key;
+}
+
+std::unexpected<Error> TlsContext::take_error() const {
+  const unsigned long error = ERR_get_error();
+  ERR_clear_error();
+  switch (ERR_GET_REASON(error)) {
+    case 0:
+      return make_error(ErrorCode::kConnectionFailed, "the peer ended the TLS session");
+    case SSL_R_TLSV1_ALERT_NO_APPLICATION_PROTOCOL:
+      return make_version_error();
+    case SSL_R_TLSV1_UNRECOGNIZED_NAME:
+      return make_error(ErrorCode::kWrongPeer, "the peer belongs to another network");
+    default:
+      const char* reason = ERR_reason_error_string(error);
+      return make_error(ErrorCode::kProtocolError, "TLS failed ({})",
+                        reason != nullptr ? reason : "unknown reason");
+  }
+}
+
+int TlsContext::check_server_name(SSL* session, int* alert, void* self) {
+  const char* name = SSL_get_servername(session, TLSEXT_NAMETYPE_host_name);
+  if (name != nullptr && name == static_cast<TlsContext*>(self)->server_name_) {
+    return SSL_TLSEXT_ERR_OK;
+  }
+  *alert = SSL_AD_UNRECOGNIZED_NAME;
+  return SSL_TLSEXT_ERR_ALERT_FATAL;
+}
+
+int TlsContext::select_protocol(SSL*, const unsigned char** selected, unsigned char* selected_size,
+                                const unsigned char* offered, unsigned int offered_size,
+                                void* self) {
+  const std::string& supported = static_cast<TlsContext*>(self)->protocol_list_;
+  const int status =
+      SSL_select_next_proto(const_cast<unsigned char**>(selected), selected_size,
+                            get_unsigned_data(supported), supported.size(), offered, offered_size);
+  return status == OPENSSL_NPN_NEGOTIATED ? SSL_TLSEXT_ERR_OK : SSL_TLSEXT_ERR_ALERT_FATAL;
+}
+
+std::unexpected<Error> TlsContext::make_version_error() const {
+  return make_error(ErrorCode::kUnsupportedVersion,
+                    "the peer does not support protocol version {}; upgrade the older side",
+                    protocol_list_.substr(1));
+}
+
+}  // namespace larkspur::transport

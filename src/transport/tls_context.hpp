@@ -1,0 +1,49 @@
+#pragma once
+
+#include <openssl/types.h>
+
+#include <memory>
+#include <string>
+
+#include "core/signature.hpp"
+#include "protocol/types.hpp"
+
+namespace larkspur::transport {
+
+// The ALPN name. An incompatible change to the frames needs a new one.
+inline constexpr std::string_view kProtocolName = "larkspur/1";
+
+enum class TlsRole { kDialler, kListener };
+
+using SslPointer = std::unique_ptr<SSL, void (*)(SSL*)>;
+
+// The TLS configuration of one key on one network. A certificate only carries a key: the handshake
+// proves that the peer holds it, and the caller decides whether it is the expected one.
+class TlsContext {
+ public:
+  TlsContext(const KeyPair& key_pair, const NetworkId& network_id,
+             std::string_view protocol_name = kProtocolName);
+  TlsContext(const TlsContext&) = delete;
+  TlsContext& operator=(const TlsContext&) = delete;
+
+  SslPointer create_session(TlsRole role) const;
+  // Checks a session whose handshake has finished, and returns the peer's key.
+  Result<PublicKey> get_peer_key(const SSL* session) const;
+  // Describes, and removes, the OpenSSL error of a failed operation.
+  std::unexpected<Error> take_error() const;
+
+ private:
+  static int check_server_name(SSL* session, int* alert, void* self);
+  static int select_protocol(SSL* session, const unsigned char** selected,
+                             unsigned char* selected_size, const unsigned char* offered,
+                             unsigned int offered_size, void* self);
+  std::unexpected<Error> make_version_error() const;
+
+  // The network id in the form of a host name.
+  std::string server_name_;
+  // The protocol name after its one-byte length.
+  std::string protocol_list_;
+  std::unique_ptr<SSL_CTX, void (*)(SSL_CTX*)> context_;
+};
+
+}  // namespace larkspur::transport

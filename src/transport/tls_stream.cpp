@@ -1,0 +1,125 @@
+#include "transport/tls_stream.hpp"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+#include <sys/socket.h>
+
+#include "core/check.hpp"
+#include "transport/socket.hpp"
+
+namespace larkspur::transport {
+namespace {
+
+// Copying fewer bytes than this costs less than a TLS record of their own.
+constexpr size_t kMaxCoalescedSize = 4 * kKiB;
+
+}  // namespace
+
+TlsStream::TlsStream(const TlsContext& context, TlsBuffers& buffers, int descriptor, TlsRole role)
+    : context_(context),
+      buffers_(buffers),
+      descriptor_(descriptor),
+      session_(context.create_session(role)) {
+  BIO* bio = BIO_new(get_bio_method());
+  check_invariant(bio != nullptr, "OpenSSL allocates a BIO");
+  BIO_set_data(bio, this);
+  BIO_set_init(bio, 1);
+  SSL_set_bio(session_.get(), bio, bio);
+}
+
+Result<size_t> TlsStream::receive() {
+  auto& buffer = buffers_.received_ciphertext;
+  const ssize_t size = recv(descriptor_, buffer.data(), buffer.size(), 0);
+  if (size == 0) return make_error(ErrorCode::kConnectionFailed, "the peer closed the connection");
+  if (size < 0) return errno == EAGAIN ? Result<size_t>(0) : make_socket_error(errno);
+  unread_ciphertext_ = {buffer.data(), static_cast<size_t>(size)};
+  return size;
+}
+
+Result<std::optional<PublicKey>> TlsStream::continue_handshake() {
+  // SSL_get_error reports an error that another user of OpenSSL left on this thread.
+  ERR_clear_error();
+  const int status = SSL_do_handshake(session_.get());
+  if (status == 1) return context_.get_peer_key(session_.get());
+  if (SSL_get_error(session_.get(), status) == SSL_ERROR_WANT_READ) return std::nullopt;
+  return context_.take_error();
+}
+
+Result<std::string_view> TlsStream::decrypt() {
+  // The buffer holds a whole record, so OpenSSL never keeps plaintext back.
+  if (unread_ciphertext_.empty()) return {};
+  auto& buffer = buffers_.received_plaintext;
+  size_t size = 0;
+  const int status = SSL_read_ex(session_.get(), buffer.data(), buffer.size(), &size);
+  if (status == 1 || SSL_want_read(session_.get())) return std::string_view(buffer.data(), size);
+  // The alert must not be sent on the next stream that uses the buffer.
+  buffers_.outgoing_ciphertext.clear();
+  return context_.take_error();
+}
+
+void TlsStream::encrypt(std::string_view bytes) {
+  if (bytes.size() <= kMaxCoalescedSize) {
+    buffers_.outgoing_plaintext.append(bytes);
+  } else {
+    write_buffered_plaintext();
+    write_records(bytes);
+  }
+}
+
+Result<size_t> TlsStream::send() {
+  write_buffered_plaintext();
+  std::string_view bytes = buffers_.outgoing_ciphertext;
+  if (has_unsent_bytes()) bytes = unsent_ciphertext_.append(bytes);
+  const ssize_t status =
+      bytes.empty() ? 0 : ::send(descriptor_, bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  if (status < 0 && errno != EAGAIN) write_error_ = make_socket_error(errno).error();
+  const size_t sent_size = std::max<ssize_t>(status, 0);
+  // Unlike an assignment, this frees the old capacity.
+  std::string(bytes.substr(sent_size)).swap(unsent_ciphertext_);
+  buffers_.outgoing_ciphertext.clear();
+  if (write_error_) return std::unexpected(*write_error_);
+  return sent_size;
+}
+
+void TlsStream::write_records(std::string_view bytes) {
+  size_t size = 0;
+  if (SSL_write_ex(session_.get(), bytes.data(), bytes.size(), &size) != 1) {
+    write_error_ = context_.take_error().error();
+  }
+}
+
+void TlsStream::write_buffered_plaintext() {
+  if (!buffers_.outgoing_plaintext.empty()) write_records(buffers_.outgoing_plaintext);
+  buffers_.outgoing_plaintext.clear();
+}
+
+const BIO_METHOD* TlsStream::get_bio_method() {
+  static const BIO_METHOD* const kMethod = [] {
+    BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "TlsStream");
+    check_invariant(method != nullptr, "OpenSSL allocates a BIO method");
+    BIO_meth_set_read_ex(method, read_ciphertext);
+    BIO_meth_set_write_ex(method, write_ciphertext);
+    BIO_meth_set_ctrl(method, [](BIO*, int command, long, void*) -> long {
+      return command == BIO_CTRL_FLUSH ? 1 : 0;
+    });
+    return method;
+  }();
+  return kMethod;
+}
+
+int TlsStream::read_ciphertext(BIO* bio, char* data, size_t size, size_t* read_size) {
+  std::string_view& unread = static_cast<TlsStream*>(BIO_get_data(bio))->unread_ciphertext_;
+  BIO_clear_retry_flags(bio);
+  *read_size = unread.copy(data, size);
+  unread.remove_prefix(*read_size);
+  if (*read_size == 0) BIO_set_retry_read(bio);
+  return *read_size > 0 ? 1 : 0;
+}
+
+int TlsStream::write_ciphertext(BIO* bio, const char* data, size_t size, size_t* written_size) {
+  static_cast<TlsStream*>(BIO_get_data(bio))->buffers_.outgoing_ciphertext.append(data, size);
+  *written_size = size;
+  return 1;
+}
+
+}  // namespace larkspur::transport

@@ -1,0 +1,83 @@
+#include "transport/tls_transport.hpp"
+
+#include "core/async.hpp"
+#include "transport/connection_pool.hpp"
+#include "transport/listener.hpp"
+
+namespace larkspur {
+namespace {
+
+constexpr Duration kHostLookupTimeout = 10s;
+
+class SocketTransport final : public TlsTransport {
+ public:
+  SocketTransport(AsioLoop& loop, const TransportOptions& options,
+                  std::optional<int> listening_descriptor)
+      : context_(loop, options), pool_(context_, options.source_address) {
+    if (listening_descriptor) listener_.emplace(context_, *listening_descriptor);
+  }
+
+  Task<Result<CallResult>> call(Destination destination, MethodId method, Message request,
+                                CallOptions options) override {
+    return pool_.call(destination, method, std::move(request), options);
+  }
+
+  Task<Result<std::vector<Endpoint>>> resolve_host(HostPort host_port) override {
+    if (const auto address = IpAddress::from_text(host_port.host)) {
+      co_return std::vector<Endpoint>{{*address, host_port.port}};
+    }
+    auto lookup = run_offloaded(context_.loop, WorkKind::kBlockingIo,
+                                [host_port] { return transport::look_up_host(host_port); });
+    auto endpoints =
+        co_await run_with_timeout(context_.loop, kHostLookupTimeout, std::move(lookup));
+    if (endpoints || endpoints.error().code != ErrorCode::kTimeout) co_return endpoints;
+    co_return make_error(ErrorCode::kConnectionFailed, "cannot resolve host '{}': {}",
+                         host_port.host, endpoints.error().message);
+  }
+
+  void set_handler(RequestHandler* handler) override {
+    if (listener_) listener_->set_handler(handler);
+  }
+
+  bool is_connected(const PublicKey& key) const override { return pool_.is_connected(key); }
+  void disconnect(const PublicKey& key) override { pool_.disconnect(key); }
+
+  std::optional<TimePoint> get_last_contact_time(const IpAddress& address) const override {
+    return context_.contacts.find_contact(address, context_.loop.get_time());
+  }
+
+  TransportStatistics get_statistics() const override { return context_.statistics; }
+
+  std::optional<Endpoint> get_listen_endpoint() const override {
+    return listener_ ? std::optional(listener_->get_endpoint()) : std::nullopt;
+  }
+
+ private:
+  transport::ConnectionContext context_;
+  transport::ConnectionPool pool_;
+  // Destroyed first, because running handlers have calls in the pool.
+  std::optional<transport::Listener> listener_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<TlsTransport>> TlsTransport::create(AsioLoop& loop,
+                                                           TransportOptions options) {
+  if (options.upload_rate_limit == 0 || options.download_rate_limit == 0) {
+    return make_error(ErrorCode::kInvalidArgument, "a rate limit must be above 0 bytes per second");
+  }
+  transport::prepare_process();
+  if (options.source_address) {
+    RETURN_IF_ERROR(transport::validate_source_address(*options.source_address));
+  }
+  std::optional<int> listening_descriptor;
+  if (const std::optional<Endpoint>& endpoint = options.listen_endpoint) {
+    ASSIGN_OR_RETURN(listening_descriptor, transport::open_listening_socket(*endpoint));
+    if (!options.source_address && !endpoint->address.is_unspecified()) {
+      options.source_address = endpoint->address;
+    }
+  }
+  return std::make_unique<SocketTransport>(loop, options, listening_descriptor);
+}
+
+}  // namespace larkspur
