@@ -67,6 +67,10 @@ bool Row::is_integer(int column_index) const {
   return sqlite3_column_type(statement_, column_index) == SQLITE_INTEGER;
 }
 
+bool Row::is_blob(int column_index) const {
+  return sqlite3_column_type(statement_, column_index) == SQLITE_BLOB;
+}
+
 int64_t Row::get_integer(int column_index) const {
   return sqlite3_column_int64(statement_, column_index);
 }
@@ -81,7 +85,7 @@ void Database::Deleter::operator()(sqlite3* connection) const { sqlite3_close_v2
 void Database::Deleter::operator()(sqlite3_stmt* statement) const { sqlite3_finalize(statement); }
 
 Result<Database> Database::open(const std::filesystem::path& path, const Options& options) {
-  RETURN_IF_ERROR(create_private_file(path));
+  if (path != ":memory:") RETURN_IF_ERROR(create_private_file(path));
   sqlite3* connection = nullptr;
   const int code =
       sqlite3_open_v2(path.c_str(), &connection, SQLITE_OPEN_READWRITE | SQLITE_OPEN_NOMUTEX, {});

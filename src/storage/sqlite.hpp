@@ -49,6 +49,7 @@ class Row {
   int get_column_count() const;
   bool is_null(int column_index) const;
   bool is_integer(int column_index) const;
+  bool is_blob(int column_index) const;
   int64_t get_integer(int column_index) const;
   // Returns a TEXT or BLOB value. The view is valid until the visitor returns.
   std::string_view get_bytes(int column_index) const;
@@ -70,7 +71,7 @@ struct Options {
 // One connection, in WAL mode and with foreign keys enforced. Any thread may use it, one at a time.
 class Database {
  public:
-  // Creates a missing file with the mode 0600.
+  // Creates a missing file with the mode 0600. The path ":memory:" is a database without a file.
   static Result<Database> open(const std::filesystem::path& path, const Options& options = {});
 
   // Runs the scripts that the database has not run yet, in one transaction, and sets its
