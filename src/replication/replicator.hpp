@@ -44,7 +44,7 @@ class Replicator {
   // Succeeds if this node may quote for a chunk that it does not have. Fails with kNetworkFull or
   // kIoError. Paid chunks may still be written: they use the reserve.
   Result<> check_free_space() const;
-  // Ranks the active positions, whatever this node's state. Cheaper than Membership::rank_nearest.
+  // Ranks the active positions, whatever this node's state.
   Placement get_placement(const ChunkAddress& address) const;
   // Returns whether this node is a member or a standby of `address`, or will be after its catch-up.
   bool should_hold(const ChunkAddress& address) const;
@@ -62,8 +62,8 @@ class Replicator {
   // class `priority`. A missing chunk is kNotFound only if this node may vote on the address and
   // knows of no copy elsewhere, and otherwise kUnavailable. Also fails with kBusy.
   Task<Result<StoredChunk>> read_chunk(ChunkAddress address, PublicKey peer, Priority priority);
-  // Returns the price in the stored proof without reading the payload. Fails as read_chunk does.
-  Task<Result<Amount>> read_paid_price(ChunkAddress address);
+  // Returns the serialized proof without reading the payload. Fails as read_chunk does.
+  Task<Result<std::string>> read_proof(ChunkAddress address);
 
   ReplicationStatus get_status() const;
   // Withdraws all positions and hands the chunks off, until is_safe_to_switch_off. Persisted: a
@@ -76,6 +76,9 @@ class Replicator {
 
  private:
   struct Components;
+
+  std::unexpected<Error> explain_miss(const ChunkAddress& address, const Error& error) const;
+
   std::unique_ptr<Components> components_;
 };
 

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <limits>
+#include <map>
+
+#include "replication/cell_survey.hpp"
+
+namespace larkspur {
+
+// What a CellRepair works with.
+struct RepairServices {
+  ReplicationContext context;
+  ChunkStore& store;
+  PeerIndex& peer_index;
+  Fetcher& fetcher;
+};
+
+struct RepairOptions {
+  bool is_standby = false;
+  bool is_catching_up = false;
+  // Chunks that more peers list are left for later.
+  size_t max_copy_count = std::numeric_limits<size_t>::max();
+};
+
+// In the order of increasing severity.
+enum class RepairOutcome {
+  kComplete,
+  kUnverified,  // A peer failed, or did not supply a chunk that only it has listed.
+  kIncomplete,  // A chunk that several peers have listed is still missing.
+};
+
+// One attempt to fetch what this node lacks in a cell. It bisects the cell until the address lists
+// are short, so that its memory is bounded and few differences cost few bytes. Destruction cancels
+// it.
+class CellRepair {
+ public:
+  // Starts from the loop, and notifies `finished` at the end.
+  CellRepair(RepairServices services, Comparison comparison, RepairOptions options,
+             Condition& finished);
+
+  const std::optional<RepairOutcome>& get_outcome() const { return final_outcome_; }
+  const FetchProgress& get_progress() const { return *progress_; }
+
+ private:
+  // Maps the indexes of some peers of a Comparison to the missing addresses that they all list.
+  using AddressesByPeers = std::map<std::vector<size_t>, std::vector<ChunkAddress>>;
+
+  Task<> run_repair(Comparison comparison, Condition& finished);
+  Task<> repair_pattern(Comparison comparison);
+  Task<Result<std::vector<Comparison>>> split_comparison(Comparison comparison);
+  Task<Result<AddressesByPeers>> list_missing_chunks(Comparison comparison);
+  Task<Result<std::vector<RangeSummary>>> summarize_parts(PeerSummary whole,
+                                                          std::vector<KeyPattern> parts);
+  Task<Result<std::vector<ChunkAddress>>> list_addresses(PeerSummary whole, KeyPattern pattern);
+  Task<> fetch_chunks(std::vector<ChunkAddress> addresses, std::vector<RecordPtr> sources);
+  void degrade_outcome(RepairOutcome outcome) { outcome_ = std::max(outcome_, outcome); }
+
+  RepairServices services_;
+  RepairOptions options_;
+  std::shared_ptr<FetchProgress> progress_ = std::make_shared<FetchProgress>();
+  RepairOutcome outcome_ = RepairOutcome::kComplete;
+  std::optional<RepairOutcome> final_outcome_;
+  TaskScope fetches_;
+  TaskScope tasks_;
+};
+
+}  // namespace larkspur

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <vector>
+
+#include "replication/fetcher.hpp"
+#include "replication/peer_index.hpp"
+
+namespace larkspur {
+
+// What a peer says that it stores in a pattern.
+struct PeerSummary {
+  RecordPtr peer;
+  RangeSummary summary;
+};
+
+// The comparison of one pattern with some peers.
+struct Comparison {
+  KeyPattern pattern;
+  RangeSummary own_summary;
+  std::vector<PeerSummary> differing;  // The peers that may store a chunk that this node lacks.
+  bool is_complete = true;             // Every peer has answered.
+
+  // Returns a lower bound of what this node lacks.
+  FetchProgress estimate_deficit() const;
+  // Returns the number of peers that have more than this node, as an estimate of the copies.
+  size_t estimate_copy_count() const;
+  void add_answer(const RecordPtr& peer, const RangeSummary& summary);
+};
+
+struct SurveyItem {
+  KeyPattern pattern;
+  std::vector<RecordPtr> peers;
+};
+
+// Returns one Comparison per item. The patterns for one peer share a request.
+Task<std::vector<Comparison>> survey_cells(EventLoop& loop, ChunkStore& store,
+                                           PeerIndex& peer_index, std::vector<SurveyItem> items);
+
+}  // namespace larkspur

@@ -1,0 +1,113 @@
+#include "replication/chunk_access.hpp"
+
+#include "core/async.hpp"
+#include "replication/pattern_queries.hpp"
+
+namespace larkspur {
+namespace {
+
+// After this, an upload transfers the chunk again rather than wait for a sender that may trickle.
+constexpr Duration kMergeTimeout = 3s;
+
+PayloadClass get_read_class(Priority priority) {
+  if (priority == Priority::kUrgentRepair) return PayloadClass::kUrgentRead;
+  if (priority == Priority::kBackground) return PayloadClass::kBackgroundRead;
+  return PayloadClass::kClientRead;
+}
+
+}  // namespace
+
+ChunkAccess::Arrival::~Arrival() {
+  access_.arriving_addresses_.erase(entry_);
+  access_.arrival_ended_.notify_all();
+}
+
+Result<> ChunkAccess::check_capacity() const {
+  const StoreUsage usage = store_.get_usage();
+  const uint64_t required_bytes = (arriving_addresses_.size() + 1) * kMaxChunkSize;
+  if (usage.stored_bytes + required_bytes <= usage.capacity_bytes) return {};
+  return make_error(ErrorCode::kDiskFull, "{} of {} bytes are in use", usage.stored_bytes,
+                    usage.capacity_bytes);
+}
+
+Task<Result<Amount>> ChunkAccess::receive_chunk(ChunkAddress address, wire::Signed proof,
+                                                IncomingRequest& request,
+                                                PayloadClass payload_class,
+                                                std::function<void(Payload)> on_verified) {
+  CO_ASSIGN_OR_RETURN(const Amount price, co_await verify_proof(address, proof));
+  co_await wait_for_arrival(address);
+  if (payload_class == PayloadClass::kRepairWrite && is_arriving(address)) {
+    co_return std::unexpected(Error{ErrorCode::kBusy, "the chunk is arriving", kMergeTimeout});
+  }
+  const Arrival arrival(*this, address);
+  CO_ASSIGN_OR_RETURN(const bool is_stored, co_await contains_chunk(store_, address));
+  if (is_stored) co_return price;
+
+  const StoreUsage usage = store_.get_usage();
+  if (usage.stored_bytes + request.payload_size > usage.capacity_bytes) {
+    co_return make_error(ErrorCode::kDiskFull, "no space for {} bytes", request.payload_size);
+  }
+  CO_ASSIGN_OR_RETURN(
+      auto permit, co_await admit_payload(payload_class, request.peer_key, request.payload_size));
+  CO_ASSIGN_OR_RETURN(Payload payload, co_await request.read_payload());
+  payload = payload.attach_resource(std::move(permit));
+  CO_RETURN_IF_ERROR(co_await verify_payload(address, payload));
+  on_verified(payload);
+  CO_RETURN_IF_ERROR(
+      co_await store_.put_chunk(address, {std::move(payload), proof.SerializeAsString()}));
+  co_return price;
+}
+
+Task<Result<>> ChunkAccess::verify_chunk(ChunkAddress address, wire::Signed proof,
+                                         Payload payload) {
+  CO_RETURN_IF_ERROR(co_await verify_proof(address, std::move(proof)));
+  co_return co_await verify_payload(address, std::move(payload));
+}
+
+Task<Result<StoredChunk>> ChunkAccess::read_chunk(ChunkAddress address, PublicKey peer,
+                                                  Priority priority) {
+  const PayloadClass payload_class = get_read_class(priority);
+  PayloadPool::PermitPtr permit = pool_.try_acquire(payload_class, peer, kMaxChunkSize);
+  if (!permit) {
+    CO_ASSIGN_OR_RETURN(const bool is_stored, co_await contains_chunk(store_, address));
+    if (!is_stored) co_return make_error(ErrorCode::kNotFound, "the chunk is not stored");
+    CO_ASSIGN_OR_RETURN(permit, co_await admit_payload(payload_class, peer, kMaxChunkSize));
+  }
+  Result<StoredChunk> chunk = co_await store_.get_chunk(address);
+  pool_.shrink_permit(*permit, chunk ? chunk->payload.get_size() : 0);
+  if (chunk) chunk->payload = chunk->payload.attach_resource(std::move(permit));
+  co_return chunk;
+}
+
+Task<Result<Amount>> ChunkAccess::verify_proof(ChunkAddress address, wire::Signed proof) {
+  return run_offloaded(context_.loop, WorkKind::kCompute,
+                       [codec = context_.get_codec(), address, proof = std::move(proof)] {
+                         return codec.verify_payment_proof(proof, address);
+                       });
+}
+
+Task<Result<>> ChunkAccess::verify_payload(ChunkAddress address, Payload payload) {
+  return run_offloaded(
+      context_.loop, WorkKind::kCompute, [address, payload = std::move(payload)]() -> Result<> {
+        if (compute_chunk_address(payload.get_bytes()) == address) return {};
+        return make_error(ErrorCode::kHashMismatch, "the payload does not hash to address {}",
+                          address.to_hex());
+      });
+}
+
+Task<> ChunkAccess::wait_for_arrival(ChunkAddress address) {
+  const TimePoint deadline = context_.get_time() + kMergeTimeout;
+  while (is_arriving(address) && context_.get_time() < deadline) {
+    co_await arrival_ended_.wait_for(deadline - context_.get_time());
+  }
+}
+
+Task<Result<PayloadPool::PermitPtr>> ChunkAccess::admit_payload(PayloadClass payload_class,
+                                                                PublicKey peer,
+                                                                uint64_t byte_count) {
+  auto permit = co_await pool_.acquire(payload_class, peer, byte_count);
+  if (!permit) ++context_.counters.busy_count;
+  co_return permit;
+}
+
+}  // namespace larkspur

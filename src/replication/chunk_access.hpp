@@ -1,0 +1,66 @@
+#pragma once
+
+#include <functional>
+#include <set>
+
+#include "core/condition.hpp"
+#include "protocol/chunk_store.hpp"
+#include "replication/payload_pool.hpp"
+#include "replication/replication_context.hpp"
+
+namespace larkspur {
+
+// The one write path and the one read path of a node's payloads: admission to the pool,
+// verification, and merging of concurrent transfers of an address.
+class ChunkAccess {
+ public:
+  // Marks an address as arriving for as long as it exists.
+  class Arrival {
+   public:
+    Arrival(ChunkAccess& access, const ChunkAddress& address)
+        : access_(access), entry_(access.arriving_addresses_.insert(address)) {}
+    Arrival(const Arrival&) = delete;
+    Arrival& operator=(const Arrival&) = delete;
+    ~Arrival();
+
+   private:
+    ChunkAccess& access_;
+    std::multiset<ChunkAddress>::iterator entry_;
+  };
+
+  ChunkAccess(ReplicationContext context, ChunkStore& store, PayloadPool& pool)
+      : context_(context), store_(store), pool_(pool), arrival_ended_(context.loop) {}
+
+  bool is_arriving(const ChunkAddress& address) const {
+    return arriving_addresses_.contains(address);
+  }
+  // Fails with kDiskFull unless another chunk fits beside those that are arriving.
+  Result<> check_capacity() const;
+
+  // Stores the payload of `request` and returns the paid price. `on_verified` is called before the
+  // disk write, unless the chunk is already stored.
+  Task<Result<Amount>> receive_chunk(ChunkAddress address, wire::Signed proof,
+                                     IncomingRequest& request, PayloadClass payload_class,
+                                     std::function<void(Payload)> on_verified);
+
+  // Fails with kInvalidProof or kHashMismatch unless the chunk is the paid one at `address`.
+  Task<Result<>> verify_chunk(ChunkAddress address, wire::Signed proof, Payload payload);
+
+  // Fails as ChunkStore::get_chunk does, or with kBusy.
+  Task<Result<StoredChunk>> read_chunk(ChunkAddress address, PublicKey peer, Priority priority);
+
+ private:
+  Task<Result<Amount>> verify_proof(ChunkAddress address, wire::Signed proof);
+  Task<Result<>> verify_payload(ChunkAddress address, Payload payload);
+  Task<> wait_for_arrival(ChunkAddress address);
+  Task<Result<PayloadPool::PermitPtr>> admit_payload(PayloadClass payload_class, PublicKey peer,
+                                                     uint64_t byte_count);
+
+  ReplicationContext context_;
+  ChunkStore& store_;
+  PayloadPool& pool_;
+  std::multiset<ChunkAddress> arriving_addresses_;
+  Condition arrival_ended_;
+};
+
+}  // namespace larkspur

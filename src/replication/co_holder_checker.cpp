@@ -1,0 +1,77 @@
+#include "replication/co_holder_checker.hpp"
+
+#include <algorithm>
+
+namespace larkspur {
+namespace {
+
+constexpr Duration kCheckInterval = 10s;
+// Uploads that were in flight during a check have arrived by then.
+constexpr Duration kConfirmationDelay = 5s;
+
+bool has_holder(const HolderMap& map, const Cell& cell, const NodeId& id) {
+  return std::ranges::any_of(cell.holder_indexes,
+                             [&](uint16_t index) { return map.co_holders[index]->id == id; });
+}
+
+}  // namespace
+
+CoHolderChecker::CoHolderChecker(RepairServices services, Reconciler& reconciler)
+    : services_(services), reconciler_(reconciler), tasks_(services.context.loop) {
+  tasks_.spawn(run_checks());
+}
+
+void CoHolderChecker::check_new_holders(const HolderMap& previous) {
+  const HolderMap& map = reconciler_.get_map();
+  for (const Cell& cell : map.cells) {
+    if (!reconciler_.is_settled(cell)) continue;
+    for (const Cell* predecessor : find_origin(previous, cell.pattern).predecessors) {
+      for (const uint16_t index : cell.holder_indexes) {
+        const NodeId& id = map.co_holders[index]->id;
+        if (!has_holder(previous, *predecessor, id)) pending_ids_.insert(id);
+      }
+    }
+  }
+}
+
+void CoHolderChecker::check_peer(const PublicKey& key) {
+  const std::vector<RecordPtr>& co_holders = reconciler_.get_map().co_holders;
+  const auto peer = std::ranges::find(co_holders, key, &NodeRecord::key);
+  if (peer != co_holders.end()) pending_ids_.insert((*peer)->id);
+}
+
+Task<> CoHolderChecker::run_checks() {
+  Random& random = services_.context.random;
+  for (uint32_t turn = random();; ++turn) {
+    co_await sleep_for(services_.context.loop, random.add_jitter(kCheckInterval));
+    const std::vector<RecordPtr>& co_holders = reconciler_.get_map().co_holders;
+    if (co_holders.empty() || reconciler_.get_mode() == RepairMode::kPaused) continue;
+    pending_ids_.insert(co_holders[turn % co_holders.size()]->id);
+    co_await check_co_holders(std::exchange(pending_ids_, {}));
+  }
+}
+
+Task<> CoHolderChecker::check_co_holders(std::set<NodeId> ids) {
+  const HolderMap& map = reconciler_.get_map();
+  std::vector<bool> is_selected;
+  is_selected.reserve(map.co_holders.size());
+  for (const RecordPtr& peer : map.co_holders) is_selected.push_back(ids.contains(peer->id));
+  std::vector<SurveyItem> items;
+  for (const Cell& cell : map.cells) {
+    SurveyItem item{cell.pattern, {}};
+    for (const uint16_t index : cell.holder_indexes) {
+      if (is_selected[index]) item.peers.push_back(map.co_holders[index]);
+    }
+    if (!item.peers.empty() && reconciler_.is_settled(cell)) items.push_back(std::move(item));
+  }
+  const auto comparisons = co_await survey_cells(services_.context.loop, services_.store,
+                                                 services_.peer_index, std::move(items));
+  for (const Comparison& comparison : comparisons) {
+    if (comparison.differing.empty() && comparison.is_complete) continue;
+    for (const Cell* cell : find_origin(reconciler_.get_map(), comparison.pattern).predecessors) {
+      reconciler_.invalidate_cell(*cell, kConfirmationDelay);
+    }
+  }
+}
+
+}  // namespace larkspur

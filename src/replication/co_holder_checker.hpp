@@ -1,0 +1,31 @@
+#pragma once
+
+#include <set>
+
+#include "replication/reconciler.hpp"
+
+namespace larkspur {
+
+// Compares the settled cells with one co-holder at a time, and invalidates those in which it may
+// have more. It checks each new holder of a cell, and otherwise one co-holder per interval, so that
+// idle traffic does not depend on the number of co-holders or chunks.
+class CoHolderChecker {
+ public:
+  CoHolderChecker(RepairServices services, Reconciler& reconciler);
+
+  // Call after Reconciler::replace_map.
+  void check_new_holders(const HolderMap& previous);
+  // Has no effect unless `key` is that of a co-holder.
+  void check_peer(const PublicKey& key);
+
+ private:
+  Task<> run_checks();
+  Task<> check_co_holders(std::set<NodeId> ids);
+
+  RepairServices services_;
+  Reconciler& reconciler_;
+  std::set<NodeId> pending_ids_;
+  TaskScope tasks_;
+};
+
+}  // namespace larkspur

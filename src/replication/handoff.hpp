@@ -1,0 +1,43 @@
+#pragma once
+
+#include <set>
+
+#include "replication/group_locator.hpp"
+#include "replication/offer_sender.hpp"
+#include "replication/position_controller.hpp"
+
+namespace larkspur {
+
+// Offers the chunks that this node stores outside its cells to their groups, until each group has
+// them. Such chunks remain from before a join, a released position, leaving or unreachability.
+class Handoff {
+ public:
+  Handoff(ReplicationContext context, ChunkStore& store, OfferSender& sender,
+          const Reconciler& reconciler, const PositionController& positions);
+
+  // Call after Reconciler::replace_map.
+  void offer_lost_cells(const HolderMap& previous);
+  // Returns whether the group of every chunk outside the current map has confirmed it.
+  bool is_complete() const { return pending_patterns_.empty() && !is_offering_; }
+
+ private:
+  Task<> run_passes();
+  // These return whether all groups have confirmed their chunks.
+  Task<bool> run_pass(std::vector<KeyPattern> patterns);
+  Task<bool> offer_pattern(KeyPattern pattern, GroupLocator& locator);
+  Task<bool> offer_to_groups(std::vector<Offer> offers);
+  void add_pattern(KeyPattern pattern);
+
+  ReplicationContext context_;
+  ChunkStore& store_;
+  OfferSender& sender_;
+  const Reconciler& reconciler_;
+  const PositionController& positions_;
+  std::set<KeyPattern> pending_patterns_{KeyPattern{}};
+  bool is_offering_ = false;
+  uint64_t offered_count_ = 0;  // In the last pass.
+  Condition patterns_added_;
+  TaskScope tasks_;
+};
+
+}  // namespace larkspur

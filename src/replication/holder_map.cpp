@@ -1,0 +1,263 @@
+#include "replication/holder_map.hpp"
+
+#include <algorithm>
+#include <boost/sort/spreadsort/integer_sort.hpp>
+#include <map>
+
+namespace larkspur {
+namespace {
+
+using NodeIndex = uint16_t;
+using NodeIndexes = boost::container::small_vector<NodeIndex, 16>;
+
+struct Entry {
+  Position position = 0;
+  NodeIndex node = 0;
+  bool operator<(const Entry& other) const {
+    return std::tie(position, node) < std::tie(other.position, other.node);
+  }
+};
+
+// The sorted positions below one node of the binary trie of all positions.
+using Subtree = std::span<const Entry>;
+
+// Walks the trie in XOR order for all addresses at once. It fixes a bit of the address only where
+// that bit changes the set of holders or this node's role.
+class CellSplitter {
+ public:
+  CellSplitter(const NodeRecord& own_record, std::span<const RecordPtr> peers,
+               const NetworkParameters& parameters)
+      : parameters_(parameters), own_index_(static_cast<NodeIndex>(peers.size())) {
+    add_own_positions(own_record.active_positions, own_record.active_mask);
+    add_own_positions(own_record.syncing_positions, own_record.syncing_mask);
+    std::map<IpAddress, NodeIndex> subnets;
+    for (NodeIndex node = 0; node <= own_index_; ++node) {
+      const IpAddress& address = (node == own_index_ ? own_record : *peers[node]).endpoint.address;
+      domains_.push_back(parameters.failure_domain == FailureDomain::kNode
+                             ? node
+                             : subnets.emplace(address.get_subnet(), node).first->second);
+    }
+  }
+
+  void add_positions(NodeIndex node, std::span<const Position> positions) {
+    for (const Position position : positions) entries_.push_back({position, node});
+  }
+
+  // The holder indexes of the result refer to `peers`.
+  std::vector<Cell> split_key_space() && {
+    boost::sort::spreadsort::integer_sort(
+        entries_.begin(), entries_.end(),
+        [](const Entry& entry, unsigned shift) { return entry.position >> shift; });
+    continue_walk({.pending = {entries_}});
+    return std::move(cells_);
+  }
+
+ private:
+  struct Walk {
+    Cell cell;
+    NodeIndexes holders;
+    boost::container::small_vector<Subtree, 24> pending;  // The nearest one is last.
+  };
+
+  struct Candidates {
+    NodeIndexes nodes;               // One per failure domain that has no holder yet.
+    bool has_shared_domain = false;  // So the order within the subtree decides between two nodes.
+  };
+
+  void add_own_positions(std::span<const Position> positions, uint64_t mask) {
+    add_positions(own_index_, positions);
+    for (const Position position : positions) {
+      own_positions_.emplace_back(position, mask & -mask);
+      mask &= mask - 1;
+    }
+  }
+
+  uint64_t find_own_positions(Subtree subtree) const {
+    uint64_t mask = 0;
+    for (const auto& [position, bit] : own_positions_) {
+      if (subtree.front().position <= position && position <= subtree.back().position) mask |= bit;
+    }
+    return mask;
+  }
+
+  const NodeIndex* find_in_domain(const NodeIndexes& nodes, NodeIndex node) const {
+    const auto found = std::ranges::find_if(
+        nodes, [&](NodeIndex other) { return domains_[other] == domains_[node]; });
+    return found == nodes.end() ? nullptr : &*found;
+  }
+
+  // Stops after `limit` candidates.
+  Candidates collect_candidates(Subtree subtree, const NodeIndexes& holders, size_t limit) const {
+    Candidates candidates;
+    for (const Entry& entry : subtree) {
+      if (find_in_domain(holders, entry.node) != nullptr) continue;
+      if (const NodeIndex* rival = find_in_domain(candidates.nodes, entry.node)) {
+        candidates.has_shared_domain |= *rival != entry.node;
+        continue;
+      }
+      candidates.nodes.push_back(entry.node);
+      if (candidates.nodes.size() == limit) break;
+    }
+    return candidates;
+  }
+
+  void continue_walk(Walk walk) {
+    while (walk.holders.size() < parameters_.get_copy_count() && !walk.pending.empty()) {
+      if (!visit_nearest_subtree(walk)) return;
+    }
+    if (walk.cell.position_mask == 0) return;
+    for (const NodeIndex node : walk.holders) {
+      if (node != own_index_) walk.cell.holder_indexes.push_back(node);
+    }
+    cells_.push_back(std::move(walk.cell));
+  }
+
+  // Returns false if this node can no longer become a holder.
+  bool visit_nearest_subtree(Walk& walk) {
+    const Subtree subtree = walk.pending.back();
+    walk.pending.pop_back();
+    const size_t rank = walk.holders.size();
+    const size_t vacancy_count = parameters_.get_copy_count() - rank;
+    const Candidates candidates = collect_candidates(subtree, walk.holders, vacancy_count + 1);
+    const size_t candidate_count = candidates.nodes.size();
+
+    uint64_t own_mask = 0;
+    if (walk.cell.position_mask == 0) {
+      if (find_in_domain(walk.holders, own_index_) != nullptr) return false;
+      own_mask = find_own_positions(subtree);
+      if (own_mask == 0 && candidate_count >= vacancy_count) return false;
+    }
+    const bool is_role_open = own_mask != 0 && rank < parameters_.group_size &&
+                              rank + candidate_count > parameters_.group_size;
+    if (candidate_count > vacancy_count || candidates.has_shared_domain || is_role_open) {
+      split_subtree(walk, subtree);
+      return true;
+    }
+    walk.holders.insert(walk.holders.end(), candidates.nodes.begin(), candidates.nodes.end());
+    if (own_mask != 0) {
+      walk.cell.position_mask = own_mask;
+      walk.cell.is_member = rank < parameters_.group_size;
+    }
+    return true;
+  }
+
+  void split_subtree(Walk& walk, Subtree subtree) {
+    const uint64_t bit = std::bit_floor(subtree.front().position ^ subtree.back().position);
+    if (bit == 0) {  // Two nodes have an equal position.
+      walk.pending.insert(walk.pending.end(), {subtree.subspan(1), subtree.first(1)});
+      return;
+    }
+    const auto middle = std::ranges::partition_point(
+        subtree, [bit](const Entry& entry) { return (entry.position & bit) == 0; });
+    const Subtree lower(subtree.begin(), middle);
+    const Subtree upper(middle, subtree.end());
+    const auto descend = [&](Walk& target, bool is_set) {
+      target.cell.pattern = target.cell.pattern.fix_bit(bit, is_set);
+      target.pending.push_back(is_set ? lower : upper);
+      target.pending.push_back(is_set ? upper : lower);
+    };
+    if ((walk.cell.pattern.mask & bit) == 0) {
+      Walk fork = walk;
+      descend(fork, true);
+      continue_walk(std::move(fork));
+    }
+    descend(walk, (walk.cell.pattern.value & bit) != 0);
+  }
+
+  const NetworkParameters& parameters_;
+  NodeIndex own_index_;
+  std::vector<std::pair<Position, uint64_t>> own_positions_;  // Each with its bit in a mask.
+  std::vector<NodeIndex> domains_;
+  std::vector<Entry> entries_;
+  std::vector<Cell> cells_;
+};
+
+// Converts holder indexes into `peers` to indexes into HolderMap::co_holders.
+HolderMap index_co_holders(std::vector<Cell> cells, std::span<const RecordPtr> peers) {
+  std::vector<NodeIndex> used_indexes;
+  std::vector<bool> is_used(peers.size());
+  for (const Cell& cell : cells) {
+    for (const NodeIndex index : cell.holder_indexes) {
+      if (!is_used[index]) used_indexes.push_back(index);
+      is_used[index] = true;
+    }
+  }
+  std::ranges::sort(used_indexes, {},
+                    [&](NodeIndex index) -> const NodeId& { return peers[index]->id; });
+
+  HolderMap map{.cells = std::move(cells)};
+  map.co_holders.reserve(used_indexes.size());
+  std::vector<NodeIndex> new_indexes(peers.size());
+  for (const NodeIndex index : used_indexes) {
+    new_indexes[index] = static_cast<NodeIndex>(map.co_holders.size());
+    map.co_holders.push_back(peers[index]);
+  }
+  for (Cell& cell : map.cells) {
+    for (NodeIndex& index : cell.holder_indexes) index = new_indexes[index];
+    std::ranges::sort(cell.holder_indexes);
+  }
+  std::ranges::sort(map.cells, {}, &Cell::pattern);
+  map.cells.shrink_to_fit();
+  return map;
+}
+
+}  // namespace
+
+const Cell* HolderMap::find_cell(Position position) const {
+  const auto cell = std::ranges::find_if(
+      cells, [position](const Cell& candidate) { return candidate.pattern.matches(position); });
+  return cell == cells.end() ? nullptr : &*cell;
+}
+
+const Cell* HolderMap::find_cell(KeyPattern pattern) const {
+  const auto cell = std::ranges::lower_bound(cells, pattern, {}, &Cell::pattern);
+  return cell == cells.end() || cell->pattern != pattern ? nullptr : &*cell;
+}
+
+std::vector<RecordPtr> HolderMap::list_holders(const Cell& cell) const {
+  std::vector<RecordPtr> holders;
+  holders.reserve(cell.holder_indexes.size());
+  for (const uint16_t index : cell.holder_indexes) holders.push_back(co_holders[index]);
+  return holders;
+}
+
+std::vector<KeyPattern> HolderMap::list_patterns() const {
+  std::vector<KeyPattern> patterns;
+  patterns.reserve(cells.size());
+  for (const Cell& cell : cells) patterns.push_back(cell.pattern);
+  return patterns;
+}
+
+std::vector<KeyPattern> HolderMap::list_surplus_patterns() const {
+  return subtract_patterns({}, list_patterns());
+}
+
+HolderMap compute_holder_map(const NodeRecord& own_record, std::span<const RecordPtr> peers,
+                             const NetworkParameters& parameters,
+                             const std::function<bool(const NodeRecord&)>& is_returning) {
+  if ((own_record.active_mask | own_record.syncing_mask) == 0) return {};
+  CellSplitter splitter(own_record, peers, parameters);
+  for (size_t index = 0; index < peers.size(); ++index) {
+    const NodeRecord& peer = *peers[index];
+    splitter.add_positions(static_cast<NodeIndex>(index), peer.active_positions);
+    if (peer.syncing_mask != 0 && is_returning(peer)) {
+      splitter.add_positions(static_cast<NodeIndex>(index), peer.syncing_positions);
+    }
+  }
+  return index_co_holders(std::move(splitter).split_key_space(), peers);
+}
+
+CellOrigin find_origin(const HolderMap& previous, KeyPattern pattern) {
+  if (const Cell* cell = previous.find_cell(pattern)) return {.predecessors = {cell}};
+  CellOrigin origin;
+  std::vector<KeyPattern> patterns;
+  for (const Cell& cell : previous.cells) {
+    if (!cell.pattern.intersects(pattern)) continue;
+    origin.predecessors.push_back(&cell);
+    patterns.push_back(cell.pattern);
+  }
+  origin.has_new_addresses = !subtract_patterns(pattern, patterns).empty();
+  return origin;
+}
+
+}  // namespace larkspur

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "protocol/network_config.hpp"
+#include "protocol/node_record.hpp"
+#include "replication/key_pattern.hpp"
+
+namespace larkspur {
+
+// A part of the key space in which the set of holders and this node's role are constant.
+struct Cell {
+  KeyPattern pattern;
+  // The own positions of which one is the nearest to each address of the cell.
+  uint64_t position_mask = 0;
+  // The other holders, as ascending indexes into HolderMap::co_holders.
+  boost::container::small_vector<uint16_t, 8> holder_indexes;
+  bool is_member = false;  // Otherwise this node is a standby.
+};
+
+// The addresses that a node holds, and with whom.
+struct HolderMap {
+  std::vector<RecordPtr> co_holders;  // In node id order.
+  std::vector<Cell> cells;            // Disjoint, in pattern order.
+
+  // Both return null if there is no such cell.
+  const Cell* find_cell(Position position) const;
+  const Cell* find_cell(KeyPattern pattern) const;
+  std::vector<RecordPtr> list_holders(const Cell& cell) const;
+  std::vector<KeyPattern> list_patterns() const;
+  // Returns the patterns of the addresses that the node does not hold.
+  std::vector<KeyPattern> list_surplus_patterns() const;
+};
+
+// Returns the cells in which rank_nodes places the node of `own_record` among the first
+// get_copy_count() nodes, when all of its positions count as active. A peer counts with its active
+// positions, and with its syncing ones if `is_returning` holds for it.
+HolderMap compute_holder_map(const NodeRecord& own_record, std::span<const RecordPtr> peers,
+                             const NetworkParameters& parameters,
+                             const std::function<bool(const NodeRecord&)>& is_returning);
+
+// How a cell of a new map relates to the previous map.
+struct CellOrigin {
+  std::vector<const Cell*> predecessors;  // The previous cells that overlap it.
+  bool has_new_addresses = false;         // The predecessors do not cover it.
+};
+
+CellOrigin find_origin(const HolderMap& previous, KeyPattern pattern);
+
+}  // namespace larkspur

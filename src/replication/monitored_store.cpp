@@ -1,0 +1,100 @@
+#include "replication/monitored_store.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "core/async.hpp"
+
+namespace larkspur {
+namespace {
+
+constexpr Duration kSuspicionDelay = 3s;
+constexpr int kMaxFailedWriteCount = 3;
+constexpr Duration kProbeInterval = 10s;
+constexpr int kMaxRequiredProbeCount = 360;
+
+template <typename T>
+bool is_disk_fault(const Result<T>& result) {
+  return !result &&
+         (result.error().code == ErrorCode::kIoError || result.error().code == ErrorCode::kTimeout);
+}
+
+}  // namespace
+
+template <typename T>
+Task<Result<T>> MonitoredStore::run_operation(Task<Result<T>> operation) {
+  // The callers' own timeouts are shorter and cancel this coroutine, so a stall is detected by a
+  // timer instead of by the result.
+  Timer stall_timer(loop_);
+  stall_timer.schedule(kSuspicionDelay, [this] { start_diagnosis(); });
+  Result<T> result = co_await run_with_timeout(loop_, kTimeout, std::move(operation));
+  if (is_disk_fault(result)) start_diagnosis();
+  co_return result;
+}
+
+template <typename T>
+Task<Result<T>> MonitoredStore::run_read(ChunkAddress address, Task<Result<T>> read) {
+  Result<T> result = co_await run_operation(std::move(read));
+  if (!result && result.error().code == ErrorCode::kCorruptData) listeners_.on_corruption(address);
+  co_return result;
+}
+
+Task<Result<>> MonitoredStore::put_chunk(ChunkAddress address, StoredChunk chunk) {
+  Result<> result = co_await run_operation(store_.put_chunk(address, std::move(chunk)));
+  if (result) failed_write_count_ = 0;
+  if (is_disk_fault(result)) ++failed_write_count_;
+  listeners_.on_write();
+  co_return result;
+}
+
+Task<Result<StoredChunk>> MonitoredStore::get_chunk(ChunkAddress address) {
+  return run_read(address, store_.get_chunk(address));
+}
+
+Task<Result<std::string>> MonitoredStore::get_proof(ChunkAddress address) {
+  return run_read(address, store_.get_proof(address));
+}
+
+Task<Result<>> MonitoredStore::remove_chunk(ChunkAddress address) {
+  return run_operation(store_.remove_chunk(address));
+}
+
+Task<Result<std::vector<ChunkEntry>>> MonitoredStore::list_chunks(AddressRange range,
+                                                                  std::optional<ChunkAddress> after,
+                                                                  size_t limit) {
+  return run_operation(store_.list_chunks(range, after, limit));
+}
+
+Task<Result<std::vector<RangeSummary>>> MonitoredStore::summarize_ranges(
+    std::vector<AddressRange> ranges) {
+  return run_operation(store_.summarize_ranges(std::move(ranges)));
+}
+
+Task<Result<>> MonitoredStore::probe_disk() {
+  return run_with_timeout(loop_, kTimeout, store_.probe_disk());
+}
+
+void MonitoredStore::start_diagnosis() {
+  if (tasks_.get_task_count() == 0) tasks_.spawn(diagnose_disk());
+}
+
+Task<> MonitoredStore::diagnose_disk() {
+  const Result<> probe = co_await probe_disk();
+  if (!is_disk_fault(probe) && failed_write_count_ < kMaxFailedWriteCount) co_return;
+  failure_ =
+      probe ? fmt::format("{} writes in a row failed", failed_write_count_) : probe.error().message;
+  spdlog::error("the disk failed, withdrawing all positions: {}", *failure_);
+  listeners_.on_health_change();
+
+  for (int success_count = 0; success_count < required_probe_count_;) {
+    co_await sleep_for(loop_, kProbeInterval);
+    success_count = is_disk_fault(co_await probe_disk()) ? 0 : success_count + 1;
+  }
+  // A disk that fails repeatedly stays out longer each time.
+  required_probe_count_ = std::min(2 * required_probe_count_, kMaxRequiredProbeCount);
+  failed_write_count_ = 0;
+  failure_.reset();
+  spdlog::info("the disk works again");
+  listeners_.on_health_change();
+}
+
+}  // namespace larkspur

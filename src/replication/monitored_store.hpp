@@ -1,0 +1,58 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "core/task_scope.hpp"
+#include "protocol/chunk_store.hpp"
+
+namespace larkspur {
+
+// Adds a timeout to every operation of a ChunkStore, and decides whether its disk has failed.
+class MonitoredStore final : public ChunkStore {
+ public:
+  // Long enough that a slow disk passes.
+  static constexpr Duration kTimeout = 30s;
+
+  struct Listeners {
+    std::function<void(const ChunkAddress&)> on_corruption;
+    std::function<void()> on_write;  // Also after a failed one.
+    std::function<void()> on_health_change;
+  };
+
+  MonitoredStore(EventLoop& loop, ChunkStore& store, Listeners listeners)
+      : loop_(loop), store_(store), listeners_(std::move(listeners)), tasks_(loop) {}
+
+  Task<Result<>> put_chunk(ChunkAddress address, StoredChunk chunk) override;
+  Task<Result<StoredChunk>> get_chunk(ChunkAddress address) override;
+  Task<Result<std::string>> get_proof(ChunkAddress address) override;
+  Task<Result<>> remove_chunk(ChunkAddress address) override;
+  Task<Result<std::vector<ChunkEntry>>> list_chunks(AddressRange range,
+                                                    std::optional<ChunkAddress> after,
+                                                    size_t limit) override;
+  Task<Result<std::vector<RangeSummary>>> summarize_ranges(
+      std::vector<AddressRange> ranges) override;
+  Task<Result<>> probe_disk() override;
+  StoreUsage get_usage() const override { return store_.get_usage(); }
+
+  // Returns the cause of the failure, until the disk has worked again for a while.
+  const std::optional<std::string>& get_failure() const { return failure_; }
+
+ private:
+  template <typename T>
+  Task<Result<T>> run_operation(Task<Result<T>> operation);
+  template <typename T>
+  Task<Result<T>> run_read(ChunkAddress address, Task<Result<T>> read);
+  void start_diagnosis();
+  Task<> diagnose_disk();
+
+  EventLoop& loop_;
+  ChunkStore& store_;
+  Listeners listeners_;
+  std::optional<std::string> failure_;
+  int failed_write_count_ = 0;  // Since the last successful write.
+  int required_probe_count_ = 3;
+  TaskScope tasks_;
+};
+
+}  // namespace larkspur

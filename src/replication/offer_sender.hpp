@@ -1,0 +1,46 @@
+#pragma once
+
+#include <vector>
+
+#include "protocol/replication_rpc.hpp"
+#include "replication/chunk_access.hpp"
+#include "replication/source_tracker.hpp"
+
+namespace larkspur {
+
+struct Offer {
+  ChunkAddress address;
+  std::vector<RecordPtr> targets;
+};
+
+struct OfferResult {
+  size_t stored_count = 0;    // The targets that have the chunk now.
+  size_t declined_count = 0;  // The targets that have no space for it.
+};
+
+enum class OfferKind { kFreshUpload, kHandoff };
+
+// Offers chunks to peers, and pushes those that they lack. It needs only outbound connections.
+class OfferSender {
+ public:
+  OfferSender(ReplicationContext context, ChunkAccess& access, SourceTracker& peers)
+      : context_(context), access_(access), peers_(peers) {}
+
+  // Returns one result per offer. The offers to one peer share their requests.
+  Task<std::vector<OfferResult>> send_offers(std::vector<Offer> offers, OfferKind kind);
+
+ private:
+  struct PeerOffers {
+    RecordPtr peer;
+    std::vector<std::pair<ChunkAddress, OfferResult*>> chunks;
+  };
+
+  Task<> offer_to_peer(PeerOffers offers, OfferKind kind);
+  Task<Result<>> push_chunk(RecordPtr peer, ChunkAddress address, OfferKind kind);
+
+  ReplicationContext context_;
+  ChunkAccess& access_;
+  SourceTracker& peers_;
+};
+
+}  // namespace larkspur

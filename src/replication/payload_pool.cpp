@@ -1,0 +1,232 @@
+#include "replication/payload_pool.hpp"
+
+#include <algorithm>
+#include <array>
+#include <list>
+#include <map>
+
+#include "core/condition.hpp"
+#include "core/scope_exit.hpp"
+#include "replication/decaying_sum.hpp"
+
+namespace larkspur {
+namespace {
+
+struct ClassLimits {
+  uint64_t guaranteed_bytes;
+  // The limit of an idle class. It grows to the bytes that were released within `window`.
+  uint64_t initial_bytes;
+  Duration window;
+};
+
+// In the order of PayloadClass. The senders of replicas limit their own rate.
+constexpr std::array<ClassLimits, 6> kClassLimits{{
+    {2 * kMiB, 4 * kMiB, 8s},
+    {3 * kMiB, PayloadPool::kCapacity, 8s},
+    {3 * kMiB, 4 * kMiB, 4s},
+    {2 * kMiB, 4 * kMiB, 4s},
+    {2 * kMiB, 2 * kMiB, 2s},
+    {1 * kMiB, 1 * kMiB, 1s},
+}};
+
+constexpr uint64_t kCommonBytes = [] {
+  uint64_t byte_count = PayloadPool::kCapacity;
+  for (const ClassLimits& limits : kClassLimits) byte_count -= limits.guaranteed_bytes;
+  return byte_count;
+}();
+static_assert(kCommonBytes < PayloadPool::kCapacity);
+
+// Covers the request's own state, and bounds the number of permits for tiny payloads.
+constexpr uint64_t kMinChargedBytes = 32 * kKiB;
+constexpr size_t kMaxWaiterCount = 256;
+constexpr size_t kMaxWaiterCountPerPeer = kMaxWaiterCount / 4;
+constexpr Duration kRetryDelay = 500ms;
+
+struct Demand {
+  Demand(PayloadClass payload_class, const PublicKey& peer_key, uint64_t size)
+      : class_index(std::to_underlying(payload_class)),
+        peer(peer_key),
+        byte_count(std::max(size, kMinChargedBytes)) {}
+
+  size_t class_index;
+  PublicKey peer;
+  uint64_t byte_count;
+};
+
+struct Waiter {
+  Demand demand;
+  Condition granted;
+  PayloadPool::PermitPtr permit;
+};
+
+}  // namespace
+
+class PayloadPool::Permit {
+ public:
+  Permit(std::weak_ptr<State> state, const Demand& granted_demand, TimePoint time)
+      : demand(granted_demand), grant_time(time), state_(std::move(state)) {}
+  Permit(const Permit&) = delete;
+  Permit& operator=(const Permit&) = delete;
+  ~Permit();
+
+  Demand demand;
+  TimePoint grant_time;
+
+ private:
+  std::weak_ptr<State> state_;
+};
+
+class PayloadPool::State : public std::enable_shared_from_this<State> {
+ public:
+  explicit State(EventLoop& loop) : loop_(loop) {
+    for (const ClassLimits& limits : kClassLimits) classes_.push_back({DecayingSum(limits.window)});
+  }
+
+  PermitPtr try_acquire(const Demand& demand) {
+    const bool has_earlier_waiter = std::ranges::any_of(
+        waiters_, [&](Waiter* waiter) { return waiter->demand.class_index == demand.class_index; });
+    return !has_earlier_waiter && has_room(demand) ? grant_permit(demand) : nullptr;
+  }
+
+  // Returns null if the demand is refused.
+  Task<PermitPtr> wait_for_permit(Demand demand) {
+    const auto own_waiter_count = static_cast<size_t>(std::ranges::count_if(
+        waiters_, [&](Waiter* waiter) { return waiter->demand.peer == demand.peer; }));
+    if (waiters_.size() >= kMaxWaiterCount || own_waiter_count >= kMaxWaiterCountPerPeer) {
+      co_return nullptr;
+    }
+    Waiter waiter{demand, Condition(loop_), nullptr};
+    waiters_.push_back(&waiter);
+    const ScopeExit dequeue([&] {
+      if (waiters_.remove(&waiter) > 0) serve_waiters();
+    });
+    serve_waiters();
+    if (!waiter.permit) co_await waiter.granted.wait_for(kMaxWait);
+    co_return waiter.permit;
+  }
+
+  void release_permit(Permit& permit) {
+    const size_t class_index = permit.demand.class_index;
+    const TimePoint now = loop_.get_time();
+    // A transfer that ends by its timeout is no evidence of throughput.
+    if (now - permit.grant_time < 2 * kClassLimits[class_index].window) {
+      classes_[class_index].released_bytes.add_value(now,
+                                                     static_cast<double>(permit.demand.byte_count));
+    }
+    return_bytes(permit, permit.demand.byte_count);
+  }
+
+  void return_bytes(Permit& permit, uint64_t byte_count) {
+    ClassUsage& usage = classes_[permit.demand.class_index];
+    permit.demand.byte_count -= byte_count;
+    usage.used_bytes -= byte_count;
+    if ((usage.peer_bytes[permit.demand.peer] -= byte_count) == 0) {
+      usage.peer_bytes.erase(permit.demand.peer);
+    }
+    serve_waiters();
+  }
+
+  uint64_t get_used_bytes() const {
+    uint64_t byte_count = 0;
+    for (const ClassUsage& usage : classes_) byte_count += usage.used_bytes;
+    return byte_count;
+  }
+
+ private:
+  struct ClassUsage {
+    DecayingSum released_bytes;
+    uint64_t used_bytes = 0;
+    std::map<PublicKey, uint64_t> peer_bytes{};
+  };
+
+  bool has_room(const Demand& demand) const {
+    const ClassUsage& usage = classes_[demand.class_index];
+    const auto recent_bytes =
+        static_cast<uint64_t>(usage.released_bytes.get_value(loop_.get_time()));
+    if (usage.used_bytes + demand.byte_count >
+        std::max(recent_bytes, kClassLimits[demand.class_index].initial_bytes)) {
+      return false;
+    }
+    uint64_t common_bytes = 0;
+    for (size_t index = 0; index < classes_.size(); ++index) {
+      const uint64_t byte_count =
+          classes_[index].used_bytes + (index == demand.class_index ? demand.byte_count : 0);
+      common_bytes += byte_count - std::min(byte_count, kClassLimits[index].guaranteed_bytes);
+    }
+    return common_bytes <= kCommonBytes;
+  }
+
+  PermitPtr grant_permit(const Demand& demand) {
+    ClassUsage& usage = classes_[demand.class_index];
+    usage.used_bytes += demand.byte_count;
+    usage.peer_bytes[demand.peer] += demand.byte_count;
+    return std::make_shared<Permit>(weak_from_this(), demand, loop_.get_time());
+  }
+
+  // Returns the oldest waiter of the peer that holds the least in the class, so that peers with
+  // waiters converge to equal shares. Returns null if the class has no waiter.
+  Waiter* select_waiter(size_t class_index) const {
+    const auto& peer_bytes = classes_[class_index].peer_bytes;
+    Waiter* selected = nullptr;
+    uint64_t least_bytes = 0;
+    for (Waiter* waiter : waiters_) {
+      if (waiter->demand.class_index != class_index) continue;
+      const auto entry = peer_bytes.find(waiter->demand.peer);
+      if (entry == peer_bytes.end()) return waiter;
+      if (selected == nullptr || entry->second < least_bytes) {
+        selected = waiter;
+        least_bytes = entry->second;
+      }
+    }
+    return selected;
+  }
+
+  void serve_waiters() {
+    // The classes take turns at the common bytes.
+    for (size_t refusal_count = 0; !waiters_.empty() && refusal_count < classes_.size();) {
+      next_class_index_ = (next_class_index_ + 1) % classes_.size();
+      Waiter* waiter = select_waiter(next_class_index_);
+      if (waiter == nullptr || !has_room(waiter->demand)) {
+        ++refusal_count;
+        continue;
+      }
+      refusal_count = 0;
+      waiters_.remove(waiter);
+      waiter->permit = grant_permit(waiter->demand);
+      waiter->granted.notify_all();
+    }
+  }
+
+  EventLoop& loop_;
+  std::vector<ClassUsage> classes_;
+  std::list<Waiter*> waiters_;
+  size_t next_class_index_ = 0;
+};
+
+PayloadPool::Permit::~Permit() {
+  if (const auto state = state_.lock()) state->release_permit(*this);
+}
+
+PayloadPool::PayloadPool(EventLoop& loop) : state_(std::make_shared<State>(loop)) {}
+
+PayloadPool::PermitPtr PayloadPool::try_acquire(PayloadClass payload_class, const PublicKey& peer,
+                                                uint64_t byte_count) {
+  return state_->try_acquire({payload_class, peer, byte_count});
+}
+
+Task<Result<PayloadPool::PermitPtr>> PayloadPool::acquire(PayloadClass payload_class,
+                                                          PublicKey peer, uint64_t byte_count) {
+  PermitPtr permit = try_acquire(payload_class, peer, byte_count);
+  if (!permit) permit = co_await state_->wait_for_permit({payload_class, peer, byte_count});
+  if (permit) co_return permit;
+  co_return std::unexpected(Error{ErrorCode::kBusy, "the payload pool is full", kRetryDelay});
+}
+
+void PayloadPool::shrink_permit(Permit& permit, uint64_t byte_count) {
+  const uint64_t kept_bytes = std::clamp(byte_count, kMinChargedBytes, permit.demand.byte_count);
+  state_->return_bytes(permit, permit.demand.byte_count - kept_bytes);
+}
+
+uint64_t PayloadPool::get_used_bytes() const { return state_->get_used_bytes(); }
+
+}  // namespace larkspur

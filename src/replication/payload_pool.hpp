@@ -1,0 +1,50 @@
+#pragma once
+
+#include <memory>
+
+#include "core/event_loop.hpp"
+#include "core/result.hpp"
+#include "core/signature.hpp"
+#include "core/task.hpp"
+
+namespace larkspur {
+
+enum class PayloadClass : uint8_t {
+  kRelayWrite,    // From a client to a coordinator, which holds it until it is forwarded.
+  kReplicaWrite,  // Forwarded by a coordinator.
+  kRepairWrite,   // Fetched, or pushed by another holder.
+  kClientRead,
+  kUrgentRead,
+  kBackgroundRead,
+};
+
+// Bounds the memory of all chunk payloads of a node. Each class has a guaranteed share, and the
+// rest is common. A class also admits no more than it has recently completed in a few seconds, so
+// that a slow link answers kBusy instead of queueing a minute of transfers.
+class PayloadPool {
+  class State;
+
+ public:
+  static constexpr uint64_t kCapacity = 24 * kMiB;
+  static constexpr Duration kMaxWait = 2s;
+
+  // Returns its bytes when destroyed, on the loop's thread. It may outlive the pool.
+  class Permit;
+  using PermitPtr = std::shared_ptr<Permit>;
+
+  explicit PayloadPool(EventLoop& loop);
+
+  // Returns null if the request would have to wait.
+  PermitPtr try_acquire(PayloadClass payload_class, const PublicKey& peer, uint64_t byte_count);
+  // Fails with kBusy after kMaxWait, or at once if too many requests wait.
+  Task<Result<PermitPtr>> acquire(PayloadClass payload_class, PublicKey peer, uint64_t byte_count);
+  // Lowers a permit that was acquired before the payload's size was known.
+  void shrink_permit(Permit& permit, uint64_t byte_count);
+
+  uint64_t get_used_bytes() const;
+
+ private:
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace larkspur

@@ -1,0 +1,307 @@
+#include "replication/reconciler.hpp"
+
+#include <algorithm>
+
+namespace larkspur {
+namespace {
+
+// A cell starts its repair while fewer than kRepairsPerRank cells of at least its urgency run.
+constexpr size_t kRepairsPerRank = 8;
+constexpr size_t kMaxRepairCount = 24;
+constexpr size_t kMaxIsolatedCopyCount = 2;
+// Cells that become due within this time share their requests.
+constexpr Duration kSurveyWindow = 1s;
+constexpr Duration kMinRetryDelay = 2s;
+constexpr Duration kMaxRetryDelay = 30s;
+
+// Returns how long a cell without progress delays the activation of its position. One peer alone
+// can cause kUnverified, while kIncomplete needs an honest witness.
+Duration get_catch_up_timeout(RepairOutcome outcome) {
+  return outcome == RepairOutcome::kUnverified ? Duration(20s) : Duration(5min);
+}
+
+bool has_equal_holders(const HolderMap& left_map, const Cell& left, const HolderMap& right_map,
+                       const Cell& right) {
+  return left.is_member == right.is_member &&
+         std::ranges::equal(
+             left.holder_indexes, right.holder_indexes, {},
+             [&](uint16_t index) -> const NodeId& { return left_map.co_holders[index]->id; },
+             [&](uint16_t index) -> const NodeId& { return right_map.co_holders[index]->id; });
+}
+
+}  // namespace
+
+FetchProgress Reconciler::Work::get_backlog() const {
+  const FetchProgress done = repair ? repair->get_progress() : FetchProgress{};
+  return {deficit.chunk_count - std::min(deficit.chunk_count, done.chunk_count),
+          deficit.byte_count - std::min(deficit.byte_count, done.byte_count)};
+}
+
+Reconciler::Reconciler(RepairServices services, Listeners listeners)
+    : services_(services),
+      listeners_(std::move(listeners)),
+      survey_needed_(services.context.loop),
+      repairs_changed_(services.context.loop),
+      tasks_(services.context.loop) {
+  tasks_.spawn(run_surveys());
+  tasks_.spawn(run_repairs());
+}
+
+HolderMap Reconciler::replace_map(HolderMap map, uint64_t syncing_mask) {
+  HolderMap previous = std::exchange(map_, std::move(map));
+  WorkMap previous_work = std::exchange(work_, {});
+  for (const Cell& cell : map_.cells) {
+    if (!is_enabled(cell)) continue;
+    const Cell* same_cell = previous.find_cell(cell.pattern);
+    if (same_cell != nullptr && has_equal_holders(previous, *same_cell, map_, cell)) {
+      work_.insert(previous_work.extract(cell.pattern));
+    } else if (auto work = inherit_work(cell, previous, previous_work,
+                                        (cell.position_mask & syncing_mask) != 0)) {
+      work_.emplace(cell.pattern, *std::move(work));
+    }
+  }
+  survey_needed_.notify_all();
+  repairs_changed_.notify_all();
+  return previous;
+}
+
+std::optional<Reconciler::Work> Reconciler::inherit_work(const Cell& cell,
+                                                         const HolderMap& previous,
+                                                         const WorkMap& previous_work,
+                                                         bool is_syncing) const {
+  const TimePoint now = services_.context.get_time();
+  const CellOrigin origin = find_origin(previous, cell.pattern);
+  Work work{.is_catching_up = is_syncing && origin.has_new_addresses, .due_time = TimePoint::max()};
+  bool is_due = work.is_catching_up;
+  if (origin.has_new_addresses) {
+    // Most nodes that fail return with their disks, so a standby waits before it replaces one.
+    const Duration delay = services_.context.get_parameters().standby_refill_delay;
+    work.due_time = now + delay + (services_.context.random.add_jitter(delay) - delay * 3 / 4) / 4;
+  }
+  for (const Cell* predecessor : origin.predecessors) {
+    is_due |= cell.is_member && !predecessor->is_member;
+    const auto entry = previous_work.find(predecessor->pattern);
+    if (entry == previous_work.end()) continue;
+    const Work& inherited = entry->second;
+    is_due |= inherited.phase != Phase::kDeferred;
+    work.due_time = std::min(work.due_time, inherited.due_time);
+    work.is_catching_up |= inherited.is_catching_up;
+    if (predecessor->pattern == cell.pattern) work.deficit = inherited.get_backlog();
+  }
+  if (!is_due && work.due_time == TimePoint::max()) return std::nullopt;
+  if (is_due || cell.is_member) {
+    work.due_time = now;
+  } else {
+    work.phase = Phase::kDeferred;
+  }
+  return work;
+}
+
+void Reconciler::set_mode(RepairMode mode) {
+  if (mode == std::exchange(mode_, mode)) return;
+  for (auto& [pattern, work] : work_) {
+    if (work.phase == Phase::kDeferred) continue;
+    work = {.is_catching_up = work.is_catching_up, .deficit = work.get_backlog()};
+  }
+  survey_needed_.notify_all();
+}
+
+void Reconciler::set_standby_enabled(bool is_enabled) {
+  if (is_enabled == std::exchange(is_standby_enabled_, is_enabled)) return;
+  for (const Cell& cell : map_.cells) {
+    if (cell.is_member) continue;
+    work_.erase(cell.pattern);
+    invalidate_cell(cell);
+  }
+  repairs_changed_.notify_all();
+  listeners_.on_caught_up();
+}
+
+void Reconciler::invalidate_cell(const Cell& cell, Duration delay) {
+  if (!is_enabled(cell)) return;
+  const TimePoint due_time = services_.context.get_time() + delay;
+  Work& work = work_.try_emplace(cell.pattern, Work{.due_time = due_time}).first->second;
+  if (work.phase == Phase::kDeferred) return;
+  work.due_time = std::min(work.due_time, due_time);
+  work.is_invalidated = true;
+  survey_needed_.notify_all();
+}
+
+void Reconciler::invalidate_positions(uint64_t position_mask) {
+  for (const Cell& cell : map_.cells) {
+    if ((cell.position_mask & position_mask) != 0) invalidate_cell(cell);
+  }
+}
+
+void Reconciler::restart_catch_up() {
+  for (const Cell& cell : map_.cells) {
+    if (is_enabled(cell)) work_[cell.pattern] = {.is_catching_up = true};
+  }
+  survey_needed_.notify_all();
+}
+
+bool Reconciler::is_catching_up(const Cell& cell) const {
+  const auto entry = work_.find(cell.pattern);
+  return entry != work_.end() && entry->second.is_catching_up;
+}
+
+uint64_t Reconciler::get_catch_up_mask() const {
+  uint64_t mask = 0;
+  for (const auto& [pattern, work] : work_) {
+    if (work.is_catching_up) mask |= map_.find_cell(pattern)->position_mask;
+  }
+  return mask;
+}
+
+FetchProgress Reconciler::get_backlog() const {
+  FetchProgress total;
+  for (const auto& [pattern, work] : work_) {
+    const FetchProgress backlog = work.get_backlog();
+    total.chunk_count += backlog.chunk_count;
+    total.byte_count += backlog.byte_count;
+  }
+  return total;
+}
+
+Task<> Reconciler::run_surveys() {
+  const ReplicationContext& context = services_.context;
+  while (true) {
+    const std::optional<TimePoint> survey_time = find_next_survey_time();
+    if (!survey_time) {
+      co_await survey_needed_.wait();
+    } else if (*survey_time > context.get_time()) {
+      co_await survey_needed_.wait_for(*survey_time - context.get_time());
+    } else {
+      auto comparisons = co_await survey_cells(context.loop, services_.store, services_.peer_index,
+                                               start_due_surveys());
+      for (Comparison& comparison : comparisons) apply_comparison(std::move(comparison));
+      repairs_changed_.notify_all();
+    }
+  }
+}
+
+std::optional<TimePoint> Reconciler::find_next_survey_time() const {
+  std::optional<TimePoint> time;
+  if (mode_ == RepairMode::kPaused) return time;
+  for (const auto& [pattern, work] : work_) {
+    if (work.phase > Phase::kWaiting) continue;
+    time = std::min(time.value_or(TimePoint::max()), work.due_time);
+  }
+  return time;
+}
+
+std::vector<SurveyItem> Reconciler::start_due_surveys() {
+  const TimePoint now = services_.context.get_time();
+  std::vector<SurveyItem> items;
+  std::map<uint64_t, std::vector<RecordPtr>> catch_up_peers;
+  for (auto& [pattern, work] : work_) {
+    if (work.phase > Phase::kWaiting || work.due_time > now + kSurveyWindow) continue;
+    work.phase = Phase::kSurveying;
+    work.is_invalidated = false;
+    if (work.failure_count == 0) work.progress_time = now;
+
+    const Cell& cell = *map_.find_cell(pattern);
+    std::vector<RecordPtr> peers = map_.list_holders(cell);
+    if (work.is_catching_up) {
+      const auto [entry, is_new] = catch_up_peers.try_emplace(cell.position_mask);
+      if (is_new) entry->second = listeners_.list_catch_up_peers(cell.position_mask);
+      for (const RecordPtr& peer : entry->second) {
+        if (std::ranges::find(peers, peer->id, &NodeRecord::id) == peers.end()) {
+          peers.push_back(peer);
+        }
+      }
+    }
+    items.push_back({pattern, std::move(peers)});
+  }
+  return items;
+}
+
+void Reconciler::apply_comparison(Comparison comparison) {
+  // Surveys run one at a time, so a cell that changed meanwhile is in another phase.
+  const auto entry = work_.find(comparison.pattern);
+  if (entry == work_.end() || entry->second.phase != Phase::kSurveying) return;
+  Work& work = entry->second;
+  work.deficit = comparison.estimate_deficit();
+  if (comparison.differing.empty()) {
+    finish_attempt(entry,
+                   comparison.is_complete ? RepairOutcome::kComplete : RepairOutcome::kUnverified);
+    return;
+  }
+  work.phase = Phase::kQueued;
+  work.rank = {comparison.estimate_copy_count(), !map_.find_cell(entry->first)->is_member};
+  work.comparison = std::make_unique<Comparison>(std::move(comparison));
+}
+
+Task<> Reconciler::run_repairs() {
+  while (true) {
+    co_await repairs_changed_.wait();
+    finish_repairs();
+    start_repairs();
+  }
+}
+
+void Reconciler::finish_repairs() {
+  for (auto next = work_.begin(); next != work_.end();) {
+    const auto entry = next++;
+    Work& work = entry->second;
+    if (!work.repair || !work.repair->get_outcome()) continue;
+    if (work.repair->get_progress().chunk_count > 0) {
+      work.progress_time = services_.context.get_time();
+      work.failure_count = 0;
+    }
+    const RepairOutcome outcome = *work.repair->get_outcome();
+    work.deficit = work.get_backlog();
+    work.repair.reset();
+    finish_attempt(entry, outcome);
+  }
+}
+
+void Reconciler::start_repairs() {
+  std::vector<Work*> queue;
+  std::vector<RepairRank> running_ranks;
+  for (auto& [pattern, work] : work_) {
+    if (work.phase == Phase::kQueued) queue.push_back(&work);
+    if (work.phase == Phase::kRepairing) running_ranks.push_back(work.rank);
+  }
+  // Neighboring cells share their sources, so a random order among equals spreads the load.
+  std::ranges::shuffle(queue, services_.context.random);
+  std::ranges::sort(queue, {}, &Work::rank);
+  for (Work* work : queue) {
+    const size_t rival_count = std::ranges::count_if(
+        running_ranks, [work](RepairRank rank) { return rank <= work->rank; });
+    if (rival_count >= kRepairsPerRank || running_ranks.size() >= kMaxRepairCount) return;
+    RepairOptions options{work->rank.is_standby, work->is_catching_up};
+    if (mode_ == RepairMode::kIsolated) options.max_copy_count = kMaxIsolatedCopyCount;
+    work->repair = std::make_unique<CellRepair>(services_, std::move(*work->comparison), options,
+                                                repairs_changed_);
+    work->comparison.reset();
+    work->phase = Phase::kRepairing;
+    running_ranks.push_back(work->rank);
+  }
+}
+
+void Reconciler::finish_attempt(WorkMap::iterator entry, RepairOutcome outcome) {
+  const TimePoint now = services_.context.get_time();
+  Work& work = entry->second;
+  const bool is_complete = outcome == RepairOutcome::kComplete;
+  const bool has_timed_out =
+      mode_ == RepairMode::kNormal && now - work.progress_time >= get_catch_up_timeout(outcome);
+  if (work.is_catching_up && (is_complete || has_timed_out)) {
+    work.is_catching_up = false;
+    listeners_.on_caught_up();
+  }
+  if (is_complete && !work.is_invalidated) {
+    work_.erase(entry);
+    return;
+  }
+  if (is_complete) {
+    work = {.due_time = now};
+  } else {
+    const Duration delay = kMinRetryDelay * (1 << std::min(work.failure_count++, 8));
+    work.phase = Phase::kWaiting;
+    work.due_time = now + services_.context.random.add_jitter(std::min(delay, kMaxRetryDelay));
+  }
+  survey_needed_.notify_all();
+}
+
+}  // namespace larkspur

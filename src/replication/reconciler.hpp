@@ -1,0 +1,97 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "replication/cell_repair.hpp"
+#include "replication/holder_map.hpp"
+
+namespace larkspur {
+
+enum class RepairMode {
+  kPaused,    // The view is too incomplete to act on.
+  kIsolated,  // Only chunks with very few reachable copies are fetched.
+  kNormal,
+};
+
+// Owns the holder map, knows which of its cells may lack chunks, and brings those up to date: a
+// cheap survey first, then a CellRepair for each cell that differs, fewest copies first.
+class Reconciler {
+ public:
+  struct Listeners {
+    // Returns the peers to ask during catch-up besides the holders, for a mask of own positions.
+    std::function<std::vector<RecordPtr>(uint64_t)> list_catch_up_peers;
+    std::function<void()> on_caught_up;  // At least one cell has caught up.
+  };
+
+  Reconciler(RepairServices services, Listeners listeners);
+
+  const HolderMap& get_map() const { return map_; }
+  // Installs `map` and returns the previous one. The new addresses of the positions in
+  // `syncing_mask` need a catch-up.
+  HolderMap replace_map(HolderMap map, uint64_t syncing_mask);
+  void set_mode(RepairMode mode);
+  RepairMode get_mode() const { return mode_; }
+  void set_standby_enabled(bool is_enabled);
+  // Returns whether the node takes new chunks in `cell`.
+  bool is_enabled(const Cell& cell) const { return cell.is_member || is_standby_enabled_; }
+
+  // Has `cell` compared again after `delay`. A delayed standby refill keeps its own time.
+  void invalidate_cell(const Cell& cell, Duration delay = 0s);
+  // Invalidates the cells of the positions in `position_mask`.
+  void invalidate_positions(uint64_t position_mask);
+  // Invalidates every cell, and withholds its votes until it has caught up again.
+  void restart_catch_up();
+
+  // Returns whether the node has every chunk that it knows of in `cell`.
+  bool is_settled(const Cell& cell) const {
+    return is_enabled(cell) && !work_.contains(cell.pattern);
+  }
+  bool is_catching_up(const Cell& cell) const;
+  // Returns the mask of the positions that have a cell which is catching up.
+  uint64_t get_catch_up_mask() const;
+  FetchProgress get_backlog() const;
+
+ private:
+  enum class Phase : uint8_t { kDeferred, kWaiting, kSurveying, kQueued, kRepairing };
+
+  // The state of a cell that is not settled.
+  struct Work {
+    Phase phase = Phase::kWaiting;
+    bool is_catching_up = false;
+    bool is_invalidated = false;  // The running attempt may have missed something.
+    int failure_count = 0;
+    TimePoint due_time;       // Of the next survey.
+    TimePoint progress_time;  // Of the first survey, or the last attempt that fetched a chunk.
+    FetchProgress deficit;
+    RepairRank rank;
+    std::unique_ptr<Comparison> comparison;  // While kQueued.
+    std::unique_ptr<CellRepair> repair;      // While kRepairing.
+
+    FetchProgress get_backlog() const;
+  };
+  using WorkMap = std::map<KeyPattern, Work>;
+
+  std::optional<Work> inherit_work(const Cell& cell, const HolderMap& previous,
+                                   const WorkMap& previous_work, bool is_syncing) const;
+  Task<> run_surveys();
+  std::optional<TimePoint> find_next_survey_time() const;
+  std::vector<SurveyItem> start_due_surveys();
+  void apply_comparison(Comparison comparison);
+  Task<> run_repairs();
+  void finish_repairs();
+  void start_repairs();
+  void finish_attempt(WorkMap::iterator entry, RepairOutcome outcome);
+
+  RepairServices services_;
+  Listeners listeners_;
+  HolderMap map_;
+  RepairMode mode_ = RepairMode::kPaused;
+  bool is_standby_enabled_ = true;
+  Condition survey_needed_;
+  Condition repairs_changed_;
+  WorkMap work_;
+  TaskScope tasks_;
+};
+
+}  // namespace larkspur

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "core/semaphore.hpp"
+#include "replication/co_holder_checker.hpp"
+#include "replication/upload_follower.hpp"
+
+namespace larkspur {
+
+// Answers other holders' comparisons, offers and pushes.
+class RepairService {
+ public:
+  RepairService(ReplicationContext context, ChunkStore& store, ChunkAccess& access,
+                const Reconciler& reconciler, CoHolderChecker& checker, UploadFollower& follower,
+                RpcServer& server);
+
+ private:
+  Task<Result<wire::SummarizePatternsResponse>> handle_summarize_patterns(
+      const wire::SummarizePatternsRequest& request, IncomingRequest& incoming);
+  Task<Result<wire::ListPatternResponse>> handle_list_pattern(
+      const wire::ListPatternRequest& request, IncomingRequest& incoming);
+  Task<Result<wire::OfferChunksResponse>> handle_offer_chunks(
+      const wire::OfferChunksRequest& request, IncomingRequest& incoming);
+  Task<Result<wire::PushChunkResponse>> handle_push_chunk(const wire::PushChunkRequest& request,
+                                                          IncomingRequest& incoming);
+
+  // Bounds the number and the duration of the index queries that peers cause.
+  template <typename T>
+  Task<Result<T>> admit_query(Task<Result<T>> query);
+  Task<Result<wire::OfferChunksResponse>> answer_offers(std::vector<ChunkAddress> addresses);
+  // Fails with kWrongGroup or kDiskFull unless the node takes the chunk.
+  Result<> check_push(const ChunkAddress& address) const;
+
+  ReplicationContext context_;
+  ChunkStore& store_;
+  ChunkAccess& access_;
+  const Reconciler& reconciler_;
+  CoHolderChecker& checker_;
+  UploadFollower& follower_;
+  Semaphore query_slots_;
+};
+
+}  // namespace larkspur

@@ -1,0 +1,237 @@
+#include "replication/replicator.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "replication/handoff.hpp"
+#include "replication/repair_service.hpp"
+#include "replication/scrubber.hpp"
+#include "replication/space_manager.hpp"
+
+namespace larkspur {
+
+// Each member uses only those before it, except through listeners, which run from the loop.
+struct Replicator::Components {
+  Components(NetworkContext network_context, Membership& membership, ChunkStore& chunk_store,
+             StateStore& state_store, RpcServer& server, ReplicatorOptions options)
+      : context{network_context, membership, counters},
+        state(context.loop, state_store),
+        store(context.loop, chunk_store,
+              {.on_corruption = [this](const ChunkAddress& address) { refetch_chunk(address); },
+               .on_write = [this] { space.notify_usage_change(); },
+               .on_health_change = [this] { positions.request_update(); }}),
+        reconciler({context, store, peer_index, fetcher},
+                   {.list_catch_up_peers =
+                        [this](uint64_t mask) { return positions.list_catch_up_peers(mask); },
+                    .on_caught_up = [this] { positions.request_update(); }}),
+        positions(context, state, store, reconciler, options.position_count,
+                  [this](const HolderMap& previous) {
+                    checker.check_new_holders(previous);
+                    handoff.offer_lost_cells(previous);
+                    sources.remove_idle_sources();
+                  }),
+        service(context, store, access, reconciler, checker, follower, server) {
+    server.add_method(this, &Components::handle_get_repair_status);
+  }
+
+  const Cell* find_cell(const ChunkAddress& address) const {
+    return reconciler.get_map().find_cell(address.get_prefix());
+  }
+
+  void refetch_chunk(const ChunkAddress& address) {
+    spdlog::warn("chunk {} was corrupt and is removed", address.to_hex());
+    ++counters.corrupt_chunk_count;
+    if (const Cell* cell = find_cell(address)) reconciler.invalidate_cell(*cell);
+  }
+
+  std::optional<Duration> estimate_duration(const FetchProgress& backlog) const {
+    if (backlog.byte_count == 0) return 0s;
+    const std::optional<double> rate = fetcher.get_rate();
+    if (!rate) return std::nullopt;
+    constexpr double kMinBytesPerSecond = 1024;
+    return from_seconds(static_cast<double>(backlog.byte_count) /
+                        std::max(*rate, kMinBytesPerSecond));
+  }
+
+  Task<Result<wire::GetRepairStatusResponse>> handle_get_repair_status(
+      const wire::GetRepairStatusRequest& /*request*/, IncomingRequest& /*incoming*/) {
+    const FetchProgress backlog = reconciler.get_backlog();
+    wire::GetRepairStatusResponse response;
+    response.set_backlog_chunk_count(backlog.chunk_count);
+    response.set_backlog_bytes(backlog.byte_count);
+    if (const auto duration = estimate_duration(backlog)) {
+      response.set_backlog_duration_s(std::chrono::ceil<std::chrono::seconds>(*duration).count());
+    }
+    response.set_has_spare_space(space.has_spare_space());
+    co_return response;
+  }
+
+  ReplicationCounters counters;
+  ReplicationContext context;
+  PersistentState state;
+  PayloadPool pool{context.loop};
+  MonitoredStore store;
+  ChunkAccess access{context, store, pool};
+  SourceTracker sources{context};
+  PeerIndex peer_index{context, sources};
+  Fetcher fetcher{context, store, pool, access, sources};
+  Reconciler reconciler;
+  CoHolderChecker checker{{context, store, peer_index, fetcher}, reconciler};
+  PositionController positions;
+  OfferSender sender{context, access, sources};
+  UploadFollower follower{context, sender};
+  Handoff handoff{context, store, sender, reconciler, positions};
+  SpaceReclaimer reclaimer{context, store, access, sources, reconciler};
+  SpaceManager space{context, store, state, reclaimer, reconciler, positions};
+  Scrubber scrubber{context, store, access};
+  RepairService service;
+};
+
+Replicator::Replicator(NetworkContext context, Membership& membership, ChunkStore& store,
+                       StateStore& state, RpcServer& server, ReplicatorOptions options)
+    : components_(
+          std::make_unique<Components>(context, membership, store, state, server, options)) {}
+
+Replicator::~Replicator() = default;
+
+Result<Placement> Replicator::check_vote(const ChunkAddress& address) const {
+  RETURN_IF_ERROR(components_->positions.check_ready());
+  Placement placement = get_placement(address);
+  if (std::ranges::find(placement.members, components_->context.get_own_id(), &NodeRecord::id) ==
+      placement.members.end()) {
+    return make_error(ErrorCode::kWrongGroup, "the node is not in the group of address {}",
+                      address.to_hex());
+  }
+  const Cell* cell = components_->find_cell(address);
+  if (cell == nullptr || components_->reconciler.is_catching_up(*cell)) {
+    return make_error(ErrorCode::kSyncing, "the node has not caught up at address {}",
+                      address.to_hex());
+  }
+  return placement;
+}
+
+Result<> Replicator::check_free_space() const {
+  if (const auto& failure = components_->store.get_failure()) {
+    return make_error(ErrorCode::kIoError, "the disk has failed: {}", *failure);
+  }
+  return components_->space.check_free_space();
+}
+
+Placement Replicator::get_placement(const ChunkAddress& address) const {
+  const NetworkParameters& parameters = components_->context.get_parameters();
+  Placement placement;
+  for (RecordPtr& holder : components_->context.membership.rank_nearest(
+           address.get_prefix(), parameters.get_copy_count(), PositionSet::kActive)) {
+    const bool is_member = placement.members.size() < parameters.group_size;
+    (is_member ? placement.members : placement.standbys).push_back(std::move(holder));
+  }
+  return placement;
+}
+
+bool Replicator::should_hold(const ChunkAddress& address) const {
+  const Cell* cell = components_->find_cell(address);
+  if (cell != nullptr && components_->reconciler.is_enabled(*cell)) return true;
+  // The map follows the table with a short delay.
+  const Placement placement = get_placement(address);
+  const auto is_own = [id = components_->context.get_own_id()](const RecordPtr& holder) {
+    return holder->id == id;
+  };
+  return std::ranges::any_of(placement.members, is_own) ||
+         (cell == nullptr && std::ranges::any_of(placement.standbys, is_own));
+}
+
+Task<Result<Amount>> Replicator::write_chunk(ChunkAddress address, wire::Signed proof,
+                                             IncomingRequest& request, PayloadListener listener) {
+  if (!should_hold(address)) {
+    co_return make_error(ErrorCode::kWrongGroup, "the node is not a holder of address {}",
+                         address.to_hex());
+  }
+  const auto on_verified = [&](Payload payload) {
+    components_->follower.add_chunk(address);
+    if (listener) listener(std::move(payload));
+  };
+  co_return co_await components_->access.receive_chunk(
+      address, std::move(proof), request,
+      listener ? PayloadClass::kRelayWrite : PayloadClass::kReplicaWrite, on_verified);
+}
+
+Task<Result<StoredChunk>> Replicator::read_chunk(ChunkAddress address, PublicKey peer,
+                                                 Priority priority) {
+  Result<StoredChunk> chunk = co_await components_->access.read_chunk(address, peer, priority);
+  if (!chunk) co_return explain_miss(address, chunk.error());
+  if (priority == Priority::kUrgentRepair || priority == Priority::kBackground) {
+    components_->counters.served_bytes += chunk->payload.get_size();
+  }
+  co_return chunk;
+}
+
+Task<Result<std::string>> Replicator::read_proof(ChunkAddress address) {
+  Result<std::string> proof = co_await components_->store.get_proof(address);
+  if (!proof) co_return explain_miss(address, proof.error());
+  co_return proof;
+}
+
+std::unexpected<Error> Replicator::explain_miss(const ChunkAddress& address,
+                                                const Error& error) const {
+  if (error.code == ErrorCode::kBusy) return std::unexpected(error);
+  if (error.code != ErrorCode::kNotFound) {
+    return make_error(ErrorCode::kUnavailable, "cannot read the chunk: {}", error.message);
+  }
+  if (const auto vote = check_vote(address); !vote) {
+    return make_error(ErrorCode::kUnavailable, "not stored here: {}", vote.error().message);
+  }
+  const Cell& cell = *components_->find_cell(address);
+  if (components_->reconciler.is_settled(cell) && !components_->access.is_arriving(address)) {
+    return std::unexpected(error);
+  }
+  std::string holder_ids;
+  for (const RecordPtr& holder : components_->reconciler.get_map().list_holders(cell)) {
+    holder_ids += " " + holder->id.to_hex().substr(0, 8);
+  }
+  return make_error(ErrorCode::kUnavailable, "not stored here while repair runs with nodes{}",
+                    holder_ids);
+}
+
+ReplicationStatus Replicator::get_status() const {
+  const Components& parts = *components_;
+  const FetchProgress backlog = parts.reconciler.get_backlog();
+  const bool is_leaving = parts.state.get_values().is_leaving;
+  ReplicationStatus status{
+      .state_reason = parts.positions.get_state_reason(),
+      .backlog_chunk_count = backlog.chunk_count,
+      .backlog_bytes = backlog.byte_count,
+      .backlog_duration = parts.estimate_duration(backlog),
+      .pool_used_bytes = parts.pool.get_used_bytes(),
+      .is_leaving = is_leaving,
+      .is_safe_to_switch_off = is_leaving && parts.positions.has_current_map() &&
+                               parts.reconciler.get_map().cells.empty() &&
+                               parts.handoff.is_complete(),
+      .counters = parts.counters,
+  };
+  if (is_leaving) {
+    status.state_reason = status.is_safe_to_switch_off
+                              ? "all chunks are handed off: it is safe to switch off"
+                              : "handing chunks off to their groups: keep the node running";
+  } else if (const Result<> space = check_free_space(); !space && status.state_reason.empty()) {
+    status.state_reason = "too full to quote: " + space.error().message;
+  }
+  return status;
+}
+
+void Replicator::start_leaving() {
+  components_->state.change_values().is_leaving = true;
+  components_->positions.request_update();
+}
+
+void Replicator::cancel_leaving() {
+  components_->state.change_values().is_leaving = false;
+  components_->positions.request_update();
+}
+
+void Replicator::apply_capacity_change(size_t position_count) {
+  components_->positions.set_position_count(position_count);
+  components_->space.notify_usage_change();
+}
+
+}  // namespace larkspur

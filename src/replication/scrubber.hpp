@@ -1,0 +1,24 @@
+#pragma once
+
+#include "core/task_scope.hpp"
+#include "replication/chunk_access.hpp"
+
+namespace larkspur {
+
+// Reads every chunk at least once a month, which makes the store verify it. It starts at a random
+// address, so that a node that restarts often still covers all of them.
+class Scrubber {
+ public:
+  Scrubber(ReplicationContext context, ChunkStore& store, ChunkAccess& access);
+
+ private:
+  Task<> run_passes();
+  Duration get_read_interval() const;
+
+  ReplicationContext context_;
+  ChunkStore& store_;
+  ChunkAccess& access_;
+  TaskScope tasks_;
+};
+
+}  // namespace larkspur

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "replication/position_controller.hpp"
+#include "replication/space_reclaimer.hpp"
+
+namespace larkspur {
+
+// Decides what a nearly full node gives up, in this order: surplus copies, standby copies, and then
+// one position at a time. It takes them back only at a much lower fullness.
+class SpaceManager {
+ public:
+  SpaceManager(ReplicationContext context, ChunkStore& store, PersistentState& state,
+               SpaceReclaimer& reclaimer, Reconciler& reconciler, PositionController& positions);
+
+  // Call after the usage or the capacity changed.
+  void notify_usage_change();
+  // Fails with kNetworkFull if only the reserve for paid chunks and repair is left.
+  Result<> check_free_space() const;
+  bool has_spare_space() const;
+
+ private:
+  double get_fullness() const;
+  Task<> run_checks();
+  Task<> reduce_usage();
+  void restore_duties();
+  void set_standby_enabled(bool is_enabled);
+  Task<bool> have_neighbors_spare_space();
+
+  ReplicationContext context_;
+  ChunkStore& store_;
+  PersistentState& state_;
+  SpaceReclaimer& reclaimer_;
+  Reconciler& reconciler_;
+  PositionController& positions_;
+  std::optional<TimePoint> release_time_;
+  Condition nearly_full_;
+  TaskScope tasks_;
+};
+
+}  // namespace larkspur

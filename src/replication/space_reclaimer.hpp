@@ -1,0 +1,33 @@
+#pragma once
+
+#include "replication/chunk_access.hpp"
+#include "replication/group_locator.hpp"
+#include "replication/reconciler.hpp"
+
+namespace larkspur {
+
+// The only code that deletes intact chunks. It deletes one only after a group's worth of strictly
+// nearer nodes have proved possession, so concurrent deletions never remove the nearest copies.
+class SpaceReclaimer {
+ public:
+  SpaceReclaimer(ReplicationContext context, ChunkStore& store, ChunkAccess& access,
+                 SourceTracker& peers, const Reconciler& reconciler)
+      : context_(context), store_(store), access_(access), peers_(peers), reconciler_(reconciler) {}
+
+  // Deletes chunks of `patterns` until at most `target_bytes` are stored. Returns false if a chunk
+  // had to be kept, which a later call may be able to delete.
+  Task<bool> delete_chunks(std::vector<KeyPattern> patterns, uint64_t target_bytes);
+
+ private:
+  Task<bool> delete_pattern(KeyPattern pattern, uint64_t target_bytes, GroupLocator& locator);
+  Task<Result<>> delete_chunk(ChunkAddress address, std::vector<RecordPtr> holders);
+  Task<bool> verify_possession(RecordPtr holder, ChunkAddress address, Payload payload);
+
+  ReplicationContext context_;
+  ChunkStore& store_;
+  ChunkAccess& access_;
+  SourceTracker& peers_;
+  const Reconciler& reconciler_;
+};
+
+}  // namespace larkspur
