@@ -50,7 +50,7 @@ class Client {
   // answers. A chunk that no node supplies is a result without holders, not an error.
   Task<Result<ChunkProbe>> probe_chunk(ChunkAddress address, std::optional<Payload> payload = {});
 
-  // Returns the latest error of a chunk that is still being retried, if there is one.
+  // Returns the latest error of the operation that has been delayed longest, if over 3 s.
   std::optional<Error> get_delay_reason() const;
   ClientStatistics get_statistics() const;
 

@@ -15,13 +15,14 @@ struct ClientOptions {
   std::optional<Amount> max_price;
   // A payment that would take the total of this Client above it fails with kSpendingLimit.
   std::optional<Amount> max_total;
-  // How long a chunk is retried after its first temporary error, in each of the stages quote,
-  // payment and transfer. It exceeds the 60 s that a group needs to replace a dead member.
-  Duration retry_budget = 150s;
+  // How long a chunk is retried in each of the stages quote, payment and transfer; up to five times
+  // as long while other chunks succeed. It exceeds the 60 s that a group needs to replace a dead
+  // member.
+  Duration retry_budget = 90s;
   // The same for fetch_chunk and probe_chunk.
   Duration read_retry_budget = 20s;
   // The capacity behind acquire_upload_permit.
-  uint64_t upload_window_bytes = 192 * kMiB;
+  uint64_t upload_window_bytes = 256 * kMiB;
   // Called when the ledger has confirmed the payment of a chunk that is not yet saved.
   // `is_charged` is false if an earlier run paid for it.
   std::function<void(const ChunkAddress& address, Amount price, bool is_charged)> on_chunk_paid;
@@ -46,7 +47,7 @@ struct SavedChunk {
 struct RepairBacklog {
   NodeId node_id;
   uint64_t byte_count = 0;
-  Duration estimated_duration{};
+  std::optional<Duration> estimated_duration;  // Absent while the node's rate is unknown.
 };
 
 struct ChunkProbe {

@@ -34,6 +34,17 @@ Task<Result<T>> run_with_timeout(EventLoop& loop, Duration timeout, Task<Result<
   co_return make_error(ErrorCode::kTimeout, "timeout after {:.1f} s", to_seconds(timeout));
 }
 
+// Waits on `changed` until `predicate` holds. Returns false if it is still false after `timeout`.
+template <typename Predicate>
+Task<bool> wait_until(EventLoop& loop, Condition& changed, Duration timeout, Predicate predicate) {
+  const TimePoint deadline = loop.get_time() + timeout;
+  while (!predicate()) {
+    if (loop.get_time() >= deadline) co_return false;
+    co_await changed.wait_for(deadline - loop.get_time());
+  }
+  co_return true;
+}
+
 // Runs `tasks` concurrently and returns their results in the same order.
 template <typename T>
 Task<std::vector<T>> gather(EventLoop& loop, std::vector<Task<T>> tasks) {

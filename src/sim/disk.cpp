@@ -12,7 +12,12 @@ std::unexpected<Error> make_not_found(std::string_view name) {
 }  // namespace
 
 SimulatedStore::SimulatedStore(EventLoop& loop, Random& random, Disk& disk)
-    : loop_(loop), random_(random), disk_(disk), changed_(loop), scope_(loop) {
+    : loop_(loop),
+      random_(random),
+      disk_(disk),
+      stored_bytes_(disk.ballast_bytes),
+      changed_(loop),
+      scope_(loop) {
   for (const auto& [address, replica] : disk.content.replicas) {
     stored_bytes_ += replica.chunk.payload.get_size();
   }

@@ -24,6 +24,7 @@ struct DiskContent {
 struct Disk {
   DiskContent content;
   uint64_t capacity_bytes = 1024 * kGiB;
+  uint64_t ballast_bytes = 0;  // Counted as stored from the next start, without being chunks.
   Duration sync_latency = 5ms;
   bool is_failing = false;  // Writes fail with kIoError.
   bool is_stalled = false;  // Reads and writes wait.
@@ -74,7 +75,7 @@ class SimulatedStore final : public ChunkStore, public StateStore {
   EventLoop& loop_;
   Random& random_;
   Disk& disk_;
-  uint64_t stored_bytes_ = 0;
+  uint64_t stored_bytes_;
   std::map<AddressRange, RangeSummary> summary_cache_;
   uint64_t cached_length_mask_ = 0;  // Bit n is set if a cached range has prefix length n.
   std::vector<std::shared_ptr<PendingWrite>> pending_writes_;

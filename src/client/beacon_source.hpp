@@ -1,0 +1,30 @@
+#pragma once
+
+#include "client/cached_result.hpp"
+#include "client/client_context.hpp"
+
+namespace larkspur::client {
+
+struct VerifiedBeacon {
+  wire::Beacon body;
+  wire::Signed envelope;
+};
+
+// The ledger's clock and density estimate. Having one also proves that this run reached the ledger.
+class BeaconSource {
+ public:
+  explicit BeaconSource(ClientContext context);
+
+  // Fails with kLedgerUnavailable.
+  Task<Result<VerifiedBeacon>> get_beacon() { return beacon_.get_or_load(fetch_beacon()); }
+  // The monotonic clock stops while a laptop sleeps, so a beacon can be older than it seems.
+  void invalidate_beacon() { beacon_.invalidate(); }
+
+ private:
+  Task<Result<VerifiedBeacon>> fetch_beacon();
+
+  ClientContext context_;
+  CachedResult<VerifiedBeacon> beacon_;
+};
+
+}  // namespace larkspur::client

@@ -1,0 +1,205 @@
+#include "client/chunk_reader.hpp"
+
+#include <algorithm>
+#include <map>
+
+#include "client/retry_budget.hpp"
+#include "core/async.hpp"
+#include "protocol/chunk_rpc.hpp"
+
+namespace larkspur::client {
+namespace {
+
+constexpr Duration kTargetTransferDuration = 2s;
+constexpr size_t kMaxTransferCountPerHolder = 16;
+constexpr size_t kMaxGuessedRequestCount = 2;
+constexpr Duration kMinHedgeDelay = 200ms;
+constexpr Duration kFirstHedgeDelay = 1s;
+// Hedges may add this fraction to the transfers, which bounds the bytes that they waste.
+constexpr size_t kTransferCountPerHedge = 8;
+constexpr Duration kMinRequestTimeout = 10s;
+constexpr Duration kBeaconTimeout = 5s;
+
+// Returns whether a node that failed with `error` may yet have the chunk and serve it soon.
+bool is_inconclusive(const Error& error) {
+  return error.code == ErrorCode::kBusy || error.code == ErrorCode::kTimeout;
+}
+
+}  // namespace
+
+// One pass over the nodes that may have a chunk.
+struct ChunkReader::Search {
+  Error describe_failure() const;
+
+  ChunkAddress address;
+  Duration request_timeout;
+  Condition changed;
+  // The nodes that were asked. A request that is still running has no error.
+  std::map<NodeId, std::optional<Error>> errors;
+  std::optional<NodeId> latest_id;
+  std::vector<RecordPtr> members;
+  std::optional<Error> lookup_error;
+  std::optional<Payload> payload;
+  bool is_finished = false;
+};
+
+Error ChunkReader::Search::describe_failure() const {
+  if (lookup_error) return *lookup_error;
+  Error failure{ErrorCode::kUnavailable,
+                fmt::format("none of the {} nearest nodes supplied chunk {}", errors.size(),
+                            address.to_hex())};
+  for (const RecordPtr& member : members) {
+    const Error& error = *errors.at(member->id);
+    if (error.code == ErrorCode::kBusy) failure.code = ErrorCode::kOverloaded;
+    failure.message +=
+        fmt::format("; {}: {}", member->endpoint.to_text(), get_error_name(error.code));
+  }
+  return failure;
+}
+
+ChunkReader::ChunkReader(ClientContext context, GroupLocator& locator, BeaconSource& beacons)
+    : context_(context),
+      locator_(locator),
+      beacons_(beacons),
+      window_(context.loop, kTargetTransferDuration),
+      hedge_slots_(context.loop, 1),
+      holders_(context, kMaxTransferCountPerHolder) {}
+
+Task<Result<Payload>> ChunkReader::fetch_chunk(ChunkAddress address) {
+  RetryBudget retry(context_, context_.options.read_retry_budget);
+  while (true) {
+    const Duration timeout = std::max(kMinRequestTimeout, 6 * window_.get_typical_duration());
+    Search search{.address = address,
+                  .request_timeout = retry.scale_timeout(timeout),
+                  .changed = Condition(context_.loop)};
+    co_await run_search(search);
+    if (search.payload) {
+      ++context_.statistics.fetched_chunk_count;
+      context_.statistics.fetched_bytes += search.payload->get_size();
+      context_.delays.record_progress();
+      co_return *std::move(search.payload);
+    }
+    const bool is_denied = co_await is_denied_by_majority(search);
+    const bool is_conclusive = std::ranges::none_of(
+        search.errors, [](const auto& entry) { return is_inconclusive(*entry.second); });
+    if (!is_denied || !is_conclusive) {
+      const Result<> waited = co_await retry.wait_before_retry(search.describe_failure());
+      if (waited) continue;
+      if (!is_denied) co_return std::unexpected(waited.error());
+    }
+    co_return make_error(ErrorCode::kNotFound, "the group of chunk {} does not have it",
+                         address.to_hex());
+  }
+}
+
+Task<> ChunkReader::run_search(Search& search) {
+  const Semaphore::Permit slot = co_await window_.acquire_slot();
+  Task<> widening = widen_search(search);
+  widening.start();
+  while (!search.payload && !search.is_finished) co_await search.changed.wait();
+}
+
+Task<> ChunkReader::widen_search(Search& search) {
+  TaskScope requests(context_.loop);
+  co_await query_nodes(search, requests, locator_.guess_holders(search.address),
+                       kMaxGuessedRequestCount);
+  auto nodes = co_await locator_.find_holders(search.address);
+  if (nodes) {
+    search.members = *nodes;
+    search.members.resize(std::min(nodes->size(), context_.get_parameters().group_size));
+    co_await query_nodes(search, requests, *nodes, nodes->size());
+    nodes = co_await locator_.find_neighborhood(search.address);
+  }
+  if (nodes) {
+    co_await query_nodes(search, requests, *nodes, nodes->size());
+  } else {
+    search.lookup_error = nodes.error();
+  }
+  co_await requests.wait_for_all();
+  search.is_finished = true;
+  search.changed.notify_all();
+}
+
+Task<> ChunkReader::query_nodes(Search& search, TaskScope& requests, std::vector<RecordPtr> nodes,
+                                size_t max_request_count) {
+  Semaphore::Permit hedge_slot;
+  for (size_t request_count = 0; request_count < max_request_count; ++request_count) {
+    std::erase_if(nodes, [&](const RecordPtr& node) { return search.errors.contains(node->id); });
+    if (nodes.empty()) break;
+    PeerSelector::Lease lease = co_await holders_.acquire_peer(nodes);
+    search.latest_id = lease.get_record()->id;
+    search.errors[*search.latest_id] = std::nullopt;
+    requests.spawn(run_request(search, std::move(lease), std::move(hedge_slot)));
+    hedge_slot = co_await wait_for_turn(search);
+  }
+}
+
+Task<Semaphore::Permit> ChunkReader::wait_for_turn(Search& search) {
+  const auto has_failed = [&] { return !search.payload && search.errors.at(*search.latest_id); };
+  const TimePoint start_time = context_.loop.get_time();
+  // The delay is read again after each wait, because it follows the transfers that finish
+  // meanwhile.
+  while (!co_await wait_until(context_.loop, search.changed, kMinHedgeDelay, has_failed)) {
+    const Duration hedge_delay = context_.statistics.fetched_chunk_count == 0
+                                     ? kFirstHedgeDelay
+                                     : 3 * window_.get_typical_duration();
+    if (search.payload || context_.loop.get_time() - start_time < hedge_delay) continue;
+    hedge_slots_.set_capacity(1 + window_.get_limit() / kTransferCountPerHedge);
+    if (auto slot = hedge_slots_.try_acquire()) {
+      ++context_.statistics.hedge_count;
+      co_return *std::move(slot);
+    }
+  }
+  co_return {};
+}
+
+Task<> ChunkReader::run_request(Search& search, PeerSelector::Lease lease,
+                                Semaphore::Permit /*hedge_slot*/) {
+  const RecordPtr node = lease.get_record();
+  Result<Payload> payload = co_await request_chunk(search.address, node, search.request_timeout);
+  if (payload) {
+    window_.record_success(lease.get_elapsed_time());
+    lease.record_success();
+    search.payload = *std::move(payload);
+  } else {
+    if (payload.error().code == ErrorCode::kTimeout) window_.record_timeout();
+    locator_.report_call_error(node->id, payload.error());
+    lease.record_error(payload.error());
+    search.errors[node->id] = std::move(payload).error();
+  }
+  search.changed.notify_all();
+}
+
+Task<Result<Payload>> ChunkReader::request_chunk(ChunkAddress address, RecordPtr node,
+                                                 Duration timeout) {
+  wire::FetchChunkRequest request;
+  request.set_address(address.to_bytes());
+  CO_ASSIGN_OR_RETURN(auto reply,
+                      co_await call_rpc(context_.transport, get_destination(*node), request,
+                                        {.timeout = timeout,
+                                         .priority = Priority::kClient,
+                                         .max_response_payload_size = kMaxChunkSize}));
+  const ChunkAddress hash = co_await run_offloaded(
+      context_.loop, WorkKind::kCompute,
+      [payload = reply.payload] { return compute_chunk_address(payload.get_bytes()); });
+  if (hash == address) co_return std::move(reply.payload);
+  co_return make_error(ErrorCode::kHashMismatch, "node {} sent wrong bytes for chunk {}",
+                       node->endpoint.to_text(), address.to_hex());
+}
+
+Task<bool> ChunkReader::is_denied_by_majority(const Search& search) {
+  std::vector<RecordPtr> deniers = search.members;
+  std::erase_if(deniers, [&](const RecordPtr& member) {
+    return search.errors.at(member->id)->code != ErrorCode::kNotFound;
+  });
+  const size_t majority = context_.get_parameters().get_majority();
+  if (search.lookup_error || deniers.size() < majority) co_return false;
+  // Without the ledger's density estimate, this could be one side of a partition.
+  const auto beacon =
+      co_await run_with_timeout(context_.loop, kBeaconTimeout, beacons_.get_beacon());
+  const auto distance =
+      compute_distance(*deniers[majority - 1], search.address.get_prefix(), PositionSet::kActive);
+  co_return beacon&& is_plausible_distance(*distance, beacon->body);
+}
+
+}  // namespace larkspur::client

@@ -1,0 +1,124 @@
+#include "client/chunk_sender.hpp"
+
+#include <algorithm>
+
+namespace larkspur::client {
+namespace {
+
+constexpr Duration kTargetTransferDuration = 4s;
+constexpr size_t kMaxTransferCountPerCoordinator = 16;
+constexpr Duration kVoteTimeout = 3s;
+
+// A step that takes four times as long as usual is abandoned. The lower bound lets a coordinator
+// with 5 Mbit/s finish, because trying another one costs the client's link a second copy.
+Duration compute_timeout(Duration typical_duration) {
+  return std::clamp<Duration>(4 * typical_duration, 6s, 60s);
+}
+
+}  // namespace
+
+ChunkSender::ChunkSender(ClientContext context, GroupCaller& caller)
+    : context_(context),
+      caller_(caller),
+      window_(context.loop, kTargetTransferDuration),
+      coordinators_(context, kMaxTransferCountPerCoordinator),
+      forward_duration_(1s, 32) {}
+
+Task<Result<bool>> ChunkSender::send_chunk(GroupView& view, Payload payload) {
+  Transfer transfer{.view = view,
+                    .payload = std::move(payload),
+                    .retry = {context_, context_.options.retry_budget}};
+  Result<> result;
+  while (!view.is_saved()) {
+    if (result) {
+      result = co_await try_next_member(transfer);
+      continue;
+    }
+    CO_RETURN_IF_ERROR(co_await transfer.retry.wait_before_retry(result.error()));
+    // A busy coordinator has not read the payload, so nothing about the group has changed.
+    const bool is_refused = result.error().code == ErrorCode::kBusy && !transfer.tried_ids.empty();
+    result = is_refused ? Result<>() : co_await refresh_view(transfer);
+  }
+  co_return transfer.is_sent;
+}
+
+Task<Result<>> ChunkSender::try_next_member(Transfer& transfer) {
+  std::vector<RecordPtr> holders;
+  std::vector<RecordPtr> others;
+  const std::vector<RecordPtr> members = transfer.view.list_members();
+  for (const RecordPtr& member : members) {
+    if (transfer.tried_ids.contains(member->id)) continue;
+    (transfer.view.has_receipt(member->id) ? holders : others).push_back(member);
+  }
+  if (holders.empty() && others.empty()) {
+    co_return make_error(ErrorCode::kUnavailable, "chunk {} has {} members",
+                         transfer.view.get_address().to_hex(), members.size());
+  }
+  const bool is_last = holders.size() + others.size() == 1;
+  const Result<> result = holders.empty()
+                              ? co_await send_to_coordinator(transfer, std::move(others))
+                              : co_await forward_from_holder(transfer, std::move(holders));
+  if (is_last) transfer.tried_ids.clear();
+  co_return result;
+}
+
+Task<Result<>> ChunkSender::send_to_coordinator(Transfer& transfer,
+                                                std::vector<RecordPtr> candidates) {
+  Semaphore::Permit slot = co_await window_.acquire_slot();
+  PeerSelector::Lease lease = co_await coordinators_.acquire_peer(std::move(candidates));
+  transfer.tried_ids.insert(lease.get_record()->id);
+  const Result<> stored = co_await caller_.store_chunk(
+      transfer.view, lease.get_record(), transfer.payload,
+      transfer.retry.scale_timeout(compute_timeout(window_.get_typical_duration())));
+  if (!stored) {
+    if (stored.error().code == ErrorCode::kTimeout) window_.record_timeout();
+    lease.record_error(stored.error());
+    co_return stored;
+  }
+  transfer.is_sent = true;
+  window_.record_success(lease.get_elapsed_time());
+  slot = {};
+  co_return co_await wait_for_majority(transfer, lease);
+}
+
+Task<Result<>> ChunkSender::forward_from_holder(Transfer& transfer,
+                                                std::vector<RecordPtr> holders) {
+  PeerSelector::Lease lease = co_await coordinators_.acquire_peer(std::move(holders));
+  transfer.tried_ids.insert(lease.get_record()->id);
+  co_return co_await wait_for_majority(transfer, lease);
+}
+
+Task<Result<>> ChunkSender::wait_for_majority(Transfer& transfer, PeerSelector::Lease& lease) {
+  const TimePoint start_time = context_.loop.get_time();
+  Result<> result = co_await caller_.collect_receipts(
+      transfer.view, lease.get_record(),
+      transfer.retry.scale_timeout(compute_timeout(forward_duration_.get_value())));
+  if (transfer.view.is_saved()) {
+    forward_duration_.add_sample(context_.loop.get_time() - start_time);
+    lease.record_success();
+    co_return {};
+  }
+  if (result) {
+    result = make_error(ErrorCode::kTimeout, "chunk {} has {} of the {} receipts that it needs",
+                        transfer.view.get_address().to_hex(), transfer.view.list_receipts().size(),
+                        context_.get_parameters().get_majority());
+  }
+  lease.record_error(result.error());
+  co_return result;
+}
+
+Task<Result<>> ChunkSender::refresh_view(Transfer& transfer) {
+  GroupView& view = transfer.view;
+  CO_RETURN_IF_ERROR(co_await caller_.look_up_group(view));
+  std::vector<RecordPtr> members = view.list_members();
+  const auto is_tried = [&](const RecordPtr& node) {
+    return transfer.tried_ids.contains(node->id);
+  };
+  if (std::ranges::all_of(members, is_tried)) transfer.tried_ids.clear();
+  std::erase_if(members, [&](const RecordPtr& member) { return view.has_receipt(member->id); });
+  co_await caller_.request_votes(view, std::move(members), kVoteTimeout,
+                                 [&] { return view.is_saved(); });
+  co_return {};
+}
+
+}  // namespace larkspur::client

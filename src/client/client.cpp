@@ -1,0 +1,79 @@
+#include "client/client.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "client/prober.hpp"
+#include "client/uploader.hpp"
+
+namespace larkspur {
+
+struct Client::Parts {
+  Parts(NetworkContext network_context, LedgerClient& ledger, ClientOptions client_options)
+      : options(std::move(client_options)),
+        delays(network_context.loop),
+        context{network_context, options, ledger, delays, statistics} {}
+
+  ClientOptions options;
+  client::DelayLog delays;
+  ClientStatistics statistics;
+  client::ClientContext context;
+  Semaphore upload_window{context.loop, options.upload_window_bytes};
+  GroupFinder finder{context};
+  client::GroupLocator locator{context, finder};
+  client::BeaconSource beacons{context};
+  client::GroupCaller caller{context, locator};
+  client::Quoter quoter{context, locator, caller, beacons};
+  client::CostEstimator costs{context, quoter};
+  client::Uploader uploader{context, beacons, caller, quoter, costs};
+  client::ChunkReader reader{context, locator, beacons};
+  client::Prober prober{context, locator, reader};
+};
+
+Client::Client(NetworkContext context, LedgerClient& ledger, ClientOptions options)
+    : parts_(std::make_unique<Parts>(context, ledger, std::move(options))) {}
+
+Client::~Client() = default;
+
+Task<Semaphore::Permit> Client::acquire_upload_permit(uint64_t byte_count) {
+  // Bounds the number of small chunks too, each of which has its votes and coroutines.
+  constexpr uint64_t kMinChargedSize = 256 * kKiB;
+  return parts_->upload_window.acquire(std::max(byte_count, kMinChargedSize));
+}
+
+Task<Result<SavedChunk>> Client::save_chunk(ChunkAddress address, Payload payload) {
+  return parts_->uploader.save_chunk(address, std::move(payload));
+}
+
+Task<Result<CostEstimate>> Client::estimate_cost(uint64_t chunk_count) {
+  return parts_->costs.estimate_cost(chunk_count);
+}
+
+Task<Result<>> Client::check_funds(uint64_t chunk_count) {
+  return parts_->costs.check_funds(chunk_count);
+}
+
+Task<Result<uint64_t>> Client::count_paid_chunks(std::vector<ChunkAddress> addresses) {
+  return parts_->costs.count_paid_chunks(std::move(addresses));
+}
+
+Task<Result<Payload>> Client::fetch_chunk(ChunkAddress address) {
+  return parts_->reader.fetch_chunk(address);
+}
+
+Task<Result<ChunkProbe>> Client::probe_chunk(ChunkAddress address, std::optional<Payload> payload) {
+  return parts_->prober.probe_chunk(address, std::move(payload));
+}
+
+std::optional<Error> Client::get_delay_reason() const { return parts_->delays.get_reason(); }
+
+ClientStatistics Client::get_statistics() const { return parts_->statistics; }
+
+std::string Client::export_peer_cache() const { return parts_->finder.export_cache(); }
+
+void Client::import_peer_cache(std::string_view encoded) {
+  if (const Result<> result = parts_->finder.import_cache(encoded); !result) {
+    spdlog::debug("ignoring the peer cache: {}", result.error().message);
+  }
+}
+
+}  // namespace larkspur

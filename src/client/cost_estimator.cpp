@@ -1,0 +1,90 @@
+#include "client/cost_estimator.hpp"
+
+#include <algorithm>
+#include <numeric>
+
+#include "pricing/price_curve.hpp"
+
+namespace larkspur::client {
+namespace {
+
+constexpr size_t kEstimateSampleCount = 32;
+constexpr size_t kOtherGroupSampleCount = 8;
+constexpr Duration kOtherGroupLifetime = 10s;
+
+Amount find_median(std::vector<Amount> prices) {
+  std::ranges::sort(prices);
+  return prices[(prices.size() - 1) / 2];
+}
+
+}  // namespace
+
+CostEstimator::CostEstimator(ClientContext context, Quoter& quoter)
+    : context_(context), quoter_(quoter), other_groups_(context.loop, kOtherGroupLifetime) {}
+
+Result<> CostEstimator::check_price(Amount price) const {
+  const Amount cap =
+      context_.options.max_price.value_or(get_default_price_cap(context_.get_parameters()));
+  if (price <= cap) return {};
+  return make_error(ErrorCode::kPriceTooHigh, "the price of {} per chunk exceeds the cap of {}",
+                    price.value, cap.value);
+}
+
+Task<Result<CostEstimate>> CostEstimator::estimate_cost(uint64_t chunk_count) {
+  CO_ASSIGN_OR_RETURN(const Amount balance, co_await fetch_balance());
+  CO_ASSIGN_OR_RETURN(auto prices, co_await quoter_.sample_prices(kEstimateSampleCount));
+  CO_RETURN_IF_ERROR(check_price(find_median(prices)));
+  // A chunk whose group exceeds the cap moves to another group.
+  std::erase_if(prices, [&](Amount price) { return !check_price(price); });
+  const Amount sum = std::accumulate(prices.begin(), prices.end(), Amount{0});
+  co_return CostEstimate{{sum.value * static_cast<int64_t>(chunk_count) / std::ssize(prices)},
+                         balance};
+}
+
+Task<Result<>> CostEstimator::check_funds(uint64_t chunk_count) {
+  const Amount least_cost{context_.get_parameters().price_floor.value *
+                          static_cast<int64_t>(chunk_count)};
+  const std::optional<Amount>& limit = context_.options.max_total;
+  if (limit && context_.statistics.paid_amount + least_cost > *limit) {
+    co_return make_error(ErrorCode::kSpendingLimit,
+                         "{} chunks cost at least {}, which exceeds the limit of {}", chunk_count,
+                         least_cost.value, limit->value);
+  }
+  CO_ASSIGN_OR_RETURN(const Amount balance, co_await fetch_balance());
+  if (least_cost <= balance) co_return {};
+  co_return make_error(ErrorCode::kInsufficientFunds,
+                       "{} chunks cost at least {}, but the balance is {}", chunk_count,
+                       least_cost.value, balance.value);
+}
+
+Task<Result<uint64_t>> CostEstimator::count_paid_chunks(std::vector<ChunkAddress> addresses) {
+  uint64_t paid_count = 0;
+  while (!addresses.empty()) {
+    wire::PayRequest request;
+    request.set_batch_id(context_.random.generate_bytes(32));
+    for (size_t count = 0; count < kMaxPaymentBatchSize && !addresses.empty(); ++count) {
+      request.add_chunks()->set_address(addresses.back().to_bytes());
+      addresses.pop_back();
+    }
+    CO_ASSIGN_OR_RETURN(const auto response, co_await call_ledger(context_, std::move(request)));
+    paid_count += std::ranges::count_if(response.results(), &wire::PaymentResult::has_proof);
+  }
+  co_return paid_count;
+}
+
+Task<Result<>> CostEstimator::sample_other_groups() {
+  CO_ASSIGN_OR_RETURN(const auto prices, co_await quoter_.sample_prices(kOtherGroupSampleCount));
+  if (2 * prices.size() < kOtherGroupSampleCount) {
+    co_return make_error(ErrorCode::kUnavailable, "only {} of {} sampled groups agree on a price",
+                         prices.size(), kOtherGroupSampleCount);
+  }
+  co_return check_price(find_median(prices));
+}
+
+Task<Result<Amount>> CostEstimator::fetch_balance() {
+  CO_ASSIGN_OR_RETURN(const auto account,
+                      co_await call_ledger(context_, wire::OpenAccountRequest()));
+  co_return Amount{account.balance()};
+}
+
+}  // namespace larkspur::client

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <list>
+#include <optional>
+
+#include "core/event_loop.hpp"
+#include "core/result.hpp"
+
+namespace larkspur::client {
+
+// Records why operations are delayed, and when one last succeeded.
+class DelayLog {
+  struct Delay {
+    TimePoint start_time;
+    Error reason;
+  };
+
+ public:
+  // A delay that lasts as long as this object.
+  class Entry {
+   public:
+    Entry(DelayLog& log, Error reason)
+        : log_(log),
+          delay_(log.delays_.emplace(log.delays_.end(), log.loop_.get_time(), std::move(reason))) {}
+    Entry(const Entry&) = delete;
+    ~Entry() { log_.delays_.erase(delay_); }
+
+    void set_reason(Error reason) { delay_->reason = std::move(reason); }
+    TimePoint get_start_time() const { return delay_->start_time; }
+
+   private:
+    DelayLog& log_;
+    std::list<Delay>::iterator delay_;
+  };
+
+  explicit DelayLog(EventLoop& loop) : loop_(loop) {}
+
+  // Returns the reason of the oldest delay, unless it is too short to be worth reporting.
+  std::optional<Error> get_reason() const {
+    constexpr Duration kMinReportedDelay = 3s;
+    if (delays_.empty() || loop_.get_time() - delays_.front().start_time < kMinReportedDelay) {
+      return std::nullopt;
+    }
+    return delays_.front().reason;
+  }
+
+  void record_progress() { progress_time_ = loop_.get_time(); }
+  std::optional<TimePoint> get_progress_time() const { return progress_time_; }
+
+ private:
+  EventLoop& loop_;
+  std::list<Delay> delays_;
+  std::optional<TimePoint> progress_time_;
+};
+
+}  // namespace larkspur::client

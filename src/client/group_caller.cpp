@@ -1,0 +1,153 @@
+#include "client/group_caller.hpp"
+
+#include "core/async.hpp"
+
+namespace larkspur::client {
+namespace {
+
+// The time for a CollectReceipts request and its response, beyond the wait that it asks for.
+constexpr Duration kResponseTimeout = 4s;
+
+struct UnverifiedVote {
+  RecordPtr signer;
+  wire::Vote vote;
+};
+
+std::optional<NodeStatement> verify_receipt(const StatementCodec& codec,
+                                            const ChunkAddress& address, const RecordPtr& signer,
+                                            const wire::Signed& envelope) {
+  const auto receipt = codec.verify<wire::Receipt>(signer->key, envelope);
+  if (!receipt || receipt->address() != address.get_view() ||
+      receipt->node_id() != signer->id.get_view()) {
+    return std::nullopt;
+  }
+  return NodeStatement{signer, {receipt->price()}, envelope};
+}
+
+// Omits a vote that has no valid quote or receipt. Verifies proofs until it has found a valid one.
+std::vector<VerifiedVote> verify_votes(const StatementCodec& codec, const ChunkAddress& address,
+                                       const std::vector<UnverifiedVote>& votes, bool has_payment) {
+  std::vector<VerifiedVote> verified_votes;
+  for (const auto& [signer, vote] : votes) {
+    VerifiedVote verified{.signer = signer};
+    if (vote.has_receipt()) {
+      verified.receipt = verify_receipt(codec, address, signer, vote.receipt());
+    } else if (auto quote = verify_quote(codec, vote.quote(), signer->id, signer->key,
+                                         signer->active_positions);
+               quote && quote->address == address) {
+      verified.quote = *std::move(quote);
+    }
+    if (verified.receipt && !has_payment) {
+      const auto price = codec.verify_payment_proof(vote.proof(), address);
+      if (!price) continue;
+      verified.payment = {*price, vote.proof()};
+      has_payment = true;
+    }
+    if (verified.quote || verified.receipt) verified_votes.push_back(std::move(verified));
+  }
+  return verified_votes;
+}
+
+template <typename Response>
+std::vector<wire::Vote> list_votes(const Response& response) {
+  if constexpr (requires { response.votes(); }) {
+    return {response.votes().begin(), response.votes().end()};
+  } else {
+    return {response.vote()};
+  }
+}
+
+}  // namespace
+
+Task<Result<>> GroupCaller::look_up_group(GroupView& view) {
+  CO_ASSIGN_OR_RETURN(const auto holders, co_await locator_.find_holders(view.get_address()));
+  view.set_candidates(holders);
+  const size_t member_count = view.list_members().size();
+  if (member_count >= context_.get_parameters().get_majority()) co_return {};
+  co_return make_error(ErrorCode::kImplausibleGroup,
+                       "found {} active nodes at a plausible distance from chunk {}, need {}",
+                       member_count, view.get_address().to_hex(),
+                       context_.get_parameters().get_majority());
+}
+
+Task<Result<>> GroupCaller::collect_votes(GroupView& view, RecordPtr coordinator,
+                                          Duration timeout) {
+  return call_node(view, std::move(coordinator), wire::CollectVotesRequest(), {.timeout = timeout});
+}
+
+Task<> GroupCaller::request_votes(GroupView& view, std::vector<RecordPtr> members, Duration timeout,
+                                  std::function<bool()> is_enough) {
+  size_t pending_count = members.size();
+  Condition changed(context_.loop);
+  TaskScope requests(context_.loop);
+  for (const RecordPtr& member : members) {
+    requests.spawn(request_vote(view, member, timeout, pending_count, changed));
+  }
+  while (pending_count > 0 && !is_enough()) co_await changed.wait();
+}
+
+Task<Result<>> GroupCaller::store_chunk(GroupView& view, RecordPtr coordinator, Payload payload,
+                                        Duration timeout) {
+  wire::StoreChunkRequest request;
+  *request.mutable_proof() = view.get_payment()->proof;
+  request.set_should_forward(true);
+  return call_node(view, std::move(coordinator), std::move(request),
+                   {.timeout = timeout, .priority = Priority::kClient}, std::move(payload));
+}
+
+Task<Result<>> GroupCaller::collect_receipts(GroupView& view, RecordPtr holder,
+                                             Duration wait_duration) {
+  wire::CollectReceiptsRequest request;
+  request.set_wait_ms(static_cast<uint32_t>(wait_duration / 1ms));
+  return call_node(view, std::move(holder), std::move(request),
+                   {.timeout = wait_duration + kResponseTimeout});
+}
+
+template <typename Request>
+Task<Result<>> GroupCaller::call_node(GroupView& view, RecordPtr node, Request request,
+                                      CallOptions options, Payload payload) {
+  request.set_address(view.get_address().to_bytes());
+  *request.mutable_beacon() = view.get_beacon().envelope;
+  const auto reply = co_await call_rpc(context_.transport, get_destination(*node), request, options,
+                                       std::move(payload));
+  if (!reply) {
+    Error error = reply.error();
+    error.message = fmt::format("node {}: {}", node->endpoint.to_text(), error.message);
+    locator_.report_call_error(node->id, error);
+    view.add_error(node->id, error);
+    co_return std::unexpected(std::move(error));
+  }
+  co_await add_votes(view, list_votes(reply->body));
+  co_return {};
+}
+
+Task<> GroupCaller::request_vote(GroupView& view, RecordPtr member, Duration timeout,
+                                 size_t& pending_count, Condition& changed) {
+  std::ignore =
+      co_await call_node(view, std::move(member), wire::GetVoteRequest(), {.timeout = timeout});
+  --pending_count;
+  changed.notify_all();
+}
+
+Task<> GroupCaller::add_votes(GroupView& view, std::vector<wire::Vote> votes) {
+  votes.resize(std::min(votes.size(), context_.get_parameters().get_copy_count()));
+  std::vector<UnverifiedVote> unverified;
+  for (wire::Vote& vote : votes) {
+    if (auto signer = context_.records.verify_record(vote.record())) {
+      unverified.emplace_back(*std::move(signer), std::move(vote));
+    }
+  }
+  // Eight signatures per chunk would limit the loop to about 2,000 chunks a second.
+  std::vector<VerifiedVote> verified = co_await run_offloaded(
+      context_.loop, WorkKind::kCompute,
+      [codec = context_.get_codec(), address = view.get_address(),
+       unverified = std::move(unverified), has_payment = view.get_payment().has_value()] {
+        return verify_votes(codec, address, unverified, has_payment);
+      });
+  for (VerifiedVote& vote : verified) {
+    locator_.add_record(vote.signer);
+    view.add_vote(std::move(vote));
+  }
+}
+
+}  // namespace larkspur::client

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <functional>
+
+#include "client/group_locator.hpp"
+#include "client/group_view.hpp"
+#include "protocol/chunk_rpc.hpp"
+
+namespace larkspur::client {
+
+// Sends the requests that return votes, verifies the votes and records the outcome in the view.
+class GroupCaller {
+ public:
+  GroupCaller(ClientContext context, GroupLocator& locator)
+      : context_(context), locator_(locator) {}
+
+  // Replaces the view's candidates by the result of a lookup.
+  Task<Result<>> look_up_group(GroupView& view);
+  Task<Result<>> collect_votes(GroupView& view, RecordPtr coordinator, Duration timeout);
+  // Asks `members` concurrently, until all have answered or failed, or `is_enough` returns true.
+  Task<> request_votes(GroupView& view, std::vector<RecordPtr> members, Duration timeout,
+                       std::function<bool()> is_enough);
+  // The view must have a payment.
+  Task<Result<>> store_chunk(GroupView& view, RecordPtr coordinator, Payload payload,
+                             Duration timeout);
+  Task<Result<>> collect_receipts(GroupView& view, RecordPtr holder, Duration wait_duration);
+
+ private:
+  template <typename Request>
+  Task<Result<>> call_node(GroupView& view, RecordPtr node, Request request, CallOptions options,
+                           Payload payload = {});
+  Task<> request_vote(GroupView& view, RecordPtr member, Duration timeout, size_t& pending_count,
+                      Condition& changed);
+  Task<> add_votes(GroupView& view, std::vector<wire::Vote> votes);
+
+  ClientContext context_;
+  GroupLocator& locator_;
+};
+
+}  // namespace larkspur::client

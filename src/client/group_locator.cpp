@@ -1,0 +1,36 @@
+#include "client/group_locator.hpp"
+
+#include <algorithm>
+
+namespace larkspur::client {
+namespace {
+
+constexpr size_t kNeighborhoodSize = 20;
+constexpr double kMinPredictionRate = 0.6;
+constexpr double kSampleWeight = 0.1;
+
+}  // namespace
+
+Task<Result<std::vector<RecordPtr>>> GroupLocator::find_holders(ChunkAddress address) {
+  const std::vector<RecordPtr> guess = finder_.rank_cached(address.get_prefix(), copy_count_);
+  CO_ASSIGN_OR_RETURN(auto holders, co_await finder_.find_nearest(address, copy_count_));
+  const bool is_predicted =
+      std::ranges::equal(guess, holders, {}, &NodeRecord::id, &NodeRecord::id);
+  prediction_rate_ += kSampleWeight * ((is_predicted ? 1 : 0) - prediction_rate_);
+  co_return holders;
+}
+
+std::vector<RecordPtr> GroupLocator::guess_holders(const ChunkAddress& address) const {
+  if (prediction_rate_ < kMinPredictionRate) return {};
+  return finder_.rank_cached(address.get_prefix(), copy_count_);
+}
+
+Task<Result<std::vector<RecordPtr>>> GroupLocator::find_neighborhood(ChunkAddress address) {
+  return finder_.find_nearest(address, kNeighborhoodSize, PositionSet::kActiveAndSyncing);
+}
+
+void GroupLocator::report_call_error(const NodeId& id, const Error& error) {
+  if (!error.is_answer && error.code != ErrorCode::kBusy) finder_.report_failure(id);
+}
+
+}  // namespace larkspur::client

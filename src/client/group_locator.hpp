@@ -1,0 +1,30 @@
+#pragma once
+
+#include "client/client_context.hpp"
+#include "routing/group_finder.hpp"
+
+namespace larkspur::client {
+
+// Finds the members and standbys of an address, and learns when the cache alone is good enough.
+class GroupLocator {
+ public:
+  GroupLocator(const ClientContext& context, GroupFinder& finder)
+      : finder_(finder), copy_count_(context.get_parameters().get_copy_count()) {}
+
+  Task<Result<std::vector<RecordPtr>>> find_holders(ChunkAddress address);
+  // Returns nothing unless the cache has predicted most recent lookups. The caller must confirm a
+  // guess, by the hash of the bytes or by the members' signed views.
+  std::vector<RecordPtr> guess_holders(const ChunkAddress& address) const;
+  // Returns the nodes that may have a copy during churn, syncing ones included.
+  Task<Result<std::vector<RecordPtr>>> find_neighborhood(ChunkAddress address);
+
+  void add_record(RecordPtr record) { finder_.add_record(std::move(record)); }
+  void report_call_error(const NodeId& id, const Error& error);
+
+ private:
+  GroupFinder& finder_;
+  size_t copy_count_;
+  double prediction_rate_ = 0;
+};
+
+}  // namespace larkspur::client

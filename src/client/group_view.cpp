@@ -1,0 +1,123 @@
+#include "client/group_view.hpp"
+
+#include <algorithm>
+
+#include "protocol/placement.hpp"
+
+namespace larkspur::client {
+
+void GroupView::set_candidates(const std::vector<RecordPtr>& records) {
+  std::erase_if(candidates_, [&](const auto& entry) {
+    return std::ranges::count(records, entry.first, &NodeRecord::id) == 0;
+  });
+  for (const RecordPtr& record : records) add_candidate(record);
+}
+
+void GroupView::add_vote(VerifiedVote vote) {
+  Candidate& candidate = add_candidate(vote.signer);
+  candidate.error.reset();
+  if (vote.quote) candidate.quote = std::move(vote.quote);
+  if (vote.receipt) candidate.receipt = std::move(vote.receipt);
+  if (!payment_) payment_ = std::move(vote.payment);
+}
+
+void GroupView::add_error(const NodeId& id, Error error) {
+  if (const auto entry = candidates_.find(id); entry != candidates_.end()) {
+    entry->second.error = std::move(error);
+  }
+}
+
+void GroupView::clear_quotes() {
+  for (auto& [id, candidate] : candidates_) candidate.quote.reset();
+}
+
+std::vector<RecordPtr> GroupView::list_members() const {
+  const Position target = address_.get_prefix();
+  std::vector<RecordPtr> records;
+  for (const auto& [id, candidate] : candidates_) {
+    const auto distance = compute_distance(*candidate.record, target, PositionSet::kActive);
+    if (distance && is_plausible_distance(*distance, beacon_.body) &&
+        !(candidate.error && is_omitted_by_majority(id))) {
+      records.push_back(candidate.record);
+    }
+  }
+  return rank_nodes(records, target, parameters_.group_size, parameters_.failure_domain);
+}
+
+bool GroupView::has_quote(const NodeId& id) const { return candidates_.at(id).quote.has_value(); }
+
+bool GroupView::has_receipt(const NodeId& id) const {
+  const auto entry = candidates_.find(id);
+  return entry != candidates_.end() && entry->second.receipt && payment_ &&
+         entry->second.receipt->price == payment_->price;
+}
+
+bool GroupView::is_unanimous() const {
+  const std::vector<RecordPtr> members = list_members();
+  return !members.empty() && std::ranges::all_of(members, [&](const RecordPtr& member) {
+    const std::optional<VerifiedQuote>& quote = candidates_.at(member->id).quote;
+    return quote && std::ranges::equal(quote->group, members, {}, {}, &NodeRecord::id);
+  });
+}
+
+Result<Agreement> GroupView::compute_agreement() const {
+  std::vector<VerifiedQuote> quotes;
+  for (const RecordPtr& member : list_members()) {
+    if (const auto& quote = candidates_.at(member->id).quote) quotes.push_back(*quote);
+  }
+  Result<Agreement> agreement =
+      larkspur::compute_agreement(address_, quotes, parameters_, beacon_.body);
+  if (agreement) return agreement;
+  const Error* cause = find_most_frequent_error();
+  return make_error(cause != nullptr ? cause->code : ErrorCode::kUnavailable,
+                    "the group of chunk {} has no price: {}{}{}", address_.to_hex(),
+                    agreement.error().message, cause != nullptr ? "; a member failed with: " : "",
+                    cause != nullptr ? cause->message : "");
+}
+
+std::vector<NodeStatement> GroupView::list_quotes(const Agreement& agreement) const {
+  std::vector<NodeStatement> statements;
+  statements.reserve(agreement.quotes.size());
+  for (const VerifiedQuote& quote : agreement.quotes) {
+    statements.emplace_back(candidates_.at(quote.node_id).record, quote.price, quote.envelope);
+  }
+  return statements;
+}
+
+std::vector<NodeStatement> GroupView::list_receipts() const {
+  std::vector<NodeStatement> receipts;
+  for (const RecordPtr& member : list_members()) {
+    if (has_receipt(member->id)) receipts.push_back(*candidates_.at(member->id).receipt);
+  }
+  return receipts;
+}
+
+GroupView::Candidate& GroupView::add_candidate(const RecordPtr& record) {
+  Candidate& candidate = candidates_[record->id];
+  if (!candidate.record || candidate.record->sequence < record->sequence) candidate.record = record;
+  return candidate;
+}
+
+bool GroupView::is_omitted_by_majority(const NodeId& id) const {
+  const auto omission_count = std::ranges::count_if(candidates_, [&](const auto& entry) {
+    const std::optional<VerifiedQuote>& quote = entry.second.quote;
+    return quote && std::ranges::count(quote->group, id) == 0;
+  });
+  return std::cmp_greater_equal(omission_count, parameters_.get_majority());
+}
+
+const Error* GroupView::find_most_frequent_error() const {
+  std::map<ErrorCode, int> counts;
+  const Error* most_frequent = nullptr;
+  for (const RecordPtr& member : list_members()) {
+    const Candidate& candidate = candidates_.at(member->id);
+    if (candidate.quote || !candidate.error) continue;
+    const int count = ++counts[candidate.error->code];
+    if (most_frequent == nullptr || count > counts[most_frequent->code]) {
+      most_frequent = &*candidate.error;
+    }
+  }
+  return most_frequent;
+}
+
+}  // namespace larkspur::client

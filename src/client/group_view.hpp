@@ -1,0 +1,78 @@
+#pragma once
+
+#include <map>
+
+#include "client/beacon_source.hpp"
+#include "pricing/agreement.hpp"
+
+namespace larkspur::client {
+
+struct Payment {
+  Amount price;
+  wire::Signed proof;
+};
+
+// The parts of a wire::Vote whose signatures are valid.
+struct VerifiedVote {
+  RecordPtr signer;
+  std::optional<VerifiedQuote> quote;
+  std::optional<NodeStatement> receipt;
+  std::optional<Payment> payment;
+};
+
+// What the client knows about one chunk and the nodes near it. It decides which nodes are the
+// group, what they agree on, and whether the chunk is saved. It does no I/O.
+class GroupView {
+ public:
+  GroupView(const ChunkAddress& address, const NetworkParameters& parameters, VerifiedBeacon beacon)
+      : address_(address), parameters_(parameters), beacon_(std::move(beacon)) {}
+
+  const ChunkAddress& get_address() const { return address_; }
+  const VerifiedBeacon& get_beacon() const { return beacon_; }
+  void set_beacon(VerifiedBeacon beacon) { beacon_ = std::move(beacon); }
+  const std::optional<Payment>& get_payment() const { return payment_; }
+  void set_payment(Payment payment) { payment_ = std::move(payment); }
+
+  // Forgets every other node, and its votes.
+  void set_candidates(const std::vector<RecordPtr>& records);
+  // Makes the signer a candidate.
+  void add_vote(VerifiedVote vote);
+  // Records the error of the client's own call to a candidate.
+  void add_error(const NodeId& id, Error error);
+  void clear_quotes();
+
+  // Returns the nearest candidates at a plausible distance. A candidate is skipped only if the
+  // client's own call to it failed and the quotes of a majority omit it.
+  std::vector<RecordPtr> list_members() const;
+  bool has_quote(const NodeId& id) const;
+  bool has_receipt(const NodeId& id) const;
+
+  // Returns whether every member has signed a quote that lists exactly list_members().
+  bool is_unanimous() const;
+  // Without an agreement, the error has the most frequent code among the members without a quote.
+  Result<Agreement> compute_agreement() const;
+  std::vector<NodeStatement> list_quotes(const Agreement& agreement) const;
+  // Returns the members' receipts for the paid price.
+  std::vector<NodeStatement> list_receipts() const;
+  bool is_saved() const { return list_receipts().size() >= parameters_.get_majority(); }
+
+ private:
+  struct Candidate {
+    RecordPtr record;
+    std::optional<VerifiedQuote> quote;
+    std::optional<NodeStatement> receipt;
+    std::optional<Error> error;
+  };
+
+  Candidate& add_candidate(const RecordPtr& record);
+  bool is_omitted_by_majority(const NodeId& id) const;
+  const Error* find_most_frequent_error() const;
+
+  ChunkAddress address_;
+  const NetworkParameters& parameters_;
+  VerifiedBeacon beacon_;
+  std::optional<Payment> payment_;
+  std::map<NodeId, Candidate> candidates_;
+};
+
+}  // namespace larkspur::client

@@ -1,0 +1,167 @@
+#include "client/payer.hpp"
+
+#include "core/async.hpp"
+#include "core/scope_exit.hpp"
+
+namespace larkspur::client {
+namespace {
+
+// Keeps a request below kMaxBodySize at the largest group size.
+constexpr size_t kBatchSize = 64;
+static_assert(kBatchSize <= kMaxPaymentBatchSize);
+constexpr size_t kMaxConcurrentBatchCount = 8;
+constexpr Duration kLedgerCallTimeout = 1min;
+
+Result<std::vector<PaymentOutcome>> verify_payment_results(const StatementCodec& codec,
+                                                           const wire::PayRequest& request,
+                                                           const wire::PayResponse& response) {
+  if (response.results_size() != request.chunks_size()) {
+    return make_error(ErrorCode::kProtocolError, "the ledger returned {} results for {} chunks",
+                      response.results_size(), request.chunks_size());
+  }
+  std::vector<PaymentOutcome> outcomes;
+  for (int index = 0; index < request.chunks_size(); ++index) {
+    const wire::PaymentResult& result = response.results(index);
+    if (!result.has_proof()) {
+      outcomes.emplace_back(
+          make_error(decode_error_code(result.error_code()), "{}", result.error_message()));
+      continue;
+    }
+    const auto address = *ChunkAddress::from_bytes(request.chunks(index).address());
+    ASSIGN_OR_RETURN(const Amount price, codec.verify_payment_proof(result.proof(), address));
+    outcomes.emplace_back(Payment{price, result.proof()}, result.is_charged());
+  }
+  return outcomes;
+}
+
+}  // namespace
+
+Payer::Payer(ClientContext context)
+    : context_(context),
+      queue_changed_(context.loop),
+      order_released_(context.loop),
+      batches_(context.loop),
+      dispatcher_(context.loop) {
+  dispatcher_.spawn(dispatch_batches());
+}
+
+Task<Result<PaymentOutcome>> Payer::pay_chunk(ChunkAddress address,
+                                              std::optional<Agreement> agreement,
+                                              Duration max_delay) {
+  const Duration timeout = max_delay + context_.options.retry_budget;
+  auto outcome = co_await run_with_timeout(context_.loop, timeout,
+                                           place_order(address, std::move(agreement), max_delay));
+  if (outcome || outcome.error().code != ErrorCode::kTimeout) co_return outcome;
+  co_return make_error(ErrorCode::kLedgerUnavailable,
+                       "the ledger did not confirm a payment within {:.0f} s", to_seconds(timeout));
+}
+
+Task<Result<PaymentOutcome>> Payer::place_order(ChunkAddress address,
+                                                std::optional<Agreement> agreement,
+                                                Duration max_delay) {
+  // A reservation is returned if its chunk turns out to be paid, so the limit is final only once
+  // there is none.
+  const Amount price = agreement ? agreement->price : Amount{0};
+  while (pending_addresses_.contains(address) ||
+         (!fits_limit(price) && reserved_amount_ > Amount{0})) {
+    dispatch_time_ = context_.loop.get_time();
+    queue_changed_.notify_all();
+    co_await order_released_.wait();
+  }
+  const bool is_over_limit = !fits_limit(price);
+  if (is_over_limit) agreement.reset();
+  if (agreement) reserved_amount_ += price;
+  pending_addresses_.insert(address);
+
+  const auto order =
+      std::make_shared<Order>(address, std::move(agreement), Condition(context_.loop));
+  queue_.push_back(order);
+  const ScopeExit cancel_if_queued([&] {
+    if (!order->result && std::erase(queue_, order) > 0) release_order(*order);
+  });
+  dispatch_time_ = std::min(dispatch_time_, context_.loop.get_time() + max_delay);
+  queue_changed_.notify_all();
+  while (!order->result) co_await order->finished.wait();
+
+  if (is_over_limit && *order->result && !(*order->result)->payment) {
+    (*order->result)->payment = make_error(
+        ErrorCode::kSpendingLimit, "{} is spent, and a chunk at {} would exceed the limit of {}",
+        context_.statistics.paid_amount.value, price.value, context_.options.max_total->value);
+  }
+  co_return *order->result;
+}
+
+bool Payer::fits_limit(Amount amount) const {
+  const std::optional<Amount>& limit = context_.options.max_total;
+  return !limit || context_.statistics.paid_amount + reserved_amount_ + amount <= *limit;
+}
+
+Task<> Payer::dispatch_batches() {
+  EventLoop& loop = context_.loop;
+  while (true) {
+    co_await batches_.wait_until_fewer_than(kMaxConcurrentBatchCount);
+    if (queue_.empty()) {
+      dispatch_time_ = TimePoint::max();
+      co_await queue_changed_.wait();
+    } else if (queue_.size() < kBatchSize && loop.get_time() < dispatch_time_) {
+      co_await queue_changed_.wait_for(dispatch_time_ - loop.get_time());
+    } else {
+      const auto end = queue_.begin() + static_cast<ptrdiff_t>(std::min(queue_.size(), kBatchSize));
+      batches_.spawn(settle_batch({queue_.begin(), end}));
+      queue_.erase(queue_.begin(), end);
+    }
+  }
+}
+
+Task<> Payer::settle_batch(Batch batch) {
+  const auto outcomes = co_await send_batch(batch);
+  for (size_t index = 0; index < batch.size(); ++index) {
+    Order& order = *batch[index];
+    release_order(order);
+    order.finished.notify_all();
+    if (!outcomes) {
+      order.result = std::unexpected(outcomes.error());
+      continue;
+    }
+    const PaymentOutcome& outcome = (*outcomes)[index];
+    order.result = outcome;
+    if (outcome.is_charged) {
+      ++context_.statistics.paid_chunk_count;
+      context_.statistics.paid_amount += outcome.payment->price;
+    }
+    if (outcome.payment && context_.options.on_chunk_paid) {
+      context_.options.on_chunk_paid(order.address, outcome.payment->price, outcome.is_charged);
+    }
+  }
+}
+
+Task<Result<std::vector<PaymentOutcome>>> Payer::send_batch(const Batch& batch) {
+  wire::PayRequest request;
+  request.set_batch_id(context_.random.generate_bytes(32));
+  for (const auto& order : batch) {
+    wire::ChunkPayment& chunk = *request.add_chunks();
+    chunk.set_address(order->address.to_bytes());
+    if (!order->agreement) continue;
+    for (const VerifiedQuote& quote : order->agreement->quotes)
+      *chunk.add_quotes() = quote.envelope;
+  }
+  const DelayLog::Entry delay(context_.delays, make_ledger_delay_reason());
+  Result<wire::PayResponse> response;
+  do {
+    response = co_await context_.ledger.call(request, kLedgerCallTimeout);
+  } while (!response && response.error().code == ErrorCode::kLedgerUnavailable);
+  if (!response) co_return std::unexpected(std::move(response).error());
+  co_return co_await run_offloaded(
+      context_.loop, WorkKind::kCompute,
+      [codec = context_.get_codec(), request = std::move(request), results = *std::move(response)] {
+        return verify_payment_results(codec, request, results);
+      });
+}
+
+void Payer::release_order(const Order& order) {
+  pending_addresses_.erase(order.address);
+  if (order.agreement) reserved_amount_ -= order.agreement->price;
+  order_released_.notify_all();
+}
+
+}  // namespace larkspur::client

@@ -1,0 +1,165 @@
+#include "client/peer_selector.hpp"
+
+#include <algorithm>
+
+#include "core/check.hpp"
+#include "core/scope_exit.hpp"
+
+namespace larkspur::client {
+namespace {
+
+constexpr double kInitialLimitFraction = 0.25;
+constexpr double kBusyLimitFactor = 0.7;
+constexpr Duration kMinBusyDelay = 20ms;
+constexpr Duration kMaxBusyDelay = 2s;
+constexpr int kMaxBusyExponent = 6;
+constexpr Duration kFailurePenalty = 20s;
+// After this time a slow or failed node is tried again like an unknown one.
+constexpr Duration kSampleLifetime = 5min;
+constexpr int kPeerWindowSize = 3;
+constexpr int kOverallWindowSize = 64;
+// A dial costs round trips and an entry in the router's NAT table.
+constexpr double kDialCostFactor = 2;
+constexpr double kCostPerRunningRequest = 0.5;
+// A request rather waits for a node at its limit than uses one that is this much slower.
+constexpr double kMaxCostRatio = 4;
+
+}  // namespace
+
+PeerSelector::Lease::Lease(PeerSelector& selector, Peer& peer, RecordPtr record)
+    : selector_(selector),
+      peer_(&peer),
+      record_(std::move(record)),
+      start_time_(selector.loop_.get_time()) {
+  ++peer.request_count;
+}
+
+PeerSelector::Lease::Lease(Lease&& other) noexcept
+    : selector_(other.selector_),
+      peer_(std::exchange(other.peer_, nullptr)),
+      record_(std::move(other.record_)),
+      start_time_(other.start_time_),
+      has_outcome_(other.has_outcome_) {}
+
+PeerSelector::Lease::~Lease() {
+  if (peer_ == nullptr) return;
+  // A cancelled request, such as one that lost to a hedge, would have taken at least this long.
+  if (!has_outcome_ && get_elapsed_time() > selector_.duration_.get_value()) {
+    selector_.add_sample(*peer_, 2 * get_elapsed_time());
+  }
+  --peer_->request_count;
+  selector_.assign_waiters();
+}
+
+Duration PeerSelector::Lease::get_elapsed_time() const {
+  return selector_.loop_.get_time() - start_time_;
+}
+
+void PeerSelector::Lease::record_success() {
+  has_outcome_ = true;
+  peer_->consecutive_busy_count = 0;
+  peer_->request_limit =
+      std::min(peer_->request_limit + 1 / peer_->request_limit, selector_.max_request_limit_);
+  selector_.add_sample(*peer_, get_elapsed_time());
+  selector_.duration_.add_sample(get_elapsed_time());
+}
+
+void PeerSelector::Lease::record_error(const Error& error) {
+  has_outcome_ = true;
+  const TimePoint now = selector_.loop_.get_time();
+  switch (error.code) {
+    case ErrorCode::kBusy:
+      // The refusals of one burst count once.
+      if (now < peer_->busy_end_time) return;
+      peer_->request_limit = std::max(peer_->request_limit * kBusyLimitFactor, 1.0);
+      peer_->busy_end_time =
+          now + std::min(std::max(error.retry_delay,
+                                  kMinBusyDelay * (1 << peer_->consecutive_busy_count)),
+                         kMaxBusyDelay);
+      peer_->consecutive_busy_count = std::min(peer_->consecutive_busy_count + 1, kMaxBusyExponent);
+      return;
+    case ErrorCode::kNotFound:
+    case ErrorCode::kUnavailable:
+    case ErrorCode::kWrongGroup:
+      // These are about one chunk, unless the node took long to say so.
+      if (get_elapsed_time() < 2 * selector_.duration_.get_value()) return;
+      selector_.add_sample(*peer_, get_elapsed_time());
+      return;
+    default:
+      selector_.add_sample(*peer_, std::max(get_elapsed_time(), kFailurePenalty));
+  }
+}
+
+PeerSelector::PeerSelector(const NetworkContext& context, size_t max_request_count_per_peer)
+    : loop_(context.loop),
+      transport_(context.transport),
+      max_request_limit_(static_cast<double>(max_request_count_per_peer)),
+      duration_(1s, kOverallWindowSize),
+      busy_timer_(context.loop) {}
+
+Task<PeerSelector::Lease> PeerSelector::acquire_peer(std::vector<RecordPtr> candidates) {
+  check_invariant(!candidates.empty(), "a request has a candidate");
+  Waiter waiter{.assigned = Condition(loop_)};
+  for (RecordPtr& record : candidates) {
+    const Peer initial_peer{.request_limit = max_request_limit_ * kInitialLimitFraction};
+    Peer& peer = peers_.try_emplace(record->id, initial_peer).first->second;
+    const bool is_connected = transport_.is_connected(record->key);
+    waiter.candidates.emplace_back(std::move(record), &peer, is_connected);
+  }
+  assign_peer(waiter);
+  if (!waiter.lease) {
+    const auto entry = waiters_.insert(waiters_.end(), &waiter);
+    const ScopeExit dequeue([&] { waiters_.erase(entry); });
+    if (waiters_.size() == 1) assign_waiters();
+    while (!waiter.lease) co_await waiter.assigned.wait();
+  }
+  co_return std::move(*waiter.lease);
+}
+
+bool PeerSelector::has_recent_sample(const Peer& peer) const {
+  return peer.duration && loop_.get_time() - peer.sample_time < kSampleLifetime;
+}
+
+void PeerSelector::add_sample(Peer& peer, Duration duration) {
+  if (!has_recent_sample(peer)) peer.duration.emplace(duration, kPeerWindowSize);
+  peer.duration->add_sample(duration);
+  peer.sample_time = loop_.get_time();
+}
+
+double PeerSelector::estimate_cost(const Candidate& candidate) const {
+  const Peer& peer = *candidate.peer;
+  const Duration duration = (has_recent_sample(peer) ? *peer.duration : duration_).get_value();
+  return to_seconds(duration) * (candidate.is_connected ? 1 : kDialCostFactor) *
+         (1 + kCostPerRunningRequest * static_cast<double>(peer.request_count));
+}
+
+void PeerSelector::assign_peer(Waiter& waiter) {
+  const TimePoint now = loop_.get_time();
+  const Candidate* best = nullptr;
+  double best_cost = std::numeric_limits<double>::infinity();
+  double lowest_cost = best_cost;
+  for (const Candidate& candidate : waiter.candidates) {
+    const Peer& peer = *candidate.peer;
+    if (now < peer.busy_end_time) continue;
+    const double cost = estimate_cost(candidate);
+    lowest_cost = std::min(lowest_cost, cost);
+    if (static_cast<double>(peer.request_count + 1) <= peer.request_limit && cost < best_cost) {
+      best = &candidate;
+      best_cost = cost;
+    }
+  }
+  if (best == nullptr || best_cost > kMaxCostRatio * lowest_cost) return;
+  waiter.lease.emplace(*this, *best->peer, best->record);
+  waiter.assigned.notify_all();
+}
+
+void PeerSelector::assign_waiters() {
+  if (waiters_.empty()) return;
+  for (Waiter* waiter : waiters_) {
+    if (!waiter->lease) assign_peer(*waiter);
+  }
+  // The end of a node's busy delay is not an event of its own.
+  busy_timer_.schedule(2 * kMinBusyDelay, [this] { assign_waiters(); });
+}
+
+}  // namespace larkspur::client

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <list>
+#include <unordered_map>
+
+#include "core/condition.hpp"
+#include "core/moving_average.hpp"
+#include "core/task.hpp"
+#include "protocol/network_context.hpp"
+
+namespace larkspur::client {
+
+// Assigns requests of one kind to the nodes that are expected to finish them first. It limits the
+// concurrent requests per node, and respects the delay that a busy node asks for.
+class PeerSelector {
+  struct Peer;
+
+ public:
+  // One request to one node. The selector must outlive it.
+  class Lease {
+   public:
+    Lease(PeerSelector& selector, Peer& peer, RecordPtr record);
+    Lease(Lease&& other) noexcept;
+    ~Lease();
+
+    const RecordPtr& get_record() const { return record_; }
+    Duration get_elapsed_time() const;
+    void record_success();
+    void record_error(const Error& error);
+
+   private:
+    PeerSelector& selector_;
+    Peer* peer_;  // Null after a move.
+    RecordPtr record_;
+    TimePoint start_time_;
+    bool has_outcome_ = false;
+  };
+
+  PeerSelector(const NetworkContext& context, size_t max_request_count_per_peer);
+
+  // Waits until one of `candidates`, which must not be empty, can take a request.
+  Task<Lease> acquire_peer(std::vector<RecordPtr> candidates);
+
+ private:
+  struct Peer {
+    double request_limit = 0;
+    size_t request_count = 0;
+    std::optional<MovingAverage> duration;
+    TimePoint sample_time;
+    int consecutive_busy_count = 0;
+    TimePoint busy_end_time;
+  };
+  struct Candidate {
+    RecordPtr record;
+    Peer* peer;
+    bool is_connected;
+  };
+  struct Waiter {
+    std::vector<Candidate> candidates;
+    Condition assigned;
+    std::optional<Lease> lease;
+  };
+
+  bool has_recent_sample(const Peer& peer) const;
+  void add_sample(Peer& peer, Duration duration);
+  double estimate_cost(const Candidate& candidate) const;
+  void assign_peer(Waiter& waiter);
+  void assign_waiters();
+
+  EventLoop& loop_;
+  Transport& transport_;
+  double max_request_limit_;
+  MovingAverage duration_;  // Over all peers: the estimate for an unknown one.
+  std::unordered_map<NodeId, Peer> peers_;
+  std::list<Waiter*> waiters_;
+  Timer busy_timer_;
+};
+
+}  // namespace larkspur::client

@@ -1,0 +1,85 @@
+#include "client/quoter.hpp"
+
+#include "core/async.hpp"
+
+namespace larkspur::client {
+namespace {
+
+constexpr size_t kMaxRoundCount = 128;
+constexpr size_t kMaxRequestCountPerCoordinator = 128;
+constexpr Duration kCoordinatorTimeout = 4s;
+constexpr Duration kMemberTimeout = 3s;
+constexpr int kMaxSampleRetryCount = 2;
+
+}  // namespace
+
+Quoter::Quoter(ClientContext context, GroupLocator& locator, GroupCaller& caller,
+               BeaconSource& beacons)
+    : context_(context),
+      locator_(locator),
+      caller_(caller),
+      beacons_(beacons),
+      coordinators_(context, kMaxRequestCountPerCoordinator),
+      round_slots_(context.loop, kMaxRoundCount) {}
+
+Task<Result<Agreement>> Quoter::request_agreement(GroupView& view, const RetryBudget& retry) {
+  const Semaphore::Permit slot = co_await round_slots_.acquire();
+  if (retry.get_retry_count() == 0) view.set_candidates(locator_.guess_holders(view.get_address()));
+  const bool is_guess = retry.get_retry_count() == 0 && !view.list_members().empty();
+  if (!is_guess) CO_RETURN_IF_ERROR(co_await caller_.look_up_group(view));
+  co_await ask_coordinator(view, retry.scale_timeout(kCoordinatorTimeout));
+  // The signed views of all members say more than the one query of a lookup from the cache would.
+  if (is_guess && !view.is_unanimous()) CO_RETURN_IF_ERROR(co_await caller_.look_up_group(view));
+  if (Result<Agreement> agreement = view.compute_agreement(); agreement || view.get_payment()) {
+    co_return agreement;
+  }
+
+  // The members with a quote are asked too: the coordinator may have relayed outdated views.
+  co_await caller_.request_votes(view, view.list_members(), retry.scale_timeout(kMemberTimeout),
+                                 [&] { return view.get_payment() || view.compute_agreement(); });
+  co_return view.compute_agreement();
+}
+
+Task<> Quoter::ask_coordinator(GroupView& view, Duration timeout) {
+  PeerSelector::Lease lease = co_await coordinators_.acquire_peer(view.list_members());
+  const Result<> result = co_await caller_.collect_votes(view, lease.get_record(), timeout);
+  const auto vote_count = std::ranges::count_if(
+      view.list_members(), [&](const RecordPtr& member) { return view.has_quote(member->id); });
+  if (!result) {
+    lease.record_error(result.error());
+  } else if (!view.get_payment() &&
+             std::cmp_less(vote_count, context_.get_parameters().get_majority())) {
+    lease.record_error({ErrorCode::kNoAgreement, "the coordinator relayed too few quotes"});
+  } else {
+    lease.record_success();
+  }
+}
+
+Task<Result<std::vector<Amount>>> Quoter::sample_prices(size_t count) {
+  std::vector<Task<Result<Amount>>> samples(count);
+  for (auto& sample : samples) sample = sample_price();
+  const auto results = co_await gather(context_.loop, std::move(samples));
+  std::vector<Amount> prices;
+  for (const Result<Amount>& result : results) {
+    if (result) prices.push_back(*result);
+  }
+  if (prices.empty()) co_return std::unexpected(results.front().error());
+  co_return prices;
+}
+
+Task<Result<Amount>> Quoter::sample_price() {
+  CO_ASSIGN_OR_RETURN(VerifiedBeacon beacon, co_await beacons_.get_beacon());
+  GroupView view(context_.random.generate_id<ChunkAddress>(), context_.get_parameters(),
+                 std::move(beacon));
+  RetryBudget retry(context_, context_.options.read_retry_budget);
+  while (true) {
+    const Result<Agreement> agreement = co_await request_agreement(view, retry);
+    if (agreement) co_return agreement->price;
+    if (retry.get_retry_count() == kMaxSampleRetryCount) {
+      co_return std::unexpected(to_client_error(agreement.error()));
+    }
+    CO_RETURN_IF_ERROR(co_await retry.wait_before_retry(agreement.error()));
+  }
+}
+
+}  // namespace larkspur::client

@@ -1,0 +1,71 @@
+#include "client/retry_budget.hpp"
+
+#include <algorithm>
+
+namespace larkspur::client {
+namespace {
+
+constexpr Duration kMinBackoff = 20ms;
+constexpr int kMaxBackoffExponent = 7;
+constexpr int kMaxTimeoutExponent = 2;
+constexpr int kMaxBudgetFactor = 5;
+// A network that has never answered is more likely misconfigured than briefly down.
+constexpr Duration kFirstContactBudget = 10s;
+
+ErrorCode get_client_error_code(ErrorCode code) {
+  switch (code) {
+    case ErrorCode::kBusy:
+      return ErrorCode::kOverloaded;
+    case ErrorCode::kDiskFull:
+      return ErrorCode::kNetworkFull;
+    case ErrorCode::kOverloaded:
+    case ErrorCode::kNetworkFull:
+    case ErrorCode::kNetworkUnreachable:
+    case ErrorCode::kPriceTooHigh:
+      return code;
+    default:
+      return ErrorCode::kUnavailable;
+  }
+}
+
+}  // namespace
+
+Error to_client_error(Error error) {
+  return {get_client_error_code(error.code), std::move(error.message)};
+}
+
+Task<Result<>> RetryBudget::wait_before_retry(Error error) {
+  error = to_client_error(std::move(error));
+  if (!delay_) delay_.emplace(context_.delays, error);
+  if (context_.loop.get_time() >= compute_deadline(error.code)) {
+    co_return make_error(error.code, "{} (after {} attempts in {:.0f} s)", error.message,
+                         retry_count_ + 1, to_seconds(get_elapsed_time()));
+  }
+  delay_->set_reason(std::move(error));
+  const Duration backoff = kMinBackoff * (1 << std::min(retry_count_, kMaxBackoffExponent));
+  ++retry_count_;
+  ++context_.statistics.retry_count;
+  co_await sleep_for(context_.loop, context_.random.add_jitter(backoff));
+  co_return {};
+}
+
+Duration RetryBudget::get_elapsed_time() const {
+  return delay_ ? context_.loop.get_time() - delay_->get_start_time() : 0s;
+}
+
+Duration RetryBudget::scale_timeout(Duration timeout) const {
+  return timeout * (1 << std::min(retry_count_, kMaxTimeoutExponent));
+}
+
+TimePoint RetryBudget::compute_deadline(ErrorCode code) const {
+  const TimePoint start_time = delay_->get_start_time();
+  const auto progress_time = context_.delays.get_progress_time();
+  if (!progress_time && code == ErrorCode::kNetworkUnreachable) {
+    return start_time + std::min(budget_, kFirstContactBudget);
+  }
+  // Among 80,000 chunks some are unlucky, and failing one gains nothing while the others advance.
+  return std::clamp(progress_time.value_or(start_time) + budget_, start_time + budget_,
+                    start_time + kMaxBudgetFactor * budget_);
+}
+
+}  // namespace larkspur::client

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "core/moving_average.hpp"
+#include "core/semaphore.hpp"
+
+namespace larkspur::client {
+
+// Limits the concurrent transfers in one direction of the client's link. The limit grows while
+// transfers take less than `target_duration` and shrinks while they take more, so it settles at
+// the link's rate times `target_duration`: enough to fill the link, too few to time out on it.
+class TransferWindow {
+ public:
+  TransferWindow(EventLoop& loop, Duration target_duration);
+
+  Task<Semaphore::Permit> acquire_slot() { return slots_.acquire(); }
+  void record_success(Duration duration);
+  void record_timeout();
+
+  size_t get_limit() const { return slots_.get_capacity(); }
+  Duration get_typical_duration() const { return duration_.get_value(); }
+  // Estimates how long acquire_slot would wait now.
+  Duration estimate_queue_delay() const;
+
+ private:
+  void set_limit(double limit);
+
+  Duration target_duration_;
+  double limit_;
+  Semaphore slots_;
+  MovingAverage duration_;
+};
+
+}  // namespace larkspur::client

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "node/distributor.hpp"
+#include "node/voter.hpp"
+
+namespace larkspur::node {
+
+// Serves the requests that write or read a chunk's bytes.
+class ChunkService {
+ public:
+  ChunkService(ServiceContext context, Voter& voter, RpcServer& server);
+
+ private:
+  Task<Result<wire::StoreChunkResponse>> store_chunk(const wire::StoreChunkRequest& request,
+                                                     IncomingRequest& incoming);
+  Task<Result<wire::CollectReceiptsResponse>> collect_receipts(
+      const wire::CollectReceiptsRequest& request, IncomingRequest& incoming);
+  Task<Result<Reply<wire::FetchChunkResponse>>> fetch_chunk(const wire::FetchChunkRequest& request,
+                                                            IncomingRequest& incoming);
+  Task<Result<wire::ProvePossessionResponse>> prove_possession(
+      const wire::ProvePossessionRequest& request, IncomingRequest& incoming);
+
+  ServiceContext context_;
+  Voter& voter_;
+  Distributor distributor_;
+};
+
+}  // namespace larkspur::node

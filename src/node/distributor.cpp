@@ -1,0 +1,160 @@
+#include "node/distributor.hpp"
+
+#include <algorithm>
+
+#include "core/async.hpp"
+
+namespace larkspur::node {
+namespace {
+
+constexpr size_t kMaxDistributionCount = 1024;
+constexpr Duration kForwardTimeout = 30s;
+constexpr Duration kMinRetryDelay = 20ms;
+constexpr Duration kSlotTimeout = 250ms;
+constexpr Duration kBusyRetryDelay = 200ms;
+// How long receipts are kept for a CollectReceipts that has not arrived yet.
+constexpr Duration kReceiptLifetime = 10s;
+// Forwards that take longer are limited by this node's uplink, not by round trips.
+constexpr Duration kSlowForwardDuration = 1200ms;
+
+}  // namespace
+
+struct Distributor::Distribution {
+  bool has_majority() const { return votes.size() >= required_vote_count; }
+
+  wire::StoreChunkRequest request;
+  Condition changed;
+  std::vector<wire::Vote> votes;
+  size_t required_vote_count = 1;
+  size_t started_count = 0;
+  size_t finished_count = 0;
+  bool is_finished = false;
+  bool is_collected = false;
+};
+
+Distributor::Distributor(ServiceContext context)
+    : context_(context), links_(context.loop), forward_duration_(0s), scope_(context.loop) {}
+
+void Distributor::start_forwarding(const ChunkAddress& address, const wire::Signed& beacon,
+                                   const wire::Signed& proof, Payload payload) {
+  if (has_distribution(address) || distributions_.size() >= kMaxDistributionCount) return;
+  wire::StoreChunkRequest request;
+  request.set_address(address.to_bytes());
+  *request.mutable_beacon() = beacon;
+  *request.mutable_proof() = proof;
+  const auto distribution =
+      std::make_shared<Distribution>(std::move(request), Condition(context_.loop));
+  distributions_.emplace(address, distribution);
+  scope_.spawn(run_distribution(address, distribution, std::move(payload)));
+}
+
+bool Distributor::has_distribution(const ChunkAddress& address) const {
+  return distributions_.contains(address);
+}
+
+Task<Result<std::vector<wire::Vote>>> Distributor::collect_receipts(ChunkAddress address,
+                                                                    Duration timeout) {
+  if (!has_distribution(address)) {
+    co_return std::unexpected(
+        Error{ErrorCode::kBusy, "too many chunks are being forwarded", kBusyRetryDelay});
+  }
+  const DistributionPtr distribution = distributions_.at(address);
+  co_await wait_until(context_.loop, distribution->changed, std::min(timeout, kForwardTimeout),
+                      [&] { return distribution->has_majority() || distribution->is_finished; });
+  distribution->is_collected = true;
+  distribution->changed.notify_all();
+  co_return distribution->votes;
+}
+
+Task<> Distributor::run_distribution(ChunkAddress address, DistributionPtr distribution,
+                                     Payload payload) {
+  co_await forward_to_group(address, *distribution, std::move(payload));
+  distribution->is_finished = true;
+  distribution->changed.notify_all();
+  co_await wait_until(context_.loop, distribution->changed, kReceiptLifetime,
+                      [&] { return distribution->is_collected; });
+  distributions_.erase(address);
+}
+
+Task<> Distributor::forward_to_group(ChunkAddress address, Distribution& distribution,
+                                     Payload payload) {
+  const Placement placement = context_.replicator.get_placement(address);
+  const std::vector<RecordPtr> members = order_receivers(placement.members);
+  const size_t own_vote_count = placement.members.size() - members.size();
+  distribution.required_vote_count = context_.get_parameters().get_majority() - own_vote_count;
+
+  // On a slow uplink, the copies that a majority needs get the whole link first.
+  const Duration typical_duration = forward_duration_.get_value();
+  const Duration stage_timeout =
+      typical_duration > kSlowForwardDuration ? 2 * typical_duration : 0s;
+  TaskScope forwards(context_.loop);
+  const auto start_forward = [&](const RecordPtr& receiver) {
+    ++distribution.started_count;
+    forwards.spawn(run_forward(distribution, receiver, payload));
+  };
+  for (const RecordPtr& member : members) {
+    if (distribution.started_count == distribution.required_vote_count) {
+      co_await wait_until(context_.loop, distribution.changed, stage_timeout, [&] {
+        return distribution.has_majority() ||
+               distribution.finished_count > distribution.votes.size();
+      });
+    }
+    start_forward(member);
+  }
+  while (!distribution.has_majority() && distribution.finished_count < members.size()) {
+    co_await distribution.changed.wait();
+  }
+  std::ranges::for_each(order_receivers(placement.standbys), start_forward);
+  co_await forwards.wait_for_all();
+}
+
+Task<> Distributor::run_forward(Distribution& distribution, RecordPtr receiver, Payload payload) {
+  Result<wire::Vote> vote = co_await run_with_timeout(
+      context_.loop, kForwardTimeout, forward_chunk(distribution, receiver, std::move(payload)));
+  if (!vote) {
+    context_.report_call_error(receiver->id, vote.error());
+  } else if (vote->has_receipt() && vote->ByteSizeLong() <= kMaxVoteSize) {
+    distribution.votes.push_back(*std::move(vote));
+  }
+  ++distribution.finished_count;
+  distribution.changed.notify_all();
+}
+
+Task<Result<wire::Vote>> Distributor::forward_chunk(const Distribution& distribution,
+                                                    RecordPtr receiver, Payload payload) {
+  EventLoop& loop = context_.loop;
+  ForwardLinks::Forward forward(links_, receiver->id);
+  const auto is_worth_waiting = [&] {
+    return !distribution.has_majority() || !links_.is_stalled(receiver->id);
+  };
+  while (!co_await forward.acquire_slot(links_.is_stalled(receiver->id) ? kMinRetryDelay
+                                                                        : kSlotTimeout)) {
+    if (!is_worth_waiting()) co_return make_error(ErrorCode::kBusy, "the receiver is stalled");
+  }
+  while (true) {
+    const TimePoint start_time = loop.get_time();
+    auto reply =
+        co_await call_rpc(context_.transport, get_destination(*receiver), distribution.request,
+                          {.timeout = kForwardTimeout, .priority = Priority::kClient}, payload);
+    if (reply) {
+      ++context_.statistics.forwarded_chunk_count;
+      forward.record_success();
+      forward_duration_.add_sample(loop.get_time() - start_time);
+      co_return std::move(*reply->body.mutable_vote());
+    }
+    if (reply.error().code != ErrorCode::kBusy || !is_worth_waiting()) {
+      co_return std::unexpected(std::move(reply).error());
+    }
+    co_await sleep_for(loop, context_.random.add_jitter(std::clamp(reply.error().retry_delay,
+                                                                   kMinRetryDelay, Duration(1s))));
+  }
+}
+
+std::vector<RecordPtr> Distributor::order_receivers(std::vector<RecordPtr> nodes) const {
+  std::erase_if(nodes, [&](const RecordPtr& node) { return node->id == context_.identity.id; });
+  std::ranges::partition(nodes,
+                         [&](const RecordPtr& node) { return !links_.is_stalled(node->id); });
+  return nodes;
+}
+
+}  // namespace larkspur::node

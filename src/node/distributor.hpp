@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "core/moving_average.hpp"
+#include "core/task_scope.hpp"
+#include "node/forward_links.hpp"
+#include "node/service_context.hpp"
+#include "protocol/chunk_rpc.hpp"
+
+namespace larkspur::node {
+
+// Forwards chunks from a coordinator to the other members and the standbys. The work belongs to
+// the node, not to a request, so it survives the client's disconnect. A receiver that it gives up
+// on gets the chunk by repair.
+class Distributor {
+ public:
+  explicit Distributor(ServiceContext context);
+
+  // Has no effect if the chunk is being forwarded, or too many chunks are.
+  void start_forwarding(const ChunkAddress& address, const wire::Signed& beacon,
+                        const wire::Signed& proof, Payload payload);
+  // Returns whether the chunk is being forwarded, or its receipts have not been collected yet.
+  bool has_distribution(const ChunkAddress& address) const;
+  // Returns the other members' votes once they complete a majority, forwarding has ended, or
+  // `timeout` has passed. Fails with kBusy unless has_distribution(address).
+  Task<Result<std::vector<wire::Vote>>> collect_receipts(ChunkAddress address, Duration timeout);
+
+ private:
+  struct Distribution;
+  using DistributionPtr = std::shared_ptr<Distribution>;
+
+  Task<> run_distribution(ChunkAddress address, DistributionPtr distribution, Payload payload);
+  Task<> forward_to_group(ChunkAddress address, Distribution& distribution, Payload payload);
+  Task<> run_forward(Distribution& distribution, RecordPtr receiver, Payload payload);
+  Task<Result<wire::Vote>> forward_chunk(const Distribution& distribution, RecordPtr receiver,
+                                         Payload payload);
+  // Omits this node, and puts stalled receivers last.
+  std::vector<RecordPtr> order_receivers(std::vector<RecordPtr> nodes) const;
+
+  ServiceContext context_;
+  ForwardLinks links_;
+  MovingAverage forward_duration_;
+  std::map<ChunkAddress, DistributionPtr> distributions_;
+  TaskScope scope_;
+};
+
+}  // namespace larkspur::node

@@ -1,0 +1,73 @@
+#include "node/node.hpp"
+
+#include "node/chunk_service.hpp"
+#include "node/earnings_cache.hpp"
+#include "node/vote_service.hpp"
+#include "pricing/price_curve.hpp"
+
+namespace larkspur {
+
+struct Node::Parts {
+  Parts(NetworkContext network_context, NodeIdentity node_identity, ChunkStore& chunk_store,
+        StateStore& state_store, const NodeOptions& options)
+      : identity(std::move(node_identity)),
+        router(network_context, identity, state_store, server, options.routing),
+        replicator(network_context, router, chunk_store, state_store, server, options.replication),
+        context{network_context, identity, router, replicator, chunk_store, statistics} {}
+
+  NodeIdentity identity;
+  RpcServer server;
+  Router router;
+  Replicator replicator;
+  ChunkServiceStatistics statistics;
+  node::ServiceContext context;
+  node::Voter voter{context};
+  node::VoteService vote_service{context, voter, server};
+  node::ChunkService chunk_service{context, voter, server};
+  node::EarningsCache earnings{context};
+};
+
+Node::Node(NetworkContext context, NodeIdentity identity, ChunkStore& chunk_store,
+           StateStore& state_store, NodeOptions options)
+    : parts_(std::make_unique<Parts>(context, std::move(identity), chunk_store, state_store,
+                                     options)) {
+  context.transport.set_handler(&parts_->server);
+}
+
+Node::~Node() { parts_->context.transport.set_handler(nullptr); }
+
+NodeStatus Node::get_status() {
+  const StoreUsage usage = parts_->context.store.get_usage();
+  const ReplicationStatus replication = parts_->replicator.get_status();
+  const bool is_reachable = parts_->router.get_reachability() == Reachability::kReachable;
+  return {.record = parts_->router.get_own_record(),
+          .state_reason =
+              is_reachable ? replication.state_reason : parts_->router.get_reachability_reason(),
+          .price = compute_node_price(usage, parts_->context.get_parameters()),
+          .usage = usage,
+          .earnings = parts_->earnings.get_earnings(),
+          .replication = replication,
+          .routing = parts_->router.get_statistics(),
+          .chunk_service = parts_->statistics,
+          .transport = parts_->context.transport.get_statistics()};
+}
+
+std::vector<RecordPtr> Node::list_peers() const { return parts_->router.list_peers(); }
+
+const Membership& Node::get_membership() const { return parts_->router; }
+
+void Node::set_advertised_endpoint(std::optional<Endpoint> endpoint) {
+  parts_->router.set_advertised_endpoint(endpoint);
+}
+
+void Node::recheck_reachability() { parts_->router.recheck_reachability(); }
+
+void Node::start_leaving() { parts_->replicator.start_leaving(); }
+
+void Node::cancel_leaving() { parts_->replicator.cancel_leaving(); }
+
+void Node::apply_capacity_change(size_t position_count) {
+  parts_->replicator.apply_capacity_change(position_count);
+}
+
+}  // namespace larkspur
