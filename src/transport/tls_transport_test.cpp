@@ -1,4 +1,4 @@
-#include "transport/transport_fixture_test.hpp"
+#include "transport/transport_fixture.hpp"
 
 namespace larkspur::transport {
 namespace {

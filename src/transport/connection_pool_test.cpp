@@ -1,0 +1,164 @@
+#include "transport/raw_peer_fixture.hpp"
+#include "transport/transport_fixture.hpp"
+
+namespace larkspur::transport {
+namespace {
+
+// The dialling side, against real listeners and against a socket that the test drives.
+class ConnectionPoolTest : public TransportTest {
+ protected:
+  ~ConnectionPoolTest() override { close(raw_listener); }
+
+  std::unique_ptr<RawPeer> accept_raw_peer(std::string_view protocol_name = kProtocolName) {
+    std::optional<AcceptedSocket> socket;
+    EXPECT_TRUE(wait_until([&] {
+      if (!socket) socket = accept_socket(raw_listener).value();
+      return socket.has_value();
+    }));
+    auto peer = std::make_unique<RawPeer>(socket.value().descriptor, TlsRole::kListener,
+                                          raw_key_pair, protocol_name);
+    EXPECT_TRUE(wait_until([&] {
+      peer->poll_socket();
+      return peer->failure || !peer->received_frames.empty();
+    }));
+    return peer;
+  }
+
+  int raw_listener = open_listening_socket({kLoopback, 0}).value();
+  KeyPair raw_key_pair = generate_key_pair();
+  Destination raw_destination{get_local_endpoint(raw_listener), raw_key_pair.public_key};
+};
+
+TEST_F(ConnectionPoolTest, ConcurrentCallsShareOneDial) {
+  const Peer server = start_peer();
+  const Peer client = start_peer();
+  std::vector<Task<Result<CallResult>>> calls(20);
+  for (auto& task : calls) task = start_call(client, server.destination, kEcho);
+  for (auto& task : calls) EXPECT_THAT(finish_call(task), Succeeds());
+  EXPECT_EQ(client->get_statistics().dial_count, 1);
+}
+
+TEST_F(ConnectionPoolTest, FreshConnectionIsDialledAndClosedForOneCall) {
+  const Peer server = start_peer();
+  const Peer client = start_peer();
+  ASSERT_THAT(call(client, server.destination, kEcho), Succeeds());
+  ASSERT_THAT(call(client, server.destination, kEcho, {},
+                   {.timeout = kTestTimeout, .use_fresh_connection = true}),
+              Succeeds());
+  EXPECT_EQ(client->get_statistics().dial_count, 2);
+  EXPECT_EQ(client->get_statistics().connection_count, 1);
+}
+
+TEST_F(ConnectionPoolTest, DoesNotReuseConnectionForAnotherEndpoint) {
+  const Peer server = start_peer();
+  const Peer client = start_peer();
+  ASSERT_THAT(call(client, server.destination, kEcho), Succeeds());
+  const Destination moved{start_peer().destination.endpoint, server.destination.key};
+  EXPECT_THAT(call(client, moved, kEcho), FailsWith(ErrorCode::kConnectionFailed, "refused"));
+}
+
+TEST_F(ConnectionPoolTest, RedialsPeerThatRestarted) {
+  TransportOptions options{.key_pair = generate_key_pair()};
+  Peer server = start_peer(options);
+  const Peer client = start_peer();
+  ASSERT_THAT(call(client, server.destination, kEcho), Succeeds());
+  server.transport.reset();
+  options.listen_endpoint = server.destination.endpoint;
+  server = start_peer(options);
+  EXPECT_THAT(call(client, server.destination, kEcho), Succeeds());
+  EXPECT_EQ(client->get_statistics().dial_count, 2);
+}
+
+TEST_F(ConnectionPoolTest, DropsConnectionThatWasSilentUntilTimeout) {
+  const Peer client = start_peer();
+  auto first = start_call(client, raw_destination, kEcho);
+  const auto peer = accept_raw_peer();
+  peer->send_frame(ResponseFrame{});
+  ASSERT_THAT(finish_call(first), Succeeds());
+  EXPECT_THAT(call(client, raw_destination, kEcho, {}, make_options(30ms)),
+              FailsWith(ErrorCode::kTimeout, "request timed out"));
+  EXPECT_EQ(client->get_statistics().connection_count, 0);
+}
+
+TEST_F(ConnectionPoolTest, TimesOutHandshakeWithSilentListener) {
+  EXPECT_THAT(call(start_peer({.limits{.handshake_timeout = 50ms}}), raw_destination, kEcho),
+              FailsWith(ErrorCode::kTimeout, "TLS handshake timed out"));
+}
+
+TEST_F(ConnectionPoolTest, ReportsOtherProtocolVersion) {
+  const Peer client = start_peer();
+  auto task = start_call(client, raw_destination, kEcho);
+  const auto peer = accept_raw_peer("larkspur/2");
+  EXPECT_THAT(finish_call(task), FailsWith(ErrorCode::kUnsupportedVersion, "larkspur/1"));
+}
+
+TEST_F(ConnectionPoolTest, FailsCallOnInvalidFrames) {
+  const Peer client = start_peer();
+  const ResponseFrame head{.body_size = 1};
+  const std::vector<std::pair<std::vector<Frame>, std::string>> cases = {
+      {{RequestFrame{}}, "sent a request"},
+      {{DataFrame{0, "x"}}, "data before a response"},
+      {{head, head}, "responded twice"},
+      {{head, DataFrame{0, "xx"}}, "1 are allowed"}};
+  for (const auto& [frames, text] : cases) {
+    auto task = start_call(client, raw_destination, kEcho);
+    const auto peer = accept_raw_peer();
+    for (const Frame& frame : frames) peer->send_frame(frame);
+    EXPECT_THAT(finish_call(task), FailsWith(ErrorCode::kProtocolError, text));
+  }
+}
+
+TEST_F(ConnectionPoolTest, ReportsBusyWithoutDialSlotAndReclaimsAbandonedDial) {
+  const Peer server = start_peer();
+  const Peer client =
+      start_peer({.limits{.max_concurrent_dial_count = 1, .handshake_timeout = 1h}});
+  auto stalled = start_call(client, raw_destination, kEcho);
+  const auto result = call(client, server.destination, kEcho, {}, make_options(30ms));
+  ASSERT_THAT(result, FailsWith(ErrorCode::kBusy, "dial limits"));
+  EXPECT_FALSE(result.error().is_answer);
+  auto queued = start_call(client, server.destination, kEcho);
+  run_for(5ms);
+  stalled = {};
+  EXPECT_THAT(finish_call(queued), Succeeds());
+}
+
+TEST_F(ConnectionPoolTest, EvictsLeastRecentlyUsedIdleConnection) {
+  const std::array servers = {start_peer(), start_peer(), start_peer()};
+  const Peer client = start_peer({.limits{.max_outbound_connection_count = 2}});
+  for (const size_t index : {0, 1, 0, 2}) {
+    ASSERT_THAT(call(client, servers.at(index).destination, kEcho), Succeeds());
+  }
+  EXPECT_TRUE(client->is_connected(*servers[0].destination.key));
+  EXPECT_FALSE(client->is_connected(*servers[1].destination.key));
+
+  const auto first = start_call(client, servers[0].destination, kHang);
+  const auto second = start_call(client, servers[2].destination, kHang);
+  EXPECT_THAT(call(client, servers[1].destination, kEcho, {}, make_options(30ms)),
+              FailsWith(ErrorCode::kBusy, "limits"));
+  EXPECT_EQ(client->get_statistics().connection_count, 2);
+}
+
+TEST_F(ConnectionPoolTest, BoundsDialRate) {
+  const Peer server = start_peer();
+  // One dial at once, then one every 40 s.
+  const Peer client = start_peer({.limits{.max_dial_count_per_window = 4}});
+  ASSERT_THAT(call(client, server.destination, kEcho), Succeeds());
+  EXPECT_THAT(
+      call(client, server.destination, kEcho, {}, {.timeout = 50ms, .use_fresh_connection = true}),
+      FailsWith(ErrorCode::kBusy, "dial limits"));
+}
+
+TEST_F(ConnectionPoolTest, ClosesIdleConnectionOnly) {
+  const Peer server = start_peer();
+  const Peer client = start_peer({.limits{.idle_timeout = 20ms}});
+  ASSERT_THAT(call(client, server.destination, kEcho), Succeeds());
+  auto running = start_call(client, server.destination, kHang);
+  run_for(60ms);
+  EXPECT_FALSE(running.is_done());
+  running = {};
+  EXPECT_TRUE(wait_until([&] { return client->get_statistics().connection_count == 0; }));
+  EXPECT_EQ(client->get_statistics().dial_count, 1);
+}
+
+}  // namespace
+}  // namespace larkspur::transport

@@ -1,0 +1,227 @@
+#include <sys/socket.h>
+
+#include "transport/raw_peer_fixture.hpp"
+#include "transport/transport_fixture.hpp"
+
+namespace larkspur::transport {
+namespace {
+
+// The listening side, against peers that are oversized, slow or flooding.
+class ListenerTest : public TransportTest {
+ protected:
+  void start_server(const TransportLimits& limits = {}) { server = start_peer({.limits = limits}); }
+
+  std::unique_ptr<RawPeer> open_silent_peer() {
+    const int descriptor = open_dialling_socket(server.destination.endpoint, std::nullopt).value();
+    return std::make_unique<RawPeer>(descriptor, TlsRole::kDialler, generate_key_pair());
+  }
+
+  std::unique_ptr<RawPeer> connect_raw_peer() {
+    auto peer = open_silent_peer();
+    EXPECT_TRUE(wait_until([&] { return peer->poll_socket(); }));
+    return peer;
+  }
+
+  [[nodiscard]] bool wait_for_frames(RawPeer& peer, size_t frame_count) {
+    return wait_until(
+        [&] { return peer.poll_socket() && peer.received_frames.size() >= frame_count; });
+  }
+
+  [[nodiscard]] bool wait_for_connection_count(size_t count) {
+    return wait_until([&] { return server->get_statistics().connection_count == count; });
+  }
+
+  Result<CallResult> send_heartbeat() {
+    return call(start_peer(), server.destination, kEcho, {"heartbeat", {}},
+                make_options(kTestTimeout, Priority::kControl));
+  }
+
+  Peer server;
+};
+
+TEST_F(ListenerTest, ClosesConnectionOnInvalidFrames) {
+  start_server();
+  const RequestFrame withheld{.method = kHang, .payload_size = kMaxPayloadSize};
+  const std::vector<std::vector<Frame>> cases = {{RequestFrame{.body_size = kMaxBodySize + 1}},
+                                                 {RequestFrame{.payload_size = UINT32_MAX}},
+                                                 {ResponseFrame{}},
+                                                 {withheld, withheld},
+                                                 {withheld, DataFrame{0, "without credit"}}};
+  for (const std::vector<Frame>& frames : cases) {
+    const auto peer = connect_raw_peer();
+    for (const Frame& frame : frames) peer->send_frame(frame);
+    EXPECT_TRUE(wait_for_connection_count(0));
+    EXPECT_EQ(handler.running_count, 0);
+  }
+  EXPECT_THAT(send_heartbeat(), Succeeds());
+}
+
+TEST_F(ListenerTest, ClosesConnectionThatDoesNotSpeakTls) {
+  start_server({.handshake_timeout = 1h});
+  const int descriptor = open_dialling_socket(server.destination.endpoint, std::nullopt).value();
+  const ScopeExit close_socket([&] { close(descriptor); });
+  ASSERT_TRUE(wait_for_connection_count(1));
+  const std::string_view request = "GET / HTTP/1.1\r\n\r\n";
+  ASSERT_EQ(send(descriptor, request.data(), request.size(), 0), request.size());
+  EXPECT_TRUE(wait_for_connection_count(0));
+}
+
+TEST_F(ListenerTest, ClosesSilentConnectionAtHandshakeTimeout) {
+  start_server({.handshake_timeout = 50ms});
+  const auto peer = open_silent_peer();
+  std::array<char, 1> byte{};
+  EXPECT_TRUE(wait_until([&] { return recv(peer->get_descriptor(), byte.data(), 1, 0) == 0; }));
+}
+
+TEST_F(ListenerTest, BoundsHandshakesAndStillServes) {
+  start_server({.max_inbound_handshake_count = 4, .handshake_timeout = 1h});
+  std::vector<std::unique_ptr<RawPeer>> silent_peers(6);
+  for (auto& peer : silent_peers) peer = open_silent_peer();
+  ASSERT_TRUE(wait_for_connection_count(4));
+  run_for(20ms);
+  EXPECT_EQ(server->get_statistics().connection_count, 4);
+  EXPECT_THAT(send_heartbeat(), Succeeds());
+}
+
+TEST_F(ListenerTest, EvictsIdleConnectionAndAnswersBusyWhenNoneIsIdle) {
+  start_server({.max_inbound_connection_count = 2});
+  const std::array clients = {start_peer(), start_peer(), start_peer()};
+  auto first = start_call(clients[0], server.destination, kHang);
+  ASSERT_TRUE(wait_until([&] { return handler.running_count == 1; }));
+  ASSERT_THAT(call(clients[1], server.destination, kEcho), Succeeds());
+  const auto second = start_call(clients[2], server.destination, kHang);
+  ASSERT_TRUE(wait_until([&] { return handler.running_count == 2; }));
+
+  const auto refused = call(clients[1], server.destination, kEcho);
+  ASSERT_THAT(refused, FailsWith(ErrorCode::kBusy, "connection limit"));
+  EXPECT_TRUE(refused.error().is_answer);
+  first = {};
+  ASSERT_TRUE(wait_until([&] { return handler.running_count == 1; }));
+  EXPECT_THAT(call(clients[1], server.destination, kEcho), Succeeds());
+}
+
+TEST_F(ListenerTest, ClosesIdleConnection) {
+  start_server({.idle_timeout = 100ms, .progress_interval = 10ms});
+  const auto peer = connect_raw_peer();
+  EXPECT_TRUE(wait_for_connection_count(0));
+}
+
+TEST_F(ListenerTest, GivesFloodingPeerOneQuarterAndStillAnswersHeartbeats) {
+  start_server({.max_request_count = 40});
+  std::vector<std::unique_ptr<RawPeer>> peers;
+  for (const size_t expected_count : {10, 20, 30, 40, 40}) {
+    const size_t admitted_count = expected_count - handler.running_count;
+    RawPeer& peer = *peers.emplace_back(connect_raw_peer());
+    for (StreamId id = 0; id < 100; ++id)
+      peer.send_frame(RequestFrame{id, kHang, Priority::kClient});
+    ASSERT_TRUE(wait_for_frames(peer, 100 - admitted_count));
+    EXPECT_EQ(peer.received_frames.back(), Frame(ResetFrame{99, ResetReason::kRequestLimit}));
+    EXPECT_EQ(handler.running_count, expected_count);
+  }
+  EXPECT_THAT(send_heartbeat(), Succeeds());
+}
+
+TEST_F(ListenerTest, RefusesBodiesAndResponsesPastPeerByteLimit) {
+  start_server({.max_buffered_bytes = 4 * kMaxBodySize});
+  const Peer client = start_peer();
+  const Message request{std::string(kMaxBodySize, 'b'), {}};
+  auto running = start_call(client, server.destination, kHang, request);
+  ASSERT_TRUE(wait_until([&] { return handler.running_count == 1; }));
+  EXPECT_THAT(call(client, server.destination, kEcho, request),
+              FailsWith(ErrorCode::kBusy, "request limit"));
+  EXPECT_THAT(call(client, server.destination, kLongResponse),
+              FailsWith(ErrorCode::kBusy, "request limit"));
+  EXPECT_THAT(call(start_peer(), server.destination, kEcho, request), Succeeds());
+  running = {};
+  EXPECT_THAT(call(client, server.destination, kEcho, request), Succeeds());
+}
+
+TEST_F(ListenerTest, ClosesPeerThatFloodsWithoutReading) {
+  start_server({.max_request_count = 4, .progress_interval = 1h});
+  const auto peer = connect_raw_peer();
+  StreamId stream_id = 0;
+  EXPECT_TRUE(wait_until([&] {
+    std::string bytes;
+    while (!peer->has_unsent_bytes() && bytes.size() < 256 * kKiB) {
+      append_frame(RequestFrame{stream_id++, kHang}, bytes);
+    }
+    peer->send_bytes(bytes);
+    return server->get_statistics().connection_count == 0;
+  }));
+}
+
+TEST_F(ListenerTest, ReleasesResponsesOfPeerThatDoesNotReadOrGiveCredit) {
+  start_server({.progress_interval = 100ms});
+  for (const uint32_t credit : {kMaxPayloadSize, 0UL}) {
+    const auto peer = connect_raw_peer();
+    for (StreamId id = 0; id < 64; ++id) {
+      peer->send_frame(
+          RequestFrame{.stream_id = id, .method = kDownload, .response_credit = credit});
+    }
+    EXPECT_TRUE(wait_for_connection_count(0));
+    EXPECT_EQ(handler.count_held_downloads(), 0);
+  }
+}
+
+TEST_F(ListenerTest, ClosesPeerThatTricklesBody) {
+  start_server({.progress_interval = 50ms});
+  const auto peer = connect_raw_peer();
+  peer->send_frame(RequestFrame{.body_size = kMaxBodySize});
+  EXPECT_TRUE(wait_until([&] {
+    peer->send_frame(DataFrame{0, "b"});
+    return server->get_statistics().connection_count == 0;
+  }));
+}
+
+TEST_F(ListenerTest, FailsReadOfTrickledPayloadWithTimeout) {
+  start_server({.progress_interval = 50ms});
+  const auto peer = connect_raw_peer();
+  peer->send_frame(RequestFrame{.method = kEcho, .payload_size = kMaxPayloadSize});
+  ASSERT_TRUE(wait_for_frames(*peer, 1));
+  ASSERT_TRUE(wait_until([&] {
+    peer->send_frame(DataFrame{0, "p"});
+    return peer->poll_socket() && peer->received_frames.size() == 2;
+  }));
+  EXPECT_EQ(std::get<ResponseFrame>(peer->received_frames[1]).error_code, ErrorCode::kTimeout);
+}
+
+struct RateLimitCase {
+  std::string name;
+  TransportOptions server;
+  TransportOptions client;
+};
+
+void PrintTo(const RateLimitCase& test_case, std::ostream* output) { *output << test_case.name; }
+
+class RateLimitTest : public TransportTest, public testing::WithParamInterface<RateLimitCase> {};
+
+constexpr uint64_t kRateLimit = 2 * kMiB;
+
+// The last echo is queued for several progress intervals, which must not fail it.
+TEST_P(RateLimitTest, HoldsForPayloadsAndLetsHeartbeatPass) {
+  TransportOptions server_options = GetParam().server;
+  server_options.limits.progress_interval = 500ms;
+  const Peer server = start_peer(server_options);
+  const Peer client = start_peer(GetParam().client);
+  const Message request{"", generate_payload(kMiB)};
+  const TimePoint start_time = loop.get_time();
+  std::vector<Task<Result<CallResult>>> calls(4);
+  for (auto& task : calls) task = start_call(client, server.destination, kEcho, request);
+
+  ASSERT_THAT(finish_call(calls[0]), Succeeds());
+  ASSERT_THAT(call(client, server.destination, kEcho, {"heartbeat", {}}), Succeeds());
+  EXPECT_LT(client->get_statistics().received_payload_bytes, 2 * kMiB);
+  for (auto& task : std::span(calls).subspan(1)) EXPECT_THAT(finish_call(task), Succeeds());
+  // 2 s at the limit, less the burst.
+  EXPECT_GT(loop.get_time() - start_time, 1850ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Directions, RateLimitTest,
+    testing::Values(RateLimitCase{"ServerUpload", {.upload_rate_limit = kRateLimit}, {}},
+                    RateLimitCase{"ServerDownload", {.download_rate_limit = kRateLimit}, {}},
+                    RateLimitCase{"ClientUpload", {}, {.upload_rate_limit = kRateLimit}},
+                    RateLimitCase{"ClientDownload", {}, {.download_rate_limit = kRateLimit}}));
+
+}  // namespace
+}  // namespace larkspur::transport
