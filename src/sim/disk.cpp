@@ -139,6 +139,8 @@ Result<> SimulatedStore::add_replica(const ChunkAddress& address, StoredChunk ch
   const auto size = static_cast<uint32_t>(chunk.payload.get_size());
   if (!disk_.content.replicas.contains(address)) {
     if (stored_bytes_ + size > disk_.capacity_bytes) return make_system_error(ENOSPC, "write");
+    // A copy, because the writer's payload owns a pool permit.
+    chunk.payload = Payload::make_size_only(chunk.payload.get_bytes(), size);
     disk_.content.replicas[address] = {std::move(chunk)};
     stored_bytes_ += size;
     for (uint64_t mask = cached_length_mask_; mask != 0; mask &= mask - 1) {
