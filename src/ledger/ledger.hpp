@@ -1,22 +1,30 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
-#include <vector>
 
 #include "protocol/network_context.hpp"
 
 namespace larkspur {
 
+namespace sql {
 class Database;
+}
+using Database = sql::Database;
 
-// Opens the books at `url`, which is "sqlite:PATH", "sqlite::memory:" or "postgresql://...", and
-// creates them if the database is empty. Blocks.
-Result<std::shared_ptr<Database>> open_books(const std::string& url, const NetworkId& network_id);
+enum class CreateBooks { kNo, kIfMissing };
+
+// Opens the books at `url`, which is "sqlite:PATH", "sqlite::memory:" or "postgresql://...". Fails
+// with kUnavailable while the database does. Blocks.
+Result<std::shared_ptr<Database>> open_books(const std::string& url, const NetworkId& network_id,
+                                             CreateBooks create = CreateBooks::kIfMissing);
 
 struct LedgerOptions {
   // The only caller that may send administrative requests.
-  PublicKey administrator_key;
+  std::optional<PublicKey> administrator_key;
+  // The time between two audit samples. By default it follows from the node count and the epoch.
+  std::optional<Duration> audit_interval;
 };
 
 // One ledger process. All durable state is in `database`, which several instances may share and

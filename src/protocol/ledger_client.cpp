@@ -19,7 +19,7 @@ Task<Result<std::string>> LedgerClient::call_with_retries(MethodId method, std::
     const size_t attempt_index = attempt_index_;
     auto result =
         co_await run_with_timeout(loop, std::min(kAttemptTimeout, deadline - loop.get_time()),
-                                  call_endpoint(attempt_index, method, body));
+                                  call_endpoint(attempt_index, method, body, kAttemptTimeout));
     if (result) co_return result;
     const Error& error = result.error();
     if (error.is_answer ? !is_temporary(error.code)
@@ -39,14 +39,14 @@ Task<Result<std::string>> LedgerClient::call_with_retries(MethodId method, std::
 }
 
 Task<Result<std::string>> LedgerClient::call_endpoint(size_t attempt_index, MethodId method,
-                                                      std::string body) {
+                                                      std::string body, Duration timeout) {
   const std::vector<HostPort>& hosts = network_.ledger_endpoints;
   CO_ASSIGN_OR_RETURN(const auto endpoints,
                       co_await transport_.resolve_host(hosts[attempt_index % hosts.size()]));
   const Endpoint endpoint = endpoints[attempt_index / hosts.size() % endpoints.size()];
-  CO_ASSIGN_OR_RETURN(CallResult result, co_await transport_.call({endpoint, network_.ledger_key},
-                                                                  method, {std::move(body), {}},
-                                                                  {.timeout = kAttemptTimeout}));
+  CO_ASSIGN_OR_RETURN(CallResult result,
+                      co_await transport_.call({endpoint, network_.ledger_key}, method,
+                                               {std::move(body), {}}, {.timeout = timeout}));
   co_return std::move(result.message.body);
 }
 

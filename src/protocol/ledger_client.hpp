@@ -22,9 +22,19 @@ class LedgerClient {
     co_return parse_message<ResponseOf<Request>>(body);
   }
 
+  // Sends the request once, to the endpoint that answered last. For a request that takes long.
+  template <typename Request>
+  Task<Result<ResponseOf<Request>>> call_once(Request request, Duration timeout) {
+    CO_ASSIGN_OR_RETURN(const std::string body,
+                        co_await call_endpoint(attempt_index_, Rpc<Request>::kMethod,
+                                               request.SerializeAsString(), timeout));
+    co_return parse_message<ResponseOf<Request>>(body);
+  }
+
  private:
   Task<Result<std::string>> call_with_retries(MethodId method, std::string body, Duration timeout);
-  Task<Result<std::string>> call_endpoint(size_t attempt_index, MethodId method, std::string body);
+  Task<Result<std::string>> call_endpoint(size_t attempt_index, MethodId method, std::string body,
+                                          Duration timeout);
 
   Environment environment_;
   Transport& transport_;

@@ -53,12 +53,11 @@ std::vector<RecordPtr> rank_nodes(std::span<const RecordPtr> candidates, Positio
 }
 
 bool is_plausible_distance(uint64_t distance, const wire::Beacon& beacon) {
-  constexpr uint64_t kMinNodeCount = 100;
   // The number of positions within a distance is Poisson-distributed. With a mean of 128, fewer
   // than 9 has a probability of 1e-15 even if the beacon overestimates the density twofold.
   constexpr double kMaxExpectedPositionCount = 128;
   const double fraction = static_cast<double>(distance) * 0x1p-64;
-  return beacon.node_count() < kMinNodeCount ||
+  return beacon.node_count() < kMinPlausibilityNodeCount ||
          fraction * static_cast<double>(beacon.position_count()) <= kMaxExpectedPositionCount;
 }
 

@@ -29,6 +29,8 @@ std::vector<RecordPtr> rank_nodes(std::span<const RecordPtr> candidates, Positio
                                   size_t count, FailureDomain failure_domain,
                                   PositionSet set = PositionSet::kActive);
 
+inline constexpr uint64_t kMinPlausibilityNodeCount = 100;
+
 // Returns whether a member at `distance` from an address fits the density in `beacon`. An honest
 // member fails this with a probability below 1e-15. Every distance passes below 100 nodes.
 bool is_plausible_distance(uint64_t distance, const wire::Beacon& beacon);

@@ -1,0 +1,1 @@
+larkspur_add_module(books PUBLIC larkspur_protocol larkspur_sql)

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "books/accounts.hpp"
+
+namespace larkspur::books {
+
+struct Registration {
+  NodeId id;
+  PublicKey key;
+  AccountId payout_account;
+};
+
+Result<std::vector<Registration>> find_registrations(Connection& connection,
+                                                     std::span<const NodeId> ids);
+
+// Records the node and opens its payout account. Only a new node consumes its invitation. Fails
+// with kInvalidInvitation, kAlreadyExists for another payout account, or kPermissionDenied if the
+// node is revoked.
+Result<> register_node(Connection& connection, const Registration& registration,
+                       std::string_view invitation_id, int64_t unix_time_s);
+
+// Records nodes that hold a valid certificate, unless they are known. A restore can forget some.
+Result<> recover_registrations(Connection& connection, std::span<const Registration> registrations,
+                               int64_t unix_time_s);
+
+Result<wire::RevokeNodeResponse> revoke_node(Connection& connection,
+                                             const wire::RevokeNodeRequest& request);
+// Returns the nodes of the revocations `after_sequence` + 1, `after_sequence` + 2 and so on.
+Result<std::vector<NodeId>> list_revocations(Connection& connection, uint64_t after_sequence);
+
+Result<int64_t> count_nodes(Connection& connection);
+Result<wire::ListNodesResponse> list_nodes(Connection& connection,
+                                           const wire::ListNodesRequest& request);
+
+}  // namespace larkspur::books

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <span>
+#include <string_view>
+
+#include "protocol/types.hpp"
+#include "sql/connection.hpp"
+
+// The ledger's accounting, written once for SQLite and PostgreSQL. Every function in this namespace
+// blocks and runs inside its caller's transaction. docs/books.md describes the tables.
+namespace larkspur::books {
+
+using sql::Connection;
+
+// The most rows in one page of a list.
+inline constexpr int kPageSize = 1000;
+
+struct Table {
+  std::string_view name;
+  std::string_view definition;
+};
+
+std::span<const Table> list_tables();
+
+// Creates the tables and indexes, without rows.
+Result<> create_tables(Connection& connection);
+
+Result<bool> has_books(Connection& connection);
+Result<> create_books(Connection& connection, const NetworkId& network_id);
+// Fails with kNotInitialized, kUnsupportedVersion, or kInvalidDataDirectory for another network.
+Result<> verify_books(Connection& connection, const NetworkId& network_id);
+
+// Changes a row, so that the commit waits until all that the transaction reads is durable too. Both
+// databases can show a commit before that: PostgreSQL one that no standby has, and SQLite one that
+// a killed process wrote but did not sync.
+Result<> force_durable_commit(Connection& connection);
+
+}  // namespace larkspur::books

@@ -1,0 +1,4 @@
+larkspur_add_module(ledger
+  PUBLIC larkspur_protocol
+  PRIVATE larkspur_books larkspur_pricing larkspur_routing
+  TEST larkspur_books larkspur_pricing larkspur_sim)

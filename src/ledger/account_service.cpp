@@ -1,0 +1,52 @@
+#include "ledger/account_service.hpp"
+
+#include "books/journal.hpp"
+
+namespace larkspur::ledger {
+namespace {
+
+std::string get_account_name(const IncomingRequest& incoming) {
+  return AccountId{incoming.peer_key}.to_text();
+}
+
+}  // namespace
+
+AccountService::AccountService(const Context& context, RpcServer& server)
+    : context_(context), new_accounts_(context) {
+  server.add_method(this, &AccountService::open_account);
+  server.add_method(this, &AccountService::list_history);
+  server.add_method(this, &AccountService::put_entry);
+  server.add_method(this, &AccountService::list_entries);
+}
+
+Task<Result<wire::OpenAccountResponse>> AccountService::open_account(
+    const wire::OpenAccountRequest& /*request*/, IncomingRequest& incoming) {
+  const std::string name = get_account_name(incoming);
+  CO_ASSIGN_OR_RETURN(const auto account, co_await context_.read_books(books::find_account, name));
+  wire::OpenAccountResponse response;
+  if (account) {
+    response.set_balance(account->balance.value);
+    response.set_is_frozen(account->is_frozen);
+  } else {
+    CO_RETURN_IF_ERROR(new_accounts_.admit_request(incoming.peer_endpoint.address));
+    CO_RETURN_IF_ERROR(co_await context_.write_books(books::create_account, name));
+  }
+  co_return response;
+}
+
+Task<Result<wire::ListHistoryResponse>> AccountService::list_history(
+    const wire::ListHistoryRequest& request, IncomingRequest& incoming) {
+  return context_.read_books(books::list_history, get_account_name(incoming), request);
+}
+
+Task<Result<wire::PutEntryResponse>> AccountService::put_entry(const wire::PutEntryRequest& request,
+                                                               IncomingRequest& incoming) {
+  return context_.write_books(books::put_entry, get_account_name(incoming), request);
+}
+
+Task<Result<wire::ListEntriesResponse>> AccountService::list_entries(
+    const wire::ListEntriesRequest& request, IncomingRequest& incoming) {
+  return context_.read_books(books::list_entries, get_account_name(incoming), request);
+}
+
+}  // namespace larkspur::ledger

@@ -1,0 +1,80 @@
+#include "ledger/admin_service.hpp"
+
+#include "books/check.hpp"
+#include "books/deposits.hpp"
+#include "books/invitations.hpp"
+#include "books/nodes.hpp"
+#include "books/payouts.hpp"
+#include "books/restore.hpp"
+#include "books/status.hpp"
+#include "ledger/payment_recovery.hpp"
+
+namespace larkspur::ledger {
+
+template <typename Request, auto function>
+Task<Result<ResponseOf<Request>>> AdminService::serve_read(const Request& request,
+                                                           IncomingRequest& /*incoming*/) {
+  return context_.read_books(function, request);
+}
+
+template <typename Request, auto function>
+Task<Result<ResponseOf<Request>>> AdminService::serve_write(const Request& request,
+                                                            IncomingRequest& /*incoming*/) {
+  if constexpr (std::invocable<decltype(function), sql::Connection&, Request>) {
+    return context_.write_books(function, request);
+  } else {
+    return context_.write_books(function, request, context_.get_unix_seconds());
+  }
+}
+
+AdminService::AdminService(const Context& context, RpcServer& server, NodeRegistry& registry)
+    : context_(context), registry_(registry), census_(context, registry) {
+  using Self = AdminService;
+  const auto add_methods = [&](auto... methods) { (server.add_method(this, methods), ...); };
+  add_methods(&Self::serve_read<wire::ListInvitationsRequest, books::list_invitations>,
+              &Self::serve_read<wire::ListNodesRequest, books::list_nodes>,
+              &Self::serve_read<wire::ListAccountsRequest, books::list_accounts>,
+              &Self::serve_read<wire::ListPayoutItemsRequest, books::list_payout_items>,
+              &Self::serve_write<wire::CreateInvitationsRequest, books::create_invitations>,
+              &Self::serve_write<wire::RevokeInvitationRequest, books::revoke_invitation>,
+              &Self::serve_write<wire::DepositRequest, books::record_deposit>,
+              &Self::serve_write<wire::ReverseDepositRequest, books::reverse_deposit>,
+              &Self::serve_write<wire::FreezeAccountRequest, books::freeze_account>,
+              &Self::serve_write<wire::RecordPayoutRequest, books::record_payout>,
+              &Self::serve_write<wire::ImportPayoutRequest, books::import_payout>,
+              &Self::serve_write<wire::FinishRestoreRequest, books::finish_restore>,
+              &Self::revoke_node, &Self::run_recovery, &Self::check_books, &Self::get_status);
+}
+
+Task<Result<wire::RevokeNodeResponse>> AdminService::revoke_node(
+    const wire::RevokeNodeRequest& request, IncomingRequest& /*incoming*/) {
+  CO_ASSIGN_OR_RETURN(const auto response,
+                      co_await context_.write_books(books::revoke_node, request));
+  CO_RETURN_IF_ERROR(co_await registry_.load_revocations());
+  co_return response;
+}
+
+Task<Result<wire::RecoverPaymentsResponse>> AdminService::run_recovery(
+    const wire::RecoverPaymentsRequest& /*request*/, IncomingRequest& /*incoming*/) {
+  return recover_payments(context_, registry_);
+}
+
+Task<Result<wire::CheckBooksResponse>> AdminService::check_books(
+    const wire::CheckBooksRequest& /*request*/, IncomingRequest& /*incoming*/) {
+  return context_.transactions.read(books::check_books, sql::kScanTimeout);
+}
+
+Task<Result<wire::GetLedgerStatusResponse>> AdminService::get_status(
+    const wire::GetLedgerStatusRequest& /*request*/, IncomingRequest& /*incoming*/) {
+  wire::GetLedgerStatusResponse response;
+  if (const auto census = co_await census_.get_latest_result()) {
+    *response.mutable_census() = *census;
+  } else {
+    response.set_census_error(census.error().message);
+  }
+  CO_ASSIGN_OR_RETURN(*response.mutable_books(),
+                      co_await context_.read_books(books::get_status, context_.get_unix_seconds()));
+  co_return response;
+}
+
+}  // namespace larkspur::ledger

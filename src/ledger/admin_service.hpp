@@ -1,0 +1,34 @@
+#pragma once
+
+#include "ledger/census.hpp"
+#include "protocol/admin_rpc.hpp"
+
+namespace larkspur::ledger {
+
+// Serves the requests of wire/admin.proto. Ledger authorizes them.
+class AdminService {
+ public:
+  AdminService(const Context& context, RpcServer& server, NodeRegistry& registry);
+
+ private:
+  // Each passes the request to `function` of the books, with the time if it takes one.
+  template <typename Request, auto function>
+  Task<Result<ResponseOf<Request>>> serve_read(const Request& request, IncomingRequest& incoming);
+  template <typename Request, auto function>
+  Task<Result<ResponseOf<Request>>> serve_write(const Request& request, IncomingRequest& incoming);
+
+  Task<Result<wire::RevokeNodeResponse>> revoke_node(const wire::RevokeNodeRequest& request,
+                                                     IncomingRequest& incoming);
+  Task<Result<wire::RecoverPaymentsResponse>> run_recovery(
+      const wire::RecoverPaymentsRequest& request, IncomingRequest& incoming);
+  Task<Result<wire::CheckBooksResponse>> check_books(const wire::CheckBooksRequest& request,
+                                                     IncomingRequest& incoming);
+  Task<Result<wire::GetLedgerStatusResponse>> get_status(
+      const wire::GetLedgerStatusRequest& request, IncomingRequest& incoming);
+
+  const Context& context_;
+  NodeRegistry& registry_;
+  Census census_;
+};
+
+}  // namespace larkspur::ledger

@@ -1,0 +1,33 @@
+#include "ledger/epoch_timer.hpp"
+
+#include "books/epochs.hpp"
+
+namespace larkspur::ledger {
+namespace {
+
+constexpr Duration kRetryDelay = 5s;
+// The wall clock can be set while the monotonic clock sleeps.
+constexpr Duration kMaxSleepDuration = 10min;
+
+// Returns the time until the next call.
+Task<Result<Duration>> advance_epoch(const Context& context) {
+  const Duration duration = context.get_parameters().epoch_duration;
+  CO_ASSIGN_OR_RETURN(const int64_t start_time,
+                      co_await context.read_books(books::get_epoch_start_time));
+  const Duration remaining = UnixTime(start_time * 1s + duration) - context.loop.get_unix_time();
+  if (remaining > 0s) co_return std::min(remaining, kMaxSleepDuration);
+  CO_RETURN_IF_ERROR(co_await context.write_books(books::close_epoch_if_due, duration,
+                                                  context.get_unix_seconds()));
+  co_return 0s;
+}
+
+}  // namespace
+
+Task<> run_epochs(const Context& context) {
+  while (true) {
+    const auto delay = co_await advance_epoch(context);
+    co_await sleep_for(context.loop, delay.value_or(kRetryDelay));
+  }
+}
+
+}  // namespace larkspur::ledger

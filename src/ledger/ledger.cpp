@@ -1,0 +1,115 @@
+#include "ledger/ledger.hpp"
+
+#include <fmt/format.h>
+
+#include "books/check.hpp"
+#include "books/deposits.hpp"
+#include "books/invitations.hpp"
+#include "ledger/account_service.hpp"
+#include "ledger/admin_service.hpp"
+#include "ledger/auditor.hpp"
+#include "ledger/beacon_service.hpp"
+#include "ledger/epoch_timer.hpp"
+#include "ledger/payment_service.hpp"
+#include "protocol/admin_rpc.hpp"
+
+namespace larkspur {
+namespace {
+
+Task<Result<Message>> refuse_caller() {
+  co_return make_error(ErrorCode::kPermissionDenied,
+                       "this request needs the administrator's key of this network");
+}
+
+}  // namespace
+
+Result<std::shared_ptr<Database>> open_books(const std::string& url, const NetworkId& network_id,
+                                             CreateBooks create) {
+  ASSIGN_OR_RETURN(auto database, Database::from_url(url));
+  const bool may_create = create == CreateBooks::kIfMissing;
+  const auto prepare_books = [&](sql::Connection& connection) -> Result<> {
+    ASSIGN_OR_RETURN(const bool has_books, books::has_books(connection));
+    if (may_create && !has_books) return books::create_books(connection, network_id);
+    return books::verify_books(connection, network_id);
+  };
+  RETURN_IF_ERROR(database->run_transaction(may_create ? sql::Access::kWrite : sql::Access::kRead,
+                                            prepare_books));
+  return database;
+}
+
+struct Ledger::Parts final : RequestHandler {
+  Parts(NetworkContext network, const KeyPair& key_pair, std::shared_ptr<Database> database,
+        const LedgerOptions& options)
+      : administrator_key(options.administrator_key),
+        transactions(network.loop, std::move(database), books::force_durable_commit),
+        finder(network),
+        context{network, key_pair, transactions, finder},
+        auditor(context, options.audit_interval, registry),
+        background(network.loop) {
+    background.spawn(registry.follow_revocations());
+    background.spawn(beacons.follow_density());
+    background.spawn(auditor.run_audits());
+    background.spawn(ledger::run_epochs(context));
+    context.transport.set_handler(this);
+  }
+
+  ~Parts() override { context.transport.set_handler(nullptr); }
+
+  Task<Result<Message>> handle_request(IncomingRequest& request) override {
+    if (request.method >= kFirstAdminMethod && request.peer_key != administrator_key) {
+      return refuse_caller();
+    }
+    return server.handle_request(request);
+  }
+
+  std::optional<PublicKey> administrator_key;
+  sql::TransactionQueue transactions;
+  GroupFinder finder;
+  ledger::Context context;
+  RpcServer server;
+  ledger::NodeRegistry registry{context, server};
+  ledger::BeaconService beacons{context, server};
+  ledger::AccountService accounts{context, server};
+  ledger::PaymentService payments{context, server, registry, beacons};
+  ledger::AdminService administration{context, server, registry};
+  ledger::Auditor auditor;
+  TaskScope background;
+};
+
+Ledger::Ledger(NetworkContext context, const KeyPair& key_pair, std::shared_ptr<Database> database,
+               LedgerOptions options)
+    : parts_(std::make_unique<Parts>(context, key_pair, std::move(database), options)) {}
+
+Ledger::~Ledger() = default;
+
+Task<Result<std::string>> Ledger::create_invitation(int64_t use_count) {
+  const std::string token = books::generate_invitation_token(parts_->context.random);
+  wire::CreateInvitationsRequest request;
+  request.add_ids(books::compute_invitation_id(token));
+  request.set_use_count(use_count);
+  request.set_lifetime_s(books::kDefaultInvitationLifetime / 1s);
+  CO_RETURN_IF_ERROR(co_await parts_->context.write_books(books::create_invitations, request,
+                                                          parts_->context.get_unix_seconds()));
+  co_return token;
+}
+
+Task<Result<Amount>> Ledger::deposit_amount(AccountId account, Amount amount,
+                                            std::string reference) {
+  wire::DepositRequest request;
+  request.set_account(account.to_text());
+  request.set_amount(amount.value);
+  request.set_reference(reference);
+  CO_ASSIGN_OR_RETURN(const auto response,
+                      co_await parts_->context.write_books(books::record_deposit, request,
+                                                           parts_->context.get_unix_seconds()));
+  co_return Amount{response.balance()};
+}
+
+Task<Result<>> Ledger::check_books() {
+  CO_ASSIGN_OR_RETURN(const auto response,
+                      co_await parts_->transactions.read(books::check_books, sql::kScanTimeout));
+  if (response.problems().empty()) co_return {};
+  co_return make_error(ErrorCode::kCorruptData, "{}", fmt::join(response.problems(), "; "));
+}
+
+}  // namespace larkspur

@@ -1,0 +1,65 @@
+#include "ledger/node_crawl.hpp"
+
+#include "core/async.hpp"
+
+namespace larkspur::ledger {
+namespace {
+
+// The key space is divided into 2^4 ranges, which are searched concurrently.
+constexpr int kRangePrefixLength = 4;
+constexpr int kMaxLookupAttemptCount = 3;
+constexpr PositionSet kPositionSet = PositionSet::kActiveAndSyncing;
+
+using NodeMap = std::map<NodeId, RecordPtr>;
+
+Task<Result<std::vector<RecordPtr>>> find_nearest_with_retries(GroupFinder& finder,
+                                                               Position target) {
+  for (int attempt_count = 1;; ++attempt_count) {
+    auto nearest = co_await finder.find_nearest(target, kMaxLookupCount, kPositionSet);
+    if (nearest || attempt_count == kMaxLookupAttemptCount) co_return nearest;
+  }
+}
+
+Task<Result<>> search_range(GroupFinder& finder, AddressRange range, NodeMap& nodes) {
+  for (Position target = range.first;; ++target) {
+    CO_ASSIGN_OR_RETURN(const auto nearest, co_await find_nearest_with_retries(finder, target));
+    for (const RecordPtr& record : nearest) nodes[record->id] = record;
+    if (nearest.size() < kMaxLookupCount) co_return {};
+    // The lookup has covered the aligned block around `target` that excludes its farthest node.
+    target |= std::bit_floor(*compute_distance(*nearest.back(), target, kPositionSet) | 1) - 1;
+    if (target >= range.get_last()) co_return {};
+  }
+}
+
+Task<> visit_node(NodeRegistry& registry, RecordPtr record, const NodeVisitor& visit,
+                  CrawlCounts& counts) {
+  auto result = co_await registry.adopt_certificates({record});
+  if (result) result = co_await visit(record);
+  ++(result ? counts.visited_count : counts.failed_count);
+}
+
+}  // namespace
+
+Task<Result<CrawlCounts>> crawl_nodes(const Context& context, NodeRegistry& registry,
+                                      size_t concurrency, NodeVisitor visit) {
+  NodeMap nodes;
+  std::vector<Task<Result<>>> searches;
+  for (Position prefix = 0; prefix < 1 << kRangePrefixLength; ++prefix) {
+    const AddressRange range{prefix << (64 - kRangePrefixLength), kRangePrefixLength};
+    searches.push_back(search_range(context.finder, range, nodes));
+  }
+  for (const Result<>& result : co_await gather(context.loop, std::move(searches))) {
+    CO_RETURN_IF_ERROR(result);
+  }
+
+  CrawlCounts counts;
+  TaskScope visits(context.loop);
+  for (const auto& [id, record] : nodes) {
+    co_await visits.wait_until_fewer_than(concurrency);
+    visits.spawn(visit_node(registry, record, visit, counts));
+  }
+  co_await visits.wait_for_all();
+  co_return counts;
+}
+
+}  // namespace larkspur::ledger

@@ -1,0 +1,136 @@
+#include "ledger/node_registry.hpp"
+
+#include "books/epochs.hpp"
+#include "books/invitations.hpp"
+#include "books/nodes.hpp"
+
+namespace larkspur::ledger {
+namespace {
+
+constexpr Duration kRevocationPollInterval = 5s;
+
+Result<SignerMap> load_signers(sql::Connection& connection, const std::vector<NodeId>& ids) {
+  ASSIGN_OR_RETURN(const auto registrations, books::find_registrations(connection, ids));
+  SignerMap signers;
+  for (const books::Registration& node : registrations) {
+    signers[node.id] = std::make_shared<const Signer>(
+        node.key, compute_positions(node.id, make_position_mask(kMaxPositionCount)));
+  }
+  return signers;
+}
+
+Result<books::Registration> extract_registration(const StatementCodec& codec,
+                                                 const NodeRecord& record) {
+  ASSIGN_OR_RETURN(const auto envelope, parse_message<wire::Signed>(record.encoded));
+  ASSIGN_OR_RETURN(const auto body, parse_message<wire::NodeRecord>(envelope.body()));
+  ASSIGN_OR_RETURN(const auto certificate, verify_certificate(codec, body.certificate()));
+  return books::Registration{certificate.id, certificate.key, certificate.payout_account};
+}
+
+}  // namespace
+
+NodeRegistry::NodeRegistry(const Context& context, RpcServer& server)
+    : context_(context), registrations_(context) {
+  server.add_method(this, &NodeRegistry::register_node);
+  server.add_method(this, &NodeRegistry::get_earnings);
+  server.add_method(this, &NodeRegistry::list_revocations);
+}
+
+Task<Result<SignerMap>> NodeRegistry::find_signers(std::vector<NodeId> ids) {
+  std::vector<NodeId> uncached_ids;
+  std::ranges::copy_if(ids, std::back_inserter(uncached_ids),
+                       [&](const NodeId& id) { return !signers_.contains(id); });
+  if (!uncached_ids.empty()) {
+    CO_ASSIGN_OR_RETURN(const SignerMap loaded,
+                        co_await context_.read_books(load_signers, std::move(uncached_ids)));
+    signers_.insert(loaded.begin(), loaded.end());
+  }
+  SignerMap signers;
+  for (const NodeId& id : ids) {
+    const auto signer = signers_.find(id);
+    if (signer != signers_.end() && !is_revoked(id)) signers.insert(*signer);
+  }
+  co_return signers;
+}
+
+Task<Result<>> NodeRegistry::adopt_certificates(std::vector<RecordPtr> records) {
+  std::vector<NodeId> ids;
+  ids.reserve(records.size());
+  for (const RecordPtr& record : records) ids.push_back(record->id);
+  CO_RETURN_IF_ERROR(co_await find_signers(std::move(ids)));
+  std::vector<books::Registration> unknown;
+  for (const RecordPtr& record : records) {
+    if (signers_.contains(record->id)) continue;
+    CO_ASSIGN_OR_RETURN(unknown.emplace_back(),
+                        extract_registration(context_.get_codec(), *record));
+  }
+  if (unknown.empty()) co_return {};
+  co_return co_await context_.write_books(books::recover_registrations, std::move(unknown),
+                                          context_.get_unix_seconds());
+}
+
+Task<Result<>> NodeRegistry::load_revocations() {
+  const size_t known_count = revocations_.size();
+  CO_ASSIGN_OR_RETURN(auto ids, co_await context_.read_books(books::list_revocations, known_count));
+  if (ids.empty()) co_return {};
+  CO_ASSIGN_OR_RETURN(ids, co_await context_.write_books(books::list_revocations, known_count));
+  // A concurrent call may have added some of them.
+  for (size_t index = revocations_.size() - known_count; index < ids.size(); ++index) {
+    wire::Revocation revocation;
+    revocation.set_node_id(ids[index].to_bytes());
+    revocation.set_sequence(revocations_.size() + 1);
+    revocations_.push_back(context_.get_codec().sign(context_.key_pair, revocation));
+    revoked_ids_.insert(ids[index]);
+  }
+  co_return {};
+}
+
+Task<> NodeRegistry::follow_revocations() {
+  while (true) {
+    std::ignore = co_await load_revocations();
+    co_await sleep_for(context_.loop, kRevocationPollInterval);
+  }
+}
+
+Task<Result<wire::RegisterNodeResponse>> NodeRegistry::register_node(
+    const wire::RegisterNodeRequest& request, IncomingRequest& incoming) {
+  CO_RETURN_IF_ERROR(registrations_.admit_request(incoming.peer_endpoint.address));
+  CO_ASSIGN_OR_RETURN(const auto account_key,
+                      parse_id<PublicKey>(request.payout_account(), "payout_account"));
+  const PublicKey key = incoming.peer_key;
+  const std::string salt = derive_salt(key);
+  CO_RETURN_IF_ERROR(co_await context_.write_books(
+      books::register_node, books::Registration{compute_node_id(key, salt), key, {account_key}},
+      books::compute_invitation_id(request.invitation_token()), context_.get_unix_seconds()));
+
+  wire::Certificate certificate;
+  certificate.set_public_key(key.to_bytes());
+  certificate.set_salt(salt);
+  certificate.set_payout_account(account_key.to_bytes());
+  certificate.set_position_limit(kMaxPositionCount);
+  wire::RegisterNodeResponse response;
+  *response.mutable_certificate() = context_.get_codec().sign(context_.key_pair, certificate);
+  co_return response;
+}
+
+Task<Result<wire::GetEarningsResponse>> NodeRegistry::get_earnings(
+    const wire::GetEarningsRequest& /*request*/, IncomingRequest& incoming) {
+  return context_.read_books(books::get_earnings,
+                             compute_node_id(incoming.peer_key, derive_salt(incoming.peer_key)));
+}
+
+Task<Result<wire::ListRevocationsResponse>> NodeRegistry::list_revocations(
+    const wire::ListRevocationsRequest& request, IncomingRequest& /*incoming*/) {
+  wire::ListRevocationsResponse response;
+  for (uint64_t index = request.after_sequence();
+       index < revocations_.size() && response.revocations_size() < books::kPageSize; ++index) {
+    *response.add_revocations() = revocations_[index];
+  }
+  co_return response;
+}
+
+std::string NodeRegistry::derive_salt(const PublicKey& key) const {
+  return compute_hmac(context_.key_pair.seed.get_view(), "salt" + key.to_bytes()).to_bytes();
+}
+
+}  // namespace larkspur::ledger

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <unordered_map>
+#include <unordered_set>
+#include <vector>
+
+#include "ledger/context.hpp"
+#include "ledger/rate_limiter.hpp"
+#include "protocol/ledger_rpc.hpp"
+
+namespace larkspur::ledger {
+
+// What verifying a node's quote takes.
+struct Signer {
+  PublicKey key;
+  std::vector<Position> positions;  // All that its certificate allows.
+};
+
+using SignerMap = std::map<NodeId, std::shared_ptr<const Signer>>;
+
+// Issues and revokes node certificates, and serves the requests of nodes. It stores no endpoint.
+class NodeRegistry {
+ public:
+  NodeRegistry(const Context& context, RpcServer& server);
+
+  // Omits the nodes that are unknown or revoked.
+  Task<Result<SignerMap>> find_signers(std::vector<NodeId> ids);
+  bool is_revoked(const NodeId& id) const { return revoked_ids_.contains(id); }
+
+  // Registers those of `records` whose certificates the books lack, as they can after a restore.
+  Task<Result<>> adopt_certificates(std::vector<RecordPtr> records);
+
+  Task<Result<>> load_revocations();
+  // Loads the revocations of other ledger processes, forever.
+  Task<> follow_revocations();
+
+ private:
+  Task<Result<wire::RegisterNodeResponse>> register_node(const wire::RegisterNodeRequest& request,
+                                                         IncomingRequest& incoming);
+  Task<Result<wire::GetEarningsResponse>> get_earnings(const wire::GetEarningsRequest& request,
+                                                       IncomingRequest& incoming);
+  Task<Result<wire::ListRevocationsResponse>> list_revocations(
+      const wire::ListRevocationsRequest& request, IncomingRequest& incoming);
+
+  // The salt is secret until registration, so ids cannot be ground, and needs no storage.
+  std::string derive_salt(const PublicKey& key) const;
+
+  const Context& context_;
+  RateLimiter registrations_;
+  // A certificate never changes, so an entry never becomes stale.
+  std::unordered_map<NodeId, std::shared_ptr<const Signer>> signers_;
+  std::vector<wire::Signed> revocations_;
+  std::unordered_set<NodeId> revoked_ids_;
+};
+
+}  // namespace larkspur::ledger

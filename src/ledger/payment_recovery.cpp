@@ -1,0 +1,102 @@
+#include "ledger/payment_recovery.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "books/restore.hpp"
+#include "core/async.hpp"
+#include "ledger/node_crawl.hpp"
+#include "ledger/proof_codec.hpp"
+#include "protocol/inspection_rpc.hpp"
+
+namespace larkspur::ledger {
+namespace {
+
+// The scan is limited by each node's disk, so many run at once.
+constexpr size_t kConcurrency = 1000;
+constexpr Duration kNodeTimeout = 6h;
+constexpr CallOptions kPageOptions{.timeout = 60s, .priority = Priority::kBackground};
+constexpr int kMaxAttemptCount = 4;
+constexpr Duration kRetryDelay = 2s;
+// For the difference between the clocks of the ledger hosts.
+constexpr Duration kClockMargin = 24h;
+constexpr int64_t kMaxFailedPercent = 10;
+
+Result<std::vector<books::Payment>> verify_proofs(const ProofCodec& codec,
+                                                  const wire::ListProofsResponse& page) {
+  std::vector<books::Payment> payments;
+  for (const wire::Signed& proof : page.proofs()) {
+    ASSIGN_OR_RETURN(payments.emplace_back(), codec.verify_proof(proof));
+  }
+  return payments;
+}
+
+// Returns the last address of the page.
+Task<Result<std::string>> recover_page(const Context& context, const NodeRecord& node,
+                                       const wire::ListProofsRequest& request,
+                                       wire::RecoverPaymentsResponse& totals) {
+  CO_ASSIGN_OR_RETURN(const auto reply, co_await call_rpc(context.transport, get_destination(node),
+                                                          request, kPageOptions));
+  if (reply.body.proofs().empty()) co_return reply.body.last_address();
+  auto verify = [codec = ProofCodec(context.get_codec(), context.key_pair), page = reply.body] {
+    return verify_proofs(codec, page);
+  };
+  CO_ASSIGN_OR_RETURN(auto payments,
+                      co_await run_offloaded(context.loop, WorkKind::kCompute, std::move(verify)));
+  CO_ASSIGN_OR_RETURN(const auto recovered,
+                      co_await context.write_books(books::recover_payments, std::move(payments)));
+  for (const books::Payment& payment : recovered) {
+    totals.set_recovered_payment_count(totals.recovered_payment_count() + 1);
+    totals.set_recovered_amount(totals.recovered_amount() + payment.price.value);
+  }
+  co_return reply.body.last_address();
+}
+
+Task<Result<>> scan_node(const Context& context, RecordPtr node, wire::ListProofsRequest request,
+                         wire::RecoverPaymentsResponse& totals) {
+  for (int failure_count = 0;;) {
+    const auto last_address = co_await recover_page(context, *node, request, totals);
+    if (last_address) {
+      if (*last_address <= request.after_address()) co_return {};
+      request.set_after_address(*last_address);
+      failure_count = 0;
+    } else if (++failure_count < kMaxAttemptCount) {
+      co_await sleep_for(context.loop, context.random.add_jitter(kRetryDelay));
+    } else {
+      spdlog::warn("cannot list the proofs of node {}: {}", node->id.to_hex(),
+                   last_address.error().message);
+      co_return std::unexpected(last_address.error());
+    }
+  }
+}
+
+}  // namespace
+
+Task<Result<wire::RecoverPaymentsResponse>> recover_payments(const Context& context,
+                                                             NodeRegistry& registry) {
+  CO_ASSIGN_OR_RETURN(const int64_t backup_time,
+                      co_await context.read_books(books::get_backup_time));
+  if (backup_time == 0) {
+    co_return make_error(ErrorCode::kNotFound, "the books were never restored from a backup");
+  }
+  wire::ListProofsRequest request;
+  request.set_min_unix_time_s(backup_time - kClockMargin / 1s);
+  wire::RecoverPaymentsResponse totals;
+  const auto scan = [&](RecordPtr node) {
+    return run_with_timeout(context.loop, kNodeTimeout,
+                            scan_node(context, std::move(node), request, totals));
+  };
+  CO_ASSIGN_OR_RETURN(const CrawlCounts counts,
+                      co_await crawl_nodes(context, registry, kConcurrency, scan));
+  const int64_t node_count = counts.visited_count + counts.failed_count;
+  if (node_count == 0 || 100 * counts.failed_count > kMaxFailedPercent * node_count) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "only {} of {} nodes have listed their proofs; repeat the command later",
+                         counts.visited_count, node_count);
+  }
+  CO_RETURN_IF_ERROR(co_await context.write_books(books::mark_payments_recovered));
+  totals.set_scanned_node_count(counts.visited_count);
+  totals.set_failed_node_count(counts.failed_count);
+  co_return totals;
+}
+
+}  // namespace larkspur::ledger

@@ -1,0 +1,137 @@
+#include "ledger/payment_service.hpp"
+
+#include <set>
+
+#include "core/async.hpp"
+#include "ledger/proof_codec.hpp"
+
+namespace larkspur::ledger {
+namespace {
+
+// About a second of work, so that an admitted batch is answered long before its timeout.
+constexpr size_t kMaxAdmittedChunkCount = 16384;
+constexpr Duration kBusyRetryDelay = 200ms;
+constexpr Duration kAdoptionTimeout = 5s;
+
+// Refuses a payer without funds before any signature is verified. It also reads the index pages
+// of the addresses, so that the write lock is not held during disk reads.
+Result<> check_batch(sql::Connection& connection, const books::PaymentBatch& batch,
+                     const std::vector<ChunkAddress>& quoted_addresses, Amount price_floor) {
+  ASSIGN_OR_RETURN(const auto payments, books::find_payments(connection, batch.addresses));
+  const auto is_paid = [&](const ChunkAddress& address) { return payments.contains(address); };
+  if (std::ranges::all_of(quoted_addresses, is_paid)) return {};
+  ASSIGN_OR_RETURN(const auto account, books::find_account(connection, batch.payer.to_text()));
+  return books::check_spendable(account.value_or(books::Account()), price_floor);
+}
+
+wire::PayResponse make_response(const ProofCodec& proofs, const books::PaymentBatch& batch,
+                                std::span<const Result<Amount>> prices,
+                                const books::BatchOutcome& outcome) {
+  wire::PayResponse response;
+  response.set_balance(outcome.balance.value);
+  std::set<ChunkAddress> charged_addresses;
+  for (size_t index = 0; index < batch.addresses.size(); ++index) {
+    wire::PaymentResult& result = *response.add_results();
+    const auto found = outcome.payments.find(batch.addresses[index]);
+    if (found == outcome.payments.end()) {
+      result.set_error_code(std::to_underlying(prices[index].error().code));
+      result.set_error_message(prices[index].error().message);
+      continue;
+    }
+    const books::StoredPayment& payment = found->second;
+    *result.mutable_proof() = proofs.sign_proof(payment);
+    // An address that the batch repeats is reported as charged once.
+    result.set_is_charged(payment.payer == batch.payer && payment.reference == batch.reference &&
+                          charged_addresses.insert(payment.address).second);
+  }
+  return response;
+}
+
+}  // namespace
+
+PaymentService::PaymentService(const Context& context, RpcServer& server, NodeRegistry& registry,
+                               const BeaconService& beacons)
+    : context_(context),
+      registry_(registry),
+      beacons_(beacons),
+      admitted_chunks_(context.loop, kMaxAdmittedChunkCount) {
+  server.add_method(this, &PaymentService::pay_batch);
+}
+
+Task<Result<wire::PayResponse>> PaymentService::pay_batch(const wire::PayRequest& request,
+                                                          IncomingRequest& incoming) {
+  const NetworkParameters& parameters = context_.get_parameters();
+  CO_ASSIGN_OR_RETURN(auto chunks, parse_batch(request, parameters.group_size));
+  const auto permit = admitted_chunks_.try_acquire(chunks.size());
+  if (!permit) {
+    co_return std::unexpected(
+        Error{ErrorCode::kBusy, "the ledger has too many payments in progress", kBusyRetryDelay});
+  }
+  books::PaymentBatch batch{.payer = {incoming.peer_key},
+                            .reference = encode_hex(request.batch_id())};
+  std::vector<ChunkAddress> quoted_addresses;
+  for (const QuotedChunk& chunk : chunks) {
+    batch.addresses.push_back(chunk.address);
+    if (!chunk.quotes.empty()) quoted_addresses.push_back(chunk.address);
+  }
+  CO_RETURN_IF_ERROR(co_await context_.read_books(check_batch, batch, std::move(quoted_addresses),
+                                                  parameters.price_floor));
+
+  CO_ASSIGN_OR_RETURN(Prices prices, co_await compute_prices(std::move(chunks)));
+  for (size_t index = 0; index < prices.size(); ++index) {
+    if (prices[index]) batch.prices.emplace(batch.addresses[index], *prices[index]);
+  }
+  batch.unix_time_s = context_.get_unix_seconds();
+  CO_ASSIGN_OR_RETURN(auto outcome, co_await context_.write_books(books::charge_batch, batch));
+
+  co_return co_await run_offloaded(
+      context_.loop, WorkKind::kCompute,
+      [proofs = ProofCodec(context_.get_codec(), context_.key_pair), batch = std::move(batch),
+       prices = std::move(prices),
+       outcome = std::move(outcome)] { return make_response(proofs, batch, prices, outcome); });
+}
+
+Task<Result<PaymentService::Prices>> PaymentService::compute_prices(
+    std::vector<QuotedChunk> chunks) {
+  CO_ASSIGN_OR_RETURN(SignerMap signers, co_await find_signers(chunks));
+  auto compute = [chunks = std::move(chunks), signers = std::move(signers),
+                  codec = context_.get_codec(), parameters = context_.get_parameters(),
+                  beacon = beacons_.get_beacon()] {
+    Prices prices;
+    for (const QuotedChunk& chunk : chunks) {
+      prices.push_back(compute_price(chunk, signers, codec, parameters, beacon));
+    }
+    return prices;
+  };
+  co_return co_await run_offloaded(context_.loop, WorkKind::kCompute, std::move(compute));
+}
+
+Task<Result<SignerMap>> PaymentService::find_signers(const std::vector<QuotedChunk>& chunks) {
+  std::vector<NodeId> ids;
+  for (const QuotedChunk& chunk : chunks) {
+    for (const ClaimedQuote& quote : chunk.quotes) ids.push_back(quote.signer_id);
+  }
+  CO_ASSIGN_OR_RETURN(SignerMap signers, co_await registry_.find_signers(ids));
+
+  // A node that registered after the restored backup is unknown, but has its certificate.
+  const auto is_unknown = [&](const ClaimedQuote& quote) {
+    return !signers.contains(quote.signer_id) && !registry_.is_revoked(quote.signer_id);
+  };
+  std::vector<Task<Result<>>> adoptions;
+  for (const QuotedChunk& chunk : chunks) {
+    if (std::ranges::none_of(chunk.quotes, is_unknown)) continue;
+    adoptions.push_back(
+        run_with_timeout(context_.loop, kAdoptionTimeout, adopt_group(chunk.address)));
+  }
+  if (adoptions.empty()) co_return signers;
+  co_await gather(context_.loop, std::move(adoptions));
+  co_return co_await registry_.find_signers(std::move(ids));
+}
+
+Task<Result<>> PaymentService::adopt_group(ChunkAddress address) {
+  CO_ASSIGN_OR_RETURN(auto holders, co_await context_.finder.find_nearest(
+                                        address, context_.get_parameters().get_copy_count()));
+  co_return co_await registry_.adopt_certificates(std::move(holders));
+}
+
+}  // namespace larkspur::ledger

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "books/payments.hpp"
+#include "core/semaphore.hpp"
+#include "ledger/beacon_service.hpp"
+#include "ledger/quoted_batch.hpp"
+
+namespace larkspur::ledger {
+
+// Serves PayRequest: verifies the quotes, charges the batch, and only then signs the proofs.
+class PaymentService {
+ public:
+  PaymentService(const Context& context, RpcServer& server, NodeRegistry& registry,
+                 const BeaconService& beacons);
+
+ private:
+  using Prices = std::vector<Result<Amount>>;
+
+  Task<Result<wire::PayResponse>> pay_batch(const wire::PayRequest& request,
+                                            IncomingRequest& incoming);
+  Task<Result<Prices>> compute_prices(std::vector<QuotedChunk> chunks);
+  Task<Result<SignerMap>> find_signers(const std::vector<QuotedChunk>& chunks);
+  Task<Result<>> adopt_group(ChunkAddress address);
+
+  const Context& context_;
+  NodeRegistry& registry_;
+  const BeaconService& beacons_;
+  Semaphore admitted_chunks_;
+};
+
+}  // namespace larkspur::ledger

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <concepts>
+#include <functional>
+#include <optional>
+#include <span>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "core/bytes.hpp"
+#include "core/result.hpp"
+
+// The SQL that SQLite and PostgreSQL have in common. Parameters are written $1, $2 and so on.
+namespace larkspur::sql {
+
+struct Blob {
+  std::string bytes;
+};
+
+// A BIGINT, TEXT or BYTEA. There is no NULL: a query's NULL reads as the integer 0.
+struct Value {
+  Value(std::integral auto integer) : content(static_cast<int64_t>(integer)) {}
+  Value(const std::convertible_to<std::string_view> auto& text) : content(std::string(text)) {}
+  Value(Blob blob) : content(std::move(blob)) {}
+  template <typename Tag>
+  Value(const Bytes32<Tag>& id) : content(Blob{id.to_bytes()}) {}
+
+  int64_t get_integer() const { return std::get<int64_t>(content); }
+  const std::string& get_text() const { return std::get<std::string>(content); }
+  const std::string& get_bytes() const { return std::get<Blob>(content).bytes; }
+  // The column must have a constraint on its length.
+  template <typename Id>
+  Id get_id() const {
+    return Id::from_bytes(get_bytes()).value();
+  }
+
+  std::variant<int64_t, std::string, Blob> content;
+};
+
+using Row = std::vector<Value>;
+using RowVisitor = std::function<Result<>(Row)>;
+
+enum class Access { kRead, kWrite };
+
+// One blocking connection. Every failure of the database is kUnavailable.
+class Connection {
+ public:
+  virtual ~Connection() = default;
+
+  // A read transaction sees one snapshot. A write transaction excludes all others, also those of
+  // other processes. `timeout` bounds each wait for a database server.
+  virtual Result<> begin_transaction(Access access, Duration timeout) = 0;
+  // If a write transaction changed a row, success means that it and everything that it read survive
+  // a power loss and a failover.
+  virtual Result<> commit_transaction(Access access) = 0;
+
+  // Runs one statement. `visit` must not use this connection.
+  virtual Result<> for_each_row(std::string_view sql, const Row& parameters,
+                                const RowVisitor& visit) = 0;
+
+  virtual Result<bool> has_table(std::string_view name) = 0;
+  // Returns the clause of CREATE TABLE that stores the rows in the primary key's index, if any.
+  virtual std::string_view get_clustering_clause() const = 0;
+
+  Result<> execute(std::string_view sql, const Row& parameters = {});
+  Result<std::vector<Row>> query_rows(std::string_view sql, const Row& parameters = {});
+  Result<std::optional<Row>> find_row(std::string_view sql, const Row& parameters = {});
+  // Returns the first column of the first row, or 0 without a row.
+  Result<int64_t> query_integer(std::string_view sql, const Row& parameters = {});
+
+  // Runs `sql` with "{}" replaced by "($1, $2), ($3, $4), ...", in few round trips.
+  Result<> insert_rows(std::string_view sql, std::span<const Row> rows);
+  // Runs `sql` with "{}" replaced by "($1, $2, ...)", in few round trips.
+  Result<std::vector<Row>> query_by_keys(std::string_view sql, std::span<const Value> keys);
+};
+
+}  // namespace larkspur::sql
