@@ -44,7 +44,8 @@ def run_measured(client: Client, *arguments: object) -> tuple[Json, Json]:
 
 
 def count_replicas(nodes: list[Json]) -> int:
-    return sum(fetch_node_page(node["status_url"], "/status")["chunk_count"] for node in nodes)
+    statuses = [fetch_node_page(node["status_url"], "/status") for node in nodes]
+    return sum(int(status["chunk_count"]) for status in statuses)
 
 
 def measure_transfer(devnet: Devnet, source: Path, output_path: Path, copy_count: int) -> Json:
