@@ -26,7 +26,7 @@ Result<size_t> IncomingMessage::append_bytes(std::string_view bytes) {
 
   if (!bytes.empty() && !is_payload_discarded_) {
     if (!payload_) payload_.emplace(payload_size_);
-    std::ranges::copy(bytes, &payload_->get_span()[received_payload_size_]);
+    bytes.copy(&payload_->get_span()[received_payload_size_], bytes.size());
   }
   received_payload_size_ += bytes.size();
   return bytes.size();
