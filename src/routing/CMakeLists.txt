@@ -1,1 +1,2 @@
-larkspur_add_module(routing PUBLIC larkspur_protocol)
+find_package(absl REQUIRED GLOBAL)
+larkspur_add_module(routing PUBLIC larkspur_protocol absl::btree TEST larkspur_sim)

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "routing/expiring_set.hpp"
+#include "routing/pinger.hpp"
+#include "routing/work_queue.hpp"
+
+namespace larkspur::routing {
+
+// Decides which candidates are worth a dial, and dials them.
+class Admission {
+ public:
+  enum class Source {
+    kHearsay,  // A third party listed the record.
+    kSelf,     // The node itself sent it, so an earlier failed dial is repeated sooner.
+  };
+
+  Admission(LocalView& view, Pinger& pinger, const Revocations& revocations);
+
+  // Applies a peer's newer record, or queues a dial if the table has a use for the node. Returns
+  // whether a dial is pending.
+  bool nominate_candidate(RecordPtr record, Source source = Source::kHearsay);
+  // Returns once no dial to any of `records` is pending.
+  Task<> wait_for_dials(std::vector<RecordPtr> records);
+  bool is_needed(const NodeRecord& record) const;
+
+  // Until the neighbors are known, every bucket is short and would admit any node.
+  void set_fills_buckets(bool fills_buckets) { fills_buckets_ = fills_buckets; }
+
+ private:
+  Task<> dial_candidate(uint64_t id_prefix);
+
+  LocalView& view_;
+  Pinger& pinger_;
+  const Revocations& revocations_;
+  bool fills_buckets_ = false;
+  boost::unordered_flat_map<uint64_t, RecordPtr> candidates_by_id_prefix_;
+  ExpiringSet failed_fingerprints_;
+  ExpiringSet just_failed_fingerprints_;
+  Condition dial_finished_;
+  WorkQueue<uint64_t> queue_;
+};
+
+}  // namespace larkspur::routing

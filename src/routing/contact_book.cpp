@@ -1,0 +1,177 @@
+#include "routing/contact_book.hpp"
+
+#include "routing/staggered.hpp"
+
+namespace larkspur::routing {
+namespace {
+
+constexpr size_t kSampleSize = 12;
+constexpr size_t kSourceCount = 6;
+constexpr Duration kStaggerDelay = 500ms;
+constexpr Duration kFetchTimeout = 8s;
+
+}  // namespace
+
+ContactBook::ContactBook(LocalView& view, RpcServer& server)
+    : joiner_added(view.context.loop), view_(view) {
+  server.add_method(this, &ContactBook::list_contacts);
+}
+
+ContactBook::Contact* ContactBook::add_contact(RecordPtr record) {
+  if (record->id == view_.get_own_record()->id) return nullptr;
+  const auto known = std::ranges::find_if(
+      contacts_, [&](const Contact& contact) { return contact.record->id == record->id; });
+  if (known != contacts_.end()) {
+    // A record with positions comes from a table, whose owner has reached the node.
+    if (record->sequence > known->record->sequence || has_positions(*record)) {
+      known->has_failed = record->state == NodeState::kUnreachable;
+    }
+    if (record->sequence > known->record->sequence) known->record = std::move(record);
+    return &*known;
+  }
+  if (contacts_.size() == kCapacity) {
+    const auto failed = std::ranges::find_if(contacts_, &Contact::has_failed);
+    contacts_.erase(failed != contacts_.end() ? failed : contacts_.begin());
+  }
+  const bool is_unreachable = record->state == NodeState::kUnreachable;
+  return &contacts_.emplace_back(std::move(record), false, is_unreachable);
+}
+
+// A failed contact is kept, because the failure may have been this node's own.
+void ContactBook::mark_failed(const NodeId& id) {
+  for (Contact& contact : contacts_) contact.has_failed |= contact.record->id == id;
+}
+
+std::vector<RecordPtr> ContactBook::list_usable_records() const {
+  std::vector<RecordPtr> records;
+  for (const Contact& contact : contacts_) {
+    if (!contact.has_failed) records.push_back(contact.record);
+  }
+  return records;
+}
+
+Task<Result<wire::ListContactsResponse>> ContactBook::list_contacts(
+    const wire::ListContactsRequest& request, IncomingRequest& incoming) {
+  adopt_first_address(request.dialled_address());
+  Random& random = view_.context.random;
+  auto records = view_.table.get_index().sample_records(random, kSampleSize);
+  // The founders of a network have no peers yet, so they are introduced to each other.
+  if (records.size() < kSampleSize) {
+    CO_ASSIGN_OR_RETURN(RecordPtr sender, verify_record_of(view_.context, request.sender_record(),
+                                                           incoming.peer_key));
+    auto others = list_usable_records();
+    std::erase_if(others, [&](const RecordPtr& record) {
+      return record->id == sender->id || view_.find_peer(record->id);
+    });
+    std::ranges::sample(others, std::back_inserter(records),
+                        static_cast<int>(kSampleSize - records.size()), random);
+    if (sender->endpoint.address == incoming.peer_endpoint.address &&
+        add_contact(std::move(sender)) != nullptr) {
+      has_served_joiner_ = true;
+      joiner_added.notify_all();
+    }
+  }
+  wire::ListContactsResponse response;
+  response.set_responder_record(view_.get_own_record()->encoded);
+  response.set_observed_address(incoming.peer_endpoint.address.to_bytes());
+  for (const RecordPtr& record : records) response.add_records(record->encoded);
+  co_return response;
+}
+
+// Nodes that were contacted before come first, so that the others remain usable as witnesses.
+std::vector<RecordPtr> ContactBook::select_sources() {
+  const Transport& transport = view_.context.transport;
+  std::vector<Contact> sources = contacts_;
+  std::erase_if(sources, [](const Contact& contact) { return contact.is_bootstrap; });
+  for (RecordPtr& peer :
+       view_.table.get_index().sample_records(view_.context.random, kSampleSize)) {
+    sources.push_back({std::move(peer)});
+  }
+  std::ranges::shuffle(sources, view_.context.random);
+  std::ranges::sort(sources, {}, [&](const Contact& contact) {
+    return std::tuple(contact.has_failed, !transport.is_connected(contact.record->key),
+                      !transport.get_last_contact_time(contact.record->endpoint.address));
+  });
+  std::vector<RecordPtr> records;
+  for (Contact& source : sources) {
+    if (records.size() < kSourceCount) records.push_back(std::move(source.record));
+  }
+  return records;
+}
+
+Task<Result<>> ContactBook::fetch_contacts() {
+  std::vector<Task<bool>> attempts;
+  for (RecordPtr& record : select_sources()) attempts.push_back(fetch_from_node(std::move(record)));
+  // A node that has joined spares the bootstrap nodes. Another one may be a founder, which only
+  // they can introduce.
+  const bool prefers_bootstrap =
+      view_.table.get_peer_count() == 0 &&
+      std::ranges::any_of(
+          contacts_,
+          [](const Contact& contact) { return contact.is_bootstrap && !contact.has_failed; }) &&
+      list_usable_records().size() < kSampleSize;
+  for (HostPort& host : shuffle_bootstrap_hosts(view_.context)) {
+    attempts.insert(prefers_bootstrap ? attempts.begin() : attempts.end(),
+                    fetch_from_host(std::move(host)));
+  }
+  last_failure_ = "no other node is known";
+  if (co_await run_staggered(view_.context.loop, kStaggerDelay, std::move(attempts))) {
+    co_return Result<>();
+  }
+  co_return make_error(ErrorCode::kNetworkUnreachable, "{}", last_failure_);
+}
+
+Task<bool> ContactBook::fetch_from_node(RecordPtr record) {
+  if (co_await fetch_from(get_destination(*record))) co_return true;
+  mark_failed(record->id);
+  co_return false;
+}
+
+Task<bool> ContactBook::fetch_from_host(HostPort host) {
+  const auto endpoints = co_await view_.context.transport.resolve_host(std::move(host));
+  if (!endpoints) last_failure_ = endpoints.error().message;
+  for (const Endpoint& endpoint : endpoints.value_or(std::vector<Endpoint>())) {
+    if (endpoint == view_.get_own_record()->endpoint) continue;
+    if (co_await fetch_from({endpoint, std::nullopt})) co_return true;
+  }
+  co_return false;
+}
+
+Task<bool> ContactBook::fetch_from(Destination destination) {
+  wire::ListContactsRequest request;
+  request.set_sender_record(view_.get_own_record()->encoded);
+  request.set_dialled_address(destination.endpoint.address.to_bytes());
+  const auto result = co_await view_.context.transport.call(
+      destination, Rpc<wire::ListContactsRequest>::kMethod, {request.SerializeAsString(), {}},
+      {.timeout = kFetchTimeout});
+  if (!result) {
+    last_failure_ = fmt::format("{}: {}", destination.endpoint.to_text(), result.error().message);
+    co_return false;
+  }
+  const auto response = parse_message<wire::ListContactsResponse>(result->message.body);
+  if (!response) co_return false;
+  auto responder = verify_record_of(view_.context, response->responder_record(), result->peer_key);
+  if (!responder) co_return false;
+  for (RecordPtr& record : verify_records(view_.context, response->records(), kSampleSize)) {
+    add_contact(std::move(record));
+  }
+  Contact* contact = add_contact(*std::move(responder));
+  if (contact == nullptr) co_return false;
+  contact->is_bootstrap |= !destination.key;
+  contact->has_failed = false;
+  // The responder can introduce this node only by a record that has an address.
+  if (adopt_first_address(response->observed_address())) co_await fetch_from(destination);
+  co_return true;
+}
+
+// The address is only a guess, which lets founders reach each other. The self-check confirms or
+// replaces it before the record gets positions.
+bool ContactBook::adopt_first_address(std::string_view address_bytes) {
+  const Endpoint endpoint = view_.get_own_record()->endpoint;
+  const auto address = IpAddress::from_bytes(address_bytes);
+  if (!endpoint.address.is_unspecified() || !address || address->is_unspecified()) return false;
+  view_.own.set_endpoint({*address, endpoint.port});
+  return true;
+}
+
+}  // namespace larkspur::routing

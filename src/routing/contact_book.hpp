@@ -1,0 +1,54 @@
+#pragma once
+
+#include <vector>
+
+#include "core/condition.hpp"
+#include "routing/local_view.hpp"
+
+namespace larkspur::routing {
+
+// A few unverified nodes, in any state, through which this node joins and checks its reachability.
+// Lookups never return them.
+class ContactBook {
+ public:
+  static constexpr size_t kCapacity = 48;
+
+  struct Contact {
+    RecordPtr record;
+    bool is_bootstrap = false;
+    bool has_failed = false;
+  };
+
+  ContactBook(LocalView& view, RpcServer& server);
+
+  // Returns the contact, or null for this node's own record.
+  Contact* add_contact(RecordPtr record);
+  void mark_failed(const NodeId& id);
+  const std::vector<Contact>& get_contacts() const { return contacts_; }
+  std::vector<RecordPtr> list_usable_records() const;
+  // Returns whether a joining node has dialled this one first, as it does with a bootstrap node.
+  bool has_served_joiner() const { return has_served_joiner_; }
+
+  // Asks a peer, a contact or a bootstrap node for more contacts. Fails if none answers.
+  Task<Result<>> fetch_contacts();
+
+  // Is notified when a joining node adds itself.
+  Condition joiner_added;
+
+ private:
+  Task<Result<wire::ListContactsResponse>> list_contacts(const wire::ListContactsRequest& request,
+                                                         IncomingRequest& incoming);
+  std::vector<RecordPtr> select_sources();
+  Task<bool> fetch_from_node(RecordPtr record);
+  Task<bool> fetch_from_host(HostPort host);
+  Task<bool> fetch_from(Destination destination);
+  // Returns false, and changes nothing, unless the own record still has a wildcard address.
+  bool adopt_first_address(std::string_view address_bytes);
+
+  LocalView& view_;
+  std::vector<Contact> contacts_;  // Oldest first.
+  bool has_served_joiner_ = false;
+  std::string last_failure_;
+};
+
+}  // namespace larkspur::routing

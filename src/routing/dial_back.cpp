@@ -1,0 +1,175 @@
+#include "routing/dial_back.hpp"
+
+#include "core/scope_exit.hpp"
+#include "routing/staggered.hpp"
+
+namespace larkspur::routing {
+namespace {
+
+constexpr size_t kMaxAttemptCount = 6;
+constexpr size_t kPeerSampleSize = 8;
+constexpr Duration kRequestTimeout = kRelayTimeout + 5s;
+constexpr Duration kStaggerDelay = 1s;
+// When one report suffices, the next attempt waits until a dropped dial has timed out.
+constexpr Duration kSingleStaggerDelay = 6s;
+
+constexpr TimePoint kNever = TimePoint::min();
+
+struct Option {
+  RecordPtr record;
+  bool is_bootstrap = false;
+  TimePoint contact_time = kNever;
+};
+
+// Removes the options that satisfy `predicate`, unless all do.
+template <typename Predicate>
+void avoid_options(std::vector<Option>& options, Predicate predicate) {
+  if (!std::ranges::all_of(options, predicate)) std::erase_if(options, predicate);
+}
+
+// Returns the usable nodes, the least recently contacted first.
+std::vector<Option> list_options(const LocalView& view, const ContactBook& contacts) {
+  Random& random = view.context.random;
+  std::vector<Option> options;
+  for (const ContactBook::Contact& contact : contacts.get_contacts()) {
+    if (contact.has_failed) continue;
+    const RecordPtr peer = view.find_peer(contact.record->id);
+    options.push_back({peer ? peer : contact.record, contact.is_bootstrap});
+  }
+  for (RecordPtr& peer : view.table.get_index().sample_records(random, kPeerSampleSize)) {
+    if (std::ranges::find(options, peer, &Option::record) == options.end()) {
+      options.push_back({std::move(peer)});
+    }
+  }
+  const IpAddress own_address = view.get_own_record()->endpoint.address;
+  avoid_options(options, [&](const Option& option) {
+    return option.record->endpoint.address.is_v4() != own_address.is_v4();
+  });
+  avoid_options(options, [&](const Option& option) {
+    return option.record->endpoint.address == own_address;
+  });
+  for (Option& option : options) {
+    option.contact_time =
+        view.context.transport.get_last_contact_time(option.record->endpoint.address)
+            .value_or(kNever);
+  }
+  std::ranges::shuffle(options, random);
+  std::ranges::sort(options, {}, &Option::contact_time);
+  return options;
+}
+
+bool is_failure_report(wire::DialOutcome outcome) {
+  return outcome == wire::DIAL_OUTCOME_DROPPED || outcome == wire::DIAL_OUTCOME_REJECTED ||
+         outcome == wire::DIAL_OUTCOME_WRONG_PEER || outcome == wire::DIAL_OUTCOME_WRONG_ADDRESS;
+}
+
+}  // namespace
+
+DialBackPlan plan_dial_back(const LocalView& view, const ContactBook& contacts) {
+  const std::vector<Option> options = list_options(view, contacts);
+  const size_t uncontacted_count = std::ranges::count(options, kNever, &Option::contact_time);
+  DialBackPlan plan;
+  if (uncontacted_count == 0 || options.size() == 1) {
+    for (const Option& option : options) {
+      if (plan.attempts.size() < kMaxAttemptCount)
+        plan.attempts.push_back({option.record, nullptr});
+    }
+    return plan;
+  }
+  const size_t witness_count = std::min({uncontacted_count, kMaxAttemptCount, options.size() - 1});
+  // The most recently contacted nodes relay, which keeps the others usable as witnesses.
+  std::vector<Option> relays(options.rbegin(), options.rend() - static_cast<int>(witness_count));
+  if (relays.size() > 3)
+    avoid_options(relays, [](const Option& relay) { return relay.is_bootstrap; });
+  relays.resize(std::min(relays.size(), kMaxAttemptCount));
+  // Relays that were never contacted may be undialable founders, so they come last.
+  const auto contacted_end = std::ranges::find(relays, kNever, &Option::contact_time);
+  std::shuffle(relays.begin(), contacted_end, view.context.random);
+  for (size_t index = 0; index < witness_count; ++index) {
+    plan.attempts.push_back({relays[index % relays.size()].record, options[index].record});
+  }
+  plan.has_uncontacted_witnesses = true;
+  return plan;
+}
+
+struct DialBack::Round {
+  DialBackPlan plan;
+  Endpoint endpoint;
+  size_t failure_limit;
+  uint64_t nonce;
+  std::set<NodeId> reporting_relays;
+  DialBackResult result;
+};
+
+DialBack::DialBack(LocalView& view, ContactBook& contacts, RpcServer& server)
+    : view_(view), contacts_(contacts) {
+  server.add_method(this, &DialBack::receive_nonce);
+}
+
+Task<DialBackResult> DialBack::run_round(DialBackPlan plan, Endpoint endpoint,
+                                         size_t failure_limit) {
+  Round round{std::move(plan), endpoint, failure_limit, view_.context.random() | 1, {}, {}};
+  round_ = &round;
+  const ScopeExit end_round([this] { round_ = nullptr; });
+  std::vector<Task<bool>> attempts;
+  for (const DialBackAttempt& attempt : round.plan.attempts) {
+    attempts.push_back(run_attempt(attempt));
+  }
+  co_await run_staggered(view_.context.loop,
+                         failure_limit == 1 ? kSingleStaggerDelay : kStaggerDelay,
+                         std::move(attempts));
+  co_return round.result;
+}
+
+bool DialBack::is_reserved(const IpAddress& address) const {
+  return round_ != nullptr && !round_->result.dialled_address &&
+         std::ranges::any_of(round_->plan.attempts, [&](const DialBackAttempt& attempt) {
+           return attempt.witness && attempt.witness->endpoint.address == address;
+         });
+}
+
+Task<bool> DialBack::run_attempt(DialBackAttempt attempt) {
+  Round& round = *round_;
+  Transport& transport = view_.context.transport;
+  wire::CheckReachabilityRequest request;
+  if (attempt.witness) {
+    if (transport.get_last_contact_time(attempt.witness->endpoint.address)) co_return false;
+    request.set_witness_record(attempt.witness->encoded);
+  }
+  request.set_sender_record(view_.get_own_record()->encoded);
+  if (!round.endpoint.address.is_unspecified()) {
+    request.set_expected_address(round.endpoint.address.to_bytes());
+  }
+  request.set_port(round.endpoint.port);
+  request.set_nonce(round.nonce);
+  const auto reply = co_await call_rpc(transport, get_destination(*attempt.relay), request,
+                                       {.timeout = kRequestTimeout});
+  if (round.result.dialled_address) co_return true;
+  if (!reply) {
+    if (!is_busy(reply.error())) contacts_.mark_failed(attempt.relay->id);
+    co_return false;
+  }
+  const wire::DialOutcome outcome = reply->body.outcome();
+  const auto observed_address = IpAddress::from_bytes(reply->body.observed_address());
+  if (outcome == wire::DIAL_OUTCOME_WITNESS_SILENT && attempt.witness) {
+    contacts_.mark_failed(attempt.witness->id);
+  }
+  if (!is_failure_report(outcome) || !observed_address) co_return false;
+  round.reporting_relays.insert(attempt.relay->id);
+  round.result = {std::nullopt, round.reporting_relays.size(), outcome, *observed_address};
+  co_return round.result.failure_count >= round.failure_limit;
+}
+
+// An indirect probe carries no valid nonce, and needs only the answer.
+Task<Result<wire::DeliverNonceResponse>> DialBack::receive_nonce(
+    const wire::DeliverNonceRequest& request, IncomingRequest& /*incoming*/) {
+  const auto address = IpAddress::from_bytes(request.dialled_address());
+  if (round_ != nullptr && request.nonce() == round_->nonce && address &&
+      (round_->endpoint.address.is_unspecified() ? !address->is_unspecified()
+                                                 : round_->endpoint.address == *address)) {
+    round_->result.dialled_address = address;
+  }
+  co_return wire::DeliverNonceResponse();
+}
+
+}  // namespace larkspur::routing

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "routing/contact_book.hpp"
+
+namespace larkspur::routing {
+
+// The longest time that a relay waits for its witness.
+inline constexpr Duration kRelayTimeout = 10s;
+
+// One request of a self-check. If `witness` is null, the relay dials.
+struct DialBackAttempt {
+  RecordPtr relay;
+  RecordPtr witness;
+};
+
+struct DialBackPlan {
+  std::vector<DialBackAttempt> attempts;
+  // Whether the witnesses are at addresses that this node has not contacted recently. Otherwise a
+  // NAT mapping can let their dials pass.
+  bool has_uncontacted_witnesses = false;
+};
+
+DialBackPlan plan_dial_back(const LocalView& view, const ContactBook& contacts);
+
+struct DialBackResult {
+  // The address at which the nonce arrived, if it did.
+  std::optional<IpAddress> dialled_address;
+  // The number of distinct relays that reported a failure, and the last such report.
+  size_t failure_count = 0;
+  wire::DialOutcome failure = wire::DIAL_OUTCOME_DROPPED;
+  IpAddress observed_address;
+};
+
+// Runs rounds of dial-back requests, and receives their nonces.
+class DialBack {
+ public:
+  DialBack(LocalView& view, ContactBook& contacts, RpcServer& server);
+
+  // Ends when the nonce arrives, `failure_limit` relays have reported a failure, or the attempts
+  // are exhausted. With a wildcard address in `endpoint`, the observed address is dialled.
+  Task<DialBackResult> run_round(DialBackPlan plan, Endpoint endpoint, size_t failure_limit);
+
+  // Returns whether the running round relies on `address` staying uncontacted.
+  bool is_reserved(const IpAddress& address) const;
+
+ private:
+  struct Round;
+
+  Task<bool> run_attempt(DialBackAttempt attempt);
+  Task<Result<wire::DeliverNonceResponse>> receive_nonce(const wire::DeliverNonceRequest& request,
+                                                         IncomingRequest& incoming);
+
+  LocalView& view_;
+  ContactBook& contacts_;
+  Round* round_ = nullptr;
+};
+
+}  // namespace larkspur::routing

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <vector>
+
+#include "routing/pinger.hpp"
+#include "routing/work_queue.hpp"
+
+namespace larkspur::routing {
+
+// Keeps the table truthful and the peers informed: heartbeats with monitored peers, slow
+// revalidation of all peers, confirmation of suspicions, and pushes of the own record.
+class Liveness {
+ public:
+  Liveness(LocalView& view, Pinger& pinger);
+
+  void set_co_holders(std::vector<NodeId> ids);
+  void report_failure(const NodeId& id);
+  // Assumes that no peer has the own record, as after this node was cut off.
+  void reset_acknowledgements();
+
+ private:
+  struct Check {
+    NodeId id;
+    bool is_revalidation = false;
+  };
+
+  Task<> run_ticks();
+  void update_monitored_peers();
+  void start_due_checks();
+  bool is_push_due(size_t slot) const;
+  void start_revalidation();
+  void start_check(size_t slot, bool is_revalidation);
+  Task<> run_check(Check check);
+  Task<> confirm_failure(NodeId id);
+  // Returns an error only if the peer is still in the table and has failed a fresh dial.
+  Task<Result<>> dial_peer(NodeId id, Duration timeout);
+  Task<> probe_indirectly(RecordPtr helper, RecordPtr target, size_t& alive_count);
+  std::vector<RecordPtr> select_helpers(const NodeId& target_id);
+
+  LocalView& view_;
+  Pinger& pinger_;
+  std::vector<uint64_t> co_holder_id_prefixes_;
+  bool is_monitored_set_stale_ = false;
+  Condition woken_;
+  WorkQueue<Check> urgent_checks_;
+  WorkQueue<Check> background_checks_;
+  TaskScope scope_;
+};
+
+}  // namespace larkspur::routing

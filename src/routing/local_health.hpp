@@ -1,0 +1,45 @@
+#pragma once
+
+#include <algorithm>
+#include <functional>
+
+#include "core/event_loop.hpp"
+
+namespace larkspur::routing {
+
+// Tells whether this node is itself slow or cut off, in which case a missing answer says less about
+// the peer.
+class LocalHealth {
+ public:
+  explicit LocalHealth(EventLoop& loop) : loop_(loop), contact_time_(loop.get_time()) {}
+
+  // Is called when a ping or its answer arrives after the node was cut off or paused.
+  std::function<void()> on_reconnect;
+
+  void record_contact() {
+    const bool was_cut_off = is_cut_off();
+    contact_time_ = loop_.get_time();
+    if (was_cut_off) on_reconnect();
+  }
+  void record_latency(Duration latency) { mean_latency_ += (latency - mean_latency_) / 8; }
+
+  bool is_cut_off() const { return loop_.get_time() - contact_time_ > kMaxSilence; }
+
+  Duration scale_timeout(Duration timeout) const {
+    const double factor = std::clamp(to_seconds(mean_latency_) / to_seconds(kHealthyLatency),
+                                     is_cut_off() ? 2.0 : 1.0, kMaxFactor);
+    return from_seconds(to_seconds(timeout) * factor);
+  }
+
+ private:
+  // Longer than the longest heartbeat interval.
+  static constexpr Duration kMaxSilence = 35s;
+  static constexpr Duration kHealthyLatency = 750ms;
+  static constexpr double kMaxFactor = 4;
+
+  EventLoop& loop_;
+  TimePoint contact_time_;
+  Duration mean_latency_{};
+};
+
+}  // namespace larkspur::routing

@@ -1,0 +1,87 @@
+#include "routing/local_view.hpp"
+
+#include <spdlog/spdlog.h>
+
+namespace larkspur::routing {
+namespace {
+
+// The side that sent the last heartbeat sends the next one; see kPassiveHeartbeatDelay.
+constexpr Duration kHeartbeatInterval = 20s;
+// Pruning scans the table, so it is amortized over this many changes.
+constexpr size_t kPruneInterval = 48;
+
+}  // namespace
+
+LocalView::LocalView(NetworkContext network_context, NodeIdentity identity, Endpoint endpoint)
+    : context(network_context),
+      changes(context.loop),
+      own(context, std::move(identity), endpoint),
+      table(context.get_parameters().failure_domain),
+      health(context.loop) {}
+
+std::vector<RecordPtr> LocalView::list_nearest_peers(Position target, size_t count) const {
+  return table.get_index().rank_records({target, count, PositionSet::kActiveAndSyncing});
+}
+
+double LocalView::estimate_node_count() const {
+  return table.estimate_node_count(context.get_parameters().position_count);
+}
+
+void LocalView::apply_answer(const VerifiedPeer& peer, bool is_new_connection) {
+  const RecordPtr& record = peer.get_record();
+  const RecordPtr known = find_peer(record->id);
+  // A push can overtake the answer to a ping.
+  if (known && known->sequence > record->sequence) return;
+  if (!has_positions(*record)) {
+    if (known) remove_peer(record);
+    return;
+  }
+  if (!known && table.is_full()) return;
+  const bool is_changed = !known || known->sequence != record->sequence;
+  PeerStatus& status = is_changed ? table.insert_peer(peer) : *table.find_status(record->id);
+  status.heartbeat_time = get_time() + context.random.add_jitter(kHeartbeatInterval);
+  status.acknowledged_sequence = peer.get_acknowledged_sequence();
+  if (is_new_connection || !known) {
+    status.dial_time = get_time();
+    status.is_suspect = false;
+  }
+  if (is_changed) changes.report_table_change();
+  if (known) return;
+  ++admission_count;
+  evictions.erase_node(record->id);
+  if (++unpruned_change_count_ >= kPruneInterval) prune_peers_if_changed();
+}
+
+bool LocalView::apply_record(RecordPtr record) {
+  if (!has_positions(*record)) {
+    remove_peer(record);
+    return true;
+  }
+  if (record->endpoint != find_peer(record->id)->endpoint) return false;
+  table.update_record(std::move(record));
+  changes.report_table_change();
+  return true;
+}
+
+void LocalView::evict_peer(const RecordPtr& record, std::string_view reason) {
+  spdlog::debug("evicting peer {} at {}: {}", record->id.to_hex(), record->endpoint.to_text(),
+                reason);
+  ++eviction_count;
+  remove_peer(record);
+  // An answer on a connection that stayed open must not admit the peer again.
+  context.transport.disconnect(record->key);
+}
+
+void LocalView::prune_peers_if_changed() {
+  if (std::exchange(unpruned_change_count_, 0) > 0 && table.prune_peers() > 0) {
+    changes.report_table_change();
+  }
+}
+
+void LocalView::remove_peer(const RecordPtr& record) {
+  evictions.add_record(record, get_time());
+  table.erase_peer(record->id);
+  changes.report_table_change();
+}
+
+}  // namespace larkspur::routing

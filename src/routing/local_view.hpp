@@ -1,0 +1,51 @@
+#pragma once
+
+#include <string_view>
+
+#include "routing/change_notifier.hpp"
+#include "routing/eviction_log.hpp"
+#include "routing/local_health.hpp"
+#include "routing/own_record.hpp"
+#include "routing/peer_table.hpp"
+
+namespace larkspur::routing {
+
+// What a node knows of itself and its peers: the state that the routing protocols share, and the
+// changes to the table that have side effects.
+class LocalView {
+ public:
+  LocalView(NetworkContext network_context, NodeIdentity identity, Endpoint endpoint);
+
+  const RecordPtr& get_own_record() const { return own.get_record(); }
+  TimePoint get_time() const { return context.loop.get_time(); }
+  RecordPtr find_peer(const NodeId& id) const { return table.get_index().find_record(id); }
+  // Returns the peers nearest to `target`, syncing ones too, whatever their failure domain.
+  std::vector<RecordPtr> list_nearest_peers(Position target, size_t count) const;
+  double estimate_node_count() const;
+
+  // Adds or refreshes a peer, or removes it if it has no positions. `is_new_connection` tells
+  // whether the answer proves that the peer is still dialable.
+  void apply_answer(const VerifiedPeer& peer, bool is_new_connection);
+  // Applies a peer's newer record, which is no evidence that it is alive. Returns false if the
+  // record has another endpoint, which needs a dial.
+  bool apply_record(RecordPtr record);
+  // Removes a peer and gossips that.
+  void evict_peer(const RecordPtr& record, std::string_view reason);
+  void prune_peers_if_changed();
+
+  NetworkContext context;
+  ChangeNotifier changes;
+  OwnRecord own;
+  PeerTable table;
+  LocalHealth health;
+  EvictionLog evictions;
+  uint64_t admission_count = 0;
+  uint64_t eviction_count = 0;
+
+ private:
+  void remove_peer(const RecordPtr& record);
+
+  size_t unpruned_change_count_ = 0;
+};
+
+}  // namespace larkspur::routing

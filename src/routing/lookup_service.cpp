@@ -1,0 +1,32 @@
+#include "routing/lookup_service.hpp"
+
+namespace larkspur::routing {
+
+LookupService::LookupService(const LocalView& view, const Discovery& discovery, RpcServer& server)
+    : view_(view), discovery_(discovery) {
+  server.add_method(this, &LookupService::find_nodes);
+}
+
+Task<Result<wire::FindNodesResponse>> LookupService::find_nodes(
+    const wire::FindNodesRequest& request, IncomingRequest& /*incoming*/) {
+  CO_ASSIGN_OR_RETURN(Query query, decode_query(request, view_.context.get_parameters()));
+  // Far from the target, the list only leads to the next hop, and each record costs the asker two
+  // signature checks.
+  if (!view_.table.is_near(query.target)) query.count = std::min(query.count, kBucketSize);
+  NodeListing listing{view_.get_own_record(),
+                      view_.table.get_index().rank_records(query, view_.get_own_record())};
+  listing.is_authoritative = is_authoritative(query, listing.records);
+  co_return encode_listing(request, listing);
+}
+
+bool LookupService::is_authoritative(const Query& query,
+                                     const std::vector<RecordPtr>& ranking) const {
+  if (!discovery_.has_complete_view() || !has_positions(*view_.get_own_record())) return false;
+  const uint64_t distance =
+      ranking.size() < kCoreCount
+          ? kUnboundedRadius
+          : *compute_distance(*ranking[kCoreCount - 1], query.target, query.set);
+  return view_.table.covers_range(query.target, distance, query.set);
+}
+
+}  // namespace larkspur::routing

@@ -1,0 +1,48 @@
+#include "routing/partition_recovery.hpp"
+
+namespace larkspur::routing {
+namespace {
+
+constexpr Duration kRetryInterval = 8s;
+constexpr Duration kDialTimeout = 5s;
+constexpr Duration kMinMergeInterval = 20s;
+constexpr Duration kBootstrapInterval = 60s;
+// How many nodes of the whole network visit a bootstrap node in each interval.
+constexpr double kVisitingNodeCount = 50;
+
+}  // namespace
+
+PartitionRecovery::PartitionRecovery(LocalView& view, Pinger& pinger, Discovery& discovery)
+    : view_(view), pinger_(pinger), discovery_(discovery), scope_(view.context.loop) {
+  scope_.spawn(retry_evicted_peers());
+  scope_.spawn(visit_bootstrap_nodes());
+}
+
+Task<> PartitionRecovery::retry_evicted_peers() {
+  Random& random = view_.context.random;
+  for (TimePoint merge_time;;) {
+    co_await sleep_for(view_.context.loop, random.add_jitter(kRetryInterval));
+    // If one peer is back, others probably are, so the dials continue until one fails.
+    while (const RecordPtr record = view_.evictions.pick_record(random)) {
+      const auto result = co_await pinger_.ping_node(record, true, kDialTimeout);
+      if (!result && is_temporary(result.error().code)) break;
+      view_.evictions.erase_node(record->id);
+      const RecordPtr peer = view_.find_peer(record->id);
+      if (!peer || view_.get_time() < merge_time) continue;
+      merge_time = view_.get_time() + kMinMergeInterval;
+      scope_.spawn(discovery_.merge_with({peer}));
+    }
+  }
+}
+
+Task<> PartitionRecovery::visit_bootstrap_nodes() {
+  Random& random = view_.context.random;
+  for (;;) {
+    co_await sleep_for(view_.context.loop, random.add_jitter(kBootstrapInterval));
+    if (random.generate_fraction() * view_.estimate_node_count() < kVisitingNodeCount) {
+      co_await discovery_.merge_with({});
+    }
+  }
+}
+
+}  // namespace larkspur::routing

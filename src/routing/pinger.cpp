@@ -1,0 +1,148 @@
+#include "routing/pinger.hpp"
+
+namespace larkspur::routing {
+namespace {
+
+// Below the transport's limit, so that a timeout is never spent waiting for a dial slot.
+constexpr size_t kMaxDialCount = 56;
+// Longer than any heartbeat interval, so that one side of a pair keeps sending, over one
+// connection.
+constexpr Duration kPassiveHeartbeatDelay = 30s;
+// Bounds the dials that false gossip can cause.
+constexpr Duration kMinGossipDialInterval = 20s;
+
+}  // namespace
+
+Pinger::Pinger(LocalView& view, Revocations& revocations, RpcServer& server)
+    : view_(view), revocations_(revocations), dial_slots_(view.context.loop, kMaxDialCount) {
+  server.add_method(this, &Pinger::answer_ping);
+}
+
+Task<Result<>> Pinger::ping_node(RecordPtr record, bool use_fresh_connection, Duration timeout) {
+  const bool is_new_connection =
+      use_fresh_connection || !view_.context.transport.is_connected(record->key);
+  Semaphore::Permit dial_slot;
+  if (is_new_connection) dial_slot = co_await dial_slots_.acquire();
+
+  const CallOptions options{.timeout = view_.health.scale_timeout(timeout),
+                            .use_fresh_connection = use_fresh_connection};
+  wire::PingRequest request = make_request(*record, is_new_connection);
+  auto peer = co_await send_ping(record, request, options);
+  if (peer && peer->get_record()->sequence < record->sequence) {
+    // The node has lost its disk. Shown its higher record, it signs one that supersedes it.
+    request = make_request(*record, is_new_connection);
+    request.set_obsolete_record(record->encoded);
+    peer = co_await send_ping(record, request, options);
+  }
+  if (!peer) co_return std::unexpected(std::move(peer).error());
+
+  const RecordPtr& current = peer->get_record();
+  if (current->endpoint != record->endpoint && has_positions(*current)) {
+    on_candidate(current);
+    co_return make_error(ErrorCode::kWrongPeer, "the node now advertises {}",
+                         current->endpoint.to_text());
+  }
+  view_.apply_answer(*peer, is_new_connection);
+  co_return Result<>();
+}
+
+Task<Result<VerifiedPeer>> Pinger::send_ping(const RecordPtr& record,
+                                             const wire::PingRequest& request,
+                                             CallOptions options) {
+  const uint64_t sent_sequence =
+      request.sender_record().empty() ? 0 : view_.get_own_record()->sequence;
+  const TimePoint start_time = view_.get_time();
+  CO_ASSIGN_OR_RETURN(
+      const auto reply,
+      co_await call_rpc(view_.context.transport, get_destination(*record), request, options));
+  const wire::PingResponse& response = reply.body;
+  view_.health.record_latency(view_.get_time() - start_time);
+  view_.health.record_contact();
+
+  RecordPtr current = record;
+  if (!response.record().empty()) {
+    CO_ASSIGN_OR_RETURN(current, verify_record_of(view_.context, response.record(), record->key));
+  }
+  if (revocations_.is_revoked(current->id)) {
+    co_return make_error(ErrorCode::kPermissionDenied, "node {} is revoked", current->id.to_hex());
+  }
+  view_.own.supersede_record(response.obsolete_record());
+  apply_gossip(current, response.gossip());
+  if (response.is_address_changed()) on_address_change();
+  co_return VerifiedPeer(std::move(current),
+                         sent_sequence != 0 ? sent_sequence : response.sender_sequence());
+}
+
+wire::PingRequest Pinger::make_request(const NodeRecord& record, bool is_new_connection) {
+  const NodeRecord& own_record = *view_.get_own_record();
+  const PeerStatus* status = view_.table.find_status(record.id);
+  wire::PingRequest request;
+  request.set_sender_id_prefix(own_record.id.get_prefix());
+  if (is_new_connection || !status || status->acknowledged_sequence != own_record.sequence) {
+    request.set_sender_record(own_record.encoded);
+  }
+  request.set_receiver_sequence(record.sequence);
+  fill_gossip(*request.mutable_gossip());
+  return request;
+}
+
+Task<Result<wire::PingResponse>> Pinger::answer_ping(const wire::PingRequest& request,
+                                                     IncomingRequest& incoming) {
+  CO_ASSIGN_OR_RETURN(const RecordPtr sender, identify_sender(request, incoming.peer_key));
+  view_.own.supersede_record(request.obsolete_record());
+  wire::PingResponse response;
+  if (request.receiver_sequence() != view_.get_own_record()->sequence) {
+    response.set_record(view_.get_own_record()->encoded);
+  }
+  if (!sender || revocations_.is_revoked(sender->id)) co_return response;
+
+  view_.health.record_contact();
+  accept_sender(sender, response);
+  response.set_is_address_changed(sender->endpoint.address != incoming.peer_endpoint.address &&
+                                  sender->endpoint.address.is_v4() ==
+                                      incoming.peer_endpoint.address.is_v4());
+  apply_gossip(sender, request.gossip());
+  fill_gossip(*response.mutable_gossip());
+  co_return response;
+}
+
+Result<RecordPtr> Pinger::identify_sender(const wire::PingRequest& request,
+                                          const PublicKey& key) const {
+  if (!request.sender_record().empty()) {
+    return verify_record_of(view_.context, request.sender_record(), key);
+  }
+  const RecordIndex& index = view_.table.get_index();
+  const auto slot = index.find_slot(request.sender_id_prefix());
+  return slot && index.get_slots()[*slot]->key == key ? index.get_slots()[*slot] : nullptr;
+}
+
+// An inbound ping postpones the heartbeat, but never the next fresh dial: it shows that the sender
+// is alive, not that it is dialable.
+void Pinger::accept_sender(const RecordPtr& sender, wire::PingResponse& response) {
+  response.set_sender_sequence(sender->sequence);
+  const RecordPtr known = view_.find_peer(sender->id);
+  if (known && known->sequence > sender->sequence) response.set_obsolete_record(known->encoded);
+  if (!known || (known->sequence < sender->sequence && !view_.apply_record(sender))) {
+    on_candidate(sender);
+  } else if (PeerStatus* status = view_.table.find_status(sender->id)) {
+    status->heartbeat_time = view_.get_time() + kPassiveHeartbeatDelay;
+  }
+}
+
+void Pinger::fill_gossip(wire::Gossip& gossip) const {
+  view_.evictions.add_to_gossip(gossip, view_.get_time(), view_.context.random);
+  gossip.set_revocation_count(revocations_.get_list().size());
+}
+
+void Pinger::apply_gossip(const RecordPtr& sender, const wire::Gossip& gossip) {
+  revocations_.observe_count(sender, gossip.revocation_count());
+  const int count = std::min(gossip.evicted_id_prefixes_size(), EvictionLog::kMaxGossipCount);
+  for (int index = 0; index < count; ++index) {
+    const auto slot = view_.table.get_index().find_slot(gossip.evicted_id_prefixes(index));
+    if (!slot) continue;
+    PeerStatus& status = view_.table.get_statuses()[*slot];
+    status.is_suspect |= view_.get_time() - status.dial_time > kMinGossipDialInterval;
+  }
+}
+
+}  // namespace larkspur::routing

@@ -1,0 +1,195 @@
+#include "routing/self_check.hpp"
+
+#include <spdlog/spdlog.h>
+
+namespace larkspur::routing {
+namespace {
+
+constexpr Duration kPassInterval = 40s;
+constexpr Duration kMinRetryDelay = 100ms;
+constexpr Duration kMaxInconclusiveDelay = 10s;
+constexpr Duration kMinUnreachableInterval = 5s;
+constexpr Duration kMaxUnreachableInterval = 60s;
+constexpr Duration kMinExpediteInterval = 5s;
+
+// A reachable node withdraws after this many reports, in this many consecutive rounds.
+constexpr size_t kFailureReportCount = 3;
+constexpr int kFailedRoundCount = 2;
+
+// How long a joining node waits for an uncontacted witness before it uses a contacted one. With a
+// single other node it waits longer: two nodes cannot store anything yet.
+constexpr Duration kWitnessWaitTime = 1500ms;
+constexpr Duration kSoleWitnessWaitTime = 5s;
+// How long a failure at uncontacted witnesses outweighs a pass at contacted ones, for a
+// node whose heartbeats keep contacting all others.
+constexpr Duration kUncontactedFailureLifetime = 10min;
+
+}  // namespace
+
+SelfCheck::SelfCheck(LocalView& view, ContactBook& contacts, DialBack& dial_back,
+                     RouterOptions options)
+    : view_(view),
+      contacts_(contacts),
+      dial_back_(dial_back),
+      options_(options),
+      reason_("asking other nodes to dial this one"),
+      expedited_(view.context.loop),
+      scope_(view.context.loop) {}
+
+void SelfCheck::restart_checks() {
+  scope_.cancel_all();
+  scope_.spawn(run_checks());
+}
+
+void SelfCheck::expedite_check() {
+  if (view_.get_time() - check_time_ >= kMinExpediteInterval) expedited_.notify_all();
+}
+
+void SelfCheck::set_advertised_endpoint(std::optional<Endpoint> endpoint) {
+  if (endpoint == options_.advertised_endpoint) return;
+  options_.advertised_endpoint = endpoint;
+  uncontacted_failure_time_.reset();
+  failed_round_count_ = 0;
+  restart_checks();
+}
+
+Task<> SelfCheck::run_checks() {
+  Random& random = view_.context.random;
+  Duration retry_delay = kMinRetryDelay;
+  for (;;) {
+    const Verdict verdict = co_await run_check();
+    check_time_ = view_.get_time();
+    if (verdict == Verdict::kPassed) {
+      retry_delay = kMinRetryDelay;
+      co_await expedited_.wait_for(random.add_jitter(kPassInterval));
+    } else if (reachability_ == Reachability::kUnreachable) {
+      retry_delay = std::clamp(2 * retry_delay, kMinUnreachableInterval, kMaxUnreachableInterval);
+      co_await expedited_.wait_for(random.add_jitter(retry_delay));
+    } else {
+      retry_delay = std::min(retry_delay * 3 / 2, kMaxInconclusiveDelay);
+      co_await contacts_.joiner_added.wait_for(random.add_jitter(retry_delay));
+    }
+  }
+}
+
+Task<SelfCheck::Verdict> SelfCheck::run_check() {
+  DialBackPlan plan = co_await prepare_plan();
+  const bool has_uncontacted_witnesses = plan.has_uncontacted_witnesses;
+  if (plan.attempts.empty() || (!has_uncontacted_witnesses && !may_use_contacted_witnesses(plan))) {
+    co_return Verdict::kInconclusive;
+  }
+  const size_t failure_limit = get_failure_limit(plan);
+  const DialBackResult result =
+      co_await dial_back_.run_round(std::move(plan), get_checked_endpoint(), failure_limit);
+  if (result.dialled_address) {
+    apply_pass(*result.dialled_address);
+    co_return Verdict::kPassed;
+  }
+  // A node that has not joined loses nothing by believing a single report until the next round.
+  if (result.failure_count < (reachability_ == Reachability::kReachable ? failure_limit : 1)) {
+    co_return Verdict::kInconclusive;
+  }
+  if (has_uncontacted_witnesses) uncontacted_failure_time_ = view_.get_time();
+  apply_failure(result);
+  co_return Verdict::kFailed;
+}
+
+Task<DialBackPlan> SelfCheck::prepare_plan() {
+  DialBackPlan plan = plan_dial_back(view_, contacts_);
+  const bool has_enough_witnesses =
+      plan.has_uncontacted_witnesses && plan.attempts.size() >= kFailureReportCount;
+  if (!has_enough_witnesses || !first_plan_time_) {
+    const auto fetched = co_await contacts_.fetch_contacts();
+    plan = plan_dial_back(view_, contacts_);
+    if (!fetched && reachability_ == Reachability::kProbing) {
+      reason_ = fmt::format(
+          "no other node has answered yet ({}); check the outbound connection and the bootstrap "
+          "endpoints in the network file",
+          fetched.error().message);
+    }
+  }
+  if (!first_plan_time_ && !plan.attempts.empty()) first_plan_time_ = view_.get_time();
+  co_return plan;
+}
+
+bool SelfCheck::may_use_contacted_witnesses(const DialBackPlan& plan) const {
+  const TimePoint now = view_.get_time();
+  if (reachability_ == Reachability::kReachable) return true;
+  // A node without peers contacts few others, so an uncontacted witness will appear again.
+  if (uncontacted_failure_time_ &&
+      (view_.table.get_peer_count() == 0 ||
+       now - *uncontacted_failure_time_ < kUncontactedFailureLifetime)) {
+    return false;
+  }
+  return contacts_.has_served_joiner() ||
+         now - *first_plan_time_ >=
+             (plan.attempts.size() == 1 ? kSoleWitnessWaitTime : kWitnessWaitTime);
+}
+
+size_t SelfCheck::get_failure_limit(const DialBackPlan& plan) const {
+  if (reachability_ == Reachability::kUnreachable) return 1;
+  // In a network of three nodes only two can report. One alone never suffices.
+  const size_t known_count = std::max(view_.table.get_peer_count(), plan.attempts.size());
+  return std::clamp<size_t>(known_count, 2, kFailureReportCount);
+}
+
+void SelfCheck::apply_pass(const IpAddress& address) {
+  failed_round_count_ = 0;
+  const Endpoint endpoint{address, get_checked_endpoint().port};
+  const bool is_changed =
+      reachability_ != Reachability::kReachable || endpoint != view_.get_own_record()->endpoint;
+  if (!is_changed) return;
+  spdlog::info("other nodes can dial this node at {}", endpoint.to_text());
+  view_.own.set_endpoint(endpoint);
+  if (reachability_ == Reachability::kReachable) return;
+  reachability_ = Reachability::kReachable;
+  reason_.clear();
+  view_.own.set_positions(NodeState::kSyncing, 0, 0);
+}
+
+void SelfCheck::apply_failure(const DialBackResult& result) {
+  if (reachability_ == Reachability::kReachable && ++failed_round_count_ < kFailedRoundCount)
+    return;
+  reason_ = describe_failure(result);
+  if (reachability_ == Reachability::kUnreachable) return;
+  spdlog::warn("this node is unreachable: {}", reason_);
+  reachability_ = Reachability::kUnreachable;
+  view_.own.set_positions(NodeState::kUnreachable, 0, 0);
+}
+
+Endpoint SelfCheck::get_checked_endpoint() const {
+  return options_.advertised_endpoint.value_or(Endpoint{{}, options_.listen_endpoint.port});
+}
+
+std::string SelfCheck::describe_failure(const DialBackResult& result) const {
+  const Endpoint checked = get_checked_endpoint();
+  const std::string dialled = Endpoint{result.observed_address, checked.port}.to_text();
+  const uint16_t listen_port = options_.listen_endpoint.port;
+  const std::string port_fix = fmt::format(
+      "allow inbound TCP port {} in the firewall, and on a NAT router forward port {} to it or "
+      "enable UPnP or NAT-PMP",
+      listen_port, checked.port);
+  switch (result.failure) {
+    case wire::DIAL_OUTCOME_WRONG_ADDRESS:
+      return fmt::format(
+          "wrong advertised address: this node advertises {}, but its connections come from {}; "
+          "correct or remove --advertise",
+          checked.to_text(), result.observed_address.to_text());
+    case wire::DIAL_OUTCOME_WRONG_PEER:
+      return fmt::format(
+          "another program or node answers at {}; correct --advertise, or forward that port to "
+          "port {} of this machine",
+          dialled, listen_port);
+    case wire::DIAL_OUTCOME_REJECTED:
+      return fmt::format(
+          "inbound connections to {} are rejected by a firewall, or nothing listens there; {}",
+          dialled, port_fix);
+    default:
+      return fmt::format(
+          "inbound connections to {} are dropped by a firewall or a NAT router, although outbound "
+          "connections work; {}",
+          dialled, port_fix);
+  }
+}
+
+}  // namespace larkspur::routing

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <string>
+
+#include "core/task_scope.hpp"
+#include "routing/dial_back.hpp"
+#include "routing/router.hpp"
+
+namespace larkspur::routing {
+
+// Decides whether other nodes can dial this one, and at which address, and keeps the own record in
+// line with that.
+class SelfCheck {
+ public:
+  SelfCheck(LocalView& view, ContactBook& contacts, DialBack& dial_back, RouterOptions options);
+
+  // Checks now and then periodically. Calling it again cancels a running check.
+  void restart_checks();
+  // Checks soon, unless a check ran a moment ago.
+  void expedite_check();
+  void set_advertised_endpoint(std::optional<Endpoint> endpoint);
+
+  Reachability get_reachability() const { return reachability_; }
+  const std::string& get_reason() const { return reason_; }
+  bool is_reserved(const IpAddress& address) const { return dial_back_.is_reserved(address); }
+
+ private:
+  enum class Verdict { kPassed, kFailed, kInconclusive };
+
+  Task<> run_checks();
+  Task<Verdict> run_check();
+  Task<DialBackPlan> prepare_plan();
+  bool may_use_contacted_witnesses(const DialBackPlan& plan) const;
+  size_t get_failure_limit(const DialBackPlan& plan) const;
+  void apply_pass(const IpAddress& address);
+  void apply_failure(const DialBackResult& result);
+  // Returns the endpoint to check. Its address is a wildcard unless the operator named one.
+  Endpoint get_checked_endpoint() const;
+  std::string describe_failure(const DialBackResult& result) const;
+
+  LocalView& view_;
+  ContactBook& contacts_;
+  DialBack& dial_back_;
+  RouterOptions options_;
+  Reachability reachability_ = Reachability::kProbing;
+  std::string reason_;
+  int failed_round_count_ = 0;
+  TimePoint check_time_;
+  std::optional<TimePoint> first_plan_time_;
+  std::optional<TimePoint> uncontacted_failure_time_;
+  Condition expedited_;
+  TaskScope scope_;
+};
+
+}  // namespace larkspur::routing

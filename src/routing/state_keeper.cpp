@@ -1,0 +1,71 @@
+#include "routing/state_keeper.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "core/async.hpp"
+
+namespace larkspur::routing {
+namespace {
+
+constexpr const char* kValueName = "routing";
+constexpr Duration kLoadTimeout = 5s;
+constexpr Duration kFirstSaveDelay = 2s;
+constexpr Duration kMaxSaveDelay = 10min;
+
+}  // namespace
+
+StateKeeper::StateKeeper(LocalView& view, ContactBook& contacts, Revocations& revocations,
+                         StateStore& store, std::function<void()> on_loaded)
+    : view_(view),
+      contacts_(contacts),
+      revocations_(revocations),
+      store_(store),
+      scope_(view.context.loop) {
+  scope_.spawn(run(std::move(on_loaded)));
+}
+
+Task<> StateKeeper::run(std::function<void()> on_loaded) {
+  EventLoop& loop = view_.context.loop;
+  const auto loaded = co_await run_with_timeout(loop, kLoadTimeout, load_state());
+  if (!loaded && loaded.error().code != ErrorCode::kNotFound) {
+    spdlog::warn("starting without the stored list of nodes: {}", loaded.error().message);
+  }
+  on_loaded();
+  // The list changes fast after a start and slowly later.
+  for (Duration delay = kFirstSaveDelay;; delay = std::min(2 * delay, kMaxSaveDelay)) {
+    co_await sleep_for(loop, view_.context.random.add_jitter(delay));
+    const wire::RoutingSnapshot state = make_state();
+    if (state.records().empty()) continue;
+    const auto saved = co_await store_.save_value(kValueName, state.SerializeAsString());
+    if (!saved) spdlog::warn("cannot store the list of nodes: {}", saved.error().message);
+  }
+}
+
+Task<Result<>> StateKeeper::load_state() {
+  CO_ASSIGN_OR_RETURN(const std::string bytes, co_await store_.load_value(kValueName));
+  CO_ASSIGN_OR_RETURN(const auto state, parse_snapshot(bytes));
+  for (RecordPtr& record : verify_records(view_.context, state.records(), ContactBook::kCapacity)) {
+    contacts_.add_contact(std::move(record));
+  }
+  view_.own.supersede_record(state.own_record());
+  revocations_.extend_list(state.revocations());
+  co_return Result<>();
+}
+
+wire::RoutingSnapshot StateKeeper::make_state() const {
+  auto records =
+      view_.table.get_index().sample_records(view_.context.random, ContactBook::kCapacity);
+  for (const ContactBook::Contact& contact : contacts_.get_contacts()) {
+    if (records.size() < ContactBook::kCapacity && !view_.find_peer(contact.record->id)) {
+      records.push_back(contact.record);
+    }
+  }
+  wire::RoutingSnapshot state = make_snapshot(records);
+  state.set_own_record(view_.get_own_record()->encoded);
+  for (const wire::Signed& revocation : revocations_.get_list()) {
+    *state.add_revocations() = revocation;
+  }
+  return state;
+}
+
+}  // namespace larkspur::routing

@@ -1,0 +1,113 @@
+#include "routing/witness_service.hpp"
+
+#include <limits>
+
+namespace larkspur::routing {
+namespace {
+
+constexpr Duration kDialTimeout = 5s;
+// Leaves most of the transport's dial slots to the node's own checks.
+constexpr size_t kMaxDialCount = 24;
+
+Result<Endpoint> decode_endpoint(const std::optional<IpAddress>& address, uint32_t port) {
+  if (!address || address->is_unspecified() || port == 0 ||
+      port > std::numeric_limits<uint16_t>::max()) {
+    return make_error(ErrorCode::kInvalidArgument, "ip_address is invalid, or port {} is", port);
+  }
+  return Endpoint{*address, static_cast<uint16_t>(port)};
+}
+
+wire::DialOutcome classify_failure(const Error& error) {
+  if (is_busy(error)) {
+    return error.is_answer ? wire::DIAL_OUTCOME_ANSWERED : wire::DIAL_OUTCOME_WITNESS_BUSY;
+  }
+  if (error.code == ErrorCode::kTimeout) return wire::DIAL_OUTCOME_DROPPED;
+  if (error.code == ErrorCode::kConnectionFailed) return wire::DIAL_OUTCOME_REJECTED;
+  return wire::DIAL_OUTCOME_WRONG_PEER;
+}
+
+}  // namespace
+
+Task<wire::DialOutcome> request_dial(const LocalView& view, RecordPtr witness, RecordPtr target,
+                                     Endpoint endpoint, uint64_t nonce) {
+  wire::DialNodeRequest request;
+  request.set_sender_record(view.get_own_record()->encoded);
+  request.set_target_record(target->encoded);
+  request.set_ip_address(endpoint.address.to_bytes());
+  request.set_port(endpoint.port);
+  request.set_nonce(nonce);
+  Transport& transport = view.context.transport;
+  const auto reply = co_await call_rpc(
+      transport, get_destination(*witness), request,
+      {.timeout = kRelayTimeout, .use_fresh_connection = !transport.is_connected(witness->key)});
+  if (reply) co_return reply->body.outcome();
+  co_return is_busy(reply.error()) ? wire::DIAL_OUTCOME_WITNESS_BUSY
+                                   : wire::DIAL_OUTCOME_WITNESS_SILENT;
+}
+
+WitnessService::WitnessService(const LocalView& view, SelfCheck& self_check, RpcServer& server)
+    : view_(view), self_check_(self_check), dial_slots_(view.context.loop, kMaxDialCount) {
+  server.add_method(this, &WitnessService::check_reachability);
+  server.add_method(this, &WitnessService::dial_node);
+}
+
+Task<Result<wire::CheckReachabilityResponse>> WitnessService::check_reachability(
+    const wire::CheckReachabilityRequest& request, IncomingRequest& incoming) {
+  CO_ASSIGN_OR_RETURN(RecordPtr sender,
+                      verify_record_of(view_.context, request.sender_record(), incoming.peer_key));
+  CO_ASSIGN_OR_RETURN(const Endpoint endpoint,
+                      decode_endpoint(incoming.peer_endpoint.address, request.port()));
+  RecordPtr witness;
+  if (!request.witness_record().empty()) {
+    CO_ASSIGN_OR_RETURN(witness, view_.context.records.verify_record(request.witness_record()));
+  }
+  wire::CheckReachabilityResponse response;
+  response.set_observed_address(endpoint.address.to_bytes());
+  if (!request.expected_address().empty() &&
+      request.expected_address() != response.observed_address()) {
+    response.set_outcome(wire::DIAL_OUTCOME_WRONG_ADDRESS);
+  } else if (const auto slot = reserve_dial((witness ? witness->endpoint : endpoint).address)) {
+    Task<wire::DialOutcome> dial =
+        witness ? request_dial(view_, witness, sender, endpoint, request.nonce())
+                : deliver_nonce({endpoint, sender->key}, request.nonce());
+    response.set_outcome(co_await dial);
+  }
+  co_return response;
+}
+
+Task<Result<wire::DialNodeResponse>> WitnessService::dial_node(const wire::DialNodeRequest& request,
+                                                               IncomingRequest& incoming) {
+  CO_ASSIGN_OR_RETURN(const RecordPtr sender,
+                      verify_record_of(view_.context, request.sender_record(), incoming.peer_key));
+  CO_ASSIGN_OR_RETURN(const RecordPtr target,
+                      view_.context.records.verify_record(request.target_record()));
+  CO_ASSIGN_OR_RETURN(const Endpoint endpoint,
+                      decode_endpoint(IpAddress::from_bytes(request.ip_address()), request.port()));
+  if (sender->id == target->id) {
+    co_return make_error(ErrorCode::kPermissionDenied,
+                         "a node cannot name its own address; it must use CheckReachability");
+  }
+  wire::DialNodeResponse response;
+  if (const auto slot = reserve_dial(endpoint.address)) {
+    response.set_outcome(co_await deliver_nonce({endpoint, target->key}, request.nonce()));
+  }
+  co_return response;
+}
+
+Task<wire::DialOutcome> WitnessService::deliver_nonce(Destination destination, uint64_t nonce) {
+  wire::DeliverNonceRequest request;
+  request.set_nonce(nonce);
+  request.set_dialled_address(destination.endpoint.address.to_bytes());
+  const auto reply = co_await call_rpc(view_.context.transport, destination, request,
+                                       {.timeout = kDialTimeout, .use_fresh_connection = true});
+  co_return reply ? wire::DIAL_OUTCOME_ANSWERED : classify_failure(reply.error());
+}
+
+std::optional<Semaphore::Permit> WitnessService::reserve_dial(const IpAddress& address) {
+  // A request to an unreachable node suggests that its firewall has opened. It must check before
+  // it has contacted every possible witness.
+  if (self_check_.get_reachability() == Reachability::kUnreachable) self_check_.expedite_check();
+  return self_check_.is_reserved(address) ? std::nullopt : dial_slots_.try_acquire();
+}
+
+}  // namespace larkspur::routing

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "core/semaphore.hpp"
+#include "routing/self_check.hpp"
+
+namespace larkspur::routing {
+
+// Asks `witness` to dial `target` at `endpoint` on a fresh connection and to deliver `nonce`.
+Task<wire::DialOutcome> request_dial(const LocalView& view, RecordPtr witness, RecordPtr target,
+                                     Endpoint endpoint, uint64_t nonce);
+
+// Dials other nodes for their self-checks and for indirect probes, or delegates that. It works in
+// every state of the node, and only for callers that have a certificate.
+class WitnessService {
+ public:
+  WitnessService(const LocalView& view, SelfCheck& self_check, RpcServer& server);
+
+ private:
+  Task<Result<wire::CheckReachabilityResponse>> check_reachability(
+      const wire::CheckReachabilityRequest& request, IncomingRequest& incoming);
+  Task<Result<wire::DialNodeResponse>> dial_node(const wire::DialNodeRequest& request,
+                                                 IncomingRequest& incoming);
+  Task<wire::DialOutcome> deliver_nonce(Destination destination, uint64_t nonce);
+  // Returns nothing if too many dials are running, or if a dial to `address` would open a NAT
+  // mapping for a witness of this node's own self-check.
+  std::optional<Semaphore::Permit> reserve_dial(const IpAddress& address);
+
+  const LocalView& view_;
+  SelfCheck& self_check_;
+  Semaphore dial_slots_;
+};
+
+}  // namespace larkspur::routing
