@@ -1,0 +1,143 @@
+#include "archive/compare.hpp"
+
+#include "archive/piece_window.hpp"
+#include "core/async.hpp"
+
+namespace larkspur {
+namespace {
+
+namespace fs = std::filesystem;
+
+class TreeComparison {
+ public:
+  TreeComparison(ArchiveReader& reader, const SourceSnapshot& source, ProgressCallback on_progress,
+                 ChunkVisitor visit)
+      : loop_(reader.get_loop()),
+        reader_(reader),
+        source_(source),
+        on_progress_(std::move(on_progress)),
+        visit_(std::move(visit)),
+        window_(loop_) {}
+
+  // Merges the two walks, which have the order of fs::path.
+  Task<Result<FailureList>> compare_root(Entry root) {
+    SourceWalker walker(loop_, source_.get_root(), PageCache::kEvict);
+    TreeCursor cursor(reader_, std::move(root));
+    CO_ASSIGN_OR_RETURN(auto local, co_await walker.read_next());
+    CO_ASSIGN_OR_RETURN(auto stored, co_await cursor.read_next());
+    while ((local || stored) && !error_) {
+      const int order = compare_positions(local, stored);
+      CO_RETURN_IF_ERROR(co_await compare_next(order, local, stored));
+      if (order <= 0) {
+        CO_ASSIGN_OR_RETURN(local, co_await walker.read_next());
+      }
+      if (order >= 0) {
+        CO_ASSIGN_OR_RETURN(stored, co_await cursor.read_next());
+      }
+    }
+    co_return co_await finish();
+  }
+
+ private:
+  struct OpenFile {
+    SourceEntry local;
+    std::string path;
+    bool differs = false;
+  };
+
+  fs::path get_relative_path(const SourceEntry& entry) const {
+    return entry.depth == 0 ? fs::path()
+                            : fs::path(entry.path).lexically_relative(source_.get_root());
+  }
+
+  int compare_positions(const std::optional<SourceEntry>& local,
+                        const std::optional<TreeEntry>& stored) const {
+    if (!local || !stored) return local ? -1 : 1;
+    return get_relative_path(*local).compare(fs::path(stored->path));
+  }
+
+  void add_difference(std::string path, std::string reason) {
+    differences_.add_failure(std::move(path), {ErrorCode::kSourceChanged, std::move(reason)});
+  }
+
+  Task<Result<>> compare_next(int order, const std::optional<SourceEntry>& local,
+                              const std::optional<TreeEntry>& stored) {
+    if (order < 0) {
+      add_difference(get_relative_path(*local), "is not in the upload");
+    } else if (order > 0) {
+      add_difference(stored->path, "is not in the source");
+    } else if (local->metadata.type != stored->entry.metadata.type) {
+      add_difference(stored->path, "has another file type in the upload");
+    } else if (local->metadata.link_target != stored->entry.metadata.link_target) {
+      add_difference(stored->path, "has another link target in the upload");
+    } else if (local->metadata.type == EntryType::kFile) {
+      co_return co_await start_file(*local, *stored);
+    }
+    co_return {};
+  }
+
+  Task<Result<>> start_file(const SourceEntry& local, const TreeEntry& stored) {
+    if (const uint64_t size = stored.entry.get_totals().size; size != local.size) {
+      add_difference(stored.path,
+                     fmt::format("has {} bytes, but {} in the upload", local.size, size));
+      co_return {};
+    }
+    const auto file = std::make_shared<OpenFile>(local, stored.path);
+    LeafCursor pieces(reader_, stored.entry);
+    while (!file->differs && !error_) {
+      CO_ASSIGN_OR_RETURN(const auto piece, co_await pieces.read_next());
+      if (!piece) break;
+      co_await window_.start_task(piece->span.slice, check_piece(file, *piece));
+    }
+    co_return {};
+  }
+
+  Task<> check_piece(std::shared_ptr<OpenFile> file, Leaf piece) {
+    const Result<bool> is_equal = co_await compare_piece(file->local, piece);
+    if (!is_equal) {
+      if (!error_) error_ = is_equal.error();
+    } else if (*is_equal) {
+      on_progress_(piece.span.slice.length);
+    } else if (!std::exchange(file->differs, true)) {
+      add_difference(file->path, fmt::format("differs in the MiB at offset {}", piece.offset));
+    }
+  }
+
+  Task<Result<bool>> compare_piece(const SourceEntry& local, const Leaf& piece) {
+    auto read = [local, piece]() -> Result<Payload> {
+      PayloadBuffer buffer(piece.span.slice.length);
+      RETURN_IF_ERROR(read_source_range(local, piece.offset, buffer.get_span()));
+      return std::move(buffer).to_payload();
+    };
+    CO_ASSIGN_OR_RETURN(Payload plaintext,
+                        co_await run_offloaded(loop_, WorkKind::kBlockingIo, std::move(read)));
+    co_return co_await reader_.compare_piece(piece.span.slice, std::move(plaintext), visit_);
+  }
+
+  Task<Result<FailureList>> finish() {
+    if (!error_) co_await window_.wait_for_all();
+    if (error_) co_return std::unexpected(*error_);
+    CO_RETURN_IF_ERROR(co_await source_.check_unchanged(loop_));
+    co_return std::move(differences_);
+  }
+
+  EventLoop& loop_;
+  ArchiveReader& reader_;
+  const SourceSnapshot& source_;
+  ProgressCallback on_progress_;
+  ChunkVisitor visit_;
+  FailureList differences_;
+  std::optional<Error> error_;
+  PieceWindow window_;
+};
+
+}  // namespace
+
+Task<Result<FailureList>> compare_tree(ArchiveReader& reader, Entry root,
+                                       const SourceSnapshot& source, ProgressCallback on_progress,
+                                       ChunkVisitor visit) {
+  TreeComparison comparison(reader, source, std::move(on_progress), std::move(visit));
+  co_return co_await comparison.compare_root(std::move(root));
+}
+
+}  // namespace larkspur

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "archive/failure_list.hpp"
+#include "archive/reader.hpp"
+#include "archive/source.hpp"
+
+namespace larkspur {
+
+// Rereads the whole source from its device and returns the paths whose presence, type, content or
+// link target differs from the tree `root`. Times and modes are not compared, because on a FAT card
+// they depend on how it is mounted. `visit` gets the chunks that the source reproduces.
+Task<Result<FailureList>> compare_tree(ArchiveReader& reader, Entry root,
+                                       const SourceSnapshot& source, ProgressCallback on_progress,
+                                       ChunkVisitor visit);
+
+}  // namespace larkspur

@@ -1,0 +1,118 @@
+#include "archive/test_support.hpp"
+
+namespace larkspur {
+namespace {
+
+class HostileManifestTest : public ArchiveTest {
+ protected:
+  Slice store_block(const EncryptedBlock& block) {
+    const ChunkAddress address = compute_chunk_address(block.bytes);
+    network.chunks[address] = Payload::copy_from(block.bytes);
+    return {{address, 0}, 0, static_cast<uint32_t>(block.bytes.size()), block.key};
+  }
+
+  Entry make_directory(std::string name, const std::vector<Entry>& children) {
+    return {.metadata = {.name = std::move(name), .type = EntryType::kDirectory, .mode = 0755},
+            .spans = {{.slice = store_block(encrypt_entry_block(secret_key, children)),
+                       .totals = sum_totals(children)}}};
+  }
+
+  static Entry make_file(std::string name) { return {.metadata = {.name = std::move(name)}}; }
+
+  std::string_view restore_root(const Entry& root) {
+    std::filesystem::remove_all(output);
+    const Link link{get_sole_record(store_block(encrypt_entry_block(secret_key, {&root, 1})))};
+    return get_outcome(restore(link));
+  }
+};
+
+TEST_F(HostileManifestTest, AcceptsHonestManifest) {
+  EXPECT_EQ(restore_root(make_directory("root", {make_file("a"), make_file("b")})), "ok");
+}
+
+TEST_F(HostileManifestTest, RefusesPathTraversal) {
+  const std::vector<std::string> names = {"",
+                                          ".",
+                                          "..",
+                                          "../escaped",
+                                          source / "escaped",
+                                          std::string("a\0b", 3),
+                                          std::string(256, 'n')};
+  for (const std::string& name : names) {
+    EXPECT_EQ(restore_root(make_directory("root", {make_file(name)})), "invalid_manifest") << name;
+  }
+  EXPECT_TRUE(std::filesystem::is_empty(source));
+  EXPECT_FALSE(std::filesystem::exists(directory.get_path() / "escaped"));
+}
+
+TEST_F(HostileManifestTest, RefusesDirectoryWithNameOfSymbolicLink) {
+  const Entry link{
+      .metadata = {.name = "a", .type = EntryType::kSymbolicLink, .link_target = source}};
+  EXPECT_EQ(restore_root(make_directory("root", {link, make_directory("a", {make_file("x")})})),
+            "invalid_manifest");
+  EXPECT_TRUE(std::filesystem::is_empty(source));
+}
+
+TEST_F(HostileManifestTest, RefusesExponentialTree) {
+  Entry tree = make_file("a");
+  for (int level = 0; level < 40; ++level) {
+    Entry twin = tree;
+    twin.metadata.name = "b";
+    tree = make_directory("a", {tree, twin});
+  }
+  EXPECT_EQ(restore_root(tree), "invalid_manifest");
+  tree.spans[0].totals.entry_count = 2;
+  EXPECT_EQ(restore_root(tree), "invalid_manifest");
+  EXPECT_LE(network.fetch_count, 3);
+}
+
+TEST_F(HostileManifestTest, RefusesIndexThatContainsItself) {
+  // The block's key is chosen freely, so a span inside the block can refer to the block.
+  const Span cycle{.slice = {.length = 48, .key = secret_key}, .totals = {.size = 1}};
+  EncryptedBlock block = encrypt_index_block(secret_key, {&cycle, 1});
+  Span exact = cycle;
+  exact.slice.length = block.bytes.size();
+  block = encrypt_index_block(secret_key, {&exact, 1});
+  apply_keystream(block.key, block.bytes, block.bytes.data());
+  apply_keystream(secret_key, block.bytes, block.bytes.data());
+  block.key = secret_key;
+  Entry file = make_file("cycle");
+  file.spans = {{.slice = store_block(block), .totals = cycle.totals}};
+  for (const uint32_t height : {8U, 1'000'000U}) {
+    file.height = height;
+    EXPECT_EQ(restore_root(file), "invalid_manifest");
+  }
+}
+
+TEST_F(HostileManifestTest, RefusesExcessiveDepth) {
+  Entry tree = make_file("a");
+  for (size_t level = 0; level <= kMaxTreeDepth; ++level) tree = make_directory("a", {tree});
+  EXPECT_EQ(restore_root(tree), "invalid_manifest");
+}
+
+TEST_F(HostileManifestTest, RefusesFileLargerThanDisk) {
+  Entry file = make_file("huge");
+  file.height = 4;
+  file.spans = {{.totals = {.size = uint64_t{1} << 59}}};
+  EXPECT_EQ(restore_root(file), "disk_full");
+}
+
+TEST_F(HostileManifestTest, RefusesInconsistentPieces) {
+  const Slice piece = store_block({"0123456789", secret_key});
+  Entry file = make_file("clip");
+  file.spans = {{.slice = piece, .totals = {.size = 11}}};
+  EXPECT_EQ(restore_root(file), "invalid_manifest");
+  file.spans[0].slice.length = 11;
+  EXPECT_EQ(restore_root(file), "invalid_manifest");
+  file.spans = {2, {.slice = piece, .totals = {.size = 10}}};
+  EXPECT_EQ(restore_root(file), "invalid_manifest");
+}
+
+TEST_F(HostileManifestTest, RefusesSetUserIdBit) {
+  Entry file = make_file("program");
+  file.metadata.mode = 04755;
+  EXPECT_EQ(restore_root(file), "invalid_manifest");
+}
+
+}  // namespace
+}  // namespace larkspur

@@ -1,0 +1,47 @@
+#include "archive/link.hpp"
+
+#include <ranges>
+
+#include "archive/word_codec.hpp"
+
+namespace larkspur {
+namespace {
+
+constexpr size_t kKeyOffset = ChunkAddress::kSize;
+constexpr size_t kRangeOffset = kKeyOffset + CipherKey::kSize;
+constexpr size_t kVariantOffset = kRangeOffset + sizeof(uint32_t) + sizeof(uint16_t);
+constexpr WordCodec kLinkCodec{"link", "lark", kVariantOffset + 1, ErrorCode::kInvalidLink};
+
+}  // namespace
+
+Result<Link> Link::from_text(std::string_view text) {
+  ASSIGN_OR_RETURN(const std::string bytes, kLinkCodec.decode(text));
+  const Slice record{.chunk = {*ChunkAddress::from_bytes(bytes.substr(0, ChunkAddress::kSize)),
+                               decode_big_endian<uint8_t>(&bytes[kVariantOffset])},
+                     .offset = decode_big_endian<uint32_t>(&bytes[kRangeOffset]),
+                     .length = decode_big_endian<uint16_t>(&bytes[kRangeOffset + sizeof(uint32_t)]),
+                     .key = *CipherKey::from_bytes(bytes.substr(kKeyOffset, CipherKey::kSize))};
+  return Link{record};
+}
+
+std::string Link::to_text() const {
+  return kLinkCodec.encode(record.chunk.address.to_bytes() + record.key.to_bytes() +
+                           encode_big_endian(record.offset) +
+                           encode_big_endian(static_cast<uint16_t>(record.length)) +
+                           encode_big_endian(record.chunk.variant));
+}
+
+Result<LinkPath> LinkPath::from_text(std::string_view text) {
+  const size_t separator = text.find('/');
+  ASSIGN_OR_RETURN(const Link link, Link::from_text(text.substr(0, separator)));
+  return LinkPath{link, separator == text.npos ? "" : std::string(text.substr(separator + 1))};
+}
+
+std::vector<std::string> split_path(std::string_view path) {
+  std::vector<std::string> names;
+  for (const auto name : std::views::split(path, '/')) names.emplace_back(name.begin(), name.end());
+  std::erase_if(names, [](const std::string& name) { return name.empty() || name == "."; });
+  return names;
+}
+
+}  // namespace larkspur

@@ -1,0 +1,241 @@
+#include "archive/manifest.hpp"
+
+#include <linux/limits.h>
+
+#include <array>
+
+#include "wire/manifest.pb.h"
+
+namespace larkspur {
+namespace {
+
+using WireSpans = google::protobuf::RepeatedPtrField<wire::ManifestSpan>;
+
+constexpr uint8_t kFormatVersion = 1;
+// The version, and the size of the whole record in two bytes.
+constexpr size_t kRecordHeaderSize = 3;
+constexpr size_t kMaxBlockEntryCount = 8192;
+constexpr uint32_t kMaxHeight = 8;
+constexpr uint64_t kMaxSize = uint64_t{1} << 60;
+constexpr uint32_t kNanosecondsPerSecond = 1'000'000'000;
+
+CipherKey derive_record_key(const CipherKey& block_key, size_t entry_index) {
+  return derive_key(block_key, encode_big_endian(static_cast<uint32_t>(entry_index)));
+}
+
+void encode_spans(std::span<const Span> spans, WireSpans& messages) {
+  for (const Span& span : spans) {
+    wire::ManifestSpan& message = *messages.Add();
+    if (span.slice.chunk != kEnclosingChunk) {
+      message.set_address(span.slice.chunk.address.to_bytes());
+      message.set_variant(span.slice.chunk.variant);
+    }
+    message.set_offset(span.slice.offset);
+    message.set_length(span.slice.length);
+    message.set_key(span.slice.key.to_bytes());
+    message.set_size(span.totals.size);
+    message.set_entry_count(span.totals.entry_count);
+    message.set_first_name(span.first_name);
+  }
+}
+
+std::string encode_record(const Entry& entry) {
+  const Metadata& metadata = entry.metadata;
+  wire::ManifestEntry message;
+  message.set_name(metadata.name);
+  message.set_type(std::to_underlying(metadata.type));
+  message.set_mode(metadata.mode);
+  if (metadata.modification_time) {
+    message.set_modification_time_s(metadata.modification_time->seconds);
+    message.set_modification_time_ns(metadata.modification_time->nanoseconds);
+  }
+  message.set_link_target(metadata.link_target);
+  message.set_height(entry.height);
+  encode_spans(entry.spans, *message.mutable_spans());
+  const std::string body = message.SerializeAsString();
+  return encode_big_endian(kFormatVersion) +
+         encode_big_endian(static_cast<uint16_t>(kRecordHeaderSize + body.size())) + body;
+}
+
+// Every span must have content, or the totals would not bound the work of reading a tree.
+Result<> add_checked_totals(Totals& sum, const Totals& totals, EntryType type) {
+  const bool has_content = type == EntryType::kDirectory
+                               ? totals.entry_count > 0
+                               : totals.size > 0 && totals.entry_count == 0;
+  if (!has_content) return make_manifest_error("a span has no content of its entry's type");
+  if (totals.size > kMaxSize - sum.size || totals.entry_count > kMaxEntryCount - sum.entry_count) {
+    return make_manifest_error("the tree exceeds the limit of {} entries or {} bytes",
+                               kMaxEntryCount, kMaxSize);
+  }
+  sum += totals;
+  return {};
+}
+
+Result<std::vector<Span>> decode_spans(const WireSpans& messages, const ChunkReference& enclosing,
+                                       EntryType type) {
+  std::vector<Span> spans;
+  Totals sum;
+  for (const wire::ManifestSpan& message : messages) {
+    const auto address = ChunkAddress::from_bytes(message.address());
+    const auto key = CipherKey::from_bytes(message.key());
+    if (!key || !(address || message.address().empty()) || message.variant() >= kVariantCount) {
+      return make_manifest_error("a span has a malformed address, variant or key");
+    }
+    const Totals totals{message.size(), message.entry_count()};
+    RETURN_IF_ERROR(add_checked_totals(sum, totals, type));
+    const ChunkReference chunk =
+        address ? ChunkReference{*address, static_cast<uint8_t>(message.variant())} : enclosing;
+    spans.push_back(
+        {{chunk, message.offset(), message.length(), *key}, totals, message.first_name()});
+  }
+  return spans;
+}
+
+Result<Metadata> decode_metadata(const wire::ManifestEntry& message) {
+  if (message.type() > std::to_underlying(EntryType::kSymbolicLink) || message.mode() > 0777 ||
+      message.modification_time_ns() >= kNanosecondsPerSecond) {
+    return make_manifest_error("an entry has a malformed type, mode or modification time");
+  }
+  if (!is_valid_name(message.name())) {
+    return make_manifest_error("the bytes {} are not a file name",
+                               encode_hex(message.name().substr(0, NAME_MAX)));
+  }
+  Metadata metadata{.name = message.name(),
+                    .type = static_cast<EntryType>(message.type()),
+                    .mode = message.mode(),
+                    .link_target = message.link_target()};
+  if (message.has_modification_time_s()) {
+    metadata.modification_time = {message.modification_time_s(), message.modification_time_ns()};
+  }
+  const bool is_link = metadata.type == EntryType::kSymbolicLink;
+  if (is_link == metadata.link_target.empty() || metadata.link_target.contains('\0') ||
+      (is_link && message.spans_size() > 0)) {
+    return make_manifest_error("an entry has a malformed symbolic link target");
+  }
+  return metadata;
+}
+
+// Returns the size of the record at the start of `bytes`.
+Result<uint32_t> decrypt_record_header(const CipherKey& key, std::string_view bytes) {
+  if (bytes.size() < kRecordHeaderSize) return make_manifest_error("a record is truncated");
+  std::array<char, kRecordHeaderSize> header{};
+  apply_keystream(key, bytes.substr(0, header.size()), header.data());
+  const auto version = decode_big_endian<uint8_t>(header.data());
+  if (version != kFormatVersion) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "the manifest has version {}, but this program reads version {}", version,
+                      kFormatVersion);
+  }
+  const auto size = decode_big_endian<uint16_t>(&header[1]);
+  if (size >= kRecordHeaderSize && size <= bytes.size()) return size;
+  return make_manifest_error("a record of {} bytes declares {} bytes", bytes.size(), size);
+}
+
+template <typename Message>
+Result<Message> parse_plaintext(std::string_view bytes) {
+  Message message;
+  if (message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return message;
+  return make_manifest_error("malformed {}", message.GetTypeName());
+}
+
+}  // namespace
+
+bool is_valid_name(std::string_view name) {
+  return !name.empty() && name.size() <= NAME_MAX && name != "." && name != ".." &&
+         !name.contains('/') && !name.contains('\0');
+}
+
+Totals Entry::get_totals() const { return sum_totals(spans); }
+
+Totals sum_totals(std::span<const Span> spans) {
+  Totals sum;
+  for (const Span& span : spans) sum += span.totals;
+  return sum;
+}
+
+Totals sum_totals(std::span<const Entry> entries) {
+  Totals sum{.entry_count = entries.size()};
+  for (const Entry& entry : entries) sum += entry.get_totals();
+  return sum;
+}
+
+EncryptedBlock encrypt_index_block(const CipherKey& secret_key, std::span<const Span> spans) {
+  wire::ManifestIndex message;
+  encode_spans(spans, *message.mutable_spans());
+  EncryptedBlock block{.bytes = message.SerializeAsString()};
+  block.key = derive_content_key(derive_key(secret_key, "index block"), block.bytes);
+  apply_keystream(block.key, block.bytes, block.bytes.data());
+  return block;
+}
+
+EncryptedBlock encrypt_entry_block(const CipherKey& secret_key, std::span<const Entry> entries) {
+  EncryptedBlock block;
+  std::vector<size_t> record_sizes;
+  for (const Entry& entry : entries) {
+    const std::string record = encode_record(entry);
+    record_sizes.push_back(record.size());
+    block.bytes += record;
+  }
+  block.key = derive_content_key(derive_key(secret_key, "entry block"), block.bytes);
+  char* record = block.bytes.data();
+  for (size_t index = 0; index < entries.size(); record += record_sizes[index++]) {
+    apply_keystream(derive_record_key(block.key, index), {record, record_sizes[index]}, record);
+  }
+  return block;
+}
+
+Slice get_sole_record(const Slice& block) {
+  return {block.chunk, block.offset, block.length, derive_record_key(block.key, 0)};
+}
+
+Result<std::string_view> get_slice_bytes(const Slice& slice, std::string_view chunk) {
+  if (uint64_t{slice.offset} + slice.length <= chunk.size()) {
+    return chunk.substr(slice.offset, slice.length);
+  }
+  return make_manifest_error("a slice of {} bytes at offset {} exceeds its chunk of {} bytes",
+                             slice.length, slice.offset, chunk.size());
+}
+
+Result<std::vector<Span>> decrypt_index_block(const Slice& block, std::string_view chunk,
+                                              EntryType type) {
+  ASSIGN_OR_RETURN(const std::string_view bytes, get_slice_bytes(block, chunk));
+  ASSIGN_OR_RETURN(const auto message, parse_plaintext<wire::ManifestIndex>(
+                                           apply_keystream(block.key, bytes).get_bytes()));
+  return decode_spans(message.spans(), block.chunk, type);
+}
+
+Result<std::vector<Entry>> decrypt_entry_block(const Slice& block, std::string_view chunk) {
+  ASSIGN_OR_RETURN(const std::string_view bytes, get_slice_bytes(block, chunk));
+  std::vector<Entry> entries;
+  Totals sum;
+  for (uint32_t offset = 0; offset < bytes.size(); offset += entries.back().record.length) {
+    if (offset > kMaxEntryBlockSize || entries.size() == kMaxBlockEntryCount) {
+      return make_manifest_error("an entry block exceeds {} bytes or {} entries",
+                                 kMaxEntryBlockSize, kMaxBlockEntryCount);
+    }
+    const CipherKey key = derive_record_key(block.key, entries.size());
+    ASSIGN_OR_RETURN(const uint32_t size, decrypt_record_header(key, bytes.substr(offset)));
+    ASSIGN_OR_RETURN(entries.emplace_back(),
+                     decrypt_entry({block.chunk, block.offset + offset, size, key}, chunk));
+    RETURN_IF_ERROR(
+        add_checked_totals(sum, sum_totals({&entries.back(), 1}), EntryType::kDirectory));
+  }
+  return entries;
+}
+
+Result<Entry> decrypt_entry(const Slice& record, std::string_view chunk) {
+  ASSIGN_OR_RETURN(const std::string_view bytes, get_slice_bytes(record, chunk));
+  ASSIGN_OR_RETURN(const uint32_t size, decrypt_record_header(record.key, bytes));
+  const Payload plaintext = apply_keystream(record.key, bytes.substr(0, size));
+  ASSIGN_OR_RETURN(const auto message, parse_plaintext<wire::ManifestEntry>(
+                                           plaintext.get_bytes().substr(kRecordHeaderSize)));
+  if (message.height() > kMaxHeight) {
+    return make_manifest_error("index height {} exceeds {}", message.height(), kMaxHeight);
+  }
+  Entry entry{.height = message.height(), .record = record};
+  ASSIGN_OR_RETURN(entry.metadata, decode_metadata(message));
+  ASSIGN_OR_RETURN(entry.spans, decode_spans(message.spans(), record.chunk, entry.metadata.type));
+  return entry;
+}
+
+}  // namespace larkspur

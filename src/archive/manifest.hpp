@@ -1,0 +1,120 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "archive/cipher.hpp"
+
+// The records of a manifest and their encoding. See docs/formats.md.
+namespace larkspur {
+
+// A file is cut into pieces of this size; only its last piece is shorter.
+inline constexpr uint64_t kPieceSize = kMaxChunkSize;
+// An entry block ends with the first record that reaches this size.
+inline constexpr size_t kMaxEntryBlockSize = 256 * kKiB;
+inline constexpr size_t kMaxTreeDepth = 256;
+inline constexpr uint64_t kMaxEntryCount = 100'000'000;
+
+struct ChunkReference {
+  ChunkAddress address;
+  uint8_t variant = 0;
+  auto operator<=>(const ChunkReference&) const = default;
+};
+
+// In a record that is being written: the chunk that will hold the record, whose address depends on
+// the record.
+inline constexpr ChunkReference kEnclosingChunk{};
+
+// A byte range of a chunk that is encrypted under its own key.
+struct Slice {
+  ChunkReference chunk;
+  uint32_t offset = 0;
+  uint32_t length = 0;
+  CipherKey key;
+  bool operator==(const Slice&) const = default;
+};
+
+// The file bytes and the directory entries, at any depth, below a span or an entry.
+struct Totals {
+  uint64_t size = 0;
+  uint64_t entry_count = 0;
+
+  Totals& operator+=(const Totals& other) {
+    size += other.size;
+    entry_count += other.entry_count;
+    return *this;
+  }
+  bool operator==(const Totals&) const = default;
+};
+
+// A consecutive part of a file or directory. At height 0 its slice is a piece of the file or an
+// entry block of the directory; above, it is an index block of further spans.
+struct Span {
+  Slice slice;
+  Totals totals;
+  std::string first_name;  // In a directory.
+};
+
+enum class EntryType : uint8_t { kFile, kDirectory, kSymbolicLink };
+
+struct FileTime {
+  int64_t seconds = 0;
+  uint32_t nanoseconds = 0;
+  bool operator==(const FileTime&) const = default;
+};
+
+// Returns whether `name` can be one component of a path.
+bool is_valid_name(std::string_view name);
+
+struct Metadata {
+  std::string name;
+  EntryType type = EntryType::kFile;
+  uint32_t mode = 0;                          // The nine permission bits.
+  std::optional<FileTime> modification_time;  // Absent for a stream.
+  std::string link_target;
+};
+
+struct Entry {
+  Metadata metadata;
+  uint32_t height = 0;
+  std::vector<Span> spans;
+  Slice record;  // Where the entry itself is stored.
+
+  // Excludes the entry itself.
+  Totals get_totals() const;
+};
+
+Totals sum_totals(std::span<const Span> spans);
+// Includes the entries themselves.
+Totals sum_totals(std::span<const Entry> entries);
+
+struct EncryptedBlock {
+  std::string bytes;
+  CipherKey key;
+};
+
+EncryptedBlock encrypt_index_block(const CipherKey& secret_key, std::span<const Span> spans);
+// Encrypts each entry under its own key, so that a link to one reveals no other.
+EncryptedBlock encrypt_entry_block(const CipherKey& secret_key, std::span<const Entry> entries);
+// Returns the slice of the record of the only entry in `block`.
+Slice get_sole_record(const Slice& block);
+
+// Returns the encrypted bytes of `slice`, given its whole `chunk` in variant 0.
+Result<std::string_view> get_slice_bytes(const Slice& slice, std::string_view chunk);
+
+// Each takes the whole `chunk` in variant 0, and returns kInvalidManifest for malformed content.
+Result<std::vector<Span>> decrypt_index_block(const Slice& block, std::string_view chunk,
+                                              EntryType type);
+Result<std::vector<Entry>> decrypt_entry_block(const Slice& block, std::string_view chunk);
+Result<Entry> decrypt_entry(const Slice& record, std::string_view chunk);
+
+template <typename... Arguments>
+std::unexpected<Error> make_manifest_error(fmt::format_string<Arguments...> format,
+                                           Arguments&&... arguments) {
+  return make_error(ErrorCode::kInvalidManifest, "invalid manifest: {}",
+                    fmt::format(format, std::forward<Arguments>(arguments)...));
+}
+
+}  // namespace larkspur

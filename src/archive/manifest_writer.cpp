@@ -1,0 +1,146 @@
+#include "archive/manifest_writer.hpp"
+
+namespace larkspur {
+namespace {
+
+// Changing a limit changes the addresses of manifest chunks, which a retry would pay for again.
+constexpr size_t kMaxInlineSpanCount = 16;
+constexpr size_t kIndexSpanCount = 1024;
+constexpr size_t kPackSize = 512 * kKiB;
+
+// Upper bounds of the encoded sizes, without names.
+constexpr size_t kSpanOverhead = 104;
+constexpr size_t kEntryOverhead = 40;
+constexpr size_t kMaxNameSize = 255;
+static_assert(kPackSize + kIndexSpanCount * (kSpanOverhead + kMaxNameSize) <= kMaxChunkSize);
+// A record, with a link target of at most 4 KiB, is below 64 KiB.
+static_assert(kPackSize + kMaxEntryBlockSize + 64 * kKiB <= kMaxChunkSize);
+
+}  // namespace
+
+Task<Result<>> ManifestWriter::add_entry(Metadata metadata, size_t depth) {
+  CO_RETURN_IF_ERROR(co_await close_entries_from(depth));
+  open_entries_.push_back({.metadata = std::move(metadata)});
+  co_return {};
+}
+
+Task<Result<>> ManifestWriter::add_piece(PendingChunk chunk, size_t piece_index, uint32_t offset,
+                                         uint32_t length) {
+  const Span span{.slice = {.offset = offset, .length = length}, .totals = {.size = length}};
+  return add_span(0, {span, std::move(chunk), piece_index});
+}
+
+Task<Result<Link>> ManifestWriter::finish() {
+  CO_RETURN_IF_ERROR(co_await close_entries_from(1));
+  CO_ASSIGN_OR_RETURN(PendingEntry root, co_await close_entry());
+  CO_ASSIGN_OR_RETURN(PendingSpan block, co_await write_entry_block({std::move(root)}));
+  co_await close_pack();
+  CO_ASSIGN_OR_RETURN(const auto spans, co_await resolve_spans({std::move(block)}));
+  co_return Link{get_sole_record(spans.front().slice)};
+}
+
+Task<Result<>> ManifestWriter::close_entries_from(size_t depth) {
+  while (open_entries_.size() > depth) {
+    CO_ASSIGN_OR_RETURN(PendingEntry entry, co_await close_entry());
+    OpenEntry& parent = open_entries_.back();
+    parent.children_size +=
+        kEntryOverhead + entry.metadata.name.size() + entry.metadata.link_target.size();
+    for (const PendingSpan& pending : entry.spans) {
+      parent.children_size += kSpanOverhead + pending.span.first_name.size();
+    }
+    parent.children.push_back(std::move(entry));
+    if (parent.children_size >= kMaxEntryBlockSize) {
+      CO_RETURN_IF_ERROR(co_await flush_children());
+      co_await close_pack();
+    }
+  }
+  co_return {};
+}
+
+Task<Result<ManifestWriter::PendingEntry>> ManifestWriter::close_entry() {
+  CO_RETURN_IF_ERROR(co_await flush_children());
+  OpenEntry& entry = open_entries_.back();
+  uint32_t height = 0;
+  while (height + 1 < entry.levels.size() || entry.levels[height].size() > kMaxInlineSpanCount) {
+    CO_RETURN_IF_ERROR(co_await flush_level(height++));
+  }
+  PendingEntry closed{std::move(entry.metadata), height, std::move(entry.levels[height])};
+  open_entries_.pop_back();
+  co_return closed;
+}
+
+Task<Result<>> ManifestWriter::add_span(size_t height, PendingSpan span) {
+  auto& levels = open_entries_.back().levels;
+  if (height == levels.size()) levels.emplace_back();
+  levels[height].push_back(std::move(span));
+  if (levels[height].size() < kIndexSpanCount) co_return {};
+  CO_RETURN_IF_ERROR(co_await flush_level(height));
+  // A full block ends its chunk, so a random read fetches little besides the block that it needs.
+  co_await close_pack();
+  co_return {};
+}
+
+Task<Result<>> ManifestWriter::flush_level(size_t height) {
+  auto pending_spans = std::exchange(open_entries_.back().levels[height], {});
+  if (pending_spans.empty()) co_return {};
+  if (pack_.size() >= kPackSize) co_await close_pack();
+  CO_ASSIGN_OR_RETURN(const auto spans, co_await resolve_spans(std::move(pending_spans)));
+  co_return co_await add_span(
+      height + 1, append_block(encrypt_index_block(secret_key_, spans), sum_totals(spans),
+                               spans.front().first_name));
+}
+
+Task<Result<>> ManifestWriter::flush_children() {
+  OpenEntry& directory = open_entries_.back();
+  if (directory.children.empty()) co_return {};
+  directory.children_size = 0;
+  CO_ASSIGN_OR_RETURN(PendingSpan span,
+                      co_await write_entry_block(std::exchange(directory.children, {})));
+  co_return co_await add_span(0, std::move(span));
+}
+
+Task<Result<ManifestWriter::PendingSpan>> ManifestWriter::write_entry_block(
+    std::vector<PendingEntry> pending_entries) {
+  if (pack_.size() >= kPackSize) co_await close_pack();
+  std::vector<Entry> entries;
+  for (PendingEntry& pending : pending_entries) {
+    CO_ASSIGN_OR_RETURN(auto spans, co_await resolve_spans(std::move(pending.spans)));
+    entries.push_back({std::move(pending.metadata), pending.height, std::move(spans), {}});
+  }
+  co_return append_block(encrypt_entry_block(secret_key_, entries), sum_totals(entries),
+                         entries.front().metadata.name);
+}
+
+Task<Result<std::vector<Span>>> ManifestWriter::resolve_spans(
+    std::vector<PendingSpan> pending_spans) {
+  std::vector<Span> spans;
+  for (PendingSpan& pending : pending_spans) {
+    Slice& slice = pending.span.slice;
+    if (pending.chunk == pack_chunk_) {
+      slice.chunk = kEnclosingChunk;
+    } else {
+      CO_ASSIGN_OR_RETURN(const auto stored, co_await pending.chunk.wait_for_result());
+      slice.chunk = stored->reference;
+      if (pending.piece_index) slice.key = stored->piece_keys[*pending.piece_index];
+    }
+    spans.push_back(std::move(pending.span));
+  }
+  co_return spans;
+}
+
+ManifestWriter::PendingSpan ManifestWriter::append_block(const EncryptedBlock& block, Totals totals,
+                                                         std::string first_name) {
+  const Slice slice{.offset = static_cast<uint32_t>(pack_.size()),
+                    .length = static_cast<uint32_t>(block.bytes.size()),
+                    .key = block.key};
+  pack_ += block.bytes;
+  return {{slice, totals, std::move(first_name)}, pack_chunk_, std::nullopt};
+}
+
+Task<> ManifestWriter::close_pack() {
+  if (pack_.empty()) co_return;
+  co_await chunks_.start_manifest_chunk(Payload::copy_from(std::exchange(pack_, {})),
+                                        std::exchange(pack_chunk_, PendingChunk(loop_)));
+}
+
+}  // namespace larkspur

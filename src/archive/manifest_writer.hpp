@@ -1,0 +1,63 @@
+#pragma once
+
+#include <vector>
+
+#include "archive/chunk_writer.hpp"
+#include "archive/link.hpp"
+
+namespace larkspur {
+
+// Builds the manifest of a tree from its entries in walk order, bottom-up, with memory that grows
+// only with the tree's depth. Small blocks share a chunk. Calls must not overlap.
+class ManifestWriter {
+ public:
+  ManifestWriter(EventLoop& loop, ChunkWriter& chunks, const CipherKey& secret_key)
+      : loop_(loop), chunks_(chunks), secret_key_(secret_key), pack_chunk_(loop) {}
+
+  // The first entry is the root, at depth 0.
+  Task<Result<>> add_entry(Metadata metadata, size_t depth);
+  // Appends a piece to the most recent entry, which is a file.
+  Task<Result<>> add_piece(PendingChunk chunk, size_t piece_index, uint32_t offset,
+                           uint32_t length);
+  // Stores the root, after every other chunk is saved.
+  Task<Result<Link>> finish();
+
+ private:
+  // A span whose chunk's address, and for a piece its key, are known once that chunk is saved.
+  struct PendingSpan {
+    Span span;
+    PendingChunk chunk;
+    std::optional<size_t> piece_index;
+  };
+  struct PendingEntry {
+    Metadata metadata;
+    uint32_t height = 0;
+    std::vector<PendingSpan> spans;
+  };
+  struct OpenEntry {
+    Metadata metadata;
+    // The spans of each height, and the children, that are in no block yet.
+    std::vector<std::vector<PendingSpan>> levels{1};
+    std::vector<PendingEntry> children;
+    size_t children_size = 0;
+  };
+
+  Task<Result<>> close_entries_from(size_t depth);
+  Task<Result<PendingEntry>> close_entry();
+  Task<Result<>> add_span(size_t height, PendingSpan span);
+  Task<Result<>> flush_level(size_t height);
+  Task<Result<>> flush_children();
+  Task<Result<PendingSpan>> write_entry_block(std::vector<PendingEntry> pending_entries);
+  Task<Result<std::vector<Span>>> resolve_spans(std::vector<PendingSpan> pending_spans);
+  PendingSpan append_block(const EncryptedBlock& block, Totals totals, std::string first_name);
+  Task<> close_pack();
+
+  EventLoop& loop_;
+  ChunkWriter& chunks_;
+  CipherKey secret_key_;
+  std::vector<OpenEntry> open_entries_;  // From the root to the most recent entry.
+  std::string pack_;
+  PendingChunk pack_chunk_;
+};
+
+}  // namespace larkspur

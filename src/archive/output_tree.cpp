@@ -1,0 +1,258 @@
+#include "archive/output_tree.hpp"
+
+#include <fcntl.h>
+#include <linux/limits.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <unistd.h>
+
+#include <array>
+#include <cerrno>
+
+#include "core/hash.hpp"
+#include "core/units.hpp"
+
+namespace larkspur {
+namespace {
+
+namespace fs = std::filesystem;
+
+// FAT stores modification times in steps of this size.
+constexpr int64_t kTimeResolutionSeconds = 2;
+
+std::unexpected<Error> make_exists_error(const fs::path& path) {
+  return make_error(ErrorCode::kAlreadyExists, "'{}' already exists, and is never overwritten",
+                    path.string());
+}
+
+// Converts the return value of a system call.
+Result<> check_call(int status, std::string_view verb, const fs::path& path) {
+  if (status >= 0) return {};
+  const int error_number = errno;
+  if (error_number == EEXIST) return make_exists_error(path);
+  return make_system_error(error_number, fmt::format("cannot {} '{}'", verb, path.string()));
+}
+
+Result<File> open_child(const File& directory, const std::string& name, int flags) {
+  fs::path path = name == "." ? directory.get_path() : directory.get_path() / name;
+  const int descriptor =
+      openat(directory.get_descriptor(), name.c_str(), flags | O_NOFOLLOW | O_CLOEXEC, 0600);
+  RETURN_IF_ERROR(check_call(descriptor, "open", path));
+  return File(descriptor, std::move(path));
+}
+
+std::array<timespec, 2> get_times(const Metadata& metadata) {
+  constexpr timespec kUnchanged{0, UTIME_OMIT};
+  const auto& time = metadata.modification_time;
+  return {kUnchanged, time ? timespec{time->seconds, time->nanoseconds} : kUnchanged};
+}
+
+Result<> set_metadata(const File& file, const Metadata& metadata) {
+  // FAT and exFAT have no permission bits, and answer EPERM.
+  if (fchmod(file.get_descriptor(), metadata.mode) != 0 && errno != EPERM) {
+    return check_call(-1, "set the mode of", file.get_path());
+  }
+  return check_call(futimens(file.get_descriptor(), get_times(metadata).data()), "set the time of",
+                    file.get_path());
+}
+
+Result<> check_free_space(const fs::path& directory, const Totals& totals) {
+  struct statvfs status{};
+  RETURN_IF_ERROR(check_call(statvfs(directory.c_str(), &status), "write into", directory));
+  // A file system without a fixed number of blocks or inodes reports a total of zero.
+  const uint64_t free_size = status.f_bavail * status.f_frsize;
+  if (status.f_blocks > 0 && totals.size > free_size) {
+    return make_error(ErrorCode::kDiskFull, "the disk of '{}' has {} free, but {} are needed",
+                      directory.string(), format_size(free_size), format_size(totals.size));
+  }
+  if (status.f_files > 0 && totals.entry_count > status.f_favail) {
+    return make_error(ErrorCode::kDiskFull,
+                      "the disk of '{}' has {} free inodes, but {} are needed", directory.string(),
+                      status.f_favail, totals.entry_count);
+  }
+  return {};
+}
+
+std::string compute_short_hash(std::string_view first, std::string_view second) {
+  return compute_sha256({first, second}).to_hex().substr(0, 32);
+}
+
+bool is_present(const fs::path& path) {
+  std::error_code ignored;
+  return fs::exists(fs::symlink_status(path, ignored));
+}
+
+bool is_empty_directory(const fs::path& path) {
+  std::error_code ignored;
+  return fs::is_directory(path, ignored) && fs::is_empty(path, ignored);
+}
+
+fs::path get_parent(const fs::path& path) {
+  const fs::path parent = (path.has_filename() ? path : path.parent_path()).parent_path();
+  return parent.empty() ? "." : parent;
+}
+
+}  // namespace
+
+Result<std::shared_ptr<const OutputTree>> OutputTree::open(const fs::path& output_path,
+                                                           const Entry& root) {
+  const bool is_tree = root.metadata.type == EntryType::kDirectory;
+  const bool exists = is_present(output_path);
+  if (output_path.empty() || (!is_tree && !exists && !output_path.has_filename())) {
+    return make_error(ErrorCode::kInvalidArgument, "output path '{}' has no file name",
+                      output_path.string());
+  }
+  const fs::path base_path = is_tree ? output_path : get_parent(output_path);
+  const std::string root_name = is_tree ? "" : output_path.filename().string();
+  // The manifest cannot contain this name, because the name depends on the manifest's hash.
+  const std::string staging_name =
+      ".larkspur-partial-" + compute_short_hash(Link{root.record}.to_text(), root_name);
+  const fs::path staging_path = base_path / staging_name;
+  const bool is_resumed = is_present(staging_path);
+  if (exists && !(is_tree && (is_resumed || is_empty_directory(output_path)))) {
+    return make_exists_error(output_path);
+  }
+  RETURN_IF_ERROR(ensure_directory(get_parent(output_path), 0777));
+  if (!is_resumed) {
+    RETURN_IF_ERROR(
+        check_free_space(exists ? output_path : get_parent(output_path), root.get_totals()));
+  }
+  if (is_tree) {
+    RETURN_IF_ERROR(ensure_directory(base_path));
+    RETURN_IF_ERROR(ensure_directory(staging_path));
+  }
+  ASSIGN_OR_RETURN(File base, File::open(base_path, O_RDONLY | O_DIRECTORY));
+  ASSIGN_OR_RETURN(File lock,
+                   open_child(base, staging_name, O_RDONLY | (is_tree ? O_DIRECTORY : O_CREAT)));
+  RETURN_IF_ERROR(lock.lock());
+  return std::make_shared<OutputTree>(std::move(base), root_name, std::move(lock), staging_name,
+                                      is_resumed);
+}
+
+OutputTree::OutputTree(File base, std::string root_name, File lock, std::string staging_name,
+                       bool is_resumed)
+    : base_(std::move(base)),
+      root_name_(std::move(root_name)),
+      lock_(std::move(lock)),
+      staging_name_(std::move(staging_name)),
+      is_resumed_(is_resumed) {}
+
+Result<OutputTree::Location> OutputTree::locate_path(const std::string& path) const {
+  ASSIGN_OR_RETURN(File directory, open_child(base_, ".", O_PATH | O_DIRECTORY));
+  if (path.empty()) return Location{std::move(directory), is_tree() ? "." : root_name_};
+  const fs::path relative_path(path);
+  for (const fs::path& name : relative_path.parent_path()) {
+    ASSIGN_OR_RETURN(directory, open_child(directory, name, O_PATH | O_DIRECTORY));
+  }
+  return Location{std::move(directory), relative_path.filename()};
+}
+
+std::string OutputTree::get_partial_name(const std::string& path) const {
+  return is_tree() ? staging_name_ + "/" + compute_short_hash(path, "") : staging_name_;
+}
+
+Result<File> OutputTree::open_partial(const std::string& path) const {
+  const std::string name = get_partial_name(path);
+  // An earlier run may have made the file read-only just before it was interrupted.
+  if (is_resumed_) fchmodat(base_.get_descriptor(), name.c_str(), 0600, AT_SYMLINK_NOFOLLOW);
+  return open_child(base_, name, O_RDWR | O_CREAT);
+}
+
+Result<bool> OutputTree::is_file_complete(const std::string& path, const Entry& file) const {
+  ASSIGN_OR_RETURN(const Location location, locate_path(path));
+  struct stat status{};
+  if (fstatat(location.directory.get_descriptor(), location.name.c_str(), &status,
+              AT_SYMLINK_NOFOLLOW) != 0) {
+    return false;
+  }
+  const auto& time = file.metadata.modification_time;
+  const bool has_same_time = time && time->seconds >= status.st_mtim.tv_sec &&
+                             time->seconds < status.st_mtim.tv_sec + kTimeResolutionSeconds;
+  if (S_ISREG(status.st_mode) && std::cmp_equal(status.st_size, file.get_totals().size) &&
+      has_same_time) {
+    return true;
+  }
+  return make_exists_error(location.get_path());
+}
+
+Result<Payload> OutputTree::read_partial(const std::string& path, uint64_t offset,
+                                         size_t length) const {
+  ASSIGN_OR_RETURN(const File file, open_partial(path));
+  PayloadBuffer buffer(length);
+  ASSIGN_OR_RETURN(const size_t count, file.read_at(offset, buffer.get_span()));
+  return count == length ? std::move(buffer).to_payload() : Payload();
+}
+
+Result<> OutputTree::write_partial(const std::string& path, uint64_t offset,
+                                   const Payload& bytes) const {
+  ASSIGN_OR_RETURN(const File file, open_partial(path));
+  RETURN_IF_ERROR(file.write_at(offset, bytes.get_bytes()));
+  if (bytes.get_size() < kPieceSize) return {};
+  // Starting the writeback now overlaps it with the download, and keeps the final sync short.
+  return check_call(sync_file_range(file.get_descriptor(), static_cast<off_t>(offset), kPieceSize,
+                                    SYNC_FILE_RANGE_WRITE),
+                    "write", file.get_path());
+}
+
+Result<> OutputTree::finish_partial(const std::string& path, const Metadata& metadata,
+                                    uint64_t size) const {
+  ASSIGN_OR_RETURN(const File file, open_partial(path));
+  if (is_resumed_) {
+    RETURN_IF_ERROR(check_call(ftruncate(file.get_descriptor(), static_cast<off_t>(size)),
+                               "truncate", file.get_path()));
+  }
+  return set_metadata(file, metadata);
+}
+
+Result<> OutputTree::publish_partial(const std::string& path) const {
+  ASSIGN_OR_RETURN(const Location location, locate_path(path));
+  return check_call(
+      renameat2(base_.get_descriptor(), get_partial_name(path).c_str(),
+                location.directory.get_descriptor(), location.name.c_str(), RENAME_NOREPLACE),
+      "create", location.get_path());
+}
+
+Result<> OutputTree::create_directory(const std::string& path) const {
+  ASSIGN_OR_RETURN(const Location location, locate_path(path));
+  const int status = mkdirat(location.directory.get_descriptor(), location.name.c_str(), 0700);
+  if (status != 0 && errno == EEXIST && (is_resumed_ || path.empty())) return {};
+  return check_call(status, "create directory", location.get_path());
+}
+
+Result<> OutputTree::create_symbolic_link(const std::string& path, const Metadata& metadata) const {
+  ASSIGN_OR_RETURN(const Location location, locate_path(path));
+  const int directory = location.directory.get_descriptor();
+  const char* name = location.name.c_str();
+  std::array<char, PATH_MAX + 1> target{};
+  readlinkat(directory, name, target.data(), PATH_MAX);
+  if (metadata.link_target != target.data()) {
+    RETURN_IF_ERROR(check_call(symlinkat(metadata.link_target.c_str(), directory, name),
+                               "create symbolic link", location.get_path()));
+  }
+  return check_call(utimensat(directory, name, get_times(metadata).data(), AT_SYMLINK_NOFOLLOW),
+                    "set the time of", location.get_path());
+}
+
+Result<> OutputTree::set_directory_metadata(const std::string& path,
+                                            const Metadata& metadata) const {
+  ASSIGN_OR_RETURN(const Location location, locate_path(path));
+  ASSIGN_OR_RETURN(const File directory,
+                   open_child(location.directory, location.name, O_RDONLY | O_DIRECTORY));
+  return set_metadata(directory, metadata);
+}
+
+Result<> OutputTree::sync_all() const {
+  if (is_tree()) return check_call(syncfs(base_.get_descriptor()), "sync", base_.get_path());
+  RETURN_IF_ERROR(lock_.sync());
+  return base_.sync();
+}
+
+Result<> OutputTree::remove_staging() const {
+  std::error_code error;
+  fs::remove_all(lock_.get_path(), error);
+  if (!error) return {};
+  return make_system_error(error.value(),
+                           fmt::format("cannot remove '{}'", lock_.get_path().string()));
+}
+
+}  // namespace larkspur

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "archive/manifest.hpp"
+#include "core/semaphore.hpp"
+#include "core/task_scope.hpp"
+
+namespace larkspur {
+
+// Runs one task per piece, as many at once as the memory for their chunks allows.
+class PieceWindow {
+ public:
+  explicit PieceWindow(EventLoop& loop);
+
+  // Returns once `task` is started. An empty `piece` stands for a task that reads no chunk.
+  Task<> start_task(Slice piece, Task<> task);
+  Task<> wait_for_all() { return tasks_.wait_for_all(); }
+
+ private:
+  Semaphore memory_;
+  ChunkAddress last_pack_address_;
+  TaskScope tasks_;
+};
+
+}  // namespace larkspur

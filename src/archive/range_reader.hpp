@@ -1,0 +1,33 @@
+#pragma once
+
+#include <deque>
+
+#include "archive/reader.hpp"
+
+namespace larkspur {
+
+// Reads a byte range of a file in order. The read-ahead starts small, so that a seek wastes little,
+// and doubles with each piece that is consumed.
+class RangeReader {
+ public:
+  // The range must lie within `file`.
+  RangeReader(ArchiveReader& reader, const Entry& file, uint64_t offset, uint64_t length);
+
+  // Returns the next bytes, which are empty only at the end of the range. `max_read_ahead`
+  // counts pieces.
+  Task<Result<Payload>> read_next(size_t max_read_ahead);
+
+ private:
+  Task<Result<>> fill_read_ahead();
+
+  ArchiveReader& reader_;
+  LeafCursor pieces_;
+  uint64_t read_offset_;
+  uint64_t requested_offset_;
+  uint64_t end_offset_;
+  size_t read_ahead_ = 1;
+  std::deque<SharedResult<Payload>> requested_pieces_;
+  TaskScope reads_;
+};
+
+}  // namespace larkspur

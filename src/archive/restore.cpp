@@ -1,0 +1,210 @@
+#include "archive/restore.hpp"
+
+#include "archive/output_tree.hpp"
+#include "archive/piece_window.hpp"
+#include "core/async.hpp"
+
+namespace larkspur {
+namespace {
+
+// Complete files wait this long for others to share their sync.
+constexpr Duration kPublishInterval = 2s;
+
+bool is_confined_to_one_path(ErrorCode code) {
+  return is_missing_chunk(code) || code == ErrorCode::kAlreadyExists || code == ErrorCode::kIoError;
+}
+
+Result<std::vector<PathFailure>> publish_files(const OutputTree& output,
+                                               const std::vector<std::string>& paths) {
+  RETURN_IF_ERROR(output.sync_all());
+  std::vector<PathFailure> failures;
+  for (const std::string& path : paths) {
+    if (auto result = output.publish_partial(path); !result) {
+      failures.push_back({path, result.error()});
+    }
+  }
+  return failures;
+}
+
+class Restorer {
+ public:
+  Restorer(ArchiveReader& reader, std::shared_ptr<const OutputTree> output,
+           ProgressCallback on_progress)
+      : loop_(reader.get_loop()),
+        reader_(reader),
+        output_(std::move(output)),
+        on_progress_(std::move(on_progress)),
+        result_(loop_),
+        walk_finished_(loop_),
+        window_(loop_),
+        tasks_(loop_) {}
+
+  Task<Result<FailureList>> restore_root(Entry root) {
+    tasks_.spawn(walk_tree(std::move(root)));
+    tasks_.spawn(forward_result(publish_until_finished(), result_));
+    return result_.wait_for_result();
+  }
+
+ private:
+  struct OpenFile {
+    std::string path;
+    Metadata metadata;
+    uint64_t size = 0;
+    uint64_t remaining_size = 0;
+    bool has_failed = false;
+  };
+  struct Directory {
+    std::string path;
+    Metadata metadata;
+  };
+
+  // Calls a method of the OutputTree on a worker thread.
+  template <typename Function, typename... Arguments>
+  auto call_output(Function function, Arguments... arguments) {
+    return run_offloaded(loop_, WorkKind::kBlockingIo,
+                         [output = output_, function, ... arguments = std::move(arguments)] {
+                           return std::invoke(function, *output, arguments...);
+                         });
+  }
+
+  void report_failure(std::string path, Error error) {
+    if (is_confined_to_one_path(error.code)) {
+      failures_.add_failure(std::move(path), std::move(error));
+    } else {
+      result_.set_result(std::unexpected(std::move(error)));
+    }
+  }
+
+  Task<> walk_tree(Entry root) {
+    TreeCursor cursor(reader_, std::move(root));
+    while (true) {
+      const auto item = co_await cursor.read_next();
+      if (!item) {
+        report_failure(cursor.get_directory_path(), item.error());
+        if (!is_confined_to_one_path(item.error().code)) co_return;
+      } else if (!*item) {
+        break;
+      } else if (const Result<> result = co_await start_entry(**item); !result) {
+        report_failure((*item)->path, result.error());
+      }
+    }
+    co_await window_.wait_for_all();
+    is_walk_finished_ = true;
+    walk_finished_.notify_all();
+  }
+
+  Task<Result<>> start_entry(const TreeEntry& item) {
+    const Metadata& metadata = item.entry.metadata;
+    if (metadata.type == EntryType::kFile) return start_file(item);
+    if (metadata.type == EntryType::kSymbolicLink) {
+      return call_output(&OutputTree::create_symbolic_link, item.path, metadata);
+    }
+    directories_.push_back({item.path, metadata});
+    return call_output(&OutputTree::create_directory, item.path);
+  }
+
+  Task<Result<>> start_file(const TreeEntry& item) {
+    const uint64_t size = item.entry.get_totals().size;
+    if (output_->is_resumed()) {
+      CO_ASSIGN_OR_RETURN(
+          const bool is_complete,
+          co_await call_output(&OutputTree::is_file_complete, item.path, item.entry));
+      if (is_complete) {
+        on_progress_(size);
+        co_return {};
+      }
+    }
+    const auto file = std::make_shared<OpenFile>(item.path, item.entry.metadata, size, size);
+    if (size == 0) co_await window_.start_task({}, restore_piece(file, {}));
+    LeafCursor pieces(reader_, item.entry);
+    while (!file->has_failed) {
+      CO_ASSIGN_OR_RETURN(const auto piece, co_await pieces.read_next());
+      if (!piece) break;
+      co_await window_.start_task(piece->span.slice, restore_piece(file, *piece));
+    }
+    co_return {};
+  }
+
+  Task<> restore_piece(std::shared_ptr<OpenFile> file, Leaf piece) {
+    const Slice& slice = piece.span.slice;
+    Result<> result;
+    if (slice.length > 0) result = co_await write_piece(file->path, piece.offset, slice);
+    if (result) {
+      on_progress_(slice.length);
+      file->remaining_size -= slice.length;
+      if (file->remaining_size > 0) co_return;
+      result =
+          co_await call_output(&OutputTree::finish_partial, file->path, file->metadata, file->size);
+    }
+    if (result) {
+      unpublished_paths_.push_back(file->path);
+    } else if (!std::exchange(file->has_failed, true)) {
+      report_failure(file->path, result.error());
+    }
+  }
+
+  Task<Result<>> write_piece(const std::string& path, uint64_t offset, const Slice& slice) {
+    if (output_->is_resumed()) {
+      CO_ASSIGN_OR_RETURN(Payload existing, co_await call_output(&OutputTree::read_partial, path,
+                                                                 offset, slice.length));
+      CO_ASSIGN_OR_RETURN(const bool is_intact,
+                          co_await reader_.compare_piece(slice, std::move(existing)));
+      if (is_intact) co_return {};
+    }
+    CO_ASSIGN_OR_RETURN(Payload plaintext, co_await reader_.read_piece(slice));
+    co_return co_await call_output(&OutputTree::write_partial, path, offset, std::move(plaintext));
+  }
+
+  Task<Result<FailureList>> publish_until_finished() {
+    while (!is_walk_finished_ || !unpublished_paths_.empty()) {
+      if (!is_walk_finished_) co_await walk_finished_.wait_for(kPublishInterval);
+      if (unpublished_paths_.empty()) continue;
+      CO_ASSIGN_OR_RETURN(
+          const auto failures,
+          co_await call_output(publish_files, std::exchange(unpublished_paths_, {})));
+      for (const auto& [path, error] : failures) report_failure(path, error);
+    }
+    if (failures_.count == 0) CO_RETURN_IF_ERROR(co_await finish_directories());
+    CO_RETURN_IF_ERROR(co_await call_output(&OutputTree::sync_all));
+    co_return std::move(failures_);
+  }
+
+  // Comes last, because creating an entry changes its directory's time and needs write permission.
+  Task<Result<>> finish_directories() {
+    CO_RETURN_IF_ERROR(co_await call_output(&OutputTree::remove_staging));
+    for (; !directories_.empty(); directories_.pop_back()) {
+      const Directory& directory = directories_.back();
+      CO_RETURN_IF_ERROR(co_await call_output(&OutputTree::set_directory_metadata, directory.path,
+                                              directory.metadata));
+    }
+    co_return {};
+  }
+
+  EventLoop& loop_;
+  ArchiveReader& reader_;
+  std::shared_ptr<const OutputTree> output_;
+  ProgressCallback on_progress_;
+  SharedResult<FailureList> result_;
+  FailureList failures_;
+  std::vector<Directory> directories_;
+  std::vector<std::string> unpublished_paths_;
+  bool is_walk_finished_ = false;
+  Condition walk_finished_;
+  PieceWindow window_;
+  TaskScope tasks_;
+};
+
+}  // namespace
+
+Task<Result<FailureList>> restore_tree(ArchiveReader& reader, Entry root,
+                                       std::filesystem::path output_path,
+                                       ProgressCallback on_progress) {
+  CO_ASSIGN_OR_RETURN(
+      auto output,
+      co_await run_offloaded(reader.get_loop(), WorkKind::kBlockingIo,
+                             [output_path, root] { return OutputTree::open(output_path, root); }));
+  Restorer restorer(reader, std::move(output), std::move(on_progress));
+  co_return co_await restorer.restore_root(std::move(root));
+}
+
+}  // namespace larkspur

@@ -1,0 +1,183 @@
+#include "archive/restore.hpp"
+
+#include <sys/stat.h>
+
+#include "archive/chunk_list.hpp"
+#include "archive/compare.hpp"
+#include "archive/test_support.hpp"
+#include "core/hash.hpp"
+
+namespace larkspur {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::ElementsAre;
+
+std::string describe_path(const fs::path& path) {
+  struct stat status{};
+  EXPECT_EQ(lstat(path.c_str(), &status), 0);
+  std::string content;
+  if (S_ISLNK(status.st_mode)) content = fs::read_symlink(path);
+  if (S_ISREG(status.st_mode)) content = compute_sha256({*read_file(path, kGiB)}).to_hex();
+  return fmt::format("{:o} {}.{} {}", status.st_mode, status.st_mtim.tv_sec, status.st_mtim.tv_nsec,
+                     content);
+}
+
+std::map<std::string, std::string> describe_tree(const fs::path& root) {
+  std::map<std::string, std::string> tree = {{"", describe_path(root)}};
+  for (const fs::path& path : fs::recursive_directory_iterator(root)) {
+    tree[path.lexically_relative(root)] = describe_path(path);
+  }
+  return tree;
+}
+
+std::vector<std::string> list_paths(const FailureList& failures) {
+  std::vector<std::string> paths;
+  for (const PathFailure& failure : failures.listed) paths.push_back(failure.path);
+  std::ranges::sort(paths);
+  return paths;
+}
+
+class RestoreTest : public ArchiveTest {
+ protected:
+  auto remove_piece(const Link& link, const std::string& path, size_t index) {
+    return network.chunks.extract(open_entry(link, path)->spans.at(index).slice.chunk.address);
+  }
+
+  std::vector<std::string> list_differences(const Link& link) {
+    ArchiveReader reader(loop, network);
+    const SourceSnapshot snapshot = loop.run_task(SourceSnapshot::scan_tree(loop, source)).value();
+    return list_paths(
+        loop.run_task(compare_tree(reader, *open_entry(link), snapshot, [](uint64_t) {}, {}))
+            .value());
+  }
+
+  void flip_byte(const fs::path& path, uint64_t offset) {
+    const File file = File::open(path, O_RDWR).value();
+    char byte = 0;
+    ASSERT_TRUE(file.read_at(offset, {&byte, 1}));
+    ASSERT_TRUE(file.write_at(offset, std::string(1, static_cast<char>(~byte))));
+  }
+};
+
+TEST_F(RestoreTest, RestoresEveryKindOfEntry) {
+  for (const char* name : {"caf\xe9 \xff", "line\nbreak", "-dash", "a/b/c", "a.b", "a b/c"}) {
+    create_file(name, 100);
+  }
+  create_file(std::string(255, 'n'), 0);
+  create_file("clip", 17 * kMiB + 1);
+  fs::create_directory(source / "empty");
+  fs::create_symlink("/nonexistent", source / "dangling");
+  fs::create_symlink("a", source / "directory-link");
+  fs::permissions(source / "clip", fs::perms{0450});
+  fs::last_write_time(source / "-dash", fs::file_time_type::clock::now() - 80 * 365 * 24h);
+  const Link link = write_source(source).value();
+  EXPECT_EQ(restore(link).value().count, 0);
+  EXPECT_EQ(describe_tree(output), describe_tree(source));
+  EXPECT_THAT(list_differences(link), ElementsAre());
+}
+
+TEST_F(RestoreTest, FetchesEachPackOnceAndConcurrently) {
+  for (int index = 0; index < 500; ++index) create_file(std::to_string(index), 40'000);
+  const Link link = write_source(source).value();
+  const TimePoint start_time = loop.get_time();
+  ASSERT_TRUE(restore(link));
+  EXPECT_EQ(network.fetch_count, network.chunks.size());
+  EXPECT_EQ(loop.get_time() - start_time, 2 * MemoryChunks::kFetchDelay);
+}
+
+TEST_F(RestoreTest, NeverOverwrites) {
+  create_file("clip", 10);
+  const Link tree = write_source(source).value();
+  const Link file = write_source(source / "clip").value();
+  ASSERT_TRUE(restore(tree));
+  EXPECT_EQ(get_outcome(restore(tree)), "already_exists");
+  EXPECT_EQ(get_outcome(restore(file)), "already_exists");
+  fs::remove_all(output);
+  fs::create_symlink("absent", output);
+  EXPECT_EQ(get_outcome(restore(file)), "already_exists");
+}
+
+TEST_F(RestoreTest, RestoresOtherFilesAndResumes) {
+  create_file("a", 2 * kMiB);
+  create_file("b", 3 * kMiB);
+  create_file("c/d", 10);
+  fs::create_symlink("a", source / "link");
+  const Link link = write_source(source).value();
+  auto chunk = remove_piece(link, "b", 1);
+  EXPECT_THAT(list_paths(restore(link).value()), ElementsAre("b"));
+  EXPECT_FALSE(fs::exists(output / "b"));
+  EXPECT_EQ(describe_path(output / "c/d"), describe_path(source / "c/d"));
+
+  network.chunks.insert(std::move(chunk));
+  network.fetch_count = 0;
+  EXPECT_EQ(restore(link).value().count, 0);
+  EXPECT_EQ(network.fetch_count, 2);
+  EXPECT_EQ(describe_tree(output), describe_tree(source));
+}
+
+TEST_F(RestoreTest, RefetchesDamagedPartOfPartialFile) {
+  create_file("clip", 3 * kMiB + 5);
+  const Link link = write_source(source / "clip").value();
+  auto chunk = remove_piece(link, "", 2);
+  EXPECT_EQ(restore(link).value().count, 1);
+  EXPECT_FALSE(fs::exists(output));
+  for (const fs::path& path : fs::directory_iterator(directory.get_path())) {
+    if (path == source) continue;
+    flip_byte(path, 100);
+    fs::resize_file(path, 5 * kMiB);
+  }
+  network.chunks.insert(std::move(chunk));
+  EXPECT_EQ(restore(link).value().count, 0);
+  EXPECT_EQ(describe_path(output), describe_path(source / "clip"));
+  EXPECT_EQ(std::distance(fs::directory_iterator(directory.get_path()), {}), 2);
+}
+
+TEST_F(RestoreTest, ResumeKeepsChangedFileAndFollowsNoLink) {
+  create_file("edited", 10);
+  create_file("replaced/clip", kMiB);
+  const Link link = write_source(source).value();
+  auto chunk = remove_piece(link, "replaced/clip", 0);
+  ASSERT_EQ(restore(link).value().count, 1);
+  network.chunks.insert(std::move(chunk));
+  std::ofstream(output / "edited") << "edit";
+  const fs::path outside = directory.get_path() / "outside";
+  fs::create_directory(outside);
+  fs::remove(output / "replaced");
+  fs::create_symlink(outside, output / "replaced");
+
+  EXPECT_THAT(list_paths(restore(link).value()), ElementsAre("edited", "replaced/clip"));
+  EXPECT_EQ(read_file(output / "edited", kKiB), "edit");
+  EXPECT_TRUE(fs::is_empty(outside));
+}
+
+TEST_F(RestoreTest, ContinuesBehindMissingManifestChunk) {
+  for (int index = 0; index < 1500; ++index) create_file(fmt::format("big/{:0>200}", index), 0);
+  create_file("small", 10);
+  const Link link = write_source(source).value();
+  const ChunkAddress address = remove_piece(link, "big", 0).key();
+  EXPECT_THAT(list_paths(restore(link).value()), ElementsAre("big"));
+  EXPECT_TRUE(fs::exists(output / "small"));
+  const ChunkList chunks = loop.run_task(list_chunks(loop, network, {link, ""})).value();
+  EXPECT_TRUE(chunks.manifest_error);
+  EXPECT_THAT(chunks.addresses, testing::Contains(address));
+}
+
+TEST_F(RestoreTest, ComparisonFindsEveryKindOfDifference) {
+  for (const char* name : {"grown", "packed", "removed", "retyped", "same"}) create_file(name, 10);
+  create_file("clip", 2 * kMiB);
+  fs::create_symlink("same", source / "link");
+  const Link link = write_source(source).value();
+  create_file("added", 0);
+  create_file("grown", 11);
+  flip_byte(source / "clip", kMiB + 1);
+  flip_byte(source / "packed", 9);
+  for (const char* name : {"removed", "retyped", "link"}) fs::remove(source / name);
+  fs::create_directory(source / "retyped");
+  fs::create_symlink("clip", source / "link");
+  EXPECT_THAT(list_differences(link),
+              ElementsAre("added", "clip", "grown", "link", "packed", "removed", "retyped"));
+}
+
+}  // namespace
+}  // namespace larkspur

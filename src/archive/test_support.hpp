@@ -1,0 +1,134 @@
+#pragma once
+
+#include <fcntl.h>
+#include <gmock/gmock.h>
+
+#include <fstream>
+#include <map>
+#include <set>
+
+#include "archive/range_reader.hpp"
+#include "archive/restore.hpp"
+#include "archive/writer.hpp"
+#include "core/random.hpp"
+#include "core/temporary_directory.hpp"
+#include "core/virtual_loop.hpp"
+
+namespace larkspur {
+
+// A network in memory. Chunks complete out of order.
+class MemoryChunks final : public ChunkSink, public ChunkSource {
+ public:
+  static constexpr Duration kFetchDelay = 100ms;
+
+  explicit MemoryChunks(EventLoop& loop) : loop_(loop), window_(loop, 16) {}
+
+  Task<Semaphore::Permit> reserve_chunk() override { return window_.acquire(); }
+
+  Task<Result<>> store_chunk(ChunkAddress address, Payload chunk) override {
+    EXPECT_EQ(compute_chunk_address(chunk.get_bytes()), address);
+    EXPECT_LE(chunk.get_size(), kMaxChunkSize);
+    co_await sleep_for(loop_, random_.add_jitter(1s));
+    CO_RETURN_IF_ERROR(before_store(address));
+    if (chunks.emplace(address, chunk).second) store_order.push_back(address);
+    co_return {};
+  }
+
+  Task<Result<>> abandon_address(ChunkAddress address) override {
+    abandoned.insert(address);
+    co_return {};
+  }
+  bool is_abandoned(const ChunkAddress& address) const override {
+    return abandoned.contains(address);
+  }
+
+  Task<Result<Payload>> fetch_chunk(ChunkAddress address) override {
+    co_await sleep_for(loop_, kFetchDelay);
+    ++fetch_count;
+    if (chunks.contains(address)) co_return chunks.at(address);
+    co_return make_error(ErrorCode::kUnavailable, "chunk {} is unavailable", address.to_hex());
+  }
+
+  std::map<ChunkAddress, Payload> chunks;
+  std::vector<ChunkAddress> store_order;
+  std::set<ChunkAddress> abandoned;
+  size_t fetch_count = 0;
+  std::function<Result<>(const ChunkAddress&)> before_store = [](const auto&) {
+    return Result<>();
+  };
+
+ private:
+  EventLoop& loop_;
+  SeededRandom random_{1};
+  Semaphore window_;
+};
+
+class ArchiveTest : public testing::Test {
+ protected:
+  ArchiveTest() { std::filesystem::create_directory(source); }
+
+  // Writes `size` random bytes below `source`, and returns them.
+  std::string create_file(const std::string& path, size_t size) {
+    std::filesystem::create_directories((source / path).parent_path());
+    std::string bytes(size, '\0');
+    apply_keystream(random.generate_id<CipherKey>(), bytes, bytes.data());
+    std::ofstream(source / path, std::ios::binary) << bytes;
+    return bytes;
+  }
+
+  Result<Link> write_source(const std::filesystem::path& path) {
+    ASSIGN_OR_RETURN(const auto snapshot, loop.run_task(SourceSnapshot::scan_tree(loop, path)));
+    auto link = loop.run_task(write_tree({loop, network, secret_key}, snapshot));
+    EXPECT_LE(network.chunks.size() - std::exchange(chunk_count_, network.chunks.size()),
+              get_max_chunk_count(snapshot));
+    return link;
+  }
+
+  void clear_network() {
+    network.chunks.clear();
+    network.store_order.clear();
+    chunk_count_ = 0;
+  }
+
+  Result<Entry> open_entry(const Link& link, const std::string& path = "") {
+    ArchiveReader reader(loop, network);
+    return loop.run_task(reader.open_entry({link, path}));
+  }
+
+  Result<FailureList> restore(const Link& link) {
+    ArchiveReader reader(loop, network);
+    ASSIGN_OR_RETURN(const Entry root, loop.run_task(reader.open_entry({link, ""})));
+    return loop.run_task(restore_tree(reader, root, output, [](uint64_t /*byte_count*/) {}));
+  }
+
+  Result<std::string> read_range(const Link& link, const std::string& path, uint64_t offset,
+                                 uint64_t length) {
+    ArchiveReader reader(loop, network);
+    ASSIGN_OR_RETURN(const Entry file, loop.run_task(reader.open_entry({link, path})));
+    RangeReader range(reader, file, offset, length);
+    std::string bytes;
+    while (true) {
+      ASSIGN_OR_RETURN(const Payload part, loop.run_task(range.read_next(4)));
+      if (part.get_size() == 0) return bytes;
+      bytes += part.get_bytes();
+    }
+  }
+
+  VirtualLoop loop;
+  SeededRandom random{2};
+  MemoryChunks network{loop};
+  CipherKey secret_key = random.generate_id<CipherKey>();
+  TemporaryDirectory directory;
+  std::filesystem::path source = directory.get_path() / "source";
+  std::filesystem::path output = directory.get_path() / "output";
+
+ private:
+  size_t chunk_count_ = 0;
+};
+
+template <typename T>
+std::string_view get_outcome(const Result<T>& result) {
+  return result ? "ok" : get_error_name(result.error().code);
+}
+
+}  // namespace larkspur

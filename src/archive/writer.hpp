@@ -1,0 +1,33 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "archive/chunk_io.hpp"
+#include "archive/link.hpp"
+#include "archive/source.hpp"
+#include "core/file.hpp"
+
+// Stores a file, tree or stream as encrypted chunks. The chunks depend only on the source, the key
+// and the sink's abandoned addresses, so a retry produces the same ones.
+namespace larkspur {
+
+struct WriteContext {
+  EventLoop& loop;
+  ChunkSink& sink;
+  CipherKey secret_key;
+  ProgressCallback on_progress = [](uint64_t /*byte_count*/) {};
+};
+
+// Returns kSourceChanged, without storing the root, if the tree differs from `snapshot` when the
+// rest is saved.
+Task<Result<Link>> write_tree(WriteContext context, const SourceSnapshot& snapshot);
+
+// Stores `input` as a file with `name` and no modification time.
+Task<Result<Link>> write_stream(WriteContext context, std::shared_ptr<const File> input,
+                                std::string name);
+
+// Returns an upper bound of the number of chunks that write_tree stores.
+uint64_t get_max_chunk_count(const SourceSnapshot& snapshot);
+
+}  // namespace larkspur

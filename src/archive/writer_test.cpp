@@ -1,0 +1,198 @@
+#include "archive/writer.hpp"
+
+#include <sys/stat.h>
+
+#include "archive/chunk_list.hpp"
+#include "archive/manifest_writer.hpp"
+#include "archive/test_support.hpp"
+
+namespace larkspur {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+class WriterTest : public ArchiveTest {
+ protected:
+  // Writes the manifest of a file that repeats one stored piece.
+  Task<Result<Link>> write_repeated_piece(const std::string& piece, uint64_t piece_count) {
+    ChunkWriter chunks(loop, network, secret_key, [](uint64_t) {}, [](const Error&) {});
+    ManifestWriter manifest(loop, chunks, secret_key);
+    const PendingChunk chunk(loop);
+    PayloadBuffer buffer(piece.size());
+    std::ranges::copy(piece, buffer.get_span().begin());
+    co_await chunks.start_data_chunk([&buffer] { return std::move(buffer); }, {kPieceSize}, chunk);
+    CO_RETURN_IF_ERROR(co_await manifest.add_entry({.name = "clip"}, 0));
+    for (uint64_t index = 0; index < piece_count; ++index) {
+      CO_RETURN_IF_ERROR(co_await manifest.add_piece(chunk, 0, 0, kPieceSize));
+    }
+    co_return co_await manifest.finish();
+  }
+};
+
+TEST_F(WriterTest, StoresFullPiecesAndRootLast) {
+  create_file("clip", 3 * kMiB);
+  const Link link = write_source(source / "clip").value();
+  EXPECT_EQ(network.chunks.size(), 4);
+  EXPECT_EQ(network.store_order.back(), link.record.chunk.address);
+}
+
+TEST_F(WriterTest, DependsOnlyOnSourceAndSecret) {
+  create_file("a/clip", 2 * kMiB + 5);
+  create_file("b/sidecar", 100);
+  const Link link = write_source(source).value();
+  const size_t chunk_count = network.chunks.size();
+  EXPECT_EQ(write_source(source), link);
+  EXPECT_EQ(network.chunks.size(), chunk_count);
+
+  secret_key = random.generate_id<CipherKey>();
+  ASSERT_TRUE(write_source(source));
+  EXPECT_EQ(network.chunks.size(), 2 * chunk_count);
+}
+
+// A change of this value makes every user pay again for a repeated or resumed upload.
+TEST_F(WriterTest, KeepsItsFormat) {
+  create_file("clip", 20 * kMiB + 1);
+  const auto input = std::make_shared<File>(File::open(source / "clip", O_RDONLY).value());
+  const auto link = loop.run_task(write_stream({loop, network, secret_key}, input, "clip"));
+  EXPECT_EQ(link.value().record.chunk.address.to_hex(),
+            "409635e66cd3e8b526817abf1bfca5ae20f42bdc0f6131f0e885d56c790c8b2c");
+}
+
+TEST_F(WriterTest, StoresNoPlaintextOrName) {
+  const std::string bytes = create_file("secret-scene.xml", 4096);
+  ASSERT_TRUE(write_source(source));
+  for (const auto& [address, chunk] : network.chunks) {
+    EXPECT_FALSE(chunk.get_bytes().contains("secret-scene"));
+    EXPECT_FALSE(chunk.get_bytes().contains(bytes.substr(0, 16)));
+  }
+}
+
+TEST_F(WriterTest, PacksSmallFilesAndDirectories) {
+  for (int index = 0; index < 1000; ++index) create_file(fmt::format("{}/file", index), 1000);
+  const Link link = write_source(source).value();
+  EXPECT_EQ(network.chunks.size(), 2);
+  EXPECT_EQ(loop.run_task(list_chunks(loop, network, {link, ""}))->addresses.size(), 2);
+}
+
+TEST_F(WriterTest, FindsEveryNameInLargeDirectory) {
+  std::map<std::string, std::string> files;
+  for (int index = 0; index < 3000; ++index) {
+    const std::string name = fmt::format("{:0>200}", 2 * index);
+    files[name] = create_file(name, 10);
+  }
+  const Link link = write_source(source).value();
+  ASSERT_GT(open_entry(link)->spans.size(), 2);
+  ArchiveReader reader(loop, network);
+  for (int index = 0; index < 6000; ++index) {
+    const auto entry = loop.run_task(reader.open_entry({link, fmt::format("{:0>200}", index)}));
+    EXPECT_EQ(get_outcome(entry), index % 2 == 0 ? "ok" : "not_found");
+  }
+  EXPECT_EQ(read_range(link, files.rbegin()->first, 0, 10), files.rbegin()->second);
+}
+
+TEST_F(WriterTest, ClosesPackThatManyEntriesFollow) {
+  const std::string bytes = create_file("0", 10);
+  create_file("empty/0", 0);
+  for (int index = 1; index < 34'000; ++index) {
+    fs::create_hard_link(source / "empty/0", source / "empty" / std::to_string(index));
+  }
+  create_file("0-directory/file", 10);
+  EXPECT_EQ(read_range(write_source(source).value(), "0", 0, 10), bytes);
+}
+
+TEST_F(WriterTest, ReadsAnyRangeOf80GigabytesInThreeFetches) {
+  const std::string piece = create_file("piece", kPieceSize);
+  const Link link = loop.run_task(write_repeated_piece(piece, 80'000)).value();
+  for (const uint64_t piece_index : {0, 1023, 1024, 41'000, 79'999}) {
+    network.fetch_count = 0;
+    EXPECT_EQ(read_range(link, "", piece_index * kPieceSize + 7, 100), piece.substr(7, 100));
+    EXPECT_LE(network.fetch_count, 3);
+  }
+  EXPECT_EQ(read_range(link, "", 1024 * kPieceSize - 2, 4),
+            piece.substr(kPieceSize - 2) + piece.substr(0, 2));
+}
+
+TEST_F(WriterTest, ReadsRangesOfStream) {
+  for (const size_t size : {size_t{0}, size_t{1}, kMiB, 2 * kMiB + 3}) {
+    const std::string bytes = create_file("stream", size);
+    const auto input = std::make_shared<File>(File::open(source / "stream", O_RDONLY).value());
+    const Link link = loop.run_task(write_stream({loop, network, secret_key}, input, "s")).value();
+    EXPECT_EQ(read_range(link, "", 0, size), bytes);
+    EXPECT_EQ(read_range(link, "", size / 3, size / 2), bytes.substr(size / 3, size / 2));
+  }
+}
+
+TEST_F(WriterTest, SharedLinkDecryptsNoSibling) {
+  const std::string bytes = create_file("shared", 100);
+  create_file("withheld", 100);
+  const Link link = write_source(source).value();
+  const Entry shared = open_entry(link, "shared").value();
+  const Entry withheld = open_entry(link, "withheld").value();
+  EXPECT_EQ(read_range({shared.record}, "", 0, 100), bytes);
+
+  ASSERT_EQ(shared.spans[0].slice.chunk, withheld.spans[0].slice.chunk);
+  EXPECT_NE(shared.spans[0].slice.key, withheld.spans[0].slice.key);
+  Slice forged = withheld.record;
+  forged.key = shared.record.key;
+  EXPECT_FALSE(open_entry({forged}));
+}
+
+TEST_F(WriterTest, RepeatsChoiceOfVariants) {
+  const std::string bytes = create_file("clip", 20 * kMiB + 10);
+  network.before_store = [](const ChunkAddress& address) -> Result<> {
+    if (address.bytes[0] < 100) return {};
+    return make_error(ErrorCode::kNoAgreement, "no agreement");
+  };
+  const Link link = write_source(source / "clip").value();
+  EXPECT_FALSE(network.abandoned.empty());
+  EXPECT_EQ(read_range(link, "", 0, bytes.size()), bytes);
+
+  network.before_store = [](const ChunkAddress&) { return Result<>(); };
+  EXPECT_EQ(write_source(source / "clip"), link);
+  EXPECT_EQ(network.chunks.size(), 22);
+}
+
+TEST_F(WriterTest, EndsWhenEveryVariantFails) {
+  create_file("clip", 10);
+  network.before_store = [](const ChunkAddress&) -> Result<> {
+    return make_error(ErrorCode::kNoAgreement, "no agreement");
+  };
+  EXPECT_EQ(get_outcome(write_source(source)), "no_agreement");
+  EXPECT_EQ(network.abandoned.size(), kVariantCount - 1);
+}
+
+TEST_F(WriterTest, NamesFileThatChangesAfterItWasRead) {
+  create_file("clip", 10);
+  network.before_store = [&](const ChunkAddress&) {
+    create_file("clip", 11);
+    return Result<>();
+  };
+  const auto link = write_source(source);
+  ASSERT_EQ(get_outcome(link), "source_changed");
+  EXPECT_THAT(link.error().message, HasSubstr("source/clip"));
+  EXPECT_EQ(network.chunks.size(), 1);
+}
+
+TEST_F(WriterTest, NamesFileThatIsTruncatedWhileItIsRead) {
+  create_file("clip", 20 * kMiB);
+  network.before_store = [&](const ChunkAddress&) {
+    fs::resize_file(source / "clip", 1);
+    return Result<>();
+  };
+  const auto link = write_source(source);
+  ASSERT_EQ(get_outcome(link), "source_changed");
+  EXPECT_THAT(link.error().message, HasSubstr("source/clip"));
+}
+
+TEST_F(WriterTest, RefusesSpecialFileBeforeStoringAnything) {
+  create_file("a", kMiB);
+  ASSERT_EQ(mkfifo((source / "pipe").c_str(), 0600), 0);
+  const auto link = write_source(source);
+  ASSERT_EQ(get_outcome(link), "source_unreadable");
+  EXPECT_THAT(link.error().message, HasSubstr("source/pipe"));
+  EXPECT_TRUE(network.chunks.empty());
+}
+
+}  // namespace
+}  // namespace larkspur
