@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+// The parts of HTTP and HTML syntax that the gateway reads and writes.
+namespace larkspur::gateway {
+
+struct ByteRange {
+  uint64_t offset = 0;
+  uint64_t length = 0;  // Zero if the range cannot be satisfied.
+  bool operator==(const ByteRange&) const = default;
+};
+
+// Returns nullopt for a Range header that is to be ignored: malformed, or of several ranges.
+std::optional<ByteRange> parse_range(std::string_view header, uint64_t size);
+
+// Returns whether the If-None-Match `header` lists `entity_tag`.
+bool matches_entity_tag(std::string_view header, std::string_view entity_tag);
+
+// Returns whether the Host `header` names an IP address, localhost or one of `allowed_names`. Any
+// other name may be a web page's own, rebound to this computer's address.
+bool is_allowed_host(std::string_view header, const std::vector<std::string>& allowed_names);
+
+std::optional<std::string> format_http_date(int64_t unix_time_s);
+
+// Encodes every byte but the unreserved ASCII characters.
+std::string encode_percent(std::string_view bytes);
+std::optional<std::string> decode_percent(std::string_view text);
+
+std::string escape_html(std::string_view text);
+
+// Returns the media type for the extension of `file_name`. It is never one that can run scripts.
+std::string_view get_media_type(std::string_view file_name);
+
+}  // namespace larkspur::gateway

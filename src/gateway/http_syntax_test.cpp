@@ -1,0 +1,62 @@
+#include "gateway/http_syntax.hpp"
+
+#include <gmock/gmock.h>
+
+#include "gateway/pages.hpp"
+
+namespace larkspur::gateway {
+namespace {
+
+TEST(HttpSyntaxTest, ParsesSingleRanges) {
+  EXPECT_EQ(parse_range("bytes=0-0", 100), (ByteRange{0, 1}));
+  EXPECT_EQ(parse_range("Bytes=10-", 100), (ByteRange{10, 90}));
+  EXPECT_EQ(parse_range("bytes=10-99999999999999999999999", 100), (ByteRange{10, 90}));
+  EXPECT_EQ(parse_range("bytes=-30", 100), (ByteRange{70, 30}));
+  EXPECT_EQ(parse_range("bytes=-300", 100), (ByteRange{0, 100}));
+}
+
+TEST(HttpSyntaxTest, FindsUnsatisfiableRanges) {
+  for (const char* header : {"bytes=100-", "bytes=100-200", "bytes=-0"}) {
+    EXPECT_EQ(parse_range(header, 100).value().length, 0) << header;
+  }
+  EXPECT_EQ(parse_range("bytes=0-", 0).value().length, 0);
+}
+
+TEST(HttpSyntaxTest, IgnoresMalformedAndMultipleRanges) {
+  for (const char* header : {"", "bytes=", "bytes=-", "bytes=5-4", "bytes=a-", "bytes=1--2",
+                             "bytes=0-1,5-6", "items=0-1"}) {
+    EXPECT_FALSE(parse_range(header, 100)) << header;
+  }
+}
+
+TEST(HttpSyntaxTest, AllowsOnlyHostsThatCannotBeRebound) {
+  for (const char* host : {"127.0.0.1:80", "[::1]:8080", "[::1]", "LOCALHOST", "nas.lan:8080"}) {
+    EXPECT_TRUE(is_allowed_host(host, {"nas.lan"})) << host;
+  }
+  for (const char* host : {"example.com", "localhost.example.com:80", "127.0.0.1.example.com"}) {
+    EXPECT_FALSE(is_allowed_host(host, {"nas.lan"})) << host;
+  }
+}
+
+TEST(HttpSyntaxTest, PercentEncodingKeepsEveryByte) {
+  std::string bytes;
+  for (int value = 0; value < 256; ++value) bytes += static_cast<char>(value);
+  EXPECT_EQ(decode_percent(encode_percent(bytes)), bytes);
+  EXPECT_EQ(decode_percent("a+b"), "a+b");
+  for (const char* text : {"%", "%4", "%zz"}) EXPECT_FALSE(decode_percent(text)) << text;
+}
+
+TEST(HttpSyntaxTest, ServesMarkupAsPlainText) {
+  EXPECT_EQ(get_media_type("A001.MOV"), "video/quicktime");
+  EXPECT_THAT(get_media_type("page.html"), testing::StartsWith("text/plain"));
+  EXPECT_EQ(get_media_type("page.xhtml"), "application/octet-stream");
+}
+
+TEST(PagesTest, EscapesNames) {
+  EXPECT_THAT(
+      render_listing_row({.metadata = {.name = "\"><b>\n\xff"}}),
+      testing::HasSubstr(R"(<a href="%22%3E%3Cb%3E%0A%FF">&#34;&#62;&#60;b&#62;\x0a\xff</a>)"));
+}
+
+}  // namespace
+}  // namespace larkspur::gateway
