@@ -56,6 +56,8 @@ constexpr std::array kErrors = {
     ErrorInfo{ErrorCode::kNotInitialized, "not_initialized", false},
     ErrorInfo{ErrorCode::kSpendingLimit, "spending_limit", false},
     ErrorInfo{ErrorCode::kImplausibleGroup, "implausible_group", true},
+    ErrorInfo{ErrorCode::kInvalidRecoveryKey, "invalid_recovery_key", false},
+    ErrorInfo{ErrorCode::kUnderReplicated, "under_replicated", true},
 };
 static_assert(std::ranges::all_of(kErrors, [](const ErrorInfo& info) {
   return &info == &kErrors[std::to_underlying(info.code)];

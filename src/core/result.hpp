@@ -53,6 +53,8 @@ enum class ErrorCode : uint16_t {
   kNotInitialized = 37,
   kSpendingLimit = 38,
   kImplausibleGroup = 39,
+  kInvalidRecoveryKey = 40,
+  kUnderReplicated = 41,
 };
 
 // Returns the snake_case name that `--json` prints.

@@ -1,0 +1,10 @@
+#include "client_app/command_line.hpp"
+#include "devnet/commands.hpp"
+
+int main(int argument_count, char** arguments) {
+  larkspur::Program program("larkspur", "Saves footage on a Larkspur network and fetches it again");
+  program.set_action(program.get_root(), "larkspur put /media/CARD_A --verify", {});
+  larkspur::app::add_commands(program);
+  larkspur::devnet::add_commands(program);
+  return program.run(argument_count, arguments);
+}

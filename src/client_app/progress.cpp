@@ -1,0 +1,117 @@
+#include "client_app/progress.hpp"
+
+#include <cstdio>
+
+#include "archive/name_text.hpp"
+#include "cli_support/command_output.hpp"
+#include "core/units.hpp"
+
+namespace larkspur::app {
+namespace {
+
+constexpr Duration kRateWindow = 15s;
+constexpr std::string_view kClearLine = "\r\x1b[K";
+// A line that wraps cannot be redrawn, so the terminal is told to cut it at its right margin.
+constexpr std::string_view kDisableWrap = "\x1b[?7l";
+constexpr std::string_view kEnableWrap = "\x1b[?7h";
+
+Duration get_interval(ProgressMode mode) {
+  if (mode == ProgressMode::kTerminal) return 500ms;
+  return mode == ProgressMode::kJson ? 1s : 2s;
+}
+
+void write_error_stream(const std::string& text) { std::fputs(text.c_str(), stderr); }
+
+}  // namespace
+
+Progress::Progress(EventLoop& loop, ProgressMode mode, std::function<ProgressStatus()> get_status)
+    : loop_(loop), mode_(mode), get_status_(std::move(get_status)), timer_(loop) {
+  start_phase("connecting");
+  if (mode != ProgressMode::kNone) schedule_report();
+}
+
+void Progress::start_phase(std::string phase, uint64_t total, ProgressUnit unit) {
+  phase_ = std::move(phase);
+  unit_ = unit;
+  total_ = total;
+  completed_ = 0;
+  samples_ = {{loop_.get_time(), 0}};
+}
+
+void Progress::clear_line() {
+  if (std::exchange(has_open_line_, false)) write_error_stream(std::string(kClearLine));
+}
+
+void Progress::stop() {
+  timer_.cancel();
+  clear_line();
+}
+
+void Progress::schedule_report() {
+  timer_.schedule(get_interval(mode_), [this] {
+    print_report();
+    schedule_report();
+  });
+}
+
+void Progress::print_report() {
+  const double rate = update_rate();
+  const ProgressStatus status = get_status_();
+  if (mode_ == ProgressMode::kJson) {
+    write_error_stream(format_event(rate, status) + "\n");
+  } else if (mode_ == ProgressMode::kLines) {
+    write_error_stream(format_text(rate, status) + "\n");
+  } else {
+    write_error_stream(
+        fmt::format("{}{}{}{}", kClearLine, kDisableWrap, format_text(rate, status), kEnableWrap));
+    has_open_line_ = true;
+  }
+}
+
+double Progress::update_rate() {
+  const TimePoint now = loop_.get_time();
+  while (samples_.size() > 1 && now - samples_.front().time > kRateWindow) samples_.pop_front();
+  const Sample oldest = samples_.front();
+  samples_.push_back({now, completed_});
+  return static_cast<double>(completed_ - oldest.completed) /
+         to_seconds(std::max<Duration>(now - oldest.time, 1ms));
+}
+
+std::optional<Duration> Progress::estimate_remaining_time(double rate) const {
+  if (rate == 0 || total_ < completed_) return std::nullopt;
+  return from_seconds(std::min(static_cast<double>(total_ - completed_) / rate, 1e9));
+}
+
+std::string Progress::format_text(double rate, const ProgressStatus& status) const {
+  const auto format_count = [this](uint64_t count) {
+    return unit_ == ProgressUnit::kBytes ? format_size(count) : fmt::format("{} chunks", count);
+  };
+  std::string text = phase_;
+  if (total_ > 0 || completed_ > 0) text += " " + format_count(completed_);
+  if (total_ > 0)
+    text += fmt::format(" of {} ({}%)", format_count(total_), 100 * completed_ / total_);
+  if (rate > 0) text += fmt::format(", {}/s", format_count(static_cast<uint64_t>(rate)));
+  if (const auto time = estimate_remaining_time(rate))
+    text += ", " + format_duration(*time) + " left";
+  if (status.paid_amount.value > 0) text += fmt::format(", paid {}", status.paid_amount.value);
+  if (status.delay_reason) text += "; waiting: " + escape_text(status.delay_reason->message);
+  return text;
+}
+
+std::string Progress::format_event(double rate, const ProgressStatus& status) const {
+  Json event = {{"phase", phase_},
+                {"unit", unit_ == ProgressUnit::kBytes ? "bytes" : "chunks"},
+                {"completed", completed_},
+                {"total", total_ > 0 ? Json(total_) : Json()},
+                {"rate_per_s", static_cast<uint64_t>(rate)},
+                {"remaining_s", nullptr},
+                {"paid_amount", status.paid_amount.value},
+                {"delay", nullptr}};
+  if (const auto time = estimate_remaining_time(rate)) event["remaining_s"] = *time / 1s;
+  if (const auto& reason = status.delay_reason) {
+    event["delay"] = {{"code", get_error_name(reason->code)}, {"message", reason->message}};
+  }
+  return format_json(event);
+}
+
+}  // namespace larkspur::app

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "archive/chunk_io.hpp"
+#include "core/event_loop.hpp"
+
+namespace larkspur::app {
+
+enum class ProgressMode { kNone, kTerminal, kLines, kJson };
+enum class ProgressUnit { kBytes, kChunks };
+
+struct ProgressStatus {
+  Amount paid_amount;
+  std::optional<Error> delay_reason;
+};
+
+// Prints the state of a command on stderr at a fixed interval. A quick command prints nothing.
+class Progress {
+ public:
+  Progress(EventLoop& loop, ProgressMode mode, std::function<ProgressStatus()> get_status);
+
+  // `phase` is one word, such as "saving". A `total` of zero means unknown.
+  void start_phase(std::string phase, uint64_t total = 0, ProgressUnit unit = ProgressUnit::kBytes);
+  void add_completed(uint64_t count) { completed_ += count; }
+  uint64_t get_completed() const { return completed_; }
+  ProgressCallback get_callback() {
+    return [this](uint64_t count) { add_completed(count); };
+  }
+
+  // Removes the line from a terminal, so that other output can follow.
+  void clear_line();
+  void stop();
+
+ private:
+  struct Sample {
+    TimePoint time;
+    uint64_t completed = 0;
+  };
+
+  void schedule_report();
+  void print_report();
+  // Returns the units per second over the last seconds.
+  double update_rate();
+  std::optional<Duration> estimate_remaining_time(double rate) const;
+  std::string format_text(double rate, const ProgressStatus& status) const;
+  std::string format_event(double rate, const ProgressStatus& status) const;
+
+  EventLoop& loop_;
+  ProgressMode mode_;
+  std::function<ProgressStatus()> get_status_;
+  std::string phase_;
+  ProgressUnit unit_ = ProgressUnit::kBytes;
+  uint64_t total_ = 0;
+  uint64_t completed_ = 0;
+  std::deque<Sample> samples_;
+  bool has_open_line_ = false;
+  Timer timer_;
+};
+
+}  // namespace larkspur::app

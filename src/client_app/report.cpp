@@ -1,0 +1,41 @@
+#include "client_app/report.hpp"
+
+#include <cstdio>
+
+#include "archive/name_text.hpp"
+#include "cli_support/command_output.hpp"
+
+namespace larkspur::app {
+namespace {
+
+// print_result reports a failed write, because the error flag of stdout stays set.
+void write_output(const std::string& text) { std::fputs(text.c_str(), stdout); }
+
+}  // namespace
+
+void Report::begin_list(const std::string& key) {
+  has_list_ = true;
+  if (is_json_) write_output("{" + format_json(key) + ":[");
+}
+
+void Report::add_item(const Json& item, const std::string& line) {
+  progress_.clear_line();
+  if (is_json_) {
+    write_output((std::exchange(has_item_, true) ? "," : "") + format_json(item));
+  } else if (!line.empty()) {
+    write_output(line + "\n");
+  }
+}
+
+int Report::finish(const Result<>& result) {
+  progress_.stop();
+  if (!result) output_.error = Error{result.error().code, escape_text(result.error().message)};
+  if (!is_json_ || !has_list_) return print_result(std::move(output_), is_json_);
+  if (const auto& error = output_.error) {
+    output_.json["error"] = {{"code", get_error_name(error->code)}, {"message", error->message}};
+  }
+  write_output(output_.json.empty() ? "]}\n" : "]," + format_json(output_.json).substr(1) + "\n");
+  return print_result(CommandOutput{.error = output_.error}, false);
+}
+
+}  // namespace larkspur::app

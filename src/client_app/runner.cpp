@@ -1,0 +1,43 @@
+#include "client_app/runner.hpp"
+
+#include <algorithm>
+#include <cstdlib>
+#include <thread>
+
+namespace larkspur::app {
+namespace {
+
+// One thread encrypts and hashes about 600 MiB/s.
+constexpr size_t kMaxComputeThreadCount = 8;
+constexpr size_t kBlockingIoThreadCount = 6;
+
+Task<Result<>> wait_for_stop(AsioLoop& loop, StopSignal stop_signal) {
+  const int number = co_await loop.wait_for_stop_signal();
+  if (stop_signal == StopSignal::kSucceeds) co_return {};
+  co_return make_error(ErrorCode::kInterrupted, "stopped by signal {}; the same command resumes",
+                       number);
+}
+
+Task<Result<>> run_until_stopped(Session& session, const Command& command, StopSignal stop_signal) {
+  const SharedResult<void> result(session.get_loop());
+  TaskScope tasks(session.get_loop());
+  tasks.spawn(forward_result(wait_for_stop(session.get_loop(), stop_signal), result));
+  tasks.spawn(forward_result(command(session), result));
+  co_return co_await result.wait_for_result();
+}
+
+}  // namespace
+
+Result<CommandOutput> run_command(const SessionOptions& options, Access access,
+                                  const Command& command, StopSignal stop_signal) {
+  AsioLoop loop({.compute_thread_count = std::clamp<size_t>(std::thread::hardware_concurrency(), 1,
+                                                            kMaxComputeThreadCount),
+                 .blocking_io_thread_count = kBlockingIoThreadCount});
+  ASSIGN_OR_RETURN(const auto session, Session::open(loop, options, access));
+  const Result<> result = loop.run_task(run_until_stopped(*session, command, stop_signal));
+  loop.run_task(session->close());
+  // The loop's destructor would wait for a worker that is blocked on a pipe or on a failing card.
+  std::quick_exit(session->get_report().finish(result));
+}
+
+}  // namespace larkspur::app
