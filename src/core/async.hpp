@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <memory>
 #include <optional>
 #include <type_traits>
@@ -43,6 +44,21 @@ Task<bool> wait_until(EventLoop& loop, Condition& changed, Duration timeout, Pre
     co_await changed.wait_for(deadline - loop.get_time());
   }
   co_return true;
+}
+
+// Starts `first`, then `second`. Returns the result of the one that finishes, and cancels the
+// other.
+template <typename T>
+Task<T> race(EventLoop& loop, Task<T> first, Task<T> second) {
+  std::optional<T> result;
+  Condition done(loop);
+  std::array children = {detail::store_result(std::move(first), result, done),
+                         detail::store_result(std::move(second), result, done)};
+  for (Task<>& child : children) {
+    if (!result) child.start();
+  }
+  if (!result) co_await done.wait();
+  co_return std::move(*result);
 }
 
 // Runs `tasks` concurrently and returns their results in the same order.

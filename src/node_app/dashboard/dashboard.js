@@ -1,0 +1,188 @@
+// Text from the node, which may quote a peer, enters the page only as textContent.
+
+const REFRESH_INTERVAL_MS = 3000;
+const BYTE_UNITS = ["B", "KiB", "MiB", "GiB", "TiB", "PiB"];
+const CHART_MARGIN = { left: 72, right: 4, top: 8, bottom: 22 };
+const STATE_SUMMARIES = {
+  active: "The node is reachable, stores footage and earns for holding it.",
+  offline: "The node does not answer. The figures below are the last ones that it reported.",
+};
+
+let rangeSeconds = 3600;
+let samples = [];
+
+const getElement = (id) => document.getElementById(id);
+const formatCount = (count) => count.toLocaleString("en-US");
+const formatCompact = (count) =>
+  count.toLocaleString("en-US", { notation: "compact", maximumFractionDigits: 1 });
+
+function getByteExponent(byteCount) {
+  return Math.min(Math.floor(Math.log2(Math.max(byteCount, 1)) / 10), BYTE_UNITS.length - 1);
+}
+
+function formatBytes(byteCount) {
+  const exponent = getByteExponent(byteCount);
+  return `${Number((byteCount / 1024 ** exponent).toFixed(1))} ${BYTE_UNITS[exponent]}`;
+}
+
+function formatDuration(seconds) {
+  if (seconds >= 86400) return `${Math.floor(seconds / 86400)} d ${Math.floor(seconds / 3600) % 24} h`;
+  if (seconds >= 3600) return `${Math.floor(seconds / 3600)} h ${Math.floor(seconds / 60) % 60} min`;
+  return seconds >= 60 ? `${Math.floor(seconds / 60)} min` : `${seconds} s`;
+}
+
+function formatTime(unixTime, spanSeconds) {
+  const time = new Date(unixTime * 1000);
+  if (spanSeconds > 86400) return time.toLocaleDateString([], { month: "short", day: "numeric" });
+  return time.toLocaleTimeString([], { hour: "2-digit", minute: "2-digit", hourCycle: "h23" });
+}
+
+function showTile(id, value, detail) {
+  getElement(id).textContent = value;
+  getElement(`${id}-detail`).textContent = detail;
+}
+
+function showState(state, reason) {
+  const warning = state === "unreachable" ? "The node earns nothing until it is reachable: " : "";
+  getElement("banner").dataset.state = state;
+  getElement("state").textContent = state;
+  getElement("state-reason").textContent = warning + (reason || STATE_SUMMARIES[state] || "");
+}
+
+function showEarnings(status) {
+  if (status.earned_amount === null) {
+    for (const id of ["earned", "audits"]) showTile(id, "–", "The ledger has not answered yet");
+    return;
+  }
+  showTile("earned", formatCount(status.earned_amount), "In all epochs, in the smallest unit");
+  showTile("audits", formatCount(status.passed_audit_count),
+    `${formatCount(status.failed_audit_count)} failed`);
+}
+
+function showBacklog(status) {
+  const seconds = status.repair_backlog_seconds;
+  const estimate = seconds === null ? "" : `, about ${formatDuration(seconds)}`;
+  const chunkCount = status.repair_backlog_chunk_count;
+  showTile("backlog", formatBytes(status.repair_backlog_bytes),
+    chunkCount === 0 ? "Nothing to fetch" : `${formatCount(chunkCount)} chunks${estimate}`);
+}
+
+function showDetails(status) {
+  const rows = {
+    "Endpoint": status.endpoint,
+    "Port mapping": status.port_mapping,
+    "Positions": `${status.position_count} active, ${status.syncing_position_count} syncing`,
+    "Peers": `${formatCount(status.peer_count)} verified`,
+    "Uptime": formatDuration(status.uptime_seconds),
+    "Traffic since the start":
+      `${formatBytes(status.received_bytes)} in, ${formatBytes(status.sent_bytes)} out`,
+    "Chunks served": formatCount(status.served_chunk_count),
+    "Price per chunk": formatCount(status.price),
+  };
+  getElement("details").replaceChildren(...Object.entries(rows).map(([label, value]) => {
+    const row = document.createElement("div");
+    row.appendChild(document.createElement("dt")).textContent = label;
+    row.appendChild(document.createElement("dd")).textContent = value;
+    return row;
+  }));
+}
+
+function showStatus(status) {
+  getElement("node-id").textContent = status.node_id;
+  showState(status.state, status.state_reason);
+  showTile("stored", formatBytes(status.stored_bytes),
+    `of ${formatBytes(status.capacity_bytes)}, in ${formatCount(status.chunk_count)} chunks`);
+  getElement("fullness").value = status.stored_bytes / Math.max(status.capacity_bytes, 1);
+  showEarnings(status);
+  showBacklog(status);
+  showDetails(status);
+}
+
+function addShape(chart, name, attributes, text = "") {
+  const shape = document.createElementNS("http://www.w3.org/2000/svg", name);
+  for (const [key, value] of Object.entries(attributes)) shape.setAttribute(key, value);
+  chart.appendChild(shape).textContent = text;
+}
+
+// Returns the smallest round value that is at least `value`, counted in multiples of `unit`.
+function roundUp(value, unit) {
+  const magnitude = unit * 10 ** Math.floor(Math.log10(value / unit));
+  return magnitude * [1, 2, 4, 6, 8, 10].find((factor) => factor * magnitude >= value);
+}
+
+// Each series is a list of [time, value] with the same times.
+function drawChart(id, seriesList, formatValue, getUnit) {
+  const chart = getElement(id);
+  const { width, height } = chart.getBoundingClientRect();
+  const times = seriesList[0].map(([time]) => time);
+  chart.replaceChildren();
+  if (times.length < 2) {
+    addShape(chart, "text", { x: "50%", y: "50%", "text-anchor": "middle" }, "Collecting samples");
+    return;
+  }
+  const span = times.at(-1) - times[0];
+  const maxValue = Math.max(2, ...seriesList.flat().map(([, value]) => value));
+  const axisMax = roundUp(maxValue, getUnit(maxValue));
+  const [left, right] = [CHART_MARGIN.left, width - CHART_MARGIN.right];
+  const [top, bottom] = [CHART_MARGIN.top, height - CHART_MARGIN.bottom];
+  const getX = (time) => left + (right - left) * (time - times[0]) / span;
+  const getY = (value) => bottom - (bottom - top) * value / axisMax;
+
+  for (const [fraction, anchor] of [[0, "start"], [0.5, "middle"], [1, "end"]]) {
+    const y = getY(fraction * axisMax);
+    const time = times[0] + fraction * span;
+    addShape(chart, "line", { x1: left, x2: right, y1: y, y2: y });
+    addShape(chart, "text", { x: left - 8, y: y + 4, "text-anchor": "end" },
+      formatValue(fraction * axisMax));
+    addShape(chart, "text", { x: getX(time), y: height - 4, "text-anchor": anchor },
+      formatTime(time, span));
+  }
+  seriesList.forEach((series, index) => {
+    const points = series.map(([time, value]) => `${getX(time)},${getY(value)}`).join(" ");
+    addShape(chart, "polygon",
+      { class: `area series-${index}`, points: `${left},${bottom} ${points} ${right},${bottom}` });
+    addShape(chart, "polyline", { class: `curve series-${index}`, points });
+  });
+}
+
+function drawCharts() {
+  const visible = samples.filter((s) => s.unix_time_s >= samples.at(-1).unix_time_s - rangeSeconds);
+  const getValues = (key) => visible.map((sample) => [sample.unix_time_s, sample[key]]);
+  const getRates = (key) => visible.slice(1).map((sample, index) => [
+    sample.unix_time_s,
+    (sample[key] - visible[index][key]) / (sample.unix_time_s - visible[index].unix_time_s),
+  ]);
+  const getByteUnit = (value) => 1024 ** getByteExponent(value);
+  drawChart("stored-chart", [getValues("stored_bytes")], formatBytes, getByteUnit);
+  drawChart("traffic-chart", [getRates("received_bytes"), getRates("sent_bytes")],
+    (rate) => `${formatBytes(rate)}/s`, getByteUnit);
+  drawChart("earnings-chart", [getValues("earned_amount")], formatCompact, () => 1);
+}
+
+async function fetchJson(path) {
+  const response = await fetch(path, { signal: AbortSignal.timeout(10000) });
+  if (!response.ok) throw new Error(`${path}: HTTP status ${response.status}`);
+  return response.json();
+}
+
+async function refreshPage() {
+  try {
+    showStatus(await fetchJson("status"));
+    ({ samples } = await fetchJson("history"));
+    drawCharts();
+  } catch (error) {
+    console.error(error);
+    showState("offline", "");
+  }
+  setTimeout(refreshPage, REFRESH_INTERVAL_MS);
+}
+
+for (const button of getElement("ranges").children) {
+  button.addEventListener("click", () => {
+    for (const other of getElement("ranges").children) other.ariaPressed = other === button;
+    rangeSeconds = Number(button.dataset.seconds);
+    drawCharts();
+  });
+}
+window.addEventListener("resize", drawCharts);
+refreshPage();

@@ -1,0 +1,57 @@
+#include "node_app/status_client.hpp"
+
+#include <httplib.h>
+
+#include <thread>
+
+#include "node_app/data_directory.hpp"
+#include "node_app/status_server.hpp"
+
+namespace larkspur::node_app {
+namespace {
+
+constexpr Duration kRequestTimeout = 5s;
+constexpr Duration kPollInterval = 250ms;
+
+std::string find_status_url(const NodeConfig& config) {
+  if (!config.data_directory.empty()) {
+    const auto url = read_file(config.data_directory / kStatusUrlFileName, kKiB);
+    if (url) return *url;
+  }
+  return make_local_url(config.status_listen.value_or(kDefaultStatusListen));
+}
+
+}  // namespace
+
+StatusClient::StatusClient(const NodeConfig& config)
+    : url_(find_status_url(config)),
+      node_id_(config.node_id ? config.node_id : read_node_id(config.data_directory)) {}
+
+Result<Json> StatusClient::fetch_status() const {
+  httplib::Client client(url_);
+  client.set_connection_timeout(kRequestTimeout);
+  client.set_read_timeout(kRequestTimeout);
+  const auto response = client.Get("/status");
+  const Json status = Json::parse(response ? response->body : "", nullptr, false);
+  if (!status.contains("is_safe_to_switch_off")) {
+    return make_error(ErrorCode::kUnavailable, "no node answers at {}", url_);
+  }
+  if (node_id_ && status["node_id"] != node_id_->to_hex()) {
+    return make_error(ErrorCode::kUnavailable, "node {} is not running: another node answers at {}",
+                      node_id_->to_hex(), url_);
+  }
+  return status;
+}
+
+Result<Json> StatusClient::wait_for_status(
+    Duration timeout, const std::function<bool(const Json&)>& predicate) const {
+  const auto start_time = std::chrono::steady_clock::now();
+  while (true) {
+    ASSIGN_OR_RETURN(Json status, fetch_status());
+    const auto elapsed = std::chrono::steady_clock::now() - start_time;
+    if (predicate(status) || std::chrono::floor<Duration>(elapsed) >= timeout) return status;
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
+}  // namespace larkspur::node_app

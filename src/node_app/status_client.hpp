@@ -1,0 +1,30 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "cli_support/command_output.hpp"
+#include "node_app/settings.hpp"
+
+namespace larkspur::node_app {
+
+// Reads /status of the node that `config` describes.
+class StatusClient {
+ public:
+  explicit StatusClient(const NodeConfig& config);
+
+  const std::string& get_url() const { return url_; }
+
+  // Returns kUnavailable if that node is not running. Another node's answer is never returned if
+  // `config` has a node id or a readable identity.
+  Result<Json> fetch_status() const;
+  // Polls until `predicate` holds or `timeout` has elapsed, and returns the last status.
+  Result<Json> wait_for_status(Duration timeout,
+                               const std::function<bool(const Json&)>& predicate) const;
+
+ private:
+  std::string url_;
+  std::optional<NodeId> node_id_;
+};
+
+}  // namespace larkspur::node_app

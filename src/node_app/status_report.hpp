@@ -1,0 +1,14 @@
+#pragma once
+
+#include <string>
+
+#include "cli_support/command_output.hpp"
+#include "node/node_status.hpp"
+
+// One table of figures, as JSON and as Prometheus text.
+namespace larkspur::node_app {
+
+Json format_status(const NodeStatus& status, Duration uptime);
+std::string format_metrics(const NodeStatus& status, Duration uptime);
+
+}  // namespace larkspur::node_app
