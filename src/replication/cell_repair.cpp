@@ -72,6 +72,7 @@ Task<Result<std::vector<Comparison>>> CellRepair::split_comparison(Comparison co
                       co_await summarize_patterns(services_.store, patterns));
 
   std::vector<Comparison> parts;
+  parts.reserve(patterns.size());
   for (size_t index = 0; index < patterns.size(); ++index) {
     parts.push_back({.pattern = patterns[index], .own_summary = own_summaries[index]});
   }

@@ -25,7 +25,6 @@ void CoHolderHistory::update_presence(TimePoint now, const PeerFinder& find_peer
   kept_entries.reserve(entries_.size());
   for (Entry entry : entries_) {
     const RecordPtr record = find_peer(entry.id);
-    if (record && (record->active_mask | record->syncing_mask) == 0) continue;
     update_entry(entry, now, record.get());
     if (entry.presence == Presence::kActive || now - entry.change_time < kMaxAbsence) {
       kept_entries.push_back(entry);

@@ -120,9 +120,9 @@ class PayloadPool::State : public std::enable_shared_from_this<State> {
     ClassUsage& usage = classes_[permit.demand.class_index];
     permit.demand.byte_count -= byte_count;
     usage.used_bytes -= byte_count;
-    if ((usage.peer_bytes[permit.demand.peer] -= byte_count) == 0) {
-      usage.peer_bytes.erase(permit.demand.peer);
-    }
+    const auto entry = usage.peer_bytes.find(permit.demand.peer);
+    entry->second -= byte_count;
+    if (entry->second == 0) usage.peer_bytes.erase(entry);
     serve_waiters();
   }
 

@@ -1,0 +1,86 @@
+#include "replication/payload_pool.hpp"
+
+#include <gtest/gtest.h>
+
+#include "core/payload.hpp"
+#include "core/task_scope.hpp"
+#include "core/virtual_loop.hpp"
+
+namespace larkspur {
+namespace {
+
+constexpr std::array kClasses{PayloadClass::kRelayWrite,  PayloadClass::kReplicaWrite,
+                              PayloadClass::kRepairWrite, PayloadClass::kClientRead,
+                              PayloadClass::kUrgentRead,  PayloadClass::kBackgroundRead};
+
+class PayloadPoolTest : public ::testing::Test {
+ protected:
+  std::vector<PayloadPool::PermitPtr> fill_class(PayloadClass payload_class) {
+    std::vector<PayloadPool::PermitPtr> permits;
+    while (auto permit = pool.try_acquire(payload_class, {}, kMiB)) permits.push_back(permit);
+    return permits;
+  }
+
+  Task<> repeat_transfers(PublicKey peer, Duration duration, int& transfer_count) {
+    while (true) {
+      const auto permit = co_await pool.acquire(PayloadClass::kClientRead, peer, kMiB);
+      co_await sleep_for(loop, duration);
+      transfer_count += permit ? 1 : 0;
+    }
+  }
+
+  VirtualLoop loop;
+  PayloadPool pool{loop};
+};
+
+TEST_F(PayloadPoolTest, EveryClassKeepsAShareWithinTheCapacity) {
+  for (int round = 0; round < 10; ++round) {
+    for (const PayloadClass payload_class : kClasses) fill_class(payload_class);
+  }
+  std::vector<std::vector<PayloadPool::PermitPtr>> permits;
+  for (const PayloadClass payload_class : kClasses) {
+    permits.push_back(fill_class(payload_class));
+    EXPECT_FALSE(permits.back().empty());
+  }
+  EXPECT_EQ(pool.get_used_bytes(), PayloadPool::kCapacity);
+}
+
+TEST_F(PayloadPoolTest, AnswersBusyAfterABoundedWait) {
+  const auto permits = fill_class(PayloadClass::kClientRead);
+  const Error error = loop.run_task(pool.acquire(PayloadClass::kClientRead, {}, kMiB)).error();
+  EXPECT_EQ(error.code, ErrorCode::kBusy);
+  EXPECT_GT(error.retry_delay, 0s);
+  EXPECT_EQ(loop.get_time().time_since_epoch(), PayloadPool::kMaxWait);
+}
+
+TEST_F(PayloadPoolTest, TheLimitFollowsTheThroughput) {
+  const size_t idle_limit = fill_class(PayloadClass::kClientRead).size();
+  for (int round = 0; round < 5; ++round) fill_class(PayloadClass::kClientRead);
+  EXPECT_GT(fill_class(PayloadClass::kClientRead).size(), 3 * idle_limit);
+  loop.run_for(60s);
+  EXPECT_EQ(fill_class(PayloadClass::kClientRead).size(), idle_limit);
+}
+
+TEST_F(PayloadPoolTest, AFloodingPeerGetsNoMoreThanOthers) {
+  std::array<int, 4> transfer_counts{};
+  TaskScope tasks(loop);
+  for (unsigned char peer = 0; peer < 4; ++peer) {
+    for (int index = 0; index < (peer == 0 ? 500 : 8); ++index) {
+      tasks.spawn(repeat_transfers({{peer}}, 500ms + 1ms * index, transfer_counts[peer]));
+    }
+  }
+  loop.run_for(120s);
+  EXPECT_LT(transfer_counts[0], 1.4 * transfer_counts[3]);
+}
+
+TEST_F(PayloadPoolTest, APermitLivesAsLongAsAnyCopyOfItsPayload) {
+  Payload payload = Payload::copy_from("a").attach_resource(
+      pool.try_acquire(PayloadClass::kClientRead, {}, kMiB));
+  Payload copy = std::exchange(payload, {});
+  EXPECT_EQ(pool.get_used_bytes(), kMiB);
+  copy = {};
+  EXPECT_EQ(pool.get_used_bytes(), 0);
+}
+
+}  // namespace
+}  // namespace larkspur

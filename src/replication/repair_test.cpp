@@ -1,0 +1,276 @@
+// Repair after failures, and the life cycle of positions.
+#include "replication/test_network.hpp"
+
+namespace larkspur::testing {
+namespace {
+
+using Machine = TestNetwork::Machine;
+
+ErrorCode read_error(TestNetwork& network, Machine& machine, const ChunkAddress& address) {
+  const auto chunk =
+      network.world.run_task(machine.node->replicator.read_chunk(address, {}, Priority::kClient));
+  return chunk ? ErrorCode::kAlreadyExists : chunk.error().code;
+}
+
+// Runs until `predicate` holds, and returns how often a node denied a chunk that exists.
+size_t count_false_denials(TestNetwork& network, const std::function<bool()>& predicate,
+                           Duration timeout) {
+  size_t denial_count = 0;
+  const TimePoint deadline = network.world.get_time() + timeout;
+  while (!predicate() && network.world.get_time() < deadline) {
+    network.world.run_for(300ms);
+    for (size_t sample = 0; sample < 10; ++sample) {
+      const ChunkAddress& address =
+          network.addresses[network.world.get_random().generate_below(network.addresses.size())];
+      for (Machine* holder : network.rank_machines(address)) {
+        if (holder->get_replicas().contains(address)) continue;
+        denial_count += read_error(network, *holder, address) == ErrorCode::kNotFound ? 1 : 0;
+      }
+    }
+  }
+  EXPECT_TRUE(predicate());
+  return denial_count;
+}
+
+TEST(Positions, ANewNetworkIsActiveWithinSeconds) {
+  TestNetwork network(50, {}, {.latency = 100us});
+  EXPECT_LE(network.startup_duration, 5s);
+  const ChunkAddress address = network.make_chunk().address;
+  const std::vector<Machine*> holders = network.rank_machines(address);
+  for (Machine& machine : network.machines) {
+    const size_t rank = std::ranges::find(holders, &machine) - holders.begin();
+    EXPECT_EQ(machine.node->replicator.check_vote(address).has_value(), rank < 5);
+    EXPECT_EQ(machine.node->replicator.should_hold(address), rank < 7);
+    EXPECT_EQ(read_error(network, machine, address),
+              rank < 5 ? ErrorCode::kNotFound : ErrorCode::kUnavailable);
+    EXPECT_EQ(machine.node->replicator.get_status().state_reason, "");
+  }
+}
+
+TEST(Repair, OneFailureCostsNoTransferUntilTheStandbyRefill) {
+  TestNetwork network(
+      20, {.parameters = {.failure_domain = FailureDomain::kNode, .standby_refill_delay = 10min}});
+  network.seed_chunks(500);
+  TestNetwork::kill_node(network.machines[7]);
+  const size_t missing_count = network.count_missing_replicas(7);
+  network.world.run_for(9min);
+  EXPECT_EQ(network.count_missing_member_replicas(), 0);
+  EXPECT_EQ(network.count_transfers(), 0);
+  network.world.run_for(5min);
+  EXPECT_EQ(network.count_missing_replicas(7), 0);
+  EXPECT_EQ(network.count_transfers(), missing_count);
+}
+
+TEST(Repair, EachMissingReplicaIsTransferredOnceAndOnlyToHolders) {
+  TestNetwork network(40);
+  network.seed_chunks(2000);
+  for (size_t index = 5; index < 17; ++index) TestNetwork::kill_node(network.machines[index]);
+  const size_t missing_count = network.count_missing_member_replicas();
+  ASSERT_GT(missing_count, 500);
+  EXPECT_TRUE(network.wait_until_repaired());
+  network.world.run_for(120s);
+  EXPECT_LE(network.count_transfers(), 1.1 * missing_count);
+  EXPECT_EQ(network.count_surplus_replicas(), 0);
+}
+
+TEST(Repair, ChunksWithFewerCopiesGoFirst) {
+  TestNetwork network(12, {}, {.down_bytes_per_second = 2e6});
+  network.seed_chunks(600);
+  Machine& machine = network.machines[5];
+  TestNetwork::kill_node(machine);
+  machine.host.disk.content = {};
+  network.seed_chunks(150, 1);
+  const auto rare_addresses = std::span(network.addresses).last(150);
+  network.start_node(machine);
+  ASSERT_TRUE(network.wait_until([&] { return machine.get_replicas().size() >= 50; }, 100s));
+  const auto rare_count = std::ranges::count_if(rare_addresses, [&](const auto& address) {
+    return machine.get_replicas().contains(address);
+  });
+  EXPECT_GE(rare_count, 40);
+}
+
+TEST(Repair, AJoinerReportsItsBacklogAndItsDuration) {
+  TestNetwork network(10, {}, {.down_bytes_per_second = 2e6});
+  network.seed_chunks(600);
+  network.add_nodes(1);
+  network.world.run_for(30s);
+  const Machine& joiner = network.machines.back();
+  const ReplicationStatus status = joiner.node->replicator.get_status();
+  const size_t stored_count = joiner.get_replicas().size();
+  const TimePoint start = network.world.get_time();
+  ASSERT_TRUE(network.wait_until_active(600s));
+  EXPECT_NEAR(status.backlog_chunk_count, joiner.get_replicas().size() - stored_count, 4);
+  EXPECT_EQ(status.backlog_bytes, status.backlog_chunk_count * kMiB);
+  EXPECT_NEAR(to_seconds(status.backlog_duration.value()),
+              to_seconds(network.world.get_time() - start), 25);
+  EXPECT_EQ(joiner.node->replicator.get_status().backlog_bytes, 0);
+}
+
+TEST(Repair, CorruptReplicasAreFoundByReadsAndByTheScrubber) {
+  TestNetwork network(8);
+  network.seed_chunks(20);
+  Machine& machine = network.machines[4];
+  for (auto& [address, replica] : machine.get_replicas()) replica.is_corrupt = true;
+  const size_t replica_count = machine.get_replicas().size();
+  EXPECT_EQ(read_error(network, machine, machine.get_replicas().begin()->first),
+            ErrorCode::kUnavailable);
+  network.world.run_for(5min);
+  EXPECT_EQ(machine.node->replicator.get_status().counters.corrupt_chunk_count, replica_count);
+  EXPECT_EQ(network.count_missing_replicas(7), 0);
+}
+
+TEST(Repair, AnIdleNodeCostsLittleTraffic) {
+  TestNetwork network(30);
+  network.seed_chunks(20'000);
+  network.world.run_for(60s);
+  const Replicator& replicator = network.machines[9].node->replicator;
+  const ReplicationCounters before = replicator.get_status().counters;
+  network.world.run_for(10min);
+  const ReplicationCounters after = replicator.get_status().counters;
+  ASSERT_GT(after.reconciliation_count, before.reconciliation_count);
+  EXPECT_LT((after.reconciliation_bytes - before.reconciliation_bytes) / 600, 500);
+  EXPECT_EQ(network.count_transfers(), 0);
+}
+
+TEST(CatchUp, ARestartTransfersOnlyWhatTheNodeMissed) {
+  TestNetwork network(20);
+  network.seed_chunks(3000);
+  Machine& machine = network.machines[6];
+  TestNetwork::kill_node(machine);
+  network.world.run_for(90s);
+  network.seed_chunks(100);
+  const size_t old_count = machine.get_replicas().size();
+  network.start_node(machine);
+  EXPECT_EQ(count_false_denials(network, [&] { return machine.is_active(); }, 30s), 0);
+  EXPECT_EQ(network.count_missing_replicas(7), 0);
+  network.world.run_for(120s);
+  EXPECT_EQ(network.count_transfers(), machine.get_replicas().size() - old_count);
+  EXPECT_LE(network.count_transfers(), 100);
+}
+
+TEST(CatchUp, ANodeWithAnEmptyDiskVotesOnlyAfterItIsRefilled) {
+  TestNetwork network(15, {}, {.down_bytes_per_second = 10e6});
+  network.seed_chunks(1000);
+  Machine& machine = network.machines[6];
+  const size_t replica_count = machine.get_replicas().size();
+  machine.node.reset();
+  machine.host.disk.content = {};
+  network.start_node(machine);
+  EXPECT_EQ(count_false_denials(network, [&] { return machine.is_active(); }, 120s), 0);
+  EXPECT_EQ(machine.get_replicas().size(), replica_count);
+  EXPECT_EQ(network.count_transfers(), replica_count);
+}
+
+TEST(CatchUp, TenfoldGrowthNeverDisplacesTheOnlyCopy) {
+  TestNetwork network(6);
+  network.seed_chunks(300, 1);
+  network.add_nodes(54);
+  const auto is_finished = [&] {
+    for (const ChunkAddress& address : network.addresses) {
+      EXPECT_TRUE(std::ranges::any_of(network.rank_machines(address), [&](const Machine* holder) {
+        return holder->get_replicas().contains(address);
+      }));
+    }
+    return std::ranges::all_of(network.machines, &Machine::is_active) &&
+           network.count_missing_replicas(7) == 0;
+  };
+  EXPECT_TRUE(network.wait_until(is_finished, 120s));
+}
+
+TEST(CatchUp, RestartingAllNodesTransfersNothing) {
+  TestNetwork network(30);
+  network.seed_chunks(1000);
+  for (Machine& machine : network.machines) machine.node.reset();
+  for (Machine& machine : network.machines) {
+    network.start_node(machine);
+    network.world.run_for(300ms);
+  }
+  const auto is_active = [&] { return std::ranges::all_of(network.machines, &Machine::is_active); };
+  EXPECT_EQ(count_false_denials(network, is_active, 60s), 0);
+  network.world.run_for(120s);
+  EXPECT_EQ(network.count_transfers(), 0);
+}
+
+TEST(Isolation, AMinorityStopsVotingAndTheHealedNetworkAgrees) {
+  TestNetwork network(24);
+  network.seed_chunks(500);
+  network.world.get_network().set_partition([](const sim::Host& source, const sim::Host& target) {
+    return (source.index < 8) != (target.index < 8);
+  });
+  network.world.run_for(100s);
+  const Replicator& isolated = network.machines[4].node->replicator;
+  EXPECT_TRUE(isolated.get_status().state_reason.starts_with("isolated"));
+  for (const ChunkAddress& address : network.addresses) EXPECT_FALSE(isolated.check_vote(address));
+
+  network.world.run_for(300s);
+  EXPECT_EQ(isolated.get_status().state_reason, "");
+  network.world.get_network().set_partition({});
+  network.world.run_for(180s);
+  EXPECT_EQ(network.count_missing_member_replicas(), 0);
+  for (const ChunkAddress& address : network.addresses) {
+    EXPECT_EQ(isolated.get_placement(address).members.front()->id,
+              network.rank_machines(address).front()->identity.id);
+  }
+}
+
+TEST(Handoff, AnUnreachableNodePushesTheOnlyCopy) {
+  TestNetwork network(15);
+  Machine& machine = network.machines[8];
+  TestNetwork::kill_node(machine);
+  network.world.run_for(90s);
+  for (int index = 0; index < 50; ++index) {
+    const TestNetwork::Chunk chunk = network.make_chunk();
+    network.addresses.push_back(chunk.address);
+    machine.get_replicas()[chunk.address] = {{chunk.payload, chunk.proof.SerializeAsString()}};
+  }
+  machine.host.firewall = sim::Firewall::kDrop;
+  network.start_node(machine);
+  EXPECT_TRUE(network.wait_until_repaired());
+  EXPECT_EQ(machine.node->get_record()->state, NodeState::kUnreachable);
+}
+
+TEST(Handoff, ALeavingNodeIsSafeOnlyWhenEveryGroupHasItsChunks) {
+  TestNetwork network(12,
+                      {.parameters = {.standby_count = 0, .failure_domain = FailureDomain::kNode}},
+                      {.up_bytes_per_second = 2e6});
+  network.seed_chunks(300);
+  Machine& machine = network.machines[8];
+  machine.node->replicator.start_leaving();
+  network.world.run_for(1s);
+  machine.node.reset();
+  network.start_node(machine);
+  const auto is_safe = [&] { return machine.node->replicator.get_status().is_safe_to_switch_off; };
+  ASSERT_TRUE(network.world.run_until(is_safe, 180s));
+  EXPECT_EQ(machine.node->get_record()->state, NodeState::kLeaving);
+  EXPECT_EQ(network.count_missing_member_replicas(), 0);
+
+  machine.node->replicator.cancel_leaving();
+  EXPECT_TRUE(network.wait_until_active(60s));
+}
+
+class DishonestHolder : public ::testing::TestWithParam<Misbehavior> {};
+
+TEST_P(DishonestHolder, StallsNeitherRepairNorActivation) {
+  TestNetwork network(14);
+  network.seed_chunks(1500);
+  network.machines[4].node->misbehavior = GetParam();
+  for (size_t index = 8; index < 11; ++index) TestNetwork::kill_node(network.machines[index]);
+  EXPECT_TRUE(network.wait_until_repaired());
+  network.add_nodes(1);
+  EXPECT_TRUE(network.wait_until_active(90s));
+  EXPECT_EQ(network.count_missing_member_replicas(), 0);
+  for (const Machine& machine : network.machines) {
+    for (const auto& [address, replica] : machine.get_replicas()) {
+      ASSERT_EQ(compute_chunk_address(replica.chunk.payload.get_bytes()), address);
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Kinds, DishonestHolder,
+                         ::testing::Values(Misbehavior::kWrongBytes, Misbehavior::kRefusal,
+                                           Misbehavior::kEndlessBusy, Misbehavior::kSilentFetch,
+                                           Misbehavior::kSilence, Misbehavior::kFalseKeys,
+                                           Misbehavior::kFalseKeysBusy, Misbehavior::kHugeCounts));
+
+}  // namespace
+}  // namespace larkspur::testing

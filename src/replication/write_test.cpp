@@ -1,0 +1,187 @@
+// The write path, and what a node does when its disk is full or fails.
+#include "core/async.hpp"
+#include "replication/test_network.hpp"
+
+namespace larkspur::testing {
+namespace {
+
+using Machine = TestNetwork::Machine;
+
+class Uploader {
+ public:
+  explicit Uploader(TestNetwork& network)
+      : world_(network.world),
+        process_(world_, world_.add_host(), world_.generate_key_pair().public_key, std::nullopt) {}
+
+  Task<Result<CallResult>> send_chunk(const Machine& machine, const TestNetwork::Chunk& chunk) {
+    wire::PushChunkRequest request;
+    request.set_address(chunk.address.to_bytes());
+    *request.mutable_proof() = chunk.proof;
+    return process_.transport.call(get_destination(*machine.node->get_record()),
+                                   TestNode::kStoreMethod,
+                                   {request.SerializeAsString(), chunk.payload}, {.timeout = 60s});
+  }
+  Result<CallResult> store_chunk(const Machine& machine, const TestNetwork::Chunk& chunk) {
+    return world_.run_task(send_chunk(machine, chunk));
+  }
+  EventLoop& get_loop() { return process_.context.loop; }
+
+ private:
+  sim::World& world_;
+  sim::Process process_;
+};
+
+// Makes `machine` write one new chunk of which it is the nearest holder.
+Result<CallResult> store_own_chunk(TestNetwork& network, const Machine& machine) {
+  TestNetwork::Chunk chunk = network.make_chunk();
+  while (network.rank_machines(chunk.address).front() != &machine) chunk = network.make_chunk();
+  return Uploader(network).store_chunk(machine, chunk);
+}
+
+void set_fullness(Machine& machine, double fullness) {
+  machine.host.disk.capacity_bytes =
+      static_cast<uint64_t>(static_cast<double>(machine.get_replicas().size() * kMiB) / fullness);
+}
+
+ReplicationCounters get_counters(const Machine& machine) {
+  return machine.node->replicator.get_status().counters;
+}
+
+TEST(WritePath, RefusesWrongBytesWrongProofsAndForeignChunks) {
+  TestNetwork network(12);
+  Uploader uploader(network);
+  const TestNetwork::Chunk chunk = network.make_chunk();
+  const TestNetwork::Chunk other = network.make_chunk();
+  const std::vector<Machine*> holders = network.rank_machines(chunk.address);
+  EXPECT_EQ(
+      uploader.store_chunk(*holders[0], {chunk.address, other.proof, chunk.payload}).error().code,
+      ErrorCode::kInvalidProof);
+  EXPECT_EQ(network.count_transfers(), 0);
+  EXPECT_EQ(
+      uploader.store_chunk(*holders[0], {chunk.address, chunk.proof, other.payload}).error().code,
+      ErrorCode::kHashMismatch);
+  for (Machine& machine : network.machines) {
+    if (std::ranges::find(holders, &machine) != holders.end()) continue;
+    EXPECT_EQ(uploader.store_chunk(machine, chunk).error().code, ErrorCode::kWrongGroup);
+  }
+  for (const Machine& machine : network.machines) EXPECT_TRUE(machine.get_replicas().empty());
+}
+
+TEST(WritePath, ConcurrentWritesOfAnAddressShareOneTransfer) {
+  TestNetwork network(7);
+  Uploader uploader(network);
+  const TestNetwork::Chunk chunk = network.make_chunk();
+  std::vector<Task<Result<CallResult>>> writes(5);
+  for (auto& write : writes) write = uploader.send_chunk(network.machines[3], chunk);
+  for (const auto& result :
+       network.world.run_task(gather(uploader.get_loop(), std::move(writes)))) {
+    EXPECT_TRUE(result);
+  }
+  EXPECT_EQ(network.count_transfers(), 1);
+  EXPECT_EQ(network.machines[3].node->replicator.get_status().pool_used_bytes, 0);
+}
+
+TEST(WritePath, OneCopyOfAnUploadReachesAllHoldersOnce) {
+  TestNetwork network(20);
+  Uploader uploader(network);
+  for (int index = 0; index < 100; ++index) {
+    const TestNetwork::Chunk chunk = network.make_chunk();
+    network.addresses.push_back(chunk.address);
+    ASSERT_TRUE(uploader.store_chunk(*network.rank_machines(chunk.address)[index % 7], chunk));
+  }
+  EXPECT_TRUE(network.wait_until([&] { return network.count_missing_replicas(7) == 0; }, 60s));
+  network.world.run_for(60s);
+  EXPECT_EQ(network.count_transfers(), 700);
+  EXPECT_EQ(network.count_surplus_replicas(), 0);
+}
+
+TEST(FullDisk, SurplusCopiesStayUntilSpaceIsNeeded) {
+  TestNetwork network(10);
+  network.seed_chunks(500);
+  network.add_nodes(10);
+  ASSERT_TRUE(network.wait_until_active(120s));
+  network.world.run_for(10min);
+  Machine& machine = network.machines[5];
+  EXPECT_EQ(get_counters(machine).deleted_chunk_count, 0);
+
+  set_fullness(machine, 0.95);
+  network.world.run_for(60s);
+  EXPECT_LE(machine.get_replicas().size() * kMiB, 0.85 * machine.host.disk.capacity_bytes);
+  EXPECT_EQ(network.count_missing_replicas(7), 0);
+}
+
+TEST(FullDisk, AQuarterOfTheDisksFillWithoutLossOrRefetching) {
+  TestNetwork network(20);
+  network.seed_chunks(1500);
+  for (size_t index = 5; index < 10; ++index) set_fullness(network.machines[index], 1.5);
+  network.world.run_for(10min);
+  EXPECT_EQ(network.count_missing_member_replicas(), 0);
+  const uint64_t transfer_count = network.count_transfers();
+  for (size_t index = 5; index < 10; ++index) {
+    const Machine& machine = network.machines[index];
+    EXPECT_TRUE(machine.node->replicator.check_free_space());
+    EXPECT_LT(machine.node->get_record()->active_positions.size(), 16);
+    EXPECT_GT(machine.node->get_record()->active_positions.size(), 4);
+  }
+  network.world.run_for(30min);
+  EXPECT_EQ(network.count_transfers(), transfer_count);
+
+  network.machines[5].host.disk.capacity_bytes = 1024 * kGiB;
+  network.world.run_for(10min);
+  EXPECT_EQ(network.machines[5].node->get_record()->active_positions.size(), 16);
+}
+
+TEST(FullDisk, AFullNetworkKeepsItsPositionsAndSaysSo) {
+  TestNetwork network(10);
+  network.seed_chunks(500);
+  for (Machine& machine : network.machines) set_fullness(machine, 2);
+  network.world.run_for(10min);
+  EXPECT_EQ(network.count_missing_member_replicas(), 0);
+  EXPECT_EQ(network.count_transfers(), 0);
+  for (const Machine& machine : network.machines) {
+    EXPECT_EQ(machine.node->get_record()->active_positions.size(), 16);
+    EXPECT_EQ(machine.node->replicator.check_free_space().error().code, ErrorCode::kNetworkFull);
+  }
+}
+
+TEST(FullDisk, AFalseProofOfPossessionDeletesNothing) {
+  TestNetwork network(6);
+  network.seed_chunks(200);
+  network.machines[4].node->misbehavior = Misbehavior::kFalsePossession;
+  set_fullness(network.machines[5], 1.2);
+  network.world.run_for(5min);
+  EXPECT_EQ(network.machines[5].get_replicas().size(), 200);
+  network.machines[4].node->misbehavior = Misbehavior::kNone;
+  network.world.run_for(5min);
+  EXPECT_LT(network.machines[5].get_replicas().size(), 200);
+}
+
+TEST(FailingDisk, TheNodeWithdrawsServesReadsAndReturns) {
+  TestNetwork network(10);
+  network.seed_chunks(100);
+  Machine& machine = network.machines[5];
+  machine.host.disk.is_failing = true;
+  EXPECT_EQ(store_own_chunk(network, machine).error().code, ErrorCode::kIoError);
+  network.world.run_for(5s);
+  EXPECT_EQ(machine.node->get_record()->active_mask, 0);
+  EXPECT_TRUE(network.world.run_task(machine.node->replicator.read_chunk(
+      machine.get_replicas().begin()->first, {}, Priority::kClient)));
+  machine.host.disk.is_failing = false;
+  EXPECT_TRUE(network.wait_until_active(90s));
+}
+
+TEST(FailingDisk, AStalledDiskWithdrawsAndASlowOneDoesNot) {
+  TestNetwork network(10);
+  network.seed_chunks(100);
+  Machine& slow = network.machines[4];
+  Machine& stalled = network.machines[5];
+  slow.host.disk.sync_latency = 6s;
+  stalled.host.disk.is_stalled = true;
+  EXPECT_TRUE(store_own_chunk(network, slow));
+  network.world.run_for(60s);
+  EXPECT_TRUE(slow.is_active());
+  EXPECT_EQ(stalled.node->get_record()->active_mask, 0);
+}
+
+}  // namespace
+}  // namespace larkspur::testing
