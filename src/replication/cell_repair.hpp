@@ -1,6 +1,6 @@
 #pragma once
 
-#include <limits>
+
 #include <map>
 
 #include "replication/cell_survey.hpp"
@@ -19,7 +19,7 @@ struct RepairOptions {
   bool is_standby = false;
   bool is_catching_up = false;
   // Chunks that more peers list are left for later.
-  size_t max_copy_count = std::numeric_limits<size_t>::max();
+  size_t max_copy_count = 0;
 };
 
 // In the order of increasing severity.
@@ -40,6 +40,8 @@ class CellRepair {
 
   const std::optional<RepairOutcome>& get_outcome() const { return final_outcome_; }
   const FetchProgress& get_progress() const { return *progress_; }
+// Returns the fewest copies of a chunk that was left for later.
+std::optional<size_t> get_skipped_copy_count() const { return skipped_copy_count_; }
 
  private:
   // Maps the indexes of some peers of a Comparison to the missing addresses that they all list.
@@ -60,7 +62,8 @@ class CellRepair {
   std::shared_ptr<FetchProgress> progress_ = std::make_shared<FetchProgress>();
   RepairOutcome outcome_ = RepairOutcome::kComplete;
   std::optional<RepairOutcome> final_outcome_;
-  TaskScope fetches_;
+  std::optional<size_t> skipped_copy_count_;
+TaskScope fetches_;
   TaskScope tasks_;
 };
 

@@ -46,10 +46,8 @@ FetchProgress Comparison::estimate_deficit() const {
 }
 
 size_t Comparison::estimate_copy_count() const {
-  // A peer that has fetched only a small part of the deficit is not yet a copy of it.
-  const uint64_t threshold = own_summary.chunk_count + (estimate_deficit().chunk_count + 1) / 2;
-  const size_t copy_count = std::ranges::count_if(
-      differing, [&](const PeerSummary& other) { return other.summary.chunk_count >= threshold; });
+  const uint64_t largest_count = own_summary.chunk_count + estimate_deficit().chunk_count;
+  const size_t copy_count = std::ranges::count(differing, largest_count, [](const PeerSummary& other) { return other.summary.chunk_count; });
   return copy_count > 0 ? copy_count : differing.size();
 }
 

@@ -22,7 +22,7 @@ struct Comparison {
 
   // Returns a lower bound of what this node lacks.
   FetchProgress estimate_deficit() const;
-  // Returns the number of peers that have more than this node, as an estimate of the copies.
+  // Estimates the copies of the rarest missing chunk by the number of peers that have the most.
   size_t estimate_copy_count() const;
   void add_answer(const RecordPtr& peer, const RangeSummary& summary);
 };

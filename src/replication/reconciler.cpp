@@ -71,30 +71,31 @@ std::optional<Reconciler::Work> Reconciler::inherit_work(const Cell& cell,
                                                          bool is_syncing) const {
   const TimePoint now = services_.context.get_time();
   const CellOrigin origin = find_origin(previous, cell.pattern);
-  Work work{.is_catching_up = is_syncing && origin.has_new_addresses, .due_time = TimePoint::max()};
-  bool is_due = work.is_catching_up;
-  if (origin.has_new_addresses) {
-    // Most nodes that fail return with their disks, so a standby waits before it replaces one.
-    const Duration delay = services_.context.get_parameters().standby_refill_delay;
-    work.due_time = now + delay + (services_.context.random.add_jitter(delay) - delay * 3 / 4) / 4;
-  }
+  Work work{.is_catching_up = is_syncing && origin.has_new_addresses, .due_time = now};
+  bool is_due = false;
+  TimePoint refill_time = origin.has_new_addresses ? draw_refill_time() : TimePoint::max();
   for (const Cell* predecessor : origin.predecessors) {
     is_due |= cell.is_member && !predecessor->is_member;
     const auto entry = previous_work.find(predecessor->pattern);
     if (entry == previous_work.end()) continue;
     const Work& inherited = entry->second;
-    is_due |= inherited.phase != Phase::kDeferred;
-    work.due_time = std::min(work.due_time, inherited.due_time);
+    is_due = true;
+    if (inherited.phase == Phase::kDeferred) refill_time = std::min(refill_time, inherited.due_time);
     work.is_catching_up |= inherited.is_catching_up;
     if (predecessor->pattern == cell.pattern) work.deficit = inherited.get_backlog();
   }
-  if (!is_due && work.due_time == TimePoint::max()) return std::nullopt;
-  if (is_due || cell.is_member) {
-    work.due_time = now;
-  } else {
-    work.phase = Phase::kDeferred;
-  }
-  return work;
+  if (refill_time == TimePoint::max()) return is_due ? std::optional(std::move(work)) : std::nullopt;
+  if (cell.is_member || work.is_catching_up) return work;
+  return Work{.phase = Phase::kDeferred, .due_time = refill_time};
+}
+
+// Most nodes that fail return with their disks, so a standby waits before it replaces one.
+TimePoint Reconciler::draw_refill_time() const {
+  constexpr double kJitterFraction = 0.1;
+  const ReplicationContext& context = services_.context;
+  const double delay_s = to_seconds(context.get_parameters().standby_refill_delay);
+  return context.get_time() +
+         from_seconds(delay_s * (1 + kJitterFraction * context.random.generate_fraction()));
 }
 
 void Reconciler::set_mode(RepairMode mode) {
@@ -228,7 +229,7 @@ void Reconciler::apply_comparison(Comparison comparison) {
     return;
   }
   work.phase = Phase::kQueued;
-  work.rank = {comparison.estimate_copy_count(), !map_.find_cell(entry->first)->is_member};
+  work.rank = {std::max(comparison.estimate_copy_count(), work.min_copy_count), !map_.find_cell(entry->first)->is_member};
   work.comparison = std::make_unique<Comparison>(std::move(comparison));
 }
 
@@ -250,9 +251,19 @@ void Reconciler::finish_repairs() {
       work.failure_count = 0;
     }
     const RepairOutcome outcome = *work.repair->get_outcome();
+    const std::optional<size_t> skipped_copy_count = work.repair->get_skipped_copy_count();
+    work.min_copy_count = skipped_copy_count.value_or(0);
     work.deficit = work.get_backlog();
     work.repair.reset();
-    finish_attempt(entry, outcome);
+    if (!skipped_copy_count) {
+      finish_attempt(entry, outcome);
+    } else if (*skipped_copy_count > get_max_copy_count()) {
+      work.min_copy_count = 0;
+      finish_attempt(entry, RepairOutcome::kIncomplete);
+    } else {
+      work.phase = Phase::kWaiting;
+      survey_needed_.notify_all();
+    }
   }
 }
 
@@ -270,14 +281,19 @@ void Reconciler::start_repairs() {
     const size_t rival_count = std::ranges::count_if(
         running_ranks, [work](RepairRank rank) { return rank <= work->rank; });
     if (rival_count >= kRepairsPerRank || running_ranks.size() >= kMaxRepairCount) return;
-    RepairOptions options{work->rank.is_standby, work->is_catching_up};
-    if (mode_ == RepairMode::kIsolated) options.max_copy_count = kMaxIsolatedCopyCount;
+    // Chunks with more copies wait until other cells have had their turn, unless none is urgent.
+    const bool is_urgent = work->rank.copy_count < services_.context.get_parameters().group_size;
+    const RepairOptions options{work->rank.is_standby, work->is_catching_up, std::min(is_urgent ? work->rank.copy_count : SIZE_MAX, get_max_copy_count())};
     work->repair = std::make_unique<CellRepair>(services_, std::move(*work->comparison), options,
                                                 repairs_changed_);
     work->comparison.reset();
     work->phase = Phase::kRepairing;
     running_ranks.push_back(work->rank);
   }
+}
+
+size_t Reconciler::get_max_copy_count() const {
+  return mode_ == RepairMode::kIsolated ? kMaxIsolatedCopyCount : SIZE_MAX;
 }
 
 void Reconciler::finish_attempt(WorkMap::iterator entry, RepairOutcome outcome) {
