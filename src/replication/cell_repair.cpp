@@ -141,9 +141,9 @@ Task<> CellRepair::fetch_chunks(std::vector<ChunkAddress> addresses,
                                 std::vector<RecordPtr> sources) {
   const size_t copy_count = sources.size();
   if (copy_count > options_.max_copy_count) {
-skipped_copy_count_ = std::min(copy_count, skipped_copy_count_.value_or(copy_count));
-co_return;
-}
+    skipped_copy_count_ = std::min(copy_count, skipped_copy_count_.value_or(copy_count));
+    co_return;
+  }
   // Among equally good sources the first is chosen, so their order must differ between nodes.
   std::ranges::shuffle(sources, services_.context.random);
   const bool is_urgent =

@@ -1,6 +1,5 @@
 #pragma once
 
-
 #include <map>
 
 #include "replication/cell_survey.hpp"
@@ -40,8 +39,8 @@ class CellRepair {
 
   const std::optional<RepairOutcome>& get_outcome() const { return final_outcome_; }
   const FetchProgress& get_progress() const { return *progress_; }
-// Returns the fewest copies of a chunk that was left for later.
-std::optional<size_t> get_skipped_copy_count() const { return skipped_copy_count_; }
+  // Returns the fewest copies of a chunk that was left for later.
+  std::optional<size_t> get_skipped_copy_count() const { return skipped_copy_count_; }
 
  private:
   // Maps the indexes of some peers of a Comparison to the missing addresses that they all list.
@@ -63,7 +62,7 @@ std::optional<size_t> get_skipped_copy_count() const { return skipped_copy_count
   RepairOutcome outcome_ = RepairOutcome::kComplete;
   std::optional<RepairOutcome> final_outcome_;
   std::optional<size_t> skipped_copy_count_;
-TaskScope fetches_;
+  TaskScope fetches_;
   TaskScope tasks_;
 };
 

@@ -47,7 +47,8 @@ FetchProgress Comparison::estimate_deficit() const {
 
 size_t Comparison::estimate_copy_count() const {
   const uint64_t largest_count = own_summary.chunk_count + estimate_deficit().chunk_count;
-  const size_t copy_count = std::ranges::count(differing, largest_count, [](const PeerSummary& other) { return other.summary.chunk_count; });
+  const size_t copy_count = std::ranges::count(
+      differing, largest_count, [](const PeerSummary& other) { return other.summary.chunk_count; });
   return copy_count > 0 ? copy_count : differing.size();
 }
 

@@ -6,6 +6,7 @@ namespace larkspur {
 namespace {
 
 constexpr size_t kMaxAbsentPercent = 40;
+constexpr size_t kMassRestartPercent = 25;
 // After a restart, the wait for the next absent co-holder to appear.
 constexpr Duration kArrivalTimeout = 5s;
 // Most isolation is a mass restart that ends within this time, and copies nothing if it does.
@@ -31,6 +32,7 @@ void CoHolderHistory::update_presence(TimePoint now, const PeerFinder& find_peer
     }
   }
   entries_ = std::move(kept_entries);
+returning_count_ = std::ranges::count(entries_, Presence::kReturning, &Entry::presence);
   update_isolation(now);
   is_restarting_ &= is_isolated() || is_settling(now);
 }
@@ -81,13 +83,11 @@ std::vector<NodeId> CoHolderHistory::list_ids() const {
   return ids;
 }
 
-bool CoHolderHistory::is_returning(const NodeId& id) const {
-  const auto entry = std::ranges::lower_bound(entries_, id, {}, &Entry::id);
-  return entry != entries_.end() && entry->id == id && entry->presence == Presence::kReturning;
-}
-
-size_t CoHolderHistory::get_returning_count() const {
-  return std::ranges::count(entries_, Presence::kReturning, &Entry::presence);
+bool CoHolderHistory::is_returning(const NodeRecord& peer) const {
+  const auto entry = std::ranges::lower_bound(entries_, peer.id, {}, &Entry::id);
+  if (entry != entries_.end() && entry->id == peer.id) return entry->presence == Presence::kReturning;
+  // A node can bound the own cells without sharing one. In a mass restart it is returning too.
+  return peer.active_mask == 0 && 100 * returning_count_ > kMassRestartPercent * (entries_.size() + 1);
 }
 
 bool CoHolderHistory::is_settling(TimePoint now) const {

@@ -28,8 +28,9 @@ class CoHolderHistory {
   void set_co_holders(std::span<const RecordPtr> co_holders);
 
   std::vector<NodeId> list_ids() const;  // In id order.
-  bool is_returning(const NodeId& id) const;
-  size_t get_returning_count() const;
+  // Returns whether the syncing positions of `peer` keep their rank in the holder map.
+bool is_returning(const NodeRecord& peer) const;
+  size_t get_returning_count() const { return returning_count_; }
   // Returns whether over 40% of the co-holders and this node are absent.
   bool is_isolated() const { return isolation_start_.has_value(); }
   // Returns whether repair should wait, because more of the absent peers may be about to appear.
@@ -49,7 +50,8 @@ class CoHolderHistory {
   void update_isolation(TimePoint now);
 
   std::vector<Entry> entries_;  // In id order.
-  std::optional<TimePoint> isolation_start_;
+  size_t returning_count_ = 0;
+std::optional<TimePoint> isolation_start_;
   // Set from the first update after a restart until the absent peers stop appearing.
   bool is_restarting_ = false;
   std::optional<TimePoint> last_arrival_time_;

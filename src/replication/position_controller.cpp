@@ -188,7 +188,7 @@ void PositionController::update_map() {
     peer_count_ = peers.size();
     HolderMap map = compute_holder_map(
         *membership.get_own_record(), peers, context_.get_parameters(),
-        [this](const NodeRecord& peer) { return history_.is_returning(peer.id); });
+        [this](const NodeRecord& peer) { return history_.is_returning(peer); });
     std::vector<NodeId> ids;
     ids.reserve(map.co_holders.size());
     for (const RecordPtr& peer : map.co_holders) ids.push_back(peer->id);

@@ -80,11 +80,13 @@ std::optional<Reconciler::Work> Reconciler::inherit_work(const Cell& cell,
     if (entry == previous_work.end()) continue;
     const Work& inherited = entry->second;
     is_due = true;
-    if (inherited.phase == Phase::kDeferred) refill_time = std::min(refill_time, inherited.due_time);
+    if (inherited.phase == Phase::kDeferred)
+      refill_time = std::min(refill_time, inherited.due_time);
     work.is_catching_up |= inherited.is_catching_up;
     if (predecessor->pattern == cell.pattern) work.deficit = inherited.get_backlog();
   }
-  if (refill_time == TimePoint::max()) return is_due ? std::optional(std::move(work)) : std::nullopt;
+  if (refill_time == TimePoint::max())
+    return is_due ? std::optional(std::move(work)) : std::nullopt;
   if (cell.is_member || work.is_catching_up) return work;
   return Work{.phase = Phase::kDeferred, .due_time = refill_time};
 }
@@ -229,7 +231,8 @@ void Reconciler::apply_comparison(Comparison comparison) {
     return;
   }
   work.phase = Phase::kQueued;
-  work.rank = {std::max(comparison.estimate_copy_count(), work.min_copy_count), !map_.find_cell(entry->first)->is_member};
+  work.rank = {std::max(comparison.estimate_copy_count(), work.min_copy_count),
+               !map_.find_cell(entry->first)->is_member};
   work.comparison = std::make_unique<Comparison>(std::move(comparison));
 }
 
@@ -283,7 +286,9 @@ void Reconciler::start_repairs() {
     if (rival_count >= kRepairsPerRank || running_ranks.size() >= kMaxRepairCount) return;
     // Chunks with more copies wait until other cells have had their turn, unless none is urgent.
     const bool is_urgent = work->rank.copy_count < services_.context.get_parameters().group_size;
-    const RepairOptions options{work->rank.is_standby, work->is_catching_up, std::min(is_urgent ? work->rank.copy_count : SIZE_MAX, get_max_copy_count())};
+    const RepairOptions options{
+        work->rank.is_standby, work->is_catching_up,
+        std::min(is_urgent ? work->rank.copy_count : SIZE_MAX, get_max_copy_count())};
     work->repair = std::make_unique<CellRepair>(services_, std::move(*work->comparison), options,
                                                 repairs_changed_);
     work->comparison.reset();

@@ -61,9 +61,9 @@ class Reconciler {
     bool is_catching_up = false;
     bool is_invalidated = false;  // The running attempt may have missed something.
     int failure_count = 0;
-size_t min_copy_count = 0;  // Of the chunks that the last attempt left for later.
-    TimePoint due_time;       // Of the next survey.
-    TimePoint progress_time;  // Of the first survey, or the last attempt that fetched a chunk.
+    size_t min_copy_count = 0;  // Of the chunks that the last attempt left for later.
+    TimePoint due_time;         // Of the next survey.
+    TimePoint progress_time;    // Of the first survey, or the last attempt that fetched a chunk.
     FetchProgress deficit;
     RepairRank rank;
     std::unique_ptr<Comparison> comparison;  // While kQueued.
@@ -76,14 +76,14 @@ size_t min_copy_count = 0;  // Of the chunks that the last attempt left for late
   std::optional<Work> inherit_work(const Cell& cell, const HolderMap& previous,
                                    const WorkMap& previous_work, bool is_syncing) const;
   TimePoint draw_refill_time() const;
-Task<> run_surveys();
+  Task<> run_surveys();
   std::optional<TimePoint> find_next_survey_time() const;
   std::vector<SurveyItem> start_due_surveys();
   void apply_comparison(Comparison comparison);
   Task<> run_repairs();
   void finish_repairs();
   void start_repairs();
-size_t get_max_copy_count() const;
+  size_t get_max_copy_count() const;
   void finish_attempt(WorkMap::iterator entry, RepairOutcome outcome);
 
   RepairServices services_;
