@@ -44,7 +44,12 @@ std::vector<RecordPtr> GroupView::list_members() const {
   return rank_nodes(records, target, parameters_.group_size, parameters_.failure_domain);
 }
 
-bool GroupView::has_quote(const NodeId& id) const { return candidates_.at(id).quote.has_value(); }
+bool GroupView::has_majority_of_quotes() const {
+  const auto quote_count = std::ranges::count_if(list_members(), [&](const RecordPtr& member) {
+    return candidates_.at(member->id).quote.has_value();
+  });
+  return std::cmp_greater_equal(quote_count, parameters_.get_majority());
+}
 
 bool GroupView::has_receipt(const NodeId& id) const {
   const auto entry = candidates_.find(id);

@@ -44,7 +44,7 @@ class GroupView {
   // Returns the nearest candidates at a plausible distance. A candidate is skipped only if the
   // client's own call to it failed and the quotes of a majority omit it.
   std::vector<RecordPtr> list_members() const;
-  bool has_quote(const NodeId& id) const;
+  bool has_majority_of_quotes() const;
   bool has_receipt(const NodeId& id) const;
 
   // Returns whether every member has signed a quote that lists exactly list_members().

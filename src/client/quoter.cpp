@@ -34,8 +34,11 @@ Task<Result<Agreement>> Quoter::request_agreement(GroupView& view, const RetryBu
     co_return agreement;
   }
 
-  // The members with a quote are asked too: the coordinator may have relayed outdated views.
-  co_await caller_.request_votes(view, view.list_members(), retry.scale_timeout(kMemberTimeout),
+  // The members with a quote are asked too: the coordinator may have relayed outdated views. If a
+  // majority has answered in time, the client's own link is no reason to wait longer.
+  const Duration timeout =
+      view.has_majority_of_quotes() ? kMemberTimeout : retry.scale_timeout(kMemberTimeout);
+  co_await caller_.request_votes(view, view.list_members(), timeout,
                                  [&] { return view.get_payment() || view.compute_agreement(); });
   co_return view.compute_agreement();
 }
@@ -43,12 +46,9 @@ Task<Result<Agreement>> Quoter::request_agreement(GroupView& view, const RetryBu
 Task<> Quoter::ask_coordinator(GroupView& view, Duration timeout) {
   PeerSelector::Lease lease = co_await coordinators_.acquire_peer(view.list_members());
   const Result<> result = co_await caller_.collect_votes(view, lease.get_record(), timeout);
-  const auto vote_count = std::ranges::count_if(
-      view.list_members(), [&](const RecordPtr& member) { return view.has_quote(member->id); });
   if (!result) {
     lease.record_error(result.error());
-  } else if (!view.get_payment() &&
-             std::cmp_less(vote_count, context_.get_parameters().get_majority())) {
+  } else if (!view.get_payment() && !view.has_majority_of_quotes()) {
     lease.record_error({ErrorCode::kNoAgreement, "the coordinator relayed too few quotes"});
   } else {
     lease.record_success();

@@ -9,9 +9,8 @@ namespace {
 
 constexpr Duration kMinBatchDelay = 10ms;
 constexpr Duration kMaxBatchDelay = 20s;
-// A group gets this long, and at least three rounds, before its chunk moves to another group.
+// From its first failed round, a group gets this long before its chunk moves to another group.
 constexpr Duration kAgreementTimeout = 3s;
-constexpr int kMinAgreementRetryCount = 2;
 
 }  // namespace
 
@@ -90,9 +89,8 @@ Task<Result<std::optional<Error>>> Uploader::run_payment_round(GroupView& view, 
 }
 
 Task<Result<>> Uploader::check_obstacle(Error obstacle, const RetryBudget& retry) {
-  const bool is_persistent = obstacle.code == ErrorCode::kPriceTooHigh ||
-                             (retry.get_retry_count() >= kMinAgreementRetryCount &&
-                              retry.get_elapsed_time() >= kAgreementTimeout);
+  const bool is_persistent =
+      obstacle.code == ErrorCode::kPriceTooHigh || retry.get_elapsed_time() >= kAgreementTimeout;
   if (!is_persistent || obstacle.code == ErrorCode::kNetworkUnreachable) co_return {};
   // Variant keys are few and their use is permanent, so a network-wide fault must not use them up.
   const Result<> other_groups = co_await costs_.check_other_groups();

@@ -3,14 +3,14 @@
 #include <algorithm>
 
 #include "core/async.hpp"
+#include "core/scope_exit.hpp"
 
 namespace larkspur::node {
 namespace {
 
 constexpr size_t kMaxDistributionCount = 1024;
 constexpr Duration kForwardTimeout = 30s;
-constexpr Duration kMinRetryDelay = 20ms;
-constexpr Duration kSlotTimeout = 250ms;
+constexpr Duration kStallCheckInterval = 500ms;
 constexpr Duration kBusyRetryDelay = 200ms;
 // How long receipts are kept for a CollectReceipts that has not arrived yet.
 constexpr Duration kReceiptLifetime = 10s;
@@ -33,7 +33,7 @@ struct Distributor::Distribution {
 };
 
 Distributor::Distributor(ServiceContext context)
-    : context_(context), links_(context.loop), forward_duration_(0s), scope_(context.loop) {}
+    : context_(context), links_(context.loop), scope_(context.loop) {}
 
 void Distributor::start_forwarding(const ChunkAddress& address, const wire::Signed& beacon,
                                    const wire::Signed& proof, Payload payload) {
@@ -84,7 +84,7 @@ Task<> Distributor::forward_to_group(ChunkAddress address, Distribution& distrib
   distribution.required_vote_count = context_.get_parameters().get_majority() - own_vote_count;
 
   // On a slow uplink, the copies that a majority needs get the whole link first.
-  const Duration typical_duration = forward_duration_.get_value();
+  const Duration typical_duration = links_.get_typical_duration();
   const Duration stage_timeout =
       typical_duration > kSlowForwardDuration ? 2 * typical_duration : 0s;
   TaskScope forwards(context_.loop);
@@ -109,44 +109,38 @@ Task<> Distributor::forward_to_group(ChunkAddress address, Distribution& distrib
 }
 
 Task<> Distributor::run_forward(Distribution& distribution, RecordPtr receiver, Payload payload) {
-  Result<wire::Vote> vote = co_await run_with_timeout(
-      context_.loop, kForwardTimeout, forward_chunk(distribution, receiver, std::move(payload)));
-  if (!vote) {
-    context_.report_call_error(receiver->id, vote.error());
-  } else if (vote->has_receipt() && vote->ByteSizeLong() <= kMaxVoteSize) {
-    distribution.votes.push_back(*std::move(vote));
+  const TimePoint deadline = context_.loop.get_time() + kForwardTimeout;
+  ForwardLinks::Forward forward(links_, receiver->id);
+  Task<> transfer = send_copy(distribution, forward, receiver, std::move(payload));
+  transfer.start();
+  while (!transfer.is_done() && context_.loop.get_time() < deadline &&
+         !(distribution.has_majority() && forward.is_stuck())) {
+    co_await distribution.changed.wait_for(kStallCheckInterval);
   }
   ++distribution.finished_count;
   distribution.changed.notify_all();
 }
 
-Task<Result<wire::Vote>> Distributor::forward_chunk(const Distribution& distribution,
-                                                    RecordPtr receiver, Payload payload) {
-  EventLoop& loop = context_.loop;
-  ForwardLinks::Forward forward(links_, receiver->id);
-  const auto is_worth_waiting = [&] {
-    return !distribution.has_majority() || !links_.is_stalled(receiver->id);
-  };
-  while (!co_await forward.acquire_slot(links_.is_stalled(receiver->id) ? kMinRetryDelay
-                                                                        : kSlotTimeout)) {
-    if (!is_worth_waiting()) co_return make_error(ErrorCode::kBusy, "the receiver is stalled");
-  }
+Task<> Distributor::send_copy(Distribution& distribution, ForwardLinks::Forward& forward,
+                              RecordPtr receiver, Payload payload) {
+  const ScopeExit notify([&] { distribution.changed.notify_all(); });
+  co_await forward.acquire_slot();
   while (true) {
-    const TimePoint start_time = loop.get_time();
     auto reply =
         co_await call_rpc(context_.transport, get_destination(*receiver), distribution.request,
                           {.timeout = kForwardTimeout, .priority = Priority::kClient}, payload);
     if (reply) {
       ++context_.statistics.forwarded_chunk_count;
       forward.record_success();
-      forward_duration_.add_sample(loop.get_time() - start_time);
-      co_return std::move(*reply->body.mutable_vote());
+      const wire::Vote& vote = reply->body.vote();
+      if (vote.has_receipt() && vote.ByteSizeLong() <= kMaxVoteSize)
+        distribution.votes.push_back(vote);
+      co_return;
     }
-    if (reply.error().code != ErrorCode::kBusy || !is_worth_waiting()) {
-      co_return std::unexpected(std::move(reply).error());
-    }
-    co_await sleep_for(loop, context_.random.add_jitter(std::clamp(reply.error().retry_delay,
-                                                                   kMinRetryDelay, Duration(1s))));
+    context_.report_call_error(receiver->id, reply.error());
+    if (reply.error().code != ErrorCode::kBusy) co_return;
+    const Duration delay = std::clamp<Duration>(reply.error().retry_delay, 20ms, 1s);
+    co_await sleep_for(context_.loop, context_.random.add_jitter(delay));
   }
 }
 

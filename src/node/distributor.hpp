@@ -3,7 +3,6 @@
 #include <map>
 #include <memory>
 
-#include "core/moving_average.hpp"
 #include "core/task_scope.hpp"
 #include "node/forward_links.hpp"
 #include "node/service_context.hpp"
@@ -34,14 +33,13 @@ class Distributor {
   Task<> run_distribution(ChunkAddress address, DistributionPtr distribution, Payload payload);
   Task<> forward_to_group(ChunkAddress address, Distribution& distribution, Payload payload);
   Task<> run_forward(Distribution& distribution, RecordPtr receiver, Payload payload);
-  Task<Result<wire::Vote>> forward_chunk(const Distribution& distribution, RecordPtr receiver,
-                                         Payload payload);
+  Task<> send_copy(Distribution& distribution, ForwardLinks::Forward& forward, RecordPtr receiver,
+                   Payload payload);
   // Omits this node, and puts stalled receivers last.
   std::vector<RecordPtr> order_receivers(std::vector<RecordPtr> nodes) const;
 
   ServiceContext context_;
   ForwardLinks links_;
-  MovingAverage forward_duration_;
   std::map<ChunkAddress, DistributionPtr> distributions_;
   TaskScope scope_;
 };

@@ -1,52 +1,59 @@
 #include "node/forward_links.hpp"
 
-#include "core/async.hpp"
+#include <algorithm>
 
 namespace larkspur::node {
 namespace {
 
 constexpr size_t kSlotCount = 4;
-constexpr Duration kStallTimeout = 3s;
+constexpr size_t kStalledSlotCount = 1;
+constexpr Duration kMinStallDuration = 3s;
 constexpr Duration kFailureLifetime = 5min;
 
 }  // namespace
 
 ForwardLinks::Forward::Forward(ForwardLinks& links, const NodeId& receiver_id)
-    : links_(links), receiver_id_(receiver_id) {
-  const TimePoint expiry_time = links_.loop_.get_time() - kFailureLifetime;
-  std::erase_if(links_.links_, [&](const auto& entry) {
-    return entry.second.forward_count == 0 && entry.second.progress_time < expiry_time;
-  });
-  ++links_.links_.try_emplace(receiver_id_, links_.loop_).first->second.forward_count;
+    : links_(links), receiver_id_(receiver_id), link_(links.open_link(receiver_id)) {
+  ++link_.forward_count;
 }
 
 ForwardLinks::Forward::~Forward() {
-  Link& link = links_.links_.at(receiver_id_);
-  if (has_slot_) {
-    --link.used_slot_count;
-    link.slot_released.notify_all();
-  }
-  if (--link.forward_count == 0 && is_successful_) links_.links_.erase(receiver_id_);
+  if (links_.is_stalled(receiver_id_)) link_.slots.set_capacity(kStalledSlotCount);
+  slot_ = {};
+  if (--link_.forward_count == 0 && is_successful_) links_.links_.erase(receiver_id_);
 }
 
-Task<bool> ForwardLinks::Forward::acquire_slot(Duration timeout) {
-  if (has_slot_) co_return true;
-  // The link is not erased while this forward is counted in it.
-  Link& link = links_.links_.at(receiver_id_);
-  has_slot_ = co_await wait_until(links_.loop_, link.slot_released, timeout,
-                                  [&] { return link.used_slot_count < kSlotCount; });
-  if (has_slot_) ++link.used_slot_count;
-  co_return has_slot_;
+Task<> ForwardLinks::Forward::acquire_slot() {
+  slot_ = co_await link_.slots.acquire();
+  slot_time_ = links_.loop_.get_time();
 }
 
 void ForwardLinks::Forward::record_success() {
   is_successful_ = true;
-  links_.links_.at(receiver_id_).progress_time = links_.loop_.get_time();
+  link_.progress_time = links_.loop_.get_time();
+  link_.slots.set_capacity(kSlotCount);
+  links_.duration_.add_sample(link_.progress_time - *slot_time_);
+}
+
+bool ForwardLinks::Forward::is_stuck() const {
+  return links_.is_stalled(receiver_id_) && (!slot_time_ || links_.is_overdue(*slot_time_));
 }
 
 bool ForwardLinks::is_stalled(const NodeId& receiver_id) const {
   const auto entry = links_.find(receiver_id);
-  return entry != links_.end() && loop_.get_time() - entry->second.progress_time > kStallTimeout;
+  return entry != links_.end() && is_overdue(entry->second.progress_time);
+}
+
+ForwardLinks::Link& ForwardLinks::open_link(const NodeId& receiver_id) {
+  const TimePoint now = loop_.get_time();
+  std::erase_if(links_, [&](const auto& entry) {
+    return entry.second.forward_count == 0 && now - entry.second.progress_time > kFailureLifetime;
+  });
+  return links_.try_emplace(receiver_id, Semaphore(loop_, kSlotCount), now).first->second;
+}
+
+bool ForwardLinks::is_overdue(TimePoint start_time) const {
+  return loop_.get_time() - start_time > std::max(kMinStallDuration, 4 * get_typical_duration());
 }
 
 }  // namespace larkspur::node

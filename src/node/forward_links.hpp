@@ -2,15 +2,17 @@
 
 #include <map>
 
-#include "core/condition.hpp"
-#include "core/task.hpp"
+#include "core/moving_average.hpp"
+#include "core/semaphore.hpp"
 #include "protocol/types.hpp"
 
 namespace larkspur::node {
 
 // A coordinator's forwards by receiver. A forward holds a payload from the node's pool, so this
-// bounds how many payloads one slow or silent receiver can hold.
+// bounds how many payloads one slow or silent receiver can hold, and for how long.
 class ForwardLinks {
+  struct Link;
+
  public:
   // One forward to one receiver, over all its attempts.
   class Forward {
@@ -19,33 +21,40 @@ class ForwardLinks {
     Forward(const Forward&) = delete;
     ~Forward();
 
-    // Returns whether this forward now has one of the receiver's transfer slots.
-    Task<bool> acquire_slot(Duration timeout);
+    // Waits for one of the receiver's transfer slots, and keeps it.
+    Task<> acquire_slot();
     void record_success();
+    // Returns whether the receiver is stalled, and this forward has no slot or has had it too long.
+    bool is_stuck() const;
 
    private:
     ForwardLinks& links_;
     NodeId receiver_id_;
-    bool has_slot_ = false;
+    Link& link_;
+    Semaphore::Permit slot_;
+    std::optional<TimePoint> slot_time_;
     bool is_successful_ = false;
   };
 
-  explicit ForwardLinks(EventLoop& loop) : loop_(loop) {}
+  explicit ForwardLinks(EventLoop& loop) : loop_(loop), duration_(0s) {}
 
-  // Returns whether no forward to the receiver has succeeded for too long.
+  // Returns whether no forward to the receiver has succeeded for unusually long.
   bool is_stalled(const NodeId& receiver_id) const;
+  Duration get_typical_duration() const { return duration_.get_value(); }
 
  private:
-  // Exists while a forward is pending, and after a failed one.
+  // Exists while a forward is pending, and for a while after a failed one.
   struct Link {
-    explicit Link(EventLoop& loop) : progress_time(loop.get_time()), slot_released(loop) {}
-    size_t forward_count = 0;
-    size_t used_slot_count = 0;
+    Semaphore slots;
     TimePoint progress_time;
-    Condition slot_released;
+    size_t forward_count = 0;
   };
 
+  Link& open_link(const NodeId& receiver_id);
+  bool is_overdue(TimePoint start_time) const;
+
   EventLoop& loop_;
+  MovingAverage duration_;
   std::map<NodeId, Link> links_;
 };
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <set>
@@ -12,6 +13,9 @@ namespace larkspur::sim {
 
 // The fixture of tests that save and fetch files on a Cluster.
 class ClusterTest : public testing::Test {
+ public:
+  static void SetUpTestSuite() { spdlog::set_level(spdlog::level::off); }
+
  protected:
   using Chunks = std::vector<UploadedChunk>;
 

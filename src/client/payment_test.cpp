@@ -1,0 +1,229 @@
+#include "core/async.hpp"
+#include "protocol/chunk_rpc.hpp"
+#include "protocol/forwarding_transport.hpp"
+#include "sim_cluster/cluster_test_base.hpp"
+
+namespace larkspur::sim {
+namespace {
+
+// Lets the peer handle each request of one method, and loses a fraction of the responses.
+class LossyTransport final : public ForwardingTransport {
+ public:
+  LossyTransport(NetworkContext context, MethodId method, double loss_fraction)
+      : ForwardingTransport(context.transport),
+        context_(context),
+        method_(method),
+        loss_fraction_(loss_fraction) {}
+
+  Task<Result<CallResult>> call(Destination destination, MethodId method, Message request,
+                                CallOptions options) override {
+    auto result =
+        co_await context_.transport.call(destination, method, std::move(request), options);
+    if (method != method_ || context_.random.generate_fraction() >= loss_fraction_)
+      co_return result;
+    co_return make_error(ErrorCode::kTimeout, "the response was lost");
+  }
+
+ private:
+  NetworkContext context_;
+  MethodId method_;
+  double loss_fraction_;
+};
+
+template <typename Request>
+TransportWrapper lose_responses(double fraction) {
+  return [fraction](NetworkContext context, const NodeIdentity&) {
+    return std::make_unique<LossyTransport>(context, Rpc<Request>::kMethod, fraction);
+  };
+}
+
+class PaymentTest : public ClusterTest {
+ protected:
+  // Adds nodes whose fullness cycles through `percents`.
+  void add_nodes(size_t count, const std::vector<uint64_t>& percents,
+                 const TransportWrapper& wrapper = {}) {
+    for (size_t index = 0; index < count; ++index) {
+      cluster.register_node({}, wrapper).set_fullness(percents[index % percents.size()]);
+    }
+    cluster.start_nodes();
+  }
+
+  Amount compute_true_price(const ChunkAddress& address) {
+    std::vector<Amount> prices;
+    for (const NodeHost* node : cluster.rank_holders(address)) {
+      if (prices.size() < 5) prices.push_back(node->get_node()->get_status().price);
+    }
+    std::ranges::sort(prices);
+    return prices.at(2);
+  }
+
+  void expect_one_payment_per_chunk(const Chunks& chunks, Amount spent_amount) {
+    EXPECT_EQ(spent_amount, sum_prices(chunks));
+    EXPECT_TRUE(world.run_task(cluster.get_ledger().check_books()));
+  }
+
+  // Kills the client every `run_duration` and restarts a node with each run, until it finishes.
+  void upload_with_faults(size_t node_count, const TestFile& file, Duration run_duration) {
+    add_nodes(node_count, {10, 55}, lose_responses<wire::GetVoteRequest>(0.2));
+    Amount fault_free_cost;
+    for (size_t index = 0; index < file.chunk_count; ++index) {
+      fault_free_cost +=
+          compute_true_price(compute_chunk_address(file.make_payload(index, 0).get_bytes()));
+    }
+    std::optional<Result<Chunks>> chunks;
+    int run_count = 0;
+    for (; !chunks; ++run_count) {
+      const auto process = cluster.start_client(user, {}, lose_responses<wire::PayRequest>(0.2));
+      auto task = upload_file(user.host.loop, process->client, file, variants);
+      task.start();
+      // Each run has to check the chunks of the earlier ones first, so it gets more time.
+      const TimePoint kill_time = world.get_time() + run_duration * (run_count + 1);
+      while (!chunks && world.get_time() < kill_time) {
+        NodeHost& node = cluster.nodes[world.get_random().generate_below(cluster.nodes.size())];
+        node.kill_node();
+        world.run_for(2s);
+        node.start_node();
+        if (world.run_until([&] { return task.is_done(); }, 3s)) chunks = task.await_resume();
+      }
+    }
+    ASSERT_TRUE(*chunks) << chunks->error().message;
+    EXPECT_GE(run_count, 3);
+    const Amount spent_amount = fetch_spent_amount(user);
+    expect_one_payment_per_chunk(**chunks, spent_amount);
+    EXPECT_NEAR(spent_amount.value, fault_free_cost.value, fault_free_cost.value / 100);
+    EXPECT_TRUE(download(**chunks));
+    fmt::print("{} chunks in {} runs cost {}, without faults {}; {} chunks used a variant\n",
+               file.chunk_count, run_count, spent_amount.value, fault_free_cost.value,
+               variants.size());
+  }
+};
+
+TEST_F(PaymentTest, PaysTheThirdLowestPriceOfVeryUnevenGroups) {
+  add_nodes(12, {10, 55, 65, 75, 85});
+  const Chunks chunks = upload(*cluster.start_client(user, {.max_price = {{1000}}}), {"file", 300});
+  for (const UploadedChunk& chunk : chunks) {
+    EXPECT_EQ(chunk.saved.price, compute_true_price(chunk.address));
+  }
+  expect_one_payment_per_chunk(chunks, fetch_spent_amount(user));
+  world.run_for(10s);
+  for (const UploadedChunk& chunk : chunks) {
+    const std::vector<NodeHost*> holders = cluster.rank_holders(chunk.address);
+    for (size_t rank = 0; rank < 5; ++rank) EXPECT_TRUE(holders[rank]->has_chunk(chunk.address));
+  }
+}
+
+TEST_F(PaymentTest, FaultsDoNotChangeTheCost) { upload_with_faults(20, {"file", 2000}, 3s); }
+
+// Run by `make datapath-campaign`.
+TEST_F(PaymentTest, DISABLED_FaultsDoNotChangeTheCostOf80000Chunks) {
+  upload_with_faults(60, {"file", 80'000, 256 * kKiB}, 15s);
+}
+
+TEST_F(PaymentTest, ALostPaymentResponseIsStillCountedAsCharged) {
+  cluster.add_nodes(8);
+  const auto process = cluster.start_client(user, {}, lose_responses<wire::PayRequest>(0.6));
+  const Chunks chunks = upload(*process, {"file", 400});
+  EXPECT_EQ(process->client.get_statistics().paid_chunk_count, 400);
+  expect_one_payment_per_chunk(chunks, fetch_spent_amount(user));
+}
+
+TEST_F(PaymentTest, AChunkThatWasPaidButNotSavedStaysPrepaid) {
+  cluster.add_nodes(8);
+  const User exact_user = cluster.add_user({}, Amount{50 * 100});
+  {
+    size_t paid_count = 0;
+    const auto process = cluster.start_client(
+        exact_user, {.on_chunk_paid = [&](const ChunkAddress&, Amount, bool) { ++paid_count; }});
+    exact_user.host.link.up_bytes_per_second = 1e6;
+    auto task = upload_file(exact_user.host.loop, process->client, {"file", 50}, variants);
+    task.start();
+    ASSERT_TRUE(world.run_until([&] { return paid_count == 50; }, 20s));
+    ASSERT_LT(process->client.get_statistics().saved_chunk_count, 50);
+  }
+  const auto process = cluster.start_client(exact_user, {.max_price = {{1}}, .max_total = {{0}}});
+  const Chunks chunks = upload(*process, {"file", 50});
+  EXPECT_EQ(process->client.get_statistics().paid_chunk_count, 0);
+  EXPECT_EQ(world.run_task(process->client.count_paid_chunks(list_addresses(chunks))), 50);
+}
+
+TEST_F(PaymentTest, RacingClientsPayOnceInTotal) {
+  cluster.add_nodes(10);
+  const User other_user = cluster.add_user();
+  const auto first = cluster.start_client(user);
+  const auto second = cluster.start_client(other_user);
+  auto task = upload_file(other_user.host.loop, second->client, {"file", 500}, variants);
+  task.start();
+  const Chunks chunks = upload(*first, {"file", 500});
+  ASSERT_TRUE(world.run_until([&] { return task.is_done(); }, 1min));
+  EXPECT_TRUE(task.await_resume());
+  EXPECT_GT(first->client.get_statistics().paid_chunk_count, 0);
+  EXPECT_GT(second->client.get_statistics().paid_chunk_count, 0);
+  expect_one_payment_per_chunk(chunks, fetch_spent_amount(user) + fetch_spent_amount(other_user));
+}
+
+TEST_F(PaymentTest, ASurgeOfRequestsDoesNotMoveThePrice) {
+  add_nodes(10, {10, 55, 65});
+  std::vector<std::unique_ptr<ClientProcess>> processes;
+  std::vector<Task<Result<Chunks>>> tasks;
+  for (int index = 0; index < 10; ++index)
+    processes.push_back(cluster.start_client(cluster.add_user()));
+  for (const auto& process : processes) {
+    tasks.push_back(upload_file(process->context.loop, process->client,
+                                {std::to_string(tasks.size()), 100}, variants));
+    tasks.back().start();
+  }
+  for (auto& task : tasks) {
+    ASSERT_TRUE(world.run_until([&] { return task.is_done(); }, 10min));
+    for (const UploadedChunk& chunk : task.await_resume().value()) {
+      ASSERT_EQ(chunk.saved.price, compute_true_price(chunk.address));
+    }
+  }
+}
+
+TEST_F(PaymentTest, AnExpensiveNetworkIsRefusedByDefault) {
+  add_nodes(6, {82});
+  const auto process = cluster.start_client(user);
+  EXPECT_EQ(get_outcome_name(try_upload(*process, {"file", 100})), "price_too_high");
+  EXPECT_EQ(get_outcome_name(world.run_task(process->client.estimate_cost(1))), "price_too_high");
+  EXPECT_TRUE(variants.empty());
+  EXPECT_EQ(fetch_spent_amount(user), Amount{0});
+}
+
+TEST_F(PaymentTest, ChunksOfAFewExpensiveGroupsMoveToOtherGroups) {
+  add_nodes(15, {82, 10, 10, 10});
+  const Chunks chunks = upload(*cluster.start_client(user), {"file", 300});
+  EXPECT_FALSE(variants.empty());
+  EXPECT_EQ(fetch_spent_amount(user), Amount{300 * 100});
+}
+
+TEST_F(PaymentTest, AFullNetworkTakesNoMoney) {
+  add_nodes(6, {100});
+  EXPECT_EQ(get_outcome_name(try_upload(*cluster.start_client(user), {"file", 20})),
+            "network_full");
+  EXPECT_EQ(fetch_spent_amount(user), Amount{0});
+}
+
+TEST_F(PaymentTest, TheSpendingLimitAndTheBalanceHold) {
+  cluster.add_nodes(8);
+  const auto limited = cluster.start_client(user, {.max_total = {{1050}}});
+  EXPECT_TRUE(world.run_task(limited->client.check_funds(10)));
+  EXPECT_EQ(get_outcome_name(world.run_task(limited->client.check_funds(11))), "spending_limit");
+  EXPECT_EQ(get_outcome_name(try_upload(*limited, {"file", 300})), "spending_limit");
+  EXPECT_EQ(fetch_spent_amount(user), Amount{1000});
+
+  const auto poor = cluster.start_client(cluster.add_user({}, Amount{99}));
+  EXPECT_EQ(get_outcome_name(world.run_task(poor->client.check_funds(1))), "insufficient_funds");
+  EXPECT_EQ(get_outcome_name(try_upload(*poor, {"other"})), "insufficient_funds");
+}
+
+TEST_F(PaymentTest, TheEstimateIsFreeAndCloseToTheCost) {
+  add_nodes(12, {10, 55, 65});
+  const auto process = cluster.start_client(user);
+  const CostEstimate estimate = world.run_task(process->client.estimate_cost(500)).value();
+  EXPECT_EQ(fetch_spent_amount(user), Amount{0});
+  const Amount cost = sum_prices(upload(*process, {"file", 500}));
+  EXPECT_NEAR(estimate.expected_amount.value, cost.value, cost.value / 5);
+}
+
+}  // namespace
+}  // namespace larkspur::sim

@@ -1,0 +1,100 @@
+#include "sim_cluster/cluster_test_base.hpp"
+
+namespace larkspur::sim {
+namespace {
+
+class ReadTest : public ClusterTest {
+ protected:
+  void SetUp() override {
+    cluster.add_nodes(15);
+    address = upload(*cluster.start_client(user), {"file"}).at(0).address;
+    world.run_for(5s);
+    holders = cluster.rank_holders(address);
+    process = cluster.start_client(user);
+  }
+
+  Result<Payload> fetch(const ChunkAddress& chunk_address) {
+    return world.run_task(process->client.fetch_chunk(chunk_address));
+  }
+
+  std::vector<NodeId> list_holder_ids(size_t first_rank) const {
+    std::vector<NodeId> ids;
+    for (const NodeHost* node : std::span(holders).subspan(first_rank)) {
+      ids.push_back(node->identity.id);
+    }
+    return ids;
+  }
+
+  ChunkAddress address;
+  std::vector<NodeHost*> holders;
+  std::unique_ptr<ClientProcess> process;
+};
+
+TEST_F(ReadTest, OneStandbySuffices) {
+  for (size_t rank = 0; rank < 6; ++rank) holders[rank]->kill_node();
+  EXPECT_EQ(fetch(address).value().get_bytes(), "file/0/0");
+}
+
+TEST_F(ReadTest, CorruptReplicasAreSkipped) {
+  for (size_t rank = 0; rank < 6; ++rank) {
+    holders[rank]->host.disk.content.replicas.at(address).is_corrupt = true;
+  }
+  EXPECT_EQ(fetch(address).value().get_bytes(), "file/0/0");
+}
+
+TEST_F(ReadTest, WidensToNodesOutsideTheGroup) {
+  NodeHost& outsider = *std::ranges::find_if(
+      cluster.nodes, [&](const NodeHost& node) { return !node.has_chunk(address); });
+  outsider.host.disk.content.replicas[address] = holders[0]->host.disk.content.replicas.at(address);
+  for (NodeHost* node : holders) node->host.disk.content.replicas.at(address).is_corrupt = true;
+  EXPECT_EQ(fetch(address).value().get_bytes(), "file/0/0");
+}
+
+TEST_F(ReadTest, SlowHoldersAreHedged) {
+  for (size_t rank = 0; rank < 2; ++rank) holders[rank]->host.link.up_bytes_per_second = 20e3;
+  const TimePoint start_time = world.get_time();
+  EXPECT_TRUE(fetch(address));
+  EXPECT_LT(world.get_time() - start_time, 6s);
+}
+
+TEST_F(ReadTest, NotFoundNeedsAPlausibleMajority) {
+  EXPECT_EQ(get_outcome_name(fetch(compute_chunk_address("absent"))), "not_found");
+  for (NodeHost* node : holders) node->host.disk.is_stalled = true;
+  EXPECT_TRUE(is_temporary(fetch(address).error().code));
+}
+
+TEST_F(ReadTest, WithoutTheLedgerAMissIsOnlyUnavailable) {
+  cluster.kill_ledger();
+  EXPECT_EQ(get_outcome_name(fetch(compute_chunk_address("absent"))), "unavailable");
+}
+
+TEST_F(ReadTest, ProbeListsOnlyNodesThatProvePossession) {
+  holders[0]->host.disk.content.replicas.at(address).is_corrupt = true;
+  const ChunkProbe probe =
+      world.run_task(process->client.probe_chunk(address, Payload::copy_from("file/0/0"))).value();
+  EXPECT_EQ(probe.group.size(), 5);
+  EXPECT_EQ(probe.standbys, list_holder_ids(5));
+  EXPECT_EQ(probe.holders, list_holder_ids(1));
+  EXPECT_EQ(probe.backlogs.size(), 7);
+}
+
+TEST_F(ReadTest, ProbeFetchesTheChunkIfItIsNotGiven) {
+  EXPECT_EQ(world.run_task(process->client.probe_chunk(address)).value().holders,
+            list_holder_ids(0));
+  const auto probe = world.run_task(process->client.probe_chunk(compute_chunk_address("absent")));
+  EXPECT_TRUE(probe.value().holders.empty());
+}
+
+TEST_F(ReadTest, APeerCacheReplacesDeadBootstrapNodes) {
+  ASSERT_TRUE(fetch(address));
+  const std::string cache = process->client.export_peer_cache();
+  for (size_t index = 0; index < 3; ++index) cluster.nodes[index].kill_node();
+  process = cluster.start_client(user);
+  process->client.import_peer_cache("not a cache");
+  EXPECT_EQ(get_outcome_name(fetch(address)), "network_unreachable");
+  process->client.import_peer_cache(cache);
+  EXPECT_TRUE(fetch(address));
+}
+
+}  // namespace
+}  // namespace larkspur::sim

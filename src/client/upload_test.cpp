@@ -1,0 +1,199 @@
+#include "core/async.hpp"
+#include "sim_cluster/cluster_test_base.hpp"
+
+namespace larkspur::sim {
+namespace {
+
+class UploadTest : public ClusterTest {
+ protected:
+  // Returns the first chunk of `file` with its true members and standbys.
+  std::vector<NodeHost*> rank_first_chunk(const TestFile& file) {
+    return cluster.rank_holders(compute_chunk_address(file.make_payload(0, 0).get_bytes()));
+  }
+
+  void expect_receipts_from_group(const UploadedChunk& chunk) {
+    const std::vector<NodeHost*> holders = cluster.rank_holders(chunk.address);
+    const StatementCodec codec(World::get_signatures(), world.get_config());
+    size_t member_count = 0;
+    for (const NodeHost* member : std::span(holders).first(std::min<size_t>(holders.size(), 5))) {
+      member_count += std::ranges::any_of(chunk.saved.receipts, [&](const NodeStatement& receipt) {
+        const auto body =
+            codec.verify<wire::Receipt>(member->identity.key_pair.public_key, receipt.envelope);
+        return body && body->address() == chunk.address.get_view() &&
+               member->has_chunk(chunk.address);
+      });
+    }
+    EXPECT_GE(member_count, 3);
+    EXPECT_EQ(member_count, chunk.saved.receipts.size());
+  }
+
+  static uint64_t get_sent_chunk_count(const ClientProcess& process) {
+    return process.context.transport.get_statistics().sent_payload_bytes / kMaxChunkSize;
+  }
+};
+
+TEST_F(UploadTest, PutsEachChunkOnItsMembersAndStandbysOnly) {
+  cluster.add_nodes(30);
+  const auto process = cluster.start_client(user);
+  const Chunks chunks = upload(*process, {"file", 600});
+  for (const UploadedChunk& chunk : chunks) expect_receipts_from_group(chunk);
+  world.run_for(10s);
+  for (const UploadedChunk& chunk : chunks) {
+    const std::vector<NodeHost*> holders = cluster.rank_holders(chunk.address);
+    for (NodeHost& node : cluster.nodes) {
+      ASSERT_EQ(node.has_chunk(chunk.address), std::ranges::count(holders, &node) == 1);
+    }
+    EXPECT_EQ(chunk.saved.quotes.size(), 5);
+  }
+  EXPECT_EQ(get_sent_chunk_count(*process), 600);
+  EXPECT_EQ(process->client.get_statistics().paid_amount, Amount{600 * 100});
+  EXPECT_EQ(fetch_spent_amount(user), Amount{600 * 100});
+  EXPECT_TRUE(download(chunks));
+}
+
+TEST_F(UploadTest, ThreeNodesAreOneGroup) {
+  cluster.add_nodes(3);
+  const Chunks chunks = upload(*cluster.start_client(user), {"file", 20});
+  for (const UploadedChunk& chunk : chunks) expect_receipts_from_group(chunk);
+  EXPECT_TRUE(download(chunks));
+}
+
+TEST_F(UploadTest, ARerunWithoutLocalStateNeitherPaysNorSends) {
+  cluster.add_nodes(12);
+  const Chunks chunks = upload(*cluster.start_client(user), {"file", 200});
+  const auto process = cluster.start_client(user);
+  for (const UploadedChunk& chunk : upload(*process, {"file", 200})) {
+    expect_receipts_from_group(chunk);
+    EXPECT_FALSE(chunk.saved.is_charged || chunk.saved.is_sent);
+  }
+  EXPECT_EQ(get_sent_chunk_count(*process), 0);
+  EXPECT_EQ(fetch_spent_amount(user), sum_prices(chunks));
+}
+
+TEST_F(UploadTest, EqualChunksAreSentAndPaidOnce) {
+  cluster.add_nodes(8);
+  const auto process = cluster.start_client(user);
+  const Payload payload = TestFile{"file"}.make_payload(0, 0);
+  std::vector<Task<Result<SavedChunk>>> saves(4);
+  for (auto& save : saves) {
+    save = process->client.save_chunk(compute_chunk_address(payload.get_bytes()), payload);
+  }
+  int charged_count = 0;
+  for (const auto& saved : world.run_task(gather(user.host.loop, std::move(saves)))) {
+    charged_count += saved.value().is_charged ? 1 : 0;
+  }
+  EXPECT_EQ(charged_count, 1);
+  EXPECT_EQ(get_sent_chunk_count(*process), 1);
+}
+
+TEST_F(UploadTest, ABlackHoledNearestNodeDelaysAChunkOnlyBriefly) {
+  cluster.add_nodes(12);
+  rank_first_chunk({"file"})[0]->host.is_online = false;
+  const TimePoint start_time = world.get_time();
+  const Chunks chunks = upload(*cluster.start_client(user), {"file"});
+  EXPECT_LT(world.get_time() - start_time, 15s);
+  expect_receipts_from_group(chunks.at(0));
+}
+
+TEST_F(UploadTest, ASlowMemberIsNotReplacedByAFasterOutsider) {
+  cluster.add_nodes(12);
+  const std::vector<NodeHost*> holders = rank_first_chunk({"file"});
+  holders[1]->host.link.latency = 700ms;
+  const Chunks chunks = upload(*cluster.start_client(user), {"file"});
+  expect_receipts_from_group(chunks.at(0));
+  for (const NodeStatement& quote : chunks.at(0).saved.quotes) {
+    EXPECT_NE(quote.signer->id, holders[5]->identity.id);
+  }
+}
+
+TEST_F(UploadTest, OutsidersSignNothingWhileTheGroupIsHiddenFromTheClient) {
+  cluster.add_nodes(12);
+  std::set<const Host*> members;
+  for (const NodeHost* node : rank_first_chunk({"file"})) {
+    if (members.size() < 5) members.insert(&node->host);
+  }
+  world.get_network().set_partition([&](const Host& source, const Host& target) {
+    return &source == &user.host && members.contains(&target);
+  });
+  const Payload payload = TestFile{"file"}.make_payload(0, 0);
+  EXPECT_FALSE(world.run_task(cluster.start_client(user)->client.save_chunk(
+      compute_chunk_address(payload.get_bytes()), payload)));
+  EXPECT_EQ(fetch_spent_amount(user), Amount{0});
+}
+
+TEST_F(UploadTest, ForwardingSurvivesTheClient) {
+  for (int index = 0; index < 8; ++index) cluster.register_node({.up_bytes_per_second = 5e6});
+  cluster.start_nodes();
+  const ChunkAddress address = compute_chunk_address("file/0/0");
+  const auto count_copies = [&] {
+    return std::ranges::count_if(cluster.nodes,
+                                 [&](const NodeHost& node) { return node.has_chunk(address); });
+  };
+  {
+    const auto process = cluster.start_client(user);
+    auto task = upload_file(user.host.loop, process->client, {"file"}, variants);
+    task.start();
+    ASSERT_TRUE(world.run_until([&] { return count_copies() > 0; }, 10s, 10ms));
+    ASSERT_EQ(count_copies(), 1);
+  }
+  EXPECT_TRUE(world.run_until([&] { return count_copies() == 7; }, 2s));
+}
+
+TEST_F(UploadTest, SucceedsWhileNodesAreKilledAndRestarted) {
+  cluster.add_nodes(25);
+  user.host.link.up_bytes_per_second = 12.5e6;
+  const auto process = cluster.start_client(user);
+  auto task = upload_file(user.host.loop, process->client, {"file", 1500}, variants);
+  task.start();
+  for (size_t index = 3; !world.run_until([&] { return task.is_done(); }, 8s); ++index) {
+    NodeHost& node = cluster.nodes[index % cluster.nodes.size()];
+    node.host.is_online = index % 2 == 0;
+    node.kill_node();
+    if (index < 7) continue;
+    NodeHost& earlier_node = cluster.nodes[(index - 4) % cluster.nodes.size()];
+    earlier_node.host.is_online = true;
+    earlier_node.start_node();
+  }
+  const Result<Chunks> chunks = task.await_resume();
+  ASSERT_TRUE(chunks) << chunks.error().message;
+  EXPECT_LE(get_sent_chunk_count(*process), 1500 * 105 / 100);
+  EXPECT_EQ(process->client.get_statistics().paid_amount, sum_prices(*chunks));
+  EXPECT_TRUE(download(*chunks));
+}
+
+TEST_F(UploadTest, AnUnreachableNetworkIsANamedError) {
+  cluster.add_nodes(5);
+  for (NodeHost& node : cluster.nodes) node.kill_node();
+  const TimePoint start_time = world.get_time();
+  EXPECT_EQ(get_outcome_name(try_upload(*cluster.start_client(user), {"file", 300})),
+            "network_unreachable");
+  EXPECT_LT(world.get_time() - start_time, 45s);
+}
+
+TEST_F(UploadTest, WithoutTheLedgerUploadsEndAndReadsContinue) {
+  cluster.add_nodes(8);
+  const Chunks chunks = upload(*cluster.start_client(user), {"file", 10});
+  cluster.kill_ledger();
+  const auto process = cluster.start_client(user);
+  auto task = upload_file(user.host.loop, process->client, {"file", 10}, variants);
+  task.start();
+  world.run_for(5s);
+  EXPECT_EQ(process->client.get_delay_reason().value().code, ErrorCode::kLedgerUnavailable);
+  ASSERT_TRUE(world.run_until([&] { return task.is_done(); }, 2min));
+  EXPECT_EQ(get_outcome_name(task.await_resume()), "ledger_unavailable");
+  EXPECT_TRUE(download(chunks));
+}
+
+TEST_F(UploadTest, StalledDisksEndInANamedErrorAndUseNoVariant) {
+  cluster.add_nodes(6);
+  for (NodeHost& node : cluster.nodes) node.host.disk.is_stalled = true;
+  const TimePoint start_time = world.get_time();
+  const Result<Chunks> chunks = try_upload(*cluster.start_client(user), {"file", 300});
+  ASSERT_FALSE(chunks);
+  EXPECT_TRUE(is_temporary(chunks.error().code)) << chunks.error().message;
+  EXPECT_LT(world.get_time() - start_time, 5min);
+  EXPECT_TRUE(variants.empty());
+}
+
+}  // namespace
+}  // namespace larkspur::sim

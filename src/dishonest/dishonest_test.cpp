@@ -1,0 +1,103 @@
+#include "dishonest/dishonest_transport.hpp"
+#include "sim_cluster/cluster_test_base.hpp"
+
+namespace larkspur::sim {
+namespace {
+
+using dishonest::Behavior;
+
+class DishonestTest : public ClusterTest {
+ protected:
+  static constexpr Amount kLowestHonestPrice{136};
+  static constexpr Amount kHighestHonestPrice{244};
+
+  // The honest nodes quote two different prices, both strictly between floor and ceiling.
+  void add_nodes(size_t honest_count, const std::vector<Behavior>& behaviors) {
+    for (size_t index = 0; index < honest_count; ++index) {
+      cluster.register_node().set_fullness(index % 2 == 0 ? 55 : 65);
+    }
+    for (const Behavior behavior : behaviors) {
+      const auto wrapper = [behavior](NetworkContext context, const NodeIdentity& identity) {
+        return dishonest::make_transport(context, identity, behavior);
+      };
+      cluster.register_node({}, wrapper).set_fullness(55);
+    }
+    cluster.start_nodes();
+  }
+
+  void expect_honest_prices_paid_once(const Chunks& chunks) {
+    for (const UploadedChunk& chunk : chunks) {
+      ASSERT_GE(chunk.saved.price, kLowestHonestPrice);
+      ASSERT_LE(chunk.saved.price, kHighestHonestPrice);
+    }
+    EXPECT_EQ(fetch_spent_amount(user), sum_prices(chunks));
+  }
+
+  void expect_upload_despite_refusals(size_t node_count, size_t chunk_count) {
+    add_nodes(node_count - node_count / 20, std::vector(node_count / 20, Behavior::kRefusedQuotes));
+    expect_honest_prices_paid_once(upload(*cluster.start_client(user), {"file", chunk_count}));
+    ASSERT_FALSE(variants.empty());
+    fmt::print("{} of {} chunks used a variant, at most variant {}\n", variants.size(), chunk_count,
+               std::ranges::max_element(variants, {}, &VariantChoices::value_type::second)->second);
+  }
+};
+
+class OneDishonestNodeTest
+    : public DishonestTest,
+      public testing::WithParamInterface<std::pair<const std::string, Behavior>> {};
+
+TEST_P(OneDishonestNodeTest, FailsNoTransferMovesNoPriceAndEvictsNoHonestNode) {
+  constexpr size_t kHonestCount = 9;
+  add_nodes(kHonestCount, {GetParam().second});
+  const auto process = cluster.start_client(user);
+  const TimePoint start_time = world.get_time();
+  const Chunks chunks = upload(*process, {"file", 1000});
+  const Duration upload_duration = world.get_time() - start_time;
+  EXPECT_TRUE(download(chunks));
+  fmt::print("upload {:.1f} s, download {:.1f} s, {} variants, {:.3f} times the bytes\n",
+             to_seconds(upload_duration),
+             to_seconds(world.get_time() - start_time - upload_duration), variants.size(),
+             static_cast<double>(process->context.transport.get_statistics().sent_payload_bytes) /
+                 (1000 * kMiB));
+  expect_honest_prices_paid_once(chunks);
+
+  world.run_for(2min);
+  for (size_t index = 0; index < kHonestCount; ++index) {
+    const Membership& membership = cluster.nodes[index].get_node()->get_membership();
+    for (size_t peer_index = 0; peer_index < kHonestCount; ++peer_index) {
+      EXPECT_TRUE(peer_index == index ||
+                  membership.find_peer(cluster.nodes[peer_index].identity.id));
+    }
+  }
+  for (const UploadedChunk& chunk : chunks) {
+    for (const NodeHost* holder : cluster.rank_holders(chunk.address)) {
+      ASSERT_TRUE(holder == &cluster.nodes.back() || holder->has_chunk(chunk.address));
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Behaviors, OneDishonestNodeTest,
+                         testing::ValuesIn(dishonest::get_behaviors_by_name()),
+                         [](const auto& test) {
+                           std::string name = test.param.first;
+                           std::ranges::replace(name, '-', '_');
+                           return name;
+                         });
+
+TEST_F(DishonestTest, TwoExtremeQuotersAndAMissingQuoteMoveNoPrice) {
+  add_nodes(6, {Behavior::kExtremeQuotes, Behavior::kExtremeQuotes, Behavior::kRefusedQuotes});
+  expect_honest_prices_paid_once(
+      upload(*cluster.start_client(user, {.max_price = {{1000}}}), {"file", 500}));
+}
+
+TEST_F(DishonestTest, AnUploadCompletesWhileFivePercentOfTheNodesRefuseQuotes) {
+  expect_upload_despite_refusals(20, 1500);
+}
+
+// Run by `make datapath-campaign`.
+TEST_F(DishonestTest, DISABLED_80000ChunksCompleteWhileFivePercentOfTheNodesRefuseQuotes) {
+  expect_upload_despite_refusals(60, 80'000);
+}
+
+}  // namespace
+}  // namespace larkspur::sim

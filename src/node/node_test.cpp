@@ -1,0 +1,142 @@
+#include "protocol/chunk_rpc.hpp"
+#include "sim_cluster/cluster_test_base.hpp"
+
+namespace larkspur::sim {
+namespace {
+
+class NodeTest : public ClusterTest {
+ protected:
+  void SetUp() override {
+    cluster.add_nodes(10);
+    holders = cluster.rank_holders(address);
+    beacon = sign_beacon(10);
+  }
+
+  wire::Signed sign_beacon(uint64_t node_count) {
+    wire::Beacon body;
+    body.set_unix_time_s(1000);
+    body.set_node_count(node_count);
+    body.set_position_count(16 * node_count);
+    return codec.sign(world.get_ledger_key_pair(), body);
+  }
+
+  template <typename Request>
+  auto call_node(const NodeHost& node, Request request, Payload request_payload = {}) {
+    request.set_address(address.to_bytes());
+    if constexpr (requires { request.beacon(); }) *request.mutable_beacon() = beacon;
+    return world.run_task(call_rpc(process.transport,
+                                   {get_endpoint(node.host), node.identity.key_pair.public_key},
+                                   request, {}, std::move(request_payload)));
+  }
+
+  auto store(const NodeHost& node, const wire::Signed& chunk_proof, const Payload& chunk_payload) {
+    wire::StoreChunkRequest request;
+    *request.mutable_proof() = chunk_proof;
+    request.set_should_forward(true);
+    return call_node(node, request, chunk_payload);
+  }
+
+  void expect_no_copy() {
+    world.run_for(5s);
+    for (const NodeHost& node : cluster.nodes) EXPECT_FALSE(node.has_chunk(address));
+  }
+
+  Process process{world, user.host, user.account_key.public_key, std::nullopt};
+  StatementCodec codec = process.context.get_codec();
+  Payload payload = Payload::make_size_only("chunk", kMaxChunkSize);
+  ChunkAddress address = compute_chunk_address("chunk");
+  wire::Signed proof = world.issue_payment_proof(address, {250});
+  wire::Signed beacon;
+  std::vector<NodeHost*> holders;
+};
+
+TEST_F(NodeTest, RefusesAWrongHash) {
+  EXPECT_EQ(get_outcome_name(store(*holders[0], proof, Payload::copy_from("other"))),
+            "hash_mismatch");
+  expect_no_copy();
+}
+
+TEST_F(NodeTest, RefusesMissingForgedAndForeignProofsBeforeThePayload) {
+  const auto body = parse_message<wire::PaymentProof>(proof.body()).value();
+  for (const wire::Signed& invalid_proof :
+       {wire::Signed(), codec.sign(user.account_key, body),
+        world.issue_payment_proof(compute_chunk_address("other"), {250})}) {
+    EXPECT_EQ(get_outcome_name(store(*holders[0], invalid_proof, payload)), "invalid_proof");
+  }
+  EXPECT_EQ(process.transport.get_statistics().sent_payload_bytes, 0);
+  expect_no_copy();
+}
+
+TEST_F(NodeTest, SignsAReceiptOnlyAfterTheSyncAndAtThePaidPrice) {
+  holders[0]->host.disk.sync_latency = 1s;
+  const TimePoint start_time = world.get_time();
+  const wire::Vote vote = store(*holders[0], proof, payload).value().body.vote();
+  EXPECT_GE(world.get_time() - start_time, 1s);
+  EXPECT_TRUE(holders[0]->has_chunk(address));
+  const PublicKey& key = holders[0]->identity.key_pair.public_key;
+  EXPECT_EQ(codec.verify<wire::Receipt>(key, vote.receipt()).value().price(), 250);
+}
+
+TEST_F(NodeTest, SignsNoReceiptAfterAFailedWrite) {
+  holders[0]->host.disk.is_failing = true;
+  EXPECT_EQ(get_outcome_name(store(*holders[0], proof, payload)), "io_error");
+}
+
+TEST_F(NodeTest, OnlyMembersVote) {
+  EXPECT_EQ(get_outcome_name(call_node(*holders[5], wire::GetVoteRequest())), "wrong_group");
+  EXPECT_FALSE(store(*holders[5], proof, payload).value().body.vote().has_receipt());
+  for (NodeHost& node : cluster.nodes) {
+    if (std::ranges::count(holders, &node) > 0) continue;
+    EXPECT_EQ(get_outcome_name(store(node, proof, payload)), "wrong_group");
+  }
+}
+
+TEST_F(NodeTest, ARestartedNodeDoesNotVoteBeforeItHasCaughtUp) {
+  holders[0]->start_node();
+  EXPECT_EQ(get_outcome_name(call_node(*holders[0], wire::GetVoteRequest())), "syncing");
+  EXPECT_EQ(get_outcome_name(call_node(*holders[0], wire::FetchChunkRequest())), "unavailable");
+}
+
+TEST_F(NodeTest, AQuoteListsTheGroupAndExpiresOnTheLedgersClock) {
+  holders[0]->host.loop.set_clock_offset(5h);
+  const wire::Vote vote = call_node(*holders[0], wire::GetVoteRequest()).value().body.vote();
+  const wire::Quote quote =
+      codec.verify<wire::Quote>(holders[0]->identity.key_pair.public_key, vote.quote()).value();
+  EXPECT_EQ(quote.expiry_unix_time_s(), 1600);
+  ASSERT_EQ(quote.group_size(), 5);
+  for (int rank = 0; rank < 5; ++rank) {
+    EXPECT_EQ(quote.group(rank), holders[rank]->identity.id.to_bytes());
+  }
+}
+
+TEST_F(NodeTest, RefusesAForgedBeaconAndAnImplausibleGroup) {
+  beacon = codec.sign(user.account_key, wire::Beacon());
+  EXPECT_EQ(get_outcome_name(call_node(*holders[0], wire::GetVoteRequest())), "invalid_signature");
+  beacon = sign_beacon(1'000'000'000);
+  EXPECT_EQ(get_outcome_name(call_node(*holders[0], wire::GetVoteRequest())), "implausible_group");
+  EXPECT_FALSE(store(*holders[0], proof, payload).value().body.vote().has_receipt());
+}
+
+TEST_F(NodeTest, AHolderForwardsFromItsDiskOnRequest) {
+  wire::StoreChunkRequest store_request;
+  *store_request.mutable_proof() = proof;
+  ASSERT_TRUE(call_node(*holders[2], store_request, payload));
+  wire::CollectReceiptsRequest request;
+  request.set_wait_ms(1000);
+  EXPECT_GE(call_node(*holders[2], request).value().body.votes_size(), 2);
+}
+
+TEST_F(NodeTest, RefusesAShortNonce) {
+  wire::ProvePossessionRequest request;
+  request.set_nonce("short");
+  EXPECT_EQ(get_outcome_name(call_node(*holders[0], request)), "protocol_error");
+}
+
+TEST_F(NodeTest, ReportsEarningsOnceTheLedgerHasAnswered) {
+  EXPECT_FALSE(holders[0]->get_node()->get_status().earnings);
+  world.run_for(1s);
+  EXPECT_TRUE(holders[0]->get_node()->get_status().earnings);
+}
+
+}  // namespace
+}  // namespace larkspur::sim

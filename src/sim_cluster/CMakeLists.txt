@@ -1,0 +1,1 @@
+larkspur_add_module(sim_cluster PUBLIC larkspur_client larkspur_ledger larkspur_node larkspur_sim)
