@@ -20,21 +20,24 @@ void CoHolderHistory::restore_ids(std::span<const NodeId> ids) {
   is_restarting_ = true;
 }
 
-void CoHolderHistory::update_presence(TimePoint now, const PeerFinder& find_peer) {
+bool CoHolderHistory::update_presence(TimePoint now, const PeerFinder& find_peer) {
   if (!last_arrival_time_) last_arrival_time_ = now;
   std::vector<Entry> kept_entries;
   kept_entries.reserve(entries_.size());
+  bool has_changed = false;
   for (Entry entry : entries_) {
-    const RecordPtr record = find_peer(entry.id);
-    update_entry(entry, now, record.get());
+    const Presence previous = entry.presence;
+    update_entry(entry, now, find_peer(entry.id).get());
+    has_changed |= entry.presence != previous;
     if (entry.presence == Presence::kActive || now - entry.change_time < kMaxAbsence) {
       kept_entries.push_back(entry);
     }
   }
   entries_ = std::move(kept_entries);
-returning_count_ = std::ranges::count(entries_, Presence::kReturning, &Entry::presence);
+  returning_count_ = std::ranges::count(entries_, Presence::kReturning, &Entry::presence);
   update_isolation(now);
   is_restarting_ &= is_isolated() || is_settling(now);
+  return has_changed;
 }
 
 void CoHolderHistory::update_entry(Entry& entry, TimePoint now, const NodeRecord* record) {
@@ -85,9 +88,11 @@ std::vector<NodeId> CoHolderHistory::list_ids() const {
 
 bool CoHolderHistory::is_returning(const NodeRecord& peer) const {
   const auto entry = std::ranges::lower_bound(entries_, peer.id, {}, &Entry::id);
-  if (entry != entries_.end() && entry->id == peer.id) return entry->presence == Presence::kReturning;
+  if (entry != entries_.end() && entry->id == peer.id)
+    return entry->presence == Presence::kReturning;
   // A node can bound the own cells without sharing one. In a mass restart it is returning too.
-  return peer.active_mask == 0 && 100 * returning_count_ > kMassRestartPercent * (entries_.size() + 1);
+  return peer.active_mask == 0 &&
+         100 * returning_count_ > kMassRestartPercent * (entries_.size() + 1);
 }
 
 bool CoHolderHistory::is_settling(TimePoint now) const {

@@ -22,15 +22,15 @@ class CoHolderHistory {
 
   // Adds the co-holders of the previous run.
   void restore_ids(std::span<const NodeId> ids);
-  // Notes which co-holders are absent or returning.
-  void update_presence(TimePoint now, const PeerFinder& find_peer);
+  // Notes which co-holders are absent or returning, and returns whether that changed.
+  bool update_presence(TimePoint now, const PeerFinder& find_peer);
   // Adds `co_holders`, which are in id order, and forgets the other peers that are active.
   void set_co_holders(std::span<const RecordPtr> co_holders);
 
   std::vector<NodeId> list_ids() const;  // In id order.
   // Returns whether the syncing positions of `peer` keep their rank in the holder map.
-bool is_returning(const NodeRecord& peer) const;
-  size_t get_returning_count() const { return returning_count_; }
+  bool is_returning(const NodeRecord& peer) const;
+
   // Returns whether over 40% of the co-holders and this node are absent.
   bool is_isolated() const { return isolation_start_.has_value(); }
   // Returns whether repair should wait, because more of the absent peers may be about to appear.
@@ -51,7 +51,7 @@ bool is_returning(const NodeRecord& peer) const;
 
   std::vector<Entry> entries_;  // In id order.
   size_t returning_count_ = 0;
-std::optional<TimePoint> isolation_start_;
+  std::optional<TimePoint> isolation_start_;
   // Set from the first update after a restart until the absent peers stop appearing.
   bool is_restarting_ = false;
   std::optional<TimePoint> last_arrival_time_;

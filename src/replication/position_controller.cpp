@@ -176,19 +176,17 @@ void PositionController::publish_positions() {
 void PositionController::update_map() {
   Membership& membership = context_.membership;
   const uint64_t mask = active_mask_ | syncing_mask_;
-  const size_t returning_count = history_.get_returning_count();
+  // The table's listeners run late, and the map must never be older than the history.
   if (mask != 0) {
-    history_.update_presence(update_time_,
-                             [&](const NodeId& id) { return membership.find_peer(id); });
+    has_table_changed_ |= history_.update_presence(
+        update_time_, [&](const NodeId& id) { return membership.find_peer(id); });
   }
-  const bool is_stale = (std::exchange(has_table_changed_, false) && mask != 0) ||
-                        mapped_mask_ != mask || history_.get_returning_count() != returning_count;
-  if (is_stale) {
+  if ((std::exchange(has_table_changed_, false) && mask != 0) || mapped_mask_ != mask) {
     const std::vector<RecordPtr> peers = membership.list_peers();
     peer_count_ = peers.size();
-    HolderMap map = compute_holder_map(
-        *membership.get_own_record(), peers, context_.get_parameters(),
-        [this](const NodeRecord& peer) { return history_.is_returning(peer); });
+    HolderMap map =
+        compute_holder_map(*membership.get_own_record(), peers, context_.get_parameters(),
+                           [this](const NodeRecord& peer) { return history_.is_returning(peer); });
     std::vector<NodeId> ids;
     ids.reserve(map.co_holders.size());
     for (const RecordPtr& peer : map.co_holders) ids.push_back(peer->id);
