@@ -2,6 +2,7 @@
 
 #include "node/chunk_service.hpp"
 #include "node/earnings_cache.hpp"
+#include "node/inspection_service.hpp"
 #include "node/vote_service.hpp"
 #include "pricing/price_curve.hpp"
 
@@ -13,7 +14,8 @@ struct Node::Parts {
       : identity(std::move(node_identity)),
         router(network_context, identity, state_store, server, options.routing),
         replicator(network_context, router, chunk_store, state_store, server, options.replication),
-        context{network_context, identity, router, replicator, chunk_store, statistics} {}
+        context{network_context, identity, router, replicator, chunk_store, statistics},
+        inspection_service(chunk_store, network_context.network.ledger_key, server) {}
 
   NodeIdentity identity;
   RpcServer server;
@@ -24,6 +26,7 @@ struct Node::Parts {
   node::Voter voter{context};
   node::VoteService vote_service{context, voter, server};
   node::ChunkService chunk_service{context, voter, server};
+  node::InspectionService inspection_service;
   node::EarningsCache earnings{context};
 };
 

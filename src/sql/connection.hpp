@@ -14,6 +14,10 @@
 // The SQL that SQLite and PostgreSQL have in common. Parameters are written $1, $2 and so on.
 namespace larkspur::sql {
 
+inline constexpr Duration kStatementTimeout = 8s;
+// For statements that read or write whole tables.
+inline constexpr Duration kScanTimeout = 24h;
+
 struct Blob {
   std::string bytes;
 };

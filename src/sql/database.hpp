@@ -9,10 +9,6 @@
 
 namespace larkspur::sql {
 
-inline constexpr Duration kStatementTimeout = 8s;
-// For statements that read or write whole tables.
-inline constexpr Duration kScanTimeout = 24h;
-
 using TransactionBody = std::function<Result<>(Connection&)>;
 
 // A pool of connections to one database. Thread-safe.

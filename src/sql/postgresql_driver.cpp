@@ -175,7 +175,7 @@ class PostgresqlConnection final : public Connection {
   }
 
   ConnectionHandle handle_;
-  Duration timeout_{};
+  Duration timeout_ = kStatementTimeout;
 };
 
 }  // namespace

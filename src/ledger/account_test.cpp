@@ -1,0 +1,127 @@
+#include "ledger/ledger_test_base.hpp"
+
+namespace larkspur::ledger {
+namespace {
+
+using testing::HasSubstr;
+
+class AccountTest : public LedgerTest {
+ protected:
+  Result<wire::PutEntryResponse> put_entry(const PublicKey& account, int key_byte,
+                                           const std::string& value) {
+    wire::PutEntryRequest request;
+    request.set_key(std::string(32, static_cast<char>(key_byte)));
+    request.set_value(value);
+    return call(account, request);
+  }
+
+  std::string check_after(std::string_view damage, std::string_view repair) {
+    change_books(&sql::Connection::execute, damage, sql::Row());
+    const auto result = world.run_task(ledger->check_books());
+    change_books(&sql::Connection::execute, repair, sql::Row());
+    return result ? "" : result.error().message;
+  }
+};
+
+TEST_F(AccountTest, DepositCountsOncePerReference) {
+  EXPECT_TRUE(deposit(payer, 5, "Überweisung '1'").value().is_new());
+  const auto repeated = deposit(payer, 5, " Überweisung '1' ").value();
+  EXPECT_FALSE(repeated.is_new());
+  EXPECT_EQ(repeated.balance(), kBalance + 5);
+  EXPECT_THAT(deposit(payer, 6, "Überweisung '1'"), FailsWith(ErrorCode::kAlreadyExists));
+  EXPECT_THAT(deposit(create_payer(0), 5, "Überweisung '1'"), FailsWith(ErrorCode::kAlreadyExists));
+}
+
+TEST_F(AccountTest, RefusesInvalidDeposit) {
+  EXPECT_THAT(deposit(world.generate_key_pair().public_key, 5, "a"),
+              FailsWith(ErrorCode::kNotFound));
+  for (const int64_t amount : {int64_t{0}, int64_t{-5}, std::numeric_limits<int64_t>::max()}) {
+    EXPECT_THAT(deposit(payer, amount, "a"), FailsWith(ErrorCode::kInvalidArgument));
+  }
+  for (const std::string& reference :
+       {std::string(), std::string("a\0b", 3), std::string(201, 'a')}) {
+    EXPECT_THAT(deposit(payer, 5, reference), FailsWith(ErrorCode::kInvalidArgument));
+  }
+  EXPECT_EQ(get_totals().deposits(), kBalance);
+}
+
+TEST_F(AccountTest, ReversalOfSpentDepositLeavesDebt) {
+  ASSERT_THAT(call(payer, make_batch(2)), Succeeds());
+  wire::ReverseDepositRequest request;
+  request.set_reference(payer.to_hex());
+  EXPECT_EQ(call(administrator, request).value().balance(), -600);
+  EXPECT_FALSE(call(administrator, request).value().is_new());
+  EXPECT_THAT(deposit(payer, kBalance, payer.to_hex()), FailsWith(ErrorCode::kAlreadyExists));
+  EXPECT_THAT(call(payer, make_batch(1)), FailsWith(ErrorCode::kInsufficientFunds));
+  EXPECT_EQ(get_balance(payer), -600);
+  request.set_reference("unknown");
+  EXPECT_THAT(call(administrator, request), FailsWith(ErrorCode::kNotFound));
+}
+
+TEST_F(AccountTest, AdministrativeRequestsNeedAdministratorKey) {
+  sim::Process process(world, caller_host, payer, std::nullopt);
+  for (MethodId method = kFirstAdminMethod; method <= Rpc<wire::GetLedgerStatusRequest>::kMethod;
+       ++method) {
+    EXPECT_THAT(world.run_task(
+                    process.transport.call({sim::get_endpoint(ledger_host), {}}, method, {}, {})),
+                FailsWith(ErrorCode::kPermissionDenied));
+  }
+}
+
+TEST_F(AccountTest, CallerReadsOnlyOwnAccount) {
+  ASSERT_THAT(put_entry(payer, 1, "value"), Succeeds());
+  const PublicKey stranger = create_payer(0);
+  EXPECT_EQ(call(stranger, wire::ListHistoryRequest()).value().entries_size(), 0);
+  EXPECT_EQ(call(stranger, wire::ListEntriesRequest()).value().entries_size(), 0);
+}
+
+TEST_F(AccountTest, EntryKeepsFirstValue) {
+  EXPECT_EQ(put_entry(payer, 1, "first").value().value(), "first");
+  EXPECT_EQ(put_entry(payer, 1, "second").value().value(), "first");
+  EXPECT_THAT(put_entry(payer, 2, std::string(8193, 'x')), FailsWith(ErrorCode::kInvalidArgument));
+  EXPECT_THAT(put_entry(create_payer(0), 1, "value"), FailsWith(ErrorCode::kInsufficientFunds));
+}
+
+TEST_F(AccountTest, ListsLargestEntriesInPages) {
+  for (int key_byte = 0; key_byte < 200; key_byte += 2) {
+    ASSERT_THAT(put_entry(payer, key_byte, std::string(8192, 'x')), Succeeds());
+  }
+  wire::ListEntriesRequest request;
+  int entry_count = 0;
+  for (auto page = call(payer, request).value(); !page.entries().empty();
+       page = call(payer, request).value()) {
+    entry_count += page.entries_size();
+    request.set_after_key(page.entries().rbegin()->key());
+  }
+  EXPECT_EQ(entry_count, 100);
+}
+
+TEST_F(AccountTest, CheckFindsEachKindOfDamage) {
+  ASSERT_THAT(call(payer, make_batch(1)), Succeeds());
+  EXPECT_THAT(check_after("UPDATE accounts SET balance = balance + 1",
+                          "UPDATE accounts SET balance = balance - 1"),
+              testing::AllOf(HasSubstr("deposits are"), HasSubstr("balance of account")));
+  EXPECT_THAT(check_after("UPDATE payments SET price = 301", "UPDATE payments SET price = 300"),
+              HasSubstr("payment entry 2 is 300, expected 301"));
+  EXPECT_THAT(
+      check_after("UPDATE books SET payment_count = 2", "UPDATE books SET payment_count = 1"),
+      HasSubstr("count of payments is 2, expected 1"));
+  EXPECT_THAT(check_after("INSERT INTO payouts VALUES ('p', 2, 7)", "DELETE FROM payouts"),
+              testing::AllOf(HasSubstr("total of payout p"), HasSubstr("count of payouts")));
+}
+
+TEST_F(AccountTest, RefusesBooksOfAnotherNetworkOrVersion) {
+  const auto verify = [&](const NetworkId& id) {
+    return database->run_transaction(sql::Access::kRead, [&](sql::Connection& connection) {
+      return books::verify_books(connection, id);
+    });
+  };
+  EXPECT_THAT(verify({}), FailsWith(ErrorCode::kInvalidDataDirectory));
+  change_books(&sql::Connection::execute, "UPDATE books SET format_version = 2", sql::Row());
+  EXPECT_THAT(verify(world.get_config().id), FailsWith(ErrorCode::kUnsupportedVersion));
+  EXPECT_THAT(open_books(sql::create_test_database(), {}, CreateBooks::kNo),
+              FailsWith(ErrorCode::kNotInitialized));
+}
+
+}  // namespace
+}  // namespace larkspur::ledger

@@ -1,0 +1,152 @@
+#include "books/epochs.hpp"
+#include "books/payments.hpp"
+#include "ledger/ledger_test_base.hpp"
+
+namespace larkspur::ledger {
+namespace {
+
+constexpr Duration kEpoch = 1min;
+
+class PayoutTest : public LedgerTest {
+ protected:
+  PayoutTest()
+      : LedgerTest({.parameters = {.failure_domain = FailureDomain::kNode,
+                                   .price_ceiling = {10'000},
+                                   .epoch_duration = kEpoch}}) {
+    EXPECT_EQ(call(payer, make_batch(100, {10'000, 10'000, 10'000})).value().balance(), 0);
+  }
+
+  // Runs one epoch in which node i passes an audit of a chunk with price weights[i].
+  void run_epoch(const std::vector<int64_t>& weights) {
+    for (size_t index = 0; index < weights.size(); ++index) {
+      change_books(books::record_audit, books::AuditReport{.price = {weights[index]},
+                                                           .passed_nodes = {nodes[index].id},
+                                                           .failed_nodes = {nodes[4].id}});
+    }
+    world.run_for(kEpoch);
+  }
+
+  const PublicKey& get_account(size_t node_index) { return nodes[node_index].key_pair.public_key; }
+
+  Result<wire::RecordPayoutResponse> record_payout(const std::string& reference,
+                                                   int64_t last_exported_number = 0) {
+    wire::RecordPayoutRequest request;
+    request.set_reference(reference);
+    request.set_last_exported_number(last_exported_number);
+    return call(administrator, request);
+  }
+
+  wire::ImportPayoutRequest export_payout(const std::string& reference) {
+    wire::ImportPayoutRequest exported;
+    *exported.mutable_payout() = record_payout(reference).value().payout();
+    wire::ListPayoutItemsRequest request;
+    request.set_reference(reference);
+    *exported.mutable_items() = call(administrator, request).value().items();
+    return exported;
+  }
+
+  Result<wire::FinishRestoreResponse> finish_restore(const std::string& last_reference) {
+    wire::FinishRestoreRequest request;
+    request.set_last_payout_reference(last_reference);
+    return call(administrator, request);
+  }
+};
+
+TEST_F(PayoutTest, EpochDividesItsReleaseExactlyByWeight) {
+  run_epoch({100, 200, 400});
+  EXPECT_EQ(get_totals().escrow(), 999'000);
+  EXPECT_NEAR(get_balance(get_account(0)), 1000.0 / 7, 1);
+  EXPECT_NEAR(get_balance(get_account(1)), 2000.0 / 7, 1);
+  EXPECT_NEAR(get_balance(get_account(2)), 4000.0 / 7, 1);
+
+  const auto earnings = call(get_account(2), wire::GetEarningsRequest()).value();
+  EXPECT_EQ(earnings.earned_amount(), get_balance(get_account(2)));
+  EXPECT_EQ(earnings.passed_audit_count(), 1);
+  const auto failed = call(get_account(4), wire::GetEarningsRequest()).value();
+  EXPECT_EQ(failed.earned_amount(), 0);
+  EXPECT_EQ(failed.failed_audit_count(), 3);
+}
+
+TEST_F(PayoutTest, EpochWithoutPassedAuditReleasesNothing) {
+  run_epoch({100});
+  world.run_for(5 * kEpoch);
+  EXPECT_EQ(get_totals().escrow(), 999'000);
+}
+
+TEST_F(PayoutTest, RevokedNodeEarnsNothing) {
+  ASSERT_THAT(revoke_node(nodes[0].id), Succeeds());
+  run_epoch({100, 100});
+  EXPECT_EQ(get_balance(get_account(0)), 0);
+  EXPECT_EQ(get_balance(get_account(1)), 1000);
+}
+
+TEST_F(PayoutTest, SamplesEveryPaymentEquallyOften) {
+  std::map<ChunkAddress, int> sample_counts;
+  change_books([&](sql::Connection& connection) -> Result<> {
+    for (Position prefix = 0; prefix < 256; ++prefix) {
+      ASSIGN_OR_RETURN(const auto payments, books::sample_payments(connection, prefix << 56));
+      for (const books::Payment& payment : payments) ++sample_counts[payment.address];
+    }
+    return {};
+  });
+  EXPECT_EQ(sample_counts.size(), 100);
+  EXPECT_THAT(sample_counts, testing::Each(testing::Pair(testing::_, 2)));
+}
+
+TEST_F(PayoutTest, PaysOnlyEarningsOfUnfrozenAccounts) {
+  run_epoch({100, 100});
+  ASSERT_THAT(deposit(get_account(0), 77, "deposit"), Succeeds());
+  set_frozen(get_account(1), true);
+  EXPECT_EQ(export_payout("first").payout().total_amount(), 500);
+  EXPECT_EQ(get_balance(get_account(0)), 77);
+  set_frozen(get_account(1), false);
+  EXPECT_EQ(export_payout("second").payout().total_amount(), 500);
+  EXPECT_EQ(export_payout("empty").payout().number(), 0);
+}
+
+TEST_F(PayoutTest, RetryExportsSamePayout) {
+  const std::string empty = export_payout("empty").SerializeAsString();
+  run_epoch({100, 100});
+  const std::string first = export_payout("first").SerializeAsString();
+  run_epoch({100, 100});
+  EXPECT_EQ(export_payout("empty").SerializeAsString(), empty);
+  EXPECT_EQ(export_payout("first").SerializeAsString(), first);
+  EXPECT_EQ(get_totals().payouts(), 1000);
+}
+
+TEST_F(PayoutTest, RefusesFormulaAsReferenceAndBooksThatWereRolledBack) {
+  EXPECT_THAT(record_payout("=1+1"), FailsWith(ErrorCode::kInvalidArgument));
+  EXPECT_THAT(record_payout("second", 1), FailsWith(ErrorCode::kCorruptData));
+}
+
+TEST_F(PayoutTest, RestoreCannotRepeatPayout) {
+  run_epoch({100, 100});
+  const auto backup = copy_database(*database);
+  const auto first = export_payout("first");
+  run_epoch({100, 300});
+  const auto second = export_payout("second");
+  const std::string totals = get_totals().SerializeAsString();
+
+  database = backup;
+  start_ledger();
+  const auto is_frozen = FailsWith(ErrorCode::kPermissionDenied);
+  EXPECT_THAT(record_payout("first"), is_frozen);
+  EXPECT_THAT(finish_restore(""), is_frozen);
+  change_books(books::mark_payments_recovered);
+  EXPECT_THAT(finish_restore("second"), is_frozen);
+  ASSERT_THAT(call(administrator, second), Succeeds());
+  EXPECT_THAT(finish_restore("second"), is_frozen);
+  auto partial = first;
+  partial.mutable_items()->RemoveLast();
+  ASSERT_THAT(call(administrator, partial), Succeeds());
+  EXPECT_THAT(finish_restore("second"), is_frozen);
+  EXPECT_EQ(call(administrator, first).value().imported_amount(), 500);
+  ASSERT_THAT(finish_restore("second"), Succeeds());
+
+  EXPECT_EQ(get_totals().SerializeAsString(), totals);
+  EXPECT_EQ(export_payout("first").SerializeAsString(), first.SerializeAsString());
+  EXPECT_EQ(export_payout("third").items_size(), 0);
+}
+
+}  // namespace
+}  // namespace larkspur::ledger

@@ -1,0 +1,94 @@
+#include "ledger/ledger_test_base.hpp"
+
+namespace larkspur::ledger {
+namespace {
+
+class RegistrationTest : public LedgerTest {
+ protected:
+  using LedgerTest::LedgerTest;
+
+  std::string create_token(int64_t use_count) {
+    return world.run_task(ledger->create_invitation(use_count)).value();
+  }
+  Result<NodeIdentity> register_new_node(const std::string& token) {
+    return register_node(world.generate_key_pair(), token);
+  }
+};
+
+TEST_F(RegistrationTest, RepeatedRegistrationUsesTokenOnce) {
+  const std::string token = create_token(1);
+  const KeyPair key_pair = world.generate_key_pair();
+  const NodeIdentity identity = register_node(key_pair, " " + token + "\r\n").value();
+  EXPECT_EQ(identity.position_limit, 64);
+  start_ledger();
+  EXPECT_EQ(register_node(key_pair, token).value().certificate.SerializeAsString(),
+            identity.certificate.SerializeAsString());
+  EXPECT_THAT(register_new_node(token), FailsWith(ErrorCode::kInvalidInvitation));
+}
+
+TEST_F(RegistrationTest, RefusesAnotherPayoutAccount) {
+  wire::RegisterNodeRequest request;
+  request.set_payout_account(payer.to_bytes());
+  EXPECT_THAT(call(nodes[0].key_pair.public_key, request), FailsWith(ErrorCode::kAlreadyExists));
+}
+
+TEST_F(RegistrationTest, RefusesUnknownRevokedAndExpiredTokens) {
+  EXPECT_THAT(register_new_node("lsi_00"), FailsWith(ErrorCode::kInvalidInvitation));
+
+  const std::string revoked = create_token(1);
+  wire::RevokeInvitationRequest request;
+  request.set_id(books::compute_invitation_id(revoked));
+  ASSERT_THAT(call(administrator, request), Succeeds());
+  EXPECT_THAT(register_new_node(revoked), FailsWith(ErrorCode::kInvalidInvitation));
+
+  wire::CreateInvitationsRequest creation;
+  creation.add_ids(books::compute_invitation_id("lsi_01"));
+  creation.set_use_count(2);
+  creation.set_lifetime_s(60);
+  ASSERT_THAT(call(administrator, creation), Succeeds());
+  EXPECT_THAT(register_new_node("lsi_01"), Succeeds());
+  world.run_for(61s);
+  ASSERT_THAT(call(administrator, creation), Succeeds());
+  EXPECT_THAT(register_new_node("lsi_01"), FailsWith(ErrorCode::kInvalidInvitation));
+}
+
+TEST_F(RegistrationTest, RevocationsAreSignedAndNumbered) {
+  EXPECT_EQ(revoke_node(nodes[3].id).value().sequence(), 1);
+  EXPECT_EQ(revoke_node(nodes[1].id).value().sequence(), 2);
+  EXPECT_EQ(revoke_node(nodes[3].id).value().sequence(), 1);
+  EXPECT_THAT(revoke_node({}), FailsWith(ErrorCode::kNotFound));
+  EXPECT_THAT(register_node(nodes[1].key_pair, create_token(1)),
+              FailsWith(ErrorCode::kPermissionDenied));
+
+  start_ledger();
+  world.run_for(1s);
+  wire::ListRevocationsRequest request;
+  request.set_after_sequence(1);
+  const auto listed = call(payer, request).value().revocations();
+  ASSERT_EQ(listed.size(), 1);
+  const auto revocation = codec.verify_from_ledger<wire::Revocation>(listed[0]).value();
+  EXPECT_EQ(revocation.node_id(), nodes[1].id.to_bytes());
+  EXPECT_EQ(revocation.sequence(), 2);
+}
+
+TEST_F(RegistrationTest, TestNetworkHasNoRateLimit) {
+  const std::string token = create_token(50);
+  for (int index = 0; index < 50; ++index) ASSERT_THAT(register_new_node(token), Succeeds());
+}
+
+class PublicRegistrationTest : public RegistrationTest {
+ protected:
+  PublicRegistrationTest() : RegistrationTest(sim::WorldOptions{.parameters = {}}) {}
+};
+
+TEST_F(PublicRegistrationTest, LimitsRegistrationsPerSubnetAndMinute) {
+  const std::string token = create_token(50);
+  world.run_for(1min);
+  for (int index = 0; index < 20; ++index) ASSERT_THAT(register_new_node(token), Succeeds());
+  EXPECT_THAT(register_new_node(token), FailsWith(ErrorCode::kBusy));
+  world.run_for(1min);
+  EXPECT_THAT(register_new_node(token), Succeeds());
+}
+
+}  // namespace
+}  // namespace larkspur::ledger

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include "protocol/network_config.hpp"
+
+namespace larkspur::ledger_app {
+
+// The files of a ledger besides its books: network.json, ledger.key, admin.key, admin.pub and
+// database.url.
+// A ledger host needs no admin.key, and an administrator's machine no ledger.key.
+class LedgerDirectory {
+ public:
+  explicit LedgerDirectory(std::filesystem::path path) : path_(std::move(path)) {}
+
+  // Generates the keys and the id of `network`. Never overwrites a network.
+  Result<NetworkConfig> create_network(NetworkConfig network) const;
+  // Copies the network file and the keys. `destination` may already hold the same ones.
+  Result<> copy_network(const LedgerDirectory& destination) const;
+
+  std::filesystem::path get_network_file() const { return path_ / "network.json"; }
+  Result<NetworkConfig> read_network() const;
+  Result<KeyPair> read_ledger_key(const NetworkConfig& network) const;
+  Result<KeyPair> read_admin_key() const;
+  Result<PublicKey> read_admin_public_key() const;
+
+  // Returns `url` unless it is empty, else the recorded one, else that of ledger.sqlite.
+  Result<std::string> resolve_database_url(const std::string& url) const;
+  // Once a database is recorded, no empty one may be served: its books would charge again.
+  bool has_recorded_database() const;
+  Result<> record_database_url(const std::string& url) const;
+
+ private:
+  std::filesystem::path path_;
+};
+
+}  // namespace larkspur::ledger_app
