@@ -1,2 +1,2 @@
 find_package(absl REQUIRED GLOBAL)
-larkspur_add_module(routing PUBLIC larkspur_protocol absl::btree TEST larkspur_sim)
+larkspur_add_module(routing PUBLIC larkspur_protocol absl::btree)

@@ -155,6 +155,7 @@ Task<bool> DialBack::run_attempt(DialBackAttempt attempt) {
     contacts_.mark_failed(attempt.witness->id);
   }
   if (!is_failure_report(outcome) || !observed_address) co_return false;
+  if (outcome == wire::DIAL_OUTCOME_DROPPED && view_.health.is_slow()) co_return false;
   round.reporting_relays.insert(attempt.relay->id);
   round.result = {std::nullopt, round.reporting_relays.size(), outcome, *observed_address};
   co_return round.result.failure_count >= round.failure_limit;

@@ -46,7 +46,7 @@ class GroupFinder::Cache {
   // Caches what a lookup learned, and forgets the nodes that it passed over.
   void apply_lookup(const LookupState& state) {
     for (const LookupState::Candidate& candidate : state.get_candidates()) {
-      if (candidate.state == QueryState::kFailed) continue;
+      if (candidate.has_failed()) continue;
       store_record(candidate.record, candidate.state == QueryState::kAnswered);
     }
     for (const RecordPtr& record : state.list_excluded()) erase_node(record->id);

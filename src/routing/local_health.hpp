@@ -23,6 +23,8 @@ class LocalHealth {
   }
   void record_latency(Duration latency) { mean_latency_ += (latency - mean_latency_) / 8; }
 
+  // Returns whether answers take so long that a dial with a fixed timeout may fail for that reason.
+  bool is_slow() const { return mean_latency_ > 2 * kHealthyLatency; }
   bool is_cut_off() const { return loop_.get_time() - contact_time_ > kMaxSilence; }
 
   Duration scale_timeout(Duration timeout) const {

@@ -49,6 +49,9 @@ class LookupRunner::Lookup {
       if (!has_useful_answer_ && (running_count_ == 0 || stall_count_ >= 2)) start_fallback();
       if (running_count_ > 0) {
         co_await changed_.wait_for(deadline - context_.loop.get_time());
+      } else if (!plan.has_voter &&
+                 state_.replace_state(QueryState::kSkipped, QueryState::kUnasked) > 0) {
+        continue;
       } else if (has_useful_answer_ && plan.has_near_answer) {
         // Too few voters exist, as in a new network, and all nearest nodes have been asked.
         co_return std::move(state_);
@@ -87,7 +90,7 @@ class LookupRunner::Lookup {
 
   void start_query(const RecordPtr& record) {
     state_.set_state(record->id, QueryState::kPending);
-    has_asked_node_ = true;
+
     ++running_count_;
     queries_.spawn(ask_node(record));
   }
@@ -103,13 +106,8 @@ class LookupRunner::Lookup {
     queries_.spawn(ask_bootstrap_hosts());
   }
 
-  // Returns false if no node is left to ask.
+  // Returns false unless a node was busy.
   Task<bool> prepare_retry() {
-    // Nodes that failed in earlier lookups are the last resort.
-    if (!std::exchange(has_asked_node_, true) &&
-        state_.replace_state(QueryState::kFailed, QueryState::kUnasked) > 0) {
-      co_return true;
-    }
     if (!std::exchange(has_busy_answer_, false)) co_return false;
     was_busy_ = true;
     has_started_fallback_ = false;
@@ -206,7 +204,7 @@ class LookupRunner::Lookup {
   bool has_busy_answer_ = false;
   bool was_busy_ = false;
   bool has_started_fallback_ = false;
-  bool has_asked_node_ = false;
+
   Condition changed_;
   TaskScope queries_;
 };

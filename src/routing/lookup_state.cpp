@@ -29,7 +29,7 @@ struct Tally {
 // revocation, is dropped. Voters can judge only the core of the ranking.
 bool is_excluded(const Candidate& candidate, const Tally& tally, bool is_core) {
   if (candidate.state == QueryState::kAsker) return false;
-  if (candidate.state == QueryState::kFailed) return !tally.is_confirmed();
+  if (candidate.has_failed()) return tally.omitted_count > tally.listed_count;
   if (candidate.state == QueryState::kStalled && tally.is_refuted()) return true;
   return is_core && tally.listed_count == 0 && tally.omitted_count >= kDisputeVoterCount;
 }
@@ -49,9 +49,17 @@ bool is_disputed(const Candidate& candidate, const Tally& tally, bool is_core) {
   return tally.listed_count == 0 || !is_alive(candidate);
 }
 
+size_t count_voters(const std::vector<const Candidate*>& front) {
+  return std::ranges::count_if(front, &Candidate::is_authoritative);
+}
+
+// Without any voter, as in a new network, the listings of all nearest nodes are tallied.
 uint64_t combine_vote_bits(const std::vector<const Candidate*>& front) {
+  const bool has_voter = count_voters(front) > 0;
   uint64_t voter_mask = 0;
-  for (const Candidate* candidate : front) voter_mask |= candidate->vote_bit;
+  for (const Candidate* candidate : front) {
+    if (candidate->is_authoritative || !has_voter) voter_mask |= candidate->vote_bit;
+  }
   return voter_mask;
 }
 
@@ -69,12 +77,12 @@ Candidate& LookupState::store_record(RecordPtr record, bool is_current) {
     const bool is_newer = record->sequence > known->record->sequence && !has_current_record(*known);
     if (record == known->record || (!is_current && !is_newer)) return *known;
     candidate = *known;
-    if (candidate.state == QueryState::kFailed) candidate.state = QueryState::kUnasked;
+    if (candidate.has_failed()) candidate.state = QueryState::kUnasked;
     candidates_.erase(candidates_.begin() + (known - candidates_.data()));
   }
   if (candidate.state == QueryState::kUnasked &&
       failed_fingerprints_->contains(compute_fingerprint(*record))) {
-    candidate.state = QueryState::kFailed;
+    candidate.state = QueryState::kSkipped;
   }
   auto distance = compute_distance(*record, query_.target, query_.set);
   const bool is_unranked = !distance;
@@ -89,7 +97,8 @@ void LookupState::add_listing(const NodeListing& listing) {
   has_listing_ = true;
   Candidate& responder = store_record(listing.responder, true);
   responder.state = QueryState::kAnswered;
-  if (listing.is_authoritative && responder.vote_bit == 0) {
+  responder.is_authoritative = listing.is_authoritative;
+  if (responder.vote_bit == 0) {
     responder.vote_bit = std::exchange(next_vote_bit_, next_vote_bit_ << 1);
   }
   const uint64_t vote_bit = responder.vote_bit;
@@ -116,7 +125,7 @@ size_t LookupState::replace_state(QueryState from, QueryState to) {
 std::vector<const Candidate*> LookupState::select_front() const {
   std::vector<const Candidate*> front;
   for (const Candidate& candidate : candidates_) {
-    if (candidate.state == QueryState::kFailed || candidate.state == QueryState::kStalled) continue;
+    if (candidate.has_failed() || candidate.state == QueryState::kStalled) continue;
     front.push_back(&candidate);
     if (front.size() == kFrontCount) break;
   }
@@ -160,7 +169,8 @@ LookupState::Plan LookupState::make_plan() const {
 
   size_t required_count = trusts_seeds_ && !has_corrected_seeds() ? 1 : kVoterCount;
   if (has_dispute) required_count = kDisputeVoterCount;
-  const size_t voter_count = std::popcount(voter_mask);
+  const size_t voter_count = count_voters(front);
+  plan.has_voter = voter_count > 0;
   size_t expected_count = voter_count;
   for (const Candidate* candidate : front) {
     plan.has_near_answer |= candidate->state == QueryState::kAnswered;
@@ -186,7 +196,7 @@ std::vector<RecordPtr> LookupState::list_excluded() const {
   size_t rank = 0;
   for (const Candidate& candidate : candidates_) {
     const bool is_ranked = !candidate.order.first && rank < query_.count;
-    if (candidate.state == QueryState::kFailed ||
+    if (candidate.has_failed() ||
         (is_ranked && is_excluded(candidate, {candidate, voter_mask}, rank < kCoreCount))) {
       excluded.push_back(candidate.record);
     } else {
@@ -208,7 +218,7 @@ std::vector<RecordPtr> LookupState::list_nearest(size_t limit) const {
 bool LookupState::has_corrected_seeds() const {
   const auto nearest = std::span(candidates_).first(std::min(candidates_.size(), query_.count));
   return std::ranges::any_of(nearest, [](const Candidate& candidate) {
-    return !candidate.is_seed || candidate.state == QueryState::kFailed;
+    return !candidate.is_seed || candidate.has_failed();
   });
 }
 

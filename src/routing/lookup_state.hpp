@@ -13,6 +13,7 @@ enum class QueryState {
   kStalled,  // Pending for longer than the short timeout. A late reply still counts.
   kBusy,
   kFailed,
+  kSkipped,  // It failed in a recent lookup, and is asked only as a last resort.
   kAnswered,
   kAsker,
 };
@@ -25,7 +26,7 @@ enum class QueryState {
 class LookupState {
  public:
   // With `trusts_seeds`, one voter suffices if it agrees with the seeds. A record whose fingerprint
-  // is in `failed_fingerprints` starts as kFailed.
+  // is in `failed_fingerprints` starts as kSkipped.
   LookupState(const Query& query, bool trusts_seeds, const ExpiringSet& failed_fingerprints)
       : query_(query), trusts_seeds_(trusts_seeds), failed_fingerprints_(&failed_fingerprints) {}
 
@@ -40,6 +41,7 @@ class LookupState {
     bool is_settled = false;
     // Whether one of the nearest nodes has answered.
     bool has_near_answer = false;
+    bool has_voter = false;
     std::vector<RecordPtr> disputed_nodes;  // To be asked now.
     std::vector<RecordPtr> unasked_voters;  // Nearest first.
     size_t missing_voter_count = 0;         // Beyond those that have answered or are pending.
@@ -61,8 +63,13 @@ class LookupState {
     std::pair<bool, uint64_t> order;
     QueryState state = QueryState::kUnasked;
     bool is_seed = false;
-    uint64_t vote_bit = 0;     // Nonzero once it has given an authoritative listing.
+    bool is_authoritative = false;
+    uint64_t vote_bit = 0;     // Nonzero once it has given a listing.
     uint64_t listed_mask = 0;  // The vote bits of the listings that contain it.
+
+    bool has_failed() const {
+      return state == QueryState::kFailed || state == QueryState::kSkipped;
+    }
   };
   const std::vector<Candidate>& get_candidates() const { return candidates_; }
 

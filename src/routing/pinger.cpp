@@ -94,6 +94,7 @@ Task<Result<wire::PingResponse>> Pinger::answer_ping(const wire::PingRequest& re
   if (request.receiver_sequence() != view_.get_own_record()->sequence) {
     response.set_record(view_.get_own_record()->encoded);
   }
+  fill_gossip(*response.mutable_gossip());
   if (!sender || revocations_.is_revoked(sender->id)) co_return response;
 
   view_.health.record_contact();
@@ -102,7 +103,6 @@ Task<Result<wire::PingResponse>> Pinger::answer_ping(const wire::PingRequest& re
                                   sender->endpoint.address.is_v4() ==
                                       incoming.peer_endpoint.address.is_v4());
   apply_gossip(sender, request.gossip());
-  fill_gossip(*response.mutable_gossip());
   co_return response;
 }
 

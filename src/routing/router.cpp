@@ -30,6 +30,9 @@ struct Router::Components {
         recovery(view, pinger, discovery),
         keeper(view, contacts, revocations, state_store, [this] { self_check.restart_checks(); }) {
     view.own.on_change = [this] { view.changes.report_own_change(); };
+    view.changes.add_listener([this] {
+      if (revocations.is_revoked(view.get_own_record()->id)) self_check.withdraw_revoked_node();
+    });
     view.health.on_reconnect = [this] {
       discovery.invalidate_view();
       liveness.reset_acknowledgements();

@@ -38,7 +38,7 @@ SelfCheck::SelfCheck(LocalView& view, ContactBook& contacts, DialBack& dial_back
 
 void SelfCheck::restart_checks() {
   scope_.cancel_all();
-  scope_.spawn(run_checks());
+  if (!is_revoked_) scope_.spawn(run_checks());
 }
 
 void SelfCheck::expedite_check() {
@@ -51,6 +51,12 @@ void SelfCheck::set_advertised_endpoint(std::optional<Endpoint> endpoint) {
   uncontacted_failure_time_.reset();
   failed_round_count_ = 0;
   restart_checks();
+}
+
+void SelfCheck::withdraw_revoked_node() {
+  is_revoked_ = true;
+  scope_.cancel_all();
+  withdraw_node("the ledger has revoked this node's certificate; ask the network's administrator");
 }
 
 Task<> SelfCheck::run_checks() {
@@ -150,7 +156,11 @@ void SelfCheck::apply_pass(const IpAddress& address) {
 void SelfCheck::apply_failure(const DialBackResult& result) {
   if (reachability_ == Reachability::kReachable && ++failed_round_count_ < kFailedRoundCount)
     return;
-  reason_ = describe_failure(result);
+  withdraw_node(describe_failure(result));
+}
+
+void SelfCheck::withdraw_node(std::string reason) {
+  reason_ = std::move(reason);
   if (reachability_ == Reachability::kUnreachable) return;
   spdlog::warn("this node is unreachable: {}", reason_);
   reachability_ = Reachability::kUnreachable;

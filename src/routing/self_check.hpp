@@ -19,6 +19,8 @@ class SelfCheck {
   // Checks soon, unless a check ran a moment ago.
   void expedite_check();
   void set_advertised_endpoint(std::optional<Endpoint> endpoint);
+  // Withdraws the node for good, because no peer will admit it.
+  void withdraw_revoked_node();
 
   Reachability get_reachability() const { return reachability_; }
   const std::string& get_reason() const { return reason_; }
@@ -34,6 +36,7 @@ class SelfCheck {
   size_t get_failure_limit(const DialBackPlan& plan) const;
   void apply_pass(const IpAddress& address);
   void apply_failure(const DialBackResult& result);
+  void withdraw_node(std::string reason);
   // Returns the endpoint to check. Its address is a wildcard unless the operator named one.
   Endpoint get_checked_endpoint() const;
   std::string describe_failure(const DialBackResult& result) const;
@@ -44,6 +47,7 @@ class SelfCheck {
   RouterOptions options_;
   Reachability reachability_ = Reachability::kProbing;
   std::string reason_;
+  bool is_revoked_ = false;
   int failed_round_count_ = 0;
   TimePoint check_time_;
   std::optional<TimePoint> first_plan_time_;

@@ -17,11 +17,13 @@ Result<Endpoint> decode_endpoint(const std::optional<IpAddress>& address, uint32
   return Endpoint{*address, static_cast<uint16_t>(port)};
 }
 
-wire::DialOutcome classify_failure(const Error& error) {
+wire::DialOutcome classify_failure(const Error& error, const LocalHealth& health) {
   if (is_busy(error)) {
     return error.is_answer ? wire::DIAL_OUTCOME_ANSWERED : wire::DIAL_OUTCOME_WITNESS_BUSY;
   }
-  if (error.code == ErrorCode::kTimeout) return wire::DIAL_OUTCOME_DROPPED;
+  if (error.code == ErrorCode::kTimeout) {
+    return health.is_slow() ? wire::DIAL_OUTCOME_WITNESS_BUSY : wire::DIAL_OUTCOME_DROPPED;
+  }
   if (error.code == ErrorCode::kConnectionFailed) return wire::DIAL_OUTCOME_REJECTED;
   return wire::DIAL_OUTCOME_WRONG_PEER;
 }
@@ -100,7 +102,7 @@ Task<wire::DialOutcome> WitnessService::deliver_nonce(Destination destination, u
   request.set_dialled_address(destination.endpoint.address.to_bytes());
   const auto reply = co_await call_rpc(view_.context.transport, destination, request,
                                        {.timeout = kDialTimeout, .use_fresh_connection = true});
-  co_return reply ? wire::DIAL_OUTCOME_ANSWERED : classify_failure(reply.error());
+  co_return reply ? wire::DIAL_OUTCOME_ANSWERED : classify_failure(reply.error(), view_.health);
 }
 
 std::optional<Semaphore::Permit> WitnessService::reserve_dial(const IpAddress& address) {
