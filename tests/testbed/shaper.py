@@ -74,11 +74,12 @@ def _configure_namespace(settings: NetworkSettings) -> None:
             f"net.ipv4.tcp_allowed_congestion_control ({', '.join(allowed)})"
         )
     # The device has no queueing discipline, which would hide a backlog from its drop counter.
+    # A route's congestion control overrides the one that a program selects for its socket.
     commands = f"""
         link set lo up
         tuntap add {DEVICE} mode tun multi_queue vnet_hdr
         link set {DEVICE} mtu {settings.mtu} txqueuelen 20000 up
-        route add {SHAPED_NETWORK} dev {DEVICE} table 100
+        route add {SHAPED_NETWORK} dev {DEVICE} table 100 congctl {settings.congestion_control}
         rule add pref 10 iif lo from {SHAPED_NETWORK} to {SHAPED_NETWORK} lookup 100
         rule add pref 20 lookup local
         rule del pref 0
