@@ -90,7 +90,8 @@ class PaymentTest : public ClusterTest {
     EXPECT_GE(run_count, 3);
     const Amount spent_amount = fetch_spent_amount(user);
     expect_one_payment_per_chunk(**chunks, spent_amount);
-    EXPECT_NEAR(spent_amount.value, fault_free_cost.value, fault_free_cost.value / 100);
+    EXPECT_NEAR(spent_amount.value, fault_free_cost.value,
+                0.01 * static_cast<double>(fault_free_cost.value));
     EXPECT_TRUE(download(**chunks));
     fmt::print("{} chunks in {} runs cost {}, without faults {}; {} chunks used a variant\n",
                file.chunk_count, run_count, spent_amount.value, fault_free_cost.value,
@@ -163,10 +164,9 @@ TEST_F(PaymentTest, RacingClientsPayOnceInTotal) {
 
 TEST_F(PaymentTest, ASurgeOfRequestsDoesNotMoveThePrice) {
   add_nodes(10, {10, 55, 65});
-  std::vector<std::unique_ptr<ClientProcess>> processes;
+  std::vector<std::unique_ptr<ClientProcess>> processes(10);
   std::vector<Task<Result<Chunks>>> tasks;
-  for (int index = 0; index < 10; ++index)
-    processes.push_back(cluster.start_client(cluster.add_user()));
+  for (auto& process : processes) process = cluster.start_client(cluster.add_user());
   for (const auto& process : processes) {
     tasks.push_back(upload_file(process->context.loop, process->client,
                                 {std::to_string(tasks.size()), 100}, variants));
@@ -222,7 +222,7 @@ TEST_F(PaymentTest, TheEstimateIsFreeAndCloseToTheCost) {
   const CostEstimate estimate = world.run_task(process->client.estimate_cost(500)).value();
   EXPECT_EQ(fetch_spent_amount(user), Amount{0});
   const Amount cost = sum_prices(upload(*process, {"file", 500}));
-  EXPECT_NEAR(estimate.expected_amount.value, cost.value, cost.value / 5);
+  EXPECT_NEAR(estimate.expected_amount.value, cost.value, 0.2 * static_cast<double>(cost.value));
 }
 
 }  // namespace

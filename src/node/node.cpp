@@ -69,8 +69,4 @@ void Node::start_leaving() { parts_->replicator.start_leaving(); }
 
 void Node::cancel_leaving() { parts_->replicator.cancel_leaving(); }
 
-void Node::apply_capacity_change(size_t position_count) {
-  parts_->replicator.apply_capacity_change(position_count);
-}
-
 }  // namespace larkspur

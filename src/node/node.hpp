@@ -41,7 +41,6 @@ class Node {
   // These forward to the Replicator.
   void start_leaving();
   void cancel_leaving();
-  void apply_capacity_change(size_t position_count);
 
  private:
   struct Parts;
