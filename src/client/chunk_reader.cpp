@@ -72,7 +72,7 @@ Task<Result<Payload>> ChunkReader::fetch_chunk(ChunkAddress address) {
     Search search{.address = address,
                   .request_timeout = retry.scale_timeout(timeout),
                   .changed = Condition(context_.loop)};
-    co_await run_search(search);
+    co_await run_search(search, retry.get_retry_count() > 0);
     if (search.payload) {
       ++context_.statistics.fetched_chunk_count;
       context_.statistics.fetched_bytes += search.payload->get_size();
@@ -92,8 +92,8 @@ Task<Result<Payload>> ChunkReader::fetch_chunk(ChunkAddress address) {
   }
 }
 
-Task<> ChunkReader::run_search(Search& search) {
-  const Semaphore::Permit slot = co_await window_.acquire_slot();
+Task<> ChunkReader::run_search(Search& search, bool is_retry) {
+  const Semaphore::Permit slot = co_await window_.acquire_slot(is_retry);
   Task<> widening = widen_search(search);
   widening.start();
   while (!search.payload && !search.is_finished) co_await search.changed.wait();

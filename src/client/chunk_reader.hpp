@@ -20,7 +20,7 @@ class ChunkReader {
  private:
   struct Search;
 
-  Task<> run_search(Search& search);
+  Task<> run_search(Search& search, bool is_retry);
   Task<> widen_search(Search& search);
   Task<> query_nodes(Search& search, TaskScope& requests, std::vector<RecordPtr> nodes,
                      size_t max_request_count);

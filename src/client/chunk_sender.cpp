@@ -64,7 +64,7 @@ Task<Result<>> ChunkSender::try_next_member(Transfer& transfer) {
 
 Task<Result<>> ChunkSender::send_to_coordinator(Transfer& transfer,
                                                 std::vector<RecordPtr> candidates) {
-  Semaphore::Permit slot = co_await window_.acquire_slot();
+  Semaphore::Permit slot = co_await window_.acquire_slot(transfer.retry.get_retry_count() > 0);
   PeerSelector::Lease lease = co_await coordinators_.acquire_peer(std::move(candidates));
   transfer.tried_ids.insert(lease.get_record()->id);
   const Result<> stored = co_await caller_.store_chunk(

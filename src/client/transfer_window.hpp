@@ -12,7 +12,8 @@ class TransferWindow {
  public:
   TransferWindow(EventLoop& loop, Duration target_duration);
 
-  Task<Semaphore::Permit> acquire_slot() { return slots_.acquire(); }
+  // A retry passes the queued first attempts, so that an outage ends within one retry budget.
+  Task<Semaphore::Permit> acquire_slot(bool is_retry);
   void record_success(Duration duration);
   void record_timeout();
 
@@ -27,6 +28,7 @@ class TransferWindow {
   Duration target_duration_;
   double limit_;
   Semaphore slots_;
+  Semaphore first_attempt_gate_;  // Lets one first attempt at a time wait for a slot.
   MovingAverage duration_;
 };
 

@@ -170,6 +170,22 @@ TEST_F(UploadTest, AnUnreachableNetworkIsANamedError) {
   EXPECT_LT(world.get_time() - start_time, 45s);
 }
 
+TEST_F(UploadTest, AnOutageEndsTransfersWithinTheirRetryBudgets) {
+  cluster.add_nodes(8);
+  const Chunks chunks = upload(*cluster.start_client(user), {"file", 400});
+  user.host.link = {.up_bytes_per_second = 2.5e6, .down_bytes_per_second = 2.5e6};
+  const auto process = cluster.start_client(user);
+  auto put = upload_file(user.host.loop, process->client, {"other", 400}, variants);
+  auto get = download_file(user.host.loop, process->client, list_addresses(chunks));
+  put.start();
+  get.start();
+  world.run_for(20s);
+  for (NodeHost& node : cluster.nodes) node.host.is_online = false;
+  ASSERT_TRUE(world.run_until([&] { return put.is_done() && get.is_done(); }, 3min));
+  EXPECT_EQ(get_outcome_name(put.await_resume()), "network_unreachable");
+  EXPECT_EQ(get_outcome_name(get.await_resume()), "network_unreachable");
+}
+
 TEST_F(UploadTest, WithoutTheLedgerUploadsEndAndReadsContinue) {
   cluster.add_nodes(8);
   const Chunks chunks = upload(*cluster.start_client(user), {"file", 10});
