@@ -104,7 +104,7 @@ TEST_F(HostileManifestTest, RefusesInconsistentPieces) {
   EXPECT_EQ(restore_root(file), "invalid_manifest");
   file.spans[0].slice.length = 11;
   EXPECT_EQ(restore_root(file), "invalid_manifest");
-  file.spans = {2, {.slice = piece, .totals = {.size = 10}}};
+  file.spans = {3, {.slice = piece, .totals = {.size = 10}}};
   EXPECT_EQ(restore_root(file), "invalid_manifest");
 }
 

@@ -10,7 +10,7 @@
 // The records of a manifest and their encoding. See docs/formats.md.
 namespace larkspur {
 
-// A file is cut into pieces of this size; only its last piece is shorter.
+// A file is cut into pieces of this size. The rest, its tail, is one or two shorter pieces.
 inline constexpr uint64_t kPieceSize = kMaxChunkSize;
 // An entry block ends with the first record that reaches this size.
 inline constexpr size_t kMaxEntryBlockSize = 256 * kKiB;

@@ -19,10 +19,10 @@ class RangeReader {
 
  private:
   Task<Result<>> fill_read_ahead();
+  Task<Result<Payload>> read_part(Slice piece, uint64_t offset, uint64_t length);
 
   ArchiveReader& reader_;
   LeafCursor pieces_;
-  uint64_t read_offset_;
   uint64_t requested_offset_;
   uint64_t end_offset_;
   size_t read_ahead_ = 1;

@@ -19,9 +19,11 @@ Result<> check_totals(const Totals& actual, const Totals& declared) {
       actual.entry_count, declared.size, declared.entry_count);
 }
 
-Result<> check_piece(const Leaf& piece) {
+Result<> check_piece(const Leaf& piece, uint64_t file_size) {
   const uint32_t length = piece.span.slice.length;
-  if (length == piece.span.totals.size && length <= kPieceSize && piece.offset % kPieceSize == 0) {
+  // This bounds the number of pieces by the size of the file.
+  const bool is_aligned = piece.offset % kPieceSize == 0 || piece.offset + length == file_size;
+  if (length == piece.span.totals.size && length <= kPieceSize && is_aligned) {
     return {};
   }
   return make_manifest_error("the piece at offset {} is misaligned or has a wrong length",
@@ -113,6 +115,7 @@ LeafCursor::LeafCursor(ArchiveReader& reader, const Entry& entry, uint64_t first
                        std::string first_name)
     : reader_(reader),
       type_(entry.metadata.type),
+      size_(entry.get_totals().size),
       first_offset_(first_offset),
       first_name_(std::move(first_name)) {
   push_spans(entry.spans, entry.height, 0);
@@ -124,7 +127,7 @@ Task<Result<std::optional<Leaf>>> LeafCursor::read_next() {
     stack_.pop_back();
     const Span& span = item.leaf.span;
     if (item.height == 0) {
-      if (type_ == EntryType::kFile) CO_RETURN_IF_ERROR(check_piece(item.leaf));
+      if (type_ == EntryType::kFile) CO_RETURN_IF_ERROR(check_piece(item.leaf, size_));
       // A lookup of one name or offset needs one leaf, and no prefetch.
       if (++leaf_count_ > 1) prefetch_blocks();
       co_return std::move(item.leaf);

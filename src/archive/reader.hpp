@@ -73,6 +73,7 @@ class LeafCursor {
 
   ArchiveReader& reader_;
   EntryType type_;
+  uint64_t size_;
   uint64_t first_offset_;
   std::string first_name_;
   std::vector<Item> stack_;  // The next item is last.

@@ -51,6 +51,8 @@ class Restorer {
     Metadata metadata;
     uint64_t size = 0;
     uint64_t remaining_size = 0;
+    // Threads that write one file at once only spin on its lock in the kernel.
+    Semaphore writer;
     bool has_failed = false;
   };
   struct Directory {
@@ -114,7 +116,8 @@ class Restorer {
         co_return {};
       }
     }
-    const auto file = std::make_shared<OpenFile>(item.path, item.entry.metadata, size, size);
+    const auto file =
+        std::make_shared<OpenFile>(item.path, item.entry.metadata, size, size, Semaphore(loop_, 1));
     if (size == 0) co_await window_.start_task({}, restore_piece(file, {}));
     LeafCursor pieces(reader_, item.entry);
     while (!file->has_failed) {
@@ -128,7 +131,7 @@ class Restorer {
   Task<> restore_piece(std::shared_ptr<OpenFile> file, Leaf piece) {
     const Slice& slice = piece.span.slice;
     Result<> result;
-    if (slice.length > 0) result = co_await write_piece(file->path, piece.offset, slice);
+    if (slice.length > 0) result = co_await write_piece(*file, piece.offset, slice);
     if (result) {
       on_progress_(slice.length);
       file->remaining_size -= slice.length;
@@ -143,16 +146,18 @@ class Restorer {
     }
   }
 
-  Task<Result<>> write_piece(const std::string& path, uint64_t offset, const Slice& slice) {
+  Task<Result<>> write_piece(OpenFile& file, uint64_t offset, const Slice& slice) {
     if (output_->is_resumed()) {
-      CO_ASSIGN_OR_RETURN(Payload existing, co_await call_output(&OutputTree::read_partial, path,
-                                                                 offset, slice.length));
+      CO_ASSIGN_OR_RETURN(Payload existing, co_await call_output(&OutputTree::read_partial,
+                                                                 file.path, offset, slice.length));
       CO_ASSIGN_OR_RETURN(const bool is_intact,
                           co_await reader_.compare_piece(slice, std::move(existing)));
       if (is_intact) co_return {};
     }
     CO_ASSIGN_OR_RETURN(Payload plaintext, co_await reader_.read_piece(slice));
-    co_return co_await call_output(&OutputTree::write_partial, path, offset, std::move(plaintext));
+    const Semaphore::Permit permit = co_await file.writer.acquire();
+    co_return co_await call_output(&OutputTree::write_partial, file.path, offset,
+                                   std::move(plaintext));
   }
 
   Task<Result<FailureList>> publish_until_finished() {

@@ -33,6 +33,7 @@ std::map<std::string, std::string> describe_tree(const fs::path& root) {
 
 std::vector<std::string> list_paths(const FailureList& failures) {
   std::vector<std::string> paths;
+  paths.reserve(failures.listed.size());
   for (const PathFailure& failure : failures.listed) paths.push_back(failure.path);
   std::ranges::sort(paths);
   return paths;

@@ -189,7 +189,7 @@ Task<Result<SourceSnapshot>> SourceSnapshot::scan_tree(EventLoop& loop, fs::path
     CO_ASSIGN_OR_RETURN(const auto entry, co_await walker.read_next());
     if (!entry) co_return snapshot;
     snapshot.size_ += entry->size;
-    snapshot.short_piece_size_ += entry->size % kPieceSize;
+    snapshot.tail_size_ += entry->size % kPieceSize;
     snapshot.fingerprints_.push_back(entry->fingerprint);
   }
 }

@@ -49,8 +49,8 @@ class SourceSnapshot {
   const std::filesystem::path& get_root() const { return root_; }
   uint64_t get_size() const { return size_; }
   uint64_t get_entry_count() const { return fingerprints_.size(); }
-  // Returns the total size of the last pieces that are shorter than kPieceSize.
-  uint64_t get_short_piece_size() const { return short_piece_size_; }
+  // Returns the total size of the files' tails.
+  uint64_t get_tail_size() const { return tail_size_; }
 
   // Returns kSourceChanged unless `entry` equals the one at `index` of the scan.
   Result<> check_entry(size_t index, const SourceEntry& entry) const;
@@ -60,7 +60,7 @@ class SourceSnapshot {
  private:
   std::filesystem::path root_;
   uint64_t size_ = 0;
-  uint64_t short_piece_size_ = 0;
+  uint64_t tail_size_ = 0;
   std::vector<uint64_t> fingerprints_;
 };
 

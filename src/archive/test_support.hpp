@@ -80,14 +80,8 @@ class ArchiveTest : public testing::Test {
     ASSIGN_OR_RETURN(const auto snapshot, loop.run_task(SourceSnapshot::scan_tree(loop, path)));
     auto link = loop.run_task(write_tree({loop, network, secret_key}, snapshot));
     EXPECT_LE(network.chunks.size() - std::exchange(chunk_count_, network.chunks.size()),
-              get_max_chunk_count(snapshot));
+              estimate_max_chunk_count(snapshot));
     return link;
-  }
-
-  void clear_network() {
-    network.chunks.clear();
-    network.store_order.clear();
-    chunk_count_ = 0;
   }
 
   Result<Entry> open_entry(const Link& link, const std::string& path = "") {

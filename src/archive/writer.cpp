@@ -4,6 +4,7 @@
 
 #include "archive/manifest_writer.hpp"
 #include "core/async.hpp"
+#include "core/hash.hpp"
 
 namespace larkspur {
 namespace {
@@ -13,6 +14,17 @@ namespace {
 constexpr size_t kMaxQueuedStepCount = 32 * 1024;
 // A step can wait for the open pack, so the pack must close before the queue behind it is full.
 constexpr size_t kMaxPackAge = kMaxQueuedStepCount / 2;
+
+// A tail that does not fit is split between two packs, unless that would save less than this.
+constexpr uint32_t kMinSplitSize = 16 * kKiB;
+constexpr uint64_t kMeanAnchorDistance = 32 * kMiB;
+
+// An anchor starts a new pack, whatever precedes it. An added or resized file therefore shifts
+// the packs only up to the next anchor, and a second upload does not pay for the later ones.
+bool is_pack_anchor(const SourceEntry& file) {
+  const Digest digest = compute_sha256({encode_big_endian(file.size), file.metadata.name});
+  return digest.get_prefix() % kMeanAnchorDistance < file.size % kPieceSize;
+}
 
 struct FilePiece {
   std::shared_ptr<const SourceEntry> file;
@@ -102,18 +114,27 @@ class ArchiveWriter {
 
  private:
   Task<> add_content(std::shared_ptr<const SourceEntry> file) {
-    for (uint64_t offset = 0; offset < file->size; offset += kPieceSize) {
-      const auto size = static_cast<uint32_t>(std::min(kPieceSize, file->size - offset));
-      if (size == kPieceSize) {
-        ChunkPlan plan{.chunk = PendingChunk(loop_)};
-        auto step = append_piece(plan, {file, offset, size});
-        co_await start_chunk(std::move(plan));
-        co_await add_step(std::move(step));
-      } else {
-        if (pack_.size + size > kMaxChunkSize) co_await close_pack();
-        co_await add_step(append_piece(pack_, {file, offset, size}));
-      }
+    const auto tail_size = static_cast<uint32_t>(file->size % kPieceSize);
+    const uint64_t tail_offset = file->size - tail_size;
+    for (uint64_t offset = 0; offset < tail_offset; offset += kPieceSize) {
+      ChunkPlan plan{.chunk = PendingChunk(loop_)};
+      auto step = append_piece(plan, {file, offset, kPieceSize});
+      co_await start_chunk(std::move(plan));
+      co_await add_step(std::move(step));
     }
+    if (tail_size > 0) co_await add_tail({file, tail_offset, tail_size});
+  }
+
+  Task<> add_tail(FilePiece tail) {
+    if (is_pack_anchor(*tail.file)) co_await close_pack();
+    if (const uint32_t room = kMaxChunkSize - pack_.size; tail.size > room) {
+      if (room >= kMinSplitSize) {
+        co_await add_step(append_piece(pack_, {tail.file, tail.file_offset, room}));
+        tail = {tail.file, tail.file_offset + room, tail.size - room};
+      }
+      co_await close_pack();
+    }
+    co_await add_step(append_piece(pack_, std::move(tail)));
   }
 
   // Returns the step that adds `piece` to the manifest.
@@ -127,6 +148,7 @@ class ArchiveWriter {
 
   Task<> start_chunk(ChunkPlan plan) {
     std::vector<uint32_t> piece_sizes;
+    piece_sizes.reserve(plan.pieces.size());
     for (const FilePiece& piece : plan.pieces) piece_sizes.push_back(piece.size);
     return chunks_.start_data_chunk(
         [pieces = std::move(plan.pieces), size = plan.size] { return read_pieces(pieces, size); },
@@ -166,7 +188,7 @@ class ArchiveWriter {
   SharedResult<Link> result_;
   ChunkWriter chunks_;
   ManifestWriter manifest_;
-  ChunkPlan pack_;  // Collects the pieces that are shorter than a chunk.
+  ChunkPlan pack_;  // Collects the tails of files.
   uint64_t step_count_ = 0;
   std::deque<Task<Result<>>> steps_;
   Condition steps_changed_;
@@ -186,10 +208,9 @@ Task<Result<Link>> write_stream(WriteContext context, std::shared_ptr<const File
   co_return co_await writer.run_task(writer.write_stream(std::move(input), std::move(name)));
 }
 
-uint64_t get_max_chunk_count(const SourceSnapshot& snapshot) {
-  // Two consecutive packs that closed for lack of room hold more than one chunk's size.
-  const uint64_t short_size = snapshot.get_short_piece_size();
-  const uint64_t data_count = (snapshot.get_size() + short_size) / kPieceSize + 1;
+uint64_t estimate_max_chunk_count(const SourceSnapshot& snapshot) {
+  // Anchors and unfilled packs add about 3% to the tails.
+  const uint64_t data_count = (snapshot.get_size() + snapshot.get_tail_size() / 4) / kPieceSize + 3;
   // Any other pack, and any manifest chunk but the last, covers at least this many steps.
   constexpr uint64_t kMinStepsPerChunk = 48;
   return data_count + (data_count + 2 * snapshot.get_entry_count()) / kMinStepsPerChunk + 1;

@@ -27,7 +27,8 @@ Task<Result<Link>> write_tree(WriteContext context, const SourceSnapshot& snapsh
 Task<Result<Link>> write_stream(WriteContext context, std::shared_ptr<const File> input,
                                 std::string name);
 
-// Returns an upper bound of the number of chunks that write_tree stores.
-uint64_t get_max_chunk_count(const SourceSnapshot& snapshot);
+// Returns a generous estimate of the number of chunks that write_tree stores, without reading a
+// file.
+uint64_t estimate_max_chunk_count(const SourceSnapshot& snapshot);
 
 }  // namespace larkspur

@@ -75,6 +75,32 @@ TEST_F(WriterTest, PacksSmallFilesAndDirectories) {
   EXPECT_EQ(loop.run_task(list_chunks(loop, network, {link, ""}))->addresses.size(), 2);
 }
 
+TEST_F(WriterTest, FillsPacksAndKeepsThemWhenFileIsAdded) {
+  std::string last_bytes;
+  for (int index = 100; index < 400; ++index)
+    last_bytes = create_file(std::to_string(index), 600'000);
+  const Link link = write_source(source).value();
+  const size_t chunk_count = network.chunks.size();
+  EXPECT_LE(chunk_count, 1.05 * 300 * 600'000 / kMiB);
+  EXPECT_EQ(read_range(link, "399", 1, 599'998), last_bytes.substr(1, 599'998));
+
+  create_file("0", 1000);
+  ASSERT_TRUE(write_source(source));
+  EXPECT_LT(network.chunks.size() - chunk_count, chunk_count / 2);
+}
+
+TEST_F(WriterTest, ReadsAcrossSplitTail) {
+  create_file("a", 700'000);
+  const std::string bytes = create_file("b", kMiB + 700'000);
+  const Link link = write_source(source).value();
+  ASSERT_EQ(open_entry(link, "b")->spans.size(), 3);
+  for (const uint64_t offset : {kMiB - 1, kMiB + 100'000, kMiB + 600'000}) {
+    EXPECT_EQ(read_range(link, "b", offset, bytes.size() - offset), bytes.substr(offset));
+  }
+  EXPECT_EQ(restore(link).value().count, 0);
+  EXPECT_EQ(read_file(output / "b", 2 * kMiB), bytes);
+}
+
 TEST_F(WriterTest, FindsEveryNameInLargeDirectory) {
   std::map<std::string, std::string> files;
   for (int index = 0; index < 3000; ++index) {

@@ -73,7 +73,7 @@ class Upload {
     if (!source_.snapshot) co_return {};
     const NetworkParameters& parameters = session_.get_network().parameters;
     const Amount budget = std::min(balance, session_.get_options().max_total.value_or(balance));
-    const uint64_t max_count = get_max_chunk_count(*source_.snapshot);
+    const uint64_t max_count = estimate_max_chunk_count(*source_.snapshot);
     if (std::cmp_less_equal(max_count, budget.value / parameters.price_ceiling.value)) co_return {};
     CO_ASSIGN_OR_RETURN(const CostEstimate cost, co_await estimate_cost(max_count));
     if (cost.expected_amount <= budget) co_return {};
