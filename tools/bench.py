@@ -55,7 +55,7 @@ def measure_transfer(devnet: Devnet, source: Path, output_path: Path, copy_count
 
     cpu_before_put = get_cpu_seconds(pids)
     upload, put = run_measured(devnet.client, "put", source)
-    replica_count = upload["chunk_count"] * copy_count
+    replica_count = int(upload["chunk_count"]) * copy_count
     wait_until(lambda: count_replicas(nodes) >= replica_count, 600, "all replicas are stored")
     cpu_before_get = get_cpu_seconds(pids)
     _, get = run_measured(reader, "get", upload["link"], output_path)

@@ -1,0 +1,40 @@
+import os
+import signal
+
+from harness.devnet import run_devnet
+from harness.footage import MIB, write_random_file
+from harness.programs import build_command, run_json_command, wait_until
+
+
+def test_up_restarts_what_is_down_and_keeps_the_data(tmp_path):
+    source = write_random_file(tmp_path / "clip.raw", 3 * MIB)
+    with run_devnet(tmp_path / "net", 5) as devnet:
+        link = devnet.client.run_command("put", source)["link"]
+        balance = devnet.client.get_balance()
+        before = devnet.list_nodes()
+        os.kill(before[4]["pid"], signal.SIGKILL)
+        wait_until(lambda: devnet.list_nodes()[4]["state"] == "down", 30, "node 4 is down")
+
+        after = devnet.run_command("add", "--nodes", 2)["nodes"]
+        assert [node["state"] for node in after[4:]] == ["down", "active", "active"]
+        after = devnet.run_command("up")["nodes"]
+        assert [node["pid"] for node in after[:4]] == [node["pid"] for node in before[:4]]
+
+        assert {node["pid"] for node in devnet.run_command("down")["nodes"]} == {None}
+        after = devnet.run_command("up")["nodes"]
+        assert [node["node_id"] for node in after[:5]] == [node["node_id"] for node in before]
+        devnet.client.run_command("get", link, tmp_path / "copy")
+        assert (tmp_path / "copy").read_bytes() == source.read_bytes()
+        assert devnet.client.get_balance() == balance
+
+
+def test_up_refuses_bad_options_and_a_directory_with_other_files(tmp_path):
+    def try_up(directory, *options):
+        command = build_command("larkspur", "devnet", "up", "--dir", directory, *options)
+        return run_json_command(command)
+
+    (tmp_path / "clip.raw").touch()
+    assert try_up(tmp_path).get_error_code() == "already_exists"
+    assert try_up(tmp_path / "net", "--nodes", 2).exit_status == 2
+    assert try_up(tmp_path / "net", "--param", "group_size=many").exit_status == 2
+    assert not (tmp_path / "net").exists()
