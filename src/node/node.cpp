@@ -57,7 +57,7 @@ NodeStatus Node::get_status() {
 
 std::vector<RecordPtr> Node::list_peers() const { return parts_->router.list_peers(); }
 
-const Membership& Node::get_membership() const { return parts_->router; }
+Membership& Node::get_membership() { return parts_->router; }
 
 void Node::set_advertised_endpoint(std::optional<Endpoint> endpoint) {
   parts_->router.set_advertised_endpoint(endpoint);

@@ -32,7 +32,7 @@ class Node {
   NodeStatus get_status();
   // Returns the routing table.
   std::vector<RecordPtr> list_peers() const;
-  const Membership& get_membership() const;
+  Membership& get_membership();
 
   // These forward to the Router.
   void set_advertised_endpoint(std::optional<Endpoint> endpoint);

@@ -6,6 +6,7 @@
 
 #include "core/endpoint.hpp"
 #include "core/random.hpp"
+#include "protocol/transport.hpp"
 #include "sim/disk.hpp"
 #include "sim/scheduler.hpp"
 
@@ -18,7 +19,7 @@ enum class Firewall {
   kOpen,
   kDrop,
   kReject,
-  kStatefulNat,  // Drops it unless the host contacted the dialler's address in the last 2 minutes.
+  kStatefulNat,  // Drops it unless the host contacted the dialler's address within nat_timeout.
 };
 
 struct Link {
@@ -27,6 +28,16 @@ struct Link {
   double loss_fraction = 0;
   double up_bytes_per_second = 125e6;
   double down_bytes_per_second = 125e6;
+};
+
+// Sees the requests that a host serves, on the thread of that host.
+class RequestObserver {
+ public:
+  virtual ~RequestObserver() = default;
+  virtual void observe_request(const IncomingRequest& /*request*/) {}
+  // Called when the handler asks for the payload of `request`.
+  virtual void observe_payload_read(const IncomingRequest& /*request*/) {}
+  virtual void observe_response(const IncomingRequest& /*request*/, const Message& /*response*/) {}
 };
 
 // One machine. Change its public members only while the world is not running.
@@ -40,8 +51,10 @@ struct Host {
   Disk disk;
   Link link;
   Firewall firewall = Firewall::kOpen;
+  Duration nat_timeout = 2min;  // At most 10 minutes.
   // An offline host neither sends nor receives. An online host without a process refuses dials.
   bool is_online = true;
+  RequestObserver* observer = nullptr;
 
   // The remaining members belong to Network and SimulatedTransport.
   IpAddress address;
@@ -63,6 +76,7 @@ class Network {
   std::deque<Host>& get_hosts() { return hosts_; }
   // Gives `host` an unused IPv4 address in a /24 of its own. Packets to the old address are lost.
   void assign_new_address(Host& host);
+  bool is_partitioned() const { return partition_ != nullptr; }
   // An empty function heals the partition.
   void set_partition(Partition partition) { partition_ = std::move(partition); }
 

@@ -14,7 +14,11 @@ constexpr UnixTime kStartTime(1'800'000'000s);
 // More shards than threads balance the load.
 constexpr size_t kShardsPerThread = 3;
 
+thread_local ExecutionPoint execution_point;
+
 }  // namespace
+
+ExecutionPoint get_execution_point() { return execution_point; }
 
 TimePoint HostLoop::get_time() const { return std::max(time_, scheduler_.get_time()); }
 
@@ -53,6 +57,7 @@ void HostLoop::run_before(TimePoint end_time) {
   for (TimePoint deadline = get_next_deadline(); deadline < end_time;
        deadline = get_next_deadline()) {
     time_ = std::max(time_, deadline);
+    execution_point = {time_, index_};
     trace_digest_ = trace_digest_ * 31 + deadline.time_since_epoch().count();
     timers_.pop_callback()();
   }
@@ -109,6 +114,7 @@ void Scheduler::run_window(TimePoint end_time) {
     done.wait();
   }
   time_ = end_time;
+  execution_point = {time_, std::nullopt};
 }
 
 uint64_t Scheduler::get_trace_digest() const {

@@ -15,6 +15,14 @@ inline constexpr Duration kLookahead = 10ms;
 
 class Scheduler;
 
+// What the calling thread is running, for the prefix of a log line.
+struct ExecutionPoint {
+  TimePoint time;
+  std::optional<size_t> host_index;  // Absent between windows.
+};
+
+ExecutionPoint get_execution_point();
+
 // The EventLoop of one simulated host. Callbacks and offloaded work take no virtual time.
 class HostLoop final : public EventLoop {
  public:
@@ -32,6 +40,7 @@ class HostLoop final : public EventLoop {
   void set_clock_offset(Duration offset) { clock_offset_ = offset; }
   // A paused loop runs nothing. When it resumes, overdue callbacks run in their original order.
   void set_paused(bool is_paused);
+  bool is_paused() const { return is_paused_; }
 
  private:
   friend Scheduler;

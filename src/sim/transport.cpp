@@ -14,7 +14,6 @@ constexpr size_t kMaxDialCount = 64;
 constexpr uint16_t kFirstEphemeralPort = 32768;
 constexpr Duration kIdleTimeout = 60s;
 constexpr Duration kStallTimeout = 30s;
-constexpr Duration kNatTimeout = 2min;
 constexpr Duration kContactLifetime = 10min;
 
 SimulatedTransport* find_transport(Host& host, uint16_t port) {
@@ -137,6 +136,7 @@ void SimulatedTransport::ServedRequest::announce_stream(bool is_payload_requeste
 }
 
 Task<Result<Payload>> SimulatedTransport::ServedRequest::read_payload() {
+  if (RequestObserver* observer = transport.host_.observer) observer->observe_payload_read(*this);
   if (payload_size > 0) announce_stream(true);
   while (received_size < payload_size) {
     if (!co_await changed.wait_for(kStallTimeout)) {
@@ -311,7 +311,7 @@ void SimulatedTransport::receive_request(Network& network, Host& host, RequestPa
     const auto contact_time = server != nullptr
                                   ? server->get_last_contact_time(packet.caller.endpoint.address)
                                   : std::nullopt;
-    const bool has_mapping = contact_time > host.loop.get_time() - kNatTimeout;
+    const bool has_mapping = contact_time > host.loop.get_time() - host.nat_timeout;
     if (host.firewall == Firewall::kDrop ||
         (host.firewall == Firewall::kStatefulNat && !has_mapping))
       return;
@@ -348,10 +348,12 @@ void SimulatedTransport::accept_request(RequestPacket packet) {
 
 Task<> SimulatedTransport::serve_request(ServedRequest& request) {
   Result<Message> response = make_error(ErrorCode::kBusy, "no request handler");
+  if (host_.observer != nullptr) host_.observer->observe_request(request);
   if (handler_ != nullptr) response = co_await handler_->handle_request(request);
   Result<CallResult> result;
   if (response) {
     check_invariant(response->body.size() <= kMaxBodySize, "a response is within the size limit");
+    if (host_.observer != nullptr) host_.observer->observe_response(request, *response);
     result = {{std::move(response->body), copy_payload(response->payload)}, key_};
   } else {
     response.error().is_answer = true;

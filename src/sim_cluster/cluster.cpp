@@ -27,12 +27,18 @@ ResponseOf<Request> call_ledger(World& world, Host& host, const PublicKey& key, 
 
 }  // namespace
 
+NodeHost::NodeHost(World& world, Host& machine, NodeIdentity node_identity,
+                   TransportWrapper node_wrapper)
+    : host(machine),
+      identity(std::move(node_identity)),
+      options{.routing = {.listen_endpoint = {IpAddress::from_v4(0), kListenPort}},
+              .replication = {.position_count = world.get_config().parameters.position_count}},
+      wrapper(std::move(node_wrapper)),
+      world_(world) {}
+
 void NodeHost::start_node() {
   kill_node();
-  process_ = std::make_unique<WrappedProcess>(world_, host, identity, kListenPort, wrapper_);
-  const NodeOptions options{
-      .routing = {.listen_endpoint = get_endpoint(host)},
-      .replication = {.position_count = world_.get_config().parameters.position_count}};
+  process_ = std::make_unique<WrappedProcess>(world_, host, identity, kListenPort, wrapper);
   SimulatedStore& store = process_->process.store;
   node_ = std::make_unique<Node>(process_->context, identity, store, store, options);
 }

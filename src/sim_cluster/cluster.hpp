@@ -37,11 +37,7 @@ struct WrappedProcess {
 // A volunteer's machine.
 class NodeHost {
  public:
-  NodeHost(World& world, Host& machine, NodeIdentity node_identity, TransportWrapper wrapper)
-      : host(machine),
-        identity(std::move(node_identity)),
-        world_(world),
-        wrapper_(std::move(wrapper)) {}
+  NodeHost(World& world, Host& machine, NodeIdentity node_identity, TransportWrapper node_wrapper);
 
   // Makes the store report `percent` of its capacity as used, before the first start.
   void set_fullness(uint64_t percent) {
@@ -52,6 +48,8 @@ class NodeHost {
   void kill_node();
   // Returns null while the node is not running.
   Node* get_node() const { return node_.get(); }
+  // Requires a running node.
+  Process& get_process() const { return process_->process; }
   bool is_active() const;
   bool has_chunk(const ChunkAddress& address) const {
     return host.disk.content.replicas.contains(address);
@@ -59,10 +57,12 @@ class NodeHost {
 
   Host& host;
   const NodeIdentity identity;
+  // Both are read by start_node.
+  NodeOptions options;
+  TransportWrapper wrapper;
 
  private:
   World& world_;
-  TransportWrapper wrapper_;
   std::unique_ptr<WrappedProcess> process_;
   std::unique_ptr<Node> node_;
 };
@@ -105,6 +105,8 @@ class Cluster {
   void start_ledger();
   void kill_ledger();
   Ledger& get_ledger() { return *ledger_; }
+  Host& get_ledger_host() { return ledger_host_; }
+  Database& get_database() { return *database_; }
 
   // Returns the true members and standbys among the running nodes, nearest first.
   std::vector<NodeHost*> rank_holders(const ChunkAddress& address);
