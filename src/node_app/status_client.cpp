@@ -32,7 +32,7 @@ Result<Json> StatusClient::fetch_status() const {
   client.set_connection_timeout(kRequestTimeout);
   client.set_read_timeout(kRequestTimeout);
   const auto response = client.Get("/status");
-  const Json status = Json::parse(response ? response->body : "", nullptr, false);
+  Json status = Json::parse(response ? response->body : "", nullptr, false);
   if (!status.contains("is_safe_to_switch_off")) {
     return make_error(ErrorCode::kUnavailable, "no node answers at {}", url_);
   }

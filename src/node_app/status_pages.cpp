@@ -33,7 +33,7 @@ Task<Result<Page>> StatusPages::get_page(PageRequest request) {
   if (request.path == "/status") co_return make_json_page(describe_status());
   if (request.path == "/peers") co_return make_json_page(describe_peers());
   if (request.path == "/chunks") co_return co_await list_chunks(request.after);
-  if (request.path == "/history") co_return make_json_page(history_.to_json());
+  if (request.path == "/history") co_return make_json_page(describe_history());
   if (request.path == "/metrics") {
     co_return Page{"text/plain; version=0.0.4", format_metrics(get_node_status(), get_uptime())};
   }
@@ -79,20 +79,29 @@ Task<Result<Page>> StatusPages::list_chunks(std::string after_text) {
   co_return make_json_page({{"addresses", std::move(addresses)}});
 }
 
+Json StatusPages::describe_history() const {
+  History history = history_;
+  history.add_sample(take_sample());
+  return history.to_json();
+}
+
+HistorySample StatusPages::take_sample() const {
+  const TransportStatistics traffic = context_.transport.get_statistics();
+  return {to_unix_seconds(context_.loop.get_unix_time()), chunks_.get_usage().stored_bytes,
+          previous_totals_.sent_bytes + traffic.sent_bytes,
+          previous_totals_.received_bytes + traffic.received_bytes,
+          earned_amount_ ? earned_amount_->value : previous_totals_.earned_amount};
+}
+
 // Node::get_status calls the ledger, so this uses it only twice per kSaveInterval: once to request
 // the earnings, and one sample later to read them.
 Task<> StatusPages::record_history() {
   history_ = History::from_json((co_await state_.load_value(kHistoryName)).value_or(""));
-  const HistorySample base =
-      history_.get_samples().empty() ? HistorySample{} : history_.get_samples().back();
+  if (!history_.get_samples().empty()) previous_totals_ = history_.get_samples().back();
   constexpr int64_t kSamplesPerSave = kSaveInterval / kSampleInterval;
   for (int64_t index = 0;; index = (index + 1) % kSamplesPerSave) {
     if (index >= kSamplesPerSave - 2) get_node_status();
-    const TransportStatistics traffic = context_.transport.get_statistics();
-    history_.add_sample({to_unix_seconds(context_.loop.get_unix_time()),
-                         chunks_.get_usage().stored_bytes, base.sent_bytes + traffic.sent_bytes,
-                         base.received_bytes + traffic.received_bytes,
-                         earned_amount_.value_or(Amount{base.earned_amount}).value});
+    history_.add_sample(take_sample());
     if (index == kSamplesPerSave - 1) {
       const auto saved = co_await state_.save_value(kHistoryName, format_json(history_.to_json()));
       if (!saved) spdlog::warn("cannot save the history: {}", saved.error().message);

@@ -23,6 +23,8 @@ class StatusPages final : public PageSource {
   Json describe_status();
   Json describe_peers() const;
   Task<Result<Page>> list_chunks(std::string after_text);
+  Json describe_history() const;
+  HistorySample take_sample() const;
   Task<> record_history();
 
   NetworkContext context_;
@@ -32,6 +34,7 @@ class StatusPages final : public PageSource {
   const PortMapper& port_mapper_;
   TimePoint start_time_;
   History history_;
+  HistorySample previous_totals_;  // The last sample of the previous process.
   std::optional<Amount> earned_amount_;
   TaskScope tasks_;
 };

@@ -3,6 +3,7 @@ import shutil
 import pytest
 
 from harness.devnet import run_devnet
+from harness.node_process import prepare_extra_node
 
 
 @pytest.fixture(scope="module")
@@ -27,3 +28,10 @@ def remove_large_files(tmp_path):
     for path in tmp_path.rglob("*"):
         if path.suffix != ".log" and not path.is_symlink() and path.is_file():
             path.unlink()
+
+
+@pytest.fixture
+def node(devnet, tmp_path):
+    """A further node for `devnet`, not yet started."""
+    with prepare_extra_node(devnet, tmp_path) as process:
+        yield process

@@ -1,0 +1,49 @@
+# What `cmake --install` adds to the programs, and one Debian package per program.
+find_program(python python3 PATHS /usr/bin NO_DEFAULT_PATH REQUIRED)
+get_property(programs GLOBAL PROPERTY LARKSPUR_PROGRAMS)
+file(GLOB generator_sources CONFIGURE_DEPENDS manuals/*.py)
+
+foreach(program IN LISTS programs)
+  set(directory ${CMAKE_CURRENT_BINARY_DIR}/${program})
+  add_custom_command(
+    OUTPUT ${directory}/man/man1/${program}.1.gz
+    COMMAND ${python} -B -m manuals $<TARGET_FILE:${program}> ${directory}
+    WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR}
+    DEPENDS ${program} ${generator_sources}
+    COMMENT "Generating the man page and shell completion of ${program}")
+  add_custom_target(${program}-manuals ALL DEPENDS ${directory}/man/man1/${program}.1.gz)
+  install(DIRECTORY ${directory}/ TYPE DATA COMPONENT ${program})
+  install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/
+          DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/${program} COMPONENT ${program})
+endforeach()
+
+add_custom_command(
+  OUTPUT node.toml
+  COMMAND larkspur-node config --config /dev/null > node.toml
+  DEPENDS larkspur-node)
+add_custom_target(node-configuration ALL DEPENDS node.toml)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/node.toml
+        DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/larkspur-node/examples COMPONENT larkspur-node)
+install(FILES node/larkspur-node.service DESTINATION lib/systemd/system COMPONENT larkspur-node)
+install(PROGRAMS node/larkspur-node-setup TYPE SBIN COMPONENT larkspur-node)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_PACKAGE_CONTACT "The Larkspur collective")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Peer-to-peer storage for raw footage")
+set(CPACK_PACKAGE_DIRECTORY ${PROJECT_BINARY_DIR}/packages)
+set(CPACK_STRIP_FILES ON)
+set(CPACK_DEB_COMPONENT_INSTALL ON)
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION net)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+foreach(program IN LISTS programs)
+  string(TOUPPER ${program} component)
+  set(CPACK_DEBIAN_${component}_PACKAGE_NAME ${program})
+endforeach()
+set(CPACK_DEBIAN_LARKSPUR_DESCRIPTION "The filmmaker's client: saves, verifies and fetches footage.")
+set(CPACK_DEBIAN_LARKSPUR-LEDGER_DESCRIPTION "The collective's ledger: accounts, payments and audits.")
+set(CPACK_DEBIAN_LARKSPUR-NODE_DESCRIPTION "The volunteer's node: stores footage and earns for it.")
+set(CPACK_DEBIAN_LARKSPUR-NODE_PACKAGE_DEPENDS systemd)
+set(CPACK_DEBIAN_LARKSPUR-NODE_PACKAGE_CONTROL_EXTRA
+    ${CMAKE_CURRENT_SOURCE_DIR}/node/postinst ${CMAKE_CURRENT_SOURCE_DIR}/node/prerm)
+include(CPack)

@@ -1,0 +1,109 @@
+"""What `cmake --install` and the Debian packages put on a machine."""
+
+import filecmp
+import json
+import os
+import re
+import shutil
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from harness.footage import MIB, write_random_file
+from harness.programs import PROGRAM_DIRECTORY
+
+PROGRAMS = ["larkspur", "larkspur-node", "larkspur-ledger"]
+NOBODY = 65534
+
+
+def run_text_command(*command, **options):
+    return subprocess.check_output(command, text=True, stderr=subprocess.STDOUT, **options)
+
+
+@pytest.fixture(scope="module")
+def prefix():
+    """Outside the checkout, and readable by every user."""
+    with tempfile.TemporaryDirectory() as name:
+        Path(name).chmod(0o755)
+        run_text_command("cmake", "--install", PROGRAM_DIRECTORY.parent, "--prefix", name)
+        yield Path(name)
+
+
+def test_installed_programs_save_and_fetch_without_root(prefix):
+    directory = prefix / "work"
+    directory.mkdir()
+    user = {"user": NOBODY, "group": NOBODY, "extra_groups": []} if os.geteuid() == 0 else {}
+    if user:
+        shutil.chown(directory, NOBODY, NOBODY)
+    source = write_random_file(directory / "clip", 5 * MIB)
+
+    def run_client(*arguments):
+        command = [prefix / "bin/larkspur", "--json", "--home", "net/client", *arguments]
+        return json.loads(subprocess.check_output(command, cwd=directory, **user))
+
+    try:
+        run_client("devnet", "up", "--dir", "net", "--nodes", "5")
+        run_client("get", run_client("put", "clip")["link"], "copy")
+    finally:
+        run_client("devnet", "down", "--dir", "net")
+    assert filecmp.cmp(source, directory / "copy", shallow=False)
+
+
+@pytest.mark.parametrize("program", PROGRAMS)
+def test_man_page_has_every_command_and_option(prefix, program):
+    path = prefix / f"share/man/man1/{program}.1.gz"
+    page = run_text_command("man", "--warnings", path, env={**os.environ, "MANWIDTH": "300"})
+    assert "warning:" not in page
+    root_help = run_text_command(prefix / "bin" / program, "--help")
+    commands = re.findall(r"^  ([a-z][\w-]*)  ", root_help.split("Subcommands:")[1], re.MULTILINE)
+    assert commands
+    for command in commands:
+        assert f"{program} {command} " in page
+        command_help = run_text_command(prefix / "bin" / program, command, "--help")
+        assert all(flag in page for flag in re.findall(r"--[\w-]+", root_help + command_help))
+
+
+@pytest.mark.parametrize(
+    ("line", "expected"),
+    [
+        ("larkspur-node do", ["doctor"]),
+        ("larkspur-node --data-dir x leave --ca", ["--cancel", "--capacity"]),
+        ("larkspur devnet do", ["down"]),
+        ("larkspur-ledger depo", ["deposit"]),
+    ],
+)
+def test_bash_and_fish_complete_commands_and_options(prefix, line, expected):
+    program = line.split()[0]
+    bash_script = f"""
+        source {prefix}/share/bash-completion/completions/{program}
+        COMP_WORDS=({line}) COMP_CWORD={len(line.split()) - 1}
+        _{program.replace("-", "_")}; echo "${{COMPREPLY[@]}}" """
+    assert sorted(run_text_command("bash", "-c", bash_script).split()) == expected
+    fish_script = (
+        f"source {prefix}/share/fish/vendor_completions.d/{program}.fish; complete -C '{line}'"
+    )
+    offers = run_text_command("fish", "--no-config", "-c", fish_script).splitlines()
+    assert sorted(offer.split("\t")[0] for offer in offers) == expected
+
+
+def test_zsh_completes_commands_and_options(prefix):
+    script = f"""
+        _describe() {{ print -l -- ${{${{(P)2}}%%:*}} }}
+        words=(larkspur-node leave --) CURRENT=3 PREFIX=--
+        source {prefix}/share/zsh/vendor-completions/_larkspur-node"""
+    assert {"--cancel", "--data-dir"} <= set(run_text_command("zsh", "-fc", script).split())
+
+
+def test_packages_hold_their_programs(tmp_path):
+    run_text_command(
+        "cpack", "--config", PROGRAM_DIRECTORY.parent / "CPackConfig.cmake", "-B", tmp_path
+    )
+    for program in PROGRAMS:
+        (package,) = tmp_path.glob(f"{program}_*.deb")
+        assert "libssl3" in run_text_command("dpkg-deb", "--field", package, "Depends")
+        run_text_command("dpkg-deb", "--extract", package, tmp_path / program)
+        assert program in run_text_command(tmp_path / program / "usr/bin" / program, "--version")
+    for path in ("sbin/larkspur-node-setup", "lib/systemd/system/larkspur-node.service"):
+        assert (tmp_path / "larkspur-node/usr" / path).is_file()

@@ -1,0 +1,109 @@
+"""The status server, and the operator's commands and limits."""
+
+import time
+import urllib.error
+import urllib.request
+
+import pytest
+from prometheus_client.parser import text_string_to_metric_families
+
+from harness.devnet import fetch_node_page, list_stored_addresses
+from harness.footage import MIB, write_random_file
+from harness.placement import fetch_holders
+
+CHUNK_COUNT = 40
+
+
+@pytest.fixture(scope="module")
+def link(devnet, tmp_path_factory):
+    """A saved file, of which a node that joins receives most chunks."""
+    source = write_random_file(tmp_path_factory.mktemp("source") / "clip", CHUNK_COUNT * MIB)
+    saved_link = devnet.client.run_command("put", source)["link"]
+    source.unlink()
+    return saved_link
+
+
+def start_filled_node(node):
+    node.start()
+    return node.wait_for_status(
+        lambda status: (
+            status["state"] == "active"
+            and status["chunk_count"] > CHUNK_COUNT / 3
+            and status["repair_backlog_bytes"] == 0
+        ),
+        "the node has its share of the chunks",
+    )
+
+
+def assert_held_by_five_others(devnet, addresses):
+    holders = fetch_holders(devnet.list_nodes())
+    assert addresses
+    assert all(len(holders[address]) >= 5 for address in addresses)
+
+
+def test_pages_describe_the_node(devnet, link):
+    nodes = devnet.list_nodes()
+    url = nodes[0]["status_url"]
+    status = fetch_node_page(url, "/status")
+    assert (status["node_id"], status["state"]) == (nodes[0]["node_id"], "active")
+    assert [len(bytes.fromhex(position)) for position in status["positions"]] == [32] * 16
+    peers = {peer["node_id"]: peer["endpoint"] for peer in fetch_node_page(url, "/peers")["peers"]}
+    assert peers.items() >= {(node["node_id"], node["endpoint"]) for node in nodes[1:]}
+    addresses = list_stored_addresses(url)
+    assert len(addresses) >= status["chunk_count"] > 0
+    assert addresses == sorted(set(addresses))
+    with pytest.raises(urllib.error.HTTPError, match="400"):
+        fetch_node_page(url, "/chunks?after=zz")
+
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(
+        f"{url}/metrics"
+    ) as page:
+        families = list(text_string_to_metric_families(page.read().decode()))
+    samples = {family.name: family.samples for family in families}
+    assert len(samples) == len(families)
+    assert samples["larkspur_node_stored_bytes"][0].value >= status["stored_bytes"]
+    assert [item.labels for item in samples["larkspur_node_state"] if item.value] == [
+        {"state": "active"}
+    ]
+
+
+def test_doctor_and_status_report_a_stopped_node(node):
+    assert node.try_command("status").exit_status == 75
+    outcome = node.try_command("doctor")
+    assert outcome.output["is_reachable"] is False
+    assert "earns nothing" in outcome.output["error"]["message"]
+
+
+def test_leave_hands_off_and_can_be_cancelled(devnet, link, node):
+    start_filled_node(node)
+    assert node.try_command("doctor").require_success()["is_reachable"]
+    addresses = list_stored_addresses(node.status_url)
+
+    status = node.try_command("leave").require_success()
+    assert (status["state"], status["positions"]) == ("leaving", [])
+    assert_held_by_five_others(devnet, addresses)
+
+    node.try_command("leave", "--cancel").require_success()
+    node.wait_for_state("active")
+    node.try_command("leave").require_success()
+
+
+def test_lowered_capacity_is_reached_after_handoff(devnet, link, node):
+    capacity = start_filled_node(node)["stored_bytes"] * 3 // 4
+    addresses = list_stored_addresses(node.status_url)
+    node.stop()
+    node.settings["capacity"] = capacity
+    node.start()
+    node.wait_for_status(lambda status: status["stored_bytes"] <= capacity, "usage within capacity")
+    assert_held_by_five_others(devnet, set(addresses) - set(list_stored_addresses(node.status_url)))
+    segments = node.data_directory.glob("chunks/*.segment")
+    assert sum(path.stat().st_blocks * 512 for path in segments) <= 1.02 * capacity
+    node.try_command("leave").require_success()
+
+
+def test_download_limit_holds(link, node):
+    node.settings["download_limit"] = "4M"
+    start_time = time.monotonic()
+    status = start_filled_node(node)
+    assert status["received_bytes"] <= 4 * MIB * (time.monotonic() - start_time + 1)
+    node.try_command("leave").require_success()
