@@ -1,0 +1,172 @@
+"""The gateway, with the programs that editors use."""
+
+import http.client
+import os
+import re
+import subprocess
+from contextlib import closing, contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+import pytest
+from selenium import webdriver
+from selenium.webdriver.chrome.service import Service
+from selenium.webdriver.common.by import By
+from selenium.webdriver.support.wait import WebDriverWait
+
+from harness.devnet import run_devnet
+from harness.footage import MIB, write_random_file, write_video
+
+UNUSUAL_NAME = "take 1+2 #3?%41 <i>夕日&.txt"
+SCRIPT = "<script>document.title = 'executed'</script>"
+
+
+@dataclass(frozen=True)
+class Site:
+    root: Path
+    address: str
+    link: str
+
+    def get_url(self, path=""):
+        return f"http://{self.address}/{self.link}/{path}"
+
+    def send_request(self, path, method="GET", **headers):
+        with closing(http.client.HTTPConnection(self.address, timeout=60)) as connection:
+            names = {name.replace("_", "-"): value for name, value in headers.items()}
+            connection.request(method, f"/{self.link}{path}", headers=names)
+            response = connection.getresponse()
+            return response.status, response.headers, response.read()
+
+
+@contextmanager
+def serve_source(client, source, *options):
+    link = client.run_command("put", source)["link"]
+    command = client.build_command("gateway", "--listen", "127.0.0.1:0", *options)
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+        try:
+            yield Site(source, re.search("http://([^/]+)/", process.stderr.readline())[1], link)
+        finally:
+            process.terminate()
+    assert process.returncode == 0
+
+
+@pytest.fixture(scope="module")
+def site(devnet, tmp_path_factory):
+    root = tmp_path_factory.mktemp("gateway") / "CARD"
+    (root / "notes").mkdir(parents=True)
+    write_video(root / "clip.mov", 4)
+    run_tool("ffmpeg", "-i", root / "clip.mov", "-s", "320x180", "-an", root / "proxy.mp4")
+    (root / "notes" / UNUSUAL_NAME).write_text("good take")
+    (root / "notes/page.html").write_text(SCRIPT)
+    (root / "notes/empty").touch()
+    with serve_source(devnet.client, root) as served:
+        yield served
+
+
+@pytest.fixture(scope="module")
+def browser():
+    options = webdriver.ChromeOptions()
+    for argument in ("--headless=new", "--no-sandbox", "--disable-background-networking"):
+        options.add_argument(argument)
+    options.add_argument("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1")
+    options.ignore_local_proxy_environment_variables()
+    with webdriver.Chrome(service=Service("/usr/bin/chromedriver"), options=options) as driver:
+        yield driver
+
+
+def run_tool(*command):
+    environment = os.environ | {"no_proxy": "127.0.0.1", "NO_PROXY": "127.0.0.1"}
+    return subprocess.run(
+        command, stdin=subprocess.DEVNULL, capture_output=True, check=True, env=environment
+    ).stdout
+
+
+def test_ranges_and_validators(site):
+    content = (site.root / "clip.mov").read_bytes()
+    status, headers, body = site.send_request("/clip.mov", "HEAD")
+    assert (status, int(headers["Content-Length"]), body) == (200, len(content), b"")
+    tag = headers["ETag"]
+
+    status, headers, body = site.send_request("/clip.mov", Range="bytes=1048570-1048579")
+    assert (status, body) == (206, content[1048570:1048580])
+    assert headers["Content-Range"] == f"bytes 1048570-1048579/{len(content)}"
+    assert site.send_request("/clip.mov", Range="bytes=-5", If_Range=tag)[2] == content[-5:]
+    assert site.send_request("/clip.mov", Range="bytes=-5", If_Range='"other"')[2] == content
+    assert site.send_request("/clip.mov", Range=f"bytes={len(content)}-")[0] == 416
+    assert site.send_request("/clip.mov", If_None_Match=tag)[0] == 304
+    assert site.send_request("/proxy.mp4", If_None_Match=tag)[0] == 200
+
+
+def test_bad_requests_have_status_codes(site):
+    assert site.send_request("")[0] == 301
+    assert site.send_request("x/")[0] == 400
+    assert site.send_request("/%zz")[0] == 400
+    assert site.send_request("/", Host="rebound.example")[0] == 403
+    assert site.send_request("/absent")[0] == 404
+    assert site.send_request("/notes/../clip.mov")[0] == 404
+    assert site.send_request("/clip.mov", "DELETE")[0] == 405
+    assert site.send_request("/notes/empty")[::2] == (200, b"")
+
+
+def test_ffprobe_and_ffmpeg_seek(site):
+    sources = (site.get_url("clip.mov"), site.root / "clip.mov")
+    remote, local = (run_tool("ffprobe", "-show_streams", source) for source in sources)
+    assert remote == local
+    assert b"codec_name=prores" in remote
+    for position in ("3.5", "1"):
+        remote, local = (
+            run_tool("ffmpeg", "-ss", position, "-i", source, "-t", "0.2", "-f", "framemd5", "-")
+            for source in sources
+        )
+        assert remote == local
+
+
+def test_curl_resumes(site, tmp_path):
+    content = (site.root / "clip.mov").read_bytes()
+    (tmp_path / "clip.mov").write_bytes(bytes(MIB + 5))
+    run_tool("curl", "--fail", "-C", "-", "-o", tmp_path / "clip.mov", site.get_url("clip.mov"))
+    assert (tmp_path / "clip.mov").read_bytes() == bytes(MIB + 5) + content[MIB + 5 :]
+
+
+def test_rclone_copies_tree(site, tmp_path):
+    run_tool("rclone", "copy", "--config=", "--http-url", site.get_url(), ":http:", tmp_path / "c")
+    run_tool("diff", "--recursive", site.root, tmp_path / "c")
+
+
+def test_browser_opens_link_and_follows_names(site, browser):
+    browser.get(f"http://{site.address}/")
+    browser.find_element(By.NAME, "link").send_keys(f" {site.link} \n")
+    wait = WebDriverWait(browser, 30)
+    wait.until(lambda page: page.find_element(By.LINK_TEXT, "notes/")).click()
+    wait.until(lambda page: page.find_element(By.LINK_TEXT, UNUSUAL_NAME)).click()
+    assert wait.until(lambda page: page.find_element(By.TAG_NAME, "pre")).text == "good take"
+
+
+def test_browser_runs_no_stored_script(site, browser):
+    browser.get(site.get_url("notes/page.html"))
+    assert browser.find_element(By.TAG_NAME, "body").text == SCRIPT
+    assert browser.title != "executed"
+
+
+def test_browser_seeks_in_video(site, browser):
+    browser.get(site.get_url("proxy.mp4"))
+    video = browser.find_element(By.TAG_NAME, "video")
+    wait = WebDriverWait(browser, 30)
+    wait.until(lambda _: video.get_property("readyState") >= 2)
+    browser.execute_script("arguments[0].pause(); arguments[0].currentTime = 3", video)
+    wait.until(lambda _: not video.get_property("seeking"))
+    assert video.get_property("currentTime") == 3
+
+
+def test_failed_chunk_aborts_response(tmp_path):
+    source = write_random_file(tmp_path / "clip", 4 * MIB)
+    with (
+        run_devnet(tmp_path / "network", 5) as network,
+        serve_source(network.client, source, "--retry-for", 0) as site,
+    ):
+        assert site.send_request("", Range="bytes=0-9")[0] == 206
+        network.run_command("down")
+        with pytest.raises(http.client.IncompleteRead) as failure:
+            site.send_request("")
+        assert failure.value.partial == source.read_bytes()[:MIB]
+        assert site.send_request("", Range="bytes=-1")[0] == 503

@@ -1,0 +1,64 @@
+"""What a user sees while nodes or the ledger are down."""
+
+import json
+import os
+import signal
+import subprocess
+
+import pytest
+
+from harness.devnet import run_devnet
+from harness.footage import MIB, describe_tree, write_random_file
+
+
+@pytest.fixture
+def network(tmp_path):
+    with run_devnet(tmp_path / "network", 5) as devnet:
+        yield devnet
+
+
+def test_outages_have_named_errors(network, tmp_path):
+    client = network.client
+    source = write_random_file(tmp_path / "clip", MIB)
+    link = client.run_command("put", source, "--verify")["link"]
+
+    os.kill(network.list_nodes()[-1]["pid"], signal.SIGKILL)
+    outcome = client.try_command("verify", link, "--source", source, "--retry-for", 0)
+    assert (outcome.exit_status, outcome.get_error_code()) == (75, "under_replicated")
+    assert (outcome.output["safe_to_erase"], outcome.output["under_replicated_count"]) == (False, 2)
+
+    os.kill(network.run_command("status")["ledger"]["pid"], signal.SIGKILL)
+    outcome = client.try_command("put", source, "--retry-for", 0)
+    assert (outcome.exit_status, outcome.get_error_code()) == (75, "ledger_unavailable")
+    listing = client.run_command("ls", "--retry-for", 0)
+    assert (listing["entries"][0]["link"], listing["is_synchronized"]) == (link, False)
+    client.run_command("get", link, tmp_path / "copy")
+    assert describe_tree(tmp_path / "copy") == describe_tree(source)
+
+    network.run_command("down")
+    outcome = client.try_command("get", link, tmp_path / "other", "--retry-for", 0)
+    assert (outcome.exit_status, outcome.get_error_code()) == (75, "network_unreachable")
+
+
+def test_upload_survives_outage_and_says_why_it_waits(network, tmp_path):
+    client = network.client
+    balance = client.get_balance()
+    source = write_random_file(tmp_path / "clip", 16 * MIB)
+    command = client.build_command(
+        "put", source, "--bwlimit", "3M", "--retry-for", "2m", "--progress", "json", "--json"
+    )
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:
+        events = map(json.loads, process.stderr)
+        assert any(event["completed"] > 0 for event in events)
+        status = network.run_command("status")
+        pids = [item["pid"] for item in (*status["nodes"], status["ledger"])]
+        for pid in pids:
+            os.kill(pid, signal.SIGKILL)
+        assert any(event["delay"] for event in events)
+        network.run_command("up", "--nodes", 5)
+        result = json.loads(process.communicate()[0])
+    assert process.returncode == 0, result
+    chunks = client.run_command("receipts", result["link"])["chunks"]
+    assert balance - client.get_balance() == sum(chunk["price"] for chunk in chunks)
+    client.run_command("get", result["link"], tmp_path / "copy")
+    assert describe_tree(tmp_path / "copy") == describe_tree(source)
