@@ -30,6 +30,9 @@ class Client:
         command = self.build_command(*arguments, "--json")
         return subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
 
+    def get_account(self) -> str:
+        return str(self.run_command("wallet", "balance")["account"])
+
     def get_balance(self) -> int:
         return int(self.run_command("wallet", "balance")["balance"])
 

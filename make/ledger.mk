@@ -1,0 +1,13 @@
+# The ledger; see docs/ledger.md and docs/ledger-replication.md.
+.PHONY: ledger-cluster bench-ledger test-ledger-failover
+
+ledger-cluster: release packages-test
+	$(PYTHON) tools/ledger_cluster.py
+
+# Example: make bench-ledger BENCH_OPTIONS='--database postgresql'
+bench-ledger: release packages-test
+	$(PYTHON) -u tools/ledger_bench.py $(BENCH_OPTIONS)
+
+# Needs root, for a network namespace with a firewall.
+test-ledger-failover: release packages-test
+	unshare --net sh -c 'ip link set lo up && $(PYTHON) -m pytest -s tests/failover/campaign.py'

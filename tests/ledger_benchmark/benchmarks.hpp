@@ -1,0 +1,32 @@
+#pragma once
+
+#include "cli_support/command_output.hpp"
+#include "core/hash.hpp"
+#include "core/signature.hpp"
+#include "ledger_app/admin_options.hpp"
+
+// Each benchmark returns its figures. tools/ledger_bench.py runs them in order.
+namespace larkspur::benchmark {
+
+using ledger_app::AdminOptions;
+
+inline constexpr size_t kNodeCount = 30'000;
+inline constexpr size_t kPayerCount = 100;
+
+// The runs share their keys by deriving them.
+inline KeyPair derive_key(std::string_view role, size_t index) {
+  return get_ed25519_scheme().derive_key_pair(
+      {compute_sha256({role, std::to_string(index)}).bytes});
+}
+
+// Registers kNodeCount nodes, each over its own connection, and funds kPayerCount accounts.
+Result<Json> register_participants(const AdminOptions& options);
+// Sends full batches at `rate` payments a second whatever the latency, and verifies every proof.
+Result<Json> measure_payments(const AdminOptions& options, int64_t rate, Duration duration);
+
+// Stores payments directly.
+Result<Json> load_payments(const AdminOptions& options, int64_t payment_count);
+// Closes an epoch in which every node has passed an audit.
+Result<Json> measure_epoch(const AdminOptions& options);
+
+}  // namespace larkspur::benchmark

@@ -1,0 +1,89 @@
+#include "benchmarks.hpp"
+#include "books/epochs.hpp"
+#include "books/payments.hpp"
+#include "books/status.hpp"
+#include "core/random.hpp"
+#include "ledger_app/ledger_directory.hpp"
+#include "protocol/ledger_rpc.hpp"
+#include "sql/database.hpp"
+
+namespace larkspur::benchmark {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+Result<std::shared_ptr<sql::Database>> open_database(const AdminOptions& options) {
+  ASSIGN_OR_RETURN(const std::string url,
+                   ledger_app::LedgerDirectory(options.directory).resolve_database_url(""));
+  return sql::Database::from_url(url);
+}
+
+int64_t get_unix_seconds() { return std::chrono::system_clock::now().time_since_epoch() / 1s; }
+
+Result<> load_batch(sql::Connection& connection, Random& random, unsigned char first_byte) {
+  books::PaymentBatch batch{{derive_key("payer", random.generate_below(kPayerCount)).public_key},
+                            encode_hex(random.generate_bytes(32)),
+                            get_unix_seconds(),
+                            {},
+                            {}};
+  while (batch.addresses.size() < kMaxPaymentBatchSize) {
+    ChunkAddress& address = batch.addresses.emplace_back(random.generate_id<ChunkAddress>());
+    address.bytes[0] = first_byte;
+    batch.prices[address] = {300};
+  }
+  RETURN_IF_ERROR(books::charge_batch(connection, batch));
+  return {};
+}
+
+Result<> prepare_epoch(sql::Connection& connection) {
+  SystemRandom random;
+  RETURN_IF_ERROR(load_batch(connection, random, 0));
+  ASSIGN_OR_RETURN(const auto rows, connection.query_rows("SELECT node_id FROM nodes"));
+  books::AuditReport report{.price = {300}};
+  for (const sql::Row& row : rows) report.passed_nodes.push_back(row[0].get_id<NodeId>());
+  RETURN_IF_ERROR(books::record_audit(connection, report));
+  // With this escrow every node earns something, whatever the number of payments.
+  books::Payment payment{.price = {1'000'000'000}, .payer = {derive_key("payer", 0).public_key}};
+  payment.address = random.generate_id<ChunkAddress>();
+  RETURN_IF_ERROR(books::recover_payments(connection, {&payment, 1}));
+  return {};
+}
+
+}  // namespace
+
+// The addresses are random within each 1/256 of the key space, which fills the index pages as
+// random addresses do, but keeps the pages of one transaction in memory.
+Result<Json> load_payments(const AdminOptions& options, int64_t payment_count) {
+  constexpr int kRangeCount = 256;
+  ASSIGN_OR_RETURN(const auto database, open_database(options));
+  SeededRandom random(SystemRandom{}());
+  const auto start_time = Clock::now();
+  int64_t loaded_count = 0;
+  for (int range_index = 0; range_index < kRangeCount; ++range_index) {
+    const auto load_range = [&](sql::Connection& connection) -> Result<> {
+      for (; loaded_count < payment_count * (range_index + 1) / kRangeCount;
+           loaded_count += kMaxPaymentBatchSize) {
+        RETURN_IF_ERROR(load_batch(connection, random, range_index));
+      }
+      return {};
+    };
+    RETURN_IF_ERROR(database->run_transaction(sql::Access::kWrite, load_range, sql::kScanTimeout));
+  }
+  return Json{{"loaded_count", loaded_count}, {"elapsed_s", (Clock::now() - start_time) / 1s}};
+}
+
+Result<Json> measure_epoch(const AdminOptions& options) {
+  ASSIGN_OR_RETURN(const auto database, open_database(options));
+  RETURN_IF_ERROR(database->run_transaction(sql::Access::kWrite, prepare_epoch));
+  wire::BookTotals totals;
+  const auto start_time = Clock::now();
+  RETURN_IF_ERROR(
+      database->run_transaction(sql::Access::kWrite, [&](sql::Connection& connection) -> Result<> {
+        ASSIGN_OR_RETURN(totals, books::get_totals(connection));
+        return books::close_epoch_if_due(connection, 0s, get_unix_seconds());
+      }));
+  return Json{{"epoch_ms", (Clock::now() - start_time) / 1ms},
+              {"payment_count", totals.payment_count()}};
+}
+
+}  // namespace larkspur::benchmark

@@ -1,0 +1,148 @@
+"""The administrator's commands, on both databases."""
+
+import os
+import shutil
+from contextlib import ExitStack
+
+import pytest
+
+from harness.ledger import create_ledger_network
+from harness.postgresql import run_postgresql
+from harness.programs import wait_until
+
+BALANCE = 10**9
+NODE_COUNT = 7
+
+
+@pytest.fixture(params=["sqlite", "postgresql"])
+def create_database(request, tmp_path):
+    """A function that returns the URL of a new, empty database."""
+    with ExitStack() as stack:
+        if request.param == "sqlite":
+            yield lambda: f"sqlite:{tmp_path}/{os.urandom(4).hex()}.sqlite"
+        else:
+            yield lambda: stack.enter_context(run_postgresql())
+
+
+@pytest.fixture
+def network(tmp_path):
+    with create_ledger_network(tmp_path, epoch_s=1) as ledger_network:
+        yield ledger_network
+
+
+def put_new_file(client):
+    content = os.urandom(5 << 20)
+    return content, client.run_command("put", "-", stdin=content)
+
+
+def record_nonempty_payout(network, reference):
+    def has_earnings():
+        return any(row["unpaid_earnings"] for row in network.run_command("accounts")["accounts"])
+
+    wait_until(has_earnings, 60, "a node earns")
+    return network.run_command("payout", "--reference", reference)
+
+
+def test_restore_recovers_payments_nodes_and_payouts(network, create_database, tmp_path):
+    network.start_ledgers("--database", create_database())
+    client = network.create_client("client", BALANCE)
+    network.run_command("backup", tmp_path / "backup")
+    assert network.run_command("check", "--offline")["is_balanced"]
+
+    network.add_nodes(NODE_COUNT)
+    late_client = network.create_client("late", BALANCE)
+    content, upload = put_new_file(client)
+    _, late_upload = put_new_file(late_client)
+    payout = record_nonempty_payout(network, "january")
+    export = shutil.copy(payout["file"], tmp_path)
+
+    network.stop_ledgers()
+    network_text = network.network_file.read_text()
+    shutil.rmtree(network.ledger_directory)
+    network.run_command("restore", tmp_path / "backup", "--database", create_database())
+    assert network.network_file.read_text() == network_text
+    network.start_ledgers()
+    frozen = network.try_command("payout", "--reference", "january")
+    assert frozen.get_error_code() == "permission_denied"
+    _, new_upload = put_new_file(client)
+
+    reconcile = ("reconcile", "--last-payout", "january")
+    assert network.try_command(*reconcile).get_error_code() == "permission_denied"
+    result = network.run_command(*reconcile, "--skip-scan", export)
+    assert result["imported_payout_amount"] == payout["total_amount"]
+    assert network.run_command("payout", "--reference", "january") == payout
+
+    assert late_client.get_balance() == -late_upload["paid_amount"]
+    network.run_command("deposit", late_client.get_account(), BALANCE, "--reference", "late")
+    assert late_client.get_balance() == BALANCE - late_upload["paid_amount"]
+    assert client.run_command("put", "-", stdin=content)["paid_amount"] == 0
+    assert client.get_balance() == BALANCE - upload["paid_amount"] - new_upload["paid_amount"]
+    totals = network.run_command("check")
+    uploads = (upload, late_upload, new_upload)
+    assert totals["payment_count"] == sum(item["paid_chunk_count"] for item in uploads)
+    assert totals["payouts"] == payout["total_amount"]
+
+
+def test_never_serves_or_overwrites_wrong_books(network, create_database, tmp_path):
+    network.start_ledgers("--database", create_database())
+    network.run_command("backup", tmp_path / "backup")
+    for command in (("backup", tmp_path / "backup"), ("restore", tmp_path / "backup")):
+        assert network.try_command(*command).get_error_code() == "already_exists"
+    network.stop_ledgers()
+    serve = ("serve", "--listen", network.endpoints[0], "--database", create_database())
+    assert network.try_command(*serve).get_error_code() == "not_initialized"
+    init = ("init", "--endpoint", network.endpoints[0], "--bootstrap", network.endpoints[0])
+    assert network.try_command(*init).get_error_code() == "already_exists"
+
+
+def test_status_and_revocation(network):
+    network.start_ledgers()
+    network.add_nodes(NODE_COUNT)
+    _, upload = put_new_file(network.create_client("client", BALANCE))
+    wait_until(lambda: network.run_command("status")["sampled_chunk_count"], 60, "an audit ends")
+    status = network.run_command("status")
+    assert status["reachable_node_count"] == NODE_COUNT
+    assert status["payment_count"] == upload["paid_chunk_count"]
+    assert 5 * (5 << 20) <= status["stored_bytes"] < status["capacity_bytes"]
+    assert status["days_until_full"] is not None
+    assert status["missing_share"] == 0
+
+    node_id = network.fetch_node_status(NODE_COUNT - 1)["node_id"]
+    network.run_command("revoke-node", node_id)
+    nodes = network.run_command("nodes")["nodes"]
+    assert [node["node_id"] for node in nodes if node["is_revoked"]] == [node_id]
+
+
+def test_invitations_in_bulk(network):
+    network.start_ledgers()
+    tokens = network.run_command("invite", "--count", 2500, "--note", "drive")["tokens"]
+    revoked_id = network.run_command("revoke-invitation", tokens[-1])["id"]
+    invitations = network.run_command("invitations")["invitations"]
+    assert len(set(tokens)) == len(invitations) == 2500
+    assert [item["id"] for item in invitations if item["is_revoked"]] == [revoked_id]
+
+
+def test_refuses_typing_errors_and_foreign_administrator(network, tmp_path):
+    network.start_ledgers()
+    account = network.create_client("client").get_account()
+    mistyped = ("1" if account[0] == "0" else "0") + account[1:]
+    for arguments in ((mistyped, 5), (account, "5.00"), (account, 0)):
+        assert network.try_command("deposit", *arguments, "--reference", "a").exit_status == 2
+
+    with create_ledger_network(tmp_path / "foreign") as foreign:
+        shutil.copy(foreign.ledger_directory / "admin.key", network.ledger_directory)
+    refused = network.try_command("deposit", account, 5, "--reference", "a")
+    assert refused.get_error_code() == "permission_denied"
+
+
+def test_reads_continue_and_put_fails_without_ledger(network, tmp_path):
+    network.start_ledgers()
+    network.add_nodes(NODE_COUNT)
+    client = network.create_client("client", BALANCE)
+    content, upload = put_new_file(client)
+    network.stop_ledgers()
+
+    client.run_command("get", upload["link"], tmp_path / "copy")
+    assert (tmp_path / "copy").read_bytes() == content
+    outcome = client.try_command("put", "-", "--retry-for", 0, stdin=b"new")
+    assert (outcome.exit_status, outcome.get_error_code()) == (75, "ledger_unavailable")

@@ -1,0 +1,111 @@
+"""A network whose ledger processes, database and nodes a test controls one by one."""
+
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+from harness.daemon import Daemon
+from harness.devnet import Client, fetch_node_page
+from harness.postgresql import choose_loopback_addresses
+from harness.programs import Json, Outcome, build_command, run_json_command, wait_until
+
+LEDGER_PORT = 17400
+NODE_PORT = 17401
+STATUS_PORT = 17402
+MAX_NODE_COUNT = 100
+START_TIMEOUT_S = 120
+
+
+class LedgerNetwork:
+    """Creates a test network in `directory`. Its processes are stopped when `stack` closes."""
+
+    def __init__(
+        self, directory: Path, stack: ExitStack, ledger_count: int, parameters: dict[str, object]
+    ) -> None:
+        self.directory = directory
+        self.ledger_directory = directory / "ledger"
+        self.network_file = self.ledger_directory / "network.json"
+        addresses = choose_loopback_addresses(ledger_count + MAX_NODE_COUNT)
+        self.endpoints = [f"{address}:{LEDGER_PORT}" for address in addresses[:ledger_count]]
+        self.ledgers: list[Daemon] = []
+        self.nodes: list[Daemon] = []
+        self._node_addresses = addresses[ledger_count:]
+        self._stack = stack
+        bootstrap = [f"{address}:{NODE_PORT}" for address in self._node_addresses[:3]]
+        self.run_command(
+            *("init", "--test-network", "--endpoint", *self.endpoints, "--bootstrap", *bootstrap),
+            *(f"--param={name}={value}" for name, value in parameters.items()),
+        )
+
+    def try_command(self, *arguments: object) -> Outcome:
+        command = build_command("larkspur-ledger", "--dir", self.ledger_directory, *arguments)
+        return run_json_command(command)
+
+    def run_command(self, *arguments: object) -> Json:
+        return self.try_command(*arguments).require_success()
+
+    def start_ledgers(self, *arguments: object) -> None:
+        """Replaces the ledger processes by ones with the given arguments of `serve`."""
+        self.stop_ledgers()
+        command = ("larkspur-ledger", "serve", "--dir", self.ledger_directory)
+        self.ledgers = [
+            self._start_daemon(f"ledger{index}", *command, "--listen", endpoint, *arguments)
+            for index, endpoint in enumerate(self.endpoints)
+        ]
+        for endpoint in self.endpoints:
+            self.run_command("invitations", "--connect", endpoint)
+
+    def stop_ledgers(self) -> None:
+        for ledger in self.ledgers:
+            ledger.stop()
+
+    def create_client(self, name: str, balance: int = 0) -> Client:
+        client = Client(self.directory / name)
+        account = client.run_command("init", "--network", self.network_file)["account"]
+        if balance > 0:
+            self.run_command("deposit", account, balance, "--reference", name)
+        return client
+
+    def add_nodes(self, count: int) -> None:
+        """Starts more nodes, with one new payout account, and waits until they are active."""
+        payout_account = self.create_client(f"operator{len(self.nodes)}").get_account()
+        token = self.run_command("invite", "--uses", count)["tokens"][0]
+        indexes = range(len(self.nodes), len(self.nodes) + count)
+        for index in indexes:
+            address = self._node_addresses[index]
+            node = self._start_daemon(
+                *(f"node{index}", "larkspur-node", "--data-dir", self.get_data_directory(index)),
+                *("--network", self.network_file, "--listen", f"{address}:{NODE_PORT}"),
+                *("--status-listen", f"{address}:{STATUS_PORT}", "--capacity", "1T"),
+                *("--invite", token, "--payout-account", payout_account),
+            )
+            self.nodes.append(node)
+        wait_until(lambda: all(map(self._is_active, indexes)), START_TIMEOUT_S, "nodes are active")
+
+    def get_data_directory(self, node_index: int) -> Path:
+        return self.directory / f"node{node_index}"
+
+    def get_status_url(self, node_index: int) -> str:
+        return f"http://{self._node_addresses[node_index]}:{STATUS_PORT}"
+
+    def fetch_node_status(self, node_index: int) -> Json:
+        return fetch_node_page(self.get_status_url(node_index), "/status")
+
+    def _is_active(self, node_index: int) -> bool:
+        try:
+            return bool(self.fetch_node_status(node_index)["state"] == "active")
+        except OSError:
+            return False
+
+    def _start_daemon(self, name: str, program: str, *arguments: object) -> Daemon:
+        daemon = Daemon(build_command(program, *arguments), self.directory / f"{name}.log")
+        self._stack.callback(daemon.kill)
+        return daemon
+
+
+@contextmanager
+def create_ledger_network(
+    directory: Path, ledger_count: int = 1, **parameters: object
+) -> Iterator[LedgerNetwork]:
+    with ExitStack() as stack:
+        yield LedgerNetwork(directory, stack, ledger_count, parameters)

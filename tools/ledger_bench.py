@@ -1,0 +1,70 @@
+"""Measures the ledger's payments, registrations and epochs with many payments stored.
+
+The databases are under TMPDIR, which needs 2 GB for SQLite and 25 GB for PostgreSQL at the default
+size.
+"""
+
+import argparse
+import subprocess
+import tempfile
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from harness.ledger import LedgerNetwork, create_ledger_network
+from harness.postgresql import query_database, run_database_cluster
+from harness.programs import build_command
+
+SIZE_QUERY = "SELECT pg_database_size(current_database())"
+
+
+@contextmanager
+def run_database(kind: str, directory: Path) -> Iterator[str]:
+    if kind == "sqlite":
+        yield f"sqlite:{directory}/ledger.sqlite"
+        return
+    with run_database_cluster(directory) as cluster:
+        # The third host would only compete for this machine's one disk.
+        cluster.wait_for_roles()["replica"].kill_database()
+        yield cluster.url
+
+
+def measure_size(url: str) -> int:
+    if url.startswith("sqlite:"):
+        return Path(url.removeprefix("sqlite:")).stat().st_size
+    return int(query_database(url, SIZE_QUERY)[0][0])
+
+
+def run_benchmark(network: LedgerNetwork, *arguments: object) -> None:
+    command = build_command("ledger-benchmark", "--dir", network.ledger_directory, *arguments)
+    subprocess.run(command, check=True)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--database", choices=("sqlite", "postgresql"), default="sqlite")
+    parser.add_argument("--payments", type=int, default=20_000_000, help="stored beforehand")
+    parser.add_argument("--rates", type=int, nargs="+", default=[6300] * 3, help="payments/s")
+    parser.add_argument("--duration", type=int, default=60, help="seconds per rate")
+    options = parser.parse_args()
+    with (
+        tempfile.TemporaryDirectory(prefix="larkspur-") as name,
+        run_database(options.database, Path(name)) as url,
+        create_ledger_network(Path(name)) as network,
+    ):
+        network.start_ledgers("--database", url)
+        run_benchmark(network, "register")
+        run_benchmark(network, "epoch")
+        empty_size = measure_size(url)
+        run_benchmark(network, "load", options.payments)
+        print(f"bytes_per_payment  {(measure_size(url) - empty_size) / options.payments:.1f}")
+        run_benchmark(network, "epoch")
+        for rate in options.rates:
+            run_benchmark(network, "pay", rate, options.duration)
+        start_time = time.monotonic()
+        print(network.run_command("check"), f"in {time.monotonic() - start_time:.0f} s")
+
+
+if __name__ == "__main__":
+    main()
