@@ -35,6 +35,9 @@ bootstrap:
 
 postgresql:
   bin_dir: /usr/lib/postgresql/15/bin
+  # A spread checkpoint would delay each new standby by minutes.
+  basebackup:
+    checkpoint: fast
   parameters:
     unix_socket_directories: ""
   pg_hba:
