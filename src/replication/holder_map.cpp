@@ -4,6 +4,8 @@
 #include <boost/sort/spreadsort/integer_sort.hpp>
 #include <map>
 
+#include "routing/peer_table.hpp"
+
 namespace larkspur {
 namespace {
 
@@ -48,7 +50,16 @@ class CellSplitter {
     boost::sort::spreadsort::integer_sort(
         entries_.begin(), entries_.end(),
         [](const Entry& entry, unsigned shift) { return entry.position >> shift; });
-    continue_walk({.pending = {entries_}});
+    std::vector<AddressRange> horizons;
+    for (const auto& [position, bit] : own_positions_) horizons.push_back(find_horizon(position));
+    std::ranges::sort(horizons);
+    std::optional<AddressRange> previous;
+    for (const AddressRange horizon : horizons) {
+      if (previous && previous->contains(horizon.first)) continue;
+      previous = horizon;
+      continue_walk({.cell = {.pattern = KeyPattern::from_range(horizon)},
+                     .pending = {find_subtree(horizon)}});
+    }
     return std::move(cells_);
   }
 
@@ -70,6 +81,27 @@ class CellSplitter {
       own_positions_.emplace_back(position, mask & -mask);
       mask &= mask - 1;
     }
+  }
+
+  Subtree find_subtree(AddressRange range) const {
+    return {std::ranges::lower_bound(entries_, range.first, {}, &Entry::position),
+            std::ranges::upper_bound(entries_, range.get_last(), {}, &Entry::position)};
+  }
+
+  // Returns the smallest range around `position` that nearly fills the table's neighborhood. Beyond
+  // it the table has only a few nodes per bucket, which would rank this node far too high.
+  AddressRange find_horizon(Position position) const {
+    constexpr int kMaxPrefixLength = 32;
+    const size_t copy_count = parameters_.get_copy_count();
+    const size_t node_count = std::max(routing::kNeighborCount - copy_count, copy_count + 1);
+    for (int prefix_length = kMaxPrefixLength; prefix_length > 0; --prefix_length) {
+      const auto range = AddressRange::from_prefix(position, prefix_length);
+      const Subtree subtree = find_subtree(range);
+      if (subtree.size() >= node_count &&
+          collect_candidates(subtree, {}, node_count).nodes.size() == node_count)
+        return range;
+    }
+    return {};
   }
 
   uint64_t find_own_positions(Subtree subtree) const {

@@ -37,7 +37,8 @@ struct HolderMap {
 
 // Returns the cells in which rank_nodes places the node of `own_record` among the first
 // get_copy_count() nodes, when all of its positions count as active. A peer counts with its active
-// positions, and with its syncing ones if `is_returning` holds for it.
+// positions, and with its syncing ones if `is_returning` holds for it. Addresses beyond the
+// nearest two dozen nodes of every own position are omitted, because `peers` is incomplete there.
 HolderMap compute_holder_map(const NodeRecord& own_record, std::span<const RecordPtr> peers,
                              const NetworkParameters& parameters,
                              const std::function<bool(const NodeRecord&)>& is_returning);

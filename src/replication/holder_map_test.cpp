@@ -81,6 +81,32 @@ INSTANTIATE_TEST_SUITE_P(Shapes, HolderMapShapes,
                                            NetworkShape{50, 1, 0}, NetworkShape{600, 16, 0},
                                            NetworkShape{40, 16, 3}, NetworkShape{200, 16, 30}));
 
+TEST(HolderMap, ATableOfNeighborsClaimsNoForeignAddresses) {
+  SeededRandom random(3);
+  const NetworkParameters parameters{.failure_domain = FailureDomain::kNode};
+  std::vector<RecordPtr> records(3000);
+  for (RecordPtr& record : records) {
+    std::vector<Position> positions(16);
+    std::ranges::generate(positions, std::ref(random));
+    record = make_record(random, positions);
+  }
+  std::vector<RecordPtr> table;
+  const auto is_known = [&](const RecordPtr& peer) { return std::ranges::count(table, peer) > 0; };
+  for (const Position position : records.back()->active_positions) {
+    const auto peers = std::span(records).first(records.size() - 1);
+    std::ranges::remove_copy_if(rank_nodes(peers, position, 32, parameters.failure_domain),
+                                std::back_inserter(table), is_known);
+  }
+  table.push_back(records.back());
+  const HolderMap map = compute_map(table, parameters);
+  for (int sample = 0; sample < 1000; ++sample) {
+    const Position target =
+        records.back()->active_positions[sample % 16] ^ (random() >> random.generate_below(14));
+    const auto holders = rank_nodes(records, target, 7, parameters.failure_domain);
+    EXPECT_EQ(map.find_cell(target) != nullptr, std::ranges::count(holders, records.back()) > 0);
+  }
+}
+
 TEST(HolderMap, TwoAdjacentPositionsCostTwoCells) {
   SeededRandom random(1);
   const NetworkParameters parameters{

@@ -16,6 +16,10 @@ struct KeyPattern {
   uint64_t mask = 0;
   uint64_t value = 0;  // Zero outside `mask`.
 
+  static KeyPattern from_range(AddressRange range) {
+    return {~(range.first ^ range.get_last()), range.first};
+  }
+
   bool matches(Position position) const { return (position & mask) == value; }
   bool intersects(KeyPattern other) const {
     return ((value ^ other.value) & mask & other.mask) == 0;

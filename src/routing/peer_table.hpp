@@ -8,7 +8,7 @@ namespace larkspur::routing {
 
 inline constexpr size_t kNeighborCount = 32;
 // Syncing nodes must not crowd out the nodes that hold the data.
-inline constexpr size_t kActiveNeighborCount = 16;
+inline constexpr size_t kActiveNeighborCount = 32;
 inline constexpr size_t kBucketSize = 4;
 
 // The proof that this node dialled a peer and got its current record. Only Pinger makes one; every
