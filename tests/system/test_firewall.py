@@ -10,7 +10,7 @@ STATUS_URL = f"http://{ADDRESS}:7001"
 
 
 @pytest.mark.parametrize(
-    ("verdict", "cause"), [("drop", "timed out"), ("reject with tcp reset", "rejected")]
+    ("verdict", "cause"), [("drop", "dropped"), ("reject with tcp reset", "rejected")]
 )
 def test_firewalled_node_is_unreachable_and_in_no_table(
     network_namespace, tmp_path, verdict, cause
