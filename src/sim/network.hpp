@@ -30,14 +30,15 @@ struct Link {
   double down_bytes_per_second = 125e6;
 };
 
-// Sees the requests that a host serves, on the thread of that host.
+// Sees the requests of a host, on the thread of that host.
 class RequestObserver {
  public:
   virtual ~RequestObserver() = default;
   virtual void observe_request(const IncomingRequest& /*request*/) {}
-  // Called when the handler asks for the payload of `request`.
-  virtual void observe_payload_read(const IncomingRequest& /*request*/) {}
   virtual void observe_response(const IncomingRequest& /*request*/, const Message& /*response*/) {}
+  // Called when the peer has admitted the payload of one of this host's own requests.
+  virtual void observe_payload_send(const Destination& /*destination*/, MethodId /*method*/,
+                                    const Message& /*request*/) {}
 };
 
 // One machine. Change its public members only while the world is not running.

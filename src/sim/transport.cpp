@@ -136,7 +136,6 @@ void SimulatedTransport::ServedRequest::announce_stream(bool is_payload_requeste
 }
 
 Task<Result<Payload>> SimulatedTransport::ServedRequest::read_payload() {
-  if (RequestObserver* observer = transport.host_.observer) observer->observe_payload_read(*this);
   if (payload_size > 0) announce_stream(true);
   while (received_size < payload_size) {
     if (!co_await changed.wait_for(kStallTimeout)) {
@@ -222,6 +221,9 @@ Task<Result<CallResult>> SimulatedTransport::exchange_messages(OutgoingCall& cal
   statistics_.dial_count += is_dial ? 1 : 0;
   statistics_.sent_bytes += size;
   record_contact(call.peer.endpoint.address);
+  const auto observed = host_.observer != nullptr && payload_size > 0
+                            ? std::make_unique<RequestPacket>(packet)
+                            : nullptr;
   network_.send_packet(
       host_, call.peer.endpoint.address, size, false, is_dial ? 2 : 0,
       [&network = network_, packet = std::move(packet)](Host& host, Duration) mutable {
@@ -232,11 +234,15 @@ Task<Result<CallResult>> SimulatedTransport::exchange_messages(OutgoingCall& cal
   Task<> upload;
   while (!call.is_complete() && loop.get_time() < deadline) {
     if (std::exchange(call.is_payload_requested, false)) {
+      if (observed)
+        host_.observer->observe_payload_send(observed->destination, observed->method,
+                                             observed->message);
       upload = send_blocks(call, payload_size);
       upload.start();
     }
     co_await call.changed.wait_for(deadline - loop.get_time());
   }
+  if (is_dial && call.peer_instance) statistics_.received_bytes += kHandshakeSize;
   call.is_closed = call.is_complete();
   if (call.is_closed && call.receive_end_time > loop.get_time()) {
     co_await sleep_for(loop, std::min(call.receive_end_time, deadline) - loop.get_time());

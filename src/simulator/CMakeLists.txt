@@ -4,7 +4,7 @@ endif()
 
 larkspur_add_module(simulator
   PUBLIC larkspur_cli_support larkspur_sim_cluster
-  PRIVATE larkspur_books
+  PRIVATE larkspur_books larkspur_dishonest
   TEST larkspur_books)
 
 add_executable(larkspur-sim main.cpp)

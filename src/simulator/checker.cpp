@@ -65,19 +65,20 @@ Books read_books(Fleet& fleet, std::span<const ChunkAddress> addresses) {
 }  // namespace
 
 void Checker::check_events() {
-  std::vector<Transfer> transfers;
   std::vector<ChunkAddress> removed_addresses;
   for (NodeMachine& node : fleet_.nodes) {
     const NodeEvents events = node.take_events();
-    std::ranges::copy(events.transfers, std::back_inserter(transfers));
     std::ranges::copy(events.removed_addresses, std::back_inserter(removed_addresses));
     for (const auto& [check, message] : events.violations) add_violation(check, message);
   }
   repair_traffic_.removed_bytes += removed_addresses.size() * kMaxChunkSize;
   truth_.update_state(removed_addresses);
-  for (const Transfer& transfer : transfers) check_transfer(transfer);
+  for (NodeMachine& node : fleet_.nodes) {
+    for (const Transfer& transfer : node.take_transfers()) check_transfer(transfer);
+  }
 
   for (ClientMachine& client : fleet_.clients) {
+    for (const Transfer& transfer : client.take_transfers()) check_transfer(transfer);
     const ClientEvents events = client.take_events();
     for (const auto& upload : events.uploads) check_upload(upload);
     for (const auto& read : events.reads) check_read(read);
@@ -178,6 +179,7 @@ void Checker::check_transfer(const Transfer& transfer) {
   }
   if (truth_.is_outranked(*receiver, transfer.address, fleet_.get_parameters().get_copy_count(),
                           fleet_.world.get_time())) {
+    spdlog::debug("the true holders are{}", describe_nodes(truth_.get_holders(transfer.address)));
     add_violation(Check::kRecipients,
                   fmt::format("chunk {} went by {} to {}, which is neither member nor standby",
                               transfer.address.to_hex(), transfer.is_repair ? "repair" : "upload",

@@ -16,7 +16,9 @@ Payload make_chunk(uint64_t content_id, int variant) {
 }
 
 ClientMachine::ClientMachine(sim::Cluster& cluster, const sim::User& machine_user)
-    : host(machine_user.host), user(machine_user), cluster_(cluster), tasks_(host.loop) {}
+    : host(machine_user.host), user(machine_user), cluster_(cluster), tasks_(host.loop) {
+  host.observer = this;
+}
 
 void ClientMachine::start_process() {
   if (is_running()) return;

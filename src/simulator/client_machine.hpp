@@ -5,6 +5,7 @@
 #include <set>
 
 #include "sim_cluster/cluster.hpp"
+#include "simulator/transfer_observer.hpp"
 
 namespace larkspur::simulator {
 
@@ -28,7 +29,7 @@ struct ClientEvents {
 
 // A filmmaker's machine behind NAT, which runs a production Client. Call its methods only while the
 // world is not running.
-class ClientMachine {
+class ClientMachine final : public TransferObserver {
  public:
   ClientMachine(sim::Cluster& cluster, const sim::User& machine_user);
 

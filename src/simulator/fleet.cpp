@@ -95,6 +95,12 @@ NodeMachine* Fleet::find_node(const PublicKey& key) const {
   return entry == nodes_by_key_.end() ? nullptr : entry->second;
 }
 
+std::string describe_nodes(const NodeList& nodes) {
+  std::string text;
+  for (const NodeMachine* node : nodes) text += fmt::format(" {:.8}", node->identity.id.to_hex());
+  return text;
+}
+
 std::vector<const sim::Host*> list_hosts(const NodeList& nodes) {
   std::vector<const sim::Host*> hosts;
   for (const NodeMachine* node : nodes) hosts.push_back(&node->host);

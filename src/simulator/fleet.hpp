@@ -60,6 +60,8 @@ class Fleet {
   std::map<PublicKey, NodeMachine*> nodes_by_key_;
 };
 
+// Returns the short node ids, each after a space.
+std::string describe_nodes(const NodeList& nodes);
 std::vector<const sim::Host*> list_hosts(const NodeList& nodes);
 
 }  // namespace larkspur::simulator

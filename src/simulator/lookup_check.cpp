@@ -42,12 +42,9 @@ struct LookupClient {
 std::optional<std::string> find_mismatch(const Lookup& lookup, const NodeList& true_group) {
   if (!lookup.group) return lookup.group.error().message;
   std::string actual;
-  std::string expected;
   for (const RecordPtr& record : *lookup.group)
     actual += fmt::format(" {:.8}", record->id.to_hex());
-  for (const NodeMachine* node : true_group) {
-    expected += fmt::format(" {:.8}", node->identity.id.to_hex());
-  }
+  const std::string expected = describe_nodes(true_group);
   if (actual == expected) return std::nullopt;
   return fmt::format("target {:016x} returned{}, expected{}", lookup.target, actual, expected);
 }

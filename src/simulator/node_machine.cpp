@@ -1,20 +1,9 @@
 #include "simulator/node_machine.hpp"
 
 #include "protocol/chunk_rpc.hpp"
-#include "protocol/replication_rpc.hpp"
 
 namespace larkspur::simulator {
 namespace {
-
-template <typename Request>
-bool has_method(const IncomingRequest& request) {
-  return request.method == Rpc<Request>::kMethod;
-}
-
-template <typename Message>
-ChunkAddress parse_address(std::string_view body) {
-  return ChunkAddress::from_bytes(parse_message<Message>(body).value().address()).value();
-}
 
 struct SilentHandler final : RequestHandler {
   Task<Result<Message>> handle_request(IncomingRequest& /*request*/) override {
@@ -98,20 +87,11 @@ std::string NodeMachine::get_name() const {
                      identity.id.to_hex());
 }
 
-void NodeMachine::observe_payload_read(const IncomingRequest& request) {
-  const bool is_repair = has_method<wire::PushChunkRequest>(request);
-  events_.transfers.push_back({is_repair ? parse_address<wire::PushChunkRequest>(request.body)
-                                         : parse_address<wire::StoreChunkRequest>(request.body),
-                               identity.key_pair.public_key, request.payload_size, is_repair});
-}
-
 void NodeMachine::observe_response(const IncomingRequest& request, const Message& response) {
-  if (has_method<wire::FetchChunkRequest>(request)) {
-    events_.transfers.push_back({parse_address<wire::FetchChunkRequest>(request.body),
-                                 request.peer_key, response.payload.get_size(), true});
-  } else if (has_method<wire::StoreChunkRequest>(request)) {
+  TransferObserver::observe_response(request, response);
+  if (request.method == Rpc<wire::StoreChunkRequest>::kMethod) {
     check_receipt(parse_message<wire::StoreChunkResponse>(response.body).value().vote().receipt());
-  } else if (has_method<wire::GetVoteRequest>(request)) {
+  } else if (request.method == Rpc<wire::GetVoteRequest>::kMethod) {
     check_receipt(parse_message<wire::GetVoteResponse>(response.body).value().vote().receipt());
   }
 }

@@ -3,21 +3,13 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "sim_cluster/cluster.hpp"
+#include "simulator/transfer_observer.hpp"
 #include "simulator/violation.hpp"
 
 namespace larkspur::simulator {
 
-// A chunk's payload on its way to a node. It is recorded at its start, so an aborted one counts.
-struct Transfer {
-  ChunkAddress address;
-  PublicKey receiver_key;
-  size_t size = 0;
-  bool is_repair = false;  // False for the upload and its forwarding.
-};
-
 // What happened on one machine since the previous take_events.
 struct NodeEvents {
-  std::vector<Transfer> transfers;
   // The chunks whose copy on this machine a fault destroyed or took out of service.
   std::vector<ChunkAddress> removed_addresses;
   Violations violations;
@@ -28,7 +20,7 @@ using NodeIdSet = boost::unordered_flat_set<uint64_t>;
 
 // A NodeHost with faults and observation. Call its methods, and change `host` and
 // `options`, only while the world is not running. A method that does not apply has no effect.
-class NodeMachine final : private sim::RequestObserver {
+class NodeMachine final : public TransferObserver {
  public:
   // The node's table must never hold one of `undialable_ids`.
   NodeMachine(sim::NodeHost& node_host, const NodeIdSet& undialable_ids);
@@ -71,7 +63,6 @@ class NodeMachine final : private sim::RequestObserver {
   uint64_t stable_mask = 0;
 
  private:
-  void observe_payload_read(const IncomingRequest& request) override;
   void observe_response(const IncomingRequest& request, const Message& response) override;
   void check_receipt(const wire::Signed& envelope);
   void check_table();

@@ -1,7 +1,10 @@
 // Scenarios about repair traffic, disks and prices. docs/simulator.md names the reports behind
 // them.
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
+#include "dishonest/dishonest_transport.hpp"
 #include "simulator/links.hpp"
 #include "simulator/scenario.hpp"
 
@@ -124,6 +127,24 @@ void run_corruption(Simulation& simulation) {
   simulation.verify_recovery();
 }
 
+void run_dishonest_node(Simulation& simulation) {
+  const auto& behaviors = dishonest::get_behaviors_by_name();
+  const auto& [name, behavior] =
+      *std::next(behaviors.begin(),
+                 static_cast<ptrdiff_t>(simulation.get_random().generate_below(behaviors.size())));
+  NodeMachine& node = *simulation.list_nodes(&NodeMachine::is_dialable).back();
+  spdlog::info("{} has the behavior {}", node.get_name(), name);
+  node.make_dishonest(
+      std::bind(dishonest::make_transport, std::placeholders::_1, std::placeholders::_2, behavior));
+  start_loaded_network(simulation);
+  simulation.expect_that(count_evictions(simulation) == 0, "no honest node is evicted");
+  for (NodeMachine* wiped : simulation.draw_responsive_nodes(3)) {
+    wiped->replace_disk({});
+    wiped->start_process();
+  }
+  simulation.verify_recovery();
+}
+
 constexpr auto kScenarios = std::to_array<Scenario>({
     {"repair-traffic", "four nodes die; each missing replica is sent once, to a holder",
      run_repair_traffic, 20, 30,
@@ -137,6 +158,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"stalled-disk", "a disk stalls, and then stays slow", run_stalled_disk},
     {"failing-disks", "three disks refuse all writes", run_failing_disks},
     {"corruption", "all replicas of some chunks but one are corrupted", run_corruption},
+    {"dishonest-node", "one node is dishonest while three are refilled", run_dishonest_node},
 });
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "simulator/scenario.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <cmath>
 
@@ -44,7 +46,12 @@ Scenario select_campaign_scenario(uint64_t seed) {
 }
 
 RunResult run_scenario(const Scenario& scenario, const RunOptions& options) {
-  Simulation simulation(make_fleet_options(scenario, options));
+  const FleetOptions fleet_options = make_fleet_options(scenario, options);
+  const NetworkParameters& parameters = fleet_options.world.parameters;
+  spdlog::info("{} dialable and {} undialable nodes, {} positions, {} standbys",
+               fleet_options.dialable_count, fleet_options.undialable_count,
+               parameters.position_count, parameters.standby_count);
+  Simulation simulation(fleet_options);
   const TimePoint start_time = simulation.world.get_time();
   scenario.run(simulation);
   Json figures = {{"scenario", scenario.name},
