@@ -31,7 +31,7 @@ TEST_F(AsioLoopTest, ServesSocketsWhileTaskKeepsYielding) {
   Task<> yielding = yield_forever(loop);
   yielding.start();
   const Peer server = start_peer();
-  EXPECT_THAT(call(start_peer(), server.destination, kEcho), Succeeds());
+  EXPECT_THAT(call(start_peer(), server.destination, kEcho), succeeds());
 }
 
 TEST_F(AsioLoopTest, ComputesWhileAllBlockingThreadsAreStalled) {
@@ -62,12 +62,12 @@ TEST_F(AsioLoopTest, DeliversStopSignal) {
 TEST_F(AsioLoopTest, HandlesInputThatArrivedDuringPauseBeforeTimeout) {
   const Peer server = start_peer();
   const Peer client = start_peer();
-  ASSERT_THAT(call(client, server.destination, kEcho), Succeeds());
+  ASSERT_THAT(call(client, server.destination, kEcho), succeeds());
   auto task =
       run_with_timeout(loop, 10ms, client->call(server.destination, kEcho, {}, make_options(10ms)));
   task.start();
   std::this_thread::sleep_for(2s);
-  EXPECT_THAT(finish_call(task), Succeeds());
+  EXPECT_THAT(finish_call(task), succeeds());
 }
 
 }  // namespace

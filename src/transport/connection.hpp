@@ -43,6 +43,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void close(const Error& error);
 
   bool is_closed() const { return is_closed_; }
+  const Endpoint& get_peer_endpoint() const { return peer_endpoint_; }
   // Is set once the handshake has finished.
   const std::optional<PublicKey>& get_peer_key() const { return peer_key_; }
   // Returns when the connection was created or last finished a request.
@@ -78,7 +79,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Result<> receive_data(IncomingMessage& message, std::string_view bytes);
 
   ConnectionContext& get_context() const { return context_; }
-  const Endpoint& get_peer_endpoint() const { return peer_endpoint_; }
   const Counters& get_counters() const { return counters_; }
   // Returns whether the local upload limit delayed a payload since the counters were `previous`.
   bool was_upload_throttled_since(const Counters& previous) const {

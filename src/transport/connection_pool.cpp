@@ -75,7 +75,7 @@ Result<ConnectionPool::ConnectionPointer> ConnectionPool::find_or_queue_connecti
   if (queued_connections_.size() >= kMaxQueuedDialCount) {
     return make_error(ErrorCode::kBusy, "{} dials are already queued", kMaxQueuedDialCount);
   }
-  const auto connection = std::make_shared<OutboundConnection>(
+  auto connection = std::make_shared<OutboundConnection>(
       context_, destination, [this](OutboundConnection& changed) { handle_change(changed); });
   if (is_fresh) {
     connection->retire();

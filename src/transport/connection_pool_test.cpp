@@ -34,17 +34,17 @@ TEST_F(ConnectionPoolTest, ConcurrentCallsShareOneDial) {
   const Peer client = start_peer();
   std::vector<Task<Result<CallResult>>> calls(20);
   for (auto& task : calls) task = start_call(client, server.destination, kEcho);
-  for (auto& task : calls) EXPECT_THAT(finish_call(task), Succeeds());
+  for (auto& task : calls) EXPECT_THAT(finish_call(task), succeeds());
   EXPECT_EQ(client->get_statistics().dial_count, 1);
 }
 
 TEST_F(ConnectionPoolTest, FreshConnectionIsDialledAndClosedForOneCall) {
   const Peer server = start_peer();
   const Peer client = start_peer();
-  ASSERT_THAT(call(client, server.destination, kEcho), Succeeds());
+  ASSERT_THAT(call(client, server.destination, kEcho), succeeds());
   ASSERT_THAT(call(client, server.destination, kEcho, {},
                    {.timeout = kTestTimeout, .use_fresh_connection = true}),
-              Succeeds());
+              succeeds());
   EXPECT_EQ(client->get_statistics().dial_count, 2);
   EXPECT_EQ(client->get_statistics().connection_count, 1);
 }
@@ -52,20 +52,20 @@ TEST_F(ConnectionPoolTest, FreshConnectionIsDialledAndClosedForOneCall) {
 TEST_F(ConnectionPoolTest, DoesNotReuseConnectionForAnotherEndpoint) {
   const Peer server = start_peer();
   const Peer client = start_peer();
-  ASSERT_THAT(call(client, server.destination, kEcho), Succeeds());
+  ASSERT_THAT(call(client, server.destination, kEcho), succeeds());
   const Destination moved{start_peer().destination.endpoint, server.destination.key};
-  EXPECT_THAT(call(client, moved, kEcho), FailsWith(ErrorCode::kConnectionFailed, "refused"));
+  EXPECT_THAT(call(client, moved, kEcho), fails_with(ErrorCode::kConnectionFailed, "refused"));
 }
 
 TEST_F(ConnectionPoolTest, RedialsPeerThatRestarted) {
   TransportOptions options{.key_pair = generate_key_pair()};
   Peer server = start_peer(options);
   const Peer client = start_peer();
-  ASSERT_THAT(call(client, server.destination, kEcho), Succeeds());
+  ASSERT_THAT(call(client, server.destination, kEcho), succeeds());
   server.transport.reset();
   options.listen_endpoint = server.destination.endpoint;
   server = start_peer(options);
-  EXPECT_THAT(call(client, server.destination, kEcho), Succeeds());
+  EXPECT_THAT(call(client, server.destination, kEcho), succeeds());
   EXPECT_EQ(client->get_statistics().dial_count, 2);
 }
 
@@ -74,22 +74,22 @@ TEST_F(ConnectionPoolTest, DropsConnectionThatWasSilentUntilTimeout) {
   auto first = start_call(client, raw_destination, kEcho);
   const auto peer = accept_raw_peer();
   peer->send_frame(ResponseFrame{});
-  ASSERT_THAT(finish_call(first), Succeeds());
+  ASSERT_THAT(finish_call(first), succeeds());
   EXPECT_THAT(call(client, raw_destination, kEcho, {}, make_options(30ms)),
-              FailsWith(ErrorCode::kTimeout, "request timed out"));
+              fails_with(ErrorCode::kTimeout, "request timed out"));
   EXPECT_EQ(client->get_statistics().connection_count, 0);
 }
 
 TEST_F(ConnectionPoolTest, TimesOutHandshakeWithSilentListener) {
   EXPECT_THAT(call(start_peer({.limits{.handshake_timeout = 50ms}}), raw_destination, kEcho),
-              FailsWith(ErrorCode::kTimeout, "TLS handshake timed out"));
+              fails_with(ErrorCode::kTimeout, "TLS handshake timed out"));
 }
 
 TEST_F(ConnectionPoolTest, ReportsOtherProtocolVersion) {
   const Peer client = start_peer();
   auto task = start_call(client, raw_destination, kEcho);
   const auto peer = accept_raw_peer("larkspur/2");
-  EXPECT_THAT(finish_call(task), FailsWith(ErrorCode::kUnsupportedVersion, "larkspur/1"));
+  EXPECT_THAT(finish_call(task), fails_with(ErrorCode::kUnsupportedVersion, "larkspur/1"));
 }
 
 TEST_F(ConnectionPoolTest, FailsCallOnInvalidFrames) {
@@ -104,7 +104,7 @@ TEST_F(ConnectionPoolTest, FailsCallOnInvalidFrames) {
     auto task = start_call(client, raw_destination, kEcho);
     const auto peer = accept_raw_peer();
     for (const Frame& frame : frames) peer->send_frame(frame);
-    EXPECT_THAT(finish_call(task), FailsWith(ErrorCode::kProtocolError, text));
+    EXPECT_THAT(finish_call(task), fails_with(ErrorCode::kProtocolError, text));
   }
 }
 
@@ -114,19 +114,19 @@ TEST_F(ConnectionPoolTest, ReportsBusyWithoutDialSlotAndReclaimsAbandonedDial) {
       start_peer({.limits{.max_concurrent_dial_count = 1, .handshake_timeout = 1h}});
   auto stalled = start_call(client, raw_destination, kEcho);
   const auto result = call(client, server.destination, kEcho, {}, make_options(30ms));
-  ASSERT_THAT(result, FailsWith(ErrorCode::kBusy, "dial limits"));
+  ASSERT_THAT(result, fails_with(ErrorCode::kBusy, "dial limits"));
   EXPECT_FALSE(result.error().is_answer);
   auto queued = start_call(client, server.destination, kEcho);
   run_for(5ms);
   stalled = {};
-  EXPECT_THAT(finish_call(queued), Succeeds());
+  EXPECT_THAT(finish_call(queued), succeeds());
 }
 
 TEST_F(ConnectionPoolTest, EvictsLeastRecentlyUsedIdleConnection) {
   const std::array servers = {start_peer(), start_peer(), start_peer()};
   const Peer client = start_peer({.limits{.max_outbound_connection_count = 2}});
   for (const size_t index : {0, 1, 0, 2}) {
-    ASSERT_THAT(call(client, servers.at(index).destination, kEcho), Succeeds());
+    ASSERT_THAT(call(client, servers.at(index).destination, kEcho), succeeds());
   }
   EXPECT_TRUE(client->is_connected(*servers[0].destination.key));
   EXPECT_FALSE(client->is_connected(*servers[1].destination.key));
@@ -134,7 +134,7 @@ TEST_F(ConnectionPoolTest, EvictsLeastRecentlyUsedIdleConnection) {
   const auto first = start_call(client, servers[0].destination, kHang);
   const auto second = start_call(client, servers[2].destination, kHang);
   EXPECT_THAT(call(client, servers[1].destination, kEcho, {}, make_options(30ms)),
-              FailsWith(ErrorCode::kBusy, "limits"));
+              fails_with(ErrorCode::kBusy, "limits"));
   EXPECT_EQ(client->get_statistics().connection_count, 2);
 }
 
@@ -142,16 +142,16 @@ TEST_F(ConnectionPoolTest, BoundsDialRate) {
   const Peer server = start_peer();
   // One dial at once, then one every 40 s.
   const Peer client = start_peer({.limits{.max_dial_count_per_window = 4}});
-  ASSERT_THAT(call(client, server.destination, kEcho), Succeeds());
+  ASSERT_THAT(call(client, server.destination, kEcho), succeeds());
   EXPECT_THAT(
       call(client, server.destination, kEcho, {}, {.timeout = 50ms, .use_fresh_connection = true}),
-      FailsWith(ErrorCode::kBusy, "dial limits"));
+      fails_with(ErrorCode::kBusy, "dial limits"));
 }
 
 TEST_F(ConnectionPoolTest, ClosesIdleConnectionOnly) {
   const Peer server = start_peer();
   const Peer client = start_peer({.limits{.idle_timeout = 20ms}});
-  ASSERT_THAT(call(client, server.destination, kEcho), Succeeds());
+  ASSERT_THAT(call(client, server.destination, kEcho), succeeds());
   auto running = start_call(client, server.destination, kHang);
   run_for(60ms);
   EXPECT_FALSE(running.is_done());

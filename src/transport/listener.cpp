@@ -11,6 +11,11 @@ namespace {
 // handshake before it could finish.
 constexpr Duration kMinHandshakeDuration = 2s;
 constexpr Duration kAcceptRetryDelay = 1s;
+constexpr size_t kSubnetShareDivisor = 4;
+
+IpAddress get_subnet(const Connection& connection) {
+  return connection.get_peer_endpoint().address.get_subnet();
+}
 
 }  // namespace
 
@@ -55,16 +60,30 @@ void Listener::pause_accepting(Duration duration) {
 
 bool Listener::admit_connection(InboundConnection& connection) {
   if (admitted_connections_.size() >= context_.limits.max_inbound_connection_count) {
-    InboundConnection* evicted =
-        find_least_recently_used(admitted_connections_, std::mem_fn(&InboundConnection::is_idle));
+    InboundConnection* evicted = select_eviction(connection);
     if (evicted == nullptr) return false;
-    evicted->close({ErrorCode::kConnectionFailed, "evicted while idle"});
+    evicted->close({ErrorCode::kConnectionFailed, "evicted at the connection limit"});
   }
   const auto position = std::ranges::find_if(
       pending_connections_, [&](const auto& pending) { return pending.get() == &connection; });
   admitted_connections_.splice(admitted_connections_.end(), pending_connections_, position);
   socket_.watch_readable();
   return true;
+}
+
+InboundConnection* Listener::select_eviction(const InboundConnection& newcomer) const {
+  if (auto* idle = find_least_recently_used(admitted_connections_,
+                                            std::mem_fn(&InboundConnection::is_idle))) {
+    return idle;
+  }
+  // Keys are free, so one host could otherwise occupy every connection with slow requests.
+  std::map<IpAddress, size_t> counts;
+  for (const auto& connection : admitted_connections_) ++counts[get_subnet(*connection)];
+  const size_t max_count = std::max(admitted_connections_.size() / kSubnetShareDivisor,
+                                    counts[get_subnet(newcomer)] + 1);
+  return find_least_recently_used(admitted_connections_, [&](const Connection& connection) {
+    return counts[get_subnet(connection)] > max_count;
+  });
 }
 
 void Listener::remove_connection(InboundConnection& connection) {

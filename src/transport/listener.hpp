@@ -23,6 +23,8 @@ class Listener final : InboundConnection::Owner {
   RequestHandler* get_handler() const override { return handler_; }
   RequestBudget& get_budget() override { return budget_; }
 
+  // Returns the connection that gives way to `newcomer` at the connection limit, or null.
+  InboundConnection* select_eviction(const InboundConnection& newcomer) const;
   void accept_connection();
   void pause_accepting(Duration duration);
 

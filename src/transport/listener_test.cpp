@@ -53,7 +53,7 @@ TEST_F(ListenerTest, ClosesConnectionOnInvalidFrames) {
     EXPECT_TRUE(wait_for_connection_count(0));
     EXPECT_EQ(handler.running_count, 0);
   }
-  EXPECT_THAT(send_heartbeat(), Succeeds());
+  EXPECT_THAT(send_heartbeat(), succeeds());
 }
 
 TEST_F(ListenerTest, ClosesConnectionThatDoesNotSpeakTls) {
@@ -80,7 +80,7 @@ TEST_F(ListenerTest, BoundsHandshakesAndStillServes) {
   ASSERT_TRUE(wait_for_connection_count(4));
   run_for(20ms);
   EXPECT_EQ(server->get_statistics().connection_count, 4);
-  EXPECT_THAT(send_heartbeat(), Succeeds());
+  EXPECT_THAT(send_heartbeat(), succeeds());
 }
 
 TEST_F(ListenerTest, EvictsIdleConnectionAndAnswersBusyWhenNoneIsIdle) {
@@ -88,16 +88,26 @@ TEST_F(ListenerTest, EvictsIdleConnectionAndAnswersBusyWhenNoneIsIdle) {
   const std::array clients = {start_peer(), start_peer(), start_peer()};
   auto first = start_call(clients[0], server.destination, kHang);
   ASSERT_TRUE(wait_until([&] { return handler.running_count == 1; }));
-  ASSERT_THAT(call(clients[1], server.destination, kEcho), Succeeds());
+  ASSERT_THAT(call(clients[1], server.destination, kEcho), succeeds());
   const auto second = start_call(clients[2], server.destination, kHang);
   ASSERT_TRUE(wait_until([&] { return handler.running_count == 2; }));
 
   const auto refused = call(clients[1], server.destination, kEcho);
-  ASSERT_THAT(refused, FailsWith(ErrorCode::kBusy, "connection limit"));
+  ASSERT_THAT(refused, fails_with(ErrorCode::kBusy, "connection limit"));
   EXPECT_TRUE(refused.error().is_answer);
   first = {};
   ASSERT_TRUE(wait_until([&] { return handler.running_count == 1; }));
-  EXPECT_THAT(call(clients[1], server.destination, kEcho), Succeeds());
+  EXPECT_THAT(call(clients[1], server.destination, kEcho), succeeds());
+}
+
+TEST_F(ListenerTest, EvictsBusyConnectionOfDominantSubnetForAnotherSubnet) {
+  start_server({.max_inbound_connection_count = 4});
+  std::vector<std::unique_ptr<RawPeer>> peers(4);
+  for (auto& peer : peers) (peer = connect_raw_peer())->send_frame(RequestFrame{.method = kHang});
+  ASSERT_TRUE(wait_until([&] { return handler.running_count == 4; }));
+  const Peer client = start_peer({.source_address = IpAddress::from_v4(0x7f000201)});
+  EXPECT_THAT(call(client, server.destination, kEcho), succeeds());
+  EXPECT_EQ(handler.running_count, 3);
 }
 
 TEST_F(ListenerTest, ClosesIdleConnection) {
@@ -118,7 +128,7 @@ TEST_F(ListenerTest, GivesFloodingPeerOneQuarterAndStillAnswersHeartbeats) {
     EXPECT_EQ(peer.received_frames.back(), Frame(ResetFrame{99, ResetReason::kRequestLimit}));
     EXPECT_EQ(handler.running_count, expected_count);
   }
-  EXPECT_THAT(send_heartbeat(), Succeeds());
+  EXPECT_THAT(send_heartbeat(), succeeds());
 }
 
 TEST_F(ListenerTest, RefusesBodiesAndResponsesPastPeerByteLimit) {
@@ -128,12 +138,12 @@ TEST_F(ListenerTest, RefusesBodiesAndResponsesPastPeerByteLimit) {
   auto running = start_call(client, server.destination, kHang, request);
   ASSERT_TRUE(wait_until([&] { return handler.running_count == 1; }));
   EXPECT_THAT(call(client, server.destination, kEcho, request),
-              FailsWith(ErrorCode::kBusy, "request limit"));
+              fails_with(ErrorCode::kBusy, "request limit"));
   EXPECT_THAT(call(client, server.destination, kLongResponse),
-              FailsWith(ErrorCode::kBusy, "request limit"));
-  EXPECT_THAT(call(start_peer(), server.destination, kEcho, request), Succeeds());
+              fails_with(ErrorCode::kBusy, "request limit"));
+  EXPECT_THAT(call(start_peer(), server.destination, kEcho, request), succeeds());
   running = {};
-  EXPECT_THAT(call(client, server.destination, kEcho, request), Succeeds());
+  EXPECT_THAT(call(client, server.destination, kEcho, request), succeeds());
 }
 
 TEST_F(ListenerTest, ClosesPeerThatFloodsWithoutReading) {
@@ -208,10 +218,10 @@ TEST_P(RateLimitTest, HoldsForPayloadsAndLetsHeartbeatPass) {
   std::vector<Task<Result<CallResult>>> calls(4);
   for (auto& task : calls) task = start_call(client, server.destination, kEcho, request);
 
-  ASSERT_THAT(finish_call(calls[0]), Succeeds());
-  ASSERT_THAT(call(client, server.destination, kEcho, {"heartbeat", {}}), Succeeds());
+  ASSERT_THAT(finish_call(calls[0]), succeeds());
+  ASSERT_THAT(call(client, server.destination, kEcho, {"heartbeat", {}}), succeeds());
   EXPECT_LT(client->get_statistics().received_payload_bytes, 2 * kMiB);
-  for (auto& task : std::span(calls).subspan(1)) EXPECT_THAT(finish_call(task), Succeeds());
+  for (auto& task : std::span(calls).subspan(1)) EXPECT_THAT(finish_call(task), succeeds());
   // 2 s at the limit, less the burst.
   EXPECT_GT(loop.get_time() - start_time, 1850ms);
 }

@@ -10,7 +10,7 @@ TEST_F(TransportTest, EchoesEverySizeOverOneConnection) {
     for (const size_t payload_size : {0UL, 1UL, 16 * kKiB, 16 * kKiB + 1, kMaxPayloadSize}) {
       const Message request{random.generate_bytes(body_size), generate_payload(payload_size)};
       const auto result = call(client, server.destination, kEcho, request);
-      ASSERT_THAT(result, Succeeds());
+      ASSERT_THAT(result, succeeds());
       EXPECT_TRUE(result->message.body == request.body);
       EXPECT_TRUE(result->message.payload.get_bytes() == request.payload.get_bytes());
     }
@@ -27,7 +27,7 @@ TEST_F(TransportTest, AuthenticatesBothKeys) {
   const Peer server = start_peer();
   const Peer client = start_peer();
   const auto result = call(client, {server.destination.endpoint, std::nullopt}, kEcho);
-  ASSERT_THAT(result, Succeeds());
+  ASSERT_THAT(result, succeeds());
   EXPECT_EQ(result->peer_key, server.destination.key);
   EXPECT_EQ(handler.last_peer_key, client.destination.key);
 }
@@ -35,10 +35,10 @@ TEST_F(TransportTest, AuthenticatesBothKeys) {
 TEST_F(TransportTest, SendsNothingToPeerWithAnotherKey) {
   const Peer server = start_peer();
   const Peer client = start_peer();
-  ASSERT_THAT(call(client, server.destination, kEcho), Succeeds());
+  ASSERT_THAT(call(client, server.destination, kEcho), succeeds());
   handler.last_peer_key = {};
   EXPECT_THAT(call(client, {server.destination.endpoint, client.destination.key}, kEcho),
-              FailsWith(ErrorCode::kWrongPeer, "expected"));
+              fails_with(ErrorCode::kWrongPeer, "expected"));
   run_for(20ms);
   EXPECT_EQ(handler.last_peer_key, PublicKey{});
 }
@@ -46,7 +46,7 @@ TEST_F(TransportTest, SendsNothingToPeerWithAnotherKey) {
 TEST_F(TransportTest, RefusesPeerOfAnotherNetwork) {
   const Peer server = start_peer({.network_id = random.generate_id<NetworkId>()});
   EXPECT_THAT(call(start_peer(), server.destination, kEcho),
-              FailsWith(ErrorCode::kWrongPeer, "another network"));
+              fails_with(ErrorCode::kWrongPeer, "another network"));
 }
 
 TEST_F(TransportTest, DialsFromListenOrSourceAddress) {
@@ -55,7 +55,7 @@ TEST_F(TransportTest, DialsFromListenOrSourceAddress) {
   for (const TransportOptions& options : {TransportOptions{.listen_endpoint = Endpoint{address, 0}},
                                           TransportOptions{.source_address = address}}) {
     handler.last_peer_endpoint = {};
-    ASSERT_THAT(call(start_peer(options), server.destination, kEcho), Succeeds());
+    ASSERT_THAT(call(start_peer(options), server.destination, kEcho), succeeds());
     EXPECT_EQ(handler.last_peer_endpoint.address, address);
   }
 }
@@ -64,25 +64,25 @@ TEST_F(TransportTest, ConnectsOverIpv6) {
   const IpAddress address = *IpAddress::from_text("::1");
   if (!TlsTransport::create(loop, {.source_address = address})) GTEST_SKIP() << "no ::1 address";
   const Peer server = start_peer({.listen_endpoint = Endpoint{address, 0}});
-  ASSERT_THAT(call(start_peer(), server.destination, kEcho), Succeeds());
+  ASSERT_THAT(call(start_peer(), server.destination, kEcho), succeeds());
   EXPECT_EQ(handler.last_peer_endpoint.address, address);
 }
 
 TEST_F(TransportTest, NamesInvalidOptions) {
   const Peer server = start_peer();
   EXPECT_THAT(TlsTransport::create(loop, {.listen_endpoint = server.destination.endpoint}),
-              FailsWith(ErrorCode::kIoError, server.destination.endpoint.to_text()));
+              fails_with(ErrorCode::kIoError, server.destination.endpoint.to_text()));
   EXPECT_THAT(TlsTransport::create(loop, {.source_address = IpAddress::from_text("192.0.2.1")}),
-              FailsWith(ErrorCode::kIoError, "192.0.2.1"));
+              fails_with(ErrorCode::kIoError, "192.0.2.1"));
   EXPECT_THAT(TlsTransport::create(loop, {.upload_rate_limit = 0}),
-              FailsWith(ErrorCode::kInvalidArgument, "rate limit"));
+              fails_with(ErrorCode::kInvalidArgument, "rate limit"));
 }
 
 TEST_F(TransportTest, ReportsRefusedConnectionAsLocalError) {
   const Peer client = start_peer();
   const Destination closed = start_peer().destination;
   const auto result = call(client, closed, kEcho);
-  ASSERT_THAT(result, FailsWith(ErrorCode::kConnectionFailed, "refused"));
+  ASSERT_THAT(result, fails_with(ErrorCode::kConnectionFailed, "refused"));
   EXPECT_FALSE(result.error().is_answer);
 }
 
@@ -98,22 +98,22 @@ TEST_F(TransportTest, DoesNotSendUnreadPayload) {
   const Peer client = start_peer();
   const Message request{"stored", generate_payload(kMaxPayloadSize)};
   const auto blocked_call = start_call(client, server.destination, kHang, request);
-  ASSERT_THAT(call(client, server.destination, kIgnorePayload, request), Succeeds());
+  ASSERT_THAT(call(client, server.destination, kIgnorePayload, request), succeeds());
   EXPECT_EQ(client->get_statistics().sent_payload_bytes, 0);
-  EXPECT_THAT(call(client, server.destination, kEcho, request), Succeeds());
+  EXPECT_THAT(call(client, server.destination, kEcho, request), succeeds());
 }
 
 TEST_F(TransportTest, RefusesOversizedMessagesAndKeepsConnection) {
   const Peer server = start_peer();
   const Peer client = start_peer();
   EXPECT_THAT(call(client, server.destination, kEcho, {std::string(kMaxBodySize + 1, 'b'), {}}),
-              FailsWith(ErrorCode::kProtocolError, "the limits are"));
+              fails_with(ErrorCode::kProtocolError, "the limits are"));
   EXPECT_THAT(call(client, server.destination, kDownload, {},
                    {.timeout = kTestTimeout, .max_response_payload_size = kKiB}),
-              FailsWith(ErrorCode::kProtocolError, "above the limit of 1024"));
+              fails_with(ErrorCode::kProtocolError, "above the limit of 1024"));
   handler.download = std::make_shared<const std::string>(kMaxPayloadSize + 1, 'd');
   EXPECT_THAT(call(client, server.destination, kDownload),
-              FailsWith(ErrorCode::kInternal, "the limits are"));
+              fails_with(ErrorCode::kInternal, "the limits are"));
   EXPECT_EQ(client->get_statistics().dial_count, 1);
 }
 
@@ -138,7 +138,7 @@ TEST_F(TransportTest, RemovingHandlerCancelsRequestsAndReleasesResponses) {
   EXPECT_EQ(handler.count_held_downloads(), 0);
   for (const auto& result :
        {finish_call(running), finish_call(sending), call(client, server.destination, kEcho)}) {
-    ASSERT_THAT(result, FailsWith(ErrorCode::kBusy, "the peer"));
+    ASSERT_THAT(result, fails_with(ErrorCode::kBusy, "the peer"));
     EXPECT_TRUE(result.error().is_answer);
   }
 }
@@ -146,12 +146,12 @@ TEST_F(TransportTest, RemovingHandlerCancelsRequestsAndReleasesResponses) {
 TEST_F(TransportTest, DisconnectFailsCallsAndCancelsTheirHandlers) {
   const Peer server = start_peer();
   const Peer client = start_peer();
-  ASSERT_THAT(call(client, server.destination, kEcho), Succeeds());
+  ASSERT_THAT(call(client, server.destination, kEcho), succeeds());
   auto task = start_call(client, server.destination, kHang);
   ASSERT_TRUE(wait_until([&] { return handler.running_count == 1; }));
   client->disconnect(*server.destination.key);
   EXPECT_FALSE(client->is_connected(*server.destination.key));
-  EXPECT_THAT(finish_call(task), FailsWith(ErrorCode::kConnectionFailed, "closed locally"));
+  EXPECT_THAT(finish_call(task), fails_with(ErrorCode::kConnectionFailed, "closed locally"));
   EXPECT_TRUE(wait_until([&] { return handler.running_count == 0; }));
 }
 
@@ -165,7 +165,7 @@ TEST_F(TransportTest, RecordsContactsInBothDirections) {
   EXPECT_TRUE(client->get_last_contact_time(kLoopback));
   // The handler of a dial-back must see that the witness had not been contacted.
   EXPECT_FALSE(server->get_last_contact_time(client_address));
-  ASSERT_THAT(call(client, server.destination, kEcho), Succeeds());
+  ASSERT_THAT(call(client, server.destination, kEcho), succeeds());
   EXPECT_TRUE(server->get_last_contact_time(client_address));
 }
 
@@ -173,7 +173,7 @@ TEST_F(TransportTest, ResolvesAddressesAndLocalHostName) {
   const Peer peer = start_peer();
   for (const char* host : {"127.0.0.1", "localhost"}) {
     const auto endpoints = loop.run_task(peer->resolve_host({host, 7}));
-    ASSERT_THAT(endpoints, Succeeds());
+    ASSERT_THAT(endpoints, succeeds());
     EXPECT_THAT(*endpoints, testing::Contains(Endpoint{kLoopback, 7}));
   }
 }
@@ -201,7 +201,7 @@ TEST_F(TransportTest, KeepsAnswersCorrectWhileOtherCallsAreCancelledAtRandomPoin
     }
     for (auto& [request, task] : calls) {
       const auto result = finish_call(task);
-      ASSERT_THAT(result, Succeeds());
+      ASSERT_THAT(result, succeeds());
       ASSERT_TRUE(result->message.body == request.body);
       ASSERT_TRUE(result->message.payload.get_bytes() == request.payload.get_bytes());
     }

@@ -133,12 +133,12 @@ class TransportTest : public testing::Test {
   Task<> sleep_on_loop(Duration duration) { co_await sleep_for(loop, duration); }
 };
 
-MATCHER(Succeeds, "") {
+MATCHER(succeeds, "") {
   if (!arg) *result_listener << arg.error().message;
   return arg.has_value();
 }
 
-MATCHER_P2(FailsWith, code, text, "") {
+MATCHER_P2(fails_with, code, text, "") {
   if (arg) return false;
   *result_listener << get_error_name(arg.error().code) << ": " << arg.error().message;
   return arg.error().code == code && arg.error().message.contains(text);
