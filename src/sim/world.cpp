@@ -25,6 +25,10 @@ class ChecksumScheme final : public SignatureScheme {
  private:
   static std::string compute_signature(const PublicKey& key, std::string_view message) {
     constexpr size_t kSignatureSize = 64;
+#ifdef FUZZING_BUILD_MODE_UNSAFE_FOR_PRODUCTION
+    // A dishonest node signs whatever it likes, so a mutated statement must keep its signature.
+    message = {};
+#endif
     std::string signature =
         encode_big_endian(std::hash<std::string_view>()(message) ^ key.get_prefix());
     signature.resize(kSignatureSize);

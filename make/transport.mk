@@ -1,0 +1,4 @@
+.PHONY: bench-transport
+
+bench-transport: release
+	build/release/test/transport_benchmark

@@ -1,0 +1,29 @@
+// The request headers and paths that the gateway parses.
+
+#include "fuzz_target.hpp"
+#include "gateway/http_syntax.hpp"
+
+namespace larkspur::fuzz {
+
+using namespace gateway;
+
+std::vector<std::string> generate_seeds() {
+  return {"bytes=10-99", "bytes=-5", "W/\"other\", \"tag\"", "[::1]:8080", "clip%20%31.mov"};
+}
+
+bool run_input(std::string_view input) {
+  constexpr uint64_t kFileSize = 1000;
+  const std::optional<ByteRange> range = parse_range(input, kFileSize);
+  if (range && range->length > 0) {
+    check_invariant(range->offset < kFileSize && range->length <= kFileSize - range->offset,
+                    "a range lies inside the file");
+  }
+  check_invariant(decode_percent(encode_percent(input)) == input, "a path survives a round trip");
+  check_invariant(escape_html(input).find_first_of("<>\"") == std::string::npos,
+                  "escaped text has no markup");
+  const bool is_tag = matches_entity_tag(input, "\"tag\"");
+  const bool is_host = is_allowed_host(input, {});
+  return range || is_tag || is_host || decode_percent(input).value_or(std::string(input)) != input;
+}
+
+}  // namespace larkspur::fuzz
