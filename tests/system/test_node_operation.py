@@ -1,5 +1,8 @@
 """The status server, and the operator's commands and limits."""
 
+import errno
+import shutil
+import subprocess
 import time
 import urllib.error
 import urllib.request
@@ -21,6 +24,18 @@ def link(devnet, tmp_path_factory):
     saved_link = devnet.client.run_command("put", source)["link"]
     source.unlink()
     return saved_link
+
+
+@pytest.fixture
+def small_disk(node):
+    """Mounts a file system of 48 MiB on the node's data directory."""
+    node.data_directory.mkdir()
+    command = ["mount", "-t", "tmpfs", "-o", "size=48M", "tmpfs", node.data_directory]
+    if subprocess.run(command).returncode != 0:
+        pytest.skip("mounting a file system needs root")
+    yield node.data_directory
+    node.kill()
+    subprocess.run(["umount", node.data_directory], check=True)
 
 
 def start_filled_node(node):
@@ -107,3 +122,31 @@ def test_download_limit_holds(link, node):
     status = start_filled_node(node)
     assert status["received_bytes"] <= 4 * MIB * (time.monotonic() - start_time + 1)
     node.try_command("leave").require_success()
+
+
+def test_upload_limit_holds(devnet, link, node):
+    node.settings |= {"upload_limit": "256K", "positions": 16}
+    start_time = time.monotonic()
+    start_filled_node(node)
+    for _ in range(3):
+        subprocess.run(devnet.client.build_command("cat", link), capture_output=True, check=True)
+    status = fetch_node_page(node.status_url, "/status")
+    assert 0 < status["sent_payload_bytes"] <= MIB / 4 * (time.monotonic() - start_time + 1)
+    node.try_command("leave").require_success()
+
+
+def test_free_space_limit_holds_and_full_disk_does_not_prevent_a_start(link, node, small_disk):
+    node.settings["min_free_space"] = "36M"
+    node.start()
+    node.wait_for_status(lambda status: status["stored_bytes"] > 6 * MIB, "a nearly full store")
+    assert node.stop() == 0
+    # The index and the state files may grow after the last check.
+    assert shutil.disk_usage(small_disk).free >= 35.5 * MIB
+
+    with pytest.raises(OSError, match=f"Errno {errno.ENOSPC}"):
+        write_random_file(small_disk / "filler", 48 * MIB)
+    node.settings["status_listen"] = node.status_url.removeprefix("http://")
+    node.start()
+    chunk_count = node.wait_for_status(bool, "a status")["chunk_count"]
+    assert chunk_count > 0
+    node.wait_for_status(lambda status: status["chunk_count"] < chunk_count, "a chunk is removed")
