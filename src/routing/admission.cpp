@@ -19,7 +19,7 @@ Admission::Admission(LocalView& view, Pinger& pinger, const Revocations& revocat
       revocations_(revocations),
       failed_fingerprints_(view.context.loop, kHearsayRetryDelay, kMaxCandidateCount),
       just_failed_fingerprints_(view.context.loop, kSelfRetryDelay, kMaxCandidateCount),
-      dial_finished_(view.context.loop),
+
       queue_(view.context.loop, kWorkerCount,
              [this](uint64_t id_prefix) { return dial_candidate(id_prefix); }) {}
 
@@ -48,10 +48,11 @@ bool Admission::nominate_candidate(RecordPtr record, Source source) {
 }
 
 Task<> Admission::wait_for_dials(std::vector<RecordPtr> records) {
-  for (const RecordPtr& record : records) {
-    while (candidates_by_id_prefix_.contains(record->id.get_prefix())) {
-      co_await dial_finished_.wait();
-    }
+  // The last one was queued last, so the others are mostly done by then.
+  for (; !records.empty(); records.pop_back()) {
+    const uint64_t id_prefix = records.back()->id.get_prefix();
+    if (!candidates_by_id_prefix_.contains(id_prefix)) continue;
+    co_await waiters_by_id_prefix_.try_emplace(id_prefix, view_.context.loop).first->second.wait();
   }
 }
 
@@ -88,7 +89,7 @@ Task<> Admission::dial_candidate(uint64_t id_prefix) {
   candidates_by_id_prefix_.erase(id_prefix);
   if (newest != record) nominate_candidate(std::move(newest));
   if (candidates_by_id_prefix_.empty()) candidates_by_id_prefix_.rehash(0);
-  dial_finished_.notify_all();
+  if (auto waiters = waiters_by_id_prefix_.extract(id_prefix)) waiters.mapped().notify_all();
 }
 
 }  // namespace larkspur::routing

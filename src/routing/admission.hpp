@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
 
 #include "routing/expiring_set.hpp"
 #include "routing/pinger.hpp"
@@ -38,7 +39,7 @@ class Admission {
   boost::unordered_flat_map<uint64_t, RecordPtr> candidates_by_id_prefix_;
   ExpiringSet failed_fingerprints_;
   ExpiringSet just_failed_fingerprints_;
-  Condition dial_finished_;
+  std::map<uint64_t, Condition> waiters_by_id_prefix_;
   WorkQueue<uint64_t> queue_;
 };
 

@@ -112,6 +112,7 @@ Task<DialBackResult> DialBack::run_round(DialBackPlan plan, Endpoint endpoint,
   round_ = &round;
   const ScopeExit end_round([this] { round_ = nullptr; });
   std::vector<Task<bool>> attempts;
+  attempts.reserve(round.plan.attempts.size());
   for (const DialBackAttempt& attempt : round.plan.attempts) {
     attempts.push_back(run_attempt(attempt));
   }

@@ -15,7 +15,9 @@ constexpr Duration kRefillDelay = 8s;
 constexpr Duration kMinBucketFillInterval = 8s;
 constexpr Duration kQueryTimeout = 5s;
 constexpr size_t kSeedSlack = 8;
-constexpr size_t kNearPeerCount = 4;
+constexpr size_t kNearPeerCount = 6;
+// In a stable neighborhood, this share of the refreshes pays for a dial to its edge.
+constexpr double kStableEdgeFraction = 0.2;
 constexpr int kMaxJoinRefreshCount = 3;
 // One or two unknown neighbors are joining nodes that would announce themselves anyway.
 constexpr size_t kUnstableCandidateCount = 3;
@@ -75,7 +77,10 @@ void Discovery::handle_table_change() {
   for (const Neighborhood& neighborhood : view_.table.get_neighborhoods()) {
     Progress& progress = progress_by_position_.at(neighborhood.position);
     const uint64_t radius = neighborhood.get_radius(PositionSet::kActive);
-    if (std::exchange(progress.radius, radius) < radius) schedule_refresh(progress, kRefillDelay);
+    if (std::exchange(progress.radius, radius) >= radius) continue;
+    // The replacement for an evicted neighbor is at the edge, which a shorter interval includes.
+    progress.refresh_interval = std::min(progress.refresh_interval, kMaxRefreshInterval / 2);
+    schedule_refresh(progress, kRefillDelay);
   }
 }
 
@@ -120,7 +125,9 @@ Task<> Discovery::run_maintenance() {
       if (!progress.is_converged) {
         tasks.push_back(converge_position(position));
       } else if (progress.refresh_time <= view_.get_time()) {
-        tasks.push_back(refresh_and_reschedule(position));
+        const bool asks_edge = progress.refresh_interval < kMaxRefreshInterval ||
+                               view_.context.random.generate_fraction() < kStableEdgeFraction;
+        tasks.push_back(refresh_and_reschedule(position, asks_edge));
       }
       next_time = std::min(next_time, progress.refresh_time);
     }
@@ -145,7 +152,7 @@ Task<bool> Discovery::converge_position(Position position) {
   }
   // Nodes that joined at the same time were missing from the lookup.
   for (int round = 0; round < kMaxJoinRefreshCount; ++round) {
-    auto candidates = co_await refresh_neighborhood(position);
+    auto candidates = co_await refresh_neighborhood(position, true);
     const bool is_stable = candidates.size() < kUnstableCandidateCount;
     co_await admission_.wait_for_dials(std::move(candidates));
     if (is_stable) break;
@@ -173,15 +180,15 @@ Task<bool> Discovery::look_up_neighbors(Query query) {
   co_return 2 * missing_count < ranking.size();
 }
 
-Task<bool> Discovery::refresh_and_reschedule(Position position) {
-  const size_t candidate_count = (co_await refresh_neighborhood(position)).size();
+Task<bool> Discovery::refresh_and_reschedule(Position position, bool asks_edge) {
+  const size_t candidate_count = (co_await refresh_neighborhood(position, asks_edge)).size();
   const auto entry = progress_by_position_.find(position);
   if (entry == progress_by_position_.end()) co_return true;
   Duration& interval = entry->second.refresh_interval;
   if (candidate_count >= kUnstableCandidateCount) {
     interval = kMinRefreshInterval;
   } else if (candidate_count == 0) {
-    interval = std::min(2 * interval, kMaxRefreshInterval);
+    interval = std::min(3 * interval, kMaxRefreshInterval);
   }
   entry->second.refresh_time = view_.get_time() + view_.context.random.add_jitter(interval);
   if (interval >= kMinBucketFillInterval) co_await fill_buckets(position);
@@ -190,15 +197,14 @@ Task<bool> Discovery::refresh_and_reschedule(Position position) {
 
 // A near peer knows the core of the neighborhood. Its edge lies in another subtree, which the
 // farthest neighbor knows better.
-Task<std::vector<RecordPtr>> Discovery::refresh_neighborhood(Position position) {
+Task<std::vector<RecordPtr>> Discovery::refresh_neighborhood(Position position, bool asks_edge) {
   const auto peers = view_.list_nearest_peers(position, kNeighborCount);
   const auto neighborhood = find_neighborhood(position);
   std::vector<RecordPtr> candidates;
   if (peers.empty() || !neighborhood) co_return candidates;
-  const RecordPtr& near_peer =
-      peers[view_.context.random.generate_below(std::min(peers.size(), kNearPeerCount))];
+  const RecordPtr near_peer = select_near_peer(peers);
   candidates = co_await ask_peer(near_peer, make_neighbor_query(position));
-  if (peers.back() != near_peer) {
+  if (asks_edge && peers.back() != near_peer) {
     append_records(candidates, co_await ask_peer(peers.back(), make_neighbor_query(position)));
   }
   if (neighborhood->active_radius > neighborhood->radius) {
@@ -208,6 +214,15 @@ Task<std::vector<RecordPtr>> Discovery::refresh_neighborhood(Position position) 
   const auto duplicates = std::ranges::unique(candidates, {}, &NodeRecord::id);
   candidates.erase(duplicates.begin(), duplicates.end());
   co_return candidates;
+}
+
+RecordPtr Discovery::select_near_peer(std::vector<RecordPtr> peers) const {
+  peers.resize(std::min(peers.size(), kNearPeerCount));
+  std::ranges::shuffle(peers, view_.context.random);
+  const auto connected = std::ranges::find_if(peers, [&](const RecordPtr& peer) {
+    return view_.context.transport.is_connected(peer->key);
+  });
+  return connected != peers.end() ? *connected : peers.front();
 }
 
 // A random target spreads the entries over the bucket's nodes.
@@ -224,7 +239,7 @@ Task<> Discovery::fill_buckets(Position position) {
 }
 
 Task<std::vector<RecordPtr>> Discovery::ask_peer(RecordPtr peer, Query query) {
-  auto known_records = view_.table.get_index().rank_records(query);
+  auto known_records = view_.table.get_index().list_nearest_records(query);
   known_records.push_back(view_.get_own_record());
   const auto listing =
       co_await query_node(view_.context, get_destination(*peer), peer, query,

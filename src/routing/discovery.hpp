@@ -38,9 +38,11 @@ class Discovery {
   // Returns false unless the lookup found other nodes and most of them could be admitted.
   Task<bool> look_up_neighbors(Query query);
   Task<bool> converge_position(Position position);
-  Task<bool> refresh_and_reschedule(Position position);
+  Task<bool> refresh_and_reschedule(Position position, bool asks_edge);
   // Returns the candidates that the neighbors named.
-  Task<std::vector<RecordPtr>> refresh_neighborhood(Position position);
+  Task<std::vector<RecordPtr>> refresh_neighborhood(Position position, bool asks_edge);
+  // Returns one of the first of `peers`, with an open connection if possible.
+  RecordPtr select_near_peer(std::vector<RecordPtr> peers) const;
   Task<> fill_buckets(Position position);
   Task<std::vector<RecordPtr>> ask_peer(RecordPtr peer, Query query);
   std::vector<RecordPtr> nominate_candidates(std::vector<RecordPtr> records);

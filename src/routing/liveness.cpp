@@ -18,9 +18,13 @@ constexpr size_t kHelperCount = 2;
 
 // Each position's nearest peers are monitored even if they are not co-holders yet.
 constexpr size_t kMonitoredNeighborCount = 4;
+// Handshakes dominate the idle cost. The first holder whose revalidation fails gossips that, so a
+// long cycle through the table delays little.
+constexpr int kRevalidationTickCount = 3;
 constexpr Duration kMinRevalidationAge = 90s;
-// A failed revalidation starts this many more, so a large failure is found in few steps.
-constexpr int kRevalidationBurst = 4;
+// A failed dial starts this many revalidations, so that a mass failure is found in few steps.
+constexpr int kRevalidationBurst = 3;
+constexpr Duration kMinBurstRevalidationAge = 30s;
 constexpr Duration kMinReportAge = 2s;
 // A peer without an open connection gets only a record that has been current for this long.
 constexpr Duration kPushDelay = 3s;
@@ -78,7 +82,7 @@ Task<> Liveness::run_ticks() {
       tick_time = view_.get_time() + view_.context.random.add_jitter(kTickInterval);
       if (std::exchange(is_monitored_set_stale_, false)) update_monitored_peers();
       if (++tick_count % kPruneTickCount == 0) view_.prune_peers_if_changed();
-      start_revalidation();
+      if (tick_count % kRevalidationTickCount == 0) start_revalidation(kMinRevalidationAge);
     }
     start_due_checks();
     co_await woken_.wait_for(tick_time - view_.get_time());
@@ -124,10 +128,10 @@ bool Liveness::is_push_due(size_t slot) const {
          view_.context.transport.is_connected(view_.table.get_index().get_slots()[slot]->key);
 }
 
-// One peer per tick keeps the cost independent of the table's size.
-void Liveness::start_revalidation() {
+// One peer at a time keeps the cost independent of the table's size.
+void Liveness::start_revalidation(Duration min_age) {
   const auto statuses = view_.table.get_statuses();
-  TimePoint oldest_time = view_.get_time() - kMinRevalidationAge;
+  TimePoint oldest_time = view_.get_time() - min_age;
   std::optional<size_t> oldest_slot;
   for (size_t slot = 0; slot < statuses.size(); ++slot) {
     const PeerStatus& status = statuses[slot];
@@ -157,8 +161,8 @@ Task<> Liveness::run_check(Check check) {
         is_failure(co_await pinger_.ping_node(record, !keeps_connection, kHeartbeatTimeout));
   }
   if ((is_suspect || check.is_revalidation) && !co_await dial_peer(check.id, kFirstDialTimeout)) {
-    for (int index = 0; check.is_revalidation && index < kRevalidationBurst; ++index) {
-      start_revalidation();
+    for (int index = 0; index < kRevalidationBurst; ++index) {
+      start_revalidation(kMinBurstRevalidationAge);
     }
     co_await confirm_failure(check.id);
   }

@@ -28,7 +28,7 @@ class Liveness {
   void update_monitored_peers();
   void start_due_checks();
   bool is_push_due(size_t slot) const;
-  void start_revalidation();
+  void start_revalidation(Duration min_age);
   void start_check(size_t slot, bool is_revalidation);
   Task<> run_check(Check check);
   Task<> confirm_failure(NodeId id);

@@ -20,7 +20,7 @@ LocalView::LocalView(NetworkContext network_context, NodeIdentity identity, Endp
       health(context.loop) {}
 
 std::vector<RecordPtr> LocalView::list_nearest_peers(Position target, size_t count) const {
-  return table.get_index().rank_records({target, count, PositionSet::kActiveAndSyncing});
+  return table.get_index().list_nearest_records({target, count, PositionSet::kActiveAndSyncing});
 }
 
 double LocalView::estimate_node_count() const {

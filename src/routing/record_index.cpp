@@ -135,12 +135,17 @@ std::vector<RecordIndex::Slot> RecordIndex::list_nearest_slots(const Query& quer
   return slots;
 }
 
-std::vector<RecordPtr> RecordIndex::rank_records(const Query& query,
-                                                 const RecordPtr& extra_record) const {
+std::vector<RecordPtr> RecordIndex::list_nearest_records(const Query& query) const {
   const std::vector<Slot> slots = list_nearest_slots(query);
   std::vector<RecordPtr> nearest;
   nearest.reserve(slots.size() + 1);
   for (const Slot slot : slots) nearest.push_back(records_[slot]);
+  return nearest;
+}
+
+std::vector<RecordPtr> RecordIndex::rank_records(const Query& query,
+                                                 const RecordPtr& extra_record) const {
+  std::vector<RecordPtr> nearest = list_nearest_records(query);
   if (extra_record) nearest.push_back(extra_record);
   return rank_nodes(nearest, query.target, query.count, query.failure_domain, query.set);
 }

@@ -50,7 +50,9 @@ class RecordIndex {
   // Returns rank_nodes of the records and `extra_record`, which may be null.
   std::vector<RecordPtr> rank_records(const Query& query,
                                       const RecordPtr& extra_record = nullptr) const;
-  // Returns the slots of the ranking, and of the nodes that it skips for their failure domain.
+  // Both return the nodes of the ranking, and those that it skips for their failure domain, nearest
+  // first. They are cheaper than rank_records, because they read no record.
+  std::vector<RecordPtr> list_nearest_records(const Query& query) const;
   std::vector<Slot> list_nearest_slots(const Query& query) const;
   // Returns an upper bound of the distance of the last node of the ranking, or kUnboundedRadius if
   // the ranking is shorter than query.count.

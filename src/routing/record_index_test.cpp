@@ -38,6 +38,7 @@ TEST(RecordIndexTest, RanksAsRankNodesDoesThroughRandomChanges) {
       index.insert_record(model[id] = generate_record(random, id));
     }
     std::vector<RecordPtr> records;
+    records.reserve(model.size());
     for (const auto& entry : model) records.push_back(entry.second);
     const Query query{generate_position(random), 1 + random.generate_below(32),
                       step % 2 == 0 ? PositionSet::kActive : PositionSet::kActiveAndSyncing,

@@ -2,12 +2,15 @@
 
 #include <limits>
 
+#include "core/scope_exit.hpp"
+
 namespace larkspur::routing {
 namespace {
 
 constexpr Duration kDialTimeout = 5s;
 // Leaves most of the transport's dial slots to the node's own checks.
 constexpr size_t kMaxDialCount = 24;
+constexpr size_t kMaxCallerDialCount = kMaxDialCount / 4;
 
 Result<Endpoint> decode_endpoint(const std::optional<IpAddress>& address, uint32_t port) {
   if (!address || address->is_unspecified() || port == 0 ||
@@ -48,7 +51,7 @@ Task<wire::DialOutcome> request_dial(const LocalView& view, RecordPtr witness, R
 }
 
 WitnessService::WitnessService(const LocalView& view, SelfCheck& self_check, RpcServer& server)
-    : view_(view), self_check_(self_check), dial_slots_(view.context.loop, kMaxDialCount) {
+    : view_(view), self_check_(self_check) {
   server.add_method(this, &WitnessService::check_reachability);
   server.add_method(this, &WitnessService::dial_node);
 }
@@ -68,11 +71,12 @@ Task<Result<wire::CheckReachabilityResponse>> WitnessService::check_reachability
   if (!request.expected_address().empty() &&
       request.expected_address() != response.observed_address()) {
     response.set_outcome(wire::DIAL_OUTCOME_WRONG_ADDRESS);
-  } else if (const auto slot = reserve_dial((witness ? witness->endpoint : endpoint).address)) {
+  } else {
     Task<wire::DialOutcome> dial =
         witness ? request_dial(view_, witness, sender, endpoint, request.nonce())
                 : deliver_nonce({endpoint, sender->key}, request.nonce());
-    response.set_outcome(co_await dial);
+    const IpAddress address = (witness ? witness->endpoint : endpoint).address;
+    response.set_outcome(co_await run_admitted(sender->id, address, std::move(dial)));
   }
   co_return response;
 }
@@ -90,9 +94,8 @@ Task<Result<wire::DialNodeResponse>> WitnessService::dial_node(const wire::DialN
                          "a node cannot name its own address; it must use CheckReachability");
   }
   wire::DialNodeResponse response;
-  if (const auto slot = reserve_dial(endpoint.address)) {
-    response.set_outcome(co_await deliver_nonce({endpoint, target->key}, request.nonce()));
-  }
+  response.set_outcome(co_await run_admitted(
+      sender->id, endpoint.address, deliver_nonce({endpoint, target->key}, request.nonce())));
   co_return response;
 }
 
@@ -105,11 +108,18 @@ Task<wire::DialOutcome> WitnessService::deliver_nonce(Destination destination, u
   co_return reply ? wire::DIAL_OUTCOME_ANSWERED : classify_failure(reply.error(), view_.health);
 }
 
-std::optional<Semaphore::Permit> WitnessService::reserve_dial(const IpAddress& address) {
+Task<wire::DialOutcome> WitnessService::run_admitted(NodeId caller, IpAddress address,
+                                                     Task<wire::DialOutcome> dial) {
   // A request to an unreachable node suggests that its firewall has opened. It must check before
   // it has contacted every possible witness.
   if (self_check_.get_reachability() == Reachability::kUnreachable) self_check_.expedite_check();
-  return self_check_.is_reserved(address) ? std::nullopt : dial_slots_.try_acquire();
+  if (self_check_.is_reserved(address) || running_callers_.size() >= kMaxDialCount ||
+      running_callers_.count(caller) >= kMaxCallerDialCount) {
+    co_return wire::DIAL_OUTCOME_WITNESS_BUSY;
+  }
+  const auto entry = running_callers_.insert(caller);
+  const ScopeExit release([&] { running_callers_.erase(entry); });
+  co_return co_await dial;
 }
 
 }  // namespace larkspur::routing

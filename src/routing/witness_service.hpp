@@ -1,6 +1,7 @@
 #pragma once
 
-#include "core/semaphore.hpp"
+#include <set>
+
 #include "routing/self_check.hpp"
 
 namespace larkspur::routing {
@@ -21,13 +22,14 @@ class WitnessService {
   Task<Result<wire::DialNodeResponse>> dial_node(const wire::DialNodeRequest& request,
                                                  IncomingRequest& incoming);
   Task<wire::DialOutcome> deliver_nonce(Destination destination, uint64_t nonce);
-  // Returns nothing if too many dials are running, or if a dial to `address` would open a NAT
-  // mapping for a witness of this node's own self-check.
-  std::optional<Semaphore::Permit> reserve_dial(const IpAddress& address);
+  // Runs `dial`, which contacts `address`. Reports busy instead if too many dials are running, in
+  // all or for `caller`, or if it would open a NAT mapping for a witness of this node's self-check.
+  Task<wire::DialOutcome> run_admitted(NodeId caller, IpAddress address,
+                                       Task<wire::DialOutcome> dial);
 
   const LocalView& view_;
   SelfCheck& self_check_;
-  Semaphore dial_slots_;
+  std::multiset<NodeId> running_callers_;
 };
 
 }  // namespace larkspur::routing

@@ -16,7 +16,7 @@ constexpr size_t kConcurrentLookupCount = 16;
 
 RouterProcess::RouterProcess(sim::World& world, sim::Host& host, const NodeIdentity& identity,
                              const RouterOptions& options)
-    : process(world, host, identity.key_pair.public_key),
+    : process(world, host, identity.key_pair.public_key, options.listen_endpoint.port),
       router(process.context, identity, process.store, server, options) {
   router.add_change_listener([this] { handle_change(); });
   process.transport.set_handler(this);
