@@ -169,21 +169,27 @@ Result<> Devnet::start_node(size_t index, const std::string& invitation_token,
 }
 
 Result<> Devnet::wait_until_active(size_t first_index, Duration timeout) const {
+  // Nodes that start together become active a moment before the last of them are admitted. A
+  // table holds at least the 32 nearest nodes, if that many run.
+  constexpr size_t kNeighborCount = 32;
+  const size_t min_peer_count = std::min(get_node_count() - first_index - 1, kNeighborCount);
   size_t index = first_index;
   Json status;
   wait_until(timeout, [&] {
     for (; index < get_node_count(); ++index) {
       status = get_node_status(index);
-      if (status["state"] != "active") return status["pid"].is_null();
+      if (status["state"] != "active" || status["peer_count"] < min_peer_count) {
+        return status["pid"].is_null();
+      }
     }
     return true;
   });
   if (index == get_node_count()) return {};
   const Daemon daemon(get_node_directory(index));
   return make_error(status["pid"].is_null() ? ErrorCode::kInternal : ErrorCode::kTimeout,
-                    "node {} is {}, expected active; '{}' ends with: {}", index,
-                    status["state"].get<std::string>(), daemon.get_log_path(),
-                    daemon.read_last_log_line());
+                    "node {} is {} with {} peers, expected active with {}; '{}' ends with: {}",
+                    index, status["state"].get<std::string>(), status["peer_count"].dump(),
+                    min_peer_count, daemon.get_log_path(), daemon.read_last_log_line());
 }
 
 Result<> Devnet::stop_processes() const {
@@ -248,6 +254,7 @@ Json Devnet::get_node_status(size_t index) const {
           {"pid", format_pid(pid)},
           {"node_id", node_id.empty() ? Json() : Json(node_id)},
           {"state", status.value("state", pid ? "unresponsive" : "down")},
+          {"peer_count", status.value("peer_count", 0U)},
           {"endpoint", get_node_endpoint(index).to_text()},
           {"status_url", status_url},
           {"data_dir", get_node_directory(index)}};
