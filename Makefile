@@ -2,9 +2,15 @@
 PYTHON := PYTHONPATH=tests:tools /usr/bin/python3
 JOBS ?= $(shell nproc)
 
-.PHONY: release sanitize test test-unit test-system test-sanitize lint format clean
+.PHONY: programs release sanitize test test-unit test-system test-sanitize lint format clean
 .NOTPARALLEL:
 
+# The three programs, in build/release/bin.
+programs: packages-build
+	cmake --preset release --log-level=WARNING
+	cmake --build --preset release --target larkspur larkspur-node larkspur-ledger
+
+# The programs, tests and benchmarks.
 release sanitize: packages-build
 	cmake --preset $@ --log-level=WARNING
 	cmake --build --preset $@

@@ -1,5 +1,5 @@
 .PHONY: bench
 
 # Example: make bench BENCH_OPTIONS='--input card --nodes 50'
-bench: release packages-test
+bench: programs packages-test
 	$(PYTHON) tools/bench.py $(BENCH_OPTIONS)

@@ -1,4 +1,4 @@
 .PHONY: demo
 
-demo: release
+demo: programs
 	@tools/demo.sh
