@@ -41,6 +41,12 @@ Result<File> open_child(const File& directory, const std::string& name, int flag
   return File(descriptor, std::move(path));
 }
 
+Result<File> open_writable(const File& directory, const std::string& name, bool is_resumed) {
+  // An earlier run may have made the file read-only just before it was interrupted.
+  if (is_resumed) fchmodat(directory.get_descriptor(), name.c_str(), 0600, AT_SYMLINK_NOFOLLOW);
+  return open_child(directory, name, O_RDWR | O_CREAT);
+}
+
 std::array<timespec, 2> get_times(const Metadata& metadata) {
   constexpr timespec kUnchanged{0, UTIME_OMIT};
   const auto& time = metadata.modification_time;
@@ -122,8 +128,9 @@ Result<std::shared_ptr<const OutputTree>> OutputTree::open(const fs::path& outpu
     RETURN_IF_ERROR(ensure_directory(staging_path));
   }
   ASSIGN_OR_RETURN(File base, File::open(base_path, O_RDONLY | O_DIRECTORY));
-  ASSIGN_OR_RETURN(File lock,
-                   open_child(base, staging_name, O_RDONLY | (is_tree ? O_DIRECTORY : O_CREAT)));
+  // NFS locks a regular file only if it is open for writing.
+  ASSIGN_OR_RETURN(File lock, is_tree ? open_child(base, staging_name, O_RDONLY | O_DIRECTORY)
+                                      : open_writable(base, staging_name, is_resumed));
   RETURN_IF_ERROR(lock.lock());
   return std::make_shared<OutputTree>(std::move(base), root_name, std::move(lock), staging_name,
                                       is_resumed);
@@ -152,10 +159,7 @@ std::string OutputTree::get_partial_name(const std::string& path) const {
 }
 
 Result<File> OutputTree::open_partial(const std::string& path) const {
-  const std::string name = get_partial_name(path);
-  // An earlier run may have made the file read-only just before it was interrupted.
-  if (is_resumed_) fchmodat(base_.get_descriptor(), name.c_str(), 0600, AT_SYMLINK_NOFOLLOW);
-  return open_child(base_, name, O_RDWR | O_CREAT);
+  return open_writable(base_, get_partial_name(path), is_resumed_);
 }
 
 Result<bool> OutputTree::is_file_complete(const std::string& path, const Entry& file) const {
@@ -206,10 +210,9 @@ Result<> OutputTree::finish_partial(const std::string& path, const Metadata& met
 
 Result<> OutputTree::publish_partial(const std::string& path) const {
   ASSIGN_OR_RETURN(const Location location, locate_path(path));
-  return check_call(
-      renameat2(base_.get_descriptor(), get_partial_name(path).c_str(),
-                location.directory.get_descriptor(), location.name.c_str(), RENAME_NOREPLACE),
-      "create", location.get_path());
+  return check_call(rename_without_replacing(base_.get_descriptor(), get_partial_name(path),
+                                             location.directory.get_descriptor(), location.name),
+                    "create", location.get_path());
 }
 
 Result<> OutputTree::create_directory(const std::string& path) const {

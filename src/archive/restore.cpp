@@ -176,9 +176,13 @@ class Restorer {
 
   // Comes last, because creating an entry changes its directory's time and needs write permission.
   Task<Result<>> finish_directories() {
-    CO_RETURN_IF_ERROR(co_await call_output(&OutputTree::remove_staging));
+    if (directories_.empty()) co_return co_await call_output(&OutputTree::remove_staging);
     for (; !directories_.empty(); directories_.pop_back()) {
       const Directory& directory = directories_.back();
+      // Until only the root is left, an interrupted restore can resume.
+      if (directory.path.empty()) {
+        CO_RETURN_IF_ERROR(co_await call_output(&OutputTree::remove_staging));
+      }
       CO_RETURN_IF_ERROR(co_await call_output(&OutputTree::set_directory_metadata, directory.path,
                                               directory.metadata));
     }

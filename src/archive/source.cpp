@@ -81,7 +81,7 @@ Result<SourceEntry> read_entry(const fs::path& path, std::string name, size_t de
   } else {
     return make_error(ErrorCode::kSourceUnreadable,
                       "'{}' is a device, FIFO or socket; only regular files, directories and "
-                      "symbolic links can be stored",
+                      "symbolic links can be stored, and a stream as standard input",
                       entry.path);
   }
   return entry;

@@ -1,5 +1,7 @@
 #include "client_app/runner.hpp"
 
+#include <malloc.h>
+
 #include <algorithm>
 #include <cstdlib>
 #include <thread>
@@ -10,6 +12,15 @@ namespace {
 // One thread encrypts and hashes about 600 MiB/s.
 constexpr size_t kMaxComputeThreadCount = 8;
 constexpr size_t kBlockingIoThreadCount = 6;
+
+// Chunk buffers are allocated on one thread and freed on another. With glibc's defaults, each
+// thread's arena grows to the size of the window, and freed buffers are faulted in again. See
+// journal/client-memory.md.
+void configure_allocator() {
+  mallopt(M_ARENA_MAX, 1);
+  mallopt(M_MMAP_THRESHOLD, 8 * kMiB);
+  mallopt(M_TRIM_THRESHOLD, 64 * kMiB);
+}
 
 Task<Result<>> wait_for_stop(AsioLoop& loop, StopSignal stop_signal) {
   const int number = co_await loop.wait_for_stop_signal();
@@ -30,6 +41,7 @@ Task<Result<>> run_until_stopped(Session& session, const Command& command, StopS
 
 Result<CommandOutput> run_command(const SessionOptions& options, Access access,
                                   const Command& command, StopSignal stop_signal) {
+  configure_allocator();
   AsioLoop loop({.compute_thread_count = std::clamp<size_t>(std::thread::hardware_concurrency(), 1,
                                                             kMaxComputeThreadCount),
                  .blocking_io_thread_count = kBlockingIoThreadCount});

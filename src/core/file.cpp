@@ -114,11 +114,21 @@ Result<> write_file(const std::filesystem::path& path, std::string_view bytes, O
   if (fchmod(file.get_descriptor(), mode) != 0) return make_file_error("set the mode of", path);
   RETURN_IF_ERROR(file.write_at(0, bytes));
   RETURN_IF_ERROR(file.sync());
-  const unsigned flags = overwrite == Overwrite::kYes ? 0 : RENAME_NOREPLACE;
-  if (renameat2(AT_FDCWD, temporary_path.c_str(), AT_FDCWD, path.c_str(), flags) != 0) {
-    return make_file_error("create", path);
-  }
+  const int status = overwrite == Overwrite::kYes
+                         ? rename(temporary_path.c_str(), path.c_str())
+                         : rename_without_replacing(AT_FDCWD, temporary_path, AT_FDCWD, path);
+  if (status != 0) return make_file_error("create", path);
   return sync_directory(get_parent(path));
+}
+
+int rename_without_replacing(int old_directory, const std::string& old_name, int new_directory,
+                             const std::string& new_name) {
+  const int status =
+      renameat2(old_directory, old_name.c_str(), new_directory, new_name.c_str(), RENAME_NOREPLACE);
+  if (status == 0 || errno != EINVAL) return status;
+  // NFS and many FUSE file systems reject the flag, but only after the kernel has found that the
+  // new name does not exist.
+  return renameat(old_directory, old_name.c_str(), new_directory, new_name.c_str());
 }
 
 Result<> sync_directory(const std::filesystem::path& path) {

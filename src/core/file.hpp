@@ -51,6 +51,10 @@ enum class Overwrite { kNo, kYes };
 Result<> write_file(const std::filesystem::path& path, std::string_view bytes, Overwrite overwrite,
                     mode_t mode = 0600);
 
+// As renameat(2), but fails with EEXIST if `new_name` exists.
+int rename_without_replacing(int old_directory, const std::string& old_name, int new_directory,
+                             const std::string& new_name);
+
 // Makes the creations, renames and removals in directory `path` durable.
 Result<> sync_directory(const std::filesystem::path& path);
 

@@ -1,0 +1,63 @@
+#include "client_app/state_database.hpp"
+
+#include <gtest/gtest.h>
+
+#include "client_app/upload_log.hpp"
+#include "core/temporary_directory.hpp"
+#include "core/virtual_loop.hpp"
+
+namespace larkspur::app {
+namespace {
+
+class StateDatabaseTest : public testing::Test {
+ protected:
+  UploadLog begin_upload(const std::string& source) {
+    return loop.run_task(UploadLog::begin_upload(*state, {.source = source, .name = "n"})).value();
+  }
+
+  VirtualLoop loop;
+  TemporaryDirectory directory;
+  std::filesystem::path path = directory.get_path() / "state.sqlite";
+  std::unique_ptr<StateDatabase> state = StateDatabase::open(loop, path).value();
+  ChunkAddress saved = compute_chunk_address("saved");
+  ChunkAddress prepaid = compute_chunk_address("prepaid");
+};
+
+TEST_F(StateDatabaseTest, ResumesOnlyUnfinishedUploadOfSameSource) {
+  const UploadLog log = begin_upload("/card");
+  log.record_payment(saved, {100}, true);
+  log.record_payment(prepaid, {120}, true);
+  log.record_payment(prepaid, {120}, false);
+  ASSERT_TRUE(loop.run_task(log.record_saved_chunk(saved, 7, {.price = {100}})));
+
+  state = StateDatabase::open(loop, path).value();
+  const UnfinishedUpload upload = loop.run_task(list_unfinished_uploads(*state)).value().at(0);
+  EXPECT_EQ(upload.saved_size, 7);
+  EXPECT_EQ(upload.paid_amount, Amount{220});
+  EXPECT_EQ(upload.prepaid_amount, Amount{120});
+  EXPECT_FALSE(begin_upload("/other").find_saved_chunk(saved));
+
+  const UploadLog resumed = begin_upload("/card");
+  EXPECT_EQ(resumed.find_saved_chunk(saved), Amount{100});
+  EXPECT_FALSE(resumed.find_saved_chunk(prepaid));
+  ASSERT_TRUE(loop.run_task(resumed.finish_upload()));
+  EXPECT_FALSE(begin_upload("/card").find_saved_chunk(saved));
+  EXPECT_EQ(loop.run_task(read_evidence(*state, {saved, prepaid})).value().size(), 1);
+}
+
+TEST_F(StateDatabaseTest, FailedCommitFailsEveryMutationOfItsGroup) {
+  auto record = begin_upload("/card").record_saved_chunk(saved, 7, {});
+  state->submit_mutation([](sqlite::Database& /*database*/) -> Result<> {
+    return make_error(ErrorCode::kDiskFull, "full");
+  });
+  EXPECT_EQ(loop.run_task(std::move(record)).error().code, ErrorCode::kDiskFull);
+  EXPECT_FALSE(begin_upload("/card").find_saved_chunk(saved));
+}
+
+TEST_F(StateDatabaseTest, RefusesNewerVersion) {
+  ASSERT_TRUE(sqlite::Database::open(path)->execute_script("PRAGMA user_version = 1000"));
+  EXPECT_EQ(StateDatabase::open(loop, path).error().code, ErrorCode::kUnsupportedVersion);
+}
+
+}  // namespace
+}  // namespace larkspur::app
