@@ -1,6 +1,8 @@
 import shutil
 
 import pytest
+from selenium import webdriver
+from selenium.webdriver.chrome.service import Service
 
 from harness.devnet import run_devnet
 from harness.node_process import prepare_extra_node
@@ -19,6 +21,17 @@ def devnet(tmp_path_factory):
 def client(devnet, tmp_path):
     """A new funded client of `devnet`."""
     return devnet.create_client(tmp_path / "home")
+
+
+@pytest.fixture(scope="module")
+def browser():
+    options = webdriver.ChromeOptions()
+    # The sandbox cannot run as root, and the browser resolves no host but the loopback address.
+    for argument in ("--headless", "--no-sandbox", "--no-proxy-server", "--window-size=1280,900"):
+        options.add_argument(argument)
+    options.add_argument("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*")
+    with webdriver.Chrome(service=Service("/usr/bin/chromedriver"), options=options) as driver:
+        yield driver
 
 
 @pytest.fixture(autouse=True)

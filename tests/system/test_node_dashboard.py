@@ -1,22 +1,8 @@
 """The dashboard, in Chromium."""
 
-import pytest
-from selenium import webdriver
-from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 
 from harness.programs import wait_until
-
-
-@pytest.fixture
-def browser():
-    options = webdriver.ChromeOptions()
-    # The sandbox cannot run as root, and the browser resolves no host but the loopback address.
-    for argument in ("--headless", "--no-sandbox", "--no-proxy-server", "--window-size=1280,900"):
-        options.add_argument(argument)
-    options.add_argument("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*")
-    with webdriver.Chrome(service=Service("/usr/bin/chromedriver"), options=options) as driver:
-        yield driver
 
 
 def wait_for_text(browser, element_id, text):
