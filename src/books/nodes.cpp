@@ -1,6 +1,7 @@
 #include "books/nodes.hpp"
 
 #include "books/invitations.hpp"
+#include "books/restore.hpp"
 
 namespace larkspur::books {
 namespace {
@@ -62,6 +63,11 @@ Result<> recover_registrations(Connection& connection, std::span<const Registrat
 Result<wire::RevokeNodeResponse> revoke_node(Connection& connection,
                                              const wire::RevokeNodeRequest& request) {
   ASSIGN_OR_RETURN(const auto id, parse_id<NodeId>(request.node_id(), "node_id"));
+  ASSIGN_OR_RETURN(const RestoreState state, get_restore_state(connection));
+  if (state == RestoreState::kRestored) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "the restored books may lack revocations; run `larkspur-ledger reconcile`");
+  }
   ASSIGN_OR_RETURN(const auto registrations, find_registrations(connection, {&id, 1}));
   if (registrations.empty()) {
     return make_error(ErrorCode::kNotFound, "node {} is not registered", id.to_hex());
@@ -74,6 +80,17 @@ Result<wire::RevokeNodeResponse> revoke_node(Connection& connection,
   wire::RevokeNodeResponse response;
   response.set_sequence(sequence);
   return response;
+}
+
+Result<> recover_revocations(Connection& connection,
+                             std::span<const wire::Revocation> revocations) {
+  for (const wire::Revocation& revocation : revocations) {
+    RETURN_IF_ERROR(connection.execute(
+        "INSERT INTO revocations SELECT $1, $2 "
+        "WHERE $1 = (SELECT COUNT(*) + 1 FROM revocations) ON CONFLICT DO NOTHING",
+        {revocation.sequence(), sql::Blob{revocation.node_id()}}));
+  }
+  return {};
 }
 
 Result<std::vector<NodeId>> list_revocations(Connection& connection, uint64_t after_sequence) {

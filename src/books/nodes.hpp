@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "books/accounts.hpp"
+#include "wire/signed.pb.h"
 
 namespace larkspur::books {
 
@@ -27,8 +28,11 @@ Result<> register_node(Connection& connection, const Registration& registration,
 Result<> recover_registrations(Connection& connection, std::span<const Registration> registrations,
                                int64_t unix_time_s);
 
+// After a restore it fails until the nodes are scanned, since they may know later revocations.
 Result<wire::RevokeNodeResponse> revoke_node(Connection& connection,
                                              const wire::RevokeNodeRequest& request);
+// Records signed revocations that a restore forgot, as far as they continue the sequence.
+Result<> recover_revocations(Connection& connection, std::span<const wire::Revocation> revocations);
 // Returns the nodes of the revocations `after_sequence` + 1, `after_sequence` + 2 and so on.
 Result<std::vector<NodeId>> list_revocations(Connection& connection, uint64_t after_sequence);
 

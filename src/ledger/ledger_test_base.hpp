@@ -26,7 +26,7 @@ MATCHER(Succeeds, "") {
 
 // Returns what restoring a backup of `source` gives.
 inline std::shared_ptr<Database> copy_database(Database& source) {
-  const auto copy = *Database::from_url(sql::create_test_database());
+  auto copy = *Database::from_url(sql::create_test_database());
   EXPECT_THAT(source.run_transaction(sql::Access::kRead,
                                      [&](sql::Connection& reader) {
                                        return copy->run_transaction(

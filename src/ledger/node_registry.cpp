@@ -69,6 +69,25 @@ Task<Result<>> NodeRegistry::adopt_certificates(std::vector<RecordPtr> records) 
                                           context_.get_unix_seconds());
 }
 
+Task<Result<>> NodeRegistry::adopt_revocations(RecordPtr node) {
+  wire::ListRevocationsRequest request;
+  do {
+    request.set_after_sequence(revocations_.size());
+    CO_ASSIGN_OR_RETURN(const auto reply,
+                        co_await call_rpc(context_.transport, get_destination(*node), request));
+    std::vector<wire::Revocation> revocations;
+    for (const wire::Signed& envelope : reply.body.revocations()) {
+      CO_ASSIGN_OR_RETURN(revocations.emplace_back(),
+                          context_.get_codec().verify_from_ledger<wire::Revocation>(envelope));
+    }
+    if (revocations.empty()) break;
+    CO_RETURN_IF_ERROR(
+        co_await context_.write_books(books::recover_revocations, std::move(revocations)));
+    CO_RETURN_IF_ERROR(co_await load_revocations());
+  } while (revocations_.size() > request.after_sequence());
+  co_return {};
+}
+
 Task<Result<>> NodeRegistry::load_revocations() {
   const size_t known_count = revocations_.size();
   CO_ASSIGN_OR_RETURN(auto ids, co_await context_.read_books(books::list_revocations, known_count));

@@ -32,6 +32,9 @@ class NodeRegistry {
   // Registers those of `records` whose certificates the books lack, as they can after a restore.
   Task<Result<>> adopt_certificates(std::vector<RecordPtr> records);
 
+  // Records the revocations that `node` knows and the books lack, as they can after a restore.
+  Task<Result<>> adopt_revocations(RecordPtr node);
+
   Task<Result<>> load_revocations();
   // Loads the revocations of other ledger processes, forever.
   Task<> follow_revocations();

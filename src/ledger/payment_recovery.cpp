@@ -51,12 +51,13 @@ Task<Result<std::string>> recover_page(const Context& context, const NodeRecord&
   co_return reply.body.last_address();
 }
 
-Task<Result<>> scan_node(const Context& context, RecordPtr node, wire::ListProofsRequest request,
-                         wire::RecoverPaymentsResponse& totals) {
+Task<Result<>> scan_node(const Context& context, NodeRegistry& registry, RecordPtr node,
+                         wire::ListProofsRequest request, wire::RecoverPaymentsResponse& totals) {
   for (int failure_count = 0;;) {
     const auto last_address = co_await recover_page(context, *node, request, totals);
     if (last_address) {
-      if (*last_address <= request.after_address()) co_return {};
+      if (*last_address <= request.after_address())
+        co_return co_await registry.adopt_revocations(node);
       request.set_after_address(*last_address);
       failure_count = 0;
     } else if (++failure_count < kMaxAttemptCount) {
@@ -83,7 +84,7 @@ Task<Result<wire::RecoverPaymentsResponse>> recover_payments(const Context& cont
   wire::RecoverPaymentsResponse totals;
   const auto scan = [&](RecordPtr node) {
     return run_with_timeout(context.loop, kNodeTimeout,
-                            scan_node(context, std::move(node), request, totals));
+                            scan_node(context, registry, std::move(node), request, totals));
   };
   CO_ASSIGN_OR_RETURN(const CrawlCounts counts,
                       co_await crawl_nodes(context, registry, kConcurrency, scan));

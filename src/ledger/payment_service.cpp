@@ -61,12 +61,12 @@ PaymentService::PaymentService(const Context& context, RpcServer& server, NodeRe
 Task<Result<wire::PayResponse>> PaymentService::pay_batch(const wire::PayRequest& request,
                                                           IncomingRequest& incoming) {
   const NetworkParameters& parameters = context_.get_parameters();
-  CO_ASSIGN_OR_RETURN(auto chunks, parse_batch(request, parameters.group_size));
-  const auto permit = admitted_chunks_.try_acquire(chunks.size());
+  const auto permit = admitted_chunks_.try_acquire(request.chunks_size());
   if (!permit) {
     co_return std::unexpected(
         Error{ErrorCode::kBusy, "the ledger has too many payments in progress", kBusyRetryDelay});
   }
+  CO_ASSIGN_OR_RETURN(auto chunks, parse_batch(request, parameters.group_size));
   books::PaymentBatch batch{.payer = {incoming.peer_key},
                             .reference = encode_hex(request.batch_id())};
   std::vector<ChunkAddress> quoted_addresses;

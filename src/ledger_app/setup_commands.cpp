@@ -77,7 +77,7 @@ Result<CommandOutput> run_restore(const AdminOptions& admin, const BackupOptions
 void add_init_command(CommandLine& command_line) {
   auto [command, options] = command_line.add_command(
       "init", "Create a network: its network file and its keys",
-      "--dir ledger --endpoint ledger.example.org:7400 --bootstrap node1.example.org:7401",
+      "--dir ledger --endpoint ledger.example.org:7300 --bootstrap node1.example.org:7400",
       run_init);
   command.add_option("--endpoint", options.ledger_endpoints, "The address of each ledger process")
       ->type_name("HOST:PORT")
@@ -99,7 +99,7 @@ void add_init_command(CommandLine& command_line) {
 void add_serve_command(CommandLine& command_line) {
   auto [command, options] =
       command_line.add_command("serve", "Run a ledger process until SIGINT or SIGTERM",
-                               "--dir ledger --listen [::]:7400", run_serve);
+                               "--dir ledger --listen [::]:7300", run_serve);
   add_endpoint_option(command, "--listen", options.listen_endpoint,
                       "The local address (default: all, on the port of the first endpoint)");
   add_database_option(command, options.database_url);

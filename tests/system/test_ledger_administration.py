@@ -2,13 +2,14 @@
 
 import os
 import shutil
+import subprocess
 from contextlib import ExitStack
 
 import pytest
 
 from harness.ledger import create_ledger_network
 from harness.postgresql import run_postgresql
-from harness.programs import wait_until
+from harness.programs import build_command, wait_until
 
 BALANCE = 10**9
 NODE_COUNT = 7
@@ -95,7 +96,7 @@ def test_never_serves_or_overwrites_wrong_books(network, create_database, tmp_pa
     assert network.try_command(*init).get_error_code() == "already_exists"
 
 
-def test_status_and_revocation(network):
+def test_status(network):
     network.start_ledgers()
     network.add_nodes(NODE_COUNT)
     _, upload = put_new_file(network.create_client("client", BALANCE))
@@ -107,10 +108,9 @@ def test_status_and_revocation(network):
     assert status["days_until_full"] is not None
     assert status["missing_share"] == 0
 
-    node_id = network.fetch_node_status(NODE_COUNT - 1)["node_id"]
-    network.run_command("revoke-node", node_id)
-    nodes = network.run_command("nodes")["nodes"]
-    assert [node["node_id"] for node in nodes if node["is_revoked"]] == [node_id]
+    command = build_command("larkspur-ledger", "status", "--metrics")
+    metrics = subprocess.check_output(command, cwd=network.ledger_directory, text=True)
+    assert f"larkspur_ledger_reachable_node_count {NODE_COUNT}" in metrics.splitlines()
 
 
 def test_invitations_in_bulk(network):

@@ -29,6 +29,7 @@ class LedgerNetwork:
         self.endpoints = [f"{address}:{LEDGER_PORT}" for address in addresses[:ledger_count]]
         self.ledgers: list[Daemon] = []
         self.nodes: list[Daemon] = []
+        self.node_ids: list[str] = []
         self._node_addresses = addresses[ledger_count:]
         self._stack = stack
         bootstrap = [f"{address}:{NODE_PORT}" for address in self._node_addresses[:3]]
@@ -66,7 +67,7 @@ class LedgerNetwork:
             self.run_command("deposit", account, balance, "--reference", name)
         return client
 
-    def add_nodes(self, count: int) -> None:
+    def add_nodes(self, count: int, *arguments: object, program: str = "larkspur-node") -> None:
         """Starts more nodes, with one new payout account, and waits until they are active."""
         payout_account = self.create_client(f"operator{len(self.nodes)}").get_account()
         token = self.run_command("invite", "--uses", count)["tokens"][0]
@@ -74,13 +75,14 @@ class LedgerNetwork:
         for index in indexes:
             address = self._node_addresses[index]
             node = self._start_daemon(
-                *(f"node{index}", "larkspur-node", "--data-dir", self.get_data_directory(index)),
+                *(f"node{index}", program, "--data-dir", self.get_data_directory(index)),
                 *("--network", self.network_file, "--listen", f"{address}:{NODE_PORT}"),
                 *("--status-listen", f"{address}:{STATUS_PORT}", "--capacity", "1T"),
-                *("--invite", token, "--payout-account", payout_account),
+                *("--invite", token, "--payout-account", payout_account, *arguments),
             )
             self.nodes.append(node)
         wait_until(lambda: all(map(self._is_active, indexes)), START_TIMEOUT_S, "nodes are active")
+        self.node_ids += [self.fetch_node_status(index)["node_id"] for index in indexes]
 
     def get_data_directory(self, node_index: int) -> Path:
         return self.directory / f"node{node_index}"
