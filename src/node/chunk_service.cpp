@@ -52,8 +52,9 @@ Task<Result<wire::CollectReceiptsResponse>> ChunkService::collect_receipts(
 Task<Result<Reply<wire::FetchChunkResponse>>> ChunkService::fetch_chunk(
     const wire::FetchChunkRequest& request, IncomingRequest& incoming) {
   CO_ASSIGN_OR_RETURN(const auto address, parse_id<ChunkAddress>(request.address(), "address"));
-  CO_ASSIGN_OR_RETURN(StoredChunk chunk, co_await context_.replicator.read_chunk(
-                                             address, incoming.peer_key, incoming.priority));
+  CO_ASSIGN_OR_RETURN(StoredChunk chunk,
+                      co_await context_.replicator.read_chunk(
+                          address, incoming.peer_key, incoming.priority, request.copy_count()));
   Reply<wire::FetchChunkResponse> reply{.payload = std::move(chunk.payload)};
   CO_ASSIGN_OR_RETURN(*reply.body.mutable_proof(), parse_message<wire::Signed>(chunk.proof));
   ++context_.statistics.served_chunk_count;

@@ -47,8 +47,8 @@ Task<Result<Amount>> ChunkAccess::receive_chunk(ChunkAddress address, wire::Sign
   if (usage.stored_bytes + request.payload_size > usage.capacity_bytes) {
     co_return make_error(ErrorCode::kDiskFull, "no space for {} bytes", request.payload_size);
   }
-  CO_ASSIGN_OR_RETURN(
-      auto permit, co_await admit_payload(payload_class, request.peer_key, request.payload_size));
+  CO_ASSIGN_OR_RETURN(auto permit, co_await admit_payload(payload_class, request.peer_key,
+                                                          request.payload_size, 0));
   CO_ASSIGN_OR_RETURN(Payload payload, co_await request.read_payload());
   payload = payload.attach_resource(std::move(permit));
   CO_RETURN_IF_ERROR(co_await verify_payload(address, payload));
@@ -65,13 +65,14 @@ Task<Result<>> ChunkAccess::verify_chunk(ChunkAddress address, wire::Signed proo
 }
 
 Task<Result<StoredChunk>> ChunkAccess::read_chunk(ChunkAddress address, PublicKey peer,
-                                                  Priority priority) {
+                                                  Priority priority, size_t copy_count) {
   const PayloadClass payload_class = get_read_class(priority);
   PayloadPool::PermitPtr permit = pool_.try_acquire(payload_class, peer, kMaxChunkSize);
   if (!permit) {
     CO_ASSIGN_OR_RETURN(const bool is_stored, co_await contains_chunk(store_, address));
     if (!is_stored) co_return make_error(ErrorCode::kNotFound, "the chunk is not stored");
-    CO_ASSIGN_OR_RETURN(permit, co_await admit_payload(payload_class, peer, kMaxChunkSize));
+    CO_ASSIGN_OR_RETURN(permit,
+                        co_await admit_payload(payload_class, peer, kMaxChunkSize, copy_count));
   }
   Result<StoredChunk> chunk = co_await store_.get_chunk(address);
   pool_.shrink_permit(*permit, chunk ? chunk->payload.get_size() : 0);
@@ -103,9 +104,9 @@ Task<> ChunkAccess::wait_for_arrival(ChunkAddress address) {
 }
 
 Task<Result<PayloadPool::PermitPtr>> ChunkAccess::admit_payload(PayloadClass payload_class,
-                                                                PublicKey peer,
-                                                                uint64_t byte_count) {
-  auto permit = co_await pool_.acquire(payload_class, peer, byte_count);
+                                                                PublicKey peer, uint64_t byte_count,
+                                                                size_t rank) {
+  auto permit = co_await pool_.acquire(payload_class, peer, byte_count, rank);
   if (!permit) ++context_.counters.busy_count;
   co_return permit;
 }

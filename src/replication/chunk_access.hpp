@@ -47,14 +47,15 @@ class ChunkAccess {
   Task<Result<>> verify_chunk(ChunkAddress address, wire::Signed proof, Payload payload);
 
   // Fails as ChunkStore::get_chunk does, or with kBusy.
-  Task<Result<StoredChunk>> read_chunk(ChunkAddress address, PublicKey peer, Priority priority);
+  Task<Result<StoredChunk>> read_chunk(ChunkAddress address, PublicKey peer, Priority priority,
+                                       size_t copy_count = 0);
 
  private:
   Task<Result<Amount>> verify_proof(ChunkAddress address, wire::Signed proof);
   Task<Result<>> verify_payload(ChunkAddress address, Payload payload);
   Task<> wait_for_arrival(ChunkAddress address);
   Task<Result<PayloadPool::PermitPtr>> admit_payload(PayloadClass payload_class, PublicKey peer,
-                                                     uint64_t byte_count);
+                                                     uint64_t byte_count, size_t rank);
 
   ReplicationContext context_;
   ChunkStore& store_;

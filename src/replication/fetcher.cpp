@@ -153,6 +153,7 @@ Task<bool> Fetcher::transfer_chunk(Assignment assignment, ChunkAddress address,
 Task<Result<StoredChunk>> Fetcher::download_chunk(Assignment assignment, ChunkAddress address) {
   wire::FetchChunkRequest request;
   request.set_address(address.to_bytes());
+  request.set_copy_count(static_cast<uint32_t>(assignment.batch->sources.size()));
   const TimePoint start = context_.get_time();
   CO_ASSIGN_OR_RETURN(
       auto reply,

@@ -55,6 +55,7 @@ struct Demand {
 
 struct Waiter {
   Demand demand;
+  size_t rank;
   Condition granted;
   PayloadPool::PermitPtr permit;
 };
@@ -89,13 +90,13 @@ class PayloadPool::State : public std::enable_shared_from_this<State> {
   }
 
   // Returns null if the demand is refused.
-  Task<PermitPtr> wait_for_permit(Demand demand) {
+  Task<PermitPtr> wait_for_permit(Demand demand, size_t rank) {
     const auto own_waiter_count = static_cast<size_t>(std::ranges::count_if(
         waiters_, [&](Waiter* waiter) { return waiter->demand.peer == demand.peer; }));
     if (waiters_.size() >= kMaxWaiterCount || own_waiter_count >= kMaxWaiterCountPerPeer) {
       co_return nullptr;
     }
-    Waiter waiter{demand, Condition(loop_), nullptr};
+    Waiter waiter{demand, rank, Condition(loop_), nullptr};
     waiters_.push_back(&waiter);
     const ScopeExit dequeue([&] {
       if (waiters_.remove(&waiter) > 0) serve_waiters();
@@ -163,19 +164,19 @@ class PayloadPool::State : public std::enable_shared_from_this<State> {
     return std::make_shared<Permit>(weak_from_this(), demand, loop_.get_time());
   }
 
-  // Returns the oldest waiter of the peer that holds the least in the class, so that peers with
-  // waiters converge to equal shares. Returns null if the class has no waiter.
+  // Returns null if the class has no waiter. Among equals the oldest one is selected.
   Waiter* select_waiter(size_t class_index) const {
-    const auto& peer_bytes = classes_[class_index].peer_bytes;
+    const ClassUsage& usage = classes_[class_index];
     Waiter* selected = nullptr;
-    uint64_t least_bytes = 0;
+    std::tuple<bool, size_t, uint64_t> least_key;
     for (Waiter* waiter : waiters_) {
       if (waiter->demand.class_index != class_index) continue;
-      const auto entry = peer_bytes.find(waiter->demand.peer);
-      if (entry == peer_bytes.end()) return waiter;
-      if (selected == nullptr || entry->second < least_bytes) {
+      const auto entry = usage.peer_bytes.find(waiter->demand.peer);
+      const uint64_t held_bytes = entry == usage.peer_bytes.end() ? 0 : entry->second;
+      const std::tuple key{4 * held_bytes > usage.used_bytes, waiter->rank, held_bytes};
+      if (selected == nullptr || key < least_key) {
         selected = waiter;
-        least_bytes = entry->second;
+        least_key = key;
       }
     }
     return selected;
@@ -215,9 +216,10 @@ PayloadPool::PermitPtr PayloadPool::try_acquire(PayloadClass payload_class, cons
 }
 
 Task<Result<PayloadPool::PermitPtr>> PayloadPool::acquire(PayloadClass payload_class,
-                                                          PublicKey peer, uint64_t byte_count) {
+                                                          PublicKey peer, uint64_t byte_count,
+                                                          size_t rank) {
   PermitPtr permit = try_acquire(payload_class, peer, byte_count);
-  if (!permit) permit = co_await state_->wait_for_permit({payload_class, peer, byte_count});
+  if (!permit) permit = co_await state_->wait_for_permit({payload_class, peer, byte_count}, rank);
   if (permit) co_return permit;
   co_return std::unexpected(Error{ErrorCode::kBusy, "the payload pool is full", kRetryDelay});
 }

@@ -36,8 +36,10 @@ class PayloadPool {
 
   // Returns null if the request would have to wait.
   PermitPtr try_acquire(PayloadClass payload_class, const PublicKey& peer, uint64_t byte_count);
-  // Fails with kBusy after kMaxWait, or at once if too many requests wait.
-  Task<Result<PermitPtr>> acquire(PayloadClass payload_class, PublicKey peer, uint64_t byte_count);
+  // Fails with kBusy after kMaxWait, or at once if too many requests wait. Within a class, peers
+  // that hold less than a quarter of it go first, and among those the lowest `rank`.
+  Task<Result<PermitPtr>> acquire(PayloadClass payload_class, PublicKey peer, uint64_t byte_count,
+                                  size_t rank = 0);
   // Lowers a permit that was acquired before the payload's size was known.
   void shrink_permit(Permit& permit, uint64_t byte_count);
 

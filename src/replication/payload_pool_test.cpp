@@ -73,6 +73,18 @@ TEST_F(PayloadPoolTest, AFloodingPeerGetsNoMoreThanOthers) {
   EXPECT_LT(transfer_counts[0], 1.4 * transfer_counts[3]);
 }
 
+TEST_F(PayloadPoolTest, TheLowestRankIsServedFirst) {
+  auto permits = fill_class(PayloadClass::kUrgentRead);
+  auto common = pool.acquire(PayloadClass::kUrgentRead, {{1}}, kMiB, 4);
+  auto rare = pool.acquire(PayloadClass::kUrgentRead, {{2}}, kMiB, 1);
+  common.start();
+  rare.start();
+  permits.pop_back();
+  loop.run_for(1s);
+  EXPECT_TRUE(rare.is_done());
+  EXPECT_FALSE(common.is_done());
+}
+
 TEST_F(PayloadPoolTest, APermitLivesAsLongAsAnyCopyOfItsPayload) {
   Payload payload = Payload::copy_from("a").attach_resource(
       pool.try_acquire(PayloadClass::kClientRead, {}, kMiB));

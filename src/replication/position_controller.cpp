@@ -45,11 +45,6 @@ void PositionController::request_update() {
   update_requested_.notify_all();
 }
 
-void PositionController::set_position_count(size_t position_count) {
-  position_count_ = position_count;
-  request_update();
-}
-
 Result<> PositionController::check_ready() const {
   if (context_.membership.get_reachability() != Reachability::kReachable) {
     return make_error(ErrorCode::kSyncing, "{}", context_.membership.get_reachability_reason());

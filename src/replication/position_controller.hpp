@@ -22,7 +22,6 @@ class PositionController {
 
   // Call after a change of the persistent state, the disk's health or the catch-up.
   void request_update();
-  void set_position_count(size_t position_count);
 
   // Fails with kSyncing, and a message for the operator, if no position may vote now.
   Result<> check_ready() const;

@@ -157,8 +157,9 @@ Task<Result<Amount>> Replicator::write_chunk(ChunkAddress address, wire::Signed 
 }
 
 Task<Result<StoredChunk>> Replicator::read_chunk(ChunkAddress address, PublicKey peer,
-                                                 Priority priority) {
-  Result<StoredChunk> chunk = co_await components_->access.read_chunk(address, peer, priority);
+                                                 Priority priority, size_t copy_count) {
+  Result<StoredChunk> chunk =
+      co_await components_->access.read_chunk(address, peer, priority, copy_count);
   if (!chunk) co_return explain_miss(address, chunk.error());
   if (priority == Priority::kUrgentRepair || priority == Priority::kBackground) {
     components_->counters.served_bytes += chunk->payload.get_size();
@@ -227,11 +228,6 @@ void Replicator::start_leaving() {
 void Replicator::cancel_leaving() {
   components_->state.change_values().is_leaving = false;
   components_->positions.request_update();
-}
-
-void Replicator::apply_capacity_change(size_t position_count) {
-  components_->positions.set_position_count(position_count);
-  components_->space.notify_usage_change();
 }
 
 }  // namespace larkspur

@@ -60,8 +60,10 @@ class Replicator {
 
   // Returns a verified chunk whose Payload keeps a share of the pool, charged to `peer` in the
   // class `priority`. A missing chunk is kNotFound only if this node may vote on the address and
-  // knows of no copy elsewhere, and otherwise kUnavailable. Also fails with kBusy.
-  Task<Result<StoredChunk>> read_chunk(ChunkAddress address, PublicKey peer, Priority priority);
+  // knows of no copy elsewhere, and otherwise kUnavailable. Also fails with kBusy. Among waiting
+  // repair reads, the lowest `copy_count` goes first.
+  Task<Result<StoredChunk>> read_chunk(ChunkAddress address, PublicKey peer, Priority priority,
+                                       size_t copy_count = 0);
   // Returns the serialized proof without reading the payload. Fails as read_chunk does.
   Task<Result<std::string>> read_proof(ChunkAddress address);
 
@@ -71,8 +73,6 @@ class Replicator {
   void start_leaving();
   // Takes up the positions again.
   void cancel_leaving();
-  // Call after the store's capacity changed. Chunks of released positions are handed off first.
-  void apply_capacity_change(size_t position_count);
 
  private:
   struct Components;

@@ -8,9 +8,9 @@
 namespace larkspur::simulator {
 namespace {
 
-constexpr size_t kDialableCount = 200;
+constexpr size_t kDialableCount = 160;
 constexpr size_t kChunkCountPerNode = 1000;  // Before replication.
-constexpr double kDroppedFraction = 0.15;
+constexpr double kDroppedFraction = 0.25;
 constexpr double kCallsPerSecondPerNode = 0.005;
 constexpr double kMaxBoundRatio = 1.5;
 constexpr Duration kSampleInterval = 5s;
@@ -152,7 +152,7 @@ void use_placement(FleetOptions& options, Random& /*random*/) {
 }
 
 constexpr auto kScenarios = std::to_array<Scenario>({
-    {"bandwidth", "15% of the nodes drop at once, with large stores on uplinks of 10 Mbit/s",
+    {"bandwidth", "a quarter of the nodes drop at once, with large stores on uplinks of 10 Mbit/s",
      run_bandwidth_bound, kDialableCount, kDialableCount, use_placement<16, 2>},
     {"bandwidth-16-0", "the same with 16 positions and no standbys", run_bandwidth_bound,
      kDialableCount, kDialableCount, use_placement<16, 0>},
