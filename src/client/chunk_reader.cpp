@@ -10,7 +10,6 @@
 namespace larkspur::client {
 namespace {
 
-constexpr Duration kTargetTransferDuration = 2s;
 constexpr size_t kMaxTransferCountPerHolder = 16;
 constexpr size_t kMaxGuessedRequestCount = 2;
 constexpr Duration kMinHedgeDelay = 200ms;
@@ -61,7 +60,7 @@ ChunkReader::ChunkReader(ClientContext context, GroupLocator& locator, BeaconSou
     : context_(context),
       locator_(locator),
       beacons_(beacons),
-      window_(context.loop, kTargetTransferDuration),
+      window_(context.loop),
       hedge_slots_(context.loop, 1),
       holders_(context, kMaxTransferCountPerHolder) {}
 

@@ -1,11 +1,12 @@
 #include "client/chunk_sender.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 namespace larkspur::client {
 namespace {
 
-constexpr Duration kTargetTransferDuration = 4s;
 constexpr size_t kMaxTransferCountPerCoordinator = 16;
 constexpr Duration kVoteTimeout = 3s;
 
@@ -20,7 +21,7 @@ Duration compute_timeout(Duration typical_duration) {
 ChunkSender::ChunkSender(ClientContext context, GroupCaller& caller)
     : context_(context),
       caller_(caller),
-      window_(context.loop, kTargetTransferDuration),
+      window_(context.loop),
       coordinators_(context, kMaxTransferCountPerCoordinator),
       forward_duration_(1s, 32) {}
 
@@ -70,6 +71,9 @@ Task<Result<>> ChunkSender::send_to_coordinator(Transfer& transfer,
   const Result<> stored = co_await caller_.store_chunk(
       transfer.view, lease.get_record(), transfer.payload,
       transfer.retry.scale_timeout(compute_timeout(window_.get_typical_duration())));
+  spdlog::debug("transfer to {} took {:.3f} s at a window of {}: {}",
+                lease.get_record()->endpoint.to_text(), to_seconds(lease.get_elapsed_time()),
+                window_.get_limit(), stored ? "stored" : stored.error().message);
   if (!stored) {
     if (stored.error().code == ErrorCode::kTimeout) window_.record_timeout();
     lease.record_error(stored.error());
@@ -78,6 +82,8 @@ Task<Result<>> ChunkSender::send_to_coordinator(Transfer& transfer,
   transfer.is_sent = true;
   window_.record_success(lease.get_elapsed_time());
   slot = {};
+  // The transfer mostly measured the client's own link, and says little about the coordinator.
+  lease.restart_timer();
   co_return co_await wait_for_majority(transfer, lease);
 }
 
@@ -89,12 +95,14 @@ Task<Result<>> ChunkSender::forward_from_holder(Transfer& transfer,
 }
 
 Task<Result<>> ChunkSender::wait_for_majority(Transfer& transfer, PeerSelector::Lease& lease) {
-  const TimePoint start_time = context_.loop.get_time();
   Result<> result = co_await caller_.collect_receipts(
       transfer.view, lease.get_record(),
       transfer.retry.scale_timeout(compute_timeout(forward_duration_.get_value())));
+  spdlog::debug("forwarding by {} took {:.3f} s: {} receipts",
+                lease.get_record()->endpoint.to_text(), to_seconds(lease.get_elapsed_time()),
+                transfer.view.list_receipts().size());
   if (transfer.view.is_saved()) {
-    forward_duration_.add_sample(context_.loop.get_time() - start_time);
+    forward_duration_.add_sample(lease.get_elapsed_time());
     lease.record_success();
     co_return {};
   }
@@ -115,7 +123,10 @@ Task<Result<>> ChunkSender::refresh_view(Transfer& transfer) {
     return transfer.tried_ids.contains(node->id);
   };
   if (std::ranges::all_of(members, is_tried)) transfer.tried_ids.clear();
-  std::erase_if(members, [&](const RecordPtr& member) { return view.has_receipt(member->id); });
+  // A node that has just failed would only make this wait for another timeout.
+  std::erase_if(members, [&](const RecordPtr& member) {
+    return view.has_receipt(member->id) || is_tried(member);
+  });
   co_await caller_.request_votes(view, std::move(members), kVoteTimeout,
                                  [&] { return view.is_saved(); });
   co_return {};

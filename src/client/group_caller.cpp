@@ -112,7 +112,8 @@ Task<Result<>> GroupCaller::call_node(GroupView& view, RecordPtr node, Request r
                                        std::move(payload));
   if (!reply) {
     Error error = reply.error();
-    error.message = fmt::format("node {}: {}", node->endpoint.to_text(), error.message);
+    if (error.is_answer)
+      error.message = fmt::format("node {}: {}", node->endpoint.to_text(), error.message);
     locator_.report_call_error(node->id, error);
     view.add_error(node->id, error);
     co_return std::unexpected(std::move(error));

@@ -25,6 +25,7 @@ class PeerSelector {
 
     const RecordPtr& get_record() const { return record_; }
     Duration get_elapsed_time() const;
+    void restart_timer() { start_time_ = selector_.loop_.get_time(); }
     void record_success();
     void record_error(const Error& error);
 

@@ -1,26 +1,34 @@
 #include "client/transfer_window.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 namespace larkspur::client {
 namespace {
 
-constexpr double kMinLimit = 2;
-constexpr double kInitialLimit = 8;
+constexpr double kMinLimit = 4;
+constexpr double kInitialLimit = 12;
 constexpr double kMaxLimit = 256;
-// The bounds of the change per transfer: per window of transfers, halving and quadrupling.
-constexpr double kMinStep = -0.5;
+// Covers the round trips of a dial and of TCP's slow start at 200 ms. A longer path raises the
+// target to a multiple of the base duration.
+constexpr Duration kMinTargetDuration = 2s;
+constexpr Duration kMaxTargetDuration = 20s;
+constexpr Duration kInitialDuration = 4s;
+// The bounds of the change per transfer.
+constexpr double kMinStep = -1;
 constexpr double kMaxStep = 3;
+constexpr double kStepGain = 1.5;
 constexpr int kDurationWindowSize = 16;
 
 }  // namespace
 
-TransferWindow::TransferWindow(EventLoop& loop, Duration target_duration)
-    : target_duration_(target_duration),
+TransferWindow::TransferWindow(EventLoop& loop)
+    : loop_(loop),
       limit_(kInitialLimit),
       slots_(loop, static_cast<uint64_t>(kInitialLimit)),
       first_attempt_gate_(loop, 1),
-      duration_(target_duration, kDurationWindowSize) {}
+      duration_(kInitialDuration, kDurationWindowSize),
+      base_duration_(0s) {}
 
 Task<Semaphore::Permit> TransferWindow::acquire_slot(bool is_retry) {
   Semaphore::Permit gate;
@@ -30,23 +38,36 @@ Task<Semaphore::Permit> TransferWindow::acquire_slot(bool is_retry) {
 
 void TransferWindow::record_success(Duration duration) {
   duration_.add_sample(duration);
-  const double speedup = to_seconds(target_duration_) / to_seconds(std::max(duration, Duration(1)));
-  const double step = std::clamp(speedup - 1, kMinStep, kMaxStep);
+  if (lowest_limit_time_ && *lowest_limit_time_ + duration <= loop_.get_time()) {
+    base_duration_.add_sample(duration);
+  }
+  const Duration target =
+      std::clamp(base_duration_.get_value() * 3 / 2, kMinTargetDuration, kMaxTargetDuration);
+  const double speedup = to_seconds(target) / to_seconds(std::max(duration, Duration(1)));
+  const double step = std::clamp(kStepGain * std::log(speedup), kMinStep, kMaxStep);
   // A limit that is not reached has not been tested.
-  if (step < 0 || slots_.get_waiter_count() + first_attempt_gate_.get_waiter_count() > 0)
-    set_limit(limit_ + step);
+  if (step < 0 || get_waiter_count() > 0) set_limit(limit_ + step);
 }
 
-void TransferWindow::record_timeout() { set_limit(limit_ - 1); }
+void TransferWindow::record_timeout() { set_limit(limit_ + kMinStep); }
 
 Duration TransferWindow::estimate_queue_delay() const {
-  return get_typical_duration() * static_cast<int64_t>(first_attempt_gate_.get_waiter_count()) /
+  return get_typical_duration() * static_cast<int64_t>(get_waiter_count()) /
          static_cast<int64_t>(get_limit());
+}
+
+size_t TransferWindow::get_waiter_count() const {
+  return slots_.get_waiter_count() + first_attempt_gate_.get_waiter_count();
 }
 
 void TransferWindow::set_limit(double limit) {
   limit_ = std::clamp(limit, kMinLimit, kMaxLimit);
   slots_.set_capacity(static_cast<uint64_t>(limit_));
+  if (limit_ >= kMinLimit + 1) {
+    lowest_limit_time_.reset();
+  } else if (!lowest_limit_time_) {
+    lowest_limit_time_ = loop_.get_time();
+  }
 }
 
 }  // namespace larkspur::client

@@ -6,11 +6,12 @@
 namespace larkspur::client {
 
 // Limits the concurrent transfers in one direction of the client's link. The limit grows while
-// transfers take less than `target_duration` and shrinks while they take more, so it settles at
-// the link's rate times `target_duration`: enough to fill the link, too few to time out on it.
+// transfers take less than a target duration and shrinks while they take more, so it settles at
+// the link's rate times that duration. More transfers would only overflow the link's queue, and
+// the losses stall single connections for many seconds.
 class TransferWindow {
  public:
-  TransferWindow(EventLoop& loop, Duration target_duration);
+  explicit TransferWindow(EventLoop& loop);
 
   // A retry passes the queued first attempts, so that an outage ends within one retry budget.
   Task<Semaphore::Permit> acquire_slot(bool is_retry);
@@ -23,13 +24,17 @@ class TransferWindow {
   Duration estimate_queue_delay() const;
 
  private:
+  size_t get_waiter_count() const;
   void set_limit(double limit);
 
-  Duration target_duration_;
+  EventLoop& loop_;
   double limit_;
   Semaphore slots_;
   Semaphore first_attempt_gate_;  // Lets one first attempt at a time wait for a slot.
   MovingAverage duration_;
+  // Of the transfers that ran entirely at the lowest limit, which fewer transfers cannot shorten.
+  MovingAverage base_duration_;
+  std::optional<TimePoint> lowest_limit_time_;
 };
 
 }  // namespace larkspur::client

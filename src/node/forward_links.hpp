@@ -36,7 +36,8 @@ class ForwardLinks {
     bool is_successful_ = false;
   };
 
-  explicit ForwardLinks(EventLoop& loop) : loop_(loop), duration_(0s) {}
+  // Until a forward has been measured, the uplink counts as slow.
+  explicit ForwardLinks(EventLoop& loop) : loop_(loop), duration_(1500ms) {}
 
   // Returns whether no forward to the receiver has succeeded for unusually long.
   bool is_stalled(const NodeId& receiver_id) const;
