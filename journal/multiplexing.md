@@ -18,13 +18,13 @@ windows and its default 16 KiB frames. Three alternating runs on one shared mach
 | CPU per GiB, both ends | 15.8, 15.8, 18.3 ms | 1.2, 1.2, 1.8 ms |
 | CPU per 100-byte call, both ends | 1.7, 1.9, 2.8 us | 0.2, 0.3, 0.3 us |
 
-The guess was that nghttp2 would lose on CPU. It does not matter: TLS and TCP cost about 1,900 ms per
+The guess was that nghttp2 would lose on CPU. It does not matter: TLS and TCP cost about 2,000 ms per
 GiB, so either is under 1%. Memory decides. A whole connection end with own frames takes 17.1 KiB,
 nearly all of it OpenSSL's, and nghttp2 would add 8.4 MiB to an idle node's 340 connections.
 
 ## Choice
 
-Own frames: five types, a parser of about 130 lines, and a fuzz target. The rest of the module (limits,
+Own frames: five types, an encoder and parser of 140 lines, and a fuzz target. The rest of the module (limits,
 pooling, rate limits) would be needed with either.
 
 One mechanism, credit for payload bytes, does two jobs. Withholding it is the admission of a

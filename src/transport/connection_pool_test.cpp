@@ -1,3 +1,5 @@
+#include <sys/socket.h>
+
 #include "transport/raw_peer_fixture.hpp"
 #include "transport/transport_fixture.hpp"
 
@@ -83,6 +85,16 @@ TEST_F(ConnectionPoolTest, DropsConnectionThatWasSilentUntilTimeout) {
 TEST_F(ConnectionPoolTest, TimesOutHandshakeWithSilentListener) {
   EXPECT_THAT(call(start_peer({.limits{.handshake_timeout = 50ms}}), raw_destination, kEcho),
               fails_with(ErrorCode::kTimeout, "TLS handshake timed out"));
+}
+
+TEST_F(ConnectionPoolTest, TimesOutConnectWhenSynIsDropped) {
+  // The kernel drops a SYN while the backlog is full.
+  ASSERT_EQ(listen(raw_listener, 0), 0);
+  const Peer first_client = start_peer();
+  const auto queued = start_call(first_client, raw_destination, kEcho);
+  ASSERT_TRUE(wait_until([&] { return first_client->get_statistics().sent_bytes > 0; }));
+  EXPECT_THAT(call(start_peer({.limits{.handshake_timeout = 50ms}}), raw_destination, kEcho),
+              fails_with(ErrorCode::kTimeout, "connection timed out"));
 }
 
 TEST_F(ConnectionPoolTest, ReportsOtherProtocolVersion) {
