@@ -1,5 +1,7 @@
 # Long simulations; see docs/simulator.md.
-SIMULATOR := build/release/bin/larkspur-sim
+# Huge pages and a larger thread cache in malloc; see journal/simulator-scheduler.md.
+SIMULATOR := GLIBC_TUNABLES=glibc.malloc.hugetlb=1:glibc.malloc.tcache_count=4000:glibc.malloc.mxfast=0 \
+  build/release/bin/larkspur-sim
 SIM_JOBS ?= 16
 
 .PHONY: sim-campaign sim-storm
@@ -8,4 +10,4 @@ sim-campaign: release
 	$(SIMULATOR) campaign --seeds 10000 --jobs $(SIM_JOBS) $(SIM_OPTIONS)
 
 sim-storm: release
-	$(SIMULATOR) run storm --threads $(SIM_JOBS) --max-memory 20G --log-level error --json $(SIM_OPTIONS)
+	$(SIMULATOR) run storm --threads $(SIM_JOBS) --max-memory 20G --host 0 --json $(SIM_OPTIONS)

@@ -1,6 +1,7 @@
 #include "sim/scheduler.hpp"
 
 #include <algorithm>
+#include <atomic>
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
 #include <latch>
@@ -12,7 +13,9 @@ namespace {
 
 constexpr UnixTime kStartTime(1'800'000'000s);
 // More shards than threads balance the load.
-constexpr size_t kShardsPerThread = 3;
+constexpr size_t kShardsPerThread = 8;
+// Waking a thread costs more than a window with a few events.
+constexpr size_t kMinShardsPerHelper = 4;
 
 thread_local ExecutionPoint execution_point;
 
@@ -67,9 +70,37 @@ TimePoint HostLoop::get_next_deadline() const {
   return is_paused_ ? TimePoint::max() : timers_.get_next_deadline().value_or(TimePoint::max());
 }
 
-struct Scheduler::ThreadPool {
-  explicit ThreadPool(size_t thread_count) : threads(thread_count) {}
-  boost::asio::thread_pool threads;
+class Scheduler::ThreadPool {
+ public:
+  explicit ThreadPool(size_t thread_count)
+      : helper_count_(thread_count - 1), helpers_(helper_count_) {}
+
+  // Calls `function` for each index below `count`. The calling thread takes part, and waits only
+  // for calls that have begun, so on a loaded machine a helper that gets no CPU delays nothing.
+  void run_parallel(size_t count, std::function<void(size_t)> function) {
+    struct Job {
+      std::function<void(size_t)> function;
+      std::latch done;
+      std::atomic<size_t> next_index = 0;
+    };
+    const auto job = std::shared_ptr<Job>(
+        new Job{std::move(function), std::latch(static_cast<ptrdiff_t>(count))});
+    const auto work = [job, count] {
+      for (size_t index = job->next_index++; index < count; index = job->next_index++) {
+        job->function(index);
+        job->done.count_down();
+      }
+    };
+    for (size_t index = 0; index < std::min(helper_count_, count / kMinShardsPerHelper); ++index) {
+      boost::asio::post(helpers_, work);
+    }
+    work();
+    job->done.wait();
+  }
+
+ private:
+  size_t helper_count_;
+  boost::asio::thread_pool helpers_;
 };
 
 Scheduler::Scheduler(size_t thread_count)
@@ -101,17 +132,11 @@ void Scheduler::run_window(TimePoint end_time) {
   for (Shard& shard : shards_) {
     if (shard.next_deadline < end_time || !shard.due_events.empty()) ready_shards.push_back(&shard);
   }
-  if (ready_shards.size() == 1) {
-    run_shard(*ready_shards.front(), end_time);
+  if (pool_) {
+    pool_->run_parallel(ready_shards.size(),
+                        [&](size_t index) { run_shard(*ready_shards[index], end_time); });
   } else {
-    std::latch done(std::ssize(ready_shards));
-    for (Shard* shard : ready_shards) {
-      boost::asio::post(pool_->threads, [&, shard] {
-        run_shard(*shard, end_time);
-        done.count_down();
-      });
-    }
-    done.wait();
+    for (Shard* shard : ready_shards) run_shard(*shard, end_time);
   }
   time_ = end_time;
   execution_point = {time_, std::nullopt};

@@ -88,7 +88,7 @@ class Scheduler {
     std::vector<Event> inbox;
     TimePoint inbox_deadline = TimePoint::max();
   };
-  struct ThreadPool;
+  class ThreadPool;
 
   Shard& get_shard(const HostLoop& loop) { return shards_[loop.index_ % shards_.size()]; }
   void lower_deadline(const HostLoop& loop, TimePoint deadline);

@@ -39,6 +39,9 @@ void Simulation::run_for(Duration duration) {
     issue_workload(step);
     world.run_for(step);
     checker.check_events();
+    if (world.get_time() < next_report_time_) continue;
+    next_report_time_ = world.get_time() + 1min;
+    spdlog::info("{} chunks are saved", checker.get_saved_addresses().size());
   }
 }
 

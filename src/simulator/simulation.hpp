@@ -72,6 +72,7 @@ class Simulation : public Fleet {
   void verify_reads();
 
   uint64_t content_count_ = 0;
+  TimePoint next_report_time_;
 };
 
 }  // namespace larkspur::simulator
