@@ -81,6 +81,14 @@ Result<> BlockingStore::remove_chunk(const ChunkAddress& address) {
   return location ? remove_record(*location) : Result<>();
 }
 
+Result<> BlockingStore::probe_disk() {
+  if (index_->is_corrupt()) {
+    return make_error(ErrorCode::kIoError,
+                      "the chunk index is corrupt; restart the node to rebuild it");
+  }
+  return segments_.probe_disk();
+}
+
 Result<> BlockingStore::refresh_capacity() {
   const std::scoped_lock lock(write_mutex_);
   return update_capacity();
@@ -173,15 +181,18 @@ Result<> BlockingStore::remove_record(const RecordLocation& location) {
     RETURN_IF_ERROR(segments_.erase_record(location));
     RETURN_IF_ERROR(index_->remove_record(location));
   }
-  log_failure(collect_garbage());
+  RETURN_IF_ERROR(collect_garbage());
   return update_capacity();
 }
 
-// A record that cannot be erased is tried once: a bad sector must not delay every later write.
 Result<> BlockingStore::collect_garbage() {
   ASSIGN_OR_RETURN(const auto locations, index_->list_garbage());
   for (const RecordLocation& location : locations) {
-    log_failure(segments_.erase_record(location));
+    if (std::ranges::count(failed_erasures_, location) > 0) continue;
+    if (const auto erased = segments_.erase_record(location); !erased) {
+      failed_erasures_.push_back(location);
+      return std::unexpected(erased.error());
+    }
     if (!writer_ || writer_->get_id() != location.segment_id) {
       log_failure(segments_.remove_if_empty(location.segment_id));
     }

@@ -36,7 +36,7 @@ class BlockingStore {
   Result<StoredChunk> get_chunk(const ChunkAddress& address);
   Result<std::string> get_proof(const ChunkAddress& address);
   Result<> remove_chunk(const ChunkAddress& address);
-  Result<> probe_disk() const { return segments_.probe_disk(); }
+  Result<> probe_disk();
 
   ChunkIndex& get_index() { return *index_; }
 
@@ -66,6 +66,8 @@ class BlockingStore {
   std::atomic<uint64_t> capacity_bytes_ = 0;
   std::mutex write_mutex_;
   std::optional<SegmentWriter> writer_;
+  // Only the next process tries these again: a bad sector must not delay every write.
+  std::vector<RecordLocation> failed_erasures_;
 };
 
 }  // namespace larkspur::storage

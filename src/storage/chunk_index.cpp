@@ -135,6 +135,11 @@ Result<std::map<SegmentId, uint64_t>> ChunkIndex::retain_segments(
   return retained_sizes;
 }
 
+bool ChunkIndex::is_corrupt() {
+  const std::scoped_lock lock(mutex_);
+  return database_.has_reported_corruption();
+}
+
 Result<std::vector<RecordLocation>> ChunkIndex::select_locations(
     std::string_view sql, const sqlite::Parameters& parameters) {
   std::vector<RecordLocation> locations;

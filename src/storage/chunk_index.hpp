@@ -43,6 +43,8 @@ class ChunkIndex {
   Result<std::map<SegmentId, uint64_t>> retain_segments(
       const std::map<SegmentId, uint64_t>& file_sizes);
 
+  bool is_corrupt();
+
   // Neither blocks.
   uint64_t get_chunk_count() const { return chunk_count_; }
   uint64_t get_byte_count() const { return byte_count_; }

@@ -104,6 +104,20 @@ TEST_F(CorruptionTest, DamagedIndexIsRebuilt) {
   }
 }
 
+TEST_F(CorruptionTest, IndexDamagedWhileOpenIsAFailedDiskUntilRestart) {
+  // Enough rows that the page cache does not hold them all.
+  std::vector<NewChunk> chunks;
+  for (uint64_t seed = 10; seed < 25'000; ++seed) chunks.push_back(make_chunk(seed, 8));
+  ASSERT_EQ(put_concurrently(chunks), std::vector<Result<>>(chunks.size()));
+  reopen_store();
+  overwrite_bytes(index_path, 0, std::string(std::filesystem::file_size(index_path), 'x'));
+  EXPECT_EQ(loop.run_task(store->list_chunks({}, {}, chunks.size())).error().code,
+            ErrorCode::kIoError);
+  EXPECT_EQ(loop.run_task(store->probe_disk()).error().code, ErrorCode::kIoError);
+  reopen_store();
+  EXPECT_EQ(store->get_usage().chunk_count, chunks.size() + 3);
+}
+
 TEST_F(CorruptionTest, WrongIndexEntryDestroysNoOtherRecord) {
   execute_on_index(fmt::format("UPDATE chunks SET offset = 0 WHERE offset = {}", record_size));
   reopen_store();

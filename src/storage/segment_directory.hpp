@@ -1,8 +1,10 @@
 #pragma once
 
+#include <array>
 #include <filesystem>
 #include <functional>
 #include <map>
+#include <memory>
 #include <vector>
 
 #include "core/file.hpp"
@@ -42,10 +44,14 @@ class SegmentWriter {
   uint64_t get_size() const { return size_; }
 
  private:
+  struct alignas(kBlockSize) AlignedBuffer : std::array<char, kMaxRecordSize> {};
+
   SegmentId id_;
   File file_;
   SyncFunction sync_;
   uint64_t size_ = 0;
+  // Kept between batches, because repeated aligned allocations fragment the heap.
+  std::unique_ptr<AlignedBuffer> buffer_ = std::make_unique_for_overwrite<AlignedBuffer>();
 };
 
 // Blocking, thread-safe access to the segment files of one directory.

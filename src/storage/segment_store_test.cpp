@@ -161,6 +161,16 @@ TEST_F(SegmentStoreTest, NeverAcknowledgesFailedSync) {
   expect_exact_content({make_chunk(1), make_chunk(3)});
 }
 
+TEST_F(SegmentStoreTest, ReportsFailedErasureWithoutFailingLaterOperations) {
+  intercept_syncs();
+  ASSERT_EQ(put_concurrently({make_chunk(1), make_chunk(2)}), std::vector<Result<>>(2));
+  sync_result = make_system_error(EIO, "sync");
+  EXPECT_EQ(remove_chunk(make_chunk(1)), sync_result);
+  sync_result = {};
+  EXPECT_TRUE(remove_chunk(make_chunk(2)));
+  expect_exact_content({});
+}
+
 TEST_F(SegmentStoreTest, NeverAcknowledgesWriteToDeletedSegment) {
   ASSERT_TRUE(put_chunk(make_chunk(1)));
   std::filesystem::remove(list_segments().at(0));

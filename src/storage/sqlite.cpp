@@ -179,9 +179,10 @@ Result<> Database::commit() {
 // After some errors SQLite has already rolled back, and this statement fails without harm.
 void Database::roll_back() { std::ignore = execute("ROLLBACK"); }
 
-std::unexpected<Error> Database::get_last_error() const {
-  return make_error(to_error_code(sqlite3_extended_errcode(connection_.get())), "database '{}': {}",
-                    path_.string(), sqlite3_errmsg(connection_.get()));
+std::unexpected<Error> Database::get_last_error() {
+  const ErrorCode code = to_error_code(sqlite3_extended_errcode(connection_.get()));
+  has_reported_corruption_ |= code == ErrorCode::kCorruptData;
+  return make_error(code, "database '{}': {}", path_.string(), sqlite3_errmsg(connection_.get()));
 }
 
 }  // namespace larkspur::sqlite

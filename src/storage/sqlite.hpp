@@ -92,6 +92,8 @@ class Database {
 
   // Returns the number of rows that the last INSERT, UPDATE or DELETE changed.
   int64_t get_changed_row_count() const;
+  // Returns whether any statement has failed with kCorruptData.
+  bool has_reported_corruption() const { return has_reported_corruption_; }
 
   // Calls `body`, which returns a Result, with the write lock held. Commits if it succeeds and
   // rolls back otherwise.
@@ -119,11 +121,12 @@ class Database {
   Result<sqlite3_stmt*> prepare_statement(std::string_view sql);
   Result<> commit();
   void roll_back();
-  std::unexpected<Error> get_last_error() const;
+  std::unexpected<Error> get_last_error();
 
   std::unique_ptr<sqlite3, Deleter> connection_;
   std::filesystem::path path_;
   std::map<std::string, std::unique_ptr<sqlite3_stmt, Deleter>, std::less<>> statements_;
+  bool has_reported_corruption_ = false;
 };
 
 }  // namespace larkspur::sqlite
