@@ -73,11 +73,18 @@ Result<Agreement> GroupView::compute_agreement() const {
   Result<Agreement> agreement =
       larkspur::compute_agreement(address_, quotes, parameters_, beacon_.body);
   if (agreement) return agreement;
-  const Error* cause = find_most_frequent_error();
-  return make_error(cause != nullptr ? cause->code : ErrorCode::kUnavailable,
-                    "the group of chunk {} has no price: {}{}{}", address_.to_hex(),
-                    agreement.error().message, cause != nullptr ? "; a member failed with: " : "",
-                    cause != nullptr ? cause->message : "");
+  Error error{ErrorCode::kUnavailable, fmt::format("the group of chunk {} has no price: {}",
+                                                   address_.to_hex(), agreement.error().message)};
+  // One member must not choose the code, because the code decides what the caller does next.
+  std::map<ErrorCode, size_t> counts;
+  for (const RecordPtr& member : list_members()) {
+    const Candidate& candidate = candidates_.at(member->id);
+    if (candidate.quote || !candidate.error) continue;
+    const size_t count = ++counts[candidate.error->code];
+    if (count == 1) error.message += "; " + candidate.error->message;
+    if (count == parameters_.get_majority()) error.code = candidate.error->code;
+  }
+  return std::unexpected(std::move(error));
 }
 
 std::vector<NodeStatement> GroupView::list_quotes(const Agreement& agreement) const {
@@ -109,20 +116,6 @@ bool GroupView::is_omitted_by_majority(const NodeId& id) const {
     return quote && std::ranges::count(quote->group, id) == 0;
   });
   return std::cmp_greater_equal(omission_count, parameters_.get_majority());
-}
-
-const Error* GroupView::find_most_frequent_error() const {
-  std::map<ErrorCode, int> counts;
-  const Error* most_frequent = nullptr;
-  for (const RecordPtr& member : list_members()) {
-    const Candidate& candidate = candidates_.at(member->id);
-    if (candidate.quote || !candidate.error) continue;
-    const int count = ++counts[candidate.error->code];
-    if (most_frequent == nullptr || count > counts[most_frequent->code]) {
-      most_frequent = &*candidate.error;
-    }
-  }
-  return most_frequent;
 }
 
 }  // namespace larkspur::client

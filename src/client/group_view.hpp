@@ -49,7 +49,7 @@ class GroupView {
 
   // Returns whether every member has signed a quote that lists exactly list_members().
   bool is_unanimous() const;
-  // Without an agreement, the error has the most frequent code among the members without a quote.
+  // Without an agreement, the error has the code of a majority of the members, or kUnavailable.
   Result<Agreement> compute_agreement() const;
   std::vector<NodeStatement> list_quotes(const Agreement& agreement) const;
   // Returns the members' receipts for the paid price.
@@ -66,7 +66,6 @@ class GroupView {
 
   Candidate& add_candidate(const RecordPtr& record);
   bool is_omitted_by_majority(const NodeId& id) const;
-  const Error* find_most_frequent_error() const;
 
   ChunkAddress address_;
   const NetworkParameters& parameters_;

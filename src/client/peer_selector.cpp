@@ -20,6 +20,8 @@ constexpr int kPeerWindowSize = 3;
 constexpr int kOverallWindowSize = 64;
 // A dial costs round trips and an entry in the router's NAT table.
 constexpr double kDialCostFactor = 2;
+// An unknown node may be much slower than the mean, and only a little faster.
+constexpr double kUnknownCostFactor = 1.5;
 constexpr double kCostPerRunningRequest = 0.5;
 // A request rather waits for a node at its limit than uses one that is this much slower.
 constexpr double kMaxCostRatio = 4;
@@ -128,8 +130,10 @@ void PeerSelector::add_sample(Peer& peer, Duration duration) {
 
 double PeerSelector::estimate_cost(const Candidate& candidate) const {
   const Peer& peer = *candidate.peer;
-  const Duration duration = (has_recent_sample(peer) ? *peer.duration : duration_).get_value();
-  return to_seconds(duration) * (candidate.is_connected ? 1 : kDialCostFactor) *
+  const double seconds = has_recent_sample(peer)
+                             ? to_seconds(peer.duration->get_value())
+                             : kUnknownCostFactor * to_seconds(duration_.get_value());
+  return seconds * (candidate.is_connected ? 1 : kDialCostFactor) *
          (1 + kCostPerRunningRequest * static_cast<double>(peer.request_count));
 }
 

@@ -12,17 +12,18 @@ constexpr int kMaxBudgetFactor = 5;
 // A network that has never answered is more likely misconfigured than briefly down.
 constexpr Duration kFirstContactBudget = 10s;
 
-ErrorCode get_client_error_code(ErrorCode code) {
-  switch (code) {
+ErrorCode get_client_error_code(const Error& error) {
+  switch (error.code) {
     case ErrorCode::kBusy:
+    case ErrorCode::kOverloaded:
       return ErrorCode::kOverloaded;
     case ErrorCode::kDiskFull:
-      return ErrorCode::kNetworkFull;
-    case ErrorCode::kOverloaded:
     case ErrorCode::kNetworkFull:
+      return ErrorCode::kNetworkFull;
     case ErrorCode::kNetworkUnreachable:
     case ErrorCode::kPriceTooHigh:
-      return code;
+      // These are the client's own findings, never a node's.
+      return error.is_answer ? ErrorCode::kUnavailable : error.code;
     default:
       return ErrorCode::kUnavailable;
   }
@@ -31,7 +32,7 @@ ErrorCode get_client_error_code(ErrorCode code) {
 }  // namespace
 
 Error to_client_error(Error error) {
-  return {get_client_error_code(error.code), std::move(error.message)};
+  return {get_client_error_code(error), std::move(error.message)};
 }
 
 Task<Result<>> RetryBudget::wait_before_retry(Error error) {

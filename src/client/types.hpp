@@ -23,7 +23,7 @@ struct ClientOptions {
   Duration read_retry_budget = 20s;
   // The capacity behind acquire_upload_permit.
   uint64_t upload_window_bytes = 256 * kMiB;
-  // Called when the ledger has confirmed the payment of a chunk that is not yet saved.
+  // Called with the verified payment of a chunk that is not yet saved.
   // `is_charged` is false if an earlier run paid for it.
   std::function<void(const ChunkAddress& address, Amount price, bool is_charged)> on_chunk_paid;
 };

@@ -61,7 +61,12 @@ Task<Result<>> Uploader::obtain_payment(GroupView& view, SavedChunk& saved) {
 Task<Result<std::optional<Error>>> Uploader::run_payment_round(GroupView& view, SavedChunk& saved,
                                                                const RetryBudget& retry) {
   const Result<Agreement> agreement = co_await quoter_.request_agreement(view, retry);
-  if (view.get_payment()) co_return std::nullopt;
+  if (view.get_payment()) {
+    if (context_.options.on_chunk_paid && !view.is_saved()) {
+      context_.options.on_chunk_paid(view.get_address(), view.get_payment()->price, false);
+    }
+    co_return std::nullopt;
+  }
   const Result<> acceptance =
       agreement ? costs_.check_price(agreement->price) : std::unexpected(agreement.error());
 

@@ -62,6 +62,8 @@ TEST_P(OneDishonestNodeTest, FailsNoTransferMovesNoPriceAndEvictsNoHonestNode) {
   expect_honest_prices_paid_once(chunks);
 
   world.run_for(2min);
+  EXPECT_EQ(cluster.nodes.back().host.disk.put_count == 0,
+            GetParam().second == Behavior::kReceiptWithoutStoring);
   for (size_t index = 0; index < kHonestCount; ++index) {
     const Membership& membership = cluster.nodes[index].get_node()->get_membership();
     for (size_t peer_index = 0; peer_index < kHonestCount; ++peer_index) {

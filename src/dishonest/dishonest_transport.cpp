@@ -2,6 +2,7 @@
 
 #include "protocol/chunk_rpc.hpp"
 #include "protocol/forwarding_transport.hpp"
+#include "protocol/replication_rpc.hpp"
 #include "protocol/routing_rpc.hpp"
 
 namespace larkspur::dishonest {
@@ -12,6 +13,7 @@ constexpr MethodId kGetVote = Rpc<wire::GetVoteRequest>::kMethod;
 constexpr MethodId kCollectVotes = Rpc<wire::CollectVotesRequest>::kMethod;
 constexpr MethodId kStoreChunk = Rpc<wire::StoreChunkRequest>::kMethod;
 constexpr MethodId kCollectReceipts = Rpc<wire::CollectReceiptsRequest>::kMethod;
+constexpr MethodId kPushChunk = Rpc<wire::PushChunkRequest>::kMethod;
 constexpr MethodId kFindNodes = Rpc<wire::FindNodesRequest>::kMethod;
 constexpr Duration kForever = 24h;
 
@@ -64,6 +66,9 @@ class DishonestTransport final : public ForwardingTransport, private RequestHand
       CO_ASSIGN_OR_RETURN(auto listing, parse_message<wire::FindNodesResponse>(honest.body));
       listing.set_is_authoritative(true);
       co_return Message{listing.SerializeAsString(), {}};
+    }
+    if (behavior_ == Behavior::kReceiptWithoutStoring && request.method == kPushChunk) {
+      co_return Message{wire::PushChunkResponse().SerializeAsString(), {}};
     }
     if (!is_chunk_method(request.method)) co_return co_await handler_->handle_request(request);
     co_await sleep_for(context_.loop, compute_request_delay(request));
