@@ -7,7 +7,7 @@ namespace {
 
 constexpr size_t kSampleSize = 12;
 constexpr size_t kSourceCount = 6;
-constexpr Duration kStaggerDelay = 500ms;
+constexpr Duration kStaggerDelay = 1s;
 constexpr Duration kFetchTimeout = 8s;
 
 }  // namespace
@@ -67,7 +67,7 @@ Task<Result<wire::ListContactsResponse>> ContactBook::list_contacts(
                         static_cast<int>(kSampleSize - records.size()), random);
     if (sender->endpoint.address == incoming.peer_endpoint.address &&
         add_contact(std::move(sender)) != nullptr) {
-      has_served_joiner_ = true;
+      is_bootstrap_node_ |= request.is_bootstrap_dial();
       joiner_added.notify_all();
     }
   }
@@ -82,14 +82,17 @@ Task<Result<wire::ListContactsResponse>> ContactBook::list_contacts(
 std::vector<RecordPtr> ContactBook::select_sources() {
   const Transport& transport = view_.context.transport;
   std::vector<Contact> sources = contacts_;
-  std::erase_if(sources, [](const Contact& contact) { return contact.is_bootstrap; });
+  // Founders depend on a bootstrap node's introductions. All other nodes spare it.
+  const bool is_founder =
+      view_.table.get_peer_count() == 0 && list_usable_records().size() < kSampleSize;
   for (RecordPtr& peer :
        view_.table.get_index().sample_records(view_.context.random, kSampleSize)) {
     sources.push_back({std::move(peer)});
   }
   std::ranges::shuffle(sources, view_.context.random);
   std::ranges::sort(sources, {}, [&](const Contact& contact) {
-    return std::tuple(contact.has_failed, !transport.is_connected(contact.record->key),
+    return std::tuple(contact.has_failed, contact.is_bootstrap != is_founder,
+                      !transport.is_connected(contact.record->key),
                       !transport.get_last_contact_time(contact.record->endpoint.address));
   });
   std::vector<RecordPtr> records;
@@ -102,18 +105,8 @@ std::vector<RecordPtr> ContactBook::select_sources() {
 Task<Result<>> ContactBook::fetch_contacts() {
   std::vector<Task<bool>> attempts;
   for (RecordPtr& record : select_sources()) attempts.push_back(fetch_from_node(std::move(record)));
-  // A node that has joined spares the bootstrap nodes. Another one may be a founder, which only
-  // they can introduce.
-  const bool prefers_bootstrap =
-      view_.table.get_peer_count() == 0 &&
-      std::ranges::any_of(
-          contacts_,
-          [](const Contact& contact) { return contact.is_bootstrap && !contact.has_failed; }) &&
-      list_usable_records().size() < kSampleSize;
-  for (HostPort& host : shuffle_bootstrap_hosts(view_.context)) {
-    attempts.insert(prefers_bootstrap ? attempts.begin() : attempts.end(),
-                    fetch_from_host(std::move(host)));
-  }
+  for (HostPort& host : shuffle_bootstrap_hosts(view_.context))
+    attempts.push_back(fetch_from_host(std::move(host)));
   last_failure_ = "no other node is known";
   if (co_await run_staggered(view_.context.loop, kStaggerDelay, std::move(attempts))) {
     co_return Result<>();
@@ -140,6 +133,7 @@ Task<bool> ContactBook::fetch_from_host(HostPort host) {
 Task<bool> ContactBook::fetch_from(Destination destination) {
   wire::ListContactsRequest request;
   request.set_sender_record(view_.get_own_record()->encoded);
+  request.set_is_bootstrap_dial(!destination.key);
   request.set_dialled_address(destination.endpoint.address.to_bytes());
   const auto result = co_await view_.context.transport.call(
       destination, Rpc<wire::ListContactsRequest>::kMethod, {request.SerializeAsString(), {}},

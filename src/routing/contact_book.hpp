@@ -26,8 +26,8 @@ class ContactBook {
   void mark_failed(const NodeId& id);
   const std::vector<Contact>& get_contacts() const { return contacts_; }
   std::vector<RecordPtr> list_usable_records() const;
-  // Returns whether a joining node has dialled this one first, as it does with a bootstrap node.
-  bool has_served_joiner() const { return has_served_joiner_; }
+  // Returns whether a joining node has reached this one at an endpoint of the network file.
+  bool is_bootstrap_node() const { return is_bootstrap_node_; }
 
   // Asks a peer, a contact or a bootstrap node for more contacts. Fails if none answers.
   Task<Result<>> fetch_contacts();
@@ -47,7 +47,7 @@ class ContactBook {
 
   LocalView& view_;
   std::vector<Contact> contacts_;  // Oldest first.
-  bool has_served_joiner_ = false;
+  bool is_bootstrap_node_ = false;
   std::string last_failure_;
 };
 

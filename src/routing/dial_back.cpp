@@ -58,11 +58,6 @@ std::vector<Option> list_options(const LocalView& view, const ContactBook& conta
   return options;
 }
 
-bool is_failure_report(wire::DialOutcome outcome) {
-  return outcome == wire::DIAL_OUTCOME_DROPPED || outcome == wire::DIAL_OUTCOME_REJECTED ||
-         outcome == wire::DIAL_OUTCOME_WRONG_PEER || outcome == wire::DIAL_OUTCOME_WRONG_ADDRESS;
-}
-
 }  // namespace
 
 DialBackPlan plan_dial_back(const LocalView& view, const ContactBook& contacts) {

@@ -11,6 +11,11 @@ namespace larkspur::routing {
 // The longest time that a relay waits for its witness.
 inline constexpr Duration kRelayTimeout = 10s;
 
+inline bool is_failure_report(wire::DialOutcome outcome) {
+  return outcome == wire::DIAL_OUTCOME_DROPPED || outcome == wire::DIAL_OUTCOME_REJECTED ||
+         outcome == wire::DIAL_OUTCOME_WRONG_PEER || outcome == wire::DIAL_OUTCOME_WRONG_ADDRESS;
+}
+
 // One request of a self-check. If `witness` is null, the relay dials.
 struct DialBackAttempt {
   RecordPtr relay;

@@ -162,8 +162,11 @@ Task<bool> Discovery::converge_position(Position position) {
       entry != progress_by_position_.end()) {
     Progress& progress = entry->second;
     progress.is_converged = true;
-    progress.refresh_interval = kMinRefreshInterval;
-    progress.refresh_time = view_.get_time() + view_.context.random.add_jitter(kMinRefreshInterval);
+    // The founders of a small network converge within a round trip of each other.
+    const bool is_small = view_.table.get_peer_count() < kNeighborCount;
+    progress.refresh_interval = is_small ? kMinRefreshInterval / 9 : kMinRefreshInterval;
+    progress.refresh_time =
+        view_.get_time() + view_.context.random.add_jitter(progress.refresh_interval);
     update_completeness();
   }
   co_return true;

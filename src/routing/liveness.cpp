@@ -12,8 +12,11 @@ constexpr Duration kHeartbeatTimeout = 5s;
 constexpr Duration kFirstDialTimeout = 6s;
 constexpr Duration kSecondDialTimeout = 10s;
 constexpr Duration kRedialDelay = 500ms;
-// Further dials for a peer that others can reach, or that keeps sending pings.
+// Further dials for a peer that others can reach or that keeps sending pings, and after a dial that
+// started when this node had heard from nobody for kMaxConnectedSilence.
 constexpr int kExtraDialCount = 3;
+constexpr Duration kExtraDialDelay = 2s;
+constexpr Duration kMaxConnectedSilence = 5s;
 constexpr size_t kHelperCount = 2;
 
 // Each position's nearest peers are monitored even if they are not co-holders yet.
@@ -169,23 +172,27 @@ Task<> Liveness::run_check(Check check) {
   if (PeerStatus* status = view_.table.find_status(check.id)) status->is_in_check = false;
 }
 
-// Only this node's own dials decide. The word of others merely earns the peer more of them.
+// Only this node's own dials evict. What others report merely decides how many it takes.
 Task<> Liveness::confirm_failure(NodeId id) {
   const PeerStatus old_status = *view_.table.find_status(id);
-  size_t alive_count = 0;
+  ProbeReports reports;
   TaskScope probes(view_.context.loop);
   if (old_status.is_monitored) {
     for (RecordPtr& helper : select_helpers(id)) {
-      probes.spawn(probe_indirectly(std::move(helper), view_.find_peer(id), alive_count));
+      probes.spawn(probe_indirectly(std::move(helper), view_.find_peer(id), reports));
     }
   }
   for (int dial_count = 0;; ++dial_count) {
-    co_await sleep_for(view_.context.loop, view_.context.random.add_jitter(kRedialDelay));
+    co_await sleep_for(view_.context.loop, view_.context.random.add_jitter(
+                                               dial_count == 0 ? kRedialDelay : kExtraDialDelay));
+    const bool was_connected = view_.health.get_silence() < kMaxConnectedSilence;
     const auto result = co_await dial_peer(id, kSecondDialTimeout);
     if (result) co_return;
     const bool has_sent_ping =
         view_.table.find_status(id)->heartbeat_time != old_status.heartbeat_time;
-    if (dial_count == kExtraDialCount || (alive_count < kHelperCount && !has_sent_ping)) {
+    const bool may_be_alive = has_sent_ping || reports.answered_count == kHelperCount;
+    const bool may_be_own_outage = !was_connected && reports.failed_count == 0;
+    if (dial_count == kExtraDialCount || (!may_be_alive && !may_be_own_outage)) {
       view_.evict_peer(view_.find_peer(id), result.error().message);
       co_return;
     }
@@ -207,10 +214,11 @@ Task<Result<>> Liveness::dial_peer(NodeId id, Duration timeout) {
   co_return Result<>();
 }
 
-Task<> Liveness::probe_indirectly(RecordPtr helper, RecordPtr target, size_t& alive_count) {
+Task<> Liveness::probe_indirectly(RecordPtr helper, RecordPtr target, ProbeReports& reports) {
   const Endpoint endpoint = target->endpoint;
   const auto outcome = co_await request_dial(view_, std::move(helper), target, endpoint, 0);
-  if (outcome == wire::DIAL_OUTCOME_ANSWERED) ++alive_count;
+  if (outcome == wire::DIAL_OUTCOME_ANSWERED) ++reports.answered_count;
+  if (is_failure_report(outcome)) ++reports.failed_count;
 }
 
 std::vector<RecordPtr> Liveness::select_helpers(const NodeId& target_id) {

@@ -24,6 +24,11 @@ class Liveness {
     bool is_revalidation = false;
   };
 
+  struct ProbeReports {
+    size_t answered_count = 0;
+    size_t failed_count = 0;
+  };
+
   Task<> run_ticks();
   void update_monitored_peers();
   void start_due_checks();
@@ -34,7 +39,7 @@ class Liveness {
   Task<> confirm_failure(NodeId id);
   // Returns an error only if the peer is still in the table and has failed a fresh dial.
   Task<Result<>> dial_peer(NodeId id, Duration timeout);
-  Task<> probe_indirectly(RecordPtr helper, RecordPtr target, size_t& alive_count);
+  Task<> probe_indirectly(RecordPtr helper, RecordPtr target, ProbeReports& reports);
   std::vector<RecordPtr> select_helpers(const NodeId& target_id);
 
   LocalView& view_;

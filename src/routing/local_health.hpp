@@ -25,7 +25,8 @@ class LocalHealth {
 
   // Returns whether answers take so long that a dial with a fixed timeout may fail for that reason.
   bool is_slow() const { return mean_latency_ > 2 * kHealthyLatency; }
-  bool is_cut_off() const { return loop_.get_time() - contact_time_ > kMaxSilence; }
+  Duration get_silence() const { return loop_.get_time() - contact_time_; }
+  bool is_cut_off() const { return get_silence() > kMaxSilence; }
 
   Duration scale_timeout(Duration timeout) const {
     const double factor = std::clamp(to_seconds(mean_latency_) / to_seconds(kHealthyLatency),

@@ -13,15 +13,17 @@ constexpr size_t kDisputeVoterCount = 3;
 
 // How the voters other than the node itself judge it.
 struct Tally {
-  Tally(const Candidate& candidate, uint64_t voter_mask)
-      : listed_count(std::popcount(voter_mask & ~candidate.vote_bit & candidate.listed_mask)),
-        omitted_count(std::popcount(voter_mask & ~candidate.vote_bit & ~candidate.listed_mask)) {}
+  Tally(const Candidate& candidate, const LookupState::Voters& voters)
+      : listed_count(std::popcount(voters.mask & ~candidate.vote_bit & candidate.listed_mask)),
+        omitted_count(std::popcount(voters.mask & ~candidate.vote_bit & ~candidate.listed_mask)),
+        is_authoritative(voters.count > 0) {}
 
   bool is_confirmed() const { return listed_count >= 2 && listed_count > omitted_count; }
   bool is_refuted() const { return omitted_count >= 2 && omitted_count > listed_count; }
 
   size_t listed_count;
   size_t omitted_count;
+  bool is_authoritative;
 };
 
 // A node that its neighbors list stays ranked even if it does not answer the asker, because all
@@ -31,7 +33,8 @@ bool is_excluded(const Candidate& candidate, const Tally& tally, bool is_core) {
   if (candidate.state == QueryState::kAsker) return false;
   if (candidate.has_failed()) return tally.omitted_count > tally.listed_count;
   if (candidate.state == QueryState::kStalled && tally.is_refuted()) return true;
-  return is_core && tally.listed_count == 0 && tally.omitted_count >= kDisputeVoterCount;
+  return is_core && tally.is_authoritative && tally.listed_count == 0 &&
+         tally.omitted_count >= kDisputeVoterCount;
 }
 
 bool has_current_record(const Candidate& candidate) {
@@ -49,18 +52,13 @@ bool is_disputed(const Candidate& candidate, const Tally& tally, bool is_core) {
   return tally.listed_count == 0 || !is_alive(candidate);
 }
 
-size_t count_voters(const std::vector<const Candidate*>& front) {
-  return std::ranges::count_if(front, &Candidate::is_authoritative);
-}
-
-// Without any voter, as in a new network, the listings of all nearest nodes are tallied.
-uint64_t combine_vote_bits(const std::vector<const Candidate*>& front) {
-  const bool has_voter = count_voters(front) > 0;
-  uint64_t voter_mask = 0;
+LookupState::Voters find_voters(const std::vector<const Candidate*>& front) {
+  LookupState::Voters voters;
+  voters.count = std::ranges::count_if(front, &Candidate::is_authoritative);
   for (const Candidate* candidate : front) {
-    if (candidate->is_authoritative || !has_voter) voter_mask |= candidate->vote_bit;
+    if (candidate->is_authoritative || voters.count == 0) voters.mask |= candidate->vote_bit;
   }
-  return voter_mask;
+  return voters;
 }
 
 }  // namespace
@@ -132,9 +130,7 @@ std::vector<const Candidate*> LookupState::select_front() const {
   return front;
 }
 
-uint64_t LookupState::get_voter_mask() const { return combine_vote_bits(select_front()); }
-
-std::vector<const Candidate*> LookupState::select_ranked(uint64_t voter_mask) const {
+std::vector<const Candidate*> LookupState::select_ranked(const Voters& voters) const {
   // Failure domains can skip nodes, so rank_nodes gets more than it returns.
   const size_t limit =
       query_.failure_domain == FailureDomain::kNode ? query_.count + 1 : candidates_.size();
@@ -142,7 +138,7 @@ std::vector<const Candidate*> LookupState::select_ranked(uint64_t voter_mask) co
   std::vector<RecordPtr> records;
   for (const Candidate& candidate : candidates_) {
     if (eligible.size() == limit) break;
-    if (is_excluded(candidate, {candidate, voter_mask}, eligible.size() < kCoreCount)) continue;
+    if (is_excluded(candidate, {candidate, voters}, eligible.size() < kCoreCount)) continue;
     eligible.push_back(&candidate);
     records.push_back(candidate.record);
   }
@@ -157,47 +153,46 @@ std::vector<const Candidate*> LookupState::select_ranked(uint64_t voter_mask) co
 LookupState::Plan LookupState::make_plan() const {
   Plan plan;
   const auto front = select_front();
-  const uint64_t voter_mask = combine_vote_bits(front);
-  const auto ranked = select_ranked(voter_mask);
+  const Voters voters = find_voters(front);
+  const auto ranked = select_ranked(voters);
   bool has_dispute = false;
   for (size_t rank = 0; rank < ranked.size(); ++rank) {
     const Candidate& candidate = *ranked[rank];
-    if (!is_disputed(candidate, {candidate, voter_mask}, rank < kCoreCount)) continue;
+    if (!is_disputed(candidate, {candidate, voters}, rank < kCoreCount)) continue;
     has_dispute = true;
     if (candidate.state == QueryState::kUnasked) plan.disputed_nodes.push_back(candidate.record);
   }
 
   size_t required_count = trusts_seeds_ && !has_corrected_seeds() ? 1 : kVoterCount;
   if (has_dispute) required_count = kDisputeVoterCount;
-  const size_t voter_count = count_voters(front);
-  plan.has_voter = voter_count > 0;
-  size_t expected_count = voter_count;
+  plan.has_voter = voters.count > 0;
+  size_t expected_count = voters.count;
   for (const Candidate* candidate : front) {
     plan.has_near_answer |= candidate->state == QueryState::kAnswered;
     if (candidate->state == QueryState::kPending) ++expected_count;
     if (candidate->state == QueryState::kUnasked) plan.unasked_voters.push_back(candidate->record);
   }
   plan.missing_voter_count = required_count - std::min(required_count, expected_count);
-  plan.is_settled = !has_dispute && voter_count >= required_count;
+  plan.is_settled = !has_dispute && voters.count >= required_count;
   return plan;
 }
 
 std::vector<RecordPtr> LookupState::get_ranking() const {
   std::vector<RecordPtr> ranking;
-  for (const Candidate* candidate : select_ranked(get_voter_mask())) {
+  for (const Candidate* candidate : select_ranked(find_voters(select_front()))) {
     ranking.push_back(candidate->record);
   }
   return ranking;
 }
 
 std::vector<RecordPtr> LookupState::list_excluded() const {
-  const uint64_t voter_mask = get_voter_mask();
+  const Voters voters = find_voters(select_front());
   std::vector<RecordPtr> excluded;
   size_t rank = 0;
   for (const Candidate& candidate : candidates_) {
     const bool is_ranked = !candidate.order.first && rank < query_.count;
     if (candidate.has_failed() ||
-        (is_ranked && is_excluded(candidate, {candidate, voter_mask}, rank < kCoreCount))) {
+        (is_ranked && is_excluded(candidate, {candidate, voters}, rank < kCoreCount))) {
       excluded.push_back(candidate.record);
     } else {
       ++rank;

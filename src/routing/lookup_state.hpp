@@ -73,13 +73,18 @@ class LookupState {
   };
   const std::vector<Candidate>& get_candidates() const { return candidates_; }
 
+  struct Voters {
+    size_t count = 0;
+    // Their vote bits. Without any voter, as in a new network, those of all nearest nodes.
+    uint64_t mask = 0;
+  };
+
  private:
   Candidate* find_candidate(const NodeId& id);
   Candidate& store_record(RecordPtr record, bool is_current);
   // Returns the nearest nodes that can still answer.
   std::vector<const Candidate*> select_front() const;
-  std::vector<const Candidate*> select_ranked(uint64_t voter_mask) const;
-  uint64_t get_voter_mask() const;
+  std::vector<const Candidate*> select_ranked(const Voters& voters) const;
 
   Query query_;
   bool trusts_seeds_;

@@ -18,11 +18,11 @@ constexpr int kFailedRoundCount = 2;
 
 // How long a joining node waits for an uncontacted witness before it uses a contacted one. With a
 // single other node it waits longer: two nodes cannot store anything yet.
-constexpr Duration kWitnessWaitTime = 1500ms;
-constexpr Duration kSoleWitnessWaitTime = 5s;
-// How long a failure at uncontacted witnesses outweighs a pass at contacted ones, for a
-// node whose heartbeats keep contacting all others.
-constexpr Duration kUncontactedFailureLifetime = 10min;
+constexpr Duration kWitnessWaitTime = 3s;
+constexpr Duration kSoleWitnessWaitTime = 8s;
+// How long a detected NAT rules out contacted witnesses, for a node whose heartbeats keep
+// contacting all others.
+constexpr Duration kNatDetectionLifetime = 10min;
 
 }  // namespace
 
@@ -48,7 +48,8 @@ void SelfCheck::expedite_check() {
 void SelfCheck::set_advertised_endpoint(std::optional<Endpoint> endpoint) {
   if (endpoint == options_.advertised_endpoint) return;
   options_.advertised_endpoint = endpoint;
-  uncontacted_failure_time_.reset();
+  has_tested_for_nat_ = false;
+  nat_detection_time_.reset();
   failed_round_count_ = 0;
   restart_checks();
 }
@@ -86,7 +87,7 @@ Task<SelfCheck::Verdict> SelfCheck::run_check() {
   }
   const size_t failure_limit = get_failure_limit(plan);
   const DialBackResult result =
-      co_await dial_back_.run_round(std::move(plan), get_checked_endpoint(), failure_limit);
+      co_await dial_back_.run_round(plan, get_checked_endpoint(), failure_limit);
   if (result.dialled_address) {
     apply_pass(*result.dialled_address);
     co_return Verdict::kPassed;
@@ -95,8 +96,35 @@ Task<SelfCheck::Verdict> SelfCheck::run_check() {
   if (result.failure_count < (reachability_ == Reachability::kReachable ? failure_limit : 1)) {
     co_return Verdict::kInconclusive;
   }
-  if (has_uncontacted_witnesses) uncontacted_failure_time_ = view_.get_time();
+  if (has_uncontacted_witnesses && nat_detection_time_) nat_detection_time_ = view_.get_time();
   apply_failure(result);
+  if (has_uncontacted_witnesses && result.failure == wire::DIAL_OUTCOME_DROPPED &&
+      reachability_ == Reachability::kUnreachable && !has_tested_for_nat_) {
+    co_return co_await detect_stateful_nat(std::move(plan));
+  }
+  co_return Verdict::kFailed;
+}
+
+Task<SelfCheck::Verdict> SelfCheck::detect_stateful_nat(DialBackPlan plan) {
+  DialBackPlan direct_plan;
+  for (const DialBackAttempt& attempt : plan.attempts)
+    direct_plan.attempts.push_back({attempt.relay, nullptr});
+  const DialBackResult direct =
+      co_await dial_back_.run_round(std::move(direct_plan), get_checked_endpoint(), 1);
+  has_tested_for_nat_ = direct.dialled_address || direct.failure_count > 0;
+  if (!direct.dialled_address) co_return Verdict::kFailed;
+  // The firewall may simply have opened in the meantime.
+  const DialBackResult repeated =
+      co_await dial_back_.run_round(std::move(plan), get_checked_endpoint(), 1);
+  if (repeated.dialled_address) {
+    apply_pass(*repeated.dialled_address);
+    co_return Verdict::kPassed;
+  }
+  has_tested_for_nat_ = repeated.failure_count > 0;
+  if (has_tested_for_nat_) {
+    nat_detection_time_ = view_.get_time();
+    apply_failure(repeated);
+  }
   co_return Verdict::kFailed;
 }
 
@@ -122,12 +150,11 @@ bool SelfCheck::may_use_contacted_witnesses(const DialBackPlan& plan) const {
   const TimePoint now = view_.get_time();
   if (reachability_ == Reachability::kReachable) return true;
   // A node without peers contacts few others, so an uncontacted witness will appear again.
-  if (uncontacted_failure_time_ &&
-      (view_.table.get_peer_count() == 0 ||
-       now - *uncontacted_failure_time_ < kUncontactedFailureLifetime)) {
+  if (nat_detection_time_ &&
+      (view_.table.get_peer_count() == 0 || now - *nat_detection_time_ < kNatDetectionLifetime)) {
     return false;
   }
-  return contacts_.has_served_joiner() ||
+  return contacts_.is_bootstrap_node() ||
          now - *first_plan_time_ >=
              (plan.attempts.size() == 1 ? kSoleWitnessWaitTime : kWitnessWaitTime);
 }
@@ -140,6 +167,8 @@ size_t SelfCheck::get_failure_limit(const DialBackPlan& plan) const {
 }
 
 void SelfCheck::apply_pass(const IpAddress& address) {
+  has_tested_for_nat_ = false;
+  nat_detection_time_.reset();
   failed_round_count_ = 0;
   const Endpoint endpoint{address, get_checked_endpoint().port};
   const bool is_changed =
@@ -195,6 +224,12 @@ std::string SelfCheck::describe_failure(const DialBackResult& result) const {
           "inbound connections to {} are rejected by a firewall, or nothing listens there; {}",
           dialled, port_fix);
     default:
+      if (nat_detection_time_) {
+        return fmt::format(
+            "a NAT router or stateful firewall admits connections to {} only from addresses that "
+            "this node has contacted; {}",
+            dialled, port_fix);
+      }
       return fmt::format(
           "inbound connections to {} are dropped by a firewall or a NAT router, although outbound "
           "connections work; {}",

@@ -32,6 +32,8 @@ class SelfCheck {
   Task<> run_checks();
   Task<Verdict> run_check();
   Task<DialBackPlan> prepare_plan();
+  // After uncontacted witnesses were dropped, finds out whether contacted ones would pass.
+  Task<Verdict> detect_stateful_nat(DialBackPlan plan);
   bool may_use_contacted_witnesses(const DialBackPlan& plan) const;
   size_t get_failure_limit(const DialBackPlan& plan) const;
   void apply_pass(const IpAddress& address);
@@ -51,7 +53,9 @@ class SelfCheck {
   int failed_round_count_ = 0;
   TimePoint check_time_;
   std::optional<TimePoint> first_plan_time_;
-  std::optional<TimePoint> uncontacted_failure_time_;
+  bool has_tested_for_nat_ = false;
+  // When the node last found that it admits contacted addresses and no others.
+  std::optional<TimePoint> nat_detection_time_;
   Condition expedited_;
   TaskScope scope_;
 };

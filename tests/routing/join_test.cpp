@@ -67,12 +67,13 @@ TEST_F(JoinTest, UnreachableNodeNamesTheCauseAndTheFix) {
   network.start_member(misconfigured);
   ASSERT_TRUE(network.wait_until_converged(15s));
 
+  world.run_for(10s);
   const auto get_reason = [](const Member& member) {
     return member.get_router().get_reachability_reason();
   };
   EXPECT_THAT(get_reason(dropped), AllOf(HasSubstr("dropped"), HasSubstr("TCP port 7000")));
   EXPECT_THAT(get_reason(rejected), AllOf(HasSubstr("rejected"), HasSubstr("TCP port 7000")));
-  EXPECT_THAT(get_reason(translated), AllOf(HasSubstr("NAT"), HasSubstr("forward port 7000")));
+  EXPECT_THAT(get_reason(translated), AllOf(HasSubstr("stateful"), HasSubstr("forward port 7000")));
   EXPECT_THAT(get_reason(misconfigured),
               AllOf(HasSubstr(misconfigured.host.address.to_text()), HasSubstr("--advertise")));
 }
@@ -152,6 +153,32 @@ TEST_F(JoinTest, NewPositionMakesTheViewIncompleteAndADroppedOneDoesNot) {
   router.publish_positions(NodeState::kActive, 0xff, 0x100);
   EXPECT_FALSE(router.has_complete_view());
   EXPECT_TRUE(world.run_until([&] { return router.has_complete_view(); }, 2s));
+}
+
+class SharedAddressTest : public RouterFixture {
+ protected:
+  void start_machines(int machine_count, int nodes_per_machine) {
+    for (int machine = 0; machine < machine_count; ++machine) {
+      sim::Host& host = network.start_new_member().host;
+      for (int index = 1; index < nodes_per_machine; ++index) {
+        Member& member = network.members.emplace_back(host, world.issue_identity());
+        member.options.listen_endpoint.port += index;
+        network.start_member(member);
+      }
+    }
+  }
+};
+
+TEST_F(SharedAddressTest, NodesOnOneAddressFoundANetwork) {
+  start_machines(1, 6);
+  EXPECT_TRUE(network.wait_until_converged(5s)) << network.describe_members();
+}
+
+TEST_F(SharedAddressTest, GroupsSkipNodesOfTheSameSubnet) {
+  world.get_config().parameters = {.position_count = 2, .failure_domain = FailureDomain::kSubnet};
+  start_machines(25, 10);
+  EXPECT_TRUE(network.wait_until_converged(30s)) << network.describe_members();
+  EXPECT_EQ(network.measure_lookup_accuracy(network.add_client(), 500), 1);
 }
 
 TEST(GrowthTest, SyncingJoinersDoNotHideTheActiveNodes) {

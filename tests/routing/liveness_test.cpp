@@ -95,6 +95,19 @@ TEST_F(LivenessTest, BusyOrBrieflyPausedNodesAreNotEvicted) {
   EXPECT_EQ(count_evictions(), 0);
 }
 
+TEST_F(LivenessTest, NodeEvictsNobodyBecauseOfItsOwnShortOutage) {
+  start_network(20);
+  Member& member = network.members[4];
+  for (const Duration outage : {15s, 20s, 25s, 30s}) {
+    member.host.is_online = false;
+    world.run_for(outage);
+    member.host.is_online = true;
+    world.run_for(60s);
+  }
+  EXPECT_EQ(member.get_router().get_statistics().eviction_count, 0);
+  EXPECT_TRUE(network.wait_until_converged(0s));
+}
+
 TEST_F(LivenessTest, SlowLinksLengthenTimeoutsInsteadOfCausingEvictions) {
   start_network(15);
   for (const Duration latency : {200ms, 400ms, 800ms, 1200ms}) {

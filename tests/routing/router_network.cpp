@@ -177,6 +177,19 @@ double RouterNetwork::measure_lookup_accuracy(Client& client, size_t lookup_coun
   return exact_count / static_cast<double>(lookup_count);
 }
 
+std::string RouterNetwork::describe_members() const {
+  std::string text;
+  for (const Member& member : members) {
+    if (!member.running) continue;
+    const Router& router = member.get_router();
+    text += fmt::format("{}: {}, {} peers, {} holders {}\n",
+                        router.get_own_record()->endpoint.to_text(),
+                        get_state_name(router.get_own_record()->state), router.list_peers().size(),
+                        count_holders(member), router.get_reachability_reason());
+  }
+  return text;
+}
+
 bool RouterNetwork::wait_until_converged(Duration timeout) {
   constexpr size_t kSampleCount = 500;
   return world.run_until(

@@ -97,6 +97,9 @@ class RouterNetwork {
   // Runs until the states are final, no entry is invalid and the views are exact.
   bool wait_until_converged(Duration timeout);
 
+  // Returns one line per running member, for the message of a failed test.
+  std::string describe_members() const;
+
   size_t bootstrap_count = 1;
   sim::World world;
   std::deque<Member> members;
