@@ -20,6 +20,7 @@ constexpr int kFailedRoundCount = 2;
 // single other node it waits longer: two nodes cannot store anything yet.
 constexpr Duration kWitnessWaitTime = 3s;
 constexpr Duration kSoleWitnessWaitTime = 8s;
+constexpr Duration kWitnessPollInterval = 500ms;
 // How long a detected NAT rules out contacted witnesses, for a node whose heartbeats keep
 // contacting all others.
 constexpr Duration kNatDetectionLifetime = 10min;
@@ -73,7 +74,9 @@ Task<> SelfCheck::run_checks() {
       retry_delay = std::clamp(2 * retry_delay, kMinUnreachableInterval, kMaxUnreachableInterval);
       co_await expedited_.wait_for(random.add_jitter(retry_delay));
     } else {
-      retry_delay = std::min(retry_delay * 3 / 2, kMaxInconclusiveDelay);
+      const bool awaits_witness = first_plan_time_ > view_.get_time() - kSoleWitnessWaitTime;
+      retry_delay = std::min(retry_delay * 3 / 2,
+                             awaits_witness ? kWitnessPollInterval : kMaxInconclusiveDelay);
       co_await contacts_.joiner_added.wait_for(random.add_jitter(retry_delay));
     }
   }
