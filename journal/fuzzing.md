@@ -1,0 +1,45 @@
+# Fuzzing
+
+## Problem
+
+Every parser of outside bytes needs a target, but most of the risk is behind the parsers: in handlers
+that act on a well-formed message with absurd values. Signatures and checksums keep a fuzzer out of
+that code.
+
+## Choices
+
+- **Seeds are generated**, by the product's encoders or recorded from a simulated network, and an
+  ordinary test requires that the product accepts each. It caught a seed with a misspelt parameter
+  name at once.
+- **Handlers run in a whole simulated network.** In the fuzz build the simulator's signatures do not
+  cover the message, so a mutated quote or record still verifies. These two targets reach about 29,000
+  edges, ten times more than any other.
+- **One network serves many inputs**, at the price of findings that may depend on earlier inputs.
+  The first `response` target restarted a node, saved a chunk and ran 30 simulated seconds for every
+  input, and managed 2 inputs per second. Choosing the workload by method, 2 positions per node
+  instead of 16, and 40 inputs per network instead of 8 gave 14 together. It is still the weakest.
+
+## Results
+
+Ten minutes each under ASan and UBSan, in parallel at low priority, on a shared VM at load averages of
+50 to 100. `request` and `response` ran on the code of about commit 1a95a32, the others on b5f4edb.
+
+| Target | Inputs | Edges | Findings |
+|---|---|---|---|
+| `connection` | 36,866 | 2,573 | none |
+| `frame` | 1,225,783 | 225 | none |
+| `http_syntax` | 7,836,078 | 302 | none |
+| `link` | 8,211,862 | 308 | none |
+| `manifest` | 5,796,957 | 794 | none |
+| `network_file` | 3,717,158 | 1,703 | none |
+| `node_config` | 3,489,412 | 1,854 | none |
+| `request` | 268,658 | 28,751 | none |
+| `response` | 7,041 | 28,928 | none |
+| `statement` | 18,269,641 | 1,043 | none |
+| `store_record` | 122,680 | 1,463 | none |
+| `text` | 5,819,772 | 1,516 | none |
+
+A wrong guess: that a truncated SHA-256 would keep the fuzzer out of a store record. Within 40 seconds
+libFuzzer copied the expected checksum from the intercepted comparison and built an intact record of
+format version 29696. The store rightly refused to open; the target had wrongly required that it
+always opens.
