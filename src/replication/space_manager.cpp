@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "core/async.hpp"
+#include "core/units.hpp"
 
 namespace larkspur {
 namespace {
@@ -102,7 +103,8 @@ Task<> SpaceManager::reduce_usage() {
     co_await sleep_for(context_.loop, context_.random.add_jitter(kCheckInterval));
     co_return;
   }
-  spdlog::warn("the disk is {:.0f}% full, releasing a position", 100 * get_fullness());
+  const StoreUsage usage = store_.get_usage();
+spdlog::warn("releasing a position: {} are stored and the capacity is {}", format_size(usage.stored_bytes), format_size(usage.capacity_bytes));
   ++state_.change_values().released_position_count;
   release_time_ = context_.get_time();
   positions_.request_update();
