@@ -18,6 +18,7 @@ Task<Result<std::vector<RecordPtr>>> GroupLocator::find_other_holders(ChunkAddre
   const size_t count = std::min(3 * context_.get_parameters().get_copy_count(), kMaxLookupCount);
   CO_ASSIGN_OR_RETURN(
       neighbors_, co_await context_.membership.find_nearest(target, count, PositionSet::kActive));
+  ++lookup_count_;
   lookup_target_ = target;
   lookup_time_ = context_.get_time();
   radius_ = neighbors_.size() < count

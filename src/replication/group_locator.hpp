@@ -12,12 +12,14 @@ class GroupLocator {
 
   // Returns the members and then the standbys of `address` as they are without this node.
   Task<Result<std::vector<RecordPtr>>> find_other_holders(ChunkAddress address);
+  uint64_t get_lookup_count() const { return lookup_count_; }
 
  private:
   std::vector<RecordPtr> rank_neighbors(Position target) const;
   bool is_exact(Position target, const std::vector<RecordPtr>& ranking) const;
 
   ReplicationContext context_;
+  uint64_t lookup_count_ = 0;
   Position lookup_target_ = 0;
   std::optional<TimePoint> lookup_time_;
   std::vector<RecordPtr> neighbors_;

@@ -11,9 +11,10 @@ namespace {
 constexpr Duration kMinDelay = 3s;
 constexpr Duration kMaxDelay = 30s;
 // All surplus chunks are offered again periodically, in case their groups have lost them since. The
-// interval grows with their number, which bounds the traffic at about 400 bytes a second.
+// interval grows with the work, which keeps the traffic at a few hundred bytes a second.
 constexpr Duration kMinRepeatInterval = 4min;
 constexpr Duration kRepeatIntervalPerChunk = 500ms;
+constexpr Duration kRepeatIntervalPerLookup = 1min;
 constexpr size_t kMaxPendingPatternCount = 2048;
 
 }  // namespace
@@ -66,14 +67,14 @@ Task<> Handoff::run_passes() {
     is_offering_ = false;
     delay = is_confirmed ? kMinDelay : std::min(2 * delay, kMaxDelay);
     if (is_full_pass) {
-      const Duration interval = kMinRepeatInterval + kRepeatIntervalPerChunk * offered_count_;
+      const Duration interval = kMinRepeatInterval + pass_cost_;
       repeat_time = context_.get_time() + context_.random.add_jitter(interval);
     }
   }
 }
 
 Task<bool> Handoff::run_pass(std::vector<KeyPattern> patterns) {
-  offered_count_ = 0;
+  pass_cost_ = {};
   if (store_.get_usage().chunk_count == 0) co_return true;
   std::vector<KeyPattern> surplus;
   const std::vector<KeyPattern> held = reconciler_.get_map().list_patterns();
@@ -91,6 +92,7 @@ Task<bool> Handoff::run_pass(std::vector<KeyPattern> patterns) {
     add_pattern(surplus[index]);
     is_confirmed = false;
   }
+  pass_cost_ += kRepeatIntervalPerLookup * locator.get_lookup_count();
   co_return is_confirmed;
 }
 
@@ -106,7 +108,7 @@ Task<bool> Handoff::offer_pattern(KeyPattern pattern, GroupLocator& locator) {
       if (!holders) co_return false;
       offers.push_back({entry.address, *std::move(holders)});
     }
-    offered_count_ += offers.size();
+    pass_cost_ += kRepeatIntervalPerChunk * offers.size();
     is_confirmed &= co_await offer_to_groups(std::move(offers));
     if (entries->size() < kMaxOfferedAddressCount) co_return is_confirmed;
     after = entries->back().address;

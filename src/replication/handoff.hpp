@@ -35,7 +35,7 @@ class Handoff {
   const PositionController& positions_;
   std::set<KeyPattern> pending_patterns_{KeyPattern{}};
   bool is_offering_ = false;
-  uint64_t offered_count_ = 0;  // In the last pass.
+  Duration pass_cost_{};  // The time over which the traffic of the last pass is amortized.
   Condition patterns_added_;
   TaskScope tasks_;
 };

@@ -96,18 +96,19 @@ Task<Result<wire::OfferChunksResponse>> RepairService::answer_offers(
   wire::OfferChunksResponse response;
   for (const ChunkAddress& address : addresses) {
     CO_ASSIGN_OR_RETURN(const bool is_stored, co_await contains_chunk(store_, address));
-    if (is_stored) {
-      response.add_answers(wire::OFFER_ANSWER_STORED);
-    } else if (const Result<> accepted = check_push(address);
-               accepted && !access_.is_arriving(address)) {
-      response.add_answers(wire::OFFER_ANSWER_MISSING);
-    } else if (!accepted && accepted.error().code == ErrorCode::kDiskFull) {
-      response.add_answers(wire::OFFER_ANSWER_NO_SPACE);
-    } else {
-      response.add_answers(wire::OFFER_ANSWER_NOT_NOW);
-    }
+    response.add_answers(select_answer(address, is_stored));
   }
   co_return response;
+}
+
+wire::OfferAnswer RepairService::select_answer(const ChunkAddress& address, bool is_stored) const {
+  const Result<> accepted = check_push(address);
+  // A surplus copy does not count, or two leaving nodes could each rely on the other.
+  if (!accepted && accepted.error().code == ErrorCode::kWrongGroup)
+    return wire::OFFER_ANSWER_NOT_NOW;
+  if (is_stored) return wire::OFFER_ANSWER_STORED;
+  if (!accepted) return wire::OFFER_ANSWER_NO_SPACE;
+  return access_.is_arriving(address) ? wire::OFFER_ANSWER_NOT_NOW : wire::OFFER_ANSWER_MISSING;
 }
 
 Task<Result<wire::PushChunkResponse>> RepairService::handle_push_chunk(

@@ -27,6 +27,7 @@ class RepairService {
   template <typename T>
   Task<Result<T>> admit_query(Task<Result<T>> query);
   Task<Result<wire::OfferChunksResponse>> answer_offers(std::vector<ChunkAddress> addresses);
+  wire::OfferAnswer select_answer(const ChunkAddress& address, bool is_stored) const;
   // Fails with kWrongGroup or kDiskFull unless the node takes the chunk.
   Result<> check_push(const ChunkAddress& address) const;
 

@@ -132,6 +132,30 @@ TEST(Repair, AnIdleNodeCostsLittleTraffic) {
   EXPECT_EQ(network.count_transfers(), 0);
 }
 
+// Returns the bytes per comparison in the catch-up of a node that has missed nothing.
+uint64_t measure_comparison_bytes(size_t stored_count) {
+  TestNetwork network(14);
+  Machine& machine = network.machines[6];
+  while (machine.get_replicas().size() < stored_count) network.seed_chunks(2000);
+  machine.node.reset();
+  network.start_node(machine);
+  EXPECT_TRUE(network.wait_until_active(10s));
+  const ReplicationCounters counters = machine.node->replicator.get_status().counters;
+  EXPECT_EQ(counters.reconciliation_count, network.machines.size() - 1);
+  const uint64_t byte_count = counters.reconciliation_bytes / counters.reconciliation_count;
+  ::testing::Test::RecordProperty("bytes_per_co_holder", std::to_string(byte_count));
+  return byte_count;
+}
+
+TEST(CatchUp, AnIdenticalNeighborCostsAFewKilobytes) {
+  EXPECT_LE(measure_comparison_bytes(5'000), 4 * kKiB);
+}
+
+// Takes minutes and 4 GB.
+TEST(CatchUp, DISABLED_AnIdenticalNeighborCostsNoMoreAtFullSize) {
+  EXPECT_LE(measure_comparison_bytes(700'000), 4 * kKiB);
+}
+
 TEST(CatchUp, ARestartTransfersOnlyWhatTheNodeMissed) {
   TestNetwork network(20);
   network.seed_chunks(3000);
@@ -246,6 +270,17 @@ TEST(Handoff, ALeavingNodeIsSafeOnlyWhenEveryGroupHasItsChunks) {
 
   machine.node->replicator.cancel_leaving();
   EXPECT_TRUE(network.wait_until_active(60s));
+}
+
+TEST(Handoff, LeavingNodesDoNotRelyOnEachOther) {
+  TestNetwork network(7);
+  network.seed_chunks(50);
+  for (Machine& machine : network.machines) machine.node->replicator.start_leaving();
+  const auto is_safe = [](const Machine& machine) {
+    return machine.node->replicator.get_status().is_safe_to_switch_off;
+  };
+  EXPECT_FALSE(
+      network.wait_until([&] { return std::ranges::any_of(network.machines, is_safe); }, 120s));
 }
 
 class DishonestHolder : public ::testing::TestWithParam<Misbehavior> {};

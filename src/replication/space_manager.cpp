@@ -104,7 +104,8 @@ Task<> SpaceManager::reduce_usage() {
     co_return;
   }
   const StoreUsage usage = store_.get_usage();
-spdlog::warn("releasing a position: {} are stored and the capacity is {}", format_size(usage.stored_bytes), format_size(usage.capacity_bytes));
+  spdlog::warn("releasing a position: {} are stored and the capacity is {}",
+               format_size(usage.stored_bytes), format_size(usage.capacity_bytes));
   ++state_.change_values().released_position_count;
   release_time_ = context_.get_time();
   positions_.request_update();
