@@ -30,11 +30,15 @@ Result<> copy_books(Connection& source, Connection& destination) {
   for (const Table& table : list_tables()) {
     RETURN_IF_ERROR(copy_table(source, destination, table.name));
   }
+  return mark_restored(destination);
+}
+
+Result<> mark_restored(Connection& connection) {
   // Books that are still being restored lack what the older backup lacked, so they keep its time.
-  RETURN_IF_ERROR(destination.execute(
+  RETURN_IF_ERROR(connection.execute(
       "UPDATE books SET backup_unix_time_s = COALESCE((SELECT unix_time_s FROM journal "
       "WHERE id = last_journal_id), 1) WHERE restore_state = 'none'"));
-  return destination.execute("UPDATE books SET restore_state = 'restored'");
+  return connection.execute("UPDATE books SET restore_state = 'restored'");
 }
 
 Result<RestoreState> get_restore_state(Connection& connection) {

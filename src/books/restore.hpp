@@ -16,6 +16,7 @@ Result<RestoreState> get_restore_state(Connection& connection);
 // Returns the time of the last journal entry in the backup that was last restored, or 0.
 Result<int64_t> get_backup_time(Connection& connection);
 
+Result<> mark_restored(Connection& connection);
 Result<> mark_payments_recovered(Connection& connection);
 
 // Allows payouts again, if the payments are recovered and the books hold every payout up to the one

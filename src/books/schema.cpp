@@ -132,8 +132,4 @@ Result<> verify_books(Connection& connection, const NetworkId& network_id) {
                     "the database holds the books of another network than {}", network_id.to_hex());
 }
 
-Result<> force_durable_commit(Connection& connection) {
-  return connection.execute("UPDATE books SET commit_count = commit_count + 1");
-}
-
 }  // namespace larkspur::books

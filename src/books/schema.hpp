@@ -30,9 +30,4 @@ Result<> create_books(Connection& connection, const NetworkId& network_id);
 // Fails with kNotInitialized, kUnsupportedVersion, or kInvalidDataDirectory for another network.
 Result<> verify_books(Connection& connection, const NetworkId& network_id);
 
-// Changes a row, so that the commit waits until all that the transaction reads is durable too. Both
-// databases can show a commit before that: PostgreSQL one that no standby has, and SQLite one that
-// a killed process wrote but did not sync.
-Result<> force_durable_commit(Connection& connection);
-
 }  // namespace larkspur::books

@@ -21,8 +21,9 @@ Result<> validate_text(std::string_view text, std::string_view field_name) {
 
 Result<> validate_payout_reference(std::string_view reference) {
   constexpr size_t kMaxSize = 64;
-  const auto is_allowed = [](unsigned char character) {
-    return std::isalnum(character) != 0 || std::string_view("._-").contains(character);
+  const auto is_allowed = [](char character) {
+    return std::isalnum(static_cast<unsigned char>(character)) != 0 ||
+           std::string_view("._-").contains(character);
   };
   if (!reference.empty() && reference.size() <= kMaxSize &&
       std::ranges::all_of(reference, is_allowed) && std::isalnum(reference.front()) != 0) {

@@ -28,34 +28,35 @@ TEST_F(AccountTest, DepositCountsOncePerReference) {
   const auto repeated = deposit(payer, 5, " Überweisung '1' ").value();
   EXPECT_FALSE(repeated.is_new());
   EXPECT_EQ(repeated.balance(), kBalance + 5);
-  EXPECT_THAT(deposit(payer, 6, "Überweisung '1'"), FailsWith(ErrorCode::kAlreadyExists));
-  EXPECT_THAT(deposit(create_payer(0), 5, "Überweisung '1'"), FailsWith(ErrorCode::kAlreadyExists));
+  EXPECT_THAT(deposit(payer, 6, "Überweisung '1'"), fails_with(ErrorCode::kAlreadyExists));
+  EXPECT_THAT(deposit(create_payer(0), 5, "Überweisung '1'"),
+              fails_with(ErrorCode::kAlreadyExists));
 }
 
 TEST_F(AccountTest, RefusesInvalidDeposit) {
   EXPECT_THAT(deposit(world.generate_key_pair().public_key, 5, "a"),
-              FailsWith(ErrorCode::kNotFound));
+              fails_with(ErrorCode::kNotFound));
   for (const int64_t amount : {int64_t{0}, int64_t{-5}, std::numeric_limits<int64_t>::max()}) {
-    EXPECT_THAT(deposit(payer, amount, "a"), FailsWith(ErrorCode::kInvalidArgument));
+    EXPECT_THAT(deposit(payer, amount, "a"), fails_with(ErrorCode::kInvalidArgument));
   }
   for (const std::string& reference :
        {std::string(), std::string("a\0b", 3), std::string(201, 'a')}) {
-    EXPECT_THAT(deposit(payer, 5, reference), FailsWith(ErrorCode::kInvalidArgument));
+    EXPECT_THAT(deposit(payer, 5, reference), fails_with(ErrorCode::kInvalidArgument));
   }
   EXPECT_EQ(get_totals().deposits(), kBalance);
 }
 
 TEST_F(AccountTest, ReversalOfSpentDepositLeavesDebt) {
-  ASSERT_THAT(call(payer, make_batch(2)), Succeeds());
+  ASSERT_THAT(call(payer, make_batch(2)), succeeds());
   wire::ReverseDepositRequest request;
   request.set_reference(payer.to_hex());
   EXPECT_EQ(call(administrator, request).value().balance(), -600);
   EXPECT_FALSE(call(administrator, request).value().is_new());
-  EXPECT_THAT(deposit(payer, kBalance, payer.to_hex()), FailsWith(ErrorCode::kAlreadyExists));
-  EXPECT_THAT(call(payer, make_batch(1)), FailsWith(ErrorCode::kInsufficientFunds));
+  EXPECT_THAT(deposit(payer, kBalance, payer.to_hex()), fails_with(ErrorCode::kAlreadyExists));
+  EXPECT_THAT(call(payer, make_batch(1)), fails_with(ErrorCode::kInsufficientFunds));
   EXPECT_EQ(get_balance(payer), -600);
   request.set_reference("unknown");
-  EXPECT_THAT(call(administrator, request), FailsWith(ErrorCode::kNotFound));
+  EXPECT_THAT(call(administrator, request), fails_with(ErrorCode::kNotFound));
 }
 
 TEST_F(AccountTest, AdministrativeRequestsNeedAdministratorKey) {
@@ -64,12 +65,12 @@ TEST_F(AccountTest, AdministrativeRequestsNeedAdministratorKey) {
        ++method) {
     EXPECT_THAT(world.run_task(
                     process.transport.call({sim::get_endpoint(ledger_host), {}}, method, {}, {})),
-                FailsWith(ErrorCode::kPermissionDenied));
+                fails_with(ErrorCode::kPermissionDenied));
   }
 }
 
 TEST_F(AccountTest, CallerReadsOnlyOwnAccount) {
-  ASSERT_THAT(put_entry(payer, 1, "value"), Succeeds());
+  ASSERT_THAT(put_entry(payer, 1, "value"), succeeds());
   const PublicKey stranger = create_payer(0);
   EXPECT_EQ(call(stranger, wire::ListHistoryRequest()).value().entries_size(), 0);
   EXPECT_EQ(call(stranger, wire::ListEntriesRequest()).value().entries_size(), 0);
@@ -78,13 +79,13 @@ TEST_F(AccountTest, CallerReadsOnlyOwnAccount) {
 TEST_F(AccountTest, EntryKeepsFirstValue) {
   EXPECT_EQ(put_entry(payer, 1, "first").value().value(), "first");
   EXPECT_EQ(put_entry(payer, 1, "second").value().value(), "first");
-  EXPECT_THAT(put_entry(payer, 2, std::string(8193, 'x')), FailsWith(ErrorCode::kInvalidArgument));
-  EXPECT_THAT(put_entry(create_payer(0), 1, "value"), FailsWith(ErrorCode::kInsufficientFunds));
+  EXPECT_THAT(put_entry(payer, 2, std::string(8193, 'x')), fails_with(ErrorCode::kInvalidArgument));
+  EXPECT_THAT(put_entry(create_payer(0), 1, "value"), fails_with(ErrorCode::kInsufficientFunds));
 }
 
 TEST_F(AccountTest, ListsLargestEntriesInPages) {
   for (int key_byte = 0; key_byte < 200; key_byte += 2) {
-    ASSERT_THAT(put_entry(payer, key_byte, std::string(8192, 'x')), Succeeds());
+    ASSERT_THAT(put_entry(payer, key_byte, std::string(8192, 'x')), succeeds());
   }
   wire::ListEntriesRequest request;
   int entry_count = 0;
@@ -97,7 +98,7 @@ TEST_F(AccountTest, ListsLargestEntriesInPages) {
 }
 
 TEST_F(AccountTest, CheckFindsEachKindOfDamage) {
-  ASSERT_THAT(call(payer, make_batch(1)), Succeeds());
+  ASSERT_THAT(call(payer, make_batch(1)), succeeds());
   EXPECT_THAT(check_after("UPDATE accounts SET balance = balance + 1",
                           "UPDATE accounts SET balance = balance - 1"),
               testing::AllOf(HasSubstr("deposits are"), HasSubstr("balance of account")));
@@ -116,11 +117,11 @@ TEST_F(AccountTest, RefusesBooksOfAnotherNetworkOrVersion) {
       return books::verify_books(connection, id);
     });
   };
-  EXPECT_THAT(verify({}), FailsWith(ErrorCode::kInvalidDataDirectory));
+  EXPECT_THAT(verify({}), fails_with(ErrorCode::kInvalidDataDirectory));
   change_books(&sql::Connection::execute, "UPDATE books SET format_version = 2", sql::Row());
-  EXPECT_THAT(verify(world.get_config().id), FailsWith(ErrorCode::kUnsupportedVersion));
+  EXPECT_THAT(verify(world.get_config().id), fails_with(ErrorCode::kUnsupportedVersion));
   EXPECT_THAT(open_books(sql::create_test_database(), {}, CreateBooks::kNo),
-              FailsWith(ErrorCode::kNotInitialized));
+              fails_with(ErrorCode::kNotInitialized));
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "books/check.hpp"
+#include "books/commit_number.hpp"
 #include "books/deposits.hpp"
 #include "books/invitations.hpp"
 #include "ledger/account_service.hpp"
@@ -41,7 +42,7 @@ struct Ledger::Parts final : RequestHandler {
   Parts(NetworkContext network, const KeyPair& key_pair, std::shared_ptr<Database> database,
         const LedgerOptions& options)
       : administrator_key(options.administrator_key),
-        transactions(network.loop, std::move(database), books::force_durable_commit),
+        transactions(network.loop, std::move(database), books::number_commit),
         finder(network),
         context{network, key_pair, transactions, finder},
         auditor(context, options.audit_interval, registry),

@@ -14,12 +14,12 @@
 
 namespace larkspur::ledger {
 
-MATCHER_P(FailsWith, code, std::string(get_error_name(code))) {
+MATCHER_P(fails_with, code, std::string(get_error_name(code))) {
   if (!arg) *result_listener << get_error_name(arg.error().code) << ": " << arg.error().message;
   return !arg && arg.error().code == code;
 }
 
-MATCHER(Succeeds, "") {
+MATCHER(succeeds, "") {
   if (!arg) *result_listener << get_error_name(arg.error().code) << ": " << arg.error().message;
   return arg.has_value();
 }
@@ -34,7 +34,7 @@ inline std::shared_ptr<Database> copy_database(Database& source) {
                                              return books::copy_books(reader, writer);
                                            });
                                      }),
-              Succeeds());
+              succeeds());
   return copy;
 }
 
@@ -53,7 +53,7 @@ class LedgerTest : public testing::Test {
     payer = create_payer(kBalance);
   }
 
-  void TearDown() override { EXPECT_THAT(world.run_task(ledger->check_books()), Succeeds()); }
+  void TearDown() override { EXPECT_THAT(world.run_task(ledger->check_books()), succeeds()); }
 
   void start_ledger() {
     ledger.reset();
@@ -77,7 +77,7 @@ class LedgerTest : public testing::Test {
       RETURN_IF_ERROR(std::invoke(function, connection, arguments...));
       return {};
     };
-    EXPECT_THAT(database->run_transaction(sql::Access::kWrite, body), Succeeds());
+    EXPECT_THAT(database->run_transaction(sql::Access::kWrite, body), succeeds());
   }
 
   // The node's payout account is its own key.
@@ -103,7 +103,7 @@ class LedgerTest : public testing::Test {
   PublicKey create_payer(int64_t balance) {
     const PublicKey key = world.generate_key_pair().public_key;
     EXPECT_EQ(get_balance(key), 0);
-    if (balance > 0) EXPECT_THAT(deposit(key, balance, key.to_hex()), Succeeds());
+    if (balance > 0) EXPECT_THAT(deposit(key, balance, key.to_hex()), succeeds());
     return key;
   }
 
@@ -119,7 +119,7 @@ class LedgerTest : public testing::Test {
     wire::FreezeAccountRequest request;
     request.set_account(AccountId{account}.to_text());
     request.set_is_frozen(is_frozen);
-    EXPECT_THAT(call(administrator, request), Succeeds());
+    EXPECT_THAT(call(administrator, request), succeeds());
   }
 
   Result<wire::RevokeNodeResponse> revoke_node(const NodeId& id) {

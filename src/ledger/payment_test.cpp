@@ -87,21 +87,21 @@ TEST_F(PaymentTest, AddressRepeatedInBatchIsChargedOnce) {
 TEST_F(PaymentTest, InsufficientFundsLeaveNoRow) {
   const PublicKey account = create_payer(599);
   const auto request = make_batch(2);
-  EXPECT_THAT(call(account, request), FailsWith(ErrorCode::kInsufficientFunds));
-  EXPECT_THAT(call(create_payer(0), request), FailsWith(ErrorCode::kInsufficientFunds));
+  EXPECT_THAT(call(account, request), fails_with(ErrorCode::kInsufficientFunds));
+  EXPECT_THAT(call(create_payer(0), request), fails_with(ErrorCode::kInsufficientFunds));
   EXPECT_EQ(get_totals().payment_count(), 0);
-  ASSERT_THAT(deposit(account, 1, "rest"), Succeeds());
+  ASSERT_THAT(deposit(account, 1, "rest"), succeeds());
   EXPECT_EQ(call(account, request).value().balance(), 0);
 }
 
 TEST_F(PaymentTest, FrozenAccountGetsOnlyEarlierProofs) {
   const auto paid = make_batch(1);
-  ASSERT_THAT(call(payer, paid), Succeeds());
+  ASSERT_THAT(call(payer, paid), succeeds());
   set_frozen(payer, true);
-  EXPECT_THAT(call(payer, make_batch(1)), FailsWith(ErrorCode::kAccountFrozen));
+  EXPECT_THAT(call(payer, make_batch(1)), fails_with(ErrorCode::kAccountFrozen));
   EXPECT_TRUE(call(payer, paid).value().results(0).has_proof());
   set_frozen(payer, false);
-  EXPECT_THAT(call(payer, make_batch(1)), Succeeds());
+  EXPECT_THAT(call(payer, make_batch(1)), succeeds());
 }
 
 TEST_F(PaymentTest, RefusesChunkWithoutValidMajority) {
@@ -122,7 +122,7 @@ TEST_F(PaymentTest, IgnoresQuotesOfUnregisteredAndRevokedNodes) {
   const NodeIdentity registered = std::exchange(nodes[0], world.issue_identity());
   EXPECT_EQ(get_refusal(make_batch(1, {300, 300, 300})), ErrorCode::kNoAgreement);
   nodes[0] = registered;
-  ASSERT_THAT(revoke_node(nodes[1].id), Succeeds());
+  ASSERT_THAT(revoke_node(nodes[1].id), succeeds());
   EXPECT_EQ(get_refusal(make_batch(1, {300, 300, 300})), ErrorCode::kNoAgreement);
 }
 
@@ -136,10 +136,10 @@ TEST_F(PaymentTest, RefusedChunkDoesNotFailItsBatch) {
 
 TEST_F(PaymentTest, RefusesMalformedBatch) {
   EXPECT_THAT(call(payer, make_batch(kMaxPaymentBatchSize + 1)),
-              FailsWith(ErrorCode::kInvalidArgument));
+              fails_with(ErrorCode::kInvalidArgument));
   auto request = make_batch(1);
   request.mutable_chunks(0)->set_address("short");
-  EXPECT_THAT(call(payer, request), FailsWith(ErrorCode::kProtocolError));
+  EXPECT_THAT(call(payer, request), fails_with(ErrorCode::kProtocolError));
 }
 
 TEST_F(PaymentTest, OnlyLedgerReadsPayerFromProof) {

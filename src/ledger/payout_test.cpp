@@ -74,7 +74,7 @@ TEST_F(PayoutTest, EpochWithoutPassedAuditReleasesNothing) {
 }
 
 TEST_F(PayoutTest, RevokedNodeEarnsNothing) {
-  ASSERT_THAT(revoke_node(nodes[0].id), Succeeds());
+  ASSERT_THAT(revoke_node(nodes[0].id), succeeds());
   run_epoch({100, 100});
   EXPECT_EQ(get_balance(get_account(0)), 0);
   EXPECT_EQ(get_balance(get_account(1)), 1000);
@@ -95,7 +95,7 @@ TEST_F(PayoutTest, SamplesEveryPaymentEquallyOften) {
 
 TEST_F(PayoutTest, PaysOnlyEarningsOfUnfrozenAccounts) {
   run_epoch({100, 100});
-  ASSERT_THAT(deposit(get_account(0), 77, "deposit"), Succeeds());
+  ASSERT_THAT(deposit(get_account(0), 77, "deposit"), succeeds());
   set_frozen(get_account(1), true);
   EXPECT_EQ(export_payout("first").payout().total_amount(), 500);
   EXPECT_EQ(get_balance(get_account(0)), 77);
@@ -115,8 +115,15 @@ TEST_F(PayoutTest, RetryExportsSamePayout) {
 }
 
 TEST_F(PayoutTest, RefusesFormulaAsReferenceAndBooksThatWereRolledBack) {
-  EXPECT_THAT(record_payout("=1+1"), FailsWith(ErrorCode::kInvalidArgument));
-  EXPECT_THAT(record_payout("second", 1), FailsWith(ErrorCode::kCorruptData));
+  EXPECT_THAT(record_payout("=1+1"), fails_with(ErrorCode::kInvalidArgument));
+  EXPECT_THAT(record_payout("second", 1), fails_with(ErrorCode::kCorruptData));
+}
+
+TEST_F(PayoutTest, LossOfConfirmedCommitFreezesPayouts) {
+  change_books(&sql::Connection::execute, "UPDATE books SET commit_count = commit_count - 1",
+               sql::Row());
+  EXPECT_THAT(record_payout("first"), fails_with(ErrorCode::kPermissionDenied));
+  EXPECT_THAT(deposit(payer, 5, "deposit"), succeeds());
 }
 
 TEST_F(PayoutTest, RestoreCannotRepeatPayout) {
@@ -129,19 +136,19 @@ TEST_F(PayoutTest, RestoreCannotRepeatPayout) {
 
   database = backup;
   start_ledger();
-  const auto is_frozen = FailsWith(ErrorCode::kPermissionDenied);
+  const auto is_frozen = fails_with(ErrorCode::kPermissionDenied);
   EXPECT_THAT(record_payout("first"), is_frozen);
   EXPECT_THAT(finish_restore(""), is_frozen);
   change_books(books::mark_payments_recovered);
   EXPECT_THAT(finish_restore("second"), is_frozen);
-  ASSERT_THAT(call(administrator, second), Succeeds());
+  ASSERT_THAT(call(administrator, second), succeeds());
   EXPECT_THAT(finish_restore("second"), is_frozen);
   auto partial = first;
   partial.mutable_items()->RemoveLast();
-  ASSERT_THAT(call(administrator, partial), Succeeds());
+  ASSERT_THAT(call(administrator, partial), succeeds());
   EXPECT_THAT(finish_restore("second"), is_frozen);
   EXPECT_EQ(call(administrator, first).value().imported_amount(), 500);
-  ASSERT_THAT(finish_restore("second"), Succeeds());
+  ASSERT_THAT(finish_restore("second"), succeeds());
 
   EXPECT_EQ(get_totals().SerializeAsString(), totals);
   EXPECT_EQ(export_payout("first").SerializeAsString(), first.SerializeAsString());

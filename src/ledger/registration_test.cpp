@@ -23,42 +23,42 @@ TEST_F(RegistrationTest, RepeatedRegistrationUsesTokenOnce) {
   start_ledger();
   EXPECT_EQ(register_node(key_pair, token).value().certificate.SerializeAsString(),
             identity.certificate.SerializeAsString());
-  EXPECT_THAT(register_new_node(token), FailsWith(ErrorCode::kInvalidInvitation));
+  EXPECT_THAT(register_new_node(token), fails_with(ErrorCode::kInvalidInvitation));
 }
 
 TEST_F(RegistrationTest, RefusesAnotherPayoutAccount) {
   wire::RegisterNodeRequest request;
   request.set_payout_account(payer.to_bytes());
-  EXPECT_THAT(call(nodes[0].key_pair.public_key, request), FailsWith(ErrorCode::kAlreadyExists));
+  EXPECT_THAT(call(nodes[0].key_pair.public_key, request), fails_with(ErrorCode::kAlreadyExists));
 }
 
 TEST_F(RegistrationTest, RefusesUnknownRevokedAndExpiredTokens) {
-  EXPECT_THAT(register_new_node("lsi_00"), FailsWith(ErrorCode::kInvalidInvitation));
+  EXPECT_THAT(register_new_node("lsi_00"), fails_with(ErrorCode::kInvalidInvitation));
 
   const std::string revoked = create_token(1);
   wire::RevokeInvitationRequest request;
   request.set_id(books::compute_invitation_id(revoked));
-  ASSERT_THAT(call(administrator, request), Succeeds());
-  EXPECT_THAT(register_new_node(revoked), FailsWith(ErrorCode::kInvalidInvitation));
+  ASSERT_THAT(call(administrator, request), succeeds());
+  EXPECT_THAT(register_new_node(revoked), fails_with(ErrorCode::kInvalidInvitation));
 
   wire::CreateInvitationsRequest creation;
   creation.add_ids(books::compute_invitation_id("lsi_01"));
   creation.set_use_count(2);
   creation.set_lifetime_s(60);
-  ASSERT_THAT(call(administrator, creation), Succeeds());
-  EXPECT_THAT(register_new_node("lsi_01"), Succeeds());
+  ASSERT_THAT(call(administrator, creation), succeeds());
+  EXPECT_THAT(register_new_node("lsi_01"), succeeds());
   world.run_for(61s);
-  ASSERT_THAT(call(administrator, creation), Succeeds());
-  EXPECT_THAT(register_new_node("lsi_01"), FailsWith(ErrorCode::kInvalidInvitation));
+  ASSERT_THAT(call(administrator, creation), succeeds());
+  EXPECT_THAT(register_new_node("lsi_01"), fails_with(ErrorCode::kInvalidInvitation));
 }
 
 TEST_F(RegistrationTest, RevocationsAreSignedAndNumbered) {
   EXPECT_EQ(revoke_node(nodes[3].id).value().sequence(), 1);
   EXPECT_EQ(revoke_node(nodes[1].id).value().sequence(), 2);
   EXPECT_EQ(revoke_node(nodes[3].id).value().sequence(), 1);
-  EXPECT_THAT(revoke_node({}), FailsWith(ErrorCode::kNotFound));
+  EXPECT_THAT(revoke_node({}), fails_with(ErrorCode::kNotFound));
   EXPECT_THAT(register_node(nodes[1].key_pair, create_token(1)),
-              FailsWith(ErrorCode::kPermissionDenied));
+              fails_with(ErrorCode::kPermissionDenied));
 
   start_ledger();
   world.run_for(1s);
@@ -73,7 +73,7 @@ TEST_F(RegistrationTest, RevocationsAreSignedAndNumbered) {
 
 TEST_F(RegistrationTest, TestNetworkHasNoRateLimit) {
   const std::string token = create_token(50);
-  for (int index = 0; index < 50; ++index) ASSERT_THAT(register_new_node(token), Succeeds());
+  for (int index = 0; index < 50; ++index) ASSERT_THAT(register_new_node(token), succeeds());
 }
 
 class PublicRegistrationTest : public RegistrationTest {
@@ -84,10 +84,10 @@ class PublicRegistrationTest : public RegistrationTest {
 TEST_F(PublicRegistrationTest, LimitsRegistrationsPerSubnetAndMinute) {
   const std::string token = create_token(50);
   world.run_for(1min);
-  for (int index = 0; index < 20; ++index) ASSERT_THAT(register_new_node(token), Succeeds());
-  EXPECT_THAT(register_new_node(token), FailsWith(ErrorCode::kBusy));
+  for (int index = 0; index < 20; ++index) ASSERT_THAT(register_new_node(token), succeeds());
+  EXPECT_THAT(register_new_node(token), fails_with(ErrorCode::kBusy));
   world.run_for(1min);
-  EXPECT_THAT(register_new_node(token), Succeeds());
+  EXPECT_THAT(register_new_node(token), succeeds());
 }
 
 }  // namespace

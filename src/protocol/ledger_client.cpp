@@ -5,7 +5,7 @@
 namespace larkspur {
 namespace {
 
-constexpr Duration kAttemptTimeout = 15s;
+constexpr Duration kAttemptTimeout = 10s;
 constexpr Duration kMinRetryDelay = 50ms;
 constexpr Duration kMaxRetryDelay = 2s;
 

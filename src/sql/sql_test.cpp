@@ -35,10 +35,7 @@ class SqlTest : public testing::Test {
   VirtualLoop loop;
   std::shared_ptr<Database> database = *Database::from_url(create_test_database());
   int commit_count = 0;
-  TransactionQueue queue{loop, database, [this](Connection&) {
-                           ++commit_count;
-                           return Result<>();
-                         }};
+  TransactionQueue queue{loop, database, [this](Connection&, int64_t) { return ++commit_count; }};
 };
 
 TEST_F(SqlTest, KeepsValuesAndParameterOrder) {

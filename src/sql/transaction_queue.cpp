@@ -24,7 +24,7 @@ Result<> run_under_savepoint(Connection& connection, const TransactionBody& body
 }  // namespace
 
 TransactionQueue::TransactionQueue(EventLoop& loop, std::shared_ptr<Database> database,
-                                   TransactionBody write_prologue)
+                                   WritePrologue write_prologue)
     : loop_(loop),
       database_(std::move(database)),
       write_prologue_(std::move(write_prologue)),
@@ -64,28 +64,30 @@ Task<> TransactionQueue::run_worker(Lane& lane) {
       co_await lane.job_added.wait();
       continue;
     }
-    auto statuses = co_await run_group(lane.access, jobs);
+    GroupOutcome outcome = co_await run_group(lane.access, jobs);
+    commit_number_ = outcome.commit_number.value_or(commit_number_);
     for (size_t index = 0; index < jobs.size(); ++index) {
-      jobs[index]->status = std::move(statuses[index]);
+      jobs[index]->status = std::move(outcome.statuses[index]);
       jobs[index]->done.notify_all();
     }
   }
 }
 
-Task<std::vector<Result<>>> TransactionQueue::run_group(Access access, Jobs jobs) {
-  auto run = [database = database_, prologue = write_prologue_, access, jobs = std::move(jobs)] {
-    std::vector<Result<>> statuses(jobs.size());
+Task<TransactionQueue::GroupOutcome> TransactionQueue::run_group(Access access, Jobs jobs) {
+  auto run = [database = database_, prologue = write_prologue_, last_number = commit_number_,
+              access, jobs = std::move(jobs)] {
+    GroupOutcome outcome{std::vector<Result<>>(jobs.size())};
     const auto run_jobs = [&](Connection& connection) -> Result<> {
       if (access == Access::kRead) return jobs.front()->body(connection);
-      RETURN_IF_ERROR(prologue(connection));
+      ASSIGN_OR_RETURN(outcome.commit_number, prologue(connection, last_number));
       for (size_t index = 0; index < jobs.size(); ++index) {
-        RETURN_IF_ERROR(run_under_savepoint(connection, jobs[index]->body, statuses[index]));
+        RETURN_IF_ERROR(
+            run_under_savepoint(connection, jobs[index]->body, outcome.statuses[index]));
       }
       return {};
     };
     const Result<> result = database->run_transaction(access, run_jobs, jobs.front()->timeout);
-    if (!result) std::ranges::fill(statuses, result);
-    return statuses;
+    return result ? outcome : GroupOutcome{std::vector(jobs.size(), result)};
   };
   return run_offloaded(loop_, WorkKind::kBlockingIo, std::move(run));
 }

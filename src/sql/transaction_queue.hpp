@@ -18,9 +18,12 @@ class TransactionQueue {
  public:
   static constexpr size_t kReaderCount = 4;
 
-  // `write_prologue` starts every write transaction.
+  // Starts every write transaction, and returns a number for it. It is given the number of the last
+  // one that this queue has committed, or 0.
+  using WritePrologue = std::function<Result<int64_t>(Connection&, int64_t)>;
+
   TransactionQueue(EventLoop& loop, std::shared_ptr<Database> database,
-                   TransactionBody write_prologue);
+                   WritePrologue write_prologue);
 
   template <typename Body>
   auto read(Body body, Duration timeout = kStatementTimeout) {
@@ -42,6 +45,11 @@ class TransactionQueue {
   };
   using Jobs = std::vector<std::shared_ptr<Job>>;
 
+  struct GroupOutcome {
+    std::vector<Result<>> statuses;  // One per job.
+    std::optional<int64_t> commit_number{};
+  };
+
   struct Lane {
     Access access;
     size_t max_group_size;
@@ -62,12 +70,12 @@ class TransactionQueue {
 
   Task<Result<>> run_job(Lane& lane, TransactionBody body, Duration timeout);
   Task<> run_worker(Lane& lane);
-  // Returns one status per job.
-  Task<std::vector<Result<>>> run_group(Access access, Jobs jobs);
+  Task<GroupOutcome> run_group(Access access, Jobs jobs);
 
   EventLoop& loop_;
   std::shared_ptr<Database> database_;
-  TransactionBody write_prologue_;
+  WritePrologue write_prologue_;
+  int64_t commit_number_ = 0;
   Lane reads_;
   Lane writes_;
   std::optional<TimePoint> last_warning_time_;

@@ -2,21 +2,26 @@
 
 import signal
 import subprocess
+from collections.abc import Iterator
 from contextlib import contextmanager
+from pathlib import Path
 
 import pytest
 
-from failover.replicated_network import run_replicated_network
+from failover.replicated_network import ReplicatedNetwork, run_replicated_network
+from harness.postgresql import DatabaseCluster, DatabaseHost
 
 
 @pytest.fixture
-def system(tmp_path):
+def system(tmp_path: Path) -> Iterator[ReplicatedNetwork]:
     with run_replicated_network(tmp_path, client_count=4) as replicated_network:
         yield replicated_network
 
 
 @contextmanager
-def cut_off_host(database, host, is_reachable_by_ledger):
+def cut_off_host(
+    database: DatabaseCluster, host: DatabaseHost, is_reachable_by_ledger: bool
+) -> Iterator[None]:
     """Silently drops the packets between `host` and the other hosts."""
     others = [other for other in database.hosts if other is not host]
     addresses = ", ".join(other.address for other in others)
@@ -33,7 +38,7 @@ def cut_off_host(database, host, is_reachable_by_ledger):
     subprocess.run(["nft", "delete", "table", "ip", "cut"], check=True)
 
 
-def test_ledger_processes_killed_and_paused(system):
+def test_ledger_processes_killed_and_paused(system: ReplicatedNetwork) -> None:
     for ledger in system.network.ledgers:
         ledger.kill()
         system.load.wait_for_progress()
@@ -45,7 +50,7 @@ def test_ledger_processes_killed_and_paused(system):
 
 
 @pytest.mark.parametrize("role", ["leader", "sync_standby"])
-def test_host_killed_twice(system, role):
+def test_host_killed_twice(system: ReplicatedNetwork, role: str) -> None:
     for _ in range(2):
         host = system.database.wait_for_roles()[role]
         host.kill()
@@ -58,7 +63,7 @@ def test_host_killed_twice(system, role):
     ("role", "is_reachable_by_ledger"),
     [("leader", False), ("leader", True), ("sync_standby", False)],
 )
-def test_host_cut_off(system, role, is_reachable_by_ledger):
+def test_host_cut_off(system: ReplicatedNetwork, role: str, is_reachable_by_ledger: bool) -> None:
     host = system.database.wait_for_roles()[role]
     with cut_off_host(system.database, host, is_reachable_by_ledger):
         system.load.wait_for_progress()

@@ -24,7 +24,7 @@ class Daemon:
     ) -> None:
         self._command = command
         self._log_file = log_file
-        self._options = {"env": os.environ | dict(environment or {}), **options}
+        self._options: dict[str, Any] = {"env": os.environ | dict(environment or {}), **options}
         self.start()
 
     def start(self) -> None:

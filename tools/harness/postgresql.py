@@ -19,7 +19,7 @@ import psycopg2
 
 from harness.daemon import Daemon, kill_process_tree
 from harness.devnet import fetch_node_page
-from harness.programs import REPOSITORY, Json, wait_until
+from harness.programs import REPOSITORY, wait_until
 
 BIN_DIRECTORY = Path("/usr/lib/postgresql/15/bin")
 DEPLOY_DIRECTORY = REPOSITORY / "deploy"
@@ -34,7 +34,7 @@ def choose_loopback_addresses(count: int) -> list[str]:
     return [f"{prefix}.{index + 1}" for index in range(count)]
 
 
-def query_database(url: str, statement: str) -> list[tuple[Any, ...]]:
+def query_database(url: str, statement: str) -> list[Any]:
     with closing(psycopg2.connect(url, target_session_attrs="read-write")) as connection:
         connection.autocommit = True
         cursor = connection.cursor()
@@ -69,17 +69,22 @@ def run_postgresql() -> Iterator[str]:
     with _create_server_directory() as directory:
         data_directory = directory / "data"
         settings = f"-c listen_addresses= -c unix_socket_directories={directory}"
-        options = {"check": True, "cwd": directory, "stdout": subprocess.DEVNULL}
+        options = {
+            "check": True,
+            "cwd": directory,
+            "stdout": subprocess.DEVNULL,
+            **_get_user_options(),
+        }
         control = [str(BIN_DIRECTORY / "pg_ctl"), "--pgdata", str(data_directory)]
         for arguments in (
             ["init", "-o", "--no-sync --auth trust --username postgres -E UTF8 --locale C"],
             ["start", "-o", settings, "--log", "server.log"],
         ):
-            subprocess.run([*control, *arguments], **(options | _get_user_options()))
+            subprocess.run([*control, *arguments], **options)
         try:
             yield f"postgresql://postgres@/postgres?host={directory}"
         finally:
-            subprocess.run([*control, "stop", "-m", "immediate"], **(options | _get_user_options()))
+            subprocess.run([*control, "stop", "-m", "immediate"], **options)
 
 
 def _read_environment(template_name: str, values: dict[str, str]) -> dict[str, str]:
@@ -131,12 +136,13 @@ class DatabaseHost:
         self._etcd.start()
         self._patroni.start()
 
-    def list_members(self) -> list[Json]:
-        """Returns Patroni's view of the cluster, which is empty while it does not answer."""
+    def fetch_roles(self) -> dict[str, str]:
+        """Maps each role to its running host's name, as this Patroni sees it if it answers."""
         try:
-            return list(fetch_node_page(f"http://{self.address}:8008", "/cluster")["members"])
+            members = fetch_node_page(f"http://{self.address}:8008", "/cluster")["members"]
         except (OSError, json.JSONDecodeError):
-            return []
+            return {}
+        return {item["role"]: item["name"] for item in members if item["state"] == "running"}
 
 
 class DatabaseCluster:
@@ -146,17 +152,14 @@ class DatabaseCluster:
         self.url = f"postgresql://larkspur:{password}@{servers}/larkspur"
 
     def wait_for_roles(self) -> dict[str, DatabaseHost]:
-        """Waits until all hosts run, and maps "leader", "sync_standby" and "replica" to them."""
+        """Waits until all hosts agree on their roles: "leader", "sync_standby" and "replica"."""
         hosts_by_name = {host.name: host for host in self.hosts}
 
         def find_roles() -> dict[str, DatabaseHost]:
-            members = self.hosts[0].list_members()
-            roles = {
-                member["role"]: hosts_by_name[member["name"]]
-                for member in members
-                if member["state"] == "running"
-            }
-            return roles if len(roles) == HOST_COUNT else {}
+            views = [host.fetch_roles() for host in self.hosts]
+            if len(views[0]) < HOST_COUNT or views.count(views[0]) < HOST_COUNT:
+                return {}
+            return {role: hosts_by_name[name] for role, name in views[0].items()}
 
         return wait_until(find_roles, START_TIMEOUT_S, "a primary and two standbys run")
 

@@ -1,0 +1,22 @@
+#include "books/commit_number.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "books/restore.hpp"
+
+namespace larkspur::books {
+
+Result<int64_t> number_commit(Connection& connection, int64_t confirmed_commit_number) {
+  ASSIGN_OR_RETURN(const int64_t number,
+                   connection.query_integer(
+                       "UPDATE books SET commit_count = commit_count + 1 RETURNING commit_count"));
+  if (number > confirmed_commit_number) return number;
+  spdlog::error(
+      "the database ends at commit {}, but had confirmed commit {}; payouts are frozen until "
+      "`larkspur-ledger reconcile`",
+      number - 1, confirmed_commit_number);
+  RETURN_IF_ERROR(mark_restored(connection));
+  return number;
+}
+
+}  // namespace larkspur::books
