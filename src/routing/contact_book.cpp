@@ -13,7 +13,7 @@ constexpr Duration kFetchTimeout = 8s;
 }  // namespace
 
 ContactBook::ContactBook(LocalView& view, RpcServer& server)
-    : joiner_added(view.context.loop), view_(view) {
+    : caller_added(view.context.loop), view_(view) {
   server.add_method(this, &ContactBook::list_contacts);
 }
 
@@ -35,6 +35,10 @@ ContactBook::Contact* ContactBook::add_contact(RecordPtr record) {
   }
   const bool is_unreachable = record->state == NodeState::kUnreachable;
   return &contacts_.emplace_back(std::move(record), false, is_unreachable);
+}
+
+void ContactBook::add_caller(RecordPtr record) {
+  if (add_contact(std::move(record)) != nullptr) caller_added.notify_all();
 }
 
 // A failed contact is kept, because the failure may have been this node's own.
@@ -65,10 +69,9 @@ Task<Result<wire::ListContactsResponse>> ContactBook::list_contacts(
     });
     std::ranges::sample(others, std::back_inserter(records),
                         static_cast<int>(kSampleSize - records.size()), random);
-    if (sender->endpoint.address == incoming.peer_endpoint.address &&
-        add_contact(std::move(sender)) != nullptr) {
-      is_bootstrap_node_ |= request.is_bootstrap_dial();
-      joiner_added.notify_all();
+    if (sender->endpoint.address == incoming.peer_endpoint.address) {
+      is_bootstrap_node_ |= request.is_bootstrap_dial() && sender->id != view_.get_own_record()->id;
+      add_caller(std::move(sender));
     }
   }
   wire::ListContactsResponse response;
@@ -91,7 +94,9 @@ std::vector<RecordPtr> ContactBook::select_sources() {
   }
   std::ranges::shuffle(sources, view_.context.random);
   std::ranges::sort(sources, {}, [&](const Contact& contact) {
-    return std::tuple(contact.has_failed, contact.is_bootstrap != is_founder,
+    // Failed contacts stay in random order, so that repeated fetches try all of them.
+    if (contact.has_failed) return std::tuple(true, true, true, true);
+    return std::tuple(false, contact.is_bootstrap != is_founder,
                       !transport.is_connected(contact.record->key),
                       !transport.get_last_contact_time(contact.record->endpoint.address));
   });
@@ -102,9 +107,14 @@ std::vector<RecordPtr> ContactBook::select_sources() {
   return records;
 }
 
-Task<Result<>> ContactBook::fetch_contacts() {
+Task<Result<>> ContactBook::fetch_contacts() { return fetch_from_any(select_sources()); }
+
+Task<Result<>> ContactBook::visit_bootstrap_node() { return fetch_from_any({}); }
+
+Task<Result<>> ContactBook::fetch_from_any(std::vector<RecordPtr> sources) {
   std::vector<Task<bool>> attempts;
-  for (RecordPtr& record : select_sources()) attempts.push_back(fetch_from_node(std::move(record)));
+  attempts.reserve(sources.size() + view_.context.network.bootstrap_endpoints.size());
+  for (RecordPtr& record : sources) attempts.push_back(fetch_from_node(std::move(record)));
   for (HostPort& host : shuffle_bootstrap_hosts(view_.context))
     attempts.push_back(fetch_from_host(std::move(host)));
   last_failure_ = "no other node is known";

@@ -23,6 +23,8 @@ class ContactBook {
 
   // Returns the contact, or null for this node's own record.
   Contact* add_contact(RecordPtr record);
+  // Adds a node that has sent a request, and notifies `caller_added`.
+  void add_caller(RecordPtr record);
   void mark_failed(const NodeId& id);
   const std::vector<Contact>& get_contacts() const { return contacts_; }
   std::vector<RecordPtr> list_usable_records() const;
@@ -31,14 +33,17 @@ class ContactBook {
 
   // Asks a peer, a contact or a bootstrap node for more contacts. Fails if none answers.
   Task<Result<>> fetch_contacts();
+  // Asks a bootstrap node, which thereby learns of this node if it has lost its own contacts.
+  Task<Result<>> visit_bootstrap_node();
 
-  // Is notified when a joining node adds itself.
-  Condition joiner_added;
+  Condition caller_added;
 
  private:
   Task<Result<wire::ListContactsResponse>> list_contacts(const wire::ListContactsRequest& request,
                                                          IncomingRequest& incoming);
   std::vector<RecordPtr> select_sources();
+  // Tries `sources` and then the bootstrap nodes.
+  Task<Result<>> fetch_from_any(std::vector<RecordPtr> sources);
   Task<bool> fetch_from_node(RecordPtr record);
   Task<bool> fetch_from_host(HostPort host);
   Task<bool> fetch_from(Destination destination);

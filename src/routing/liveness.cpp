@@ -190,7 +190,8 @@ Task<> Liveness::confirm_failure(NodeId id) {
     if (result) co_return;
     const bool has_sent_ping =
         view_.table.find_status(id)->heartbeat_time != old_status.heartbeat_time;
-    const bool may_be_alive = has_sent_ping || reports.answered_count == kHelperCount;
+    const bool may_be_alive =
+        reports.answered_count == kHelperCount || (has_sent_ping && reports.failed_count == 0);
     const bool may_be_own_outage = !was_connected && reports.failed_count == 0;
     if (dial_count == kExtraDialCount || (!may_be_alive && !may_be_own_outage)) {
       view_.evict_peer(view_.find_peer(id), result.error().message);

@@ -12,8 +12,13 @@ constexpr double kVisitingNodeCount = 50;
 
 }  // namespace
 
-PartitionRecovery::PartitionRecovery(LocalView& view, Pinger& pinger, Discovery& discovery)
-    : view_(view), pinger_(pinger), discovery_(discovery), scope_(view.context.loop) {
+PartitionRecovery::PartitionRecovery(LocalView& view, Pinger& pinger, ContactBook& contacts,
+                                     Discovery& discovery)
+    : view_(view),
+      pinger_(pinger),
+      contacts_(contacts),
+      discovery_(discovery),
+      scope_(view.context.loop) {
   scope_.spawn(retry_evicted_peers());
   scope_.spawn(visit_bootstrap_nodes());
 }
@@ -39,9 +44,11 @@ Task<> PartitionRecovery::visit_bootstrap_nodes() {
   Random& random = view_.context.random;
   for (;;) {
     co_await sleep_for(view_.context.loop, random.add_jitter(kBootstrapInterval));
-    if (random.generate_fraction() * view_.estimate_node_count() < kVisitingNodeCount) {
-      co_await discovery_.merge_with({});
+    if (view_.table.get_peer_count() == 0 ||
+        random.generate_fraction() * view_.estimate_node_count() >= kVisitingNodeCount) {
+      continue;
     }
+    if (co_await contacts_.visit_bootstrap_node()) co_await discovery_.merge_with({});
   }
 }
 

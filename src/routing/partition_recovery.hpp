@@ -8,7 +8,7 @@ namespace larkspur::routing {
 // a time, and occasionally looks up an own position through a bootstrap node.
 class PartitionRecovery {
  public:
-  PartitionRecovery(LocalView& view, Pinger& pinger, Discovery& discovery);
+  PartitionRecovery(LocalView& view, Pinger& pinger, ContactBook& contacts, Discovery& discovery);
 
  private:
   Task<> retry_evicted_peers();
@@ -16,6 +16,7 @@ class PartitionRecovery {
 
   LocalView& view_;
   Pinger& pinger_;
+  ContactBook& contacts_;
   Discovery& discovery_;
   TaskScope scope_;
 };

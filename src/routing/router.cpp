@@ -27,7 +27,7 @@ struct Router::Components {
         liveness(view, pinger),
         discovery(view, admission, lookups, contacts),
         lookup_service(view, discovery, server),
-        recovery(view, pinger, discovery),
+        recovery(view, pinger, contacts, discovery),
         keeper(view, contacts, revocations, state_store, [this] { self_check.restart_checks(); }) {
     view.own.on_change = [this] { view.changes.report_own_change(); };
     view.changes.add_listener([this] {
@@ -39,6 +39,7 @@ struct Router::Components {
       self_check.expedite_check();
     };
     pinger.on_candidate = [this](RecordPtr record) {
+      if (view.table.get_peer_count() == 0) contacts.add_caller(record);
       admission.nominate_candidate(std::move(record), routing::Admission::Source::kSelf);
     };
     pinger.on_address_change = [this] { self_check.expedite_check(); };

@@ -77,7 +77,7 @@ Task<> SelfCheck::run_checks() {
       const bool awaits_witness = first_plan_time_ > view_.get_time() - kSoleWitnessWaitTime;
       retry_delay = std::min(retry_delay * 3 / 2,
                              awaits_witness ? kWitnessPollInterval : kMaxInconclusiveDelay);
-      co_await contacts_.joiner_added.wait_for(random.add_jitter(retry_delay));
+      co_await contacts_.caller_added.wait_for(random.add_jitter(retry_delay));
     }
   }
 }

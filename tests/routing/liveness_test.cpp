@@ -40,7 +40,7 @@ TEST_F(LivenessTest, PeerThatAcceptsConnectionsAndStaysSilentIsEvicted) {
   start_network(12);
   Member& silent = network.members[4];
   silent.running->interceptor = [&](IncomingRequest&) { return stay_silent(silent.host.loop); };
-  EXPECT_TRUE(wait_until_evicted(silent, 100s));
+  EXPECT_TRUE(wait_until_evicted(silent, 60s));
 }
 
 TEST_F(LivenessTest, HearsayDoesNotRefreshOrReadmitADeadPeer) {
@@ -213,6 +213,20 @@ TEST_F(LivenessTest, AllNodesRestartAfterTheBootstrapNodeHasDied) {
     world.run_for(1s);
   }
   EXPECT_TRUE(network.wait_until_converged(30s));
+}
+
+TEST_F(LivenessTest, OnlyBootstrapNodeRejoinsWithAnEmptyDisk) {
+  start_network(8);
+  Member& bootstrap = network.members.front();
+  RouterNetwork::power_off(bootstrap);
+  world.run_for(5min);
+  // A restart clears the records of evicted peers.
+  for (size_t index = 1; index < network.members.size(); ++index)
+    network.start_member(network.members[index]);
+  world.run_for(1min);
+  bootstrap.host.disk.content = {};
+  network.start_member(bootstrap);
+  EXPECT_TRUE(network.wait_until_converged(90s)) << network.describe_members();
 }
 
 TEST_F(LivenessTest, DamagedOrStalledStoreDoesNotPreventAJoin) {
