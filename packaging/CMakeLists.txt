@@ -46,4 +46,5 @@ set(CPACK_DEBIAN_LARKSPUR-NODE_DESCRIPTION "The volunteer's node: stores footage
 set(CPACK_DEBIAN_LARKSPUR-NODE_PACKAGE_DEPENDS systemd)
 set(CPACK_DEBIAN_LARKSPUR-NODE_PACKAGE_CONTROL_EXTRA
     ${CMAKE_CURRENT_SOURCE_DIR}/node/postinst ${CMAKE_CURRENT_SOURCE_DIR}/node/prerm)
+include(ledger/install.cmake)
 include(CPack)
