@@ -10,8 +10,28 @@ namespace {
 
 // About a second of work, so that an admitted batch is answered long before its timeout.
 constexpr size_t kMaxAdmittedChunkCount = 16384;
+// The signatures of a full batch take one core 30 ms or more, so several threads share them.
+constexpr size_t kSliceSize = 16;
 constexpr Duration kBusyRetryDelay = 200ms;
 constexpr Duration kAdoptionTimeout = 5s;
+
+struct PricingInput {
+  std::vector<QuotedChunk> chunks;
+  SignerMap signers;
+  StatementCodec codec;
+  NetworkParameters parameters;
+  wire::Beacon beacon;
+};
+
+std::vector<Result<Amount>> price_slice(const PricingInput& input, size_t first_index) {
+  std::vector<Result<Amount>> prices;
+  const size_t end_index = std::min(first_index + kSliceSize, input.chunks.size());
+  for (size_t index = first_index; index < end_index; ++index) {
+    prices.push_back(compute_price(input.chunks[index], input.signers, input.codec,
+                                   input.parameters, input.beacon));
+  }
+  return prices;
+}
 
 // Refuses a payer without funds before any signature is verified. It also reads the index pages
 // of the addresses, so that the write lock is not held during disk reads.
@@ -94,16 +114,20 @@ Task<Result<wire::PayResponse>> PaymentService::pay_batch(const wire::PayRequest
 Task<Result<PaymentService::Prices>> PaymentService::compute_prices(
     std::vector<QuotedChunk> chunks) {
   CO_ASSIGN_OR_RETURN(SignerMap signers, co_await find_signers(chunks));
-  auto compute = [chunks = std::move(chunks), signers = std::move(signers),
-                  codec = context_.get_codec(), parameters = context_.get_parameters(),
-                  beacon = beacons_.get_beacon()] {
-    Prices prices;
-    for (const QuotedChunk& chunk : chunks) {
-      prices.push_back(compute_price(chunk, signers, codec, parameters, beacon));
-    }
-    return prices;
-  };
-  co_return co_await run_offloaded(context_.loop, WorkKind::kCompute, std::move(compute));
+  const auto input = std::make_shared<const PricingInput>(
+      std::move(chunks), std::move(signers), context_.get_codec(), context_.get_parameters(),
+      beacons_.get_beacon());
+  std::vector<Task<Prices>> slices;
+  for (size_t first_index = 0; first_index < input->chunks.size(); first_index += kSliceSize) {
+    slices.push_back(run_offloaded(context_.loop, WorkKind::kCompute, [input, first_index] {
+      return price_slice(*input, first_index);
+    }));
+  }
+  Prices prices;
+  for (Prices& slice : co_await gather(context_.loop, std::move(slices))) {
+    std::ranges::move(slice, std::back_inserter(prices));
+  }
+  co_return prices;
 }
 
 Task<Result<SignerMap>> PaymentService::find_signers(const std::vector<QuotedChunk>& chunks) {
