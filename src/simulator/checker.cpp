@@ -177,6 +177,8 @@ void Checker::check_transfer(const Transfer& transfer) {
       repair_traffic_.missing_bytes += transfer.size;
     }
   }
+  // A link outage is a partition with one node on its side, and that node has evicted its peers.
+  if (receiver->last_outage_time > fleet_.world.get_time() - kViewDelay) return;
   if (truth_.is_outranked(*receiver, transfer.address, fleet_.get_parameters().get_copy_count(),
                           fleet_.world.get_time())) {
     spdlog::debug("the true holders are{}", describe_nodes(truth_.get_holders(transfer.address)));

@@ -64,6 +64,7 @@ void GroundTruth::update_stability() {
       node.stable_since = fleet_.world.get_time();
     }
     node.stable_mask = mask;
+    if (node.is_running() && !node.host.is_online) node.last_outage_time = fleet_.world.get_time();
   }
 }
 

@@ -61,6 +61,7 @@ class NodeMachine final : public TransferObserver {
   // positions of `stable_mask`.
   TimePoint stable_since;
   uint64_t stable_mask = 0;
+  std::optional<TimePoint> last_outage_time;  // When it last ran without a link.
 
  private:
   void observe_response(const IncomingRequest& request, const Message& response) override;
