@@ -1,0 +1,43 @@
+# Restoring a backup that has forgotten payments
+
+After a restore, nodes hold chunks whose payments the books lack. The payers have their money back,
+the escrow is short, and those chunks are never audited. Payouts since the backup have left the bank
+but not the books. The options below were compared by reasoning, not by measurement.
+
+## Who presents the proofs
+
+| Option | Problem |
+|---|---|
+| The payer, on its next run | It gains by staying silent, and may never run again. |
+| The collective covers the gap | Nobody knows its size, and the chunks stay unaudited. |
+| The ledger lists every node's addresses and looks each up | 14 billion lookups after one year. Range fingerprints do not help, since the forgotten payments are spread evenly. |
+| **Each node lists its proofs that are younger than the backup** | Each node reads all its proofs once, in parallel. The ledger sees only seven copies of what it forgot. |
+
+That needs two more fields in the proof, 40 bytes beside a chunk of 1 MiB: the time, and the payer.
+A plain payer would let every node link a filmmaker's chunks, so it is encrypted under a ledger
+secret with the address and time as the nonce. The whole key is included, not a short tag, because
+the account itself may be younger than the backup. The recovered row keeps price and time, so the
+ledger signs the same bytes again.
+
+A client may pay for a forgotten chunk before the scan reaches it. The books then hold one debit,
+the new one, and the scan skips the address. So uploads need not wait for the reconciliation.
+
+## Payouts
+
+The books cannot know what they forgot, so the knowledge has to come from outside. Every row of an
+export repeats the payout's number and total. The administrator names only the last payout, and a
+missing file or row before it is then detected. A backup is marked as restored when it is written,
+so serving it directly freezes payouts too.
+
+An imported payout can exceed the account's earnings in the backup. Letting the balance go negative
+would make the volunteer earn that money twice, while it sat in escrow. The excess was evidently
+released in forgotten epochs, so the import releases it again. In the test, the totals after the
+reconciliation equal those before the loss, to the unit.
+
+## Found late
+
+- Nodes that registered after the backup have valid certificates but no row, so their quotes would
+  be ignored. The ledger now adopts a certificate that it signed from any lookup's result.
+- Revocations are numbered, and nodes accept only the next number. A restored ledger would have
+  reused a number, and no node would ever have learned that revocation. The scan now collects the
+  nodes' revocations, and revoking is refused before it.
