@@ -66,6 +66,11 @@ Task<Result<>> ChunkSender::try_next_member(Transfer& transfer) {
 Task<Result<>> ChunkSender::send_to_coordinator(Transfer& transfer,
                                                 std::vector<RecordPtr> candidates) {
   Semaphore::Permit slot = co_await window_.acquire_slot(transfer.retry.get_retry_count() > 0);
+  for (const RecordPtr& candidate : candidates) {
+    if (const auto duration = transfer.view.find_forward_duration(candidate->id)) {
+      coordinators_.set_claimed_duration(candidate->id, *duration);
+    }
+  }
   PeerSelector::Lease lease = co_await coordinators_.acquire_peer(std::move(candidates));
   transfer.tried_ids.insert(lease.get_record()->id);
   const Result<> stored = co_await caller_.store_chunk(

@@ -30,6 +30,8 @@ std::vector<VerifiedVote> verify_votes(const StatementCodec& codec, const ChunkA
   std::vector<VerifiedVote> verified_votes;
   for (const auto& [signer, vote] : votes) {
     VerifiedVote verified{.signer = signer};
+    if (vote.forward_duration_ms() > 0)
+      verified.forward_duration = vote.forward_duration_ms() * 1ms;
     if (vote.has_receipt()) {
       verified.receipt = verify_receipt(codec, address, signer, vote.receipt());
     } else if (auto quote = verify_quote(codec, vote.quote(), signer->id, signer->key,

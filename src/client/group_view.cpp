@@ -16,6 +16,7 @@ void GroupView::set_candidates(const std::vector<RecordPtr>& records) {
 void GroupView::add_vote(VerifiedVote vote) {
   Candidate& candidate = add_candidate(vote.signer);
   candidate.error.reset();
+  candidate.forward_duration = vote.forward_duration;
   if (vote.quote) candidate.quote = std::move(vote.quote);
   if (vote.receipt) candidate.receipt = std::move(vote.receipt);
   if (!payment_) payment_ = std::move(vote.payment);

@@ -18,6 +18,7 @@ struct VerifiedVote {
   std::optional<VerifiedQuote> quote;
   std::optional<NodeStatement> receipt;
   std::optional<Payment> payment;
+  std::optional<Duration> forward_duration;  // As claimed, without a signature.
 };
 
 // What the client knows about one chunk and the nodes near it. It decides which nodes are the
@@ -46,6 +47,10 @@ class GroupView {
   std::vector<RecordPtr> list_members() const;
   bool has_majority_of_quotes() const;
   bool has_receipt(const NodeId& id) const;
+  // Returns what a member claims that its forwards take.
+  std::optional<Duration> find_forward_duration(const NodeId& id) const {
+    return candidates_.at(id).forward_duration;
+  }
 
   // Returns whether every member has signed a quote that lists exactly list_members().
   bool is_unanimous() const;
@@ -62,6 +67,7 @@ class GroupView {
     std::optional<VerifiedQuote> quote;
     std::optional<NodeStatement> receipt;
     std::optional<Error> error;
+    std::optional<Duration> forward_duration;
   };
 
   Candidate& add_candidate(const RecordPtr& record);

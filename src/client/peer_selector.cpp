@@ -20,8 +20,6 @@ constexpr int kPeerWindowSize = 3;
 constexpr int kOverallWindowSize = 64;
 // A dial costs round trips and an entry in the router's NAT table.
 constexpr double kDialCostFactor = 2;
-// An unknown node may be much slower than the mean, and only a little faster.
-constexpr double kUnknownCostFactor = 1.5;
 constexpr double kCostPerRunningRequest = 0.5;
 // A request rather waits for a node at its limit than uses one that is this much slower.
 constexpr double kMaxCostRatio = 4;
@@ -103,8 +101,7 @@ Task<PeerSelector::Lease> PeerSelector::acquire_peer(std::vector<RecordPtr> cand
   check_invariant(!candidates.empty(), "a request has a candidate");
   Waiter waiter{.assigned = Condition(loop_)};
   for (RecordPtr& record : candidates) {
-    const Peer initial_peer{.request_limit = max_request_limit_ * kInitialLimitFraction};
-    Peer& peer = peers_.try_emplace(record->id, initial_peer).first->second;
+    Peer& peer = get_peer(record->id);
     const bool is_connected = transport_.is_connected(record->key);
     waiter.candidates.emplace_back(std::move(record), &peer, is_connected);
   }
@@ -118,6 +115,11 @@ Task<PeerSelector::Lease> PeerSelector::acquire_peer(std::vector<RecordPtr> cand
   co_return std::move(*waiter.lease);
 }
 
+PeerSelector::Peer& PeerSelector::get_peer(const NodeId& id) {
+  const Peer initial_peer{.request_limit = max_request_limit_ * kInitialLimitFraction};
+  return peers_.try_emplace(id, initial_peer).first->second;
+}
+
 bool PeerSelector::has_recent_sample(const Peer& peer) const {
   return peer.duration && loop_.get_time() - peer.sample_time < kSampleLifetime;
 }
@@ -128,12 +130,17 @@ void PeerSelector::add_sample(Peer& peer, Duration duration) {
   peer.sample_time = loop_.get_time();
 }
 
+Duration PeerSelector::estimate_duration(const Peer& peer) const {
+  if (has_recent_sample(peer)) return peer.duration->get_value();
+  // A claim cannot make a node seem more than twice as fast as the mean.
+  if (peer.claimed_duration) return std::max(*peer.claimed_duration, duration_.get_value() / 2);
+  // An unknown node may be much slower than the mean, and only a little faster.
+  return duration_.get_value() * 3 / 2;
+}
+
 double PeerSelector::estimate_cost(const Candidate& candidate) const {
   const Peer& peer = *candidate.peer;
-  const double seconds = has_recent_sample(peer)
-                             ? to_seconds(peer.duration->get_value())
-                             : kUnknownCostFactor * to_seconds(duration_.get_value());
-  return seconds * (candidate.is_connected ? 1 : kDialCostFactor) *
+  return to_seconds(estimate_duration(peer)) * (candidate.is_connected ? 1 : kDialCostFactor) *
          (1 + kCostPerRunningRequest * static_cast<double>(peer.request_count));
 }
 

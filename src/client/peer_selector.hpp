@@ -39,6 +39,11 @@ class PeerSelector {
 
   PeerSelector(const NetworkContext& context, size_t max_request_count_per_peer);
 
+  // Sets the estimate for a node that this selector has not measured recently.
+  void set_claimed_duration(const NodeId& id, Duration duration) {
+    get_peer(id).claimed_duration = duration;
+  }
+
   // Waits until one of `candidates`, which must not be empty, can take a request.
   Task<Lease> acquire_peer(std::vector<RecordPtr> candidates);
 
@@ -48,6 +53,7 @@ class PeerSelector {
     size_t request_count = 0;
     std::optional<MovingAverage> duration;
     TimePoint sample_time;
+    std::optional<Duration> claimed_duration;
     int consecutive_busy_count = 0;
     TimePoint busy_end_time;
   };
@@ -62,6 +68,8 @@ class PeerSelector {
     std::optional<Lease> lease;
   };
 
+  Peer& get_peer(const NodeId& id);
+  Duration estimate_duration(const Peer& peer) const;
   bool has_recent_sample(const Peer& peer) const;
   void add_sample(Peer& peer, Duration duration);
   double estimate_cost(const Candidate& candidate) const;

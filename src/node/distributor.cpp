@@ -32,8 +32,7 @@ struct Distributor::Distribution {
   bool is_collected = false;
 };
 
-Distributor::Distributor(ServiceContext context)
-    : context_(context), links_(context.loop), scope_(context.loop) {}
+Distributor::Distributor(ServiceContext context) : context_(context), scope_(context.loop) {}
 
 void Distributor::start_forwarding(const ChunkAddress& address, const wire::Signed& beacon,
                                    const wire::Signed& proof, Payload payload) {
@@ -84,9 +83,9 @@ Task<> Distributor::forward_to_group(ChunkAddress address, Distribution& distrib
   distribution.required_vote_count = context_.get_parameters().get_majority() - own_vote_count;
 
   // On a slow uplink, the copies that a majority needs get the whole link first.
-  const Duration typical_duration = links_.get_typical_duration();
+  const Duration typical_duration = context_.forward_links.get_typical_duration();
   const Duration stage_timeout =
-      typical_duration > kSlowForwardDuration ? 2 * typical_duration : 0s;
+      typical_duration > kSlowForwardDuration ? 3 * typical_duration : 0s;
   TaskScope forwards(context_.loop);
   const auto start_forward = [&](const RecordPtr& receiver) {
     ++distribution.started_count;
@@ -110,7 +109,7 @@ Task<> Distributor::forward_to_group(ChunkAddress address, Distribution& distrib
 
 Task<> Distributor::run_forward(Distribution& distribution, RecordPtr receiver, Payload payload) {
   const TimePoint deadline = context_.loop.get_time() + kForwardTimeout;
-  ForwardLinks::Forward forward(links_, receiver->id);
+  ForwardLinks::Forward forward(context_.forward_links, receiver->id);
   Task<> transfer = send_copy(distribution, forward, receiver, std::move(payload));
   transfer.start();
   while (!transfer.is_done() && context_.loop.get_time() < deadline &&
@@ -146,8 +145,8 @@ Task<> Distributor::send_copy(Distribution& distribution, ForwardLinks::Forward&
 
 std::vector<RecordPtr> Distributor::order_receivers(std::vector<RecordPtr> nodes) const {
   std::erase_if(nodes, [&](const RecordPtr& node) { return node->id == context_.identity.id; });
-  std::ranges::partition(nodes,
-                         [&](const RecordPtr& node) { return !links_.is_stalled(node->id); });
+  std::ranges::partition(
+      nodes, [&](const RecordPtr& node) { return !context_.forward_links.is_stalled(node->id); });
   return nodes;
 }
 

@@ -4,7 +4,6 @@
 #include <memory>
 
 #include "core/task_scope.hpp"
-#include "node/forward_links.hpp"
 #include "node/service_context.hpp"
 #include "protocol/chunk_rpc.hpp"
 
@@ -39,7 +38,6 @@ class Distributor {
   std::vector<RecordPtr> order_receivers(std::vector<RecordPtr> nodes) const;
 
   ServiceContext context_;
-  ForwardLinks links_;
   std::map<ChunkAddress, DistributionPtr> distributions_;
   TaskScope scope_;
 };

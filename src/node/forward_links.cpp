@@ -32,6 +32,7 @@ void ForwardLinks::Forward::record_success() {
   is_successful_ = true;
   link_.progress_time = links_.loop_.get_time();
   link_.slots.set_capacity(kSlotCount);
+  links_.success_time_ = link_.progress_time;
   links_.duration_.add_sample(link_.progress_time - *slot_time_);
 }
 
@@ -42,6 +43,11 @@ bool ForwardLinks::Forward::is_stuck() const {
 bool ForwardLinks::is_stalled(const NodeId& receiver_id) const {
   const auto entry = links_.find(receiver_id);
   return entry != links_.end() && is_overdue(entry->second.progress_time);
+}
+
+std::optional<Duration> ForwardLinks::find_recent_duration() const {
+  if (!success_time_ || loop_.get_time() - *success_time_ > 1h) return std::nullopt;
+  return get_typical_duration();
 }
 
 ForwardLinks::Link& ForwardLinks::open_link(const NodeId& receiver_id) {

@@ -42,6 +42,8 @@ class ForwardLinks {
   // Returns whether no forward to the receiver has succeeded for unusually long.
   bool is_stalled(const NodeId& receiver_id) const;
   Duration get_typical_duration() const { return duration_.get_value(); }
+  // Returns nothing after an hour without a success, so that clients try a once slow node again.
+  std::optional<Duration> find_recent_duration() const;
 
  private:
   // Exists while a forward is pending, and for a while after a failed one.
@@ -56,6 +58,7 @@ class ForwardLinks {
 
   EventLoop& loop_;
   MovingAverage duration_;
+  std::optional<TimePoint> success_time_;
   std::map<NodeId, Link> links_;
 };
 

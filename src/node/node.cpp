@@ -14,7 +14,9 @@ struct Node::Parts {
       : identity(std::move(node_identity)),
         router(network_context, identity, state_store, server, options.routing),
         replicator(network_context, router, chunk_store, state_store, server, options.replication),
-        context{network_context, identity, router, replicator, chunk_store, statistics},
+        forward_links(network_context.loop),
+        context{network_context, identity,   router,       replicator,
+                chunk_store,     statistics, forward_links},
         inspection_service(chunk_store, network_context.network.ledger_key, server) {}
 
   NodeIdentity identity;
@@ -22,6 +24,7 @@ struct Node::Parts {
   Router router;
   Replicator replicator;
   ChunkServiceStatistics statistics;
+  node::ForwardLinks forward_links;
   node::ServiceContext context;
   node::Voter voter{context};
   node::VoteService vote_service{context, voter, server};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "node/forward_links.hpp"
 #include "node/node_status.hpp"
 #include "protocol/network_context.hpp"
 #include "replication/replicator.hpp"
@@ -14,6 +15,7 @@ struct ServiceContext : NetworkContext {
   Replicator& replicator;
   const ChunkStore& store;
   ChunkServiceStatistics& statistics;
+  ForwardLinks& forward_links;
 
   // A timeout is not reported, because this node's own uplink may have caused it.
   void report_call_error(const NodeId& peer_id, const Error& error) const {

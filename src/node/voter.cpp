@@ -51,6 +51,9 @@ Result<wire::Vote> Voter::sign_quote(const ChunkAddress& address, const wire::Si
   wire::Vote vote;
   vote.set_record(context_.membership.get_own_record()->encoded);
   *vote.mutable_quote() = context_.get_codec().sign(context_.identity.key_pair, quote);
+  if (const auto duration = context_.forward_links.find_recent_duration()) {
+    vote.set_forward_duration_ms(static_cast<uint32_t>(*duration / 1ms) + 1);
+  }
   return vote;
 }
 
