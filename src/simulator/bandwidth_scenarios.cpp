@@ -122,12 +122,14 @@ void run_bandwidth_bound(Simulation& simulation) {
   const std::vector<MissingReplica> missing = list_missing_replicas(simulation, addresses);
   const double bound_s =
       compute_bound_s(missing, simulation.world.get_network().get_hosts().size());
-  double previous_mean_s = 0;
+  double previous_median_s = 0;
   for (auto& [copy_count, seconds] : time_first_copies(simulation, missing)) {
     const Json summary = summarize_values(std::move(seconds));
     figures["first_new_copy_s"][std::to_string(copy_count)] = summary;
-    const double mean_s = summary["mean"];
-    simulation.expect_that(mean_s >= std::exchange(previous_mean_s, mean_s),
+    const double median_s = summary["p50"];
+    // With one position, distant groups share no link, so nothing orders their repairs.
+    simulation.expect_that(median_s >= std::exchange(previous_median_s, median_s) ||
+                               simulation.get_parameters().position_count == 1,
                            "chunks with fewer copies are repaired earlier");
   }
   const double repair_s = to_seconds(simulation.world.get_time() - start_time);
