@@ -3,8 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <array>
-#include <cerrno>
-#include <cstdio>
 
 #include "archive/range_reader.hpp"
 #include "archive/restore.hpp"
@@ -21,12 +19,6 @@ constexpr size_t kMaxReadAhead = 128;
 Task<Result<Entry>> open_link(Session& session, const std::string& link) {
   CO_ASSIGN_OR_RETURN(LinkPath location, LinkPath::from_text(link));
   co_return co_await session.get_reader().open_entry(std::move(location));
-}
-
-Result<> write_standard_output(const Payload& payload) {
-  const std::string_view bytes = payload.get_bytes();
-  if (std::fwrite(bytes.data(), 1, bytes.size(), stdout) == bytes.size()) return {};
-  return make_system_error(errno, "cannot write to standard output");
 }
 
 void add_tree_item(Report& report, const std::string& path, const Entry& entry) {
@@ -93,8 +85,9 @@ Task<Result<>> run_cat(Session& session, std::string link, uint64_t offset,
   while (true) {
     CO_ASSIGN_OR_RETURN(const Payload bytes, co_await range.read_next(kMaxReadAhead));
     if (bytes.get_size() == 0) co_return {};
-    CO_RETURN_IF_ERROR(co_await run_offloaded(session.get_loop(), WorkKind::kBlockingIo,
-                                              [bytes] { return write_standard_output(bytes); }));
+    CO_RETURN_IF_ERROR(co_await run_offloaded(session.get_loop(), WorkKind::kBlockingIo, [bytes] {
+      return write_standard_output(bytes.get_bytes());
+    }));
     session.get_progress().add_completed(bytes.get_size());
   }
 }

@@ -1,5 +1,7 @@
 #include "client_app/report.hpp"
 
+#include <cerrno>
+#include <csignal>
 #include <cstdio>
 
 #include "archive/name_text.hpp"
@@ -9,9 +11,19 @@ namespace larkspur::app {
 namespace {
 
 // print_result reports a failed write, because the error flag of stdout stays set.
-void write_output(const std::string& text) { std::fputs(text.c_str(), stdout); }
+void write_output(const std::string& text) { std::ignore = write_standard_output(text); }
 
 }  // namespace
+
+Result<> write_standard_output(std::string_view bytes) {
+  if (std::fwrite(bytes.data(), 1, bytes.size(), stdout) == bytes.size()) return {};
+  if (errno == EPIPE) {
+    // The transport ignores the signal for the sake of its sockets.
+    std::signal(SIGPIPE, SIG_DFL);
+    std::raise(SIGPIPE);
+  }
+  return make_system_error(errno, "cannot write to standard output");
+}
 
 void Report::begin_list(const std::string& key) {
   has_list_ = true;

@@ -7,6 +7,9 @@
 
 namespace larkspur::app {
 
+// Blocks. If the reader has gone, as in `larkspur ls | head`, the process ends by SIGPIPE.
+Result<> write_standard_output(std::string_view bytes);
+
 // The stdout of a command. One list is printed as it is produced, because it can have millions of
 // items; the other members follow when the command ends, also if it fails.
 class Report {

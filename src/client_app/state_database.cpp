@@ -8,8 +8,9 @@ constexpr std::string_view kVersion1 = R"(
     collection INTEGER NOT NULL, key BLOB NOT NULL, value BLOB NOT NULL,
     PRIMARY KEY (collection, key)) WITHOUT ROWID;
   CREATE TABLE unfinished_uploads (
-    id INTEGER PRIMARY KEY AUTOINCREMENT, source BLOB NOT NULL UNIQUE, name BLOB NOT NULL,
-    unix_time_s INTEGER NOT NULL, size INTEGER NOT NULL, paid_amount INTEGER NOT NULL DEFAULT 0);
+    id INTEGER PRIMARY KEY AUTOINCREMENT, source BLOB NOT NULL, name BLOB NOT NULL,
+    unix_time_s INTEGER NOT NULL, size INTEGER NOT NULL, paid_amount INTEGER NOT NULL DEFAULT 0,
+    successor_id INTEGER, UNIQUE (source, size));
   CREATE TABLE prepaid_chunks (
     address BLOB PRIMARY KEY, upload_id INTEGER NOT NULL, price INTEGER NOT NULL) WITHOUT ROWID;
   CREATE TABLE saved_chunks (

@@ -11,8 +11,10 @@ namespace {
 
 class StateDatabaseTest : public testing::Test {
  protected:
-  UploadLog begin_upload(const std::string& source) {
-    return loop.run_task(UploadLog::begin_upload(*state, {.source = source, .name = "n"})).value();
+  UploadLog begin_upload(const std::string& source, uint64_t size = 1) {
+    return loop
+        .run_task(UploadLog::begin_upload(*state, {.source = source, .name = "n", .size = size}))
+        .value();
   }
 
   VirtualLoop loop;
@@ -43,6 +45,18 @@ TEST_F(StateDatabaseTest, ResumesOnlyUnfinishedUploadOfSameSource) {
   ASSERT_TRUE(loop.run_task(resumed.finish_upload()));
   EXPECT_FALSE(begin_upload("/card").find_saved_chunk(saved));
   EXPECT_EQ(loop.run_task(read_evidence(*state, {saved, prepaid})).value().size(), 1);
+}
+
+TEST_F(StateDatabaseTest, FinishedUploadReplacesOnlyAttemptsThatShareItsChunks) {
+  begin_upload("/card", 2).record_payment(prepaid, {100}, true);
+  begin_upload("/earlier-path").record_payment(saved, {100}, true);
+  const UploadLog log = begin_upload("/card");
+  ASSERT_TRUE(loop.run_task(log.record_saved_chunk(saved, 7, {})));
+  ASSERT_TRUE(loop.run_task(log.finish_upload()));
+  const auto uploads = loop.run_task(list_unfinished_uploads(*state)).value();
+  ASSERT_EQ(uploads.size(), 1);
+  EXPECT_EQ(uploads[0].size, 2);
+  EXPECT_EQ(uploads[0].prepaid_amount, Amount{100});
 }
 
 TEST_F(StateDatabaseTest, FailedCommitFailsEveryMutationOfItsGroup) {

@@ -23,6 +23,14 @@ Result<std::string> encode_statements(const std::vector<NodeStatement>& statemen
   return message.SerializeAsString();
 }
 
+Result<> mark_successor(Database& database, const ChunkAddress& address, int64_t upload_id) {
+  return database.execute(
+      "UPDATE unfinished_uploads SET successor_id = ?2 WHERE id != ?2 AND id IN"
+      " (SELECT upload_id FROM saved_chunks WHERE address = ?1"
+      "  UNION ALL SELECT upload_id FROM prepaid_chunks WHERE address = ?1)",
+      {address, upload_id});
+}
+
 }  // namespace
 
 Task<Result<UploadLog>> UploadLog::begin_upload(StateDatabase& state, UnfinishedUpload upload) {
@@ -32,7 +40,7 @@ Task<Result<UploadLog>> UploadLog::begin_upload(StateDatabase& state, Unfinished
           const auto id,
           database.query_integer(
               "INSERT INTO unfinished_uploads (source, name, unix_time_s, size) VALUES (?, ?, ?, ?)"
-              " ON CONFLICT DO UPDATE SET name = excluded.name, size = excluded.size RETURNING id",
+              " ON CONFLICT DO UPDATE SET name = excluded.name RETURNING id",
               {Blob{upload.source}, Blob{upload.name}, upload.unix_time_s, upload.size}));
       log.upload_id_ = *id;
       RETURN_IF_ERROR(database.for_each_row(
@@ -54,14 +62,16 @@ std::optional<Amount> UploadLog::find_saved_chunk(const ChunkAddress& address) c
 }
 
 void UploadLog::record_payment(const ChunkAddress& address, Amount price, bool is_charged) const {
-  state_->submit_mutation([id = upload_id_, address, price, is_charged](Database& database) {
-    auto result = database.execute("INSERT OR REPLACE INTO prepaid_chunks VALUES (?, ?, ?)",
-                                   {address, id, price.value});
-    if (!result || !is_charged) return result;
-    return database.execute(
-        "UPDATE unfinished_uploads SET paid_amount = paid_amount + ? WHERE id = ?",
-        {price.value, id});
-  });
+  state_->submit_mutation(
+      [id = upload_id_, address, price, is_charged](Database& database) -> Result<> {
+        RETURN_IF_ERROR(mark_successor(database, address, id));
+        RETURN_IF_ERROR(database.execute("INSERT OR REPLACE INTO prepaid_chunks VALUES (?, ?, ?)",
+                                         {address, id, price.value}));
+        if (!is_charged) return {};
+        return database.execute(
+            "UPDATE unfinished_uploads SET paid_amount = paid_amount + ? WHERE id = ?",
+            {price.value, id});
+      });
 }
 
 Task<Result<>> UploadLog::record_saved_chunk(const ChunkAddress& address, size_t size,
@@ -70,6 +80,7 @@ Task<Result<>> UploadLog::record_saved_chunk(const ChunkAddress& address, size_t
                  chunk = std::move(chunk)](Database& database) -> Result<> {
     ASSIGN_OR_RETURN(const std::string quotes, encode_statements(chunk.quotes));
     ASSIGN_OR_RETURN(const std::string receipts, encode_statements(chunk.receipts));
+    RETURN_IF_ERROR(mark_successor(database, address, id));
     // Only the run that paid has the quotes, so a later run must not erase them.
     RETURN_IF_ERROR(database.execute(
         "INSERT INTO saved_chunks VALUES (?, ?, ?, ?, ?, ?, ?) ON CONFLICT DO UPDATE SET"
@@ -84,8 +95,10 @@ Task<Result<>> UploadLog::record_saved_chunk(const ChunkAddress& address, size_t
 
 Task<Result<>> UploadLog::finish_upload() const {
   auto remove = [id = upload_id_](Database& database) -> Result<> {
-    RETURN_IF_ERROR(database.execute("DELETE FROM prepaid_chunks WHERE upload_id = ?", {id}));
-    return database.execute("DELETE FROM unfinished_uploads WHERE id = ?", {id});
+    RETURN_IF_ERROR(
+        database.execute("DELETE FROM unfinished_uploads WHERE ? IN (id, successor_id)", {id}));
+    return database.execute(
+        "DELETE FROM prepaid_chunks WHERE upload_id NOT IN (SELECT id FROM unfinished_uploads)");
   };
   return state_->submit_mutation(remove).wait_for_result();
 }

@@ -22,7 +22,8 @@ struct UnfinishedUpload {
   Amount prepaid_amount;  // For the chunks that are paid but not saved.
 };
 
-// Records one upload. An unfinished upload of the same source is continued.
+// Records one upload. An unfinished upload with the same source path and size is continued; the
+// size tells apart the cards that are mounted on one path.
 class UploadLog {
  public:
   static Task<Result<UploadLog>> begin_upload(StateDatabase& state, UnfinishedUpload upload);
@@ -33,6 +34,8 @@ class UploadLog {
   void record_payment(const ChunkAddress& address, Amount price, bool is_charged) const;
   Task<Result<>> record_saved_chunk(const ChunkAddress& address, size_t size,
                                     SavedChunk chunk) const;
+  // Also removes the unfinished uploads from which this one took over chunks, such as an attempt
+  // from another path or before a file changed.
   Task<Result<>> finish_upload() const;
 
  private:
