@@ -9,6 +9,7 @@ constexpr size_t kSampleSize = 12;
 constexpr size_t kSourceCount = 6;
 constexpr Duration kStaggerDelay = 1s;
 constexpr Duration kFetchTimeout = 8s;
+constexpr Duration kFailureLifetime = 3min;
 
 }  // namespace
 
@@ -22,8 +23,7 @@ ContactBook::Contact* ContactBook::add_contact(RecordPtr record) {
   const auto known = std::ranges::find_if(
       contacts_, [&](const Contact& contact) { return contact.record->id == record->id; });
   if (known != contacts_.end()) {
-    // A record with positions comes from a table, whose owner has reached the node.
-    if (record->sequence > known->record->sequence || has_positions(*record)) {
+    if (record->sequence > known->record->sequence || view_.get_time() >= known->retry_time) {
       known->has_failed = record->state == NodeState::kUnreachable;
     }
     if (record->sequence > known->record->sequence) known->record = std::move(record);
@@ -41,9 +41,15 @@ void ContactBook::add_caller(RecordPtr record) {
   if (add_contact(std::move(record)) != nullptr) caller_added.notify_all();
 }
 
+void ContactBook::mark_failed(const NodeId& id) { set_failure(id, kFailureLifetime); }
+
 // A failed contact is kept, because the failure may have been this node's own.
-void ContactBook::mark_failed(const NodeId& id) {
-  for (Contact& contact : contacts_) contact.has_failed |= contact.record->id == id;
+void ContactBook::set_failure(const NodeId& id, Duration retry_delay) {
+  for (Contact& contact : contacts_) {
+    if (contact.record->id != id) continue;
+    contact.has_failed = true;
+    contact.retry_time = std::max(contact.retry_time, view_.get_time() + retry_delay);
+  }
 }
 
 std::vector<RecordPtr> ContactBook::list_usable_records() const {
@@ -126,7 +132,7 @@ Task<Result<>> ContactBook::fetch_from_any(std::vector<RecordPtr> sources) {
 
 Task<bool> ContactBook::fetch_from_node(RecordPtr record) {
   if (co_await fetch_from(get_destination(*record))) co_return true;
-  mark_failed(record->id);
+  set_failure(record->id, 0s);
   co_return false;
 }
 

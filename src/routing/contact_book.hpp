@@ -17,6 +17,7 @@ class ContactBook {
     RecordPtr record;
     bool is_bootstrap = false;
     bool has_failed = false;
+    TimePoint retry_time{};  // Until then, only a newer record clears `has_failed`.
   };
 
   ContactBook(LocalView& view, RpcServer& server);
@@ -25,6 +26,8 @@ class ContactBook {
   Contact* add_contact(RecordPtr record);
   // Adds a node that has sent a request, and notifies `caller_added`.
   void add_caller(RecordPtr record);
+  // Marks a relay or witness that did not answer. Other nodes may list a dead contact for long, so
+  // that does not clear the mark at once.
   void mark_failed(const NodeId& id);
   const std::vector<Contact>& get_contacts() const { return contacts_; }
   std::vector<RecordPtr> list_usable_records() const;
@@ -41,6 +44,7 @@ class ContactBook {
  private:
   Task<Result<wire::ListContactsResponse>> list_contacts(const wire::ListContactsRequest& request,
                                                          IncomingRequest& incoming);
+  void set_failure(const NodeId& id, Duration retry_delay);
   std::vector<RecordPtr> select_sources();
   // Tries `sources` and then the bootstrap nodes.
   Task<Result<>> fetch_from_any(std::vector<RecordPtr> sources);

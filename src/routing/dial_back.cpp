@@ -1,5 +1,7 @@
 #include "routing/dial_back.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include "core/scope_exit.hpp"
 #include "routing/staggered.hpp"
 
@@ -146,6 +148,9 @@ Task<bool> DialBack::run_attempt(DialBackAttempt attempt) {
     co_return false;
   }
   const wire::DialOutcome outcome = reply->body.outcome();
+  spdlog::debug("dial-back through {} by {}: {}", attempt.relay->endpoint.to_text(),
+                (attempt.witness ? attempt.witness : attempt.relay)->endpoint.to_text(),
+                wire::DialOutcome_Name(outcome));
   const auto observed_address = IpAddress::from_bytes(reply->body.observed_address());
   if (outcome == wire::DIAL_OUTCOME_WITNESS_SILENT && attempt.witness) {
     contacts_.mark_failed(attempt.witness->id);

@@ -17,6 +17,8 @@ constexpr Duration kRedialDelay = 500ms;
 constexpr int kExtraDialCount = 3;
 constexpr Duration kExtraDialDelay = 2s;
 constexpr Duration kMaxConnectedSilence = 5s;
+// A node that is cut off keeps its table for this long, since most outages are shorter.
+constexpr Duration kMaxOutageTime = 3min;
 constexpr size_t kHelperCount = 2;
 
 // Each position's nearest peers are monitored even if they are not co-holders yet.
@@ -186,14 +188,18 @@ Task<> Liveness::confirm_failure(NodeId id) {
     co_await sleep_for(view_.context.loop, view_.context.random.add_jitter(
                                                dial_count == 0 ? kRedialDelay : kExtraDialDelay));
     const bool was_connected = view_.health.get_silence() < kMaxConnectedSilence;
+    const bool was_cut_off = view_.health.is_cut_off();
     const auto result = co_await dial_peer(id, kSecondDialTimeout);
     if (result) co_return;
+    if (was_cut_off && result.error().code == ErrorCode::kTimeout &&
+        view_.health.get_silence() < kMaxOutageTime)
+      continue;
     const bool has_sent_ping =
         view_.table.find_status(id)->heartbeat_time != old_status.heartbeat_time;
     const bool may_be_alive =
         reports.answered_count == kHelperCount || (has_sent_ping && reports.failed_count == 0);
     const bool may_be_own_outage = !was_connected && reports.failed_count == 0;
-    if (dial_count == kExtraDialCount || (!may_be_alive && !may_be_own_outage)) {
+    if (dial_count >= kExtraDialCount || (!may_be_alive && !may_be_own_outage)) {
       view_.evict_peer(view_.find_peer(id), result.error().message);
       co_return;
     }

@@ -16,10 +16,11 @@ constexpr Duration kMinExpediteInterval = 5s;
 constexpr size_t kFailureReportCount = 3;
 constexpr int kFailedRoundCount = 2;
 
-// How long a joining node waits for an uncontacted witness before it uses a contacted one. With a
-// single other node it waits longer: two nodes cannot store anything yet.
-constexpr Duration kWitnessWaitTime = 3s;
-constexpr Duration kSoleWitnessWaitTime = 8s;
+// How long a joining node waits for an uncontacted witness, such as another founder, before it
+// uses a contacted one.
+constexpr Duration kWitnessWaitTime = 12s;
+// The same if all known nodes share its address, so that a new one would be contacted too.
+constexpr Duration kLocalWitnessWaitTime = 2s;
 constexpr Duration kWitnessPollInterval = 500ms;
 // How long a detected NAT rules out contacted witnesses, for a node whose heartbeats keep
 // contacting all others.
@@ -74,7 +75,7 @@ Task<> SelfCheck::run_checks() {
       retry_delay = std::clamp(2 * retry_delay, kMinUnreachableInterval, kMaxUnreachableInterval);
       co_await expedited_.wait_for(random.add_jitter(retry_delay));
     } else {
-      const bool awaits_witness = first_plan_time_ > view_.get_time() - kSoleWitnessWaitTime;
+      const bool awaits_witness = first_plan_time_ > view_.get_time() - kWitnessWaitTime;
       retry_delay = std::min(retry_delay * 3 / 2,
                              awaits_witness ? kWitnessPollInterval : kMaxInconclusiveDelay);
       co_await contacts_.caller_added.wait_for(random.add_jitter(retry_delay));
@@ -88,6 +89,8 @@ Task<SelfCheck::Verdict> SelfCheck::run_check() {
   if (plan.attempts.empty() || (!has_uncontacted_witnesses && !may_use_contacted_witnesses(plan))) {
     co_return Verdict::kInconclusive;
   }
+  spdlog::debug("self-check with {} {} witnesses", plan.attempts.size(),
+                has_uncontacted_witnesses ? "uncontacted" : "contacted");
   const size_t failure_limit = get_failure_limit(plan);
   const DialBackResult result =
       co_await dial_back_.run_round(plan, get_checked_endpoint(), failure_limit);
@@ -157,9 +160,10 @@ bool SelfCheck::may_use_contacted_witnesses(const DialBackPlan& plan) const {
       (view_.table.get_peer_count() == 0 || now - *nat_detection_time_ < kNatDetectionLifetime)) {
     return false;
   }
+  const bool is_local =
+      plan.attempts.front().relay->endpoint.address == view_.get_own_record()->endpoint.address;
   return contacts_.is_bootstrap_node() ||
-         now - *first_plan_time_ >=
-             (plan.attempts.size() == 1 ? kSoleWitnessWaitTime : kWitnessWaitTime);
+         now - *first_plan_time_ >= (is_local ? kLocalWitnessWaitTime : kWitnessWaitTime);
 }
 
 size_t SelfCheck::get_failure_limit(const DialBackPlan& plan) const {

@@ -11,11 +11,13 @@ using JoinTest = RouterFixture;
 
 class FoundingTest : public testing::TestWithParam<size_t> {};
 
-TEST_P(FoundingTest, NodesThatStartTogetherAreExactWithinFiveSeconds) {
+TEST_P(FoundingTest, NodesThatStartTogetherAreExactWithinSeconds) {
+  // Among three or four founders, one can run out of uncontacted witnesses and wait for more.
+  const Duration timeout = GetParam() < 5 ? 15s : 5s;
   for (uint64_t seed = 1; seed <= 5; ++seed) {
     RouterNetwork network({.seed = seed});
     for (size_t index = 0; index < GetParam(); ++index) network.start_new_member();
-    EXPECT_TRUE(network.wait_until_converged(5s)) << "seed " << seed;
+    EXPECT_TRUE(network.wait_until_converged(timeout)) << "seed " << seed;
     EXPECT_EQ(network.measure_lookup_accuracy(network.add_client(), 50), 1) << "seed " << seed;
   }
 }
