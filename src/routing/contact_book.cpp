@@ -7,6 +7,7 @@ namespace {
 
 constexpr size_t kSampleSize = 12;
 constexpr size_t kSourceCount = 6;
+constexpr size_t kMaxDialledCount = 256;
 constexpr Duration kStaggerDelay = 1s;
 constexpr Duration kFetchTimeout = 8s;
 constexpr Duration kFailureLifetime = 3min;
@@ -38,7 +39,31 @@ ContactBook::Contact* ContactBook::add_contact(RecordPtr record) {
 }
 
 void ContactBook::add_caller(RecordPtr record) {
-  if (add_contact(std::move(record)) != nullptr) caller_added.notify_all();
+  const Contact* contact = add_contact(std::move(record));
+  if (contact == nullptr) return;
+  record_request(contact->record->endpoint.address);
+  caller_added.notify_all();
+}
+
+void ContactBook::record_dial(const IpAddress& address) {
+  if (view_.get_own_record()->state == NodeState::kProbing &&
+      dialled_addresses_.size() < kMaxDialledCount)
+    dialled_addresses_.insert(address);
+}
+
+void ContactBook::record_request(const IpAddress& address) {
+  has_unsolicited_request_ |= view_.get_own_record()->state == NodeState::kProbing &&
+                              dialled_addresses_.size() < kMaxDialledCount &&
+                              !dialled_addresses_.contains(address);
+}
+
+bool ContactBook::is_last_uncontacted(const IpAddress& address) const {
+  const Transport& transport = view_.context.transport;
+  return !transport.get_last_contact_time(address) &&
+         std::ranges::all_of(contacts_, [&](const Contact& contact) {
+           const IpAddress& other = contact.record->endpoint.address;
+           return contact.has_failed || other == address || transport.get_last_contact_time(other);
+         });
 }
 
 void ContactBook::mark_failed(const NodeId& id) { set_failure(id, kFailureLifetime); }
@@ -75,10 +100,7 @@ Task<Result<wire::ListContactsResponse>> ContactBook::list_contacts(
     });
     std::ranges::sample(others, std::back_inserter(records),
                         static_cast<int>(kSampleSize - records.size()), random);
-    if (sender->endpoint.address == incoming.peer_endpoint.address) {
-      is_bootstrap_node_ |= request.is_bootstrap_dial() && sender->id != view_.get_own_record()->id;
-      add_caller(std::move(sender));
-    }
+    if (sender->endpoint.address == incoming.peer_endpoint.address) add_caller(std::move(sender));
   }
   wire::ListContactsResponse response;
   response.set_responder_record(view_.get_own_record()->encoded);
@@ -147,9 +169,10 @@ Task<bool> ContactBook::fetch_from_host(HostPort host) {
 }
 
 Task<bool> ContactBook::fetch_from(Destination destination) {
+  record_dial(destination.endpoint.address);
   wire::ListContactsRequest request;
   request.set_sender_record(view_.get_own_record()->encoded);
-  request.set_is_bootstrap_dial(!destination.key);
+
   request.set_dialled_address(destination.endpoint.address.to_bytes());
   const auto result = co_await view_.context.transport.call(
       destination, Rpc<wire::ListContactsRequest>::kMethod, {request.SerializeAsString(), {}},

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "core/condition.hpp"
@@ -31,8 +32,15 @@ class ContactBook {
   void mark_failed(const NodeId& id);
   const std::vector<Contact>& get_contacts() const { return contacts_; }
   std::vector<RecordPtr> list_usable_records() const;
-  // Returns whether a joining node has reached this one at an endpoint of the network file.
-  bool is_bootstrap_node() const { return is_bootstrap_node_; }
+
+  // The transport counts an inbound connection as contact too. These tell the directions apart
+  // while the node is probing, when only routing dials.
+  void record_dial(const IpAddress& address);
+  void record_request(const IpAddress& address);
+  // Returns whether a request came from an address that this node had not dialled.
+  bool has_unsolicited_request() const { return has_unsolicited_request_; }
+  // Returns whether no other usable contact is at an uncontacted address.
+  bool is_last_uncontacted(const IpAddress& address) const;
 
   // Asks a peer, a contact or a bootstrap node for more contacts. Fails if none answers.
   Task<Result<>> fetch_contacts();
@@ -56,7 +64,8 @@ class ContactBook {
 
   LocalView& view_;
   std::vector<Contact> contacts_;  // Oldest first.
-  bool is_bootstrap_node_ = false;
+  std::set<IpAddress> dialled_addresses_;
+  bool has_unsolicited_request_ = false;
   std::string last_failure_;
 };
 

@@ -94,8 +94,9 @@ struct DialBack::Round {
   Endpoint endpoint;
   size_t failure_limit;
   uint64_t nonce;
-  std::set<NodeId> reporting_relays;
-  DialBackResult result;
+  std::set<IpAddress> awaited_addresses{};
+  std::set<NodeId> reporting_relays{};
+  DialBackResult result{};
 };
 
 DialBack::DialBack(LocalView& view, ContactBook& contacts, RpcServer& server)
@@ -105,7 +106,7 @@ DialBack::DialBack(LocalView& view, ContactBook& contacts, RpcServer& server)
 
 Task<DialBackResult> DialBack::run_round(DialBackPlan plan, Endpoint endpoint,
                                          size_t failure_limit) {
-  Round round{std::move(plan), endpoint, failure_limit, view_.context.random() | 1, {}, {}};
+  Round round{std::move(plan), endpoint, failure_limit, view_.context.random() | 1};
   round_ = &round;
   const ScopeExit end_round([this] { round_ = nullptr; });
   std::vector<Task<bool>> attempts;
@@ -121,9 +122,7 @@ Task<DialBackResult> DialBack::run_round(DialBackPlan plan, Endpoint endpoint,
 
 bool DialBack::is_reserved(const IpAddress& address) const {
   return round_ != nullptr && !round_->result.dialled_address &&
-         std::ranges::any_of(round_->plan.attempts, [&](const DialBackAttempt& attempt) {
-           return attempt.witness && attempt.witness->endpoint.address == address;
-         });
+         round_->awaited_addresses.contains(address);
 }
 
 Task<bool> DialBack::run_attempt(DialBackAttempt attempt) {
@@ -133,6 +132,7 @@ Task<bool> DialBack::run_attempt(DialBackAttempt attempt) {
   if (attempt.witness) {
     if (transport.get_last_contact_time(attempt.witness->endpoint.address)) co_return false;
     request.set_witness_record(attempt.witness->encoded);
+    round.awaited_addresses.insert(attempt.witness->endpoint.address);
   }
   request.set_sender_record(view_.get_own_record()->encoded);
   if (!round.endpoint.address.is_unspecified()) {
@@ -140,8 +140,10 @@ Task<bool> DialBack::run_attempt(DialBackAttempt attempt) {
   }
   request.set_port(round.endpoint.port);
   request.set_nonce(round.nonce);
+  contacts_.record_dial(attempt.relay->endpoint.address);
   const auto reply = co_await call_rpc(transport, get_destination(*attempt.relay), request,
                                        {.timeout = kRequestTimeout});
+  if (attempt.witness) round.awaited_addresses.erase(attempt.witness->endpoint.address);
   if (round.result.dialled_address) co_return true;
   if (!reply) {
     if (!is_busy(reply.error())) contacts_.mark_failed(attempt.relay->id);

@@ -21,6 +21,9 @@ constexpr int kFailedRoundCount = 2;
 constexpr Duration kWitnessWaitTime = 12s;
 // The same if all known nodes share its address, so that a new one would be contacted too.
 constexpr Duration kLocalWitnessWaitTime = 2s;
+// How long a joining node refuses to dial its last uncontacted witness. If two nodes wait for
+// each other, one must yield.
+constexpr Duration kReservationTime = 1500ms;
 constexpr Duration kWitnessPollInterval = 500ms;
 // How long a detected NAT rules out contacted witnesses, for a node whose heartbeats keep
 // contacting all others.
@@ -60,6 +63,21 @@ void SelfCheck::withdraw_revoked_node() {
   is_revoked_ = true;
   scope_.cancel_all();
   withdraw_node("the ledger has revoked this node's certificate; ask the network's administrator");
+}
+
+bool SelfCheck::permit_witness_dial(const IpAddress& caller, const IpAddress& target) {
+  contacts_.record_request(caller);
+  // A request to an unreachable node suggests that its firewall has opened. It must check before it
+  // has contacted every possible witness.
+  if (reachability_ == Reachability::kUnreachable) expedite_check();
+  const bool needs_last_witness = reachability_ == Reachability::kProbing &&
+                                  !contacts_.has_unsolicited_request() &&
+                                  (!first_plan_time_ || view_.get_time() < reservation_end_time_);
+  if (dial_back_.is_reserved(target) ||
+      (needs_last_witness && contacts_.is_last_uncontacted(target)))
+    return false;
+  contacts_.record_dial(target);
+  return true;
 }
 
 Task<> SelfCheck::run_checks() {
@@ -148,7 +166,10 @@ Task<DialBackPlan> SelfCheck::prepare_plan() {
           fetched.error().message);
     }
   }
-  if (!first_plan_time_ && !plan.attempts.empty()) first_plan_time_ = view_.get_time();
+  if (!first_plan_time_ && !plan.attempts.empty()) {
+    first_plan_time_ = view_.get_time();
+    reservation_end_time_ = view_.get_time() + view_.context.random.add_jitter(kReservationTime);
+  }
   co_return plan;
 }
 
@@ -162,7 +183,7 @@ bool SelfCheck::may_use_contacted_witnesses(const DialBackPlan& plan) const {
   }
   const bool is_local =
       plan.attempts.front().relay->endpoint.address == view_.get_own_record()->endpoint.address;
-  return contacts_.is_bootstrap_node() ||
+  return contacts_.has_unsolicited_request() ||
          now - *first_plan_time_ >= (is_local ? kLocalWitnessWaitTime : kWitnessWaitTime);
 }
 

@@ -24,7 +24,10 @@ class SelfCheck {
 
   Reachability get_reachability() const { return reachability_; }
   const std::string& get_reason() const { return reason_; }
-  bool is_reserved(const IpAddress& address) const { return dial_back_.is_reserved(address); }
+
+  // Is called when `caller` asks this node to dial `target`. Returns false if that dial would open
+  // a NAT mapping for a witness that the self-check needs.
+  bool permit_witness_dial(const IpAddress& caller, const IpAddress& target);
 
  private:
   enum class Verdict { kPassed, kFailed, kInconclusive };
@@ -52,6 +55,7 @@ class SelfCheck {
   bool is_revoked_ = false;
   int failed_round_count_ = 0;
   TimePoint check_time_;
+  TimePoint reservation_end_time_;
   std::optional<TimePoint> first_plan_time_;
   bool has_tested_for_nat_ = false;
   // When the node last found that it admits contacted addresses and no others.

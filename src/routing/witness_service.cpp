@@ -76,7 +76,7 @@ Task<Result<wire::CheckReachabilityResponse>> WitnessService::check_reachability
         witness ? request_dial(view_, witness, sender, endpoint, request.nonce())
                 : deliver_nonce({endpoint, sender->key}, request.nonce());
     const IpAddress address = (witness ? witness->endpoint : endpoint).address;
-    response.set_outcome(co_await run_admitted(sender->id, address, std::move(dial)));
+    response.set_outcome(co_await run_admitted(incoming, address, std::move(dial)));
   }
   co_return response;
 }
@@ -95,7 +95,7 @@ Task<Result<wire::DialNodeResponse>> WitnessService::dial_node(const wire::DialN
   }
   wire::DialNodeResponse response;
   response.set_outcome(co_await run_admitted(
-      sender->id, endpoint.address, deliver_nonce({endpoint, target->key}, request.nonce())));
+      incoming, endpoint.address, deliver_nonce({endpoint, target->key}, request.nonce())));
   co_return response;
 }
 
@@ -108,16 +108,15 @@ Task<wire::DialOutcome> WitnessService::deliver_nonce(Destination destination, u
   co_return reply ? wire::DIAL_OUTCOME_ANSWERED : classify_failure(reply.error(), view_.health);
 }
 
-Task<wire::DialOutcome> WitnessService::run_admitted(NodeId caller, IpAddress address,
+Task<wire::DialOutcome> WitnessService::run_admitted(const IncomingRequest& incoming,
+                                                     IpAddress address,
                                                      Task<wire::DialOutcome> dial) {
-  // A request to an unreachable node suggests that its firewall has opened. It must check before
-  // it has contacted every possible witness.
-  if (self_check_.get_reachability() == Reachability::kUnreachable) self_check_.expedite_check();
-  if (self_check_.is_reserved(address) || running_callers_.size() >= kMaxDialCount ||
-      running_callers_.count(caller) >= kMaxCallerDialCount) {
+  if (running_callers_.size() >= kMaxDialCount ||
+      running_callers_.count(incoming.peer_key) >= kMaxCallerDialCount ||
+      !self_check_.permit_witness_dial(incoming.peer_endpoint.address, address)) {
     co_return wire::DIAL_OUTCOME_WITNESS_BUSY;
   }
-  const auto entry = running_callers_.insert(caller);
+  const auto entry = running_callers_.insert(incoming.peer_key);
   const ScopeExit release([&] { running_callers_.erase(entry); });
   co_return co_await dial;
 }

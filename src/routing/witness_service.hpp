@@ -23,13 +23,14 @@ class WitnessService {
                                                  IncomingRequest& incoming);
   Task<wire::DialOutcome> deliver_nonce(Destination destination, uint64_t nonce);
   // Runs `dial`, which contacts `address`. Reports busy instead if too many dials are running, in
-  // all or for `caller`, or if it would open a NAT mapping for a witness of this node's self-check.
-  Task<wire::DialOutcome> run_admitted(NodeId caller, IpAddress address,
+  // all or for the caller, or if it would open a NAT mapping for a witness of this node's
+  // self-check.
+  Task<wire::DialOutcome> run_admitted(const IncomingRequest& incoming, IpAddress address,
                                        Task<wire::DialOutcome> dial);
 
   const LocalView& view_;
   SelfCheck& self_check_;
-  std::multiset<NodeId> running_callers_;
+  std::multiset<PublicKey> running_callers_;
 };
 
 }  // namespace larkspur::routing

@@ -12,9 +12,10 @@ using JoinTest = RouterFixture;
 class FoundingTest : public testing::TestWithParam<size_t> {};
 
 TEST_P(FoundingTest, NodesThatStartTogetherAreExactWithinSeconds) {
-  // Among three or four founders, one can run out of uncontacted witnesses and wait for more.
-  const Duration timeout = GetParam() < 5 ? 15s : 5s;
-  for (uint64_t seed = 1; seed <= 5; ++seed) {
+  spdlog::set_level(spdlog::level::err);
+  // Among very few founders, one can run out of uncontacted witnesses and wait for more.
+  const Duration timeout = GetParam() < 10 ? 15s : 5s;
+  for (uint64_t seed = 1; seed <= 250 / GetParam(); ++seed) {
     RouterNetwork network({.seed = seed});
     for (size_t index = 0; index < GetParam(); ++index) network.start_new_member();
     EXPECT_TRUE(network.wait_until_converged(timeout)) << "seed " << seed;
