@@ -10,4 +10,4 @@ bench-ledger: release packages-test
 
 # Needs root, for a network namespace with a firewall.
 test-ledger-failover: release packages-test
-	unshare --net sh -c 'ip link set lo up && $(PYTHON) -m pytest -s tests/failover/campaign.py'
+	unshare --net sh -c 'ip link set lo up && $(PYTHON) -m pytest -rA -n 3 tests/failover/campaign.py'

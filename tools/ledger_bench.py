@@ -1,6 +1,6 @@
 """Measures the ledger's payments, registrations and epochs with many payments stored.
 
-The databases are under TMPDIR, which needs 2 GB for SQLite and 25 GB for PostgreSQL at the default
+The databases are under TMPDIR, which needs 2 GB for SQLite and 15 GB for PostgreSQL at the default
 size.
 """
 

@@ -105,8 +105,7 @@ void add_serve_command(CommandLine& command_line) {
   add_database_option(command, options.database_url);
   add_duration_option(command, "--audit-interval", options.audit_interval,
                       "The time between audit samples (default: 8 per node and epoch, at most 2 "
-                      "a second)")
-      ->envname("LARKSPUR_AUDIT_INTERVAL");
+                      "a second)");
 }
 
 void add_backup_options(std::pair<CLI::App&, BackupOptions&> added) {

@@ -27,7 +27,8 @@ def cut_off_host(
     addresses = ", ".join(other.address for other in others)
     group_ids = ", ".join(str(other.group_id) for other in others)
     senders = f"{{ {group_ids} }}" if is_reachable_by_ledger else f"!= {host.group_id}"
-    rules = f"""table ip cut {{ chain output {{
+    table = f"cut_{host.address}"
+    rules = f"""table ip {table} {{ chain output {{
         type filter hook output priority 0
         meta skgid {host.group_id} ip daddr {{ {addresses} }} drop
         meta skgid {senders} ip daddr {host.address} drop
@@ -35,7 +36,7 @@ def cut_off_host(
     """
     subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
     yield
-    subprocess.run(["nft", "delete", "table", "ip", "cut"], check=True)
+    subprocess.run(["nft", "delete", "table", "ip", table], check=True)
 
 
 def test_ledger_processes_killed_and_paused(system: ReplicatedNetwork) -> None:
