@@ -23,7 +23,7 @@ not built.
 The coordinator sends all copies itself. A chain would make each chunk as slow as the slowest of its
 first three nodes, while in a star the client picks the fastest of five, and the load lands on the
 nodes that have most of the capacity. The chain was not built: the star already fills the client's
-link (simulated: 94.6% of 1,000 Mbit/s on 200 nodes).
+link (simulated: 94.4% of 1,000 Mbit/s on 200 nodes).
 
 Transport priorities cannot put the majority's copies first, because the kernel shares the link
 between connections. So a coordinator whose forwards take over 1.2 s starts with two members and adds
@@ -47,5 +47,6 @@ healthy receivers. Repair delivers what was abandoned; the test checks that two 
 ## Overload
 
 Simulated, 60 nodes whose uplinks carry the copies of 400 Mbit/s: 20 clients offering 400 Mbit/s
-save 379, and 100 clients offering 2,000 Mbit/s save 385. A `busy` answer comes before the payload is
+save 374, and 100 clients offering 2,000 Mbit/s save
+387. A `busy` answer comes before the payload is
 sent, so refusals cost almost nothing.
