@@ -176,6 +176,11 @@ class Upload {
 Task<Result<>> run_put(Session& session, PutOptions options) {
   CO_ASSIGN_OR_RETURN(Source source, co_await open_source(session, options));
   session.get_progress().start_phase("connecting");
+  // A ledger answers this without its database. That first success makes the other calls wait
+  // through a database failover instead of failing.
+  TaskScope beacon_call(session.get_loop());
+  beacon_call.spawn(forward_result(session.call_ledger(wire::GetBeaconRequest()),
+                                   SharedResult<wire::GetBeaconResponse>(session.get_loop())));
   CO_ASSIGN_OR_RETURN(const auto account, co_await session.call_ledger(wire::OpenAccountRequest()));
   CO_ASSIGN_OR_RETURN(auto abandoned, co_await AbandonedAddresses::load(session));
   Upload upload(session, std::move(source), std::move(abandoned));
