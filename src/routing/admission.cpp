@@ -59,7 +59,7 @@ Task<> Admission::wait_for_dials(std::vector<RecordPtr> records) {
 bool Admission::is_needed(const NodeRecord& record) const {
   if (revocations_.is_revoked(record.id) || record.id == view_.get_own_record()->id) return false;
   if (const RecordPtr known = view_.find_peer(record.id)) return known->sequence < record.sequence;
-  return view_.table.is_neighbor(record) || (fills_buckets_ && view_.table.fills_bucket(record));
+  return view_.table.is_neighbor(record) || view_.table.fills_bucket(record);
 }
 
 Task<> Admission::dial_candidate(uint64_t id_prefix) {

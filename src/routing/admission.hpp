@@ -26,16 +26,13 @@ class Admission {
   Task<> wait_for_dials(std::vector<RecordPtr> records);
   bool is_needed(const NodeRecord& record) const;
 
-  // Until the neighbors are known, every bucket is short and would admit any node.
-  void set_fills_buckets(bool fills_buckets) { fills_buckets_ = fills_buckets; }
-
  private:
   Task<> dial_candidate(uint64_t id_prefix);
 
   LocalView& view_;
   Pinger& pinger_;
   const Revocations& revocations_;
-  bool fills_buckets_ = false;
+
   boost::unordered_flat_map<uint64_t, RecordPtr> candidates_by_id_prefix_;
   ExpiringSet failed_fingerprints_;
   ExpiringSet just_failed_fingerprints_;

@@ -46,15 +46,13 @@ void ContactBook::add_caller(RecordPtr record) {
 }
 
 void ContactBook::record_dial(const IpAddress& address) {
-  if (view_.get_own_record()->state == NodeState::kProbing &&
-      dialled_addresses_.size() < kMaxDialledCount)
-    dialled_addresses_.insert(address);
+  if (!dialled_addresses_) return;
+  dialled_addresses_->insert(address);
+  if (dialled_addresses_->size() > kMaxDialledCount) stop_tracking_dials();
 }
 
 void ContactBook::record_request(const IpAddress& address) {
-  has_unsolicited_request_ |= view_.get_own_record()->state == NodeState::kProbing &&
-                              dialled_addresses_.size() < kMaxDialledCount &&
-                              !dialled_addresses_.contains(address);
+  has_unsolicited_request_ |= dialled_addresses_ && !dialled_addresses_->contains(address);
 }
 
 bool ContactBook::is_last_uncontacted(const IpAddress& address) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -34,9 +35,10 @@ class ContactBook {
   std::vector<RecordPtr> list_usable_records() const;
 
   // The transport counts an inbound connection as contact too. These tell the directions apart
-  // while the node is probing, when only routing dials.
+  // until the node makes its first lookup.
   void record_dial(const IpAddress& address);
   void record_request(const IpAddress& address);
+  void stop_tracking_dials() { dialled_addresses_.reset(); }
   // Returns whether a request came from an address that this node had not dialled.
   bool has_unsolicited_request() const { return has_unsolicited_request_; }
   // Returns whether no other usable contact is at an uncontacted address.
@@ -64,7 +66,7 @@ class ContactBook {
 
   LocalView& view_;
   std::vector<Contact> contacts_;  // Oldest first.
-  std::set<IpAddress> dialled_addresses_;
+  std::optional<std::set<IpAddress>> dialled_addresses_{std::in_place};
   bool has_unsolicited_request_ = false;
   std::string last_failure_;
 };

@@ -62,17 +62,20 @@ std::vector<Option> list_options(const LocalView& view, const ContactBook& conta
 
 }  // namespace
 
+DialBackPlan plan_direct_dial_back(const LocalView& view, const ContactBook& contacts) {
+  std::vector<Option> options = list_options(view, contacts);
+  avoid_options(options, [](const Option& option) { return option.contact_time == kNever; });
+  options.resize(std::min(options.size(), kMaxAttemptCount));
+  DialBackPlan plan;
+  for (const Option& option : options) plan.attempts.push_back({option.record, nullptr});
+  return plan;
+}
+
 DialBackPlan plan_dial_back(const LocalView& view, const ContactBook& contacts) {
   const std::vector<Option> options = list_options(view, contacts);
   const size_t uncontacted_count = std::ranges::count(options, kNever, &Option::contact_time);
+  if (uncontacted_count == 0 || options.size() == 1) return plan_direct_dial_back(view, contacts);
   DialBackPlan plan;
-  if (uncontacted_count == 0 || options.size() == 1) {
-    for (const Option& option : options) {
-      if (plan.attempts.size() < kMaxAttemptCount)
-        plan.attempts.push_back({option.record, nullptr});
-    }
-    return plan;
-  }
   const size_t witness_count = std::min({uncontacted_count, kMaxAttemptCount, options.size() - 1});
   // The most recently contacted nodes relay, which keeps the others usable as witnesses.
   std::vector<Option> relays(options.rbegin(), options.rend() - static_cast<int>(witness_count));
@@ -96,6 +99,7 @@ struct DialBack::Round {
   uint64_t nonce;
   std::set<IpAddress> awaited_addresses{};
   std::set<NodeId> reporting_relays{};
+  std::optional<PublicKey> nonce_sender{};
   DialBackResult result{};
 };
 
@@ -117,6 +121,11 @@ Task<DialBackResult> DialBack::run_round(DialBackPlan plan, Endpoint endpoint,
   co_await run_staggered(view_.context.loop,
                          failure_limit == 1 ? kSingleStaggerDelay : kStaggerDelay,
                          std::move(attempts));
+  // A concurrent lookup may have dialled the witness just before the witness dialled this node.
+  if (round.nonce_sender && round.plan.has_uncontacted_witnesses &&
+      view_.context.transport.is_connected(*round.nonce_sender)) {
+    round.result.dialled_address.reset();
+  }
   co_return round.result;
 }
 
@@ -166,12 +175,13 @@ Task<bool> DialBack::run_attempt(DialBackAttempt attempt) {
 
 // An indirect probe carries no valid nonce, and needs only the answer.
 Task<Result<wire::DeliverNonceResponse>> DialBack::receive_nonce(
-    const wire::DeliverNonceRequest& request, IncomingRequest& /*incoming*/) {
+    const wire::DeliverNonceRequest& request, IncomingRequest& incoming) {
   const auto address = IpAddress::from_bytes(request.dialled_address());
   if (round_ != nullptr && request.nonce() == round_->nonce && address &&
       (round_->endpoint.address.is_unspecified() ? !address->is_unspecified()
                                                  : round_->endpoint.address == *address)) {
     round_->result.dialled_address = address;
+    round_->nonce_sender = incoming.peer_key;
   }
   co_return wire::DeliverNonceResponse();
 }

@@ -29,7 +29,10 @@ struct DialBackPlan {
   bool has_uncontacted_witnesses = false;
 };
 
+// Uses uncontacted witnesses if there are any, and otherwise returns plan_direct_dial_back.
 DialBackPlan plan_dial_back(const LocalView& view, const ContactBook& contacts);
+// Asks contacted nodes, the least recently contacted first, to dial this node themselves.
+DialBackPlan plan_direct_dial_back(const LocalView& view, const ContactBook& contacts);
 
 struct DialBackResult {
   // The address at which the nonce arrived, if it did.

@@ -68,7 +68,7 @@ void Discovery::update_completeness() {
                               return entry.second.is_converged;
                             });
   if (!is_converged) woken_.notify_all();
-  admission_.set_fills_buckets(is_converged);
+
   if (std::exchange(is_converged_, is_converged) != is_converged) view_.changes.report_own_change();
 }
 
@@ -92,6 +92,7 @@ void Discovery::schedule_refresh(Progress& progress, Duration delay) {
 }
 
 Task<Result<LookupState>> Discovery::run_lookup(Query query) {
+  contacts_.stop_tracking_dials();
   LookupStart start{.query = query, .own_record = view_.get_own_record()};
   start.seeds = view_.list_nearest_peers(query.target, query.count + kSeedSlack);
   if (!is_converged_) append_records(start.seeds, contacts_.list_usable_records());

@@ -18,6 +18,7 @@ constexpr Duration kFailureLifetime = 60s;
 constexpr size_t kMaxFailureCount = 4096;
 // Bounds the memory of a lookup that liars keep supplying with records.
 constexpr size_t kMaxListingCount = 64;
+constexpr size_t kMinListingCount = 3;
 constexpr size_t kKnownRecordSlack = 4;
 // A connected node is preferred to at most this many nearer ones, which saves a dial.
 constexpr size_t kConnectedPreferenceCount = 4;
@@ -49,13 +50,9 @@ class LookupRunner::Lookup {
       if (!has_useful_answer_ && (running_count_ == 0 || stall_count_ >= 2)) start_fallback();
       if (running_count_ > 0) {
         co_await changed_.wait_for(deadline - context_.loop.get_time());
-      } else if (!plan.has_voter &&
-                 state_.replace_state(QueryState::kSkipped, QueryState::kUnasked) > 0) {
-        continue;
-      } else if (has_useful_answer_ && plan.has_near_answer) {
+      } else if (!co_await widen_search(plan)) {
         // Too few voters exist, as in a new network, and all nearest nodes have been asked.
-        co_return std::move(state_);
-      } else if (!co_await prepare_retry()) {
+        if (has_useful_answer_ && plan.has_near_answer) co_return std::move(state_);
         break;
       }
     }
@@ -90,7 +87,6 @@ class LookupRunner::Lookup {
 
   void start_query(const RecordPtr& record) {
     state_.set_state(record->id, QueryState::kPending);
-
     ++running_count_;
     queries_.spawn(ask_node(record));
   }
@@ -106,8 +102,17 @@ class LookupRunner::Lookup {
     queries_.spawn(ask_bootstrap_hosts());
   }
 
-  // Returns false unless a node was busy.
-  Task<bool> prepare_retry() {
+  // Is called when no query is left and the lookup is not settled. Returns false if nothing helps.
+  Task<bool> widen_search(const LookupState::Plan& plan) {
+    // The few nodes that answered may have hidden the rest of the network.
+    if (has_useful_answer_ && listing_count_ < kMinListingCount &&
+        !std::exchange(asks_all_bootstrap_hosts_, true)) {
+      has_started_fallback_ = false;
+      start_fallback();
+      co_return true;
+    }
+    if (plan.has_voter) co_return false;
+    if (state_.replace_state(QueryState::kSkipped, QueryState::kUnasked) > 0) co_return true;
     if (!std::exchange(has_busy_answer_, false)) co_return false;
     was_busy_ = true;
     has_started_fallback_ = false;
@@ -115,6 +120,8 @@ class LookupRunner::Lookup {
     co_await sleep_for(context_.loop, context_.random.add_jitter(kBusyRetryDelay));
     co_return true;
   }
+
+  bool needs_bootstrap_host() const { return !has_useful_answer_ || asks_all_bootstrap_hosts_; }
 
   std::unexpected<Error> get_error() const {
     if (was_busy_ || has_useful_answer_) {
@@ -159,10 +166,10 @@ class LookupRunner::Lookup {
     const auto endpoints = co_await context_.transport.resolve_host(std::move(host));
     if (!endpoints) last_failure_ = endpoints.error().message;
     for (const Endpoint& endpoint : endpoints.value_or(std::vector<Endpoint>())) {
-      if (has_useful_answer_) break;
+      if (!needs_bootstrap_host()) break;
       co_await send_query({endpoint, std::nullopt}, nullptr);
     }
-    co_return has_useful_answer_;
+    co_return !needs_bootstrap_host();
   }
 
   Task<Result<>> send_query(Destination destination, RecordPtr responder) {
@@ -204,7 +211,7 @@ class LookupRunner::Lookup {
   bool has_busy_answer_ = false;
   bool was_busy_ = false;
   bool has_started_fallback_ = false;
-
+  bool asks_all_bootstrap_hosts_ = false;
   Condition changed_;
   TaskScope queries_;
 };

@@ -2,13 +2,15 @@
 
 namespace larkspur::routing {
 
-LookupService::LookupService(const LocalView& view, const Discovery& discovery, RpcServer& server)
-    : view_(view), discovery_(discovery) {
+LookupService::LookupService(const LocalView& view, const Discovery& discovery,
+                             ContactBook& contacts, RpcServer& server)
+    : view_(view), discovery_(discovery), contacts_(contacts) {
   server.add_method(this, &LookupService::find_nodes);
 }
 
 Task<Result<wire::FindNodesResponse>> LookupService::find_nodes(
-    const wire::FindNodesRequest& request, IncomingRequest& /*incoming*/) {
+    const wire::FindNodesRequest& request, IncomingRequest& incoming) {
+  contacts_.record_request(incoming.peer_endpoint.address);
   CO_ASSIGN_OR_RETURN(Query query, decode_query(request, view_.context.get_parameters()));
   // Far from the target, the list only leads to the next hop, and each record costs the asker two
   // signature checks.

@@ -7,7 +7,8 @@ namespace larkspur::routing {
 // Answers FindNodes from the table and the own record, and from nothing else.
 class LookupService {
  public:
-  LookupService(const LocalView& view, const Discovery& discovery, RpcServer& server);
+  LookupService(const LocalView& view, const Discovery& discovery, ContactBook& contacts,
+                RpcServer& server);
 
  private:
   Task<Result<wire::FindNodesResponse>> find_nodes(const wire::FindNodesRequest& request,
@@ -16,6 +17,7 @@ class LookupService {
 
   const LocalView& view_;
   const Discovery& discovery_;
+  ContactBook& contacts_;
 };
 
 }  // namespace larkspur::routing

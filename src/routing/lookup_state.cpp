@@ -46,7 +46,7 @@ bool is_alive(const Candidate& candidate) {
 }
 
 bool is_disputed(const Candidate& candidate, const Tally& tally, bool is_core) {
-  if (candidate.state == QueryState::kAsker) return false;
+  if (candidate.state == QueryState::kAsker || !tally.is_authoritative) return false;
   if (!is_core) return tally.listed_count == 0 && tally.omitted_count > 0 && !is_alive(candidate);
   if (tally.omitted_count == 0 || tally.is_confirmed()) return false;
   return tally.listed_count == 0 || !is_alive(candidate);

@@ -26,7 +26,7 @@ struct Router::Components {
         admission(view, pinger, revocations),
         liveness(view, pinger),
         discovery(view, admission, lookups, contacts),
-        lookup_service(view, discovery, server),
+        lookup_service(view, discovery, contacts, server),
         recovery(view, pinger, contacts, discovery),
         keeper(view, contacts, revocations, state_store, [this] { self_check.restart_checks(); }) {
     view.own.on_change = [this] { view.changes.report_own_change(); };

@@ -15,6 +15,7 @@ constexpr Duration kMinExpediteInterval = 5s;
 // A reachable node withdraws after this many reports, in this many consecutive rounds.
 constexpr size_t kFailureReportCount = 3;
 constexpr int kFailedRoundCount = 2;
+constexpr int kMaxInconclusiveCount = 4;
 
 // How long a joining node waits for an uncontacted witness, such as another founder, before it
 // uses a contacted one.
@@ -74,8 +75,9 @@ bool SelfCheck::permit_witness_dial(const IpAddress& caller, const IpAddress& ta
                                   !contacts_.has_unsolicited_request() &&
                                   (!first_plan_time_ || view_.get_time() < reservation_end_time_);
   if (dial_back_.is_reserved(target) ||
-      (needs_last_witness && contacts_.is_last_uncontacted(target)))
+      (needs_last_witness && contacts_.is_last_uncontacted(target))) {
     return false;
+  }
   contacts_.record_dial(target);
   return true;
 }
@@ -86,6 +88,7 @@ Task<> SelfCheck::run_checks() {
   for (;;) {
     const Verdict verdict = co_await run_check();
     check_time_ = view_.get_time();
+    inconclusive_count_ = verdict == Verdict::kInconclusive ? inconclusive_count_ + 1 : 0;
     if (verdict == Verdict::kPassed) {
       retry_delay = kMinRetryDelay;
       co_await expedited_.wait_for(random.add_jitter(kPassInterval));
@@ -131,8 +134,9 @@ Task<SelfCheck::Verdict> SelfCheck::run_check() {
 
 Task<SelfCheck::Verdict> SelfCheck::detect_stateful_nat(DialBackPlan plan) {
   DialBackPlan direct_plan;
-  for (const DialBackAttempt& attempt : plan.attempts)
+  for (const DialBackAttempt& attempt : plan.attempts) {
     direct_plan.attempts.push_back({attempt.relay, nullptr});
+  }
   const DialBackResult direct =
       co_await dial_back_.run_round(std::move(direct_plan), get_checked_endpoint(), 1);
   has_tested_for_nat_ = direct.dialled_address || direct.failure_count > 0;
@@ -165,6 +169,12 @@ Task<DialBackPlan> SelfCheck::prepare_plan() {
           "endpoints in the network file",
           fetched.error().message);
     }
+  }
+  // One or two uncontacted witnesses can stay inconclusive, and cannot make a node withdraw.
+  const int count_limit = reachability_ == Reachability::kReachable ? 1 : kMaxInconclusiveCount;
+  if (plan.attempts.size() < kFailureReportCount && inconclusive_count_ >= count_limit) {
+    inconclusive_count_ = 0;
+    plan = plan_direct_dial_back(view_, contacts_);
   }
   if (!first_plan_time_ && !plan.attempts.empty()) {
     first_plan_time_ = view_.get_time();
@@ -211,8 +221,9 @@ void SelfCheck::apply_pass(const IpAddress& address) {
 }
 
 void SelfCheck::apply_failure(const DialBackResult& result) {
-  if (reachability_ == Reachability::kReachable && ++failed_round_count_ < kFailedRoundCount)
+  if (reachability_ == Reachability::kReachable && ++failed_round_count_ < kFailedRoundCount) {
     return;
+  }
   withdraw_node(describe_failure(result));
 }
 

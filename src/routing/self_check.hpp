@@ -54,6 +54,7 @@ class SelfCheck {
   std::string reason_;
   bool is_revoked_ = false;
   int failed_round_count_ = 0;
+  int inconclusive_count_ = 0;
   TimePoint check_time_;
   TimePoint reservation_end_time_;
   std::optional<TimePoint> first_plan_time_;

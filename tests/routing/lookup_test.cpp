@@ -105,6 +105,35 @@ TEST_F(LookupTest, NearestNodeCannotHideItsNeighbors) {
   }
 }
 
+TEST_F(LookupTest, LyingBootstrapNodeCannotHideTheNetwork) {
+  world.get_config().bootstrap_endpoints.push_back(sim::get_host_port(network.members[1].host));
+  falsify_listings(network.members.front(), {});
+  for (int lookup = 0; lookup < 20; ++lookup) {
+    const Position target = world.get_random()();
+    EXPECT_EQ(look_up(network.add_client(), target), rank_truly(target));
+  }
+}
+
+TEST_F(LookupTest, BusyNeighborhoodGivesTheTrueRankingOrAnError) {
+  for (int lookup = 0; lookup < 20; ++lookup) {
+    const Position target = world.get_random()();
+    const auto busy_ids = network.rank_truly(network.list_true_records(), target, 40);
+    for (const NodeId& id : busy_ids) {
+      find_member(id).running->interceptor = [](IncomingRequest&) {
+        return answer_with(make_error(ErrorCode::kBusy, "overloaded"));
+      };
+    }
+    const auto ranking =
+        world.run_task(network.add_client().finder.find_nearest(target, kCopyCount));
+    if (ranking) {
+      EXPECT_EQ(list_ids(*ranking), rank_truly(target));
+    } else {
+      EXPECT_EQ(ranking.error().code, ErrorCode::kOverloaded);
+    }
+    for (const NodeId& id : busy_ids) find_member(id).running->interceptor = {};
+  }
+}
+
 TEST_F(LookupTest, LiarsCannotAddDeadNodes) {
   std::vector<RecordPtr> dead_records;
   for (size_t index = 1; index < network.members.size(); index += 5) {
