@@ -32,9 +32,10 @@ The three changes of the third line were not measured apart. The last version re
 last one for its forwarding and the manifest's root.
 
 A fixed target would collapse the window on a path whose round trips alone exceed it. So transfers
-that ran at the lowest limit set a base duration, and the target is at least 1.5 times that. After a
-run in which the machine was starved of CPU, the base stayed high and the window at 70, so it now
-expires after 3 minutes.
+that ran at the lowest limit set a base duration, and the target is at least 1.5 times that. That base
+must also fall. When the test machine stalled for 15 s, it rose to about 8 s, the window then grew to
+180, and transfers took up to 37 s again. Letting the base expire after 3 minutes was too slow for
+that; now every transfer that takes less than half the base lowers it.
 
 ## The choice of coordinator
 

@@ -13,8 +13,6 @@ constexpr double kMaxLimit = 256;
 // target to a multiple of the base duration.
 constexpr Duration kMinTargetDuration = 2s;
 constexpr Duration kMaxTargetDuration = 20s;
-// The base duration is then measured again, in case its cause has passed.
-constexpr Duration kBaseLifetime = 3min;
 constexpr Duration kInitialDuration = 4s;
 // The bounds of the change per transfer.
 constexpr double kMinStep = -1;
@@ -40,11 +38,10 @@ Task<Semaphore::Permit> TransferWindow::acquire_slot(bool is_retry) {
 
 void TransferWindow::record_success(Duration duration) {
   duration_.add_sample(duration);
-  if (lowest_limit_time_ && *lowest_limit_time_ + duration <= loop_.get_time()) {
+  // A far shorter transfer shows that the base was measured during a passing stall.
+  if ((lowest_limit_time_ && *lowest_limit_time_ + duration <= loop_.get_time()) ||
+      duration < base_duration_.get_value() / 2) {
     base_duration_.add_sample(duration);
-    base_time_ = loop_.get_time();
-  } else if (loop_.get_time() - base_time_ > kBaseLifetime) {
-    base_duration_ = MovingAverage(0s);
   }
   const Duration target =
       std::clamp(base_duration_.get_value() * 3 / 2, kMinTargetDuration, kMaxTargetDuration);

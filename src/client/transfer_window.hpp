@@ -34,7 +34,6 @@ class TransferWindow {
   MovingAverage duration_;
   // Of the transfers that ran entirely at the lowest limit, which fewer transfers cannot shorten.
   MovingAverage base_duration_;
-  TimePoint base_time_;
   std::optional<TimePoint> lowest_limit_time_;
 };
 
