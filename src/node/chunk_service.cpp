@@ -54,7 +54,7 @@ Task<Result<Reply<wire::FetchChunkResponse>>> ChunkService::fetch_chunk(
   CO_ASSIGN_OR_RETURN(const auto address, parse_id<ChunkAddress>(request.address(), "address"));
   CO_ASSIGN_OR_RETURN(StoredChunk chunk,
                       co_await context_.replicator.read_chunk(
-                          address, incoming.peer_key, incoming.priority, request.copy_count()));
+                          address, incoming.peer_key, incoming.priority, request.repair_rank()));
   Reply<wire::FetchChunkResponse> reply{.payload = std::move(chunk.payload)};
   CO_ASSIGN_OR_RETURN(*reply.body.mutable_proof(), parse_message<wire::Signed>(chunk.proof));
   ++context_.statistics.served_chunk_count;

@@ -65,14 +65,14 @@ Task<Result<>> ChunkAccess::verify_chunk(ChunkAddress address, wire::Signed proo
 }
 
 Task<Result<StoredChunk>> ChunkAccess::read_chunk(ChunkAddress address, PublicKey peer,
-                                                  Priority priority, size_t copy_count) {
+                                                  Priority priority, size_t repair_rank) {
   const PayloadClass payload_class = get_read_class(priority);
   PayloadPool::PermitPtr permit = pool_.try_acquire(payload_class, peer, kMaxChunkSize);
   if (!permit) {
     CO_ASSIGN_OR_RETURN(const bool is_stored, co_await contains_chunk(store_, address));
     if (!is_stored) co_return make_error(ErrorCode::kNotFound, "the chunk is not stored");
     CO_ASSIGN_OR_RETURN(permit,
-                        co_await admit_payload(payload_class, peer, kMaxChunkSize, copy_count));
+                        co_await admit_payload(payload_class, peer, kMaxChunkSize, repair_rank));
   }
   Result<StoredChunk> chunk = co_await store_.get_chunk(address);
   pool_.shrink_permit(*permit, chunk ? chunk->payload.get_size() : 0);

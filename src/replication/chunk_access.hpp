@@ -48,7 +48,7 @@ class ChunkAccess {
 
   // Fails as ChunkStore::get_chunk does, or with kBusy.
   Task<Result<StoredChunk>> read_chunk(ChunkAddress address, PublicKey peer, Priority priority,
-                                       size_t copy_count = 0);
+                                       size_t repair_rank = 0);
 
  private:
   Task<Result<Amount>> verify_proof(ChunkAddress address, wire::Signed proof);

@@ -16,6 +16,7 @@ constexpr Duration kMaxMeanDuration = 30s;
 // While all sources are occupied, the interval at which their retry delays are checked.
 constexpr Duration kPollInterval = 250ms;
 constexpr Duration kRateWindow = 20s;
+constexpr double kMinBytesPerSecond = 1024;
 
 }  // namespace
 
@@ -28,12 +29,14 @@ struct Fetcher::ActiveBatch : FetchBatch {
 };
 
 Fetcher::Fetcher(ReplicationContext context, ChunkStore& store, PayloadPool& pool,
-                 ChunkAccess& access, SourceTracker& sources)
+                 ChunkAccess& access, SourceTracker& sources,
+                 std::function<uint64_t()> get_backlog_bytes)
     : context_(context),
       store_(store),
       pool_(pool),
       access_(access),
       sources_(sources),
+      get_backlog_bytes_(std::move(get_backlog_bytes)),
       recent_bytes_(kRateWindow),
       changed_(context.loop),
       tasks_(context.loop) {
@@ -57,14 +60,18 @@ Task<bool> Fetcher::fetch_batch(FetchBatch batch) {
   co_return active->stored_count == chunk_count;
 }
 
-std::optional<double> Fetcher::get_rate() const {
+std::optional<Duration> Fetcher::estimate_backlog_duration() const {
+  const uint64_t backlog_bytes = get_backlog_bytes_();
+  if (backlog_bytes == 0) return 0s;
   const TimePoint now = context_.get_time();
   if (last_progress_time_ <= activity_start_ || now - last_progress_time_ > 3 * kRateWindow) {
     return std::nullopt;
   }
   const double window_s = to_seconds(kRateWindow);
   const double weight = 1 - std::exp(to_seconds(activity_start_ - now) / window_s);
-  return recent_bytes_.get_value(now) / (window_s * weight);
+  const double bytes_per_second =
+      std::max(recent_bytes_.get_value(now) / (window_s * weight), kMinBytesPerSecond);
+  return from_seconds(static_cast<double>(backlog_bytes) / bytes_per_second);
 }
 
 Task<> Fetcher::dispatch_transfers() {
@@ -153,7 +160,7 @@ Task<bool> Fetcher::transfer_chunk(Assignment assignment, ChunkAddress address,
 Task<Result<StoredChunk>> Fetcher::download_chunk(Assignment assignment, ChunkAddress address) {
   wire::FetchChunkRequest request;
   request.set_address(address.to_bytes());
-  request.set_copy_count(static_cast<uint32_t>(assignment.batch->sources.size()));
+  request.set_repair_rank(compute_request_rank(*assignment.batch));
   const TimePoint start = context_.get_time();
   CO_ASSIGN_OR_RETURN(
       auto reply,
@@ -167,6 +174,15 @@ Task<Result<StoredChunk>> Fetcher::download_chunk(Assignment assignment, ChunkAd
   sources_.record_success(assignment.source->id, duration);
   mean_duration_ = std::min((7 * mean_duration_ + duration) / 8, kMaxMeanDuration);
   co_return StoredChunk{std::move(reply.payload), reply.body.proof().SerializeAsString()};
+}
+
+// Orders by the number of copies, and then puts the node that would finish last first. With equal
+// shares of the sources, the node that lacks the most would be left to fetch alone at the end.
+uint32_t Fetcher::compute_request_rank(const FetchBatch& batch) const {
+  constexpr uint32_t kMaxDurationS = (1 << 24) - 1;
+  const double duration_s = to_seconds(estimate_backlog_duration().value_or(Duration::max()));
+  return static_cast<uint32_t>(batch.sources.size()) * (kMaxDurationS + 1) + kMaxDurationS -
+         static_cast<uint32_t>(std::min<double>(duration_s, kMaxDurationS));
 }
 
 void Fetcher::record_error(const Assignment& assignment, const Error& error) {

@@ -39,12 +39,12 @@ struct FetchBatch {
 class Fetcher {
  public:
   Fetcher(ReplicationContext context, ChunkStore& store, PayloadPool& pool, ChunkAccess& access,
-          SourceTracker& sources);
+          SourceTracker& sources, std::function<uint64_t()> get_backlog_bytes);
 
   // Returns whether all chunks are stored. Cancelling it lets the running transfers finish.
   Task<bool> fetch_batch(FetchBatch batch);
-  // Returns the recent bytes per second, if there was a recent transfer.
-  std::optional<double> get_rate() const;
+  // Returns the time for the backlog at the recent rate, unless there was no recent transfer.
+  std::optional<Duration> estimate_backlog_duration() const;
 
  private:
   struct ActiveBatch;
@@ -62,6 +62,7 @@ class Fetcher {
   Task<bool> transfer_chunk(Assignment assignment, ChunkAddress address,
                             PayloadPool::PermitPtr permit);
   Task<Result<StoredChunk>> download_chunk(Assignment assignment, ChunkAddress address);
+  uint32_t compute_request_rank(const FetchBatch& batch) const;
   void record_error(const Assignment& assignment, const Error& error);
   void record_progress(FetchBatch& batch, uint64_t byte_count);
 
@@ -70,6 +71,7 @@ class Fetcher {
   PayloadPool& pool_;
   ChunkAccess& access_;
   SourceTracker& sources_;
+  std::function<uint64_t()> get_backlog_bytes_;
   std::list<BatchPtr> batches_;  // In rank order.
   Duration mean_duration_ = 2s;  // Of a transfer.
   DecayingSum recent_bytes_;

@@ -45,22 +45,13 @@ struct Replicator::Components {
     if (const Cell* cell = find_cell(address)) reconciler.invalidate_cell(*cell);
   }
 
-  std::optional<Duration> estimate_duration(const FetchProgress& backlog) const {
-    if (backlog.byte_count == 0) return 0s;
-    const std::optional<double> rate = fetcher.get_rate();
-    if (!rate) return std::nullopt;
-    constexpr double kMinBytesPerSecond = 1024;
-    return from_seconds(static_cast<double>(backlog.byte_count) /
-                        std::max(*rate, kMinBytesPerSecond));
-  }
-
   Task<Result<wire::GetRepairStatusResponse>> handle_get_repair_status(
       const wire::GetRepairStatusRequest& /*request*/, IncomingRequest& /*incoming*/) {
     const FetchProgress backlog = reconciler.get_backlog();
     wire::GetRepairStatusResponse response;
     response.set_backlog_chunk_count(backlog.chunk_count);
     response.set_backlog_bytes(backlog.byte_count);
-    if (const auto duration = estimate_duration(backlog)) {
+    if (const auto duration = fetcher.estimate_backlog_duration()) {
       response.set_backlog_duration_s(std::chrono::ceil<std::chrono::seconds>(*duration).count());
     }
     response.set_has_spare_space(space.has_spare_space());
@@ -75,7 +66,8 @@ struct Replicator::Components {
   ChunkAccess access{context, store, pool};
   SourceTracker sources{context};
   PeerIndex peer_index{context, sources};
-  Fetcher fetcher{context, store, pool, access, sources};
+  Fetcher fetcher{context, store,   pool,
+                  access,  sources, [this] { return reconciler.get_backlog().byte_count; }};
   Reconciler reconciler;
   CoHolderChecker checker{{context, store, peer_index, fetcher}, reconciler};
   PositionController positions;
@@ -157,9 +149,9 @@ Task<Result<Amount>> Replicator::write_chunk(ChunkAddress address, wire::Signed 
 }
 
 Task<Result<StoredChunk>> Replicator::read_chunk(ChunkAddress address, PublicKey peer,
-                                                 Priority priority, size_t copy_count) {
+                                                 Priority priority, size_t repair_rank) {
   Result<StoredChunk> chunk =
-      co_await components_->access.read_chunk(address, peer, priority, copy_count);
+      co_await components_->access.read_chunk(address, peer, priority, repair_rank);
   if (!chunk) co_return explain_miss(address, chunk.error());
   if (priority == Priority::kUrgentRepair || priority == Priority::kBackground) {
     components_->counters.served_bytes += chunk->payload.get_size();
@@ -202,7 +194,7 @@ ReplicationStatus Replicator::get_status() const {
       .state_reason = parts.positions.get_state_reason(),
       .backlog_chunk_count = backlog.chunk_count,
       .backlog_bytes = backlog.byte_count,
-      .backlog_duration = parts.estimate_duration(backlog),
+      .backlog_duration = parts.fetcher.estimate_backlog_duration(),
       .pool_used_bytes = parts.pool.get_used_bytes(),
       .is_leaving = is_leaving,
       .is_safe_to_switch_off = is_leaving && parts.positions.has_current_map() &&

@@ -61,9 +61,9 @@ class Replicator {
   // Returns a verified chunk whose Payload keeps a share of the pool, charged to `peer` in the
   // class `priority`. A missing chunk is kNotFound only if this node may vote on the address and
   // knows of no copy elsewhere, and otherwise kUnavailable. Also fails with kBusy. Among waiting
-  // repair reads, the lowest `copy_count` goes first.
+  // repair reads, the lowest `repair_rank` goes first.
   Task<Result<StoredChunk>> read_chunk(ChunkAddress address, PublicKey peer, Priority priority,
-                                       size_t copy_count = 0);
+                                       size_t repair_rank = 0);
   // Returns the serialized proof without reading the payload. Fails as read_chunk does.
   Task<Result<std::string>> read_proof(ChunkAddress address);
 

@@ -65,10 +65,10 @@ class TestNode final : public RequestHandler {
 
   Task<Result<Reply<wire::FetchChunkResponse>>> fetch_chunk(const wire::FetchChunkRequest& request,
                                                             IncomingRequest& incoming) {
-    CO_ASSIGN_OR_RETURN(
-        StoredChunk chunk,
-        co_await replicator.read_chunk(*ChunkAddress::from_bytes(request.address()),
-                                       incoming.peer_key, incoming.priority, request.copy_count()));
+    CO_ASSIGN_OR_RETURN(StoredChunk chunk,
+                        co_await replicator.read_chunk(*ChunkAddress::from_bytes(request.address()),
+                                                       incoming.peer_key, incoming.priority,
+                                                       request.repair_rank()));
     Reply<wire::FetchChunkResponse> reply{.payload = std::move(chunk.payload)};
     reply.body.mutable_proof()->ParseFromString(chunk.proof);
     co_return reply;
