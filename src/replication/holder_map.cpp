@@ -46,12 +46,15 @@ class CellSplitter {
   }
 
   // The holder indexes of the result refer to `peers`.
-  std::vector<Cell> split_key_space() && {
+  HolderMap split_key_space(std::span<const AddressRange> retained_horizons) && {
     boost::sort::spreadsort::integer_sort(
         entries_.begin(), entries_.end(),
         [](const Entry& entry, unsigned shift) { return entry.position >> shift; });
     std::vector<AddressRange> horizons;
-    for (const auto& [position, bit] : own_positions_) horizons.push_back(find_horizon(position));
+    horizons.reserve(own_positions_.size());
+    for (const auto& [position, bit] : own_positions_) {
+      horizons.push_back(find_horizon(position, retained_horizons));
+    }
     std::ranges::sort(horizons);
     std::optional<AddressRange> previous;
     for (const AddressRange horizon : horizons) {
@@ -60,7 +63,8 @@ class CellSplitter {
       continue_walk({.cell = {.pattern = KeyPattern::from_range(horizon)},
                      .pending = {find_subtree(horizon)}});
     }
-    return std::move(cells_);
+    map_.horizons = std::move(horizons);
+    return std::move(map_);
   }
 
  private:
@@ -90,18 +94,26 @@ class CellSplitter {
 
   // Returns the smallest range around `position` that nearly fills the table's neighborhood. Beyond
   // it the table has only a few nodes per bucket, which would rank this node far too high.
-  AddressRange find_horizon(Position position) const {
+  AddressRange find_horizon(Position position, std::span<const AddressRange> retained_horizons) {
     constexpr int kMaxPrefixLength = 32;
     const size_t copy_count = parameters_.get_copy_count();
     const size_t node_count = std::max(routing::kNeighborCount - copy_count, copy_count + 1);
     for (int prefix_length = kMaxPrefixLength; prefix_length > 0; --prefix_length) {
       const auto range = AddressRange::from_prefix(position, prefix_length);
       const Subtree subtree = find_subtree(range);
-      if (subtree.size() >= node_count &&
-          collect_candidates(subtree, {}, node_count).nodes.size() == node_count)
+      if (has_node_count(subtree, node_count)) return range;
+      if (std::ranges::count(retained_horizons, range) > 0 &&
+          has_node_count(subtree, copy_count + 1)) {
+        map_.has_retained_horizon = true;
         return range;
+      }
     }
     return {};
+  }
+
+  bool has_node_count(Subtree subtree, size_t node_count) const {
+    return subtree.size() >= node_count &&
+           collect_candidates(subtree, {}, node_count).nodes.size() == node_count;
   }
 
   uint64_t find_own_positions(Subtree subtree) const {
@@ -141,7 +153,7 @@ class CellSplitter {
     for (const NodeIndex node : walk.holders) {
       if (node != own_index_) walk.cell.holder_indexes.push_back(node);
     }
-    cells_.push_back(std::move(walk.cell));
+    map_.cells.push_back(std::move(walk.cell));
   }
 
   // Returns false if this node can no longer become a holder.
@@ -201,14 +213,14 @@ class CellSplitter {
   std::vector<std::pair<Position, uint64_t>> own_positions_;  // Each with its bit in a mask.
   std::vector<NodeIndex> domains_;
   std::vector<Entry> entries_;
-  std::vector<Cell> cells_;
+  HolderMap map_;
 };
 
 // Converts holder indexes into `peers` to indexes into HolderMap::co_holders.
-HolderMap index_co_holders(std::vector<Cell> cells, std::span<const RecordPtr> peers) {
+HolderMap index_co_holders(HolderMap map, std::span<const RecordPtr> peers) {
   std::vector<NodeIndex> used_indexes;
   std::vector<bool> is_used(peers.size());
-  for (const Cell& cell : cells) {
+  for (const Cell& cell : map.cells) {
     for (const NodeIndex index : cell.holder_indexes) {
       if (!is_used[index]) used_indexes.push_back(index);
       is_used[index] = true;
@@ -217,7 +229,6 @@ HolderMap index_co_holders(std::vector<Cell> cells, std::span<const RecordPtr> p
   std::ranges::sort(used_indexes, {},
                     [&](NodeIndex index) -> const NodeId& { return peers[index]->id; });
 
-  HolderMap map{.cells = std::move(cells)};
   map.co_holders.reserve(used_indexes.size());
   std::vector<NodeIndex> new_indexes(peers.size());
   for (const NodeIndex index : used_indexes) {
@@ -266,7 +277,8 @@ std::vector<KeyPattern> HolderMap::list_surplus_patterns() const {
 
 HolderMap compute_holder_map(const NodeRecord& own_record, std::span<const RecordPtr> peers,
                              const NetworkParameters& parameters,
-                             const std::function<bool(const NodeRecord&)>& is_returning) {
+                             const std::function<bool(const NodeRecord&)>& is_returning,
+                             std::span<const AddressRange> retained_horizons) {
   if ((own_record.active_mask | own_record.syncing_mask) == 0) return {};
   CellSplitter splitter(own_record, peers, parameters);
   for (size_t index = 0; index < peers.size(); ++index) {
@@ -276,7 +288,7 @@ HolderMap compute_holder_map(const NodeRecord& own_record, std::span<const Recor
       splitter.add_positions(static_cast<NodeIndex>(index), peer.syncing_positions);
     }
   }
-  return index_co_holders(std::move(splitter).split_key_space(), peers);
+  return index_co_holders(std::move(splitter).split_key_space(retained_horizons), peers);
 }
 
 CellOrigin find_origin(const HolderMap& previous, KeyPattern pattern) {

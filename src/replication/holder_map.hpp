@@ -26,6 +26,10 @@ struct HolderMap {
   std::vector<RecordPtr> co_holders;  // In node id order.
   std::vector<Cell> cells;            // Disjoint, in pattern order.
 
+  // The ranges around the own positions within which the cells lie.
+  std::vector<AddressRange> horizons;
+  bool has_retained_horizon = false;  // One of them would be wider without `retained_horizons`.
+
   // Both return null if there is no such cell.
   const Cell* find_cell(Position position) const;
   const Cell* find_cell(KeyPattern pattern) const;
@@ -39,9 +43,11 @@ struct HolderMap {
 // get_copy_count() nodes, when all of its positions count as active. A peer counts with its active
 // positions, and with its syncing ones if `is_returning` holds for it. Addresses beyond the
 // nearest two dozen nodes of every own position are omitted, because `peers` is incomplete there.
+// Each of `retained_horizons` stays in force while it has enough nodes for a group and standbys.
 HolderMap compute_holder_map(const NodeRecord& own_record, std::span<const RecordPtr> peers,
                              const NetworkParameters& parameters,
-                             const std::function<bool(const NodeRecord&)>& is_returning);
+                             const std::function<bool(const NodeRecord&)>& is_returning,
+                             std::span<const AddressRange> retained_horizons = {});
 
 // How a cell of a new map relates to the previous map.
 struct CellOrigin {

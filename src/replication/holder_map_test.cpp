@@ -107,6 +107,24 @@ TEST(HolderMap, ATableOfNeighborsClaimsNoForeignAddresses) {
   }
 }
 
+TEST(HolderMap, ARetainedHorizonSurvivesEvictions) {
+  SeededRandom random(4);
+  const NetworkParameters parameters{.failure_domain = FailureDomain::kNode};
+  // The table has 28 nodes of the lower half, and only a bucket of 4 of the upper half.
+  std::vector<RecordPtr> records(32);
+  for (size_t index = 0; index < records.size(); ++index)
+    records[index] = make_record(random, {random() >> 1 | uint64_t{index < 4} << 63});
+  const HolderMap before = compute_map(records, parameters);
+  records.erase(records.begin() + 4, records.begin() + 12);
+  const Position foreign = records.back()->active_positions[0] | 1ULL << 63;
+  EXPECT_NE(compute_map(records, parameters).find_cell(foreign), nullptr);
+  const HolderMap after =
+      compute_holder_map(*records.back(), std::span(records).first(records.size() - 1), parameters,
+                         {}, before.horizons);
+  EXPECT_EQ(after.find_cell(foreign), nullptr);
+  EXPECT_TRUE(after.has_retained_horizon);
+}
+
 TEST(HolderMap, TwoAdjacentPositionsCostTwoCells) {
   SeededRandom random(1);
   const NetworkParameters parameters{

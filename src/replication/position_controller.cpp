@@ -16,6 +16,8 @@ constexpr Duration kIdleUpdateInterval = 10s;
 constexpr Duration kMaxUpdateGap = 30s;
 // Each new record costs every neighbor a verification, so positions are activated in batches.
 constexpr Duration kPartialActivationInterval = 30s;
+// After evictions, routing gets this long to find new neighbors before the map relies on them.
+constexpr Duration kHorizonRetention = 45s;
 // The cells of a longer catch-up are compared again after the activation.
 constexpr Duration kShortCatchUpDuration = 5s;
 
@@ -171,17 +173,14 @@ void PositionController::publish_positions() {
 void PositionController::update_map() {
   Membership& membership = context_.membership;
   const uint64_t mask = active_mask_ | syncing_mask_;
+  has_table_changed_ |= update_time_ >= horizon_release_time_;
   // The table's listeners run late, and the map must never be older than the history.
   if (mask != 0) {
     has_table_changed_ |= history_.update_presence(
         update_time_, [&](const NodeId& id) { return membership.find_peer(id); });
   }
   if ((std::exchange(has_table_changed_, false) && mask != 0) || mapped_mask_ != mask) {
-    const std::vector<RecordPtr> peers = membership.list_peers();
-    peer_count_ = peers.size();
-    HolderMap map =
-        compute_holder_map(*membership.get_own_record(), peers, context_.get_parameters(),
-                           [this](const NodeRecord& peer) { return history_.is_returning(peer); });
+    HolderMap map = compute_map();
     std::vector<NodeId> ids;
     ids.reserve(map.co_holders.size());
     for (const RecordPtr& peer : map.co_holders) ids.push_back(peer->id);
@@ -195,6 +194,20 @@ void PositionController::update_map() {
   if (std::vector<NodeId> ids = history_.list_ids(); ids != state_.get_values().co_holders) {
     state_.change_values().co_holders = std::move(ids);
   }
+}
+
+HolderMap PositionController::compute_map() {
+  const std::vector<RecordPtr> peers = context_.membership.list_peers();
+  peer_count_ = peers.size();
+  std::span<const AddressRange> retained_horizons = reconciler_.get_map().horizons;
+  if (update_time_ >= horizon_release_time_) retained_horizons = {};
+  HolderMap map = compute_holder_map(
+      *context_.membership.get_own_record(), peers, context_.get_parameters(),
+      [this](const NodeRecord& peer) { return history_.is_returning(peer); }, retained_horizons);
+  horizon_release_time_ = map.has_retained_horizon
+                              ? std::min(horizon_release_time_, update_time_ + kHorizonRetention)
+                              : TimePoint::max();
+  return map;
 }
 
 RepairMode PositionController::select_mode() const {

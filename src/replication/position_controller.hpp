@@ -39,6 +39,7 @@ class PositionController {
   uint64_t get_target_mask() const;
   void publish_positions();
   void update_map();
+  HolderMap compute_map();
   RepairMode select_mode() const;
   void activate_positions();
   bool has_missed_updates() const;
@@ -59,6 +60,7 @@ class PositionController {
   TimePoint update_time_;
   TimePoint catch_up_start_;
   TimePoint activation_time_;
+  TimePoint horizon_release_time_ = TimePoint::max();
   Condition update_requested_;
   TaskScope tasks_;
 };
