@@ -6,6 +6,7 @@ RUN_DIRECTORY ?= build/runs/$(SCENARIO)
 
 scenario: release packages-test
 	$(PYTHON) -m testbed run tests/scenarios/$(SCENARIO).toml --output $(RUN_DIRECTORY)
+	$(PYTHON) -m checker $(RUN_DIRECTORY)
 
 testbed-bundle: release packages-test
 	rm -rf build/bundle

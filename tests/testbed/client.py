@@ -12,6 +12,7 @@ from testbed.command import ObservedCommand
 from testbed.context import HostContext
 from testbed.plan import ClientPlan, Read, Upload
 from testbed.product import TEMPORARY_FAILURE_STATUS, ClientCommands, Command
+from testbed.saved_chunks import SavedChunkWatcher
 from testbed.system import run_program
 
 RERUN_DELAY_S = 2
@@ -26,6 +27,7 @@ class Client:
         self._commands = ClientCommands(
             context.paths.programs, self._directory / "home", plan.address
         )
+        self._saved_chunks = SavedChunkWatcher(context, plan.name, self._commands.home)
         self._running_command: ObservedCommand | None = None
         self._home_lost = threading.Event()
         context.set_link(plan.address, plan.link)
@@ -93,7 +95,8 @@ class Client:
         rate = None if self._context.shaper else round(self.plan.link.up_mbit * 1e6 / 8)
         for attempt in range(self.plan.attempt_count):
             stdin = () if source else content.generate_bytes(upload.content_key, 0, upload.size)
-            observation = self._run_command(self._commands.put(source, rate), is_expired, stdin)
+            with self._saved_chunks.watch_upload(upload.name):
+                observation = self._run_command(self._commands.put(source, rate), is_expired, stdin)
             self._record_command("put", observation, upload=upload.name, attempt=attempt)
             if observation["exit_status"] == 0:
                 self._context.saved_links[upload.name] = observation["stdout"]["link"]
@@ -112,6 +115,7 @@ class Client:
         if self._home_lost.is_set():
             self._home_lost.clear()
             shutil.rmtree(self._commands.home)
+            self._saved_chunks.reset()
             key_file = self._directory / "recovery-key"
             command = self._commands.init(self._context.paths.network_file, key_file)
             self._record_command("recover", observe_report(self._recorder, command))

@@ -9,7 +9,11 @@ from testbed.plan import Endpoint, NodePlan, Read
 TEMPORARY_FAILURE_STATUS = 75
 NETWORK_FILE_NAME = "network.json"
 LEDGER_DATABASE_NAME = "ledger.sqlite"
-IDENTITY_FILE_PATTERNS = ("identity*", "*.key", "certificate*")
+CLIENT_DATABASE_NAME = "state.sqlite"
+SAVED_CHUNKS_QUERY = (
+    "SELECT rowid, lower(hex(address)), size FROM saved_chunks WHERE rowid > ? ORDER BY rowid"
+)
+IDENTITY_FILE_PATTERNS = ("identity*",)
 SEGMENT_FILE_PATTERN = "**/*.segment"
 
 Command = list[str]

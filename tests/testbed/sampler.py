@@ -17,7 +17,6 @@ STATUS_KEYS = (
     "node_id",
     "state",
     "state_reason",
-    "positions",
     "chunk_count",
     "stored_bytes",
     "repair_backlog_bytes",
@@ -132,6 +131,7 @@ def _read_status(service: Service) -> dict[str, Any]:
         try:
             status = _fetch_json(service, "/status")
             sample |= {key: status.get(key) for key in STATUS_KEYS}
+            sample["position_count"] = len(status["positions"])
         except REQUEST_ERRORS as error:
             sample["error"] = str(error)
     return sample

@@ -16,6 +16,8 @@ Behavior = Literal[
     "receipt-without-storing",
     "extreme-quotes",
     "withheld-quotes",
+    "refused-quotes",
+    "withheld-forwards",
     "false-neighbors",
     "endless-busy",
     "trickled-bytes",
@@ -50,7 +52,7 @@ DEFAULT_CLOCK_OFFSET_S = Interval(-7200, 7200)
 class NetworkSettings:
     mtu: int = 9000
     congestion_control: str = "bbr"
-    shaper_thread_count: int = 8
+    shaper_thread_count: int = 16
     nat_timeout_s: int = 120
     undialable_fraction: float = 1 / 3
     bootstrap_count: int = 3

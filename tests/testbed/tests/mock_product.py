@@ -22,7 +22,11 @@ def get_word_after(name: str, distance: int = 1) -> str:
 class StatusHandler(http.server.BaseHTTPRequestHandler):
     def do_GET(self) -> None:
         responses: dict[str, Any] = {
-            "/status": {"node_id": get_word_after("--listen"), "state_reason": str(time.time())},
+            "/status": {
+                "node_id": get_word_after("--listen"),
+                "state_reason": str(time.time()),
+                "positions": [],
+            },
             "/peers": {"peers": [{"node_id": "ab", "endpoint": get_word_after("--advertise")}]},
             "/chunks": {"addresses": ["00" * 32, "ff" * 32]},
         }

@@ -1,0 +1,43 @@
+"""The command line: `python3 -m checker RUN_DIRECTORY`."""
+
+import argparse
+import json
+import sys
+from pathlib import Path
+
+from checker.plot import plot_timeline
+from checker.record import Json, Record, RecordError
+from checker.report import create_report
+from checker.run import Run
+
+PRINTED_VIOLATION_COUNT = 3
+
+
+def print_report(report: Json) -> None:
+    for name, check in report["checks"].items():
+        counts = (f"{check[f'{key}_count']} {key}" for key in ("violation", "undecided"))
+        details = "".join(f", {text}" for text in counts if not text.startswith("0 "))
+        print(f"{name:24} {check['status']:14} {check['case_count']} cases{details}")
+        for violation in check["violations"][:PRINTED_VIOLATION_COUNT]:
+            print(f"    {violation}")
+    print("result:", report["result"], *report["invalid_reasons"])
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="checker", description="See docs/promises.md.")
+    parser.add_argument("run_directory", type=Path, help="gets report.json and timeline.png")
+    run_directory = parser.parse_args().run_directory
+    try:
+        run = Run(Record(run_directory))
+    except (RecordError, OSError) as error:
+        print(f"checker: {error}", file=sys.stderr)
+        return 2
+    report = create_report(run)
+    (run_directory / "report.json").write_text(json.dumps(report, indent=2) + "\n")
+    plot_timeline(run, run_directory / "timeline.png")
+    print_report(report)
+    return 0 if report["result"] == "passed" else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,42 @@
+"""Reads the copy of the ledger's database, as docs/books.md defines it."""
+
+import contextlib
+import sqlite3
+from dataclasses import dataclass
+from pathlib import Path
+
+
+@dataclass(frozen=True)
+class JournalEntry:
+    unix_time_s: int
+    kind: str
+    debit_account: str
+    credit_account: str
+    amount: int
+
+
+@dataclass(frozen=True)
+class Payment:
+    address: str
+    price: int
+    journal_id: int
+
+
+@dataclass(frozen=True)
+class Books:
+    balances: dict[str, int]
+    journal: dict[int, JournalEntry]
+    payments: list[Payment]
+
+
+def read_books(path: Path) -> Books:
+    with contextlib.closing(sqlite3.connect(f"{path.resolve().as_uri()}?mode=ro", uri=True)) as db:
+        journal = db.execute(
+            "SELECT id, unix_time_s, kind, debit_account, credit_account, amount FROM journal"
+        )
+        payments = db.execute("SELECT lower(hex(address)), price, journal_id FROM payments")
+        return Books(
+            balances=dict(db.execute("SELECT account, balance FROM accounts")),
+            journal={row[0]: JournalEntry(*row[1:]) for row in journal},
+            payments=[Payment(*row) for row in payments],
+        )

@@ -1,0 +1,123 @@
+"""Routing tables hold the dialable, live nodes and no others."""
+
+from collections.abc import Iterator
+
+from checker.ground_truth import Node
+from checker.placement import compute_positions
+from checker.run import Run
+from checker.verdict import Verdict
+
+EVICTION_S = 60
+SETTLING_S = 120
+"""The time that a node gets after a start or a fault to reach its final state."""
+
+
+def check_undialable_peers(run: Run, verdict: Verdict) -> None:
+    """A node that was never dialable is in no honest node's routing table."""
+    names = {
+        f"{node.plan[key]['address']}:{node.plan[key]['port']}": node.name
+        for node in _list_undialable_nodes(run)
+        for key in ("listen", "advertise")
+    }
+    for event in run.record.get_events("inventory") if names else ():
+        for name, inventory in event["nodes"].items():
+            if inventory.get("peer_count") and run.truth.nodes[name].is_honest:
+                peers = [names[e] for e in inventory.get("undialable_peers", ()) if e in names]
+                verdict.require(not peers, f"{name} lists {peers} at {event['t']:.0f} s")
+
+
+def check_undialable_states(run: Run, verdict: Verdict) -> None:
+    """A node that was never dialable never reports that it joined, and says `unreachable`."""
+    end_s = run.record.timeline_end_s
+    for node in _list_undialable_nodes(run):
+        states = run.observations.nodes[node.name].status["state"].values
+        conditions = node.conditions.list_values(end_s - SETTLING_S, end_s)
+        has_joined = "syncing" in states or "active" in states
+        is_settled = len(conditions) == 1 and conditions[0].is_running
+        if has_joined or is_settled or "unreachable" in states:
+            verdict.require(
+                not has_joined and "unreachable" in states,
+                f"{node.name} ({node.plan['reachability']}) reported {states[1:]}",
+            )
+
+
+def check_healthy_states(run: Run, verdict: Verdict) -> None:
+    """A node that has been healthy for 120 s is active with all its positions."""
+    for node in run.truth.nodes.values():
+        status = run.observations.nodes[node.name].status
+        times_s = [
+            time_s
+            for time_s in (*status["position_count"].times[1:], *run.observations.round_times_s)
+            if node.is_healthy_throughout(time_s - SETTLING_S, time_s)
+        ]
+        inactive = {
+            round(time_s): status["state_reason"].get_value(time_s)
+            for time_s in times_s
+            if status["position_count"].get_value(time_s) != run.parameters.position_count
+        }
+        if times_s:
+            verdict.require(not inactive, f"{node.name} lacked positions, by time: {inactive}")
+
+
+def check_healthy_peers(run: Run, verdict: Verdict) -> None:
+    """No healthy node evicts a healthy co-holder."""
+    for node, peer_id in _list_co_holders(run):
+        peer = run.truth.nodes_by_id[peer_id]
+        # The values alternate, beginning with False.
+        removal_times_s = run.observations.nodes[node.name].peers[peer_id].times[2::2]
+        evictions = [
+            round(time_s)
+            for time_s in removal_times_s
+            if all(_is_undisturbed(n, time_s) for n in (node, peer))
+        ]
+        if peer.is_honest:
+            verdict.require(not evictions, f"{node.name} evicted {peer.name} by {evictions} s")
+
+
+def check_dead_peers(run: Run, verdict: Verdict) -> None:
+    """A dead co-holder is out of a healthy node's table within 60 s."""
+    interval_s = run.record.sampling["inventory_interval_s"]
+    for node, peer_id in _list_co_holders(run):
+        peer, observed = run.truth.nodes_by_id[peer_id], run.observations.nodes[node.name]
+        for kill in peer.list_actions("kill", "terminate"):
+            # An inventory is read at some time of the interval that precedes its event.
+            deadline_s = kill["t"] + EVICTION_S + interval_s
+            time_s = next((t for t in observed.inventory_times_s if t >= deadline_s), None)
+            if time_s is None or not node.is_healthy_throughout(kill["t"], time_s):
+                continue
+            if not any(c.is_running for c in peer.conditions.list_values(kill["t"] + 1, time_s)):
+                verdict.require(
+                    not observed.has_peer(peer_id, time_s),
+                    f"{node.name} lists {peer.name}, dead since {kill['t']:.0f} s, at {time_s} s",
+                )
+
+
+def _is_undisturbed(node: Node, time_s: float) -> bool:
+    """Whether the node is healthy, and had no fault in the last SETTLING_S seconds."""
+    started_s = min((action["t"] for action in node.list_actions("start")), default=0)
+    return node.is_healthy_throughout(max(started_s + 1, time_s - SETTLING_S), time_s)
+
+
+def _list_undialable_nodes(run: Run) -> list[Node]:
+    return [node for node in run.truth.nodes.values() if not _was_dialable(node)]
+
+
+def _list_co_holders(run: Run) -> Iterator[tuple[Node, str]]:
+    """Yields each honest node with each listed peer that is in the group of one of its positions.
+
+    Only such peers are certain to belong in the table: a full bucket may replace any other.
+    """
+    for node_id, node in run.truth.nodes_by_id.items():
+        listed_ids = run.observations.nodes[node.name].peers.keys()
+        if not listed_ids or not node.is_honest or len(node.node_ids.values) > 2:
+            continue
+        neighbor_ids = set()
+        for position in compute_positions(node_id, run.parameters.position_count):
+            ranking = run.placement.rank_nodes(position)
+            dialable_ids = [i for i in ranking if _was_dialable(run.truth.nodes_by_id[i])]
+            neighbor_ids.update(dialable_ids[: run.parameters.group_size])
+        yield from ((node, peer_id) for peer_id in sorted(neighbor_ids & listed_ids))
+
+
+def _was_dialable(node: Node) -> bool:
+    return any(condition.is_dialable for condition in node.conditions.values)

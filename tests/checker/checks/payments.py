@@ -1,0 +1,123 @@
+"""P4: each chunk is paid once, at the price that the majority of its group agreed."""
+
+from collections import Counter, defaultdict
+from collections.abc import Sequence
+from itertools import combinations
+
+from checker.record import Parameters, describe_command
+from checker.run import Run
+from checker.statements import Vote
+from checker.verdict import Verdict
+
+MAX_PRICE_STEP = 5
+
+
+def check_debits(run: Run, verdict: Verdict) -> None:
+    """A client whose uploads are all saved was debited exactly the sum of their prices."""
+    deposits = {event["client"]: event["deposit"] for event in run.record.get_events("account")}
+    price_sums = {c["upload"]: c.get("price_sum") for c in run.record.list_commands("receipts")}
+    for command in run.record.list_commands("wallet_balance"):
+        name = command["client"]
+        prices = [price_sums.get(upload["name"]) for upload in run.record.clients[name]["uploads"]]
+        if command["exit_status"] != 0:
+            verdict.require(False, describe_command(command))
+        elif None not in prices:
+            debit = deposits[name] - command["stdout"]["balance"]
+            expected_debit = sum(price or 0 for price in prices)
+            verdict.require(
+                debit == expected_debit, f"{name} was debited {debit}, expected {expected_debit}"
+            )
+
+
+def check_payment_rows(run: Run, verdict: Verdict) -> None:
+    """Each saved chunk has exactly one payment row: its client's, at the proof's price."""
+    if not run.books:
+        return
+    accounts = {event["client"]: event["account"] for event in run.record.get_events("account")}
+    rows = defaultdict(list)
+    for payment in run.books.payments:
+        entry = run.books.journal.get(payment.journal_id)
+        rows[payment.address].append((entry and entry.debit_account, payment.price))
+    for address, chunk in run.chunks.items():
+        payers = [payer for payer, _ in rows[address]]
+        is_price_right = not chunk.proof or all(p == chunk.proof.price for _, p in rows[address])
+        verdict.require(
+            payers == [accounts[chunk.client]] and is_price_right,
+            f"{chunk} has the payment rows {rows[address]}",
+        )
+
+
+def check_books(run: Run, verdict: Verdict) -> None:
+    """The balances follow from the journal, and each debit from its payment rows."""
+    for command in run.record.list_commands("ledger_check"):
+        verdict.require(command["exit_status"] == 0, describe_command(command))
+    if not run.books:
+        return
+    row_sums: Counter[int] = Counter()
+    for payment in run.books.payments:
+        row_sums[payment.journal_id] += payment.price
+    balances: Counter[str] = Counter()
+    for entry_id, entry in run.books.journal.items():
+        balances[entry.debit_account] -= entry.amount
+        balances[entry.credit_account] += entry.amount
+        if entry.kind == "payment":
+            verdict.require(
+                entry.amount == row_sums[entry_id],
+                f"entry {entry_id} debits {entry.amount} for rows of {row_sums[entry_id]}",
+            )
+    for account, balance in run.books.balances.items():
+        verdict.require(
+            balance == balances[account],
+            f"{account} has the balance {balance}, and {balances[account]} by the journal",
+        )
+
+
+def check_agreed_prices(run: Run, verdict: Verdict) -> None:
+    """The price is the third lowest quote of signers that list each other."""
+    for chunk in run.chunks.values():
+        if chunk.proof and chunk.quotes:
+            verdict.require(
+                chunk.proof.price in list_agreed_prices(run.parameters, chunk.quotes),
+                f"{chunk} cost {chunk.proof.price}; quotes: {[q.price for q in chunk.quotes]}",
+            )
+
+
+def check_honest_prices(run: Run, verdict: Verdict) -> None:
+    """The price is within the honest quotes, and within what honest nodes' fullness allows."""
+    honest_nodes = [node for node in run.truth.nodes.values() if node.is_honest]
+    fullness = max(
+        run.observations.nodes[node.name].get_maximum("stored_bytes") / node.plan["capacity"]
+        for node in honest_nodes
+    )
+    bounds = [run.parameters.price_floor, compute_price(run.parameters, fullness)]
+    honest_ids = {node_id for node_id, node in run.truth.nodes_by_id.items() if node.is_honest}
+    for chunk in run.chunks.values():
+        if chunk.proof:
+            prices = [quote.price for quote in chunk.quotes if quote.node_id in honest_ids]
+            verdict.require(
+                all(min(p) <= chunk.proof.price <= max(p) for p in (bounds, prices) if p),
+                f"{chunk} cost {chunk.proof.price}; honest quotes: {prices}, curve: {bounds}",
+            )
+
+
+def compute_price(parameters: Parameters, fullness: float) -> int:
+    step = min(MAX_PRICE_STEP, max(0, int(10 * fullness) - 4))
+    price_range = parameters.price_ceiling - parameters.price_floor
+    return parameters.price_floor + price_range * step**2 // MAX_PRICE_STEP**2
+
+
+def list_agreed_prices(parameters: Parameters, quotes: Sequence[Vote]) -> set[int]:
+    """Returns the price of each majority with which most quotes count."""
+    distinct = {
+        quote.node_id: quote
+        for quote in reversed(quotes)
+        if parameters.price_floor <= quote.price <= parameters.price_ceiling
+        and len(quote.group) <= parameters.group_size
+    }
+    candidates = []
+    for majority in combinations(distinct.values(), parameters.majority):
+        listed_ids = frozenset.intersection(*(quote.group for quote in majority))
+        if all(quote.node_id in listed_ids for quote in majority):
+            candidates.append(sorted(distinct[i].price for i in listed_ids & distinct.keys()))
+    most_quotes = max(map(len, candidates), default=0)
+    return {prices[parameters.majority - 1] for prices in candidates if len(prices) == most_quotes}

@@ -1,0 +1,42 @@
+"""P2: a read returns the right bytes or a clear error."""
+
+from checker.record import describe_command, get_end_s, get_error_code
+from checker.run import Run
+from checker.verdict import Verdict
+
+
+def check_read_bytes(run: Run, verdict: Verdict) -> None:
+    """Every byte of output is right, and a read that succeeds is complete."""
+    inputs = {event["upload"]: event["sha256"] for event in run.record.get_events("input")}
+    trees = {
+        upload["name"]
+        for client in run.record.clients.values()
+        for upload in client["uploads"]
+        if upload["file_count"] > 1
+    }
+    for read in run.record.list_commands("get", "cat"):
+        has_failed = read["exit_status"] != 0
+        if read["operation"] == "cat":
+            is_complete = has_failed or read["output_bytes"] == read["length"]
+            is_right = is_complete and read["output_sha256"] == read["expected_sha256"]
+        elif has_failed and (read["output_sha256"] is None or read["upload"] in trees):
+            continue
+        else:
+            is_right = read["output_sha256"] == inputs[read["upload"]]
+        verdict.require(is_right, f"wrong output of {describe_command(read)}")
+
+
+def check_read_errors(run: Run, verdict: Verdict) -> None:
+    """A failed read names its error, and never `not_found` for an upload with live holders."""
+    for read in run.record.list_commands("get", "cat"):
+        if read["exit_status"] == 0 or read["killed_by"]:
+            continue
+        is_held = all(
+            run.has_live_receipt_holder(chunk, read["started"], get_end_s(read))
+            for chunk in run.chunks_by_upload[read["upload"]]
+        )
+        codes = {"unavailable", "overloaded", "network_unreachable", "ledger_unavailable"}
+        code = get_error_code(read)
+        verdict.require(
+            code in codes or (code == "not_found" and not is_held), describe_command(read)
+        )

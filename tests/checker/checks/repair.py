@@ -1,0 +1,120 @@
+"""P3: saved chunks return to their true groups in time, without needless transfers."""
+
+from functools import partial
+
+from checker.ground_truth import Node
+from checker.record import MIB, Json, get_end_s
+from checker.replication import find_lost_addresses, list_copies, list_rounds
+from checker.run import Run
+from checker.verdict import Verdict
+
+PROMISED_REPAIR_S = 600
+EXPECTED_REPAIR_S = 120
+RESTART_WINDOW_S = 60
+# What a restarted node may receive besides chunks: handshakes, then heartbeats and acknowledgments.
+RESTART_OVERHEAD_BYTES = 4 * MIB
+OVERHEAD_BYTES_PER_S = 16_000
+OVERHEAD_FRACTION = 0.1
+
+
+def check_promised_repair(run: Run, verdict: Verdict) -> None:
+    """Within 600 s after churn stops, each saved chunk is on its whole true group."""
+    _check_repair(run, verdict, PROMISED_REPAIR_S)
+
+
+def check_expected_repair(run: Run, verdict: Verdict) -> None:
+    """Within 120 s after churn stops, each saved chunk is on its whole true group."""
+    _check_repair(run, verdict, EXPECTED_REPAIR_S)
+
+
+def check_final_stores(run: Run, verdict: Verdict) -> None:
+    """Each chunk that a member lists is intact on its disk, unless the test bed corrupted it."""
+    end_s = run.observations.round_times_s[-1]
+    for address, chunk in run.chunks.items():
+        for node in run.compute_group(address, end_s):
+            store = run.stores.get(f"data/{node.name}")
+            if store is None or not node.is_honest or node.list_actions("corrupt_replicas"):
+                continue
+            if run.observations.nodes[node.name].holds_chunk(address, end_s):
+                verdict.require(address in store, f"{node.name} lists {chunk} but lacks it")
+
+
+def check_copy_destinations(run: Run, verdict: Verdict) -> None:
+    """No chunk is copied to an honest node outside its group and standbys."""
+    for copy in list_copies(run):
+        node_id = copy.node.node_ids.get_value(copy.end_s)
+        # A node that was cut off has a view of its own, in which it may be a member.
+        if node_id and copy.node.is_healthy_throughout(copy.chunk.earliest_s, copy.end_s):
+            begin_s = max(copy.chunk.earliest_s, copy.begin_s - EXPECTED_REPAIR_S)
+            is_established = partial(run.is_established, begin_s=begin_s, end_s=copy.end_s)
+            rank = run.count_nearer_nodes(copy.chunk.address, node_id, is_established)
+            verdict.require(
+                rank < run.parameters.copy_count,
+                f"{copy.node.name}, at rank {rank} from 0, got {copy.chunk} by {copy.end_s:.0f} s",
+            )
+
+
+def check_restart_traffic(run: Run, verdict: Verdict) -> None:
+    """A node that restarts with an intact disk receives only the chunks that it missed."""
+    for node in run.truth.nodes.values():
+        for start in node.list_actions("start")[1:]:
+            if node.is_honest and not node.is_store_altered(0, start["t"]):
+                _check_restart(run, verdict, node, start["started"])
+
+
+def _check_repair(run: Run, verdict: Verdict, limit_s: float) -> None:
+    rounds = list_rounds(run)
+    for address, chunk in run.chunks.items():
+        if address in find_lost_addresses(run):
+            continue
+        deadline_s = max(run.truth.churn_end_s, chunk.saved_s) + limit_s
+        incomplete = (sample for sample in reversed(rounds) if address in sample.missing_members)
+        last = next(incomplete, None)
+        if last is None:
+            verdict.case_count += 1
+        elif last is rounds[-1] and last.time_s < deadline_s:
+            verdict.undecided_count += 1
+        else:
+            # The copies are known to exist only from the next round on.
+            verdict.require(
+                any(last.time_s < sample.time_s <= deadline_s for sample in rounds),
+                f"{chunk} is not on {last.missing_members[address]} at {last.time_s:.0f} s; "
+                f"the deadline is {deadline_s:.0f} s",
+            )
+
+
+def _check_restart(run: Run, verdict: Verdict, node: Node, start_s: float) -> None:
+    samples = [event for event in run.record.get_events("traffic") if "links" in event]
+    first = next((e for e in reversed(samples) if e["t"] <= start_s), None)
+    last = next((e for e in samples if e["t"] >= start_s + RESTART_WINDOW_S), None)
+    if not first or not last or _has_uploads(run, first["t"], last["t"]):
+        return
+    status = run.observations.nodes[node.name].status["stored_bytes"]
+    kept_bytes = status.get_value(start_s) or 0
+    missed_bytes = (status.get_value(last["t"] + RESTART_WINDOW_S) or 0) - kept_bytes
+    address = node.conditions.get_value(start_s).address
+    received_bytes, sent_bytes = (
+        _get_counter(last, address, key) - _get_counter(first, address, key)
+        for key in ("received_bytes", "sent_bytes")
+    )
+    overhead_bytes = (
+        RESTART_OVERHEAD_BYTES
+        + OVERHEAD_BYTES_PER_S * (last["t"] - first["t"])
+        + OVERHEAD_FRACTION * (missed_bytes + sent_bytes)
+    )
+    # A store that is smaller than the overhead could be fetched again unnoticed.
+    if kept_bytes > overhead_bytes:
+        verdict.require(
+            received_bytes <= missed_bytes + overhead_bytes,
+            f"{node.name} restarted at {start_s:.0f} s with {kept_bytes} bytes, gained "
+            f"{missed_bytes} and received {received_bytes}",
+        )
+
+
+def _has_uploads(run: Run, begin_s: float, end_s: float) -> bool:
+    puts = run.record.list_commands("put")
+    return any(put["started"] < end_s and begin_s < get_end_s(put) for put in puts)
+
+
+def _get_counter(traffic: Json, address: str, key: str) -> int:
+    return int(traffic["links"].get(address, {}).get(key, 0))

@@ -1,0 +1,47 @@
+"""Processes stay alive and within their memory limits."""
+
+from checker.ground_truth import Node
+from checker.record import describe_command
+from checker.run import Run
+from checker.verdict import Verdict
+
+MAX_NODE_MEMORY_MIB = 64
+MAX_CLIENT_MEMORY_MIB = 512
+
+
+def check_node_memory(run: Run, verdict: Verdict) -> None:
+    """No honest node passes 64 MiB."""
+    for node in run.truth.nodes.values():
+        if node.is_honest and (peak_mib := get_peak_memory_mib(run, node)):
+            verdict.require(peak_mib <= MAX_NODE_MEMORY_MIB, f"{node.name}: {peak_mib:.1f} MiB")
+
+
+def check_client_memory(run: Run, verdict: Verdict) -> None:
+    """No client passes 512 MiB."""
+    for command in run.record.list_commands("put", "get", "cat"):
+        if peak_mib := command.get("peak_rss_kib", 0) / 1024:
+            verdict.require(
+                peak_mib <= MAX_CLIENT_MEMORY_MIB,
+                f"{peak_mib:.0f} MiB: {describe_command(command)}",
+            )
+
+
+def check_exits(run: Run, verdict: Verdict) -> None:
+    """No node or ledger exits unplanned, and SIGTERM ends a node with status 0."""
+    verdict.case_count += len(run.record.get_events("node_started"))
+    for event in run.record.get_events("unplanned_exit"):
+        verdict.require(
+            False,
+            f"{event['target']} exited with {event['exit_status']} at {event['t']:.0f} s: "
+            f"{event['log_tail'][-300:]}",
+        )
+    for node in run.truth.nodes.values():
+        for action in node.list_actions("terminate"):
+            status = action["result"].get("exit_status", 0)
+            verdict.require(status == 0, f"{node.name} exited with {status} on SIGTERM")
+
+
+def get_peak_memory_mib(run: Run, node: Node) -> float:
+    final_usages = [action["result"] for action in node.list_actions("kill", "terminate")]
+    sampled_kib = run.observations.nodes[node.name].get_maximum("peak_rss_kib")
+    return max([sampled_kib, *(int(u.get("peak_rss_kib", 0)) for u in final_usages)]) / 1024

@@ -1,0 +1,96 @@
+"""Reads a run directory, whose format docs/testbed.md defines."""
+
+import json
+import re
+from collections import defaultdict
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+FORMAT_VERSION = 1
+MIB = 1 << 20
+
+Json = dict[str, Any]
+
+
+class RecordError(Exception):
+    """The run directory cannot be judged."""
+
+
+@dataclass(frozen=True)
+class Parameters:
+    network_id: bytes
+    ledger_key: bytes
+    group_size: int
+    standby_count: int
+    position_count: int
+    price_floor: int
+    price_ceiling: int
+
+    @property
+    def majority(self) -> int:
+        return self.group_size // 2 + 1
+
+    @property
+    def copy_count(self) -> int:
+        return self.group_size + self.standby_count
+
+
+class Record:
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.summary: Json = json.loads((directory / "run.json").read_text())
+        if (version := self.summary["version"]) != FORMAT_VERSION:
+            raise RecordError(f"run.json has version {version}, expected {FORMAT_VERSION}")
+        self.plan: Json = json.loads((directory / "plan.json").read_text())
+        self.parameters = _read_parameters(directory / "network.json")
+        self.sampling: Json = self.plan["scenario"]["sampling"]
+        self.clients: dict[str, Json] = {client["name"]: client for client in self.plan["clients"]}
+        self._events: dict[str, list[Json]] = defaultdict(list)
+        with (directory / "events.jsonl").open() as file:
+            for line in file:
+                event = json.loads(line)
+                self._events[event["kind"]].append(event)
+        if not self._events["timeline_finished"]:
+            raise RecordError(f"the timeline did not finish: {self.summary['invalid_reasons']}")
+        self.timeline_end_s: float = min(e["t"] for e in self._events["timeline_finished"])
+
+    def get_events(self, kind: str) -> list[Json]:
+        return self._events[kind]
+
+    def list_commands(self, *operations: str) -> list[Json]:
+        return [event for event in self._events["command"] if event["operation"] in operations]
+
+
+def get_end_s(command: Json) -> float:
+    return float(command["started"] + command["elapsed_s"])
+
+
+def get_error_code(command: Json) -> str | None:
+    """`cat` has no JSON output, so its code is taken from the final error line."""
+    if command["operation"] != "cat":
+        error: Json = (command["stdout"] or {}).get("error", {})
+        return error.get("code")
+    match = re.match(r"error \((\w+)\)", "".join(command["stderr_tail"][-1:]))
+    return match[1] if match else None
+
+
+def describe_command(command: Json) -> str:
+    ending = command["killed_by"] or f"status {command['exit_status']}"
+    return (
+        f"{command['client']} {command['operation']} {command.get('upload', '')} from "
+        f"{command['started']:.0f} s to {get_end_s(command):.0f} s, {ending}, "
+        f"{command['stderr_tail'][-1:]}"
+    )
+
+
+def _read_parameters(path: Path) -> Parameters:
+    network = json.loads(path.read_text())
+    names = ("group_size", "standby_count", "position_count", "price_floor", "price_ceiling")
+    if (failure_domain := network["parameters"]["failure_domain"]) != "node":
+        raise RecordError(f"failure_domain is {failure_domain!r}, expected 'node'")
+    return Parameters(
+        network_id=bytes.fromhex(network["network_id"]),
+        ledger_key=bytes.fromhex(network["ledger"]["public_key"]),
+        **{name: network["parameters"][name] for name in names},
+    )

@@ -1,0 +1,54 @@
+"""The checker's own versions of the documented rules, against brute force and the docs' tables."""
+
+from random import Random
+
+import pytest
+
+from checker.checks.payments import compute_price, list_agreed_prices
+from checker.placement import CANDIDATE_COUNT, Placement, compute_positions
+from checker.record import Parameters
+from checker.series import Series
+from checker.statements import Vote
+from checker.verdict import Verdict
+
+PARAMETERS = Parameters(b"", b"", 5, 2, 16, 100, 1000)
+
+
+@pytest.mark.parametrize("node_count", [1, 10, 500])
+def test_ranking_equals_brute_force(node_count):
+    random = Random(node_count)
+    positions = {
+        i: compute_positions(i, 16) for i in (random.randbytes(32).hex() for _ in range(node_count))
+    }
+    placement = Placement(positions, 16)
+    for key in (0, 2**64 - 1, *(random.getrandbits(64) for _ in range(50))):
+        distances = sorted((min(p ^ key for p in own), i) for i, own in positions.items())
+        assert placement.rank_nodes(key) == [i for _, i in distances[:CANDIDATE_COUNT]]
+
+
+def test_price_curve():
+    prices = [compute_price(PARAMETERS, fullness) for fullness in (0, 0.49, 0.5, 0.75, 0.95, 1)]
+    assert prices == [100, 100, 136, 424, 1000, 1000]
+
+
+def test_agreed_price_is_third_lowest_of_signers_that_list_each_other():
+    prices = {"a": 100, "b": 136, "c": 244, "d": 424, "e": 1000}
+    quotes = [Vote("", i, price, frozenset(prices)) for i, price in prices.items()]
+    outsider = Vote("", "f", 100, frozenset("abcdf"))
+    assert list_agreed_prices(PARAMETERS, [outsider, *quotes]) == {244}
+    assert list_agreed_prices(PARAMETERS, [outsider, *quotes[:2]]) == set()
+    assert list_agreed_prices(PARAMETERS, [quotes[0]] * 3) == set()
+
+
+def test_series_lists_every_value_of_an_interval():
+    series = Series("a")
+    for time_s, value in ((1, "b"), (2, "b"), (3, "c")):
+        series.append(time_s, value)
+    assert series.get_value(1) == "b"
+    assert series.list_values(1.5, 2.5) == ["b"]
+    assert series.list_values(0, 3) == ["a", "b", "c"]
+
+
+def test_verdict_without_cases_is_not_a_pass():
+    assert Verdict().status == "not_exercised"
+    assert Verdict(case_count=9, undecided_count=1).status == "undecided"

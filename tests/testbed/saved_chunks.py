@@ -1,0 +1,58 @@
+"""Records when a client's home commits each chunk as saved, which bounds its receipts' age."""
+
+import contextlib
+import sqlite3
+import threading
+from collections.abc import Iterator
+from pathlib import Path
+
+from testbed.context import HostContext
+from testbed.product import CLIENT_DATABASE_NAME, SAVED_CHUNKS_QUERY
+
+POLL_INTERVAL_S = 1
+
+
+class SavedChunkWatcher:
+    def __init__(self, context: HostContext, client: str, home: Path) -> None:
+        self._context = context
+        self._client = client
+        self._database_file = home / CLIENT_DATABASE_NAME
+        self._last_row_id = 0
+
+    def reset(self) -> None:
+        """Must follow the replacement of the home, whose row ids begin at 1 again."""
+        self._last_row_id = 0
+
+    @contextlib.contextmanager
+    def watch_upload(self, upload: str) -> Iterator[None]:
+        finished = threading.Event()
+
+        def poll_database() -> None:
+            while not finished.wait(POLL_INTERVAL_S):
+                self._record_new_rows(upload)
+            self._record_new_rows(upload)
+
+        thread = self._context.recorder.start_thread(poll_database)
+        try:
+            yield
+        finally:
+            finished.set()
+            thread.join()
+
+    def _record_new_rows(self, upload: str) -> None:
+        try:
+            uri = f"{self._database_file.as_uri()}?mode=ro"
+            with contextlib.closing(sqlite3.connect(uri, uri=True)) as database:
+                rows = database.execute(SAVED_CHUNKS_QUERY, [self._last_row_id]).fetchall()
+        except sqlite3.OperationalError:
+            # The client is creating or recovering the database; the next poll gets these rows.
+            return
+        if rows:
+            self._last_row_id = rows[-1][0]
+            self._context.recorder.record_event(
+                "saved",
+                client=self._client,
+                upload=upload,
+                bytes=sum(size for _, _, size in rows),
+                addresses=[a for _, a, _ in rows if self._context.is_sampled_address(a)],
+            )
