@@ -58,6 +58,13 @@ class CommandLine : public std::enable_shared_from_this<CommandLine> {
     add_parsed_option(root_, "--bind-address", options_.bind_address, parse_ip_address,
                       "The source address of connections")
         ->type_name("IP");
+    root_
+        .add_option("--nat-entries", options_.nat_entry_count,
+                    "The most connections to open in any 2 minutes; raise it for a link over "
+                    "100 Mbit/s if the router's NAT table has room")
+        ->check(CLI::Range(1000, 1'000'000))
+        ->capture_default_str()
+        ->type_name("COUNT");
     root_.add_option("--progress", progress_, "The format of the progress on stderr")
         ->check(CLI::IsMember({"text", "json", "none"}))
         ->capture_default_str();

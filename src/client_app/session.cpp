@@ -81,12 +81,13 @@ Result<> Session::connect() {
 
 Result<std::unique_ptr<TlsTransport>> Session::create_transport(
     const KeyPair& key_pair, std::optional<uint64_t> rate_limit) {
-  return TlsTransport::create(loop_, {.key_pair = key_pair,
-                                      .network_id = network_.id,
-                                      .source_address = options_.bind_address,
-                                      .upload_rate_limit = rate_limit,
-                                      .download_rate_limit = rate_limit,
-                                      .limits = TransportLimits::make_for_client()});
+  return TlsTransport::create(
+      loop_, {.key_pair = key_pair,
+              .network_id = network_.id,
+              .source_address = options_.bind_address,
+              .upload_rate_limit = rate_limit,
+              .download_rate_limit = rate_limit,
+              .limits = TransportLimits::make_for_client(options_.nat_entry_count)});
 }
 
 Duration Session::limit_to_retry_duration(Duration duration) const {

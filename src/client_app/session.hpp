@@ -18,6 +18,7 @@ struct SessionOptions {
   std::filesystem::path home;
   std::filesystem::path network_file;
   std::optional<IpAddress> bind_address;
+  size_t nat_entry_count = kDefaultNatEntryCount;
   std::optional<uint64_t> bandwidth_limit;
   std::optional<Duration> retry_duration;
   std::optional<Amount> max_price;

@@ -9,9 +9,12 @@
 
 namespace larkspur {
 
+// What a home router can spare for one client.
+inline constexpr size_t kDefaultNatEntryCount = 4000;
+
 // The bounds of one TlsTransport. The defaults are those of a storage node.
 struct TransportLimits {
-  static TransportLimits make_for_client();
+  static TransportLimits make_for_client(size_t nat_entry_count = kDefaultNatEntryCount);
   static TransportLimits make_for_ledger();
 
   // At either bound the least recently used idle connection is closed.
@@ -53,10 +56,10 @@ struct TransportOptions {
   TransportLimits limits;
 };
 
-inline TransportLimits TransportLimits::make_for_client() {
+inline TransportLimits TransportLimits::make_for_client(size_t nat_entry_count) {
   return {.max_outbound_connection_count = 256,
           .max_concurrent_dial_count = 128,
-          .max_dial_count_per_window = 4000};
+          .max_dial_count_per_window = nat_entry_count};
 }
 
 inline TransportLimits TransportLimits::make_for_ledger() {
