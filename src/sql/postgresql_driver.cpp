@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <array>
+#include <map>
 #include <thread>
 
 #include "sql/drivers.hpp"
@@ -96,16 +97,8 @@ class PostgresqlConnection final : public Connection {
 
   Result<> for_each_row(std::string_view sql, const Row& parameters,
                         const RowVisitor& visit) override {
-    RETURN_IF_ERROR(send_query(std::string(sql), parameters));
-    Result<> status;
-    while (true) {
-      ASSIGN_OR_RETURN(const ResultHandle result, receive_result());
-      if (!result) return status;
-      const ExecStatusType type = PQresultStatus(result.get());
-      if (!status || type == PGRES_COMMAND_OK || type == PGRES_TUPLES_OK) continue;
-      status = type == PGRES_SINGLE_TUPLE ? visit(decode_row(result.get()))
-                                          : make_database_error(PQresultErrorMessage(result.get()));
-    }
+    RETURN_IF_ERROR(send_query(sql, parameters));
+    return receive_rows(visit);
   }
 
   Result<bool> has_table(std::string_view name) override {
@@ -134,7 +127,7 @@ class PostgresqlConnection final : public Connection {
         "synchronous_standby_names is set, and that the role is a member of pg_read_all_stats");
   }
 
-  Result<> send_query(const std::string& sql, const Row& values) {
+  Result<> send_query(std::string_view sql, const Row& values) {
     std::vector<Parameter> parameters;
     parameters.reserve(values.size());
     std::vector<Oid> types;
@@ -149,12 +142,38 @@ class PostgresqlConnection final : public Connection {
     }
     const std::vector<int> formats(values.size(), kBinaryFormat);
     PGconn* const connection = handle_.get();
-    if (PQsendQueryParams(connection, sql.c_str(), static_cast<int>(values.size()), types.data(),
-                          pointers.data(), lengths.data(), formats.data(), kBinaryFormat) == 0 ||
+    ASSIGN_OR_RETURN(const std::string name, prepare_statement(sql, types));
+    if (PQsendQueryPrepared(connection, name.c_str(), static_cast<int>(values.size()),
+                            pointers.data(), lengths.data(), formats.data(), kBinaryFormat) == 0 ||
         PQsetSingleRowMode(connection) == 0) {
       return make_database_error(PQerrorMessage(connection));
     }
     return {};
+  }
+
+  // Returns the name of the statement, which is prepared once for each distinct `sql`.
+  Result<std::string> prepare_statement(std::string_view sql, const std::vector<Oid>& types) {
+    if (const auto found = statement_names_.find(sql); found != statement_names_.end())
+      return found->second;
+    const std::string name = fmt::format("s{}", statement_names_.size());
+    if (PQsendPrepare(handle_.get(), name.c_str(), std::string(sql).c_str(),
+                      static_cast<int>(types.size()), types.data()) == 0) {
+      return make_database_error(PQerrorMessage(handle_.get()));
+    }
+    RETURN_IF_ERROR(receive_rows({}));
+    return statement_names_.emplace(sql, name).first->second;
+  }
+
+  Result<> receive_rows(const RowVisitor& visit) {
+    Result<> status;
+    while (true) {
+      ASSIGN_OR_RETURN(const ResultHandle result, receive_result());
+      if (!result) return status;
+      const ExecStatusType type = PQresultStatus(result.get());
+      if (!status || type == PGRES_COMMAND_OK || type == PGRES_TUPLES_OK) continue;
+      status = type == PGRES_SINGLE_TUPLE ? visit(decode_row(result.get()))
+                                          : make_database_error(PQresultErrorMessage(result.get()));
+    }
   }
 
   // Returns null after the last result. The blocking calls of libpq would wait forever for a paused
@@ -175,6 +194,7 @@ class PostgresqlConnection final : public Connection {
   }
 
   ConnectionHandle handle_;
+  std::map<std::string, std::string, std::less<>> statement_names_;
   Duration timeout_ = kStatementTimeout;
 };
 
