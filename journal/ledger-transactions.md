@@ -28,7 +28,17 @@ never the first problem. Two alternating runs of 10 s each, on SQLite:
 | **Slices of 16 chunks on the pool** | 80, 70 | 168, 146 |
 | Also `temp_store = MEMORY`, for the savepoints' journal | 71, 70 | 187, 196 |
 
-The last gained nothing and was dropped.
+The last gained nothing and was dropped. On PostgreSQL, planning the lookup of 128 addresses took
+2.5 ms of the 6.7 ms that it cost. Two alternating runs of 15 s each, at a load average near 100:
+
+| Change | p50, ms | p99, ms |
+|---|---|---|
+| Each statement parsed and planned | 78, 91 | 184, 207 |
+| **Prepared once per connection** | 58, 73 | 125, 258 |
+
+The p99 is within this machine's noise: the first variant also had runs of 288, 385 and 1,763 ms
+when the load average was 100 to 200. PostgreSQL took 9,900 payments a second at a p99 of 576 ms, and
+SQLite saturated at 12,900 before the slices.
 
 ## Wrong guesses
 

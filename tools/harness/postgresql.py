@@ -69,7 +69,7 @@ def run_postgresql() -> Iterator[str]:
     with _create_server_directory() as directory:
         data_directory = directory / "data"
         settings = f"-c listen_addresses= -c unix_socket_directories={directory}"
-        options = {
+        options: dict[str, Any] = {
             "check": True,
             "cwd": directory,
             "stdout": subprocess.DEVNULL,
