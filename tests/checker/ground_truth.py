@@ -1,6 +1,5 @@
 """Which nodes were alive and dialable, from the plan and the applied faults alone."""
 
-import math
 from collections import defaultdict
 from dataclasses import dataclass, replace
 from typing import Any
@@ -64,8 +63,8 @@ class GroundTruth:
     def __init__(self, record: Record) -> None:
         self.nodes = {plan["name"]: Node(plan) for plan in record.plan["nodes"]}
         self.nodes_by_id: dict[str, Node] = {}
-        self.churn_times_s: list[float] = []
-        """When a fault on nodes began or ended, or a node started, in ascending order."""
+        self.churn_end_s = 0.0
+        """When a fault on nodes last began or ended, or a node started."""
         self._host_nodes: dict[int, list[Node]] = defaultdict(list)
         for node in self.nodes.values():
             self._host_nodes[node.plan["host"]].append(node)
@@ -73,10 +72,6 @@ class GroundTruth:
         events = [event for kind in kinds for event in record.get_events(kind)]
         for event in sorted(events, key=lambda event: float(event["t"])):
             self._apply_event(record, event)
-
-    @property
-    def churn_end_s(self) -> float:
-        return max(self.churn_times_s, default=-math.inf)
 
     def _apply_event(self, record: Record, event: Json) -> None:
         node = self.nodes.get(event.get("target", ""))
@@ -95,7 +90,7 @@ class GroundTruth:
         else:
             node.actions.append(event)
             node.change_condition(event["started"], **_get_changes(node, event))
-        self.churn_times_s.append(event["t"])
+        self.churn_end_s = event["t"]
 
     def _apply_partition(self, action: Json) -> None:
         index = action["arguments"]["index"]

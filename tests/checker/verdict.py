@@ -10,7 +10,7 @@ Status = Literal["passed", "failed", "undecided", "not_exercised"]
 class Verdict:
     case_count: int = 0
     undecided_count: int = 0
-    """Cases that were not yet satisfied when the run ended before their deadline."""
+    """Cases that were unsatisfied at the last sample before their deadline, and never after it."""
     violations: list[str] = field(default_factory=list)
 
     def require(self, condition: object, violation: str) -> None:

@@ -1,5 +1,6 @@
 """Routing tables hold the dialable, live nodes and no others."""
 
+from collections import defaultdict
 from collections.abc import Iterator
 
 from checker.ground_truth import Node
@@ -43,11 +44,14 @@ def check_undialable_states(run: Run, verdict: Verdict) -> None:
 
 def check_healthy_states(run: Run, verdict: Verdict) -> None:
     """A node that has been healthy for 120 s is active with all its positions."""
+    sample_times_s = defaultdict(list)
+    for event in run.record.get_events("status"):
+        sample_times_s[event["host"]].append(event["t"])
     for node in run.truth.nodes.values():
         status = run.observations.nodes[node.name].status
         times_s = [
             time_s
-            for time_s in (*status["position_count"].times[1:], *run.observations.round_times_s)
+            for time_s in sample_times_s[node.plan["host"]]
             if node.is_healthy_throughout(time_s - SETTLING_S, time_s)
         ]
         inactive = {

@@ -70,14 +70,14 @@ def _check_repair(run: Run, verdict: Verdict, limit_s: float) -> None:
         deadline_s = max(run.truth.churn_end_s, chunk.saved_s) + limit_s
         incomplete = (sample for sample in reversed(rounds) if address in sample.missing_members)
         last = next(incomplete, None)
-        if last is None:
+        # The copies are known to exist only from the round after that one.
+        if last is None or any(last.time_s < sample.time_s <= deadline_s for sample in rounds):
             verdict.case_count += 1
-        elif last is rounds[-1] and last.time_s < deadline_s:
+        elif last.time_s < deadline_s:
             verdict.undecided_count += 1
         else:
-            # The copies are known to exist only from the next round on.
             verdict.require(
-                any(last.time_s < sample.time_s <= deadline_s for sample in rounds),
+                False,
                 f"{chunk} is not on {last.missing_members[address]} at {last.time_s:.0f} s; "
                 f"the deadline is {deadline_s:.0f} s",
             )
