@@ -1,5 +1,6 @@
 """Which nodes were alive and dialable, from the plan and the applied faults alone."""
 
+import math
 from collections import defaultdict
 from dataclasses import dataclass, replace
 from typing import Any
@@ -63,6 +64,8 @@ class GroundTruth:
     def __init__(self, record: Record) -> None:
         self.nodes = {plan["name"]: Node(plan) for plan in record.plan["nodes"]}
         self.nodes_by_id: dict[str, Node] = {}
+        self.churn_begin_s = math.inf
+        """When the first fault on nodes began."""
         self.churn_end_s = 0.0
         """When a fault on nodes last began or ended, or a node started."""
         self._host_nodes: dict[int, list[Node]] = defaultdict(list)
@@ -91,6 +94,8 @@ class GroundTruth:
             node.actions.append(event)
             node.change_condition(event["started"], **_get_changes(node, event))
         self.churn_end_s = event["t"]
+        if event["kind"] != "action" or event["fault_index"] is not None:
+            self.churn_begin_s = min(self.churn_begin_s, event["t"])
 
     def _apply_partition(self, action: Json) -> None:
         index = action["arguments"]["index"]
@@ -108,6 +113,7 @@ class GroundTruth:
         last_sample_s = max((e["t"] for e in samples if e["t"] < resumed_s), default=0)
         for node in self._host_nodes[host]:
             node.change_condition(last_sample_s, is_running=False)
+        self.churn_begin_s = min(self.churn_begin_s, last_sample_s)
 
 
 def _get_changes(node: Node, action: Json) -> Json:

@@ -35,6 +35,8 @@ CHECKS: dict[str, Callable[[Run, Verdict], None]] = {
     "P5.goodput": progress.check_overload_goodput,
     "admission.tables": membership.check_undialable_peers,
     "admission.states": membership.check_undialable_states,
+    "admission.withdrawal": membership.check_withdrawals,
+    "liveness.evictions": membership.check_eviction_counts,
     "liveness.active": membership.check_healthy_states,
     "liveness.healthy_peers": membership.check_healthy_peers,
     "liveness.dead_peers": membership.check_dead_peers,

@@ -20,6 +20,7 @@ STATUS_KEYS = (
     "chunk_count",
     "stored_bytes",
     "repair_backlog_bytes",
+    "eviction_count",
 )
 REQUEST_ERRORS = (OSError, http.client.HTTPException, ValueError)
 

@@ -42,6 +42,31 @@ def check_undialable_states(run: Run, verdict: Verdict) -> None:
             )
 
 
+def check_withdrawals(run: Run, verdict: Verdict) -> None:
+    """A node whose port closes says `unreachable` within 120 s, despite its open connections."""
+    for node in run.truth.nodes.values():
+        for action in node.list_actions("set_reachability"):
+            deadline_s = action["t"] + SETTLING_S
+            conditions = node.conditions.list_values(action["t"], deadline_s)
+            is_closed = all(c.is_running and not c.is_dialable for c in conditions)
+            if is_closed and deadline_s < run.record.timeline_end_s:
+                state = run.observations.nodes[node.name].status["state"].get_value(deadline_s)
+                verdict.require(
+                    state == "unreachable", f"{node.name} is {state} at {deadline_s:.0f} s"
+                )
+
+
+def check_eviction_counts(run: Run, verdict: Verdict) -> None:
+    """No node evicts any peer while all nodes are honest and none has had a fault."""
+    if not all(node.is_honest for node in run.truth.nodes.values()):
+        return
+    end_s = min(run.truth.churn_begin_s, run.record.timeline_end_s)
+    for name in run.truth.nodes:
+        count = run.observations.nodes[name].status["eviction_count"].get_value(end_s)
+        if count is not None:
+            verdict.require(count == 0, f"{name} counts {count} evictions by {end_s:.0f} s")
+
+
 def check_healthy_states(run: Run, verdict: Verdict) -> None:
     """A node that has been healthy for 120 s is active with all its positions."""
     sample_times_s = defaultdict(list)

@@ -17,8 +17,14 @@ from checker.run import Run
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="the test bed needs root")
 
 REPOSITORY = Path(__file__).parents[3]
-# These need an overload, a failed read, larger stores, or a receipt from one of two nodes.
-OPTIONAL_CHECKS = {"P1.power_loss", "P2.errors", "P3.restart_traffic", "P5.goodput"}
+# The scenario has no evidence for these, or only by chance.
+OPTIONAL_CHECKS = {
+    "admission.withdrawal",
+    "P1.power_loss",
+    "P2.errors",
+    "P3.restart_traffic",
+    "P5.goodput",
+}
 
 
 def run_module(*words):
@@ -130,7 +136,7 @@ def lose_store_with_power(record):
         for time_s, operation in ((200, "drop_unsynced_writes"), (201, "start")):
             action = {"kind": "action", "target": started["target"], "operation": operation}
             details = {"t": time_s, "started": time_s, "arguments": {}, "result": {"snapshot": ""}}
-            record.get_events("action").append(action | details)
+            record.get_events("action").append(action | details | {"fault_index": 0})
 
 
 def debit_twice(record):
@@ -161,6 +167,17 @@ def evict_all_peers(record):
         inventory["peers_removed"] = peers
 
 
+def count_early_eviction(record):
+    for event in record.get_events("status"):
+        event["changes"].setdefault("node-0", {})["eviction_count"] = 1
+
+
+def close_port_unnoticed(record):
+    action = {"kind": "action", "target": "node-0", "operation": "set_reachability"}
+    details = {"t": 10, "started": 10, "arguments": {"reachability": "drop"}, "fault_index": 0}
+    record.get_events("action").append(action | details)
+
+
 def exit_unplanned(record):
     event = {"kind": "unplanned_exit", "t": 130, "target": "node-0", "exit_status": -6}
     record.get_events("unplanned_exit").append(event | {"log_tail": ""})
@@ -186,6 +203,8 @@ FALSIFICATIONS = [
     ("P5.silence", update_command("put", stderr_times_s=[], elapsed_s=11)),
     ("admission.tables", update_inventories(admit_undialable_node)),
     ("admission.states", update_statuses(state="active")),
+    ("admission.withdrawal", close_port_unnoticed),
+    ("liveness.evictions", count_early_eviction),
     ("liveness.active", update_statuses(position_count=0)),
     ("liveness.healthy_peers", evict_all_peers),
     ("liveness.dead_peers", update_inventories(lambda _, item: item.pop("peers_removed", None))),
