@@ -9,6 +9,14 @@ constexpr Duration kCheckInterval = 10s;
 // Uploads that were in flight during a check have arrived by then.
 constexpr Duration kConfirmationDelay = 5s;
 
+// A peer with fewer chunks, such as a standby that awaits its refill, can differ for hours. Listing
+// its chunks in every round would cost in proportion to the store.
+bool has_peer_with_as_many(const Comparison& comparison) {
+  return std::ranges::any_of(comparison.differing, [&](const PeerSummary& other) {
+    return other.summary.chunk_count >= comparison.own_summary.chunk_count;
+  });
+}
+
 bool has_holder(const HolderMap& map, const Cell& cell, const NodeId& id) {
   return std::ranges::any_of(cell.holder_indexes,
                              [&](uint16_t index) { return map.co_holders[index]->id == id; });
@@ -46,12 +54,14 @@ Task<> CoHolderChecker::run_checks() {
     co_await sleep_for(services_.context.loop, random.add_jitter(kCheckInterval));
     const std::vector<RecordPtr>& co_holders = reconciler_.get_map().co_holders;
     if (co_holders.empty() || reconciler_.get_mode() == RepairMode::kPaused) continue;
-    pending_ids_.insert(co_holders[turn % co_holders.size()]->id);
-    co_await check_co_holders(std::exchange(pending_ids_, {}));
+    const NodeId routine_id = co_holders[turn % co_holders.size()]->id;
+    if (!pending_ids_.empty())
+      co_await check_co_holders(std::exchange(pending_ids_, {}), Reason::kEvent);
+    co_await check_co_holders({routine_id}, Reason::kRoutine);
   }
 }
 
-Task<> CoHolderChecker::check_co_holders(std::set<NodeId> ids) {
+Task<> CoHolderChecker::check_co_holders(std::set<NodeId> ids, Reason reason) {
   const HolderMap& map = reconciler_.get_map();
   std::vector<bool> is_selected;
   is_selected.reserve(map.co_holders.size());
@@ -67,7 +77,10 @@ Task<> CoHolderChecker::check_co_holders(std::set<NodeId> ids) {
   const auto comparisons = co_await survey_cells(services_.context.loop, services_.store,
                                                  services_.peer_index, std::move(items));
   for (const Comparison& comparison : comparisons) {
-    if (comparison.differing.empty() && comparison.is_complete) continue;
+    const bool is_suspect = reason == Reason::kRoutine
+                                ? has_peer_with_as_many(comparison)
+                                : !comparison.differing.empty() || !comparison.is_complete;
+    if (!is_suspect) continue;
     for (const Cell* cell : find_origin(reconciler_.get_map(), comparison.pattern).predecessors) {
       reconciler_.invalidate_cell(*cell, kConfirmationDelay);
     }

@@ -19,8 +19,10 @@ class CoHolderChecker {
   void check_peer(const PublicKey& key);
 
  private:
+  enum class Reason { kEvent, kRoutine };
+
   Task<> run_checks();
-  Task<> check_co_holders(std::set<NodeId> ids);
+  Task<> check_co_holders(std::set<NodeId> ids, Reason reason);
 
   RepairServices services_;
   Reconciler& reconciler_;
