@@ -23,7 +23,7 @@ struct ClassLimits {
 constexpr std::array<ClassLimits, 6> kClassLimits{{
     {2 * kMiB, 4 * kMiB, 8s},
     {3 * kMiB, PayloadPool::kCapacity, 8s},
-    {3 * kMiB, 4 * kMiB, 4s},
+    {3 * kMiB, 7 * kMiB, 6s},
     {2 * kMiB, 4 * kMiB, 4s},
     {2 * kMiB, 2 * kMiB, 2s},
     {1 * kMiB, 1 * kMiB, 1s},

@@ -1,4 +1,6 @@
 // Repair when the links are the limit, compared with the least time that they allow.
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "simulator/figures.hpp"
@@ -122,6 +124,7 @@ void run_bandwidth_bound(Simulation& simulation) {
   const std::vector<MissingReplica> missing = list_missing_replicas(simulation, addresses);
   const double bound_s =
       compute_bound_s(missing, simulation.world.get_network().get_hosts().size());
+  spdlog::info("{} replicas are missing; the bound is {:.0f} s", missing.size(), bound_s);
   double previous_median_s = 0;
   for (auto& [copy_count, seconds] : time_first_copies(simulation, missing)) {
     const Json summary = summarize_values(std::move(seconds));
