@@ -3,81 +3,144 @@
 import argparse
 import json
 import os
+import shutil
+import statistics
+import subprocess
 import sys
 import tempfile
 import time
+from dataclasses import dataclass
 from pathlib import Path
-
-import psutil
 
 from harness.devnet import Client, Devnet, fetch_node_page, run_devnet
 from harness.footage import MIB, describe_tree, write_card, write_random_file, write_video
+from harness.measurement import (
+    Measurement,
+    get_cpu_seconds,
+    get_memory_mib,
+    measure_command,
+    wait_for_file_io,
+)
 from harness.programs import Json, wait_until
 
 GIB = 1 << 30
 DEFAULT_GROUP_SIZE = 5
+MIN_INTERRUPTIBLE_SIZE = 128 * MIB
 
 
-def get_cpu_seconds(pids: list[int]) -> float:
-    return float(sum(sum(psutil.Process(pid).cpu_times()[:2]) for pid in pids))
+@dataclass
+class Benchmark:
+    devnet: Devnet
+    source: Path
+    copy_count: int
+    client_core_count: int | None
 
+    def __post_init__(self) -> None:
+        self.nodes = self.devnet.list_nodes()
+        self.pids = [node["pid"] for node in self.nodes]
+        self.source_description = describe_tree(self.source)
+        self.output_path = self.source.with_name("output")
+        self.reader = self.devnet.create_client(self.source.with_name("reader"), balance=0)
 
-def get_peak_memory_mib(pid: int) -> float:
-    lines = Path(f"/proc/{pid}/status").read_text().splitlines()
-    return next(int(line.split()[1]) for line in lines if line.startswith("VmHWM:")) / 1024
+    def measure_transfers(self) -> Json:
+        figures = {
+            "node_idle_mib": statistics.median(get_memory_mib(pid, "VmRSS") for pid in self.pids)
+        }
+        figures |= self.measure_put()
+        # The first get finds no chunk in the nodes' page cache, and the second one many.
+        figures |= self.measure_get("get") | self.measure_get("second_get")
+        figures["node_peak_mib"] = max(get_memory_mib(pid, "VmHWM") for pid in self.pids)
+        return figures
 
+    def measure_put(self) -> Json:
+        node_cpu_s = get_cpu_seconds(self.pids)
+        start_time = time.monotonic()
+        put = self.run_client(self.devnet.client, "put", self.source)
+        self.upload: Json = json.loads(put.stdout)
+        replica_count = self.upload["chunk_count"] * self.copy_count
+        wait_until(lambda: self.count_replicas() >= replica_count, 600, "all replicas are stored")
+        size = self.upload["bytes"]
+        return {
+            "put_all_copies_mib_per_s": size / MIB / (time.monotonic() - start_time),
+            "put_sent_bytes_per_byte": self.upload["sent_bytes"] / size,
+        } | self.describe_transfer("put", put, get_cpu_seconds(self.pids) - node_cpu_s)
 
-def run_measured(client: Client, *arguments: object) -> tuple[Json, Json]:
-    """Returns the command's output and its wall time, CPU time and peak memory."""
-    start_time = time.monotonic()
-    with client.start_command(*arguments) as process:
-        assert process.stdout is not None
-        output = json.load(process.stdout)
-        _, status, usage = os.wait4(process.pid, 0)
-    if status != 0:
-        sys.exit(f"{arguments[0]} failed: {output}")
-    return output, {
-        "elapsed_s": time.monotonic() - start_time,
-        "cpu_s": usage.ru_utime + usage.ru_stime,
-        "peak_mib": usage.ru_maxrss / 1024,
-    }
+    def measure_get(self, name: str) -> Json:
+        os.sync()
+        node_cpu_s = get_cpu_seconds(self.pids)
+        get = self.run_client(self.reader, "get", self.upload["link"], self.output_path)
+        figures = self.describe_transfer(name, get, get_cpu_seconds(self.pids) - node_cpu_s)
+        self.check_and_remove_output()
+        return figures
 
+    def describe_transfer(self, name: str, client: Measurement, node_cpu_s: float) -> Json:
+        size = self.upload["bytes"]
+        return {
+            f"{name}_mib_per_s": size / MIB / client.elapsed_s,
+            f"{name}_node_cpu_s_per_gib": node_cpu_s * GIB / size,
+            f"{name}_client_cpu_s_per_gib": client.cpu_s * GIB / size,
+            f"{name}_client_peak_mib": client.peak_mib,
+        }
 
-def count_replicas(nodes: list[Json]) -> int:
-    statuses = [fetch_node_page(node["status_url"], "/status") for node in nodes]
-    return sum(int(status["chunk_count"]) for status in statuses)
+    def measure_commands(self) -> Json:
+        """Returns the seconds of the other commands. Follows measure_transfers."""
+        client, link = self.devnet.client, self.upload["link"]
+        commands: dict[str, tuple[object, ...]] = {
+            "wallet_balance": ("wallet", "balance"),
+            "ls_uploads": ("ls",),
+            "ls_link": ("ls", link),
+            "receipts": ("receipts", link),
+            "verify": ("verify", link),
+            "verify_source": ("verify", link, "--source", self.source),
+            "dry_run": ("put", self.source, "--dry-run"),
+            "repeated_put": ("put", self.source),
+        }
+        seconds = {name: self.run_client(client, *commands[name]).elapsed_s for name in commands}
+        seconds["cat_one_byte"] = self.measure_cat(max_length=1)
+        seconds["cat"] = self.measure_cat(max_length=sys.maxsize)
+        if self.upload["bytes"] >= MIN_INTERRUPTIBLE_SIZE:
+            # Another secret makes every chunk new.
+            writer = self.devnet.create_client(self.source.with_name("writer"))
+            seconds["resumed_put"] = self.measure_resumed(writer, "put", self.source)
+            seconds["resumed_get"] = self.measure_resumed(client, "get", link, self.output_path)
+            self.check_and_remove_output()
+        return {f"{name}_s": value for name, value in seconds.items()}
 
+    def measure_cat(self, max_length: int) -> float:
+        """Reads the end of the largest file."""
+        paths = [path for path in (self.source, *self.source.rglob("*")) if path.is_file()]
+        path = max(paths, key=lambda candidate: candidate.stat().st_size)
+        link = Path(self.upload["link"], path.relative_to(self.source))
+        offset = max(0, path.stat().st_size - max_length)
+        command = self.reader.build_command("cat", link, "--offset", offset)
+        elapsed_s = measure_command(command, self.output_path).elapsed_s
+        subprocess.run(["cmp", path, self.output_path, str(offset)], check=True)
+        self.output_path.unlink()
+        return elapsed_s
 
-def measure_transfer(devnet: Devnet, source: Path, output_path: Path, copy_count: int) -> Json:
-    nodes = devnet.list_nodes()
-    pids = [node["pid"] for node in nodes]
-    reader = devnet.create_client(output_path.with_name("reader"), balance=0)
+    def measure_resumed(self, client: Client, *arguments: object) -> float:
+        """Kills the command once it has read or written half of the bytes, and times its rerun."""
+        with client.start_command(*arguments) as process:
+            wait_for_file_io(process.pid, self.upload["bytes"] // 2)
+            process.kill()
+        return self.run_client(client, *arguments).elapsed_s
 
-    cpu_before_put = get_cpu_seconds(pids)
-    upload, put = run_measured(devnet.client, "put", source)
-    replica_count = int(upload["chunk_count"]) * copy_count
-    wait_until(lambda: count_replicas(nodes) >= replica_count, 600, "all replicas are stored")
-    cpu_before_get = get_cpu_seconds(pids)
-    _, get = run_measured(reader, "get", upload["link"], output_path)
-    cpu_after_get = get_cpu_seconds(pids)
-    if describe_tree(source) != describe_tree(output_path):
-        sys.exit(f"{output_path} differs from {source}")
+    def run_client(self, client: Client, *arguments: object) -> Measurement:
+        core_count = self.client_core_count
+        prefix = ["taskset", "--cpu-list", f"0-{core_count - 1}"] if core_count else []
+        return measure_command(prefix + client.build_command(*arguments, "--json"))
 
-    size_gib = upload["bytes"] / GIB
-    return {
-        "bytes": upload["bytes"],
-        "chunk_count": upload["chunk_count"],
-        "put_mib_per_s": size_gib * 1024 / put["elapsed_s"],
-        "get_mib_per_s": size_gib * 1024 / get["elapsed_s"],
-        "sent_bytes_per_byte": upload["sent_bytes"] / upload["bytes"],
-        "put_node_cpu_s_per_gib": (cpu_before_get - cpu_before_put) / size_gib,
-        "get_node_cpu_s_per_gib": (cpu_after_get - cpu_before_get) / size_gib,
-        "put_client_cpu_s_per_gib": put["cpu_s"] / size_gib,
-        "get_client_cpu_s_per_gib": get["cpu_s"] / size_gib,
-        "put_client_peak_mib": put["peak_mib"],
-        "get_client_peak_mib": get["peak_mib"],
-        "node_peak_mib": max(map(get_peak_memory_mib, pids)),
-    }
+    def count_replicas(self) -> int:
+        statuses = [fetch_node_page(node["status_url"], "/status") for node in self.nodes]
+        return sum(int(status["chunk_count"]) for status in statuses)
+
+    def check_and_remove_output(self) -> None:
+        if describe_tree(self.output_path) != self.source_description:
+            sys.exit(f"{self.output_path} differs from {self.source}")
+        if self.output_path.is_dir():
+            shutil.rmtree(self.output_path)
+        else:
+            self.output_path.unlink()
 
 
 def write_source(directory: Path, options: argparse.Namespace) -> Path:
@@ -85,30 +148,46 @@ def write_source(directory: Path, options: argparse.Namespace) -> Path:
         return write_video(directory / "clip.mov", duration_s=20)
     if options.input == "card":
         return write_card(directory / "card", file_count=5000, max_frame_size=MIB)
+    if options.input == "small-files":
+        return write_card(directory / "card", file_count=50_000, max_frame_size=16 * 1024)
     return write_random_file(directory / "clip.raw", options.mib * MIB)
 
 
-def main() -> None:
+def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--input", choices=("file", "video", "card"), default="file")
+    parser.add_argument("--input", choices=("file", "video", "card", "small-files"), default="file")
     parser.add_argument("--mib", type=int, default=2048, help="the size of --input file")
     parser.add_argument("--nodes", type=int, default=10)
     parser.add_argument("--standby-count", type=int, default=2)
-    parser.add_argument("--directory", type=Path, help="where to keep the input and all copies")
-    options = parser.parse_args()
+    parser.add_argument("--directory", type=Path, help="where to keep the input and the output")
+    parser.add_argument("--node-directory", type=Path, help="the default is --directory")
+    parser.add_argument("--client-cores", type=int, help="give the client only this many cores")
+    parser.add_argument("--commands", action="store_true", help="also time the other commands")
+    return parser.parse_args()
 
-    with tempfile.TemporaryDirectory(dir=options.directory) as name:
-        directory = Path(name)
-        source = write_source(directory, options)
-        copy_count = min(options.nodes, DEFAULT_GROUP_SIZE + options.standby_count)
+
+def main() -> None:
+    options = parse_options()
+    copy_count = min(options.nodes, DEFAULT_GROUP_SIZE + options.standby_count)
+    if options.client_cores:
+        # The nodes and the ledger inherit the other cores.
+        os.sched_setaffinity(0, os.sched_getaffinity(0) - set(range(options.client_cores)))
+    with (
+        tempfile.TemporaryDirectory(dir=options.directory) as directory,
+        tempfile.TemporaryDirectory(dir=options.node_directory or directory) as node_directory,
+    ):
+        source = write_source(Path(directory), options)
         with run_devnet(
-            directory / "net", options.nodes, standby_count=options.standby_count
+            Path(node_directory, "net"), options.nodes, standby_count=options.standby_count
         ) as devnet:
+            benchmark = Benchmark(devnet, source, copy_count, options.client_cores)
             os.sync()
-            figures = measure_transfer(devnet, source, directory / "output", copy_count)
+            figures = benchmark.measure_transfers()
+            if options.commands:
+                figures |= benchmark.measure_commands()
     print(f"verified: {options.input}, {options.nodes} nodes, {copy_count} copies")
     for key, value in figures.items():
-        print(f"{key:26} {round(value, 3 if value < 10 else 1)}")
+        print(f"{key:32} {round(value, 3 if value < 10 else 1)}")
 
 
 if __name__ == "__main__":
