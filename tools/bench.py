@@ -57,7 +57,7 @@ class Benchmark:
         start_time = time.monotonic()
         put = self.run_client(self.devnet.client, "put", self.source)
         self.upload: Json = json.loads(put.stdout)
-        replica_count = self.upload["chunk_count"] * self.copy_count
+        replica_count = int(self.upload["chunk_count"]) * self.copy_count
         wait_until(lambda: self.count_replicas() >= replica_count, 600, "all replicas are stored")
         size = self.upload["bytes"]
         return {

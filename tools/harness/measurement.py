@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+import tempfile
 import time
 from dataclasses import dataclass
 from pathlib import Path
@@ -19,7 +20,7 @@ class Measurement:
 
 def measure_command(command: list[str], output_path: Path | None = None) -> Measurement:
     """Runs a command that must succeed. Its output goes to `output_path` if that is given."""
-    with open(output_path or os.memfd_create("stdout"), "w+b") as output:
+    with output_path.open("wb") if output_path else tempfile.TemporaryFile() as output:
         start_time = time.monotonic()
         with subprocess.Popen(command, stdout=output, stderr=subprocess.PIPE) as process:
             assert process.stderr is not None
