@@ -69,8 +69,8 @@ Task<> Admission::dial_candidate(uint64_t id_prefix) {
     if (!is_needed(*record)) break;
     // While this node is syncing, it will soon push its next record over the same connection.
     // Otherwise the connection would only linger.
-    const bool keeps_connection = view_.get_own_record()->syncing_mask != 0 ||
-                                  view_.context.transport.is_connected(record->key);
+    const bool is_syncing = view_.get_own_record()->syncing_mask != 0;
+    const bool keeps_connection = is_syncing || view_.context.transport.is_connected(record->key);
     const bool has_moved = view_.find_peer(record->id) != nullptr;
     const auto result =
         co_await pinger_.ping_node(record, has_moved || !keeps_connection, kDialTimeout);
@@ -78,6 +78,10 @@ Task<> Admission::dial_candidate(uint64_t id_prefix) {
       co_await sleep_for(view_.context.loop, view_.context.random.add_jitter(kBusyRetryDelay));
       continue;
     }
+    // A change of this node's address, or a short outage, loses all running dials. Without a second
+    // one, it would take its table for complete and claim the addresses of the missing neighbors.
+    if (!result && result.error().code == ErrorCode::kTimeout && is_syncing && attempt == 0)
+      continue;
     if (!view_.find_peer(record->id) || !result) {
       failed_fingerprints_.insert_key(compute_fingerprint(*record));
       just_failed_fingerprints_.insert_key(compute_fingerprint(*record));

@@ -129,6 +129,19 @@ void run_changed_addresses(Simulation& simulation) {
   simulation.verify_recovery();
 }
 
+void run_interrupted_join(Simulation& simulation) {
+  start_loaded_network(simulation);
+  simulation.run_for(kViewDelay);
+  Random& random = simulation.get_random();
+  for (NodeMachine* node : simulation.add_nodes(5)) {
+    node->start_process();
+    simulation.run_until([&] { return node->get_record()->syncing_mask != 0; }, 1min, 20ms);
+    simulation.run_for(draw_duration(random, 50ms, 1s));
+    simulation.world.get_network().assign_new_address(node->host);
+  }
+  simulation.verify_recovery();
+}
+
 void run_graceful_leave(Simulation& simulation) {
   start_loaded_network(simulation);
   const NodeList leaving_nodes =
@@ -179,6 +192,8 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"closed-firewall", "a sole holder becomes undialable while its connections stay open",
      run_closed_firewall},
     {"changed-addresses", "nodes get new IP addresses", run_changed_addresses},
+    {"interrupted-join", "nodes get new IP addresses while they dial their neighbors",
+     run_interrupted_join},
     {"graceful-leave", "all holders of a chunk leave at once", run_graceful_leave},
     {"clock-skew", "all clocks are hours apart, and jump", run_clock_skew},
 });
