@@ -1,7 +1,8 @@
 # Long simulations; see docs/simulator.md.
 # Huge pages and a larger thread cache in malloc; see journal/simulator-scheduler.md.
-SIMULATOR := GLIBC_TUNABLES=glibc.malloc.hugetlb=1:glibc.malloc.tcache_count=4000:glibc.malloc.mxfast=0 \
-  build/release/bin/larkspur-sim
+HUGE_PAGES := glibc.malloc.hugetlb=1:glibc.malloc.top_pad=67108864
+THREAD_CACHE := glibc.malloc.tcache_count=4000:glibc.malloc.mxfast=0
+SIMULATOR := GLIBC_TUNABLES=$(HUGE_PAGES):$(THREAD_CACHE) build/release/bin/larkspur-sim
 SIM_JOBS ?= 16
 
 .PHONY: sim-campaign sim-storm

@@ -203,6 +203,7 @@ TEST_F(CheckerTest, LookupsThatMissAMemberFail) {
 
 TEST_F(CheckerTest, TheTrueRankingEqualsABruteForceRanking) {
   std::vector<RecordPtr> records;
+  records.reserve(simulation.nodes.size());
   for (const NodeMachine& node : simulation.nodes) records.push_back(node.get_record());
   for (int index = 0; index < 1000; ++index) {
     const Position target = simulation.get_random()();

@@ -1,0 +1,63 @@
+# When a promise applies in the simulator
+
+## Problem
+
+Each promise has a condition ("while a holder is alive", "its current group"). A check that is
+stricter than the promise fails correct runs, and the temptation is then to loosen it until the seeds
+pass. A check that reads the nodes' own views passes whenever the nodes agree on something wrong.
+
+## Decisions
+
+**Loss is decided at the fault, not at the end.** The obvious rule, "a chunk must be readable if a
+live disk has it", excuses a product that deletes its last copy. So a chunk becomes exempt only when
+a fault removes a copy and no running node has another one, and stops being exempt when a copy
+returns. `P1FailsIfNodesDiscardAChunkWithoutAFault` is the case that the obvious rule misses. This
+is stricter than P1, which speaks only of receipt holders.
+
+**P3 is checked together with convergence.** The true group is ranked by published active positions.
+Alone, that lets a node that stays `syncing` forever satisfy P3 by never being a member. So every
+dialable node must also be active with all its positions, within the same 10 minutes.
+
+**Views may lag by 90 s, in one direction only.** "Outside the group" means that enough nodes are
+nearer which have been stable for 90 s. A dead node leaves the true ranking at once and a new one
+counts only after 90 s, so every correct view is accepted. In the storm nodes only leave, and the
+check is exact.
+
+**Tables are checked on every change notification,** on the node's own thread. A scan of all tables
+once a second would read 12 million entries each time at 20,000 nodes.
+
+**Random runs draw a subset of the fault kinds,** so that some runs repeat two or three kinds many
+times.
+
+## What the campaigns found
+
+Seeds are specific to a commit. Of the first 2,100, about 1 in 130 failed. After the first five
+rows below were fixed, 1 of 10,000 failed, which is the last row.
+
+| Symptom | Cause | Changed |
+|---|---|---|
+| A node behind stateful NAT entered tables 2 s after the network's first start | it waited only 1.5 s for an uncontacted witness | routing |
+| A restarted node stayed `probing`, or `unreachable`, for over 10 minutes in a network of 6 to 24 nodes | dead contacts counted as uncontacted witnesses, and ruled out the live ones | routing |
+| A silent peer that kept sending pings was evicted after 61 s | its pings earned it three more dials | routing |
+| Chunks went to far nodes: with 1 position among 41 nodes, and about 50 times in 20 s in a storm of 3,000 | the holder map ranked addresses beyond the neighborhood that the table knows fully | replication |
+| A node evicted healthy peers up to 9 s after its own link had returned | the deciding dial had started during the outage | routing |
+| A node whose address changed 0.2 s into its join became active and fetched chunks that were not its own | all its admission dials were lost, and a table that lacked under half of the neighbors counted as complete. A syncing node now repeats a dial that timed out, which delays a join by 5 s if a listed neighbor is dead. The scenario `interrupted-join` fails 25 of 30 seeds without that, and none with it | routing |
+
+## Two checks that were wrong
+
+- Transfers were first recorded when the receiver asked for the payload. A node that had been paused
+  for minutes read a request whose sender had long given up, and that counted as a chunk sent to an
+  outsider although no byte moved. They are now recorded when the sender starts.
+- The recipient check exempted partitions but not a node whose own link had been down, which is a
+  partition with one node on its side. Such a node has evicted its peers, and by design copies the
+  chunks that it believes to be rare. It is now exempt for 90 s, as after any partition. The model
+  makes this more frequent than it would be: a dial that starts during an outage is lost, whereas
+  TCP would retransmit its SYN.
+
+## A figure that says less than it seems to
+
+Repair bytes divided by the bytes on the dead nodes is 0.04 in the storm, because standbys step in
+and their refill waits an hour. That ratio would hide a repair that sends everything ten times. The
+check therefore divides by the distinct replicas that repair made, and the recipient check ensures
+that each of those was needed. The scenario `repair-traffic` sets the refill delay to 30 s, to cover
+the refill too.
