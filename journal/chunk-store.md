@@ -73,3 +73,15 @@ again. It needs no subtraction, no format, and no rollback when a transaction fa
 
 The rebuild inserts random keys through a 1 MiB page cache. It was left as it is, because only a
 lost or corrupt index causes it, never a crash.
+
+## Phantom copies after a full disk
+
+The `disk-faults` scenario found a node that listed a chunk it did not have, with 44 such records in
+its log. On a full disk, removal punched the record first to make space for the index. The scenario's
+disk stays full whatever is freed, as it would if another program took the space, so the index never
+changed, and each further removal punched another record. The copies were surplus then. When the node
+took its position back, they matched its co-holders' fingerprints and were never fetched.
+
+Removal now punches at most about 1 MiB ahead of the index, and the periodic capacity refresh unlists
+those records. The list is in memory, since nothing can be written: after a crash in that state, those
+few records stay listed until a read or the scrubber finds them.

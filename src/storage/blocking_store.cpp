@@ -10,6 +10,9 @@
 namespace larkspur::storage {
 namespace {
 
+// Far more than one change of the index needs.
+constexpr uint64_t kMaxListedErasureBytes = kMiB;
+
 // For steps whose failure costs only disk space.
 void log_failure(const Result<>& result) {
   if (!result) spdlog::warn("chunk store: {}", result.error().message);
@@ -91,7 +94,9 @@ Result<> BlockingStore::probe_disk() {
 
 Result<> BlockingStore::refresh_capacity() {
   const std::scoped_lock lock(write_mutex_);
-  return update_capacity();
+  const Result<> unlisted = unlist_erased_records();
+  RETURN_IF_ERROR(update_capacity());
+  return unlisted;
 }
 
 StoreUsage BlockingStore::get_usage() const {
@@ -174,15 +179,31 @@ void BlockingStore::close_segment() {
 }
 
 // The index changes first, so that it never lists an erased record. Only if it has no space for
-// that does the record go first.
+// that does the record go first. Another program may take the freed space, so the erased records
+// are few, and are unlisted as soon as possible: repair would take them for copies.
 Result<> BlockingStore::remove_record(const RecordLocation& location) {
   if (const auto removed = index_->remove_record(location); !removed) {
-    if (removed.error().code != ErrorCode::kDiskFull) return removed;
+    uint64_t erased_bytes = 0;
+    for (const RecordLocation& erased : listed_erasures_) erased_bytes += erased.get_record_size();
+    if (removed.error().code != ErrorCode::kDiskFull || erased_bytes >= kMaxListedErasureBytes) {
+      return removed;
+    }
     RETURN_IF_ERROR(segments_.erase_record(location));
-    RETURN_IF_ERROR(index_->remove_record(location));
+    if (std::ranges::count(listed_erasures_, location) == 0) listed_erasures_.push_back(location);
+    RETURN_IF_ERROR(unlist_erased_records());
   }
   RETURN_IF_ERROR(collect_garbage());
   return update_capacity();
+}
+
+Result<> BlockingStore::unlist_erased_records() {
+  for (; !listed_erasures_.empty(); listed_erasures_.pop_back()) {
+    // The chunk may have been removed, or stored again, since.
+    const RecordLocation& erased = listed_erasures_.back();
+    ASSIGN_OR_RETURN(const auto current, index_->find_record(erased.address));
+    if (current == erased) RETURN_IF_ERROR(index_->remove_record(erased));
+  }
+  return {};
 }
 
 Result<> BlockingStore::collect_garbage() {

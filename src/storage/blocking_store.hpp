@@ -40,7 +40,8 @@ class BlockingStore {
 
   ChunkIndex& get_index() { return *index_; }
 
-  // Updates the capacity from the free space of the file system.
+  // Updates the capacity from the free space of the file system, and completes the removals for
+  // which the index had no space.
   Result<> refresh_capacity();
   // Does not block.
   StoreUsage get_usage() const;
@@ -58,6 +59,7 @@ class BlockingStore {
   Result<> append_chunks(const std::vector<const NewChunk*>& chunks);
   void close_segment();
   Result<> remove_record(const RecordLocation& location);
+  Result<> unlist_erased_records();
   Result<> collect_garbage();
 
   const SegmentStoreOptions options_;
@@ -66,6 +68,8 @@ class BlockingStore {
   std::atomic<uint64_t> capacity_bytes_ = 0;
   std::mutex write_mutex_;
   std::optional<SegmentWriter> writer_;
+  // Records that were erased to make space for the index, which still lists them.
+  std::vector<RecordLocation> listed_erasures_;
   // Only the next process tries these again: a bad sector must not delay every write.
   std::vector<RecordLocation> failed_erasures_;
 };

@@ -1,0 +1,42 @@
+#include <sqlite3.h>
+
+#include "core/scope_exit.hpp"
+#include "storage/store_fixture.hpp"
+
+namespace larkspur::storage {
+namespace {
+
+using FullIndexTest = StoreFixture;
+
+ssize_t fail_with_no_space(int /*descriptor*/, const void* /*data*/, size_t /*size*/,
+                           off_t /*offset*/) {
+  errno = ENOSPC;
+  return -1;
+}
+
+void set_index_disk_full(bool is_full) {
+  sqlite3_vfs* vfs = sqlite3_vfs_find(nullptr);
+  const auto replacement = reinterpret_cast<sqlite3_syscall_ptr>(&fail_with_no_space);
+  ASSERT_EQ(vfs->xSetSystemCall(vfs, "pwrite64", is_full ? replacement : nullptr), SQLITE_OK);
+}
+
+// As when another program takes the space that each erasure frees.
+TEST_F(FullIndexTest, ErasesLittleAndThenListsOnlyReadableChunks) {
+  std::vector<NewChunk> chunks;
+  for (uint64_t seed = 0; seed < 8; ++seed) {
+    ASSERT_TRUE(put_chunk(chunks.emplace_back(make_chunk(seed, kMiB))));
+  }
+  {
+    set_index_disk_full(true);
+    const ScopeExit restore([] { set_index_disk_full(false); });
+    for (const NewChunk& chunk : chunks) {
+      EXPECT_EQ(remove_chunk(chunk).error().code, ErrorCode::kDiskFull);
+    }
+  }
+  loop.run_for(1min);
+  EXPECT_EQ(list_chunks().size(), chunks.size() - 1);
+  for (size_t index = 1; index < chunks.size(); ++index) expect_readable(chunks[index]);
+}
+
+}  // namespace
+}  // namespace larkspur::storage
