@@ -146,6 +146,7 @@ Task<> Discovery::run_maintenance() {
 }
 
 Task<bool> Discovery::converge_position(Position position) {
+  const auto slot = co_await view_.dial_window.acquire_discovery_slot();
   if (!co_await look_up_neighbors(make_neighbor_query(position))) co_return false;
   const auto neighborhood = find_neighborhood(position);
   if (neighborhood && neighborhood->active_radius > neighborhood->radius) {
@@ -185,6 +186,7 @@ Task<bool> Discovery::look_up_neighbors(Query query) {
 }
 
 Task<bool> Discovery::refresh_and_reschedule(Position position, bool asks_edge) {
+  const auto slot = co_await view_.dial_window.acquire_discovery_slot();
   const size_t candidate_count = (co_await refresh_neighborhood(position, asks_edge)).size();
   const auto entry = progress_by_position_.find(position);
   if (entry == progress_by_position_.end()) co_return true;

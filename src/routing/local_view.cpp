@@ -17,7 +17,8 @@ LocalView::LocalView(NetworkContext network_context, NodeIdentity identity, Endp
       changes(context.loop),
       own(context, std::move(identity), endpoint),
       table(context.get_parameters().failure_domain),
-      health(context.loop) {}
+      health(context.loop),
+      dial_window(context.loop) {}
 
 std::vector<RecordPtr> LocalView::list_nearest_peers(Position target, size_t count) const {
   return table.get_index().list_nearest_records({target, count, PositionSet::kActiveAndSyncing});

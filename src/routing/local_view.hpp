@@ -3,6 +3,7 @@
 #include <string_view>
 
 #include "routing/change_notifier.hpp"
+#include "routing/dial_window.hpp"
 #include "routing/eviction_log.hpp"
 #include "routing/local_health.hpp"
 #include "routing/own_record.hpp"
@@ -38,6 +39,7 @@ class LocalView {
   OwnRecord own;
   PeerTable table;
   LocalHealth health;
+  DialWindow dial_window;
   EvictionLog evictions;
   uint64_t admission_count = 0;
   uint64_t eviction_count = 0;

@@ -3,8 +3,6 @@
 namespace larkspur::routing {
 namespace {
 
-// Below the transport's limit, so that a timeout is never spent waiting for a dial slot.
-constexpr size_t kMaxDialCount = 56;
 // Longer than any heartbeat interval, so that one side of a pair keeps sending, over one
 // connection.
 constexpr Duration kPassiveHeartbeatDelay = 30s;
@@ -14,7 +12,7 @@ constexpr Duration kMinGossipDialInterval = 20s;
 }  // namespace
 
 Pinger::Pinger(LocalView& view, Revocations& revocations, RpcServer& server)
-    : view_(view), revocations_(revocations), dial_slots_(view.context.loop, kMaxDialCount) {
+    : view_(view), revocations_(revocations) {
   server.add_method(this, &Pinger::answer_ping);
 }
 
@@ -22,12 +20,18 @@ Task<Result<>> Pinger::ping_node(RecordPtr record, bool use_fresh_connection, Du
   const bool is_new_connection =
       use_fresh_connection || !view_.context.transport.is_connected(record->key);
   Semaphore::Permit dial_slot;
-  if (is_new_connection) dial_slot = co_await dial_slots_.acquire();
+  if (is_new_connection) dial_slot = co_await view_.dial_window.acquire_dial_slot();
 
   const CallOptions options{.timeout = view_.health.scale_timeout(timeout),
                             .use_fresh_connection = use_fresh_connection};
   wire::PingRequest request = make_request(*record, is_new_connection);
+  const TimePoint start_time = view_.get_time();
   auto peer = co_await send_ping(record, request, options);
+  // While other answers are prompt, a timeout shows a dead peer and not a queue.
+  if (is_new_connection &&
+      (peer || (peer.error().code == ErrorCode::kTimeout && view_.health.is_slow()))) {
+    view_.dial_window.record_dial(view_.get_time() - start_time);
+  }
   if (peer && peer->get_record()->sequence < record->sequence) {
     // The node has lost its disk. Shown its higher record, it signs one that supersedes it.
     request = make_request(*record, is_new_connection);

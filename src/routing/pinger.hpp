@@ -2,7 +2,6 @@
 
 #include <functional>
 
-#include "core/semaphore.hpp"
 #include "routing/local_view.hpp"
 #include "routing/revocations.hpp"
 
@@ -37,7 +36,6 @@ class Pinger {
 
   LocalView& view_;
   Revocations& revocations_;
-  Semaphore dial_slots_;
 };
 
 }  // namespace larkspur::routing

@@ -196,6 +196,16 @@ TEST(GrowthTest, SyncingJoinersDoNotHideTheActiveNodes) {
   EXPECT_EQ(network.measure_lookup_accuracy(network.add_client(), 200), 1);
 }
 
+// On a 5 KB/s uplink, as on a starved CPU, concurrent handshakes queue until all of them time out.
+TEST_F(JoinTest, NodeWithLittleCapacityPacesItsDialsAndIsNotEvicted) {
+  start_network(150);
+  const Member& joiner =
+      network.start_new_member(sim::Firewall::kOpen, {.up_bytes_per_second = 5e3});
+  EXPECT_TRUE(network.wait_until_converged(10min));
+  EXPECT_GT(network.count_holders(joiner), 100);
+  EXPECT_EQ(count_evictions(), 0);
+}
+
 TEST_F(JoinTest, TimersOfNodesThatStartTogetherDoNotFireTogether) {
   start_network(60);
   world.run_for(60s);
