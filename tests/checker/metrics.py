@@ -1,11 +1,11 @@
 """The figures of a run. They are reported, not judged."""
 
-import math
 from collections import Counter, defaultdict
-from collections.abc import Iterable
 
 from checker.checks.resources import get_peak_memory_mib
 from checker.goodput import compute_capacity_mbit, list_windows, measure_overload_ratio
+from checker.node_metrics import measure_nodes
+from checker.percentiles import compute_percentiles
 from checker.record import Json, get_end_s, get_error_code
 from checker.replication import find_lost_addresses, list_copies, measure_repair_s
 from checker.run import Run
@@ -21,6 +21,7 @@ def compute_metrics(run: Run) -> Json:
     return {
         "node_count": len(run.truth.nodes),
         "sampled_chunk_count": len(run.chunks),
+        "nodes": measure_nodes(run),
         "goodput": {
             "peak_mbit": round(max((w.goodput_mbit for w in list_windows(run)), default=0), 1),
             "capacity_mbit": round(compute_capacity_mbit(run)),
@@ -35,16 +36,6 @@ def compute_metrics(run: Run) -> Json:
             "client": compute_percentiles(c.get("peak_rss_kib", 0) / 1024 for c in commands),
             "ledger": round(run.observations.nodes["ledger"].get_maximum("peak_rss_kib") / 1024),
         },
-    }
-
-
-def compute_percentiles(values: Iterable[float]) -> Json:
-    """Uses the nearest rank."""
-    ordered = sorted(values)
-    fractions = {"min": 0, "p50": 0.5, "p90": 0.9, "p99": 0.99, "max": 1} if ordered else {}
-    return {"count": len(ordered)} | {
-        name: round(ordered[max(0, math.ceil(fraction * len(ordered)) - 1)], 3)
-        for name, fraction in fractions.items()
     }
 
 

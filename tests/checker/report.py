@@ -37,6 +37,7 @@ CHECKS: dict[str, Callable[[Run, Verdict], None]] = {
     "admission.states": membership.check_undialable_states,
     "admission.withdrawal": membership.check_withdrawals,
     "liveness.evictions": membership.check_eviction_counts,
+    "lookups.exact": membership.check_lookups,
     "liveness.active": membership.check_healthy_states,
     "liveness.healthy_peers": membership.check_healthy_peers,
     "liveness.dead_peers": membership.check_dead_peers,

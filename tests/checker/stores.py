@@ -1,44 +1,16 @@
-"""Reads a node's segments, as docs/storage.md defines them. It does not use their index."""
+"""The chunks on a node's disk."""
 
-import hashlib
-import struct
-from collections.abc import Iterator
 from pathlib import Path
 
 from checker.record import Parameters
 from checker.statements import StatementError, verify_encoded_proof
-
-BLOCK_SIZE = 4096
-HEADER = struct.Struct(">4s16sHHI32s")
-CHECKSUM_END_OFFSET = 20
+from testbed.segments import list_intact_records
 
 
 def read_store(parameters: Parameters, data_directory: Path) -> set[str]:
     """Returns the addresses whose record has a right checksum, payload and payment proof."""
-    return {
-        address
-        for path in data_directory.glob("chunks/*.segment")
-        for address, proof in _scan_segment(path)
-        if _is_paid(parameters, address, proof)
-    }
-
-
-def _scan_segment(path: Path) -> Iterator[tuple[str, bytes]]:
-    content = memoryview(path.read_bytes())
-    segment_id = int(path.stem, 16).to_bytes(8, "big")
-    offset = 0
-    while offset + HEADER.size <= len(content):
-        magic, checksum, _, proof_size, payload_size, address = HEADER.unpack_from(content, offset)
-        payload_offset = offset + HEADER.size + proof_size
-        location = segment_id + offset.to_bytes(8, "big")
-        digest = hashlib.sha256(location + content[offset + CHECKSUM_END_OFFSET : payload_offset])
-        if magic != b"LKCH" or not digest.digest().startswith(checksum):
-            offset += BLOCK_SIZE
-            continue
-        end = payload_offset + payload_size
-        if hashlib.sha256(content[payload_offset:end]).digest() == address:
-            yield address.hex(), bytes(content[offset + HEADER.size : payload_offset])
-        offset = end + -end % BLOCK_SIZE
+    records = list_intact_records(data_directory)
+    return {address for address, proof in records if _is_paid(parameters, address, proof)}
 
 
 def _is_paid(parameters: Parameters, address: str, proof: bytes) -> bool:

@@ -25,7 +25,10 @@ class Client:
         self._recorder = context.recorder
         self._directory = context.paths.work / "clients" / plan.name
         self._commands = ClientCommands(
-            context.paths.programs, self._directory / "home", plan.address
+            context.paths.programs,
+            self._directory / "home",
+            plan.address,
+            plan.link.nat_entry_count,
         )
         self._saved_chunks = SavedChunkWatcher(context, plan.name, self._commands.home)
         self._running_command: ObservedCommand | None = None
@@ -136,6 +139,10 @@ class Client:
         if self.plan.cold:
             shutil.rmtree(self._commands.home)
             shutil.copytree(self._directory / "cold-home", self._commands.home)
+        if read.verify:
+            observation = self._run_command(self._commands.verify(link), is_expired)
+            self._record_command("verify", observation, upload=upload.name)
+            return
         if read.length is None and not upload.stream:
             output_path = self._directory / "output" / upload.name
             output_path.parent.mkdir()

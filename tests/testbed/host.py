@@ -182,7 +182,7 @@ class HostRunner:
         actions = [action for action in past if action.operation.startswith("set_")]
         lifecycle = [a.operation for a in past if a.operation in ("start", "kill", "terminate")]
         if lifecycle[-1:] == ["start"]:
-            actions += [Action(now_s, name, "take_snapshot", {}), Action(now_s, name, "start", {})]
+            actions += [Action(now_s, name, step, {}) for step in ("list_stored_chunks", "start")]
         self._actions[name] = actions + self._actions[name][len(past) :]
 
     def _run_timeline(self, clients: Sequence[Client], sampler: Sampler) -> None:

@@ -19,6 +19,7 @@ class Link:
     jitter_ms: float
     loss_percent: float
     queue_ms: float
+    nat_entry_count: int | None = None
 
 
 @dataclass(frozen=True)
@@ -70,6 +71,8 @@ class Read:
     offset: int = 0
     length: int | None = None
     """None reads the whole upload."""
+    verify: bool = False
+    """Runs `verify`, which reports the group that each chunk's lookup returned."""
 
 
 @dataclass(frozen=True)

@@ -77,6 +77,7 @@ class ClientCommands:
     programs: Path
     home: Path
     bind_address: str
+    nat_entry_count: int | None
 
     def init(self, network_file: Path, recovery_key_file: Path | None = None) -> Command:
         recovery = ("--recovery-key", recovery_key_file) if recovery_key_file else ()
@@ -96,6 +97,9 @@ class ClientCommands:
         bounds = () if read.length is None else ("--offset", read.offset, "--length", read.length)
         return self._build("cat", link, *bounds)
 
+    def verify(self, link: str) -> Command:
+        return self._build("verify", link, "--json")
+
     def receipts(self, link: str) -> Command:
         return self._build("receipts", link, "--json")
 
@@ -104,4 +108,5 @@ class ClientCommands:
 
     def _build(self, *words: object) -> Command:
         options = ("--home", self.home, "--bind-address", self.bind_address)
-        return _build_command(self.programs / "larkspur", *options, *words)
+        limit = ("--nat-entries", self.nat_entry_count) if self.nat_entry_count else ()
+        return _build_command(self.programs / "larkspur", *options, *limit, *words)

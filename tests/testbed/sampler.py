@@ -8,7 +8,7 @@ from typing import Any
 
 from testbed.context import HostContext
 from testbed.service import Node, Service
-from testbed.system import read_device_counters, read_process_usage
+from testbed.system import read_cpu_ticks, read_device_counters, read_process_usage
 
 HTTP_TIMEOUT_S = 3
 REQUEST_CONCURRENCY = 8
@@ -20,6 +20,12 @@ STATUS_KEYS = (
     "chunk_count",
     "stored_bytes",
     "repair_backlog_bytes",
+    "repair_fetched_bytes",
+    "sent_bytes",
+    "received_bytes",
+    "peer_count",
+    "connection_count",
+    "dial_count",
     "eviction_count",
 )
 REQUEST_ERRORS = (OSError, http.client.HTTPException, ValueError)
@@ -64,7 +70,7 @@ class Sampler:
                 changes[service.name] = change
                 status.update(change)
         self._recorder.record_event("status", changes=changes)
-        traffic: dict[str, Any] = {"devices": read_device_counters()}
+        traffic: dict[str, Any] = {"devices": read_device_counters(), "cpu_ticks": read_cpu_ticks()}
         if shaper := self._context.shaper:
             traffic |= shaper.read_counters()
             traffic["shaper_cpu_s"] = read_process_usage(shaper.process.pid)["cpu_s"]

@@ -84,6 +84,7 @@ class LinkClass:
     jitter_ms: Interval = ZERO
     loss_percent: Interval = ZERO
     queue_ms: float = 100
+    nat_entry_count: int | None = None
 
 
 @dataclass(frozen=True)
@@ -108,6 +109,8 @@ class ClientClass:
     stream: bool = False
     attempt_count: int = 5
     balance: int = 10**15
+    fetch_at_s: tuple[float, ...] = ()
+    verify_at_s: tuple[float, ...] = ()
 
     def __post_init__(self) -> None:
         if self.file_count < 1 or (self.stream and self.file_count > 1):

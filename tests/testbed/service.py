@@ -14,10 +14,13 @@ from testbed.disk import Disk
 from testbed.plan import LEDGER, Endpoint, Link, NodePlan
 from testbed.product import Command, NodeCommands
 from testbed.scenario import Reachability
+from testbed.segments import list_intact_records
 from testbed.system import read_process_usage
 
 TERMINATION_TIMEOUT_S = 30
 LOG_TAIL_LENGTH = 2000
+# Every joiner asks a bootstrap node, which in a real network does not share a core with 49 others.
+BOOTSTRAP_NICE_VALUE = -10
 
 
 class Service:
@@ -84,13 +87,18 @@ class Service:
 
     def drop_unsynced_writes(self, keep_snapshot: bool) -> dict[str, Any]:
         result: dict[str, Any] = {"reverted_write_count": self._disk.drop_unsynced_writes()}
-        return result | self.take_snapshot() if keep_snapshot else result
+        return result | self._take_snapshot() if keep_snapshot else result
 
-    def take_snapshot(self) -> dict[str, Any]:
+    def _take_snapshot(self) -> dict[str, Any]:
         """Keeps the disk as a power loss left it, since repair soon hides what was lost."""
         snapshot = f"snapshots/{self.name}-{self._context.recorder.get_elapsed_s():.0f}"
         self._disk.copy_to(self._context.paths.work / snapshot)
         return {"snapshot": snapshot}
+
+    def list_stored_chunks(self) -> dict[str, Any]:
+        """Stands in for a snapshot where the checker cannot reach the host's files."""
+        addresses = {address for address, _ in list_intact_records(self._disk.directory)}
+        return {"chunks": sorted(filter(self._context.is_sampled_address, addresses))}
 
     def back_up_disk(self) -> None:
         self.pause()
@@ -178,7 +186,13 @@ class Node(Service):
     def build_command(self) -> Command:
         return self._commands.serve(self.plan, self._disk.directory)
 
-    def set_link(self, **link: float) -> None:
+    def start(self) -> dict[str, Any]:
+        result = super().start()
+        if self.plan.is_bootstrap:
+            os.setpriority(os.PRIO_PROCESS, result["pid"], BOOTSTRAP_NICE_VALUE)
+        return result
+
+    def set_link(self, **link: Any) -> None:
         self.plan = replace(self.plan, link=Link(**link))
         self._context.set_link(self.plan.listen.address, self.plan.link)
 

@@ -33,6 +33,12 @@ def read_process_usage(pid: int) -> dict[str, float]:
         return {}
 
 
+def read_cpu_ticks() -> dict[str, int]:
+    """Returns the idle and the total time of all cores since the boot."""
+    ticks = [int(word) for word in Path("/proc/stat").read_text().split()[1:9]]
+    return {"idle": ticks[3] + ticks[4], "total": sum(ticks)}
+
+
 def read_device_counters() -> dict[str, dict[str, int]]:
     counters = {}
     for line in Path("/proc/thread-self/net/dev").read_text().splitlines()[2:]:

@@ -61,6 +61,9 @@ def _plan_uploader(
     context: PlanningContext, client_class: ClientClass, name: str, host: int
 ) -> ClientPlan:
     random = context.create_random(name)
+    upload_names = [f"{name}.{index}" for index in range(client_class.upload_count)]
+    schedule = [(at_s, False) for at_s in client_class.fetch_at_s]
+    schedule += [(at_s, True) for at_s in client_class.verify_at_s]
     return ClientPlan(
         name=name,
         class_name=client_class.name,
@@ -72,13 +75,18 @@ def _plan_uploader(
         attempt_count=client_class.attempt_count,
         uploads=tuple(
             Upload(
-                name=f"{name}.{index}",
+                name=upload_name,
                 size=client_class.size,
                 file_count=client_class.file_count,
                 stream=client_class.stream,
                 content_key=random.randbytes(16).hex(),
             )
-            for index in range(client_class.upload_count)
+            for upload_name in upload_names
+        ),
+        reads=tuple(
+            Read(at_s, upload_name, verify=verify)
+            for at_s, verify in sorted(schedule)
+            for upload_name in upload_names
         ),
     )
 

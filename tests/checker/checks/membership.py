@@ -5,10 +5,12 @@ from collections.abc import Iterator
 
 from checker.ground_truth import Node
 from checker.placement import compute_positions
+from checker.record import describe_command, get_end_s
 from checker.run import Run
 from checker.verdict import Verdict
 
 EVICTION_S = 60
+MIN_EXACT_LOOKUP_FRACTION = 0.999
 SETTLING_S = 120
 """The time that a node gets after a start or a fault to reach its final state."""
 
@@ -119,6 +121,24 @@ def check_dead_peers(run: Run, verdict: Verdict) -> None:
                     not observed.has_peer(peer_id, time_s),
                     f"{node.name} lists {peer.name}, dead since {kill['t']:.0f} s, at {time_s} s",
                 )
+
+
+def check_lookups(run: Run, verdict: Verdict) -> None:
+    """Of the lookups for groups that have been stable for 60 s, 99.9% return exactly that group."""
+    mismatches = []
+    for command in run.record.list_commands("verify"):
+        if command["exit_status"] != 0:
+            verdict.require(False, describe_command(command))
+            continue
+        times_s = (command["started"] - EVICTION_S, get_end_s(command))
+        for chunk in command["stdout"]["chunks"]:
+            earlier_group, group = (run.compute_group(chunk["address"], t) for t in times_s)
+            if earlier_group == group:
+                verdict.case_count += 1
+                if chunk["group"] != [node.node_ids.get_value(times_s[1]) for node in group]:
+                    mismatches.append(f"{chunk['address'][:12]} at {command['started']:.0f} s")
+    if len(mismatches) > (1 - MIN_EXACT_LOOKUP_FRACTION) * verdict.case_count:
+        verdict.violations += mismatches
 
 
 def _is_undisturbed(node: Node, time_s: float) -> bool:

@@ -54,17 +54,17 @@ def check_power_loss(run: Run, verdict: Verdict) -> None:
     for event in run.record.get_events("node_started"):
         starts[event["target"]].append(event)
     for chunk, node in _list_honest_receipts(run):
-        for action in node.list_actions("drop_unsynced_writes", "take_snapshot"):
+        for action in node.list_actions("drop_unsynced_writes", "list_stored_chunks"):
             restarts = [a["started"] for a in node.list_actions("start") if a["t"] > action["t"]]
             if chunk.latest_s > min(restarts, default=chunk.latest_s):
                 continue
             if node.is_store_altered(chunk.earliest_s, action["t"]):
                 continue
-            # A run from many hosts has no snapshots, but the first listing after the restart.
-            stores = [e["chunks"] for e in starts[node.name] if e["t"] > action["t"]][:1]
-            if (snapshot := run.stores.get(action["result"]["snapshot"])) is not None:
-                stores.append(snapshot)
-            if stores:
+            # The disk as the outage left it, and the node's first listing after its restart.
+            result = action["result"]
+            stores = [result.get("chunks", run.stores.get(result.get("snapshot")))]
+            stores += [e["chunks"] for e in starts[node.name] if e["t"] > action["t"]][:1]
+            if stores := [store for store in stores if store is not None]:
                 verdict.require(
                     all(chunk.address in store for store in stores),
                     f"{node.name} signed for {chunk} and lost it at {action['t']:.0f} s",

@@ -1,0 +1,73 @@
+"""The figures that depend on the network's size: a node's start, idle cost and repair traffic."""
+
+import math
+
+from checker.ground_truth import Node
+from checker.percentiles import compute_percentiles
+from checker.record import Json
+from checker.run import Run
+
+IDLE_WINDOW_S = 60
+"""The idle cost is measured over this time before the first upload."""
+IDLE_COUNTERS = {
+    "cpu_percent": ("cpu_s", 100),
+    "sent_bytes_per_s": ("sent_bytes", 1),
+    "received_bytes_per_s": ("received_bytes", 1),
+    "dials_per_s": ("dial_count", 1),
+}
+IDLE_GAUGES = {
+    "rss_mib": ("rss_kib", 1 / 1024),
+    "peer_count": ("peer_count", 1),
+    "connection_count": ("connection_count", 1),
+}
+
+
+def measure_nodes(run: Run) -> Json:
+    nodes = [node for node in run.truth.nodes.values() if node.is_honest]
+    durations_s = [_measure_start_s(run, node) for node in nodes]
+    killed_nodes = [node for node in nodes if not node.conditions.values[-1].is_running]
+    return {
+        "final_state_s": compute_percentiles(filter(math.isfinite, durations_s)),
+        "no_final_state_count": durations_s.count(math.inf),
+        "idle": _measure_idle_cost(run, nodes),
+        "eviction_count": _sum_maximums(run, nodes, "eviction_count"),
+        "repair_fetched_bytes": _sum_maximums(run, nodes, "repair_fetched_bytes"),
+        "dead_nodes_stored_bytes": _sum_maximums(run, killed_nodes, "stored_bytes"),
+    }
+
+
+def _measure_start_s(run: Run, node: Node) -> float:
+    """Returns the time to the first sample with all positions active, or with `unreachable`."""
+    is_dialable = node.conditions.values[0].is_dialable
+    key = "position_count" if is_dialable else "state"
+    final_value = run.parameters.position_count if is_dialable else "unreachable"
+    series = run.observations.nodes[node.name].status[key]
+    if final_value not in series.values:
+        return math.inf
+    return float(series.times[series.values.index(final_value)] - node.plan["start_s"])
+
+
+def _measure_idle_cost(run: Run, nodes: list[Node]) -> Json:
+    puts = run.record.list_commands("put")
+    end_s = min((put["started"] for put in puts), default=run.record.timeline_end_s)
+    begin_s = end_s - IDLE_WINDOW_S
+    statuses = [
+        run.observations.nodes[node.name].status
+        for node in nodes
+        if node.is_healthy_throughout(begin_s, end_s)
+    ]
+    statuses = [status for status in statuses if status["dial_count"].get_value(begin_s)]
+    return {
+        name: compute_percentiles(
+            (s[key].get_value(end_s) - s[key].get_value(begin_s)) * factor / IDLE_WINDOW_S
+            for s in statuses
+        )
+        for name, (key, factor) in IDLE_COUNTERS.items()
+    } | {
+        name: compute_percentiles(s[key].get_value(end_s) * factor for s in statuses)
+        for name, (key, factor) in IDLE_GAUGES.items()
+    }
+
+
+def _sum_maximums(run: Run, nodes: list[Node], key: str) -> float:
+    return sum(run.observations.nodes[node.name].get_maximum(key) for node in nodes)
