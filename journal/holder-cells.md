@@ -52,3 +52,8 @@ for foreign addresses and would have fetched them.
 
 The price is the rare subtree whose sibling really has fewer than 7 nodes. The table also has to
 keep 32 active neighbors instead of 16, or the limit would be 10 nodes while many others sync.
+
+The stateless limit was not enough. With one position per node and a quarter of 160 nodes dropping
+at once, the simulator saw chunks go to a node outside their holders in two of four runs: the
+evictions left fewer than 25 nodes in the subtree, so it widened before routing had found new
+neighbors. A subtree now stays in force for 45 s after that, and both runs are clean.
