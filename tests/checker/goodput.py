@@ -1,6 +1,6 @@
 """Saved bytes over time, from what the clients' homes committed."""
 
-from collections import Counter
+from collections import defaultdict
 from dataclasses import dataclass
 
 from checker.record import get_end_s
@@ -15,24 +15,33 @@ class Window:
     end_s: int
     goodput_mbit: float
     is_overloaded: bool
-    """Whether the offered load was at least OVERLOAD_FACTOR times the capacity throughout."""
+    """Whether the clients had OVERLOAD_FACTOR times the capacity in uplinks throughout, and
+    enough unsaved bytes to fill the capacity."""
 
 
 def list_windows(run: Run) -> list[Window]:
     """Returns the WINDOW_S seconds before each second of the timeline."""
-    saved_bytes: Counter[int] = Counter()
+    saved_mbit: dict[int, float] = defaultdict(float)
     for event in run.record.get_events("saved"):
-        saved_bytes[int(event["t"])] += event["bytes"]
-    offered_mbit = list_offered_mbit(run)
-    threshold_mbit = OVERLOAD_FACTOR * compute_capacity_mbit(run)
-    return [
-        Window(
-            end_s,
-            sum(saved_bytes[s] for s in range(end_s - WINDOW_S, end_s)) * 8e-6 / WINDOW_S,
-            min(offered_mbit[end_s - WINDOW_S : end_s]) >= threshold_mbit,
+        saved_mbit[int(event["t"])] += event["bytes"] * 8e-6
+    unsaved_mbit = sum(event["bytes"] for event in run.record.get_events("input")) * 8e-6
+    offered_mbit, capacity_mbit = list_offered_mbit(run), compute_capacity_mbit(run)
+    windows = []
+    for begin_s in range(len(offered_mbit) - WINDOW_S):
+        end_s = begin_s + WINDOW_S
+        is_overloaded = (
+            min(offered_mbit[begin_s:end_s]) >= OVERLOAD_FACTOR * capacity_mbit
+            and unsaved_mbit >= WINDOW_S * capacity_mbit
         )
-        for end_s in range(WINDOW_S, len(offered_mbit))
-    ]
+        goodput_mbit = sum(saved_mbit[second] for second in range(begin_s, end_s)) / WINDOW_S
+        windows.append(Window(end_s, goodput_mbit, is_overloaded))
+        unsaved_mbit -= saved_mbit[begin_s]
+    return windows
+
+
+def find_overload_end_s(run: Run) -> float:
+    """Returns the end of the last overloaded window, or 0."""
+    return max((window.end_s for window in list_windows(run) if window.is_overloaded), default=0)
 
 
 def list_offered_mbit(run: Run) -> list[float]:

@@ -55,8 +55,9 @@ class Node:
         return [action for action in self.actions if action["operation"] in operations]
 
     def is_store_altered(self, begin_s: float, end_s: float) -> bool:
-        """Whether the test bed itself destroyed stored chunks within the interval."""
+        """Whether the test bed destroyed chunks, or forced deletions by filling the disk."""
         actions = self.list_actions(*STORE_ALTERING_OPERATIONS)
+        actions += [a for a in self.list_actions("set_disk") if a["arguments"].get("is_full")]
         return any(begin_s <= action["t"] and action["started"] <= end_s for action in actions)
 
 

@@ -60,12 +60,28 @@ def find_lost_addresses(run: Run) -> set[str]:
     }
 
 
+def find_corruption_detections(run: Run) -> dict[str, float]:
+    """By address: when a node last dropped a copy after the test bed had corrupted its store."""
+    detections = [
+        (removal_s, address)
+        for node in run.truth.nodes.values()
+        if node.list_actions("corrupt_replicas")
+        for address, is_listed in run.observations.nodes[node.name].chunks.items()
+        for removal_s in is_listed.list_times(False)
+    ]
+    return {address: removal_s for removal_s, address in sorted(detections)}
+
+
 def measure_repair_s(run: Run) -> float | None:
     """Returns an upper bound on the repair of the chunks that were saved before churn stopped."""
     churn_end_s = run.truth.churn_end_s
+    detections_s = find_corruption_detections(run)
     repaired_s = None
     for sample in reversed(list_rounds(run)):
-        is_repaired = all(run.chunks[a].saved_s > churn_end_s for a in sample.missing_members)
+        is_repaired = all(
+            max(run.chunks[address].saved_s, detections_s.get(address, 0)) > churn_end_s
+            for address in sample.missing_members
+        )
         if sample.time_s < churn_end_s or not is_repaired:
             break
         repaired_s = sample.time_s - churn_end_s
@@ -77,8 +93,7 @@ def list_copies(run: Run) -> Iterator[Copy]:
         observed = run.observations.nodes[node.name]
         previous_times = {end: begin for begin, end in pairwise([0.0, *observed.inventory_times_s])}
         for address in observed.chunks.keys() & run.chunks.keys():
-            # The values alternate, beginning with False.
-            for end_s in observed.chunks[address].times[1::2]:
+            for end_s in observed.chunks[address].list_times(True):
                 yield Copy(run.chunks[address], node, previous_times[end_s], end_s)
 
 

@@ -23,3 +23,8 @@ class Series(Generic[T]):
     def list_values(self, begin_s: float, end_s: float) -> list[T]:
         """Returns every value that holds at some time of the closed interval."""
         return self.values[bisect_left(self.times, begin_s) - 1 : bisect_right(self.times, end_s)]
+
+    def list_times(self, value: T) -> list[float]:
+        """Returns the times at which it changed to `value`."""
+        changes = zip(self.times[1:], self.values[1:], strict=True)
+        return [time_s for time_s, new_value in changes if new_value == value]

@@ -94,8 +94,7 @@ def check_healthy_peers(run: Run, verdict: Verdict) -> None:
     """No healthy node evicts a healthy co-holder."""
     for node, peer_id in _list_co_holders(run):
         peer = run.truth.nodes_by_id[peer_id]
-        # The values alternate, beginning with False.
-        removal_times_s = run.observations.nodes[node.name].peers[peer_id].times[2::2]
+        removal_times_s = run.observations.nodes[node.name].peers[peer_id].list_times(False)
         evictions = [
             round(time_s)
             for time_s in removal_times_s

@@ -2,7 +2,7 @@
 
 from itertools import pairwise
 
-from checker.goodput import WINDOW_S, list_windows, measure_overload_ratio
+from checker.goodput import WINDOW_S, find_overload_end_s, measure_overload_ratio
 from checker.record import describe_command, get_error_code
 from checker.run import Run
 from checker.verdict import Verdict
@@ -31,7 +31,7 @@ def check_upload_endings(run: Run, verdict: Verdict) -> None:
 
 def check_upload_success(run: Run, verdict: Verdict) -> None:
     """Unless the network is overloaded, no fault or dishonest node fails a `put`."""
-    if any(window.is_overloaded for window in list_windows(run)):
+    if find_overload_end_s(run):
         return
     for put in run.record.list_commands("put"):
         if put["killed_by"] != "crash":

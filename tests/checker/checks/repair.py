@@ -2,9 +2,15 @@
 
 from functools import partial
 
+from checker.goodput import find_overload_end_s
 from checker.ground_truth import Node
 from checker.record import MIB, Json, get_end_s
-from checker.replication import find_lost_addresses, list_copies, list_rounds
+from checker.replication import (
+    find_corruption_detections,
+    find_lost_addresses,
+    list_copies,
+    list_rounds,
+)
 from checker.run import Run
 from checker.verdict import Verdict
 
@@ -19,24 +25,25 @@ OVERHEAD_FRACTION = 0.1
 
 def check_promised_repair(run: Run, verdict: Verdict) -> None:
     """Within 600 s after churn stops, each saved chunk is on its whole true group."""
-    _check_repair(run, verdict, PROMISED_REPAIR_S)
+    _check_repair(run, verdict, run.truth.churn_end_s, PROMISED_REPAIR_S)
 
 
 def check_expected_repair(run: Run, verdict: Verdict) -> None:
-    """Within 120 s after churn stops, each saved chunk is on its whole true group."""
-    _check_repair(run, verdict, EXPECTED_REPAIR_S)
+    """Within 120 s after churn and overload stop, each saved chunk is on its whole true group."""
+    begin_s = max(run.truth.churn_end_s, find_overload_end_s(run))
+    _check_repair(run, verdict, begin_s, EXPECTED_REPAIR_S)
 
 
 def check_final_stores(run: Run, verdict: Verdict) -> None:
-    """Each chunk that a member lists is intact on its disk, unless the test bed corrupted it."""
+    """Each chunk that a node lists is intact on its disk, unless the test bed corrupted it."""
     end_s = run.observations.round_times_s[-1]
-    for address, chunk in run.chunks.items():
-        for node in run.compute_group(address, end_s):
-            store = run.stores.get(f"data/{node.name}")
-            if store is None or not node.is_honest or node.list_actions("corrupt_replicas"):
-                continue
-            if run.observations.nodes[node.name].holds_chunk(address, end_s):
-                verdict.require(address in store, f"{node.name} lists {chunk} but lacks it")
+    for node in run.truth.nodes.values():
+        store, observed = run.stores.get(f"data/{node.name}"), run.observations.nodes[node.name]
+        is_judged = node.is_healthy_throughout(end_s, end_s)
+        if store is not None and is_judged and not node.list_actions("corrupt_replicas"):
+            for address in observed.chunks:
+                if observed.holds_chunk(address, end_s):
+                    verdict.require(address in store, f"{node.name} lists and lacks {address}")
 
 
 def check_copy_destinations(run: Run, verdict: Verdict) -> None:
@@ -62,12 +69,13 @@ def check_restart_traffic(run: Run, verdict: Verdict) -> None:
                 _check_restart(run, verdict, node, start["started"])
 
 
-def _check_repair(run: Run, verdict: Verdict, limit_s: float) -> None:
+def _check_repair(run: Run, verdict: Verdict, begin_s: float, limit_s: float) -> None:
     rounds = list_rounds(run)
+    detections_s = find_corruption_detections(run)
     for address, chunk in run.chunks.items():
         if address in find_lost_addresses(run):
             continue
-        deadline_s = max(run.truth.churn_end_s, chunk.saved_s) + limit_s
+        deadline_s = max(begin_s, chunk.saved_s, detections_s.get(address, 0)) + limit_s
         incomplete = (sample for sample in reversed(rounds) if address in sample.missing_members)
         last = next(incomplete, None)
         # The copies are known to exist only from the round after that one.
