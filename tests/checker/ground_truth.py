@@ -69,6 +69,7 @@ class GroundTruth:
         """When the first fault on nodes began."""
         self.churn_end_s = 0.0
         """When a fault on nodes last began or ended, or a node started."""
+        self.partition_counts = Series(0)
         self._host_nodes: dict[int, list[Node]] = defaultdict(list)
         for node in self.nodes.values():
             self._host_nodes[node.plan["host"]].append(node)
@@ -76,6 +77,9 @@ class GroundTruth:
         events = [event for kind in kinds for event in record.get_events(kind)]
         for event in sorted(events, key=lambda event: float(event["t"])):
             self._apply_event(record, event)
+
+    def count_eligible_nodes(self, time_s: float) -> int:
+        return sum(node.conditions.get_value(time_s).is_eligible for node in self.nodes.values())
 
     def _apply_event(self, record: Record, event: Json) -> None:
         node = self.nodes.get(event.get("target", ""))
@@ -100,6 +104,8 @@ class GroundTruth:
 
     def _apply_partition(self, action: Json) -> None:
         index = action["arguments"]["index"]
+        change = 1 if action["operation"] == "add_partition" else -1
+        self.partition_counts.append(action["t"], self.partition_counts.values[-1] + change)
         addresses = set(action["arguments"].get("addresses", ()))
         for node in self.nodes.values():
             condition = node.conditions.values[-1]

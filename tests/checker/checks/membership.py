@@ -80,6 +80,7 @@ def check_healthy_states(run: Run, verdict: Verdict) -> None:
             time_s
             for time_s in sample_times_s[node.plan["host"]]
             if node.is_healthy_throughout(time_s - SETTLING_S, time_s)
+            and not _is_catch_up_blocked(run, node, time_s)
         ]
         inactive = {
             round(time_s): status["state_reason"].get_value(time_s)
@@ -138,6 +139,16 @@ def check_lookups(run: Run, verdict: Verdict) -> None:
                     mismatches.append(f"{chunk['address'][:12]} at {command['started']:.0f} s")
     if len(mismatches) > (1 - MIN_EXACT_LOOKUP_FRACTION) * verdict.case_count:
         verdict.violations += mismatches
+
+
+def _is_catch_up_blocked(run: Run, node: Node, time_s: float) -> bool:
+    """A catch-up may wait for holders on the other side of a partition."""
+    if not any(run.truth.partition_counts.list_values(time_s - SETTLING_S, time_s)):
+        return False
+    started_s = max(a["t"] for a in node.list_actions("start") if a["t"] < time_s)
+    counts = run.observations.nodes[node.name].status["position_count"]
+    activations_s = counts.list_times(run.parameters.position_count)
+    return not any(started_s < activation_s <= time_s for activation_s in activations_s)
 
 
 def _is_undisturbed(node: Node, time_s: float) -> bool:

@@ -16,6 +16,9 @@ from checker.verdict import Verdict
 
 PROMISED_REPAIR_S = 600
 EXPECTED_REPAIR_S = 120
+ISOLATION_FRACTION = 0.4
+"""Nodes that lose more of their co-holders wait 5 minutes for them."""
+VIEW_RECOVERY_S = 60
 RESTART_WINDOW_S = 60
 # What a restarted node may receive besides chunks: handshakes, then heartbeats and acknowledgments.
 RESTART_OVERHEAD_BYTES = 4 * MIB
@@ -30,6 +33,9 @@ def check_promised_repair(run: Run, verdict: Verdict) -> None:
 
 def check_expected_repair(run: Run, verdict: Verdict) -> None:
     """Within 120 s after churn and overload stop, each saved chunk is on its whole true group."""
+    counts = [run.truth.count_eligible_nodes(t) for t in run.observations.round_times_s]
+    if counts[-1] < (1 - ISOLATION_FRACTION) * max(counts):
+        return
     begin_s = max(run.truth.churn_end_s, find_overload_end_s(run))
     _check_repair(run, verdict, begin_s, EXPECTED_REPAIR_S)
 
@@ -51,6 +57,9 @@ def check_copy_destinations(run: Run, verdict: Verdict) -> None:
     for copy in list_copies(run):
         node_id = copy.node.node_ids.get_value(copy.end_s)
         # A node that was cut off has a view of its own, in which it may be a member.
+        recent = copy.node.conditions.list_values(copy.begin_s - VIEW_RECOVERY_S, copy.end_s)
+        if any(condition.partitions for condition in recent):
+            continue
         if node_id and copy.node.is_healthy_throughout(copy.chunk.earliest_s, copy.end_s):
             begin_s = max(copy.chunk.earliest_s, copy.begin_s - EXPECTED_REPAIR_S)
             is_established = partial(run.is_established, begin_s=begin_s, end_s=copy.end_s)
