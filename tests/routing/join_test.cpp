@@ -196,13 +196,19 @@ TEST(GrowthTest, SyncingJoinersDoNotHideTheActiveNodes) {
   EXPECT_EQ(network.measure_lookup_accuracy(network.add_client(), 200), 1);
 }
 
-// On a 5 KB/s uplink, as on a starved CPU, concurrent handshakes queue until all of them time out.
-TEST_F(JoinTest, NodeWithLittleCapacityPacesItsDialsAndIsNotEvicted) {
-  start_network(150);
-  const Member& joiner =
-      network.start_new_member(sim::Firewall::kOpen, {.up_bytes_per_second = 5e3});
-  EXPECT_TRUE(network.wait_until_converged(10min));
-  EXPECT_GT(network.count_holders(joiner), 100);
+// The simulator has no CPU queue, so a long path stands in for it: each dial takes over 1.2 s.
+TEST_F(JoinTest, NodeWithSlowDialsMakesFewAtATimeAndStillJoins) {
+  start_network(80);
+  const Member& joiner = network.start_new_member(sim::Firewall::kOpen, {.latency = 200ms});
+  size_t max_admission_count = 0;
+  for (Duration time = 0s; time < 1min; time += 1s) {
+    const size_t old_count = joiner.get_router().get_statistics().peer_count;
+    world.run_for(1s);
+    const size_t new_count = joiner.get_router().get_statistics().peer_count;
+    max_admission_count = std::max(max_admission_count, new_count - old_count);
+  }
+  EXPECT_LE(max_admission_count, 12);
+  EXPECT_TRUE(network.wait_until_converged(1min));
   EXPECT_EQ(count_evictions(), 0);
 }
 
