@@ -1,0 +1,1 @@
+"""Shows that the checker fails on deliberately broken builds."""

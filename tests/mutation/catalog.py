@@ -1,0 +1,36 @@
+"""Reads mutations.toml and applies its edits."""
+
+import tomllib
+from dataclasses import dataclass
+from pathlib import Path
+
+DIRECTORY = Path(__file__).resolve().parent
+REPOSITORY = DIRECTORY.parents[1]
+
+
+@dataclass(frozen=True)
+class Edit:
+    file: str
+    old: str
+    new: str
+
+    def apply_to(self, text: str) -> str:
+        if (count := text.count(self.old)) != 1:
+            raise ValueError(f"{self.file} contains {self.old!r} {count} times, expected once")
+        return text.replace(self.old, self.new)
+
+
+@dataclass(frozen=True)
+class Mutation:
+    name: str
+    scenario: str
+    check: str
+    edits: list[Edit]
+
+
+def load_mutations() -> list[Mutation]:
+    tables = tomllib.loads((DIRECTORY / "mutations.toml").read_text())
+    return [
+        Mutation(name, table["scenario"], table["check"], [Edit(**edit) for edit in table["edits"]])
+        for name, table in tables.items()
+    ]

@@ -1,0 +1,10 @@
+import pytest
+
+from mutation.catalog import REPOSITORY, load_mutations
+
+
+@pytest.mark.parametrize("mutation", load_mutations(), ids=lambda mutation: mutation.name)
+def test_each_edit_still_applies_to_the_source(mutation):
+    for edit in mutation.edits:
+        source = (REPOSITORY / edit.file).read_text()
+        assert edit.apply_to(source) != source
