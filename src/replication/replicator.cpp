@@ -8,6 +8,7 @@
 #include "replication/repair_service.hpp"
 #include "replication/scrubber.hpp"
 #include "replication/space_manager.hpp"
+#include "replication/takeover_log.hpp"
 
 namespace larkspur {
 
@@ -27,6 +28,9 @@ struct Replicator::Components {
                     .on_caught_up = [this] { positions.request_update(); }}),
         positions(context, state, store, reconciler, options.position_count,
                   [this](const HolderMap& previous) {
+                    takeovers.record_map_change(previous, reconciler.get_map(),
+                                                context.membership.get_own_record()->syncing_mask,
+                                                context.get_time());
                     checker.check_new_holders(previous);
                     handoff.offer_lost_cells(previous);
                     sources.remove_idle_sources();
@@ -70,6 +74,7 @@ struct Replicator::Components {
                   access,  sources, [this] { return reconciler.get_backlog().byte_count; }};
   Reconciler reconciler;
   CoHolderChecker checker{{context, store, peer_index, fetcher}, reconciler};
+  TakeoverLog takeovers;
   PositionController positions;
   OfferSender sender{context, access, sources};
   UploadFollower follower{context, sender};
@@ -173,6 +178,11 @@ std::unexpected<Error> Replicator::explain_miss(const ChunkAddress& address,
   }
   if (const auto vote = check_vote(address); !vote) {
     return make_error(ErrorCode::kUnavailable, "not stored here: {}", vote.error().message);
+  }
+  if (components_->takeovers.is_recent(address.get_prefix(), components_->context.get_time())) {
+    return make_error(
+        ErrorCode::kUnavailable,
+        "not stored here, but its earlier holders left or failed within the last 5 minutes");
   }
   const Cell& cell = *components_->find_cell(address);
   if (components_->reconciler.is_settled(cell) && !components_->access.is_arriving(address)) {

@@ -31,6 +31,22 @@ void run_sole_survivor(Simulation& simulation) {
   simulation.expect_that(!simulation.get_truth().is_lost(upload.address), "the chunk survives");
 }
 
+void run_group_outage(Simulation& simulation) {
+  start_loaded_network(simulation);
+  const ChunkAddress address = simulation.draw_saved_address();
+  const NodeList holders = simulation.get_truth().get_holders(address);
+  for (NodeMachine* node : holders) node->cut_power();
+  for (int index = 0; index < 12; ++index) {
+    simulation.clients.front().start_read(address);
+    simulation.run_for(15s);
+  }
+  simulation.start_nodes(holders);
+  simulation.verify_recovery();
+  simulation.expect_that(
+      !simulation.checker.get_read_statistics().error_counts.contains(ErrorCode::kNotFound),
+      "the new group does not deny a chunk whose holders are only absent");
+}
+
 void run_tenfold_growth(Simulation& simulation) {
   start_loaded_network(simulation);
   const size_t dialable_count = simulation.list_nodes(&NodeMachine::is_dialable).size();
@@ -182,6 +198,8 @@ void run_clock_skew(Simulation& simulation) {
 constexpr auto kScenarios = std::to_array<Scenario>({
     {"sole-survivor", "all holders but one receipt signer fail as a chunk is saved",
      run_sole_survivor},
+    {"group-outage", "all holders of a chunk are off for 3 minutes while it is read",
+     run_group_outage, 20, 30},
     {"tenfold-growth", "the network grows tenfold", run_tenfold_growth, 5, 8,
      [](FleetOptions& options, Random&) { options.undialable_count = 0; }},
     {"old-disk", "a node returns with an old backup", run_old_disk},
