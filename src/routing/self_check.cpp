@@ -29,6 +29,8 @@ constexpr Duration kWitnessPollInterval = 500ms;
 // How long a detected NAT rules out contacted witnesses, for a node whose heartbeats keep
 // contacting all others.
 constexpr Duration kNatDetectionLifetime = 10min;
+// The same while the test for a NAT has been inconclusive, as during a partition.
+constexpr Duration kNatSuspicionLifetime = 5min;
 
 }  // namespace
 
@@ -55,6 +57,7 @@ void SelfCheck::set_advertised_endpoint(std::optional<Endpoint> endpoint) {
   if (endpoint == options_.advertised_endpoint) return;
   options_.advertised_endpoint = endpoint;
   has_tested_for_nat_ = false;
+  nat_test_time_.reset();
   nat_detection_time_.reset();
   failed_round_count_ = 0;
   restart_checks();
@@ -113,8 +116,16 @@ Task<SelfCheck::Verdict> SelfCheck::run_check() {
   spdlog::debug("self-check with {} {} witnesses", plan.attempts.size(),
                 has_uncontacted_witnesses ? "uncontacted" : "contacted");
   const size_t failure_limit = get_failure_limit(plan);
-  const DialBackResult result =
+  DialBackResult result =
       co_await dial_back_.run_round(plan, get_checked_endpoint(), failure_limit);
+  // A lookup can contact the witness just before it dials, which opens a NAT mapping. So a pass
+  // that contradicts earlier failures is repeated with the plan's other witnesses.
+  if (result.dialled_address && has_uncontacted_witnesses &&
+      reachability_ == Reachability::kUnreachable) {
+    const DialBackResult repeated =
+        co_await dial_back_.run_round(plan, get_checked_endpoint(), failure_limit);
+    if (repeated.failure_count > 0) result = repeated;
+  }
   if (result.dialled_address) {
     apply_pass(*result.dialled_address);
     co_return Verdict::kPassed;
@@ -133,6 +144,7 @@ Task<SelfCheck::Verdict> SelfCheck::run_check() {
 }
 
 Task<SelfCheck::Verdict> SelfCheck::detect_stateful_nat(DialBackPlan plan) {
+  nat_test_time_ = view_.get_time();
   DialBackPlan direct_plan;
   for (const DialBackAttempt& attempt : plan.attempts) {
     direct_plan.attempts.push_back({attempt.relay, nullptr});
@@ -191,6 +203,7 @@ bool SelfCheck::may_use_contacted_witnesses(const DialBackPlan& plan) const {
       (view_.table.get_peer_count() == 0 || now - *nat_detection_time_ < kNatDetectionLifetime)) {
     return false;
   }
+  if (!has_tested_for_nat_ && nat_test_time_ > now - kNatSuspicionLifetime) return false;
   const bool is_local =
       plan.attempts.front().relay->endpoint.address == view_.get_own_record()->endpoint.address;
   return contacts_.has_unsolicited_request() ||

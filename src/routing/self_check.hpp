@@ -60,6 +60,7 @@ class SelfCheck {
   std::optional<TimePoint> first_plan_time_;
   bool has_tested_for_nat_ = false;
   // When the node last found that it admits contacted addresses and no others.
+  std::optional<TimePoint> nat_test_time_;
   std::optional<TimePoint> nat_detection_time_;
   Condition expedited_;
   TaskScope scope_;
