@@ -10,7 +10,7 @@ larkspur_add_module(simulator
 add_executable(larkspur-sim main.cpp)
 target_link_libraries(larkspur-sim PRIVATE larkspur_simulator)
 
-# A seed takes about a second, and ten times as long under sanitizers. 64 consecutive seeds include
+# A seed takes about a second, and ten times as long under sanitizers. 100 consecutive seeds include
 # every scenario.
 if(CMAKE_CXX_FLAGS_RELEASE MATCHES "-fsanitize")
   set(shard_count 16)

@@ -178,9 +178,9 @@ void Checker::check_transfer(const Transfer& transfer) {
     }
   }
   // A link outage is a partition with one node on its side, and that node has evicted its peers.
-  if (receiver->last_outage_time > fleet_.world.get_time() - kViewDelay) return;
+  if (receiver->last_outage_time > transfer.time - kViewDelay) return;
   if (truth_.is_outranked(*receiver, transfer.address, fleet_.get_parameters().get_copy_count(),
-                          fleet_.world.get_time())) {
+                          transfer.time)) {
     spdlog::debug("the true holders are{}", describe_nodes(truth_.get_holders(transfer.address)));
     add_violation(Check::kRecipients,
                   fmt::format("chunk {} went by {} to {}, which is neither member nor standby",

@@ -13,6 +13,8 @@ struct Transfer {
   PublicKey receiver_key;
   size_t size = 0;
   bool is_repair = false;  // False for an upload and its forwarding.
+  // When the transfer was due. A sender that was paused answers requests that are minutes old.
+  TimePoint time = sim::get_execution_point().time;
 };
 
 // Records the payloads that one host sends.
