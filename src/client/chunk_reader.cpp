@@ -157,7 +157,7 @@ Task<> ChunkReader::run_request(Search& search, PeerSelector::Lease lease,
   const RecordPtr node = lease.get_record();
   Result<Payload> payload = co_await request_chunk(search.address, node, search.request_timeout);
   if (payload) {
-    window_.record_success(lease.get_elapsed_time());
+    window_.record_success(lease.get_elapsed_time(), context_.relaying_transport.get_relay_delay());
     lease.record_success();
     search.payload = *std::move(payload);
   } else {
@@ -173,15 +173,16 @@ Task<Result<Payload>> ChunkReader::request_chunk(ChunkAddress address, RecordPtr
                                                  Duration timeout) {
   wire::FetchChunkRequest request;
   request.set_address(address.to_bytes());
-  CO_ASSIGN_OR_RETURN(auto reply,
-                      co_await call_rpc(context_.transport, get_destination(*node), request,
-                                        {.timeout = timeout,
-                                         .priority = Priority::kClient,
-                                         .max_response_payload_size = kMaxChunkSize}));
+  CO_ASSIGN_OR_RETURN(
+      auto reply, co_await call_rpc(context_.transport, get_relayable_destination(node), request,
+                                    {.timeout = timeout,
+                                     .priority = Priority::kClient,
+                                     .max_response_payload_size = kMaxChunkSize}));
   const ChunkAddress hash = co_await run_offloaded(
       context_.loop, WorkKind::kCompute,
       [payload = reply.payload] { return compute_chunk_address(payload.get_bytes()); });
   if (hash == address) co_return std::move(reply.payload);
+  context_.relaying_transport.report_corrupt_payload(node->key);
   co_return make_error(ErrorCode::kHashMismatch, "node {} sent wrong bytes for chunk {}",
                        node->endpoint.to_text(), address.to_hex());
 }

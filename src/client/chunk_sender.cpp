@@ -85,7 +85,7 @@ Task<Result<>> ChunkSender::send_to_coordinator(Transfer& transfer,
     co_return stored;
   }
   transfer.is_sent = true;
-  window_.record_success(lease.get_elapsed_time());
+  window_.record_success(lease.get_elapsed_time(), context_.relaying_transport.get_relay_delay());
   slot = {};
   // The transfer mostly measured the client's own link, and says little about the coordinator.
   lease.restart_timer();

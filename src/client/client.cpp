@@ -11,11 +11,18 @@ struct Client::Parts {
   Parts(NetworkContext network_context, LedgerClient& ledger, ClientOptions client_options)
       : options(std::move(client_options)),
         delays(network_context.loop),
-        context{network_context, options, ledger, delays, statistics} {}
+        transport(network_context, statistics),
+        context{{network_context, network_context.network, transport, network_context.records},
+                options,
+                ledger,
+                delays,
+                statistics,
+                transport} {}
 
   ClientOptions options;
   client::DelayLog delays;
   ClientStatistics statistics;
+  client::RelayingTransport transport;
   client::ClientContext context;
   Semaphore upload_window{context.loop, options.upload_window_bytes};
   GroupFinder finder{context};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/delay_log.hpp"
+#include "client/relaying_transport.hpp"
 #include "client/types.hpp"
 #include "protocol/ledger_client.hpp"
 #include "protocol/network_context.hpp"
@@ -13,6 +14,7 @@ struct ClientContext : NetworkContext {
   LedgerClient& ledger;
   DelayLog& delays;
   ClientStatistics& statistics;
+  RelayingTransport& relaying_transport;  // The same object as `transport`.
 };
 
 // The delay reason of an operation that waits for the ledger.

@@ -110,8 +110,8 @@ Task<Result<>> GroupCaller::call_node(GroupView& view, RecordPtr node, Request r
                                       CallOptions options, Payload payload) {
   request.set_address(view.get_address().to_bytes());
   *request.mutable_beacon() = view.get_beacon().envelope;
-  const auto reply = co_await call_rpc(context_.transport, get_destination(*node), request, options,
-                                       std::move(payload));
+  const auto reply = co_await call_rpc(context_.transport, get_relayable_destination(node), request,
+                                       options, std::move(payload));
   if (!reply) {
     Error error = reply.error();
     if (error.is_answer)

@@ -95,7 +95,7 @@ Task<Result<std::string>> Prober::request_digest(RecordPtr node,
   const TimePoint deadline = start_time + (is_silent ? kSilentChallengeTimeout : kChallengeTimeout);
   while (loop.get_time() < deadline) {
     auto reply =
-        co_await call_rpc(context_.transport, get_destination(*node), request,
+        co_await call_rpc(context_.transport, get_relayable_destination(node), request,
                           {.timeout = deadline - loop.get_time(), .priority = Priority::kClient});
     if (reply) {
       history.timeout_time.reset();
@@ -128,8 +128,8 @@ Task<std::vector<RepairBacklog>> Prober::list_backlogs(std::vector<RecordPtr> no
 
 Task<Result<std::optional<RepairBacklog>>> Prober::fetch_backlog(RecordPtr node) {
   const auto reply =
-      co_await call_rpc(context_.transport, get_destination(*node), wire::GetRepairStatusRequest(),
-                        {.timeout = kBacklogTimeout});
+      co_await call_rpc(context_.transport, get_relayable_destination(node),
+                        wire::GetRepairStatusRequest(), {.timeout = kBacklogTimeout});
   if (!reply) co_return std::nullopt;
   RepairBacklog backlog{.node_id = node->id, .byte_count = reply->body.backlog_bytes()};
   if (reply->body.has_backlog_duration_s()) {

@@ -36,15 +36,15 @@ Task<Semaphore::Permit> TransferWindow::acquire_slot(bool is_retry) {
   co_return co_await slots_.acquire();
 }
 
-void TransferWindow::record_success(Duration duration) {
+void TransferWindow::record_success(Duration duration, Duration relay_delay) {
   duration_.add_sample(duration);
   // A far shorter transfer shows that the base was measured during a passing stall.
   if ((lowest_limit_time_ && *lowest_limit_time_ + duration <= loop_.get_time()) ||
       duration < base_duration_.get_value() / 2) {
     base_duration_.add_sample(duration);
   }
-  const Duration target =
-      std::clamp(base_duration_.get_value() * 3 / 2, kMinTargetDuration, kMaxTargetDuration);
+  const Duration target = std::clamp(base_duration_.get_value() * 3 / 2,
+                                     kMinTargetDuration + relay_delay, kMaxTargetDuration);
   const double speedup = to_seconds(target) / to_seconds(std::max(duration, Duration(1)));
   const double step = std::clamp(kStepGain * std::log(speedup), kMinStep, kMaxStep);
   // A limit that is not reached has not been tested.

@@ -15,7 +15,8 @@ class TransferWindow {
 
   // A retry passes the queued first attempts, so that an outage ends within one retry budget.
   Task<Semaphore::Permit> acquire_slot(bool is_retry);
-  void record_success(Duration duration);
+  // `relay_delay` is the part of a typical transfer that does not use the client's link.
+  void record_success(Duration duration, Duration relay_delay = 0s);
   void record_timeout();
 
   size_t get_limit() const { return slots_.get_capacity(); }

@@ -73,6 +73,7 @@ struct ClientStatistics {
   uint64_t fetched_bytes = 0;
   uint64_t retry_count = 0;
   uint64_t hedge_count = 0;  // Transfers started while an earlier one of the chunk was running.
+  uint64_t relayed_call_count = 0;
 };
 
 }  // namespace larkspur

@@ -3,6 +3,7 @@
 #include "node/chunk_service.hpp"
 #include "node/earnings_cache.hpp"
 #include "node/inspection_service.hpp"
+#include "node/relay_service.hpp"
 #include "node/vote_service.hpp"
 #include "pricing/price_curve.hpp"
 
@@ -29,6 +30,7 @@ struct Node::Parts {
   node::Voter voter{context};
   node::VoteService vote_service{context, voter, server};
   node::ChunkService chunk_service{context, voter, server};
+  node::RelayService relay_service{context, server};
   node::InspectionService inspection_service;
   node::EarningsCache earnings{context};
 };

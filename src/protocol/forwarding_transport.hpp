@@ -4,7 +4,7 @@
 
 namespace larkspur {
 
-// Forwards everything to another Transport. Tests override single methods to inject faults.
+// Forwards everything to another Transport. A subclass overrides single methods.
 class ForwardingTransport : public Transport {
  public:
   explicit ForwardingTransport(Transport& inner) : inner_(inner) {}
@@ -18,6 +18,7 @@ class ForwardingTransport : public Transport {
   }
   void set_handler(RequestHandler* handler) override { inner_.set_handler(handler); }
   bool is_connected(const PublicKey& key) const override { return inner_.is_connected(key); }
+  double get_dial_budget() const override { return inner_.get_dial_budget(); }
   void disconnect(const PublicKey& key) override { inner_.disconnect(key); }
   std::optional<TimePoint> get_last_contact_time(const IpAddress& address) const override {
     return inner_.get_last_contact_time(address);

@@ -36,6 +36,10 @@ inline Destination get_destination(const NodeRecord& record) {
   return {record.endpoint, record.key};
 }
 
+inline Destination get_relayable_destination(const RecordPtr& record) {
+  return {record->endpoint, record->key, record};
+}
+
 namespace detail {
 
 template <typename Response>

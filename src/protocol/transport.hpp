@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -12,6 +13,8 @@
 #include "protocol/types.hpp"
 
 namespace larkspur {
+
+struct NodeRecord;
 
 using MethodId = uint16_t;
 
@@ -31,6 +34,8 @@ struct Destination {
   Endpoint endpoint;
   // The key that the peer must prove, or kWrongPeer. Absent only for a bootstrap endpoint.
   std::optional<PublicKey> key;
+  // The peer's record, if a client may send the request through a relay.
+  std::shared_ptr<const NodeRecord> record{};
 };
 
 struct CallOptions {
@@ -105,6 +110,9 @@ class Transport {
 
   // Returns whether a call to `key` would reuse an open connection.
   virtual bool is_connected(const PublicKey& key) const = 0;
+  // Returns the share of a burst of dials that could start now: 1 without a limit on the rate of
+  // dials, and 0 or less if a dial would wait.
+  virtual double get_dial_budget() const = 0;
   // Closes the outbound connections to `key`. Their calls fail with kConnectionFailed.
   virtual void disconnect(const PublicKey& key) = 0;
   // Returns when this transport last dialled or sent to `address`, if within the last 10 minutes.

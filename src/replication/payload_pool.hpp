@@ -16,6 +16,7 @@ enum class PayloadClass : uint8_t {
   kClientRead,
   kUrgentRead,
   kBackgroundRead,
+  kTransit,  // Carried between a client and another node.
 };
 
 // Bounds the memory of all chunk payloads of a node. Each class has a guaranteed share, and the

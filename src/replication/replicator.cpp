@@ -170,6 +170,11 @@ Task<Result<std::string>> Replicator::read_proof(ChunkAddress address) {
   co_return proof;
 }
 
+std::shared_ptr<const void> Replicator::try_reserve_transit(const PublicKey& peer,
+                                                            uint64_t byte_count) {
+  return components_->pool.try_acquire(PayloadClass::kTransit, peer, byte_count);
+}
+
 std::unexpected<Error> Replicator::explain_miss(const ChunkAddress& address,
                                                 const Error& error) const {
   if (error.code == ErrorCode::kBusy) return std::unexpected(error);

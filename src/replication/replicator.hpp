@@ -67,6 +67,9 @@ class Replicator {
   // Returns the serialized proof without reading the payload. Fails as read_chunk does.
   Task<Result<std::string>> read_proof(ChunkAddress address);
 
+  // Returns a share of the pool for a payload that this node only relays, or null if none is free.
+  std::shared_ptr<const void> try_reserve_transit(const PublicKey& peer, uint64_t byte_count);
+
   ReplicationStatus get_status() const;
   // Withdraws all positions and hands the chunks off, until is_safe_to_switch_off. Persisted: a
   // restarted node continues to leave.

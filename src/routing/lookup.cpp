@@ -141,7 +141,7 @@ class LookupRunner::Lookup {
       ++stall_count_;
       changed_.notify_all();
     });
-    const Result<> result = co_await send_query(get_destination(*record), record);
+    const Result<> result = co_await send_query(get_relayable_destination(record), record);
     if (result) {
       runner_.failed_.erase_key(compute_fingerprint(*record));
     } else if (is_busy(result.error())) {

@@ -2,13 +2,12 @@
 
 #include <algorithm>
 
+#include "protocol/dial_bucket.hpp"
+
 namespace larkspur::transport {
 namespace {
 
 constexpr size_t kMaxQueuedDialCount = 2048;
-constexpr Duration kDialWindow = 120s;
-// The share of a window's dials that may happen at once. The rest are spread over the window.
-constexpr double kDialBurstShare = 0.25;
 
 Result<> validate_sizes(const Message& request) {
   if (request.body.size() <= kMaxBodySize && request.payload.get_size() <= kMaxPayloadSize) {
@@ -24,9 +23,7 @@ Result<> validate_sizes(const Message& request) {
 ConnectionPool::ConnectionPool(ConnectionContext& context, std::optional<IpAddress> source_address)
     : context_(context), source_address_(source_address), dial_timer_(context.loop) {
   if (const auto limit = context.limits.max_dial_count_per_window) {
-    const auto dial_count = static_cast<double>(*limit);
-    dial_bucket_.emplace(dial_count * (1 - kDialBurstShare) / to_seconds(kDialWindow),
-                         std::max(1.0, dial_count * kDialBurstShare), context.loop.get_time());
+    dial_bucket_ = make_dial_bucket(*limit, context.loop.get_time());
   }
 }
 
@@ -51,6 +48,11 @@ bool ConnectionPool::is_connected(const PublicKey& key) const {
     if (entry->second->is_reusable() && entry->second->get_peer_key()) return true;
   }
   return false;
+}
+
+double ConnectionPool::get_dial_budget() const {
+  if (!dial_bucket_) return 1;
+  return compute_dial_budget(*dial_bucket_, queued_connections_.size(), context_.loop.get_time());
 }
 
 void ConnectionPool::disconnect(const PublicKey& key) {

@@ -16,6 +16,7 @@ class ConnectionPool {
   Task<Result<CallResult>> call(Destination destination, MethodId method, Message request,
                                 CallOptions options);
   bool is_connected(const PublicKey& key) const;
+  double get_dial_budget() const;
   void disconnect(const PublicKey& key);
 
  private:

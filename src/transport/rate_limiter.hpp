@@ -3,8 +3,8 @@
 #include <optional>
 
 #include "core/event_loop.hpp"
+#include "core/token_bucket.hpp"
 #include "transport/intrusive_list.hpp"
-#include "transport/token_bucket.hpp"
 
 namespace larkspur::transport {
 

@@ -40,6 +40,7 @@ class SocketTransport final : public TlsTransport {
   }
 
   bool is_connected(const PublicKey& key) const override { return pool_.is_connected(key); }
+  double get_dial_budget() const override { return pool_.get_dial_budget(); }
   void disconnect(const PublicKey& key) override { pool_.disconnect(key); }
 
   std::optional<TimePoint> get_last_contact_time(const IpAddress& address) const override {

@@ -4,13 +4,18 @@
 
 #include "core/time.hpp"
 
-namespace larkspur::transport {
+namespace larkspur {
 
 // Gains `rate` tokens per second up to `capacity`, starts full, and can be in debt.
 class TokenBucket {
  public:
   TokenBucket(double rate, double capacity, TimePoint time)
       : rate_(rate), capacity_(capacity), token_count_(capacity), update_time_(time) {}
+
+  double get_capacity() const { return capacity_; }
+  double count_tokens(TimePoint time) const {
+    return std::min(capacity_, token_count_ + rate_ * to_seconds(time - update_time_));
+  }
 
   // Returns the time until `token_count` tokens are available, which is zero if they are.
   Duration get_delay(double token_count, TimePoint time) const {
@@ -27,14 +32,10 @@ class TokenBucket {
   // Bounds how long a flood of unthrottled bytes delays others after it has ended.
   static constexpr double kMaxDebtSeconds = 10;
 
-  double count_tokens(TimePoint time) const {
-    return std::min(capacity_, token_count_ + rate_ * to_seconds(time - update_time_));
-  }
-
   double rate_;
   double capacity_;
   double token_count_;
   TimePoint update_time_;
 };
 
-}  // namespace larkspur::transport
+}  // namespace larkspur
