@@ -46,6 +46,9 @@ class GroupView {
   // client's own call to it failed and the quotes of a majority omit it.
   std::vector<RecordPtr> list_members() const;
   bool has_majority_of_quotes() const;
+  bool has_vote(const NodeId& id) const {
+    return candidates_.at(id).quote || candidates_.at(id).receipt;
+  }
   bool has_receipt(const NodeId& id) const;
   // Returns what a member claims that its forwards take.
   std::optional<Duration> find_forward_duration(const NodeId& id) const {

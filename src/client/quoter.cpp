@@ -20,7 +20,8 @@ Quoter::Quoter(ClientContext context, GroupLocator& locator, GroupCaller& caller
       caller_(caller),
       beacons_(beacons),
       coordinators_(context, kMaxRequestCountPerCoordinator),
-      round_slots_(context.loop, kMaxRoundCount) {}
+      round_slots_(context.loop, kMaxRoundCount),
+      history_(context.loop) {}
 
 Task<Result<Agreement>> Quoter::request_agreement(GroupView& view, const RetryBudget& retry) {
   const Semaphore::Permit slot = co_await round_slots_.acquire();
@@ -30,7 +31,9 @@ Task<Result<Agreement>> Quoter::request_agreement(GroupView& view, const RetryBu
   co_await ask_coordinator(view, retry.scale_timeout(kCoordinatorTimeout));
   // The signed views of all members say more than the one query of a lookup from the cache would.
   if (is_guess && !view.is_unanimous()) CO_RETURN_IF_ERROR(co_await caller_.look_up_group(view));
-  if (Result<Agreement> agreement = view.compute_agreement(); agreement || view.get_payment()) {
+  history_.record_votes(view);
+  if (Result<Agreement> agreement = view.compute_agreement();
+      agreement || view.get_payment() || is_outcome_final(view)) {
     co_return agreement;
   }
 
@@ -38,9 +41,13 @@ Task<Result<Agreement>> Quoter::request_agreement(GroupView& view, const RetryBu
   // majority has answered in time, the client's own link is no reason to wait longer.
   const Duration timeout =
       view.has_majority_of_quotes() ? kMemberTimeout : retry.scale_timeout(kMemberTimeout);
+  const TimePoint start_time = context_.loop.get_time();
   co_await caller_.request_votes(view, view.list_members(), timeout,
                                  [&] { return view.get_payment() || view.compute_agreement(); });
-  co_return view.compute_agreement();
+  Result<Agreement> agreement = view.compute_agreement();
+  history_.record_votes(view);
+  if (!agreement && !view.get_payment()) history_.record_failures(view, start_time);
+  co_return agreement;
 }
 
 Task<> Quoter::ask_coordinator(GroupView& view, Duration timeout) {

@@ -9,8 +9,6 @@ namespace {
 
 constexpr Duration kMinBatchDelay = 10ms;
 constexpr Duration kMaxBatchDelay = 20s;
-// From its first failed round, a group gets this long before its chunk moves to another group.
-constexpr Duration kAgreementTimeout = 3s;
 
 }  // namespace
 
@@ -51,7 +49,7 @@ Task<Result<>> Uploader::obtain_payment(GroupView& view, SavedChunk& saved) {
   while (true) {
     CO_ASSIGN_OR_RETURN(const auto obstacle, co_await run_payment_round(view, saved, retry));
     if (!obstacle) co_return {};
-    CO_RETURN_IF_ERROR(co_await check_obstacle(*obstacle, retry));
+    CO_RETURN_IF_ERROR(co_await check_obstacle(*obstacle, view, retry));
     CO_RETURN_IF_ERROR(co_await retry.wait_before_retry(*obstacle));
     CO_ASSIGN_OR_RETURN(VerifiedBeacon beacon, co_await beacons_.get_beacon());
     view.set_beacon(std::move(beacon));
@@ -93,9 +91,12 @@ Task<Result<std::optional<Error>>> Uploader::run_payment_round(GroupView& view, 
   co_return outcome.payment.error();
 }
 
-Task<Result<>> Uploader::check_obstacle(Error obstacle, const RetryBudget& retry) {
+Task<Result<>> Uploader::check_obstacle(Error obstacle, const GroupView& view,
+                                        const RetryBudget& retry) {
   const bool is_persistent =
-      obstacle.code == ErrorCode::kPriceTooHigh || retry.get_elapsed_time() >= kAgreementTimeout;
+      obstacle.code == ErrorCode::kPriceTooHigh ||
+      retry.get_elapsed_time() >= VoteHistory::kVoteDeadline ||
+      (obstacle.code == ErrorCode::kUnavailable && quoter_.is_outcome_final(view));
   if (!is_persistent || obstacle.code == ErrorCode::kNetworkUnreachable) co_return {};
   // Variant keys are few and their use is permanent, so a network-wide fault must not use them up.
   const Result<> other_groups = co_await costs_.check_other_groups();

@@ -24,7 +24,7 @@ class Uploader {
   Task<Result<std::optional<Error>>> run_payment_round(GroupView& view, SavedChunk& saved,
                                                        const RetryBudget& retry);
   // Fails if `obstacle` ends the attempts for an unpaid chunk.
-  Task<Result<>> check_obstacle(Error obstacle, const RetryBudget& retry);
+  Task<Result<>> check_obstacle(Error obstacle, const GroupView& view, const RetryBudget& retry);
 
   ClientContext context_;
   BeaconSource& beacons_;

@@ -1,0 +1,46 @@
+#include "client/vote_history.hpp"
+
+#include <algorithm>
+
+namespace larkspur::client {
+namespace {
+
+// After this time a failing member is asked directly again.
+constexpr Duration kFailureLifetime = 30s;
+
+}  // namespace
+
+void VoteHistory::record_votes(const GroupView& view) {
+  if (failures_.empty()) return;
+  for (const RecordPtr& member : view.list_members()) {
+    if (view.has_vote(member->id)) failures_.erase(member->id);
+  }
+}
+
+void VoteHistory::record_failures(const GroupView& view, TimePoint start_time) {
+  // Without a majority, the client's own link may be the cause.
+  if (!view.has_majority_of_quotes()) return;
+  std::erase_if(failures_, [&](const auto& entry) { return !is_recent(entry.second); });
+  for (const RecordPtr& member : view.list_members()) {
+    if (view.has_vote(member->id)) continue;
+    failures_.try_emplace(member->id, start_time).first->second.last_time = loop_.get_time();
+  }
+}
+
+bool VoteHistory::lacks_only_failing_members(const GroupView& view) const {
+  std::vector<RecordPtr> members = view.list_members();
+  std::erase_if(members, [&](const RecordPtr& member) { return view.has_vote(member->id); });
+  const auto is_failing = [&](const RecordPtr& member) {
+    const auto entry = failures_.find(member->id);
+    return entry != failures_.end() && is_recent(entry->second) &&
+           entry->second.last_time - entry->second.first_time >= kVoteDeadline;
+  };
+  return !members.empty() && view.has_majority_of_quotes() &&
+         std::ranges::all_of(members, is_failing);
+}
+
+bool VoteHistory::is_recent(const Failures& failures) const {
+  return loop_.get_time() - failures.last_time < kFailureLifetime;
+}
+
+}  // namespace larkspur::client
