@@ -32,7 +32,7 @@ times.
 ## What the campaigns found
 
 Seeds are specific to a commit. Of the first 2,100, about 1 in 130 failed. After the first five
-rows below were fixed, 1 of 10,000 failed, which is the last row.
+rows below were fixed, 5 of the next 26,000 failed: the other four rows, and one wrong check.
 
 | Symptom | Cause | Changed |
 |---|---|---|
@@ -42,12 +42,17 @@ rows below were fixed, 1 of 10,000 failed, which is the last row.
 | Chunks went to far nodes: with 1 position among 41 nodes, and about 50 times in 20 s in a storm of 3,000 | the holder map ranked addresses beyond the neighborhood that the table knows fully | replication |
 | A node evicted healthy peers up to 9 s after its own link had returned | the deciding dial had started during the outage | routing |
 | A node whose address changed 0.2 s into its join became active and fetched chunks that were not its own | all its admission dials were lost, and a table that lacked under half of the neighbors counted as complete. A syncing node now repeats a dial that timed out, which delays a join by 5 s if a listed neighbor is dead. The scenario `interrupted-join` fails 25 of 30 seeds without that, and none with it | routing |
+| A read returned `not_found` for a saved chunk while all its holders were leaving | the new members compared their empty cells, agreed, and denied the chunk. A node now answers `unavailable` for 5 minutes in a cell that it took over. Only 1 read in a whole campaign met those few seconds; the scenario `group-outage`, written afterwards, fails 24 of 24 seeds without the change and none with it | replication |
+| An `unreachable` node behind NAT passed a later self-check | one of its lookups contacted the witness between the request and the dial | routing |
+| The same, among 9 nodes | its test for a NAT had been inconclusive, so it accepted a contacted witness | routing |
 
 ## Two checks that were wrong
 
 - Transfers were first recorded when the receiver asked for the payload. A node that had been paused
   for minutes read a request whose sender had long given up, and that counted as a chunk sent to an
-  outsider although no byte moved. They are now recorded when the sender starts.
+  outsider although no byte moved. They are now recorded when the sender starts. The mirror image
+  followed 12,000 seeds later: a paused sender answered a request that had been right when it was
+  made. A transfer is now judged at the time when its event was due.
 - The recipient check exempted partitions but not a node whose own link had been down, which is a
   partition with one node on its side. Such a node has evicted its peers, and by design copies the
   chunks that it believes to be rare. It is now exempt for 90 s, as after any partition. The model
