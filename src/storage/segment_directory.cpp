@@ -78,9 +78,10 @@ RecordLocation NewChunk::get_location(SegmentId segment_id, uint64_t offset) con
 
 Result<std::vector<RecordLocation>> SegmentWriter::append_chunks(
     const std::vector<const NewChunk*>& chunks) {
+  const std::span<char> buffer = buffer_->get_span();
   size_t buffered_size = 0;
   const auto flush = [&]() -> Result<> {
-    RETURN_IF_ERROR(file_.write_at(size_, {buffer_->data(), buffered_size}));
+    RETURN_IF_ERROR(file_.write_at(size_, {buffer.data(), buffered_size}));
     size_ += std::exchange(buffered_size, 0);
     return {};
   };
@@ -88,9 +89,9 @@ Result<std::vector<RecordLocation>> SegmentWriter::append_chunks(
   std::vector<RecordLocation> locations;
   for (const NewChunk* chunk : chunks) {
     const size_t record_size = chunk->get_record_size();
-    if (buffered_size + record_size > buffer_->size()) RETURN_IF_ERROR(flush());
+    if (buffered_size + record_size > buffer.size()) RETURN_IF_ERROR(flush());
     locations.push_back(chunk->get_location(id_, size_ + buffered_size));
-    encode_record(locations.back(), chunk->chunk, {&(*buffer_)[buffered_size], record_size});
+    encode_record(locations.back(), chunk->chunk, buffer.subspan(buffered_size, record_size));
     buffered_size += record_size;
   }
   RETURN_IF_ERROR(flush());

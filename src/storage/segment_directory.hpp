@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <filesystem>
 #include <functional>
 #include <map>
@@ -8,13 +7,14 @@
 #include <vector>
 
 #include "core/file.hpp"
+#include "storage/huge_page.hpp"
 #include "storage/record_format.hpp"
 
 namespace larkspur::storage {
 
 // The most record bytes that are written between two syncs, and so the most that a crash can tear.
 inline constexpr size_t kMaxBatchSize = 8 * kMiB;
-static_assert(kMaxBatchSize >= kMaxRecordSize);
+static_assert(kMaxBatchSize >= kMaxRecordSize && HugePage::kSize >= kMaxRecordSize);
 
 // Makes the writes to a segment durable. Tests substitute one that injects faults.
 using SyncFunction = std::function<Result<>(const File&)>;
@@ -44,14 +44,11 @@ class SegmentWriter {
   uint64_t get_size() const { return size_; }
 
  private:
-  struct alignas(kBlockSize) AlignedBuffer : std::array<char, kMaxRecordSize> {};
-
   SegmentId id_;
   File file_;
   SyncFunction sync_;
   uint64_t size_ = 0;
-  // Kept between batches, because repeated aligned allocations fragment the heap.
-  std::unique_ptr<AlignedBuffer> buffer_ = std::make_unique_for_overwrite<AlignedBuffer>();
+  std::unique_ptr<HugePage> buffer_ = std::make_unique<HugePage>();
 };
 
 // Blocking, thread-safe access to the segment files of one directory.
