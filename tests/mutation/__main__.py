@@ -73,9 +73,8 @@ def main() -> int:
             runs[mutation.scenario, name].result().get(mutation.check, "invalid run")
             for name in ("intact", mutation.name)
         )
-        print(
-            f"{mutation.name:24} {mutation.check:18} intact: {intact_status:12} broken: {broken_status}"
-        )
+        statuses = f"intact: {intact_status:12} broken: {broken_status}"
+        print(f"{mutation.name:24} {mutation.check:18} {statuses}")
         missed_count += (intact_status, broken_status) != ("passed", "failed")
     return 1 if missed_count else 0
 
