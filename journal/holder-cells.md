@@ -50,10 +50,25 @@ for foreign addresses and would have fetched them.
 | A lookup for each doubtful subtree | Not built. About as many lookups again as a join. |
 | Stop at the smallest subtree with 25 nodes | Chosen: 153 cells, 169 co-holders. |
 
-The price is the rare subtree whose sibling really has fewer than 7 nodes. The table also has to
-keep 32 active neighbors instead of 16, or the limit would be 10 nodes while many others sync.
+The price is the rare subtree whose sibling really has fewer than 7 nodes; see below. The table also
+has to keep 32 active neighbors instead of 16, or the limit would be 10 nodes while many others sync.
 
 The stateless limit was not enough. With one position per node and a quarter of 160 nodes dropping
 at once, the simulator saw chunks go to a node outside their holders in two of four runs: the
 evictions left fewer than 25 nodes in the subtree, so it widened before routing had found new
 neighbors. A subtree now stays in force for 45 s after that, and both runs are clean.
+
+## Members beyond their horizon
+
+If the sibling has fewer than 5 nodes, a member of its addresses has no cell for them. It did not
+fetch their chunks and refused them when offered, so such a group stayed incomplete for good. With
+36 nodes in one half of the key space and 0, 1 or 4 in the other, no run was repaired in 10 minutes.
+
+| Option | Verdict |
+|---|---|
+| Keep the whole horizon and 7 nodes of its sibling in the table | Not built. Every table would grow for a case that one network in ten has once. |
+| Widen the horizon when the sibling's bucket is short | Not built. A bucket is also short until it is filled, and after evictions. |
+| The nodes of the sparse half hand its chunks off | Chosen. They can see both halves, and a handoff finds the members by a lookup, which is exact. |
+
+The receiver now trusts its table beyond its horizons. That table can rank it too high, but only a
+sender whose lookup names it makes an offer. The six failing runs pass (`sparse_range_test.cpp`).

@@ -31,12 +31,14 @@ Handoff::Handoff(ReplicationContext context, ChunkStore& store, OfferSender& sen
   tasks_.spawn(run_passes());
 }
 
-void Handoff::offer_lost_cells(const HolderMap& previous) {
+void Handoff::offer_changed_cells(const HolderMap& previous) {
   if (store_.get_usage().chunk_count == 0) return;
+  const HolderMap& map = reconciler_.get_map();
   for (const Cell& cell : previous.cells) {
-    if (find_origin(reconciler_.get_map(), cell.pattern).has_new_addresses) {
-      add_pattern(cell.pattern);
-    }
+    if (find_origin(map, cell.pattern).has_new_addresses) add_pattern(cell.pattern);
+  }
+  for (const Cell& cell : map.cells) {
+    if (cell.is_sparse && !is_unchanged(previous, map, cell)) add_pattern(cell.pattern);
   }
 }
 
@@ -77,9 +79,9 @@ Task<bool> Handoff::run_pass(std::vector<KeyPattern> patterns) {
   pass_cost_ = {};
   if (store_.get_usage().chunk_count == 0) co_return true;
   std::vector<KeyPattern> surplus;
-  const std::vector<KeyPattern> held = reconciler_.get_map().list_patterns();
+  const std::vector<KeyPattern> compared = reconciler_.get_map().list_compared_patterns();
   for (const KeyPattern pattern : patterns) {
-    std::ranges::copy(subtract_patterns(pattern, held), std::back_inserter(surplus));
+    std::ranges::copy(subtract_patterns(pattern, compared), std::back_inserter(surplus));
   }
   std::ranges::sort(surplus, {}, &KeyPattern::value);
   const auto summaries = co_await summarize_patterns(store_, surplus);
@@ -103,7 +105,8 @@ Task<bool> Handoff::offer_pattern(KeyPattern pattern, GroupLocator& locator) {
     if (!entries) break;
     std::vector<Offer> offers;
     for (const ChunkEntry& entry : *entries) {
-      if (reconciler_.get_map().find_cell(entry.address.get_prefix()) != nullptr) continue;
+      const Cell* cell = reconciler_.get_map().find_cell(entry.address.get_prefix());
+      if (cell != nullptr && !cell->is_sparse) continue;
       auto holders = co_await locator.find_other_holders(entry.address);
       if (!holders) co_return false;
       offers.push_back({entry.address, *std::move(holders)});

@@ -10,13 +10,14 @@ namespace larkspur {
 
 // Offers the chunks that this node stores outside its cells to their groups, until each group has
 // them. Such chunks remain from before a join, a released position, leaving or unreachability.
+// The chunks of sparse cells are offered too, because some of their members do not fetch them.
 class Handoff {
  public:
   Handoff(ReplicationContext context, ChunkStore& store, OfferSender& sender,
           const Reconciler& reconciler, const PositionController& positions);
 
   // Call after Reconciler::replace_map.
-  void offer_lost_cells(const HolderMap& previous);
+  void offer_changed_cells(const HolderMap& previous);
   // Returns whether the group of every chunk outside the current map has confirmed it.
   bool is_complete() const { return pending_patterns_.empty() && !is_offering_; }
 

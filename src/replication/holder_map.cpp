@@ -63,6 +63,7 @@ class CellSplitter {
       continue_walk({.cell = {.pattern = KeyPattern::from_range(horizon)},
                      .pending = {find_subtree(horizon)}});
     }
+    for (const AddressRange horizon : horizons) mark_sparse_cells(horizon);
     map_.horizons = std::move(horizons);
     return std::move(map_);
   }
@@ -97,11 +98,10 @@ class CellSplitter {
   AddressRange find_horizon(Position position, std::span<const AddressRange> retained_horizons) {
     constexpr int kMaxPrefixLength = 32;
     const size_t copy_count = parameters_.get_copy_count();
-    const size_t node_count = std::max(routing::kNeighborCount - copy_count, copy_count + 1);
     for (int prefix_length = kMaxPrefixLength; prefix_length > 0; --prefix_length) {
       const auto range = AddressRange::from_prefix(position, prefix_length);
       const Subtree subtree = find_subtree(range);
-      if (has_node_count(subtree, node_count)) return range;
+      if (has_node_count(subtree, get_horizon_node_count())) return range;
       if (std::ranges::count(retained_horizons, range) > 0 &&
           has_node_count(subtree, copy_count + 1)) {
         map_.has_retained_horizon = true;
@@ -109,6 +109,25 @@ class CellSplitter {
       }
     }
     return {};
+  }
+
+  size_t get_horizon_node_count() const {
+    const size_t copy_count = parameters_.get_copy_count();
+    return std::max(routing::kNeighborCount - copy_count, copy_count + 1);
+  }
+
+  // A half of `horizon` that has enough nodes is the horizon of those nodes, or contains it.
+  void mark_sparse_cells(AddressRange horizon) {
+    for (const unsigned bit : {0, 1}) {
+      const AddressRange half = horizon.get_half(bit);
+      if (has_node_count(find_subtree(half), parameters_.group_size) ||
+          !has_node_count(find_subtree(horizon.get_half(1 - bit)), get_horizon_node_count())) {
+        continue;
+      }
+      for (Cell& cell : map_.cells) {
+        cell.is_sparse |= KeyPattern::from_range(half).intersects(cell.pattern);
+      }
+    }
   }
 
   bool has_node_count(Subtree subtree, size_t node_count) const {
@@ -257,6 +276,11 @@ const Cell* HolderMap::find_cell(KeyPattern pattern) const {
   return cell == cells.end() || cell->pattern != pattern ? nullptr : &*cell;
 }
 
+bool HolderMap::is_within_horizon(Position position) const {
+  return std::ranges::any_of(
+      horizons, [position](AddressRange horizon) { return horizon.contains(position); });
+}
+
 std::vector<RecordPtr> HolderMap::list_holders(const Cell& cell) const {
   std::vector<RecordPtr> holders;
   holders.reserve(cell.holder_indexes.size());
@@ -264,15 +288,18 @@ std::vector<RecordPtr> HolderMap::list_holders(const Cell& cell) const {
   return holders;
 }
 
-std::vector<KeyPattern> HolderMap::list_patterns() const {
+std::vector<KeyPattern> HolderMap::list_compared_patterns() const {
   std::vector<KeyPattern> patterns;
-  patterns.reserve(cells.size());
-  for (const Cell& cell : cells) patterns.push_back(cell.pattern);
+  for (const Cell& cell : cells) {
+    if (!cell.is_sparse) patterns.push_back(cell.pattern);
+  }
   return patterns;
 }
 
 std::vector<KeyPattern> HolderMap::list_surplus_patterns() const {
-  return subtract_patterns({}, list_patterns());
+  std::vector<KeyPattern> patterns(cells.size());
+  std::ranges::transform(cells, patterns.begin(), &Cell::pattern);
+  return subtract_patterns({}, patterns);
 }
 
 HolderMap compute_holder_map(const NodeRecord& own_record, std::span<const RecordPtr> peers,
@@ -289,6 +316,15 @@ HolderMap compute_holder_map(const NodeRecord& own_record, std::span<const Recor
     }
   }
   return index_co_holders(std::move(splitter).split_key_space(retained_horizons), peers);
+}
+
+bool is_unchanged(const HolderMap& previous, const HolderMap& map, const Cell& cell) {
+  const Cell* previous_cell = previous.find_cell(cell.pattern);
+  return previous_cell != nullptr && previous_cell->is_member == cell.is_member &&
+         std::ranges::equal(
+             previous_cell->holder_indexes, cell.holder_indexes, {},
+             [&](NodeIndex index) -> const NodeId& { return previous.co_holders[index]->id; },
+             [&](NodeIndex index) -> const NodeId& { return map.co_holders[index]->id; });
 }
 
 CellOrigin find_origin(const HolderMap& previous, KeyPattern pattern) {

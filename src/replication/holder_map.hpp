@@ -19,6 +19,9 @@ struct Cell {
   // The other holders, as ascending indexes into HolderMap::co_holders.
   boost::container::small_vector<uint16_t, 8> holder_indexes;
   bool is_member = false;  // Otherwise this node is a standby.
+  // The cell lies in a subtree with fewer nodes than a group, and beyond the horizon of its other
+  // members. They do not compare it, so its chunks must be offered to them.
+  bool is_sparse = false;
 };
 
 // The addresses that a node holds, and with whom.
@@ -33,8 +36,10 @@ struct HolderMap {
   // Both return null if there is no such cell.
   const Cell* find_cell(Position position) const;
   const Cell* find_cell(KeyPattern pattern) const;
+  bool is_within_horizon(Position position) const;
   std::vector<RecordPtr> list_holders(const Cell& cell) const;
-  std::vector<KeyPattern> list_patterns() const;
+  // Returns the patterns of the cells that all of their members compare.
+  std::vector<KeyPattern> list_compared_patterns() const;
   // Returns the patterns of the addresses that the node does not hold.
   std::vector<KeyPattern> list_surplus_patterns() const;
 };
@@ -48,6 +53,9 @@ HolderMap compute_holder_map(const NodeRecord& own_record, std::span<const Recor
                              const NetworkParameters& parameters,
                              const std::function<bool(const NodeRecord&)>& is_returning,
                              std::span<const AddressRange> retained_horizons = {});
+
+// Returns whether `previous` has `cell` of `map`, with the same holders and the same own role.
+bool is_unchanged(const HolderMap& previous, const HolderMap& map, const Cell& cell);
 
 // How a cell of a new map relates to the previous map.
 struct CellOrigin {

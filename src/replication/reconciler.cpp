@@ -20,15 +20,6 @@ Duration get_catch_up_timeout(RepairOutcome outcome) {
   return outcome == RepairOutcome::kUnverified ? Duration(20s) : Duration(5min);
 }
 
-bool has_equal_holders(const HolderMap& left_map, const Cell& left, const HolderMap& right_map,
-                       const Cell& right) {
-  return left.is_member == right.is_member &&
-         std::ranges::equal(
-             left.holder_indexes, right.holder_indexes, {},
-             [&](uint16_t index) -> const NodeId& { return left_map.co_holders[index]->id; },
-             [&](uint16_t index) -> const NodeId& { return right_map.co_holders[index]->id; });
-}
-
 }  // namespace
 
 FetchProgress Reconciler::Work::get_backlog() const {
@@ -52,8 +43,7 @@ HolderMap Reconciler::replace_map(HolderMap map, uint64_t syncing_mask) {
   WorkMap previous_work = std::exchange(work_, {});
   for (const Cell& cell : map_.cells) {
     if (!is_enabled(cell)) continue;
-    const Cell* same_cell = previous.find_cell(cell.pattern);
-    if (same_cell != nullptr && has_equal_holders(previous, *same_cell, map_, cell)) {
+    if (is_unchanged(previous, map_, cell)) {
       work_.insert(previous_work.extract(cell.pattern));
     } else if (auto work = inherit_work(cell, previous, previous_work,
                                         (cell.position_mask & syncing_mask) != 0)) {

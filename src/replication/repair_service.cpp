@@ -126,14 +126,26 @@ Task<Result<wire::PushChunkResponse>> RepairService::handle_push_chunk(
 }
 
 Result<> RepairService::check_push(const ChunkAddress& address) const {
-  const Cell* cell = reconciler_.get_map().find_cell(address.get_prefix());
-  if (cell == nullptr) {
-    return make_error(ErrorCode::kWrongGroup, "the node is not a holder of the address");
-  }
+  const std::optional<Cell> cell = find_own_cell(address.get_prefix());
+  if (!cell) return make_error(ErrorCode::kWrongGroup, "the node is not a holder of the address");
   if (!reconciler_.is_enabled(*cell)) {
     return make_error(ErrorCode::kDiskFull, "the node is too full for standby copies");
   }
   return access_.check_capacity();
+}
+
+// Beyond the horizons the table can rank this node too high, but the sender has looked it up.
+std::optional<Cell> RepairService::find_own_cell(Position position) const {
+  const HolderMap& map = reconciler_.get_map();
+  if (const Cell* cell = map.find_cell(position)) return *cell;
+  if (map.is_within_horizon(position)) return std::nullopt;
+  const NetworkParameters& parameters = context_.get_parameters();
+  const std::vector<RecordPtr> holders =
+      context_.membership.rank_nearest(position, parameters.get_copy_count(), PositionSet::kActive);
+  const size_t rank =
+      std::ranges::find(holders, context_.get_own_id(), &NodeRecord::id) - holders.begin();
+  if (rank == holders.size()) return std::nullopt;
+  return Cell{.is_member = rank < parameters.group_size};
 }
 
 }  // namespace larkspur

@@ -30,6 +30,8 @@ class RepairService {
   wire::OfferAnswer select_answer(const ChunkAddress& address, bool is_stored) const;
   // Fails with kWrongGroup or kDiskFull unless the node takes the chunk.
   Result<> check_push(const ChunkAddress& address) const;
+  // Returns nothing unless the node holds `position`. Beyond the horizons only the role is set.
+  std::optional<Cell> find_own_cell(Position position) const;
 
   ReplicationContext context_;
   ChunkStore& store_;

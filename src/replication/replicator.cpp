@@ -32,7 +32,7 @@ struct Replicator::Components {
                                                 context.membership.get_own_record()->syncing_mask,
                                                 context.get_time());
                     checker.check_new_holders(previous);
-                    handoff.offer_lost_cells(previous);
+                    handoff.offer_changed_cells(previous);
                     sources.remove_idle_sources();
                   }),
         service(context, store, access, reconciler, checker, follower, server) {

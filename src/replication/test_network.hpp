@@ -34,10 +34,11 @@ class TestNetwork {
     world.run_for(30s);
   }
 
-  void add_nodes(size_t node_count) {
+  // The first position of each node lies in `range`.
+  void add_nodes(size_t node_count, AddressRange range = {}) {
     constexpr size_t kBootstrapCount = 3;
     for (size_t index = 0; index < node_count; ++index) {
-      machines.push_back({world.add_host(link_), world.issue_identity(), nullptr});
+      machines.push_back({world.add_host(link_), issue_identity(range), nullptr});
       if (machines.size() <= kBootstrapCount) {
         world.get_config().bootstrap_endpoints.push_back(sim::get_host_port(machines.back().host));
       }
@@ -165,6 +166,13 @@ class TestNetwork {
   Duration startup_duration{};
 
  private:
+  NodeIdentity issue_identity(AddressRange range) {
+    while (true) {
+      NodeIdentity identity = world.issue_identity();
+      if (range.contains(compute_positions(identity.id, 1).front())) return identity;
+    }
+  }
+
   sim::Link link_;
 };
 
