@@ -28,12 +28,6 @@ class TokenBucket {
     update_time_ = time;
   }
 
-  void set_rate(double rate, double capacity, TimePoint time) {
-    remove_tokens(0, time);
-    rate_ = rate;
-    capacity_ = capacity;
-  }
-
  private:
   // Bounds how long a flood of unthrottled bytes delays others after it has ended.
   static constexpr double kMaxDebtSeconds = 10;

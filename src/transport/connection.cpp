@@ -170,7 +170,6 @@ void Connection::encrypt_bulk_items() {
   if (!send_queue_.has_long_body() && !send_queue_.has_payload()) return;
   size_t capacity =
       std::min(send_window_.measure_capacity(socket_->get_descriptor()), kMaxBatchSize);
-  update_uplink_rate();
   while (capacity > 0 && send_queue_.has_long_body()) {
     capacity -= std::min(capacity, encrypt_item(send_queue_.take_long_body(capacity)));
   }
@@ -185,14 +184,6 @@ void Connection::encrypt_bulk_items() {
     capacity -= item.content.size();
     context_.statistics.sent_payload_bytes += item.content.size();
     encrypt_item(item);
-  }
-}
-
-void Connection::update_uplink_rate() {
-  std::optional<UplinkEstimator>& uplink = context_.uplink;
-  if (uplink && uplink->record_counters(uplink_flow_, send_window_.get_counters(),
-                                        context_.loop.get_time())) {
-    context_.upload_limiter.set_link_rate(uplink->get_rate());
   }
 }
 

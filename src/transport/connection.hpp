@@ -21,9 +21,7 @@ struct ConnectionContext {
         limits(options.limits),
         tls(options.key_pair, options.network_id),
         upload_limiter(event_loop, options.upload_rate_limit),
-        download_limiter(event_loop, options.download_rate_limit) {
-    if (options.listen_endpoint) uplink.emplace();
-  }
+        download_limiter(event_loop, options.download_rate_limit) {}
 
   AsioLoop& loop;
   TransportLimits limits;
@@ -31,9 +29,6 @@ struct ConnectionContext {
   TlsBuffers buffers;
   RateLimiter upload_limiter;
   RateLimiter download_limiter;
-  // Only for a listener, which its peers evict if heartbeats are lost. A client's transfer window
-  // already follows its link.
-  std::optional<UplinkEstimator> uplink;
   ContactLog contacts;
   TransportStatistics statistics;
 };
@@ -104,7 +99,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   Result<> send_batch();
   void encrypt_bulk_items();
-  void update_uplink_rate();
   size_t encrypt_item(const SendItem& item);
   Result<> send_ciphertext();
 
@@ -124,7 +118,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   SendQueue send_queue_;
   SendWindow send_window_;
-  UplinkEstimator::Flow uplink_flow_;
   RateLimiter::Waiter upload_waiter_;
   Timer send_timer_;
 };

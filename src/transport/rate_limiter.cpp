@@ -16,19 +16,11 @@ constexpr double kBurstSeconds = 0.1;
 }  // namespace
 
 RateLimiter::RateLimiter(EventLoop& loop, std::optional<uint64_t> bytes_per_second)
-    : loop_(loop), configured_rate_(bytes_per_second), timer_(loop) {
-  set_link_rate(std::nullopt);
-}
-
-void RateLimiter::set_link_rate(std::optional<uint64_t> bytes_per_second) {
-  if (!bytes_per_second && !configured_rate_) return bucket_.reset();
-  const uint64_t limit =
-      std::min(bytes_per_second.value_or(UINT64_MAX), configured_rate_.value_or(UINT64_MAX));
-  turn_size_ = std::clamp(limit / kTurnsPerSecond, kMinTurnSize, kMaxTurnSize);
-  const auto rate = static_cast<double>(limit);
-  const double capacity = rate * kBurstSeconds + static_cast<double>(turn_size_);
-  if (bucket_) return bucket_->set_rate(rate, capacity, loop_.get_time());
-  bucket_.emplace(rate, capacity, loop_.get_time());
+    : loop_(loop), timer_(loop) {
+  if (!bytes_per_second) return;
+  turn_size_ = std::clamp(*bytes_per_second / kTurnsPerSecond, kMinTurnSize, kMaxTurnSize);
+  const auto rate = static_cast<double>(*bytes_per_second);
+  bucket_.emplace(rate, rate * kBurstSeconds + static_cast<double>(turn_size_), loop.get_time());
 }
 
 size_t RateLimiter::request_allowance(Waiter& waiter, bool is_background) {
@@ -56,7 +48,7 @@ void RateLimiter::charge_bytes(int64_t byte_count) {
 }
 
 Duration RateLimiter::get_delay() const {
-  return bucket_ ? bucket_->get_delay(static_cast<double>(turn_size_), loop_.get_time()) : 0s;
+  return bucket_->get_delay(static_cast<double>(turn_size_), loop_.get_time());
 }
 
 void RateLimiter::serve_waiters() {

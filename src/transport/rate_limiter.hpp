@@ -20,8 +20,6 @@ class RateLimiter {
 
   RateLimiter(EventLoop& loop, std::optional<uint64_t> bytes_per_second);
 
-  // Limits the rate further; nothing restores that of the constructor.
-  void set_link_rate(std::optional<uint64_t> bytes_per_second);
   bool is_limited() const { return bucket_.has_value(); }
   // Returns how many payload bytes may move now. If that is zero, `waiter` is called once at its
   // turn, and asks again. Background waiters have a turn only when no other is queued.
@@ -35,7 +33,6 @@ class RateLimiter {
   void serve_waiters();
 
   EventLoop& loop_;
-  std::optional<uint64_t> configured_rate_;
   size_t turn_size_ = 0;
   std::optional<TokenBucket> bucket_;
   IntrusiveList<Waiter> foreground_waiters_;

@@ -171,7 +171,6 @@ size_t SendWindow::measure_capacity(int descriptor) {
   tcp_info info{};
   socklen_t size = sizeof(info);
   getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
-  counters_ = {info.tcpi_bytes_sent, info.tcpi_bytes_retrans, info.tcpi_bytes_acked};
   std::array<uint32_t, SK_MEMINFO_VARS> memory{};
   size = sizeof(memory);
   getsockopt(descriptor, SOL_SOCKET, SO_MEMINFO, memory.data(), &size);

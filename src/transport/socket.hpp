@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "core/endpoint.hpp"
-#include "transport/uplink_estimator.hpp"
 
 // Non-blocking TCP sockets. The caller owns each returned descriptor.
 namespace larkspur::transport {
@@ -35,12 +34,9 @@ class SendWindow {
  public:
   // Returns how many bytes the socket should be given now. After zero, wait until it is writable.
   size_t measure_capacity(int descriptor);
-  // As of the last measure_capacity.
-  const DeliveryCounters& get_counters() const { return counters_; }
 
  private:
   size_t unsent_limit_ = 0;
-  DeliveryCounters counters_;
 };
 
 // Blocks. Returns the addresses in the order in which they should be tried.
