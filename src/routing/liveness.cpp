@@ -19,6 +19,8 @@ constexpr Duration kExtraDialDelay = 2s;
 constexpr Duration kMaxConnectedSilence = 5s;
 // A node that is cut off keeps its table for this long, since most outages are shorter.
 constexpr Duration kMaxOutageTime = 3min;
+constexpr Duration kHedgeInterval = 1s;
+constexpr size_t kMaxHedgeCount = 16;  // Over all peers, so that a mass failure is not slowed.
 constexpr size_t kHelperCount = 2;
 
 // Each position's nearest peers are monitored even if they are not co-holders yet.
@@ -46,6 +48,7 @@ Liveness::Liveness(LocalView& view, Pinger& pinger)
     : view_(view),
       pinger_(pinger),
       woken_(view.context.loop),
+      hedge_slots_(view.context.loop, kMaxHedgeCount),
       urgent_checks_(view.context.loop, kUrgentWorkerCount,
                      [this](Check check) { return run_check(check); }),
       background_checks_(view.context.loop, kBackgroundWorkerCount,
@@ -189,7 +192,7 @@ Task<> Liveness::confirm_failure(NodeId id) {
                                                dial_count == 0 ? kRedialDelay : kExtraDialDelay));
     const bool was_connected = view_.health.get_silence() < kMaxConnectedSilence;
     const bool was_cut_off = view_.health.is_cut_off();
-    const auto result = co_await dial_peer(id, kSecondDialTimeout);
+    const auto result = co_await dial_with_hedges(id);
     if (result) co_return;
     if (was_cut_off && result.error().code == ErrorCode::kTimeout &&
         view_.health.get_silence() < kMaxOutageTime)
@@ -204,6 +207,29 @@ Task<> Liveness::confirm_failure(NodeId id) {
       co_return;
     }
   }
+}
+
+// On a link that drops many packets, TCP's exponential backoff stalls one handshake in several for
+// longer than any timeout, while a new one is likely to get through.
+Task<Result<>> Liveness::dial_with_hedges(NodeId id) {
+  HedgedDial dial{.finished = Condition(view_.context.loop)};
+  TaskScope attempts(view_.context.loop);
+  attempts.spawn(run_dial_attempt(id, dial, std::nullopt));
+  while (!dial.result) {
+    if (co_await dial.finished.wait_for(kHedgeInterval)) continue;
+    if (auto slot = hedge_slots_.try_acquire())
+      attempts.spawn(run_dial_attempt(id, dial, std::move(slot)));
+  }
+  co_return view_.find_peer(id) ? *dial.result : Result<>();
+}
+
+// Only the first attempt, which has no `hedge_slot`, can fail the dial.
+Task<> Liveness::run_dial_attempt(NodeId id, HedgedDial& dial,
+                                  std::optional<Semaphore::Permit> hedge_slot) {
+  Result<> result = co_await dial_peer(id, kSecondDialTimeout);
+  if (dial.result || (hedge_slot && !result)) co_return;
+  dial.result = std::move(result);
+  dial.finished.notify_all();
 }
 
 Task<Result<>> Liveness::dial_peer(NodeId id, Duration timeout) {

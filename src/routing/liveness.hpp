@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "core/semaphore.hpp"
 #include "routing/pinger.hpp"
 #include "routing/work_queue.hpp"
 
@@ -29,6 +30,11 @@ class Liveness {
     size_t failed_count = 0;
   };
 
+  struct HedgedDial {
+    Condition finished;
+    std::optional<Result<>> result;
+  };
+
   Task<> run_ticks();
   void update_monitored_peers();
   void start_due_checks();
@@ -37,8 +43,10 @@ class Liveness {
   void start_check(size_t slot, bool is_revalidation);
   Task<> run_check(Check check);
   Task<> confirm_failure(NodeId id);
-  // Returns an error only if the peer is still in the table and has failed a fresh dial.
+  // Both return an error only if the peer is still in the table and has failed a fresh dial.
   Task<Result<>> dial_peer(NodeId id, Duration timeout);
+  Task<Result<>> dial_with_hedges(NodeId id);
+  Task<> run_dial_attempt(NodeId id, HedgedDial& dial, std::optional<Semaphore::Permit> hedge_slot);
   Task<> probe_indirectly(RecordPtr helper, RecordPtr target, ProbeReports& reports);
   std::vector<RecordPtr> select_helpers(const NodeId& target_id);
 
@@ -47,6 +55,7 @@ class Liveness {
   std::vector<uint64_t> co_holder_id_prefixes_;
   bool is_monitored_set_stale_ = false;
   Condition woken_;
+  Semaphore hedge_slots_;
   WorkQueue<Check> urgent_checks_;
   WorkQueue<Check> background_checks_;
   TaskScope scope_;

@@ -65,7 +65,7 @@ bool LocalView::apply_record(RecordPtr record) {
 }
 
 void LocalView::evict_peer(const RecordPtr& record, std::string_view reason) {
-  spdlog::debug("evicting peer {} at {}: {}", record->id.to_hex(), record->endpoint.to_text(),
+  spdlog::info("evicting peer {} at {}: {}", record->id.to_hex(), record->endpoint.to_text(),
                 reason);
   ++eviction_count;
   remove_peer(record);

@@ -118,6 +118,17 @@ TEST_F(LivenessTest, SlowLinksLengthenTimeoutsInsteadOfCausingEvictions) {
   EXPECT_TRUE(network.has_final_states());
 }
 
+TEST_F(LivenessTest, HandshakesThatStallOnLossyLinksCauseNoEvictions) {
+  start_network(15);
+  // The simulated transport never retransmits these packets, so about a quarter of all calls stall.
+  world.get_network().set_partition([](const sim::Host& source, const sim::Host& target) {
+    const auto time = source.loop.get_time().time_since_epoch().count();
+    return SeededRandom(time + target.index).generate_fraction() < 0.15;
+  });
+  world.run_for(5min);
+  EXPECT_EQ(count_evictions(), 0);
+}
+
 TEST_F(LivenessTest, LiarCannotGetAnHonestNodeEvictedOrWithdrawn) {
   start_network(10);
   wire::PingResponse accusation;

@@ -1,0 +1,36 @@
+# Healthy peers evicted under overload
+
+## Problem
+
+In the `overload` scenario (100 dialable nodes with 5 Mbit/s uplinks, five times the load that they
+can carry, no faults) nodes removed healthy peers from their tables 25 times. The simulator had never
+shown it, because its links queue without limit.
+
+The shaper's counters gave the cause. Of 28.4 GB offered to the links, 17.8 GB arrived. A node
+forwards and serves about twenty chunks at once, each TCP connection keeps at least four packets in
+flight, and the link's 100 ms queue holds seven packets of 9,000 bytes. Heartbeats and handshakes are
+dropped with the payloads. TCP backs off exponentially, so an unlucky handshake outlasts any timeout.
+
+## Options
+
+One run each, on one shared machine.
+
+| | Bytes dropped | Healthy co-holders evicted | Peak goodput, Mbit/s | First byte of a read, p50 / max |
+|---|---|---|---|---|
+| Unchanged | 37% | 6 | 69 | 5.5 / 12 s |
+| An adaptive upload rate | 15% | 0 | 59 | 11 / 124 s |
+
+**An adaptive upload rate** (the commit "Limit a node's upload rate when its uplink drops packets";
+the next one removes it). When three or more connections retransmitted over 6% of their bytes, the
+node limited its payloads to 92% of the delivered rate, and raised that by 3% a second. The guess was
+that less loss would also raise goodput. It was wrong: packets that are dropped before the bottleneck
+cost the bottleneck nothing, while the limit left it 13% idle. The limiter also shares the link equally
+between connections, so a read got a twentieth of it, and four uploads did not finish in time.
+
+**Hedged dials** (kept). While the confirming dial is pending, another starts every second, and any
+answer clears the suspect. A new handshake does not inherit the backoff of a stalled one. No timeout
+changed, so a dead peer is out as soon as before, and 16 hedges at most are pending over all peers.
+In the simulator, with 15% of the packets dropped for good, 15 nodes evicted 60 peers in 5 minutes
+without hedges and none with them (`HandshakesThatStallOnLossyLinksCauseNoEvictions`).
+
+Not tried: a bound on the number of concurrent forwards, which would remove the loss at its source.
