@@ -86,6 +86,8 @@ Result<> File::sync() const {
   return {};
 }
 
+void File::bypass_page_cache() const { fcntl(descriptor_, F_SETFL, O_DIRECT); }
+
 Result<> File::lock() const {
   if (flock(descriptor_, LOCK_EX | LOCK_NB) == 0) return {};
   if (errno != EWOULDBLOCK) return make_file_error("lock", path_);

@@ -13,6 +13,9 @@
 // Blocking file operations. Every error message names the path.
 namespace larkspur {
 
+// Satisfies the alignment that O_DIRECT requires of buffers, offsets and sizes.
+inline constexpr size_t kDirectIoAlignment = 4096;
+
 class File {
  public:
   // `flags` and `mode` are those of open(2); O_CLOEXEC is added.
@@ -34,6 +37,8 @@ class File {
   Result<size_t> read_at(uint64_t offset, std::span<char> buffer) const;
   Result<> write_at(uint64_t offset, std::string_view bytes) const;
   Result<> sync() const;
+  // Sets O_DIRECT. A file system that refuses it keeps buffered I/O, which has the same results.
+  void bypass_page_cache() const;
   // Takes an exclusive lock until the file is closed. Returns kBusy if another process holds it.
   Result<> lock() const;
 

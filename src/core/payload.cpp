@@ -23,7 +23,14 @@ Payload Payload::attach_resource(std::shared_ptr<const void> resource) const {
   return payload;
 }
 
-PayloadBuffer::PayloadBuffer(size_t size) : data_(new char[size]), size_(size) {}
+// An aligned operator new needs more room than the equal buffer freed before it, which fragments
+// the heap.
+PayloadBuffer::PayloadBuffer(size_t size, size_t alignment) : size_(size) {
+  size_t capacity = size + alignment - 1;
+  std::shared_ptr<char[]> allocation(new char[capacity]);
+  void* start = allocation.get();
+  data_ = {std::move(allocation), static_cast<char*>(std::align(alignment, size, start, capacity))};
+}
 
 Payload PayloadBuffer::to_payload() && {
   const std::string_view bytes(data_.get(), size_);

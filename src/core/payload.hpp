@@ -39,7 +39,8 @@ class Payload {
 // An uninitialized, writable buffer that becomes a Payload without a copy.
 class PayloadBuffer {
  public:
-  explicit PayloadBuffer(size_t size);
+  // `alignment` is a power of two.
+  explicit PayloadBuffer(size_t size, size_t alignment = 1);
   std::span<char> get_span() { return {data_.get(), size_}; }
   Payload to_payload() &&;
 

@@ -16,6 +16,10 @@ inline constexpr size_t kRecordHeaderSize = 60;
 inline constexpr size_t kMaxProofSize = kBlockSize - kRecordHeaderSize;
 inline constexpr size_t kMaxRecordSize = kBlockSize + kMaxChunkSize;
 
+constexpr size_t round_up_to_block(size_t size) {
+  return (size + kBlockSize - 1) / kBlockSize * kBlockSize;
+}
+
 // Random, and part of each record's checksum. A client therefore cannot embed bytes in a payload
 // that a scan would accept as a record.
 enum class SegmentId : uint64_t {};
@@ -29,9 +33,7 @@ struct RecordLocation {
 
   size_t get_payload_offset() const { return kRecordHeaderSize + proof_size; }
   // Includes the padding.
-  size_t get_record_size() const {
-    return (get_payload_offset() + payload_size + kBlockSize - 1) / kBlockSize * kBlockSize;
-  }
+  size_t get_record_size() const { return round_up_to_block(get_payload_offset() + payload_size); }
   bool operator==(const RecordLocation&) const = default;
 };
 

@@ -123,8 +123,7 @@ Result<std::map<SegmentId, uint64_t>> SegmentDirectory::list_segments() const {
 Result<SegmentWriter> SegmentDirectory::create_segment() const {
   const SegmentId id{SystemRandom()()};
   ASSIGN_OR_RETURN(File file, File::open(get_segment_path(id), O_WRONLY | O_CREAT | O_EXCL));
-  // A file system that refuses O_DIRECT keeps buffered writes, which are equally durable.
-  fcntl(file.get_descriptor(), F_SETFL, O_DIRECT);
+  file.bypass_page_cache();
   RETURN_IF_ERROR(sync_directory(path_));
   return SegmentWriter(id, std::move(file), sync_);
 }
@@ -153,7 +152,7 @@ Result<StoredChunk> SegmentDirectory::read_chunk(const RecordLocation& location)
 
 Result<std::string> SegmentDirectory::read_proof(const RecordLocation& location) const {
   ASSIGN_OR_RETURN(const Payload record, read_record(location, location.get_payload_offset()));
-  return std::string(record.get_bytes().substr(kRecordHeaderSize));
+  return std::string(record.get_bytes().substr(kRecordHeaderSize, location.proof_size));
 }
 
 Result<> SegmentDirectory::scan_segment(SegmentId id, uint64_t offset,
@@ -208,9 +207,11 @@ Result<Payload> SegmentDirectory::read_record(const RecordLocation& location, si
     return std::unexpected(
         Error{is_missing ? ErrorCode::kCorruptData : ErrorCode::kIoError, file.error().message});
   }
-  // Adjacent records are unrelated, and read-ahead could race with a direct write.
+  // The disk outruns the uplink even for a popular chunk, and filling the cache costs more CPU than
+  // the hash. Without O_DIRECT, read-ahead would fetch unrelated records.
+  file->bypass_page_cache();
   posix_fadvise(file->get_descriptor(), 0, 0, POSIX_FADV_RANDOM);
-  PayloadBuffer buffer(std::min(size, kMaxRecordSize));
+  PayloadBuffer buffer(round_up_to_block(std::min(size, kMaxRecordSize)), kBlockSize);
   ASSIGN_OR_RETURN(const size_t read_size, file->read_at(location.offset, buffer.get_span()));
   Payload record = std::move(buffer).to_payload();
   ASSIGN_OR_RETURN(const RecordLocation stored_location,

@@ -14,6 +14,7 @@ namespace larkspur::storage {
 
 // The most record bytes that are written between two syncs, and so the most that a crash can tear.
 inline constexpr size_t kMaxBatchSize = 8 * kMiB;
+static_assert(kBlockSize % kDirectIoAlignment == 0);
 static_assert(kMaxBatchSize >= kMaxRecordSize && HugePage::kSize >= kMaxRecordSize);
 
 // Makes the writes to a segment durable. Tests substitute one that injects faults.
@@ -81,7 +82,7 @@ class SegmentDirectory {
 
  private:
   std::filesystem::path get_segment_path(SegmentId id) const;
-  // Returns the first `size` bytes of the record, after verifying its header.
+  // Returns the blocks that hold the first `size` bytes of the record, after verifying its header.
   Result<Payload> read_record(const RecordLocation& location, size_t size) const;
 
   std::filesystem::path path_;
