@@ -176,7 +176,7 @@ Task<bool> ContactBook::fetch_from(Destination destination) {
       destination, Rpc<wire::ListContactsRequest>::kMethod, {request.SerializeAsString(), {}},
       {.timeout = kFetchTimeout});
   if (!result) {
-    last_failure_ = fmt::format("{}: {}", destination.endpoint.to_text(), result.error().message);
+    last_failure_ = result.error().message;
     co_return false;
   }
   const auto response = parse_message<wire::ListContactsResponse>(result->message.body);

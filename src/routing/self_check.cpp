@@ -5,12 +5,16 @@
 namespace larkspur::routing {
 namespace {
 
+constexpr std::string_view kProbingReason = "asking other nodes to dial this one";
+
 constexpr Duration kPassInterval = 40s;
 constexpr Duration kMinRetryDelay = 100ms;
 constexpr Duration kMaxInconclusiveDelay = 10s;
 constexpr Duration kMinUnreachableInterval = 5s;
 constexpr Duration kMaxUnreachableInterval = 60s;
 constexpr Duration kMinExpediteInterval = 5s;
+// A caller shortens the delay after an inconclusive check by at most this factor.
+constexpr int kMaxCallerSpeedup = 10;
 
 // A reachable node withdraws after this many reports, in this many consecutive rounds.
 constexpr size_t kFailureReportCount = 3;
@@ -40,7 +44,7 @@ SelfCheck::SelfCheck(LocalView& view, ContactBook& contacts, DialBack& dial_back
       contacts_(contacts),
       dial_back_(dial_back),
       options_(options),
-      reason_("asking other nodes to dial this one"),
+      reason_(kProbingReason),
       expedited_(view.context.loop),
       scope_(view.context.loop) {}
 
@@ -103,6 +107,10 @@ Task<> SelfCheck::run_checks() {
       retry_delay = std::min(retry_delay * 3 / 2,
                              awaits_witness ? kWitnessPollInterval : kMaxInconclusiveDelay);
       co_await contacts_.caller_added.wait_for(random.add_jitter(retry_delay));
+      // Each check calls another node and ends its wait, so two founders that wait for a witness
+      // would otherwise wake each other once per round trip.
+      const Duration remainder = check_time_ + retry_delay / kMaxCallerSpeedup - view_.get_time();
+      if (remainder > 0s) co_await sleep_for(view_.context.loop, remainder);
     }
   }
 }
@@ -175,11 +183,13 @@ Task<DialBackPlan> SelfCheck::prepare_plan() {
   if (!has_enough_witnesses || !first_plan_time_) {
     const auto fetched = co_await contacts_.fetch_contacts();
     plan = plan_dial_back(view_, contacts_);
-    if (!fetched && reachability_ == Reachability::kProbing) {
-      reason_ = fmt::format(
-          "no other node has answered yet ({}); check the outbound connection and the bootstrap "
-          "endpoints in the network file",
-          fetched.error().message);
+    if (reachability_ == Reachability::kProbing) {
+      reason_ = fetched ? std::string(kProbingReason)
+                        : fmt::format(
+                              "no other node has answered yet ({}); check the outbound connection "
+                              "and the bootstrap "
+                              "endpoints in the network file",
+                              fetched.error().message);
     }
   }
   // One or two uncontacted witnesses can stay inconclusive, and cannot make a node withdraw.

@@ -37,6 +37,17 @@ TEST_F(JoinTest, NodeWithoutAnyAnswerStaysProbingAndSaysWhy) {
   EXPECT_TRUE(network.wait_until_converged(30s));
 }
 
+TEST_F(JoinTest, FounderStopsBlamingItsConnectionOnceANodeAnswers) {
+  network.bootstrap_count = 2;
+  Member& founder = network.add_member();
+  Member& second_founder = network.add_member();
+  network.start_member(founder);
+  world.run_for(60s);
+  network.start_member(second_founder);
+  world.run_for(5s);
+  EXPECT_THAT(founder.get_router().get_reachability_reason(), HasSubstr("asking other nodes"));
+}
+
 TEST_F(JoinTest, FoundersWithWildcardAddressesLearnTheirOwn) {
   for (int index = 0; index < 6; ++index) {
     Member& member = network.add_member();
