@@ -1,5 +1,8 @@
 #include "ledger_app/ledger_directory.hpp"
 
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include "cli_support/key_file.hpp"
 #include "core/file.hpp"
 #include "core/random.hpp"
@@ -39,6 +42,15 @@ Result<> copy_file_if_missing(const fs::path& source, const fs::path& destinatio
 }
 
 }  // namespace
+
+Result<> LedgerDirectory::check_owner() const {
+  struct stat status{};
+  if (geteuid() != 0 || stat(path_.c_str(), &status) != 0 || status.st_uid == 0) return {};
+  return make_error(ErrorCode::kPermissionDenied,
+                    "'{0}' belongs to user id {1}, who could not read files that root creates in "
+                    "it; run this command with `sudo -u '#{1}'`",
+                    path_.string(), status.st_uid);
+}
 
 Result<NetworkConfig> LedgerDirectory::create_network(NetworkConfig network) const {
   for (const fs::path& path : {get_network_file(), path_ / kLedgerKeyName, path_ / kAdminKeyName}) {

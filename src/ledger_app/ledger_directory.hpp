@@ -15,6 +15,9 @@ class LedgerDirectory {
  public:
   explicit LedgerDirectory(std::filesystem::path path) : path_(std::move(path)) {}
 
+  // Refuses root in another user's directory, because that user could not read the new files.
+  Result<> check_owner() const;
+
   // Generates the keys and the id of `network`. Never overwrites a network.
   Result<NetworkConfig> create_network(NetworkConfig network) const;
   // Copies the network file and the keys. `destination` may already hold the same ones.

@@ -5,6 +5,7 @@
 #include "ledger_app/admin_client.hpp"
 #include "ledger_app/commands.hpp"
 #include "ledger_app/formatting.hpp"
+#include "ledger_app/ledger_directory.hpp"
 #include "ledger_app/payout_file.hpp"
 
 namespace larkspur::ledger_app {
@@ -53,6 +54,7 @@ int64_t find_last_exported_number(const AdminOptions& admin) {
 Result<CommandOutput> run_payout(const AdminOptions& admin, const PayoutOptions& options) {
   RETURN_IF_ERROR(books::validate_payout_reference(options.reference));
   ASSIGN_OR_RETURN(const auto client, AdminClient::create(admin));
+  RETURN_IF_ERROR(LedgerDirectory(admin.directory).check_owner());
   RETURN_IF_ERROR(ensure_directory(get_export_directory(admin)));
   wire::RecordPayoutRequest request;
   request.set_reference(options.reference);
@@ -68,7 +70,12 @@ Result<CommandOutput> run_payout(const AdminOptions& admin, const PayoutOptions&
   const std::string csv = PayoutFile{payout, items}.to_csv();
   const fs::path path = get_export_directory(admin) /
                         fmt::format("{:06}_{}.csv", payout.number(), payout.reference());
-  RETURN_IF_ERROR(write_file(path, csv, Overwrite::kYes));
+  if (const auto written = write_file(path, csv, Overwrite::kYes); !written) {
+    return make_error(written.error().code,
+                      "{}; payout '{}' is recorded, so repeat the command with the same "
+                      "--reference to export it",
+                      written.error().message, payout.reference());
+  }
   spdlog::info("payout '{}' of {} to {} accounts {}; its export is {}", payout.reference(),
                payout.total_amount(), items.size(),
                response.is_new() ? "is recorded" : "was recorded earlier", path.string());

@@ -43,6 +43,7 @@ Result<CommandOutput> run_init(const AdminOptions& admin, const InitOptions& opt
     return make_error(ErrorCode::kInvalidArgument, "{}", result.error().message);
   }
   const LedgerDirectory directory(admin.directory);
+  RETURN_IF_ERROR(directory.check_owner());
   ASSIGN_OR_RETURN(network, directory.create_network(std::move(network)));
   const std::string network_file = directory.get_network_file();
   return CommandOutput{
@@ -54,7 +55,9 @@ Result<CommandOutput> run_init(const AdminOptions& admin, const InitOptions& opt
 }
 
 Result<CommandOutput> run_serve(const AdminOptions& admin, const ServeOptions& options) {
-  RETURN_IF_ERROR(serve_ledger(LedgerDirectory(admin.directory), options));
+  const LedgerDirectory directory(admin.directory);
+  RETURN_IF_ERROR(directory.check_owner());
+  RETURN_IF_ERROR(serve_ledger(directory, options));
   return CommandOutput();
 }
 
@@ -67,8 +70,10 @@ Result<CommandOutput> run_backup(const AdminOptions& admin, const BackupOptions&
 }
 
 Result<CommandOutput> run_restore(const AdminOptions& admin, const BackupOptions& options) {
-  RETURN_IF_ERROR(restore_backup(LedgerDirectory(options.backup_directory),
-                                 LedgerDirectory(admin.directory), options.database_url));
+  const LedgerDirectory directory(admin.directory);
+  RETURN_IF_ERROR(directory.check_owner());
+  RETURN_IF_ERROR(
+      restore_backup(LedgerDirectory(options.backup_directory), directory, options.database_url));
   return CommandOutput{{{"is_restore_pending", true}},
                        "Restored. Payouts are frozen. Next: `larkspur-ledger serve`, repeat the "
                        "deposits since the backup, then `larkspur-ledger reconcile`."};

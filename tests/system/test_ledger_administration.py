@@ -13,6 +13,7 @@ from harness.programs import build_command, wait_until
 
 BALANCE = 10**9
 NODE_COUNT = 7
+SERVICE_USER_ID = 65534
 
 
 @pytest.fixture(params=["sqlite", "postgresql"])
@@ -94,6 +95,24 @@ def test_never_serves_or_overwrites_wrong_books(network, create_database, tmp_pa
     assert network.try_command(*serve).get_error_code() == "not_initialized"
     init = ("init", "--endpoint", network.endpoints[0], "--bootstrap", network.endpoints[0])
     assert network.try_command(*init).get_error_code() == "already_exists"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can change a directory's owner")
+def test_root_creates_no_file_in_directory_of_service_user(network, tmp_path):
+    os.chown(network.ledger_directory, SERVICE_USER_ID, -1)
+    paths = set(network.ledger_directory.iterdir())
+    init = ("init", "--endpoint", network.endpoints[0], "--bootstrap", network.endpoints[0])
+    for command in (init, ("serve",), ("restore", tmp_path), ("payout", "--reference", "a")):
+        error = network.try_command(*command).output["error"]
+        assert f"sudo -u '#{SERVICE_USER_ID}'" in error["message"]
+    assert set(network.ledger_directory.iterdir()) == paths
+
+
+def test_failed_export_says_that_payout_is_recorded(network):
+    network.start_ledgers()
+    (network.ledger_directory / "payouts/000000_a.csv").mkdir(parents=True)
+    error = network.try_command("payout", "--reference", "a").output["error"]
+    assert "payout 'a' is recorded" in error["message"]
 
 
 def test_status(network):
