@@ -116,7 +116,10 @@ Result<std::shared_ptr<const OutputTree>> OutputTree::open(const fs::path& outpu
   const fs::path staging_path = base_path / staging_name;
   const bool is_resumed = is_present(staging_path);
   if (exists && !(is_tree && (is_resumed || is_empty_directory(output_path)))) {
-    return make_exists_error(output_path);
+    return make_error(ErrorCode::kAlreadyExists,
+                      "{}; the output path names the new {} itself, not its parent directory",
+                      make_exists_error(output_path).error().message,
+                      is_tree ? "directory" : "file");
   }
   RETURN_IF_ERROR(ensure_directory(get_parent(output_path), 0777));
   if (!is_resumed) {

@@ -89,15 +89,18 @@ void add_evidence_item(Session& session, const ChunkEvidence& chunk) {
 
 Result<> initialize_home(const SessionOptions& options,
                          const std::filesystem::path& recovery_key_file) {
-  if (options.network_file.empty()) {
-    return make_error(ErrorCode::kInvalidArgument, "init requires --network FILE");
+  if (options.network_file.empty() && (recovery_key_file.empty() || recovery_key_file == "-")) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "init requires --network FILE, or a recovery kit as --recovery-key FILE");
   }
-  ASSIGN_OR_RETURN(const NetworkConfig network, NetworkConfig::from_file(options.network_file));
   std::optional<Secret> secret;
   if (!recovery_key_file.empty()) {
     ASSIGN_OR_RETURN(
         secret, Secret::from_file(recovery_key_file == "-" ? "/dev/stdin" : recovery_key_file));
   }
+  ASSIGN_OR_RETURN(const NetworkConfig network,
+                   options.network_file.empty() ? read_recovery_kit_network(recovery_key_file)
+                                                : NetworkConfig::from_file(options.network_file));
   ASSIGN_OR_RETURN(const Home home, Home::locate(options.home));
   return home.initialize(network, secret);
 }

@@ -6,7 +6,10 @@ namespace larkspur::app {
 namespace {
 
 constexpr size_t kMaxConcurrentProbeCount = 96;
-constexpr Duration kSettleInterval = 1s;
+// Each probe makes the holders read the chunk, so a long wait probes less often.
+constexpr Duration kMinSettleInterval = 1s;
+constexpr Duration kMaxSettleInterval = 30s;
+constexpr int kWaitedTimePerInterval = 8;
 
 Json format_node_ids(const std::vector<NodeId>& ids) {
   Json array = Json::array();
@@ -22,10 +25,10 @@ size_t count_holding_members(const ChunkProbe& probe) {
 
 }  // namespace
 
-ChunkProber::ChunkProber(Session& session, bool should_list, TimePoint settle_deadline)
+ChunkProber::ChunkProber(Session& session, bool should_list, Duration settle_duration)
     : session_(session),
       should_list_(should_list),
-      settle_deadline_(settle_deadline),
+      settle_deadline_(session.get_loop().get_time() + settle_duration),
       probes_(session.get_loop()) {}
 
 Task<> ChunkProber::start_probe(ChunkAddress address, std::optional<Payload> chunk) {
@@ -42,6 +45,7 @@ Task<Result<ProbeSummary>> ChunkProber::wait_for_summary() {
 
 Task<> ChunkProber::run_probe(ChunkAddress address, std::optional<Payload> chunk) {
   EventLoop& loop = session_.get_loop();
+  const TimePoint start_time = loop.get_time();
   while (!error_) {
     const auto probe = co_await session_.get_retry_policy().run_with_retries(
         [&] { return session_.get_client().probe_chunk(address, chunk); });
@@ -51,9 +55,19 @@ Task<> ChunkProber::run_probe(ChunkAddress address, std::optional<Payload> chunk
       add_result(address, *probe);
       co_return;
     } else {
-      co_await sleep_for(loop, kSettleInterval);
+      co_await wait_for_replication(start_time);
     }
   }
+}
+
+Task<> ChunkProber::wait_for_replication(TimePoint first_probe_time) {
+  EventLoop& loop = session_.get_loop();
+  ++waiting_count_;
+  session_.get_progress().set_delay_reason(
+      Error{ErrorCode::kUnderReplicated, "some chunks are not yet on all members of their group"});
+  co_await sleep_for(loop, std::clamp((loop.get_time() - first_probe_time) / kWaitedTimePerInterval,
+                                      kMinSettleInterval, kMaxSettleInterval));
+  if (--waiting_count_ == 0) session_.get_progress().set_delay_reason(std::nullopt);
 }
 
 bool ChunkProber::has_whole_group(const ChunkProbe& probe) const {

@@ -19,8 +19,8 @@ struct ProbeSummary {
 class ChunkProber {
  public:
   // With `should_list`, each chunk becomes an item of the report. A chunk that is not on its whole
-  // group is probed again until `settle_deadline`.
-  ChunkProber(Session& session, bool should_list, TimePoint settle_deadline);
+  // group is probed again until `settle_duration` has passed since this call.
+  ChunkProber(Session& session, bool should_list, Duration settle_duration);
 
   // Returns once the probe is started. Without `chunk`, the probe has to fetch it.
   Task<> start_probe(ChunkAddress address, std::optional<Payload> chunk);
@@ -31,12 +31,15 @@ class ChunkProber {
 
  private:
   Task<> run_probe(ChunkAddress address, std::optional<Payload> chunk);
+  // Sleeps before a repeated probe, and shows the reason in the progress meanwhile.
+  Task<> wait_for_replication(TimePoint first_probe_time);
   bool has_whole_group(const ChunkProbe& probe) const;
   void add_result(const ChunkAddress& address, const ChunkProbe& probe);
 
   Session& session_;
   bool should_list_;
   TimePoint settle_deadline_;
+  size_t waiting_count_ = 0;
   bool has_progress_ = false;
   std::set<ChunkAddress> started_addresses_;
   ProbeSummary summary_;

@@ -76,7 +76,9 @@ class CommandLine : public std::enable_shared_from_this<CommandLine> {
                                   RETURN_IF_ERROR(initialize_home(options_, recovery_key_file_));
                                   return run(Access::kAccount, run_open_account);
                                 });
-    init.add_option("--network", options_.network_file, "The network file")->type_name("FILE");
+    init.add_option("--network", options_.network_file,
+                    "The network file (default: the one in the recovery kit)")
+        ->type_name("FILE");
     init.add_option("--recovery-key", recovery_key_file_,
                     "A recovery kit or exported key of an earlier home; - is standard input")
         ->type_name("FILE");

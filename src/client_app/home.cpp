@@ -19,11 +19,14 @@ Anyone who has the key can read all your footage and spend your balance.
 Recovery key: {}
 Account:      {}
 
-On a new computer, save the network file below as network.json, and run:
+On a new computer, run:
 
-    larkspur init --network network.json --recovery-key recovery-kit.txt
+    larkspur init --recovery-key recovery-kit.txt
+
+It uses the network file below. If you have a newer one, add --network network.json.
 
 {})";
+constexpr size_t kMaxRecoveryKitSize = 2 * kMiB;
 
 fs::path get_environment_path(const char* name) {
   const char* value = std::getenv(name);
@@ -36,6 +39,15 @@ bool is_absent(const fs::path& path) {
 }
 
 }  // namespace
+
+Result<NetworkConfig> read_recovery_kit_network(const fs::path& path) {
+  ASSIGN_OR_RETURN(const std::string text, read_file(path, kMaxRecoveryKitSize));
+  const size_t start = std::min(text.find('{'), text.size());
+  if (auto network = NetworkConfig::from_json(text.substr(start))) return network;
+  return make_error(ErrorCode::kInvalidNetworkFile,
+                    "'{}' does not end with an intact network file; add --network FILE",
+                    path.string());
+}
 
 Result<Home> Home::locate(const fs::path& directory) {
   if (!directory.empty()) return Home(directory);

@@ -8,6 +8,9 @@
 
 namespace larkspur::app {
 
+// Returns the network file at the end of a recovery kit.
+Result<NetworkConfig> read_recovery_kit_network(const std::filesystem::path& path);
+
 // The files of a client's home directory. All methods block.
 class Home {
  public:

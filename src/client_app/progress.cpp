@@ -56,7 +56,8 @@ void Progress::schedule_report() {
 
 void Progress::print_report() {
   const double rate = update_rate();
-  const ProgressStatus status = get_status_();
+  ProgressStatus status = get_status_();
+  if (!status.delay_reason) status.delay_reason = delay_reason_;
   if (mode_ == ProgressMode::kJson) {
     write_error_stream(format_event(rate, status) + "\n");
   } else if (mode_ == ProgressMode::kLines) {
@@ -90,7 +91,7 @@ std::string Progress::format_text(double rate, const ProgressStatus& status) con
   if (total_ > 0 || completed_ > 0) text += " " + format_count(completed_);
   if (total_ > 0)
     text += fmt::format(" of {} ({}%)", format_count(total_), 100 * completed_ / total_);
-  if (rate > 0) text += fmt::format(", {}/s", format_count(static_cast<uint64_t>(rate)));
+  if (rate >= 1) text += fmt::format(", {}/s", format_count(static_cast<uint64_t>(rate)));
   if (const auto time = estimate_remaining_time(rate))
     text += ", " + format_duration(*time) + " left";
   if (status.paid_amount.value > 0) text += fmt::format(", paid {}", status.paid_amount.value);

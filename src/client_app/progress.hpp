@@ -30,6 +30,8 @@ class Progress {
   ProgressCallback get_callback() {
     return [this](uint64_t count) { add_completed(count); };
   }
+  // Is shown unless the status has a reason of its own.
+  void set_delay_reason(std::optional<Error> reason) { delay_reason_ = std::move(reason); }
 
   // Removes the line from a terminal, so that other output can follow.
   void clear_line();
@@ -57,6 +59,7 @@ class Progress {
   uint64_t total_ = 0;
   uint64_t completed_ = 0;
   std::deque<Sample> samples_;
+  std::optional<Error> delay_reason_;
   bool has_open_line_ = false;
   Timer timer_;
 };

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "client_app/running_clock.hpp"
 #include "core/event_loop.hpp"
 #include "core/random.hpp"
 #include "core/result.hpp"
@@ -9,8 +10,8 @@
 
 namespace larkspur::app {
 
-// Repeats operations that fail temporarily, until none has succeeded for `retry_duration`. The
-// clock stands still while the computer sleeps.
+// Repeats operations that fail temporarily, until none has succeeded for `retry_duration`. Time
+// in which the computer sleeps or the process is stopped does not count.
 class RetryPolicy {
  public:
   // Applies without --retry-for, but only after a first success: a command that cannot start, as
@@ -18,17 +19,17 @@ class RetryPolicy {
   static constexpr Duration kDefaultDuration = 5min;
 
   RetryPolicy(EventLoop& loop, Random& random, std::optional<Duration> retry_duration)
-      : loop_(loop), random_(random), retry_duration_(retry_duration) {}
+      : loop_(loop), random_(random), clock_(loop), retry_duration_(retry_duration) {}
 
   // `start_attempt` returns a Task of a Result. An error with `final_code` is never retried.
   template <typename Attempt>
   std::invoke_result_t<Attempt> run_with_retries(Attempt start_attempt,
                                                  std::optional<ErrorCode> final_code = {}) {
-    const TimePoint start_time = loop_.get_time();
+    const Duration start_time = clock_.read_elapsed_time();
     while (true) {
       auto result = co_await start_attempt();
       if (result) {
-        last_success_time_ = loop_.get_time();
+        last_success_time_ = clock_.read_elapsed_time();
         delay_reason_.reset();
       }
       if (result || result.error().code == final_code ||
@@ -46,16 +47,18 @@ class RetryPolicy {
  private:
   static constexpr Duration kRetryDelay = 2s;
 
-  bool should_retry(const Error& error, TimePoint start_time) const {
+  bool should_retry(const Error& error, Duration start_time) {
     if (!is_temporary(error.code) || !(retry_duration_ || last_success_time_)) return false;
-    const TimePoint since = std::max(start_time, last_success_time_.value_or(start_time));
-    return loop_.get_time() + kRetryDelay < since + retry_duration_.value_or(kDefaultDuration);
+    const Duration since = std::max(start_time, last_success_time_.value_or(start_time));
+    return clock_.read_elapsed_time() + kRetryDelay <
+           since + retry_duration_.value_or(kDefaultDuration);
   }
 
   EventLoop& loop_;
   Random& random_;
+  RunningClock clock_;
   std::optional<Duration> retry_duration_;
-  std::optional<TimePoint> last_success_time_;
+  std::optional<Duration> last_success_time_;
   std::optional<Error> delay_reason_;
 };
 

@@ -45,6 +45,13 @@ TEST_F(RetryPolicyTest, RetriesByDefaultOnlyAfterFirstSuccess) {
   EXPECT_FALSE(run_through_outage(policy, RetryPolicy::kDefaultDuration + 1min));
 }
 
+TEST_F(RetryPolicyTest, DoesNotCountTimeInWhichProcessWasStopped) {
+  RetryPolicy policy(loop, random, 1min);
+  Timer stop(loop);
+  stop.schedule(10s, [this] { loop.skip_time(1h); });
+  EXPECT_TRUE(run_through_outage(policy, 1h + 30s));
+}
+
 TEST_F(RetryPolicyTest, ReturnsPermanentAndFinalErrorsAtOnce) {
   RetryPolicy policy(loop, random, 1h);
   for (const ErrorCode code : {ErrorCode::kInsufficientFunds, ErrorCode::kNoAgreement}) {

@@ -10,7 +10,8 @@
 namespace larkspur::app {
 namespace {
 
-constexpr Duration kSettleDuration = 60s;
+// The members that were not needed for a chunk's receipts may still be receiving it.
+constexpr Duration kNewUploadSettleDuration = 60s;
 
 // Probes the chunks that `prober` has not seen yet, and reports the totals.
 Task<Result<ProbeSummary>> probe_tree(Session& session, ChunkProber& prober, LinkPath location) {
@@ -31,7 +32,7 @@ Task<Result<ProbeSummary>> probe_tree(Session& session, ChunkProber& prober, Lin
   output.text +=
       fmt::format("Checked {} chunks: {} under-replicated, {} missing.\n", summary.chunk_count,
                   summary.under_replicated_count, summary.missing_count);
-  if (summary.repair_duration > 0s) {
+  if (summary.under_replicated_count > 0 && summary.repair_duration > 0s) {
     output.text += fmt::format("The busiest holder has {} left to repair, in about {}.\n",
                                format_size(summary.repair_backlog_bytes),
                                format_duration(summary.repair_duration));
@@ -103,7 +104,9 @@ Task<Result<>> report_safe_to_erase(Session& session, ChunkProber& prober, LinkP
 Task<Result<>> run_verify(Session& session, VerifyOptions options) {
   if (options.source) session.get_report().get_output().json["safe_to_erase"] = false;
   CO_ASSIGN_OR_RETURN(const LinkPath location, LinkPath::from_text(options.link));
-  ChunkProber prober(session, true, session.get_loop().get_time());
+  const Duration settle_duration =
+      options.source ? session.get_options().retry_duration.value_or(0s) : 0s;
+  ChunkProber prober(session, true, settle_duration);
   session.get_report().begin_list("chunks");
   if (!options.source) {
     CO_RETURN_IF_ERROR(co_await probe_tree(session, prober, location));
@@ -115,7 +118,8 @@ Task<Result<>> run_verify(Session& session, VerifyOptions options) {
 }
 
 Task<Result<>> verify_new_upload(Session& session, Link link, const SourceSnapshot& source) {
-  ChunkProber prober(session, false, session.get_loop().get_time() + kSettleDuration);
+  const Duration retry_duration = session.get_options().retry_duration.value_or(0s);
+  ChunkProber prober(session, false, std::max(kNewUploadSettleDuration, retry_duration));
   co_return co_await report_safe_to_erase(session, prober, {.link = link}, source);
 }
 

@@ -23,13 +23,13 @@ void VirtualLoop::offload_work(WorkKind /*kind*/, Callback work, Callback comple
 void VirtualLoop::run_for(Duration duration) {
   const TimePoint end_time = time_ + duration;
   while (timers_.get_next_deadline().value_or(TimePoint::max()) <= end_time) run_next_timer();
-  time_ = end_time;
+  time_ = std::max(time_, end_time);
 }
 
 void VirtualLoop::run_next_timer() {
   const auto deadline = timers_.get_next_deadline();
   check_invariant(deadline.has_value(), "a suspended task has a pending timer");
-  time_ = *deadline;
+  time_ = std::max(time_, *deadline);
   timers_.pop_callback()();
 }
 

@@ -17,6 +17,8 @@ class VirtualLoop final : public EventLoop {
   void offload_work(WorkKind kind, Callback work, Callback completion) override;
 
   void run_for(Duration duration);
+  // Advances the clock without running timers, as for a stopped process.
+  void skip_time(Duration duration) { time_ += duration; }
 
   // Runs timers until `task` is done, and returns its result.
   template <typename T>

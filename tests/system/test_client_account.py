@@ -50,6 +50,16 @@ def test_recovery_key_restores_account_and_catalog(devnet, client, tmp_path):
     assert len(recovered.run_command("receipts", link)["chunks"]) == 3
 
 
+def test_recovery_kit_needs_no_network_file(client, tmp_path):
+    recovered = Client(tmp_path / "new")
+    outcome = recovered.try_command("init", "--recovery-key", client.home / "secret.key")
+    assert outcome.get_error_code() == "invalid_network_file"
+    kit = (client.home / "recovery-kit.txt").read_bytes()
+    (tmp_path / "kit").write_bytes(kit.replace(b"\n", b"\r\n"))
+    result = recovered.run_command("init", "--recovery-key", tmp_path / "kit")
+    assert result["account"] == client.get_account()
+
+
 def test_damaged_recovery_key_creates_no_home(devnet, client, tmp_path):
     key = client.run_command("key", "export")["recovery_key"]
     for content in (key[:-1].encode(), key.encode("utf-16"), key[:-9].encode() + b"A" * 9, b""):

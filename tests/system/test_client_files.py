@@ -100,6 +100,7 @@ def test_get_never_overwrites(client, card, tmp_path):
         for output in (tmp_path / "edit", tmp_path):
             outcome = client.try_command("get", card[1] + path, output)
             assert (outcome.exit_status, outcome.get_error_code()) == (1, "already_exists")
+            assert "not its parent directory" in outcome.output["error"]["message"]
     assert (tmp_path / "edit").read_text() == "the only copy"
 
 

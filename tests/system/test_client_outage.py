@@ -40,6 +40,20 @@ def test_outages_have_named_errors(network, tmp_path):
     assert (outcome.exit_status, outcome.get_error_code()) == (75, "network_unreachable")
 
 
+def test_verify_waits_for_replication_and_says_why(network, tmp_path):
+    source = write_random_file(tmp_path / "clip", MIB)
+    link = network.client.run_command("put", source, "--verify")["link"]
+    os.kill(network.list_nodes()[-1]["pid"], signal.SIGKILL)
+    command = network.client.build_command(
+        "verify", link, "--source", source, "--retry-for", "2m", "--progress", "json", "--json"
+    )
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:
+        delays = (json.loads(line)["delay"] for line in process.stderr)
+        assert any(delay and delay["code"] == "under_replicated" for delay in delays)
+        network.run_command("up", "--nodes", 5)
+        assert json.loads(process.communicate()[0])["safe_to_erase"]
+
+
 def test_upload_survives_outage_and_says_why_it_waits(network, tmp_path):
     client = network.client
     balance = client.get_balance()
