@@ -50,7 +50,15 @@ TEST_F(ProgramTest, PrintsUsageErrorAsJson) {
   EXPECT_EQ(Json::parse(output)["error"]["code"], "invalid_argument");
 }
 
-TEST_F(ProgramTest, RequiresSubcommandWithoutAction) { EXPECT_EQ(run_program({"group"}), 2); }
+TEST_F(ProgramTest, ListsSubcommandsIfOneIsMissing) {
+  EXPECT_EQ(run_program({"group", "--json"}), 2);
+  EXPECT_THAT(output, HasSubstr("group requires a subcommand (run)"));
+}
+
+TEST_F(ProgramTest, AcceptsHelpAsFirstWord) {
+  EXPECT_EQ(run_program({"help", "group", "run"}), 0);
+  EXPECT_THAT(output, HasSubstr("tool group run --size 1M"));
+}
 
 TEST_F(ProgramTest, PrintsTemporaryErrorWithInvalidUtf8) {
   result = make_error(ErrorCode::kOverloaded, "file {}", "\xff");

@@ -3,6 +3,7 @@
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <span>
 
 namespace larkspur {
@@ -15,6 +16,25 @@ bool has_json_flag(std::span<const char* const> arguments) {
     if (argument == "--json") return true;
   }
   return false;
+}
+
+// Returns the arguments in CLI11's reverse order, with `help COMMAND` as `COMMAND --help`.
+std::vector<std::string> prepare_arguments(int argument_count, const char* const* arguments) {
+  std::vector<std::string> words(arguments + 1, arguments + argument_count);
+  if (!words.empty() && words.front() == "help") {
+    words.erase(words.begin());
+    words.emplace_back("--help");
+  }
+  std::ranges::reverse(words);
+  return words;
+}
+
+std::vector<std::string> list_subcommand_names(const CLI::App& command) {
+  std::vector<std::string> names;
+  for (const CLI::App* subcommand : command.get_subcommands({})) {
+    names.push_back(subcommand->get_name());
+  }
+  return names;
 }
 
 void configure_logging(const std::string& level) {
@@ -58,7 +78,7 @@ int Program::run(int argument_count, const char* const* arguments) {
 
 Result<CommandOutput> Program::parse_and_run(int argument_count, const char* const* arguments) {
   try {
-    root_.parse(argument_count, arguments);
+    root_.parse(prepare_arguments(argument_count, arguments));
   } catch (const CLI::CallForHelp&) {
     return CommandOutput{{{"help", root_.help()}}, root_.help()};
   } catch (const CLI::CallForVersion& version) {
@@ -72,8 +92,8 @@ Result<CommandOutput> Program::parse_and_run(int argument_count, const char* con
   while (!command->get_subcommands().empty()) command = command->get_subcommands().front();
   const auto action = actions_.find(command);
   if (action != actions_.end()) return action->second();
-  return make_error(ErrorCode::kInvalidArgument, "{} requires a subcommand; see --help",
-                    command->get_name());
+  return make_error(ErrorCode::kInvalidArgument, "{} requires a subcommand ({}); see --help",
+                    command->get_name(), fmt::join(list_subcommand_names(*command), ", "));
 }
 
 }  // namespace larkspur

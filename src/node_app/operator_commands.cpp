@@ -96,7 +96,7 @@ Result<CommandOutput> leave_network(const NodeConfig& config, const LeaveOptions
                            Error{ErrorCode::kTimeout, "do not switch the node off yet; it is " +
                                                           describe_state(status)}};
     }
-    spdlog::info("keep the node running; it is {}", describe_state(status));
+    spdlog::info("the node is {}", describe_state(status));
   }
 }
 
