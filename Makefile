@@ -5,10 +5,10 @@ JOBS ?= $(shell nproc)
 .PHONY: programs release sanitize test test-unit test-system test-sanitize lint format clean
 .NOTPARALLEL:
 
-# The three programs, in build/release/bin.
+# The three programs, in build/release/bin, and what `cmake --install` adds to them.
 programs: packages-build
 	cmake --preset release --log-level=WARNING
-	cmake --build --preset release --target larkspur larkspur-node larkspur-ledger
+	cmake --build --preset release --target programs
 
 # The programs, tests and benchmarks.
 release sanitize: packages-build

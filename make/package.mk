@@ -1,5 +1,5 @@
 .PHONY: package
 
 # Writes one .deb per program to build/release/packages/.
-package: release packages-package
+package: programs packages-package
 	cpack --config build/release/CPackConfig.cmake

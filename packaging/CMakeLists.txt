@@ -3,6 +3,9 @@ find_program(python python3 PATHS /usr/bin NO_DEFAULT_PATH REQUIRED)
 get_property(programs GLOBAL PROPERTY LARKSPUR_PROGRAMS)
 file(GLOB generator_sources CONFIGURE_DEPENDS manuals/*.py)
 
+# Everything that is installed, without the tests and benchmarks.
+add_custom_target(programs)
+
 foreach(program IN LISTS programs)
   set(directory ${CMAKE_CURRENT_BINARY_DIR}/${program})
   add_custom_command(
@@ -12,6 +15,7 @@ foreach(program IN LISTS programs)
     DEPENDS ${program} ${generator_sources}
     COMMENT "Generating the man page and shell completion of ${program}")
   add_custom_target(${program}-manuals ALL DEPENDS ${directory}/man/man1/${program}.1.gz)
+  add_dependencies(programs ${program}-manuals)
   install(DIRECTORY ${directory}/ TYPE DATA COMPONENT ${program})
   install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/
           DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/${program} COMPONENT ${program})
@@ -22,6 +26,7 @@ add_custom_command(
   COMMAND larkspur-node config --config /dev/null > node.toml
   DEPENDS larkspur-node)
 add_custom_target(node-configuration ALL DEPENDS node.toml)
+add_dependencies(programs node-configuration)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/node.toml
         DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/larkspur-node/examples COMPONENT larkspur-node)
 install(FILES node/larkspur-node.service DESTINATION lib/systemd/system COMPONENT larkspur-node)
