@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "core/file.hpp"
+#include "transport/threaded_transport.hpp"
 
 namespace larkspur::app {
 namespace {
@@ -58,9 +59,12 @@ Result<> Session::connect() {
   const Environment environment{loop_, random_, get_ed25519_scheme()};
   // Nodes see only this key, so they cannot link chunks to the account or to other runs.
   const KeyPair random_key = environment.signatures.derive_key_pair(random_.generate_id<KeySeed>());
-  ASSIGN_OR_RETURN(node_transport_, create_transport(random_key, options_.bandwidth_limit));
+  ASSIGN_OR_RETURN(node_transport_,
+                   create_threaded_transport(
+                       loop_, make_transport_options(random_key, options_.bandwidth_limit)));
+  const KeyPair ledger_key = secret_ ? secret_->derive_account_key_pair() : random_key;
   ASSIGN_OR_RETURN(ledger_transport_,
-                   create_transport(secret_ ? secret_->derive_account_key_pair() : random_key, {}));
+                   TlsTransport::create(loop_, make_transport_options(ledger_key, {})));
   ledger_.emplace(environment, *ledger_transport_, network_);
 
   ClientOptions options{.max_price = options_.max_price, .max_total = options_.max_total};
@@ -79,15 +83,14 @@ Result<> Session::connect() {
   return {};
 }
 
-Result<std::unique_ptr<TlsTransport>> Session::create_transport(
-    const KeyPair& key_pair, std::optional<uint64_t> rate_limit) {
-  return TlsTransport::create(
-      loop_, {.key_pair = key_pair,
-              .network_id = network_.id,
-              .source_address = options_.bind_address,
-              .upload_rate_limit = rate_limit,
-              .download_rate_limit = rate_limit,
-              .limits = TransportLimits::make_for_client(options_.nat_entry_count)});
+TransportOptions Session::make_transport_options(const KeyPair& key_pair,
+                                                 std::optional<uint64_t> rate_limit) const {
+  return {.key_pair = key_pair,
+          .network_id = network_.id,
+          .source_address = options_.bind_address,
+          .upload_rate_limit = rate_limit,
+          .download_rate_limit = rate_limit,
+          .limits = TransportLimits::make_for_client(options_.nat_entry_count)};
 }
 
 Duration Session::limit_to_retry_duration(Duration duration) const {

@@ -74,8 +74,8 @@ class Session final : public ChunkSource {
   Session(AsioLoop& loop, const SessionOptions& options, NetworkConfig network);
 
   Result<> connect();
-  Result<std::unique_ptr<TlsTransport>> create_transport(const KeyPair& key_pair,
-                                                         std::optional<uint64_t> rate_limit);
+  TransportOptions make_transport_options(const KeyPair& key_pair,
+                                          std::optional<uint64_t> rate_limit) const;
   Duration limit_to_retry_duration(Duration duration) const;
   ProgressStatus get_status() const;
 
@@ -89,7 +89,7 @@ class Session final : public ChunkSource {
   std::unique_ptr<StateDatabase> state_;
   decltype(ClientOptions::on_chunk_paid) payment_observer_;
   RecordVerifier records_;
-  std::unique_ptr<TlsTransport> node_transport_;
+  std::unique_ptr<Transport> node_transport_;
   std::unique_ptr<TlsTransport> ledger_transport_;
   std::optional<LedgerClient> ledger_;
   std::optional<Client> client_;

@@ -13,9 +13,9 @@ struct AsioLoopOptions {
   size_t blocking_io_thread_count = 4;
 };
 
-// The EventLoop of a real process. It runs on the thread that calls run_task, and must outlive
-// every Task, Timer and transport that uses it. Its destructor waits for running offloaded work and
-// discards queued work.
+// The EventLoop of a real process. It runs on the thread that calls run_task or run_iteration, and
+// must outlive every Task, Timer and transport that uses it. Its destructor waits for running
+// offloaded work and discards queued work.
 //
 // Before it fires an expired timer it handles the sockets that are ready, so that a process that
 // was paused reads the responses that arrived meanwhile instead of reporting timeouts.
@@ -38,6 +38,9 @@ class AsioLoop final : public EventLoop {
     return task.await_resume();
   }
 
+  // Runs callbacks that are ready, after waiting for one if there is none.
+  void run_iteration();
+
   // Calls `callback` on the loop. Thread-safe, unlike all other methods. The callback is destroyed
   // without being called if the loop is destroyed first.
   void post(Callback callback);
@@ -49,8 +52,6 @@ class AsioLoop final : public EventLoop {
  private:
   friend class WatchedSocket;
   struct State;
-
-  void run_iteration();
 
   std::unique_ptr<State> state_;
 };

@@ -20,8 +20,12 @@ Result<> validate_sizes(const Message& request) {
 
 }  // namespace
 
-ConnectionPool::ConnectionPool(ConnectionContext& context, std::optional<IpAddress> source_address)
-    : context_(context), source_address_(source_address), dial_timer_(context.loop) {
+ConnectionPool::ConnectionPool(ConnectionContext& context, std::optional<IpAddress> source_address,
+                               ConnectionObserver observer)
+    : context_(context),
+      source_address_(source_address),
+      observer_(std::move(observer)),
+      dial_timer_(context.loop) {
   if (const auto limit = context.limits.max_dial_count_per_window) {
     dial_bucket_ = make_dial_bucket(*limit, context.loop.get_time());
   }
@@ -90,6 +94,9 @@ Result<ConnectionPool::ConnectionPointer> ConnectionPool::find_or_queue_connecti
 }
 
 void ConnectionPool::handle_change(OutboundConnection& connection) {
+  if (const auto& key = connection.get_destination().key; key && observer_) {
+    observer_(*key, is_connected(*key));
+  }
   if (connection.is_closed()) {
     const auto is_same = [&](const ConnectionPointer& other) { return other.get() == &connection; };
     const Destination& destination = connection.get_destination();

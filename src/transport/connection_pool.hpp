@@ -10,7 +10,8 @@ namespace larkspur::transport {
 // The outbound connections of a transport: reuses them, and bounds their number and dial rate.
 class ConnectionPool {
  public:
-  ConnectionPool(ConnectionContext& context, std::optional<IpAddress> source_address);
+  ConnectionPool(ConnectionContext& context, std::optional<IpAddress> source_address,
+                 ConnectionObserver observer);
 
   // These implement the methods of Transport.
   Task<Result<CallResult>> call(Destination destination, MethodId method, Message request,
@@ -31,6 +32,7 @@ class ConnectionPool {
 
   ConnectionContext& context_;
   std::optional<IpAddress> source_address_;
+  ConnectionObserver observer_;
   std::optional<TokenBucket> dial_bucket_;
   // Each connection is in one of these two lists.
   std::list<ConnectionPointer> queued_connections_;

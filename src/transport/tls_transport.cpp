@@ -1,19 +1,18 @@
 #include "transport/tls_transport.hpp"
 
-#include "core/async.hpp"
 #include "transport/connection_pool.hpp"
+#include "transport/host_lookup.hpp"
 #include "transport/listener.hpp"
 
 namespace larkspur {
 namespace {
 
-constexpr Duration kHostLookupTimeout = 10s;
-
 class SocketTransport final : public TlsTransport {
  public:
   SocketTransport(AsioLoop& loop, const TransportOptions& options,
                   std::optional<int> listening_descriptor)
-      : context_(loop, options), pool_(context_, options.source_address) {
+      : context_(loop, options),
+        pool_(context_, options.source_address, options.on_connection_changed) {
     if (listening_descriptor) listener_.emplace(context_, *listening_descriptor);
   }
 
@@ -23,16 +22,7 @@ class SocketTransport final : public TlsTransport {
   }
 
   Task<Result<std::vector<Endpoint>>> resolve_host(HostPort host_port) override {
-    if (const auto address = IpAddress::from_text(host_port.host)) {
-      co_return std::vector<Endpoint>{{*address, host_port.port}};
-    }
-    auto lookup = run_offloaded(context_.loop, WorkKind::kBlockingIo,
-                                [host_port] { return transport::look_up_host(host_port); });
-    auto endpoints =
-        co_await run_with_timeout(context_.loop, kHostLookupTimeout, std::move(lookup));
-    if (endpoints || endpoints.error().code != ErrorCode::kTimeout) co_return endpoints;
-    co_return make_error(ErrorCode::kConnectionFailed, "cannot resolve host '{}': {}",
-                         host_port.host, endpoints.error().message);
+    return transport::resolve_host(context_.loop, std::move(host_port));
   }
 
   void set_handler(RequestHandler* handler) override {

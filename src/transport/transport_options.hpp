@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "core/endpoint.hpp"
@@ -43,6 +44,9 @@ struct TransportLimits {
   Duration progress_interval = 15s;
 };
 
+// Receives a key and the new result of Transport::is_connected for it, possibly unchanged.
+using ConnectionObserver = std::function<void(const PublicKey& key, bool is_connected)>;
+
 struct TransportOptions {
   KeyPair key_pair;
   NetworkId network_id;
@@ -54,6 +58,7 @@ struct TransportOptions {
   std::optional<uint64_t> upload_rate_limit;
   std::optional<uint64_t> download_rate_limit;
   TransportLimits limits;
+  ConnectionObserver on_connection_changed;
 };
 
 inline TransportLimits TransportLimits::make_for_client(size_t nat_entry_count) {

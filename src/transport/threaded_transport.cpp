@@ -1,0 +1,98 @@
+#include "transport/threaded_transport.hpp"
+
+#include "core/check.hpp"
+#include "transport/contact_log.hpp"
+#include "transport/host_lookup.hpp"
+#include "transport/transport_thread.hpp"
+
+namespace larkspur {
+namespace {
+
+using transport::TransportThread;
+
+constexpr size_t kThreadCount = 2;
+
+class ThreadedTransport final : public Transport {
+ public:
+  ThreadedTransport(AsioLoop& loop, std::vector<std::unique_ptr<TransportThread>> threads)
+      : loop_(loop), threads_(std::move(threads)) {}
+
+  Task<Result<CallResult>> call(Destination destination, MethodId method, Message request,
+                                CallOptions options) override {
+    contacts_.record_contact(destination.endpoint.address, loop_.get_time());
+    return select_thread(destination.key.value_or(PublicKey{}))
+        .call(destination, method, std::move(request), options);
+  }
+
+  Task<Result<std::vector<Endpoint>>> resolve_host(HostPort host_port) override {
+    return transport::resolve_host(loop_, std::move(host_port));
+  }
+
+  void set_handler(RequestHandler* /*handler*/) override {}
+
+  bool is_connected(const PublicKey& key) const override {
+    return select_thread(key).is_connected(key);
+  }
+
+  double get_dial_budget() const override {
+    double budget = 1;
+    for (const auto& thread : threads_) budget = std::min(budget, thread->get_dial_budget());
+    return budget;
+  }
+
+  // A connection that was dialled without a key can be on any thread.
+  void disconnect(const PublicKey& key) override {
+    for (const auto& thread : threads_) thread->disconnect(key);
+  }
+
+  std::optional<TimePoint> get_last_contact_time(const IpAddress& address) const override {
+    return contacts_.find_contact(address, loop_.get_time());
+  }
+
+  TransportStatistics get_statistics() const override {
+    TransportStatistics sum;
+    for (const auto& thread : threads_) {
+      const TransportStatistics statistics = thread->get_statistics();
+      sum.sent_bytes += statistics.sent_bytes;
+      sum.received_bytes += statistics.received_bytes;
+      sum.sent_payload_bytes += statistics.sent_payload_bytes;
+      sum.received_payload_bytes += statistics.received_payload_bytes;
+      sum.dial_count += statistics.dial_count;
+      sum.connection_count += statistics.connection_count;
+    }
+    return sum;
+  }
+
+ private:
+  TransportThread& select_thread(const PublicKey& key) const {
+    return *threads_[key.get_prefix() % threads_.size()];
+  }
+
+  AsioLoop& loop_;
+  std::vector<std::unique_ptr<TransportThread>> threads_;
+  transport::ContactLog contacts_;
+};
+
+void divide_limits(TransportLimits& limits, size_t share_count) {
+  const auto divide = [&](size_t& limit) { limit = std::max<size_t>(limit / share_count, 1); };
+  divide(limits.max_outbound_connection_count);
+  divide(limits.max_concurrent_dial_count);
+  if (limits.max_dial_count_per_window) divide(*limits.max_dial_count_per_window);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Transport>> create_threaded_transport(AsioLoop& loop,
+                                                             TransportOptions options) {
+  check_invariant(!options.listen_endpoint, "a threaded transport does not listen");
+  // A divided rate limit would not be reached while one of the threads is idle.
+  const bool is_rate_limited = options.upload_rate_limit || options.download_rate_limit;
+  std::vector<std::unique_ptr<TransportThread>> threads(is_rate_limited ? 1 : kThreadCount);
+  divide_limits(options.limits, threads.size());
+  for (auto& thread : threads) {
+    ASSIGN_OR_RETURN(thread, TransportThread::start(loop, options));
+  }
+  return std::make_unique<ThreadedTransport>(loop, std::move(threads));
+}
+
+}  // namespace larkspur
