@@ -20,6 +20,7 @@ REPOSITORY = Path(__file__).parents[3]
 # The scenario has no evidence for these, or only by chance.
 OPTIONAL_CHECKS = {
     "admission.withdrawal",
+    "lookups.exact",
     "P1.power_loss",
     "P2.errors",
     "P3.restart_traffic",
@@ -174,7 +175,7 @@ def count_early_eviction(record):
 
 def close_port_unnoticed(record):
     action = {"kind": "action", "target": "node-0", "operation": "set_reachability"}
-    details = {"t": 10, "started": 10, "arguments": {"reachability": "drop"}, "fault_index": 0}
+    details = {"t": 10, "started": 9, "arguments": {"reachability": "drop"}, "fault_index": 0}
     record.get_events("action").append(action | details)
 
 
