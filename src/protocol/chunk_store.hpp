@@ -61,7 +61,8 @@ class ChunkStore {
   virtual ~ChunkStore() = default;
 
   // Succeeds once the chunk and its proof survive a power loss. Idempotent, also when concurrent.
-  // The caller has verified that the payload hashes to `address`. Fails with kDiskFull or kIoError.
+  // A stored copy that is damaged or unreadable is replaced. The caller has verified that the
+  // payload hashes to `address`. Fails with kDiskFull or kIoError.
   virtual Task<Result<>> put_chunk(ChunkAddress address, StoredChunk chunk) = 0;
 
   // Returns only a payload that hashes to `address`, with an intact proof. Fails with kNotFound,

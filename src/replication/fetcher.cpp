@@ -141,7 +141,7 @@ Task<bool> Fetcher::transfer_chunk(Assignment assignment, ChunkAddress address,
   const ChunkAccess::Arrival arrival(access_, address);
   const Result<bool> is_stored = co_await contains_chunk(store_, address);
   if (!is_stored) co_return false;
-  if (!*is_stored) {
+  if (!*is_stored || batch.replaces_stored_copies) {
     Result<StoredChunk> chunk = co_await download_chunk(assignment, address);
     if (!chunk) {
       pool_.shrink_permit(*permit, 0);

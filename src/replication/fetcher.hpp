@@ -30,6 +30,7 @@ struct FetchBatch {
   bool is_standby = false;
   Priority priority = Priority::kBackground;
   std::shared_ptr<FetchProgress> progress;  // Updated after each chunk.
+  bool replaces_stored_copies = false;
 
   RepairRank get_rank() const { return {sources.size(), is_standby}; }
 };

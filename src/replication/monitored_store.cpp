@@ -35,6 +35,9 @@ template <typename T>
 Task<Result<T>> MonitoredStore::run_read(ChunkAddress address, Task<Result<T>> read) {
   Result<T> result = co_await run_operation(std::move(read));
   if (!result && result.error().code == ErrorCode::kCorruptData) listeners_.on_corruption(address);
+  if (!result && result.error().code == ErrorCode::kIoError && !failure_) {
+    listeners_.on_read_error(address);
+  }
   co_return result;
 }
 

@@ -16,7 +16,8 @@ class MonitoredStore final : public ChunkStore {
 
   struct Listeners {
     std::function<void(const ChunkAddress&)> on_corruption;
-    std::function<void()> on_write;  // Also after a failed one.
+    std::function<void(const ChunkAddress&)> on_read_error;  // Not while the disk has failed.
+    std::function<void()> on_write;                          // Also after a failed one.
     std::function<void()> on_health_change;
   };
 

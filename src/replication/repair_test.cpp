@@ -119,6 +119,25 @@ TEST(Repair, CorruptReplicasAreFoundByReadsAndByTheScrubber) {
   EXPECT_EQ(network.count_missing_replicas(7), 0);
 }
 
+// Bad sectors, and any corruption on Btrfs or ZFS, appear as EIO and not as wrong bytes.
+TEST(Repair, UnreadableReplicasAreReplacedAndNeverRemoved) {
+  TestNetwork network(8);
+  network.seed_chunks(20);
+  auto& replicas = network.machines[4].get_replicas();
+  for (auto& [address, replica] : replicas) replica.is_unreadable = true;
+  const size_t replica_count = replicas.size();
+  const ChunkAddress last_copy = replicas.begin()->first;
+  for (Machine& machine : network.machines) {
+    const auto replica = machine.get_replicas().find(last_copy);
+    if (replica != machine.get_replicas().end()) replica->second.is_unreadable = true;
+  }
+  network.world.run_for(15min);
+  EXPECT_EQ(replicas.size(), replica_count);
+  for (const auto& [address, replica] : replicas) {
+    EXPECT_EQ(replica.is_unreadable, address == last_copy);
+  }
+}
+
 TEST(Repair, AnIdleNodeCostsLittleTraffic) {
   TestNetwork network(30);
   network.seed_chunks(20'000);

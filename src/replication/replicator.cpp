@@ -6,6 +6,7 @@
 
 #include "replication/handoff.hpp"
 #include "replication/repair_service.hpp"
+#include "replication/replica_rewriter.hpp"
 #include "replication/scrubber.hpp"
 #include "replication/space_manager.hpp"
 #include "replication/takeover_log.hpp"
@@ -20,6 +21,8 @@ struct Replicator::Components {
         state(context.loop, state_store),
         store(context.loop, chunk_store,
               {.on_corruption = [this](const ChunkAddress& address) { refetch_chunk(address); },
+               .on_read_error =
+                   [this](const ChunkAddress& address) { rewriter.start_rewrite(address); },
                .on_write = [this] { space.notify_usage_change(); },
                .on_health_change = [this] { positions.request_update(); }}),
         reconciler({context, store, peer_index, fetcher},
@@ -73,6 +76,7 @@ struct Replicator::Components {
   Fetcher fetcher{context, store,   pool,
                   access,  sources, [this] { return reconciler.get_backlog().byte_count; }};
   Reconciler reconciler;
+  ReplicaRewriter rewriter{context.loop, reconciler, fetcher};
   CoHolderChecker checker{{context, store, peer_index, fetcher}, reconciler};
   TakeoverLog takeovers;
   PositionController positions;

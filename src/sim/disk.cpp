@@ -40,6 +40,7 @@ Task<Result<StoredChunk>> SimulatedStore::get_chunk(ChunkAddress address) {
   co_await wait_while_stalled();
   const auto entry = disk_.content.replicas.find(address);
   if (entry == disk_.content.replicas.end()) co_return make_not_found("the chunk");
+  if (entry->second.is_unreadable) co_return make_system_error(EIO, "read");
   if (!entry->second.is_corrupt) co_return entry->second.chunk;
   erase_replica(address);
   co_return make_error(ErrorCode::kCorruptData, "chunk {} was corrupt", address.to_hex());
@@ -137,7 +138,10 @@ Task<> SimulatedStore::wait_while_stalled() {
 
 Result<> SimulatedStore::add_replica(const ChunkAddress& address, StoredChunk chunk) {
   const auto size = static_cast<uint32_t>(chunk.payload.get_size());
-  if (!disk_.content.replicas.contains(address)) {
+  if (const auto stored = disk_.content.replicas.find(address);
+      stored != disk_.content.replicas.end()) {
+    stored->second.is_unreadable = false;
+  } else {
     if (stored_bytes_ + size > disk_.capacity_bytes) return make_system_error(ENOSPC, "write");
     // A copy, because the writer's payload owns a pool permit.
     chunk.payload = Payload::make_size_only(chunk.payload.get_bytes(), size);

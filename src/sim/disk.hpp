@@ -16,6 +16,7 @@ struct DiskContent {
   struct Replica {
     StoredChunk chunk;
     bool is_corrupt = false;
+    bool is_unreadable = false;  // Reads of the payload fail with kIoError until it is rewritten.
   };
   std::map<ChunkAddress, Replica> replicas;
   std::map<std::string, std::string> values;
