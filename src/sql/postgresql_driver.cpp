@@ -81,9 +81,15 @@ class PostgresqlConnection final : public Connection {
 
   Result<> begin_transaction(Access access, Duration timeout) override {
     timeout_ = timeout;
-    if (access == Access::kRead) return execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
-    RETURN_IF_ERROR(execute("BEGIN ISOLATION LEVEL READ COMMITTED"));
-    return execute("SELECT pg_advisory_xact_lock(1818325611)");
+    const bool is_read = access == Access::kRead;
+    RETURN_IF_ERROR(execute(is_read ? "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"
+                                    : "BEGIN ISOLATION LEVEL READ COMMITTED"));
+    // A copy of the books leaves each of its two transactions idle while the other one works.
+    if (timeout > kStatementTimeout) {
+      RETURN_IF_ERROR(execute(
+          fmt::format("SET LOCAL idle_in_transaction_session_timeout = {}", timeout / 1ms)));
+    }
+    return is_read ? Result<>() : execute("SELECT pg_advisory_xact_lock(1818325611)");
   }
 
   Result<> commit_transaction(Access access) override {
