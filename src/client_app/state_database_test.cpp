@@ -47,6 +47,17 @@ TEST_F(StateDatabaseTest, ResumesOnlyUnfinishedUploadOfSameSource) {
   EXPECT_EQ(loop.run_task(read_evidence(*state, {saved, prepaid})).value().size(), 1);
 }
 
+TEST_F(StateDatabaseTest, ResumedUploadDoesNotRelyOnOldReceipts) {
+  ASSERT_TRUE(loop.run_task(begin_upload("/card").record_saved_chunk(saved, 7, {})));
+  const auto is_skipped_after = [&](Duration age) {
+    const UnfinishedUpload upload{.source = "/card", .unix_time_s = age / 1s, .size = 1};
+    return loop.run_task(UploadLog::begin_upload(*state, upload))->find_saved_chunk(saved);
+  };
+  EXPECT_TRUE(is_skipped_after(23h));
+  EXPECT_FALSE(is_skipped_after(25h));
+  EXPECT_FALSE(is_skipped_after(-25h));
+}
+
 TEST_F(StateDatabaseTest, FinishedUploadReplacesOnlyAttemptsThatShareItsChunks) {
   begin_upload("/card", 2).record_payment(prepaid, {100}, true);
   begin_upload("/earlier-path").record_payment(saved, {100}, true);

@@ -7,6 +7,10 @@ using sqlite::Blob;
 using sqlite::Database;
 using sqlite::Row;
 
+// An uninterrupted upload also relies on receipts that are hours old. Older ones are collected
+// again, so that a chunk that the network has lost since is stored instead of reported as saved.
+constexpr Duration kMaxReceiptAge = 24h;
+
 Result<std::string> encode_statements(const std::vector<NodeStatement>& statements) {
   wire::StoredStatements message;
   for (const NodeStatement& statement : statements) {
@@ -44,8 +48,9 @@ Task<Result<UploadLog>> UploadLog::begin_upload(StateDatabase& state, Unfinished
               {Blob{upload.source}, Blob{upload.name}, upload.unix_time_s, upload.size}));
       log.upload_id_ = *id;
       RETURN_IF_ERROR(database.for_each_row(
-          "SELECT address, price FROM saved_chunks WHERE upload_id = ?", {*id},
-          [&](const Row& row) {
+          "SELECT address, price FROM saved_chunks JOIN unfinished_uploads ON id = upload_id"
+          " WHERE id = ? AND abs(unix_time_s - ?) < ?",
+          {*id, upload.unix_time_s, kMaxReceiptAge / 1s}, [&](const Row& row) {
             if (const auto address = ChunkAddress::from_bytes(row.get_bytes(0))) {
               log.earlier_chunks_.emplace(*address, Amount{row.get_integer(1)});
             }

@@ -28,7 +28,8 @@ class UploadLog {
  public:
   static Task<Result<UploadLog>> begin_upload(StateDatabase& state, UnfinishedUpload upload);
 
-  // Returns the price of a chunk that an earlier run of this upload saved.
+  // Returns the price of a chunk that an earlier run of this upload saved, unless the first run
+  // began more than a day ago.
   std::optional<Amount> find_saved_chunk(const ChunkAddress& address) const;
 
   void record_payment(const ChunkAddress& address, Amount price, bool is_charged) const;
