@@ -13,8 +13,13 @@ indistinguishable from a first start. This decision rests on the cases below, no
 | The daemon writes a marker beside its configuration | A hardened service cannot write to /etc |
 | **`init` writes the configuration with `node_id` and without the invitation** | Also refuses the directory of another node of the same network |
 
-A start with `--invite`, no `node_id` and a missing or empty directory still creates an identity. It
-logs a warning, and a registered node logs at each start that the invitation should be removed.
+That left one case open: a script that always passes `--invite`, with a token that has uses left. At
+first it got only a warning. The node has nothing left to tell it apart from a first start, but the
+ledger has: a registration now carries a hash of the machine id, host name and data directory, and
+an invitation registers one node per hash. A marker in the user's home was the alternative, and
+fails for services without one. A deliberate new identity takes a new invitation, so no flag is
+needed that could stay in a script. A container that gets a new host name at each start, and a
+registration that a ledger restore forgot, are not recognized.
 
 The key is saved before the ledger is called, and registration is idempotent for a key. The other
 order loses a single-use invitation if the node crashes after the ledger's commit. Key, network id

@@ -7,6 +7,11 @@ namespace {
 
 constexpr size_t kEntryKeySize = 32;
 constexpr size_t kMaxEntryValueSize = 8 * kKiB;
+constexpr size_t kEntryOverhead = 128;
+// The quota grows with each chunk that the account's credits buy at the floor price. An upload
+// needs at most one catalog entry and 15 variant entries of one byte per chunk.
+constexpr int64_t kBaseEntryQuota = kMiB;
+constexpr int64_t kEntryQuotaPerChunk = 4 * kKiB;
 constexpr size_t kEntryPageSize = 48;
 static_assert(kEntryPageSize * (kMaxEntryValueSize + kKiB) <= kMaxBodySize);
 
@@ -22,20 +27,34 @@ Result<> validate_entry(const wire::PutEntryRequest& request) {
                     request.value().size());
 }
 
-Result<> check_may_store_entry(Connection& connection, std::string_view name) {
+// Counts an entry of `value_size` bytes against the quota of the account.
+Result<> charge_entry(Connection& connection, std::string_view name, size_t value_size,
+                      Amount price_floor) {
   ASSIGN_OR_RETURN(const Account account, get_account(connection, name));
   if (account.is_frozen) return check_spendable(account, {});
   ASSIGN_OR_RETURN(
-      const int64_t last_credit_id,
-      connection.query_integer("SELECT MAX(id) FROM journal WHERE credit_account = $1", {name}));
-  if (last_credit_id > 0) return {};
-  return make_error(ErrorCode::kInsufficientFunds, "account {} has not had a deposit yet", name);
+      const int64_t credited_amount,
+      connection.query_integer(
+          "SELECT CAST(SUM(amount) AS BIGINT) FROM journal WHERE credit_account = $1", {name}));
+  if (credited_amount == 0) {
+    return make_error(ErrorCode::kInsufficientFunds, "account {} has not had a deposit yet", name);
+  }
+  ASSIGN_OR_RETURN(const int64_t entry_bytes,
+                   connection.query_integer("UPDATE accounts SET entry_bytes = entry_bytes + $1 "
+                                            "WHERE account = $2 RETURNING entry_bytes",
+                                            {kEntryOverhead + value_size, name}));
+  const int64_t excess_bytes = entry_bytes - kBaseEntryQuota;
+  if (excess_bytes / kEntryQuotaPerChunk <= credited_amount / price_floor.value) return {};
+  return make_error(ErrorCode::kInsufficientFunds,
+                    "{} bytes of catalog and variant entries exceed the quota of account {}; a "
+                    "deposit raises it",
+                    entry_bytes, name);
 }
 
 }  // namespace
 
 Result<> create_account(Connection& connection, std::string_view name) {
-  return connection.execute("INSERT INTO accounts VALUES ($1, 0, 0, 0) ON CONFLICT DO NOTHING",
+  return connection.execute("INSERT INTO accounts VALUES ($1, 0, 0, 0, 0) ON CONFLICT DO NOTHING",
                             {name});
 }
 
@@ -100,7 +119,7 @@ Result<wire::ListAccountsResponse> list_accounts(Connection& connection,
 }
 
 Result<wire::PutEntryResponse> put_entry(Connection& connection, std::string_view name,
-                                         const wire::PutEntryRequest& request) {
+                                         const wire::PutEntryRequest& request, Amount price_floor) {
   RETURN_IF_ERROR(validate_entry(request));
   sql::Row entry = {name, static_cast<int>(request.collection()), sql::Blob{request.key()}};
   ASSIGN_OR_RETURN(const auto stored,
@@ -110,7 +129,7 @@ Result<wire::PutEntryResponse> put_entry(Connection& connection, std::string_vie
   wire::PutEntryResponse response;
   response.set_value(stored ? stored->front().get_bytes() : request.value());
   if (stored) return response;
-  RETURN_IF_ERROR(check_may_store_entry(connection, name));
+  RETURN_IF_ERROR(charge_entry(connection, name, request.value().size(), price_floor));
   entry.emplace_back(sql::Blob{request.value()});
   RETURN_IF_ERROR(connection.execute("INSERT INTO account_entries VALUES ($1, $2, $3, $4)", entry));
   return response;

@@ -40,8 +40,9 @@ Result<wire::ListAccountsResponse> list_accounts(Connection& connection,
                                                  const wire::ListAccountsRequest& request);
 
 // Only an account that has ever been credited stores entries, since anyone can open an account.
+// Its quota grows with its credits; past it the error is kInsufficientFunds.
 Result<wire::PutEntryResponse> put_entry(Connection& connection, std::string_view name,
-                                         const wire::PutEntryRequest& request);
+                                         const wire::PutEntryRequest& request, Amount price_floor);
 Result<wire::ListEntriesResponse> list_entries(Connection& connection, std::string_view name,
                                                const wire::ListEntriesRequest& request);
 

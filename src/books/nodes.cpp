@@ -16,8 +16,26 @@ Result<> insert_node(Connection& connection, const Registration& registration,
   const std::string account = registration.payout_account.to_text();
   RETURN_IF_ERROR(create_account(connection, account));
   return connection.execute(
-      "INSERT INTO nodes VALUES ($1, $2, $3, $4, $5) ON CONFLICT DO NOTHING",
-      {registration.id, registration.key, account, invitation_id, unix_time_s});
+      "INSERT INTO nodes VALUES ($1, $2, $3, $4, $5, $6) ON CONFLICT DO NOTHING",
+      {registration.id, registration.key, account, invitation_id, unix_time_s,
+       sql::Blob{registration.installation_id}});
+}
+
+// A node whose disk is not mounted has no identity, and repeats its first registration with a new
+// key. Only the ledger can tell that from a first start.
+Result<> check_new_installation(Connection& connection, const std::string& installation_id,
+                                std::string_view invitation_id) {
+  if (installation_id.empty()) return {};
+  ASSIGN_OR_RETURN(const auto row,
+                   connection.find_row("SELECT node_id FROM nodes "
+                                       "WHERE installation_id = $1 AND invitation_id = $2",
+                                       {sql::Blob{installation_id}, invitation_id}));
+  if (!row) return {};
+  return make_error(ErrorCode::kInvalidDataDirectory,
+                    "this invitation has registered node {} with the same machine and data "
+                    "directory, which no longer holds its identity; check that the disk is "
+                    "mounted, or restore identity.json. A new node there needs a new invitation",
+                    row->front().get_id<NodeId>().to_hex());
 }
 
 }  // namespace
@@ -44,6 +62,8 @@ Result<> register_node(Connection& connection, const Registration& registration,
   }
   ASSIGN_OR_RETURN(const auto earlier, find_registrations(connection, {&registration.id, 1}));
   if (earlier.empty()) {
+    RETURN_IF_ERROR(
+        check_new_installation(connection, registration.installation_id, invitation_id));
     RETURN_IF_ERROR(redeem_invitation(connection, invitation_id, unix_time_s));
     return insert_node(connection, registration, invitation_id, unix_time_s);
   }

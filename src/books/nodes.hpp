@@ -13,14 +13,15 @@ struct Registration {
   NodeId id;
   PublicKey key;
   AccountId payout_account;
+  std::string installation_id{};  // Empty if unknown. find_registrations does not read it.
 };
 
 Result<std::vector<Registration>> find_registrations(Connection& connection,
                                                      std::span<const NodeId> ids);
 
 // Records the node and opens its payout account. Only a new node consumes its invitation. Fails
-// with kInvalidInvitation, kAlreadyExists for another payout account, or kPermissionDenied if the
-// node is revoked.
+// with kInvalidInvitation, kAlreadyExists for another payout account, kPermissionDenied if the node
+// is revoked, or kInvalidDataDirectory if the invitation has another node at that installation.
 Result<> register_node(Connection& connection, const Registration& registration,
                        std::string_view invitation_id, int64_t unix_time_s);
 

@@ -22,7 +22,8 @@ constexpr std::array kTables = {
       account TEXT PRIMARY KEY,
       balance BIGINT NOT NULL,
       unpaid_earnings BIGINT NOT NULL,
-      is_frozen BIGINT NOT NULL DEFAULT 0)"},
+      is_frozen BIGINT NOT NULL DEFAULT 0,
+      entry_bytes BIGINT NOT NULL DEFAULT 0)"},
     Table{"journal", R"(
       id BIGINT PRIMARY KEY,
       unix_time_s BIGINT NOT NULL,
@@ -59,7 +60,8 @@ constexpr std::array kTables = {
       public_key BYTEA NOT NULL CHECK (length(public_key) = 32),
       payout_account TEXT NOT NULL,
       invitation_id TEXT NOT NULL,
-      registration_unix_time_s BIGINT NOT NULL)"},
+      registration_unix_time_s BIGINT NOT NULL,
+      installation_id BYTEA NOT NULL)"},
     Table{"revocations", R"(
       sequence BIGINT PRIMARY KEY,
       node_id BYTEA NOT NULL UNIQUE CHECK (length(node_id) = 32))"},
@@ -80,6 +82,7 @@ constexpr std::array kTables = {
 constexpr std::array kIndexes = {
     "CREATE INDEX journal_debits ON journal (debit_account, id)",
     "CREATE INDEX journal_credits ON journal (credit_account, id)",
+    "CREATE INDEX nodes_installations ON nodes (installation_id)",
     "CREATE UNIQUE INDEX journal_deposits ON journal (reference) WHERE kind = 'deposit'",
     "CREATE UNIQUE INDEX journal_reversals ON journal (reference) WHERE kind = 'reversal'",
     "CREATE UNIQUE INDEX journal_payouts ON journal (reference, debit_account) "

@@ -41,7 +41,8 @@ Task<Result<wire::ListHistoryResponse>> AccountService::list_history(
 
 Task<Result<wire::PutEntryResponse>> AccountService::put_entry(const wire::PutEntryRequest& request,
                                                                IncomingRequest& incoming) {
-  return context_.write_books(books::put_entry, get_account_name(incoming), request);
+  return context_.write_books(books::put_entry, get_account_name(incoming), request,
+                              context_.get_parameters().price_floor);
 }
 
 Task<Result<wire::ListEntriesResponse>> AccountService::list_entries(

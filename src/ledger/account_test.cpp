@@ -23,6 +23,18 @@ class AccountTest : public LedgerTest {
   }
 };
 
+TEST_F(AccountTest, EntriesAreLimitedByTheCreditedAmount) {
+  const PublicKey account = create_payer(1);
+  const std::string value(8 * kKiB, 'x');
+  int stored_count = 0;
+  while (stored_count < 250 && put_entry(account, stored_count, value)) ++stored_count;
+  EXPECT_EQ(stored_count, 126);
+  EXPECT_THAT(put_entry(account, stored_count, value), fails_with(ErrorCode::kInsufficientFunds));
+  EXPECT_THAT(put_entry(account, 0, value), succeeds());
+  ASSERT_THAT(deposit(account, 500, "five chunks"), succeeds());
+  EXPECT_THAT(put_entry(account, stored_count, value), succeeds());
+}
+
 TEST_F(AccountTest, DepositCountsOncePerReference) {
   EXPECT_TRUE(deposit(payer, 5, "Überweisung '1'").value().is_new());
   const auto repeated = deposit(payer, 5, " Überweisung '1' ").value();

@@ -116,10 +116,15 @@ Task<Result<wire::RegisterNodeResponse>> NodeRegistry::register_node(
   CO_RETURN_IF_ERROR(registrations_.admit_request(incoming.peer_endpoint.address));
   CO_ASSIGN_OR_RETURN(const auto account_key,
                       parse_id<PublicKey>(request.payout_account(), "payout_account"));
+  if (!request.installation_id().empty()) {
+    CO_RETURN_IF_ERROR(parse_id<Digest>(request.installation_id(), "installation_id"));
+  }
   const PublicKey key = incoming.peer_key;
   const std::string salt = derive_salt(key);
   CO_RETURN_IF_ERROR(co_await context_.write_books(
-      books::register_node, books::Registration{compute_node_id(key, salt), key, {account_key}},
+      books::register_node,
+      books::Registration{
+          compute_node_id(key, salt), key, {account_key}, request.installation_id()},
       books::compute_invitation_id(request.invitation_token()), context_.get_unix_seconds()));
 
   wire::Certificate certificate;

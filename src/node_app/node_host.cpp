@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "core/hash.hpp"
 #include "protocol/ledger_client.hpp"
 #include "transport/socket.hpp"
 
@@ -9,6 +10,15 @@ namespace larkspur::node_app {
 namespace {
 
 constexpr Duration kRegistrationTimeout = 30s;
+
+// Stays the same if the content of `data_directory` is lost. Containers can share a machine id or
+// have none, so the host name counts too.
+Digest compute_installation_id(const std::filesystem::path& data_directory) {
+  std::error_code ignored;
+  return compute_sha256({read_file("/etc/machine-id", kKiB).value_or(""),
+                         read_file("/proc/sys/kernel/hostname", kKiB).value_or(""),
+                         std::filesystem::absolute(data_directory / "", ignored).native()});
+}
 
 }  // namespace
 
@@ -40,15 +50,14 @@ Task<Result<NodeIdentity>> NodeHost::ensure_registered() {
   IdentityFile file = directory_.get_identity_file();
   if (file.certificate) {
     if (!config_.invitation_token.empty() || config_.payout_account) {
-      spdlog::info(
-          "the node is registered, so invite and payout_account are ignored; remove them, "
-          "or a start with an unmounted disk would register a second node");
+      spdlog::info("the node is registered, so invite and payout_account are ignored");
     }
     co_return file.to_identity(network_);
   }
   wire::RegisterNodeRequest request;
   request.set_invitation_token(config_.invitation_token);
   request.set_payout_account(config_.payout_account->key.to_bytes());
+  request.set_installation_id(compute_installation_id(config_.data_directory).to_bytes());
   LedgerClient ledger(get_environment(), *transport_, network_);
   CO_ASSIGN_OR_RETURN(const auto response, co_await ledger.call(request, kRegistrationTimeout));
   file.certificate = response.certificate();

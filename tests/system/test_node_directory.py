@@ -76,6 +76,20 @@ def test_missing_or_empty_directory_needs_an_invitation(node, message):
     assert not list(node.data_directory.glob("*"))
 
 
+def test_unmounted_disk_is_refused_despite_invitation_with_uses_left(devnet, node, tmp_path):
+    node.settings["invite"] = devnet.run_ledger_command("invite", "--uses", 5)["tokens"][0]
+    node_id = start_node(node)
+    node.stop()
+    node.data_directory.rename(tmp_path / "unmounted")
+
+    outcome = node.try_command()
+    assert (outcome.exit_status, outcome.get_error_code()) == (1, "invalid_data_directory")
+    assert node_id in outcome.output["error"]["message"]
+
+    node.settings["invite"] = devnet.run_ledger_command("invite")["tokens"][0]
+    assert start_node(node) != node_id
+
+
 def test_chunks_without_identity_are_refused_despite_invitation(node):
     start_node(node)
     node.stop()

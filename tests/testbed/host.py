@@ -150,15 +150,16 @@ class HostRunner:
             operations = self._list_operations(plan.name)
             self._services[plan.name] = Node(self._context, plan, operations, commands)
 
-    def _register_operator(self) -> dict[str, str]:
-        """Returns the payout account and the invitation that all nodes of this host use."""
+    def _register_operator(self) -> dict[str, object]:
+        """Returns the payout account and the invitations that all nodes of this host use."""
         index, ledger = self._options.index, self._plan.ledger
         address = self._plan.hosts[index] if self._plan.hosts else ledger.listen.address
         operator = ClientPlan(f"operator.{index}", "operator", index, address, ledger.link)
         start_count = sum(action.operation == "start" for action in self._plan.actions)
-        invite = self._context.paths.ledger_commands.invite(use_count=start_count)
+        wipe_count = sum(action.operation == "wipe_disk" for action in self._plan.actions)
+        invite = self._context.paths.ledger_commands.invite(1 + wipe_count, use_count=start_count)
         return {
-            "invitation": run_until_success(self._recorder, invite)["tokens"][0],
+            "invitations": run_until_success(self._recorder, invite)["tokens"],
             "payout_account": Client(self._context, operator).set_up(),
         }
 

@@ -40,8 +40,8 @@ class LedgerCommands:
         database = f"sqlite:{self.directory / LEDGER_DATABASE_NAME}"
         return self._build("serve", "--listen", listen, "--database", database)
 
-    def invite(self, use_count: int) -> Command:
-        return self._build("invite", "--uses", use_count, "--json")
+    def invite(self, count: int, use_count: int) -> Command:
+        return self._build("invite", "--count", count, "--uses", use_count, "--json")
 
     def deposit(self, account: str, amount: int, reference: str) -> Command:
         return self._build("deposit", account, amount, "--reference", reference, "--json")
@@ -57,17 +57,19 @@ class LedgerCommands:
 class NodeCommands:
     programs: Path
     network_file: Path
-    invitation: str
+    invitations: list[str]
+    """One for each identity that a node has in turn."""
     payout_account: str
 
-    def serve(self, node: NodePlan, data_directory: Path) -> Command:
+    def serve(self, node: NodePlan, data_directory: Path, identity_index: int) -> Command:
         program = "larkspur-node-dishonest" if node.behavior else "larkspur-node"
         return _build_command(
             self.programs / program,
             *("--data-dir", data_directory, "--network", self.network_file),
             *("--listen", node.listen, "--advertise", node.advertise),
             *("--status-listen", f"127.0.0.1:{node.status_port}", "--capacity", node.capacity),
-            *("--invite", self.invitation, "--payout-account", self.payout_account),
+            *("--invite", self.invitations[identity_index]),
+            *("--payout-account", self.payout_account),
             *(("--behavior", node.behavior) if node.behavior else ()),
         )
 

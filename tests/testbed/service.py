@@ -181,10 +181,16 @@ class Node(Service):
         super().__init__(context, plan.name, operations)
         self.plan = plan
         self._commands = commands
+        self._identity_index = 0
         context.set_link(plan.listen.address, plan.link)
 
     def build_command(self) -> Command:
-        return self._commands.serve(self.plan, self._disk.directory)
+        return self._commands.serve(self.plan, self._disk.directory, self._identity_index)
+
+    def wipe_disk(self, keep_identity: bool) -> None:
+        super().wipe_disk(keep_identity)
+        if not keep_identity:
+            self._identity_index += 1
 
     def start(self) -> dict[str, Any]:
         result = super().start()
