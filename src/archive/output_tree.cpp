@@ -165,18 +165,18 @@ Result<File> OutputTree::open_partial(const std::string& path) const {
   return open_writable(base_, get_partial_name(path), is_resumed_);
 }
 
-Result<bool> OutputTree::is_file_complete(const std::string& path, const Entry& file) const {
+Result<bool> OutputTree::is_file_complete(const std::string& path, const Metadata& metadata,
+                                          uint64_t size) const {
   ASSIGN_OR_RETURN(const Location location, locate_path(path));
   struct stat status{};
   if (fstatat(location.directory.get_descriptor(), location.name.c_str(), &status,
               AT_SYMLINK_NOFOLLOW) != 0) {
     return false;
   }
-  const auto& time = file.metadata.modification_time;
+  const auto& time = metadata.modification_time;
   const bool has_same_time = time && time->seconds >= status.st_mtim.tv_sec &&
                              time->seconds < status.st_mtim.tv_sec + kTimeResolutionSeconds;
-  if (S_ISREG(status.st_mode) && std::cmp_equal(status.st_size, file.get_totals().size) &&
-      has_same_time) {
+  if (S_ISREG(status.st_mode) && std::cmp_equal(status.st_size, size) && has_same_time) {
     return true;
   }
   return make_exists_error(location.get_path());

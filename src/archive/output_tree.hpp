@@ -25,7 +25,8 @@ class OutputTree {
 
   bool is_resumed() const { return is_resumed_; }
   // Returns whether an earlier run completed the file, and kAlreadyExists if another has its name.
-  Result<bool> is_file_complete(const std::string& path, const Entry& file) const;
+  Result<bool> is_file_complete(const std::string& path, const Metadata& metadata,
+                                uint64_t size) const;
 
   // Returns the bytes that an earlier run left in the range: possibly none, or wrong ones.
   Result<Payload> read_partial(const std::string& path, uint64_t offset, size_t length) const;

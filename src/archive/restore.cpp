@@ -47,6 +47,8 @@ class Restorer {
 
  private:
   struct OpenFile {
+    bool is_small() const { return size < kPieceSize; }
+
     std::string path;
     Metadata metadata;
     uint64_t size = 0;
@@ -107,17 +109,16 @@ class Restorer {
 
   Task<Result<>> start_file(const TreeEntry& item) {
     const uint64_t size = item.entry.get_totals().size;
-    if (output_->is_resumed()) {
-      CO_ASSIGN_OR_RETURN(
-          const bool is_complete,
-          co_await call_output(&OutputTree::is_file_complete, item.path, item.entry));
+    const auto file =
+        std::make_shared<OpenFile>(item.path, item.entry.metadata, size, size, Semaphore(loop_, 1));
+    // The pieces of a small file make this test themselves, so that the walk does not wait for it.
+    if (!file->is_small()) {
+      CO_ASSIGN_OR_RETURN(const bool is_complete, co_await is_file_complete(*file));
       if (is_complete) {
         on_progress_(size);
         co_return {};
       }
     }
-    const auto file =
-        std::make_shared<OpenFile>(item.path, item.entry.metadata, size, size, Semaphore(loop_, 1));
     if (size == 0) co_await window_.start_task({}, restore_piece(file, {}));
     LeafCursor pieces(reader_, item.entry);
     while (!file->has_failed) {
@@ -129,25 +130,37 @@ class Restorer {
   }
 
   Task<> restore_piece(std::shared_ptr<OpenFile> file, Leaf piece) {
-    const Slice& slice = piece.span.slice;
-    Result<> result;
-    if (slice.length > 0) result = co_await write_piece(*file, piece.offset, slice);
-    if (result) {
-      on_progress_(slice.length);
-      file->remaining_size -= slice.length;
-      if (file->remaining_size > 0) co_return;
-      result =
-          co_await call_output(&OutputTree::finish_partial, file->path, file->metadata, file->size);
-    }
-    if (result) {
-      unpublished_paths_.push_back(file->path);
-    } else if (!std::exchange(file->has_failed, true)) {
+    const Result<> result = co_await complete_piece(*file, piece.offset, piece.span.slice);
+    if (!result && !std::exchange(file->has_failed, true))
       report_failure(file->path, result.error());
+  }
+
+  // Also finishes the file if this is its last missing piece.
+  Task<Result<>> complete_piece(OpenFile& file, uint64_t offset, const Slice& slice) {
+    bool is_complete = false;
+    if (file.is_small()) {
+      CO_ASSIGN_OR_RETURN(is_complete, co_await is_file_complete(file));
     }
+    if (!is_complete && slice.length > 0)
+      CO_RETURN_IF_ERROR(co_await write_piece(file, offset, slice));
+    on_progress_(slice.length);
+    file.remaining_size -= slice.length;
+    if (is_complete || file.remaining_size > 0) co_return {};
+    CO_RETURN_IF_ERROR(
+        co_await call_output(&OutputTree::finish_partial, file.path, file.metadata, file.size));
+    unpublished_paths_.push_back(file.path);
+    co_return {};
+  }
+
+  Task<Result<bool>> is_file_complete(const OpenFile& file) {
+    if (!output_->is_resumed()) co_return false;
+    co_return co_await call_output(&OutputTree::is_file_complete, file.path, file.metadata,
+                                   file.size);
   }
 
   Task<Result<>> write_piece(OpenFile& file, uint64_t offset, const Slice& slice) {
-    if (output_->is_resumed()) {
+    // Comparing a packed piece needs its chunk, so it saves nothing.
+    if (output_->is_resumed() && slice.length == kPieceSize) {
       CO_ASSIGN_OR_RETURN(Payload existing, co_await call_output(&OutputTree::read_partial,
                                                                  file.path, offset, slice.length));
       CO_ASSIGN_OR_RETURN(const bool is_intact,
