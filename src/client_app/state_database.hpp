@@ -7,7 +7,7 @@
 
 #include "archive/shared_result.hpp"
 #include "core/async.hpp"
-#include "storage/sqlite.hpp"
+#include "sqlite/database.hpp"
 
 namespace larkspur::app {
 

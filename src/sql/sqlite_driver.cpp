@@ -1,5 +1,5 @@
 #include "sql/drivers.hpp"
-#include "storage/sqlite.hpp"
+#include "sqlite/database.hpp"
 
 namespace larkspur::sql {
 namespace {

@@ -8,8 +8,8 @@
 #include <optional>
 #include <vector>
 
+#include "sqlite/database.hpp"
 #include "storage/record_format.hpp"
-#include "storage/sqlite.hpp"
 #include "storage/summary_tree.hpp"
 
 namespace larkspur::storage {

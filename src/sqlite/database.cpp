@@ -1,4 +1,4 @@
-#include "storage/sqlite.hpp"
+#include "sqlite/database.hpp"
 
 #include <fcntl.h>
 #include <sqlite3.h>
