@@ -6,7 +6,6 @@
 namespace larkspur::ledger {
 namespace {
 
-constexpr size_t kNonceSize = 32;
 constexpr CallOptions kChallengeOptions{.timeout = 10s, .priority = Priority::kClient};
 constexpr CallOptions kFetchOptions{
     .timeout = 60s, .priority = Priority::kClient, .max_response_payload_size = kMaxPayloadSize};
@@ -73,7 +72,7 @@ Task<Result<books::AuditReport>> challenge_holders(NetworkContext context, Chunk
                                                    std::vector<RecordPtr> holders) {
   if (holders.empty()) co_return make_error(ErrorCode::kUnavailable, "no node is active");
   const auto challenge = std::make_shared<Challenge>(
-      address, context.random.generate_bytes(kNonceSize), std::move(holders));
+      address, context.random.generate_bytes(kPossessionNonceSize), std::move(holders));
   challenge->group_size = context.get_parameters().group_size;
   wire::ProvePossessionRequest request;
   request.set_address(address.to_bytes());

@@ -12,7 +12,6 @@ namespace {
 constexpr size_t kPageSize = 64;
 // After this many failures in a row, the rest of a pattern would fail for the same reason.
 constexpr int kMaxFailureCount = 4;
-constexpr size_t kNonceSize = 32;
 
 }  // namespace
 
@@ -86,7 +85,7 @@ Task<bool> SpaceReclaimer::verify_possession(RecordPtr holder, ChunkAddress addr
                                              Payload payload) {
   wire::ProvePossessionRequest request;
   request.set_address(address.to_bytes());
-  request.set_nonce(context_.random.generate_bytes(kNonceSize));
+  request.set_nonce(context_.random.generate_bytes(kPossessionNonceSize));
   const auto reply = co_await call_rpc(context_.transport, get_destination(*holder), request);
   if (!reply) {
     if (!reply.error().is_answer) peers_.record_failure(holder->id, reply.error());
