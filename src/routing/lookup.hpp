@@ -28,9 +28,6 @@ class LookupRunner {
 
   // For a while, lookups ask the node only as a last resort.
   void mark_failed(const NodeRecord& record) { failed_.insert_key(compute_fingerprint(record)); }
-  bool is_failed(const NodeRecord& record) const {
-    return failed_.contains(compute_fingerprint(record));
-  }
 
   uint64_t get_lookup_count() const { return lookup_count_; }
   uint64_t get_query_count() const { return query_count_; }
