@@ -6,7 +6,7 @@
 
 namespace larkspur::books {
 
-Result<int64_t> number_commit(Connection& connection, int64_t confirmed_commit_number) {
+Result<int64_t> assign_commit_number(Connection& connection, int64_t confirmed_commit_number) {
   ASSIGN_OR_RETURN(const int64_t number,
                    connection.query_integer(
                        "UPDATE books SET commit_count = commit_count + 1 RETURNING commit_count"));

@@ -11,6 +11,6 @@ namespace larkspur::books {
 //
 // Books that lack `confirmed_commit_number` have lost confirmed commits, as after a failover to the
 // wrong standby. They are then treated as restored from a backup.
-Result<int64_t> number_commit(Connection& connection, int64_t confirmed_commit_number);
+Result<int64_t> assign_commit_number(Connection& connection, int64_t confirmed_commit_number);
 
 }  // namespace larkspur::books

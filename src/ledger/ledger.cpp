@@ -38,11 +38,11 @@ Result<std::shared_ptr<Database>> open_books(const std::string& url, const Netwo
   return database;
 }
 
-struct Ledger::Parts final : RequestHandler {
-  Parts(NetworkContext network, const KeyPair& key_pair, std::shared_ptr<Database> database,
-        const LedgerOptions& options)
+struct Ledger::Components final : RequestHandler {
+  Components(NetworkContext network, const KeyPair& key_pair, std::shared_ptr<Database> database,
+             const LedgerOptions& options)
       : administrator_key(options.administrator_key),
-        transactions(network.loop, std::move(database), books::number_commit),
+        transactions(network.loop, std::move(database), books::assign_commit_number),
         finder(network),
         context{network, key_pair, transactions, finder},
         auditor(context, options.audit_interval, registry),
@@ -54,7 +54,7 @@ struct Ledger::Parts final : RequestHandler {
     context.transport.set_handler(this);
   }
 
-  ~Parts() override { context.transport.set_handler(nullptr); }
+  ~Components() override { context.transport.set_handler(nullptr); }
 
   Task<Result<Message>> handle_request(IncomingRequest& request) override {
     if (request.method >= kFirstAdminMethod && request.peer_key != administrator_key) {
@@ -79,18 +79,18 @@ struct Ledger::Parts final : RequestHandler {
 
 Ledger::Ledger(NetworkContext context, const KeyPair& key_pair, std::shared_ptr<Database> database,
                LedgerOptions options)
-    : parts_(std::make_unique<Parts>(context, key_pair, std::move(database), options)) {}
+    : components_(std::make_unique<Components>(context, key_pair, std::move(database), options)) {}
 
 Ledger::~Ledger() = default;
 
 Task<Result<std::string>> Ledger::create_invitation(int64_t use_count) {
-  const std::string token = books::generate_invitation_token(parts_->context.random);
+  const std::string token = books::generate_invitation_token(components_->context.random);
   wire::CreateInvitationsRequest request;
   request.add_ids(books::compute_invitation_id(token));
   request.set_use_count(use_count);
   request.set_lifetime_s(books::kDefaultInvitationLifetime / 1s);
-  CO_RETURN_IF_ERROR(co_await parts_->context.write_books(books::create_invitations, request,
-                                                          parts_->context.get_unix_seconds()));
+  CO_RETURN_IF_ERROR(co_await components_->context.write_books(
+      books::create_invitations, request, components_->context.get_unix_seconds()));
   co_return token;
 }
 
@@ -101,14 +101,14 @@ Task<Result<Amount>> Ledger::deposit_amount(AccountId account, Amount amount,
   request.set_amount(amount.value);
   request.set_reference(reference);
   CO_ASSIGN_OR_RETURN(const auto response,
-                      co_await parts_->context.write_books(books::record_deposit, request,
-                                                           parts_->context.get_unix_seconds()));
+                      co_await components_->context.write_books(
+                          books::record_deposit, request, components_->context.get_unix_seconds()));
   co_return Amount{response.balance()};
 }
 
 Task<Result<>> Ledger::check_books() {
-  CO_ASSIGN_OR_RETURN(const auto response,
-                      co_await parts_->transactions.read(books::check_books, sql::kScanTimeout));
+  CO_ASSIGN_OR_RETURN(const auto response, co_await components_->transactions.read(
+                                               books::check_books, sql::kScanTimeout));
   if (response.problems().empty()) co_return {};
   co_return make_error(ErrorCode::kCorruptData, "{}", fmt::join(response.problems(), "; "));
 }

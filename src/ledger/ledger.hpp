@@ -44,8 +44,8 @@ class Ledger {
   Task<Result<>> check_books();
 
  private:
-  struct Parts;
-  std::unique_ptr<Parts> parts_;
+  struct Components;
+  std::unique_ptr<Components> components_;
 };
 
 }  // namespace larkspur

@@ -70,7 +70,7 @@ Task<> SpaceManager::run_checks() {
       co_await nearly_full_.wait_for(context_.random.add_jitter(kCheckInterval));
     }
     if (get_fullness() < kReclaimFrom) {
-      restore_duties();
+      retake_released_ranges();
       continue;
     }
     if (positions_.has_current_map() && !state_.get_values().is_leaving) co_await reduce_usage();
@@ -111,7 +111,7 @@ Task<> SpaceManager::reduce_usage() {
   positions_.request_update();
 }
 
-void SpaceManager::restore_duties() {
+void SpaceManager::retake_released_ranges() {
   if (get_fullness() < kRetakeStandbyBelow) set_standby_enabled(true);
   const bool is_catching_up = context_.membership.get_own_record()->syncing_mask != 0;
   if (get_fullness() < kRetakePositionBelow && !is_catching_up &&

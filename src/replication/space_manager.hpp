@@ -22,7 +22,7 @@ class SpaceManager {
   double get_fullness() const;
   Task<> run_checks();
   Task<> reduce_usage();
-  void restore_duties();
+  void retake_released_ranges();
   void set_standby_enabled(bool is_enabled);
   Task<bool> have_neighbors_spare_space();
 
