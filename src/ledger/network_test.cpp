@@ -1,5 +1,5 @@
 #include "dishonest/dishonest_transport.hpp"
-#include "ledger/ledger_test_base.hpp"
+#include "ledger/ledger_fixture.hpp"
 #include "protocol/inspection_rpc.hpp"
 #include "sim_cluster/cluster.hpp"
 #include "sim_cluster/file_transfer.hpp"

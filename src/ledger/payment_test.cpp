@@ -1,4 +1,4 @@
-#include "ledger/ledger_test_base.hpp"
+#include "ledger/ledger_fixture.hpp"
 #include "ledger/proof_codec.hpp"
 
 namespace larkspur::ledger {

@@ -1,6 +1,6 @@
 #include "books/epochs.hpp"
 #include "books/payments.hpp"
-#include "ledger/ledger_test_base.hpp"
+#include "ledger/ledger_fixture.hpp"
 
 namespace larkspur::ledger {
 namespace {
