@@ -234,6 +234,15 @@ TEST(CatchUp, RestartingAllNodesTransfersNothing) {
   EXPECT_EQ(network.count_transfers(), 0);
 }
 
+TEST(CatchUp, AFewNodesThatRestartTogetherAreActiveWithinSeconds) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    TestNetwork network(5, {.seed = seed}, {.latency = 100us});
+    for (Machine& machine : network.machines) machine.node.reset();
+    for (Machine& machine : network.machines) network.start_node(machine);
+    EXPECT_TRUE(network.wait_until_active(10s)) << "seed " << seed;
+  }
+}
+
 TEST(Isolation, AMinorityStopsVotingAndTheHealedNetworkAgrees) {
   TestNetwork network(24);
   network.seed_chunks(500);
