@@ -37,10 +37,20 @@ time helped on equal links and cost 40 s in one mixed run (it gained 10 and 5 s 
 expected the rest from a more aggressive priority, and was wrong: with 4 requests per receiver, many
 senders simply had none.
 
-On mixed links with seed 3 (before the last change: 880 s, 1.09), two-copy chunks waited longer than
-three-copy ones, 134 s against 83 s on average, and the scenario's check of the order fails. Their
-wait reached 700 s where the bound was 810 s, which points to slow sole sources. With one position
-the check does not apply, because distant groups share no link.
+On mixed links with seed 3 (885 s, 1.09), the median two-copy chunk got a new copy after 80 s and the
+median three-copy chunk after 75 s, which failed the scenario's check of the order. Before changing
+the scheduler, I computed what a planner with full knowledge and strict order would achieve:
+
+| Surviving copies | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| Median of the planner, without failure detection | 1.1 s | 17.3 s | 4.1 s | 7.8 s |
+| Median of the nodes | 50 s | 80 s | 75 s | 105 s |
+
+The planner fails that check too, by 13 s where the nodes fail by 5 s. One pair of holders with 9 and
+11 Mbit/s has 660 of the two-copy chunks, and only idling the other links could restore the order. So
+the check was wrong. It now allows a median to exceed the next one by as much as the planner's does,
+and is unchanged wherever the planner's medians are in order. With one position it does not apply,
+because distant groups share no link.
 
 ## Positions and standbys
 

@@ -40,6 +40,10 @@ std::vector<MissingReplica> list_missing_replicas(const Simulation& simulation,
   return missing;
 }
 
+double get_transfer_s(const NodeMachine* sender) {
+  return kMaxChunkSize / sender->host.link.up_bytes_per_second;
+}
+
 // Returns the seconds that the busiest link needs when every replica comes from the best surviving
 // holder. It moves transfers to less loaded senders until no move helps.
 double compute_bound_s(const std::vector<MissingReplica>& missing, size_t host_count) {
@@ -49,9 +53,6 @@ double compute_bound_s(const std::vector<MissingReplica>& missing, size_t host_c
     const sim::Host& host = replica.receiver->host;
     receive_s[host.index] += kMaxChunkSize / host.link.down_bytes_per_second;
   }
-  const auto get_transfer_s = [](const NodeMachine* node) {
-    return kMaxChunkSize / node->host.link.up_bytes_per_second;
-  };
   const auto get_finish_s = [&](const NodeMachine* node) {
     return send_s[node->host.index] + get_transfer_s(node);
   };
@@ -72,12 +73,34 @@ double compute_bound_s(const std::vector<MissingReplica>& missing, size_t host_c
   return std::max(std::ranges::max(receive_s), std::ranges::max(send_s));
 }
 
-// Runs until all replicas exist. Returns the seconds at which each chunk got its first new copy, by
-// the number of its surviving copies.
-std::map<size_t, std::vector<double>> time_first_copies(Simulation& simulation,
-                                                        std::vector<MissingReplica> missing) {
+// The seconds at which each chunk gets its first new copy, by the number of its surviving copies.
+using FirstCopyTimes = std::map<size_t, std::vector<double>>;
+
+// Returns the times of a planner that sends the first copies strictly in order of fewest copies,
+// each from the holder that would finish it first.
+FirstCopyTimes plan_first_copies(std::vector<MissingReplica> missing, size_t host_count) {
+  std::ranges::sort(missing, {}, [](const MissingReplica& replica) {
+    return std::pair(replica.sources.size(), replica.address);
+  });
+  std::vector<double> send_s(host_count);
+  const auto get_finish_s = [&](const NodeMachine* node) {
+    return send_s[node->host.index] + get_transfer_s(node);
+  };
+  FirstCopyTimes times;
+  std::set<ChunkAddress> copied_addresses;
+  for (const MissingReplica& replica : missing) {
+    if (!copied_addresses.insert(replica.address).second) continue;
+    const NodeMachine* sender = std::ranges::min(replica.sources, {}, get_finish_s);
+    send_s[sender->host.index] = get_finish_s(sender);
+    times[replica.sources.size()].push_back(send_s[sender->host.index]);
+  }
+  return times;
+}
+
+// Runs until all replicas exist.
+FirstCopyTimes time_first_copies(Simulation& simulation, std::vector<MissingReplica> missing) {
   const TimePoint start_time = simulation.world.get_time();
-  std::map<size_t, std::vector<double>> seconds_by_copy_count;
+  FirstCopyTimes seconds_by_copy_count;
   std::set<ChunkAddress> copied_addresses;
   const auto record_if_stored = [&](const MissingReplica& replica) {
     if (!replica.receiver->has_replica(replica.address)) return false;
@@ -94,6 +117,28 @@ std::map<size_t, std::vector<double>> time_first_copies(Simulation& simulation,
   simulation.expect_that(simulation.run_until(is_repaired, kTimeout, kSampleInterval),
                          "repair ends");
   return seconds_by_copy_count;
+}
+
+// Rare chunks whose few holders have slow uplinks finish late under any schedule. So a median may
+// exceed the next one by as much as it does in `planned`, and by no more.
+void check_repair_order(Simulation& simulation, const FirstCopyTimes& measured,
+                        const FirstCopyTimes& planned) {
+  double previous_median_s = 0;
+  double previous_planned_median_s = 0;
+  for (const auto& [copy_count, seconds] : measured) {
+    Json& summary = simulation.figures["first_new_copy_s"][std::to_string(copy_count)];
+    summary = summarize_values(seconds);
+    const double median_s = summary["p50"];
+    const double planned_median_s = summarize_values(planned.at(copy_count))["p50"];
+    summary["planned_p50"] = planned_median_s;
+    const double planned_inversion_s = std::max(previous_planned_median_s - planned_median_s, 0.0);
+    // With one position, distant groups share no link, so nothing orders their repairs.
+    simulation.expect_that(previous_median_s - median_s <= planned_inversion_s ||
+                               simulation.get_parameters().position_count == 1,
+                           "chunks with fewer copies are repaired earlier");
+    previous_median_s = median_s;
+    previous_planned_median_s = planned_median_s;
+  }
 }
 
 Json summarize_stored_chunks(Simulation& simulation) {
@@ -122,19 +167,11 @@ void run_bandwidth_bound(Simulation& simulation) {
   simulation.checker.check_events();
   const TimePoint start_time = simulation.world.get_time();
   const std::vector<MissingReplica> missing = list_missing_replicas(simulation, addresses);
-  const double bound_s =
-      compute_bound_s(missing, simulation.world.get_network().get_hosts().size());
+  const size_t host_count = simulation.world.get_network().get_hosts().size();
+  const double bound_s = compute_bound_s(missing, host_count);
   spdlog::info("{} replicas are missing; the bound is {:.0f} s", missing.size(), bound_s);
-  double previous_median_s = 0;
-  for (auto& [copy_count, seconds] : time_first_copies(simulation, missing)) {
-    const Json summary = summarize_values(std::move(seconds));
-    figures["first_new_copy_s"][std::to_string(copy_count)] = summary;
-    const double median_s = summary["p50"];
-    // With one position, distant groups share no link, so nothing orders their repairs.
-    simulation.expect_that(median_s >= std::exchange(previous_median_s, median_s) ||
-                               simulation.get_parameters().position_count == 1,
-                           "chunks with fewer copies are repaired earlier");
-  }
+  check_repair_order(simulation, time_first_copies(simulation, missing),
+                     plan_first_copies(missing, host_count));
   const double repair_s = to_seconds(simulation.world.get_time() - start_time);
   figures["missing_replica_count"] = missing.size();
   figures["lost_chunk_count"] = simulation.get_truth().get_lost_count();
