@@ -19,8 +19,7 @@ Task<Result<wire::StoreChunkResponse>> ChunkService::store_chunk(
   Replicator::PayloadListener listener;
   if (request.should_forward()) {
     listener = [&](Payload payload) {
-      distributor_.start_forwarding(address, request.beacon(), request.proof(), std::move(payload),
-                                    {request.chain().begin(), request.chain().end()});
+      distributor_.start_forwarding(address, request.beacon(), request.proof(), std::move(payload));
     };
   }
   CO_ASSIGN_OR_RETURN(const Amount price, co_await context_.replicator.write_chunk(

@@ -14,6 +14,8 @@ constexpr Duration kStallCheckInterval = 500ms;
 constexpr Duration kBusyRetryDelay = 200ms;
 // How long receipts are kept for a CollectReceipts that has not arrived yet.
 constexpr Duration kReceiptLifetime = 10s;
+// Forwards that take longer are limited by this node's uplink, not by round trips.
+constexpr Duration kSlowForwardDuration = 1200ms;
 
 }  // namespace
 
@@ -24,7 +26,7 @@ struct Distributor::Distribution {
   Condition changed;
   std::vector<wire::Vote> votes;
   size_t required_vote_count = 1;
-  bool is_passed_on = false;
+  size_t started_count = 0;
   size_t finished_count = 0;
   bool is_finished = false;
   bool is_collected = false;
@@ -33,16 +35,12 @@ struct Distributor::Distribution {
 Distributor::Distributor(ServiceContext context) : context_(context), scope_(context.loop) {}
 
 void Distributor::start_forwarding(const ChunkAddress& address, const wire::Signed& beacon,
-                                   const wire::Signed& proof, Payload payload,
-                                   std::vector<std::string> chain) {
+                                   const wire::Signed& proof, Payload payload) {
   if (has_distribution(address) || distributions_.size() >= kMaxDistributionCount) return;
   wire::StoreChunkRequest request;
   request.set_address(address.to_bytes());
   *request.mutable_beacon() = beacon;
   *request.mutable_proof() = proof;
-  request.set_should_forward(true);
-  chain.push_back(context_.identity.id.to_bytes());
-  request.mutable_chain()->Add(chain.begin(), chain.end());
   const auto distribution =
       std::make_shared<Distribution>(std::move(request), Condition(context_.loop));
   distributions_.emplace(address, distribution);
@@ -80,26 +78,33 @@ Task<> Distributor::run_distribution(ChunkAddress address, DistributionPtr distr
 Task<> Distributor::forward_to_group(ChunkAddress address, Distribution& distribution,
                                      Payload payload) {
   const Placement placement = context_.replicator.get_placement(address);
-  const auto& chain = distribution.request.chain();
-  const size_t majority = context_.get_parameters().get_majority();
-  distribution.required_vote_count = majority - std::min<size_t>(majority, chain.size());
-  std::vector<RecordPtr> receivers = order_receivers(placement.members);
-  std::ranges::copy(order_receivers(placement.standbys), std::back_inserter(receivers));
-  for (const RecordPtr& receiver : receivers) {
-    if (std::ranges::count(chain, receiver->id.to_bytes()) > 0) continue;
-    co_await run_forward(distribution, receiver, payload);
-    if (!distribution.is_passed_on) continue;
-    payload = {};
-    if (distribution.has_majority()) co_return;
-    wire::CollectReceiptsRequest request;
-    request.set_address(address.to_bytes());
-    *request.mutable_beacon() = distribution.request.beacon();
-    request.set_wait_ms(kForwardTimeout / 1ms);
-    const auto reply = co_await call_rpc(context_.transport, get_destination(*receiver), request,
-                                         {.timeout = kForwardTimeout});
-    if (reply) std::ranges::copy(reply->body.votes(), std::back_inserter(distribution.votes));
-    co_return;
+  const std::vector<RecordPtr> members = order_receivers(placement.members);
+  const size_t own_vote_count = placement.members.size() - members.size();
+  distribution.required_vote_count = context_.get_parameters().get_majority() - own_vote_count;
+
+  // On a slow uplink, the copies that a majority needs get the whole link first.
+  const Duration typical_duration = context_.forward_links.get_typical_duration();
+  const Duration stage_timeout =
+      typical_duration > kSlowForwardDuration ? 3 * typical_duration : 0s;
+  TaskScope forwards(context_.loop);
+  const auto start_forward = [&](const RecordPtr& receiver) {
+    ++distribution.started_count;
+    forwards.spawn(run_forward(distribution, receiver, payload));
+  };
+  for (const RecordPtr& member : members) {
+    if (distribution.started_count == distribution.required_vote_count) {
+      co_await wait_until(context_.loop, distribution.changed, stage_timeout, [&] {
+        return distribution.has_majority() ||
+               distribution.finished_count > distribution.votes.size();
+      });
+    }
+    start_forward(member);
   }
+  while (!distribution.has_majority() && distribution.finished_count < members.size()) {
+    co_await distribution.changed.wait();
+  }
+  std::ranges::for_each(order_receivers(placement.standbys), start_forward);
+  co_await forwards.wait_for_all();
 }
 
 Task<> Distributor::run_forward(Distribution& distribution, RecordPtr receiver, Payload payload) {
@@ -107,7 +112,8 @@ Task<> Distributor::run_forward(Distribution& distribution, RecordPtr receiver, 
   ForwardLinks::Forward forward(context_.forward_links, receiver->id);
   Task<> transfer = send_copy(distribution, forward, receiver, std::move(payload));
   transfer.start();
-  while (!transfer.is_done() && context_.loop.get_time() < deadline && !forward.is_stuck()) {
+  while (!transfer.is_done() && context_.loop.get_time() < deadline &&
+         !(distribution.has_majority() && forward.is_stuck())) {
     co_await distribution.changed.wait_for(kStallCheckInterval);
   }
   ++distribution.finished_count;
@@ -125,7 +131,6 @@ Task<> Distributor::send_copy(Distribution& distribution, ForwardLinks::Forward&
     if (reply) {
       ++context_.statistics.forwarded_chunk_count;
       forward.record_success();
-      distribution.is_passed_on = true;
       const wire::Vote& vote = reply->body.vote();
       if (vote.has_receipt() && vote.ByteSizeLong() <= kMaxVoteSize)
         distribution.votes.push_back(vote);

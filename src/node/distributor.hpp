@@ -18,8 +18,7 @@ class Distributor {
 
   // Has no effect if the chunk is being forwarded, or too many chunks are.
   void start_forwarding(const ChunkAddress& address, const wire::Signed& beacon,
-                        const wire::Signed& proof, Payload payload,
-                        std::vector<std::string> chain = {});
+                        const wire::Signed& proof, Payload payload);
   // Returns whether the chunk is being forwarded, or its receipts have not been collected yet.
   bool has_distribution(const ChunkAddress& address) const;
   // Returns the other members' votes once they complete a majority, forwarding has ended, or
