@@ -1,4 +1,5 @@
 #include "sim_cluster/cluster_test_base.hpp"
+#include "sim_cluster/nat_limited_transport.hpp"
 
 // Virtual time makes these figures independent of the machine.
 namespace larkspur::sim {
@@ -32,7 +33,7 @@ class ThroughputTest : public ClusterTest {
   }
 
   // Uploads and then downloads what fills the link for a minute, each with a cold peer cache.
-  void expect_full_link(double megabits) {
+  void expect_full_link(double megabits, const TransportWrapper& wrapper = {}) {
     const double link_rate = to_bytes_per_second(megabits);
     const TestFile file{std::to_string(megabits),
                         static_cast<size_t>(60 * link_rate / kMaxChunkSize)};
@@ -40,7 +41,7 @@ class ThroughputTest : public ClusterTest {
     user.host.link = {25ms, 0.001, link_rate, link_rate};
     const auto measure = [&](const char* name, auto transfer,
                              uint64_t TransportStatistics::* bytes) {
-      const auto process = cluster.start_client(user);
+      const auto process = cluster.start_client(user, {}, wrapper);
       const TimePoint start_time = world.get_time();
       transfer(*process);
       const Measurement measurement{
@@ -129,6 +130,16 @@ TEST_F(ThroughputTest, OverloadKeepsTheGoodput) { expect_goodput_under_overload(
 TEST_F(ThroughputTest, DISABLED_TheClientsLinkIsTheBottleneckOn200Nodes) {
   add_home_nodes(200);
   for (const double megabits : {20, 100, 1000}) expect_full_link(megabits);
+}
+
+TEST_F(ThroughputTest, DISABLED_TheClientsLinkIsTheBottleneckOn2000NodesBehindASmallNatTable) {
+  // Few positions and gradual growth make so many nodes cheap to simulate.
+  world.get_config().parameters.position_count = 2;
+  for (const size_t count : {20, 40, 120, 360, 1460}) add_home_nodes(count);
+  expect_full_link(300, [](NetworkContext context, const NodeIdentity&) {
+    return std::make_unique<NatLimitedTransport>(context.loop, context.transport,
+                                                 NatLimits{.dial_count_per_window = 2000});
+  });
 }
 
 TEST_F(ThroughputTest, DISABLED_OverloadKeepsTheGoodputOf60Nodes) {

@@ -60,8 +60,8 @@ class CommandLine : public std::enable_shared_from_this<CommandLine> {
         ->type_name("IP");
     root_
         .add_option("--nat-entries", options_.nat_entry_count,
-                    "The most connections to open in any 2 minutes; raise it for a link over "
-                    "100 Mbit/s if the router's NAT table has room")
+                    "The most connections to open in any 2 minutes; beyond that, connected "
+                    "nodes relay the requests")
         ->check(CLI::Range(1000, 1'000'000))
         ->capture_default_str()
         ->type_name("COUNT");
