@@ -4,11 +4,17 @@
 
 #include <algorithm>
 
+#include "core/async.hpp"
+
 namespace larkspur::client {
 namespace {
 
 constexpr size_t kMaxTransferCountPerCoordinator = 16;
 constexpr Duration kVoteTimeout = 3s;
+constexpr Duration kMinHedgeDelay = 800ms;
+constexpr Duration kHedgeCheckInterval = 100ms;
+// Hedges may add this fraction to the bytes sent.
+constexpr double kHedgeCreditPerChunk = 0.03;
 
 // A step that takes four times as long as usual is abandoned. The lower bound lets a coordinator
 // with 5 Mbit/s finish, because trying another one costs the client's link a second copy.
@@ -75,7 +81,8 @@ Task<Result<>> ChunkSender::send_to_coordinator(Transfer& transfer,
   transfer.tried_ids.insert(lease.get_record()->id);
   const Result<> stored = co_await caller_.store_chunk(
       transfer.view, lease.get_record(), transfer.payload,
-      transfer.retry.scale_timeout(compute_timeout(window_.get_typical_duration())));
+      transfer.retry.scale_timeout(compute_timeout(window_.get_typical_duration())),
+      Forwarding::kToGroup);
   spdlog::debug("transfer to {} took {:.3f} s at a window of {}: {}",
                 lease.get_record()->endpoint.to_text(), to_seconds(lease.get_elapsed_time()),
                 window_.get_limit(), stored ? "stored" : stored.error().message);
@@ -85,6 +92,7 @@ Task<Result<>> ChunkSender::send_to_coordinator(Transfer& transfer,
     co_return stored;
   }
   transfer.is_sent = true;
+  hedge_credit_ += kHedgeCreditPerChunk;
   window_.record_success(lease.get_elapsed_time(), context_.relaying_transport.get_relay_delay());
   slot = {};
   // The transfer mostly measured the client's own link, and says little about the coordinator.
@@ -100,9 +108,12 @@ Task<Result<>> ChunkSender::forward_from_holder(Transfer& transfer,
 }
 
 Task<Result<>> ChunkSender::wait_for_majority(Transfer& transfer, PeerSelector::Lease& lease) {
-  Result<> result = co_await caller_.collect_receipts(
-      transfer.view, lease.get_record(),
-      transfer.retry.scale_timeout(compute_timeout(forward_duration_.get_value())));
+  Result<> result = co_await race(
+      context_.loop,
+      caller_.collect_receipts(
+          transfer.view, lease.get_record(),
+          transfer.retry.scale_timeout(compute_timeout(forward_duration_.get_value()))),
+      hedge_forwarding(transfer));
   spdlog::debug("forwarding by {} took {:.3f} s: {} receipts",
                 lease.get_record()->endpoint.to_text(), to_seconds(lease.get_elapsed_time()),
                 transfer.view.list_receipts().size());
@@ -118,6 +129,36 @@ Task<Result<>> ChunkSender::wait_for_majority(Transfer& transfer, PeerSelector::
   }
   lease.record_error(result.error());
   co_return result;
+}
+
+Task<Result<>> ChunkSender::hedge_forwarding(Transfer& transfer) {
+  EventLoop& loop = context_.loop;
+  GroupView& view = transfer.view;
+  co_await sleep_for(loop, std::max(kMinHedgeDelay, forward_duration_.get_value()));
+  while (!view.is_saved()) {
+    const size_t copy_count =
+        context_.get_parameters().get_majority() - view.list_receipts().size();
+    if (window_.is_draining() && hedge_credit_ >= static_cast<double>(copy_count)) {
+      std::vector<Task<Result<>>> copies;
+      // A slow coordinator serves the nearest members first.
+      std::vector<RecordPtr> members = view.list_members();
+      std::ranges::reverse(members);
+      for (const RecordPtr& member : members) {
+        if (copies.size() == copy_count || view.has_receipt(member->id)) continue;
+        copies.push_back(caller_.store_chunk(view, member, transfer.payload,
+                                             compute_timeout(window_.get_typical_duration()),
+                                             Forwarding::kNone));
+      }
+      hedge_credit_ -= static_cast<double>(copies.size());
+      ++context_.statistics.hedge_count;
+      co_await gather(loop, std::move(copies));
+      break;
+    }
+    co_await sleep_for(loop, kHedgeCheckInterval);
+  }
+  // The caller cancels this when the coordinator answers.
+  if (!view.is_saved()) co_await Condition(loop).wait();
+  co_return {};
 }
 
 Task<Result<>> ChunkSender::refresh_view(Transfer& transfer) {

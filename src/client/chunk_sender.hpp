@@ -31,6 +31,9 @@ class ChunkSender {
   Task<Result<>> send_to_coordinator(Transfer& transfer, std::vector<RecordPtr> candidates);
   Task<Result<>> forward_from_holder(Transfer& transfer, std::vector<RecordPtr> holders);
   Task<Result<>> wait_for_majority(Transfer& transfer, PeerSelector::Lease& lease);
+  // Sends the missing copies itself if the coordinator is slow while the client's link is idle, as
+  // at the end of an upload. Returns only if that has saved the chunk.
+  Task<Result<>> hedge_forwarding(Transfer& transfer);
   Task<Result<>> refresh_view(Transfer& transfer);
 
   ClientContext context_;
@@ -38,6 +41,7 @@ class ChunkSender {
   TransferWindow window_;
   PeerSelector coordinators_;
   MovingAverage forward_duration_;
+  double hedge_credit_ = 0;  // The number of extra copies that may still be sent.
 };
 
 }  // namespace larkspur::client

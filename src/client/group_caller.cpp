@@ -88,12 +88,12 @@ Task<> GroupCaller::request_votes(GroupView& view, std::vector<RecordPtr> member
   while (pending_count > 0 && !is_enough()) co_await changed.wait();
 }
 
-Task<Result<>> GroupCaller::store_chunk(GroupView& view, RecordPtr coordinator, Payload payload,
-                                        Duration timeout) {
+Task<Result<>> GroupCaller::store_chunk(GroupView& view, RecordPtr member, Payload payload,
+                                        Duration timeout, Forwarding forwarding) {
   wire::StoreChunkRequest request;
   *request.mutable_proof() = view.get_payment()->proof;
-  request.set_should_forward(true);
-  return call_node(view, std::move(coordinator), std::move(request),
+  request.set_should_forward(forwarding == Forwarding::kToGroup);
+  return call_node(view, std::move(member), std::move(request),
                    {.timeout = timeout, .priority = Priority::kClient}, std::move(payload));
 }
 

@@ -8,6 +8,8 @@
 
 namespace larkspur::client {
 
+enum class Forwarding { kNone, kToGroup };
+
 // Sends the requests that return votes, verifies the votes and records the outcome in the view.
 class GroupCaller {
  public:
@@ -21,8 +23,8 @@ class GroupCaller {
   Task<> request_votes(GroupView& view, std::vector<RecordPtr> members, Duration timeout,
                        std::function<bool()> is_enough);
   // The view must have a payment.
-  Task<Result<>> store_chunk(GroupView& view, RecordPtr coordinator, Payload payload,
-                             Duration timeout);
+  Task<Result<>> store_chunk(GroupView& view, RecordPtr member, Payload payload, Duration timeout,
+                             Forwarding forwarding);
   Task<Result<>> collect_receipts(GroupView& view, RecordPtr holder, Duration wait_duration);
 
  private:

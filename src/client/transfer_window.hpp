@@ -20,6 +20,8 @@ class TransferWindow {
   void record_timeout();
 
   size_t get_limit() const { return slots_.get_capacity(); }
+  // Returns whether so few transfers run that the link has room for more.
+  bool is_draining() const { return 4 * slots_.get_used_count() <= get_limit(); }
   Duration get_typical_duration() const { return duration_.get_value(); }
   // Estimates how long acquire_slot would wait now.
   Duration estimate_queue_delay() const;
