@@ -17,6 +17,9 @@ constexpr Duration kFirstHedgeDelay = 1s;
 // Hedges may add this fraction to the transfers, which bounds the bytes that they waste.
 constexpr size_t kTransferCountPerHedge = 8;
 constexpr Duration kMinRequestTimeout = 10s;
+// A holder with a 5 Mbit/s uplink needs about the window's whole target duration for a chunk, which
+// must not be taken for a full downlink.
+constexpr Duration kSlowHolderDelay = 1s;
 constexpr Duration kBeaconTimeout = 5s;
 
 // Returns whether a node that failed with `error` may yet have the chunk and serve it soon.
@@ -157,7 +160,8 @@ Task<> ChunkReader::run_request(Search& search, PeerSelector::Lease lease,
   const RecordPtr node = lease.get_record();
   Result<Payload> payload = co_await request_chunk(search.address, node, search.request_timeout);
   if (payload) {
-    window_.record_success(lease.get_elapsed_time(), context_.relaying_transport.get_relay_delay());
+    window_.record_success(lease.get_elapsed_time(),
+                           kSlowHolderDelay + context_.relaying_transport.get_relay_delay());
     lease.record_success();
     search.payload = *std::move(payload);
   } else {

@@ -21,7 +21,7 @@ struct ClassLimits {
 
 // In the order of PayloadClass. The senders of replicas limit their own rate.
 constexpr std::array<ClassLimits, 7> kClassLimits{{
-    {2 * kMiB, 4 * kMiB, 8s},
+    {2 * kMiB, 2 * kMiB, 8s},
     {3 * kMiB, PayloadPool::kCapacity, 8s},
     {3 * kMiB, 7 * kMiB, 6s},
     {2 * kMiB, 4 * kMiB, 4s},

@@ -201,7 +201,11 @@ Task<> Liveness::confirm_failure(NodeId id) {
         view_.table.find_status(id)->heartbeat_time != old_status.heartbeat_time;
     const bool may_be_alive =
         reports.answered_count == kHelperCount || (has_sent_ping && reports.failed_count == 0);
-    const bool may_be_own_outage = !was_connected && reports.failed_count == 0;
+    // The transport's limit on a handshake caps the lengthened timeout, so further dials replace
+    // it.
+    const bool may_be_own_outage =
+        (!was_connected && reports.failed_count == 0) ||
+        (result.error().code == ErrorCode::kTimeout && view_.health.is_delayed());
     if (dial_count >= kExtraDialCount || (!may_be_alive && !may_be_own_outage)) {
       view_.evict_peer(view_.find_peer(id), result.error().message);
       co_return;

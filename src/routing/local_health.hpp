@@ -23,6 +23,7 @@ class LocalHealth {
   }
   void record_latency(Duration latency) { mean_latency_ += (latency - mean_latency_) / 8; }
 
+  bool is_delayed() const { return mean_latency_ > kHealthyLatency; }
   // Returns whether answers take so long that a dial with a fixed timeout may fail for that reason.
   bool is_slow() const { return mean_latency_ > 2 * kHealthyLatency; }
   Duration get_silence() const { return loop_.get_time() - contact_time_; }
