@@ -86,19 +86,19 @@ Task<bool> Handoff::run_pass(std::vector<KeyPattern> patterns) {
   std::ranges::sort(surplus, {}, &KeyPattern::value);
   const auto summaries = co_await summarize_patterns(store_, surplus);
 
-  GroupLocator locator(context_);
+  HolderFinder finder(context_);
   bool is_confirmed = true;
   for (size_t index = 0; index < surplus.size(); ++index) {
     if (summaries && (*summaries)[index].chunk_count == 0) continue;
-    if (summaries && co_await offer_pattern(surplus[index], locator)) continue;
+    if (summaries && co_await offer_pattern(surplus[index], finder)) continue;
     add_pattern(surplus[index]);
     is_confirmed = false;
   }
-  pass_cost_ += kRepeatIntervalPerLookup * locator.get_lookup_count();
+  pass_cost_ += kRepeatIntervalPerLookup * finder.get_lookup_count();
   co_return is_confirmed;
 }
 
-Task<bool> Handoff::offer_pattern(KeyPattern pattern, GroupLocator& locator) {
+Task<bool> Handoff::offer_pattern(KeyPattern pattern, HolderFinder& finder) {
   bool is_confirmed = true;
   for (std::optional<ChunkAddress> after; positions_.has_current_map();) {
     const auto entries = co_await list_pattern(store_, pattern, after, kMaxOfferedAddressCount);
@@ -107,7 +107,7 @@ Task<bool> Handoff::offer_pattern(KeyPattern pattern, GroupLocator& locator) {
     for (const ChunkEntry& entry : *entries) {
       const Cell* cell = reconciler_.get_map().find_cell(entry.address.get_prefix());
       if (cell != nullptr && !cell->is_sparse) continue;
-      auto holders = co_await locator.find_other_holders(entry.address);
+      auto holders = co_await finder.find_other_holders(entry.address);
       if (!holders) co_return false;
       offers.push_back({entry.address, *std::move(holders)});
     }

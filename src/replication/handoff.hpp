@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "replication/group_locator.hpp"
+#include "replication/holder_finder.hpp"
 #include "replication/offer_sender.hpp"
 #include "replication/position_controller.hpp"
 
@@ -25,7 +25,7 @@ class Handoff {
   Task<> run_passes();
   // These return whether all groups have confirmed their chunks.
   Task<bool> run_pass(std::vector<KeyPattern> patterns);
-  Task<bool> offer_pattern(KeyPattern pattern, GroupLocator& locator);
+  Task<bool> offer_pattern(KeyPattern pattern, HolderFinder& finder);
   Task<bool> offer_to_groups(std::vector<Offer> offers);
   void add_pattern(KeyPattern pattern);
 

@@ -18,18 +18,18 @@ constexpr int kMaxFailureCount = 4;
 Task<bool> SpaceReclaimer::delete_chunks(std::vector<KeyPattern> patterns, uint64_t target_bytes) {
   const auto summaries = co_await summarize_patterns(store_, patterns);
   if (!summaries) co_return false;
-  GroupLocator locator(context_);
+  HolderFinder finder(context_);
   bool is_exhaustive = true;
   for (size_t index = 0; index < patterns.size(); ++index) {
     if (store_.get_usage().stored_bytes <= target_bytes) break;
     if ((*summaries)[index].chunk_count == 0) continue;
-    is_exhaustive &= co_await delete_pattern(patterns[index], target_bytes, locator);
+    is_exhaustive &= co_await delete_pattern(patterns[index], target_bytes, finder);
   }
   co_return is_exhaustive;
 }
 
 Task<bool> SpaceReclaimer::delete_pattern(KeyPattern pattern, uint64_t target_bytes,
-                                          GroupLocator& locator) {
+                                          HolderFinder& finder) {
   bool is_exhaustive = true;
   int failure_count = 0;
   for (std::optional<ChunkAddress> after;;) {
@@ -37,7 +37,7 @@ Task<bool> SpaceReclaimer::delete_pattern(KeyPattern pattern, uint64_t target_by
     if (!entries) co_return false;
     for (const ChunkEntry& entry : *entries) {
       if (store_.get_usage().stored_bytes <= target_bytes) co_return is_exhaustive;
-      auto holders = co_await locator.find_other_holders(entry.address);
+      auto holders = co_await finder.find_other_holders(entry.address);
       const bool is_deleted = holders && co_await delete_chunk(entry.address, *std::move(holders));
       is_exhaustive &= is_deleted;
       failure_count = is_deleted ? 0 : failure_count + 1;

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "replication/chunk_access.hpp"
-#include "replication/group_locator.hpp"
+#include "replication/holder_finder.hpp"
 #include "replication/reconciler.hpp"
 
 namespace larkspur {
@@ -19,7 +19,7 @@ class SpaceReclaimer {
   Task<bool> delete_chunks(std::vector<KeyPattern> patterns, uint64_t target_bytes);
 
  private:
-  Task<bool> delete_pattern(KeyPattern pattern, uint64_t target_bytes, GroupLocator& locator);
+  Task<bool> delete_pattern(KeyPattern pattern, uint64_t target_bytes, HolderFinder& finder);
   Task<Result<>> delete_chunk(ChunkAddress address, std::vector<RecordPtr> holders);
   Task<bool> verify_possession(RecordPtr holder, ChunkAddress address, Payload payload);
 

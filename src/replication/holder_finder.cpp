@@ -1,4 +1,4 @@
-#include "replication/group_locator.hpp"
+#include "replication/holder_finder.hpp"
 
 #include <algorithm>
 
@@ -11,7 +11,7 @@ constexpr Duration kMaxLookupAge = 20s;
 
 }  // namespace
 
-Task<Result<std::vector<RecordPtr>>> GroupLocator::find_other_holders(ChunkAddress address) {
+Task<Result<std::vector<RecordPtr>>> HolderFinder::find_other_holders(ChunkAddress address) {
   const Position target = address.get_prefix();
   if (auto ranking = rank_neighbors(target); is_exact(target, ranking)) co_return ranking;
 
@@ -30,12 +30,12 @@ Task<Result<std::vector<RecordPtr>>> GroupLocator::find_other_holders(ChunkAddre
   co_return rank_neighbors(target);
 }
 
-std::vector<RecordPtr> GroupLocator::rank_neighbors(Position target) const {
+std::vector<RecordPtr> HolderFinder::rank_neighbors(Position target) const {
   const NetworkParameters& parameters = context_.get_parameters();
   return rank_nodes(neighbors_, target, parameters.get_copy_count(), parameters.failure_domain);
 }
 
-bool GroupLocator::is_exact(Position target, const std::vector<RecordPtr>& ranking) const {
+bool HolderFinder::is_exact(Position target, const std::vector<RecordPtr>& ranking) const {
   if (!lookup_time_ || context_.get_time() - *lookup_time_ > kMaxLookupAge) return false;
   if (radius_ == std::numeric_limits<uint64_t>::max()) return true;
   if (ranking.size() < context_.get_parameters().get_copy_count()) return false;

@@ -6,9 +6,9 @@ namespace larkspur {
 
 // Finds the holders of addresses that may lie beyond the own table. One lookup serves all nearby
 // addresses, so ask in address order. Not for concurrent use.
-class GroupLocator {
+class HolderFinder {
  public:
-  explicit GroupLocator(ReplicationContext context) : context_(context) {}
+  explicit HolderFinder(ReplicationContext context) : context_(context) {}
 
   // Returns the members and then the standbys of `address` as they are without this node.
   Task<Result<std::vector<RecordPtr>>> find_other_holders(ChunkAddress address);
