@@ -5,7 +5,7 @@
 #include "core/async.hpp"
 #include "replication/pattern_queries.hpp"
 
-namespace larkspur {
+namespace larkspur::replication {
 namespace {
 
 constexpr int kSplitBitCount = 4;
@@ -155,4 +155,4 @@ Task<> CellRepair::fetch_chunks(std::vector<ChunkAddress> addresses,
   }
 }
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

@@ -4,7 +4,7 @@
 
 #include "replication/cell_survey.hpp"
 
-namespace larkspur {
+namespace larkspur::replication {
 
 // What a CellRepair works with.
 struct RepairServices {
@@ -66,4 +66,4 @@ class CellRepair {
   TaskScope tasks_;
 };
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

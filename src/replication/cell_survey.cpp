@@ -5,7 +5,7 @@
 
 #include "replication/pattern_queries.hpp"
 
-namespace larkspur {
+namespace larkspur::replication {
 namespace {
 
 constexpr size_t kMaxConcurrentPeerCount = 32;
@@ -90,4 +90,4 @@ Task<std::vector<Comparison>> survey_cells(EventLoop& loop, ChunkStore& store,
   co_return comparisons;
 }
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

@@ -5,7 +5,7 @@
 #include "replication/fetcher.hpp"
 #include "replication/peer_index.hpp"
 
-namespace larkspur {
+namespace larkspur::replication {
 
 // What a peer says that it stores in a pattern.
 struct PeerSummary {
@@ -36,4 +36,4 @@ struct SurveyItem {
 Task<std::vector<Comparison>> survey_cells(EventLoop& loop, ChunkStore& store,
                                            PeerIndex& peer_index, std::vector<SurveyItem> items);
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

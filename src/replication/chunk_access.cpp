@@ -3,7 +3,7 @@
 #include "core/async.hpp"
 #include "replication/pattern_queries.hpp"
 
-namespace larkspur {
+namespace larkspur::replication {
 namespace {
 
 // After this, an upload transfers the chunk again rather than wait for a sender that may trickle.
@@ -111,4 +111,4 @@ Task<Result<PayloadPool::PermitPtr>> ChunkAccess::admit_payload(PayloadClass pay
   co_return permit;
 }
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

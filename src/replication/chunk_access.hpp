@@ -8,7 +8,7 @@
 #include "replication/payload_pool.hpp"
 #include "replication/replication_context.hpp"
 
-namespace larkspur {
+namespace larkspur::replication {
 
 // The one write path and the one read path of a node's payloads: admission to the pool,
 // verification, and merging of concurrent transfers of an address.
@@ -64,4 +64,4 @@ class ChunkAccess {
   Condition arrival_ended_;
 };
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

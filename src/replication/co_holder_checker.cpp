@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace larkspur {
+namespace larkspur::replication {
 namespace {
 
 constexpr Duration kCheckInterval = 10s;
@@ -87,4 +87,4 @@ Task<> CoHolderChecker::check_co_holders(std::set<NodeId> ids, Reason reason) {
   }
 }
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

@@ -4,7 +4,7 @@
 
 #include "replication/reconciler.hpp"
 
-namespace larkspur {
+namespace larkspur::replication {
 
 // Compares the settled cells with one co-holder at a time, and invalidates those in which it may
 // have more. It checks each new holder of a cell, and otherwise one co-holder per interval, so that
@@ -30,4 +30,4 @@ class CoHolderChecker {
   TaskScope tasks_;
 };
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

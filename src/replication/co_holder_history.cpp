@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace larkspur {
+namespace larkspur::replication {
 namespace {
 
 constexpr size_t kMaxAbsentPercent = 40;
@@ -105,4 +105,4 @@ size_t CoHolderHistory::get_absent_count() const {
   return std::ranges::count(entries_, Presence::kAbsent, &Entry::presence);
 }
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

@@ -7,7 +7,7 @@
 
 #include "protocol/node_record.hpp"
 
-namespace larkspur {
+namespace larkspur::replication {
 
 // Remembers recent co-holders, to tell a partition or a mass restart from a real change of the
 // network, and a peer that restarted with its disk from an empty joiner.
@@ -57,4 +57,4 @@ class CoHolderHistory {
   std::optional<TimePoint> last_arrival_time_;
 };
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

@@ -4,7 +4,7 @@
 
 #include "core/time.hpp"
 
-namespace larkspur {
+namespace larkspur::replication {
 
 // A sum whose terms decay exponentially. At a steady rate it equals the rate times `window`.
 class DecayingSum {
@@ -25,4 +25,4 @@ class DecayingSum {
   double value_ = 0;
 };
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

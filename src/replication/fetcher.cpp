@@ -6,7 +6,7 @@
 #include "protocol/chunk_rpc.hpp"
 #include "replication/pattern_queries.hpp"
 
-namespace larkspur {
+namespace larkspur::replication {
 namespace {
 
 // The timeout of a transfer is kMinTimeout plus kTimeoutFactor times the recent mean duration.
@@ -208,4 +208,4 @@ void Fetcher::record_progress(FetchBatch& batch, uint64_t byte_count) {
   recent_bytes_.add_value(last_progress_time_, static_cast<double>(byte_count));
 }
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

@@ -9,7 +9,7 @@
 #include "replication/decaying_sum.hpp"
 #include "replication/source_tracker.hpp"
 
-namespace larkspur {
+namespace larkspur::replication {
 
 // The order of repair: a lesser value goes first.
 struct RepairRank {
@@ -82,4 +82,4 @@ class Fetcher {
   TaskScope tasks_;
 };
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

@@ -4,7 +4,7 @@
 
 #include "replication/pattern_queries.hpp"
 
-namespace larkspur {
+namespace larkspur::replication {
 namespace {
 
 // The new holders learn of a change, and writes in progress end, before a pass starts.
@@ -144,4 +144,4 @@ Task<bool> Handoff::offer_to_groups(std::vector<Offer> offers) {
   co_return true;
 }
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

@@ -6,7 +6,7 @@
 #include "replication/offer_sender.hpp"
 #include "replication/position_controller.hpp"
 
-namespace larkspur {
+namespace larkspur::replication {
 
 // Offers the chunks that this node stores outside its cells to their groups, until each group has
 // them. Such chunks remain from before a join, a released position, leaving or unreachability.
@@ -41,4 +41,4 @@ class Handoff {
   TaskScope tasks_;
 };
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

@@ -4,7 +4,7 @@
 
 #include "routing/group_finder.hpp"
 
-namespace larkspur {
+namespace larkspur::replication {
 namespace {
 
 constexpr Duration kMaxLookupAge = 20s;
@@ -44,4 +44,4 @@ bool HolderFinder::is_exact(Position target, const std::vector<RecordPtr>& ranki
   return std::bit_width(distance | (target ^ lookup_target_)) < std::bit_width(radius_);
 }
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

@@ -2,7 +2,7 @@
 
 #include "replication/replication_context.hpp"
 
-namespace larkspur {
+namespace larkspur::replication {
 
 // Finds the holders of addresses that may lie beyond the own table. One lookup serves all nearby
 // addresses, so ask in address order. Not for concurrent use.
@@ -27,4 +27,4 @@ class HolderFinder {
   uint64_t radius_ = 0;
 };
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

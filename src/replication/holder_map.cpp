@@ -6,7 +6,7 @@
 
 #include "routing/peer_table.hpp"
 
-namespace larkspur {
+namespace larkspur::replication {
 namespace {
 
 using NodeIndex = uint16_t;
@@ -340,4 +340,4 @@ CellOrigin find_origin(const HolderMap& previous, KeyPattern pattern) {
   return origin;
 }
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

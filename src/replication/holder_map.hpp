@@ -9,7 +9,7 @@
 #include "protocol/node_record.hpp"
 #include "replication/key_pattern.hpp"
 
-namespace larkspur {
+namespace larkspur::replication {
 
 // A part of the key space in which the set of holders and this node's role are constant.
 struct Cell {
@@ -65,4 +65,4 @@ struct CellOrigin {
 
 CellOrigin find_origin(const HolderMap& previous, KeyPattern pattern);
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

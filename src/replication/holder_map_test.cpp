@@ -5,7 +5,7 @@
 #include "core/random.hpp"
 #include "protocol/placement.hpp"
 
-namespace larkspur {
+namespace larkspur::replication {
 namespace {
 
 struct NetworkShape {
@@ -154,4 +154,4 @@ TEST(HolderMap, OnlyAFailureAddsAddresses) {
 }
 
 }  // namespace
-}  // namespace larkspur
+}  // namespace larkspur::replication

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace larkspur {
+namespace larkspur::replication {
 namespace {
 
 // Returns the number of free bits above the lowest fixed bit.
@@ -61,4 +61,4 @@ std::vector<KeyPattern> subtract_patterns(KeyPattern pattern,
   return difference;
 }
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

@@ -6,7 +6,7 @@
 
 #include "protocol/types.hpp"
 
-namespace larkspur {
+namespace larkspur::replication {
 
 // The positions whose bits under `mask` equal `value`.
 //
@@ -45,4 +45,4 @@ struct KeyPattern {
 // Returns disjoint patterns for the positions of `pattern` that match none of `excluded`.
 std::vector<KeyPattern> subtract_patterns(KeyPattern pattern, std::span<const KeyPattern> excluded);
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

@@ -4,7 +4,7 @@
 
 #include "core/async.hpp"
 
-namespace larkspur {
+namespace larkspur::replication {
 namespace {
 
 constexpr Duration kSuspicionDelay = 3s;
@@ -100,4 +100,4 @@ Task<> MonitoredStore::diagnose_disk() {
   listeners_.on_health_change();
 }
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

@@ -6,7 +6,7 @@
 #include "core/task_scope.hpp"
 #include "protocol/chunk_store.hpp"
 
-namespace larkspur {
+namespace larkspur::replication {
 
 // Adds a timeout to every operation of a ChunkStore, and decides whether its disk has failed.
 class MonitoredStore final : public ChunkStore {
@@ -56,4 +56,4 @@ class MonitoredStore final : public ChunkStore {
   TaskScope tasks_;
 };
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

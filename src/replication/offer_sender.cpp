@@ -4,7 +4,7 @@
 
 #include "core/task_scope.hpp"
 
-namespace larkspur {
+namespace larkspur::replication {
 namespace {
 
 constexpr size_t kMaxConcurrentPeerCount = 8;
@@ -74,4 +74,4 @@ Task<Result<>> OfferSender::push_chunk(RecordPtr peer, ChunkAddress address, Off
   co_return {};
 }
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

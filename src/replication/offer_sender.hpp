@@ -6,7 +6,7 @@
 #include "replication/chunk_access.hpp"
 #include "replication/source_tracker.hpp"
 
-namespace larkspur {
+namespace larkspur::replication {
 
 struct Offer {
   ChunkAddress address;
@@ -43,4 +43,4 @@ class OfferSender {
   SourceTracker& peers_;
 };
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace larkspur {
+namespace larkspur::replication {
 namespace {
 
 constexpr size_t kScanPageSize = 1024;
@@ -104,4 +104,4 @@ Task<Result<std::vector<RangeSummary>>> summarize_patterns(ChunkStore& store,
   co_return summaries;
 }
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

@@ -6,7 +6,7 @@
 #include "replication/key_pattern.hpp"
 
 // Queries of a ChunkStore's index by KeyPattern.
-namespace larkspur {
+namespace larkspur::replication {
 
 Task<Result<bool>> contains_chunk(ChunkStore& store, ChunkAddress address);
 
@@ -19,4 +19,4 @@ Task<Result<std::vector<ChunkEntry>>> list_pattern(ChunkStore& store, KeyPattern
 Task<Result<std::vector<RangeSummary>>> summarize_patterns(ChunkStore& store,
                                                            std::vector<KeyPattern> patterns);
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

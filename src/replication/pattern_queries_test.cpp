@@ -5,7 +5,7 @@
 #include "core/virtual_loop.hpp"
 #include "sim/disk.hpp"
 
-namespace larkspur {
+namespace larkspur::replication {
 namespace {
 
 TEST(PatternQueries, AgreeWithAFilteredScan) {
@@ -38,4 +38,4 @@ TEST(PatternQueries, AgreeWithAFilteredScan) {
 }
 
 }  // namespace
-}  // namespace larkspur
+}  // namespace larkspur::replication

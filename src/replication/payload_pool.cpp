@@ -9,7 +9,7 @@
 #include "core/scope_exit.hpp"
 #include "replication/decaying_sum.hpp"
 
-namespace larkspur {
+namespace larkspur::replication {
 namespace {
 
 struct ClassLimits {
@@ -232,4 +232,4 @@ void PayloadPool::shrink_permit(Permit& permit, uint64_t byte_count) {
 
 uint64_t PayloadPool::get_used_bytes() const { return state_->get_used_bytes(); }
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

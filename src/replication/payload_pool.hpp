@@ -7,7 +7,7 @@
 #include "core/signature.hpp"
 #include "core/task.hpp"
 
-namespace larkspur {
+namespace larkspur::replication {
 
 enum class PayloadClass : uint8_t {
   kRelayWrite,    // From a client to a coordinator, which holds it until it is forwarded.
@@ -50,4 +50,4 @@ class PayloadPool {
   std::shared_ptr<State> state_;
 };
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

@@ -6,7 +6,7 @@
 #include "core/task_scope.hpp"
 #include "core/virtual_loop.hpp"
 
-namespace larkspur {
+namespace larkspur::replication {
 namespace {
 
 constexpr std::array kClasses{PayloadClass::kRelayWrite,  PayloadClass::kReplicaWrite,
@@ -95,4 +95,4 @@ TEST_F(PayloadPoolTest, APermitLivesAsLongAsAnyCopyOfItsPayload) {
 }
 
 }  // namespace
-}  // namespace larkspur
+}  // namespace larkspur::replication

@@ -1,6 +1,6 @@
 #include "replication/peer_index.hpp"
 
-namespace larkspur {
+namespace larkspur::replication {
 namespace {
 
 // Far above any store, and low enough that sums of claimed counts and sizes cannot overflow.
@@ -95,4 +95,4 @@ std::unexpected<Error> PeerIndex::reject_answer(const NodeId& id, std::string_vi
   return error;
 }
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

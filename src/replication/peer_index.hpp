@@ -7,7 +7,7 @@
 #include "replication/key_pattern.hpp"
 #include "replication/source_tracker.hpp"
 
-namespace larkspur {
+namespace larkspur::replication {
 
 Result<KeyPattern> decode_pattern(const wire::KeyPattern& pattern);
 wire::PatternSummary encode_summary(const RangeSummary& summary);
@@ -38,4 +38,4 @@ class PeerIndex {
   SourceTracker& sources_;
 };
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

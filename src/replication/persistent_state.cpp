@@ -5,7 +5,7 @@
 #include "protocol/signing.hpp"
 #include "wire/replication.pb.h"
 
-namespace larkspur {
+namespace larkspur::replication {
 namespace {
 
 constexpr const char* kValueName = "replication";
@@ -68,4 +68,4 @@ Task<> PersistentState::save_changes() {
   can_start_save_ = true;
 }
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

@@ -6,7 +6,7 @@
 #include "protocol/state_store.hpp"
 #include "protocol/types.hpp"
 
-namespace larkspur {
+namespace larkspur::replication {
 
 // What replication keeps across restarts. A node that loses it only takes longer to catch up.
 class PersistentState {
@@ -37,4 +37,4 @@ class PersistentState {
   TaskScope tasks_;
 };
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-namespace larkspur {
+namespace larkspur::replication {
 namespace {
 
 // A map costs CPU in proportion to the table, so the least time between updates grows with it.
@@ -238,4 +238,4 @@ bool PositionController::has_missed_updates() const {
   return context_.get_time() - update_time_ > kMaxUpdateGap;
 }
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

@@ -7,7 +7,7 @@
 #include "replication/persistent_state.hpp"
 #include "replication/reconciler.hpp"
 
-namespace larkspur {
+namespace larkspur::replication {
 
 // The life cycle of a node's positions. It publishes them as syncing, keeps the holder map in step
 // with the routing table, and activates each position once its cells have caught up.
@@ -65,4 +65,4 @@ class PositionController {
   TaskScope tasks_;
 };
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace larkspur {
+namespace larkspur::replication {
 namespace {
 
 // A cell starts its repair while fewer than kRepairsPerRank cells of at least its urgency run.
@@ -315,4 +315,4 @@ void Reconciler::finish_attempt(WorkMap::iterator entry, RepairOutcome outcome) 
   survey_needed_.notify_all();
 }
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

@@ -6,7 +6,7 @@
 #include "replication/cell_repair.hpp"
 #include "replication/holder_map.hpp"
 
-namespace larkspur {
+namespace larkspur::replication {
 
 enum class RepairMode {
   kPaused,    // The view is too incomplete to act on.
@@ -97,4 +97,4 @@ class Reconciler {
   TaskScope tasks_;
 };
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

@@ -3,7 +3,7 @@
 #include "core/async.hpp"
 #include "replication/pattern_queries.hpp"
 
-namespace larkspur {
+namespace larkspur::replication {
 namespace {
 
 constexpr size_t kMaxRunningQueryCount = 8;
@@ -148,4 +148,4 @@ std::optional<Cell> RepairService::find_own_cell(Position position) const {
   return Cell{.is_member = rank < parameters.group_size};
 }
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

@@ -4,7 +4,7 @@
 #include "replication/co_holder_checker.hpp"
 #include "replication/upload_follower.hpp"
 
-namespace larkspur {
+namespace larkspur::replication {
 
 // Answers other holders' comparisons, offers and pushes.
 class RepairService {
@@ -42,4 +42,4 @@ class RepairService {
   Semaphore query_slots_;
 };
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

@@ -1,7 +1,7 @@
 // Repair after failures, and the life cycle of positions.
 #include "replication/test_network.hpp"
 
-namespace larkspur::testing {
+namespace larkspur::replication {
 namespace {
 
 using Machine = TestNetwork::Machine;
@@ -336,4 +336,4 @@ INSTANTIATE_TEST_SUITE_P(Kinds, DishonestHolder,
                                            Misbehavior::kFalseKeysBusy, Misbehavior::kHugeCounts));
 
 }  // namespace
-}  // namespace larkspur::testing
+}  // namespace larkspur::replication

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-namespace larkspur {
+namespace larkspur::replication {
 namespace {
 
 constexpr size_t kMaxRewriteCount = 64;
@@ -29,4 +29,4 @@ Task<> ReplicaRewriter::rewrite_chunk(ChunkAddress address, FetchBatch batch) {
   running_addresses_.erase(address);
 }
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

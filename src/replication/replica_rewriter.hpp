@@ -5,7 +5,7 @@
 #include "replication/fetcher.hpp"
 #include "replication/reconciler.hpp"
 
-namespace larkspur {
+namespace larkspur::replication {
 
 // Replaces stored chunks whose read fails with an I/O error. The index still lists them, so
 // reconciliation does not see that they are missing. They are not removed first, because the error
@@ -27,4 +27,4 @@ class ReplicaRewriter {
   TaskScope tasks_;
 };
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

@@ -5,7 +5,7 @@
 #include "replication/replication_status.hpp"
 #include "routing/membership.hpp"
 
-namespace larkspur {
+namespace larkspur::replication {
 
 // What every part of replication is constructed with. Cheap to copy.
 struct ReplicationContext : NetworkContext {
@@ -16,4 +16,4 @@ struct ReplicationContext : NetworkContext {
   NodeId get_own_id() const { return membership.get_own_record()->id; }
 };
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

@@ -13,6 +13,8 @@
 
 namespace larkspur {
 
+using namespace replication;
+
 // Each member uses only those before it, except through listeners, which run from the loop.
 struct Replicator::Components {
   Components(NetworkContext network_context, Membership& membership, ChunkStore& chunk_store,

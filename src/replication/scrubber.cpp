@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace larkspur {
+namespace larkspur::replication {
 namespace {
 
 constexpr Duration kMaxPassDuration = 30 * 24h;
@@ -40,4 +40,4 @@ Duration Scrubber::get_read_interval() const {
   return std::min(kMaxPassDuration / (chunk_count + 1), kMaxReadInterval);
 }
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

@@ -3,7 +3,7 @@
 #include "core/task_scope.hpp"
 #include "replication/chunk_access.hpp"
 
-namespace larkspur {
+namespace larkspur::replication {
 
 // Reads every chunk at least once a month, which makes the store verify it. It starts at a random
 // address, so that a node that restarts often still covers all of them.
@@ -21,4 +21,4 @@ class Scrubber {
   TaskScope tasks_;
 };
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

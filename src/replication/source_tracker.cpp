@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <array>
 
-namespace larkspur {
+namespace larkspur::replication {
 namespace {
 
 constexpr std::array<Duration, 4> kSuspensionDurations{4s, 15s, 45s, 120s};
@@ -83,4 +83,4 @@ void SourceTracker::suspend_source(const NodeId& id) {
   source.refusal_count = 0;
 }
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

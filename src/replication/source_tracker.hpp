@@ -5,7 +5,7 @@
 
 #include "replication/replication_context.hpp"
 
-namespace larkspur {
+namespace larkspur::replication {
 
 // What repair knows about the peers that it has recently asked. A peer that fails or lies is
 // suspended for a growing time, so that it cannot stall repair. It keeps its rank and its entry in
@@ -50,4 +50,4 @@ class SourceTracker {
   std::map<NodeId, Source> sources_;
 };
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

@@ -7,7 +7,7 @@
 #include "core/async.hpp"
 #include "core/units.hpp"
 
-namespace larkspur {
+namespace larkspur::replication {
 namespace {
 
 // Thresholds of fullness. The gaps keep a node from fetching what it has just deleted.
@@ -144,4 +144,4 @@ Task<bool> SpaceManager::have_neighbors_spare_space() {
   co_return 3 * spare_count >= sample.size();
 }
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

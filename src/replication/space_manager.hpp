@@ -3,7 +3,7 @@
 #include "replication/position_controller.hpp"
 #include "replication/space_reclaimer.hpp"
 
-namespace larkspur {
+namespace larkspur::replication {
 
 // Decides what a nearly full node gives up, in this order: surplus copies, standby copies, and then
 // one position at a time. It takes them back only at a much lower fullness.
@@ -37,4 +37,4 @@ class SpaceManager {
   TaskScope tasks_;
 };
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

@@ -6,7 +6,7 @@
 #include "protocol/chunk_rpc.hpp"
 #include "replication/pattern_queries.hpp"
 
-namespace larkspur {
+namespace larkspur::replication {
 namespace {
 
 constexpr size_t kPageSize = 64;
@@ -98,4 +98,4 @@ Task<bool> SpaceReclaimer::verify_possession(RecordPtr holder, ChunkAddress addr
   co_return reply->body.digest() == expected.get_view();
 }
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

@@ -4,7 +4,7 @@
 #include "replication/holder_finder.hpp"
 #include "replication/reconciler.hpp"
 
-namespace larkspur {
+namespace larkspur::replication {
 
 // The only code that deletes intact chunks. It deletes one only after a group's worth of strictly
 // nearer nodes have proved possession, so concurrent deletions never remove the nearest copies.
@@ -30,4 +30,4 @@ class SpaceReclaimer {
   const Reconciler& reconciler_;
 };
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

@@ -1,7 +1,7 @@
 // Repair of addresses that lie beyond the horizon of some of their members.
 #include "replication/test_network.hpp"
 
-namespace larkspur::testing {
+namespace larkspur::replication {
 namespace {
 
 // The upper half of the key space has as many nodes as the parameter. So the other members of its
@@ -34,4 +34,4 @@ TEST_P(SparseRange, AllMembersGetAChunkFromOneHolder) {
 INSTANTIATE_TEST_SUITE_P(NodeCounts, SparseRange, ::testing::Values(0, 1, 4, 5));
 
 }  // namespace
-}  // namespace larkspur::testing
+}  // namespace larkspur::replication

@@ -4,7 +4,7 @@
 
 #include "replication/co_holder_history.hpp"
 
-namespace larkspur {
+namespace larkspur::replication {
 
 void TakeoverLog::record_map_change(const HolderMap& previous, const HolderMap& current,
                                     uint64_t syncing_mask, TimePoint now) {
@@ -26,4 +26,4 @@ bool TakeoverLog::is_recent(Position position, TimePoint now) const {
   });
 }
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

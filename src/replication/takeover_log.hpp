@@ -5,7 +5,7 @@
 #include "core/time.hpp"
 #include "replication/holder_map.hpp"
 
-namespace larkspur {
+namespace larkspur::replication {
 
 // Remembers the addresses that active positions have recently taken over from nodes that failed or
 // left. If all former holders went at once, the new ones agree with each other that such a cell is
@@ -26,4 +26,4 @@ class TakeoverLog {
   std::deque<Entry> entries_;  // Oldest first.
 };
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

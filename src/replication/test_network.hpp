@@ -7,7 +7,7 @@
 
 #include "replication/test_node.hpp"
 
-namespace larkspur::testing {
+namespace larkspur::replication {
 
 // Nodes with real routing and replication in a simulated world, and the ground truth about them.
 class TestNetwork {
@@ -176,4 +176,4 @@ class TestNetwork {
   sim::Link link_;
 };
 
-}  // namespace larkspur::testing
+}  // namespace larkspur::replication

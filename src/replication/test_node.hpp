@@ -6,7 +6,7 @@
 #include "routing/router.hpp"
 #include "sim/world.hpp"
 
-namespace larkspur::testing {
+namespace larkspur::replication {
 
 // How a dishonest node answers the requests of repair. Its routing stays honest.
 enum class Misbehavior {
@@ -128,4 +128,4 @@ class TestNode final : public RequestHandler {
   }
 };
 
-}  // namespace larkspur::testing
+}  // namespace larkspur::replication

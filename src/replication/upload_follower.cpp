@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace larkspur {
+namespace larkspur::replication {
 namespace {
 
 // The coordinator's own forwarding has usually finished by then.
@@ -74,4 +74,4 @@ std::vector<RecordPtr> UploadFollower::select_targets(const ChunkAddress& addres
   return holders;
 }
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

@@ -5,7 +5,7 @@
 #include "core/task_scope.hpp"
 #include "replication/offer_sender.hpp"
 
-namespace larkspur {
+namespace larkspur::replication {
 
 // Completes uploads whose coordinator failed to reach every holder. Some seconds after it stores a
 // fresh chunk, each holder offers it to the next two holders in rank order, cyclically. One copy
@@ -37,4 +37,4 @@ class UploadFollower {
   TaskScope tasks_;
 };
 
-}  // namespace larkspur
+}  // namespace larkspur::replication

@@ -2,7 +2,7 @@
 #include "core/async.hpp"
 #include "replication/test_network.hpp"
 
-namespace larkspur::testing {
+namespace larkspur::replication {
 namespace {
 
 using Machine = TestNetwork::Machine;
@@ -184,4 +184,4 @@ TEST(FailingDisk, AStalledDiskWithdrawsAndASlowOneDoesNot) {
 }
 
 }  // namespace
-}  // namespace larkspur::testing
+}  // namespace larkspur::replication
