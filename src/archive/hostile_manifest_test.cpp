@@ -30,6 +30,13 @@ TEST_F(HostileManifestTest, AcceptsHonestManifest) {
   EXPECT_EQ(restore_root(make_directory("root", {make_file("a"), make_file("b")})), "ok");
 }
 
+TEST_F(HostileManifestTest, RefusesNewerVersion) {
+  const Entry root = make_file("a");
+  EncryptedBlock block = encrypt_entry_block(secret_key, {&root, 1});
+  block.bytes[0] ^= 1 ^ 2;  // In counter mode this changes the plaintext's version from 1 to 2.
+  EXPECT_EQ(get_outcome(restore(Link{get_sole_record(store_block(block))})), "unsupported_version");
+}
+
 TEST_F(HostileManifestTest, RefusesPathTraversal) {
   const std::vector<std::string> names = {"",
                                           ".",
