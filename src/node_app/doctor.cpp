@@ -41,7 +41,7 @@ std::vector<Finding> diagnose_stopped_node(const NodeConfig& config, const Error
   std::vector<Finding> findings = {
       {"process", Verdict::kFailed,
        error.message + "; start it, and read its log if it exits (for the packaged service: "
-                       "journalctl -u larkspur-node)"}};
+                       "sudo journalctl -u larkspur-node)"}};
   // With --data-dir alone the other settings are unknown, not missing.
   if (!config.network_file.empty()) {
     const auto startup = check_startup(config);
@@ -127,6 +127,9 @@ std::vector<Finding> diagnose_running_node(const NodeConfig& config, const Json&
 
 Result<CommandOutput> diagnose_node(const NodeConfig& config) {
   const auto status = fetch_settled_status(StatusClient(config));
+  if (!status && status.error().code == ErrorCode::kPermissionDenied) {
+    return std::unexpected(status.error());
+  }
   const bool is_node_reachable = status && is_reachable(*status);
   CommandOutput output{.json = {{"is_reachable", is_node_reachable}}};
   for (const Finding& finding : status ? diagnose_running_node(config, *status)

@@ -1,6 +1,7 @@
 #include "node_app/status_client.hpp"
 
 #include <httplib.h>
+#include <unistd.h>
 
 #include <thread>
 
@@ -21,10 +22,15 @@ std::string find_status_url(const NodeConfig& config) {
   return make_local_url(config.status_listen.value_or(kDefaultStatusListen));
 }
 
+bool is_forbidden(const std::filesystem::path& directory) {
+  return access(directory.c_str(), X_OK) != 0 && errno == EACCES;
+}
+
 }  // namespace
 
 StatusClient::StatusClient(const NodeConfig& config)
-    : url_(find_status_url(config)),
+    : data_directory_(config.data_directory),
+      url_(find_status_url(config)),
       node_id_(config.node_id ? config.node_id : read_node_id(config.data_directory)) {}
 
 Result<Json> StatusClient::fetch_status() const {
@@ -33,14 +39,17 @@ Result<Json> StatusClient::fetch_status() const {
   client.set_read_timeout(kRequestTimeout);
   const auto response = client.Get("/status");
   Json status = Json::parse(response ? response->body : "", nullptr, false);
-  if (!status.contains("is_safe_to_switch_off")) {
-    return make_error(ErrorCode::kUnavailable, "no node answers at {}", url_);
+  const bool is_node = status.contains("is_safe_to_switch_off");
+  if (is_node && (!node_id_ || status["node_id"] == node_id_->to_hex())) return status;
+  if (is_forbidden(data_directory_)) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "the node does not answer at {}, and this user cannot read its actual "
+                      "address in '{}'; repeat the command with sudo",
+                      url_, data_directory_.string());
   }
-  if (node_id_ && status["node_id"] != node_id_->to_hex()) {
-    return make_error(ErrorCode::kUnavailable, "node {} is not running: another node answers at {}",
-                      node_id_->to_hex(), url_);
-  }
-  return status;
+  if (!is_node) return make_error(ErrorCode::kUnavailable, "no node answers at {}", url_);
+  return make_error(ErrorCode::kUnavailable, "node {} is not running: another node answers at {}",
+                    node_id_->to_hex(), url_);
 }
 
 Result<Json> StatusClient::wait_for_status(

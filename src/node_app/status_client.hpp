@@ -15,14 +15,15 @@ class StatusClient {
 
   const std::string& get_url() const { return url_; }
 
-  // Returns kUnavailable if that node is not running. Another node's answer is never returned if
-  // `config` has a node id or a readable identity.
+  // Returns kUnavailable if that node is not running, or kPermissionDenied if this user cannot
+  // tell. Another node's answer is never returned if `config` has a node id or a readable identity.
   Result<Json> fetch_status() const;
   // Polls until `predicate` holds or `timeout` has elapsed, and returns the last status.
   Result<Json> wait_for_status(Duration timeout,
                                const std::function<bool(const Json&)>& predicate) const;
 
  private:
+  std::filesystem::path data_directory_;
   std::string url_;
   std::optional<NodeId> node_id_;
 };

@@ -5,6 +5,7 @@ import json
 import os
 import re
 import shutil
+import socket
 import subprocess
 import tempfile
 from pathlib import Path
@@ -16,6 +17,7 @@ from harness.programs import PROGRAM_DIRECTORY
 
 PROGRAMS = ["larkspur", "larkspur-node", "larkspur-ledger"]
 NOBODY = 65534
+NON_ROOT = {"user": NOBODY, "group": NOBODY, "extra_groups": []} if os.geteuid() == 0 else {}
 
 
 def run_text_command(*command, **options):
@@ -34,14 +36,13 @@ def prefix():
 def test_installed_programs_save_and_fetch_without_root(prefix):
     directory = prefix / "work"
     directory.mkdir()
-    user = {"user": NOBODY, "group": NOBODY, "extra_groups": []} if os.geteuid() == 0 else {}
-    if user:
+    if NON_ROOT:
         shutil.chown(directory, NOBODY, NOBODY)
     source = write_random_file(directory / "clip", 5 * MIB)
 
     def run_client(*arguments):
         command = [prefix / "bin/larkspur", "--json", "--home", "net/client", *arguments]
-        return json.loads(subprocess.check_output(command, cwd=directory, **user))
+        return json.loads(subprocess.check_output(command, cwd=directory, **NON_ROOT))
 
     try:
         run_client("devnet", "up", "--dir", "net", "--nodes", "5")
@@ -49,6 +50,18 @@ def test_installed_programs_save_and_fetch_without_root(prefix):
     finally:
         run_client("devnet", "down", "--dir", "net")
     assert filecmp.cmp(source, directory / "copy", shallow=False)
+
+
+@pytest.mark.parametrize("command", ["status", "doctor"])
+def test_user_without_access_is_not_told_that_node_is_stopped(prefix, command):
+    data_directory = prefix / f"{command}-data"
+    data_directory.mkdir(mode=0)
+    arguments = [prefix / "bin/larkspur-node", command, "--json", "--data-dir", data_directory]
+    with socket.socket() as unused_socket:
+        unused_socket.bind(("127.0.0.1", 0))
+        arguments += ["--status-listen", f"127.0.0.1:{unused_socket.getsockname()[1]}"]
+        result = subprocess.run(arguments, capture_output=True, check=False, **NON_ROOT)
+    assert json.loads(result.stdout)["error"]["code"] == "permission_denied"
 
 
 @pytest.mark.parametrize("program", PROGRAMS)
