@@ -13,6 +13,7 @@ constexpr size_t kMaxTransferCountPerCoordinator = 16;
 constexpr Duration kVoteTimeout = 3s;
 constexpr Duration kMinHedgeDelay = 800ms;
 constexpr Duration kHedgeCheckInterval = 100ms;
+constexpr Duration kReceiptPollInterval = 12s;
 // Hedges may add this fraction to the bytes sent.
 constexpr double kHedgeCreditPerChunk = 0.03;
 
@@ -79,10 +80,12 @@ Task<Result<>> ChunkSender::send_to_coordinator(Transfer& transfer,
   }
   PeerSelector::Lease lease = co_await coordinators_.acquire_peer(std::move(candidates));
   transfer.tried_ids.insert(lease.get_record()->id);
-  const Result<> stored = co_await caller_.store_chunk(
-      transfer.view, lease.get_record(), transfer.payload,
-      transfer.retry.scale_timeout(compute_timeout(window_.get_typical_duration())),
-      Forwarding::kToGroup);
+  const Result<> stored = co_await race(
+      context_.loop, poll_receipts(transfer.view),
+      caller_.store_chunk(
+          transfer.view, lease.get_record(), transfer.payload,
+          transfer.retry.scale_timeout(compute_timeout(window_.get_typical_duration())),
+          Forwarding::kToGroup));
   spdlog::debug("transfer to {} took {:.3f} s at a window of {}: {}",
                 lease.get_record()->endpoint.to_text(), to_seconds(lease.get_elapsed_time()),
                 window_.get_limit(), stored ? "stored" : stored.error().message);
@@ -95,6 +98,7 @@ Task<Result<>> ChunkSender::send_to_coordinator(Transfer& transfer,
   hedge_credit_ += kHedgeCreditPerChunk;
   window_.record_success(lease.get_elapsed_time(), context_.relaying_transport.get_relay_delay());
   slot = {};
+  if (transfer.view.is_saved()) co_return {};
   // The transfer mostly measured the client's own link, and says little about the coordinator.
   lease.restart_timer();
   co_return co_await wait_for_majority(transfer, lease);
@@ -113,7 +117,7 @@ Task<Result<>> ChunkSender::wait_for_majority(Transfer& transfer, PeerSelector::
       caller_.collect_receipts(
           transfer.view, lease.get_record(),
           transfer.retry.scale_timeout(compute_timeout(forward_duration_.get_value()))),
-      hedge_forwarding(transfer));
+      race(context_.loop, hedge_forwarding(transfer), poll_receipts(transfer.view)));
   spdlog::debug("forwarding by {} took {:.3f} s: {} receipts",
                 lease.get_record()->endpoint.to_text(), to_seconds(lease.get_elapsed_time()),
                 transfer.view.list_receipts().size());
@@ -158,6 +162,19 @@ Task<Result<>> ChunkSender::hedge_forwarding(Transfer& transfer) {
   }
   // The caller cancels this when the coordinator answers.
   if (!view.is_saved()) co_await Condition(loop).wait();
+  co_return {};
+}
+
+// After heavy loss, TCP's backoff can hold the coordinator's answer for minutes although the group
+// has the chunk. Returns once the members' own receipts make a majority.
+Task<Result<>> ChunkSender::poll_receipts(GroupView& view) {
+  while (!view.is_saved()) {
+    co_await sleep_for(context_.loop, context_.random.add_jitter(kReceiptPollInterval));
+    std::vector<RecordPtr> members = view.list_members();
+    std::erase_if(members, [&](const RecordPtr& member) { return view.has_receipt(member->id); });
+    co_await caller_.request_votes(view, std::move(members), kVoteTimeout,
+                                   [&] { return view.is_saved(); });
+  }
   co_return {};
 }
 

@@ -34,6 +34,7 @@ class ChunkSender {
   // Sends the missing copies itself if the coordinator is slow while the client's link is idle, as
   // at the end of an upload. Returns only if that has saved the chunk.
   Task<Result<>> hedge_forwarding(Transfer& transfer);
+  Task<Result<>> poll_receipts(GroupView& view);
   Task<Result<>> refresh_view(Transfer& transfer);
 
   ClientContext context_;

@@ -1,4 +1,6 @@
 #include "core/async.hpp"
+#include "protocol/chunk_rpc.hpp"
+#include "protocol/forwarding_transport.hpp"
 #include "sim_cluster/cluster_test_base.hpp"
 
 namespace larkspur::sim {
@@ -93,6 +95,41 @@ TEST_F(UploadTest, ABlackHoledNearestNodeDelaysAChunkOnlyBriefly) {
   const Chunks chunks = upload(*cluster.start_client(user), {"file"});
   EXPECT_LT(world.get_time() - start_time, 15s);
   expect_receipts_from_group(chunks.at(0));
+}
+
+// Refuses the first stores, which lengthens the timeouts, and never delivers collected receipts.
+class StalledAnswerTransport final : public ForwardingTransport {
+ public:
+  explicit StalledAnswerTransport(NetworkContext context)
+      : ForwardingTransport(context.transport), loop_(context.loop) {}
+
+  Task<Result<CallResult>> call(Destination destination, MethodId method, Message request,
+                                CallOptions options) override {
+    if (method == Rpc<wire::StoreChunkRequest>::kMethod && ++store_count_ <= 2) {
+      co_return std::unexpected(Error{ErrorCode::kBusy, "the payload pool is full", 0s, true});
+    }
+    if (method == Rpc<wire::CollectReceiptsRequest>::kMethod) {
+      co_await sleep_for(loop_, options.timeout);
+      co_return make_error(ErrorCode::kTimeout, "the answer is stalled");
+    }
+    co_return co_await ForwardingTransport::call(destination, method, std::move(request), options);
+  }
+
+ private:
+  EventLoop& loop_;
+  int store_count_ = 0;
+};
+
+TEST_F(UploadTest, AStalledCoordinatorDoesNotDelayAChunkThatItsGroupHas) {
+  cluster.add_nodes(10);
+  const auto process =
+      cluster.start_client(user, {}, [](NetworkContext context, const NodeIdentity&) {
+        return std::make_unique<StalledAnswerTransport>(context);
+      });
+  const Payload payload = Payload::make_size_only("chunk", kMiB);
+  const TimePoint start_time = world.get_time();
+  ASSERT_TRUE(world.run_task(process->client.save_chunk(compute_chunk_address("chunk"), payload)));
+  EXPECT_LT(world.get_time() - start_time, 20s);
 }
 
 TEST_F(UploadTest, ASlowMemberIsNotReplacedByAFasterOutsider) {
