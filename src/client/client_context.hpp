@@ -19,7 +19,7 @@ struct ClientContext : NetworkContext {
 
 // The delay reason of an operation that waits for the ledger.
 inline Error make_ledger_delay_reason() {
-  return {ErrorCode::kLedgerUnavailable, "waiting for the ledger to answer"};
+  return {ErrorCode::kLedgerUnavailable, "the ledger has not answered yet"};
 }
 
 // Calls the ledger within the retry budget.
