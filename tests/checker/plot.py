@@ -54,7 +54,8 @@ def _plot_traffic(run: Run, axes: Axes) -> None:
     samples: dict[int, list[tuple[float, int]]] = defaultdict(list)
     for event in run.record.get_events("traffic"):
         devices = (counters for name, counters in event["devices"].items() if name != "lo")
-        samples[event["host"]].append((event["t"], sum(d["sent_bytes"] for d in devices)))
+        # A tunnel's packets also count on the device below it.
+        samples[event["host"]].append((event["t"], max(d["sent_bytes"] for d in devices)))
     rates_mbit = [0.0] * int(run.record.timeline_end_s)
     for (begin_s, begin), (end_s, end) in (p for s in samples.values() for p in pairwise(s)):
         for second in range(int(begin_s), min(int(end_s), len(rates_mbit))):

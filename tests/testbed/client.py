@@ -85,9 +85,8 @@ class Client:
             self._record_command(f"wallet_{report}", observation)
 
     def _prepare_upload(self, upload: Upload) -> None:
-        if upload.stream:
-            sha256 = content.hash_range(upload.content_key, 0, upload.size)
-        else:
+        sha256 = None
+        if not upload.stream:
             content.write_upload(upload, self._directory / upload.name)
             sha256 = content.hash_path(self._directory / upload.name)
         self._recorder.record_event("input", upload=upload.name, bytes=upload.size, sha256=sha256)

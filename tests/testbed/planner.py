@@ -74,7 +74,13 @@ def _draw_reachabilities(
     candidates = range(bootstrap_count, node_class.count)
     undialable_count = min(round(fraction * node_class.count), len(candidates))
     random = context.create_random(f"reachability/{node_class.name}")
-    kinds = dict(zip(random.sample(candidates, undialable_count), cycle(UNDIALABLE_KINDS)))
+    if context.hosts.addresses:
+        # Only dialable nodes cost CPU, so each host gets an equal share of them.
+        by_host = sorted(candidates, key=lambda index: index % len(context.hosts.node_indexes))
+        indexes = [by_host[i * len(by_host) // undialable_count] for i in range(undialable_count)]
+    else:
+        indexes = random.sample(candidates, undialable_count)
+    kinds = dict(zip(indexes, cycle(UNDIALABLE_KINDS)))
     return (kinds.get(index, "dialable") for index in range(node_class.count))
 
 

@@ -74,6 +74,7 @@ class FinalReads:
     concurrency: int = 4
     timeout_s: float = 120
     max_upload_count: int | None = None
+    max_range_size: Size | None = None
 
 
 @dataclass(frozen=True)

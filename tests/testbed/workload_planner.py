@@ -38,7 +38,7 @@ def plan_verifiers(
     verifiers: list[ClientPlan] = []
     for host in context.hosts.client_indexes:
         uploads = _list_uploads(clients, host)[: settings.max_upload_count]
-        reads = tuple(Read(at_s=0, upload=upload.name) for upload in uploads)
+        reads = tuple(r for upload in uploads for r in _split_read(upload, settings.max_range_size))
         verifiers += [
             ClientPlan(
                 name=f"verifier-{host}-{index}",
@@ -51,6 +51,13 @@ def plan_verifiers(
             for index in range(min(settings.concurrency, len(reads)))
         ]
     return tuple(verifiers)
+
+
+def _split_read(upload: Upload, max_range_size: int | None) -> list[Read]:
+    if max_range_size is None or upload.size <= max_range_size:
+        return [Read(0, upload.name)]
+    offsets = range(0, upload.size, max_range_size)
+    return [Read(0, upload.name, o, min(max_range_size, upload.size - o)) for o in offsets]
 
 
 def _list_uploads(clients: Sequence[ClientPlan], host: int) -> list[Upload]:
