@@ -101,10 +101,10 @@ class HostRunner:
         self._recorder.record_event("timeline_finished")
         sampler.sample_status()
         sampler.sample_inventories()
-        self._run_final_reads(verifiers)
         for client in clients:
             if client.plan.uploads:
                 client.report_wallet()
+        self._run_final_reads(verifiers)
         self._wait_for_other_hosts()
         sampler.sample_status()
         if LEDGER in self._services:
