@@ -31,7 +31,7 @@ def plan_scenario(name, *overrides, hosts=ONE_MACHINE):
 @pytest.mark.parametrize("path", SCENARIO_FILES, ids=lambda path: path.stem)
 def test_every_scenario_plans_only_operations_that_exist(path, hosts):
     scenario = load_scenario(path)
-    if path.stem == "full-scale":
+    if path.stem in ("scale-5000", "full-scale"):
         hosts = create_hosts(600)
     plan = create_plan(scenario, hosts)
     classes = {"ledger": Ledger, "network": Firewall} | {node.name: Node for node in plan.nodes}
@@ -111,3 +111,12 @@ def test_many_hosts_separate_roles_and_lose_whole_machines():
 def test_invalid_scenario_names_the_cause(override, message):
     with pytest.raises(ScenarioError, match=message):
         plan_scenario("smoke", override)
+
+
+def test_scale_plan_balances_hosts_and_reads_back_every_byte():
+    plan = create_plan(load_scenario(SCENARIO_DIRECTORY / "scale-5000.toml"), create_hosts(135, 5))
+    counts = Counter(node.host for node in plan.nodes if node.reachability == "dialable")
+    assert max(counts.values()) - min(counts.values()) <= 2
+    reads = [r for verifier in plan.verifiers for r in verifier.reads if r.upload == "feature-0.0"]
+    ranges = sorted((read.offset, read.length) for read in reads)
+    assert ranges == [(index * 10**10, 10**10) for index in range(8)]

@@ -10,6 +10,8 @@ from pathlib import Path
 
 import pytest
 
+from testbed.content import hash_range
+
 DIRECTORY = Path(__file__).parent
 
 
@@ -48,6 +50,9 @@ def wait_for_text(path, text):
 
 def assert_uploads_were_read_back(run_directory):
     inputs = {event["upload"]: event["sha256"] for event in find_events(run_directory, "input")}
+    plan = json.loads((run_directory / "plan.json").read_text())
+    for upload in (u for client in plan["clients"] for u in client["uploads"] if u["stream"]):
+        inputs[upload["name"]] = hash_range(upload["content_key"], 0, upload["size"])
     outputs = {
         event["upload"]: event["output_sha256"]
         for event in find_events(run_directory, "command")
