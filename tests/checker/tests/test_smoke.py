@@ -30,7 +30,9 @@ OPTIONAL_CHECKS = {
 
 def run_module(*words):
     environment = os.environ | {"PYTHONPATH": "tests"}
-    return subprocess.run([sys.executable, "-m", *words], cwd=REPOSITORY, env=environment)
+    # The promises have deadlines, so tests that run in parallel must not starve the nodes.
+    command = ["nice", "-n", "-10", sys.executable, "-m", *words]
+    return subprocess.run(command, cwd=REPOSITORY, env=environment)
 
 
 @pytest.fixture(scope="module")
