@@ -60,6 +60,13 @@ class Run:
     def count_nearer_nodes(self, address: str, node_id: str, accept: Callable[[str], bool]) -> int:
         return sum(map(accept, takewhile(lambda i: i != node_id, self._rank_nodes(address))))
 
+    def has_established_group(self, address: str, is_established: Callable[[str], bool]) -> bool:
+        """With fewer established nodes than a group has, no rank can be refuted."""
+        established_ids = islice(
+            filter(is_established, self._rank_nodes(address)), self.parameters.group_size
+        )
+        return len(list(established_ids)) == self.parameters.group_size
+
     def is_established(self, node_id: str, begin_s: float, end_s: float) -> bool:
         """Whether every view must have contained the node throughout the interval."""
         node = self.truth.nodes_by_id[node_id]

@@ -35,6 +35,8 @@ def check_receipt_groups(run: Run, verdict: Verdict) -> None:
         if not chunk.proof:
             continue
         is_established = partial(run.is_established, begin_s=chunk.earliest_s, end_s=chunk.latest_s)
+        if not run.has_established_group(chunk.address, is_established):
+            continue
         ranks = {
             run.truth.nodes_by_id[node_id].name: run.count_nearer_nodes(
                 chunk.address, node_id, is_established

@@ -6,6 +6,7 @@ import shutil
 import sqlite3
 import subprocess
 import sys
+from itertools import pairwise
 from pathlib import Path
 
 import pytest
@@ -21,6 +22,7 @@ REPOSITORY = Path(__file__).parents[3]
 OPTIONAL_CHECKS = {
     "admission.withdrawal",
     "lookups.exact",
+    "P1.group",
     "P1.power_loss",
     "P2.errors",
     "P3.restart_traffic",
@@ -126,10 +128,19 @@ def keep_two_quotes(record):
             del chunk["quotes"][2:]
 
 
+def activate_nodes_early(record):
+    """Only active nodes refute a rank, and load delays their activation."""
+    for event in record.get_events("status"):
+        for change in event["changes"].values():
+            change["position_count"] = record.parameters.position_count
+
+
 def take_receipts_of_other_chunks(record):
-    chunks = record.list_commands("receipts")[0]["stdout"]["chunks"]
-    for chunk, other in zip(chunks[1:], chunks, strict=False):
-        chunk["receipts"] = other["receipts"]
+    activate_nodes_early(record)
+    for command in record.list_commands("receipts"):
+        chunks = command["stdout"]["chunks"]
+        for chunk, other in pairwise(chunks):
+            chunk["receipts"] = other["receipts"]
 
 
 def lose_store_with_power(record):
@@ -155,6 +166,7 @@ def lose_copies(record):
 
 
 def copy_everywhere(record):
+    activate_nodes_early(record)
     for inventory in record.get_events("inventory")[-1]["nodes"].values():
         inventory["chunks_added"] = record.get_events("saved")[-1]["addresses"]
 
