@@ -19,6 +19,8 @@ One run each, on one shared machine.
 |---|---|---|---|---|
 | Unchanged | 37% | 6 | 69 | 5.5 / 12 s |
 | An adaptive upload rate | 15% | 0 | 59 | 11 / 124 s |
+| Hedged dials | not read | 1 | 69 | 5.3 / 11 s |
+| Hedged dials and the three changes below | not read | 0 | 65 | 4.4 / 12 s |
 
 **An adaptive upload rate** (the commit "Limit a node's upload rate when its uplink drops packets";
 the next one removes it). When three or more connections retransmitted over 6% of their bytes, the
@@ -33,4 +35,17 @@ changed, so a dead peer is out as soon as before, and 16 hedges at most are pend
 In the simulator, with 15% of the packets dropped for good, 15 nodes evicted 60 peers in 5 minutes
 without hedges and none with them (`HandshakesThatStallOnLossyLinksCauseNoEvictions`).
 
-Not tried: a bound on the number of concurrent forwards, which would remove the loss at its source.
+Hedges alone were not enough: two runs still had 2 and 4 evictions, the worst 30 s had 80% and 78% of
+the peak goodput, and the final reads did not finish. Three changes followed, measured only together:
+
+- **A slow coordinator admits two chunks, not four.** Four chunks are 24 forwards, or 41 s of this
+  uplink, against a timeout of 30 s. Copies that were left to repair fell from 1,274 to 190, and the
+  worst 30 s rose to 86% of a peak that is 6% lower.
+- **A node whose answers are slow dials a suspect up to three more times.** It was meant to lengthen
+  its timeouts, but the transport's 10 s limit on a handshake capped them.
+- **The read window allows 3 s per chunk, not 2.** A 5 Mbit/s holder needs 2 s on any downlink, so the
+  window shrank to its minimum. The median file read rose from 22 to 31 Mbit/s.
+
+One run also had an upload that waited for over a minute although all members had its last chunk.
+The likely cause, from the code and not from a trace, is an answer held by TCP's backoff under a
+timeout that busy refusals had quadrupled. The client now polls the members for receipts every 12 s.
