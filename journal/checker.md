@@ -38,6 +38,8 @@ nodes, 613 hosts and 1,000 sampled chunks took 34 s and 1.1 GB on a loaded machi
 | `overload` | With saturated 5 Mbit/s uplinks and no fault, tables dropped healthy peers 25 times. |
 | `overload` | Up to 470 member copies were missing, the oldest for 225 s, until the load ended. |
 | `overload` | Four readers got 3 to 4.5 MiB/s each from an idle network that can give 15, and missed the 120 s of the final reads. |
+| `overload`, after confirming dials were hedged | Still 4 evictions, and 78% of the peak goodput. One client waited 56 s for a chunk that all its members had, on an idle network. |
+| `overload` at e6d1470 | One eviction, 78% again, and the final reads still too slow. |
 | `partitions` | 7 of 12,397 copies went to nodes outside the standbys, within 25 s after those nodes' partition healed. |
 
 ## Where the checker was wrong
@@ -53,6 +55,9 @@ the changes, and the exemption after a partition only as a stated limit in `docs
 | A signer keeps the chunk. | A full disk may delete a copy that 5 nearer nodes hold. | Such nodes are exempt; in exchange every node, not only a member, must have all that it lists. |
 | A node's view is right as soon as its partition heals. | Nothing promises that. | Its copies are not judged for 60 s. |
 | A restarted node is active in 120 s. | One took 151 s while its co-holders were partitioned; the docs allow 5 minutes. | 120 s from the last heal. |
+
+One rule was too weak. `P1.group` passed chunks that were saved before enough nodes were established
+to refute any rank. A falsified record that passed revealed it; such chunks are no longer cases.
 
 ## Changes to the scenarios, before their first valid runs
 
