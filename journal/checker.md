@@ -40,6 +40,7 @@ nodes, 613 hosts and 1,000 sampled chunks took 34 s and 1.1 GB on a loaded machi
 | `overload` | Four readers got 3 to 4.5 MiB/s each from an idle network that can give 15, and missed the 120 s of the final reads. |
 | `overload`, after confirming dials were hedged | Still 4 evictions, and 78% of the peak goodput. One client waited 56 s for a chunk that all its members had, on an idle network. |
 | `overload` at e6d1470 | One eviction, 78% again, and the final reads still too slow. |
+| `overload` at b1091c1 | Passed, in one run: no eviction, and 86%. |
 | `partitions` | 7 of 12,397 copies went to nodes outside the standbys, within 25 s after those nodes' partition healed. |
 
 ## Where the checker was wrong
