@@ -9,6 +9,7 @@
 
 #include "core/async.hpp"
 #include "core/bytes.hpp"
+#include "gateway/http_syntax.hpp"
 
 namespace larkspur::gateway {
 namespace {
@@ -67,6 +68,9 @@ Task<Result<>> HttpConnection::write_header(HttpResponse response) {
   if (is_chunked_) headers.emplace_back("Transfer-Encoding", "chunked");
   if (response.content_length) {
     headers.emplace_back("Content-Length", std::to_string(*response.content_length));
+  }
+  if (const auto date = format_http_date(to_unix_seconds(loop_.get_unix_time()))) {
+    headers.emplace_back("Date", *date);
   }
   headers.emplace_back("Connection", is_keep_alive_ ? "keep-alive" : "close");
   std::string text =

@@ -72,6 +72,7 @@ def test_ranges_and_validators(site):
     content = (site.root / "clip.mov").read_bytes()
     status, headers, body = site.send_request("/clip.mov", "HEAD")
     assert (status, int(headers["Content-Length"]), body) == (200, len(content), b"")
+    assert headers["Date"].endswith(" GMT")
     tag = headers["ETag"]
 
     status, headers, body = site.send_request("/clip.mov", Range="bytes=1048570-1048579")
