@@ -63,8 +63,9 @@ class PaymentTest : public ClusterTest {
   }
 
   // Kills the client every `run_duration` and restarts a node with each run, until it finishes.
-  void upload_with_faults(size_t node_count, const TestFile& file, Duration run_duration) {
-    add_nodes(node_count, {10, 55}, lose_responses<wire::GetVoteRequest>(0.2));
+  void upload_with_faults(size_t node_count, const std::vector<uint64_t>& percents,
+                          const TestFile& file, Duration run_duration) {
+    add_nodes(node_count, percents, lose_responses<wire::GetVoteRequest>(0.2));
     Amount fault_free_cost;
     for (size_t index = 0; index < file.chunk_count; ++index) {
       fault_free_cost +=
@@ -113,11 +114,19 @@ TEST_F(PaymentTest, PaysTheThirdLowestPriceOfVeryUnevenGroups) {
   }
 }
 
-TEST_F(PaymentTest, FaultsDoNotChangeTheCost) { upload_with_faults(20, {"file", 2000}, 3s); }
+TEST_F(PaymentTest, FaultsDoNotChangeTheCost) {
+  upload_with_faults(20, {10, 55}, {"file", 2000}, 3s);
+}
+
+// A restarting node leaves its groups, which changes their true prices. Among 20 nodes with these
+// prices, that alone can move the cost by 1%.
+TEST_F(PaymentTest, FaultsDoNotChangeTheCostAtThreePrices) {
+  upload_with_faults(60, {10, 55, 65}, {"file", 2000}, 3s);
+}
 
 // Run by `make datapath-campaign`.
 TEST_F(PaymentTest, DISABLED_FaultsDoNotChangeTheCostOf80000Chunks) {
-  upload_with_faults(60, {"file", 80'000, 256 * kKiB}, 15s);
+  upload_with_faults(60, {10, 55, 65}, {"file", 80'000, 256 * kKiB}, 15s);
 }
 
 TEST_F(PaymentTest, ALostPaymentResponseIsStillCountedAsCharged) {

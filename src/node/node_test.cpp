@@ -70,7 +70,10 @@ TEST_F(NodeTest, RefusesMissingForgedAndForeignProofsBeforeThePayload) {
 TEST_F(NodeTest, SignsAReceiptOnlyAfterTheSyncAndAtThePaidPrice) {
   // Far longer than the round trip, so an early receipt would arrive before the chunk is on disk.
   holders[0]->host.disk.sync_latency = 1s;
+  const TimePoint start_time = world.get_time();
   const wire::Vote vote = store(*holders[0], proof, payload).value().body.vote();
+  // The jitter of the sync latency is at most 25%.
+  EXPECT_GE(world.get_time() - start_time, 750ms);
   EXPECT_TRUE(holders[0]->has_chunk(address));
   const PublicKey& key = holders[0]->identity.key_pair.public_key;
   EXPECT_EQ(codec.verify<wire::Receipt>(key, vote.receipt()).value().price(), 250);

@@ -11,8 +11,8 @@ namespace larkspur::simulator {
 namespace {
 
 constexpr size_t kDialableCount = 160;
+constexpr size_t kShortDialableCount = 200;
 constexpr size_t kChunkCountPerNode = 1000;  // Before replication.
-constexpr double kDroppedFraction = 0.25;
 constexpr double kCallsPerSecondPerNode = 0.005;
 constexpr double kMaxBoundRatio = 1.5;
 constexpr Duration kSampleInterval = 5s;
@@ -149,7 +149,7 @@ Json summarize_stored_chunks(Simulation& simulation) {
   return summarize_values(std::move(chunk_counts));
 }
 
-void run_bandwidth_bound(Simulation& simulation) {
+void measure_repair(Simulation& simulation, double dropped_fraction) {
   simulation.start_network();
   simulation.run_for(1min);
   const size_t node_count = simulation.list_nodes(&NodeMachine::is_responsive).size();
@@ -161,7 +161,7 @@ void run_bandwidth_bound(Simulation& simulation) {
   simulation.workload = {call_rate, call_rate};
 
   for (NodeMachine* node : simulation.draw_responsive_nodes(
-           static_cast<size_t>(kDroppedFraction * static_cast<double>(node_count)))) {
+           static_cast<size_t>(dropped_fraction * static_cast<double>(node_count)))) {
     node->cut_power();
   }
   simulation.checker.check_events();
@@ -184,6 +184,20 @@ void run_bandwidth_bound(Simulation& simulation) {
   simulation.wait_for_clients();
 }
 
+void run_bandwidth_bound(Simulation& simulation) { measure_repair(simulation, 0.25); }
+
+// Failure detection takes a fifth of the allowed time.
+void run_short_repair(Simulation& simulation) {
+  measure_repair(simulation, 0.15);
+  // A median does not show that a minority of the rarest chunks comes last.
+  std::vector<double> mean_waits_s;
+  for (const Json& summary : simulation.figures["first_new_copy_s"]) {
+    mean_waits_s.push_back(summary["mean"]);
+  }
+  simulation.expect_that(std::ranges::is_sorted(mean_waits_s),
+                         "the mean wait grows with the number of copies");
+}
+
 template <size_t PositionCount, size_t StandbyCount>
 void use_placement(FleetOptions& options, Random& /*random*/) {
   options.world.parameters.position_count = PositionCount;
@@ -204,6 +218,10 @@ constexpr auto kScenarios = std::to_array<Scenario>({
      kDialableCount, kDialableCount, use_placement<1, 0>},
     {"bandwidth-mixed", "the default placement on mixed home links", run_bandwidth_bound,
      kDialableCount, kDialableCount},
+    {"bandwidth-short", "15% of 200 nodes drop, on uplinks of 10 Mbit/s", run_short_repair,
+     kShortDialableCount, kShortDialableCount, use_placement<16, 2>},
+    {"bandwidth-short-mixed", "the same on mixed home links", run_short_repair, kShortDialableCount,
+     kShortDialableCount},
 });
 
 }  // namespace

@@ -178,7 +178,8 @@ void Checker::check_transfer(const Transfer& transfer) {
     }
   }
   // A link outage is a partition with one node on its side, and that node has evicted its peers.
-  if (receiver->last_outage_time > transfer.time - kViewDelay) return;
+  // That explains what it fetches, but not an upload to it.
+  if (transfer.is_repair && receiver->last_outage_time > transfer.time - kViewDelay) return;
   if (truth_.is_outranked(*receiver, transfer.address, fleet_.get_parameters().get_copy_count(),
                           transfer.time)) {
     spdlog::debug("the true holders are{}", describe_nodes(truth_.get_holders(transfer.address)));

@@ -13,8 +13,8 @@ class FoundingTest : public testing::TestWithParam<size_t> {};
 
 TEST_P(FoundingTest, NodesThatStartTogetherAreExactWithinSeconds) {
   spdlog::set_level(spdlog::level::err);
-  // Among very few founders, one can run out of uncontacted witnesses and wait for more.
-  const Duration timeout = GetParam() < 10 ? 15s : 5s;
+  // Of three founders, the one that dials first has no uncontacted witness left and waits for one.
+  const Duration timeout = GetParam() == 3 ? 15s : 5s;
   for (uint64_t seed = 1; seed <= 250 / GetParam(); ++seed) {
     RouterNetwork network({.seed = seed});
     for (size_t index = 0; index < GetParam(); ++index) network.start_new_member();

@@ -150,6 +150,8 @@ TEST_F(LookupTest, LiarsCannotAddDeadNodes) {
     EXPECT_EQ(look_up(network.add_client(), target), rank_truly(target));
     liar.running->interceptor = {};
   }
+  // Entries that are not co-holders leave only by revalidation.
+  EXPECT_TRUE(network.wait_until_converged(3min));
 }
 
 TEST_F(LookupTest, StaleImportedCacheWorksWithoutTheBootstrapNode) {
