@@ -1,0 +1,110 @@
+# Speed on real links
+
+Unless a section says otherwise, figures are simulated, one run each, from a cold peer cache. Nodes
+have uplinks of 5-20, 20-50 and 100-500 Mbit/s in equal parts; round trips are 30 to 120 ms.
+
+## The NAT table, not the link
+
+A home router holds about 4,000 entries for 120 s each, so a client may dial 25 times a second. On
+20,000 nodes a chunk's group almost never includes one of the client's 256 connections. At one or two
+dials per chunk that is 100 to 200 Mbit/s, whatever the link. Networks of a few hundred nodes hide it,
+because the client is soon connected to all of them.
+
+### Batching by node (computed, not built)
+
+With the addresses of many chunks known, one connection can carry all chunks of one node. A greedy
+cover of random groups on 20,000 nodes gives the best case, with lookups free:
+
+| Chunks known ahead | Dials per chunk, put / get | Rate at 25 dials a second, Mbit/s |
+|---|---|---|
+| 256 (what fits in memory) | 0.89 / 0.79 | 235 / 267 |
+| 2,048 | 0.58 / 0.48 | 364 / 438 |
+| 16,384 | 0.24 / 0.19 | 865 / 1,095 |
+| 76,000 (an 80 GB file) | 0.09 / 0.07 | 2,230 / 2,836 |
+
+A gigabit link needs a window of over 16 GiB. So `put` would read and encrypt everything twice, the
+second time in random order, which is slow on a card; a 2 GB clip would gain little; and standard
+input, `cat` and the gateway nothing. The cover also dictates the coordinator, and a dictated
+coordinator costs three quarters of the rate (see below).
+
+### Relays (chosen)
+
+Connected nodes carry the calls that the client cannot dial. The first idea was a new request, "save
+this chunk for me", with the relay looking up the group. But a relay that names the group can name
+five colluders at a plausible distance, and one that reports `not_found` cannot be checked. So the
+relay carries single calls, and the target signs its answer. That makes relaying a transport, below
+all the client's logic, and lookups, `verify` and reads get it without a change.
+
+2,000 nodes with 2 positions each, 30 s of a 1,000 Mbit/s link:
+
+| | Put, Mbit/s | Get, Mbit/s | Dials per chunk, put / get |
+|---|---|---|---|
+| 2,000 NAT entries, direct | 97 | 206 | 1.21 / 0.65 |
+| **2,000 NAT entries, relays** | **822** | **838** | 0.22 / 0.22 |
+| The same with 400 MiB in flight instead of 256 (this affects only put) | 730 | 894 | 0.21 / 0.22 |
+| No limit on dials, direct | 788 | 945 | 1.11 / 0.68 |
+
+I expected the extra hop to make the 256 MiB in flight the next limit. It does not: both windows reach
+119 chunks a second, the link's rate, and the differences between these short runs are their tails.
+
+On 8,000 nodes with one position each and 4,000 entries, 90 s of the same link gave 851 Mbit/s for put
+and 908 for get. Put starts at 80% of the link and reaches 97% after a minute, when the peer cache
+makes most lookups unnecessary; 2.5 calls per chunk were relayed. At 100 Mbit/s put relayed 1.3 calls
+per chunk and reached 93%, and get needed no relay. 20,000 nodes were not simulated.
+
+The cost: above about 200 Mbit/s most chunks cross one more volunteer's link, a seventh node upload
+for a put and a second for a get. A relay also takes a chunk before it knows whether the target is busy.
+
+## Forwarding and the coordinator
+
+200 nodes, one minute of each link, share of the link that was saved:
+
+| | 20 Mbit/s | 100 Mbit/s | 1,000 Mbit/s |
+|---|---|---|---|
+| Star; coordinator by measured and claimed forwarding time | 96.9% | 96.2% | 87.4% |
+| The same without the nodes' claims | 96.9% | 96.4% | 91.2% |
+| Star; the nearest member coordinates | 96.7% | 84.4% | 21.3% |
+| Chain: each holder sends one copy to the next | 94.9% | 93.8% | 34.6% |
+| **First line, and the client hedges slow forwarding** | 96.7% | 96.6% | **95.1%** |
+
+The chain is the commit "Try forwarding along a chain"; the next one removes it. It asks the same
+upload of every node, so the slow third limits the network. The star lets the client move that work to
+the fastest of five. Claims make no difference that one run shows here, where the client soon has its
+own measurement of every node; they matter for short uploads ([transfer-window.md](transfer-window.md)).
+
+### The tail
+
+At 1,000 Mbit/s the link was full throughout, and the whole loss was 6 s at the end: among the last
+few hundred chunks, some group has only slow members. The client's link is idle then, so it now sends
+the two missing copies itself, to the members that a slow coordinator serves last. The extra copies
+are limited to 3% of the chunks. Bytes sent rose from 1.007, 1.003 and 1.003 times the file to 1.024,
+1.009 and 1.010. At 20 Mbit/s that buys nothing in the simulator.
+
+## The hedging delay of reads
+
+The same network, no failures. Share of the link, and bytes received per file byte:
+
+| Delay, in typical transfers | 20 Mbit/s | 100 Mbit/s | 1,000 Mbit/s |
+|---|---|---|---|
+| 1.5 | 97.8%, 1.016 | 98.2%, 1.011 | 97.5%, 1.010 |
+| **3** | 98.4%, 1.009 | 99.1%, 1.001 | 97.9%, 1.002 |
+| 1,000 (none after the first chunk) | 98.4%, 1.009 | 99.1%, 1.001 | 97.0%, 1.000 |
+
+Three stays. A shorter delay only adds bytes, and without hedges a dead holder costs a 10 s timeout.
+
+## A member that never votes
+
+With uneven prices, four quotes often give no price, and the chunk moves to another group. Each such
+chunk waited about 7 s for the missing member, again for each variant whose group had it too. The 3 s
+that a member gets now count across chunks. 1,000 chunks on ten nodes (`dishonest_test`), 10.5 s
+without a fault; 317 chunks used a variant before and after:
+
+| The tenth node | Before | After |
+|---|---|---|
+| is silent | 104.2 s | 13.3 s |
+| withholds its quotes | 90.8 s | 12.0 s |
+| is always busy | 32.1 s | 13.9 s |
+| refuses to quote | 28.4 s | 10.5 s |
+
+On thousands of nodes a client rarely meets a node twice in 30 s, so there each affected chunk still
+waits, while the others fill the link.
