@@ -85,7 +85,7 @@ Task<Result<>> ChunkSender::send_to_coordinator(Transfer& transfer,
       caller_.store_chunk(
           transfer.view, lease.get_record(), transfer.payload,
           transfer.retry.scale_timeout(compute_timeout(window_.get_typical_duration())),
-          Forwarding::kToGroup));
+          StoreKind::kToCoordinator));
   spdlog::debug("transfer to {} took {:.3f} s at a window of {}: {}",
                 lease.get_record()->endpoint.to_text(), to_seconds(lease.get_elapsed_time()),
                 window_.get_limit(), stored ? "stored" : stored.error().message);
@@ -151,7 +151,7 @@ Task<Result<>> ChunkSender::hedge_forwarding(Transfer& transfer) {
         if (copies.size() == copy_count || view.has_receipt(member->id)) continue;
         copies.push_back(caller_.store_chunk(view, member, transfer.payload,
                                              compute_timeout(window_.get_typical_duration()),
-                                             Forwarding::kNone));
+                                             StoreKind::kHedge));
       }
       hedge_credit_ -= static_cast<double>(copies.size());
       ++context_.statistics.hedge_count;

@@ -89,10 +89,11 @@ Task<> GroupCaller::request_votes(GroupView& view, std::vector<RecordPtr> member
 }
 
 Task<Result<>> GroupCaller::store_chunk(GroupView& view, RecordPtr member, Payload payload,
-                                        Duration timeout, Forwarding forwarding) {
+                                        Duration timeout, StoreKind kind) {
   wire::StoreChunkRequest request;
   *request.mutable_proof() = view.get_payment()->proof;
-  request.set_should_forward(forwarding == Forwarding::kToGroup);
+  request.set_should_forward(kind == StoreKind::kToCoordinator);
+  request.set_is_hedge(kind == StoreKind::kHedge);
   return call_node(view, std::move(member), std::move(request),
                    {.timeout = timeout, .priority = Priority::kClient}, std::move(payload));
 }
@@ -110,8 +111,13 @@ Task<Result<>> GroupCaller::call_node(GroupView& view, RecordPtr node, Request r
                                       CallOptions options, Payload payload) {
   request.set_address(view.get_address().to_bytes());
   *request.mutable_beacon() = view.get_beacon().envelope;
-  const auto reply = co_await call_rpc(context_.transport, get_relayable_destination(node), request,
-                                       options, std::move(payload));
+  Destination destination = get_relayable_destination(node);
+  if constexpr (requires { request.is_hedge(); }) {
+    // A hedge must not wait for another volunteer's uplink.
+    if (request.is_hedge()) destination = get_destination(*node);
+  }
+  const auto reply =
+      co_await call_rpc(context_.transport, destination, request, options, std::move(payload));
   if (!reply) {
     Error error = reply.error();
     if (error.is_answer)

@@ -8,7 +8,7 @@
 
 namespace larkspur::client {
 
-enum class Forwarding { kNone, kToGroup };
+enum class StoreKind { kToCoordinator, kHedge };
 
 // Sends the requests that return votes, verifies the votes and records the outcome in the view.
 class GroupCaller {
@@ -24,7 +24,7 @@ class GroupCaller {
                        std::function<bool()> is_enough);
   // The view must have a payment.
   Task<Result<>> store_chunk(GroupView& view, RecordPtr member, Payload payload, Duration timeout,
-                             Forwarding forwarding);
+                             StoreKind kind);
   Task<Result<>> collect_receipts(GroupView& view, RecordPtr holder, Duration wait_duration);
 
  private:

@@ -248,5 +248,18 @@ TEST_F(UploadTest, StalledDisksEndInANamedErrorAndUseNoVariant) {
   EXPECT_TRUE(variants.empty());
 }
 
+TEST_F(UploadTest, TheClientSendsTheMissingCopiesWhileItsLinkIsIdle) {
+  cluster.add_nodes(5);
+  const auto process = cluster.start_client(user);
+  upload(*process, {"earlier", 100});
+  world.run_for(10s);
+  // Forwarding four copies at this rate takes over 20 s.
+  for (NodeHost& node : cluster.nodes) node.host.link.up_bytes_per_second = 200e3;
+  const TimePoint start_time = world.get_time();
+  upload(*process, {"last"});
+  EXPECT_LT(world.get_time() - start_time, 2500ms);
+  EXPECT_EQ(process->context.transport.get_statistics().sent_payload_bytes, 103 * kMaxChunkSize);
+}
+
 }  // namespace
 }  // namespace larkspur::sim

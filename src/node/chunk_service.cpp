@@ -22,8 +22,9 @@ Task<Result<wire::StoreChunkResponse>> ChunkService::store_chunk(
       distributor_.start_forwarding(address, request.beacon(), request.proof(), std::move(payload));
     };
   }
-  CO_ASSIGN_OR_RETURN(const Amount price, co_await context_.replicator.write_chunk(
-                                              address, request.proof(), incoming, listener));
+  CO_ASSIGN_OR_RETURN(const Amount price,
+                      co_await context_.replicator.write_chunk(address, request.proof(), incoming,
+                                                               listener, request.is_hedge()));
   // A standby or a syncing node keeps the chunk, but may not sign for it.
   wire::StoreChunkResponse response;
   if (auto vote = voter_.sign_receipt(address, request.beacon(), price)) {

@@ -33,9 +33,10 @@ Result<> ChunkAccess::check_capacity() const {
 Task<Result<Amount>> ChunkAccess::receive_chunk(ChunkAddress address, wire::Signed proof,
                                                 IncomingRequest& request,
                                                 PayloadClass payload_class,
-                                                std::function<void(Payload)> on_verified) {
+                                                std::function<void(Payload)> on_verified,
+                                                bool is_hedge) {
   CO_ASSIGN_OR_RETURN(const Amount price, co_await verify_proof(address, proof));
-  co_await wait_for_arrival(address);
+  if (!is_hedge) co_await wait_for_arrival(address);
   if (payload_class == PayloadClass::kRepairWrite && is_arriving(address)) {
     co_return std::unexpected(Error{ErrorCode::kBusy, "the chunk is arriving", kMergeTimeout});
   }

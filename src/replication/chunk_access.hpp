@@ -41,7 +41,8 @@ class ChunkAccess {
   // disk write, unless the chunk is already stored.
   Task<Result<Amount>> receive_chunk(ChunkAddress address, wire::Signed proof,
                                      IncomingRequest& request, PayloadClass payload_class,
-                                     std::function<void(Payload)> on_verified);
+                                     std::function<void(Payload)> on_verified,
+                                     bool is_hedge = false);
 
   // Fails with kInvalidProof or kHashMismatch unless the chunk is the paid one at `address`.
   Task<Result<>> verify_chunk(ChunkAddress address, wire::Signed proof, Payload payload);

@@ -145,7 +145,8 @@ bool Replicator::should_hold(const ChunkAddress& address) const {
 }
 
 Task<Result<Amount>> Replicator::write_chunk(ChunkAddress address, wire::Signed proof,
-                                             IncomingRequest& request, PayloadListener listener) {
+                                             IncomingRequest& request, PayloadListener listener,
+                                             bool is_hedge) {
   if (!should_hold(address)) {
     co_return make_error(ErrorCode::kWrongGroup, "the node is not a holder of address {}",
                          address.to_hex());
@@ -156,7 +157,7 @@ Task<Result<Amount>> Replicator::write_chunk(ChunkAddress address, wire::Signed 
   };
   co_return co_await components_->access.receive_chunk(
       address, std::move(proof), request,
-      listener ? PayloadClass::kRelayWrite : PayloadClass::kReplicaWrite, on_verified);
+      listener ? PayloadClass::kRelayWrite : PayloadClass::kReplicaWrite, on_verified, is_hedge);
 }
 
 Task<Result<StoredChunk>> Replicator::read_chunk(ChunkAddress address, PublicKey peer,

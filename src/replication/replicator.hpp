@@ -54,9 +54,11 @@ class Replicator {
   // meanwhile, the payload is not read and `listener` is not called. Fails with kWrongGroup unless
   // should_hold(address), or with kInvalidProof, kHashMismatch, kBusy, kDiskFull, kIoError or
   // kTimeout. Every copy of the listener's Payload keeps its share of the pool. A write with a
-  // listener never takes the share of writes without one, so coordinators cannot deadlock.
+  // listener never takes the share of writes without one, so coordinators cannot deadlock. With
+  // `is_hedge` it does not wait for another transfer.
   Task<Result<Amount>> write_chunk(ChunkAddress address, wire::Signed proof,
-                                   IncomingRequest& request, PayloadListener listener = {});
+                                   IncomingRequest& request, PayloadListener listener = {},
+                                   bool is_hedge = false);
 
   // Returns a verified chunk whose Payload keeps a share of the pool, charged to `peer` in the
   // class `priority`. A missing chunk is kNotFound only if this node may vote on the address and
