@@ -1,17 +1,25 @@
 #include "client_app/runner.hpp"
 
 #include <malloc.h>
+#include <sched.h>
 
 #include <algorithm>
 #include <cstdlib>
-#include <thread>
 
 namespace larkspur::app {
 namespace {
 
 // One thread encrypts and hashes about 600 MiB/s.
-constexpr size_t kMaxComputeThreadCount = 8;
+constexpr int kMaxComputeThreadCount = 8;
 constexpr size_t kBlockingIoThreadCount = 6;
+
+// Leaves a core to the loop and the transport, whose latency otherwise starves the pipeline.
+// std::thread::hardware_concurrency would count cores that this process may not use.
+size_t choose_compute_thread_count() {
+  cpu_set_t cores{};
+  sched_getaffinity(0, sizeof(cores), &cores);
+  return std::clamp(CPU_COUNT(&cores) - 1, 1, kMaxComputeThreadCount);
+}
 
 // Chunk buffers are allocated on one thread and freed on another. With glibc's defaults, each
 // thread's arena grows to the size of the window, and freed buffers are faulted in again. See
@@ -42,8 +50,7 @@ Task<Result<>> run_until_stopped(Session& session, const Command& command, StopS
 Result<CommandOutput> run_command(const SessionOptions& options, Access access,
                                   const Command& command, StopSignal stop_signal) {
   configure_allocator();
-  AsioLoop loop({.compute_thread_count = std::clamp<size_t>(std::thread::hardware_concurrency(), 1,
-                                                            kMaxComputeThreadCount),
+  AsioLoop loop({.compute_thread_count = choose_compute_thread_count(),
                  .blocking_io_thread_count = kBlockingIoThreadCount});
   ASSIGN_OR_RETURN(const auto session, Session::open(loop, options, access));
   const Result<> result = loop.run_task(run_until_stopped(*session, command, stop_signal));

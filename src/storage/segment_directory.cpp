@@ -207,8 +207,8 @@ Result<Payload> SegmentDirectory::read_record(const RecordLocation& location, si
     return std::unexpected(
         Error{is_missing ? ErrorCode::kCorruptData : ErrorCode::kIoError, file.error().message});
   }
-  // The disk outruns the uplink even for a popular chunk, and filling the cache costs more CPU than
-  // the hash. Without O_DIRECT, read-ahead would fetch unrelated records.
+  // A disk outruns the uplink even for a popular chunk, filling the cache costs CPU, and the
+  // scrubber must test the disk. Without O_DIRECT, read-ahead would fetch unrelated records.
   file->bypass_page_cache();
   posix_fadvise(file->get_descriptor(), 0, 0, POSIX_FADV_RANDOM);
   PayloadBuffer buffer(round_up_to_block(std::min(size, kMaxRecordSize)), kBlockSize);
