@@ -28,4 +28,4 @@ and four of them missed the 1%. Ten positive differences looked like a bias in t
 guess was wrong: all ten runs restart the same few nodes. With the prices assigned to the nodes in
 the two other rotations, six runs gave -0.42 to +0.18%. A restarting node leaves its groups, whose
 true prices then differ, and one node of 20 is in a quarter of all groups. On 60 nodes the
-difference is -0.09%.
+difference is -0.09% for 2,000 chunks and +0.05% for 80,000.
