@@ -66,7 +66,7 @@ bool LocalView::apply_record(RecordPtr record) {
 
 void LocalView::evict_peer(const RecordPtr& record, std::string_view reason) {
   spdlog::info("evicting peer {} at {}: {}", record->id.to_hex(), record->endpoint.to_text(),
-                reason);
+               reason);
   ++eviction_count;
   remove_peer(record);
   // An answer on a connection that stayed open must not admit the peer again.
