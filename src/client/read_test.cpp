@@ -68,6 +68,19 @@ TEST_F(ReadTest, WithoutTheLedgerAMissIsOnlyUnavailable) {
   EXPECT_EQ(get_outcome_name(fetch(compute_chunk_address("absent"))), "unavailable");
 }
 
+TEST_F(ReadTest, ReadsAndRepairContinueWithoutTheLedger) {
+  cluster.kill_ledger();
+  for (NodeHost* node : std::span(holders).first(3)) node->kill_node();
+  EXPECT_TRUE(fetch(address));
+  const std::vector<NodeHost*> successors = cluster.rank_holders(address);
+  const auto is_repaired = [&] {
+    return std::ranges::all_of(std::span(successors).first(5),
+                               [&](NodeHost* node) { return node->has_chunk(address); });
+  };
+  ASSERT_FALSE(is_repaired());
+  EXPECT_TRUE(world.run_until(is_repaired, 120s));
+}
+
 TEST_F(ReadTest, ProbeListsOnlyNodesThatProvePossession) {
   holders[0]->host.disk.content.replicas.at(address).is_corrupt = true;
   const ChunkProbe probe =
