@@ -32,11 +32,12 @@ class ThroughputTest : public ClusterTest {
     cluster.start_nodes();
   }
 
-  // Uploads and then downloads what fills the link for a minute, each with a cold peer cache.
-  void expect_full_link(double megabits, const TransportWrapper& wrapper = {}) {
+  // Uploads and then downloads what fills the link for `duration`, each with a cold peer cache.
+  void expect_full_link(double megabits, Duration duration = 1min,
+                        const TransportWrapper& wrapper = {}) {
     const double link_rate = to_bytes_per_second(megabits);
     const TestFile file{std::to_string(megabits),
-                        static_cast<size_t>(60 * link_rate / kMaxChunkSize)};
+                        static_cast<size_t>(to_seconds(duration) * link_rate / kMaxChunkSize)};
     const auto file_size = static_cast<double>(file.chunk_count * file.chunk_size);
     user.host.link = {25ms, 0.001, link_rate, link_rate};
     const auto measure = [&](const char* name, auto transfer,
@@ -136,7 +137,7 @@ TEST_F(ThroughputTest, DISABLED_TheClientsLinkIsTheBottleneckOn2000NodesBehindAS
   // Few positions and gradual growth make so many nodes cheap to simulate.
   world.get_config().parameters.position_count = 2;
   for (const size_t count : {20, 40, 120, 360, 1460}) add_home_nodes(count);
-  expect_full_link(300, [](NetworkContext context, const NodeIdentity&) {
+  expect_full_link(300, 2min, [](NetworkContext context, const NodeIdentity&) {
     return std::make_unique<NatLimitedTransport>(context.loop, context.transport,
                                                  NatLimits{.dial_count_per_window = 2000});
   });
