@@ -67,18 +67,18 @@ Result<CommandOutput> run_accounts(const AdminOptions& admin, const NoOptions& /
   return make_table_output("accounts", rows);
 }
 
-void add_account_argument(std::pair<CLI::App&, AccountOptions&> added) {
-  add_parsed_option(added.first, "ACCOUNT", added.second.account, AccountId::from_text,
+void add_account_argument(AddedCommand<AccountOptions> added) {
+  add_parsed_option(added.command, "ACCOUNT", added.options.account, AccountId::from_text,
                     "The account, as `larkspur wallet balance` prints it")
       ->required();
 }
 
-void add_reference_option(std::pair<CLI::App&, ReferenceOptions&> added) {
+void add_reference_option(AddedCommand<ReferenceOptions> added) {
   const auto parse_reference = [](std::string_view text) -> Result<std::string> {
     RETURN_IF_ERROR(books::validate_text(trim_text(text), "the reference"));
     return std::string(trim_text(text));
   };
-  add_parsed_option(added.first, "--reference", added.second.reference, parse_reference,
+  add_parsed_option(added.command, "--reference", added.options.reference, parse_reference,
                     "The deposit's unique id, such as that of the bank transfer")
       ->type_name("ID")
       ->required();
@@ -87,13 +87,12 @@ void add_reference_option(std::pair<CLI::App&, ReferenceOptions&> added) {
 }  // namespace
 
 void add_account_commands(CommandLine& command_line) {
-  const auto deposit =
+  const auto [command, options] =
       command_line.add_command("deposit", "Credit an account, once per reference",
                                "3b6a... 5000000 --reference bank-1042", run_deposit);
-  add_account_argument(deposit);
-  add_integer_option(deposit.first, "AMOUNT", deposit.second.amount, "In the smallest unit")
-      ->required();
-  add_reference_option(deposit);
+  add_account_argument({command, options});
+  add_integer_option(command, "AMOUNT", options.amount, "In the smallest unit")->required();
+  add_reference_option({command, options});
   add_reference_option(command_line.add_command(
       "reverse", "Take a deposit back; a spent one leaves a negative balance",
       "--reference bank-1042", run_reverse));

@@ -8,6 +8,13 @@
 
 namespace larkspur::ledger_app {
 
+// A command, and the values that its options are parsed into.
+template <typename Options>
+struct AddedCommand {
+  CLI::App& command;
+  Options& options;
+};
+
 // The command line of larkspur-ledger.
 class CommandLine {
  public:
@@ -15,9 +22,10 @@ class CommandLine {
 
   // Adds a command, and returns it with the options that `action` will be given.
   template <typename Options>
-  std::pair<CLI::App&, Options&> add_command(
-      const std::string& name, const std::string& description, const std::string& example_arguments,
-      Result<CommandOutput> (*action)(const AdminOptions&, const Options&)) {
+  AddedCommand<Options> add_command(const std::string& name, const std::string& description,
+                                    const std::string& example_arguments,
+                                    Result<CommandOutput> (*action)(const AdminOptions&,
+                                                                    const Options&)) {
     const auto options = std::make_shared<Options>();
     CLI::App& command =
         program_.add_command(program_.get_root(), name, description,

@@ -113,7 +113,7 @@ void add_serve_command(CommandLine& command_line) {
                       "a second)");
 }
 
-void add_backup_options(std::pair<CLI::App&, BackupOptions&> added) {
+void add_backup_options(AddedCommand<BackupOptions> added) {
   auto [command, options] = added;
   command.add_option("BACKUP", options.backup_directory, "The backup's directory")
       ->type_name("DIR")
