@@ -60,8 +60,7 @@ Result<> create_backup(const LedgerDirectory& directory, const std::string& data
   }
   const ScopeExit remove_partial([&] { fs::remove_all(partial_path, ignored); });
   RETURN_IF_ERROR(copy_ledger(directory, database_url, LedgerDirectory(partial_path), ""));
-  if (renameat2(AT_FDCWD, partial_path.c_str(), AT_FDCWD, destination.c_str(), RENAME_NOREPLACE) !=
-      0) {
+  if (rename_without_replacing(AT_FDCWD, partial_path, AT_FDCWD, destination) != 0) {
     return make_system_error(errno, fmt::format("cannot create '{}'", destination.string()));
   }
   return sync_directory(destination.parent_path());
