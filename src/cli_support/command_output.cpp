@@ -21,6 +21,10 @@ std::string format_json(const Json& value) {
   return value.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 
+Json format_error(const Error& error) {
+  return {{"code", get_error_name(error.code)}, {"message", error.message}};
+}
+
 int get_exit_status(ErrorCode code) {
   if (code == ErrorCode::kInvalidArgument) return kUsageExitStatus;
   return is_temporary(code) ? EX_TEMPFAIL : EXIT_FAILURE;
@@ -30,7 +34,7 @@ int print_result(Result<CommandOutput> result, bool is_json) {
   CommandOutput output = result ? std::move(*result) : CommandOutput{.error = result.error()};
   const std::optional<Error>& error = output.error;
   if (error) {
-    output.json["error"] = {{"code", get_error_name(error->code)}, {"message", error->message}};
+    output.json["error"] = format_error(*error);
   }
   if (!is_json) {
     print_line(stdout, output.text);

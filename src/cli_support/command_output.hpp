@@ -23,6 +23,9 @@ struct CommandOutput {
 // Returns `value` on one line. Invalid UTF-8, as in some file names, becomes U+FFFD.
 std::string format_json(const Json& value);
 
+// Returns the object with the members "code" and "message".
+Json format_error(const Error& error);
+
 // Returns 2 for kInvalidArgument, 75 for a temporary error, and otherwise 1.
 int get_exit_status(ErrorCode code);
 

@@ -15,8 +15,7 @@ void add_failures(CommandOutput& output, const std::string& noun, const FailureL
     const std::string path = relative_path.empty() ? "." : relative_path;
     Json item;
     set_name_member(item, "path", path);
-    item["code"] = get_error_name(error.code);
-    item["message"] = error.message;
+    item.update(format_error(error));
     items.push_back(std::move(item));
     output.text += escape_text(path + ": " + error.message) + "\n";
   }

@@ -110,7 +110,7 @@ std::string Progress::format_event(double rate, const ProgressStatus& status) co
                 {"delay", nullptr}};
   if (const auto time = estimate_remaining_time(rate)) event["remaining_s"] = *time / 1s;
   if (const auto& reason = status.delay_reason) {
-    event["delay"] = {{"code", get_error_name(reason->code)}, {"message", reason->message}};
+    event["delay"] = format_error(*reason);
   }
   return format_json(event);
 }

@@ -44,7 +44,7 @@ int Report::finish(const Result<>& result) {
   if (!result) output_.error = Error{result.error().code, escape_text(result.error().message)};
   if (!is_json_ || !has_list_) return print_result(std::move(output_), is_json_);
   if (const auto& error = output_.error) {
-    output_.json["error"] = {{"code", get_error_name(error->code)}, {"message", error->message}};
+    output_.json["error"] = format_error(*error);
   }
   write_output(output_.json.empty() ? "]}\n" : "]," + format_json(output_.json).substr(1) + "\n");
   return print_result(CommandOutput{.error = output_.error}, false);

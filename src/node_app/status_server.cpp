@@ -87,10 +87,7 @@ class HttpStatusServer final : public StatusServer {
     }
     const Error& error = page.error();
     response.status = get_http_status(error.code);
-    response.set_content(
-        format_json(
-            {{"error", {{"code", get_error_name(error.code)}, {"message", error.message}}}}),
-        "application/json");
+    response.set_content(format_json({{"error", format_error(error)}}), "application/json");
   }
 
   // Runs on a worker. The loop's thread may be in the destructor, waiting for this one.
