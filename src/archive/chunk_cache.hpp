@@ -5,7 +5,7 @@
 
 #include "archive/chunk_io.hpp"
 #include "archive/manifest.hpp"
-#include "archive/shared_result.hpp"
+#include "core/shared_result.hpp"
 #include "core/task_scope.hpp"
 
 namespace larkspur {

@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <cstdlib>
 
+#include "core/async.hpp"
+
 namespace larkspur::app {
 namespace {
 
@@ -37,14 +39,6 @@ Task<Result<>> wait_for_stop(AsioLoop& loop, StopSignal stop_signal) {
                        number);
 }
 
-Task<Result<>> run_until_stopped(Session& session, const Command& command, StopSignal stop_signal) {
-  const SharedResult<void> result(session.get_loop());
-  TaskScope tasks(session.get_loop());
-  tasks.spawn(forward_result(wait_for_stop(session.get_loop(), stop_signal), result));
-  tasks.spawn(forward_result(command(session), result));
-  co_return co_await result.wait_for_result();
-}
-
 }  // namespace
 
 Result<CommandOutput> run_command(const SessionOptions& options, Access access,
@@ -53,7 +47,8 @@ Result<CommandOutput> run_command(const SessionOptions& options, Access access,
   AsioLoop loop({.compute_thread_count = choose_compute_thread_count(),
                  .blocking_io_thread_count = kBlockingIoThreadCount});
   ASSIGN_OR_RETURN(const auto session, Session::open(loop, options, access));
-  const Result<> result = loop.run_task(run_until_stopped(*session, command, stop_signal));
+  const Result<> result =
+      loop.run_task(race(loop, wait_for_stop(loop, stop_signal), command(*session)));
   loop.run_task(session->close());
   // The loop's destructor would wait for a worker that is blocked on a pipe or on a failing card.
   std::quick_exit(session->get_report().finish(result));

@@ -5,8 +5,8 @@
 #include <mutex>
 #include <vector>
 
-#include "archive/shared_result.hpp"
 #include "core/async.hpp"
+#include "core/shared_result.hpp"
 #include "sqlite/database.hpp"
 
 namespace larkspur::app {
