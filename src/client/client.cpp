@@ -55,10 +55,6 @@ Task<Result<CostEstimate>> Client::estimate_cost(uint64_t chunk_count) {
   return parts_->costs.estimate_cost(chunk_count);
 }
 
-Task<Result<>> Client::check_funds(uint64_t chunk_count) {
-  return parts_->costs.check_funds(chunk_count);
-}
-
 Task<Result<uint64_t>> Client::count_paid_chunks(std::vector<ChunkAddress> addresses) {
   return parts_->costs.count_paid_chunks(std::move(addresses));
 }

@@ -35,9 +35,6 @@ class Client {
   // Estimates the cost of `chunk_count` unpaid chunks from free quotes. Fails with kPriceTooHigh if
   // most sampled groups exceed the price cap.
   Task<Result<CostEstimate>> estimate_cost(uint64_t chunk_count);
-  // Fails with kInsufficientFunds or kSpendingLimit if `chunk_count` unpaid chunks would exceed the
-  // balance or `max_total` even at the floor price.
-  Task<Result<>> check_funds(uint64_t chunk_count);
   // Returns how many of `addresses` the ledger has a payment for. It costs nothing.
   Task<Result<uint64_t>> count_paid_chunks(std::vector<ChunkAddress> addresses);
 

@@ -41,22 +41,6 @@ Task<Result<CostEstimate>> CostEstimator::estimate_cost(uint64_t chunk_count) {
                          balance};
 }
 
-Task<Result<>> CostEstimator::check_funds(uint64_t chunk_count) {
-  const Amount least_cost{context_.get_parameters().price_floor.value *
-                          static_cast<int64_t>(chunk_count)};
-  const std::optional<Amount>& limit = context_.options.max_total;
-  if (limit && context_.statistics.paid_amount + least_cost > *limit) {
-    co_return make_error(ErrorCode::kSpendingLimit,
-                         "{} chunks cost at least {}, which exceeds the limit of {}", chunk_count,
-                         least_cost.value, limit->value);
-  }
-  CO_ASSIGN_OR_RETURN(const Amount balance, co_await fetch_balance());
-  if (least_cost <= balance) co_return {};
-  co_return make_error(ErrorCode::kInsufficientFunds,
-                       "{} chunks cost at least {}, but the balance is {}", chunk_count,
-                       least_cost.value, balance.value);
-}
-
 Task<Result<uint64_t>> CostEstimator::count_paid_chunks(std::vector<ChunkAddress> addresses) {
   uint64_t paid_count = 0;
   while (!addresses.empty()) {

@@ -17,7 +17,6 @@ class CostEstimator {
 
   // These are the methods of Client.
   Task<Result<CostEstimate>> estimate_cost(uint64_t chunk_count);
-  Task<Result<>> check_funds(uint64_t chunk_count);
   Task<Result<uint64_t>> count_paid_chunks(std::vector<ChunkAddress> addresses);
 
  private:

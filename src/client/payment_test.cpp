@@ -215,13 +215,10 @@ TEST_F(PaymentTest, AFullNetworkTakesNoMoney) {
 TEST_F(PaymentTest, TheSpendingLimitAndTheBalanceHold) {
   cluster.add_nodes(8);
   const auto limited = cluster.start_client(user, {.max_total = {{1050}}});
-  EXPECT_TRUE(world.run_task(limited->client.check_funds(10)));
-  EXPECT_EQ(get_outcome_name(world.run_task(limited->client.check_funds(11))), "spending_limit");
   EXPECT_EQ(get_outcome_name(try_upload(*limited, {"file", 300})), "spending_limit");
   EXPECT_EQ(fetch_spent_amount(user), Amount{1000});
 
   const auto poor = cluster.start_client(cluster.add_user({}, Amount{99}));
-  EXPECT_EQ(get_outcome_name(world.run_task(poor->client.check_funds(1))), "insufficient_funds");
   EXPECT_EQ(get_outcome_name(try_upload(*poor, {"other"})), "insufficient_funds");
 }
 
