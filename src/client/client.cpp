@@ -7,8 +7,8 @@
 
 namespace larkspur {
 
-struct Client::Parts {
-  Parts(NetworkContext network_context, LedgerClient& ledger, ClientOptions client_options)
+struct Client::Components {
+  Components(NetworkContext network_context, LedgerClient& ledger, ClientOptions client_options)
       : options(std::move(client_options)),
         delays(network_context.loop),
         transport(network_context, statistics),
@@ -37,44 +37,44 @@ struct Client::Parts {
 };
 
 Client::Client(NetworkContext context, LedgerClient& ledger, ClientOptions options)
-    : parts_(std::make_unique<Parts>(context, ledger, std::move(options))) {}
+    : components_(std::make_unique<Components>(context, ledger, std::move(options))) {}
 
 Client::~Client() = default;
 
 Task<Semaphore::Permit> Client::acquire_upload_permit(uint64_t byte_count) {
   // Bounds the number of small chunks too, each of which has its votes and coroutines.
   constexpr uint64_t kMinChargedSize = 256 * kKiB;
-  return parts_->upload_window.acquire(std::max(byte_count, kMinChargedSize));
+  return components_->upload_window.acquire(std::max(byte_count, kMinChargedSize));
 }
 
 Task<Result<SavedChunk>> Client::save_chunk(ChunkAddress address, Payload payload) {
-  return parts_->uploader.save_chunk(address, std::move(payload));
+  return components_->uploader.save_chunk(address, std::move(payload));
 }
 
 Task<Result<CostEstimate>> Client::estimate_cost(uint64_t chunk_count) {
-  return parts_->costs.estimate_cost(chunk_count);
+  return components_->costs.estimate_cost(chunk_count);
 }
 
 Task<Result<uint64_t>> Client::count_paid_chunks(std::vector<ChunkAddress> addresses) {
-  return parts_->costs.count_paid_chunks(std::move(addresses));
+  return components_->costs.count_paid_chunks(std::move(addresses));
 }
 
 Task<Result<Payload>> Client::fetch_chunk(ChunkAddress address) {
-  return parts_->reader.fetch_chunk(address);
+  return components_->reader.fetch_chunk(address);
 }
 
 Task<Result<ChunkProbe>> Client::probe_chunk(ChunkAddress address, std::optional<Payload> payload) {
-  return parts_->prober.probe_chunk(address, std::move(payload));
+  return components_->prober.probe_chunk(address, std::move(payload));
 }
 
-std::optional<Error> Client::get_delay_reason() const { return parts_->delays.get_reason(); }
+std::optional<Error> Client::get_delay_reason() const { return components_->delays.get_reason(); }
 
-ClientStatistics Client::get_statistics() const { return parts_->statistics; }
+ClientStatistics Client::get_statistics() const { return components_->statistics; }
 
-std::string Client::export_peer_cache() const { return parts_->finder.export_cache(); }
+std::string Client::export_peer_cache() const { return components_->finder.export_cache(); }
 
 void Client::import_peer_cache(std::string_view encoded) {
-  if (const Result<> result = parts_->finder.import_cache(encoded); !result) {
+  if (const Result<> result = components_->finder.import_cache(encoded); !result) {
     spdlog::debug("ignoring the peer cache: {}", result.error().message);
   }
 }

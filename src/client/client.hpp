@@ -56,8 +56,8 @@ class Client {
   void import_peer_cache(std::string_view encoded);
 
  private:
-  struct Parts;
-  std::unique_ptr<Parts> parts_;
+  struct Components;
+  std::unique_ptr<Components> components_;
 };
 
 }  // namespace larkspur

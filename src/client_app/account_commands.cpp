@@ -8,7 +8,7 @@
 #include "client_app/upload_log.hpp"
 #include "core/units.hpp"
 
-namespace larkspur::app {
+namespace larkspur::client_app {
 namespace {
 
 constexpr Duration kCatalogRefreshTimeout = 5s;
@@ -203,4 +203,4 @@ Task<Result<>> run_receipts(Session& session, std::string link) {
                        chunks.addresses.size() - found_count, chunks.addresses.size());
 }
 
-}  // namespace larkspur::app
+}  // namespace larkspur::client_app

@@ -5,7 +5,7 @@
 #include "client_app/session.hpp"
 
 // The commands that show what an account and its home hold.
-namespace larkspur::app {
+namespace larkspur::client_app {
 
 // The local part of `init`. An empty `recovery_key_file` keeps or generates the secret.
 Result<> initialize_home(const SessionOptions& options,
@@ -19,4 +19,4 @@ Task<Result<>> run_history(Session& session);
 Task<Result<>> run_list_uploads(Session& session);
 Task<Result<>> run_receipts(Session& session, std::string link);
 
-}  // namespace larkspur::app
+}  // namespace larkspur::client_app

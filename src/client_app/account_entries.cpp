@@ -1,6 +1,6 @@
 #include "client_app/account_entries.hpp"
 
-namespace larkspur::app {
+namespace larkspur::client_app {
 namespace {
 
 using sqlite::Blob;
@@ -74,4 +74,4 @@ Task<Result<>> append_entry(Session& session, wire::Collection collection, std::
   co_return {};
 }
 
-}  // namespace larkspur::app
+}  // namespace larkspur::client_app

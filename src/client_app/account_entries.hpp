@@ -7,7 +7,7 @@
 
 // The collections of an account. Each entry is kept at the ledger and in the home, so that it
 // survives the loss of either one.
-namespace larkspur::app {
+namespace larkspur::client_app {
 
 using AccountEntries = std::map<std::string, std::string>;
 
@@ -20,4 +20,4 @@ Task<Result<AccountEntries>> synchronize_entries(Session& session, wire::Collect
 Task<Result<>> append_entry(Session& session, wire::Collection collection, std::string key,
                             std::string value);
 
-}  // namespace larkspur::app
+}  // namespace larkspur::client_app

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace larkspur::app {
+namespace larkspur::client_app {
 namespace {
 
 constexpr uint32_t kFormatVersion = 1;
@@ -64,4 +64,4 @@ Result<std::vector<wire::CatalogEntry>> decrypt_catalog(const Secret& secret,
   return catalog;
 }
 
-}  // namespace larkspur::app
+}  // namespace larkspur::client_app

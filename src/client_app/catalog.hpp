@@ -7,7 +7,7 @@
 #include "wire/home.pb.h"
 
 // The list of an account's finished uploads, encrypted under its secret.
-namespace larkspur::app {
+namespace larkspur::client_app {
 
 Task<Result<>> add_to_catalog(Session& session, wire::CatalogEntry entry);
 
@@ -18,4 +18,4 @@ Task<Result<bool>> is_in_catalog(Session& session, Link link);
 Result<std::vector<wire::CatalogEntry>> decrypt_catalog(const Secret& secret,
                                                         const AccountEntries& entries);
 
-}  // namespace larkspur::app
+}  // namespace larkspur::client_app

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace larkspur::app {
+namespace larkspur::client_app {
 namespace {
 
 constexpr size_t kMaxConcurrentProbeCount = 96;
@@ -100,4 +100,4 @@ void ChunkProber::add_result(const ChunkAddress& address, const ChunkProbe& prob
                                  line);
 }
 
-}  // namespace larkspur::app
+}  // namespace larkspur::client_app

@@ -4,7 +4,7 @@
 
 #include "client_app/session.hpp"
 
-namespace larkspur::app {
+namespace larkspur::client_app {
 
 struct ProbeSummary {
   uint64_t chunk_count = 0;
@@ -47,4 +47,4 @@ class ChunkProber {
   TaskScope probes_;
 };
 
-}  // namespace larkspur::app
+}  // namespace larkspur::client_app

@@ -9,7 +9,7 @@
 #include "client_app/runner.hpp"
 #include "client_app/verify.hpp"
 
-namespace larkspur::app {
+namespace larkspur::client_app {
 namespace {
 
 // Below this rate one chunk would take longer than nodes wait for it.
@@ -255,4 +255,4 @@ void add_commands(Program& program) {
   command_line->add_gateway_command();
 }
 
-}  // namespace larkspur::app
+}  // namespace larkspur::client_app

@@ -2,9 +2,9 @@
 
 #include "cli_support/program.hpp"
 
-namespace larkspur::app {
+namespace larkspur::client_app {
 
 // Adds the client's options and commands.
 void add_commands(Program& program);
 
-}  // namespace larkspur::app
+}  // namespace larkspur::client_app

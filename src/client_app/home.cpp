@@ -5,7 +5,7 @@
 #include "core/file.hpp"
 #include "core/random.hpp"
 
-namespace larkspur::app {
+namespace larkspur::client_app {
 namespace {
 
 namespace fs = std::filesystem;
@@ -123,4 +123,4 @@ Result<NetworkConfig> Home::read_network() const {
   return NetworkConfig::from_file(get_network_path());
 }
 
-}  // namespace larkspur::app
+}  // namespace larkspur::client_app

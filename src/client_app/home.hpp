@@ -6,7 +6,7 @@
 #include "client_app/secret.hpp"
 #include "protocol/network_config.hpp"
 
-namespace larkspur::app {
+namespace larkspur::client_app {
 
 // Returns the network file at the end of a recovery kit.
 Result<NetworkConfig> read_recovery_kit_network(const std::filesystem::path& path);
@@ -40,4 +40,4 @@ class Home {
   std::filesystem::path directory_;
 };
 
-}  // namespace larkspur::app
+}  // namespace larkspur::client_app

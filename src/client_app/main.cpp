@@ -4,7 +4,7 @@
 int main(int argument_count, char** arguments) {
   larkspur::Program program("larkspur", "Saves footage on a Larkspur network and fetches it again");
   program.set_action(program.get_root(), "larkspur put /media/CARD_A --verify", {});
-  larkspur::app::add_commands(program);
+  larkspur::client_app::add_commands(program);
   larkspur::devnet::add_commands(program);
   return program.run(argument_count, arguments);
 }

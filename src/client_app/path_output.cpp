@@ -2,7 +2,7 @@
 
 #include "core/bytes.hpp"
 
-namespace larkspur::app {
+namespace larkspur::client_app {
 
 void set_name_member(Json& object, const std::string& key, std::string_view bytes) {
   object[key] = bytes;
@@ -23,4 +23,4 @@ void add_failures(CommandOutput& output, const std::string& noun, const FailureL
   output.json[noun + "_count"] = failures.count;
 }
 
-}  // namespace larkspur::app
+}  // namespace larkspur::client_app

@@ -8,7 +8,7 @@
 #include "cli_support/command_output.hpp"
 
 // Paths in the output of commands.
-namespace larkspur::app {
+namespace larkspur::client_app {
 
 // Sets `key` of `object`. If `bytes` is not UTF-8, also sets "<key>_hex" to the exact bytes.
 void set_name_member(Json& object, const std::string& key, std::string_view bytes);
@@ -16,4 +16,4 @@ void set_name_member(Json& object, const std::string& key, std::string_view byte
 // Adds the members "<noun>s" and "<noun>_count", and one line of text per listed failure.
 void add_failures(CommandOutput& output, const std::string& noun, const FailureList& failures);
 
-}  // namespace larkspur::app
+}  // namespace larkspur::client_app

@@ -6,7 +6,7 @@
 #include "cli_support/command_output.hpp"
 #include "core/units.hpp"
 
-namespace larkspur::app {
+namespace larkspur::client_app {
 namespace {
 
 constexpr Duration kRateWindow = 15s;
@@ -115,4 +115,4 @@ std::string Progress::format_event(double rate, const ProgressStatus& status) co
   return format_json(event);
 }
 
-}  // namespace larkspur::app
+}  // namespace larkspur::client_app

@@ -8,7 +8,7 @@
 #include "archive/chunk_io.hpp"
 #include "core/event_loop.hpp"
 
-namespace larkspur::app {
+namespace larkspur::client_app {
 
 enum class ProgressMode { kNone, kTerminal, kLines, kJson };
 enum class ProgressUnit { kBytes, kChunks };
@@ -64,4 +64,4 @@ class Progress {
   Timer timer_;
 };
 
-}  // namespace larkspur::app
+}  // namespace larkspur::client_app

@@ -9,7 +9,7 @@
 #include "core/scope_exit.hpp"
 #include "core/units.hpp"
 
-namespace larkspur::app {
+namespace larkspur::client_app {
 namespace {
 
 // An estimate comes from a sample of prices, so an upload is refused only if it is clearly over.
@@ -192,4 +192,4 @@ Task<Result<>> run_put(Session& session, PutOptions options) {
   co_return co_await verify_new_upload(session, link, *upload.get_source().snapshot);
 }
 
-}  // namespace larkspur::app
+}  // namespace larkspur::client_app

@@ -4,7 +4,7 @@
 
 #include "client_app/session.hpp"
 
-namespace larkspur::app {
+namespace larkspur::client_app {
 
 struct PutOptions {
   std::string path;  // "-" is standard input.
@@ -15,4 +15,4 @@ struct PutOptions {
 
 Task<Result<>> run_put(Session& session, PutOptions options);
 
-}  // namespace larkspur::app
+}  // namespace larkspur::client_app

@@ -11,7 +11,7 @@
 #include "gateway/server.hpp"
 #include "transport/socket.hpp"
 
-namespace larkspur::app {
+namespace larkspur::client_app {
 namespace {
 
 constexpr size_t kMaxReadAhead = 128;
@@ -130,4 +130,4 @@ Task<Result<>> run_gateway(Session& session, GatewayOptions options) {
   co_return {};
 }
 
-}  // namespace larkspur::app
+}  // namespace larkspur::client_app

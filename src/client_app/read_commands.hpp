@@ -6,7 +6,7 @@
 #include "client_app/session.hpp"
 
 // The commands that need only a link. Each `link` is "LINK" or "LINK/PATH".
-namespace larkspur::app {
+namespace larkspur::client_app {
 
 Task<Result<>> run_get(Session& session, std::string link, std::filesystem::path output_path);
 Task<Result<>> run_cat(Session& session, std::string link, uint64_t offset,
@@ -22,4 +22,4 @@ struct GatewayOptions {
 // Serves until it is cancelled.
 Task<Result<>> run_gateway(Session& session, GatewayOptions options);
 
-}  // namespace larkspur::app
+}  // namespace larkspur::client_app

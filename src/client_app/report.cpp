@@ -7,7 +7,7 @@
 #include "archive/name_text.hpp"
 #include "cli_support/command_output.hpp"
 
-namespace larkspur::app {
+namespace larkspur::client_app {
 namespace {
 
 // print_result reports a failed write, because the error flag of stdout stays set.
@@ -50,4 +50,4 @@ int Report::finish(const Result<>& result) {
   return print_result(CommandOutput{.error = output_.error}, false);
 }
 
-}  // namespace larkspur::app
+}  // namespace larkspur::client_app

@@ -5,7 +5,7 @@
 #include "cli_support/command_output.hpp"
 #include "client_app/progress.hpp"
 
-namespace larkspur::app {
+namespace larkspur::client_app {
 
 // Blocks. If the reader has gone, as in `larkspur ls | head`, the process ends by SIGPIPE.
 Result<> write_standard_output(std::string_view bytes);
@@ -33,4 +33,4 @@ class Report {
   bool has_item_ = false;
 };
 
-}  // namespace larkspur::app
+}  // namespace larkspur::client_app

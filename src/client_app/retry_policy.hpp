@@ -8,7 +8,7 @@
 #include "core/result.hpp"
 #include "core/task.hpp"
 
-namespace larkspur::app {
+namespace larkspur::client_app {
 
 // Repeats operations that fail temporarily, until none has succeeded for `retry_duration`. Time
 // in which the computer sleeps or the process is stopped does not count.
@@ -62,4 +62,4 @@ class RetryPolicy {
   std::optional<Error> delay_reason_;
 };
 
-}  // namespace larkspur::app
+}  // namespace larkspur::client_app

@@ -4,7 +4,7 @@
 
 #include "core/virtual_loop.hpp"
 
-namespace larkspur::app {
+namespace larkspur::client_app {
 namespace {
 
 class RetryPolicyTest : public testing::Test {
@@ -61,4 +61,4 @@ TEST_F(RetryPolicyTest, ReturnsPermanentAndFinalErrorsAtOnce) {
 }
 
 }  // namespace
-}  // namespace larkspur::app
+}  // namespace larkspur::client_app

@@ -8,7 +8,7 @@
 
 #include "core/async.hpp"
 
-namespace larkspur::app {
+namespace larkspur::client_app {
 namespace {
 
 // One thread encrypts and hashes about 600 MiB/s.
@@ -54,4 +54,4 @@ Result<CommandOutput> run_command(const SessionOptions& options, Access access,
   std::quick_exit(session->get_report().finish(result));
 }
 
-}  // namespace larkspur::app
+}  // namespace larkspur::client_app

@@ -4,7 +4,7 @@
 
 #include "client_app/session.hpp"
 
-namespace larkspur::app {
+namespace larkspur::client_app {
 
 using Command = std::function<Task<Result<>>(Session&)>;
 
@@ -17,4 +17,4 @@ Result<CommandOutput> run_command(const SessionOptions& options, Access access,
                                   const Command& command,
                                   StopSignal stop_signal = StopSignal::kInterrupts);
 
-}  // namespace larkspur::app
+}  // namespace larkspur::client_app

@@ -4,7 +4,7 @@
 
 #include "core/event_loop.hpp"
 
-namespace larkspur::app {
+namespace larkspur::client_app {
 
 // Measures the time during which this process has run. The loop's clock already stands still while
 // the computer sleeps, but not while the process is stopped, as by Ctrl-Z or a paused container.
@@ -39,4 +39,4 @@ class RunningClock {
   Timer timer_;
 };
 
-}  // namespace larkspur::app
+}  // namespace larkspur::client_app

@@ -3,7 +3,7 @@
 #include "archive/word_codec.hpp"
 #include "core/file.hpp"
 
-namespace larkspur::app {
+namespace larkspur::client_app {
 namespace {
 
 constexpr WordCodec kCodec{"recovery key", "LARKSPUR-SECRET-", CipherKey::kSize,
@@ -50,4 +50,4 @@ KeyPair Secret::derive_account_key_pair() const {
   return get_ed25519_scheme().derive_key_pair({derive_key(key, "account").bytes});
 }
 
-}  // namespace larkspur::app
+}  // namespace larkspur::client_app

@@ -6,7 +6,7 @@
 #include "archive/cipher.hpp"
 #include "core/signature.hpp"
 
-namespace larkspur::app {
+namespace larkspur::client_app {
 
 // All that a filmmaker must keep: every other key derives from it.
 struct Secret {
@@ -25,4 +25,4 @@ struct Secret {
   bool operator==(const Secret&) const = default;
 };
 
-}  // namespace larkspur::app
+}  // namespace larkspur::client_app

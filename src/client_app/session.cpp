@@ -5,7 +5,7 @@
 #include "core/file.hpp"
 #include "transport/threaded_transport.hpp"
 
-namespace larkspur::app {
+namespace larkspur::client_app {
 namespace {
 
 constexpr size_t kRecordCacheSize = 30'000;
@@ -130,4 +130,4 @@ Task<> Session::close() {
   if (!result) spdlog::debug("the peer cache was not saved: {}", result.error().message);
 }
 
-}  // namespace larkspur::app
+}  // namespace larkspur::client_app

@@ -12,7 +12,7 @@
 #include "client_app/state_database.hpp"
 #include "transport/tls_transport.hpp"
 
-namespace larkspur::app {
+namespace larkspur::client_app {
 
 struct SessionOptions {
   std::filesystem::path home;
@@ -99,4 +99,4 @@ class Session final : public ChunkSource {
   Report report_;
 };
 
-}  // namespace larkspur::app
+}  // namespace larkspur::client_app

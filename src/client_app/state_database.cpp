@@ -1,6 +1,6 @@
 #include "client_app/state_database.hpp"
 
-namespace larkspur::app {
+namespace larkspur::client_app {
 namespace {
 
 constexpr std::string_view kVersion1 = R"(
@@ -54,4 +54,4 @@ Task<> StateDatabase::commit_batches() {
   is_committing_ = false;
 }
 
-}  // namespace larkspur::app
+}  // namespace larkspur::client_app

@@ -9,7 +9,7 @@
 #include "core/shared_result.hpp"
 #include "sqlite/database.hpp"
 
-namespace larkspur::app {
+namespace larkspur::client_app {
 
 // The SQLite database of a home, used from the event loop. Several processes may have it open.
 class StateDatabase {
@@ -53,4 +53,4 @@ class StateDatabase {
   TaskScope committer_;
 };
 
-}  // namespace larkspur::app
+}  // namespace larkspur::client_app

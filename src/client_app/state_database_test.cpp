@@ -6,7 +6,7 @@
 #include "core/temporary_directory.hpp"
 #include "core/virtual_loop.hpp"
 
-namespace larkspur::app {
+namespace larkspur::client_app {
 namespace {
 
 class StateDatabaseTest : public testing::Test {
@@ -85,4 +85,4 @@ TEST_F(StateDatabaseTest, RefusesNewerVersion) {
 }
 
 }  // namespace
-}  // namespace larkspur::app
+}  // namespace larkspur::client_app

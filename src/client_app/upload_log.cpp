@@ -1,6 +1,6 @@
 #include "client_app/upload_log.hpp"
 
-namespace larkspur::app {
+namespace larkspur::client_app {
 namespace {
 
 using sqlite::Blob;
@@ -152,4 +152,4 @@ Task<Result<std::vector<ChunkEvidence>>> read_evidence(StateDatabase& state,
   });
 }
 
-}  // namespace larkspur::app
+}  // namespace larkspur::client_app

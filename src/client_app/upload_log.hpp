@@ -10,7 +10,7 @@
 #include "wire/home.pb.h"
 
 // The home's record of unfinished uploads, payments and receipts.
-namespace larkspur::app {
+namespace larkspur::client_app {
 
 struct UnfinishedUpload {
   std::string source;  // An absolute path, or "-".
@@ -61,4 +61,4 @@ struct ChunkEvidence {
 Task<Result<std::vector<ChunkEvidence>>> read_evidence(StateDatabase& state,
                                                        std::vector<ChunkAddress> addresses);
 
-}  // namespace larkspur::app
+}  // namespace larkspur::client_app

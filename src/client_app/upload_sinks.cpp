@@ -1,6 +1,6 @@
 #include "client_app/upload_sinks.hpp"
 
-namespace larkspur::app {
+namespace larkspur::client_app {
 
 Task<Result<AbandonedAddresses>> AbandonedAddresses::load(Session& session) {
   CO_ASSIGN_OR_RETURN(AccountEntries entries,
@@ -87,4 +87,4 @@ Task<Result<>> CountingSink::count_batch() {
   co_return {};
 }
 
-}  // namespace larkspur::app
+}  // namespace larkspur::client_app

@@ -6,7 +6,7 @@
 #include "client_app/account_entries.hpp"
 #include "client_app/upload_log.hpp"
 
-namespace larkspur::app {
+namespace larkspur::client_app {
 
 // The account's abandoned addresses. They are kept at the ledger, so that a retry without local
 // state picks the same variants and pays once.
@@ -96,4 +96,4 @@ class CountingSink final : public AccountSink {
   uint64_t unpaid_count_ = 0;
 };
 
-}  // namespace larkspur::app
+}  // namespace larkspur::client_app

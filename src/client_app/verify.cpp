@@ -7,7 +7,7 @@
 #include "client_app/path_output.hpp"
 #include "core/units.hpp"
 
-namespace larkspur::app {
+namespace larkspur::client_app {
 namespace {
 
 // The members that were not needed for a chunk's receipts may still be receiving it.
@@ -123,4 +123,4 @@ Task<Result<>> verify_new_upload(Session& session, Link link, const SourceSnapsh
   co_return co_await report_safe_to_erase(session, prober, {.link = link}, source);
 }
 
-}  // namespace larkspur::app
+}  // namespace larkspur::client_app

@@ -5,7 +5,7 @@
 #include "archive/source.hpp"
 #include "client_app/session.hpp"
 
-namespace larkspur::app {
+namespace larkspur::client_app {
 
 struct VerifyOptions {
   std::string link;
@@ -19,4 +19,4 @@ Task<Result<>> run_verify(Session& session, VerifyOptions options);
 // the background.
 Task<Result<>> verify_new_upload(Session& session, Link link, const SourceSnapshot& source);
 
-}  // namespace larkspur::app
+}  // namespace larkspur::client_app

@@ -9,9 +9,9 @@
 
 namespace larkspur {
 
-struct Node::Parts {
-  Parts(NetworkContext network_context, NodeIdentity node_identity, ChunkStore& chunk_store,
-        StateStore& state_store, const NodeOptions& options)
+struct Node::Components {
+  Components(NetworkContext network_context, NodeIdentity node_identity, ChunkStore& chunk_store,
+             StateStore& state_store, const NodeOptions& options)
       : identity(std::move(node_identity)),
         router(network_context, identity, state_store, server, options.routing),
         replicator(network_context, router, chunk_store, state_store, server, options.replication),
@@ -37,41 +37,41 @@ struct Node::Parts {
 
 Node::Node(NetworkContext context, NodeIdentity identity, ChunkStore& chunk_store,
            StateStore& state_store, NodeOptions options)
-    : parts_(std::make_unique<Parts>(context, std::move(identity), chunk_store, state_store,
-                                     options)) {
-  context.transport.set_handler(&parts_->server);
+    : components_(std::make_unique<Components>(context, std::move(identity), chunk_store,
+                                               state_store, options)) {
+  context.transport.set_handler(&components_->server);
 }
 
-Node::~Node() { parts_->context.transport.set_handler(nullptr); }
+Node::~Node() { components_->context.transport.set_handler(nullptr); }
 
 NodeStatus Node::get_status() {
-  const StoreUsage usage = parts_->context.store.get_usage();
-  const ReplicationStatus replication = parts_->replicator.get_status();
-  const bool is_reachable = parts_->router.get_reachability() == Reachability::kReachable;
-  return {.record = parts_->router.get_own_record(),
-          .state_reason =
-              is_reachable ? replication.state_reason : parts_->router.get_reachability_reason(),
-          .price = compute_node_price(usage, parts_->context.get_parameters()),
+  const StoreUsage usage = components_->context.store.get_usage();
+  const ReplicationStatus replication = components_->replicator.get_status();
+  const bool is_reachable = components_->router.get_reachability() == Reachability::kReachable;
+  return {.record = components_->router.get_own_record(),
+          .state_reason = is_reachable ? replication.state_reason
+                                       : components_->router.get_reachability_reason(),
+          .price = compute_node_price(usage, components_->context.get_parameters()),
           .usage = usage,
-          .earnings = parts_->earnings.get_earnings(),
+          .earnings = components_->earnings.get_earnings(),
           .replication = replication,
-          .routing = parts_->router.get_statistics(),
-          .chunk_service = parts_->statistics,
-          .transport = parts_->context.transport.get_statistics()};
+          .routing = components_->router.get_statistics(),
+          .chunk_service = components_->statistics,
+          .transport = components_->context.transport.get_statistics()};
 }
 
-std::vector<RecordPtr> Node::list_peers() const { return parts_->router.list_peers(); }
+std::vector<RecordPtr> Node::list_peers() const { return components_->router.list_peers(); }
 
-Membership& Node::get_membership() { return parts_->router; }
+Membership& Node::get_membership() { return components_->router; }
 
 void Node::set_advertised_endpoint(std::optional<Endpoint> endpoint) {
-  parts_->router.set_advertised_endpoint(endpoint);
+  components_->router.set_advertised_endpoint(endpoint);
 }
 
-void Node::recheck_reachability() { parts_->router.recheck_reachability(); }
+void Node::recheck_reachability() { components_->router.recheck_reachability(); }
 
-void Node::start_leaving() { parts_->replicator.start_leaving(); }
+void Node::start_leaving() { components_->replicator.start_leaving(); }
 
-void Node::cancel_leaving() { parts_->replicator.cancel_leaving(); }
+void Node::cancel_leaving() { components_->replicator.cancel_leaving(); }
 
 }  // namespace larkspur

@@ -43,8 +43,8 @@ class Node {
   void cancel_leaving();
 
  private:
-  struct Parts;
-  std::unique_ptr<Parts> parts_;
+  struct Components;
+  std::unique_ptr<Components> components_;
 };
 
 }  // namespace larkspur
