@@ -1,4 +1,4 @@
-#include "archive/test_support.hpp"
+#include "archive/archive_fixture.hpp"
 
 namespace larkspur {
 namespace {

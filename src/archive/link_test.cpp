@@ -1,6 +1,6 @@
 #include "archive/link.hpp"
 
-#include "archive/test_support.hpp"
+#include "archive/archive_fixture.hpp"
 
 namespace larkspur {
 namespace {

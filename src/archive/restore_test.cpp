@@ -2,9 +2,9 @@
 
 #include <sys/stat.h>
 
+#include "archive/archive_fixture.hpp"
 #include "archive/chunk_list.hpp"
 #include "archive/compare.hpp"
-#include "archive/test_support.hpp"
 #include "core/hash.hpp"
 
 namespace larkspur {

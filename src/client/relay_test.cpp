@@ -1,7 +1,7 @@
 #include "protocol/chunk_rpc.hpp"
 #include "protocol/relay_rpc.hpp"
 #include "protocol/replication_rpc.hpp"
-#include "sim_cluster/cluster_test_base.hpp"
+#include "sim_cluster/cluster_fixture.hpp"
 #include "sim_cluster/nat_limited_transport.hpp"
 
 namespace larkspur::sim {

@@ -1,4 +1,4 @@
-#include "sim_cluster/cluster_test_base.hpp"
+#include "sim_cluster/cluster_fixture.hpp"
 #include "sim_cluster/nat_limited_transport.hpp"
 
 // Virtual time makes these figures independent of the machine.

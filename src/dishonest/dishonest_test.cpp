@@ -1,5 +1,5 @@
 #include "dishonest/dishonest_transport.hpp"
-#include "sim_cluster/cluster_test_base.hpp"
+#include "sim_cluster/cluster_fixture.hpp"
 
 namespace larkspur::sim {
 namespace {

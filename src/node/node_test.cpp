@@ -1,5 +1,5 @@
 #include "protocol/chunk_rpc.hpp"
-#include "sim_cluster/cluster_test_base.hpp"
+#include "sim_cluster/cluster_fixture.hpp"
 
 namespace larkspur::sim {
 namespace {
