@@ -6,7 +6,7 @@ ledger-cluster: release packages-test
 
 # Example: make bench-ledger BENCH_OPTIONS='--database postgresql'
 bench-ledger: release packages-test
-	$(PYTHON) -u tools/ledger_bench.py $(BENCH_OPTIONS)
+	$(PYTHON) -u tools/bench_ledger.py $(BENCH_OPTIONS)
 
 # Needs root, for a network namespace with a firewall.
 test-ledger-failover: release packages-test

@@ -5,7 +5,7 @@ STORE_DIRECTORY ?= build
 
 bench-store: release
 	for run in 1 2 3; do for concurrency in 1 16; do for design in segments files; do \
-	  build/release/test/store_benchmark throughput --directory $(STORE_DIRECTORY) \
+	  build/release/bin/store_benchmark throughput --directory $(STORE_DIRECTORY) \
 	    --design $$design --concurrency $$concurrency || exit; \
 	done; done; done
 

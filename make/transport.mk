@@ -1,4 +1,4 @@
 .PHONY: bench-transport
 
 bench-transport: release
-	build/release/test/transport_benchmark
+	build/release/bin/transport_benchmark

@@ -23,7 +23,7 @@ IDLE_DURATION_S = 60
 
 def fill_store(directory: Path, chunk_count: int) -> None:
     """The benchmark program ends by SIGKILL, which leaves the store as a crash does."""
-    program = PROGRAM_DIRECTORY.parent / "test/store_benchmark"
+    program = PROGRAM_DIRECTORY / "store_benchmark"
     options = [f"--chunks={chunk_count}", "--chunk-size=64", "--concurrency=2000"]
     process = subprocess.run([str(program), "fill", f"--directory={directory}", *options])
     if process.returncode != -signal.SIGKILL:

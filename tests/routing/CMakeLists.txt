@@ -1,4 +1,1 @@
 larkspur_add_module(routing_sim PUBLIC larkspur_routing larkspur_sim)
-
-add_executable(routing_benchmark main.cpp)
-target_link_libraries(routing_benchmark PRIVATE larkspur_routing_sim)

@@ -37,7 +37,7 @@ def measure_size(url: str) -> int:
 
 
 def run_benchmark(network: LedgerNetwork, *arguments: object) -> None:
-    command = build_command("ledger-benchmark", "--dir", network.ledger_directory, *arguments)
+    command = build_command("ledger_benchmark", "--dir", network.ledger_directory, *arguments)
     subprocess.run(command, check=True)
 
 

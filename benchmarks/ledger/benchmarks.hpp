@@ -5,7 +5,7 @@
 #include "core/signature.hpp"
 #include "ledger_app/admin_options.hpp"
 
-// Each benchmark returns its figures. tools/ledger_bench.py runs them in order.
+// Each benchmark returns its figures. tools/bench_ledger.py runs them in order.
 namespace larkspur::benchmark {
 
 using ledger_app::AdminOptions;

@@ -3,7 +3,7 @@
 
 int main(int argument_count, char** arguments) {
   using namespace larkspur;
-  Program program("ledger-benchmark", "Measures a running ledger of a throwaway test network.");
+  Program program("ledger_benchmark", "Measures a running ledger of a throwaway test network.");
   benchmark::AdminOptions options;
   program.get_root().add_option("--dir", options.directory, "The ledger's directory")->required();
   const auto add_command = [&](const std::string& name, const std::string& description,

@@ -1,3 +1,0 @@
-add_executable(archive_benchmark archive_benchmark.cpp)
-set_target_properties(archive_benchmark PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)
-target_link_libraries(archive_benchmark PRIVATE larkspur_archive larkspur_cli_support larkspur_transport)

@@ -1,3 +1,0 @@
-add_executable(store_benchmark store_benchmark.cpp)
-set_target_properties(store_benchmark PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)
-target_link_libraries(store_benchmark PRIVATE larkspur_cli_support larkspur_storage larkspur_transport)
