@@ -89,8 +89,8 @@ Task<ChunkWriter::Outcome> ChunkWriter::store_any_variant(Payload ciphertext, Ch
     if (!is_last && sink_.is_abandoned(address)) continue;
     const Result<> result = co_await sink_.store_chunk(address, chunk);
     if (result) {
-      co_return std::make_shared<StoredChunk>(ChunkReference{address, variant},
-                                              std::move(piece_keys));
+      co_return std::make_shared<WrittenChunk>(ChunkReference{address, variant},
+                                               std::move(piece_keys));
     }
     if (is_last || result.error().code != ErrorCode::kNoAgreement) {
       co_return std::unexpected(result.error());

@@ -11,13 +11,13 @@
 
 namespace larkspur {
 
-struct StoredChunk {
+struct WrittenChunk {
   ChunkReference reference;
   std::vector<CipherKey> piece_keys;
 };
 
 // Shared, because every piece of a pack awaits it.
-using PendingChunk = SharedResult<std::shared_ptr<const StoredChunk>>;
+using PendingChunk = SharedResult<std::shared_ptr<const WrittenChunk>>;
 
 // Reads, encrypts and stores chunks concurrently.
 class ChunkWriter {
@@ -36,7 +36,7 @@ class ChunkWriter {
   Task<> wait_for_all() { return tasks_.wait_for_all(); }
 
  private:
-  using Outcome = Result<std::shared_ptr<const StoredChunk>>;
+  using Outcome = Result<std::shared_ptr<const WrittenChunk>>;
 
   Task<> publish_outcome(Task<Outcome> task, PendingChunk result, Semaphore::Permit permit);
   Task<Outcome> write_data_chunk(PieceReader reader, std::vector<uint32_t> piece_sizes);
