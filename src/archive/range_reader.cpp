@@ -36,8 +36,7 @@ Task<Result<>> RangeReader::fill_read_ahead() {
 
 Task<Result<Payload>> RangeReader::read_part(Slice piece, uint64_t offset, uint64_t length) {
   CO_ASSIGN_OR_RETURN(const Payload plaintext, co_await reader_.read_piece(piece));
-  co_return Payload(std::make_shared<Payload>(plaintext),
-                    plaintext.get_bytes().substr(offset, length));
+  co_return plaintext.get_slice(offset, length);
 }
 
 }  // namespace larkspur
