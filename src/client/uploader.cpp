@@ -47,10 +47,10 @@ Task<Result<SavedChunk>> Uploader::save_chunk(ChunkAddress address, Payload payl
 Task<Result<>> Uploader::obtain_payment(GroupView& view, SavedChunk& saved) {
   RetryBudget retry(context_, context_.options.retry_budget);
   while (true) {
-    CO_ASSIGN_OR_RETURN(const auto obstacle, co_await run_payment_round(view, saved, retry));
-    if (!obstacle) co_return {};
-    CO_RETURN_IF_ERROR(co_await check_obstacle(*obstacle, view, retry));
-    CO_RETURN_IF_ERROR(co_await retry.wait_before_retry(*obstacle));
+    CO_ASSIGN_OR_RETURN(const auto round_error, co_await run_payment_round(view, saved, retry));
+    if (!round_error) co_return {};
+    CO_RETURN_IF_ERROR(co_await check_round_error(*round_error, view, retry));
+    CO_RETURN_IF_ERROR(co_await retry.wait_before_retry(*round_error));
     CO_ASSIGN_OR_RETURN(VerifiedBeacon beacon, co_await beacons_.get_beacon());
     view.set_beacon(std::move(beacon));
   }
@@ -91,16 +91,16 @@ Task<Result<std::optional<Error>>> Uploader::run_payment_round(GroupView& view, 
   co_return outcome.payment.error();
 }
 
-Task<Result<>> Uploader::check_obstacle(Error obstacle, const GroupView& view,
-                                        const RetryBudget& retry) {
+Task<Result<>> Uploader::check_round_error(Error round_error, const GroupView& view,
+                                           const RetryBudget& retry) {
   const bool is_persistent =
-      obstacle.code == ErrorCode::kPriceTooHigh ||
+      round_error.code == ErrorCode::kPriceTooHigh ||
       retry.get_elapsed_time() >= VoteHistory::kVoteDeadline ||
-      (obstacle.code == ErrorCode::kUnavailable && quoter_.is_outcome_final(view));
-  if (!is_persistent || obstacle.code == ErrorCode::kNetworkUnreachable) co_return {};
+      (round_error.code == ErrorCode::kUnavailable && quoter_.is_outcome_final(view));
+  if (!is_persistent || round_error.code == ErrorCode::kNetworkUnreachable) co_return {};
   // Variant keys are few and their use is permanent, so a network-wide fault must not use them up.
   const Result<> other_groups = co_await costs_.check_other_groups();
-  if (other_groups) co_return make_error(ErrorCode::kNoAgreement, "{}", obstacle.message);
+  if (other_groups) co_return make_error(ErrorCode::kNoAgreement, "{}", round_error.message);
   const ErrorCode code = other_groups.error().code;
   if (code == ErrorCode::kPriceTooHigh || code == ErrorCode::kNetworkFull) co_return other_groups;
   co_return {};

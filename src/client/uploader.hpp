@@ -23,8 +23,9 @@ class Uploader {
   // Returns why the chunk is certainly unpaid, or nothing once `view` has a payment.
   Task<Result<std::optional<Error>>> run_payment_round(GroupView& view, SavedChunk& saved,
                                                        const RetryBudget& retry);
-  // Fails if `obstacle` ends the attempts for an unpaid chunk.
-  Task<Result<>> check_obstacle(Error obstacle, const GroupView& view, const RetryBudget& retry);
+  // Fails if `round_error` ends the attempts for an unpaid chunk.
+  Task<Result<>> check_round_error(Error round_error, const GroupView& view,
+                                   const RetryBudget& retry);
 
   ClientContext context_;
   BeaconSource& beacons_;

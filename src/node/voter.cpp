@@ -38,14 +38,14 @@ Result<wire::Vote> Voter::sign_receipt(const ChunkAddress& address, const wire::
 }
 
 Result<wire::Vote> Voter::sign_quote(const ChunkAddress& address, const wire::Signed& beacon) {
-  ASSIGN_OR_RETURN(const Ballot ballot, check_vote(address, beacon));
+  ASSIGN_OR_RETURN(const VoteInputs inputs, check_vote(address, beacon));
   RETURN_IF_ERROR(context_.replicator.check_free_space());
   wire::Quote quote;
   quote.set_address(address.to_bytes());
   quote.set_node_id(context_.identity.id.to_bytes());
   quote.set_price(compute_node_price(context_.store.get_usage(), context_.get_parameters()).value);
-  quote.set_expiry_unix_time_s(ballot.ledger_unix_time_s + kQuoteLifetime / 1s);
-  for (const RecordPtr& member : ballot.members) quote.add_group(member->id.to_bytes());
+  quote.set_expiry_unix_time_s(inputs.ledger_unix_time_s + kQuoteLifetime / 1s);
+  for (const RecordPtr& member : inputs.members) quote.add_group(member->id.to_bytes());
 
   ++context_.statistics.quote_count;
   wire::Vote vote;
@@ -57,7 +57,8 @@ Result<wire::Vote> Voter::sign_quote(const ChunkAddress& address, const wire::Si
   return vote;
 }
 
-Result<Voter::Ballot> Voter::check_vote(const ChunkAddress& address, const wire::Signed& envelope) {
+Result<Voter::VoteInputs> Voter::check_vote(const ChunkAddress& address,
+                                            const wire::Signed& envelope) {
   ASSIGN_OR_RETURN(const wire::Beacon beacon, verify_beacon(envelope));
   ASSIGN_OR_RETURN(Placement placement, context_.replicator.check_vote(address));
   const auto distance = compute_distance(*context_.membership.get_own_record(),
@@ -67,7 +68,7 @@ Result<Voter::Ballot> Voter::check_vote(const ChunkAddress& address, const wire:
                       "this node is too far from chunk {} for a network of {} positions",
                       address.to_hex(), beacon.position_count());
   }
-  return Ballot{std::move(placement.members), beacon.unix_time_s()};
+  return VoteInputs{std::move(placement.members), beacon.unix_time_s()};
 }
 
 Result<wire::Beacon> Voter::verify_beacon(const wire::Signed& envelope) {

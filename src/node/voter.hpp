@@ -19,12 +19,12 @@ class Voter {
 
  private:
   // The inputs of a vote that this node may cast.
-  struct Ballot {
+  struct VoteInputs {
     std::vector<RecordPtr> members;
     int64_t ledger_unix_time_s = 0;
   };
 
-  Result<Ballot> check_vote(const ChunkAddress& address, const wire::Signed& envelope);
+  Result<VoteInputs> check_vote(const ChunkAddress& address, const wire::Signed& envelope);
   Result<wire::Vote> sign_quote(const ChunkAddress& address, const wire::Signed& beacon);
 
   ServiceContext context_;

@@ -154,8 +154,8 @@ class CellSplitter {
     Candidates candidates;
     for (const Entry& entry : subtree) {
       if (find_in_domain(holders, entry.node) != nullptr) continue;
-      if (const NodeIndex* rival = find_in_domain(candidates.nodes, entry.node)) {
-        candidates.has_shared_domain |= *rival != entry.node;
+      if (const NodeIndex* same_domain = find_in_domain(candidates.nodes, entry.node)) {
+        candidates.has_shared_domain |= *same_domain != entry.node;
         continue;
       }
       candidates.nodes.push_back(entry.node);

@@ -271,9 +271,9 @@ void Reconciler::start_repairs() {
   std::ranges::shuffle(queue, services_.context.random);
   std::ranges::sort(queue, {}, &Work::rank);
   for (Work* work : queue) {
-    const size_t rival_count = std::ranges::count_if(
+    const size_t running_count = std::ranges::count_if(
         running_ranks, [work](RepairRank rank) { return rank <= work->rank; });
-    if (rival_count >= kRepairsPerRank || running_ranks.size() >= kMaxRepairCount) return;
+    if (running_count >= kRepairsPerRank || running_ranks.size() >= kMaxRepairCount) return;
     // Chunks with more copies wait until other cells have had their turn, unless none is urgent.
     const bool is_urgent = work->rank.copy_count < services_.context.get_parameters().group_size;
     const RepairOptions options{

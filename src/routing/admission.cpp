@@ -6,7 +6,7 @@ namespace {
 constexpr size_t kMaxCandidateCount = 2560;  // All neighbors of a node with the most positions.
 constexpr size_t kWorkerCount = 32;
 constexpr Duration kDialTimeout = 5s;
-constexpr Duration kHearsayRetryDelay = 45s;
+constexpr Duration kThirdPartyRetryDelay = 45s;
 constexpr Duration kSelfRetryDelay = 5s;
 constexpr Duration kBusyRetryDelay = 1s;
 constexpr int kMaxAttemptCount = 3;
@@ -17,7 +17,7 @@ Admission::Admission(LocalView& view, Pinger& pinger, const Revocations& revocat
     : view_(view),
       pinger_(pinger),
       revocations_(revocations),
-      failed_fingerprints_(view.context.loop, kHearsayRetryDelay, kMaxCandidateCount),
+      failed_fingerprints_(view.context.loop, kThirdPartyRetryDelay, kMaxCandidateCount),
       just_failed_fingerprints_(view.context.loop, kSelfRetryDelay, kMaxCandidateCount),
 
       queue_(view.context.loop, kWorkerCount,

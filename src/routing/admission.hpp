@@ -13,15 +13,15 @@ namespace larkspur::routing {
 class Admission {
  public:
   enum class Source {
-    kHearsay,  // A third party listed the record.
-    kSelf,     // The node itself sent it, so an earlier failed dial is repeated sooner.
+    kThirdParty,  // A third party listed the record.
+    kSelf,        // The node itself sent it, so an earlier failed dial is repeated sooner.
   };
 
   Admission(LocalView& view, Pinger& pinger, const Revocations& revocations);
 
   // Applies a peer's newer record, or queues a dial if the table has a use for the node. Returns
   // whether a dial is pending.
-  bool nominate_candidate(RecordPtr record, Source source = Source::kHearsay);
+  bool nominate_candidate(RecordPtr record, Source source = Source::kThirdParty);
   // Returns once no dial to any of `records` is pending.
   Task<> wait_for_dials(std::vector<RecordPtr> records);
   bool is_needed(const NodeRecord& record) const;

@@ -24,7 +24,7 @@ class EvictionLog {
   }
 
   // Returns null if the log is empty.
-  RecordPtr pick_record(Random& random) const {
+  RecordPtr sample_record(Random& random) const {
     return entries_.empty() ? nullptr : entries_[random.generate_below(entries_.size())].record;
   }
 

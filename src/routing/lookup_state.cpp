@@ -12,8 +12,8 @@ constexpr size_t kVoterCount = 2;
 constexpr size_t kDisputeVoterCount = 3;
 
 // How the voters other than the node itself judge it.
-struct Tally {
-  Tally(const Candidate& candidate, const LookupState::Voters& voters)
+struct VoteCounts {
+  VoteCounts(const Candidate& candidate, const LookupState::Voters& voters)
       : listed_count(std::popcount(voters.mask & ~candidate.vote_bit & candidate.listed_mask)),
         omitted_count(std::popcount(voters.mask & ~candidate.vote_bit & ~candidate.listed_mask)),
         is_authoritative(voters.count > 0) {}
@@ -29,12 +29,12 @@ struct Tally {
 // A node that its neighbors list stays ranked even if it does not answer the asker, because all
 // participants must rank alike. One that answers but that no neighbor admits, as after a
 // revocation, is dropped. Voters can judge only the core of the ranking.
-bool is_excluded(const Candidate& candidate, const Tally& tally, bool is_core) {
+bool is_excluded(const Candidate& candidate, const VoteCounts& votes, bool is_core) {
   if (candidate.state == QueryState::kAsker) return false;
-  if (candidate.has_failed()) return tally.omitted_count > tally.listed_count;
-  if (candidate.state == QueryState::kStalled && tally.is_refuted()) return true;
-  return is_core && tally.is_authoritative && tally.listed_count == 0 &&
-         tally.omitted_count >= kDisputeVoterCount;
+  if (candidate.has_failed()) return votes.omitted_count > votes.listed_count;
+  if (candidate.state == QueryState::kStalled && votes.is_refuted()) return true;
+  return is_core && votes.is_authoritative && votes.listed_count == 0 &&
+         votes.omitted_count >= kDisputeVoterCount;
 }
 
 bool has_current_record(const Candidate& candidate) {
@@ -45,11 +45,11 @@ bool is_alive(const Candidate& candidate) {
   return has_current_record(candidate) || candidate.state == QueryState::kBusy;
 }
 
-bool is_disputed(const Candidate& candidate, const Tally& tally, bool is_core) {
-  if (candidate.state == QueryState::kAsker || !tally.is_authoritative) return false;
-  if (!is_core) return tally.listed_count == 0 && tally.omitted_count > 0 && !is_alive(candidate);
-  if (tally.omitted_count == 0 || tally.is_confirmed()) return false;
-  return tally.listed_count == 0 || !is_alive(candidate);
+bool is_disputed(const Candidate& candidate, const VoteCounts& votes, bool is_core) {
+  if (candidate.state == QueryState::kAsker || !votes.is_authoritative) return false;
+  if (!is_core) return votes.listed_count == 0 && votes.omitted_count > 0 && !is_alive(candidate);
+  if (votes.omitted_count == 0 || votes.is_confirmed()) return false;
+  return votes.listed_count == 0 || !is_alive(candidate);
 }
 
 LookupState::Voters find_voters(const std::vector<const Candidate*>& front) {

@@ -28,7 +28,7 @@ Task<> PartitionRecovery::retry_evicted_peers() {
   for (TimePoint merge_time;;) {
     co_await sleep_for(view_.context.loop, random.add_jitter(kRetryInterval));
     // If one peer is back, others probably are, so the dials continue until one fails.
-    while (const RecordPtr record = view_.evictions.pick_record(random)) {
+    while (const RecordPtr record = view_.evictions.sample_record(random)) {
       const auto result = co_await pinger_.ping_node(record, true, kDialTimeout);
       if (!result && is_temporary(result.error().code)) break;
       view_.evictions.erase_node(record->id);

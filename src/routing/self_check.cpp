@@ -93,10 +93,10 @@ Task<> SelfCheck::run_checks() {
   Random& random = view_.context.random;
   Duration retry_delay = kMinRetryDelay;
   for (;;) {
-    const Verdict verdict = co_await run_check();
+    const CheckResult check_result = co_await run_check();
     check_time_ = view_.get_time();
-    inconclusive_count_ = verdict == Verdict::kInconclusive ? inconclusive_count_ + 1 : 0;
-    if (verdict == Verdict::kPassed) {
+    inconclusive_count_ = check_result == CheckResult::kInconclusive ? inconclusive_count_ + 1 : 0;
+    if (check_result == CheckResult::kPassed) {
       retry_delay = kMinRetryDelay;
       co_await expedited_.wait_for(random.add_jitter(kPassInterval));
     } else if (reachability_ == Reachability::kUnreachable) {
@@ -115,11 +115,11 @@ Task<> SelfCheck::run_checks() {
   }
 }
 
-Task<SelfCheck::Verdict> SelfCheck::run_check() {
+Task<SelfCheck::CheckResult> SelfCheck::run_check() {
   DialBackPlan plan = co_await prepare_plan();
   const bool has_uncontacted_witnesses = plan.has_uncontacted_witnesses;
   if (plan.attempts.empty() || (!has_uncontacted_witnesses && !may_use_contacted_witnesses(plan))) {
-    co_return Verdict::kInconclusive;
+    co_return CheckResult::kInconclusive;
   }
   spdlog::debug("self-check with {} {} witnesses", plan.attempts.size(),
                 has_uncontacted_witnesses ? "uncontacted" : "contacted");
@@ -136,11 +136,11 @@ Task<SelfCheck::Verdict> SelfCheck::run_check() {
   }
   if (result.dialled_address) {
     apply_pass(*result.dialled_address);
-    co_return Verdict::kPassed;
+    co_return CheckResult::kPassed;
   }
   // A node that has not joined loses nothing by believing a single report until the next round.
   if (result.failure_count < (reachability_ == Reachability::kReachable ? failure_limit : 1)) {
-    co_return Verdict::kInconclusive;
+    co_return CheckResult::kInconclusive;
   }
   if (has_uncontacted_witnesses && nat_detection_time_) nat_detection_time_ = view_.get_time();
   apply_failure(result);
@@ -148,10 +148,10 @@ Task<SelfCheck::Verdict> SelfCheck::run_check() {
       reachability_ == Reachability::kUnreachable && !has_tested_for_nat_) {
     co_return co_await detect_stateful_nat(std::move(plan));
   }
-  co_return Verdict::kFailed;
+  co_return CheckResult::kFailed;
 }
 
-Task<SelfCheck::Verdict> SelfCheck::detect_stateful_nat(DialBackPlan plan) {
+Task<SelfCheck::CheckResult> SelfCheck::detect_stateful_nat(DialBackPlan plan) {
   nat_test_time_ = view_.get_time();
   DialBackPlan direct_plan;
   for (const DialBackAttempt& attempt : plan.attempts) {
@@ -160,20 +160,20 @@ Task<SelfCheck::Verdict> SelfCheck::detect_stateful_nat(DialBackPlan plan) {
   const DialBackResult direct =
       co_await dial_back_.run_round(std::move(direct_plan), get_checked_endpoint(), 1);
   has_tested_for_nat_ = direct.dialled_address || direct.failure_count > 0;
-  if (!direct.dialled_address) co_return Verdict::kFailed;
+  if (!direct.dialled_address) co_return CheckResult::kFailed;
   // The firewall may simply have opened in the meantime.
   const DialBackResult repeated =
       co_await dial_back_.run_round(std::move(plan), get_checked_endpoint(), 1);
   if (repeated.dialled_address) {
     apply_pass(*repeated.dialled_address);
-    co_return Verdict::kPassed;
+    co_return CheckResult::kPassed;
   }
   has_tested_for_nat_ = repeated.failure_count > 0;
   if (has_tested_for_nat_) {
     nat_detection_time_ = view_.get_time();
     apply_failure(repeated);
   }
-  co_return Verdict::kFailed;
+  co_return CheckResult::kFailed;
 }
 
 Task<DialBackPlan> SelfCheck::prepare_plan() {

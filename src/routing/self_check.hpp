@@ -30,13 +30,13 @@ class SelfCheck {
   bool permit_witness_dial(const IpAddress& caller, const IpAddress& target);
 
  private:
-  enum class Verdict { kPassed, kFailed, kInconclusive };
+  enum class CheckResult { kPassed, kFailed, kInconclusive };
 
   Task<> run_checks();
-  Task<Verdict> run_check();
+  Task<CheckResult> run_check();
   Task<DialBackPlan> prepare_plan();
   // After uncontacted witnesses were dropped, finds out whether contacted ones would pass.
-  Task<Verdict> detect_stateful_nat(DialBackPlan plan);
+  Task<CheckResult> detect_stateful_nat(DialBackPlan plan);
   bool may_use_contacted_witnesses(const DialBackPlan& plan) const;
   size_t get_failure_limit(const DialBackPlan& plan) const;
   void apply_pass(const IpAddress& address);
