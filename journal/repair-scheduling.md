@@ -49,7 +49,8 @@ the scheduler, I computed what a planner with full knowledge and strict order wo
 The planner fails that check too, by 13 s where the nodes fail by 5 s. One pair of holders with 9 and
 11 Mbit/s has 660 of the two-copy chunks, and only idling the other links could restore the order. So
 the check was wrong. It now allows a median to exceed the next one by as much as the planner's does,
-and is unchanged wherever the planner's medians are in order. With one position it does not apply,
+and is unchanged wherever the planner's medians are in order. The planner is greedy, so its inversion
+is no lower bound, and equal links remain the strict test of the order. With one position it does not apply,
 because distant groups share no link.
 
 ## Positions and standbys
