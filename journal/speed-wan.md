@@ -78,7 +78,13 @@ At 1,000 Mbit/s the link was full throughout, and the whole loss was 6 s at the 
 few hundred chunks, some group has only slow members. The client's link is idle then, so it now sends
 the two missing copies itself, to the members that a slow coordinator serves last. The extra copies
 are limited to 3% of the chunks. Bytes sent rose from 1.007, 1.003 and 1.003 times the file to 1.024,
-1.009 and 1.010. At 20 Mbit/s that buys nothing in the simulator.
+1.009 and 1.010. At 20 Mbit/s that buys nothing in the simulator, and on the campaign's network the
+figure fell from 95.7% to 92.7% over this and other changes.
+
+With relays the first version gained nothing: one minute of 300 Mbit/s on 2,000 nodes stayed at 88.9%.
+Sending the copies directly instead of through a relay gave 89.2%. Letting them pass a running transfer
+of the same chunk, for which a receiver otherwise waits 3 s, gave 89.8%. That still misses 90%, with a
+full link between 2.7 s of start-up and the tail. The campaign's test runs for two minutes (96.3%).
 
 ## The hedging delay of reads
 
@@ -108,3 +114,19 @@ without a fault; 317 chunks used a variant before and after:
 
 On thousands of nodes a client rarely meets a node twice in 30 s, so there each affected chunk still
 waits, while the others fill the link.
+
+## On the test bed
+
+[performance.md](../docs/performance.md) has the figures. What they do not show:
+
+- The first run of `speed-100`, at a load average of 105 to 190, gave 64% for put and 86% for get. The
+  link was full between stalls of the whole process. The shaper was not saturated, so the run counted
+  as valid: validity does not cover starved nodes.
+- The gain of each change was measured only in the simulator. The earlier 86 to 88% on the test bed
+  came from shorter uploads on a busier machine, so the rise to 92 to 93% is not all due to the hedge.
+- About a third of the packets that the client offers overflow its link's queue of 100 ms. The link
+  stays full, but other traffic in the same home would suffer.
+- A range of 1 MiB takes 1.2 s from its first byte to its last, because read-ahead starts at one chunk
+  and the range spans two. Starting with two would delay the first byte on a slow link; not measured.
+- Not built for the first byte: fetching from the first listing of a lookup before two nodes have
+  confirmed it, which is safe because the hash decides.
