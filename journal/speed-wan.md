@@ -130,3 +130,7 @@ waits, while the others fill the link.
   and the range spans two. Starting with two would delay the first byte on a slow link; not measured.
 - Not built for the first byte: fetching from the first listing of a lookup before two nodes have
   confirmed it, which is safe because the hash decides.
+- Two runs of `speed-100` with an MTU of 1,500 were invalid: the load average passed 500 in their third
+  minute and the shaper saturated. Before that, put with BBR had finished at 89.3%. With Reno it filled
+  the link for 20 s and then fell to a quarter of it, waiting for receipts. That put, and the get with
+  BBR, were 85% done when their time ran out. Both runs need repeating on a quiet machine.
