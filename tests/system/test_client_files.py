@@ -179,7 +179,8 @@ def test_full_output_disk_is_named(client, card, tmp_path):
     script = 'mount -t tmpfs -o size=1m none "$0" && exec "$@"'
     (tmp_path / "disk").mkdir()
     command = client.build_command("get", card[1], tmp_path / "disk/copy")
-    namespace = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, tmp_path / "disk"]
+    user_options = [] if os.geteuid() == 0 else ["--map-root-user"]
+    namespace = ["unshare", *user_options, "--mount", "sh", "-c", script, tmp_path / "disk"]
     assert run_json_command([*namespace, *command]).get_error_code() == "disk_full"
     with Path("/dev/full").open("wb") as full:
         command = client.build_command("cat", f"{card[1]}/clip.mov")
