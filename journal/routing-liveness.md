@@ -39,6 +39,11 @@ each, where gossip travels only a short distance. Each failed dial now starts th
   stayed for 61 s. A failed indirect probe now cancels them.
 - **A fixed timeout at witnesses.** With round trips of several seconds, healthy nodes withdrew. A
   node whose own pings are slow now neither reports nor believes a dropped dial.
+- **Unbounded latency samples.** A ping that was in flight when its node was suspended counted as a
+  latency of 234 s (`random-faults` seed 1188) or 250 s (`random-parameters` seed 5648). That one
+  sample raised all timeouts fourfold and allowed the extra dials of a delayed node, so dead peers
+  were still in the table 110 s after the resume. A sample is now capped at the timeout of its ping,
+  and the same runs evict them after 18 and 17 s.
 
 ## Guesses that measured as nothing
 

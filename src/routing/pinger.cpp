@@ -60,7 +60,9 @@ Task<Result<VerifiedPeer>> Pinger::send_ping(const RecordPtr& record,
       const auto reply,
       co_await call_rpc(view_.context.transport, get_destination(*record), request, options));
   const wire::PingResponse& response = reply.body;
-  view_.health.record_latency(view_.get_time() - start_time);
+  // The elapsed time exceeds `options.timeout` if this process was suspended during the call. Such
+  // a sample would lengthen all timeouts, and so delay evictions, for minutes.
+  view_.health.record_latency(std::min(view_.get_time() - start_time, options.timeout));
   view_.health.record_contact();
 
   RecordPtr current = record;

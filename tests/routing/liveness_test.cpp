@@ -195,6 +195,29 @@ TEST_F(LivenessTest, NodeRejoinsAfterALongPauseOrOutage) {
   EXPECT_TRUE(network.wait_until_converged(30s));
 }
 
+TEST_F(LivenessTest, PauseDuringAPingDoesNotDelayLaterEvictions) {
+  start_network(12);
+  Member& paused = network.members[5];
+  Member& dead = network.members[6];
+  const PublicKey paused_key = paused.get_router().get_own_record()->key;
+  for (Member& member : network.members) {
+    member.running->interceptor = [&](IncomingRequest& request) {
+      if (request.method == Rpc<wire::PingRequest>::kMethod && request.peer_key == paused_key) {
+        paused.host.loop.set_paused(true);
+      }
+      return std::nullopt;
+    };
+  }
+  ASSERT_TRUE(world.run_until([&] { return paused.host.loop.is_paused(); }, 2min));
+  for (Member& member : network.members) member.running->interceptor = nullptr;
+  RouterNetwork::power_off(dead);
+  world.run_for(10min);
+
+  ASSERT_EQ(network.count_holders(dead), 1);
+  paused.host.loop.set_paused(false);
+  EXPECT_TRUE(wait_until_evicted(dead, 60s));
+}
+
 TEST_F(LivenessTest, PartitionHealsWithoutABootstrapNode) {
   start_network(24);
   RouterNetwork::power_off(network.members.front());
