@@ -45,6 +45,7 @@ rows below were fixed, 5 of the next 26,000 failed: the other four rows, and one
 | A read returned `not_found` for a saved chunk while all its holders were leaving | the new members compared their empty cells, agreed, and denied the chunk. A node now answers `unavailable` for 5 minutes in a cell that it took over. Only 1 read in a whole campaign met those few seconds; the scenario `group-outage`, written afterwards, fails 24 of 24 seeds without the change and none with it | replication |
 | An `unreachable` node behind NAT passed a later self-check | one of its lookups contacted the witness between the request and the dial | routing |
 | The same, among 9 nodes | its test for a NAT had been inconclusive, so it accepted a contacted witness | routing |
+| A node that resumed from a pause fetched chunks that were not its own (`tiny-network`, seed 6964) | it evicted a peer's old endpoint while it dialled the new one. The eviction closed all connections to that key, the aborted dial counted as the peer's failure, and the table lacked the peer for 20 s. Such a dial is now repeated | routing |
 
 ## Two checks that were wrong
 
@@ -58,6 +59,16 @@ rows below were fixed, 5 of the next 26,000 failed: the other four rows, and one
   chunks that it believes to be rare. It is now exempt for 90 s, as after any partition. The model
   makes this more frequent than it would be: a dial that starts during an outage is lost, whereas
   TCP would retransmit its SYN.
+
+## A false positive that remains
+
+The read check looks for a stable holder at the end of the 1 s step in which a read failed, so it
+also counts a replica that arrived after the read. In `group-outage`, seed 7939, all 7 holders were
+off until 268.5 s. A read's last pass asked the nearest member at 267.7 s, and the read returned
+`unavailable` at 270.7 s. Repair to that member began at 270.4 s, and at 271.0 s the client still
+received an answer that it lacked the chunk. The check ran at 271.5 s and found the replica. No stable
+holder had the chunk during the read, so asking the members once more would not have helped. To be
+exact, the check needs the time at which a replica arrived. It has not been changed.
 
 ## A figure that says less than it seems to
 

@@ -78,6 +78,9 @@ Task<> Admission::dial_candidate(uint64_t id_prefix) {
       co_await sleep_for(view_.context.loop, view_.context.random.add_jitter(kBusyRetryDelay));
       continue;
     }
+    // The eviction of the peer's old endpoint closes all connections to its key, so it also aborts
+    // this dial to the new endpoint.
+    if (!result && has_moved && !view_.find_peer(record->id)) continue;
     // A change of this node's address, or a short outage, loses all running dials. Without a second
     // one, it would take its table for complete and claim the addresses of the missing neighbors.
     if (!result && result.error().code == ErrorCode::kTimeout && is_syncing && attempt == 0)
