@@ -1,54 +1,32 @@
-"""Floods a real node with a second implementation of the wire format in docs/transport.md."""
+"""Floods a real node with connections and unfinished requests."""
 
-import json
 import os
 import resource
-import socket
-import ssl
 import struct
-import subprocess
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from harness.devnet import list_stored_addresses, run_devnet
+from harness.footage import MIB
+from harness.wire import (
+    CONTROL,
+    FETCH_CHUNK,
+    RESPONSE,
+    create_tls_context,
+    encode_fetch_request,
+    encode_request,
+    open_connection,
+)
 
 KIB = 1024
-MIB = 1024 * KIB
-REQUEST, RESPONSE, DATA = 0, 1, 2
-FETCH_CHUNK = 20
 UNKNOWN_METHOD = 999
-CONTROL, CLIENT = 0, 1
-
-
-def create_tls_context(path):
-    command = ["openssl", "req", "-x509", "-newkey", "ed25519", "-noenc", "-subj", "/CN=peer"]
-    path.write_bytes(subprocess.check_output([*command, "-keyout", "-"], stderr=subprocess.DEVNULL))
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    context.check_hostname = False
-    context.verify_mode = ssl.CERT_NONE
-    context.load_cert_chain(path)
-    context.set_alpn_protocols(["larkspur/1"])
-    return context
-
-
-def open_connection(context, network_id, endpoint, source_host):
-    host, port = endpoint.rsplit(":", 1)
-    connection = socket.create_connection((host, int(port)), 60, (source_host, 0))
-    return context.wrap_socket(connection, server_hostname=f"{network_id[:32]}.{network_id[32:]}")
-
-
-def encode_request(stream_id, method, priority, body, missing_size=0):
-    size = len(body) + missing_size
-    head = struct.pack(">BIHBIII", REQUEST, stream_id, method, priority, size, 0, MIB)
-    return head + struct.pack(">BII", DATA, stream_id, len(body)) + body
 
 
 def occupy_memory(connection, addresses):
     """Leaves behind unread chunks, unfinished bodies and an unfinished TLS record."""
-    fetches = [b"\x0a\x20" + bytes.fromhex(address) for address in addresses]
-    for index, body in enumerate(fetches):
-        connection.sendall(encode_request(index, FETCH_CHUNK, CLIENT, body))
-    for index, size in enumerate([2 * KIB, 2 * KIB, 64 * KIB], start=len(fetches)):
+    for index, address in enumerate(addresses):
+        connection.sendall(encode_fetch_request(index, address))
+    for index, size in enumerate([2 * KIB, 2 * KIB, 64 * KIB], start=len(addresses)):
         connection.sendall(encode_request(index, FETCH_CHUNK, CONTROL, bytes(size - 1), 1))
     os.write(connection.fileno(), b"\x17\x03\x03\x40\x00" + bytes(16 * KIB - 1))
 
@@ -65,7 +43,7 @@ def test_flooded_node_stays_within_its_memory_and_answers_others(tmp_path):
         devnet.client.run_command("put", "-", stdin=os.urandom(12 * MIB))
         node = devnet.list_nodes()[0]
         addresses = list_stored_addresses(node["status_url"])
-        target = (json.loads(devnet.network_file.read_text())["network_id"], node["endpoint"])
+        target = (devnet.network_file, node["endpoint"])
 
         # This exceeds the limit of 512 connections, so the node closes some of them.
         for index in range(620):

@@ -1,6 +1,7 @@
 """The status server, and the operator's commands and limits."""
 
 import errno
+import hashlib
 import shutil
 import subprocess
 import time
@@ -13,6 +14,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from harness.devnet import fetch_node_page, list_stored_addresses
 from harness.footage import MIB, write_random_file
 from harness.placement import fetch_holders
+from harness.wire import create_tls_context, fetch_chunk, open_connection
 
 CHUNK_COUNT = 40
 
@@ -124,14 +126,18 @@ def test_download_limit_holds(link, node):
     node.try_command("leave").require_success()
 
 
-def test_upload_limit_holds(devnet, link, node):
-    node.settings |= {"upload_limit": "256K", "positions": 16}
-    start_time = time.monotonic()
-    start_filled_node(node)
-    for _ in range(3):
-        subprocess.run(devnet.client.build_command("cat", link), capture_output=True, check=True)
-    status = fetch_node_page(node.status_url, "/status")
-    assert 0 < status["sent_payload_bytes"] <= MIB / 4 * (time.monotonic() - start_time + 1)
+def test_upload_limit_holds(devnet, link, node, tmp_path):
+    node.settings |= {"upload_limit": "512K", "positions": 16}
+    endpoint = start_filled_node(node)["endpoint"]
+    # A client would prefer the other holders, so the requests go to this node directly.
+    addresses = list_stored_addresses(node.status_url)[:4]
+    context = create_tls_context(tmp_path / "reader.pem")
+    with open_connection(context, devnet.network_file, endpoint) as connection:
+        start_time = time.monotonic()
+        chunks = [fetch_chunk(connection, *request) for request in enumerate(addresses)]
+        elapsed_s = time.monotonic() - start_time
+    assert [hashlib.sha256(chunk).hexdigest() for chunk in chunks] == addresses
+    assert 2 * MIB < sum(map(len, chunks)) <= MIB / 2 * (elapsed_s + 1)
     node.try_command("leave").require_success()
 
 
