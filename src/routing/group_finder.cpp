@@ -68,11 +68,6 @@ GroupFinder::GroupFinder(NetworkContext context, size_t max_cached_record_count)
 
 GroupFinder::~GroupFinder() = default;
 
-Task<Result<>> GroupFinder::connect() {
-  CO_RETURN_IF_ERROR(co_await find_nearest(cache_->context.random(), 1));
-  co_return Result<>();
-}
-
 Task<Result<std::vector<RecordPtr>>> GroupFinder::find_nearest(Position target, size_t count,
                                                                PositionSet set) {
   check_invariant(count >= 1 && count <= kMaxLookupCount, "count is 1 to kMaxLookupCount");

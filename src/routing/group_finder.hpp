@@ -26,10 +26,6 @@ class GroupFinder {
   explicit GroupFinder(NetworkContext context, size_t max_cached_record_count = 50'000);
   ~GroupFinder();
 
-  // Returns once a cached or bootstrap node has answered, or kNetworkUnreachable. Calling it is
-  // optional: find_nearest bootstraps when it has to.
-  Task<Result<>> connect();
-
   // Returns at most `count` nodes in the order of rank_nodes; fewer only if the network has no
   // more. A node that is slow or has just died can be among them. Fails with kNetworkUnreachable
   // if no node answers, and with kOverloaded if the nearest nodes stay busy. It ends within 30 s.

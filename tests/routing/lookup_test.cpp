@@ -80,7 +80,7 @@ TEST_F(LookupTest, SlowOrBlackHoledNearestNodesKeepTheirRankAndCostNoTimeout) {
     const Position target = world.get_random()();
     const auto expected = rank_truly(target);
     Client& client = network.add_client();
-    ASSERT_TRUE(world.run_task(client.finder.connect()));
+    ASSERT_TRUE(world.run_task(client.finder.find_nearest(client.process.context.random(), 1)));
     sim::Host& slow = find_member(expected[1]).host;
     slow.link.latency = 500ms;
     world.get_network().set_partition([&client, blocked = &find_member(expected[0]).host](
@@ -184,7 +184,7 @@ TEST_F(SmallNetworkLookupTest, FailsWithANamedErrorAndRecovers) {
   network.bootstrap_count = 3;
   start_network(6);
   Client& client = network.add_client();
-  ASSERT_TRUE(world.run_task(client.finder.connect()));
+  ASSERT_TRUE(world.run_task(client.finder.find_nearest(client.process.context.random(), 1)));
   const auto get_error_code = [&] {
     const TimePoint start_time = world.get_time();
     const auto result = world.run_task(client.finder.find_nearest(1, kCopyCount));
