@@ -13,6 +13,7 @@
 namespace larkspur::sim {
 
 class SimulatedTransport;
+class StreamTable;
 
 // How a host treats a new inbound connection. Open connections are not affected.
 enum class Firewall {
@@ -57,12 +58,13 @@ struct Host {
   bool is_online = true;
   RequestObserver* observer = nullptr;
 
-  // The remaining members belong to Network and SimulatedTransport.
+  // The remaining members belong to Network, SimulatedTransport and StreamTable.
   IpAddress address;
   TimePoint uplink_free_time;
   TimePoint downlink_free_time;
   uint32_t transport_count = 0;
   std::map<uint16_t, SimulatedTransport*> transports_by_port;
+  std::map<uint16_t, StreamTable*> stream_tables_by_port;
 };
 
 // Carries packets between hosts, over first-in first-out access links.

@@ -6,15 +6,9 @@
 namespace larkspur::sim {
 namespace {
 
-constexpr size_t kHeaderSize = 120;      // TCP/IP, TLS and frame headers, and the acknowledgement.
 constexpr size_t kHandshakeSize = 1500;  // Each way.
-constexpr size_t kBlockSize = 128 * kKiB;
-constexpr size_t kWindowBlockCount = 4;
 constexpr size_t kMaxDialCount = 64;
 constexpr uint16_t kFirstEphemeralPort = 32768;
-constexpr Duration kIdleTimeout = 60s;
-constexpr Duration kStallTimeout = 30s;
-constexpr Duration kContactLifetime = 10min;
 
 SimulatedTransport* find_transport(Host& host, uint16_t port) {
   const auto entry = host.transports_by_port.find(port);
@@ -28,30 +22,6 @@ Payload copy_payload(const Payload& payload) {
 }
 
 }  // namespace
-
-// One end of a request.
-struct SimulatedTransport::Stream {
-  explicit Stream(SimulatedTransport& owner)
-      : transport(owner), id(owner.create_stream_id()), changed(owner.host_.loop) {
-    transport.streams_[id] = this;
-  }
-  Stream(const Stream&) = delete;
-  virtual ~Stream() {
-    transport.streams_.erase(id);
-    if (peer.stream_id != 0 && !is_closed) transport.send_reset(peer);
-  }
-  virtual void handle_reset() = 0;
-  virtual bool is_served() const { return false; }
-
-  SimulatedTransport& transport;
-  uint64_t id;
-  StreamAddress peer;
-  bool is_closed = false;
-  size_t unacknowledged_block_count = 0;
-  size_t received_size = 0;
-  TimePoint receive_end_time;  // When the blocks received so far will have crossed the downlink.
-  Condition changed;
-};
 
 struct SimulatedTransport::OutgoingCall final : Stream {
   using Stream::Stream;
@@ -87,7 +57,7 @@ struct SimulatedTransport::RequestPacket {
 
 struct SimulatedTransport::ServedRequest final : Stream, IncomingRequest {
   explicit ServedRequest(SimulatedTransport& owner)
-      : Stream(owner), close_timer(owner.host_.loop) {}
+      : Stream(owner.streams_), transport(owner), close_timer(owner.host_.loop) {}
   void handle_reset() override {
     is_closed = true;
     transport.close_request(id);
@@ -97,34 +67,14 @@ struct SimulatedTransport::ServedRequest final : Stream, IncomingRequest {
   // Tells the caller the id of this end, which it needs to cancel or to send the payload.
   void announce_stream(bool is_payload_requested);
 
+  SimulatedTransport& transport;
   Payload payload;
   Timer close_timer;
   Task<> task;
 };
 
-template <typename Action>
-void SimulatedTransport::send_to_stream(const Stream& sender, size_t size, bool is_bulk,
-                                        Action action) {
-  statistics_.sent_bytes += size;
-  network_.send_packet(host_, sender.peer.endpoint.address, size, is_bulk, 0,
-                       [size, is_to_caller = sender.is_served(),
-                        source = get_stream_address(sender.id), target = sender.peer,
-                        action = std::move(action)](Host& host, Duration downlink_delay) mutable {
-                         SimulatedTransport* transport = find_transport(host, target.endpoint.port);
-                         if (transport == nullptr) return;
-                         transport->statistics_.received_bytes += size;
-                         Stream* stream = find_stream(host, target);
-                         if (stream == nullptr) {
-                           if (is_to_caller) transport->send_reset(source);
-                           return;
-                         }
-                         stream->peer.stream_id = source.stream_id;
-                         action(*stream, downlink_delay);
-                       });
-}
-
 void SimulatedTransport::ServedRequest::announce_stream(bool is_payload_requested) {
-  transport.send_to_stream(
+  table.send_to_peer(
       *this, kHeaderSize, false,
       [is_payload_requested, instance = transport.instance_](Stream& stream, Duration) {
         auto& call = static_cast<OutgoingCall&>(stream);
@@ -154,13 +104,14 @@ SimulatedTransport::SimulatedTransport(Network& network, Host& host, PublicKey k
       key_(key),
       instance_(++host.transport_count),
       port_(listen_port.value_or(kFirstEphemeralPort + instance_ % kFirstEphemeralPort)),
-      dial_slots_(host.loop, kMaxDialCount) {
+      dial_slots_(host.loop, kMaxDialCount),
+      connections_(host),
+      streams_(network, host, port_, instance_, statistics_) {
   check_invariant(host.transports_by_port.emplace(port_, this).second, "a port has one transport");
 }
 
 SimulatedTransport::~SimulatedTransport() {
   set_handler(nullptr);
-  check_invariant(streams_.empty(), "calls are cancelled before their transport is destroyed");
   host_.transports_by_port.erase(port_);
 }
 
@@ -170,10 +121,10 @@ Task<Result<CallResult>> SimulatedTransport::call(Destination destination, Metho
       request.body.size() <= kMaxBodySize && request.payload.get_size() <= kMaxPayloadSize,
       "a request is within the size limits");
   const TimePoint deadline = host_.loop.get_time() + options.timeout;
-  OutgoingCall call(*this);
+  OutgoingCall call(streams_);
   call.peer.endpoint = destination.endpoint;
   call.expected_key = destination.key;
-  RequestPacket packet{get_stream_address(call.id),
+  RequestPacket packet{streams_.get_address(call),
                        key_,
                        destination,
                        std::nullopt,
@@ -181,7 +132,8 @@ Task<Result<CallResult>> SimulatedTransport::call(Destination destination, Metho
                        options.priority,
                        {std::move(request.body), copy_payload(request.payload)}};
 
-  const Connection* connection = destination.key ? find_connection(*destination.key) : nullptr;
+  const auto* connection =
+      destination.key ? connections_.find_connection(*destination.key) : nullptr;
   if (connection != nullptr && connection->endpoint == destination.endpoint &&
       !options.use_fresh_connection) {
     packet.connected_instance = connection->peer_instance;
@@ -197,12 +149,10 @@ Task<Result<CallResult>> SimulatedTransport::call(Destination destination, Metho
 
   auto result = co_await exchange_messages(call, std::move(packet), deadline);
   if (destination.key && !options.use_fresh_connection) {
-    const uint64_t key_prefix = destination.key->get_prefix();
     if (call.peer_instance) {
-      connections_by_key_prefix_[key_prefix] = {destination.endpoint, host_.address,
-                                                *call.peer_instance, host_.loop.get_time()};
+      connections_.record_use(*destination.key, destination.endpoint, *call.peer_instance);
     } else {
-      connections_by_key_prefix_.erase(key_prefix);
+      connections_.close_connection(*destination.key);
     }
   }
   if (result && result->message.payload.get_size() > options.max_response_payload_size) {
@@ -220,7 +170,7 @@ Task<Result<CallResult>> SimulatedTransport::exchange_messages(OutgoingCall& cal
   const size_t size = kHeaderSize + packet.message.body.size() + (is_dial ? kHandshakeSize : 0);
   statistics_.dial_count += is_dial ? 1 : 0;
   statistics_.sent_bytes += size;
-  record_contact(call.peer.endpoint.address);
+  connections_.record_contact(call.peer.endpoint.address);
   const auto observed = host_.observer != nullptr && payload_size > 0
                             ? std::make_unique<RequestPacket>(packet)
                             : nullptr;
@@ -237,7 +187,7 @@ Task<Result<CallResult>> SimulatedTransport::exchange_messages(OutgoingCall& cal
       if (observed)
         host_.observer->observe_payload_send(observed->destination, observed->method,
                                              observed->message);
-      upload = send_blocks(call, payload_size);
+      upload = streams_.send_blocks(call, payload_size);
       upload.start();
     }
     co_await call.changed.wait_for(deadline - loop.get_time());
@@ -252,61 +202,12 @@ Task<Result<CallResult>> SimulatedTransport::exchange_messages(OutgoingCall& cal
                        call.peer.endpoint.to_text());
 }
 
-void SimulatedTransport::send_reset(const StreamAddress& target) {
-  statistics_.sent_bytes += kHeaderSize;
-  network_.send_packet(host_, target.endpoint.address, kHeaderSize, false, 0,
-                       [target](Host& host, Duration) {
-                         if (Stream* stream = find_stream(host, target)) stream->handle_reset();
-                       });
-}
-
-void SimulatedTransport::send_acknowledgement(const Stream& receiver, Duration delay) {
-  const auto acknowledge = [target = receiver.peer](Host& host, Duration) {
-    if (Stream* stream = find_stream(host, target)) {
-      --stream->unacknowledged_block_count;
-      stream->changed.notify_all();
-    }
-  };
-  host_.loop.schedule_timer(delay, [&network = network_, &host = host_,
-                                    address = receiver.peer.endpoint.address, acknowledge] {
-    network.send_packet(host, address, kHeaderSize, false, 0, acknowledge);
-  });
-}
-
-SimulatedTransport::Stream* SimulatedTransport::find_stream(Host& host,
-                                                            const StreamAddress& address) {
-  SimulatedTransport* transport = find_transport(host, address.endpoint.port);
-  if (transport == nullptr) return nullptr;
-  const auto entry = transport->streams_.find(address.stream_id);
-  return entry == transport->streams_.end() ? nullptr : entry->second;
-}
-
-Task<> SimulatedTransport::send_blocks(Stream& stream, size_t size) {
-  for (size_t offset = 0; offset < size; offset += kBlockSize) {
-    const size_t block_size = std::min(kBlockSize, size - offset);
-    ++stream.unacknowledged_block_count;
-    statistics_.sent_payload_bytes += block_size;
-    send_to_stream(stream, block_size, true,
-                   [block_size](Stream& receiver, Duration downlink_delay) {
-                     SimulatedTransport& transport = receiver.transport;
-                     transport.statistics_.received_payload_bytes += block_size;
-                     receiver.received_size += block_size;
-                     receiver.receive_end_time = transport.host_.loop.get_time() + downlink_delay;
-                     receiver.changed.notify_all();
-                     transport.send_acknowledgement(receiver, downlink_delay);
-                   });
-    while (offset + block_size < size && stream.unacknowledged_block_count >= kWindowBlockCount) {
-      if (!co_await stream.changed.wait_for(kStallTimeout)) co_return;
-    }
-  }
-}
-
 void SimulatedTransport::receive_request(Network& network, Host& host, RequestPacket packet) {
   SimulatedTransport* server = find_transport(host, packet.destination.endpoint.port);
   const auto refuse = [&](ErrorCode code, const char* message) {
     network.send_packet(host, packet.caller.endpoint.address, kHeaderSize, false, 0,
                         [caller = packet.caller, code, message](Host& caller_host, Duration) {
-                          if (Stream* stream = find_stream(caller_host, caller)) {
+                          if (Stream* stream = StreamTable::find_stream(caller_host, caller)) {
                             static_cast<OutgoingCall*>(stream)->fail_call({code, message});
                           }
                         });
@@ -335,7 +236,7 @@ void SimulatedTransport::receive_request(Network& network, Host& host, RequestPa
 
 void SimulatedTransport::accept_request(RequestPacket packet) {
   statistics_.received_bytes += kHeaderSize + packet.message.body.size();
-  record_contact(packet.caller.endpoint.address);
+  connections_.record_contact(packet.caller.endpoint.address);
   auto owner = std::make_unique<ServedRequest>(*this);
   ServedRequest& request = *owner;
   served_requests_.emplace(request.id, std::move(owner));
@@ -367,7 +268,7 @@ Task<> SimulatedTransport::serve_request(ServedRequest& request) {
   }
   const size_t size =
       kHeaderSize + (result ? result->message.body.size() : result.error().message.size());
-  send_to_stream(
+  streams_.send_to_peer(
       request, size, false,
       [result = std::move(result), instance = instance_](Stream& stream, Duration) mutable {
         auto& call = static_cast<OutgoingCall&>(stream);
@@ -377,7 +278,7 @@ Task<> SimulatedTransport::serve_request(ServedRequest& request) {
         call.changed.notify_all();
       });
   if (response && response->payload.get_size() > 0)
-    co_await send_blocks(request, response->payload.get_size());
+    co_await streams_.send_blocks(request, response->payload.get_size());
   // The payload, and any pool permit that it owns, is held until its blocks have left the link.
   while (request.unacknowledged_block_count > 0 &&
          co_await request.changed.wait_for(kStallTimeout)) {
@@ -404,53 +305,25 @@ void SimulatedTransport::set_handler(RequestHandler* handler) {
 }
 
 bool SimulatedTransport::is_connected(const PublicKey& key) const {
-  return find_connection(key) != nullptr;
+  return connections_.find_connection(key) != nullptr;
 }
 
 void SimulatedTransport::disconnect(const PublicKey& key) {
-  connections_by_key_prefix_.erase(key.get_prefix());
-  for (const auto& [id, stream] : streams_) {
+  connections_.close_connection(key);
+  for (const auto& [id, stream] : streams_.get_streams()) {
     auto* call = dynamic_cast<OutgoingCall*>(stream);
     if (call != nullptr && call->expected_key == key) call->handle_reset();
   }
 }
 
 std::optional<TimePoint> SimulatedTransport::get_last_contact_time(const IpAddress& address) const {
-  const auto entry = contact_times_.find(get_v4_bits(address));
-  if (entry == contact_times_.end() || host_.loop.get_time() - entry->second > kContactLifetime)
-    return std::nullopt;
-  return entry->second;
+  return connections_.find_contact_time(address);
 }
 
 TransportStatistics SimulatedTransport::get_statistics() const {
   TransportStatistics statistics = statistics_;
-  statistics.connection_count = std::ranges::count_if(
-      connections_by_key_prefix_, [&](const auto& entry) { return is_open(entry.second); });
+  statistics.connection_count = connections_.count_connections();
   return statistics;
-}
-
-bool SimulatedTransport::is_open(const Connection& connection) const {
-  return connection.local_address == host_.address &&
-         host_.loop.get_time() - connection.last_used_time <= kIdleTimeout;
-}
-
-const SimulatedTransport::Connection* SimulatedTransport::find_connection(
-    const PublicKey& key) const {
-  const auto entry = connections_by_key_prefix_.find(key.get_prefix());
-  return entry != connections_by_key_prefix_.end() && is_open(entry->second) ? &entry->second
-                                                                             : nullptr;
-}
-
-void SimulatedTransport::record_contact(const IpAddress& address) {
-  const TimePoint now = host_.loop.get_time();
-  contact_times_[get_v4_bits(address)] = now;
-  if (now < next_prune_time_) return;
-  next_prune_time_ = now + kIdleTimeout;
-  erase_if(contact_times_,
-           [&](const auto& entry) { return now - entry.second > kContactLifetime; });
-  erase_if(connections_by_key_prefix_, [&](const auto& entry) { return !is_open(entry.second); });
-  contact_times_.rehash(0);
-  connections_by_key_prefix_.rehash(0);
 }
 
 }  // namespace larkspur::sim

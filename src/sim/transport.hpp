@@ -1,20 +1,19 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <memory>
 
 #include "core/semaphore.hpp"
 #include "protocol/transport.hpp"
-#include "sim/network.hpp"
+#include "sim/connection_table.hpp"
+#include "sim/stream_table.hpp"
 
 namespace larkspur::sim {
 
 // The Transport of one simulated process. Destroying it resets its open requests, as a killed
 // process does; take the host offline first for a silent failure.
 //
-// A dial costs two round trips and the bytes of a TLS handshake. A payload moves in blocks, with a
-// window of unacknowledged blocks, so that transfers share both access links.
+// A dial costs two round trips and the bytes of a TLS handshake.
 class SimulatedTransport final : public Transport {
  public:
   SimulatedTransport(Network& network, Host& host, PublicKey key,
@@ -32,40 +31,12 @@ class SimulatedTransport final : public Transport {
   TransportStatistics get_statistics() const override;
 
  private:
-  struct Stream;
   struct OutgoingCall;
   struct ServedRequest;
   struct RequestPacket;
-  struct Connection {
-    Endpoint endpoint;
-    IpAddress local_address;
-    uint32_t peer_instance = 0;
-    TimePoint last_used_time;
-  };
-  // Identifies one end of a stream.
-  struct StreamAddress {
-    Endpoint endpoint;
-    uint64_t stream_id = 0;
-  };
 
-  uint64_t create_stream_id() { return uint64_t{instance_} << 40 | ++stream_count_; }
-  StreamAddress get_stream_address(uint64_t stream_id) const {
-    return {{host_.address, port_}, stream_id};
-  }
-  static Stream* find_stream(Host& host, const StreamAddress& address);
-  bool is_open(const Connection& connection) const;
-  const Connection* find_connection(const PublicKey& key) const;
-  void record_contact(const IpAddress& address);
   Task<Result<CallResult>> exchange_messages(OutgoingCall& call, RequestPacket packet,
                                              TimePoint deadline);
-
-  // Runs `action(stream, downlink_delay)` at the other end. If a caller is gone, its server is
-  // reset.
-  template <typename Action>
-  void send_to_stream(const Stream& sender, size_t size, bool is_bulk, Action action);
-  void send_reset(const StreamAddress& target);
-  void send_acknowledgement(const Stream& receiver, Duration delay);
-  Task<> send_blocks(Stream& stream, size_t size);
 
   static void receive_request(Network& network, Host& host, RequestPacket packet);
   void accept_request(RequestPacket packet);
@@ -80,11 +51,8 @@ class SimulatedTransport final : public Transport {
   RequestHandler* handler_ = nullptr;
   TransportStatistics statistics_;
   Semaphore dial_slots_;
-  uint64_t stream_count_ = 0;
-  TimePoint next_prune_time_;
-  boost::unordered_flat_map<uint32_t, TimePoint> contact_times_;
-  boost::unordered_flat_map<uint64_t, Connection> connections_by_key_prefix_;
-  boost::unordered_flat_map<uint64_t, Stream*> streams_;
+  ConnectionTable connections_;
+  StreamTable streams_;
   std::map<uint64_t, std::unique_ptr<ServedRequest>> served_requests_;
 };
 
