@@ -9,6 +9,7 @@ from checker.percentiles import compute_percentiles
 from checker.record import Json, get_end_s, get_error_code
 from checker.replication import find_lost_addresses, list_copies, measure_repair_s
 from checker.run import Run
+from checker.storm_metrics import measure_storm
 
 FORWARDING_S = 30
 """A copy that appears later than this after the chunk was saved counts as repair."""
@@ -31,6 +32,7 @@ def compute_metrics(run: Run) -> Json:
         "reads": _measure_reads(run),
         "errors": Counter(f"{c['operation']} {get_error_code(c)}" for c in failures),
         "repair": _measure_repair(run),
+        "storm": measure_storm(run),
         "peak_memory_mib": {
             "node": compute_percentiles(get_peak_memory_mib(run, node) for node in honest_nodes),
             "client": compute_percentiles(c.get("peak_rss_kib", 0) / 1024 for c in commands),

@@ -3,6 +3,7 @@
 import math
 
 from checker.ground_truth import Node
+from checker.host_metrics import measure_hosts
 from checker.percentiles import compute_percentiles
 from checker.record import Json
 from checker.run import Run
@@ -25,14 +26,12 @@ IDLE_GAUGES = {
 def measure_nodes(run: Run) -> Json:
     nodes = [node for node in run.truth.nodes.values() if node.is_honest]
     durations_s = [_measure_start_s(run, node) for node in nodes]
-    killed_nodes = [node for node in nodes if not node.conditions.values[-1].is_running]
     return {
         "final_state_s": compute_percentiles(filter(math.isfinite, durations_s)),
         "no_final_state_count": durations_s.count(math.inf),
         "idle": _measure_idle_cost(run, nodes),
         "eviction_count": _sum_maximums(run, nodes, "eviction_count"),
-        "repair_fetched_bytes": _sum_maximums(run, nodes, "repair_fetched_bytes"),
-        "dead_nodes_stored_bytes": _sum_maximums(run, killed_nodes, "stored_bytes"),
+        "repair": _measure_repair_traffic(run, nodes),
     }
 
 
@@ -57,15 +56,46 @@ def _measure_idle_cost(run: Run, nodes: list[Node]) -> Json:
         if node.is_healthy_throughout(begin_s, end_s)
     ]
     statuses = [status for status in statuses if status["dial_count"].get_value(begin_s)]
-    return {
-        name: compute_percentiles(
-            (s[key].get_value(end_s) - s[key].get_value(begin_s)) * factor / IDLE_WINDOW_S
-            for s in statuses
+    return (
+        {
+            name: compute_percentiles(
+                (s[key].get_value(end_s) - s[key].get_value(begin_s)) * factor / IDLE_WINDOW_S
+                for s in statuses
+            )
+            for name, (key, factor) in IDLE_COUNTERS.items()
+        }
+        | {
+            name: compute_percentiles(s[key].get_value(end_s) * factor for s in statuses)
+            for name, (key, factor) in IDLE_GAUGES.items()
+        }
+        | measure_hosts(run, begin_s, end_s)
+    )
+
+
+def _measure_repair_traffic(run: Run, nodes: list[Node]) -> Json:
+    """A missing replica is one that a holder lacked and repair then stored, for any cause."""
+    killed_nodes = [node for node in nodes if not node.conditions.values[-1].is_running]
+    stored_bytes, chunk_count, replica_count, served_bytes, fetched_bytes = (
+        _sum_maximums(run, nodes, key)
+        for key in (
+            "stored_bytes",
+            "chunk_count",
+            "repair_fetched_chunk_count",
+            "repair_served_bytes",
+            "repair_fetched_bytes",
         )
-        for name, (key, factor) in IDLE_COUNTERS.items()
-    } | {
-        name: compute_percentiles(s[key].get_value(end_s) * factor for s in statuses)
-        for name, (key, factor) in IDLE_GAUGES.items()
+    )
+    missing_bytes = round(replica_count * stored_bytes / max(1, chunk_count))
+    # A sender counts an aborted transfer, and a receiver one whose sender died before its sample.
+    traffic_bytes = max(served_bytes, fetched_bytes)
+    return {
+        "served_bytes": served_bytes,
+        "fetched_bytes": fetched_bytes,
+        "missing_bytes": missing_bytes,
+        "traffic_per_missing_byte": round(traffic_bytes / missing_bytes, 3)
+        if missing_bytes
+        else None,
+        "dead_nodes_stored_bytes": _sum_maximums(run, killed_nodes, "stored_bytes"),
     }
 
 

@@ -8,6 +8,7 @@ from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 
 from checker.goodput import WINDOW_S, list_offered_mbit, list_windows
+from checker.host_metrics import get_sent_bytes
 from checker.replication import list_rounds
 from checker.run import Run
 
@@ -53,9 +54,7 @@ def _plot_goodput(run: Run, axes: Axes) -> None:
 def _plot_traffic(run: Run, axes: Axes) -> None:
     samples: dict[int, list[tuple[float, int]]] = defaultdict(list)
     for event in run.record.get_events("traffic"):
-        devices = (counters for name, counters in event["devices"].items() if name != "lo")
-        # A tunnel's packets also count on the device below it.
-        samples[event["host"]].append((event["t"], max(d["sent_bytes"] for d in devices)))
+        samples[event["host"]].append((event["t"], get_sent_bytes(event)))
     rates_mbit = [0.0] * int(run.record.timeline_end_s)
     for (begin_s, begin), (end_s, end) in (p for s in samples.values() for p in pairwise(s)):
         for second in range(int(begin_s), min(int(end_s), len(rates_mbit))):

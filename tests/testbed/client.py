@@ -3,6 +3,7 @@
 import shutil
 import threading
 from collections.abc import Callable, Iterable
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -11,7 +12,7 @@ from testbed.administration import observe_report, run_until_success
 from testbed.command import ObservedCommand
 from testbed.context import HostContext
 from testbed.plan import ClientPlan, Read, Upload
-from testbed.product import TEMPORARY_FAILURE_STATUS, ClientCommands, Command
+from testbed.product import TEMPORARY_FAILURE_STATUS, ClientCommands, Command, format_recovery_key
 from testbed.saved_chunks import SavedChunkWatcher
 from testbed.system import run_program
 
@@ -38,7 +39,7 @@ class Client:
     def set_up(self) -> str:
         """Creates the funded home and the input files, and returns the account."""
         self._directory.mkdir(parents=True)
-        command = self._commands.init(self._context.paths.network_file)
+        command = self._build_init_command(self._commands, self.plan.secret)
         account = str(run_until_success(self._recorder, command)["account"])
         if self.plan.balance:
             ledger = self._context.paths.ledger_commands
@@ -47,9 +48,6 @@ class Client:
         self._recorder.record_event(
             "account", client=self.plan.name, account=account, deposit=self.plan.balance
         )
-        if self.plan.uploads:
-            key = run_until_success(self._recorder, self._commands.export_key())["recovery_key"]
-            (self._directory / "recovery-key").write_text(key)
         if self.plan.cold:
             shutil.copytree(self._commands.home, self._directory / "cold-home")
         for upload in self.plan.uploads:
@@ -62,7 +60,7 @@ class Client:
                 self._save_upload(upload, is_expired)
         for read in self.plan.reads:
             self._recorder.wait_until(read.at_s)
-            link = self._context.saved_links.get(read.upload)
+            link = self._find_link(read.upload)
             if link and not is_expired():
                 self._read_upload(uploads[read.upload], link, read, is_expired)
             else:
@@ -84,6 +82,24 @@ class Client:
             observation = observe_report(self._recorder, self._commands.wallet(report))
             self._record_command(f"wallet_{report}", observation)
 
+    def _build_init_command(self, commands: ClientCommands, secret: str | None) -> Command:
+        key_file = None
+        if secret:
+            key_file = commands.home.with_suffix(".key")
+            key_file.write_text(format_recovery_key(bytes.fromhex(secret)))
+        return commands.init(self._context.paths.network_file, key_file)
+
+    def _find_link(self, upload: str) -> str | None:
+        """Hosts exchange nothing, so another host's link comes from its uploader's catalog."""
+        clients = self._context.plan.clients
+        owner = next(c for c in clients if any(item.name == upload for item in c.uploads))
+        if owner.host == self.plan.host:
+            return self._context.saved_links.get(upload)
+        commands = replace(self._commands, home=self._directory / owner.name)
+        run_until_success(self._recorder, self._build_init_command(commands, owner.secret))
+        entries = run_until_success(self._recorder, commands.list_catalog())["entries"]
+        return next((entry["link"] for entry in entries if entry["name"] == upload), None)
+
     def _prepare_upload(self, upload: Upload) -> None:
         sha256 = None
         if not upload.stream:
@@ -97,8 +113,9 @@ class Client:
         rate = None if self._context.shaper else round(self.plan.link.up_mbit * 1e6 / 8)
         for attempt in range(self.plan.attempt_count):
             stdin = () if source else content.generate_bytes(upload.content_key, 0, upload.size)
+            command = self._commands.put(source, upload.name, rate)
             with self._saved_chunks.watch_upload(upload.name):
-                observation = self._run_command(self._commands.put(source, rate), is_expired, stdin)
+                observation = self._run_command(command, is_expired, stdin)
             self._record_command("put", observation, upload=upload.name, attempt=attempt)
             if observation["exit_status"] == 0:
                 self._context.saved_links[upload.name] = observation["stdout"]["link"]
@@ -118,8 +135,7 @@ class Client:
             self._home_lost.clear()
             shutil.rmtree(self._commands.home)
             self._saved_chunks.reset()
-            key_file = self._directory / "recovery-key"
-            command = self._commands.init(self._context.paths.network_file, key_file)
+            command = self._build_init_command(self._commands, self.plan.secret)
             self._record_command("recover", observe_report(self._recorder, command))
 
     def _report_receipts(self, upload: Upload) -> None:

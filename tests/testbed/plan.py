@@ -86,6 +86,8 @@ class ClientPlan:
     balance: int = 0
     attempt_count: int = 1
     cold: bool = False
+    secret: str | None = None
+    """An uploader's, in hexadecimal. With it, another host finds the links in the catalog."""
     uploads: tuple[Upload, ...] = ()
     reads: tuple[Read, ...] = ()
 

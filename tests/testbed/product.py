@@ -1,5 +1,7 @@
 """All that the test bed knows about the product: command lines, and a few file names."""
 
+import base64
+import hashlib
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -14,9 +16,15 @@ SAVED_CHUNKS_QUERY = (
     "SELECT rowid, lower(hex(address)), size FROM saved_chunks WHERE rowid > ? ORDER BY rowid"
 )
 IDENTITY_FILE_PATTERNS = ("identity*",)
+RECOVERY_KEY_PREFIX = "LARKSPUR-SECRET-1"
 SEGMENT_FILE_PATTERN = "**/*.segment"
 
 Command = list[str]
+
+
+def format_recovery_key(secret: bytes) -> str:
+    checksum = hashlib.sha256(RECOVERY_KEY_PREFIX.encode() + secret).digest()[:4]
+    return RECOVERY_KEY_PREFIX + base64.urlsafe_b64encode(secret + checksum).decode()
 
 
 def _build_command(*words: object) -> Command:
@@ -85,12 +93,12 @@ class ClientCommands:
         recovery = ("--recovery-key", recovery_key_file) if recovery_key_file else ()
         return self._build("init", "--network", network_file, *recovery, "--json")
 
-    def export_key(self) -> Command:
-        return self._build("key", "export", "--json")
+    def list_catalog(self) -> Command:
+        return self._build("ls", "--json")
 
-    def put(self, source: Path | None, bytes_per_second: int | None) -> Command:
+    def put(self, source: Path | None, name: str, bytes_per_second: int | None) -> Command:
         limit = ("--bwlimit", f"{bytes_per_second // 1024}K") if bytes_per_second else ()
-        return self._build("put", source or "-", *limit, "--json")
+        return self._build("put", source or "-", "--name", name, *limit, "--json")
 
     def get(self, link: str, output_path: Path) -> Command:
         return self._build("get", link, output_path, "--json")

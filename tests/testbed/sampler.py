@@ -21,6 +21,8 @@ STATUS_KEYS = (
     "stored_bytes",
     "repair_backlog_bytes",
     "repair_fetched_bytes",
+    "repair_fetched_chunk_count",
+    "repair_served_bytes",
     "sent_bytes",
     "received_bytes",
     "peer_count",

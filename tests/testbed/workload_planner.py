@@ -32,13 +32,11 @@ def plan_clients(context: PlanningContext) -> tuple[ClientPlan, ...]:
 def plan_verifiers(
     context: PlanningContext, clients: Sequence[ClientPlan]
 ) -> tuple[ClientPlan, ...]:
-    """Plans clients that, on each host, read its uploads once at the end."""
+    """Plans clients that read the uploads once at the end."""
     settings = context.scenario.final_reads
     random = context.create_random("verifiers")
     verifiers: list[ClientPlan] = []
-    for host in context.hosts.client_indexes:
-        uploads = _list_uploads(clients, host)[: settings.max_upload_count]
-        reads = tuple(r for upload in uploads for r in _split_read(upload, settings.max_range_size))
+    for host, reads in _assign_final_reads(context, clients).items():
         verifiers += [
             ClientPlan(
                 name=f"verifier-{host}-{index}",
@@ -46,11 +44,24 @@ def plan_verifiers(
                 host=host,
                 address=context.allocator.allocate_address(host),
                 link=context.draw_link(settings.link, random),
-                reads=reads[index :: settings.concurrency],
+                reads=tuple(reads[index :: settings.concurrency]),
             )
             for index in range(min(settings.concurrency, len(reads)))
         ]
     return tuple(verifiers)
+
+
+def _assign_final_reads(
+    context: PlanningContext, clients: Sequence[ClientPlan]
+) -> dict[int, list[Read]]:
+    """An upload's first range is read on its own host, and each further one on the next host."""
+    settings, hosts = context.scenario.final_reads, context.hosts.client_indexes
+    reads: dict[int, list[Read]] = {host: [] for host in hosts}
+    for first_index, host in enumerate(hosts):
+        for upload in _list_uploads(clients, host)[: settings.max_upload_count]:
+            for index, read in enumerate(_split_read(upload, settings.max_range_size), first_index):
+                reads[hosts[index % len(hosts)]].append(read)
+    return reads
 
 
 def _split_read(upload: Upload, max_range_size: int | None) -> list[Read]:
@@ -80,6 +91,7 @@ def _plan_uploader(
         start_s=client_class.start_s.draw_value(random),
         balance=client_class.balance,
         attempt_count=client_class.attempt_count,
+        secret=context.create_random(f"secret/{name}").randbytes(32).hex(),
         uploads=tuple(
             Upload(
                 name=upload_name,
@@ -108,7 +120,7 @@ def _plan_readers(
             "class that uploads single files"
         )
     readers = []
-    # Hosts exchange nothing during a run, so a reader knows only the links saved on its host.
+    # On its source's host, a reader has each link as soon as the upload is saved.
     for index, source in zip(range(reader_class.count), cycle(sources)):
         name = f"{reader_class.name}-{index}"
         random = context.create_random(name)

@@ -1,6 +1,7 @@
 """The checker's own versions of the documented rules, against brute force and the docs' tables."""
 
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 
@@ -9,6 +10,7 @@ from checker.placement import CANDIDATE_COUNT, Placement, compute_positions
 from checker.record import Parameters
 from checker.series import Series
 from checker.statements import Vote
+from checker.storm_metrics import list_rate_ratios
 from checker.verdict import Verdict
 
 PARAMETERS = Parameters(b"", b"", 5, 2, 16, 100, 1000)
@@ -52,3 +54,17 @@ def test_series_lists_every_value_of_an_interval():
 def test_verdict_without_cases_is_not_a_pass():
     assert Verdict().status == "not_exercised"
     assert Verdict(case_count=9, undecided_count=1).status == "undecided"
+
+
+def test_rate_ratio_leaves_out_the_ramp_up_and_uploads_that_began_in_the_storm():
+    puts = [
+        {"upload": "early", "started": 0, "elapsed_s": 200},
+        {"upload": "late", "started": 110, "elapsed_s": 90},
+    ]
+    saved_events = [
+        {"upload": put["upload"], "t": time_s, "bytes": 100 if time_s <= 100 else 60}
+        for put in puts
+        for time_s in range(put["started"] + 15, 201)
+    ]
+    record = SimpleNamespace(get_events=lambda _: saved_events, list_commands=lambda _: puts)
+    assert list(list_rate_ratios(record, begin_s=100, end_s=300)) == [0.6]

@@ -1,7 +1,6 @@
 #!/usr/bin/python3
 """Answers the product's command lines for the runner's tests. One directory holds all uploads."""
 
-import hashlib
 import http.server
 import json
 import shutil
@@ -57,8 +56,10 @@ def run_ledger() -> None:
 
 def save_upload() -> str:
     source = get_word_after("put")
-    link = hashlib.sha256(get_word_after("--home").encode()).hexdigest()
-    if "crashing" in source and not (Path(get_word_after("--home")) / "recovered").exists():
+    link = get_word_after("--name")
+    crash_marker = STORE.with_name("crashed")
+    if "crashing" in source and not crash_marker.exists():
+        crash_marker.touch()
         time.sleep(3600)
     print("uploading", file=sys.stderr)
     if source == "-":
@@ -69,12 +70,11 @@ def save_upload() -> str:
 
 
 def run_client() -> None:
-    output: dict[str, Any] = {"account": "account", "recovery_key": "key"}
+    output: dict[str, Any] = {"account": "account"}
     if "init" in WORDS:
-        home = Path(get_word_after("--home"))
-        home.mkdir()
-        if "--recovery-key" in WORDS:
-            (home / "recovered").touch()
+        Path(get_word_after("--home")).mkdir()
+    elif "ls" in WORDS:
+        output["entries"] = [{"name": path.name, "link": path.name} for path in STORE.iterdir()]
     elif "put" in WORDS:
         output["link"] = save_upload()
     elif "receipts" in WORDS:

@@ -31,7 +31,7 @@ def plan_scenario(name, *overrides, hosts=ONE_MACHINE):
 @pytest.mark.parametrize("path", SCENARIO_FILES, ids=lambda path: path.stem)
 def test_every_scenario_plans_only_operations_that_exist(path, hosts):
     scenario = load_scenario(path)
-    if path.stem in ("scale-5000", "full-scale"):
+    if path.stem in ("scale-idle", "full-scale"):
         hosts = create_hosts(600)
     plan = create_plan(scenario, hosts)
     classes = {"ledger": Ledger, "network": Firewall} | {node.name: Node for node in plan.nodes}
@@ -114,9 +114,10 @@ def test_invalid_scenario_names_the_cause(override, message):
 
 
 def test_scale_plan_balances_hosts_and_reads_back_every_byte():
-    plan = create_plan(load_scenario(SCENARIO_DIRECTORY / "scale-5000.toml"), create_hosts(135, 5))
+    plan = plan_scenario("full-scale", hosts=create_hosts(600, 12))
     counts = Counter(node.host for node in plan.nodes if node.reachability == "dialable")
     assert max(counts.values()) - min(counts.values()) <= 2
-    reads = [r for verifier in plan.verifiers for r in verifier.reads if r.upload == "feature-0.0"]
-    ranges = sorted((read.offset, read.length) for read in reads)
-    assert ranges == [(index * 10**10, 10**10) for index in range(8)]
+    reads = [(v.host, r) for v in plan.verifiers for r in v.reads if r.upload == "feature-0.0"]
+    assert set(Counter(host for host, _ in reads).values()) == {2}
+    ranges = sorted((read.offset, read.offset + read.length) for _, read in reads)
+    assert [begin for begin, _ in ranges] + [80 * 10**9] == [0] + [end for _, end in ranges]

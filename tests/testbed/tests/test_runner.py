@@ -76,6 +76,7 @@ def test_one_machine_records_every_action_and_observation(start_testbed, tmp_pat
         ("crash", []),
         (None, ["uploading"]),
     ]
+    assert find_events(run, "command", operation="recover", client="crashing-0", exit_status=0)
     reads = find_events(run, "command", client="viewer-0")
     assert reads
     assert all(read["output_sha256"] == read["expected_sha256"] for read in reads)
@@ -123,3 +124,26 @@ def test_hosts_run_independently_resume_and_merge(start_testbed, tmp_path):
 
     assert start_testbed("merge", *merge_options, "--set", "seed=2").wait() == 1
     assert "another plan" in (tmp_path / "run/run.json").read_text()
+
+
+def test_ranges_of_one_upload_are_read_on_several_hosts(start_testbed, tmp_path):
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    (tmp_path / "hosts").write_text("127.0.0.2\n127.0.0.3\n127.0.0.4\n127.0.0.5\n")
+    options = ["--hosts", "hosts", "--client-host-count", 2, "--set", "faults=[]"]
+    options += ["--set", "final_reads.max_range_size='2M'", "--set", "duration_s=6"]
+    assert start_testbed("prepare", *options, "--output", "ledger").wait() == 0
+    host_options = [*options, "--ledger", "ledger", "--start-time", time.time() + 9]
+    hosts = [
+        start_testbed("host", *host_options, f"--index={i}", f"--work=work{i}", f"--output=out{i}")
+        for i in range(4)
+    ]
+    assert [host.wait() for host in hosts] == [0, 0, 0, 0]
+    assert start_testbed("merge", *options, "--inputs", "out{index}", "--output", "run").wait() == 0
+
+    reads = find_events(tmp_path / "run", "command", operation="cat", upload="stream-0.0")
+    reads = [read for read in reads if read["client"].startswith("verifier")]
+    assert sorted((read["host"], read["output_bytes"]) for read in reads) == [
+        (1, 2 << 20),
+        (2, 1 << 20),
+    ]
+    assert all(read["output_sha256"] == read["expected_sha256"] for read in reads)
