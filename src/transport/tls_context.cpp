@@ -4,6 +4,7 @@
 #include <openssl/ssl.h>
 
 #include "core/check.hpp"
+#include "transport/tls_provider.hpp"
 
 namespace larkspur::transport {
 namespace {
@@ -53,7 +54,7 @@ TlsContext::TlsContext(const KeyPair& key_pair, const NetworkId& network_id,
     // A label of a host name has at most 63 characters.
     : server_name_(network_id.to_hex().insert(NetworkId::kSize, ".")),
       protocol_list_(static_cast<char>(protocol_name.size()) + std::string(protocol_name)),
-      context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
+      context_(SSL_CTX_new_ex(get_tls_library_context(), nullptr, TLS_method()), SSL_CTX_free) {
   configure_context(context_.get());
   install_key(context_.get(), key_pair);
   SSL_CTX_set_tlsext_servername_callback(context_.get(), check_server_name);
