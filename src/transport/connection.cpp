@@ -96,9 +96,14 @@ Result<> Connection::receive_batch() {
 Result<> Connection::continue_handshake() {
   const Result<std::optional<PublicKey>> peer_key = stream_->continue_handshake();
   // After a failure this sends the alert that tells the peer the cause.
-  const Result<> sent = send_ciphertext();
-  ASSIGN_OR_RETURN(peer_key_, peer_key);
-  if (!sent || !peer_key_) return sent;
+  if (!peer_key || !*peer_key) {
+    const Result<> sent = send_ciphertext();
+    RETURN_IF_ERROR(peer_key);
+    return sent;
+  }
+  peer_key_ = *peer_key;
+  // The dialler's last flight shares a packet with its first requests.
+  stream_->retain_ciphertext();
   RETURN_IF_ERROR(on_established());
   schedule_send();
   return {};

@@ -225,7 +225,12 @@ void InboundConnection::on_closed(const Error& error) {
 }
 
 void InboundConnection::schedule_check() {
-  timer_.schedule(get_context().limits.progress_interval, [this] {
+  // Rounding lets the checks of many connections share one wake-up of the process.
+  constexpr int kStepCount = 5;
+  const Duration interval = get_context().limits.progress_interval;
+  const Duration step = interval / kStepCount;
+  const Duration offset = (get_context().loop.get_time().time_since_epoch() + step / 2) % step;
+  timer_.schedule(interval + step / 2 - offset, [this] {
     schedule_check();
     if (const Result<> result = check_progress(); !result) close(result.error());
   });

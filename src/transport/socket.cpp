@@ -72,6 +72,19 @@ int open_socket(const IpAddress& address) {
   return descriptor;
 }
 
+// Each flight of a handshake or a call is answered at once, and the answer carries the
+// acknowledgement. The kernel returns to immediate ones when a transfer or a pause needs them.
+void delay_acknowledgements(int descriptor) {
+  set_option(descriptor, IPPROTO_TCP, TCP_QUICKACK, 0);
+}
+
+// One packet instead of three, and no TIME_WAIT state. A dialler closes only when its calls have
+// ended or failed, so the unsent bytes that this discards have no use.
+void reset_on_close(int descriptor) {
+  const linger option{.l_onoff = 1, .l_linger = 0};
+  setsockopt(descriptor, SOL_SOCKET, SO_LINGER, &option, sizeof(option));
+}
+
 bool bind_socket(int descriptor, const Endpoint& endpoint) {
   const SocketAddress address = to_socket_address(endpoint);
   return bind(descriptor, &address.generic, sizeof(address)) == 0;
@@ -98,6 +111,7 @@ Result<int> open_listening_socket(const Endpoint& endpoint) {
     set_option(descriptor, SOL_SOCKET, SO_REUSEADDR, 1);
     if (!endpoint.address.is_v4()) set_option(descriptor, IPPROTO_IPV6, IPV6_V6ONLY, 0);
     if (bind_socket(descriptor, endpoint) && listen(descriptor, kListenBacklog) == 0) {
+      delay_acknowledgements(descriptor);
       return descriptor;
     }
   }
@@ -128,6 +142,8 @@ Result<int> open_dialling_socket(const Endpoint& endpoint,
   const bool has_source = source_address && source_address->is_v4() == endpoint.address.is_v4();
   if (descriptor >= 0 && (!has_source || bind_source_address(descriptor, *source_address))) {
     const SocketAddress address = to_socket_address(endpoint);
+    delay_acknowledgements(descriptor);
+    reset_on_close(descriptor);
     if (connect(descriptor, &address.generic, sizeof(address)) == 0 || errno == EINPROGRESS) {
       return descriptor;
     }

@@ -69,16 +69,22 @@ void TlsStream::encrypt(std::string_view bytes) {
 Result<size_t> TlsStream::send() {
   write_buffered_plaintext();
   std::string_view bytes = buffers_.outgoing_ciphertext;
-  if (has_unsent_bytes()) bytes = unsent_ciphertext_.append(bytes);
+  if (!unsent_ciphertext_.empty()) bytes = unsent_ciphertext_.append(bytes);
   const ssize_t status =
       bytes.empty() ? 0 : ::send(descriptor_, bytes.data(), bytes.size(), MSG_NOSIGNAL);
   if (status < 0 && errno != EAGAIN) write_error_ = make_socket_error(errno).error();
   const size_t sent_size = std::max<ssize_t>(status, 0);
   // Unlike an assignment, this frees the old capacity.
   std::string(bytes.substr(sent_size)).swap(unsent_ciphertext_);
+  is_blocked_ = !unsent_ciphertext_.empty();
   buffers_.outgoing_ciphertext.clear();
   if (write_error_) return std::unexpected(*write_error_);
   return sent_size;
+}
+
+void TlsStream::retain_ciphertext() {
+  unsent_ciphertext_.append(buffers_.outgoing_ciphertext);
+  buffers_.outgoing_ciphertext.clear();
 }
 
 void TlsStream::write_records(std::string_view bytes) {

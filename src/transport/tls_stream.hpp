@@ -42,7 +42,10 @@ class TlsStream {
   void encrypt(std::string_view bytes);
   // Writes to the socket once, keeps what it does not take, and returns the byte count.
   Result<size_t> send();
-  bool has_unsent_bytes() const { return !unsent_ciphertext_.empty(); }
+  // Ends the batch without writing. The next send() begins with its bytes.
+  void retain_ciphertext();
+  // Returns whether the socket has refused bytes.
+  bool has_unsent_bytes() const { return is_blocked_; }
 
  private:
   static const BIO_METHOD* get_bio_method();
@@ -57,6 +60,7 @@ class TlsStream {
   SslPointer session_;
   std::string_view unread_ciphertext_;
   std::string unsent_ciphertext_;
+  bool is_blocked_ = false;
   std::optional<Error> write_error_;
 };
 
