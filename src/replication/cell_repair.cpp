@@ -113,7 +113,13 @@ Task<Result<CellRepair::AddressesByPeers>> CellRepair::list_missing_chunks(Compa
     }
   }
   AddressesByPeers missing;
-  for (const auto& [address, peer_indexes] : listers) missing[peer_indexes].push_back(address);
+  for (const auto& [address, peer_indexes] : listers) {
+    if (services_.deferral.is_deferred(address)) {
+      degrade_outcome(RepairOutcome::kDeferred);
+    } else {
+      missing[peer_indexes].push_back(address);
+    }
+  }
   co_return missing;
 }
 

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "replication/cell_survey.hpp"
+#include "replication/join_deferral.hpp"
 
 namespace larkspur::replication {
 
@@ -12,6 +13,7 @@ struct RepairServices {
   ChunkStore& store;
   PeerIndex& peer_index;
   Fetcher& fetcher;
+  JoinDeferral& deferral;
 };
 
 struct RepairOptions {
@@ -24,6 +26,7 @@ struct RepairOptions {
 // In the order of increasing severity.
 enum class RepairOutcome {
   kComplete,
+  kDeferred,    // Only chunks that JoinDeferral defers are missing.
   kUnverified,  // A peer failed, or did not supply a chunk that only it has listed.
   kIncomplete,  // A chunk that several peers have listed is still missing.
 };

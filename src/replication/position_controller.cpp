@@ -25,11 +25,13 @@ constexpr Duration kShortCatchUpDuration = 5s;
 
 PositionController::PositionController(ReplicationContext context, PersistentState& state,
                                        const MonitoredStore& store, Reconciler& reconciler,
-                                       size_t position_count, MapListener map_listener)
+                                       JoinDeferral& deferral, size_t position_count,
+                                       MapListener map_listener)
     : context_(context),
       state_(state),
       store_(store),
       reconciler_(reconciler),
+      deferral_(deferral),
       position_count_(position_count),
       map_listener_(std::move(map_listener)),
       update_time_(context.get_time()),
@@ -228,6 +230,7 @@ void PositionController::activate_positions() {
   active_mask_ |= ready_mask;
   syncing_mask_ &= ~ready_mask;
   activation_time_ = update_time_;
+  deferral_.record_group_change();
   publish_positions();
   if (update_time_ - catch_up_start_ > kShortCatchUpDuration) {
     reconciler_.invalidate_positions(ready_mask);

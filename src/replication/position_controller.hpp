@@ -17,8 +17,8 @@ class PositionController {
   using MapListener = std::function<void(const HolderMap&)>;
 
   PositionController(ReplicationContext context, PersistentState& state,
-                     const MonitoredStore& store, Reconciler& reconciler, size_t position_count,
-                     MapListener map_listener);
+                     const MonitoredStore& store, Reconciler& reconciler, JoinDeferral& deferral,
+                     size_t position_count, MapListener map_listener);
 
   // Call after a change of the persistent state, the disk's health or the catch-up.
   void request_update();
@@ -48,6 +48,7 @@ class PositionController {
   PersistentState& state_;
   const MonitoredStore& store_;
   Reconciler& reconciler_;
+  JoinDeferral& deferral_;
   size_t position_count_;
   MapListener map_listener_;
   CoHolderHistory history_;

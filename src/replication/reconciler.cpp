@@ -45,8 +45,11 @@ HolderMap Reconciler::replace_map(HolderMap map, uint64_t syncing_mask) {
     if (!is_enabled(cell)) continue;
     if (is_unchanged(previous, map_, cell)) {
       work_.insert(previous_work.extract(cell.pattern));
-    } else if (auto work = inherit_work(cell, previous, previous_work,
-                                        (cell.position_mask & syncing_mask) != 0)) {
+      continue;
+    }
+    services_.deferral.record_group_change();
+    const bool is_syncing = (cell.position_mask & syncing_mask) != 0;
+    if (auto work = inherit_work(cell, previous, previous_work, is_syncing)) {
       work_.emplace(cell.pattern, *std::move(work));
     }
   }
@@ -189,6 +192,11 @@ std::vector<SurveyItem> Reconciler::start_due_surveys() {
   std::map<uint64_t, std::vector<RecordPtr>> catch_up_peers;
   for (auto& [pattern, work] : work_) {
     if (work.phase > Phase::kWaiting || work.due_time > now + kSurveyWindow) continue;
+    const TimePoint deferral_end_time = services_.deferral.get_end_time();
+    if (work.awaits_joiners && !work.is_invalidated && deferral_end_time > now + kSurveyWindow) {
+      work.due_time = deferral_end_time;
+      continue;
+    }
     work.phase = Phase::kSurveying;
     work.is_invalidated = false;
     if (work.failure_count == 0) work.progress_time = now;
@@ -297,7 +305,8 @@ void Reconciler::finish_attempt(WorkMap::iterator entry, RepairOutcome outcome) 
   const bool is_complete = outcome == RepairOutcome::kComplete;
   const bool has_timed_out =
       mode_ == RepairMode::kNormal && now - work.progress_time >= get_catch_up_timeout(outcome);
-  if (work.is_catching_up && (is_complete || has_timed_out)) {
+  work.awaits_joiners = outcome == RepairOutcome::kDeferred;
+  if (work.is_catching_up && (is_complete || work.awaits_joiners || has_timed_out)) {
     work.is_catching_up = false;
     listeners_.on_caught_up();
   }
@@ -307,6 +316,10 @@ void Reconciler::finish_attempt(WorkMap::iterator entry, RepairOutcome outcome) 
   }
   if (is_complete) {
     work = {.due_time = now};
+  } else if (work.awaits_joiners) {
+    work = {.is_invalidated = work.is_invalidated,
+            .awaits_joiners = true,
+            .due_time = now + kMinRetryDelay};
   } else {
     const Duration delay = kMinRetryDelay * (1 << std::min(work.failure_count++, 8));
     work.phase = Phase::kWaiting;

@@ -60,6 +60,7 @@ class Reconciler {
     Phase phase = Phase::kWaiting;
     bool is_catching_up = false;
     bool is_invalidated = false;  // The running attempt may have missed something.
+    bool awaits_joiners = false;  // The last attempt ended with RepairOutcome::kDeferred.
     int failure_count = 0;
     size_t min_copy_count = 0;  // Of the chunks that the last attempt left for later.
     TimePoint due_time;         // Of the next survey.

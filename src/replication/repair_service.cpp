@@ -24,12 +24,13 @@ Task<Result<T>> run_with_permit(Semaphore& semaphore, Task<Result<T>> task) {
 }  // namespace
 
 RepairService::RepairService(ReplicationContext context, ChunkStore& store, ChunkAccess& access,
-                             const Reconciler& reconciler, CoHolderChecker& checker,
-                             UploadFollower& follower, RpcServer& server)
+                             const Reconciler& reconciler, const JoinDeferral& deferral,
+                             CoHolderChecker& checker, UploadFollower& follower, RpcServer& server)
     : context_(context),
       store_(store),
       access_(access),
       reconciler_(reconciler),
+      deferral_(deferral),
       checker_(checker),
       follower_(follower),
       query_slots_(context.loop, kMaxRunningQueryCount) {
@@ -108,7 +109,9 @@ wire::OfferAnswer RepairService::select_answer(const ChunkAddress& address, bool
     return wire::OFFER_ANSWER_NOT_NOW;
   if (is_stored) return wire::OFFER_ANSWER_STORED;
   if (!accepted) return wire::OFFER_ANSWER_NO_SPACE;
-  return access_.is_arriving(address) ? wire::OFFER_ANSWER_NOT_NOW : wire::OFFER_ANSWER_MISSING;
+  return access_.is_arriving(address) || deferral_.is_deferred(address)
+             ? wire::OFFER_ANSWER_NOT_NOW
+             : wire::OFFER_ANSWER_MISSING;
 }
 
 Task<Result<wire::PushChunkResponse>> RepairService::handle_push_chunk(

@@ -10,8 +10,8 @@ namespace larkspur::replication {
 class RepairService {
  public:
   RepairService(ReplicationContext context, ChunkStore& store, ChunkAccess& access,
-                const Reconciler& reconciler, CoHolderChecker& checker, UploadFollower& follower,
-                RpcServer& server);
+                const Reconciler& reconciler, const JoinDeferral& deferral,
+                CoHolderChecker& checker, UploadFollower& follower, RpcServer& server);
 
  private:
   Task<Result<wire::SummarizePatternsResponse>> handle_summarize_patterns(
@@ -37,6 +37,7 @@ class RepairService {
   ChunkStore& store_;
   ChunkAccess& access_;
   const Reconciler& reconciler_;
+  const JoinDeferral& deferral_;
   CoHolderChecker& checker_;
   UploadFollower& follower_;
   Semaphore query_slots_;

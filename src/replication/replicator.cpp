@@ -27,11 +27,11 @@ struct Replicator::Components {
                    [this](const ChunkAddress& address) { rewriter.start_rewrite(address); },
                .on_write = [this] { space.notify_usage_change(); },
                .on_health_change = [this] { positions.request_update(); }}),
-        reconciler({context, store, peer_index, fetcher},
+        reconciler({context, store, peer_index, fetcher, deferral},
                    {.list_catch_up_peers =
                         [this](uint64_t mask) { return positions.list_catch_up_peers(mask); },
                     .on_caught_up = [this] { positions.request_update(); }}),
-        positions(context, state, store, reconciler, options.position_count,
+        positions(context, state, store, reconciler, deferral, options.position_count,
                   [this](const HolderMap& previous) {
                     takeovers.record_map_change(previous, reconciler.get_map(),
                                                 context.membership.get_own_record()->syncing_mask,
@@ -40,7 +40,7 @@ struct Replicator::Components {
                     handoff.offer_changed_cells(previous);
                     sources.remove_idle_sources();
                   }),
-        service(context, store, access, reconciler, checker, follower, server) {
+        service(context, store, access, reconciler, deferral, checker, follower, server) {
     server.add_method(this, &Components::handle_get_repair_status);
   }
 
@@ -77,9 +77,10 @@ struct Replicator::Components {
   PeerIndex peer_index{context, sources};
   Fetcher fetcher{context, store,   pool,
                   access,  sources, [this] { return reconciler.get_backlog().byte_count; }};
+  JoinDeferral deferral{context};
   Reconciler reconciler;
   ReplicaRewriter rewriter{context.loop, reconciler, fetcher};
-  CoHolderChecker checker{{context, store, peer_index, fetcher}, reconciler};
+  CoHolderChecker checker{{context, store, peer_index, fetcher, deferral}, reconciler};
   TakeoverLog takeovers;
   PositionController positions;
   OfferSender sender{context, access, sources};

@@ -70,6 +70,33 @@ void run_storm(Simulation& simulation) {
   simulation.expect_that(simulation.get_truth().get_lost_count() == 0, "no chunk is lost");
 }
 
+// Returns the mean number of nodes that store a saved chunk.
+double compute_copy_count(const Simulation& simulation) {
+  size_t replica_count = 0;
+  for (const NodeMachine& node : simulation.nodes) {
+    replica_count += node.host.disk.content.replicas.size();
+  }
+  return static_cast<double>(replica_count) /
+         static_cast<double>(simulation.checker.get_saved_addresses().size());
+}
+
+void run_growth(Simulation& simulation, size_t preloaded_chunk_count) {
+  constexpr size_t kJoinerCount = 385;
+  constexpr Duration kJoinDuration = 20s;
+  simulation.start_network();
+  simulation.preload_chunks(preloaded_chunk_count);
+  simulation.workload = {.uploads_per_second = 3, .reads_per_second = 1};
+  simulation.run_for(30s);
+  const TimePoint start_time = simulation.world.get_time();
+  simulation.start_nodes(simulation.add_nodes(kJoinerCount), kJoinDuration);
+  simulation.run_for(40s);
+  simulation.workload.uploads_per_second = 0;
+  simulation.wait_for_convergence();
+  simulation.figures["convergence_s"] = to_seconds(simulation.world.get_time() - start_time);
+  simulation.verify_recovery();
+  simulation.figures["copies_per_chunk"] = compute_copy_count(simulation);
+}
+
 void add_clients(FleetOptions& options, Random& /*random*/) {
   options.client_count += options.dialable_count / kDialableCountPerClient;
 }
@@ -79,6 +106,10 @@ constexpr auto kScenarios = std::to_array<Scenario>({
      20'000},
     {"storm", "the same, then 1,500 dialable nodes drop within 10 minutes under load", run_storm,
      20'000, 20'000, add_clients},
+    {"growth", "385 nodes join 15 under uploads; measures copies and activation",
+     [](Simulation& simulation) { run_growth(simulation, 0); }, 15, 15},
+    {"growth-loaded", "the same with 2,000 chunks stored before",
+     [](Simulation& simulation) { run_growth(simulation, 2000); }, 15, 15},
 });
 
 }  // namespace
