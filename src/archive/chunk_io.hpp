@@ -35,9 +35,7 @@ class ChunkSource {
 };
 
 // Returns whether an error of fetch_chunk concerns that chunk alone, not the whole network.
-inline bool is_missing_chunk(ErrorCode code) {
-  return code == ErrorCode::kNotFound || code == ErrorCode::kUnavailable;
-}
+inline bool is_missing_chunk(ErrorCode code) { return code == ErrorCode::kUnavailable; }
 
 // Receives a chunk that was rebuilt from local plaintext.
 using ChunkVisitor = std::function<Task<>(ChunkAddress address, Payload chunk)>;

@@ -20,12 +20,6 @@ constexpr Duration kMinRequestTimeout = 10s;
 // A holder with a 5 Mbit/s uplink needs about the window's whole target duration for a chunk, which
 // must not be taken for a full downlink.
 constexpr Duration kSlowHolderDelay = 1s;
-constexpr Duration kBeaconTimeout = 5s;
-
-// Returns whether a node that failed with `error` may yet have the chunk and serve it soon.
-bool is_inconclusive(const Error& error) {
-  return error.code == ErrorCode::kBusy || error.code == ErrorCode::kTimeout;
-}
 
 }  // namespace
 
@@ -59,10 +53,9 @@ Error ChunkReader::Search::describe_failure() const {
   return failure;
 }
 
-ChunkReader::ChunkReader(ClientContext context, GroupLocator& locator, BeaconSource& beacons)
+ChunkReader::ChunkReader(ClientContext context, GroupLocator& locator)
     : context_(context),
       locator_(locator),
-      beacons_(beacons),
       window_(context.loop),
       hedge_slots_(context.loop, 1),
       holders_(context, kMaxTransferCountPerHolder) {}
@@ -81,16 +74,7 @@ Task<Result<Payload>> ChunkReader::fetch_chunk(ChunkAddress address) {
       context_.delays.record_progress();
       co_return *std::move(search.payload);
     }
-    const bool is_denied = co_await is_denied_by_majority(search);
-    const bool is_conclusive = std::ranges::none_of(
-        search.errors, [](const auto& entry) { return is_inconclusive(*entry.second); });
-    if (!is_denied || !is_conclusive) {
-      const Result<> waited = co_await retry.wait_before_retry(search.describe_failure());
-      if (waited) continue;
-      if (!is_denied) co_return std::unexpected(waited.error());
-    }
-    co_return make_error(ErrorCode::kNotFound, "the group of chunk {} does not have it",
-                         address.to_hex());
+    CO_RETURN_IF_ERROR(co_await retry.wait_before_retry(search.describe_failure()));
   }
 }
 
@@ -189,21 +173,6 @@ Task<Result<Payload>> ChunkReader::request_chunk(ChunkAddress address, RecordPtr
   context_.relaying_transport.report_corrupt_payload(node->key);
   co_return make_error(ErrorCode::kHashMismatch, "node {} sent wrong bytes for chunk {}",
                        node->endpoint.to_text(), address.to_hex());
-}
-
-Task<bool> ChunkReader::is_denied_by_majority(const Search& search) {
-  std::vector<RecordPtr> deniers = search.members;
-  std::erase_if(deniers, [&](const RecordPtr& member) {
-    return search.errors.at(member->id)->code != ErrorCode::kNotFound;
-  });
-  const size_t majority = context_.get_parameters().get_majority();
-  if (search.lookup_error || deniers.size() < majority) co_return false;
-  // Without the ledger's density estimate, this could be one side of a partition.
-  const auto beacon =
-      co_await run_with_timeout(context_.loop, kBeaconTimeout, beacons_.get_beacon());
-  const auto distance =
-      compute_distance(*deniers[majority - 1], search.address.get_prefix(), PositionSet::kActive);
-  co_return beacon&& is_plausible_distance(*distance, beacon->body);
 }
 
 }  // namespace larkspur::client

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "client/beacon_source.hpp"
 #include "client/group_locator.hpp"
 #include "client/peer_selector.hpp"
 #include "client/transfer_window.hpp"
@@ -12,7 +11,7 @@ namespace larkspur::client {
 // from the cached group to a lookup and then to the neighborhood.
 class ChunkReader {
  public:
-  ChunkReader(ClientContext context, GroupLocator& locator, BeaconSource& beacons);
+  ChunkReader(ClientContext context, GroupLocator& locator);
 
   // See Client::fetch_chunk.
   Task<Result<Payload>> fetch_chunk(ChunkAddress address);
@@ -29,11 +28,9 @@ class ChunkReader {
   Task<Semaphore::Permit> wait_for_turn(Search& search);
   Task<> run_request(Search& search, PeerSelector::Lease lease, Semaphore::Permit hedge_slot);
   Task<Result<Payload>> request_chunk(ChunkAddress address, RecordPtr node, Duration timeout);
-  Task<bool> is_denied_by_majority(const Search& search);
 
   ClientContext context_;
   GroupLocator& locator_;
-  BeaconSource& beacons_;
   TransferWindow window_;
   Semaphore hedge_slots_;
   PeerSelector holders_;

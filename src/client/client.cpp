@@ -32,7 +32,7 @@ struct Client::Components {
   client::Quoter quoter{context, locator, caller, beacons};
   client::CostEstimator costs{context, quoter};
   client::Uploader uploader{context, beacons, caller, quoter, costs};
-  client::ChunkReader reader{context, locator, beacons};
+  client::ChunkReader reader{context, locator};
   client::Prober prober{context, locator, reader};
 };
 

@@ -38,9 +38,12 @@ class Client {
   // Returns how many of `addresses` the ledger has a payment for. It costs nothing.
   Task<Result<uint64_t>> count_paid_chunks(std::vector<ChunkAddress> addresses);
 
-  // Returns bytes that hash to `address`, or kNotFound, kUnavailable, kOverloaded or
-  // kNetworkUnreachable. Transfers start in call order as the link allows, so a caller keeps many
-  // calls pending (about 128 fill any link) and bounds its memory by their number.
+  // Returns bytes that hash to `address`, or kUnavailable, kOverloaded or kNetworkUnreachable.
+  // Never kNotFound: only a link or a manifest supplies an address, so the chunk was saved, and no
+  // node can know that its absent holders will not return.
+  //
+  // Transfers start in call order as the link allows, so a caller keeps many calls pending (about
+  // 128 fill any link) and bounds its memory by their number.
   Task<Result<Payload>> fetch_chunk(ChunkAddress address);
 
   // Challenges the group and its standbys. Without `payload` it fetches the chunk to check their

@@ -78,7 +78,6 @@ void PeerSelector::Lease::record_error(const Error& error) {
                          kMaxBusyDelay);
       peer_->consecutive_busy_count = std::min(peer_->consecutive_busy_count + 1, kMaxBusyExponent);
       return;
-    case ErrorCode::kNotFound:
     case ErrorCode::kUnavailable:
     case ErrorCode::kWrongGroup:
       // These are about one chunk, unless the node took long to say so.

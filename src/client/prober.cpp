@@ -27,8 +27,7 @@ Task<Result<ChunkProbe>> Prober::probe_chunk(ChunkAddress address, std::optional
     Result<Payload> fetched = co_await reader_.fetch_chunk(address);
     if (fetched) {
       payload = *std::move(fetched);
-    } else if (fetched.error().code != ErrorCode::kNotFound &&
-               fetched.error().code != ErrorCode::kUnavailable) {
+    } else if (fetched.error().code != ErrorCode::kUnavailable) {
       co_return std::unexpected(std::move(fetched).error());
     }
   }

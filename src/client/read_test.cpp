@@ -57,15 +57,18 @@ TEST_F(ReadTest, SlowHoldersAreHedged) {
   EXPECT_LT(world.get_time() - start_time, 6s);
 }
 
-TEST_F(ReadTest, NotFoundNeedsAPlausibleMajority) {
-  EXPECT_EQ(get_outcome_name(fetch(compute_chunk_address("absent"))), "not_found");
-  for (NodeHost* node : holders) node->host.disk.is_stalled = true;
-  EXPECT_TRUE(is_temporary(fetch(address).error().code));
+TEST_F(ReadTest, AChunkIsOnlyUnavailableHoweverLongItsHoldersAreAbsent) {
+  for (NodeHost* node : holders) node->kill_node();
+  world.run_for(20min);
+  EXPECT_EQ(get_outcome_name(fetch(address)), "unavailable");
+  holders.back()->start_node();
+  world.run_for(30s);
+  EXPECT_TRUE(fetch(address));
 }
 
-TEST_F(ReadTest, WithoutTheLedgerAMissIsOnlyUnavailable) {
-  cluster.kill_ledger();
-  EXPECT_EQ(get_outcome_name(fetch(compute_chunk_address("absent"))), "unavailable");
+TEST_F(ReadTest, StalledDisksCauseATemporaryError) {
+  for (NodeHost* node : holders) node->host.disk.is_stalled = true;
+  EXPECT_TRUE(is_temporary(fetch(address).error().code));
 }
 
 TEST_F(ReadTest, ReadsAndRepairContinueWithoutTheLedger) {

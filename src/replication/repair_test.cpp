@@ -12,10 +12,10 @@ ErrorCode read_error(TestNetwork& network, Machine& machine, const ChunkAddress&
   return chunk ? ErrorCode::kAlreadyExists : chunk.error().code;
 }
 
-// Runs until `predicate` holds, and returns how often a node denied a chunk that exists.
-size_t count_false_denials(TestNetwork& network, const std::function<bool()>& predicate,
-                           Duration timeout) {
-  size_t denial_count = 0;
+// Runs until `predicate` holds, and returns how often a node could vote on a chunk that it lacked.
+size_t count_premature_votes(TestNetwork& network, const std::function<bool()>& predicate,
+                             Duration timeout) {
+  size_t vote_count = 0;
   const TimePoint deadline = network.world.get_time() + timeout;
   while (!predicate() && network.world.get_time() < deadline) {
     network.world.run_for(300ms);
@@ -24,12 +24,12 @@ size_t count_false_denials(TestNetwork& network, const std::function<bool()>& pr
           network.addresses[network.world.get_random().generate_below(network.addresses.size())];
       for (Machine* holder : network.rank_machines(address)) {
         if (holder->get_replicas().contains(address)) continue;
-        denial_count += read_error(network, *holder, address) == ErrorCode::kNotFound ? 1 : 0;
+        vote_count += holder->node->replicator.check_vote(address) ? 1 : 0;
       }
     }
   }
   EXPECT_TRUE(predicate());
-  return denial_count;
+  return vote_count;
 }
 
 TEST(Positions, ANewNetworkIsActiveWithinSeconds) {
@@ -41,8 +41,7 @@ TEST(Positions, ANewNetworkIsActiveWithinSeconds) {
     const size_t rank = std::ranges::find(holders, &machine) - holders.begin();
     EXPECT_EQ(machine.node->replicator.check_vote(address).has_value(), rank < 5);
     EXPECT_EQ(machine.node->replicator.should_hold(address), rank < 7);
-    EXPECT_EQ(read_error(network, machine, address),
-              rank < 5 ? ErrorCode::kNotFound : ErrorCode::kUnavailable);
+    EXPECT_EQ(read_error(network, machine, address), ErrorCode::kUnavailable);
     EXPECT_EQ(machine.node->replicator.get_status().state_reason, "");
   }
 }
@@ -184,7 +183,7 @@ TEST(CatchUp, ARestartTransfersOnlyWhatTheNodeMissed) {
   network.seed_chunks(100);
   const size_t old_count = machine.get_replicas().size();
   network.start_node(machine);
-  EXPECT_EQ(count_false_denials(network, [&] { return machine.is_active(); }, 30s), 0);
+  EXPECT_EQ(count_premature_votes(network, [&] { return machine.is_active(); }, 30s), 0);
   EXPECT_EQ(network.count_missing_replicas(7), 0);
   network.world.run_for(120s);
   EXPECT_EQ(network.count_transfers(), machine.get_replicas().size() - old_count);
@@ -199,7 +198,7 @@ TEST(CatchUp, ANodeWithAnEmptyDiskVotesOnlyAfterItIsRefilled) {
   machine.node.reset();
   machine.host.disk.content = {};
   network.start_node(machine);
-  EXPECT_EQ(count_false_denials(network, [&] { return machine.is_active(); }, 120s), 0);
+  EXPECT_EQ(count_premature_votes(network, [&] { return machine.is_active(); }, 120s), 0);
   EXPECT_EQ(machine.get_replicas().size(), replica_count);
   EXPECT_EQ(network.count_transfers(), replica_count);
 }
@@ -229,7 +228,7 @@ TEST(CatchUp, RestartingAllNodesTransfersNothing) {
     network.world.run_for(300ms);
   }
   const auto is_active = [&] { return std::ranges::all_of(network.machines, &Machine::is_active); };
-  EXPECT_EQ(count_false_denials(network, is_active, 60s), 0);
+  EXPECT_EQ(count_premature_votes(network, is_active, 60s), 0);
   network.world.run_for(120s);
   EXPECT_EQ(network.count_transfers(), 0);
 }

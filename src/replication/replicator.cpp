@@ -9,11 +9,19 @@
 #include "replication/replica_rewriter.hpp"
 #include "replication/scrubber.hpp"
 #include "replication/space_manager.hpp"
-#include "replication/takeover_log.hpp"
 
 namespace larkspur {
 
 using namespace replication;
+
+namespace {
+
+std::unexpected<Error> explain_miss(const Error& error) {
+  if (error.code == ErrorCode::kBusy) return std::unexpected(error);
+  return make_error(ErrorCode::kUnavailable, "cannot read the chunk: {}", error.message);
+}
+
+}  // namespace
 
 // Each member uses only those before it, except through listeners, which run from the loop.
 struct Replicator::Components {
@@ -33,9 +41,6 @@ struct Replicator::Components {
                     .on_caught_up = [this] { positions.request_update(); }}),
         positions(context, state, store, reconciler, deferral, options.position_count,
                   [this](const HolderMap& previous) {
-                    takeovers.record_map_change(previous, reconciler.get_map(),
-                                                context.membership.get_own_record()->syncing_mask,
-                                                context.get_time());
                     checker.check_new_holders(previous);
                     handoff.offer_changed_cells(previous);
                     sources.remove_idle_sources();
@@ -81,7 +86,6 @@ struct Replicator::Components {
   Reconciler reconciler;
   ReplicaRewriter rewriter{context.loop, reconciler, fetcher};
   CoHolderChecker checker{{context, store, peer_index, fetcher, deferral}, reconciler};
-  TakeoverLog takeovers;
   PositionController positions;
   OfferSender sender{context, access, sources};
   UploadFollower follower{context, sender};
@@ -165,7 +169,7 @@ Task<Result<StoredChunk>> Replicator::read_chunk(ChunkAddress address, PublicKey
                                                  Priority priority, size_t repair_rank) {
   Result<StoredChunk> chunk =
       co_await components_->access.read_chunk(address, peer, priority, repair_rank);
-  if (!chunk) co_return explain_miss(address, chunk.error());
+  if (!chunk) co_return explain_miss(chunk.error());
   if (priority == Priority::kUrgentRepair || priority == Priority::kBackground) {
     components_->counters.served_bytes += chunk->payload.get_size();
   }
@@ -174,39 +178,13 @@ Task<Result<StoredChunk>> Replicator::read_chunk(ChunkAddress address, PublicKey
 
 Task<Result<std::string>> Replicator::read_proof(ChunkAddress address) {
   Result<std::string> proof = co_await components_->store.get_proof(address);
-  if (!proof) co_return explain_miss(address, proof.error());
+  if (!proof) co_return explain_miss(proof.error());
   co_return proof;
 }
 
 std::shared_ptr<const void> Replicator::try_reserve_transit(const PublicKey& peer,
                                                             uint64_t byte_count) {
   return components_->pool.try_acquire(PayloadClass::kTransit, peer, byte_count);
-}
-
-std::unexpected<Error> Replicator::explain_miss(const ChunkAddress& address,
-                                                const Error& error) const {
-  if (error.code == ErrorCode::kBusy) return std::unexpected(error);
-  if (error.code != ErrorCode::kNotFound) {
-    return make_error(ErrorCode::kUnavailable, "cannot read the chunk: {}", error.message);
-  }
-  if (const auto vote = check_vote(address); !vote) {
-    return make_error(ErrorCode::kUnavailable, "not stored here: {}", vote.error().message);
-  }
-  if (components_->takeovers.is_recent(address.get_prefix(), components_->context.get_time())) {
-    return make_error(
-        ErrorCode::kUnavailable,
-        "not stored here, but its earlier holders left or failed within the last 5 minutes");
-  }
-  const Cell& cell = *components_->find_cell(address);
-  if (components_->reconciler.is_settled(cell) && !components_->access.is_arriving(address)) {
-    return std::unexpected(error);
-  }
-  std::string holder_ids;
-  for (const RecordPtr& holder : components_->reconciler.get_map().list_holders(cell)) {
-    holder_ids += " " + holder->id.to_hex().substr(0, 8);
-  }
-  return make_error(ErrorCode::kUnavailable, "not stored here while repair runs with nodes{}",
-                    holder_ids);
 }
 
 ReplicationStatus Replicator::get_status() const {

@@ -61,9 +61,8 @@ class Replicator {
                                    bool is_hedge = false);
 
   // Returns a verified chunk whose Payload keeps a share of the pool, charged to `peer` in the
-  // class `priority`. A missing chunk is kNotFound only if this node may vote on the address and
-  // knows of no copy elsewhere, and otherwise kUnavailable. Also fails with kBusy. Among waiting
-  // repair reads, the lowest `repair_rank` goes first.
+  // class `priority`. Fails with kBusy, or with kUnavailable if the chunk is missing or unreadable.
+  // Among waiting repair reads, the lowest `repair_rank` goes first.
   Task<Result<StoredChunk>> read_chunk(ChunkAddress address, PublicKey peer, Priority priority,
                                        size_t repair_rank = 0);
   // Returns the serialized proof without reading the payload. Fails as read_chunk does.
@@ -81,8 +80,6 @@ class Replicator {
 
  private:
   struct Components;
-
-  std::unexpected<Error> explain_miss(const ChunkAddress& address, const Error& error) const;
 
   std::unique_ptr<Components> components_;
 };

@@ -16,10 +16,9 @@ constexpr double kMaxRepairTrafficRatio = 1.1;
 // Returns whether the documentation of Client lists `code`.
 bool is_named_error(ErrorCode code) {
   using enum ErrorCode;
-  constexpr std::array kCodes = {kNoAgreement,        kOverloaded,    kNetworkFull,
-                                 kNetworkUnreachable, kUnavailable,   kLedgerUnavailable,
-                                 kInsufficientFunds,  kAccountFrozen, kPriceTooHigh,
-                                 kSpendingLimit,      kNotFound};
+  constexpr std::array kCodes = {
+      kNoAgreement,       kOverloaded,        kNetworkFull,   kNetworkUnreachable, kUnavailable,
+      kLedgerUnavailable, kInsufficientFunds, kAccountFrozen, kPriceTooHigh,       kSpendingLimit};
   return std::ranges::count(kCodes, code) > 0;
 }
 
@@ -157,11 +156,15 @@ void Checker::check_read(const Outcome<Payload>& read) {
         fmt::format("a read of chunk {} returned other bytes", read.address.to_hex()));
   }
   const Error& error = read.result.error();
+  if (error.code == ErrorCode::kNotFound) {
+    return add_violation(Check::kCorrectReads,
+                         fmt::format("a read denied the saved chunk {}", read.address.to_hex()));
+  }
   if (error.code == ErrorCode::kOverloaded ||
       !truth_.has_stable_holder(read.address, read.start_time)) {
     return;
   }
-  add_violation(error.code == ErrorCode::kNotFound ? Check::kCorrectReads : Check::kSaved,
+  add_violation(Check::kSaved,
                 fmt::format("a stable holder has chunk {}, but a read failed with {}: {}",
                             read.address.to_hex(), get_error_name(error.code), error.message));
 }

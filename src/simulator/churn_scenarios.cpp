@@ -42,9 +42,6 @@ void run_group_outage(Simulation& simulation) {
   }
   simulation.start_nodes(holders);
   simulation.verify_recovery();
-  simulation.expect_that(
-      !simulation.checker.get_read_statistics().error_counts.contains(ErrorCode::kNotFound),
-      "the new group does not deny a chunk whose holders are only absent");
 }
 
 void run_tenfold_growth(Simulation& simulation) {

@@ -27,16 +27,9 @@ def check_read_bytes(run: Run, verdict: Verdict) -> None:
 
 
 def check_read_errors(run: Run, verdict: Verdict) -> None:
-    """A failed read names its error, and never `not_found` for an upload with live holders."""
+    """A failed read names its error, which is never `not_found`: the upload was saved."""
     for read in run.record.list_commands("get", "cat"):
         if read["exit_status"] == 0 or read["killed_by"]:
             continue
-        is_held = all(
-            run.has_live_receipt_holder(chunk, read["started"], get_end_s(read))
-            for chunk in run.chunks_by_upload[read["upload"]]
-        )
         codes = {"unavailable", "overloaded", "network_unreachable", "ledger_unavailable"}
-        code = get_error_code(read)
-        verdict.require(
-            code in codes or (code == "not_found" and not is_held), describe_command(read)
-        )
+        verdict.require(get_error_code(read) in codes, describe_command(read))
