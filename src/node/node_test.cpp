@@ -84,6 +84,26 @@ TEST_F(NodeTest, SignsNoReceiptAfterAFailedWrite) {
   EXPECT_EQ(get_outcome_name(store(*holders[0], proof, payload)), "io_error");
 }
 
+TEST_F(NodeTest, VotesWithAQuoteInsteadOfAReceiptForADamagedCopy) {
+  ASSERT_TRUE(store(*holders[0], proof, payload));
+  world.run_for(5s);
+  holders[0]->host.disk.content.replicas.at(address).is_corrupt = true;
+  holders[1]->host.disk.content.replicas.at(address).is_unreadable = true;
+  for (size_t rank = 0; rank < 3; ++rank) {
+    const wire::Vote vote = call_node(*holders[rank], wire::GetVoteRequest()).value().body.vote();
+    EXPECT_EQ(vote.has_receipt(), rank == 2);
+    EXPECT_EQ(vote.has_quote(), rank != 2);
+  }
+}
+
+TEST_F(NodeTest, ReplacesACorruptCopyBeforeItSignsAReceipt) {
+  ASSERT_TRUE(store(*holders[0], proof, payload));
+  auto& replicas = holders[0]->host.disk.content.replicas;
+  replicas.at(address).is_corrupt = true;
+  EXPECT_TRUE(store(*holders[0], proof, payload).value().body.vote().has_receipt());
+  EXPECT_FALSE(replicas.at(address).is_corrupt);
+}
+
 TEST_F(NodeTest, OnlyMembersVote) {
   EXPECT_EQ(get_outcome_name(call_node(*holders[5], wire::GetVoteRequest())), "wrong_group");
   EXPECT_FALSE(store(*holders[5], proof, payload).value().body.vote().has_receipt());

@@ -6,7 +6,8 @@
 namespace larkspur::node {
 
 Task<Result<wire::Vote>> Voter::cast_vote(ChunkAddress address, wire::Signed beacon) {
-  const Result<std::string> encoded_proof = co_await context_.replicator.read_proof(address);
+  const Result<std::string> encoded_proof =
+      co_await context_.replicator.verify_stored_chunk(address);
   if (!encoded_proof) {
     // A disk that cannot answer now could not store the chunk either.
     const ErrorCode code = encoded_proof.error().code;

@@ -41,8 +41,7 @@ Task<Result<Amount>> ChunkAccess::receive_chunk(ChunkAddress address, wire::Sign
     co_return std::unexpected(Error{ErrorCode::kBusy, "the chunk is arriving", kMergeTimeout});
   }
   const Arrival arrival(*this, address);
-  CO_ASSIGN_OR_RETURN(const bool is_stored, co_await contains_chunk(store_, address));
-  if (is_stored) co_return price;
+  if (co_await verify_stored_chunk(address)) co_return price;
 
   const StoreUsage usage = store_.get_usage();
   if (usage.stored_bytes + request.payload_size > usage.capacity_bytes) {
@@ -63,6 +62,14 @@ Task<Result<>> ChunkAccess::verify_chunk(ChunkAddress address, wire::Signed proo
                                          Payload payload) {
   CO_RETURN_IF_ERROR(co_await verify_proof(address, std::move(proof)));
   co_return co_await verify_payload(address, std::move(payload));
+}
+
+Task<Result<std::string>> ChunkAccess::verify_stored_chunk(ChunkAddress address) {
+  // Most addresses are new, and those must not wait for the slot.
+  CO_RETURN_IF_ERROR(co_await store_.get_proof(address));
+  const Semaphore::Permit slot = co_await verification_slot_.acquire();
+  CO_ASSIGN_OR_RETURN(StoredChunk chunk, co_await store_.get_chunk(address));
+  co_return std::move(chunk.proof);
 }
 
 Task<Result<StoredChunk>> ChunkAccess::read_chunk(ChunkAddress address, PublicKey peer,

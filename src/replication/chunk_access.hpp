@@ -4,6 +4,7 @@
 #include <set>
 
 #include "core/condition.hpp"
+#include "core/semaphore.hpp"
 #include "protocol/chunk_store.hpp"
 #include "replication/payload_pool.hpp"
 #include "replication/replication_context.hpp"
@@ -29,7 +30,11 @@ class ChunkAccess {
   };
 
   ChunkAccess(ReplicationContext context, ChunkStore& store, PayloadPool& pool)
-      : context_(context), store_(store), pool_(pool), arrival_ended_(context.loop) {}
+      : context_(context),
+        store_(store),
+        pool_(pool),
+        verification_slot_(context.loop, 1),
+        arrival_ended_(context.loop) {}
 
   bool is_arriving(const ChunkAddress& address) const {
     return arriving_addresses_.contains(address);
@@ -38,7 +43,7 @@ class ChunkAccess {
   Result<> check_capacity() const;
 
   // Stores the payload of `request` and returns the paid price. `on_verified` is called before the
-  // disk write, unless the chunk is already stored.
+  // disk write, unless an intact copy is already stored.
   Task<Result<Amount>> receive_chunk(ChunkAddress address, wire::Signed proof,
                                      IncomingRequest& request, PayloadClass payload_class,
                                      std::function<void(Payload)> on_verified,
@@ -46,6 +51,9 @@ class ChunkAccess {
 
   // Fails with kInvalidProof or kHashMismatch unless the chunk is the paid one at `address`.
   Task<Result<>> verify_chunk(ChunkAddress address, wire::Signed proof, Payload payload);
+
+  // Hashes the stored copy and returns its serialized proof. Fails as ChunkStore::get_chunk does.
+  Task<Result<std::string>> verify_stored_chunk(ChunkAddress address);
 
   // Fails as ChunkStore::get_chunk does, or with kBusy.
   Task<Result<StoredChunk>> read_chunk(ChunkAddress address, PublicKey peer, Priority priority,
@@ -61,6 +69,8 @@ class ChunkAccess {
   ReplicationContext context_;
   ChunkStore& store_;
   PayloadPool& pool_;
+  // Bounds the memory of verifications. In the pool they would wait for transfers to slow peers.
+  Semaphore verification_slot_;
   std::multiset<ChunkAddress> arriving_addresses_;
   Condition arrival_ended_;
 };

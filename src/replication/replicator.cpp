@@ -14,15 +14,6 @@ namespace larkspur {
 
 using namespace replication;
 
-namespace {
-
-std::unexpected<Error> explain_miss(const Error& error) {
-  if (error.code == ErrorCode::kBusy) return std::unexpected(error);
-  return make_error(ErrorCode::kUnavailable, "cannot read the chunk: {}", error.message);
-}
-
-}  // namespace
-
 // Each member uses only those before it, except through listeners, which run from the loop.
 struct Replicator::Components {
   Components(NetworkContext network_context, Membership& membership, ChunkStore& chunk_store,
@@ -169,17 +160,19 @@ Task<Result<StoredChunk>> Replicator::read_chunk(ChunkAddress address, PublicKey
                                                  Priority priority, size_t repair_rank) {
   Result<StoredChunk> chunk =
       co_await components_->access.read_chunk(address, peer, priority, repair_rank);
-  if (!chunk) co_return explain_miss(chunk.error());
+  if (!chunk) {
+    if (chunk.error().code == ErrorCode::kBusy) co_return chunk;
+    co_return make_error(ErrorCode::kUnavailable, "cannot read the chunk: {}",
+                         chunk.error().message);
+  }
   if (priority == Priority::kUrgentRepair || priority == Priority::kBackground) {
     components_->counters.served_bytes += chunk->payload.get_size();
   }
   co_return chunk;
 }
 
-Task<Result<std::string>> Replicator::read_proof(ChunkAddress address) {
-  Result<std::string> proof = co_await components_->store.get_proof(address);
-  if (!proof) co_return explain_miss(proof.error());
-  co_return proof;
+Task<Result<std::string>> Replicator::verify_stored_chunk(ChunkAddress address) {
+  return components_->access.verify_stored_chunk(address);
 }
 
 std::shared_ptr<const void> Replicator::try_reserve_transit(const PublicKey& peer,

@@ -50,12 +50,12 @@ class Replicator {
   bool should_hold(const ChunkAddress& address) const;
 
   // Verifies `proof`, admits, reads and verifies the payload of `request`, and returns the paid
-  // price once the chunk is durable. If the chunk is stored already, or arrives by another transfer
-  // meanwhile, the payload is not read and `listener` is not called. Fails with kWrongGroup unless
-  // should_hold(address), or with kInvalidProof, kHashMismatch, kBusy, kDiskFull, kIoError or
-  // kTimeout. Every copy of the listener's Payload keeps its share of the pool. A write with a
-  // listener never takes the share of writes without one, so coordinators cannot deadlock. With
-  // `is_hedge` it does not wait for another transfer.
+  // price once the chunk is durable. If an intact copy is stored already, or arrives by another
+  // transfer meanwhile, the payload is not read and `listener` is not called. Fails with
+  // kWrongGroup unless should_hold(address), or with kInvalidProof, kHashMismatch, kBusy,
+  // kDiskFull, kIoError or kTimeout. Every copy of the listener's Payload keeps its share of the
+  // pool. A write with a listener never takes the share of writes without one, so coordinators
+  // cannot deadlock. With `is_hedge` it does not wait for another transfer.
   Task<Result<Amount>> write_chunk(ChunkAddress address, wire::Signed proof,
                                    IncomingRequest& request, PayloadListener listener = {},
                                    bool is_hedge = false);
@@ -65,8 +65,9 @@ class Replicator {
   // Among waiting repair reads, the lowest `repair_rank` goes first.
   Task<Result<StoredChunk>> read_chunk(ChunkAddress address, PublicKey peer, Priority priority,
                                        size_t repair_rank = 0);
-  // Returns the serialized proof without reading the payload. Fails as read_chunk does.
-  Task<Result<std::string>> read_proof(ChunkAddress address);
+  // Hashes the stored copy and returns its serialized proof. Fails as ChunkStore::get_chunk does,
+  // or with kTimeout.
+  Task<Result<std::string>> verify_stored_chunk(ChunkAddress address);
 
   // Returns a share of the pool for a payload that this node only relays, or null if none is free.
   std::shared_ptr<const void> try_reserve_transit(const PublicKey& peer, uint64_t byte_count);

@@ -140,7 +140,7 @@ Result<> SimulatedStore::add_replica(const ChunkAddress& address, StoredChunk ch
   const auto size = static_cast<uint32_t>(chunk.payload.get_size());
   if (const auto stored = disk_.content.replicas.find(address);
       stored != disk_.content.replicas.end()) {
-    stored->second.is_unreadable = false;
+    stored->second.is_corrupt = stored->second.is_unreadable = false;
   } else {
     if (stored_bytes_ + size > disk_.capacity_bytes) return make_system_error(ENOSPC, "write");
     // A copy, because the writer's payload owns a pool permit.

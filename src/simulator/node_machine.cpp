@@ -99,10 +99,11 @@ void NodeMachine::observe_response(const IncomingRequest& request, const Message
 void NodeMachine::check_receipt(const wire::Signed& envelope) {
   if (envelope.body().empty() || !is_honest_) return;
   const ChunkAddress address = parse_address<wire::Receipt>(envelope.body());
-  if (has_replica(address)) return;
+  if (has_intact_replica(address)) return;
   events_.violations.push_back(
-      {Check::kDurableReceipts, fmt::format("{} sent a receipt for chunk {}, which is not durable",
-                                            get_name(), address.to_hex())});
+      {Check::kDurableReceipts,
+       fmt::format("{} sent a receipt for chunk {} without a durable, intact copy", get_name(),
+                   address.to_hex())});
 }
 
 void NodeMachine::check_table() {
