@@ -122,14 +122,19 @@ Task<> Distributor::run_forward(Distribution& distribution, RecordPtr receiver, 
 
 Task<> Distributor::send_copy(Distribution& distribution, ForwardLinks::Forward& forward,
                               RecordPtr receiver, Payload payload) {
-  const ScopeExit notify([&] { distribution.changed.notify_all(); });
+  bool is_stored = false;
+  const ScopeExit finish([&] {
+    ++(is_stored ? context_.statistics.forwarded_chunk_count
+                 : context_.statistics.failed_forward_count);
+    distribution.changed.notify_all();
+  });
   co_await forward.acquire_slot();
   while (true) {
     auto reply =
         co_await call_rpc(context_.transport, get_destination(*receiver), distribution.request,
                           {.timeout = kForwardTimeout, .priority = Priority::kClient}, payload);
     if (reply) {
-      ++context_.statistics.forwarded_chunk_count;
+      is_stored = true;
       forward.record_success();
       const wire::Vote& vote = reply->body.vote();
       if (vote.has_receipt() && vote.ByteSizeLong() <= kMaxVoteSize)

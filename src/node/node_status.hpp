@@ -22,6 +22,7 @@ struct ChunkServiceStatistics {
   uint64_t quote_count = 0;
   uint64_t receipt_count = 0;
   uint64_t forwarded_chunk_count = 0;
+  uint64_t failed_forward_count = 0;  // Repair completes these copies.
   uint64_t served_chunk_count = 0;
   uint64_t possession_proof_count = 0;
 };

@@ -148,6 +148,15 @@ TEST_F(NodeTest, AHolderForwardsFromItsDiskOnRequest) {
   EXPECT_GE(call_node(*holders[2], request).value().body.votes_size(), 2);
 }
 
+TEST_F(NodeTest, CountsForwardsThatSucceedAndFail) {
+  holders[3]->kill_node();
+  ASSERT_TRUE(store(*holders[0], proof, payload));
+  world.run_for(60s);
+  const ChunkServiceStatistics statistics = holders[0]->get_node()->get_status().chunk_service;
+  EXPECT_EQ(statistics.forwarded_chunk_count, 5);
+  EXPECT_EQ(statistics.failed_forward_count, 1);
+}
+
 TEST_F(NodeTest, RefusesAShortNonce) {
   wire::ProvePossessionRequest request;
   request.set_nonce("short");

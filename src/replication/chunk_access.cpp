@@ -17,9 +17,27 @@ PayloadClass get_read_class(Priority priority) {
 
 }  // namespace
 
+ChunkAccess::Arrival::Arrival(ChunkAccess& access, const ChunkAddress& address)
+    : access_(access), entry_(access.arriving_addresses_.try_emplace(address).first) {
+  ++entry_->second.count;
+}
+
 ChunkAccess::Arrival::~Arrival() {
-  access_.arriving_addresses_.erase(entry_);
+  if (--entry_->second.count == 0) access_.arriving_addresses_.erase(entry_);
   access_.arrival_ended_.notify_all();
+}
+
+Task<Result<>> ChunkAccess::Arrival::store_chunk(StoredChunk chunk,
+                                                 PayloadClass payload_class) const {
+  const uint64_t byte_count = chunk.payload.get_size();
+  CO_RETURN_IF_ERROR(co_await access_.store_.put_chunk(entry_->first, std::move(chunk)));
+  ReplicationCounters& counters = access_.context_.counters;
+  if (std::exchange(entry_->second.is_stored, true)) {
+    counters.duplicate_bytes += byte_count;
+  } else if (payload_class == PayloadClass::kRepairWrite) {
+    counters.repaired_bytes += byte_count;
+  }
+  co_return {};
 }
 
 Result<> ChunkAccess::check_capacity() const {
@@ -54,7 +72,7 @@ Task<Result<Amount>> ChunkAccess::receive_chunk(ChunkAddress address, wire::Sign
   CO_RETURN_IF_ERROR(co_await verify_payload(address, payload));
   on_verified(payload);
   CO_RETURN_IF_ERROR(
-      co_await store_.put_chunk(address, {std::move(payload), proof.SerializeAsString()}));
+      co_await arrival.store_chunk({std::move(payload), proof.SerializeAsString()}, payload_class));
   co_return price;
 }
 

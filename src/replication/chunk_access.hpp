@@ -1,7 +1,7 @@
 #pragma once
 
 #include <functional>
-#include <set>
+#include <map>
 
 #include "core/condition.hpp"
 #include "core/semaphore.hpp"
@@ -14,19 +14,28 @@ namespace larkspur::replication {
 // The one write path and the one read path of a node's payloads: admission to the pool,
 // verification, and merging of concurrent transfers of an address.
 class ChunkAccess {
+  // The concurrent transfers of one address.
+  struct Transfers {
+    size_t count = 0;
+    bool is_stored = false;  // By one of them.
+  };
+  using TransferMap = std::map<ChunkAddress, Transfers>;
+
  public:
   // Marks an address as arriving for as long as it exists.
   class Arrival {
    public:
-    Arrival(ChunkAccess& access, const ChunkAddress& address)
-        : access_(access), entry_(access.arriving_addresses_.insert(address)) {}
+    Arrival(ChunkAccess& access, const ChunkAddress& address);
     Arrival(const Arrival&) = delete;
     Arrival& operator=(const Arrival&) = delete;
     ~Arrival();
 
+    // Writes the verified chunk, and counts it as a new replica or as a duplicate.
+    Task<Result<>> store_chunk(StoredChunk chunk, PayloadClass payload_class) const;
+
    private:
     ChunkAccess& access_;
-    std::multiset<ChunkAddress>::iterator entry_;
+    TransferMap::iterator entry_;
   };
 
   ChunkAccess(ReplicationContext context, ChunkStore& store, PayloadPool& pool)
@@ -71,7 +80,7 @@ class ChunkAccess {
   PayloadPool& pool_;
   // Bounds the memory of verifications. In the pool they would wait for transfers to slow peers.
   Semaphore verification_slot_;
-  std::multiset<ChunkAddress> arriving_addresses_;
+  TransferMap arriving_addresses_;
   Condition arrival_ended_;
 };
 

@@ -150,7 +150,8 @@ Task<bool> Fetcher::transfer_chunk(Assignment assignment, ChunkAddress address,
     }
     const uint64_t byte_count = chunk->payload.get_size();
     chunk->payload = chunk->payload.attach_resource(std::move(permit));
-    if (!co_await store_.put_chunk(address, *std::move(chunk))) co_return false;
+    if (!co_await arrival.store_chunk(*std::move(chunk), PayloadClass::kRepairWrite))
+      co_return false;
     record_progress(batch, byte_count);
   }
   ++batch.stored_count;

@@ -81,6 +81,20 @@ TEST(WritePath, ConcurrentWritesOfAnAddressShareOneTransfer) {
   EXPECT_EQ(network.machines[3].node->replicator.get_status().pool_used_bytes, 0);
 }
 
+TEST(WritePath, AWriteThatOvertakesASlowTransferIsCountedAsADuplicate) {
+  TestNetwork network(7);
+  Machine& machine = network.machines[3];
+  machine.host.link.down_bytes_per_second = 200e3;
+  Uploader uploader(network);
+  const TestNetwork::Chunk chunk = network.make_chunk();
+  std::vector<Task<Result<CallResult>>> writes(2);
+  for (auto& write : writes) write = uploader.send_chunk(machine, chunk);
+  network.world.run_task(gather(uploader.get_loop(), std::move(writes)));
+  EXPECT_EQ(network.count_transfers(), 2);
+  EXPECT_EQ(get_counters(machine).duplicate_bytes, kMiB);
+  EXPECT_EQ(get_counters(machine).repaired_bytes, 0);
+}
+
 TEST(WritePath, OneCopyOfAnUploadReachesAllHoldersOnce) {
   TestNetwork network(20);
   Uploader uploader(network);
@@ -92,6 +106,12 @@ TEST(WritePath, OneCopyOfAnUploadReachesAllHoldersOnce) {
   EXPECT_TRUE(network.wait_until([&] { return network.count_missing_replicas(7) == 0; }, 60s));
   network.world.run_for(60s);
   EXPECT_EQ(network.count_transfers(), 700);
+  uint64_t repaired_bytes = 0;
+  for (const Machine& machine : network.machines) {
+    repaired_bytes += get_counters(machine).repaired_bytes;
+    EXPECT_EQ(get_counters(machine).duplicate_bytes, 0);
+  }
+  EXPECT_EQ(repaired_bytes, 600 * kMiB);
   EXPECT_EQ(network.count_surplus_replicas(), 0);
 }
 

@@ -21,6 +21,19 @@ Json summarize_calls(const CallStatistics& statistics) {
           {"duration_s", summarize_values(durations_s)}};
 }
 
+// Sums the status counters of the running nodes, as an operator of a real network would.
+Json sum_transfer_counters(Simulation& simulation) {
+  std::map<std::string, uint64_t> sums;
+  for (const NodeMachine* node : simulation.list_nodes(&NodeMachine::is_running)) {
+    const NodeStatus status = node->get_node().get_status();
+    sums["repair_served_bytes"] += status.replication.counters.served_bytes;
+    sums["repair_stored_bytes"] += status.replication.counters.repaired_bytes;
+    sums["duplicate_bytes"] += status.replication.counters.duplicate_bytes;
+    sums["failed_forward_count"] += status.chunk_service.failed_forward_count;
+  }
+  return sums;
+}
+
 }  // namespace
 
 Json summarize_values(std::vector<double> values) {
@@ -44,6 +57,7 @@ Json summarize_run(Simulation& simulation) {
            {{"sent_bytes", traffic.sent_bytes},
             {"missing_bytes", traffic.missing_bytes},
             {"removed_bytes", traffic.removed_bytes}}},
+          {"node_counters", sum_transfer_counters(simulation)},
           {"trace_digest", fmt::format("{:016x}", simulation.world.get_trace_digest())}};
 }
 
