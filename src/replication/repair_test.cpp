@@ -219,6 +219,31 @@ TEST(CatchUp, TenfoldGrowthNeverDisplacesTheOnlyCopy) {
   EXPECT_TRUE(network.wait_until(is_finished, 120s));
 }
 
+TEST(CatchUp, AMassJoinMakesFewCopiesForItsIntermediateGroups) {
+  constexpr size_t kChunkCount = 200;
+  TestNetwork network(8, {}, {.up_bytes_per_second = 5e6});
+  network.seed_chunks(kChunkCount);
+  network.add_nodes(72);
+  ASSERT_TRUE(network.wait_until_active(600s));
+  EXPECT_TRUE(network.wait_until([&] { return network.count_missing_replicas(7) == 0; }, 120s));
+  // The final holders need about 6.3 transfers per chunk.
+  EXPECT_LE(network.count_transfers(), 1 * kChunkCount);
+}
+
+TEST(CatchUp, JoinersThatNeverBecomeActiveDelayRepairByAMinute) {
+  TestNetwork network(12);
+  network.seed_chunks(300);
+  network.add_nodes(36);
+  for (size_t index = 12; index < network.machines.size(); ++index) {
+    network.machines[index].host.disk.sync_latency = 25s;
+  }
+  network.world.run_for(10s);
+  for (size_t index = 8; index < 12; ++index) TestNetwork::kill_node(network.machines[index]);
+  ASSERT_GT(network.count_missing_member_replicas(), 0);
+  EXPECT_TRUE(network.wait_until_repaired(150s));
+  EXPECT_FALSE(network.machines.back().is_active());
+}
+
 TEST(CatchUp, RestartingAllNodesTransfersNothing) {
   TestNetwork network(30);
   network.seed_chunks(1000);

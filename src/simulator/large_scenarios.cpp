@@ -1,6 +1,8 @@
 // Scenarios of the size of the real network. They take minutes, and measure as well as check.
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "simulator/figures.hpp"
 #include "simulator/lookup_check.hpp"
 #include "simulator/scenario.hpp"
@@ -83,16 +85,26 @@ double compute_copy_count(const Simulation& simulation) {
 void run_growth(Simulation& simulation, size_t preloaded_chunk_count) {
   constexpr size_t kJoinerCount = 385;
   constexpr Duration kJoinDuration = 20s;
+  constexpr Duration kUploadDuration = 60s;
   simulation.start_network();
   simulation.preload_chunks(preloaded_chunk_count);
   simulation.workload = {.uploads_per_second = 3, .reads_per_second = 1};
   simulation.run_for(30s);
+  const NodeList joiners = simulation.add_nodes(kJoinerCount);
   const TimePoint start_time = simulation.world.get_time();
-  simulation.start_nodes(simulation.add_nodes(kJoinerCount), kJoinDuration);
-  simulation.run_for(40s);
-  simulation.workload.uploads_per_second = 0;
-  simulation.wait_for_convergence();
-  simulation.figures["convergence_s"] = to_seconds(simulation.world.get_time() - start_time);
+  simulation.start_nodes(joiners, kJoinDuration);
+  std::vector<double> activation_times_s;
+  const auto record_activations = [&] {
+    const Duration elapsed_time = simulation.world.get_time() - start_time;
+    if (elapsed_time >= kUploadDuration) simulation.workload.uploads_per_second = 0;
+    const size_t active_count = std::ranges::count_if(joiners, [](const NodeMachine* node) {
+      return node->get_record()->active_mask != 0 && node->get_record()->syncing_mask == 0;
+    });
+    activation_times_s.resize(active_count, to_seconds(elapsed_time));
+    return active_count == kJoinerCount && elapsed_time >= kUploadDuration;
+  };
+  simulation.expect_that(simulation.run_until(record_activations, 30min), "all joiners are active");
+  simulation.figures["activation_s"] = summarize_values(activation_times_s);
   simulation.verify_recovery();
   simulation.figures["copies_per_chunk"] = compute_copy_count(simulation);
 }
