@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "client/cached_result.hpp"
 #include "client/chunk_reader.hpp"
 #include "client/retry_budget.hpp"
 #include "wire/chunk.pb.h"
