@@ -19,6 +19,7 @@ TimePoint JoinDeferral::get_end_time() const {
 }
 
 bool JoinDeferral::is_deferred(const ChunkAddress& address) const {
+  if (kMinActiveCopyCount == 0) return false;
   if (context_.get_time() >= get_end_time()) return false;
   const Position target = address.get_prefix();
   const auto own_distance = compute_distance(*context_.membership.get_own_record(), target,
