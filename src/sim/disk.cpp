@@ -140,12 +140,13 @@ Result<> SimulatedStore::add_replica(const ChunkAddress& address, StoredChunk ch
   const auto size = static_cast<uint32_t>(chunk.payload.get_size());
   if (const auto stored = disk_.content.replicas.find(address);
       stored != disk_.content.replicas.end()) {
+    if (stored->second.is_corrupt) stored->second.write_time = loop_.get_time();
     stored->second.is_corrupt = stored->second.is_unreadable = false;
   } else {
     if (stored_bytes_ + size > disk_.capacity_bytes) return make_system_error(ENOSPC, "write");
     // A copy, because the writer's payload owns a pool permit.
     chunk.payload = Payload::make_size_only(chunk.payload.get_bytes(), size);
-    disk_.content.replicas[address] = {std::move(chunk)};
+    disk_.content.replicas[address] = {.chunk = std::move(chunk), .write_time = loop_.get_time()};
     stored_bytes_ += size;
     for (uint64_t mask = cached_length_mask_; mask != 0; mask &= mask - 1) {
       const auto cached = summary_cache_.find(

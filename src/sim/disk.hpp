@@ -17,6 +17,7 @@ struct DiskContent {
     StoredChunk chunk;
     bool is_corrupt = false;
     bool is_unreadable = false;  // Reads of the payload fail with kIoError until it is rewritten.
+    TimePoint write_time{};
   };
   std::map<ChunkAddress, Replica> replicas;
   std::map<std::string, std::string> values;

@@ -160,8 +160,7 @@ void Checker::check_read(const Outcome<Payload>& read) {
     return add_violation(Check::kCorrectReads,
                          fmt::format("a read denied the saved chunk {}", read.address.to_hex()));
   }
-  if (error.code == ErrorCode::kOverloaded ||
-      !truth_.has_stable_holder(read.address, read.start_time)) {
+  if (error.code == ErrorCode::kOverloaded || !truth_.has_stable_holder(read)) {
     return;
   }
   add_violation(Check::kSaved,

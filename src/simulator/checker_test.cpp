@@ -90,6 +90,70 @@ TEST_F(CheckerTest, P1FailsForASignerOutsideTheGroup) {
   expect_failure(Check::kSaved);
 }
 
+// No node has the chunk when a read starts, and one member receives it during the read.
+class LateReplicaTest : public CheckerTest {
+ protected:
+  LateReplicaTest() {
+    chunk = get_member().host.disk.content.replicas.at(upload.address).chunk;
+    for (NodeMachine& node : simulation.nodes) {
+      EXPECT_TRUE(simulation.world.run_task(node.get_process().store.remove_chunk(upload.address)));
+    }
+    read.start_time = simulation.world.get_time();
+  }
+
+  void write_replica() {
+    EXPECT_TRUE(simulation.world.run_task(
+        get_member().get_process().store.put_chunk(upload.address, chunk)));
+  }
+
+  void ask_member() {
+    wire::FetchChunkRequest request;
+    request.set_address(upload.address.to_bytes());
+    std::ignore = simulation.world.run_task(
+        call_rpc(reader.get_process().transport, get_destination(*get_member().get_record()),
+                 request, {.priority = Priority::kClient, .max_response_payload_size = kMiB}));
+  }
+
+  void end_read() { read.end_time = simulation.world.get_time(); }
+
+  NodeMachine& reader = *simulation.get_truth().get_group(upload.address).back();
+  StoredChunk chunk;
+  Outcome<Payload> read{.address = upload.address,
+                        .client_address = reader.host.address,
+                        .result = make_error(ErrorCode::kUnavailable, "no holder")};
+};
+
+TEST_F(LateReplicaTest, P1FailsIfTheReadNeverAskedTheHolder) {
+  write_replica();
+  end_read();
+  checker.check_read(read);
+  expect_failure(Check::kSaved);
+}
+
+TEST_F(LateReplicaTest, P1FailsIfTheHolderHadTheChunkAtTheLastRequest) {
+  ask_member();
+  write_replica();
+  ask_member();
+  end_read();
+  checker.check_read(read);
+  expect_failure(Check::kSaved);
+}
+
+TEST_F(LateReplicaTest, P1PassesIfTheChunkArrivedAfterTheLastRequest) {
+  ask_member();
+  write_replica();
+  end_read();
+  checker.check_read(read);
+  EXPECT_THAT(list_failed_checks(), testing::IsEmpty());
+}
+
+TEST_F(LateReplicaTest, P1PassesIfTheChunkArrivedAfterTheRead) {
+  end_read();
+  write_replica();
+  checker.check_read(read);
+  EXPECT_THAT(list_failed_checks(), testing::IsEmpty());
+}
+
 TEST_F(CheckerTest, P2FailsForWrongBytes) {
   checker.check_read({.address = upload.address, .result = Payload::copy_from("other bytes")});
   expect_failure(Check::kCorrectReads);

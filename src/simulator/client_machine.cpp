@@ -59,7 +59,7 @@ Task<Outcome<T>> ClientMachine::record_call(ChunkAddress address, Task<Result<T>
   const ScopeExit finish(
       [this, entry = call_times_.insert(start_time)] { call_times_.erase(entry); });
   Result<T> result = co_await call;
-  co_return Outcome<T>{address, start_time, host.loop.get_time(), std::move(result)};
+  co_return Outcome<T>{address, host.address, start_time, host.loop.get_time(), std::move(result)};
 }
 
 Task<> ClientMachine::run_upload(uint64_t content_id, Duration delay) {

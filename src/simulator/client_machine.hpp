@@ -16,6 +16,7 @@ Payload make_chunk(uint64_t content_id, int variant = 0);
 template <typename T>
 struct Outcome {
   ChunkAddress address;
+  IpAddress client_address;
   TimePoint start_time;
   TimePoint end_time;
   Result<T> result;

@@ -35,9 +35,9 @@ bool GroundTruth::is_outranked(const NodeMachine& node, const ChunkAddress& addr
   return std::ranges::count(nearest, &node) == 0;
 }
 
-bool GroundTruth::has_stable_holder(const ChunkAddress& address, TimePoint time) const {
-  return std::ranges::any_of(get_holders(address), [&](const NodeMachine* node) {
-    return node->stable_since <= time - kViewDelay && node->has_intact_replica(address);
+bool GroundTruth::has_stable_holder(const Outcome<Payload>& read) const {
+  return std::ranges::any_of(get_holders(read.address), [&](const NodeMachine* node) {
+    return node->stable_since <= read.start_time - kViewDelay && node->could_serve_read(read);
   });
 }
 

@@ -29,9 +29,9 @@ class GroundTruth {
   // `count`.
   bool is_outranked(const NodeMachine& node, const ChunkAddress& address, size_t count,
                     TimePoint time) const;
-  // Returns whether a member or standby has the chunk and has been stable since kViewDelay before
-  // `time`.
-  bool has_stable_holder(const ChunkAddress& address, TimePoint time) const;
+  // Returns whether a member or standby could serve `read`, and has been stable since kViewDelay
+  // before it.
+  bool has_stable_holder(const Outcome<Payload>& read) const;
 
   // Returns whether a fault removed the last intact copy on a running node, and none has returned.
   // P1 and P3 apply to every other saved chunk.

@@ -82,9 +82,30 @@ bool NodeMachine::has_intact_replica(const ChunkAddress& address) const {
   return is_honest_ && entry != host.disk.content.replicas.end() && !entry->second.is_corrupt;
 }
 
+bool NodeMachine::could_serve_read(const Outcome<Payload>& read) const {
+  if (!has_intact_replica(read.address)) return false;
+  TimePoint deadline = read.end_time;
+  if (const auto entry = fetch_times_.find({read.address, read.client_address});
+      entry != fetch_times_.end()) {
+    for (const TimePoint time : entry->second) {
+      if (read.start_time <= time && time <= read.end_time) deadline = time;
+    }
+  }
+  return host.disk.content.replicas.at(read.address).write_time <= deadline;
+}
+
 std::string NodeMachine::get_name() const {
   return fmt::format("host {} ({}, node {:.8})", host.index, host.address.to_text(),
                      identity.id.to_hex());
+}
+
+void NodeMachine::observe_request(const IncomingRequest& request) {
+  if (request.method != Rpc<wire::FetchChunkRequest>::kMethod) return;
+  const std::pair key(parse_address<wire::FetchChunkRequest>(request.body),
+                      request.peer_endpoint.address);
+  if (!has_intact_replica(key.first) || fetch_times_.contains(key)) {
+    fetch_times_[key].push_back(host.loop.get_time());
+  }
 }
 
 void NodeMachine::observe_response(const IncomingRequest& request, const Message& response) {

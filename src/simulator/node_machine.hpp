@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "sim_cluster/cluster.hpp"
+#include "simulator/client_machine.hpp"
 #include "simulator/transfer_observer.hpp"
 #include "simulator/violation.hpp"
 
@@ -45,6 +46,9 @@ class NodeMachine final : public TransferObserver {
   bool is_responsive() const;
   bool has_replica(const ChunkAddress& address) const { return node_host_.has_chunk(address); }
   bool has_intact_replica(const ChunkAddress& address) const;
+  // Returns whether an intact replica was written before `read` ended, and before its last request
+  // to this node, if it sent one.
+  bool could_serve_read(const Outcome<Payload>& read) const;
   std::string get_name() const;
 
   // These three require is_running().
@@ -64,6 +68,7 @@ class NodeMachine final : public TransferObserver {
   std::optional<TimePoint> last_outage_time;  // When it last ran without a link.
 
  private:
+  void observe_request(const IncomingRequest& request) override;
   void observe_response(const IncomingRequest& request, const Message& response) override;
   void check_receipt(const wire::Signed& envelope);
   void check_table();
@@ -72,6 +77,8 @@ class NodeMachine final : public TransferObserver {
   sim::NodeHost& node_host_;
   const NodeIdSet& undialable_ids_;
   NodeEvents events_;
+  // When each client asked for a chunk, from the first time at which this node lacked it.
+  std::map<std::pair<ChunkAddress, IpAddress>, std::vector<TimePoint>> fetch_times_;
   bool is_silent_ = false;
   bool is_honest_ = true;
 };
