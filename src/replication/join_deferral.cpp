@@ -11,7 +11,11 @@ const size_t kMinActiveCopyCount = atoi(getenv("R"));
 
 }  // namespace
 
-void JoinDeferral::record_group_change() { end_time_ = context_.get_time() + kDeferralDuration; }
+void JoinDeferral::record_own_activation() { end_time_ = context_.get_time() + kDeferralDuration; }
+
+void JoinDeferral::record_group_change() {
+  if (context_.get_time() < end_time_) end_time_ = context_.get_time() + kDeferralDuration;
+}
 
 TimePoint JoinDeferral::get_end_time() const {
   const bool is_syncing = context_.membership.get_own_record()->syncing_mask != 0;

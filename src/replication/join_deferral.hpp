@@ -14,7 +14,9 @@ class JoinDeferral {
  public:
   explicit JoinDeferral(ReplicationContext context) : context_(context) {}
 
-  // Call when the holders of a cell have changed, or an own position has become active.
+  // Only a node that is joining or has just joined defers, so the others repair failures at once.
+  void record_own_activation();
+  // Extends a running deferral, because the nearer nodes are still becoming active.
   void record_group_change();
   // Returns when the deferral ends unless groups change again. Joiners may never become active.
   TimePoint get_end_time() const;

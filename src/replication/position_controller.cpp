@@ -230,7 +230,7 @@ void PositionController::activate_positions() {
   active_mask_ |= ready_mask;
   syncing_mask_ &= ~ready_mask;
   activation_time_ = update_time_;
-  deferral_.record_group_change();
+  deferral_.record_own_activation();
   publish_positions();
   if (update_time_ - catch_up_start_ > kShortCatchUpDuration) {
     reconciler_.invalidate_positions(ready_mask);

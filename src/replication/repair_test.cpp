@@ -226,22 +226,39 @@ TEST(CatchUp, AMassJoinMakesFewCopiesForItsIntermediateGroups) {
   network.add_nodes(72);
   ASSERT_TRUE(network.wait_until_active(600s));
   EXPECT_TRUE(network.wait_until([&] { return network.count_missing_replicas(7) == 0; }, 120s));
-  // The final holders need about 6.3 transfers per chunk.
-  EXPECT_LE(network.count_transfers(), 1 * kChunkCount);
+  // The final holders alone need 6.3 transfers per chunk. Without JoinDeferral there are 36.
+  EXPECT_LE(network.count_transfers(), 18 * kChunkCount);
 }
 
-TEST(CatchUp, JoinersThatNeverBecomeActiveDelayRepairByAMinute) {
-  TestNetwork network(12);
-  network.seed_chunks(300);
-  network.add_nodes(36);
-  for (size_t index = 12; index < network.machines.size(); ++index) {
-    network.machines[index].host.disk.sync_latency = 25s;
+// 12 active nodes, and 36 joiners whose disks are so slow that their catch-up takes many minutes.
+class SlowJoiners : public ::testing::Test {
+ protected:
+  SlowJoiners() {
+    network.seed_chunks(2000);
+    network.world.run_for(60s);
+    network.add_nodes(36);
+    for (size_t index = 12; index < network.machines.size(); ++index) {
+      network.machines[index].host.disk.sync_latency = 25s;
+    }
+    network.world.run_for(10s);
   }
-  network.world.run_for(10s);
+
+  TestNetwork network{
+      12, {.parameters = {.position_count = 1, .failure_domain = FailureDomain::kNode}}};
+};
+
+TEST_F(SlowJoiners, DoNotDelayTheRepairOfFailures) {
   for (size_t index = 8; index < 12; ++index) TestNetwork::kill_node(network.machines[index]);
   ASSERT_GT(network.count_missing_member_replicas(), 0);
-  EXPECT_TRUE(network.wait_until_repaired(150s));
-  EXPECT_FALSE(network.machines.back().is_active());
+  EXPECT_TRUE(network.wait_until_repaired(55s));
+}
+
+TEST_F(SlowJoiners, DelayTheLastCopiesOfAFastJoinerByAMinute) {
+  network.add_nodes(1);
+  ASSERT_TRUE(network.wait_until([&] { return network.machines.back().is_active(); }, 30s));
+  network.world.run_for(50s);
+  ASSERT_GT(network.count_missing_member_replicas(), 0);
+  EXPECT_TRUE(network.wait_until_repaired(30s));
 }
 
 TEST(CatchUp, RestartingAllNodesTransfersNothing) {
