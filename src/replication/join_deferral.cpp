@@ -7,7 +7,8 @@ namespace {
 
 // Twice the interval at which a joiner activates its positions.
 constexpr Duration kDeferralDuration = 60s;
-const size_t kMinActiveCopyCount = atoi(getenv("R"));
+// With one, a single failure could leave the active group without the chunk.
+constexpr size_t kMinActiveCopyCount = 2;
 
 }  // namespace
 
@@ -23,7 +24,6 @@ TimePoint JoinDeferral::get_end_time() const {
 }
 
 bool JoinDeferral::is_deferred(const ChunkAddress& address) const {
-  if (kMinActiveCopyCount == 0) return false;
   if (context_.get_time() >= get_end_time()) return false;
   const Position target = address.get_prefix();
   const auto own_distance = compute_distance(*context_.membership.get_own_record(), target,
