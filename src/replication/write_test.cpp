@@ -90,7 +90,7 @@ TEST(WritePath, AWriteThatOvertakesASlowTransferIsCountedAsADuplicate) {
   std::vector<Task<Result<CallResult>>> writes(2);
   for (auto& write : writes) write = uploader.send_chunk(machine, chunk);
   network.world.run_task(gather(uploader.get_loop(), std::move(writes)));
-  EXPECT_EQ(network.count_transfers(), 2);
+  EXPECT_EQ(machine.node->process.transport.get_statistics().received_payload_bytes, 2 * kMiB);
   EXPECT_EQ(get_counters(machine).duplicate_bytes, kMiB);
   EXPECT_EQ(get_counters(machine).repaired_bytes, 0);
 }
