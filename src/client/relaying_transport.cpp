@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/async.hpp"
+#include "protocol/peer_error.hpp"
 
 namespace larkspur::client {
 namespace {
@@ -31,8 +32,8 @@ Result<Result<CallResult>> open_answer(const StatementCodec& codec, const NodeRe
   if (!answer->has_error_code()) {
     return Result<CallResult>({{std::move(body), std::move(reply.payload)}, target.key});
   }
-  return Result<CallResult>(std::unexpect, decode_error_code(answer->error_code()), std::move(body),
-                            answer->retry_delay_ms() * 1ms, true);
+  return Result<CallResult>(make_peer_error(decode_error_code(answer->error_code()), body,
+                                            answer->retry_delay_ms() * 1ms));
 }
 
 }  // namespace

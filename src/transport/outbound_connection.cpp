@@ -1,8 +1,10 @@
 #include "transport/outbound_connection.hpp"
 
 #include <algorithm>
+#include <array>
 
 #include "core/scope_exit.hpp"
+#include "protocol/peer_error.hpp"
 
 namespace larkspur::transport {
 namespace {
@@ -11,7 +13,6 @@ constexpr Duration kBusyRetryDelay = 500ms;
 // A caller with a timeout of its own cancels instead of timing out. After this much silence that
 // also marks the connection as stale.
 constexpr Duration kMaxSilenceBeforeCancel = 5s;
-constexpr size_t kMaxErrorMessageSize = kKiB;
 
 Error describe_reset(ResetReason reason) {
   constexpr std::array<std::string_view, 4> kCauses = {
@@ -19,14 +20,6 @@ Error describe_reset(ResetReason reason) {
       "is at its request limit"};
   return {ErrorCode::kBusy, fmt::format("the peer {}", kCauses.at(std::to_underlying(reason))),
           kBusyRetryDelay, true};
-}
-
-// A peer's text ends up in terminals, logs and JSON.
-std::string sanitize_message(std::string_view text) {
-  std::string message(text.substr(0, kMaxErrorMessageSize));
-  std::ranges::replace_if(
-      message, [](unsigned char byte) { return byte < ' ' || byte > '~'; }, '?');
-  return message;
 }
 
 }  // namespace
@@ -164,8 +157,7 @@ void OutboundConnection::complete_response(Call& call) {
   const ResponseFrame& head = call.response_head;
   Message message{call.response->take_body(), call.response->take_payload()};
   if (head.error_code) {
-    finish_call(call, std::unexpected(Error{*head.error_code, sanitize_message(message.body),
-                                            head.retry_delay_ms * 1ms, true}));
+    finish_call(call, make_peer_error(*head.error_code, message.body, head.retry_delay_ms * 1ms));
   } else {
     finish_call(call, CallResult{std::move(message), *get_peer_key()});
   }
