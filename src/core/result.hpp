@@ -86,6 +86,11 @@ std::unexpected<Error> make_error(ErrorCode code, fmt::format_string<Arguments..
   return std::unexpected(Error{code, fmt::format(format, std::forward<Arguments>(arguments)...)});
 }
 
+// Returns kBusy for a request that its sender may repeat after `retry_delay`.
+inline std::unexpected<Error> make_busy_error(std::string message, Duration retry_delay = 200ms) {
+  return std::unexpected(Error{ErrorCode::kBusy, std::move(message), retry_delay});
+}
+
 // Returns kDiskFull or kIoError with the message "<operation>: <strerror(error_number)>".
 std::unexpected<Error> make_system_error(int error_number, std::string_view operation);
 

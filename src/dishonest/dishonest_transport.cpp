@@ -73,7 +73,7 @@ class DishonestTransport final : public ForwardingTransport, private RequestHand
     if (!is_chunk_method(request.method)) co_return co_await handler_->handle_request(request);
     co_await sleep_for(context_.loop, compute_request_delay(request));
     if (behavior_ == Behavior::kEndlessBusy) {
-      co_return std::unexpected(Error{ErrorCode::kBusy, "the node is busy", 100ms});
+      co_return make_busy_error("the node is busy", 100ms);
     }
     if (behavior_ == Behavior::kReceiptWithoutStoring && request.method == kStoreChunk) {
       co_return co_await forge_receipt(request);

@@ -12,7 +12,6 @@ namespace {
 constexpr size_t kMaxAdmittedChunkCount = 16384;
 // The signatures of a full batch take one core 30 ms or more, so several threads share them.
 constexpr size_t kSliceSize = 16;
-constexpr Duration kBusyRetryDelay = 200ms;
 constexpr Duration kAdoptionTimeout = 5s;
 
 struct PricingInput {
@@ -83,8 +82,7 @@ Task<Result<wire::PayResponse>> PaymentService::pay_batch(const wire::PayRequest
   const NetworkParameters& parameters = context_.get_parameters();
   const auto permit = admitted_chunks_.try_acquire(request.chunks_size());
   if (!permit) {
-    co_return std::unexpected(
-        Error{ErrorCode::kBusy, "the ledger has too many payments in progress", kBusyRetryDelay});
+    co_return make_busy_error("the ledger has too many payments in progress");
   }
   CO_ASSIGN_OR_RETURN(auto chunks, parse_batch(request, parameters.group_size));
   books::PaymentBatch batch{.payer = {incoming.peer_key},

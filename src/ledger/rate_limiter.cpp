@@ -20,10 +20,9 @@ Result<> RateLimiter::admit_request(const IpAddress& address) {
       ++request_counts_[address.get_subnet()] <= kMaxRequestsPerSubnet) {
     return {};
   }
-  return std::unexpected(Error{ErrorCode::kBusy,
-                               fmt::format("subnet {} exceeds {} registrations per minute",
-                                           address.get_subnet().to_text(), kMaxRequestsPerSubnet),
-                               window_end_ - now});
+  return make_busy_error(fmt::format("subnet {} exceeds {} registrations per minute",
+                                     address.get_subnet().to_text(), kMaxRequestsPerSubnet),
+                         window_end_ - now);
 }
 
 }  // namespace larkspur::ledger

@@ -11,7 +11,6 @@ namespace {
 constexpr size_t kMaxDistributionCount = 1024;
 constexpr Duration kForwardTimeout = 30s;
 constexpr Duration kStallCheckInterval = 500ms;
-constexpr Duration kBusyRetryDelay = 200ms;
 // How long receipts are kept for a CollectReceipts that has not arrived yet.
 constexpr Duration kReceiptLifetime = 10s;
 // Forwards that take longer are limited by this node's uplink, not by round trips.
@@ -54,8 +53,7 @@ bool Distributor::has_distribution(const ChunkAddress& address) const {
 Task<Result<std::vector<wire::Vote>>> Distributor::collect_receipts(ChunkAddress address,
                                                                     Duration timeout) {
   if (!has_distribution(address)) {
-    co_return std::unexpected(
-        Error{ErrorCode::kBusy, "too many chunks are being forwarded", kBusyRetryDelay});
+    co_return make_busy_error("too many chunks are being forwarded");
   }
   const DistributionPtr distribution = distributions_.at(address);
   co_await wait_until(context_.loop, distribution->changed, std::min(timeout, kForwardTimeout),

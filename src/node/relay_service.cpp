@@ -16,7 +16,6 @@ constexpr size_t kMaxCallCount = 32;
 constexpr double kDialsPerSecond = 10;
 constexpr double kDialBurstCount = 30;
 constexpr Duration kMaxCallTimeout = 1min;
-constexpr Duration kBusyRetryDelay = 200ms;
 
 // The target sees the relay's key and address, so no method that trusts those is among these.
 constexpr std::array kDeliverableMethods = {
@@ -24,10 +23,6 @@ constexpr std::array kDeliverableMethods = {
     Rpc<wire::CollectVotesRequest>::kMethod,    Rpc<wire::StoreChunkRequest>::kMethod,
     Rpc<wire::CollectReceiptsRequest>::kMethod, Rpc<wire::FetchChunkRequest>::kMethod,
     Rpc<wire::ProvePossessionRequest>::kMethod, Rpc<wire::GetRepairStatusRequest>::kMethod};
-
-std::unexpected<Error> make_busy_error(std::string message) {
-  return std::unexpected(Error{ErrorCode::kBusy, std::move(message), kBusyRetryDelay});
-}
 
 // Only repair may use the repair priorities.
 Priority limit_priority(Priority priority) { return std::min(priority, Priority::kClient); }

@@ -6,7 +6,6 @@ namespace larkspur::node {
 namespace {
 
 constexpr size_t kMaxCollectionCount = 256;
-constexpr Duration kBusyRetryDelay = 200ms;
 constexpr Duration kVoteTimeout = 2500ms;
 // The wait for the other members once a majority has voted. The client asks them itself if their
 // quotes could change the price.
@@ -44,8 +43,7 @@ Task<Result<wire::CollectVotesResponse>> VoteService::collect_votes(
   CO_ASSIGN_OR_RETURN(const Placement placement, context_.replicator.check_vote(address));
   const auto slot = collection_slots_.try_acquire();
   if (!slot) {
-    co_return std::unexpected(
-        Error{ErrorCode::kBusy, "too many vote collections are running", kBusyRetryDelay});
+    co_return make_busy_error("too many vote collections are running");
   }
 
   EventLoop& loop = context_.loop;

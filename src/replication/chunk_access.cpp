@@ -56,7 +56,7 @@ Task<Result<Amount>> ChunkAccess::receive_chunk(ChunkAddress address, wire::Sign
   CO_ASSIGN_OR_RETURN(const Amount price, co_await verify_proof(address, proof));
   if (!is_hedge) co_await wait_for_arrival(address);
   if (payload_class == PayloadClass::kRepairWrite && is_arriving(address)) {
-    co_return std::unexpected(Error{ErrorCode::kBusy, "the chunk is arriving", kMergeTimeout});
+    co_return make_busy_error("the chunk is arriving", kMergeTimeout);
   }
   const Arrival arrival(*this, address);
   if (co_await verify_stored_chunk(address)) co_return price;

@@ -222,7 +222,7 @@ Task<Result<PayloadPool::PermitPtr>> PayloadPool::acquire(PayloadClass payload_c
   PermitPtr permit = try_acquire(payload_class, peer, byte_count);
   if (!permit) permit = co_await state_->wait_for_permit({payload_class, peer, byte_count}, rank);
   if (permit) co_return permit;
-  co_return std::unexpected(Error{ErrorCode::kBusy, "the payload pool is full", kRetryDelay});
+  co_return make_busy_error("the payload pool is full", kRetryDelay);
 }
 
 void PayloadPool::shrink_permit(Permit& permit, uint64_t byte_count) {

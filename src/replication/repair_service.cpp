@@ -43,7 +43,7 @@ RepairService::RepairService(ReplicationContext context, ChunkStore& store, Chun
 template <typename T>
 Task<Result<T>> RepairService::admit_query(Task<Result<T>> query) {
   if (query_slots_.get_waiter_count() >= kMaxWaitingQueryCount) {
-    co_return std::unexpected(Error{ErrorCode::kBusy, "too many index queries wait", 1s});
+    co_return make_busy_error("too many index queries wait", 1s);
   }
   co_return co_await run_with_timeout(context_.loop, PeerIndex::kTimeout,
                                       run_with_permit(query_slots_, std::move(query)));

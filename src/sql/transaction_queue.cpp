@@ -37,7 +37,7 @@ TransactionQueue::TransactionQueue(EventLoop& loop, std::shared_ptr<Database> da
 
 Task<Result<>> TransactionQueue::run_job(Lane& lane, TransactionBody body, Duration timeout) {
   if (lane.jobs.size() >= kMaxQueueLength) {
-    co_return std::unexpected(Error{ErrorCode::kBusy, "the transaction queue is full", 1s});
+    co_return make_busy_error("the transaction queue is full", 1s);
   }
   const auto job = std::make_shared<Job>(std::move(body), timeout, Condition(loop_), std::nullopt);
   lane.jobs.push_back(job);
