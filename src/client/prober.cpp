@@ -1,7 +1,7 @@
 #include "client/prober.hpp"
 
 #include "core/async.hpp"
-#include "protocol/chunk_rpc.hpp"
+#include "protocol/possession.hpp"
 #include "protocol/replication_rpc.hpp"
 
 namespace larkspur::client {
@@ -71,15 +71,11 @@ Task<std::vector<NodeId>> Prober::challenge_nodes(ChunkAddress address, Payload 
 }
 
 Task<bool> Prober::challenge_node(ChunkAddress address, Payload payload, RecordPtr node) {
-  wire::ProvePossessionRequest request;
-  request.set_address(address.to_bytes());
-  request.set_nonce(context_.random.generate_bytes(kPossessionNonceSize));
+  const auto request = make_possession_request(address, context_.random);
   const Result<std::string> digest = co_await request_digest(node, request);
   if (!digest) co_return false;
-  const Digest expected = co_await run_offloaded(
-      context_.loop, WorkKind::kCompute, [nonce = request.nonce(), id = node->id, payload] {
-        return compute_possession_digest(nonce, id, payload.get_bytes());
-      });
+  const Digest expected = co_await offload_possession_digest(context_.loop, request.nonce(),
+                                                             node->id, std::move(payload));
   co_return *digest == expected.get_view();
 }
 

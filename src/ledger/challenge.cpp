@@ -1,7 +1,7 @@
 #include "ledger/challenge.hpp"
 
 #include "core/async.hpp"
-#include "protocol/chunk_rpc.hpp"
+#include "protocol/possession.hpp"
 
 namespace larkspur::ledger {
 namespace {
@@ -71,12 +71,9 @@ Task<Result<books::AuditReport>> verify_answers(NetworkContext context,
 Task<Result<books::AuditReport>> challenge_holders(NetworkContext context, ChunkAddress address,
                                                    std::vector<RecordPtr> holders) {
   if (holders.empty()) co_return make_error(ErrorCode::kUnavailable, "no node is active");
-  const auto challenge = std::make_shared<Challenge>(
-      address, context.random.generate_bytes(kPossessionNonceSize), std::move(holders));
+  const auto request = make_possession_request(address, context.random);
+  const auto challenge = std::make_shared<Challenge>(address, request.nonce(), std::move(holders));
   challenge->group_size = context.get_parameters().group_size;
-  wire::ProvePossessionRequest request;
-  request.set_address(address.to_bytes());
-  request.set_nonce(challenge->nonce);
   std::vector<Task<Answer>> calls;
   for (const RecordPtr& holder : challenge->holders) {
     calls.push_back(

@@ -1,6 +1,6 @@
 #include "node/chunk_service.hpp"
 
-#include "core/async.hpp"
+#include "protocol/possession.hpp"
 
 namespace larkspur::node {
 
@@ -71,11 +71,8 @@ Task<Result<wire::ProvePossessionResponse>> ChunkService::prove_possession(
   }
   CO_ASSIGN_OR_RETURN(StoredChunk chunk, co_await context_.replicator.read_chunk(
                                              address, incoming.peer_key, incoming.priority));
-  const Digest digest = co_await run_offloaded(
-      context_.loop, WorkKind::kCompute,
-      [nonce = request.nonce(), id = context_.identity.id, payload = std::move(chunk.payload)] {
-        return compute_possession_digest(nonce, id, payload.get_bytes());
-      });
+  const Digest digest = co_await offload_possession_digest(
+      context_.loop, request.nonce(), context_.identity.id, std::move(chunk.payload));
   ++context_.statistics.possession_proof_count;
   wire::ProvePossessionResponse response;
   response.set_digest(digest.to_bytes());

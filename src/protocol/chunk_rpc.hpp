@@ -1,12 +1,10 @@
 #pragma once
 
-#include "core/hash.hpp"
 #include "protocol/rpc.hpp"
 #include "wire/chunk.pb.h"
 
 namespace larkspur {
 
-inline constexpr size_t kPossessionNonceSize = 32;
 // A coordinator drops a larger wire::Vote, so that no member can inflate its response.
 inline constexpr size_t kMaxVoteSize = 2 * kKiB;
 
@@ -16,10 +14,5 @@ LARKSPUR_DEFINE_RPC(GetVote, 22);
 LARKSPUR_DEFINE_RPC(CollectVotes, 23);
 LARKSPUR_DEFINE_RPC(StoreChunk, 24);
 LARKSPUR_DEFINE_RPC(CollectReceipts, 25);
-
-inline Digest compute_possession_digest(std::string_view nonce, const NodeId& holder,
-                                        std::string_view chunk_bytes) {
-  return compute_sha256({nonce, holder.get_view(), chunk_bytes});
-}
 
 }  // namespace larkspur

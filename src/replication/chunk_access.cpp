@@ -54,7 +54,10 @@ Task<Result<Amount>> ChunkAccess::receive_chunk(ChunkAddress address, wire::Sign
                                                 std::function<void(Payload)> on_verified,
                                                 bool is_hedge) {
   CO_ASSIGN_OR_RETURN(const Amount price, co_await verify_proof(address, proof));
-  if (!is_hedge) co_await wait_for_arrival(address);
+  if (!is_hedge) {
+    co_await wait_until(context_.loop, arrival_ended_, kMergeTimeout,
+                        [&] { return !is_arriving(address); });
+  }
   if (payload_class == PayloadClass::kRepairWrite && is_arriving(address)) {
     co_return make_busy_error("the chunk is arriving", kMergeTimeout);
   }
@@ -120,13 +123,6 @@ Task<Result<>> ChunkAccess::verify_payload(ChunkAddress address, Payload payload
         return make_error(ErrorCode::kHashMismatch, "the payload does not hash to address {}",
                           address.to_hex());
       });
-}
-
-Task<> ChunkAccess::wait_for_arrival(ChunkAddress address) {
-  const TimePoint deadline = context_.get_time() + kMergeTimeout;
-  while (is_arriving(address) && context_.get_time() < deadline) {
-    co_await arrival_ended_.wait_for(deadline - context_.get_time());
-  }
 }
 
 Task<Result<PayloadPool::PermitPtr>> ChunkAccess::admit_payload(PayloadClass payload_class,

@@ -71,7 +71,6 @@ class ChunkAccess {
  private:
   Task<Result<Amount>> verify_proof(ChunkAddress address, wire::Signed proof);
   Task<Result<>> verify_payload(ChunkAddress address, Payload payload);
-  Task<> wait_for_arrival(ChunkAddress address);
   Task<Result<PayloadPool::PermitPtr>> admit_payload(PayloadClass payload_class, PublicKey peer,
                                                      uint64_t byte_count, size_t rank);
 

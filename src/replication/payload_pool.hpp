@@ -10,9 +10,9 @@
 namespace larkspur::replication {
 
 enum class PayloadClass : uint8_t {
-  kRelayWrite,    // From a client to a coordinator, which holds it until it is forwarded.
-  kReplicaWrite,  // Forwarded by a coordinator.
-  kRepairWrite,   // Fetched, or pushed by another holder.
+  kCoordinatorWrite,  // From a client to a coordinator, which holds it until it is forwarded.
+  kReplicaWrite,      // Forwarded by a coordinator.
+  kRepairWrite,       // Fetched, or pushed by another holder.
   kClientRead,
   kUrgentRead,
   kBackgroundRead,

@@ -9,9 +9,9 @@
 namespace larkspur::replication {
 namespace {
 
-constexpr std::array kClasses{PayloadClass::kRelayWrite,  PayloadClass::kReplicaWrite,
-                              PayloadClass::kRepairWrite, PayloadClass::kClientRead,
-                              PayloadClass::kUrgentRead,  PayloadClass::kBackgroundRead};
+constexpr std::array kClasses{PayloadClass::kCoordinatorWrite, PayloadClass::kReplicaWrite,
+                              PayloadClass::kRepairWrite,      PayloadClass::kClientRead,
+                              PayloadClass::kUrgentRead,       PayloadClass::kBackgroundRead};
 
 class PayloadPoolTest : public ::testing::Test {
  protected:

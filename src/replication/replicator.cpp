@@ -153,7 +153,8 @@ Task<Result<Amount>> Replicator::write_chunk(ChunkAddress address, wire::Signed 
   };
   co_return co_await components_->access.receive_chunk(
       address, std::move(proof), request,
-      listener ? PayloadClass::kRelayWrite : PayloadClass::kReplicaWrite, on_verified, is_hedge);
+      listener ? PayloadClass::kCoordinatorWrite : PayloadClass::kReplicaWrite, on_verified,
+      is_hedge);
 }
 
 Task<Result<StoredChunk>> Replicator::read_chunk(ChunkAddress address, PublicKey peer,

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "core/async.hpp"
-#include "protocol/chunk_rpc.hpp"
+#include "protocol/possession.hpp"
 #include "replication/pattern_queries.hpp"
 
 namespace larkspur::replication {
@@ -83,18 +83,14 @@ Task<Result<>> SpaceReclaimer::delete_chunk(ChunkAddress address, std::vector<Re
 
 Task<bool> SpaceReclaimer::verify_possession(RecordPtr holder, ChunkAddress address,
                                              Payload payload) {
-  wire::ProvePossessionRequest request;
-  request.set_address(address.to_bytes());
-  request.set_nonce(context_.random.generate_bytes(kPossessionNonceSize));
+  const auto request = make_possession_request(address, context_.random);
   const auto reply = co_await call_rpc(context_.transport, get_destination(*holder), request);
   if (!reply) {
     if (!reply.error().is_answer) peers_.record_failure(holder->id, reply.error());
     co_return false;
   }
-  const Digest expected = co_await run_offloaded(
-      context_.loop, WorkKind::kCompute, [nonce = request.nonce(), id = holder->id, payload] {
-        return compute_possession_digest(nonce, id, payload.get_bytes());
-      });
+  const Digest expected = co_await offload_possession_digest(context_.loop, request.nonce(),
+                                                             holder->id, std::move(payload));
   co_return reply->body.digest() == expected.get_view();
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/chunk_rpc.hpp"
+#include "protocol/possession.hpp"
 #include "protocol/replication_rpc.hpp"
 #include "replication/replicator.hpp"
 #include "routing/router.hpp"
