@@ -1,5 +1,18 @@
-# Defines the library larkspur_<name> from the sources of the current directory, and the test
-# program <name>_test from its *_test.cpp files.
+# Defines the test program <name>, unless there are no SOURCES. It does not add it to ctest.
+#
+#   larkspur_add_test_program(<name> [SOURCES files...] [LIBRARIES libraries...])
+function(larkspur_add_test_program name)
+  cmake_parse_arguments(PARSE_ARGV 1 argument "" "" "SOURCES;LIBRARIES")
+  if(BUILD_TESTING AND argument_SOURCES)
+    add_executable(${name} ${argument_SOURCES})
+    set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)
+    target_link_libraries(${name} PRIVATE ${argument_LIBRARIES} GTest::gmock_main)
+  endif()
+endfunction()
+
+# Defines the library larkspur_<name> from the sources of the current directory, the test program
+# <name>_test from its *_test.cpp files, and <name>_campaign, which is too long for ctest, from its
+# *_campaign.cpp files.
 #
 #   larkspur_add_module(<name> [PUBLIC libraries...] [PRIVATE libraries...] [TEST libraries...])
 #
@@ -9,7 +22,8 @@ function(larkspur_add_module name)
   cmake_parse_arguments(PARSE_ARGV 1 argument "" "" "PUBLIC;PRIVATE;TEST")
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   file(GLOB test_sources CONFIGURE_DEPENDS *_test.cpp)
-  list(FILTER sources EXCLUDE REGEX "(_test|/main)\\.cpp$")
+  file(GLOB campaign_sources CONFIGURE_DEPENDS *_campaign.cpp)
+  list(FILTER sources EXCLUDE REGEX "(_test|_campaign|/main)\\.cpp$")
 
   set(include_directory ${PROJECT_BINARY_DIR}/include/${name})
   file(MAKE_DIRECTORY ${include_directory})
@@ -19,10 +33,10 @@ function(larkspur_add_module name)
   target_include_directories(larkspur_${name} PUBLIC ${include_directory})
   target_link_libraries(larkspur_${name} PUBLIC ${argument_PUBLIC} PRIVATE ${argument_PRIVATE})
 
-  if(BUILD_TESTING AND test_sources)
-    add_executable(${name}_test ${test_sources})
-    set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)
-    target_link_libraries(${name}_test PRIVATE larkspur_${name} ${argument_TEST} GTest::gmock_main)
+  set(test_libraries larkspur_${name} ${argument_TEST})
+  larkspur_add_test_program(${name}_test SOURCES ${test_sources} LIBRARIES ${test_libraries})
+  larkspur_add_test_program(${name}_campaign SOURCES ${campaign_sources} LIBRARIES ${test_libraries})
+  if(TARGET ${name}_test)
     gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
                          TEST_PREFIX ${name}. PROPERTIES TIMEOUT 600)
   endif()

@@ -1,4 +1,5 @@
 // Repair after failures, and the life cycle of positions.
+#include "replication/comparison_fixture.hpp"
 #include "replication/test_network.hpp"
 
 namespace larkspur::replication {
@@ -150,28 +151,8 @@ TEST(Repair, AnIdleNodeCostsLittleTraffic) {
   EXPECT_EQ(network.count_transfers(), 0);
 }
 
-// Returns the bytes per comparison in the catch-up of a node that has missed nothing.
-uint64_t measure_comparison_bytes(size_t stored_count) {
-  TestNetwork network(14);
-  Machine& machine = network.machines[6];
-  while (machine.get_replicas().size() < stored_count) network.seed_chunks(2000);
-  machine.node.reset();
-  network.start_node(machine);
-  EXPECT_TRUE(network.wait_until_active(10s));
-  const ReplicationCounters counters = machine.node->replicator.get_status().counters;
-  EXPECT_EQ(counters.reconciliation_count, network.machines.size() - 1);
-  const uint64_t byte_count = counters.reconciliation_bytes / counters.reconciliation_count;
-  ::testing::Test::RecordProperty("bytes_per_co_holder", std::to_string(byte_count));
-  return byte_count;
-}
-
 TEST(CatchUp, AnIdenticalNeighborCostsAFewKilobytes) {
   EXPECT_LE(measure_comparison_bytes(5'000), 4 * kKiB);
-}
-
-// Takes minutes and 4 GB.
-TEST(CatchUp, DISABLED_AnIdenticalNeighborCostsNoMoreAtFullSize) {
-  EXPECT_LE(measure_comparison_bytes(700'000), 4 * kKiB);
 }
 
 TEST(CatchUp, ARestartTransfersOnlyWhatTheNodeMissed) {

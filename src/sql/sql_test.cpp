@@ -1,7 +1,5 @@
 #include <gmock/gmock.h>
 
-#include <thread>
-
 #include "core/async.hpp"
 #include "core/virtual_loop.hpp"
 #include "sql/test_database.hpp"
@@ -91,16 +89,6 @@ TEST_F(SqlTest, RefusesWritesPastQueueLimit) {
   const auto results = loop.run_task(gather(loop, std::move(writes)));
   EXPECT_TRUE(results.front());
   EXPECT_EQ(results.back().error().code, ErrorCode::kBusy);
-}
-
-// The source of a backup is idle while the destination commits.
-TEST_F(SqlTest, ScanOutlastsTheIdleTimeoutOfOtherTransactions) {
-  if (std::getenv("LARKSPUR_TEST_POSTGRESQL") == nullptr) GTEST_SKIP() << "needs PostgreSQL";
-  const auto stay_idle = [](Connection&) {
-    std::this_thread::sleep_for(11s);
-    return Result<>();
-  };
-  EXPECT_TRUE(database->run_transaction(Access::kRead, stay_idle, kScanTimeout));
 }
 
 TEST(DatabaseTest, RefusesUnknownUrlWithoutRepeatingIt) {

@@ -16,7 +16,7 @@ def url():
         yield server_url
 
 
-@pytest.mark.parametrize("program", ["sql_test", "ledger_test"])
+@pytest.mark.parametrize("program", ["sql_test", "postgresql_test", "ledger_test"])
 def test_unit_tests_pass_on_postgresql(url, program):
     query_database(url, "ALTER SYSTEM SET fsync = off")
     query_database(url, "SELECT pg_reload_conf()")

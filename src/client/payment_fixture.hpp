@@ -1,0 +1,103 @@
+#pragma once
+
+#include "protocol/chunk_rpc.hpp"
+#include "protocol/forwarding_transport.hpp"
+#include "sim_cluster/cluster_fixture.hpp"
+
+namespace larkspur::sim {
+
+// Lets the peer handle each request of one method, and loses a fraction of the responses.
+class LossyTransport final : public ForwardingTransport {
+ public:
+  LossyTransport(NetworkContext context, MethodId method, double loss_fraction)
+      : ForwardingTransport(context.transport),
+        context_(context),
+        method_(method),
+        loss_fraction_(loss_fraction) {}
+
+  Task<Result<CallResult>> call(Destination destination, MethodId method, Message request,
+                                CallOptions options) override {
+    auto result =
+        co_await context_.transport.call(destination, method, std::move(request), options);
+    if (method != method_ || context_.random.generate_fraction() >= loss_fraction_)
+      co_return result;
+    co_return make_error(ErrorCode::kTimeout, "the response was lost");
+  }
+
+ private:
+  NetworkContext context_;
+  MethodId method_;
+  double loss_fraction_;
+};
+
+template <typename Request>
+TransportWrapper lose_responses(double fraction) {
+  return [fraction](NetworkContext context, const NodeIdentity&) {
+    return std::make_unique<LossyTransport>(context, Rpc<Request>::kMethod, fraction);
+  };
+}
+
+class PaymentTest : public ClusterTest {
+ protected:
+  // Adds nodes whose fullness cycles through `percents`.
+  void add_nodes(size_t count, const std::vector<uint64_t>& percents,
+                 const TransportWrapper& wrapper = {}) {
+    for (size_t index = 0; index < count; ++index) {
+      cluster.register_node({}, wrapper).set_fullness(percents[index % percents.size()]);
+    }
+    cluster.start_nodes();
+  }
+
+  Amount compute_true_price(const ChunkAddress& address) {
+    std::vector<Amount> prices;
+    for (const NodeHost* node : cluster.rank_holders(address)) {
+      if (prices.size() < 5) prices.push_back(node->get_node()->get_status().price);
+    }
+    std::ranges::sort(prices);
+    return prices.at(2);
+  }
+
+  void expect_one_payment_per_chunk(const Chunks& chunks, Amount spent_amount) {
+    EXPECT_EQ(spent_amount, sum_prices(chunks));
+    EXPECT_TRUE(world.run_task(cluster.get_ledger().check_books()));
+  }
+
+  // Kills the client every `run_duration` and restarts a node with each run, until it finishes.
+  void upload_with_faults(size_t node_count, const std::vector<uint64_t>& percents,
+                          const TestFile& file, Duration run_duration) {
+    add_nodes(node_count, percents, lose_responses<wire::GetVoteRequest>(0.2));
+    Amount fault_free_cost;
+    for (size_t index = 0; index < file.chunk_count; ++index) {
+      fault_free_cost +=
+          compute_true_price(compute_chunk_address(file.make_payload(index, 0).get_bytes()));
+    }
+    std::optional<Result<Chunks>> chunks;
+    int run_count = 0;
+    for (; !chunks; ++run_count) {
+      const auto process = cluster.start_client(user, {}, lose_responses<wire::PayRequest>(0.2));
+      auto task = upload_file(user.host.loop, process->client, file, variants);
+      task.start();
+      // Each run has to check the chunks of the earlier ones first, so it gets more time.
+      const TimePoint kill_time = world.get_time() + run_duration * (run_count + 1);
+      while (!chunks && world.get_time() < kill_time) {
+        NodeHost& node = cluster.nodes[world.get_random().generate_below(cluster.nodes.size())];
+        node.kill_node();
+        world.run_for(2s);
+        node.start_node();
+        if (world.run_until([&] { return task.is_done(); }, 3s)) chunks = task.await_resume();
+      }
+    }
+    ASSERT_TRUE(*chunks) << chunks->error().message;
+    EXPECT_GE(run_count, 3);
+    const Amount spent_amount = fetch_spent_amount(user);
+    expect_one_payment_per_chunk(**chunks, spent_amount);
+    EXPECT_NEAR(spent_amount.value, fault_free_cost.value,
+                0.01 * static_cast<double>(fault_free_cost.value));
+    EXPECT_TRUE(download(**chunks));
+    fmt::print("{} chunks in {} runs cost {}, without faults {}; {} chunks used a variant\n",
+               file.chunk_count, run_count, spent_amount.value, fault_free_cost.value,
+               variants.size());
+  }
+};
+
+}  // namespace larkspur::sim
