@@ -1,6 +1,5 @@
 #include "client_app/runner.hpp"
 
-#include <malloc.h>
 #include <sched.h>
 
 #include <algorithm>
@@ -23,15 +22,6 @@ size_t choose_compute_thread_count() {
   return std::clamp(CPU_COUNT(&cores) - 1, 1, kMaxComputeThreadCount);
 }
 
-// Chunk buffers are allocated on one thread and freed on another. With glibc's defaults, each
-// thread's arena grows to the size of the window, and freed buffers are faulted in again. See
-// journal/client-memory.md.
-void configure_allocator() {
-  mallopt(M_ARENA_MAX, 1);
-  mallopt(M_MMAP_THRESHOLD, 8 * kMiB);
-  mallopt(M_TRIM_THRESHOLD, 64 * kMiB);
-}
-
 Task<Result<>> wait_for_stop(AsioLoop& loop, StopSignal stop_signal) {
   const int number = co_await loop.wait_for_stop_signal();
   if (stop_signal == StopSignal::kSucceeds) co_return {};
@@ -43,7 +33,6 @@ Task<Result<>> wait_for_stop(AsioLoop& loop, StopSignal stop_signal) {
 
 Result<CommandOutput> run_command(const SessionOptions& options, Access access,
                                   const Command& command, StopSignal stop_signal) {
-  configure_allocator();
   AsioLoop loop({.compute_thread_count = choose_compute_thread_count(),
                  .blocking_io_thread_count = kBlockingIoThreadCount});
   ASSIGN_OR_RETURN(const auto session, Session::open(loop, options, access));

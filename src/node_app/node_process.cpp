@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "core/async.hpp"
+#include "core/page_arena.hpp"
 #include "node/node.hpp"
 #include "node_app/node_host.hpp"
 #include "node_app/port_mapper.hpp"
@@ -23,18 +24,19 @@ constexpr Duration kIntentPollInterval = 2s;
 constexpr Duration kNameRefreshInterval = 5min;
 constexpr Duration kMemoryTrimInterval = 20s;
 
-// One arena, because each further one keeps its own freed chunk buffers. The buffers come from the
-// heap and stay there between transfers, because mapping one costs 256 page faults.
+// One arena, because each further one keeps its own freed memory. Message bodies stay in the heap
+// between requests, so that they are not faulted in again.
 void configure_allocator() {
   mallopt(M_ARENA_MAX, 1);
   mallopt(M_MMAP_THRESHOLD, 4 * kMiB);
-  mallopt(M_TRIM_THRESHOLD, 32 * kMiB);
+  mallopt(M_TRIM_THRESHOLD, 4 * kMiB);
 }
 
 Task<> trim_memory_periodically(EventLoop& loop) {
   while (true) {
     co_await sleep_for(loop, kMemoryTrimInterval);
     malloc_trim(0);
+    get_payload_arena().release_free_memory();
   }
 }
 

@@ -78,7 +78,8 @@ RecordLocation NewChunk::get_location(SegmentId segment_id, uint64_t offset) con
 
 Result<std::vector<RecordLocation>> SegmentWriter::append_chunks(
     const std::vector<const NewChunk*>& chunks) {
-  const std::span<char> buffer = buffer_->get_span();
+  PayloadBuffer allocation(kMaxRecordSize, kBlockSize);
+  const std::span<char> buffer = allocation.get_span();
   size_t buffered_size = 0;
   const auto flush = [&]() -> Result<> {
     RETURN_IF_ERROR(file_.write_at(size_, {buffer.data(), buffered_size}));

@@ -3,11 +3,9 @@
 #include <filesystem>
 #include <functional>
 #include <map>
-#include <memory>
 #include <vector>
 
 #include "core/file.hpp"
-#include "storage/huge_page.hpp"
 #include "storage/record_format.hpp"
 
 namespace larkspur::storage {
@@ -15,7 +13,7 @@ namespace larkspur::storage {
 // The most record bytes that are written between two syncs, and so the most that a crash can tear.
 inline constexpr size_t kMaxBatchSize = 8 * kMiB;
 static_assert(kBlockSize % kDirectIoAlignment == 0);
-static_assert(kMaxBatchSize >= kMaxRecordSize && HugePage::kSize >= kMaxRecordSize);
+static_assert(kMaxBatchSize >= kMaxRecordSize);
 
 // Makes the writes to a segment durable. Tests substitute one that injects faults.
 using SyncFunction = std::function<Result<>(const File&)>;
@@ -49,7 +47,6 @@ class SegmentWriter {
   File file_;
   SyncFunction sync_;
   uint64_t size_ = 0;
-  std::unique_ptr<HugePage> buffer_ = std::make_unique<HugePage>();
 };
 
 // Blocking, thread-safe access to the segment files of one directory.

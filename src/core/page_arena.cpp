@@ -1,0 +1,97 @@
+#include "core/page_arena.hpp"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+
+#include "core/check.hpp"
+
+namespace larkspur {
+namespace {
+
+constexpr size_t kHugePageSize = 2 * kMiB;
+// Twice the memory limit of a client.
+constexpr size_t kPayloadArenaCapacity = kGiB;
+constexpr size_t kMaxRetainedPayloadSize = 128 * kMiB;
+
+size_t round_up(size_t size, size_t unit) { return (size + unit - 1) / unit * unit; }
+
+char* align_to_huge_page(char* address) {
+  const auto value = reinterpret_cast<uintptr_t>(address);
+  return address + (round_up(value, kHugePageSize) - value);
+}
+
+std::span<char> map_memory(size_t size) {
+  void* start = mmap(nullptr, size, PROT_READ | PROT_WRITE,
+                     MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  check_invariant(start != MAP_FAILED, "the kernel reserves address space for buffers");
+  madvise(start, size, MADV_HUGEPAGE);
+  return {static_cast<char*>(start), size};
+}
+
+}  // namespace
+
+// The mapping has room to align both ends of the arena.
+PageArena::PageArena(size_t capacity, size_t max_retained_size)
+    : mapping_(map_memory(round_up(capacity, kHugePageSize) + kHugePageSize)),
+      max_retained_size_(max_retained_size),
+      used_end_(align_to_huge_page(mapping_.data())),
+      resident_end_(used_end_) {}
+
+PageArena::~PageArena() { munmap(mapping_.data(), mapping_.size()); }
+
+char* PageArena::allocate_buffer(size_t size) {
+  size = round_up(size, kPageSize);
+  const std::scoped_lock lock(mutex_);
+  const auto gap = std::ranges::find_if(gaps_, [&](const auto& g) { return g.second >= size; });
+  if (gap != gaps_.end()) {
+    const auto [start, gap_size] = *gap;
+    gaps_.erase(gap);
+    if (gap_size > size) gaps_.emplace(start + size, gap_size - size);
+    return start;
+  }
+  const size_t used_size = used_end_ - align_to_huge_page(mapping_.data());
+  if (used_size + size > mapping_.size() - kHugePageSize) return nullptr;
+  used_end_ += size;
+  resident_end_ = std::max(resident_end_, align_to_huge_page(used_end_));
+  return used_end_ - size;
+}
+
+void PageArena::free_buffer(char* buffer, size_t size) {
+  char* start = buffer;
+  char* end = buffer + round_up(size, kPageSize);
+  const std::scoped_lock lock(mutex_);
+  if (const auto next = gaps_.extract(end)) end += next.mapped();
+  if (const auto next = gaps_.lower_bound(start); next != gaps_.begin()) {
+    const auto [previous_start, previous_size] = *std::prev(next);
+    if (previous_start + previous_size == start) start = previous_start;
+  }
+  if (end < used_end_) {
+    gaps_[start] = end - start;
+    return;
+  }
+  gaps_.erase(start);
+  used_end_ = start;
+  release_free_memory_over(max_retained_size_);
+}
+
+void PageArena::release_free_memory() {
+  const std::scoped_lock lock(mutex_);
+  release_free_memory_over(0);
+}
+
+void PageArena::release_free_memory_over(size_t retained_size) {
+  char* const free_start = align_to_huge_page(used_end_);
+  const size_t free_size = resident_end_ - free_start;
+  if (free_size <= retained_size) return;
+  madvise(free_start, free_size, MADV_DONTNEED);
+  resident_end_ = free_start;
+}
+
+PageArena& get_payload_arena() {
+  // Never destroyed, because a payload may outlive any static object.
+  static auto* const kArena = new PageArena(kPayloadArenaCapacity, kMaxRetainedPayloadSize);
+  return *kArena;
+}
+
+}  // namespace larkspur
