@@ -110,9 +110,7 @@ Result<T> BlockingStore::read_or_discard(const ChunkAddress& address, ReadMethod
   std::unique_lock lock(write_mutex_, std::defer_lock);
   while (true) {
     ASSIGN_OR_RETURN(const auto location, map_to_disk_error(index_->find_record(address)));
-    if (!location) {
-      return make_error(ErrorCode::kNotFound, "chunk {} is not stored", address.to_hex());
-    }
+    if (!location) return make_not_stored_error(address);
     Result<T> result = (segments_.*read)(*location);
     if (result || result.error().code != ErrorCode::kCorruptData) return result;
     if (!lock) {

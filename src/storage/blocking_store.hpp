@@ -22,6 +22,10 @@ Result<T> map_to_disk_error(Result<T> result) {
   return result;
 }
 
+inline std::unexpected<Error> make_not_stored_error(const ChunkAddress& address) {
+  return make_error(ErrorCode::kNotFound, "chunk {} is not stored", address.to_hex());
+}
+
 // The operations of ChunkStore as blocking, thread-safe calls. It orders the writes to the segments
 // and to the index so that a crash at any point is recoverable.
 class BlockingStore {

@@ -74,6 +74,7 @@ Result<> ChunkIndex::add_records(SegmentId segment_id, uint64_t indexed_size,
                             {location.address, std::to_underlying(segment_id), location.offset,
                              location.proof_size, location.payload_size}));
       summaries_.invalidate_address(location.address);
+      prefixes_.add_prefix(location.address.get_prefix());
       if (!is_replacement) added += RangeSummary{1, location.payload_size};
     }
     return database_.execute("REPLACE INTO segments VALUES (?, ?)",
@@ -128,6 +129,9 @@ Result<std::map<SegmentId, uint64_t>> ChunkIndex::retain_segments(
     }
     return database_.execute(
         "DELETE FROM chunks WHERE segment_id NOT IN (SELECT id FROM segments)");
+  }));
+  RETURN_IF_ERROR(database_.for_each_row("SELECT address FROM chunks", {}, [&](const auto& row) {
+    prefixes_.add_prefix(get_address(row).get_prefix());
   }));
   ASSIGN_OR_RETURN(const RangeSummary total, summaries_.summarize_range({}));
   chunk_count_ = total.chunk_count;

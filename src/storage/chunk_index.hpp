@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "sqlite/database.hpp"
+#include "storage/prefix_filter.hpp"
 #include "storage/record_format.hpp"
 #include "storage/summary_tree.hpp"
 
@@ -45,7 +46,9 @@ class ChunkIndex {
 
   bool is_corrupt();
 
-  // Neither blocks.
+  // None of these blocks.
+  // Returns false only if no chunk has `prefix`.
+  bool may_contain(Position prefix) const { return prefixes_.may_contain(prefix); }
   uint64_t get_chunk_count() const { return chunk_count_; }
   uint64_t get_byte_count() const { return byte_count_; }
 
@@ -61,6 +64,8 @@ class ChunkIndex {
   std::mutex mutex_;
   sqlite::Database database_;
   SummaryTree summaries_;
+  // Also has the chunks that were removed since the index was opened.
+  PrefixFilter prefixes_;
   std::atomic<uint64_t> chunk_count_ = 0;
   std::atomic<uint64_t> byte_count_ = 0;
 };

@@ -64,7 +64,10 @@ Task<Result<StoredChunk>> SegmentStore::get_chunk(ChunkAddress address) {
 }
 
 Task<Result<std::string>> SegmentStore::get_proof(ChunkAddress address) {
-  return readers_.run([store = store_, address] { return store->get_proof(address); });
+  if (!store_->get_index().may_contain(address.get_prefix())) {
+    co_return storage::make_not_stored_error(address);
+  }
+  co_return co_await readers_.run([store = store_, address] { return store->get_proof(address); });
 }
 
 Task<Result<>> SegmentStore::remove_chunk(ChunkAddress address) {

@@ -69,6 +69,7 @@ class StoreFixture : public testing::Test {
     ASSERT_TRUE(chunk) << chunk.error().message;
     EXPECT_TRUE(chunk->payload.get_bytes() == expected.chunk.payload.get_bytes());
     EXPECT_EQ(chunk->proof, expected.chunk.proof);
+    EXPECT_EQ(loop.run_task(store->get_proof(expected.address)), expected.chunk.proof);
   }
 
   void expect_exact_content(const std::vector<NewChunk>& chunks) {
