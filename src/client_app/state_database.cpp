@@ -3,6 +3,9 @@
 namespace larkspur::client_app {
 namespace {
 
+// Under load, more mutations then share a sync.
+constexpr Duration kBusyCommitDelay = 20ms;
+
 constexpr std::string_view kVersion1 = R"(
   CREATE TABLE account_entries (
     collection INTEGER NOT NULL, key BLOB NOT NULL, value BLOB NOT NULL,
@@ -50,6 +53,7 @@ Task<> StateDatabase::commit_batches() {
       });
     };
     result.set_result(co_await run_query(std::move(commit)));
+    if (!batch_.empty()) co_await sleep_for(loop_, kBusyCommitDelay);
   }
   is_committing_ = false;
 }
