@@ -1,6 +1,6 @@
 """P2: a read returns the right bytes or a clear error."""
 
-from checker.record import describe_command, get_end_s, get_error_code
+from checker.record import describe_command, get_error_code
 from checker.run import Run
 from checker.verdict import Verdict
 
