@@ -1,11 +1,15 @@
 #include "archive/output_tree.hpp"
 
+#include <dirent.h>
 #include <fcntl.h>
 #include <linux/limits.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
 
@@ -50,7 +54,9 @@ Result<File> open_writable(const File& directory, const std::string& name, bool 
 std::array<timespec, 2> get_times(const Metadata& metadata) {
   constexpr timespec kUnchanged{0, UTIME_OMIT};
   const auto& time = metadata.modification_time;
-  return {kUnchanged, time ? timespec{time->seconds, time->nanoseconds} : kUnchanged};
+  if (!time) return {kUnchanged, kUnchanged};
+  // By default libfuse 2 ignores, without an error, a change of only one of the two times.
+  return {timespec{0, UTIME_NOW}, timespec{time->seconds, time->nanoseconds}};
 }
 
 Result<> set_metadata(const File& file, const Metadata& metadata) {
@@ -60,6 +66,16 @@ Result<> set_metadata(const File& file, const Metadata& metadata) {
   }
   return check_call(futimens(file.get_descriptor(), get_times(metadata).data()), "set the time of",
                     file.get_path());
+}
+
+// syncfs(2) does not reach a FUSE driver or an SMB server, and on FAT and exFAT it does not flush
+// the drive's cache.
+bool has_durable_syncfs(const File& directory) {
+  constexpr std::array<uint32_t, 5> kTypes = {EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC,
+                                              TMPFS_MAGIC, OVERLAYFS_SUPER_MAGIC};
+  struct statfs status{};
+  return fstatfs(directory.get_descriptor(), &status) == 0 &&
+         std::ranges::count(kTypes, static_cast<uint32_t>(status.f_type)) > 0;
 }
 
 Result<> check_free_space(const fs::path& directory, const Totals& totals) {
@@ -145,7 +161,8 @@ OutputTree::OutputTree(File base, std::string root_name, File lock, std::string 
       root_name_(std::move(root_name)),
       lock_(std::move(lock)),
       staging_name_(std::move(staging_name)),
-      is_resumed_(is_resumed) {}
+      is_resumed_(is_resumed),
+      uses_syncfs_(is_tree() && has_durable_syncfs(base_)) {}
 
 Result<OutputTree::Location> OutputTree::locate_path(const std::string& path) const {
   ASSIGN_OR_RETURN(File directory, open_child(base_, ".", O_PATH | O_DIRECTORY));
@@ -157,6 +174,11 @@ Result<OutputTree::Location> OutputTree::locate_path(const std::string& path) co
   return Location{std::move(directory), relative_path.filename()};
 }
 
+Result<File> OutputTree::open_directory(const std::string& path) const {
+  ASSIGN_OR_RETURN(const Location location, locate_path(path));
+  return open_child(location.directory, location.name, O_RDONLY | O_DIRECTORY);
+}
+
 std::string OutputTree::get_partial_name(const std::string& path) const {
   return is_tree() ? staging_name_ + "/" + compute_short_hash(path, "") : staging_name_;
 }
@@ -165,26 +187,31 @@ Result<File> OutputTree::open_partial(const std::string& path) const {
   return open_writable(base_, get_partial_name(path), is_resumed_);
 }
 
-Result<bool> OutputTree::is_file_complete(const std::string& path, const Metadata& metadata,
+Result<> OutputTree::finish_entry(const File& file, const Metadata& metadata) const {
+  RETURN_IF_ERROR(set_metadata(file, metadata));
+  return uses_syncfs_ ? Result<>() : file.sync();
+}
+
+Result<> OutputTree::check_completed_file(const std::string& path, const Metadata& metadata,
                                           uint64_t size) const {
   ASSIGN_OR_RETURN(const Location location, locate_path(path));
   struct stat status{};
-  if (fstatat(location.directory.get_descriptor(), location.name.c_str(), &status,
-              AT_SYMLINK_NOFOLLOW) != 0) {
-    return false;
-  }
+  RETURN_IF_ERROR(check_call(fstatat(location.directory.get_descriptor(), location.name.c_str(),
+                                     &status, AT_SYMLINK_NOFOLLOW),
+                             "stat", location.get_path()));
   const auto& time = metadata.modification_time;
   const bool has_same_time = time && time->seconds >= status.st_mtim.tv_sec &&
                              time->seconds < status.st_mtim.tv_sec + kTimeResolutionSeconds;
-  if (S_ISREG(status.st_mode) && std::cmp_equal(status.st_size, size) && has_same_time) {
-    return true;
-  }
+  if (S_ISREG(status.st_mode) && std::cmp_equal(status.st_size, size) && has_same_time) return {};
   return make_exists_error(location.get_path());
 }
 
 Result<Payload> OutputTree::read_partial(const std::string& path, uint64_t offset,
                                          size_t length) const {
   ASSIGN_OR_RETURN(const File file, open_partial(path));
+  // After a failed write-back the page cache holds bytes that no later sync writes to the disk.
+  posix_fadvise(file.get_descriptor(), static_cast<off_t>(offset), static_cast<off_t>(length),
+                POSIX_FADV_DONTNEED);
   PayloadBuffer buffer(length);
   ASSIGN_OR_RETURN(const size_t count, file.read_at(offset, buffer.get_span()));
   return count == length ? std::move(buffer).to_payload() : Payload();
@@ -192,13 +219,15 @@ Result<Payload> OutputTree::read_partial(const std::string& path, uint64_t offse
 
 Result<> OutputTree::write_partial(const std::string& path, uint64_t offset,
                                    const Payload& bytes) const {
-  ASSIGN_OR_RETURN(const File file, open_partial(path));
+  ASSIGN_OR_RETURN(File file, open_partial(path));
   RETURN_IF_ERROR(file.write_at(offset, bytes.get_bytes()));
-  if (bytes.get_size() < kPieceSize) return {};
-  // Starting the writeback now overlaps it with the download, and keeps the final sync short.
-  return check_call(sync_file_range(file.get_descriptor(), static_cast<off_t>(offset), kPieceSize,
-                                    SYNC_FILE_RANGE_WRITE),
-                    "write", file.get_path());
+  if (bytes.get_size() == kPieceSize) {
+    // Starting the writeback now overlaps it with the download, and keeps the final sync short.
+    RETURN_IF_ERROR(check_call(sync_file_range(file.get_descriptor(), static_cast<off_t>(offset),
+                                               kPieceSize, SYNC_FILE_RANGE_WRITE),
+                               "write", file.get_path()));
+  }
+  return file.close();
 }
 
 Result<> OutputTree::finish_partial(const std::string& path, const Metadata& metadata,
@@ -208,7 +237,7 @@ Result<> OutputTree::finish_partial(const std::string& path, const Metadata& met
     RETURN_IF_ERROR(check_call(ftruncate(file.get_descriptor(), static_cast<off_t>(size)),
                                "truncate", file.get_path()));
   }
-  return set_metadata(file, metadata);
+  return finish_entry(file, metadata);
 }
 
 Result<> OutputTree::publish_partial(const std::string& path) const {
@@ -220,17 +249,31 @@ Result<> OutputTree::publish_partial(const std::string& path) const {
 
 Result<> OutputTree::create_directory(const std::string& path) const {
   ASSIGN_OR_RETURN(const Location location, locate_path(path));
-  const int status = mkdirat(location.directory.get_descriptor(), location.name.c_str(), 0700);
-  if (status != 0 && errno == EEXIST && (is_resumed_ || path.empty())) return {};
-  return check_call(status, "create directory", location.get_path());
+  return check_call(mkdirat(location.directory.get_descriptor(), location.name.c_str(), 0700),
+                    "create directory", location.get_path());
 }
 
-Result<> OutputTree::create_symbolic_link(const std::string& path, const Metadata& metadata) const {
+Result<OutputTree::NameSet> OutputTree::list_names(const std::string& path) const {
+  ASSIGN_OR_RETURN(const File directory, open_directory(path));
+  dirent** entries = nullptr;
+  const int count = scandirat(directory.get_descriptor(), ".", &entries, nullptr, nullptr);
+  RETURN_IF_ERROR(check_call(count, "list", directory.get_path()));
+  NameSet names;
+  for (dirent* entry : std::span(entries, count)) {
+    names.emplace(entry->d_name);
+    std::free(entry);
+  }
+  std::free(static_cast<void*>(entries));
+  return names;
+}
+
+Result<> OutputTree::create_symbolic_link(const std::string& path, const Metadata& metadata,
+                                          bool is_listed) const {
   ASSIGN_OR_RETURN(const Location location, locate_path(path));
   const int directory = location.directory.get_descriptor();
   const char* name = location.name.c_str();
   std::array<char, PATH_MAX + 1> target{};
-  readlinkat(directory, name, target.data(), PATH_MAX);
+  if (is_listed) readlinkat(directory, name, target.data(), PATH_MAX);
   if (metadata.link_target != target.data()) {
     RETURN_IF_ERROR(check_call(symlinkat(metadata.link_target.c_str(), directory, name),
                                "create symbolic link", location.get_path()));
@@ -241,15 +284,12 @@ Result<> OutputTree::create_symbolic_link(const std::string& path, const Metadat
 
 Result<> OutputTree::set_directory_metadata(const std::string& path,
                                             const Metadata& metadata) const {
-  ASSIGN_OR_RETURN(const Location location, locate_path(path));
-  ASSIGN_OR_RETURN(const File directory,
-                   open_child(location.directory, location.name, O_RDONLY | O_DIRECTORY));
-  return set_metadata(directory, metadata);
+  ASSIGN_OR_RETURN(const File directory, open_directory(path));
+  return finish_entry(directory, metadata);
 }
 
 Result<> OutputTree::sync_all() const {
-  if (is_tree()) return check_call(syncfs(base_.get_descriptor()), "sync", base_.get_path());
-  RETURN_IF_ERROR(lock_.sync());
+  if (uses_syncfs_) return check_call(syncfs(base_.get_descriptor()), "sync", base_.get_path());
   return base_.sync();
 }
 

@@ -112,6 +112,8 @@ class TreeCursor {
   TreeCursor(ArchiveReader& reader, Entry root) : reader_(reader), root_(std::move(root)) {}
 
   Task<Result<std::optional<TreeEntry>>> read_next();
+  // Omits the entries of the directory that read_next has just returned.
+  void skip_directory() { stack_.pop_back(); }
   // After an error: the directory of which some entries could not be read.
   const std::string& get_directory_path() const { return stack_.back().path; }
 

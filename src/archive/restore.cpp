@@ -47,8 +47,6 @@ class Restorer {
 
  private:
   struct OpenFile {
-    bool is_small() const { return size < kPieceSize; }
-
     std::string path;
     Metadata metadata;
     uint64_t size = 0;
@@ -90,6 +88,8 @@ class Restorer {
         break;
       } else if (const Result<> result = co_await start_entry(**item); !result) {
         report_failure((*item)->path, result.error());
+        // Its entries would go into whatever has taken its name.
+        if ((*item)->entry.metadata.type == EntryType::kDirectory) cursor.skip_directory();
       }
     }
     co_await window_.wait_for_all();
@@ -99,26 +99,39 @@ class Restorer {
 
   Task<Result<>> start_entry(const TreeEntry& item) {
     const Metadata& metadata = item.entry.metadata;
-    if (metadata.type == EntryType::kFile) return start_file(item);
+    listed_names_.resize(item.depth);
+    const bool is_listed = item.depth > 0 && listed_names_.back().contains(metadata.name);
+    if (metadata.type == EntryType::kDirectory) return enter_directory(item, is_listed);
     if (metadata.type == EntryType::kSymbolicLink) {
-      return call_output(&OutputTree::create_symbolic_link, item.path, metadata);
+      return call_output(&OutputTree::create_symbolic_link, item.path, metadata, is_listed);
     }
-    directories_.push_back({item.path, metadata});
-    return call_output(&OutputTree::create_directory, item.path);
+    return is_listed ? skip_completed_file(item) : start_file(item);
+  }
+
+  Task<Result<>> enter_directory(const TreeEntry& item, bool is_listed) {
+    OutputTree::NameSet names;
+    if (is_listed || item.depth == 0) {
+      CO_ASSIGN_OR_RETURN(names, co_await call_output(&OutputTree::list_names, item.path));
+    } else {
+      CO_RETURN_IF_ERROR(co_await call_output(&OutputTree::create_directory, item.path));
+    }
+    listed_names_.push_back(std::move(names));
+    directories_.push_back({item.path, item.entry.metadata});
+    co_return {};
+  }
+
+  Task<Result<>> skip_completed_file(const TreeEntry& item) {
+    const uint64_t size = item.entry.get_totals().size;
+    CO_RETURN_IF_ERROR(co_await call_output(&OutputTree::check_completed_file, item.path,
+                                            item.entry.metadata, size));
+    on_progress_(size);
+    co_return {};
   }
 
   Task<Result<>> start_file(const TreeEntry& item) {
     const uint64_t size = item.entry.get_totals().size;
     const auto file =
         std::make_shared<OpenFile>(item.path, item.entry.metadata, size, size, Semaphore(loop_, 1));
-    // The pieces of a small file make this test themselves, so that the walk does not wait for it.
-    if (!file->is_small()) {
-      CO_ASSIGN_OR_RETURN(const bool is_complete, co_await is_file_complete(*file));
-      if (is_complete) {
-        on_progress_(size);
-        co_return {};
-      }
-    }
     if (size == 0) co_await window_.start_task({}, restore_piece(file, {}));
     LeafCursor pieces(reader_, item.entry);
     while (!file->has_failed) {
@@ -137,25 +150,14 @@ class Restorer {
 
   // Also finishes the file if this is its last missing piece.
   Task<Result<>> complete_piece(OpenFile& file, uint64_t offset, const Slice& slice) {
-    bool is_complete = false;
-    if (file.is_small()) {
-      CO_ASSIGN_OR_RETURN(is_complete, co_await is_file_complete(file));
-    }
-    if (!is_complete && slice.length > 0)
-      CO_RETURN_IF_ERROR(co_await write_piece(file, offset, slice));
+    if (slice.length > 0) CO_RETURN_IF_ERROR(co_await write_piece(file, offset, slice));
     on_progress_(slice.length);
     file.remaining_size -= slice.length;
-    if (is_complete || file.remaining_size > 0) co_return {};
+    if (file.remaining_size > 0) co_return {};
     CO_RETURN_IF_ERROR(
         co_await call_output(&OutputTree::finish_partial, file.path, file.metadata, file.size));
     unpublished_paths_.push_back(file.path);
     co_return {};
-  }
-
-  Task<Result<bool>> is_file_complete(const OpenFile& file) {
-    if (!output_->is_resumed()) co_return false;
-    co_return co_await call_output(&OutputTree::is_file_complete, file.path, file.metadata,
-                                   file.size);
   }
 
   Task<Result<>> write_piece(OpenFile& file, uint64_t offset, const Slice& slice) {
@@ -209,6 +211,8 @@ class Restorer {
   SharedResult<FailureList> result_;
   FailureList failures_;
   std::vector<Directory> directories_;
+  // For each directory above the walk's position: the entries that it had before this run.
+  std::vector<OutputTree::NameSet> listed_names_;
   std::vector<std::string> unpublished_paths_;
   bool is_walk_finished_ = false;
   Condition walk_finished_;

@@ -147,7 +147,7 @@ TEST_F(RestoreTest, ResumeKeepsChangedFileAndFollowsNoLink) {
   fs::remove(output / "replaced");
   fs::create_symlink(outside, output / "replaced");
 
-  EXPECT_THAT(list_paths(restore(link).value()), ElementsAre("edited", "replaced/clip"));
+  EXPECT_THAT(list_paths(restore(link).value()), ElementsAre("edited", "replaced"));
   EXPECT_EQ(read_file(output / "edited", kKiB), "edit");
   EXPECT_TRUE(fs::is_empty(outside));
 }

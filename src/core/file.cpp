@@ -54,7 +54,7 @@ File& File::operator=(File other) noexcept {
 }
 
 File::~File() {
-  if (descriptor_ >= 0) close(descriptor_);
+  if (descriptor_ >= 0) ::close(descriptor_);
 }
 
 Result<size_t> File::read(std::span<char> buffer) const {
@@ -83,6 +83,11 @@ Result<> File::write_at(uint64_t offset, std::string_view bytes) const {
 
 Result<> File::sync() const {
   if (fsync(descriptor_) != 0) return make_file_error("sync", path_);
+  return {};
+}
+
+Result<> File::close() {
+  if (::close(std::exchange(descriptor_, -1)) != 0) return make_file_error("write", path_);
   return {};
 }
 

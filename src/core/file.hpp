@@ -37,6 +37,8 @@ class File {
   Result<size_t> read_at(uint64_t offset, std::span<char> buffer) const;
   Result<> write_at(uint64_t offset, std::string_view bytes) const;
   Result<> sync() const;
+  // NFS and FUSE file systems may report a failed write only here, and the destructor ignores it.
+  Result<> close();
   // Sets O_DIRECT. A file system that refuses it keeps buffered I/O, which has the same results.
   void bypass_page_cache() const;
   // Takes an exclusive lock until the file is closed. Returns kBusy if another process holds it.
