@@ -50,8 +50,10 @@ Result<std::string_view> TlsStream::decrypt() {
   if (unread_ciphertext_.empty()) return {};
   auto& buffer = buffers_.received_plaintext;
   size_t size = 0;
+  ERR_clear_error();
   const int status = SSL_read_ex(session_.get(), buffer.data(), buffer.size(), &size);
-  if (status == 1 || SSL_want_read(session_.get())) return std::string_view(buffer.data(), size);
+  if (status == 1) return std::string_view(buffer.data(), size);
+  if (SSL_get_error(session_.get(), status) == SSL_ERROR_WANT_READ) return {};
   // The alert must not be sent on the next stream that uses the buffer.
   buffers_.outgoing_ciphertext.clear();
   return context_.take_error();
