@@ -85,12 +85,16 @@ void Database::Deleter::operator()(sqlite3* connection) const { sqlite3_close_v2
 void Database::Deleter::operator()(sqlite3_stmt* statement) const { sqlite3_finalize(statement); }
 
 Result<Database> Database::open(const std::filesystem::path& path, const Options& options) {
-  if (path != ":memory:") RETURN_IF_ERROR(create_private_file(path));
+  const bool is_file = path != ":memory:";
+  if (is_file) RETURN_IF_ERROR(create_private_file(path));
+  // Debian's build takes a name that starts with "file:" for a URI.
+  const std::filesystem::path name = is_file ? "." / path : path;
   sqlite3* connection = nullptr;
   const int code =
-      sqlite3_open_v2(path.c_str(), &connection, SQLITE_OPEN_READWRITE | SQLITE_OPEN_NOMUTEX, {});
+      sqlite3_open_v2(name.c_str(), &connection, SQLITE_OPEN_READWRITE | SQLITE_OPEN_NOMUTEX, {});
   Database database(connection, path);
   if (code != SQLITE_OK) return database.get_last_error();
+  if (is_file && !options.is_exclusive) database.writer_lock_.emplace(path, options.busy_timeout);
   RETURN_IF_ERROR(database.execute_script(
       fmt::format("PRAGMA busy_timeout = {}; PRAGMA locking_mode = {}; PRAGMA journal_mode = WAL;"
                   "PRAGMA synchronous = {}; PRAGMA cache_size = -{}; PRAGMA foreign_keys = ON",
@@ -134,7 +138,10 @@ Result<> Database::for_each_row(std::string_view sql, const Parameters& paramete
   check_invariant(sqlite3_stmt_busy(statement) == 0, "a visitor does not run its own statement");
   check_invariant(sqlite3_bind_parameter_count(statement) == std::ssize(parameters),
                   "a statement gets one value per parameter");
-  const ScopeExit reset([statement] { sqlite3_reset(statement); });
+  if (writer_lock_ && sqlite3_stmt_readonly(statement) == 0) {
+    RETURN_IF_ERROR(writer_lock_->acquire());
+  }
+  const ScopeExit finish([&] { finish_statement(statement); });
   for (int index = 0; index < std::ssize(parameters); ++index) {
     if (std::visit(ParameterBinder{statement, index + 1}, parameters[index].content) != SQLITE_OK) {
       return get_last_error();
@@ -168,6 +175,13 @@ Result<sqlite3_stmt*> Database::prepare_statement(std::string_view sql) {
   }
   statements_[std::string(sql)].reset(statement);
   return statement;
+}
+
+void Database::finish_statement(sqlite3_stmt* statement) {
+  sqlite3_reset(statement);
+  if (writer_lock_ && sqlite3_txn_state(connection_.get(), nullptr) != SQLITE_TXN_WRITE) {
+    writer_lock_->release();
+  }
 }
 
 Result<> Database::commit() {

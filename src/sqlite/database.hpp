@@ -13,6 +13,7 @@
 
 #include "core/bytes.hpp"
 #include "core/result.hpp"
+#include "sqlite/writer_lock.hpp"
 
 struct sqlite3;
 struct sqlite3_stmt;
@@ -78,7 +79,8 @@ class Database {
   // user_version to their number. Returns kUnsupportedVersion if the database has a higher one.
   Result<> apply_migrations(const std::vector<std::string_view>& scripts);
 
-  // Runs statements without parameters, separated by semicolons.
+  // Runs statements without parameters, separated by semicolons. They may write only inside a
+  // transaction.
   Result<> execute_script(const std::string& sql);
 
   // These three run one statement, which is prepared once for each distinct `sql`.
@@ -119,10 +121,12 @@ class Database {
       : connection_(connection), path_(std::move(path)) {}
 
   Result<sqlite3_stmt*> prepare_statement(std::string_view sql);
+  void finish_statement(sqlite3_stmt* statement);
   Result<> commit();
   void roll_back();
   std::unexpected<Error> get_last_error();
 
+  std::optional<WriterLock> writer_lock_;  // Absent if no other connection can exist.
   std::unique_ptr<sqlite3, Deleter> connection_;
   std::filesystem::path path_;
   std::map<std::string, std::unique_ptr<sqlite3_stmt, Deleter>, std::less<>> statements_;

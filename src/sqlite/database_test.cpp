@@ -1,8 +1,10 @@
 #include "sqlite/database.hpp"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 
 #include "core/file.hpp"
+#include "core/scope_exit.hpp"
 #include "core/temporary_directory.hpp"
 
 namespace larkspur::sqlite {
@@ -32,6 +34,26 @@ TEST_F(SqliteTest, BindsEachType) {
         }
       }));
   EXPECT_THAT(columns, testing::ElementsAre("-7", "it's", binary, "blob", "text", "null"));
+}
+
+TEST_F(SqliteTest, OnlyWritersHoldTheWriterLock) {
+  const File lock_file = File::open(path.native() + "-lock", O_RDWR).value();
+  ASSERT_TRUE(database.run_transaction([&] {
+    EXPECT_EQ(count_items(), 0);
+    EXPECT_EQ(lock_file.lock().error().code, ErrorCode::kBusy);
+    return Result<>();
+  }));
+  ASSERT_TRUE(lock_file.lock());
+  Database other = Database::open(path, {.busy_timeout = 0s}).value();
+  EXPECT_EQ(other.execute("INSERT INTO items VALUES (1, 2)").error().code, ErrorCode::kBusy);
+  EXPECT_EQ(count_items(), 0);
+}
+
+TEST_F(SqliteTest, PathIsNeverUri) {
+  const std::filesystem::path original_directory = std::filesystem::current_path();
+  const ScopeExit restore_directory([&] { std::filesystem::current_path(original_directory); });
+  std::filesystem::current_path(directory.get_path());
+  EXPECT_EQ(Database::open("file:test.sqlite").value().query_integer("PRAGMA user_version"), 0);
 }
 
 TEST_F(SqliteTest, RollsBackFailedTransaction) {
