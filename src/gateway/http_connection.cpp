@@ -23,6 +23,38 @@ constexpr Duration kRequestTimeout = 30s;
 constexpr Duration kSendTimeout = 10min;
 constexpr Duration kDisconnectPollInterval = 100ms;
 
+std::string join_lines(const http::fields& fields, http::field name) {
+  std::string value;
+  for (auto [line, end] = fields.equal_range(name); line != end; ++line) {
+    value.append(value.empty() ? "" : ", ").append(line->value());
+  }
+  return value;
+}
+
+Result<HttpRequest> convert_request(const http::request_header<>& header) {
+  const size_t host_count = header.count(http::field::host);
+  if (host_count > 1 || (host_count == 0 && header.version() >= 11)) {
+    return make_error(ErrorCode::kInvalidArgument, "the request has {} Host headers, expected 1",
+                      host_count);
+  }
+  HttpRequest request{.method = header.method_string(),
+                      .target = header.target(),
+                      .host = header[http::field::host],
+                      .range = join_lines(header, http::field::range),
+                      .if_range = join_lines(header, http::field::if_range),
+                      .if_match = join_lines(header, http::field::if_match),
+                      .if_none_match = join_lines(header, http::field::if_none_match),
+                      .if_modified_since = join_lines(header, http::field::if_modified_since),
+                      .if_unmodified_since = join_lines(header, http::field::if_unmodified_since)};
+  // A target may be a whole URL, whose host then replaces the header.
+  if (constexpr std::string_view kScheme = "http://"; request.target.starts_with(kScheme)) {
+    const size_t path_start = request.target.find('/', kScheme.size());
+    request.host = request.target.substr(kScheme.size(), path_start - kScheme.size());
+    request.target = path_start == std::string::npos ? "/" : request.target.substr(path_start);
+  }
+  return request;
+}
+
 }  // namespace
 
 HttpConnection::HttpConnection(AsioLoop& loop, int descriptor)
@@ -53,12 +85,7 @@ Task<Result<HttpRequest>> HttpConnection::read_request() {
   is_keep_alive_ = message.keep_alive() && parser.is_done();
   is_head_ = message.method() == http::verb::head;
   can_chunk_ = message.version() >= 11;
-  co_return HttpRequest{.method = message.method_string(),
-                        .target = message.target(),
-                        .host = message[http::field::host],
-                        .range = message[http::field::range],
-                        .if_range = message[http::field::if_range],
-                        .if_none_match = message[http::field::if_none_match]};
+  co_return convert_request(message);
 }
 
 Task<Result<>> HttpConnection::write_header(HttpResponse response) {

@@ -11,14 +11,17 @@
 
 namespace larkspur::gateway {
 
-// An absent header is empty.
+// An absent header is empty, and the lines of a repeated one are joined by commas.
 struct HttpRequest {
   std::string method;
   std::string target;
   std::string host;
   std::string range;
   std::string if_range;
+  std::string if_match;
   std::string if_none_match;
+  std::string if_modified_since;
+  std::string if_unmodified_since;
 };
 
 struct HttpResponse {

@@ -14,6 +14,10 @@
 namespace larkspur::gateway {
 namespace {
 
+// The preferred format of a date, and the two obsolete ones.
+constexpr std::array kDateFormats = {"%a, %d %b %Y %T GMT", "%A, %d-%b-%y %T GMT",
+                                     "%a %b %e %T %Y"};
+
 // A number too large for 64 bits is beyond the end of any file, so it saturates.
 std::optional<uint64_t> parse_position(std::string_view text) {
   uint64_t value = std::numeric_limits<uint64_t>::max();
@@ -43,8 +47,14 @@ std::optional<ByteRange> parse_range(std::string_view header, uint64_t size) {
   return ByteRange{*first, std::min(last.value_or(size), size - 1) - *first + 1};
 }
 
-bool matches_entity_tag(std::string_view header, std::string_view entity_tag) {
-  return header == "*" || header.contains(entity_tag);
+bool matches_entity_tag(std::string_view header, std::string_view entity_tag,
+                        TagComparison comparison) {
+  if (header == "*") return true;
+  return std::ranges::any_of(std::views::split(header, ','), [&](const auto& item) {
+    std::string_view tag = trim_text({item.begin(), item.end()});
+    if (comparison == TagComparison::kWeak && tag.starts_with("W/")) tag.remove_prefix(2);
+    return tag == entity_tag;
+  });
 }
 
 bool is_allowed_host(std::string_view header, const std::vector<std::string>& allowed_names) {
@@ -66,7 +76,16 @@ std::optional<std::string> format_http_date(int64_t unix_time_s) {
   if (gmtime_r(&time, &fields) == nullptr) return std::nullopt;
   std::array<char, 64> text{};
   return std::string(text.data(),
-                     std::strftime(text.data(), text.size(), "%a, %d %b %Y %T GMT", &fields));
+                     std::strftime(text.data(), text.size(), kDateFormats.front(), &fields));
+}
+
+std::optional<int64_t> parse_http_date(const std::string& text) {
+  for (const char* format : kDateFormats) {
+    std::tm fields{};
+    if (strptime(text.c_str(), format, &fields) == text.c_str() + text.size())
+      return timegm(&fields);
+  }
+  return std::nullopt;
 }
 
 std::string encode_percent(std::string_view bytes) {

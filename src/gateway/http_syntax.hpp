@@ -18,14 +18,20 @@ struct ByteRange {
 // Returns nullopt for a Range header that is to be ignored: malformed, or of several ranges.
 std::optional<ByteRange> parse_range(std::string_view header, uint64_t size);
 
-// Returns whether the If-None-Match `header` lists `entity_tag`.
-bool matches_entity_tag(std::string_view header, std::string_view entity_tag);
+// A weak comparison also accepts a tag with the prefix W/.
+enum class TagComparison { kStrong, kWeak };
+
+// Returns whether the If-Match or If-None-Match `header` lists `entity_tag`.
+bool matches_entity_tag(std::string_view header, std::string_view entity_tag,
+                        TagComparison comparison);
 
 // Returns whether the Host `header` names an IP address, localhost or one of `allowed_names`. Any
 // other name may be a web page's own, rebound to this computer's address.
 bool is_allowed_host(std::string_view header, const std::vector<std::string>& allowed_names);
 
 std::optional<std::string> format_http_date(int64_t unix_time_s);
+// Returns the Unix time in seconds of a date in any of HTTP's three formats.
+std::optional<int64_t> parse_http_date(const std::string& text);
 
 // Encodes every byte but the unreserved ASCII characters.
 std::string encode_percent(std::string_view bytes);

@@ -15,6 +15,15 @@ TEST(HttpSyntaxTest, ParsesSingleRanges) {
   EXPECT_EQ(parse_range("bytes=-300", 100), (ByteRange{0, 100}));
 }
 
+TEST(HttpSyntaxTest, ParsesEachDateFormat) {
+  for (const char* text : {"Sun, 06 Nov 1994 08:49:37 GMT", "Sunday, 06-Nov-94 08:49:37 GMT",
+                           "Sun Nov  6 08:49:37 1994"}) {
+    EXPECT_EQ(parse_http_date(text), 784111777) << text;
+  }
+  EXPECT_FALSE(parse_http_date(""));
+  EXPECT_FALSE(parse_http_date("Sun, 06 Nov 1994 08:49:37 GMT, Sun, 06 Nov 1994 08:49:37 GMT"));
+}
+
 TEST(HttpSyntaxTest, FindsUnsatisfiableRanges) {
   for (const char* header : {"bytes=100-", "bytes=100-200", "bytes=-0"}) {
     EXPECT_EQ(parse_range(header, 100).value().length, 0) << header;

@@ -88,6 +88,26 @@ HttpResponse make_file_response(const Entry& file, const std::string& entity_tag
   return response;
 }
 
+// Returns 412, 304 or 200, in the order of RFC 9110, section 13.2.2.
+unsigned evaluate_preconditions(const HttpRequest& request, const std::string& entity_tag,
+                                std::optional<int64_t> modification_time_s) {
+  const auto is_modified_since = [&](const std::string& header) -> std::optional<bool> {
+    const std::optional<int64_t> time_s = parse_http_date(header);
+    if (!time_s || !modification_time_s) return std::nullopt;
+    return *modification_time_s > *time_s;
+  };
+  if (request.if_match.empty()
+          ? is_modified_since(request.if_unmodified_since).value_or(false)
+          : !matches_entity_tag(request.if_match, entity_tag, TagComparison::kStrong)) {
+    return 412;
+  }
+  const bool is_modified =
+      request.if_none_match.empty()
+          ? is_modified_since(request.if_modified_since).value_or(true)
+          : !matches_entity_tag(request.if_none_match, entity_tag, TagComparison::kWeak);
+  return is_modified ? 200 : 304;
+}
+
 }  // namespace
 
 Task<Result<>> send_error(HttpConnection& connection, Error error) {
@@ -166,11 +186,15 @@ Task<Result<>> RequestHandler::serve_file(HttpConnection& connection, const Http
   const uint64_t size = file.get_totals().size;
   const std::string entity_tag =
       fmt::format("\"{}\"", compute_sha256({Link{file.record}.to_text()}).to_hex().substr(0, 32));
-  const auto& time = file.metadata.modification_time;
-  const auto date = time ? format_http_date(time->seconds) : std::nullopt;
+  // A camera's clock may be ahead, and Last-Modified must not be later than Date.
+  const auto time_s = file.metadata.modification_time.transform([&](const FileTime& time) {
+    return std::min(time.seconds, to_unix_seconds(reader_.get_loop().get_unix_time()));
+  });
+  const auto date = time_s.and_then(format_http_date);
   HttpResponse response = make_file_response(file, entity_tag, date);
   response.content_length = size;
-  if (matches_entity_tag(request.if_none_match, entity_tag)) response.status = 304;
+  response.status = evaluate_preconditions(request, entity_tag, time_s);
+  if (response.status == 412) return send_status(connection, 412, "the file is another version");
   if (response.status == 304 || request.method == "HEAD") return connection.write_header(response);
 
   const bool is_current =

@@ -8,7 +8,8 @@ namespace larkspur::fuzz {
 using namespace gateway;
 
 std::vector<std::string> generate_seeds() {
-  return {"bytes=10-99", "bytes=-5", "W/\"other\", \"tag\"", "[::1]:8080", "clip%20%31.mov"};
+  return {"bytes=10-99", "bytes=-5",       "W/\"other\", \"tag\"",
+          "[::1]:8080",  "clip%20%31.mov", "Sun, 06 Nov 1994 08:49:37 GMT"};
 }
 
 bool run_input(std::string_view input) {
@@ -21,9 +22,11 @@ bool run_input(std::string_view input) {
   check_invariant(decode_percent(encode_percent(input)) == input, "a path survives a round trip");
   check_invariant(escape_html(input).find_first_of("<>\"") == std::string::npos,
                   "escaped text has no markup");
-  const bool is_tag = matches_entity_tag(input, "\"tag\"");
+  const bool is_tag = matches_entity_tag(input, "\"tag\"", TagComparison::kWeak);
+  const bool is_date = parse_http_date(std::string(input)).has_value();
   const bool is_host = is_allowed_host(input, {});
-  return range || is_tag || is_host || decode_percent(input).value_or(std::string(input)) != input;
+  return range || is_tag || is_date || is_host ||
+         decode_percent(input).value_or(std::string(input)) != input;
 }
 
 }  // namespace larkspur::fuzz

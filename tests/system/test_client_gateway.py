@@ -4,8 +4,10 @@ import http.client
 import os
 import re
 import subprocess
+import time
 from contextlib import closing, contextmanager
 from dataclasses import dataclass
+from email.utils import parsedate_to_datetime
 from pathlib import Path
 
 import pytest
@@ -57,6 +59,7 @@ def site(devnet, tmp_path_factory):
     (root / "notes" / UNUSUAL_NAME).write_text("good take")
     (root / "notes/page.html").write_text(SCRIPT)
     (root / "notes/empty").touch()
+    os.utime(root / "notes/empty", (0, time.time() + 10**6))
     with serve_source(devnet.client, root) as served:
         yield served
 
@@ -85,11 +88,40 @@ def test_ranges_and_validators(site):
     assert site.send_request("/proxy.mp4", If_None_Match=tag)[0] == 200
 
 
+def test_preconditions(site):
+    def get_status(**headers):
+        return site.send_request("/notes/page.html", **headers)[0]
+
+    headers = site.send_request("/notes/page.html")[1]
+    tag, date, old_date = headers["ETag"], headers["Last-Modified"], "Sun Nov  6 08:49:37 1994"
+    assert get_status(If_Match=f'"other", {tag}', If_Unmodified_Since=old_date) == 200
+    assert get_status(If_Match=f"W/{tag}", Range="bytes=1-") == 412
+    assert get_status(If_Unmodified_Since=old_date) == 412
+    assert get_status(If_Unmodified_Since=date, Range="bytes=1-") == 206
+    assert get_status(If_Modified_Since=date) == 304
+    assert get_status(If_Modified_Since=old_date) == get_status(If_Modified_Since="never") == 200
+    assert get_status(If_None_Match='"other"', If_Modified_Since=date) == 200
+    # Names that differ in case are two lines of one header.
+    assert get_status(If_None_Match='"other"', if_none_match=f"W/{tag}") == 304
+
+
+def test_last_modified_is_never_in_the_future(site):
+    headers = site.send_request("/notes/empty")[1]
+    assert parsedate_to_datetime(headers["Last-Modified"]) <= parsedate_to_datetime(headers["Date"])
+
+
+def test_whole_url_as_target_names_the_host(site):
+    with closing(http.client.HTTPConnection(site.address, timeout=60)) as connection:
+        connection.request("GET", site.get_url("notes/page.html"), headers={"Host": "ignored.test"})
+        assert connection.getresponse().read() == SCRIPT.encode()
+
+
 def test_bad_requests_have_status_codes(site):
     assert site.send_request("")[0] == 301
     assert site.send_request("x/")[0] == 400
     assert site.send_request("/%zz")[0] == 400
     assert site.send_request("/", Host="rebound.example")[0] == 403
+    assert site.send_request("/", Host="localhost", host="localhost")[0] == 400
     assert site.send_request("/absent")[0] == 404
     assert site.send_request("/notes/../clip.mov")[0] == 404
     assert site.send_request("/clip.mov", "DELETE")[0] == 405
