@@ -2,9 +2,9 @@
 
 #include <fcntl.h>
 #include <httplib.h>
+#include <spdlog/spdlog.h>
 
 #include <csignal>
-#include <fstream>
 #include <thread>
 
 #include "core/random.hpp"
@@ -15,6 +15,7 @@ namespace {
 
 constexpr int kFormatVersion = 1;
 constexpr std::string_view kSettingsFileName = "devnet.json";
+constexpr std::string_view kIdentityFileName = "identity.json";
 constexpr std::string_view kShortEpoch = "epoch_s=30";
 constexpr size_t kBootstrapCount = 3;
 constexpr Duration kPollInterval = 50ms;
@@ -32,6 +33,31 @@ bool wait_until(Duration timeout, Predicate predicate) {
 }
 
 Json format_pid(std::optional<pid_t> pid) { return pid ? Json(*pid) : Json(); }
+
+std::filesystem::path get_id_path(const std::filesystem::path& node_directory) {
+  return node_directory.native() + ".id";
+}
+
+std::filesystem::path get_identity_backup_path(const std::filesystem::path& node_directory) {
+  return node_directory.native() + ".identity";
+}
+
+Result<> back_up_identity(const std::filesystem::path& node_directory, std::string_view node_id) {
+  ASSIGN_OR_RETURN(const std::string identity, read_file(node_directory / kIdentityFileName, kMiB));
+  RETURN_IF_ERROR(write_file(get_identity_backup_path(node_directory), identity, Overwrite::kYes));
+  return write_file(get_id_path(node_directory), node_id, Overwrite::kYes);
+}
+
+// A node whose directory was wiped returns as itself, as a volunteer's does from a backup.
+Result<> restore_identity(const std::filesystem::path& node_directory) {
+  const std::filesystem::path path = node_directory / kIdentityFileName;
+  if (std::filesystem::exists(path)) return {};
+  const std::filesystem::path backup_path = get_identity_backup_path(node_directory);
+  ASSIGN_OR_RETURN(const std::string identity, read_file(backup_path, kMiB));
+  spdlog::warn("restoring the missing '{}' from '{}'", path.string(), backup_path.string());
+  RETURN_IF_ERROR(ensure_directory(node_directory));
+  return write_file(path, identity, Overwrite::kNo);
+}
 
 }  // namespace
 
@@ -71,7 +97,8 @@ Result<Devnet> Devnet::open(const std::filesystem::path& directory) {
   try {
     const Json settings = Json::parse(*text);
     if (settings.at("format_version") != kFormatVersion) {
-      return make_error(ErrorCode::kUnsupportedVersion, "'{}' has format_version {}, expected {}",
+      return make_error(ErrorCode::kUnsupportedVersion,
+                        "'{}' has format version {}, but this program reads version {}",
                         path.string(), settings["format_version"].dump(), kFormatVersion);
     }
     settings.at("subnet").get_to(devnet.subnet_);
@@ -160,12 +187,26 @@ Result<> Devnet::start_nodes(size_t first_index, size_t node_count, uint64_t cap
 
 Result<> Devnet::start_node(size_t index, const std::string& invitation_token,
                             const std::string& payout_account) const {
-  return Daemon(get_node_directory(index))
-      .start({"larkspur-node", "--data-dir", get_node_directory(index), "--network",
-              get_network_file(), "--listen", get_node_endpoint(index).to_text(), "--status-listen",
-              get_status_endpoint(index).to_text(), "--capacity",
-              std::to_string(node_capacities_[index]), "--invite", invitation_token,
-              "--payout-account", payout_account});
+  const std::filesystem::path directory = get_node_directory(index);
+  CommandLine arguments = {"larkspur-node",
+                           "--data-dir",
+                           directory,
+                           "--network",
+                           get_network_file(),
+                           "--listen",
+                           get_node_endpoint(index).to_text(),
+                           "--status-listen",
+                           get_status_endpoint(index).to_text(),
+                           "--capacity",
+                           std::to_string(node_capacities_[index])};
+  if (const auto node_id = read_file(get_id_path(directory), kKiB)) {
+    RETURN_IF_ERROR(restore_identity(directory));
+    arguments.insert(arguments.end(), {"--node-id", *node_id});
+  } else {
+    arguments.insert(arguments.end(),
+                     {"--invite", invitation_token, "--payout-account", payout_account});
+  }
+  return Daemon(directory).start(std::move(arguments));
 }
 
 Result<> Devnet::wait_until_active(size_t first_index, Duration timeout) const {
@@ -246,10 +287,12 @@ Json Devnet::get_node_status(size_t index) const {
     if (response && Json::accept(response->body)) status = Json::parse(response->body);
   }
   // The id is saved so that a node that is down still has one.
-  const std::string id_path = get_node_directory(index).string() + ".id";
-  const std::string saved_id = read_file(id_path, kKiB).value_or("");
+  const std::string saved_id = read_file(get_id_path(get_node_directory(index)), kKiB).value_or("");
   const std::string node_id = status.value("node_id", saved_id);
-  if (node_id != saved_id) std::ofstream(id_path) << node_id;
+  if (node_id != saved_id) {
+    const Result<> saved = back_up_identity(get_node_directory(index), node_id);
+    if (!saved) spdlog::warn("{}", saved.error().message);
+  }
   return {{"index", index},
           {"pid", format_pid(pid)},
           {"node_id", node_id.empty() ? Json() : Json(node_id)},

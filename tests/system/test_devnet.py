@@ -1,9 +1,15 @@
 import os
+import shutil
 import signal
 
 from harness.devnet import run_devnet
 from harness.footage import MIB, write_random_file
 from harness.programs import build_command, run_json_command, wait_until
+
+
+def kill_node(devnet, index):
+    os.kill(devnet.list_nodes()[index]["pid"], signal.SIGKILL)
+    wait_until(lambda: devnet.list_nodes()[index]["state"] == "down", 30, "the node is down")
 
 
 def test_up_restarts_what_is_down_and_keeps_the_data(tmp_path):
@@ -12,8 +18,7 @@ def test_up_restarts_what_is_down_and_keeps_the_data(tmp_path):
         link = devnet.client.run_command("put", source)["link"]
         balance = devnet.client.get_balance()
         before = devnet.list_nodes()
-        os.kill(before[4]["pid"], signal.SIGKILL)
-        wait_until(lambda: devnet.list_nodes()[4]["state"] == "down", 30, "node 4 is down")
+        kill_node(devnet, 4)
 
         after = devnet.run_command("add", "--nodes", 2)["nodes"]
         assert [node["state"] for node in after[4:]] == ["down", "active", "active"]
@@ -26,6 +31,20 @@ def test_up_restarts_what_is_down_and_keeps_the_data(tmp_path):
         devnet.client.run_command("get", link, tmp_path / "copy")
         assert (tmp_path / "copy").read_bytes() == source.read_bytes()
         assert devnet.client.get_balance() == balance
+
+
+def test_up_never_gives_a_node_another_identity(tmp_path):
+    with run_devnet(tmp_path / "net", 5) as devnet:
+        before = devnet.list_nodes()
+        kill_node(devnet, 4)
+        shutil.rmtree(before[4]["data_dir"])
+        after = devnet.run_command("up")["nodes"]
+        assert [node["node_id"] for node in after] == [node["node_id"] for node in before]
+
+        kill_node(devnet, 4)
+        shutil.copy(devnet.directory / "node-1/identity.json", before[4]["data_dir"])
+        command = build_command("larkspur", "devnet", "up", "--dir", devnet.directory)
+        assert "the node_id setting" in run_json_command(command).output["error"]["message"]
 
 
 def test_up_refuses_bad_options_and_a_directory_with_other_files(tmp_path):
