@@ -76,6 +76,16 @@ int Program::run(int argument_count, const char* const* arguments) {
   return print_result(parse_and_run(argument_count, arguments), is_json_);
 }
 
+int Program::run(int argument_count, char** arguments, bool (*is_secret)(std::string_view)) {
+  const std::vector<std::string> copies(arguments, arguments + argument_count);
+  std::vector<const char*> pointers;
+  for (const std::string& copy : copies) {
+    if (is_secret(copy)) std::fill_n(arguments[pointers.size()], copy.size(), 'x');
+    pointers.push_back(copy.c_str());
+  }
+  return run(argument_count, pointers.data());
+}
+
 Result<CommandOutput> Program::parse_and_run(int argument_count, const char* const* arguments) {
   try {
     root_.parse(prepare_arguments(argument_count, arguments));

@@ -30,6 +30,9 @@ class Program {
 
   // Parses the command line, runs the action, prints its result and returns the exit status.
   int run(int argument_count, const char* const* arguments);
+  // The same, but first overwrites each argument that `is_secret`, because every user of the
+  // computer can read the command line of a process.
+  int run(int argument_count, char** arguments, bool (*is_secret)(std::string_view));
 
  private:
   Result<CommandOutput> parse_and_run(int argument_count, const char* const* arguments);

@@ -1,3 +1,4 @@
+#include "archive/link.hpp"
 #include "client_app/command_line.hpp"
 #include "devnet/commands.hpp"
 
@@ -6,5 +7,7 @@ int main(int argument_count, char** arguments) {
   program.set_action(program.get_root(), "larkspur put /media/CARD_A --verify", {});
   larkspur::client_app::add_commands(program);
   larkspur::devnet::add_commands(program);
-  return program.run(argument_count, arguments);
+  return program.run(argument_count, arguments, [](std::string_view argument) {
+    return larkspur::LinkPath::from_text(argument).has_value();
+  });
 }

@@ -1,5 +1,7 @@
 #include "ledger_app/commands.hpp"
 
+#include <regex>
+
 namespace larkspur::ledger_app {
 
 CommandLine::CommandLine()
@@ -16,6 +18,13 @@ CommandLine::CommandLine()
                       "The ledger's address, instead of those in network.json");
   add_duration_option(root, "--timeout", admin_options_.timeout,
                       "How long to retry while the ledger is unavailable (default: 30s)");
+}
+
+int CommandLine::run(int argument_count, char** arguments) {
+  return program_.run(argument_count, arguments, [](std::string_view argument) {
+    const std::regex url_with_password("postgres(ql)?://([^/]*:[^/]*@|.*password=)");
+    return std::regex_search(argument.begin(), argument.end(), url_with_password);
+  });
 }
 
 CLI::Option* add_database_option(CLI::App& command, std::string& url) {

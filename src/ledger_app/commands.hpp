@@ -34,7 +34,7 @@ class CommandLine {
     return {command, *options};
   }
 
-  int run(int argument_count, char** arguments) { return program_.run(argument_count, arguments); }
+  int run(int argument_count, char** arguments);
 
  private:
   Program program_;

@@ -66,6 +66,16 @@ def test_shared_link_is_free_and_lists_nothing_else(client, card):
     assert run_cat(client, shared) == (root / "clip.mov").read_bytes()
 
 
+def test_link_is_not_in_process_list(client, card):
+    root, link = card
+    command = client.build_command("cat", f"{link}/clip.mov")
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+        first_byte = process.stdout.read(1)
+        arguments = Path(f"/proc/{process.pid}/cmdline").read_text().split("\0")
+        assert first_byte + process.stdout.read() == (root / "clip.mov").read_bytes()
+    assert "cat" in arguments and not any(link in argument for argument in arguments)
+
+
 def test_cat_writes_ranges(client, card):
     root, link = card
     content = (root / "clip.mov").read_bytes()

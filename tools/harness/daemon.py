@@ -33,6 +33,10 @@ class Daemon:
                 self._command, stdout=log, stderr=log, start_new_session=True, **self._options
             )
 
+    @property
+    def pid(self) -> int:
+        return self._process.pid
+
     def send_signal(self, signal_number: int) -> None:
         self._process.send_signal(signal_number)
 
