@@ -24,12 +24,15 @@ constexpr int kBinaryFormat = 1;
 
 // Returns 1 if a failover could lose the WAL before $1. A server without any standby has no
 // failover. An asynchronous standby, or the slot of a disconnected one, could be promoted.
+// pg_basebackup is no standby, but the name * in synchronous_standby_names lets it confirm commits.
 constexpr std::string_view kReplicationQuery = R"(
+  WITH standbys AS (SELECT sync_state, flush_lsn FROM pg_stat_replication
+                    WHERE application_name <> 'pg_basebackup')
   SELECT COUNT(*)
-  WHERE NOT EXISTS (SELECT FROM pg_stat_replication
+  WHERE NOT EXISTS (SELECT FROM standbys
                     WHERE sync_state IN ('sync', 'quorum') AND flush_lsn >= CAST($1 AS pg_lsn))
     AND (current_setting('synchronous_standby_names') <> ''
-         OR EXISTS (SELECT FROM pg_stat_replication WHERE application_name <> 'pg_basebackup')
+         OR EXISTS (SELECT FROM standbys)
          OR EXISTS (SELECT FROM pg_replication_slots
                     WHERE slot_type = 'physical' AND NOT temporary)))";
 
@@ -207,6 +210,13 @@ class PostgresqlConnection final : public Connection {
 }  // namespace
 
 Result<std::unique_ptr<Connection>> connect_to_postgresql(const std::string& url) {
+  // The messages of libpq's parser quote the URL or its password.
+  const std::unique_ptr<PQconninfoOption, decltype(&PQconninfoFree)> parsed(
+      PQconninfoParse(url.c_str(), nullptr), PQconninfoFree);
+  if (!parsed) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the PostgreSQL URL is malformed; percent-encode its special characters");
+  }
   // Later entries override earlier ones, so `url` can change only those before it.
   const std::array<const char*, 7> keywords = {"connect_timeout",
                                                "tcp_user_timeout",

@@ -3,10 +3,12 @@
 import os
 import subprocess
 
+import psutil
 import pytest
 
+from harness.daemon import kill_process_tree
 from harness.ledger import create_ledger_network
-from harness.postgresql import query_database, run_postgresql
+from harness.postgresql import BIN_DIRECTORY, query_database, run_postgresql
 from harness.programs import PROGRAM_DIRECTORY, wait_until
 
 
@@ -23,6 +25,34 @@ def test_unit_tests_pass_on_postgresql(url, program):
     command = [PROGRAM_DIRECTORY.parent / "test" / program, "--gtest_brief=1"]
     subprocess.run(command, env=os.environ | {"LARKSPUR_TEST_POSTGRESQL": url}, check=True)
     assert query_database(url, "SELECT 1 FROM pg_database WHERE datname LIKE 'test_%'")
+
+
+def test_base_backup_confirms_no_commit(url, tmp_path):
+    """Patroni sets the name * while no standby is left, and pg_basebackup matches it."""
+    with create_ledger_network(tmp_path) as network:
+        network.start_ledgers("--database", url)
+        deposit = ("deposit", network.create_client("client").get_account(), 5, "--reference", "1")
+        query_database(url, "ALTER SYSTEM SET synchronous_standby_names = '*'")
+        query_database(url, "SELECT pg_reload_conf()")
+        options = ("--checkpoint=fast", "--max-rate=32k", "--status-interval=1")
+        command = [BIN_DIRECTORY / "pg_basebackup", "-d", url, "-D", tmp_path / "copy", *options]
+        with subprocess.Popen(command) as backup:
+            try:
+                query = "SELECT 1 FROM pg_stat_replication WHERE sync_state = 'sync'"
+                wait_until(lambda: query_database(url, query), 60, "the backup is synchronous")
+                outcome = network.try_command(*deposit, "--timeout", 5)
+            finally:
+                kill_process_tree(psutil.Process(backup.pid))
+        assert outcome.get_error_code() == "ledger_unavailable"
+
+
+def test_password_is_neither_in_process_list_nor_in_error(url, tmp_path):
+    with create_ledger_network(tmp_path) as network:
+        outcome = network.try_command("serve", "--database", "postgresql://user:50%secret@/books")
+        assert outcome.get_error_code() == "invalid_argument"
+        assert "secret" not in outcome.stderr
+        network.start_ledgers("--database", url.replace("postgres@", "postgres:secret@"))
+        assert "secret" not in " ".join(psutil.Process(network.ledgers[0].pid).cmdline())
 
 
 def test_retry_is_not_confirmed_by_unreplicated_row(url, tmp_path):
