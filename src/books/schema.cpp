@@ -115,6 +115,13 @@ Result<> create_books(Connection& connection, const NetworkId& network_id) {
   return {};
 }
 
+Result<> check_format_version(int64_t version) {
+  if (version == kFormatVersion) return {};
+  return make_error(ErrorCode::kUnsupportedVersion,
+                    "the books have format version {}, but this program reads version {}", version,
+                    kFormatVersion);
+}
+
 Result<> verify_books(Connection& connection, const NetworkId& network_id) {
   ASSIGN_OR_RETURN(const bool is_created, has_books(connection));
   if (!is_created) {
@@ -123,11 +130,7 @@ Result<> verify_books(Connection& connection, const NetworkId& network_id) {
   }
   ASSIGN_OR_RETURN(const int64_t version,
                    connection.query_integer("SELECT format_version FROM books"));
-  if (version != kFormatVersion) {
-    return make_error(ErrorCode::kUnsupportedVersion,
-                      "the books have format version {}, but this program reads version {}",
-                      version, kFormatVersion);
-  }
+  RETURN_IF_ERROR(check_format_version(version));
   ASSIGN_OR_RETURN(const auto row,
                    connection.find_row("SELECT 1 FROM books WHERE network_id = $1", {network_id}));
   if (row) return {};

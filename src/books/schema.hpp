@@ -27,6 +27,8 @@ Result<> create_tables(Connection& connection);
 
 Result<bool> has_books(Connection& connection);
 Result<> create_books(Connection& connection, const NetworkId& network_id);
+// Fails with kUnsupportedVersion unless this program can use books of that `format_version`.
+Result<> check_format_version(int64_t version);
 // Fails with kNotInitialized, kUnsupportedVersion, or kInvalidDataDirectory for another network.
 Result<> verify_books(Connection& connection, const NetworkId& network_id);
 

@@ -43,7 +43,8 @@ bool is_absent(const fs::path& path) {
 Result<NetworkConfig> read_recovery_kit_network(const fs::path& path) {
   ASSIGN_OR_RETURN(const std::string text, read_file(path, kMaxRecoveryKitSize));
   const size_t start = std::min(text.find('{'), text.size());
-  if (auto network = NetworkConfig::from_json(text.substr(start))) return network;
+  auto network = NetworkConfig::from_json(text.substr(start));
+  if (network || network.error().code == ErrorCode::kUnsupportedVersion) return network;
   return make_error(ErrorCode::kInvalidNetworkFile,
                     "'{}' does not end with an intact network file; add --network FILE",
                     path.string());
@@ -64,6 +65,9 @@ Result<> Home::initialize(const NetworkConfig& network,
                           std::optional<Secret> recovered_secret) const {
   if (!is_absent(get_network_path())) {
     const auto current = read_network();
+    if (!current && current.error().code == ErrorCode::kUnsupportedVersion) {
+      return std::unexpected(current.error());
+    }
     if (current && (current->id != network.id || current->ledger_key != network.ledger_key)) {
       return make_error(ErrorCode::kAlreadyExists,
                         "home '{}' belongs to network {}; use another --home for network {}",

@@ -1,10 +1,25 @@
 #include "client_app/upload_sinks.hpp"
 
 namespace larkspur::client_app {
+namespace {
+
+// The first byte of the value of an abandoned address's entry.
+constexpr uint8_t kFormatVersion = 1;
+
+}  // namespace
 
 Task<Result<AbandonedAddresses>> AbandonedAddresses::load(Session& session) {
   CO_ASSIGN_OR_RETURN(AccountEntries entries,
                       co_await synchronize_entries(session, wire::COLLECTION_VARIANTS));
+  // A newer entry may select another variant, and ignoring it would pay for its chunk again.
+  for (const auto& [key, value] : entries) {
+    if (const auto version = static_cast<uint8_t>(value[0]); version > kFormatVersion) {
+      co_return make_error(ErrorCode::kUnsupportedVersion,
+                           "the account's list of variants has version {}, but this program reads "
+                           "version {}",
+                           version, kFormatVersion);
+    }
+  }
   co_return AbandonedAddresses(session, std::move(entries));
 }
 
@@ -14,7 +29,7 @@ bool AbandonedAddresses::contains(const ChunkAddress& address) const {
 
 Task<Result<>> AbandonedAddresses::add_address(ChunkAddress address) {
   const std::string key = compute_entry_key(address);
-  const std::string format_version = encode_big_endian(uint8_t{1});
+  const std::string format_version = encode_big_endian(kFormatVersion);
   CO_RETURN_IF_ERROR(
       co_await append_entry(*session_, wire::COLLECTION_VARIANTS, key, format_version));
   entries_.emplace(key, format_version);

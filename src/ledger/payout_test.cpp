@@ -126,6 +126,11 @@ TEST_F(PayoutTest, LossOfConfirmedCommitFreezesPayouts) {
   EXPECT_THAT(deposit(payer, 5, "deposit"), succeeds());
 }
 
+TEST_F(PayoutTest, RunningLedgerDoesNotWriteToNewerBooks) {
+  change_books(&sql::Connection::execute, "UPDATE books SET format_version = 2", sql::Row());
+  EXPECT_THAT(record_payout("first"), fails_with(ErrorCode::kUnavailable));
+}
+
 TEST_F(PayoutTest, RestoreCannotRepeatPayout) {
   run_epoch({100, 100});
   const auto backup = copy_database(*database);

@@ -9,6 +9,9 @@
 
 namespace larkspur::node_app {
 
+// The name of the history in the node's StateStore.
+inline constexpr const char* kHistoryName = "history";
+
 struct HistorySample {
   int64_t unix_time_s = 0;
   uint64_t stored_bytes = 0;

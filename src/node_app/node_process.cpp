@@ -9,6 +9,7 @@
 #include "node_app/node_host.hpp"
 #include "node_app/port_mapper.hpp"
 #include "node_app/position_count.hpp"
+#include "node_app/state_version.hpp"
 #include "node_app/status_pages.hpp"
 #include "node_app/status_server.hpp"
 #include "storage/file_state_store.hpp"
@@ -119,10 +120,11 @@ Task<Result<>> serve_node(AsioLoop& loop, const NodeConfig& config, NodeHost& ho
                           const TransportDecorator& decorate_transport) {
   CO_ASSIGN_OR_RETURN(const NodeIdentity identity, co_await wait_for_registration(host));
   const NetworkConfig& network = host.get_network();
+  FileStateStore state(loop, config.data_directory / kStateDirectoryName);
+  CO_RETURN_IF_ERROR(co_await check_state_versions(state));
   CO_ASSIGN_OR_RETURN(const uint64_t disk_size, get_disk_size(config.data_directory));
   CO_ASSIGN_OR_RETURN(const auto chunks,
                       SegmentStore::open(loop, make_store_options(config, disk_size)));
-  FileStateStore state(loop, config.data_directory / kStateDirectoryName);
 
   NodeOptions options;
   CO_ASSIGN_OR_RETURN(options.routing, co_await make_router_options(config, host.get_transport()));

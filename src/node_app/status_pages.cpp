@@ -11,7 +11,6 @@ namespace {
 constexpr size_t kChunkPageSize = 2000;
 constexpr Duration kSampleInterval = 30s;
 constexpr Duration kSaveInterval = 1h;
-constexpr const char* kHistoryName = "history";
 
 Page make_json_page(const Json& json) { return {"application/json", format_json(json) + "\n"}; }
 

@@ -25,8 +25,10 @@ std::string encode_values(const PersistentState::Values& values) {
 Result<PersistentState::Values> decode_values(const Result<std::string>& encoded) {
   RETURN_IF_ERROR(encoded);
   ASSIGN_OR_RETURN(const auto state, parse_message<wire::ReplicationState>(*encoded));
-  if (state.version() != kFormatVersion) {
-    return make_error(ErrorCode::kUnsupportedVersion, "format version is {}, expected {}",
+  if (state.version() > kFormatVersion) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "the replication state has format version {}, but this program reads "
+                      "version {}",
                       state.version(), kFormatVersion);
   }
   PersistentState::Values values{
@@ -40,8 +42,12 @@ Result<PersistentState::Values> decode_values(const Result<std::string>& encoded
 
 }  // namespace
 
+Task<Result<PersistentState::Values>> PersistentState::read_values(StateStore& store) {
+  co_return decode_values(co_await store.load_value(kValueName));
+}
+
 Task<> PersistentState::load_values() {
-  Result<Values> loaded = decode_values(co_await store_.load_value(kValueName));
+  Result<Values> loaded = co_await read_values(store_);
   if (loaded) {
     loaded->is_leaving |= values_.is_leaving;
     values_ = *std::move(loaded);

@@ -20,6 +20,9 @@ class PersistentState {
 
   PersistentState(EventLoop& loop, StateStore& store) : loop_(loop), store_(store), tasks_(loop) {}
 
+  // Fails with kNotFound or kUnsupportedVersion, or if the value is unreadable.
+  static Task<Result<Values>> read_values(StateStore& store);
+
   // Call once. Changes are saved only afterwards.
   Task<> load_values();
   const Values& get_values() const { return values_; }

@@ -42,7 +42,8 @@ Result<wire::RoutingSnapshot> parse_snapshot(std::string_view bytes) {
   }
   if (snapshot->version() > kSnapshotVersion) {
     return make_error(ErrorCode::kUnsupportedVersion,
-                      "the stored node records have format version {}, this program reads {}",
+                      "the stored node records have format version {}, but this program reads "
+                      "version {}",
                       snapshot->version(), kSnapshotVersion);
   }
   return snapshot;

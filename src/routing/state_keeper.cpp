@@ -14,6 +14,11 @@ constexpr Duration kMaxSaveDelay = 10min;
 
 }  // namespace
 
+Task<Result<wire::RoutingSnapshot>> read_stored_state(StateStore& store) {
+  CO_ASSIGN_OR_RETURN(const std::string bytes, co_await store.load_value(kValueName));
+  co_return parse_snapshot(bytes);
+}
+
 StateKeeper::StateKeeper(LocalView& view, ContactBook& contacts, Revocations& revocations,
                          StateStore& store, std::function<void()> on_loaded)
     : view_(view),
@@ -42,8 +47,7 @@ Task<> StateKeeper::run(std::function<void()> on_loaded) {
 }
 
 Task<Result<>> StateKeeper::load_state() {
-  CO_ASSIGN_OR_RETURN(const std::string bytes, co_await store_.load_value(kValueName));
-  CO_ASSIGN_OR_RETURN(const auto state, parse_snapshot(bytes));
+  CO_ASSIGN_OR_RETURN(const auto state, co_await read_stored_state(store_));
   for (RecordPtr& record : verify_records(view_.context, state.records(), ContactBook::kCapacity)) {
     contacts_.add_contact(std::move(record));
   }

@@ -6,6 +6,9 @@
 
 namespace larkspur::routing {
 
+// Fails with kNotFound, kCorruptData or kUnsupportedVersion, or as `store` does.
+Task<Result<wire::RoutingSnapshot>> read_stored_state(StateStore& store);
+
 // Stores known nodes, the record sequence and the revocations. All of it can be learned again, so
 // a damaged or stalled store delays nothing for long.
 class StateKeeper {

@@ -1,21 +1,19 @@
 """The files of every release stay readable, and those of a newer one are refused unchanged."""
 
-import base64
-import contextlib
 import hashlib
-import hmac
 import json
+import re
 import shutil
 import socket
-import sqlite3
 import ssl
 import subprocess
 import tarfile
 
 import pytest
 
-from harness.devnet import Client, list_stored_addresses
+from harness.devnet import Client, fetch_node_page, list_stored_addresses
 from harness.footage import describe_tree
+from harness.formats import abandon_address, derive_home_key, execute_sql, write_state_file
 from harness.ledger import create_ledger_network
 from harness.programs import REPOSITORY, build_command, run_json_command
 
@@ -63,34 +61,83 @@ def test_archives_exist():
 
 
 def test_archived_network_opens_whole(network, client, expected, tmp_path):
-    link = expected["link"]
-    # Nodes that have lost their index read the segments alone.
+    # A node that has lost its index reads the segments alone.
     (network.get_data_directory(0) / "chunks/index.sqlite").unlink()
     network.start_ledgers()
+    assert network.run_command("invitations") == expected["invitations"]
     network.add_nodes(len(expected["node_ids"]))
-    assert network.node_ids == expected["node_ids"]
-    addresses = sorted(chunk["address"] for chunk in expected["receipts"])
-    for index in range(len(network.nodes)):
-        assert list_stored_addresses(network.get_status_url(index)) == addresses
-        assert network.fetch_node_status(index)["repair_fetched_chunk_count"] == 0
-        log = (tmp_path / f"node{index}.log").read_text()
-        assert "ignoring" not in log and "starting without" not in log
+    check_nodes(network, expected)
+    check_books(network, expected)
+    check_client(client, expected, tmp_path)
 
+
+def check_nodes(network, expected):
+    assert network.node_ids == expected["node_ids"]
+    for index in range(len(network.nodes)):
+        assert list_stored_addresses(network.get_status_url(index)) == expected["addresses"]
+        assert network.fetch_node_status(index)["repair_fetched_chunk_count"] == 0
+        # Stored data that a node cannot read, and replaces, shows only in its log.
+        log = (network.directory / f"node{index}.log").read_text()
+        assert not re.search("ignoring|starting without|rebuilding|discarding", log)
+        assert ("indexing" in log) == (index == 0)
+    history = fetch_node_page(network.get_status_url(0), "/history")
+    assert history["samples"][0] == expected["history_sample"]
+
+
+def check_books(network, expected):
+    (export,) = network.ledger_directory.glob("payouts/*.csv")
+    csv = export.read_bytes()
+    payout = network.run_command("payout", "--reference", expected["payout"]["reference"])
+    assert (payout["items"], export.read_bytes()) == (expected["payout"]["items"], csv)
+    assert Client(network.directory / "frozen").run_command("wallet", "balance")["is_frozen"]
+    nodes = network.run_command("nodes")["nodes"]
+    assert {node["node_id"] for node in nodes if not node["is_revoked"]} == set(network.node_ids)
+    assert network.run_command("check")["is_balanced"]
+
+
+def check_peer_cache(client, link):
+    def is_cache_ignored():
+        outcome = client.try_command("ls", link, "--log-level", "debug")
+        outcome.require_success()
+        return "ignoring the peer cache" in outcome.stderr
+
+    assert not is_cache_ignored()
+    cache = client.home / "peers.cache"
+    cache.write_bytes(set_message_version(cache.read_bytes()))
+    assert is_cache_ignored()
+    assert not is_cache_ignored()
+
+
+def check_client(client, expected, directory):
+    link = expected["link"]
+    check_peer_cache(client, link)
+    assert client.run_command("ls")["entries"] == expected["uploads"]
     assert client.run_command("wallet", "balance") == expected["wallet"]
     assert client.run_command("wallet", "history")["entries"] == expected["history"]
     assert client.run_command("receipts", link)["chunks"] == expected["receipts"]
-    copy = tmp_path / expected["name"]
+    copy = directory / expected["name"]
     client.run_command("get", link, copy)
     assert json.loads(json.dumps(describe_tree(copy), default=str)) == expected["tree"]
 
-    # Equal addresses keep a retry free after an upgrade.
-    repeated = client.run_command("put", copy, "--verify")
-    assert (repeated["link"], repeated["paid_amount"]) == (link, 0)
-    recovered = Client(tmp_path / "recovered")
+    recovered = Client(directory / "recovered")
     kit = client.home / "recovery-kit.txt"
-    recovered.run_command("init", "--network", network.network_file, "--recovery-key", kit)
-    assert [entry["link"] for entry in recovered.run_command("ls")["entries"]] == [link]
-    assert network.run_command("check")["is_balanced"]
+    recovered.run_command("init", "--network", client.home / "network.json", "--recovery-key", kit)
+    saved_uploads = [upload for upload in expected["uploads"] if upload["state"] == "saved"]
+    assert recovered.run_command("ls")["entries"] == saved_uploads
+    # Equal addresses keep a retry free after an upgrade.
+    for uploader in (client, recovered):
+        repeated = uploader.run_command("put", copy, "--verify")
+        assert (repeated["link"], repeated["paid_amount"]) == (link, 0)
+
+
+def test_archived_backup_is_restored(network, client, expected):
+    (network.ledger_directory / "ledger.sqlite").unlink()
+    network.run_command("restore", network.directory / "backup")
+    network.start_ledgers()
+    network.add_nodes(len(expected["node_ids"]))
+    network.run_command("reconcile", "--last-payout", expected["payout"]["reference"])
+    assert client.run_command("wallet", "balance") == expected["wallet"]
+    check_books(network, expected)
 
 
 def set_json_version(path):
@@ -104,11 +151,6 @@ def set_key_version(path):
 
 def set_secret_version(path):
     path.write_text(path.read_text().replace("SECRET-1", f"SECRET-{NEWER_VERSION}"))
-
-
-def execute_sql(path, statement, *parameters):
-    with contextlib.closing(sqlite3.connect(path)) as database, database:
-        database.execute(statement, parameters)
 
 
 def set_user_version(path):
@@ -129,18 +171,23 @@ def set_record_version(path):
     path.with_name("index.sqlite").unlink()
 
 
-def derive_key(key, *labels):
-    for label in labels:
-        key = hmac.digest(key, label, "sha256")
-    return key
+def set_state_file_version(path):
+    write_state_file(path, path.read_bytes()[34:], NEWER_VERSION)
+
+
+def set_message_version(message):
+    """The version is field 1, and the last occurrence of a Protocol Buffers field counts."""
+    return message + bytes([0x08, NEWER_VERSION])
+
+
+def set_state_value_version(path):
+    write_state_file(path, set_message_version(path.read_bytes()[34:]))
 
 
 def set_catalog_version(path):
-    word = path.with_name("secret.key").read_text().strip().removeprefix("LARKSPUR-SECRET-1")
-    secret = base64.urlsafe_b64decode(word)[:32]
-    plaintext = bytes([0x08, NEWER_VERSION])  # A CatalogEntry with only its format_version.
-    tag = derive_key(secret, b"catalog", b"tag", plaintext)
-    key = derive_key(secret, b"catalog", b"cipher", tag)
+    plaintext = set_message_version(b"")
+    tag = derive_home_key(path.parent, b"catalog", b"tag", plaintext)
+    key = derive_home_key(path.parent, b"catalog", b"cipher", tag)
     command = ["openssl", "enc", "-aes-256-ctr", "-K", key.hex(), "-iv", bytes(16).hex()]
     ciphertext = subprocess.check_output(command, input=plaintext)
     execute_sql(path, "UPDATE account_entries SET value = ?", tag + ciphertext)
@@ -153,6 +200,8 @@ def run_archived_program(network, directory_name):
         return Client(directory).try_command("ls", "--retry-for", 0)
     if directory_name == "ledger":
         return network.try_command("serve", "--listen", network.endpoints[0])
+    if directory_name == "backup":
+        return network.try_command("restore", directory)
     options = ("--network", network.network_file, "--capacity", "1G", "--listen", "127.0.0.1:0")
     return run_json_command(build_command("larkspur-node", "--data-dir", directory, *options))
 
@@ -172,6 +221,12 @@ def assert_version_error(outcome):
         ("client", "state.sqlite", set_catalog_version),
         ("ledger", "ledger.key", set_key_version),
         ("ledger", "ledger.sqlite", set_books_version),
+        ("backup", "ledger.sqlite", set_books_version),
+        ("node0", "state/routing", set_state_file_version),
+        ("node0", "state/routing", set_state_value_version),
+        ("node0", "state/replication", set_state_file_version),
+        ("node0", "state/replication", set_state_value_version),
+        ("node0", "state/history", set_state_file_version),
         ("node0", "identity.json", set_json_version),
         ("node0", "chunks/index.sqlite", set_user_version),
         ("node0", "chunks/*.segment", set_record_version),
@@ -185,20 +240,27 @@ def test_newer_file_is_refused_and_unchanged(network, directory_name, pattern, s
     assert path.read_bytes() == content
 
 
-def test_newer_state_files_are_ignored(network, expected):
-    for path in network.directory.glob("node*/state/*"):
-        content = NEWER_VERSION.to_bytes(2) + path.read_bytes()[34:]
-        path.write_bytes(hashlib.sha256(content).digest() + content)
+def test_init_refuses_newer_network_file_in_home_or_kit(network, client):
+    path, kit = client.home / "network.json", client.home / "recovery-kit.txt"
+    set_json_version(path)
+    content = path.read_bytes()
+    assert_version_error(client.try_command("init", "--network", network.network_file))
+    assert path.read_bytes() == content
+    kit.write_text(kit.read_text().partition("{")[0] + path.read_text())
+    recovered = Client(network.directory / "recovered")
+    assert_version_error(recovered.try_command("init", "--recovery-key", kit))
+
+
+def test_newer_variant_is_refused(network, client):
     network.start_ledgers()
-    network.add_nodes(len(expected["node_ids"]))
-    assert network.node_ids == expected["node_ids"]
-    assert f"version {NEWER_VERSION}, but" in (network.directory / "node0.log").read_text()
+    abandon_address(client.home, bytes(32), NEWER_VERSION)
+    assert_version_error(client.try_command("put", "-"))
 
 
 def test_newer_devnet_is_refused(tmp_path):
     (tmp_path / "devnet.json").write_text(json.dumps({"format_version": NEWER_VERSION}))
     outcome = run_json_command(build_command("larkspur", "devnet", "status", "--dir", tmp_path))
-    assert outcome.get_error_code() == "unsupported_version"
+    assert_version_error(outcome)
 
 
 def test_newer_link_is_refused(client, expected):

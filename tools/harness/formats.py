@@ -1,0 +1,35 @@
+"""The parts of the stored formats that tests write themselves, from docs/."""
+
+import base64
+import contextlib
+import hashlib
+import hmac
+import sqlite3
+from pathlib import Path
+from typing import Any
+
+VARIANTS_COLLECTION = 1
+
+
+def execute_sql(path: Path, statement: str, *parameters: object) -> list[Any]:
+    with contextlib.closing(sqlite3.connect(path)) as database, database:
+        return database.execute(statement, parameters).fetchall()
+
+
+def derive_home_key(home: Path, *labels: bytes) -> bytes:
+    word = (home / "secret.key").read_text().strip().removeprefix("LARKSPUR-SECRET-1")
+    key = base64.urlsafe_b64decode(word)[:32]
+    for label in labels:
+        key = hmac.digest(key, label, "sha256")
+    return key
+
+
+def abandon_address(home: Path, address: bytes, version: int = 1) -> None:
+    """Makes later uploads store the chunk as its next variant."""
+    row = (VARIANTS_COLLECTION, derive_home_key(home, b"variants", address), bytes([version]))
+    execute_sql(home / "state.sqlite", "INSERT INTO account_entries VALUES (?, ?, ?)", *row)
+
+
+def write_state_file(path: Path, value: bytes, version: int = 1) -> None:
+    content = version.to_bytes(2) + value
+    path.write_bytes(hashlib.sha256(content).digest() + content)
