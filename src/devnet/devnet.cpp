@@ -206,7 +206,7 @@ Result<> Devnet::start_node(size_t index, const std::string& invitation_token,
     arguments.insert(arguments.end(),
                      {"--invite", invitation_token, "--payout-account", payout_account});
   }
-  return Daemon(directory).start(std::move(arguments));
+  return Daemon(directory).start(arguments);
 }
 
 Result<> Devnet::wait_until_active(size_t first_index, Duration timeout) const {

@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import psutil
 import pytest
@@ -36,14 +37,17 @@ def test_base_backup_confirms_no_commit(url, tmp_path):
         query_database(url, "SELECT pg_reload_conf()")
         options = ("--checkpoint=fast", "--max-rate=32k", "--status-interval=1")
         command = [BIN_DIRECTORY / "pg_basebackup", "-d", url, "-D", tmp_path / "copy", *options]
-        with subprocess.Popen(command) as backup:
+        with subprocess.Popen(command) as backup, ThreadPoolExecutor() as executor:
             try:
                 query = "SELECT 1 FROM pg_stat_replication WHERE sync_state = 'sync'"
                 wait_until(lambda: query_database(url, query), 60, "the backup is synchronous")
-                outcome = network.try_command(*deposit, "--timeout", 5)
+                outcome = executor.submit(network.try_command, *deposit, "--timeout", 5)
+                # The backup reports only whole WAL files as flushed.
+                while not wait([outcome], timeout=0.5).done:
+                    query_database(url, "SELECT pg_switch_wal()")
             finally:
                 kill_process_tree(psutil.Process(backup.pid))
-        assert outcome.get_error_code() == "ledger_unavailable"
+        assert outcome.result().get_error_code() == "ledger_unavailable"
 
 
 def test_password_is_neither_in_process_list_nor_in_error(url, tmp_path):
