@@ -60,15 +60,22 @@ rows below were fixed, 5 of the next 26,000 failed: the other four rows, and one
   makes this more frequent than it would be: a dial that starts during an outage is lost, whereas
   TCP would retransmit its SYN.
 
-## A false positive that remains
+## A read check that saw the future
 
-The read check looks for a stable holder at the end of the 1 s step in which a read failed, so it
-also counts a replica that arrived after the read. In `group-outage`, seed 7939, all 7 holders were
-off until 268.5 s. A read's last pass asked the nearest member at 267.7 s, and the read returned
-`unavailable` at 270.7 s. Repair to that member began at 270.4 s, and at 271.0 s the client still
-received an answer that it lacked the chunk. The check ran at 271.5 s and found the replica. No stable
-holder had the chunk during the read, so asking the members once more would not have helped. To be
-exact, the check needs the time at which a replica arrived. It has not been changed.
+The read check looked for a stable holder at the end of the 1 s step in which a read failed, so it
+also counted a replica that arrived after the read. In `group-outage`, seed 7939 of commit `e7c34e0`,
+all 7 holders were off until 268.5 s. With timestamps added to that commit, and the same trace digest:
+the read last asked the nearest member at 270.080 s, failed at 270.674 s, and repair wrote the replica
+there at 271.216 s. The check ran at 271.459 s.
+
+| Rule: a stable holder had the replica at | Verdict |
+|---|---|
+| the read's start | Looser: a read that retries for 20 s could ignore a replica for all that time. |
+| the read's end | Still wrong when the replica arrives while the last pass waits for other nodes, 0.6 s here. |
+| the read's last request to that holder, or its end if it sent none (chosen) | It excuses only a replica that did not exist when the holder was asked. |
+
+With the chosen rule that seed passes at that commit. `LateReplicaTest` has the two cases that must
+fail and the two that must pass.
 
 ## A figure that says less than it seems to
 
