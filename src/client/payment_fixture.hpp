@@ -3,6 +3,7 @@
 #include "protocol/chunk_rpc.hpp"
 #include "protocol/forwarding_transport.hpp"
 #include "sim_cluster/cluster_fixture.hpp"
+#include "sim_cluster/test_books.hpp"
 
 namespace larkspur::sim {
 
@@ -59,7 +60,7 @@ class PaymentTest : public ClusterTest {
 
   void expect_one_payment_per_chunk(const Chunks& chunks, Amount spent_amount) {
     EXPECT_EQ(spent_amount, sum_prices(chunks));
-    EXPECT_TRUE(world.run_task(cluster.get_ledger().check_books()));
+    EXPECT_TRUE(sim::check_books(cluster.get_database()));
   }
 
   // Kills the client every `run_duration` and restarts a node with each run, until it finishes.

@@ -17,7 +17,7 @@ class AccountTest : public LedgerTest {
 
   std::string check_after(std::string_view damage, std::string_view repair) {
     change_books(&sql::Connection::execute, damage, sql::Row());
-    const auto result = world.run_task(ledger->check_books());
+    const auto result = sim::check_books(*database);
     change_books(&sql::Connection::execute, repair, sql::Row());
     return result ? "" : result.error().message;
   }

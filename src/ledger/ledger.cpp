@@ -1,11 +1,6 @@
 #include "ledger/ledger.hpp"
 
-#include <fmt/format.h>
-
-#include "books/check.hpp"
 #include "books/commit_number.hpp"
-#include "books/deposits.hpp"
-#include "books/invitations.hpp"
 #include "ledger/account_service.hpp"
 #include "ledger/admin_service.hpp"
 #include "ledger/auditor.hpp"
@@ -82,35 +77,5 @@ Ledger::Ledger(NetworkContext context, const KeyPair& key_pair, std::shared_ptr<
     : components_(std::make_unique<Components>(context, key_pair, std::move(database), options)) {}
 
 Ledger::~Ledger() = default;
-
-Task<Result<std::string>> Ledger::create_invitation(int64_t use_count) {
-  const std::string token = books::generate_invitation_token(components_->context.random);
-  wire::CreateInvitationsRequest request;
-  request.add_ids(books::compute_invitation_id(token));
-  request.set_use_count(use_count);
-  request.set_lifetime_s(books::kDefaultInvitationLifetime / 1s);
-  CO_RETURN_IF_ERROR(co_await components_->context.write_books(
-      books::create_invitations, request, components_->context.get_unix_seconds()));
-  co_return token;
-}
-
-Task<Result<Amount>> Ledger::deposit_amount(AccountId account, Amount amount,
-                                            std::string reference) {
-  wire::DepositRequest request;
-  request.set_account(account.to_text());
-  request.set_amount(amount.value);
-  request.set_reference(reference);
-  CO_ASSIGN_OR_RETURN(const auto response,
-                      co_await components_->context.write_books(
-                          books::record_deposit, request, components_->context.get_unix_seconds()));
-  co_return Amount{response.balance()};
-}
-
-Task<Result<>> Ledger::check_books() {
-  CO_ASSIGN_OR_RETURN(const auto response, co_await components_->transactions.read(
-                                               books::check_books, sql::kScanTimeout));
-  if (response.problems().empty()) co_return {};
-  co_return make_error(ErrorCode::kCorruptData, "{}", fmt::join(response.problems(), "; "));
-}
 
 }  // namespace larkspur

@@ -36,13 +36,6 @@ class Ledger {
          LedgerOptions options = {});
   ~Ledger();
 
-  // Returns a token that registers `use_count` nodes.
-  Task<Result<std::string>> create_invitation(int64_t use_count);
-  // Credits `account`, which its owner has opened, once per `reference`. Returns the balance.
-  Task<Result<Amount>> deposit_amount(AccountId account, Amount amount, std::string reference);
-  // Reads all books, and returns kCorruptData with the differences unless they balance.
-  Task<Result<>> check_books();
-
  private:
   struct Components;
   std::unique_ptr<Components> components_;

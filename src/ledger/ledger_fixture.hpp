@@ -9,6 +9,7 @@
 #include "protocol/admin_rpc.hpp"
 #include "protocol/ledger_rpc.hpp"
 #include "sim/world.hpp"
+#include "sim_cluster/test_books.hpp"
 #include "sql/database.hpp"
 #include "sql/test_database.hpp"
 
@@ -48,12 +49,12 @@ class LedgerTest : public testing::Test {
     world.get_config().ledger_endpoints = {sim::get_host_port(ledger_host)};
     world.get_config().bootstrap_endpoints = {sim::get_host_port(world.add_host())};
     start_ledger();
-    const std::string token = *world.run_task(ledger->create_invitation(5));
+    const std::string token = create_token(5);
     while (nodes.size() < 5) nodes.push_back(*register_node(world.generate_key_pair(), token));
     payer = create_payer(kBalance);
   }
 
-  void TearDown() override { EXPECT_THAT(world.run_task(ledger->check_books()), succeeds()); }
+  void TearDown() override { EXPECT_THAT(sim::check_books(*database), succeeds()); }
 
   void start_ledger() {
     ledger.reset();
@@ -78,6 +79,11 @@ class LedgerTest : public testing::Test {
       return {};
     };
     EXPECT_THAT(database->run_transaction(sql::Access::kWrite, body), succeeds());
+  }
+
+  std::string create_token(int64_t use_count) {
+    const int64_t unix_time_s = to_unix_seconds(ledger_host.loop.get_unix_time());
+    return sim::create_invitation(*database, world.get_random(), unix_time_s, use_count).value();
   }
 
   // The node's payout account is its own key.

@@ -19,7 +19,7 @@ class NetworkTest : public LedgerTest {
   }
 
   void start_nodes(int count, const sim::TransportWrapper& wrapper = {}) {
-    const std::string token = world.run_task(ledger->create_invitation(count)).value();
+    const std::string token = create_token(count);
     for (int index = 0; index < count; ++index) {
       sim::Host& host = world.add_host();
       if (hosts.empty()) world.get_config().bootstrap_endpoints = {sim::get_host_port(host)};

@@ -7,9 +7,6 @@ class RegistrationTest : public LedgerTest {
  protected:
   using LedgerTest::LedgerTest;
 
-  std::string create_token(int64_t use_count) {
-    return world.run_task(ledger->create_invitation(use_count)).value();
-  }
   Result<NodeIdentity> register_new_node(const std::string& token) {
     return register_node(world.generate_key_pair(), token);
   }

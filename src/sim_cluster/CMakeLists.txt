@@ -1,1 +1,3 @@
-larkspur_add_module(sim_cluster PUBLIC larkspur_client larkspur_ledger larkspur_node larkspur_sim)
+larkspur_add_module(sim_cluster
+  PUBLIC larkspur_client larkspur_ledger larkspur_node larkspur_sim
+  PRIVATE larkspur_books)

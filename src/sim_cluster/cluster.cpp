@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "sim_cluster/test_books.hpp"
+
 namespace larkspur::sim {
 namespace {
 
@@ -15,8 +17,10 @@ constexpr Duration kSettleDuration = 5s;
 template <typename T>
 T get_value_or_abort(Result<T> result) {
   check_invariant(result.has_value(), result ? "" : result.error().message);
-  return *std::move(result);
+  return std::move(result).value();
 }
+
+int64_t get_unix_seconds(const Host& host) { return to_unix_seconds(host.loop.get_unix_time()); }
 
 template <typename Request>
 ResponseOf<Request> call_ledger(World& world, Host& host, const PublicKey& key, Request request) {
@@ -58,8 +62,8 @@ Cluster::Cluster(const WorldOptions& options) : world(options), ledger_host_(wor
   world.get_config().ledger_endpoints = {get_host_port(ledger_host_)};
   database_ = get_value_or_abort(open_books("sqlite::memory:", world.get_config().id));
   start_ledger();
-  invitation_token_ =
-      get_value_or_abort(world.run_task(ledger_->create_invitation(kInvitationUseCount)));
+  invitation_token_ = get_value_or_abort(create_invitation(
+      *database_, world.get_random(), get_unix_seconds(ledger_host_), kInvitationUseCount));
 }
 
 NodeHost& Cluster::register_node(Link link, TransportWrapper wrapper) {
@@ -100,8 +104,7 @@ User Cluster::add_user(Link link, Amount balance) {
   const AccountId account{user.account_key.public_key};
   call_ledger(world, user.host, account.key, wire::OpenAccountRequest());
   if (balance > Amount{0}) {
-    get_value_or_abort(
-        world.run_task(ledger_->deposit_amount(account, balance, account.to_text())));
+    get_value_or_abort(fund_account(*database_, get_unix_seconds(ledger_host_), account, balance));
   }
   return user;
 }

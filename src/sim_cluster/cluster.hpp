@@ -104,7 +104,6 @@ class Cluster {
 
   void start_ledger();
   void kill_ledger();
-  Ledger& get_ledger() { return *ledger_; }
   Host& get_ledger_host() { return ledger_host_; }
   Database& get_database() { return *database_; }
 

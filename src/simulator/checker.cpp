@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "books/payments.hpp"
+#include "sim_cluster/test_books.hpp"
 #include "sql/database.hpp"
 
 namespace larkspur::simulator {
@@ -214,8 +215,7 @@ void Checker::check_payments() {
     add_violation(Check::kPaidOnce, fmt::format("clients paid {} for chunks whose prices sum to {}",
                                                 debited_amount.value, price_sum.value));
   }
-  if (const Result<> books = fleet_.world.run_task(fleet_.cluster.get_ledger().check_books());
-      !books) {
+  if (const Result<> books = sim::check_books(fleet_.cluster.get_database()); !books) {
     add_violation(Check::kPaidOnce, books.error().message);
   }
 }

@@ -1,6 +1,7 @@
 #include "tapped_cluster.hpp"
 
 #include "protocol/forwarding_transport.hpp"
+#include "sim_cluster/test_books.hpp"
 
 namespace larkspur::fuzz {
 namespace {
@@ -110,7 +111,7 @@ void TappedCluster::run_restart_workload() {
 }
 
 void TappedCluster::check_books() {
-  const Result<> result = cluster.world.run_task(cluster.get_ledger().check_books());
+  const Result<> result = sim::check_books(cluster.get_database());
   check_invariant(result.has_value(), result ? "" : result.error().message);
 }
 
