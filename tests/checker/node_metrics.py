@@ -75,17 +75,10 @@ def _measure_idle_cost(run: Run, nodes: list[Node]) -> Json:
 def _measure_repair_traffic(run: Run, nodes: list[Node]) -> Json:
     """A missing replica is one that a holder lacked and repair then stored, for any cause."""
     killed_nodes = [node for node in nodes if not node.conditions.values[-1].is_running]
-    stored_bytes, chunk_count, replica_count, served_bytes, fetched_bytes = (
-        _sum_maximums(run, nodes, key)
-        for key in (
-            "stored_bytes",
-            "chunk_count",
-            "repair_fetched_chunk_count",
-            "repair_served_bytes",
-            "repair_fetched_bytes",
-        )
+    served_bytes, fetched_bytes, missing_bytes = (
+        _sum_maximums(run, nodes, f"repair_{name}_bytes")
+        for name in ("served", "fetched", "stored")
     )
-    missing_bytes = round(replica_count * stored_bytes / max(1, chunk_count))
     # A sender counts an aborted transfer, and a receiver one whose sender died before its sample.
     traffic_bytes = max(served_bytes, fetched_bytes)
     return {
@@ -95,6 +88,7 @@ def _measure_repair_traffic(run: Run, nodes: list[Node]) -> Json:
         "traffic_per_missing_byte": round(traffic_bytes / missing_bytes, 3)
         if missing_bytes
         else None,
+        "failed_forward_count": _sum_maximums(run, nodes, "failed_forward_count"),
         "dead_nodes_stored_bytes": _sum_maximums(run, killed_nodes, "stored_bytes"),
     }
 
