@@ -38,4 +38,6 @@ profile it. With one writer per file, the same restore took 1.2 to 3.4 CPU secon
 editors keep footage. The kernel checks for an existing name before it asks the file system, so a
 plain rename follows. Checked on exFAT through FUSE; NFS was not available.
 
+The batched `syncfs` turned out not to be durable there; see [library assumptions](library-assumptions.md).
+
 For the same users, the test for a changed source omits the inode number, which FAT does not keep.
