@@ -1,17 +1,16 @@
 #include "books/text.hpp"
 
-#include <google/protobuf/stubs/common.h>
-
 #include <algorithm>
 #include <cctype>
+
+#include "core/utf8.hpp"
 
 namespace larkspur::books {
 
 Result<> validate_text(std::string_view text, std::string_view field_name) {
   constexpr size_t kMaxSize = 200;
   const auto is_control = [](unsigned char character) { return std::iscntrl(character) != 0; };
-  if (text.size() <= kMaxSize && std::ranges::none_of(text, is_control) &&
-      google::protobuf::internal::IsStructurallyValidUTF8(std::string(text))) {
+  if (text.size() <= kMaxSize && std::ranges::none_of(text, is_control) && is_utf8(text)) {
     return {};
   }
   return make_error(ErrorCode::kInvalidArgument,

@@ -4,8 +4,8 @@
 #include <string_view>
 
 #include "archive/failure_list.hpp"
-#include "archive/name_text.hpp"
 #include "cli_support/command_output.hpp"
+#include "core/utf8.hpp"
 
 // Paths in the output of commands.
 namespace larkspur::client_app {

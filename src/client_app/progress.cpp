@@ -2,9 +2,9 @@
 
 #include <cstdio>
 
-#include "archive/name_text.hpp"
 #include "cli_support/command_output.hpp"
 #include "core/units.hpp"
+#include "core/utf8.hpp"
 
 namespace larkspur::client_app {
 namespace {

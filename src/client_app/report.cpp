@@ -4,8 +4,8 @@
 #include <csignal>
 #include <cstdio>
 
-#include "archive/name_text.hpp"
 #include "cli_support/command_output.hpp"
+#include "core/utf8.hpp"
 
 namespace larkspur::client_app {
 namespace {

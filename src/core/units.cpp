@@ -5,6 +5,7 @@
 #include <cctype>
 #include <charconv>
 #include <cmath>
+#include <ctime>
 #include <optional>
 
 #include "core/bytes.hpp"
@@ -84,6 +85,14 @@ std::string format_duration(Duration duration) {
   if (seconds >= 3600) return fmt::format("{}h{:02}m", seconds / 3600, seconds / 60 % 60);
   if (seconds >= 60) return fmt::format("{}m{:02}s", seconds / 60, seconds % 60);
   return fmt::format("{}s", seconds);
+}
+
+std::string format_local_time(int64_t unix_time_s) {
+  const std::time_t time = unix_time_s;
+  std::tm fields{};
+  std::array<char, 32> text{};
+  if (localtime_r(&time, &fields) == nullptr) return std::to_string(unix_time_s);
+  return {text.data(), std::strftime(text.data(), text.size(), "%F %R", &fields)};
 }
 
 }  // namespace larkspur

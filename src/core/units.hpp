@@ -17,5 +17,7 @@ Result<Duration> parse_duration(std::string_view text);
 std::string format_size(uint64_t byte_count);
 // Returns, for example, "2h05m", "3m20s" or "12s".
 std::string format_duration(Duration duration);
+// Returns "YYYY-MM-DD HH:MM" in the local time zone.
+std::string format_local_time(int64_t unix_time_s);
 
 }  // namespace larkspur

@@ -1,7 +1,7 @@
 #include "gateway/pages.hpp"
 
-#include "archive/name_text.hpp"
 #include "core/units.hpp"
+#include "core/utf8.hpp"
 #include "gateway/http_syntax.hpp"
 
 namespace larkspur::gateway {

@@ -1,8 +1,6 @@
-#include "archive/name_text.hpp"
+#include "core/utf8.hpp"
 
-#include <array>
 #include <boost/locale/utf.hpp>
-#include <ctime>
 
 #include "core/bytes.hpp"
 
@@ -39,14 +37,6 @@ std::string escape_text(std::string_view bytes) {
     }
   }
   return text;
-}
-
-std::string format_local_time(int64_t unix_time_s) {
-  const std::time_t time = unix_time_s;
-  std::tm fields{};
-  std::array<char, 32> text{};
-  if (localtime_r(&time, &fields) == nullptr) return std::to_string(unix_time_s);
-  return {text.data(), std::strftime(text.data(), text.size(), "%F %R", &fields)};
 }
 
 }  // namespace larkspur
