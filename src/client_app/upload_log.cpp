@@ -14,10 +14,8 @@ constexpr Duration kMaxReceiptAge = 24h;
 Result<std::string> encode_statements(const std::vector<NodeStatement>& statements) {
   wire::StoredStatements message;
   for (const NodeStatement& statement : statements) {
-    ASSIGN_OR_RETURN(const auto envelope, parse_message<wire::Signed>(statement.signer->encoded));
-    ASSIGN_OR_RETURN(const auto record, parse_message<wire::NodeRecord>(envelope.body()));
-    ASSIGN_OR_RETURN(const auto certificate,
-                     parse_message<wire::Certificate>(record.certificate().body()));
+    ASSIGN_OR_RETURN(const auto envelope, extract_certificate(*statement.signer));
+    ASSIGN_OR_RETURN(const auto certificate, parse_message<wire::Certificate>(envelope.body()));
     wire::StoredStatement& stored = *message.add_statements();
     stored.set_public_key(certificate.public_key());
     stored.set_salt(certificate.salt());

@@ -21,9 +21,8 @@ Result<SignerMap> load_signers(sql::Connection& connection, const std::vector<No
 
 Result<books::Registration> extract_registration(const StatementCodec& codec,
                                                  const NodeRecord& record) {
-  ASSIGN_OR_RETURN(const auto envelope, parse_message<wire::Signed>(record.encoded));
-  ASSIGN_OR_RETURN(const auto body, parse_message<wire::NodeRecord>(envelope.body()));
-  ASSIGN_OR_RETURN(const auto certificate, verify_certificate(codec, body.certificate()));
+  ASSIGN_OR_RETURN(const auto envelope, extract_certificate(record));
+  ASSIGN_OR_RETURN(const auto certificate, verify_certificate(codec, envelope));
   return books::Registration{certificate.id, certificate.key, certificate.payout_account};
 }
 

@@ -77,6 +77,12 @@ Result<NodeCertificate> verify_certificate(const StatementCodec& codec,
   return NodeCertificate{compute_node_id(key, body.salt()), key, {account}, body.position_limit()};
 }
 
+Result<wire::Signed> extract_certificate(const NodeRecord& record) {
+  ASSIGN_OR_RETURN(const auto envelope, parse_message<wire::Signed>(record.encoded));
+  ASSIGN_OR_RETURN(const auto body, parse_message<wire::NodeRecord>(envelope.body()));
+  return body.certificate();
+}
+
 std::string sign_record(const StatementCodec& codec, const NodeIdentity& identity,
                         const NodeAnnouncement& announcement) {
   wire::NodeRecord body;

@@ -66,6 +66,9 @@ struct NodeRecord : NodeAnnouncement {
 
 using RecordPtr = std::shared_ptr<const NodeRecord>;
 
+// Returns the signed wire::Certificate inside `record`.
+Result<wire::Signed> extract_certificate(const NodeRecord& record);
+
 // Returns the encoded record.
 std::string sign_record(const StatementCodec& codec, const NodeIdentity& identity,
                         const NodeAnnouncement& announcement);
