@@ -231,8 +231,9 @@ Result<> OutputTree::write_partial(const std::string& path, uint64_t offset,
 }
 
 Result<> OutputTree::finish_partial(const std::string& path, const Metadata& metadata,
-                                    uint64_t size) const {
+                                    uint64_t size, const Payload& prefix) const {
   ASSIGN_OR_RETURN(const File file, open_partial(path));
+  RETURN_IF_ERROR(file.write_at(0, prefix.get_bytes()));
   if (is_resumed_) {
     RETURN_IF_ERROR(check_call(ftruncate(file.get_descriptor(), static_cast<off_t>(size)),
                                "truncate", file.get_path()));

@@ -34,8 +34,10 @@ class OutputTree {
   // Returns the bytes that an earlier run left in the range: possibly none, or wrong ones.
   Result<Payload> read_partial(const std::string& path, uint64_t offset, size_t length) const;
   Result<> write_partial(const std::string& path, uint64_t offset, const Payload& bytes) const;
-  // Sets the size, mode and time. Creates the partial file if it is empty.
-  Result<> finish_partial(const std::string& path, const Metadata& metadata, uint64_t size) const;
+  // Sets the size, mode and time, after writing `prefix` at offset 0. Creates the partial file if
+  // nothing was written yet.
+  Result<> finish_partial(const std::string& path, const Metadata& metadata, uint64_t size,
+                          const Payload& prefix) const;
   Result<> publish_partial(const std::string& path) const;
 
   Result<> create_directory(const std::string& path) const;

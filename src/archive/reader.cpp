@@ -11,6 +11,8 @@ constexpr size_t kManifestCacheSize = 32;
 constexpr size_t kDataCacheSize = 64;
 constexpr size_t kRecentBlockCount = 8;
 constexpr size_t kPrefetchBlockCount = 4;
+// Decrypting this takes less time than waking a worker thread.
+constexpr size_t kMaxInlinePieceSize = 32 * kKiB;
 
 Result<> check_totals(const Totals& actual, const Totals& declared) {
   if (actual == declared) return {};
@@ -92,10 +94,12 @@ Task<Result<EntryBlock>> ArchiveReader::read_entry_block(Span span) {
 
 Task<Result<Payload>> ArchiveReader::read_piece(Slice piece) {
   CO_ASSIGN_OR_RETURN(const Payload chunk, co_await data_chunks_.read_chunk(piece.chunk));
-  co_return co_await run_offloaded(loop_, WorkKind::kCompute, [piece, chunk]() -> Result<Payload> {
+  const auto decrypt = [piece, chunk]() -> Result<Payload> {
     ASSIGN_OR_RETURN(const std::string_view bytes, get_slice_bytes(piece, chunk.get_bytes()));
     return apply_keystream(piece.key, bytes);
-  });
+  };
+  if (piece.length <= kMaxInlinePieceSize) co_return decrypt();
+  co_return co_await run_offloaded(loop_, WorkKind::kCompute, decrypt);
 }
 
 Task<Result<bool>> ArchiveReader::compare_piece(Slice piece, Payload plaintext,

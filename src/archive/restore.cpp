@@ -7,8 +7,9 @@
 namespace larkspur {
 namespace {
 
-// Complete files wait this long for others to share their sync.
+// Complete files wait this long, or for this many others, to share their sync.
 constexpr Duration kPublishInterval = 2s;
+constexpr size_t kPublishBatchSize = 4096;
 
 bool is_confined_to_one_path(ErrorCode code) {
   return is_missing_chunk(code) || code == ErrorCode::kAlreadyExists || code == ErrorCode::kIoError;
@@ -35,7 +36,7 @@ class Restorer {
         output_(std::move(output)),
         on_progress_(std::move(on_progress)),
         result_(loop_),
-        walk_finished_(loop_),
+        publish_due_(loop_),
         window_(loop_),
         tasks_(loop_) {}
 
@@ -94,7 +95,7 @@ class Restorer {
     }
     co_await window_.wait_for_all();
     is_walk_finished_ = true;
-    walk_finished_.notify_all();
+    publish_due_.notify_all();
   }
 
   Task<Result<>> start_entry(const TreeEntry& item) {
@@ -150,13 +151,20 @@ class Restorer {
 
   // Also finishes the file if this is its last missing piece.
   Task<Result<>> complete_piece(OpenFile& file, uint64_t offset, const Slice& slice) {
-    if (slice.length > 0) CO_RETURN_IF_ERROR(co_await write_piece(file, offset, slice));
+    // A short file is written by the call that finishes it, which saves opening it twice.
+    Payload whole_content;
+    if (slice.length < file.size || slice.length == kPieceSize) {
+      CO_RETURN_IF_ERROR(co_await write_piece(file, offset, slice));
+    } else if (slice.length > 0) {
+      CO_ASSIGN_OR_RETURN(whole_content, co_await reader_.read_piece(slice));
+    }
     on_progress_(slice.length);
     file.remaining_size -= slice.length;
     if (file.remaining_size > 0) co_return {};
     CO_RETURN_IF_ERROR(
-        co_await call_output(&OutputTree::finish_partial, file.path, file.metadata, file.size));
+        co_await call_output(&OutputTree::finish_partial, file.path, file.metadata, file.size, std::move(whole_content)));
     unpublished_paths_.push_back(file.path);
+    if (unpublished_paths_.size() == kPublishBatchSize) publish_due_.notify_all();
     co_return {};
   }
 
@@ -177,7 +185,9 @@ class Restorer {
 
   Task<Result<FailureList>> publish_until_finished() {
     while (!is_walk_finished_ || !unpublished_paths_.empty()) {
-      if (!is_walk_finished_) co_await walk_finished_.wait_for(kPublishInterval);
+      co_await wait_until(loop_, publish_due_, kPublishInterval, [&] {
+        return is_walk_finished_ || unpublished_paths_.size() >= kPublishBatchSize;
+      });
       if (unpublished_paths_.empty()) continue;
       CO_ASSIGN_OR_RETURN(
           const auto failures,
@@ -215,7 +225,7 @@ class Restorer {
   std::vector<OutputTree::NameSet> listed_names_;
   std::vector<std::string> unpublished_paths_;
   bool is_walk_finished_ = false;
-  Condition walk_finished_;
+  Condition publish_due_;
   PieceWindow window_;
   TaskScope tasks_;
 };
