@@ -34,6 +34,7 @@ class Benchmark:
     source: Path
     copy_count: int
     client_core_count: int | None
+    profile_directory: Path | None
 
     def __post_init__(self) -> None:
         self.nodes = self.devnet.list_nodes()
@@ -128,6 +129,9 @@ class Benchmark:
     def run_client(self, client: Client, *arguments: object) -> Measurement:
         core_count = self.client_core_count
         prefix = ["taskset", "--cpu-list", f"0-{core_count - 1}"] if core_count else []
+        if self.profile_directory:
+            path = self.profile_directory / f"{arguments[0]}.perf"
+            prefix = ["perf", "record", "-qag", "--freq=1000", f"--output={path}", "--", *prefix]
         return measure_command(prefix + client.build_command(*arguments, "--json"))
 
     def count_replicas(self) -> int:
@@ -163,6 +167,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--node-directory", type=Path, help="the default is --directory")
     parser.add_argument("--client-cores", type=int, help="give the client only this many cores")
     parser.add_argument("--commands", action="store_true", help="also time the other commands")
+    parser.add_argument("--profile", type=Path, help="a directory for perf data of each command")
     return parser.parse_args()
 
 
@@ -180,7 +185,7 @@ def main() -> None:
         with run_devnet(
             Path(node_directory, "net"), options.nodes, standby_count=options.standby_count
         ) as devnet:
-            benchmark = Benchmark(devnet, source, copy_count, options.client_cores)
+            benchmark = Benchmark(devnet, source, copy_count, options.client_cores, options.profile)
             os.sync()
             figures = benchmark.measure_transfers()
             if options.commands:
