@@ -99,6 +99,18 @@ std::string compute_short_hash(std::string_view first, std::string_view second) 
   return compute_sha256({first, second}).to_hex().substr(0, 32);
 }
 
+// Threads that create files in one directory spin on its lock, so a partial file goes into the
+// subdirectory that is named after the first digit of its own name.
+Result<> create_staging_subdirectories(const File& staging) {
+  for (const char digit : std::string_view("0123456789abcdef")) {
+    const std::string name(1, digit);
+    const int status = mkdirat(staging.get_descriptor(), name.c_str(), 0700);
+    if (status != 0 && errno == EEXIST) continue;
+    RETURN_IF_ERROR(check_call(status, "create directory", staging.get_path() / name));
+  }
+  return {};
+}
+
 bool is_present(const fs::path& path) {
   std::error_code ignored;
   return fs::exists(fs::symlink_status(path, ignored));
@@ -151,6 +163,7 @@ Result<std::shared_ptr<const OutputTree>> OutputTree::open(const fs::path& outpu
   ASSIGN_OR_RETURN(File lock, is_tree ? open_child(base, staging_name, O_RDONLY | O_DIRECTORY)
                                       : open_writable(base, staging_name, is_resumed));
   RETURN_IF_ERROR(lock.lock());
+  if (is_tree) RETURN_IF_ERROR(create_staging_subdirectories(lock));
   return std::make_shared<OutputTree>(std::move(base), root_name, std::move(lock), staging_name,
                                       is_resumed);
 }
@@ -180,7 +193,9 @@ Result<File> OutputTree::open_directory(const std::string& path) const {
 }
 
 std::string OutputTree::get_partial_name(const std::string& path) const {
-  return is_tree() ? staging_name_ + "/" + compute_short_hash(path, "") : staging_name_;
+  if (!is_tree()) return staging_name_;
+  const std::string hash = compute_short_hash(path, "");
+  return fmt::format("{}/{}/{}", staging_name_, hash.front(), hash);
 }
 
 Result<File> OutputTree::open_partial(const std::string& path) const {
