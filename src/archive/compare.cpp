@@ -21,7 +21,7 @@ class TreeComparison {
 
   // Merges the two walks, which have the order of fs::path.
   Task<Result<FailureList>> compare_root(Entry root) {
-    SourceWalker walker(loop_, source_.get_root(), PageCache::kEvict);
+    SourceWalker walker(loop_, source_.get_root(), FileAction::kEvictFromPageCache);
     TreeCursor cursor(reader_, std::move(root));
     CO_ASSIGN_OR_RETURN(auto local, co_await walker.read_next());
     CO_ASSIGN_OR_RETURN(auto stored, co_await cursor.read_next());

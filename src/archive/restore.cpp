@@ -161,8 +161,8 @@ class Restorer {
     on_progress_(slice.length);
     file.remaining_size -= slice.length;
     if (file.remaining_size > 0) co_return {};
-    CO_RETURN_IF_ERROR(
-        co_await call_output(&OutputTree::finish_partial, file.path, file.metadata, file.size, std::move(whole_content)));
+    CO_RETURN_IF_ERROR(co_await call_output(&OutputTree::finish_partial, file.path, file.metadata,
+                                            file.size, std::move(whole_content)));
     unpublished_paths_.push_back(file.path);
     if (unpublished_paths_.size() == kPublishBatchSize) publish_due_.notify_all();
     co_return {};

@@ -111,8 +111,7 @@ Result<std::string> get_root_name(const fs::path& root) {
 // The blocking part of a SourceWalker.
 class SourceWalker::Traversal {
  public:
-  Traversal(fs::path root, PageCache page_cache)
-      : root_(std::move(root)), page_cache_(page_cache) {}
+  Traversal(fs::path root, FileAction action) : root_(std::move(root)), action_(action) {}
 
   Result<std::vector<SourceEntry>> read_batch() {
     std::vector<SourceEntry> batch;
@@ -149,23 +148,22 @@ class SourceWalker::Traversal {
     if (entry.metadata.type == EntryType::kDirectory) {
       ASSIGN_OR_RETURN(auto names, list_names_in_reverse(path));
       stack_.push_back({path, std::move(names)});
-    } else if (entry.metadata.type == EntryType::kFile) {
-      // Opening it here reports an unreadable file before anything is paid.
+    } else if (entry.metadata.type == EntryType::kFile && action_ != FileAction::kNone) {
       ASSIGN_OR_RETURN(const File file, open_source_file(entry));
-      if (page_cache_ == PageCache::kEvict) RETURN_IF_ERROR(evict_from_page_cache(file));
+      if (action_ == FileAction::kEvictFromPageCache) RETURN_IF_ERROR(evict_from_page_cache(file));
     }
     return entry;
   }
 
   fs::path root_;
-  PageCache page_cache_;
+  FileAction action_;
   bool has_started_ = false;
   uint64_t entry_count_ = 0;
   std::vector<Directory> stack_;
 };
 
-SourceWalker::SourceWalker(EventLoop& loop, fs::path root, PageCache page_cache)
-    : loop_(loop), traversal_(std::make_shared<Traversal>(std::move(root), page_cache)) {}
+SourceWalker::SourceWalker(EventLoop& loop, fs::path root, FileAction action)
+    : loop_(loop), traversal_(std::make_shared<Traversal>(std::move(root), action)) {}
 
 Task<Result<std::optional<SourceEntry>>> SourceWalker::read_next() {
   if (batch_.empty()) {
@@ -184,7 +182,8 @@ Task<Result<std::optional<SourceEntry>>> SourceWalker::read_next() {
 Task<Result<SourceSnapshot>> SourceSnapshot::scan_tree(EventLoop& loop, fs::path root) {
   SourceSnapshot snapshot;
   snapshot.root_ = root;
-  SourceWalker walker(loop, root);
+  // This reports an unreadable file before anything is paid.
+  SourceWalker walker(loop, root, FileAction::kCheckReadable);
   while (true) {
     CO_ASSIGN_OR_RETURN(const auto entry, co_await walker.read_next());
     if (!entry) co_return snapshot;

@@ -21,14 +21,19 @@ struct SourceEntry {
   uint64_t fingerprint = 0;  // Changes whenever the file does.
 };
 
-enum class PageCache { kUse, kEvict };
+// What a SourceWalker does with each regular file.
+enum class FileAction {
+  kNone,
+  kCheckReadable,
+  // Later reads of the file come from its device.
+  kEvictFromPageCache,
+};
 
 // Lists a tree, each directory before its entries and those in byte order of their names. Only the
 // root is resolved if it is a symbolic link.
 class SourceWalker {
  public:
-  // With PageCache::kEvict, later reads of each returned file come from its device.
-  SourceWalker(EventLoop& loop, std::filesystem::path root, PageCache page_cache = PageCache::kUse);
+  SourceWalker(EventLoop& loop, std::filesystem::path root, FileAction action = FileAction::kNone);
 
   // Returns nullopt at the end.
   Task<Result<std::optional<SourceEntry>>> read_next();
