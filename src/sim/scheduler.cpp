@@ -56,6 +56,13 @@ void HostLoop::set_paused(bool is_paused) {
   scheduler_.lower_deadline(*this, get_next_deadline());
 }
 
+void HostLoop::charge_cpu(Duration CpuCosts::* operation, double count) {
+  if (processor_ == nullptr) return;
+  const auto cost =
+      std::chrono::duration_cast<Duration>(processor_->get_costs().*operation * count);
+  cpu_free_time_ = processor_->add_work(std::max(get_time(), cpu_free_time_), cost);
+}
+
 void HostLoop::run_before(TimePoint end_time) {
   for (TimePoint deadline = get_next_deadline(); deadline < end_time;
        deadline = get_next_deadline()) {
@@ -67,7 +74,8 @@ void HostLoop::run_before(TimePoint end_time) {
 }
 
 TimePoint HostLoop::get_next_deadline() const {
-  return is_paused_ ? TimePoint::max() : timers_.get_next_deadline().value_or(TimePoint::max());
+  if (is_paused_) return TimePoint::max();
+  return std::max(cpu_free_time_, timers_.get_next_deadline().value_or(TimePoint::max()));
 }
 
 class Scheduler::ThreadPool {
@@ -138,6 +146,7 @@ void Scheduler::run_window(TimePoint end_time) {
   } else {
     for (Shard* shard : ready_shards) run_shard(*shard, end_time);
   }
+  for (Processor& processor : processors_) processor.finish_window(time_);
   time_ = end_time;
   execution_point = {time_, std::nullopt};
 }

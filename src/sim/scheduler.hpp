@@ -1,11 +1,13 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <mutex>
 #include <vector>
 
 #include "core/event_loop.hpp"
 #include "core/timer_queue.hpp"
+#include "sim/processor.hpp"
 
 namespace larkspur::sim {
 
@@ -23,7 +25,8 @@ struct ExecutionPoint {
 
 ExecutionPoint get_execution_point();
 
-// The EventLoop of one simulated host. Callbacks and offloaded work take no virtual time.
+// The EventLoop of one simulated host. Callbacks and offloaded work take no virtual time, except
+// for what they charge to a Processor.
 class HostLoop final : public EventLoop {
  public:
   HostLoop(Scheduler& scheduler, size_t index) : scheduler_(scheduler), index_(index) {}
@@ -42,6 +45,10 @@ class HostLoop final : public EventLoop {
   void set_paused(bool is_paused);
   bool is_paused() const { return is_paused_; }
 
+  void set_processor(Processor& processor) { processor_ = &processor; }
+  // Delays all later callbacks by `count` operations. Has no effect without a processor.
+  void charge_cpu(Duration CpuCosts::* operation, double count = 1);
+
  private:
   friend Scheduler;
   void run_before(TimePoint end_time);
@@ -53,6 +60,8 @@ class HostLoop final : public EventLoop {
   TimePoint time_;
   Duration clock_offset_{};
   bool is_paused_ = false;
+  Processor* processor_ = nullptr;
+  TimePoint cpu_free_time_;
   uint64_t trace_digest_ = 0;
 };
 
@@ -63,6 +72,7 @@ class Scheduler {
   ~Scheduler();
 
   HostLoop& add_loop();
+  Processor& add_processor(const CpuCosts& costs) { return processors_.emplace_back(costs); }
   TimePoint get_time() const { return time_; }
   // Runs the next window that has an event, or advances to `end_time` if none is earlier.
   void run_window(TimePoint end_time);
@@ -95,6 +105,7 @@ class Scheduler {
   void run_shard(Shard& shard, TimePoint end_time);
 
   std::vector<Shard> shards_;
+  std::deque<Processor> processors_;
   size_t loop_count_ = 0;
   TimePoint time_;
   std::unique_ptr<ThreadPool> pool_;

@@ -21,6 +21,11 @@ Payload copy_payload(const Payload& payload) {
                                 : Payload();
 }
 
+void charge_received_message(HostLoop& loop, size_t body_size) {
+  loop.charge_cpu(&CpuCosts::message);
+  loop.charge_cpu(&CpuCosts::received_kibibyte, static_cast<double>(body_size) / kKiB);
+}
+
 }  // namespace
 
 struct SimulatedTransport::OutgoingCall final : Stream {
@@ -169,6 +174,8 @@ Task<Result<CallResult>> SimulatedTransport::exchange_messages(OutgoingCall& cal
   const size_t payload_size = packet.message.payload.get_size();
   const size_t size = kHeaderSize + packet.message.body.size() + (is_dial ? kHandshakeSize : 0);
   statistics_.dial_count += is_dial ? 1 : 0;
+  host_.loop.charge_cpu(&CpuCosts::message);
+  if (is_dial) host_.loop.charge_cpu(&CpuCosts::handshake);
   statistics_.sent_bytes += size;
   connections_.record_contact(call.peer.endpoint.address);
   const auto observed = host_.observer != nullptr && payload_size > 0
@@ -192,6 +199,8 @@ Task<Result<CallResult>> SimulatedTransport::exchange_messages(OutgoingCall& cal
     }
     co_await call.changed.wait_for(deadline - loop.get_time());
   }
+  if (call.result && *call.result)
+    charge_received_message(host_.loop, (*call.result)->message.body.size());
   if (is_dial && call.peer_instance) statistics_.received_bytes += kHandshakeSize;
   call.is_closed = call.is_complete();
   if (call.is_closed && call.receive_end_time > loop.get_time()) {
@@ -225,6 +234,7 @@ void SimulatedTransport::receive_request(Network& network, Host& host, RequestPa
     if (server == nullptr || host.firewall == Firewall::kReject) {
       return refuse(ErrorCode::kConnectionFailed, "connection refused");
     }
+    host.loop.charge_cpu(&CpuCosts::handshake);
     server->statistics_.sent_bytes += kHandshakeSize;
     server->statistics_.received_bytes += kHandshakeSize;
   }
@@ -236,6 +246,7 @@ void SimulatedTransport::receive_request(Network& network, Host& host, RequestPa
 
 void SimulatedTransport::accept_request(RequestPacket packet) {
   statistics_.received_bytes += kHeaderSize + packet.message.body.size();
+  charge_received_message(host_.loop, packet.message.body.size());
   connections_.record_contact(packet.caller.endpoint.address);
   auto owner = std::make_unique<ServedRequest>(*this);
   ServedRequest& request = *owner;
@@ -268,6 +279,7 @@ Task<> SimulatedTransport::serve_request(ServedRequest& request) {
   }
   const size_t size =
       kHeaderSize + (result ? result->message.body.size() : result.error().message.size());
+  host_.loop.charge_cpu(&CpuCosts::message);
   streams_.send_to_peer(
       request, size, false,
       [result = std::move(result), instance = instance_](Stream& stream, Duration) mutable {

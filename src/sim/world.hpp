@@ -42,6 +42,7 @@ class World {
   explicit World(const WorldOptions& options);
 
   Host& add_host(Link link = {}, Firewall firewall = Firewall::kOpen);
+  Processor& add_processor(const CpuCosts& costs) { return scheduler_.add_processor(costs); }
   Network& get_network() { return network_; }
   // Set the ledger and bootstrap endpoints here before the first process starts.
   NetworkConfig& get_config() { return config_; }

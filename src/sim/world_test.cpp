@@ -99,6 +99,24 @@ TEST(World, APowerLossKeepsSyncedWritesAndLosesSomeOthers) {
   EXPECT_LT(host.disk.content.replicas.size(), 60);
 }
 
+TEST(World, HostsThatShareAProcessorDelayEachOther) {
+  World world({});
+  EchoServer client(world);
+  Processor& core = world.add_processor({.handshake = 100ms});
+  std::deque<EchoServer> servers;
+  std::vector<Task<Result<CallResult>>> calls;
+  for (int index = 0; index < 4; ++index) servers.emplace_back(world).host.loop.set_processor(core);
+  for (size_t index = 0; index < 40; ++index) {
+    calls.push_back(client.call_peer(servers[index % servers.size()], 0, true));
+  }
+  const TimePoint start_time = world.get_time();
+  for (const auto& result : world.run_task(gather(client.host.loop, std::move(calls)))) {
+    EXPECT_TRUE(result);
+  }
+  EXPECT_EQ(core.get_busy_duration(), 4s);
+  EXPECT_NEAR(to_seconds(world.get_time() - start_time), 4, 1);
+}
+
 Task<> call_random_peers(EchoServer& caller, std::deque<EchoServer>& peers) {
   while (true) {
     const EchoServer& peer = peers[caller.host.random.generate_below(peers.size())];
@@ -110,6 +128,8 @@ uint64_t run_random_traffic(uint64_t seed, size_t thread_count) {
   World world({.seed = seed, .thread_count = thread_count});
   std::deque<EchoServer> peers;
   for (int index = 0; index < 100; ++index) peers.emplace_back(world, Link{.loss_fraction = 0.005});
+  Processor& core = world.add_processor({.handshake = 5ms, .message = 1ms});
+  for (size_t index = 0; index < 50; ++index) peers[index].host.loop.set_processor(core);
   std::vector<Task<>> tasks;
   for (EchoServer& peer : peers) tasks.emplace_back(call_random_peers(peer, peers)).start();
   world.run_for(5s);

@@ -1,0 +1,122 @@
+// Networks whose nodes share slow cores, as those of docs/scale.md do.
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "simulator/figures.hpp"
+#include "simulator/lookup_check.hpp"
+#include "simulator/scenario.hpp"
+
+namespace larkspur::simulator {
+namespace {
+
+constexpr size_t kNodeCountPerCore = 50;
+// Of a virtual machine, with its packet tunnel and steal time; see journal/join-cost.md.
+constexpr sim::CpuCosts kCosts{.handshake = 2300us, .message = 300us, .received_kibibyte = 300us};
+constexpr Duration kStartDuration = 400s;
+constexpr Duration kJoinTimeout = 5min;
+
+// Starts nodes at an even rate, and records how long each takes to its final state.
+class StartRecorder {
+ public:
+  StartRecorder(Simulation& simulation, Duration duration) : simulation_(simulation) {
+    NodeList nodes = simulation.list_nodes(std::not_fn(&NodeMachine::is_running));
+    std::ranges::shuffle(nodes, simulation.get_random());
+    for (int64_t index = 0; NodeMachine * node : nodes) {
+      pending_.emplace_back(node,
+                            simulation.world.get_time() + duration * index++ / std::ssize(nodes));
+    }
+  }
+
+  // Returns whether all nodes have reached their final state.
+  bool advance_nodes() {
+    const TimePoint now = simulation_.world.get_time();
+    std::erase_if(pending_, [&](const auto& entry) {
+      const auto [node, start_time] = entry;
+      if (now < start_time) return false;
+      node->start_process();
+      const RecordPtr record = node->get_record();
+      if (record->syncing_mask != 0 ||
+          record->state != (node->is_dialable() ? NodeState::kActive : NodeState::kUnreachable)) {
+        return false;
+      }
+      durations_s_.push_back(to_seconds(now - start_time));
+      return true;
+    });
+    return pending_.empty();
+  }
+
+  const std::vector<double>& get_durations_s() const { return durations_s_; }
+
+ private:
+  Simulation& simulation_;
+  std::vector<std::pair<NodeMachine*, TimePoint>> pending_;
+  std::vector<double> durations_s_;
+};
+
+using CoreList = std::vector<sim::Processor*>;
+
+CoreList share_cores(sim::World& world, const NodeList& nodes) {
+  CoreList cores;
+  while (cores.size() * kNodeCountPerCore < nodes.size())
+    cores.push_back(&world.add_processor(kCosts));
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    nodes[index]->host.loop.set_processor(*cores[index % cores.size()]);
+  }
+  return cores;
+}
+
+double get_mean_busy_seconds(const CoreList& cores) {
+  Duration total{};
+  for (const sim::Processor* core : cores) total += core->get_busy_duration();
+  return to_seconds(total) / static_cast<double>(cores.size());
+}
+
+Json summarize_dial_counts(Simulation& simulation) {
+  std::vector<double> counts;
+  for (const NodeMachine* node : simulation.list_nodes(&NodeMachine::is_responsive)) {
+    counts.push_back(
+        static_cast<double>(node->get_process().transport.get_statistics().dial_count));
+  }
+  return summarize_values(counts);
+}
+
+void run_shared_cores(Simulation& simulation) {
+  // The bootstrap nodes share no core, as they have a higher priority on the real machines.
+  for (NodeMachine* node : simulation.list_bootstrap_nodes()) node->start_process();
+  const CoreList cores =
+      share_cores(simulation.world, simulation.list_nodes(std::not_fn(&NodeMachine::is_running)));
+  StartRecorder recorder(simulation, kStartDuration);
+  simulation.run_until([&] { return recorder.advance_nodes(); }, kStartDuration + 2 * kJoinTimeout,
+                       250ms);
+  const std::vector<double>& durations_s = recorder.get_durations_s();
+  simulation.figures["start"] = {{"final_count", durations_s.size()},
+                                 {"duration_s", summarize_values(durations_s)},
+                                 {"dial_count", summarize_dial_counts(simulation)},
+                                 {"core_busy_s", get_mean_busy_seconds(cores)},
+                                 {"eviction_count", count_evictions(simulation)}};
+  spdlog::info("the start is measured: {}", format_json(simulation.figures));
+  simulation.expect_that(
+      recorder.advance_nodes() && std::ranges::max(durations_s) <= to_seconds(kJoinTimeout),
+      "each node reaches its final state within 5 minutes");
+
+  constexpr Duration kIdleDuration = 1min;
+  simulation.run_for(2min);
+  const double busy_seconds = get_mean_busy_seconds(cores);
+  simulation.figures["idle"] = measure_node_load(simulation, kIdleDuration);
+  simulation.figures["idle"]["core_busy_fraction"] =
+      (get_mean_busy_seconds(cores) - busy_seconds) / to_seconds(kIdleDuration);
+  check_lookups(simulation, measure_member_views(simulation, 10'000));
+  simulation.expect_that(count_evictions(simulation) == 0, "no node is evicted");
+}
+
+constexpr auto kScenarios = std::to_array<Scenario>({
+    {"shared-cores", "30,000 nodes start, with 50 on each slow core", run_shared_cores, 20'000,
+     20'000},
+});
+
+}  // namespace
+
+std::span<const Scenario> list_cpu_scenarios() { return kScenarios; }
+
+}  // namespace larkspur::simulator
