@@ -68,9 +68,10 @@ Task<> Admission::dial_candidate(uint64_t id_prefix) {
     record = candidates_by_id_prefix_.at(id_prefix);
     if (!is_needed(*record)) break;
     // While this node is syncing, it will soon push its next record over the same connection.
-    // Otherwise the connection would only linger.
+    // A close neighbor will be a co-holder. Any other connection would only linger.
     const bool is_syncing = view_.get_own_record()->syncing_mask != 0;
-    const bool keeps_connection = is_syncing || view_.context.transport.is_connected(record->key);
+    const bool keeps_connection = is_syncing || view_.table.is_close_neighbor(*record) ||
+                                  view_.context.transport.is_connected(record->key);
     const bool has_moved = view_.find_peer(record->id) != nullptr;
     const auto result =
         co_await pinger_.ping_node(record, has_moved || !keeps_connection, kDialTimeout);

@@ -5,8 +5,8 @@
 namespace larkspur::routing {
 namespace {
 
-// A dead monitored peer is out after at most 30 s of silence, one tick and the three timeouts
-// below: 55 s.
+// A dead monitored peer is out after at most 32 s of silence, one tick and the three timeouts
+// below: 57 s.
 constexpr Duration kTickInterval = 2s;
 constexpr Duration kHeartbeatTimeout = 5s;
 constexpr Duration kFirstDialTimeout = 6s;
@@ -27,7 +27,8 @@ constexpr size_t kHelperCount = 2;
 constexpr size_t kMonitoredNeighborCount = 4;
 // Handshakes dominate the idle cost. The first holder whose revalidation fails gossips that, so a
 // long cycle through the table delays little.
-constexpr int kRevalidationTickCount = 3;
+constexpr size_t kMinRevalidationTickCount = 3;
+constexpr size_t kPeerCountPerRevalidationTick = 50;
 constexpr Duration kMinRevalidationAge = 90s;
 // A failed dial starts this many revalidations, so that a mass failure is found in few steps.
 constexpr int kRevalidationBurst = 3;
@@ -35,7 +36,7 @@ constexpr Duration kMinBurstRevalidationAge = 30s;
 constexpr Duration kMinReportAge = 2s;
 // A peer without an open connection gets only a record that has been current for this long.
 constexpr Duration kPushDelay = 3s;
-constexpr int kPruneTickCount = 30;
+constexpr size_t kPruneTickCount = 30;
 
 constexpr size_t kUrgentWorkerCount = 256;
 constexpr size_t kBackgroundWorkerCount = 16;
@@ -83,14 +84,19 @@ void Liveness::reset_acknowledgements() {
 
 Task<> Liveness::run_ticks() {
   TimePoint tick_time;
-  for (int tick_count = 0;;) {
+  for (size_t tick_count = 0, revalidation_tick = 0;;) {
     // A node without peers, such as an unreachable one, needs no timer.
     while (view_.table.get_peer_count() == 0) co_await woken_.wait();
     if (view_.get_time() >= tick_time) {
       tick_time = view_.get_time() + view_.context.random.add_jitter(kTickInterval);
       if (std::exchange(is_monitored_set_stale_, false)) update_monitored_peers();
       if (++tick_count % kPruneTickCount == 0) view_.prune_peers_if_changed();
-      if (tick_count % kRevalidationTickCount == 0) start_revalidation(kMinRevalidationAge);
+      if (tick_count - revalidation_tick >=
+          std::max(kMinRevalidationTickCount,
+                   view_.table.get_peer_count() / kPeerCountPerRevalidationTick)) {
+        revalidation_tick = tick_count;
+        start_revalidation(kMinRevalidationAge);
+      }
     }
     start_due_checks();
     co_await woken_.wait_for(tick_time - view_.get_time());
@@ -136,7 +142,6 @@ bool Liveness::is_push_due(size_t slot) const {
          view_.context.transport.is_connected(view_.table.get_index().get_slots()[slot]->key);
 }
 
-// One peer at a time keeps the cost independent of the table's size.
 void Liveness::start_revalidation(Duration min_age) {
   const auto statuses = view_.table.get_statuses();
   TimePoint oldest_time = view_.get_time() - min_age;

@@ -6,9 +6,18 @@ namespace larkspur::routing {
 namespace {
 
 // The side that sent the last heartbeat sends the next one; see kPassiveHeartbeatDelay.
-constexpr Duration kHeartbeatInterval = 20s;
+// Heartbeats are most of an idle node's packets, so they are as rare as that delay allows.
+constexpr Duration kMinHeartbeatInterval = 24s;
+constexpr Duration kHeartbeatJitter = 3s;
 // Pruning scans the table, so it is amortized over this many changes.
 constexpr size_t kPruneInterval = 48;
+
+// Admissions and pushes come in bursts, so the first heartbeat after one draws a new phase.
+Duration draw_heartbeat_delay(Random& random, bool follows_heartbeat) {
+  const Duration interval = kMinHeartbeatInterval + random.add_jitter(kHeartbeatJitter);
+  if (follows_heartbeat) return interval;
+  return from_seconds(to_seconds(interval) * (1 + 2 * random.generate_fraction()) / 3);
+}
 
 }  // namespace
 
@@ -40,7 +49,8 @@ void LocalView::apply_answer(const VerifiedPeer& peer, bool is_new_connection) {
   if (!known && table.is_full()) return;
   const bool is_changed = !known || known->sequence != record->sequence;
   PeerStatus& status = is_changed ? table.insert_peer(peer) : *table.find_status(record->id);
-  status.heartbeat_time = get_time() + context.random.add_jitter(kHeartbeatInterval);
+  const bool was_due = known && status.heartbeat_time <= get_time();
+  status.heartbeat_time = get_time() + draw_heartbeat_delay(context.random, was_due);
   status.acknowledged_sequence = peer.get_acknowledged_sequence();
   if (is_new_connection || !known) {
     status.dial_time = get_time();

@@ -36,6 +36,13 @@ bool PeerTable::is_neighbor(const NodeRecord& record) const {
   });
 }
 
+bool PeerTable::is_close_neighbor(const NodeRecord& record) const {
+  return std::ranges::any_of(neighborhoods_, [&](const Neighborhood& neighborhood) {
+    const uint64_t radius = neighborhood.get_radius(PositionSet::kActive) / 2;
+    return contains_node({neighborhood.position, radius, radius}, record);
+  });
+}
+
 bool PeerTable::fills_bucket(const NodeRecord& record) const {
   return has_bucket_below(record, kBucketSize);
 }

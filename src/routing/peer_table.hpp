@@ -60,6 +60,8 @@ class PeerTable {
   std::span<const Neighborhood> get_neighborhoods() const { return neighborhoods_; }
 
   bool is_neighbor(const NodeRecord& record) const;
+  // Returns whether `record` is in the inner half of a neighborhood.
+  bool is_close_neighbor(const NodeRecord& record) const;
   // Returns whether the table would keep `record` for one of its buckets.
   bool fills_bucket(const NodeRecord& record) const;
   bool is_full() const;

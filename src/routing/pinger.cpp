@@ -5,7 +5,7 @@ namespace {
 
 // Longer than any heartbeat interval, so that one side of a pair keeps sending, over one
 // connection.
-constexpr Duration kPassiveHeartbeatDelay = 30s;
+constexpr Duration kPassiveHeartbeatDelay = 32s;
 // Bounds the dials that false gossip can cause.
 constexpr Duration kMinGossipDialInterval = 20s;
 

@@ -19,7 +19,8 @@ struct TransportLimits {
   static TransportLimits make_for_ledger();
 
   // At either bound the least recently used idle connection is closed.
-  size_t max_outbound_connection_count = 384;
+  // A joining node keeps one outbound connection per peer, over which it announces its activation.
+  size_t max_outbound_connection_count = 640;
   size_t max_inbound_connection_count = 512;
   // At this bound new connections wait in the kernel, until a handshake ends or is 2 s old.
   size_t max_inbound_handshake_count = 128;
