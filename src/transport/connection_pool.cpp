@@ -97,6 +97,8 @@ void ConnectionPool::handle_change(OutboundConnection& connection) {
   if (const auto& key = connection.get_destination().key; key && observer_) {
     observer_(*key, is_connected(*key));
   }
+  if (connection.is_closed() || !connection.is_dialling())
+    std::erase(dialling_connections_, &connection);
   if (connection.is_closed()) {
     const auto is_same = [&](const ConnectionPointer& other) { return other.get() == &connection; };
     const Destination& destination = connection.get_destination();
@@ -104,7 +106,7 @@ void ConnectionPool::handle_change(OutboundConnection& connection) {
     if (entry != current_connections_.end() && is_same(entry->second)) {
       current_connections_.erase(entry);
     }
-    if (dialled_connections_.remove_if(is_same) == 0) queued_connections_.remove_if(is_same);
+    if (std::erase_if(dialled_connections_, is_same) == 0) queued_connections_.remove_if(is_same);
   }
   if (!queued_connections_.empty()) schedule_dials(0s);
 }
@@ -120,16 +122,17 @@ void ConnectionPool::start_dials() {
     if (delay > 0s) return schedule_dials(delay);
     if (!make_room_for_dial()) return;
     if (dial_bucket_) dial_bucket_->remove_tokens(1, time);
-    dialled_connections_.splice(dialled_connections_.end(), queued_connections_,
-                                queued_connections_.begin());
-    dialled_connections_.back()->start_dial(source_address_);
+    const ConnectionPointer connection =
+        dialled_connections_.emplace_back(queued_connections_.front());
+    queued_connections_.pop_front();
+    dialling_connections_.push_back(connection.get());
+    connection->start_dial(source_address_);
   }
 }
 
 bool ConnectionPool::make_room_for_dial() {
-  const size_t dial_count =
-      std::ranges::count_if(dialled_connections_, &OutboundConnection::is_dialling);
-  const bool needs_dial_slot = dial_count >= context_.limits.max_concurrent_dial_count;
+  const bool needs_dial_slot =
+      dialling_connections_.size() >= context_.limits.max_concurrent_dial_count;
   if (!needs_dial_slot &&
       dialled_connections_.size() < context_.limits.max_outbound_connection_count) {
     return true;

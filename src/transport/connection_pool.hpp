@@ -2,6 +2,7 @@
 
 #include <list>
 #include <map>
+#include <vector>
 
 #include "transport/outbound_connection.hpp"
 
@@ -36,7 +37,8 @@ class ConnectionPool {
   std::optional<TokenBucket> dial_bucket_;
   // Each connection is in one of these two lists.
   std::list<ConnectionPointer> queued_connections_;
-  std::list<ConnectionPointer> dialled_connections_;
+  std::vector<ConnectionPointer> dialled_connections_;
+  std::vector<const OutboundConnection*> dialling_connections_;  // Those still in their handshake.
   // The connection that the next call to each destination uses, unless it is retired.
   std::map<std::pair<std::optional<PublicKey>, Endpoint>, ConnectionPointer> current_connections_;
   Timer dial_timer_;
