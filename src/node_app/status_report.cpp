@@ -50,6 +50,8 @@ std::vector<Figure> list_figures(const NodeStatus& status, Duration uptime) {
        "The part of those bytes that became new replicas"},
       {"duplicate_bytes", kCounter, repair.counters.duplicate_bytes,
        "Bytes received by upload or repair while another transfer stored the same chunk"},
+      {"late_upload_bytes", kCounter, repair.counters.late_upload_bytes,
+       "The part of those bytes that came by upload after repair had stored the chunk"},
       {"repair_served_bytes", kCounter, repair.counters.served_bytes,
        "Bytes sent for repair and handoff"},
       {"reconciliation_count", kCounter, repair.counters.reconciliation_count,

@@ -32,11 +32,16 @@ Task<Result<>> ChunkAccess::Arrival::store_chunk(StoredChunk chunk,
   const uint64_t byte_count = chunk.payload.get_size();
   CO_RETURN_IF_ERROR(co_await access_.store_.put_chunk(entry_->first, std::move(chunk)));
   ReplicationCounters& counters = access_.context_.counters;
-  if (std::exchange(entry_->second.is_stored, true)) {
-    counters.duplicate_bytes += byte_count;
-  } else if (payload_class == PayloadClass::kRepairWrite) {
-    counters.repaired_bytes += byte_count;
+  const bool is_repair = payload_class == PayloadClass::kRepairWrite;
+  std::optional<PayloadClass>& stored_class = entry_->second.stored_class;
+  if (!stored_class) {
+    stored_class = payload_class;
+    if (is_repair) counters.repaired_bytes += byte_count;
+    co_return {};
   }
+  counters.duplicate_bytes += byte_count;
+  if (!is_repair && stored_class == PayloadClass::kRepairWrite)
+    counters.late_upload_bytes += byte_count;
   co_return {};
 }
 

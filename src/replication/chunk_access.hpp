@@ -17,7 +17,7 @@ class ChunkAccess {
   // The concurrent transfers of one address.
   struct Transfers {
     size_t count = 0;
-    bool is_stored = false;  // By one of them.
+    std::optional<PayloadClass> stored_class;  // Of the first one that stored the chunk.
   };
   using TransferMap = std::map<ChunkAddress, Transfers>;
 

@@ -13,12 +13,12 @@ class Uploader {
       : world_(network.world),
         process_(world_, world_.add_host(), world_.generate_key_pair().public_key, std::nullopt) {}
 
-  Task<Result<CallResult>> send_chunk(const Machine& machine, const TestNetwork::Chunk& chunk) {
+  Task<Result<CallResult>> send_chunk(const Machine& machine, const TestNetwork::Chunk& chunk,
+                                      MethodId method = TestNode::kStoreMethod) {
     wire::PushChunkRequest request;
     request.set_address(chunk.address.to_bytes());
     *request.mutable_proof() = chunk.proof;
-    return process_.transport.call(get_destination(*machine.node->get_record()),
-                                   TestNode::kStoreMethod,
+    return process_.transport.call(get_destination(*machine.node->get_record()), method,
                                    {request.SerializeAsString(), chunk.payload}, {.timeout = 60s});
   }
   Result<CallResult> store_chunk(const Machine& machine, const TestNetwork::Chunk& chunk) {
@@ -93,6 +93,21 @@ TEST(WritePath, AWriteThatOvertakesASlowTransferIsCountedAsADuplicate) {
   EXPECT_EQ(machine.node->process.transport.get_statistics().received_payload_bytes, 2 * kMiB);
   EXPECT_EQ(get_counters(machine).duplicate_bytes, kMiB);
   EXPECT_EQ(get_counters(machine).repaired_bytes, 0);
+  EXPECT_EQ(get_counters(machine).late_upload_bytes, 0);
+}
+
+TEST(WritePath, AnUploadThatEndsAfterTheRepairOfItsChunkIsCountedAsLate) {
+  TestNetwork network(7);
+  Machine& machine = network.machines[3];
+  machine.host.link.down_bytes_per_second = 200e3;
+  const TestNetwork::Chunk chunk = network.make_chunk();
+  Uploader uploader(network);
+  auto push = uploader.send_chunk(machine, chunk, Rpc<wire::PushChunkRequest>::kMethod);
+  push.start();
+  network.world.run_for(100ms);
+  EXPECT_TRUE(uploader.store_chunk(machine, chunk));
+  EXPECT_EQ(get_counters(machine).repaired_bytes, kMiB);
+  EXPECT_EQ(get_counters(machine).late_upload_bytes, kMiB);
 }
 
 TEST(WritePath, OneCopyOfAnUploadReachesAllHoldersOnce) {
