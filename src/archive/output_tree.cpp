@@ -121,11 +121,6 @@ bool is_empty_directory(const fs::path& path) {
   return fs::is_directory(path, ignored) && fs::is_empty(path, ignored);
 }
 
-fs::path get_parent(const fs::path& path) {
-  const fs::path parent = (path.has_filename() ? path : path.parent_path()).parent_path();
-  return parent.empty() ? "." : parent;
-}
-
 }  // namespace
 
 Result<std::shared_ptr<const OutputTree>> OutputTree::open(const fs::path& output_path,
@@ -136,7 +131,7 @@ Result<std::shared_ptr<const OutputTree>> OutputTree::open(const fs::path& outpu
     return make_error(ErrorCode::kInvalidArgument, "output path '{}' has no file name",
                       output_path.string());
   }
-  const fs::path base_path = is_tree ? output_path : get_parent(output_path);
+  const fs::path base_path = is_tree ? output_path : get_parent_directory(output_path);
   const std::string root_name = is_tree ? "" : output_path.filename().string();
   // The manifest cannot contain this name, because the name depends on the manifest's hash.
   const std::string staging_name =
@@ -149,10 +144,10 @@ Result<std::shared_ptr<const OutputTree>> OutputTree::open(const fs::path& outpu
                       make_exists_error(output_path).error().message,
                       is_tree ? "directory" : "file");
   }
-  RETURN_IF_ERROR(ensure_directory(get_parent(output_path), 0777));
+  RETURN_IF_ERROR(ensure_directory(get_parent_directory(output_path), 0777));
   if (!is_resumed) {
-    RETURN_IF_ERROR(
-        check_free_space(exists ? output_path : get_parent(output_path), root.get_totals()));
+    RETURN_IF_ERROR(check_free_space(exists ? output_path : get_parent_directory(output_path),
+                                     root.get_totals()));
   }
   if (is_tree) {
     RETURN_IF_ERROR(ensure_directory(base_path));

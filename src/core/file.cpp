@@ -13,14 +13,6 @@
 namespace larkspur {
 namespace {
 
-std::unexpected<Error> make_file_error(std::string_view verb, const std::filesystem::path& path) {
-  const int error_number = errno;
-  auto error = make_system_error(error_number, fmt::format("cannot {} '{}'", verb, path.string()));
-  if (error_number == ENOENT) error.error().code = ErrorCode::kNotFound;
-  if (error_number == EEXIST) error.error().code = ErrorCode::kAlreadyExists;
-  return error;
-}
-
 // Repeats `transfer(done_count)` until `size` bytes are transferred or it returns 0.
 template <typename Transfer>
 Result<size_t> transfer_all(std::string_view verb, const std::filesystem::path& path, size_t size,
@@ -35,11 +27,21 @@ Result<size_t> transfer_all(std::string_view verb, const std::filesystem::path& 
   return done_count;
 }
 
-std::filesystem::path get_parent(const std::filesystem::path& path) {
-  return path.has_parent_path() ? path.parent_path() : ".";
+}  // namespace
+
+std::unexpected<Error> make_file_error(std::string_view verb, const std::filesystem::path& path) {
+  const int error_number = errno;
+  auto error = make_system_error(error_number, fmt::format("cannot {} '{}'", verb, path.string()));
+  if (error_number == ENOENT) error.error().code = ErrorCode::kNotFound;
+  if (error_number == EEXIST) error.error().code = ErrorCode::kAlreadyExists;
+  return error;
 }
 
-}  // namespace
+std::filesystem::path get_parent_directory(const std::filesystem::path& path) {
+  const std::filesystem::path parent =
+      (path.has_filename() ? path : path.parent_path()).parent_path();
+  return parent.empty() ? "." : parent;
+}
 
 Result<File> File::open(const std::filesystem::path& path, int flags, mode_t mode) {
   const int descriptor = ::open(path.c_str(), flags | O_CLOEXEC, mode);
@@ -125,7 +127,7 @@ Result<> write_file(const std::filesystem::path& path, std::string_view bytes, O
                          ? rename(temporary_path.c_str(), path.c_str())
                          : rename_without_replacing(AT_FDCWD, temporary_path, AT_FDCWD, path);
   if (status != 0) return make_file_error("create", path);
-  return sync_directory(get_parent(path));
+  return sync_directory(get_parent_directory(path));
 }
 
 int rename_without_replacing(int old_directory, const std::string& old_name, int new_directory,
@@ -155,7 +157,7 @@ Result<> ensure_directory(const std::filesystem::path& path, mode_t mode) {
     auto error = make_file_error("create directory", path);
     if (!std::filesystem::is_directory(path, ignored)) return error;
   }
-  return sync_directory(get_parent(path));
+  return sync_directory(get_parent_directory(path));
 }
 
 }  // namespace larkspur

@@ -16,6 +16,12 @@ namespace larkspur {
 // Satisfies the alignment that O_DIRECT requires of buffers, offsets and sizes.
 inline constexpr size_t kDirectIoAlignment = 4096;
 
+// Describes errno as "cannot VERB 'PATH'". ENOENT becomes kNotFound, and EEXIST kAlreadyExists.
+std::unexpected<Error> make_file_error(std::string_view verb, const std::filesystem::path& path);
+
+// Ignores a trailing separator, and returns "." for a bare name.
+std::filesystem::path get_parent_directory(const std::filesystem::path& path);
+
 class File {
  public:
   // `flags` and `mode` are those of open(2); O_CLOEXEC is added.

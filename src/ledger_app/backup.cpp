@@ -55,13 +55,11 @@ Result<> create_backup(const LedgerDirectory& directory, const std::string& data
   }
   RETURN_IF_ERROR(ensure_directory(destination.parent_path()));
   std::string partial_path = destination.string() + ".partial-XXXXXX";
-  if (mkdtemp(partial_path.data()) == nullptr) {
-    return make_system_error(errno, fmt::format("cannot create '{}'", partial_path));
-  }
+  if (mkdtemp(partial_path.data()) == nullptr) return make_file_error("create", partial_path);
   const ScopeExit remove_partial([&] { fs::remove_all(partial_path, ignored); });
   RETURN_IF_ERROR(copy_ledger(directory, database_url, LedgerDirectory(partial_path), ""));
   if (rename_without_replacing(AT_FDCWD, partial_path, AT_FDCWD, destination) != 0) {
-    return make_system_error(errno, fmt::format("cannot create '{}'", destination.string()));
+    return make_file_error("create", destination);
   }
   return sync_directory(destination.parent_path());
 }

@@ -17,11 +17,6 @@ namespace {
 
 constexpr std::string_view kSegmentExtension = ".segment";
 
-std::unexpected<Error> make_file_error(std::string_view verb, const std::filesystem::path& path) {
-  const int error_number = errno;
-  return make_system_error(error_number, fmt::format("cannot {} '{}'", verb, path.string()));
-}
-
 std::optional<SegmentId> parse_segment_name(const std::filesystem::path& path) {
   const auto id_bytes = decode_hex(path.stem().string());
   if (path.extension() != kSegmentExtension || !id_bytes || id_bytes->size() != sizeof(SegmentId)) {
