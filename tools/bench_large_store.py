@@ -15,6 +15,7 @@ import time
 from pathlib import Path
 
 from harness.devnet import Devnet, fetch_node_page, run_devnet
+from harness.measurement import get_memory_mib
 from harness.programs import PROGRAM_DIRECTORY, Json, wait_until
 
 NODE_COUNT = 5
@@ -48,11 +49,6 @@ def try_fetch_status(node: Json) -> Json:
         return {}
 
 
-def read_memory_mib(pid: int, key: str) -> float:
-    lines = Path(f"/proc/{pid}/status").read_text().splitlines()
-    return round(next(int(line.split()[1]) for line in lines if line.startswith(key)) / 1024, 1)
-
-
 def measure_restart(devnet: Devnet) -> Json:
     """Kills node 0, and times its return."""
     os.kill(devnet.list_nodes()[0]["pid"], signal.SIGKILL)
@@ -74,8 +70,8 @@ def measure_restart(devnet: Devnet) -> Json:
         "chunk_count": status["chunk_count"],
         "serving_after_s": round(serving_s, 2),
         "active_after_s": round(active_s, 2),
-        "rss_mib": read_memory_mib(pid, "VmRSS"),
-        "peak_rss_mib": read_memory_mib(pid, "VmHWM"),
+        "rss_mib": round(get_memory_mib(pid, "VmRSS"), 1),
+        "peak_rss_mib": round(get_memory_mib(pid, "VmHWM"), 1),
         "reconciliation_count": status["reconciliation_count"],
         "reconciliation_bytes": status["reconciliation_bytes"],
         "fetched_bytes": status["repair_fetched_bytes"],

@@ -4,10 +4,10 @@ import os
 import resource
 import struct
 from contextlib import ExitStack, suppress
-from pathlib import Path
 
 from harness.devnet import list_stored_addresses, run_devnet
 from harness.footage import MIB
+from harness.measurement import get_memory_mib
 from harness.wire import (
     CONTROL,
     FETCH_CHUNK,
@@ -31,10 +31,6 @@ def occupy_memory(connection, addresses):
     os.write(connection.fileno(), b"\x17\x03\x03\x40\x00" + bytes(16 * KIB - 1))
 
 
-def read_peak_memory(pid):
-    return int(Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0]) * KIB
-
-
 def test_flooded_node_stays_within_its_memory_and_answers_others(tmp_path):
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
@@ -54,4 +50,4 @@ def test_flooded_node_stays_within_its_memory_and_answers_others(tmp_path):
         with open_connection(contexts[0], *target, "127.0.2.1") as connection:
             connection.sendall(encode_request(7, UNKNOWN_METHOD, CONTROL, b""))
             assert struct.unpack(">BI", connection.recv(5)) == (RESPONSE, 7)
-        assert read_peak_memory(node["pid"]) < 64 * MIB
+        assert get_memory_mib(node["pid"], "VmHWM") < 64

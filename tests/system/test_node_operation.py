@@ -6,13 +6,13 @@ import shutil
 import subprocess
 import time
 import urllib.error
-import urllib.request
 
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from harness.devnet import fetch_node_page, list_stored_addresses
 from harness.footage import MIB, write_random_file
+from harness.network import fetch_text
 from harness.placement import fetch_holders
 from harness.wire import create_tls_context, fetch_chunk, open_connection
 
@@ -72,10 +72,7 @@ def test_pages_describe_the_node(devnet, link):
     with pytest.raises(urllib.error.HTTPError, match="400"):
         fetch_node_page(url, "/chunks?after=zz")
 
-    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(
-        f"{url}/metrics"
-    ) as page:
-        families = list(text_string_to_metric_families(page.read().decode()))
+    families = list(text_string_to_metric_families(fetch_text(f"{url}/metrics")))
     samples = {family.name: family.samples for family in families}
     assert len(samples) == len(families)
     assert samples["larkspur_node_stored_bytes"][0].value >= status["stored_bytes"]

@@ -1,16 +1,13 @@
 """A development network and its clients."""
 
-import json
 import subprocess
-import urllib.request
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
+from harness.network import fetch_json
 from harness.programs import Json, Outcome, build_command, run_json_command, run_program
-
-_OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
 @dataclass(frozen=True)
@@ -76,9 +73,7 @@ def run_devnet(directory: Path, node_count: int, **parameters: object) -> Iterat
 
 
 def fetch_node_page(status_url: str, path: str) -> Json:
-    with _OPENER.open(status_url + path, timeout=30) as response:
-        page: Json = json.load(response)
-        return page
+    return fetch_json(status_url + path)
 
 
 def list_stored_addresses(status_url: str) -> list[str]:

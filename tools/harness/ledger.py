@@ -6,7 +6,7 @@ from pathlib import Path
 
 from harness.daemon import Daemon
 from harness.devnet import Client, fetch_node_page
-from harness.postgresql import choose_loopback_addresses
+from harness.network import choose_loopback_addresses
 from harness.programs import Json, Outcome, build_command, run_json_command, wait_until
 
 LEDGER_PORT = 17400

@@ -3,7 +3,6 @@
 import json
 import os
 import pwd
-import random
 import re
 import secrets
 import shutil
@@ -18,7 +17,7 @@ import psutil
 import psycopg2
 
 from harness.daemon import Daemon, kill_process_tree
-from harness.devnet import fetch_node_page
+from harness.network import choose_loopback_addresses, fetch_json
 from harness.programs import REPOSITORY, wait_until
 
 BIN_DIRECTORY = Path("/usr/lib/postgresql/15/bin")
@@ -27,11 +26,6 @@ HOST_COUNT = 3
 PORT = 5433
 START_TIMEOUT_S = 120
 FIRST_GROUP_ID = 61000
-
-
-def choose_loopback_addresses(count: int) -> list[str]:
-    prefix = f"127.{random.randrange(200, 250)}.{random.randrange(256)}"
-    return [f"{prefix}.{index + 1}" for index in range(count)]
 
 
 def query_database(url: str, statement: str) -> list[Any]:
@@ -139,7 +133,7 @@ class DatabaseHost:
     def fetch_roles(self) -> dict[str, str]:
         """Maps each role to its running host's name, as this Patroni sees it if it answers."""
         try:
-            members = fetch_node_page(f"http://{self.address}:8008", "/cluster")["members"]
+            members = fetch_json(f"http://{self.address}:8008/cluster")["members"]
         except (OSError, json.JSONDecodeError):
             return {}
         return {item["role"]: item["name"] for item in members if item["state"] == "running"}
