@@ -66,6 +66,13 @@ bool is_temporary(ErrorCode code);
 // Returns kInternal for a value that this version does not define.
 ErrorCode decode_error_code(uint32_t value);
 
+// How far a call had come when it timed out.
+enum class CallPhase : uint8_t {
+  kConnect,    // Nothing accepted the TCP connection, as behind a firewall or on a dead host.
+  kHandshake,  // The peer's kernel accepted it, but the TLS handshake took most of the time.
+  kRequest,
+};
+
 struct Error {
   ErrorCode code = ErrorCode::kInternal;
   std::string message;
@@ -73,6 +80,8 @@ struct Error {
   Duration retry_delay{};
   // Set by Transport::call when the peer sent this error, which proves that the peer is alive.
   bool is_answer = false;
+  // Set by Transport::call with kTimeout.
+  CallPhase timeout_phase = CallPhase::kConnect;
 
   bool operator==(const Error&) const = default;
 };

@@ -14,6 +14,8 @@ constexpr Duration kRequestTimeout = kRelayTimeout + 5s;
 constexpr Duration kStaggerDelay = 1s;
 // When one report suffices, the next attempt waits until a dropped dial has timed out.
 constexpr Duration kSingleStaggerDelay = 6s;
+// For the two handshakes and requests that lead to the witness.
+constexpr Duration kMaxReportDelay = 3s;
 
 constexpr TimePoint kNever = TimePoint::min();
 
@@ -61,6 +63,12 @@ std::vector<Option> list_options(const LocalView& view, const ContactBook& conta
 }
 
 }  // namespace
+
+bool DialBackPlan::is_full() const {
+  std::set<NodeId> relay_ids;
+  for (const DialBackAttempt& attempt : attempts) relay_ids.insert(attempt.relay->id);
+  return relay_ids.size() == kMaxAttemptCount;
+}
 
 DialBackPlan plan_direct_dial_back(const LocalView& view, const ContactBook& contacts) {
   std::vector<Option> options = list_options(view, contacts);
@@ -150,6 +158,7 @@ Task<bool> DialBack::run_attempt(DialBackAttempt attempt) {
   request.set_port(round.endpoint.port);
   request.set_nonce(round.nonce);
   contacts_.record_dial(attempt.relay->endpoint.address);
+  const TimePoint start_time = view_.get_time();
   const auto reply = co_await call_rpc(transport, get_destination(*attempt.relay), request,
                                        {.timeout = kRequestTimeout});
   if (attempt.witness) round.awaited_addresses.erase(attempt.witness->endpoint.address);
@@ -167,10 +176,19 @@ Task<bool> DialBack::run_attempt(DialBackAttempt attempt) {
     contacts_.mark_failed(attempt.witness->id);
   }
   if (!is_failure_report(outcome) || !observed_address) co_return false;
-  if (outcome == wire::DIAL_OUTCOME_DROPPED && view_.health.is_slow()) co_return false;
+  DialBackResult& result = round.result;
+  const bool is_stalled = outcome == wire::DIAL_OUTCOME_STALLED;
+  if (is_stalled || outcome == wire::DIAL_OUTCOME_DROPPED) {
+    if (view_.health.is_slow()) co_return false;
+    result.has_stalled_dial |= is_stalled;
+    result.has_late_report |= view_.get_time() - start_time > kWitnessDialTimeout + kMaxReportDelay;
+  }
   round.reporting_relays.insert(attempt.relay->id);
-  round.result = {std::nullopt, round.reporting_relays.size(), outcome, *observed_address};
-  co_return round.result.failure_count >= round.failure_limit;
+  result.failure_count = round.reporting_relays.size();
+  result.failure = outcome;
+  result.observed_address = *observed_address;
+  // After a stalled dial, the remaining witnesses may well get through.
+  co_return result.failure_count >= round.failure_limit && !result.has_stalled_dial;
 }
 
 // An indirect probe carries no valid nonce, and needs only the answer.

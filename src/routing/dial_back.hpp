@@ -10,10 +10,12 @@ namespace larkspur::routing {
 
 // The longest time that a relay waits for its witness.
 inline constexpr Duration kRelayTimeout = 10s;
+inline constexpr Duration kWitnessDialTimeout = 5s;
 
 inline bool is_failure_report(wire::DialOutcome outcome) {
   return outcome == wire::DIAL_OUTCOME_DROPPED || outcome == wire::DIAL_OUTCOME_REJECTED ||
-         outcome == wire::DIAL_OUTCOME_WRONG_PEER || outcome == wire::DIAL_OUTCOME_WRONG_ADDRESS;
+         outcome == wire::DIAL_OUTCOME_WRONG_PEER || outcome == wire::DIAL_OUTCOME_WRONG_ADDRESS ||
+         outcome == wire::DIAL_OUTCOME_STALLED;
 }
 
 // One request of a self-check. If `witness` is null, the relay dials.
@@ -27,6 +29,9 @@ struct DialBackPlan {
   // Whether the witnesses are at addresses that this node has not contacted recently. Otherwise a
   // NAT mapping can let their dials pass.
   bool has_uncontacted_witnesses = false;
+
+  // Returns whether there are as many attempts as a round allows, each with a relay of its own.
+  bool is_full() const;
 };
 
 // Uses uncontacted witnesses if there are any, and otherwise returns plan_direct_dial_back.
@@ -41,6 +46,10 @@ struct DialBackResult {
   size_t failure_count = 0;
   wire::DialOutcome failure = wire::DIAL_OUTCOME_DROPPED;
   IpAddress observed_address;
+  // Whether any witness had its TCP connection accepted, and then got no answer.
+  bool has_stalled_dial = false;
+  // Whether the report of a timeout itself took seconds to arrive, so that load may explain both.
+  bool has_late_report = false;
 };
 
 // Runs rounds of dial-back requests, and receives their nonces.

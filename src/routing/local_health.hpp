@@ -21,7 +21,9 @@ class LocalHealth {
     contact_time_ = loop_.get_time();
     if (was_cut_off) on_reconnect();
   }
-  void record_latency(Duration latency) { mean_latency_ += (latency - mean_latency_) / 8; }
+  void record_latency(Duration latency) {
+    mean_latency_ += (std::min(latency, kMaxLatencySample) - mean_latency_) / 8;
+  }
 
   bool is_delayed() const { return mean_latency_ > kHealthyLatency; }
   // Returns whether answers take so long that a dial with a fixed timeout may fail for that reason.
@@ -39,6 +41,9 @@ class LocalHealth {
   // Longer than the longest heartbeat interval.
   static constexpr Duration kMaxSilence = 35s;
   static constexpr Duration kHealthyLatency = 750ms;
+  // One slow peer, or a suspension of this process during a ping, must not lengthen all timeouts
+  // and so delay evictions for minutes.
+  static constexpr Duration kMaxLatencySample = 5s;
   static constexpr double kMaxFactor = 4;
 
   EventLoop& loop_;

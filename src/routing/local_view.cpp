@@ -52,10 +52,8 @@ void LocalView::apply_answer(const VerifiedPeer& peer, bool is_new_connection) {
   const bool was_due = known && status.heartbeat_time <= get_time();
   status.heartbeat_time = get_time() + draw_heartbeat_delay(context.random, was_due);
   status.acknowledged_sequence = peer.get_acknowledged_sequence();
-  if (is_new_connection || !known) {
-    status.dial_time = get_time();
-    status.is_suspect = false;
-  }
+  status.contact_time = get_time();
+  if (is_new_connection || !known) status.record_successful_dial(get_time());
   if (is_changed) changes.report_table_change();
   if (known) return;
   ++admission_count;

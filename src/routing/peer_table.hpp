@@ -31,11 +31,19 @@ class VerifiedPeer {
 struct PeerStatus {
   TimePoint heartbeat_time;  // When a heartbeat is due, if the peer is monitored.
   TimePoint dial_time;       // When the peer last answered on a new connection.
+  TimePoint contact_time;    // When it last sent or answered a ping, on any connection.
   uint64_t acknowledged_sequence = 0;
   bool is_present = false;
   bool is_monitored = false;
   bool is_suspect = false;
+  bool is_evicted_elsewhere = false;  // According to gossip since `dial_time`.
   bool is_in_check = false;
+
+  void record_successful_dial(TimePoint time) {
+    dial_time = time;
+    is_suspect = false;
+    is_evicted_elsewhere = false;
+  }
 };
 
 // One of the node's own positions, and the distances within which it keeps every node.

@@ -60,9 +60,7 @@ Task<Result<VerifiedPeer>> Pinger::send_ping(const RecordPtr& record,
       const auto reply,
       co_await call_rpc(view_.context.transport, get_destination(*record), request, options));
   const wire::PingResponse& response = reply.body;
-  // The elapsed time exceeds `options.timeout` if this process was suspended during the call. Such
-  // a sample would lengthen all timeouts, and so delay evictions, for minutes.
-  view_.health.record_latency(std::min(view_.get_time() - start_time, options.timeout));
+  view_.health.record_latency(view_.get_time() - start_time);
   view_.health.record_contact();
 
   RecordPtr current = record;
@@ -132,6 +130,7 @@ void Pinger::accept_sender(const RecordPtr& sender, wire::PingResponse& response
     on_candidate(sender);
   } else if (PeerStatus* status = view_.table.find_status(sender->id)) {
     status->heartbeat_time = view_.get_time() + kPassiveHeartbeatDelay;
+    status->contact_time = view_.get_time();
   }
 }
 
@@ -147,7 +146,9 @@ void Pinger::apply_gossip(const RecordPtr& sender, const wire::Gossip& gossip) {
     const auto slot = view_.table.get_index().find_slot(gossip.evicted_id_prefixes(index));
     if (!slot) continue;
     PeerStatus& status = view_.table.get_statuses()[*slot];
-    status.is_suspect |= view_.get_time() - status.dial_time > kMinGossipDialInterval;
+    if (view_.get_time() - status.dial_time <= kMinGossipDialInterval) continue;
+    status.is_suspect = true;
+    status.is_evicted_elsewhere = true;
   }
 }
 

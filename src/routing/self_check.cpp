@@ -20,6 +20,10 @@ constexpr int kMaxCallerSpeedup = 10;
 constexpr size_t kFailureReportCount = 3;
 constexpr int kFailedRoundCount = 2;
 constexpr int kMaxInconclusiveCount = 4;
+// Dropped dials that few or slow witnesses report count only once they have lasted this long.
+constexpr Duration kDroppedDeferralTime = 40s;
+// The same for accepted connections that get no answer, although all reports arrive promptly.
+constexpr Duration kStalledDeferralTime = 3min;
 
 // How long a joining node waits for an uncontacted witness, such as another founder, before it
 // uses a contacted one.
@@ -61,8 +65,9 @@ void SelfCheck::set_advertised_endpoint(std::optional<Endpoint> endpoint) {
   if (endpoint == options_.advertised_endpoint) return;
   options_.advertised_endpoint = endpoint;
   has_tested_for_nat_ = false;
-  nat_test_time_.reset();
+  nat_suspicion_time_.reset();
   nat_detection_time_.reset();
+  deferral_time_.reset();
   failed_round_count_ = 0;
   restart_checks();
 }
@@ -138,8 +143,16 @@ Task<SelfCheck::CheckResult> SelfCheck::run_check() {
     apply_pass(*result.dialled_address);
     co_return CheckResult::kPassed;
   }
-  // A node that has not joined loses nothing by believing a single report until the next round.
+  // In a small network, a node that has not joined may get no more than a single report.
   if (result.failure_count < (reachability_ == Reachability::kReachable ? failure_limit : 1)) {
+    co_return CheckResult::kInconclusive;
+  }
+  if (defer_failure(result, plan.is_full() && result.failure_count < failure_limit)) {
+    // The cause may be a NAT, which a contacted witness would pass.
+    if (reachability_ == Reachability::kProbing && has_uncontacted_witnesses &&
+        !result.has_stalled_dial) {
+      nat_suspicion_time_ = view_.get_time();
+    }
     co_return CheckResult::kInconclusive;
   }
   if (has_uncontacted_witnesses && nat_detection_time_) nat_detection_time_ = view_.get_time();
@@ -152,7 +165,7 @@ Task<SelfCheck::CheckResult> SelfCheck::run_check() {
 }
 
 Task<SelfCheck::CheckResult> SelfCheck::detect_stateful_nat(DialBackPlan plan) {
-  nat_test_time_ = view_.get_time();
+  nat_suspicion_time_ = view_.get_time();
   DialBackPlan direct_plan;
   for (const DialBackAttempt& attempt : plan.attempts) {
     direct_plan.attempts.push_back({attempt.relay, nullptr});
@@ -213,7 +226,7 @@ bool SelfCheck::may_use_contacted_witnesses(const DialBackPlan& plan) const {
       (view_.table.get_peer_count() == 0 || now - *nat_detection_time_ < kNatDetectionLifetime)) {
     return false;
   }
-  if (!has_tested_for_nat_ && nat_test_time_ > now - kNatSuspicionLifetime) return false;
+  if (!has_tested_for_nat_ && nat_suspicion_time_ > now - kNatSuspicionLifetime) return false;
   const bool is_local =
       plan.attempts.front().relay->endpoint.address == view_.get_own_record()->endpoint.address;
   return contacts_.has_unsolicited_request() ||
@@ -227,7 +240,18 @@ size_t SelfCheck::get_failure_limit(const DialBackPlan& plan) const {
   return std::clamp<size_t>(known_count, 2, kFailureReportCount);
 }
 
+bool SelfCheck::defer_failure(const DialBackResult& result, bool has_few_reports) {
+  if (reachability_ == Reachability::kUnreachable) return false;
+  const TimePoint now = view_.get_time();
+  if (!deferral_time_ || (result.has_stalled_dial && result.has_late_report)) deferral_time_ = now;
+  if (result.has_stalled_dial) return now - *deferral_time_ < kStalledDeferralTime;
+  return result.failure == wire::DIAL_OUTCOME_DROPPED &&
+         (result.has_late_report || has_few_reports) &&
+         now - *deferral_time_ < kDroppedDeferralTime;
+}
+
 void SelfCheck::apply_pass(const IpAddress& address) {
+  deferral_time_.reset();
   has_tested_for_nat_ = false;
   nat_detection_time_.reset();
   failed_round_count_ = 0;
@@ -281,6 +305,11 @@ std::string SelfCheck::describe_failure(const DialBackResult& result) const {
           "another program or node answers at {}; correct --advertise, or forward that port to "
           "port {} of this machine",
           dialled, listen_port);
+    case wire::DIAL_OUTCOME_STALLED:
+      return fmt::format(
+          "inbound connections to {} are accepted but get no answer: this machine is overloaded, "
+          "another program holds the port, or a firewall blocks TLS; {}",
+          dialled, port_fix);
     case wire::DIAL_OUTCOME_REJECTED:
       return fmt::format(
           "inbound connections to {} are rejected by a firewall, or nothing listens there; {}",

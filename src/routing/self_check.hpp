@@ -39,6 +39,8 @@ class SelfCheck {
   Task<CheckResult> detect_stateful_nat(DialBackPlan plan);
   bool may_use_contacted_witnesses(const DialBackPlan& plan) const;
   size_t get_failure_limit(const DialBackPlan& plan) const;
+  // Returns whether load can explain the failures of `result`, and they have not lasted too long.
+  bool defer_failure(const DialBackResult& result, bool has_few_reports);
   void apply_pass(const IpAddress& address);
   void apply_failure(const DialBackResult& result);
   void withdraw_node(std::string reason);
@@ -57,10 +59,13 @@ class SelfCheck {
   int inconclusive_count_ = 0;
   TimePoint check_time_;
   TimePoint reservation_end_time_;
+  // The first failed round since the last pass or the last sign of overload.
+  std::optional<TimePoint> deferral_time_;
   std::optional<TimePoint> first_plan_time_;
   bool has_tested_for_nat_ = false;
+  // When the node last had a reason to suspect a NAT.
+  std::optional<TimePoint> nat_suspicion_time_;
   // When the node last found that it admits contacted addresses and no others.
-  std::optional<TimePoint> nat_test_time_;
   std::optional<TimePoint> nat_detection_time_;
   Condition expedited_;
   TaskScope scope_;

@@ -7,7 +7,6 @@
 namespace larkspur::routing {
 namespace {
 
-constexpr Duration kDialTimeout = 5s;
 // Leaves most of the transport's dial slots to the node's own checks.
 constexpr size_t kMaxDialCount = 24;
 constexpr size_t kMaxCallerDialCount = kMaxDialCount / 4;
@@ -25,7 +24,9 @@ wire::DialOutcome classify_failure(const Error& error, const LocalHealth& health
     return error.is_answer ? wire::DIAL_OUTCOME_ANSWERED : wire::DIAL_OUTCOME_WITNESS_BUSY;
   }
   if (error.code == ErrorCode::kTimeout) {
-    return health.is_slow() ? wire::DIAL_OUTCOME_WITNESS_BUSY : wire::DIAL_OUTCOME_DROPPED;
+    if (health.is_slow()) return wire::DIAL_OUTCOME_WITNESS_BUSY;
+    return error.timeout_phase == CallPhase::kConnect ? wire::DIAL_OUTCOME_DROPPED
+                                                      : wire::DIAL_OUTCOME_STALLED;
   }
   if (error.code == ErrorCode::kConnectionFailed) return wire::DIAL_OUTCOME_REJECTED;
   return wire::DIAL_OUTCOME_WRONG_PEER;
@@ -103,8 +104,9 @@ Task<wire::DialOutcome> WitnessService::deliver_nonce(Destination destination, u
   wire::DeliverNonceRequest request;
   request.set_nonce(nonce);
   request.set_dialled_address(destination.endpoint.address.to_bytes());
-  const auto reply = co_await call_rpc(view_.context.transport, destination, request,
-                                       {.timeout = kDialTimeout, .use_fresh_connection = true});
+  const auto reply =
+      co_await call_rpc(view_.context.transport, destination, request,
+                        {.timeout = kWitnessDialTimeout, .use_fresh_connection = true});
   co_return reply ? wire::DIAL_OUTCOME_ANSWERED : classify_failure(reply.error(), view_.health);
 }
 

@@ -27,6 +27,13 @@ Host* Network::find_route(const Host& source, const IpAddress& address) const {
                                                                                    : target;
 }
 
+bool Network::accepts_connection(const Host& source, const IpAddress& address) const {
+  const Host* target = find_route(source, address);
+  return target != nullptr && target->is_online &&
+         (target->firewall == Firewall::kOpen || target->firewall == Firewall::kStall) &&
+         !(partition_ && partition_(*target, source));
+}
+
 Duration Network::occupy_link(TimePoint now, TimePoint& free_time, double bytes_per_second,
                               size_t size, bool is_bulk) {
   const Duration duration = from_seconds(static_cast<double>(size) / bytes_per_second);

@@ -21,6 +21,7 @@ enum class Firewall {
   kDrop,
   kReject,
   kStatefulNat,  // Drops it unless the host contacted the dialler's address within nat_timeout.
+  kStall,  // Accepts it but never answers the handshake, as a process with a long accept queue.
 };
 
 struct Link {
@@ -82,6 +83,10 @@ class Network {
   bool is_partitioned() const { return partition_ != nullptr; }
   // An empty function heals the partition.
   void set_partition(Partition partition) { partition_ = std::move(partition); }
+
+  // Returns whether the kernel at `address` would accept a TCP connection from `source` now. It
+  // does so for a paused process too. A NAT mapping does not count.
+  bool accepts_connection(const Host& source, const IpAddress& address) const;
 
   // Sends `size` bytes after `round_trip_count` round trips of set-up. A bulk packet waits for the
   // packets before it on both links; any other passes them, as on a fair-queueing link. A loss

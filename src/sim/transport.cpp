@@ -178,6 +178,8 @@ Task<Result<CallResult>> SimulatedTransport::exchange_messages(OutgoingCall& cal
   if (is_dial) host_.loop.charge_cpu(&CpuCosts::handshake);
   statistics_.sent_bytes += size;
   connections_.record_contact(call.peer.endpoint.address);
+  const bool is_accepted =
+      is_dial && network_.accepts_connection(host_, call.peer.endpoint.address);
   const auto observed = host_.observer != nullptr && payload_size > 0
                             ? std::make_unique<RequestPacket>(packet)
                             : nullptr;
@@ -207,8 +209,12 @@ Task<Result<CallResult>> SimulatedTransport::exchange_messages(OutgoingCall& cal
     co_await sleep_for(loop, std::min(call.receive_end_time, deadline) - loop.get_time());
   }
   if (call.is_closed && call.receive_end_time <= loop.get_time()) co_return std::move(*call.result);
-  co_return make_error(ErrorCode::kTimeout, "the request to {} timed out",
-                       call.peer.endpoint.to_text());
+  auto error =
+      make_error(ErrorCode::kTimeout, "the request to {} timed out", call.peer.endpoint.to_text());
+  error.error().timeout_phase = !is_dial || call.peer_instance ? CallPhase::kRequest
+                                : is_accepted                  ? CallPhase::kHandshake
+                                                               : CallPhase::kConnect;
+  co_return error;
 }
 
 void SimulatedTransport::receive_request(Network& network, Host& host, RequestPacket packet) {
@@ -228,7 +234,7 @@ void SimulatedTransport::receive_request(Network& network, Host& host, RequestPa
                                   ? server->get_last_contact_time(packet.caller.endpoint.address)
                                   : std::nullopt;
     const bool has_mapping = contact_time > host.loop.get_time() - host.nat_timeout;
-    if (host.firewall == Firewall::kDrop ||
+    if (host.firewall == Firewall::kDrop || host.firewall == Firewall::kStall ||
         (host.firewall == Firewall::kStatefulNat && !has_mapping))
       return;
     if (server == nullptr || host.firewall == Firewall::kReject) {

@@ -79,6 +79,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Result<> receive_data(IncomingMessage& message, std::string_view bytes);
 
   ConnectionContext& get_context() const { return context_; }
+  bool has_tcp_connection() const { return socket_ && is_established(socket_->get_descriptor()); }
   const Counters& get_counters() const { return counters_; }
   // Returns whether the local upload limit delayed a payload since the counters were `previous`.
   bool was_upload_throttled_since(const Counters& previous) const {

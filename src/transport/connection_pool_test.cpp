@@ -83,8 +83,10 @@ TEST_F(ConnectionPoolTest, DropsConnectionThatWasSilentUntilTimeout) {
 }
 
 TEST_F(ConnectionPoolTest, TimesOutHandshakeWithSilentListener) {
-  EXPECT_THAT(call(start_peer({.limits{.handshake_timeout = 50ms}}), raw_destination, kEcho),
-              fails_with(ErrorCode::kTimeout, "TLS handshake timed out"));
+  const auto result =
+      call(start_peer({.limits{.handshake_timeout = 50ms}}), raw_destination, kEcho);
+  ASSERT_THAT(result, fails_with(ErrorCode::kTimeout, "TLS handshake timed out"));
+  EXPECT_EQ(result.error().timeout_phase, CallPhase::kHandshake);
 }
 
 TEST_F(ConnectionPoolTest, TimesOutConnectWhenSynIsDropped) {
@@ -93,8 +95,10 @@ TEST_F(ConnectionPoolTest, TimesOutConnectWhenSynIsDropped) {
   const Peer first_client = start_peer();
   const auto queued = start_call(first_client, raw_destination, kEcho);
   ASSERT_TRUE(wait_until([&] { return first_client->get_statistics().sent_bytes > 0; }));
-  EXPECT_THAT(call(start_peer({.limits{.handshake_timeout = 50ms}}), raw_destination, kEcho),
-              fails_with(ErrorCode::kTimeout, "connection timed out"));
+  const auto result =
+      call(start_peer({.limits{.handshake_timeout = 50ms}}), raw_destination, kEcho);
+  ASSERT_THAT(result, fails_with(ErrorCode::kTimeout, "connection timed out"));
+  EXPECT_EQ(result.error().timeout_phase, CallPhase::kConnect);
 }
 
 TEST_F(ConnectionPoolTest, ReportsOtherProtocolVersion) {

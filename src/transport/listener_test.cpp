@@ -1,5 +1,7 @@
 #include <sys/socket.h>
 
+#include <thread>
+
 #include "transport/raw_peer_fixture.hpp"
 #include "transport/transport_fixture.hpp"
 
@@ -53,6 +55,21 @@ TEST_F(ListenerTest, ClosesConnectionOnInvalidFrames) {
     EXPECT_TRUE(wait_for_connection_count(0));
     EXPECT_EQ(handler.running_count, 0);
   }
+  EXPECT_THAT(send_heartbeat(), succeeds());
+}
+
+TEST_F(ListenerTest, SkipsHandshakeOfDiallerThatHasGivenUp) {
+  start_server();
+  // The server's loop does not run until the peer has sent its ClientHello and closed its side.
+  const auto peer = open_silent_peer();
+  while (!is_established(peer->get_descriptor())) std::this_thread::yield();
+  peer->poll_socket();
+  ASSERT_EQ(shutdown(peer->get_descriptor(), SHUT_WR), 0);
+  ASSERT_TRUE(wait_until([&] {
+    peer->poll_socket();
+    return peer->failure.has_value();
+  }));
+  EXPECT_EQ(server->get_statistics().sent_bytes, 0);
   EXPECT_THAT(send_heartbeat(), succeeds());
 }
 

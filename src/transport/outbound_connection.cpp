@@ -105,6 +105,7 @@ Result<> OutboundConnection::on_established() {
                       get_peer_key()->to_hex(), destination_.key->to_hex());
   }
   timer_.cancel();
+  handshake_end_time_ = get_context().loop.get_time();
   if (is_idle()) handle_idle_state();
   observer_(*this);
   return {};
@@ -202,6 +203,12 @@ void OutboundConnection::on_closed(const Error& error) {
   observer_(*this);
 }
 
+CallPhase OutboundConnection::get_timeout_phase(Duration timeout) const {
+  if (!get_peer_key()) return has_tcp_connection() ? CallPhase::kHandshake : CallPhase::kConnect;
+  const Duration request_duration = get_context().loop.get_time() - handshake_end_time_;
+  return request_duration < timeout / 2 ? CallPhase::kHandshake : CallPhase::kRequest;
+}
+
 Error OutboundConnection::describe_timeout(Duration timeout) const {
   const double seconds = to_seconds(timeout);
   // A peer that had less than half of the time must not be blamed.
@@ -211,10 +218,12 @@ Error OutboundConnection::describe_timeout(Duration timeout) const {
         fmt::format("the local connection and dial limits delayed the call for {:.1f} s", seconds),
         kBusyRetryDelay};
   }
-  const std::string_view phase = get_peer_key()                  ? "request"
-                                 : get_counters().sent_bytes > 0 ? "TLS handshake"
-                                                                 : "connection";
-  return {ErrorCode::kTimeout, fmt::format("{} timed out after {:.1f} s", phase, seconds)};
+  constexpr std::array kPhaseNames = {"connection", "TLS handshake", "request"};
+  const CallPhase phase = get_timeout_phase(timeout);
+  return {.code = ErrorCode::kTimeout,
+          .message = fmt::format("{} timed out after {:.1f} s",
+                                 kPhaseNames.at(std::to_underlying(phase)), seconds),
+          .timeout_phase = phase};
 }
 
 std::unexpected<Error> OutboundConnection::name_peer(Error error) const {

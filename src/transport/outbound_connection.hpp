@@ -50,6 +50,7 @@ class OutboundConnection final : public Connection {
   void cancel_call(Call& call, const Error& error, bool has_timed_out);
   void finish_call(Call& call, Result<CallResult> result);
   void handle_idle_state();
+  CallPhase get_timeout_phase(Duration timeout) const;
   Error describe_timeout(Duration timeout) const;
   std::unexpected<Error> name_peer(Error error) const;
 
@@ -58,6 +59,7 @@ class OutboundConnection final : public Connection {
   std::map<StreamId, Call*> calls_;
   StreamId next_stream_id_ = 0;
   std::optional<TimePoint> dial_time_;
+  TimePoint handshake_end_time_;
   bool is_retired_ = false;
   // The handshake timeout, and later the idle timeout.
   Timer timer_;

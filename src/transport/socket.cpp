@@ -4,6 +4,7 @@
 #include <linux/tcp.h>
 #include <netdb.h>
 #include <netinet/in.h>
+#include <poll.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
 #include <unistd.h>
@@ -22,6 +23,8 @@ namespace larkspur::transport {
 namespace {
 
 constexpr int kListenBacklog = 4096;
+// Bounds the work of one accept_socket call.
+constexpr int kMaxSkippedConnectionCount = 64;
 // The kernel closes a connection whose sent bytes stay unacknowledged for this long.
 constexpr int kAcknowledgementTimeoutMs = 30'000;
 constexpr uint64_t kUnsentMicroseconds = 20'000;
@@ -127,13 +130,19 @@ Endpoint get_local_endpoint(int descriptor) {
 }
 
 Result<std::optional<AcceptedSocket>> accept_socket(int listening_descriptor) {
-  SocketAddress address{};
-  socklen_t size = sizeof(address);
-  const int descriptor =
-      accept4(listening_descriptor, &address.generic, &size, SOCK_NONBLOCK | SOCK_CLOEXEC);
-  if (descriptor >= 0) return AcceptedSocket{descriptor, to_endpoint(address)};
-  if (errno == EAGAIN || errno == ECONNABORTED) return std::nullopt;
-  return make_system_error(errno, "cannot accept a connection");
+  for (int count = 0; count < kMaxSkippedConnectionCount; ++count) {
+    SocketAddress address{};
+    socklen_t size = sizeof(address);
+    const int descriptor =
+        accept4(listening_descriptor, &address.generic, &size, SOCK_NONBLOCK | SOCK_CLOEXEC);
+    if (descriptor < 0) {
+      if (errno == EAGAIN || errno == ECONNABORTED) break;
+      return make_system_error(errno, "cannot accept a connection");
+    }
+    if (is_established(descriptor)) return AcceptedSocket{descriptor, to_endpoint(address)};
+    close(descriptor);
+  }
+  return std::nullopt;
 }
 
 Result<int> open_dialling_socket(const Endpoint& endpoint,
@@ -149,6 +158,11 @@ Result<int> open_dialling_socket(const Endpoint& endpoint,
     }
   }
   return make_socket_error(close_failed_socket(descriptor));
+}
+
+bool is_established(int descriptor) {
+  pollfd request{.fd = descriptor, .events = POLLOUT | POLLRDHUP};
+  return poll(&request, 1, 0) == 1 && request.revents == POLLOUT;
 }
 
 Result<> validate_source_address(const IpAddress& address) {

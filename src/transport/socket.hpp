@@ -17,11 +17,15 @@ struct AcceptedSocket {
   Endpoint peer_endpoint;
 };
 
-// Returns nothing if no connection is waiting.
+// Returns nothing if no connection is waiting. Skips connections whose dialler has already given
+// up: a process that is behind would otherwise spend all its time on their handshakes.
 Result<std::optional<AcceptedSocket>> accept_socket(int listening_descriptor);
 
 // Starts to connect. A later failure is reported by the first send or receive.
 Result<int> open_dialling_socket(const Endpoint& endpoint, std::optional<IpAddress> source_address);
+// Returns whether the TCP handshake has finished and the peer has not closed its side. The kernel
+// knows that even if neither process has run since the dial.
+bool is_established(int descriptor);
 // Fails if `address` is not an address of this host.
 Result<> validate_source_address(const IpAddress& address);
 

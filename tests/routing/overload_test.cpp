@@ -1,0 +1,96 @@
+#include <gmock/gmock.h>
+
+#include "protocol/routing_rpc.hpp"
+#include "routing_sim/fixture.hpp"
+
+namespace larkspur::routing_sim {
+namespace {
+
+Task<Result<Message>> report_dropped_dial(EventLoop& loop, Duration delay) {
+  co_await sleep_for(loop, delay);
+  wire::CheckReachabilityResponse report;
+  report.set_outcome(wire::DIAL_OUTCOME_DROPPED);
+  report.set_observed_address(IpAddress::from_v4(1).to_bytes());
+  co_return Message{report.SerializeAsString(), {}};
+}
+
+// Nodes that are dialable, but answer new connections too late.
+class OverloadTest : public RouterFixture {
+ protected:
+  bool wait_until_unreachable(const Member& member, Duration timeout) {
+    return world.run_until(
+        [&] { return member.get_router().get_reachability() == Reachability::kUnreachable; },
+        timeout, 500ms);
+  }
+
+  // Replaces the answer of each member as a relay by that of `answer`.
+  void intercept_self_checks(std::function<Task<Result<Message>>(Member&)> answer) {
+    for (Member& member : network.members) {
+      member.running->interceptor = [&member, answer](IncomingRequest& request) {
+        const bool is_self_check = request.method == Rpc<wire::CheckReachabilityRequest>::kMethod;
+        return is_self_check ? std::optional(answer(member)) : std::nullopt;
+      };
+    }
+  }
+};
+
+TEST_F(OverloadTest, NodeWhoseHandshakesStallNeitherWithdrawsNorIsEvicted) {
+  start_network(20);
+  Member& member = network.members[5];
+  member.host.firewall = sim::Firewall::kStall;
+  EXPECT_FALSE(wait_until_unreachable(member, 170s));
+  member.host.firewall = sim::Firewall::kOpen;
+  EXPECT_FALSE(wait_until_unreachable(member, 60s));
+  EXPECT_EQ(count_evictions(), 0);
+}
+
+TEST_F(OverloadTest, JoinerWhoseHandshakesStallKeepsProbing) {
+  start_network(20);
+  Member& joiner = network.start_new_member(sim::Firewall::kStall);
+  EXPECT_FALSE(wait_until_unreachable(joiner, 2min));
+  EXPECT_EQ(network.count_holders(joiner), 0);
+  joiner.host.firewall = sim::Firewall::kOpen;
+  EXPECT_TRUE(network.wait_until_converged(30s));
+}
+
+TEST_F(OverloadTest, NodeWhoseHandshakesStallForGoodWithdrawsAndNamesTheCause) {
+  start_network(20);
+  Member& member = network.members[5];
+  member.host.firewall = sim::Firewall::kStall;
+  ASSERT_TRUE(network.wait_until_converged(5min));
+  EXPECT_THAT(member.get_router().get_reachability_reason(), testing::HasSubstr("no answer"));
+}
+
+TEST_F(OverloadTest, JoinerDefersOneReportAmongBusyWitnesses) {
+  start_network(14);
+  // A round has six requests.
+  intercept_self_checks([request_count = std::make_shared<int>()](Member& member) {
+    return ++*request_count % 6 == 0 ? report_dropped_dial(member.host.loop, 5s)
+                                     : answer_with(make_error(ErrorCode::kBusy, "overloaded"));
+  });
+  const Member& joiner = network.start_new_member();
+  EXPECT_FALSE(wait_until_unreachable(joiner, 40s));
+  EXPECT_TRUE(wait_until_unreachable(joiner, 60s));
+}
+
+TEST_F(OverloadTest, JoinerDefersReportsThatArriveLate) {
+  start_network(14);
+  intercept_self_checks([](Member& member) { return report_dropped_dial(member.host.loop, 9s); });
+  const Member& joiner = network.start_new_member();
+  EXPECT_FALSE(wait_until_unreachable(joiner, 40s));
+  EXPECT_TRUE(wait_until_unreachable(joiner, 60s));
+}
+
+TEST_F(OverloadTest, StoppedCoHolderIsOutWithinOneMinute) {
+  start_network(20);
+  for (size_t index = 1; index < 8; ++index) {
+    Member& stopped = network.members[index];
+    stopped.host.loop.set_paused(true);
+    EXPECT_TRUE(world.run_until([&] { return network.count_holders(stopped) == 0; }, 60s, 1s))
+        << index;
+    RouterNetwork::power_off(stopped);
+  }
+}
+
+}  // namespace
+}  // namespace larkspur::routing_sim
