@@ -104,10 +104,10 @@ TEST(World, HostsThatShareAProcessorDelayEachOther) {
   EchoServer client(world);
   Processor& core = world.add_processor({.handshake = 100ms});
   std::deque<EchoServer> servers;
-  std::vector<Task<Result<CallResult>>> calls;
+  std::vector<Task<Result<CallResult>>> calls(40);
   for (int index = 0; index < 4; ++index) servers.emplace_back(world).host.loop.set_processor(core);
-  for (size_t index = 0; index < 40; ++index) {
-    calls.push_back(client.call_peer(servers[index % servers.size()], 0, true));
+  for (size_t index = 0; index < calls.size(); ++index) {
+    calls[index] = client.call_peer(servers[index % servers.size()], 0, true);
   }
   const TimePoint start_time = world.get_time();
   for (const auto& result : world.run_task(gather(client.host.loop, std::move(calls)))) {
