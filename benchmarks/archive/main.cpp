@@ -18,7 +18,8 @@ class MemoryNetwork final : public ChunkSink, public ChunkSource {
   explicit MemoryNetwork(EventLoop& loop) : window_(loop, kWindowChunkCount) {}
 
   Task<Semaphore::Permit> reserve_chunk() override { return window_.acquire(); }
-  Task<Result<>> store_chunk(ChunkAddress address, Payload chunk) override {
+  Task<Result<>> store_chunk(ChunkAddress address, Payload chunk,
+                             std::function<void()> /*on_paid*/) override {
     chunks_.emplace(address, std::move(chunk));
     co_return {};
   }

@@ -25,11 +25,14 @@ class MemoryChunks final : public ChunkSink, public ChunkSource {
 
   Task<Semaphore::Permit> reserve_chunk() override { return window_.acquire(); }
 
-  Task<Result<>> store_chunk(ChunkAddress address, Payload chunk) override {
+  Task<Result<>> store_chunk(ChunkAddress address, Payload chunk,
+                             std::function<void()> on_paid) override {
     EXPECT_EQ(compute_chunk_address(chunk.get_bytes()), address);
     EXPECT_LE(chunk.get_size(), kMaxChunkSize);
     co_await sleep_for(loop_, random_.add_jitter(1s));
     CO_RETURN_IF_ERROR(before_store(address));
+    on_paid();
+    CO_RETURN_IF_ERROR(co_await after_payment(address));
     if (chunks.emplace(address, chunk).second) store_order.push_back(address);
     co_return {};
   }
@@ -56,6 +59,14 @@ class MemoryChunks final : public ChunkSink, public ChunkSource {
   std::function<Result<>(const ChunkAddress&)> before_store = [](const auto&) {
     return Result<>();
   };
+  std::function<Task<Result<>>(const ChunkAddress&)> after_payment = [this](const auto&) {
+    return finish_transfer(random_.add_jitter(1s), {});
+  };
+
+  Task<Result<>> finish_transfer(Duration duration, Result<> result) {
+    co_await sleep_for(loop_, duration);
+    co_return result;
+  }
 
  private:
   EventLoop& loop_;

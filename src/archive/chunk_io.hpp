@@ -18,8 +18,10 @@ class ChunkSink {
   virtual Task<Semaphore::Permit> reserve_chunk() = 0;
 
   // Returns once the chunk is saved. kNoAgreement means that the chunk is unpaid and needs another
-  // address. May be called again, also concurrently, with the same address.
-  virtual Task<Result<>> store_chunk(ChunkAddress address, Payload chunk) = 0;
+  // address. May be called again, also concurrently, with the same address. It may call `on_paid`
+  // before it returns, once the chunk is paid and therefore keeps `address`.
+  virtual Task<Result<>> store_chunk(ChunkAddress address, Payload chunk,
+                                     std::function<void()> on_paid) = 0;
 
   // Durably records that every upload under this secret must skip `address`.
   virtual Task<Result<>> abandon_address(ChunkAddress address) = 0;

@@ -29,6 +29,8 @@ SealedChunk encrypt_pieces(const CipherKey& secret_key, PayloadBuffer buffer,
   return chunk;
 }
 
+Task<> wait_for_address(PendingChunk chunk) { std::ignore = co_await chunk.wait_for_result(); }
+
 }  // namespace
 
 ChunkWriter::ChunkWriter(EventLoop& loop, ChunkSink& sink, const CipherKey& secret_key,
@@ -39,31 +41,45 @@ ChunkWriter::ChunkWriter(EventLoop& loop, ChunkSink& sink, const CipherKey& secr
       on_progress_(std::move(on_progress)),
       on_error_(std::move(on_error)),
       read_slots_(loop, kConcurrentReadCount),
+      address_waits_(loop),
       tasks_(loop) {}
 
 Task<> ChunkWriter::start_data_chunk(PieceReader reader, std::vector<uint32_t> piece_sizes,
                                      PendingChunk result) {
   Semaphore::Permit permit = co_await sink_.reserve_chunk();
-  tasks_.spawn(publish_outcome(write_data_chunk(std::move(reader), std::move(piece_sizes)),
-                               std::move(result), std::move(permit)));
+  start_chunk(write_data_chunk(std::move(reader), std::move(piece_sizes), result), result,
+              std::move(permit));
 }
 
 Task<> ChunkWriter::start_manifest_chunk(Payload ciphertext, PendingChunk result) {
   Semaphore::Permit permit = co_await sink_.reserve_chunk();
   const ChunkAddress address = compute_chunk_address(ciphertext.get_bytes());
-  tasks_.spawn(publish_outcome(store_any_variant(std::move(ciphertext), address, {}),
-                               std::move(result), std::move(permit)));
+  start_chunk(store_any_variant(std::move(ciphertext), address, {}, result), result,
+              std::move(permit));
 }
 
-Task<> ChunkWriter::publish_outcome(Task<Outcome> task, PendingChunk result,
-                                    Semaphore::Permit /*permit*/) {
-  Outcome outcome = co_await task;
-  if (!outcome) on_error_(outcome.error());
-  result.set_result(std::move(outcome));
+Task<Result<>> ChunkWriter::wait_until_saved() {
+  co_await tasks_.wait_for_all();
+  co_return outcome_;
 }
 
-Task<ChunkWriter::Outcome> ChunkWriter::write_data_chunk(PieceReader reader,
-                                                         std::vector<uint32_t> piece_sizes) {
+void ChunkWriter::start_chunk(Task<Result<>> task, const PendingChunk& result,
+                              Semaphore::Permit permit) {
+  address_waits_.spawn(wait_for_address(result));
+  tasks_.spawn(report_error(std::move(task), result, std::move(permit)));
+}
+
+Task<> ChunkWriter::report_error(Task<Result<>> task, PendingChunk result,
+                                 Semaphore::Permit /*permit*/) {
+  if (const Result<> outcome = co_await task; !outcome) {
+    if (outcome_) outcome_ = outcome;
+    on_error_(outcome.error());
+    result.set_result(std::unexpected(outcome.error()));
+  }
+}
+
+Task<Result<>> ChunkWriter::write_data_chunk(PieceReader reader, std::vector<uint32_t> piece_sizes,
+                                             PendingChunk result) {
   Semaphore::Permit read_slot = co_await read_slots_.acquire();
   CO_ASSIGN_OR_RETURN(PayloadBuffer buffer,
                       co_await run_offloaded(loop_, WorkKind::kBlockingIo, std::move(reader)));
@@ -73,28 +89,31 @@ Task<ChunkWriter::Outcome> ChunkWriter::write_data_chunk(PieceReader reader,
     return encrypt_pieces(key, std::move(buffer), sizes);
   };
   SealedChunk chunk = co_await run_offloaded(loop_, WorkKind::kCompute, std::move(encrypt));
-  Outcome outcome =
-      co_await store_any_variant(chunk.ciphertext, chunk.address, std::move(chunk.piece_keys));
-  if (outcome) on_progress_(chunk.ciphertext.get_size());
-  co_return outcome;
+  CO_RETURN_IF_ERROR(co_await store_any_variant(chunk.ciphertext, chunk.address,
+                                                std::move(chunk.piece_keys), std::move(result)));
+  on_progress_(chunk.ciphertext.get_size());
+  co_return {};
 }
 
-Task<ChunkWriter::Outcome> ChunkWriter::store_any_variant(Payload ciphertext, ChunkAddress address,
-                                                          std::vector<CipherKey> piece_keys) {
+Task<Result<>> ChunkWriter::store_any_variant(Payload ciphertext, ChunkAddress address,
+                                              std::vector<CipherKey> piece_keys,
+                                              PendingChunk result) {
   for (uint8_t variant = 0;; ++variant) {
     const Payload chunk = apply_variant(ciphertext, variant);
     if (variant > 0) address = compute_chunk_address(chunk.get_bytes());
     // The last variant is never abandoned, so a retry always has an address to try.
     const bool is_last = variant + 1 == kVariantCount;
     if (!is_last && sink_.is_abandoned(address)) continue;
-    const Result<> result = co_await sink_.store_chunk(address, chunk);
-    if (result) {
-      co_return std::make_shared<WrittenChunk>(ChunkReference{address, variant},
-                                               std::move(piece_keys));
-    }
-    if (is_last || result.error().code != ErrorCode::kNoAgreement) {
-      co_return std::unexpected(result.error());
-    }
+    bool is_published = false;
+    const auto publish_address = [&] {
+      if (std::exchange(is_published, true)) return;
+      result.set_result(
+          std::make_shared<WrittenChunk>(ChunkReference{address, variant}, std::move(piece_keys)));
+    };
+    const Result<> stored = co_await sink_.store_chunk(address, chunk, publish_address);
+    if (stored) publish_address();
+    // The manifest may already hold a published address, so the chunk cannot take another one.
+    if (is_published || is_last || stored.error().code != ErrorCode::kNoAgreement) co_return stored;
     CO_RETURN_IF_ERROR(co_await sink_.abandon_address(address));
   }
 }

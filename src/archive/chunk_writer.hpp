@@ -29,20 +29,24 @@ class ChunkWriter {
   ChunkWriter(EventLoop& loop, ChunkSink& sink, const CipherKey& secret_key,
               ProgressCallback on_progress, ErrorCallback on_error);
 
-  // Both return once there is memory for the chunk, and set `result` when it is saved.
+  // Both return once there is memory for the chunk. They set `result` when its address is final,
+  // which can be before it is saved.
   Task<> start_data_chunk(PieceReader reader, std::vector<uint32_t> piece_sizes,
                           PendingChunk result);
   Task<> start_manifest_chunk(Payload ciphertext, PendingChunk result);
-  Task<> wait_for_all() { return tasks_.wait_for_all(); }
+  // Returns once every started chunk has been read and has set its `result`.
+  Task<> wait_for_addresses() { return address_waits_.wait_for_all(); }
+  // Succeeds once every started chunk is saved.
+  Task<Result<>> wait_until_saved();
 
  private:
-  using Outcome = Result<std::shared_ptr<const WrittenChunk>>;
-
-  Task<> publish_outcome(Task<Outcome> task, PendingChunk result, Semaphore::Permit permit);
-  Task<Outcome> write_data_chunk(PieceReader reader, std::vector<uint32_t> piece_sizes);
+  void start_chunk(Task<Result<>> task, const PendingChunk& result, Semaphore::Permit permit);
+  Task<> report_error(Task<Result<>> task, PendingChunk result, Semaphore::Permit permit);
+  Task<Result<>> write_data_chunk(PieceReader reader, std::vector<uint32_t> piece_sizes,
+                                  PendingChunk result);
   // Stores the first variant of `ciphertext` whose address is not abandoned.
-  Task<Outcome> store_any_variant(Payload ciphertext, ChunkAddress address,
-                                  std::vector<CipherKey> piece_keys);
+  Task<Result<>> store_any_variant(Payload ciphertext, ChunkAddress address,
+                                   std::vector<CipherKey> piece_keys, PendingChunk result);
 
   EventLoop& loop_;
   ChunkSink& sink_;
@@ -50,6 +54,8 @@ class ChunkWriter {
   ProgressCallback on_progress_;
   ErrorCallback on_error_;
   Semaphore read_slots_;
+  Result<> outcome_;  // The first error.
+  TaskScope address_waits_;
   TaskScope tasks_;
 };
 

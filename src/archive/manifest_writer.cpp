@@ -36,6 +36,7 @@ Task<Result<Link>> ManifestWriter::finish() {
   CO_ASSIGN_OR_RETURN(PendingSpan block, co_await write_entry_block({std::move(root)}));
   co_await close_pack();
   CO_ASSIGN_OR_RETURN(const auto spans, co_await resolve_spans({std::move(block)}));
+  CO_RETURN_IF_ERROR(co_await chunks_.wait_until_saved());
   co_return Link{get_sole_record(spans.front().slice)};
 }
 

@@ -19,7 +19,7 @@ class ManifestWriter {
   // Appends a piece to the most recent entry, which is a file.
   Task<Result<>> add_piece(PendingChunk chunk, size_t piece_index, uint32_t offset,
                            uint32_t length);
-  // Stores the root, after every other chunk is saved.
+  // Stores the root, and returns its link once every chunk is saved.
   Task<Result<Link>> finish();
 
  private:

@@ -154,6 +154,11 @@ void LeafCursor::push_spans(const std::vector<Span>& spans, uint32_t height, uin
 }
 
 void LeafCursor::prefetch_blocks() {
+  // The fetch of an index block queues behind those of all pieces that the caller has requested.
+  if (leaf_count_ > kPrefetchBlockCount) {
+    const auto next = std::ranges::find_if(stack_.rbegin(), stack_.rend(), &Item::height);
+    if (next != stack_.rend()) reader_.prefetch_block(next->leaf.span);
+  }
   const size_t count = std::min(kPrefetchBlockCount, stack_.size());
   for (const Item& item : std::span(stack_).last(count)) {
     if (item.height > 0 || type_ == EntryType::kDirectory) {

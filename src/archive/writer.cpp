@@ -9,7 +9,7 @@
 namespace larkspur {
 namespace {
 
-// The manifest needs the addresses of saved chunks, so its steps wait in a queue while the data
+// The manifest needs the addresses of paid chunks, so its steps wait in a queue while the data
 // runs ahead, and one slow chunk delays no other.
 constexpr size_t kMaxQueuedStepCount = 32 * 1024;
 // A step can wait for the open pack, so the pack must close before the queue behind it is full.
@@ -90,9 +90,13 @@ class ArchiveWriter {
     }
     co_await close_pack();
     co_await wait_for_fewer_steps(1);
-    co_await chunks_.wait_for_all();
+    co_await chunks_.wait_for_addresses();
+    // The root is stored while the last data chunks are being sent. The first check avoids paying
+    // for the root of a changed source.
     CO_RETURN_IF_ERROR(co_await snapshot.check_unchanged(loop_));
-    co_return co_await manifest_.finish();
+    CO_ASSIGN_OR_RETURN(Link link, co_await manifest_.finish());
+    CO_RETURN_IF_ERROR(co_await snapshot.check_unchanged(loop_));
+    co_return link;
   }
 
   Task<Result<Link>> write_stream(std::shared_ptr<const File> input, std::string name) {

@@ -30,11 +30,40 @@ class WriterTest : public ArchiveTest {
   }
 };
 
-TEST_F(WriterTest, StoresFullPiecesAndRootLast) {
+TEST_F(WriterTest, StoresRootDuringSlowTransferAndReturnsLinkAfterIt) {
   create_file("clip", 3 * kMiB);
+  size_t payment_count = 0;
+  network.after_payment = [&](const ChunkAddress&) {
+    return network.finish_transfer(++payment_count == 1 ? 60s : 1s, {});
+  };
   const Link link = write_source(source / "clip").value();
-  EXPECT_EQ(network.chunks.size(), 4);
-  EXPECT_EQ(network.store_order.back(), link.record.chunk.address);
+  ASSERT_EQ(network.store_order.size(), 4);
+  EXPECT_EQ(network.store_order[2], link.record.chunk.address);
+}
+
+TEST_F(WriterTest, ReturnsNoLinkIfPaidChunkFailsAfterRootIsStored) {
+  for (const ErrorCode code : {ErrorCode::kOverloaded, ErrorCode::kNoAgreement}) {
+    create_file("clip", kMiB);
+    network.store_order.clear();
+    size_t payment_count = 0;
+    network.after_payment = [&](const ChunkAddress&) {
+      return ++payment_count == 1 ? network.finish_transfer(60s, make_error(code, "failed"))
+                                  : network.finish_transfer(1s, {});
+    };
+    EXPECT_EQ(get_outcome(write_source(source / "clip")), get_error_name(code));
+    EXPECT_EQ(network.store_order.size(), 1);
+    EXPECT_TRUE(network.abandoned.empty());
+  }
+}
+
+TEST_F(WriterTest, NamesFileThatChangesAfterRootIsPaid) {
+  create_file("clip", 10);
+  size_t payment_count = 0;
+  network.after_payment = [&](const ChunkAddress&) {
+    if (++payment_count == 2) create_file("clip", 11);
+    return network.finish_transfer(1s, {});
+  };
+  EXPECT_EQ(get_outcome(write_source(source)), "source_changed");
 }
 
 TEST_F(WriterTest, DependsOnlyOnSourceAndSecret) {
@@ -127,6 +156,20 @@ TEST_F(WriterTest, ClosesPackThatManyEntriesFollow) {
   EXPECT_EQ(read_range(write_source(source).value(), "0", 0, 10), bytes);
 }
 
+TEST_F(WriterTest, SequentialReaderNeverWaitsForNextIndexBlock) {
+  const Link link =
+      loop.run_task(write_repeated_piece(create_file("piece", kPieceSize), 3000)).value();
+  ArchiveReader reader(loop, network);
+  LeafCursor pieces(reader, open_entry(link).value());
+  ASSERT_TRUE(loop.run_task(pieces.read_next()).value());
+  for (int index = 1; index < 3000; ++index) {
+    loop.run_for(MemoryChunks::kFetchDelay / 100);
+    const TimePoint start_time = loop.get_time();
+    ASSERT_TRUE(loop.run_task(pieces.read_next()).value());
+    ASSERT_EQ(loop.get_time(), start_time) << "piece " << index;
+  }
+}
+
 TEST_F(WriterTest, ReadsAnyRangeOf80GigabytesInThreeFetches) {
   const std::string piece = create_file("piece", kPieceSize);
   const Link link = loop.run_task(write_repeated_piece(piece, 80'000)).value();
@@ -190,14 +233,16 @@ TEST_F(WriterTest, EndsWhenEveryVariantFails) {
 
 TEST_F(WriterTest, NamesFileThatChangesAfterItWasRead) {
   create_file("clip", 10);
+  size_t payment_count = 0;
   network.before_store = [&](const ChunkAddress&) {
+    ++payment_count;
     create_file("clip", 11);
     return Result<>();
   };
   const auto link = write_source(source);
   ASSERT_EQ(get_outcome(link), "source_changed");
   EXPECT_THAT(link.error().message, HasSubstr("source/clip"));
-  EXPECT_EQ(network.chunks.size(), 1);
+  EXPECT_EQ(payment_count, 1);
 }
 
 TEST_F(WriterTest, NamesFileThatIsTruncatedWhileItIsRead) {

@@ -1,5 +1,7 @@
 #include "client_app/upload_sinks.hpp"
 
+#include "core/scope_exit.hpp"
+
 namespace larkspur::client_app {
 namespace {
 
@@ -45,14 +47,18 @@ SavingSink::SavingSink(Session& session, AbandonedAddresses& abandoned, const Up
   session.set_payment_observer([this](const ChunkAddress& address, Amount price, bool is_charged) {
     prepaid_chunks_[address] = price;
     log_.record_payment(address, price, is_charged);
+    if (const auto entry = payment_callbacks_.extract(address)) entry.mapped()();
   });
 }
 
-Task<Result<>> SavingSink::store_chunk(ChunkAddress address, Payload chunk) {
+Task<Result<>> SavingSink::store_chunk(ChunkAddress address, Payload chunk,
+                                       std::function<void()> on_paid) {
   if (saved_addresses_.contains(address)) co_return {};
   const auto [running, is_first] = running_saves_.try_emplace(address, get_session().get_loop());
   const SharedResult<void> result = running->second;
   if (is_first) {
+    payment_callbacks_.emplace(address, std::move(on_paid));
+    const ScopeExit remove_callback([&] { payment_callbacks_.erase(address); });
     const Result<Amount> price = co_await save_chunk(address, std::move(chunk));
     if (price) {
       saved_addresses_.insert(address);
@@ -83,7 +89,8 @@ Amount SavingSink::get_prepaid_amount() const {
   return sum;
 }
 
-Task<Result<>> CountingSink::store_chunk(ChunkAddress address, Payload /*chunk*/) {
+Task<Result<>> CountingSink::store_chunk(ChunkAddress address, Payload /*chunk*/,
+                                         std::function<void()> /*on_paid*/) {
   if (addresses_.insert(address).second) batch_.push_back(address);
   if (batch_.size() == kMaxPaymentBatchSize) CO_RETURN_IF_ERROR(co_await count_batch());
   if (unpaid_count_ <= max_unpaid_count_) co_return {};

@@ -57,7 +57,8 @@ class SavingSink final : public AccountSink {
   SavingSink(Session& session, AbandonedAddresses& abandoned, const UploadLog& log);
   ~SavingSink() override { get_session().set_payment_observer({}); }
 
-  Task<Result<>> store_chunk(ChunkAddress address, Payload chunk) override;
+  Task<Result<>> store_chunk(ChunkAddress address, Payload chunk,
+                             std::function<void()> on_paid) override;
 
   uint64_t get_chunk_count() const { return saved_addresses_.size(); }
   // Returns the sum of the saved chunks' prices, whichever run paid them.
@@ -71,6 +72,7 @@ class SavingSink final : public AccountSink {
   const UploadLog& log_;
   std::set<ChunkAddress> saved_addresses_;
   std::map<ChunkAddress, SharedResult<void>> running_saves_;
+  std::map<ChunkAddress, std::function<void()>> payment_callbacks_;
   std::map<ChunkAddress, Amount> prepaid_chunks_;
   Amount cost_;
 };
@@ -82,7 +84,8 @@ class CountingSink final : public AccountSink {
   CountingSink(Session& session, AbandonedAddresses& abandoned, uint64_t max_unpaid_count)
       : AccountSink(session, abandoned), max_unpaid_count_(max_unpaid_count) {}
 
-  Task<Result<>> store_chunk(ChunkAddress address, Payload chunk) override;
+  Task<Result<>> store_chunk(ChunkAddress address, Payload chunk,
+                             std::function<void()> on_paid) override;
   // Asks the ledger about the chunks that were added since the last call.
   Task<Result<>> count_batch();
 
