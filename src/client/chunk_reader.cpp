@@ -1,5 +1,7 @@
 #include "client/chunk_reader.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <map>
 
@@ -12,6 +14,8 @@ namespace {
 
 constexpr size_t kMaxTransferCountPerHolder = 16;
 constexpr size_t kMaxGuessedRequestCount = 2;
+// A node that is far from the address lists only this many others.
+constexpr size_t kEarlyCandidateCount = 4;
 constexpr Duration kMinHedgeDelay = 200ms;
 constexpr Duration kFirstHedgeDelay = 1s;
 // Hedges may add this fraction to the transfers, which bounds the bytes that they waste.
@@ -89,7 +93,9 @@ Task<> ChunkReader::widen_search(Search& search) {
   TaskScope requests(context_.loop);
   co_await query_nodes(search, requests, locator_.guess_holders(search.address),
                        kMaxGuessedRequestCount);
-  auto nodes = co_await locator_.find_holders(search.address);
+  // A request before the lookup has ended saves round trips, but may cost a dial in vain.
+  auto nodes = co_await (window_.is_draining() ? query_during_lookup(search, requests)
+                                               : locator_.find_holders(search.address));
   if (nodes) {
     search.members = *nodes;
     search.members.resize(std::min(nodes->size(), context_.get_parameters().group_size));
@@ -104,6 +110,30 @@ Task<> ChunkReader::widen_search(Search& search) {
   co_await requests.wait_for_all();
   search.is_finished = true;
   search.changed.notify_all();
+}
+
+Task<Result<std::vector<RecordPtr>>> ChunkReader::query_during_lookup(Search& search,
+                                                                      TaskScope& requests) {
+  std::vector<RecordPtr> nearest_nodes;
+  const auto on_listing = [&](std::vector<RecordPtr> ranking) {
+    // The chunk's arrival cancels the lookup before it has cached anything.
+    for (const RecordPtr& record : ranking) locator_.add_record(record);
+    nearest_nodes = std::move(ranking);
+    nearest_nodes.resize(std::min(nearest_nodes.size(), kEarlyCandidateCount));
+    search.changed.notify_all();
+  };
+  std::optional<Result<std::vector<RecordPtr>>> holders;
+  Task<> lookup =
+      store_result(locator_.find_holders(search.address, on_listing), holders, search.changed);
+  lookup.start();
+  while (!holders) {
+    if (nearest_nodes.empty()) {
+      co_await search.changed.wait();
+    } else {
+      co_await query_nodes(search, requests, std::exchange(nearest_nodes, {}), 1);
+    }
+  }
+  co_return *std::move(holders);
 }
 
 Task<> ChunkReader::query_nodes(Search& search, TaskScope& requests, std::vector<RecordPtr> nodes,
@@ -143,6 +173,10 @@ Task<> ChunkReader::run_request(Search& search, PeerSelector::Lease lease,
                                 Semaphore::Permit /*hedge_slot*/) {
   const RecordPtr node = lease.get_record();
   Result<Payload> payload = co_await request_chunk(search.address, node, search.request_timeout);
+  spdlog::debug("fetch of {:016x} from {} took {:.3f} s at a window of {}: {}",
+                search.address.get_prefix(), node->endpoint.to_text(),
+                to_seconds(lease.get_elapsed_time()), window_.get_limit(),
+                payload ? "verified" : payload.error().message);
   if (payload) {
     window_.record_success(lease.get_elapsed_time(),
                            kSlowHolderDelay + context_.relaying_transport.get_relay_delay());

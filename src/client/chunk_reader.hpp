@@ -21,6 +21,8 @@ class ChunkReader {
 
   Task<> run_search(Search& search, bool is_retry);
   Task<> widen_search(Search& search);
+  // Looks up the holders, and meanwhile asks the nodes that the lookup ranks nearest so far.
+  Task<Result<std::vector<RecordPtr>>> query_during_lookup(Search& search, TaskScope& requests);
   Task<> query_nodes(Search& search, TaskScope& requests, std::vector<RecordPtr> nodes,
                      size_t max_request_count);
   // Waits until the latest request has failed, or is slow enough for a hedge, whose slot it

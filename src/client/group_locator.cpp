@@ -11,9 +11,12 @@ constexpr double kSampleWeight = 0.1;
 
 }  // namespace
 
-Task<Result<std::vector<RecordPtr>>> GroupLocator::find_holders(ChunkAddress address) {
+Task<Result<std::vector<RecordPtr>>> GroupLocator::find_holders(ChunkAddress address,
+                                                                RankingObserver on_listing) {
   const std::vector<RecordPtr> guess = finder_.rank_cached(address.get_prefix(), copy_count_);
-  CO_ASSIGN_OR_RETURN(auto holders, co_await finder_.find_nearest(address, copy_count_));
+  CO_ASSIGN_OR_RETURN(auto holders,
+                      co_await finder_.find_nearest(address.get_prefix(), copy_count_,
+                                                    PositionSet::kActive, std::move(on_listing)));
   const bool is_predicted =
       std::ranges::equal(guess, holders, {}, &NodeRecord::id, &NodeRecord::id);
   prediction_rate_ += kSampleWeight * ((is_predicted ? 1 : 0) - prediction_rate_);

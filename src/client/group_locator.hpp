@@ -11,7 +11,8 @@ class GroupLocator {
   GroupLocator(const ClientContext& context, GroupFinder& finder)
       : finder_(finder), copy_count_(context.get_parameters().get_copy_count()) {}
 
-  Task<Result<std::vector<RecordPtr>>> find_holders(ChunkAddress address);
+  Task<Result<std::vector<RecordPtr>>> find_holders(ChunkAddress address,
+                                                    RankingObserver on_listing = {});
   // Returns nothing unless the cache has predicted most recent lookups. The caller must confirm a
   // guess, by the hash of the bytes or by the members' signed views.
   std::vector<RecordPtr> guess_holders(const ChunkAddress& address) const;

@@ -50,6 +50,15 @@ TEST_F(ReadTest, WidensToNodesOutsideTheGroup) {
   EXPECT_EQ(fetch(address).value().get_bytes(), "file/0/0");
 }
 
+TEST_F(ReadTest, AColdReadNeedsOnlyTheBootstrapNodeAndOneHolder) {
+  for (NodeHost& node : cluster.nodes) node.host.link.latency = 5ms;
+  user.host.link.latency = 245ms;
+  const TimePoint start_time = world.get_time();
+  EXPECT_TRUE(fetch(address));
+  // The two calls and their dials take seven round trips. A confirmed lookup adds at least one.
+  EXPECT_LT(world.get_time() - start_time, 7.5 * 500ms);
+}
+
 TEST_F(ReadTest, SlowHoldersAreHedged) {
   for (size_t rank = 0; rank < 2; ++rank) holders[rank]->host.link.up_bytes_per_second = 20e3;
   const TimePoint start_time = world.get_time();

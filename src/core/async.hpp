@@ -13,22 +13,20 @@
 
 // Combinators for Task.
 namespace larkspur {
-namespace detail {
 
+// Runs `task`, stores its result and notifies `done`.
 template <typename T>
 Task<> store_result(Task<T> task, std::optional<T>& result, Condition& done) {
   result.emplace(co_await task);
   done.notify_all();
 }
 
-}  // namespace detail
-
 // Returns the result of `task`, or cancels it and returns kTimeout after `timeout`.
 template <typename T>
 Task<Result<T>> run_with_timeout(EventLoop& loop, Duration timeout, Task<Result<T>> task) {
   std::optional<Result<T>> result;
   Condition done(loop);
-  Task<> child = detail::store_result(std::move(task), result, done);
+  Task<> child = store_result(std::move(task), result, done);
   child.start();
   if (!result) co_await done.wait_for(timeout);
   if (result) co_return std::move(*result);
@@ -52,8 +50,8 @@ template <typename T>
 Task<T> race(EventLoop& loop, Task<T> first, Task<T> second) {
   std::optional<T> result;
   Condition done(loop);
-  std::array children = {detail::store_result(std::move(first), result, done),
-                         detail::store_result(std::move(second), result, done)};
+  std::array children = {store_result(std::move(first), result, done),
+                         store_result(std::move(second), result, done)};
   for (Task<>& child : children) {
     if (!result) child.start();
   }
@@ -68,7 +66,7 @@ Task<std::vector<T>> gather(EventLoop& loop, std::vector<Task<T>> tasks) {
   Condition done(loop);
   std::vector<Task<>> children;
   for (size_t index = 0; index < tasks.size(); ++index) {
-    children.push_back(detail::store_result(std::move(tasks[index]), slots[index], done));
+    children.push_back(store_result(std::move(tasks[index]), slots[index], done));
     children.back().start();
   }
   std::vector<T> results;

@@ -69,14 +69,16 @@ GroupFinder::GroupFinder(NetworkContext context, size_t max_cached_record_count)
 GroupFinder::~GroupFinder() = default;
 
 Task<Result<std::vector<RecordPtr>>> GroupFinder::find_nearest(Position target, size_t count,
-                                                               PositionSet set) {
+                                                               PositionSet set,
+                                                               RankingObserver on_listing) {
   check_invariant(count >= 1 && count <= kMaxLookupCount, "count is 1 to kMaxLookupCount");
   routing::LookupStart start{
       .query = cache_->make_query(target, count, set),
       .seeds = rank_cached(target, count + kSeedSlack, set),
       .list_fallbacks =
           [this] { return cache_->index.sample_records(cache_->context.random, kFallbackCount); },
-      .trusts_seeds = cache_->correction_rate < kMaxCorrectionRate};
+      .trusts_seeds = cache_->correction_rate < kMaxCorrectionRate,
+      .on_listing = std::move(on_listing)};
   CO_ASSIGN_OR_RETURN(const LookupState state,
                       co_await cache_->runner.run_lookup(std::move(start)));
   cache_->apply_lookup(state);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -11,6 +12,9 @@ namespace larkspur {
 
 // The largest `count` of a lookup.
 inline constexpr size_t kMaxLookupCount = 32;
+
+// Receives a lookup's ranking so far, which no node may have confirmed.
+using RankingObserver = std::function<void(std::vector<RecordPtr>)>;
 
 struct LookupStatistics {
   uint64_t lookup_count = 0;
@@ -30,7 +34,8 @@ class GroupFinder {
   // more. A node that is slow or has just died can be among them. Fails with kNetworkUnreachable
   // if no node answers, and with kOverloaded if the nearest nodes stay busy. It ends within 30 s.
   Task<Result<std::vector<RecordPtr>>> find_nearest(Position target, size_t count,
-                                                    PositionSet set = PositionSet::kActive);
+                                                    PositionSet set = PositionSet::kActive,
+                                                    RankingObserver on_listing = {});
   Task<Result<std::vector<RecordPtr>>> find_nearest(const ChunkAddress& address, size_t count,
                                                     PositionSet set = PositionSet::kActive) {
     return find_nearest(address.get_prefix(), count, set);

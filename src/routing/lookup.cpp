@@ -191,6 +191,7 @@ class LookupRunner::Lookup {
     ++listing_count_;
     has_useful_answer_ |= has_positions(*listing->responder) || !listing->records.empty();
     state_.add_listing(*listing);
+    if (start_.on_listing) start_.on_listing(state_.get_ranking());
     co_return Result<>();
   }
 

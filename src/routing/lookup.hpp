@@ -15,6 +15,8 @@ struct LookupStart {
   // The asker's record if it is a node. It is ranked, but not asked.
   RecordPtr own_record;
   bool trusts_seeds = false;
+  // If set, it is called with the ranking so far after each listing.
+  std::function<void(std::vector<RecordPtr>)> on_listing;
 };
 
 // Runs the iterative lookups of one participant, and keeps what they share: the latency estimate
