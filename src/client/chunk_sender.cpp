@@ -12,7 +12,6 @@ namespace {
 constexpr size_t kMaxTransferCountPerCoordinator = 16;
 constexpr Duration kVoteTimeout = 3s;
 constexpr Duration kMinHedgeDelay = 800ms;
-constexpr Duration kHedgeCheckInterval = 100ms;
 constexpr Duration kReceiptPollInterval = 12s;
 // Hedges may add this fraction to the bytes sent.
 constexpr double kHedgeCreditPerChunk = 0.03;
@@ -25,19 +24,38 @@ Duration compute_timeout(Duration typical_duration) {
 
 }  // namespace
 
-ChunkSender::ChunkSender(ClientContext context, GroupCaller& caller)
+ChunkSender::ChunkSender(ClientContext context, GroupCaller& caller, const size_t& unpaid_count)
     : context_(context),
       caller_(caller),
       window_(context.loop),
       coordinators_(context, kMaxTransferCountPerCoordinator),
-      forward_duration_(1s, 32) {}
+      forward_duration_(1s, 32),
+      hedge_context_{context, caller, window_, unpaid_count} {}
 
 Task<Result<bool>> ChunkSender::send_chunk(GroupView& view, Payload payload) {
   Transfer transfer{.view = view,
-                    .payload = std::move(payload),
-                    .retry = {context_, context_.options.retry_budget}};
-  Result<> result;
+                    .payload = payload,
+                    .retry = {context_, context_.options.retry_budget},
+                    .hedge = {hedge_context_, view, payload}};
+  // The cancelled side of the race can have changed the group before this resumes.
   while (!view.is_saved()) {
+    CO_RETURN_IF_ERROR(co_await race(context_.loop, send_through_coordinators(transfer),
+                                     transfer.hedge.send_copies()));
+  }
+  if (transfer.is_sent || !transfer.hedge.has_sent_copy()) co_return transfer.is_sent;
+  co_await request_forwarding(view);
+  co_return true;
+}
+
+// Has a holder make the remaining copies of a chunk that only hedges have saved. If that fails,
+// repair makes them. `view` is a copy, so that no answer can change the caller's receipts.
+Task<> ChunkSender::request_forwarding(GroupView view) {
+  std::ignore = co_await caller_.collect_receipts(view, view.list_receipts().front().signer, 0s);
+}
+
+Task<Result<>> ChunkSender::send_through_coordinators(Transfer& transfer) {
+  Result<> result;
+  while (!transfer.view.is_saved()) {
     if (result) {
       result = co_await try_next_member(transfer);
       continue;
@@ -47,7 +65,7 @@ Task<Result<bool>> ChunkSender::send_chunk(GroupView& view, Payload payload) {
     const bool is_refused = result.error().code == ErrorCode::kBusy && !transfer.tried_ids.empty();
     result = is_refused ? Result<>() : co_await refresh_view(transfer);
   }
-  co_return transfer.is_sent;
+  co_return {};
 }
 
 Task<Result<>> ChunkSender::try_next_member(Transfer& transfer) {
@@ -72,7 +90,9 @@ Task<Result<>> ChunkSender::try_next_member(Transfer& transfer) {
 
 Task<Result<>> ChunkSender::send_to_coordinator(Transfer& transfer,
                                                 std::vector<RecordPtr> candidates) {
-  Semaphore::Permit slot = co_await window_.acquire_slot(transfer.retry.get_retry_count() > 0);
+  const bool is_retry = transfer.retry.get_retry_count() > 0;
+  Semaphore::Permit slot = co_await window_.acquire_slot(is_retry);
+  if (!is_retry) transfer.hedge.schedule_after(window_.get_typical_duration());
   for (const RecordPtr& candidate : candidates) {
     if (const auto duration = transfer.view.find_forward_duration(candidate->id)) {
       coordinators_.set_claimed_duration(candidate->id, *duration);
@@ -95,7 +115,7 @@ Task<Result<>> ChunkSender::send_to_coordinator(Transfer& transfer,
     co_return stored;
   }
   transfer.is_sent = true;
-  hedge_credit_ += kHedgeCreditPerChunk;
+  hedge_context_.credit += kHedgeCreditPerChunk;
   window_.record_success(lease.get_elapsed_time(), context_.relaying_transport.get_relay_delay());
   slot = {};
   if (transfer.view.is_saved()) co_return {};
@@ -112,12 +132,13 @@ Task<Result<>> ChunkSender::forward_from_holder(Transfer& transfer,
 }
 
 Task<Result<>> ChunkSender::wait_for_majority(Transfer& transfer, PeerSelector::Lease& lease) {
+  transfer.hedge.schedule_after(std::max(kMinHedgeDelay, forward_duration_.get_value()));
   Result<> result = co_await race(
       context_.loop,
       caller_.collect_receipts(
           transfer.view, lease.get_record(),
           transfer.retry.scale_timeout(compute_timeout(forward_duration_.get_value()))),
-      race(context_.loop, hedge_forwarding(transfer), poll_receipts(transfer.view)));
+      poll_receipts(transfer.view));
   spdlog::debug("forwarding by {} took {:.3f} s: {} receipts",
                 lease.get_record()->endpoint.to_text(), to_seconds(lease.get_elapsed_time()),
                 transfer.view.list_receipts().size());
@@ -133,36 +154,6 @@ Task<Result<>> ChunkSender::wait_for_majority(Transfer& transfer, PeerSelector::
   }
   lease.record_error(result.error());
   co_return result;
-}
-
-Task<Result<>> ChunkSender::hedge_forwarding(Transfer& transfer) {
-  EventLoop& loop = context_.loop;
-  GroupView& view = transfer.view;
-  co_await sleep_for(loop, std::max(kMinHedgeDelay, forward_duration_.get_value()));
-  while (!view.is_saved()) {
-    const size_t copy_count =
-        context_.get_parameters().get_majority() - view.list_receipts().size();
-    if (window_.is_draining() && hedge_credit_ >= static_cast<double>(copy_count)) {
-      std::vector<Task<Result<>>> copies;
-      // A slow coordinator serves the nearest members first.
-      std::vector<RecordPtr> members = view.list_members();
-      std::ranges::reverse(members);
-      for (const RecordPtr& member : members) {
-        if (copies.size() == copy_count || view.has_receipt(member->id)) continue;
-        copies.push_back(caller_.store_chunk(view, member, transfer.payload,
-                                             compute_timeout(window_.get_typical_duration()),
-                                             StoreKind::kHedge));
-      }
-      hedge_credit_ -= static_cast<double>(copies.size());
-      ++context_.statistics.hedge_count;
-      co_await gather(loop, std::move(copies));
-      break;
-    }
-    co_await sleep_for(loop, kHedgeCheckInterval);
-  }
-  // The caller cancels this when the coordinator answers.
-  if (!view.is_saved()) co_await Condition(loop).wait();
-  co_return {};
 }
 
 // After heavy loss, TCP's backoff can hold the coordinator's answer for minutes although the group

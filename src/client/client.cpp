@@ -41,6 +41,11 @@ Client::Client(NetworkContext context, LedgerClient& ledger, ClientOptions optio
 
 Client::~Client() = default;
 
+Task<> Client::connect_to_nodes() {
+  // The first chunk meets any error again, and reports it.
+  std::ignore = co_await components_->finder.find_nearest(components_->context.random(), 1);
+}
+
 Task<Semaphore::Permit> Client::acquire_upload_permit(uint64_t byte_count) {
   // Bounds the number of small chunks too, each of which has its votes and coroutines.
   constexpr uint64_t kMinChargedSize = 256 * kKiB;

@@ -19,6 +19,9 @@ class Client {
   Client(NetworkContext context, LedgerClient& ledger, ClientOptions options);
   ~Client();
 
+  // Optional. Connects to the first nodes, which a caller can overlap with its other preparations.
+  Task<> connect_to_nodes();
+
   // Back-pressure for the producer: acquire a permit before producing a chunk of `byte_count`
   // bytes, and keep it until save_chunk has returned.
   Task<Semaphore::Permit> acquire_upload_permit(uint64_t byte_count);

@@ -11,7 +11,9 @@ constexpr double kInitialLimit = 12;
 constexpr double kMaxLimit = 256;
 // Covers the round trips of a dial and of TCP's slow start at 200 ms. A longer path raises the
 // target to a multiple of the base duration.
-constexpr Duration kMinTargetDuration = 2s;
+constexpr Duration kDefaultTargetDuration = 2s;
+// For a fast link and short paths. The end of a file waits for a full window to drain.
+constexpr Duration kMinTargetDuration = 1200ms;
 constexpr Duration kMaxTargetDuration = 20s;
 constexpr Duration kInitialDuration = 4s;
 // The bounds of the change per transfer.
@@ -19,6 +21,7 @@ constexpr double kMinStep = -1;
 constexpr double kMaxStep = 3;
 constexpr double kStepGain = 1.5;
 constexpr int kDurationWindowSize = 16;
+constexpr int kShortSeriesLength = 6;
 
 }  // namespace
 
@@ -28,6 +31,7 @@ TransferWindow::TransferWindow(EventLoop& loop)
       slots_(loop, static_cast<uint64_t>(kInitialLimit)),
       first_attempt_gate_(loop, 1),
       duration_(kInitialDuration, kDurationWindowSize),
+      lowest_typical_duration_(kInitialDuration),
       base_duration_(0s) {}
 
 Task<Semaphore::Permit> TransferWindow::acquire_slot(bool is_retry) {
@@ -38,13 +42,14 @@ Task<Semaphore::Permit> TransferWindow::acquire_slot(bool is_retry) {
 
 void TransferWindow::record_success(Duration duration, Duration relay_delay) {
   duration_.add_sample(duration);
-  // A far shorter transfer shows that the base was measured during a passing stall.
-  if ((lowest_limit_time_ && *lowest_limit_time_ + duration <= loop_.get_time()) ||
-      duration < base_duration_.get_value() / 2) {
-    base_duration_.add_sample(duration);
-  }
+  // The first transfers to finish are not typical.
+  if (duration_.is_full())
+    lowest_typical_duration_ = std::min(lowest_typical_duration_, duration_.get_value());
+  update_base_duration(duration);
+  const Duration short_path_target =
+      std::clamp(2 * lowest_typical_duration_, kMinTargetDuration, kDefaultTargetDuration);
   const Duration target = std::clamp(base_duration_.get_value() * 3 / 2,
-                                     kMinTargetDuration + relay_delay, kMaxTargetDuration);
+                                     short_path_target + relay_delay, kMaxTargetDuration);
   const double speedup = to_seconds(target) / to_seconds(std::max(duration, Duration(1)));
   const double step = std::clamp(kStepGain * std::log(speedup), kMinStep, kMaxStep);
   // A limit that is not reached has not been tested.
@@ -56,6 +61,16 @@ void TransferWindow::record_timeout() { set_limit(limit_ + kMinStep); }
 Duration TransferWindow::estimate_queue_delay() const {
   return get_typical_duration() * static_cast<int64_t>(get_waiter_count()) /
          static_cast<int64_t>(get_limit());
+}
+
+void TransferWindow::update_base_duration(Duration duration) {
+  if (lowest_limit_time_ && *lowest_limit_time_ + duration <= loop_.get_time()) {
+    base_duration_.add_sample(duration);
+  }
+  // A series of far shorter transfers shows that the base was measured during a passing stall.
+  // Single ones do not: under loss-based congestion control, durations vary tenfold.
+  short_transfer_count_ = duration < base_duration_.get_value() / 2 ? short_transfer_count_ + 1 : 0;
+  if (short_transfer_count_ == kShortSeriesLength) base_duration_ = MovingAverage(0s);
 }
 
 size_t TransferWindow::get_waiter_count() const {

@@ -20,14 +20,17 @@ class TransferWindow {
   void record_timeout();
 
   size_t get_limit() const { return slots_.get_capacity(); }
-  // Returns whether so few transfers run that the link has room for more.
-  bool is_draining() const { return 4 * slots_.get_used_count() <= get_limit(); }
+  // Returns whether the link has room for more than the running transfers and `upcoming_count`.
+  bool is_draining(size_t upcoming_count = 0) const {
+    return 4 * (slots_.get_used_count() + upcoming_count) <= get_limit();
+  }
   Duration get_typical_duration() const { return duration_.get_value(); }
   // Estimates how long acquire_slot would wait now.
   Duration estimate_queue_delay() const;
 
  private:
   size_t get_waiter_count() const;
+  void update_base_duration(Duration duration);
   void set_limit(double limit);
 
   EventLoop& loop_;
@@ -35,9 +38,11 @@ class TransferWindow {
   Semaphore slots_;
   Semaphore first_attempt_gate_;  // Lets one first attempt at a time wait for a slot.
   MovingAverage duration_;
+  Duration lowest_typical_duration_;
   // Of the transfers that ran entirely at the lowest limit, which fewer transfers cannot shorten.
   MovingAverage base_duration_;
   std::optional<TimePoint> lowest_limit_time_;
+  int short_transfer_count_ = 0;  // Consecutive transfers of under half the base duration.
 };
 
 }  // namespace larkspur::client

@@ -21,8 +21,9 @@ struct ClientOptions {
   Duration retry_budget = 90s;
   // The same for fetch_chunk and probe_chunk.
   Duration read_retry_budget = 20s;
-  // The capacity behind acquire_upload_permit.
-  uint64_t upload_window_bytes = 256 * kMiB;
+  // The capacity behind acquire_upload_permit: the 3 s that quote, payment, transfer and
+  // forwarding take, at 1,000 Mbit/s.
+  uint64_t upload_window_bytes = 384 * kMiB;
   // Called with the verified payment of a chunk that is not yet saved.
   // `is_charged` is false if an earlier run paid for it.
   std::function<void(const ChunkAddress& address, Amount price, bool is_charged)> on_chunk_paid;

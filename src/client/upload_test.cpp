@@ -248,6 +248,61 @@ TEST_F(UploadTest, StalledDisksEndInANamedErrorAndUseNoVariant) {
   EXPECT_TRUE(variants.empty());
 }
 
+// Never delivers the stores that would make their receiver the coordinator.
+class CoordinatorBlocker final : public ForwardingTransport {
+ public:
+  CoordinatorBlocker(const NetworkContext& context, const bool& is_blocking)
+      : ForwardingTransport(context.transport), loop_(context.loop), is_blocking_(is_blocking) {}
+
+  Task<Result<CallResult>> call(Destination destination, MethodId method, Message request,
+                                CallOptions options) override {
+    if (is_blocking_ && method == Rpc<wire::StoreChunkRequest>::kMethod &&
+        parse_message<wire::StoreChunkRequest>(request.body).value().should_forward()) {
+      co_await sleep_for(loop_, options.timeout);
+      co_return make_error(ErrorCode::kTimeout, "the store was blocked");
+    }
+    co_return co_await ForwardingTransport::call(destination, method, std::move(request), options);
+  }
+
+ private:
+  EventLoop& loop_;
+  const bool& is_blocking_;
+};
+
+TEST_F(UploadTest, AChunkThatOnlyHedgesHaveSavedReachesItsStandbys) {
+  cluster.add_nodes(7);
+  user.host.link.up_bytes_per_second = 12.5e6;
+  bool is_blocking = false;
+  const auto process =
+      cluster.start_client(user, {}, [&](NetworkContext context, const NodeIdentity&) {
+        return std::make_unique<CoordinatorBlocker>(context, is_blocking);
+      });
+  upload(*process, {"earlier", 120});  // Earns the credit for three hedged copies.
+  world.run_for(10s);
+  is_blocking = true;
+  const TimePoint start_time = world.get_time();
+  const UploadedChunk chunk = upload(*process, {"last"}).at(0);
+  EXPECT_LT(world.get_time() - start_time, 5500ms);  // The store's timeout is at least 6 s.
+  EXPECT_TRUE(chunk.saved.is_sent);
+  expect_receipts_from_group(chunk);
+  world.run_for(1s);
+  for (const NodeHost& node : cluster.nodes) EXPECT_TRUE(node.has_chunk(chunk.address));
+}
+
+TEST_F(UploadTest, AHedgeToAStalledMemberIsFollowedByAnother) {
+  cluster.add_nodes(5);
+  user.host.link.up_bytes_per_second = 12.5e6;
+  const auto process = cluster.start_client(user);
+  upload(*process, {"earlier", 200});
+  world.run_for(10s);
+  for (NodeHost& node : cluster.nodes) node.host.link.up_bytes_per_second = 200e3;
+  NodeHost& farthest_member = *rank_first_chunk({"last"}).back();
+  farthest_member.host.link.down_bytes_per_second = 50e3;
+  const TimePoint start_time = world.get_time();
+  upload(*process, {"last"});
+  EXPECT_LT(world.get_time() - start_time, 4s);
+}
+
 TEST_F(UploadTest, TheClientSendsTheMissingCopiesWhileItsLinkIsIdle) {
   cluster.add_nodes(5);
   const auto process = cluster.start_client(user);

@@ -175,6 +175,8 @@ class Upload {
 
 Task<Result<>> run_put(Session& session, PutOptions options) {
   CO_ASSIGN_OR_RETURN(Source source, co_await open_source(session, options));
+  Task<> connection = session.get_client().connect_to_nodes();
+  connection.start();
   session.get_progress().start_phase("connecting");
   // A ledger answers this without its database. That first success makes the other calls wait
   // through a database failover instead of failing.

@@ -15,6 +15,7 @@ class MovingAverage {
     value_ += (sample - value_) / sample_count_;
   }
   Duration get_value() const { return value_; }
+  bool is_full() const { return sample_count_ == window_size_; }
 
  private:
   Duration value_;
