@@ -46,6 +46,7 @@ rows below were fixed, 5 of the next 26,000 failed: the other four rows, and one
 | An `unreachable` node behind NAT passed a later self-check | one of its lookups contacted the witness between the request and the dial | routing |
 | The same, among 9 nodes | its test for a NAT had been inconclusive, so it accepted a contacted witness | routing |
 | A node that resumed from a pause fetched chunks that were not its own (`tiny-network`, seed 6964) | it evicted a peer's old endpoint while it dialled the new one. The eviction closed all connections to that key, the aborted dial counted as the peer's failure, and the table lacked the peer for 20 s. Such a dial is now repeated | routing |
+| Idle traffic peaked at 3.1 times its mean, 100 s after all nodes had started together (`synchronized-start`, seed 24293) | a wave of neighborhood refreshes, which 25% of jitter had not spread, met several self-checks. Averaged over 160 seeds, the wave was 1.39 times the mean. Spreading the self-checks, my first guess, left it at 1.37. A jitter of 50% for the refreshes gives 1.20, and the highest peak fell from 2.96 to 2.51 | routing |
 
 ## Two checks that were wrong
 

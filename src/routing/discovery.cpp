@@ -196,7 +196,9 @@ Task<bool> Discovery::refresh_and_reschedule(Position position, bool asks_edge) 
   } else if (candidate_count == 0) {
     interval = std::min(3 * interval, kMaxRefreshInterval);
   }
-  entry->second.refresh_time = view_.get_time() + view_.context.random.add_jitter(interval);
+  // The jitter spans a whole interval, or nodes that start together would refresh in waves.
+  const double factor = 0.5 + view_.context.random.generate_fraction();
+  entry->second.refresh_time = view_.get_time() + from_seconds(factor * to_seconds(interval));
   if (interval >= kMinBucketFillInterval) co_await fill_buckets(position);
   co_return true;
 }
