@@ -74,6 +74,25 @@ TEST_F(CorruptionTest, GetProofDetectsDamagedProof) {
   expect_exact_content({middle, last});
 }
 
+TEST_F(CorruptionTest, FullChunksOfBothRecordVersionsShareABatchAndSurviveARebuild) {
+  const NewChunk aligned = make_chunk(4, kMaxChunkSize);
+  NewChunk unaligned = make_chunk(5, kMaxChunkSize);
+  unaligned.chunk.payload =
+      Payload::copy_from("x" + std::string(unaligned.chunk.payload.get_bytes()))
+          .get_slice(1, kMaxChunkSize);
+  const NewChunk small = make_chunk(6);
+  ASSERT_EQ(put_concurrently({small, aligned, unaligned}), std::vector<Result<>>(3));
+  const size_t payload_offset = 4 * record_size + kBlockSize;
+  EXPECT_TRUE(read_file(segment_path, 3 * kMiB)->substr(payload_offset, kMaxChunkSize) ==
+              aligned.chunk.payload.get_bytes());
+  reopen_without_index();
+  expect_exact_content({first, middle, last, small, aligned, unaligned});
+
+  overwrite_bytes(segment_path, payload_offset + kMaxChunkSize - 7, "damaged");
+  EXPECT_EQ(get_chunk(aligned).error().code, ErrorCode::kCorruptData);
+  expect_exact_content({first, middle, last, small, unaligned});
+}
+
 TEST_F(CorruptionTest, TruncatedSegmentLosesOnlyItsTail) {
   std::filesystem::resize_file(segment_path, 2 * record_size + 5000);
   reopen_store();
@@ -142,7 +161,7 @@ TEST_F(CorruptionTest, NewerIndexFormatIsRefused) {
 TEST_F(CorruptionTest, NewerRecordFormatIsRefused) {
   store.reset();
   std::filesystem::remove(index_path);
-  const std::string fields = encode_big_endian(uint16_t{2}) + std::string(38, '\0');
+  const std::string fields = encode_big_endian(uint16_t{3}) + std::string(38, '\0');
   const Digest checksum = compute_sha256(
       {*decode_hex(segment_path.stem().string()), encode_big_endian(uint64_t{0}), fields});
   overwrite_bytes(segment_path, 0, "LKCH" + checksum.to_bytes().substr(0, 16) + fields);

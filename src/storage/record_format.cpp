@@ -9,7 +9,10 @@ namespace larkspur::storage {
 namespace {
 
 constexpr std::string_view kMagic = "LKCH";
-constexpr uint16_t kFormatVersion = 1;
+// The padding follows the payload in version 1, and precedes it in version 2. Full chunks use the
+// latter, in which their payload is whole blocks that O_DIRECT can write without a copy.
+constexpr uint16_t kTrailingPaddingVersion = 1;
+constexpr uint16_t kLeadingPaddingVersion = 2;
 
 constexpr size_t kChecksumOffset = 4;
 constexpr size_t kVersionOffset = 20;
@@ -25,21 +28,36 @@ std::string compute_checksum(SegmentId segment_id, uint64_t offset, std::string_
   return std::string(digest.get_view().substr(0, kVersionOffset - kChecksumOffset));
 }
 
+// Writes the header and the proof, and zeros in the rest of `block`.
+void encode_header(const RecordLocation& location, std::string_view proof, uint16_t version,
+                   std::span<char, kBlockSize> block) {
+  std::string fields = encode_big_endian(version) +
+                       encode_big_endian(static_cast<uint16_t>(location.proof_size)) +
+                       encode_big_endian(location.payload_size) + location.address.to_bytes();
+  fields.append(proof);
+  const std::string header =
+      std::string(kMagic) + compute_checksum(location.segment_id, location.offset, fields) + fields;
+  std::fill(std::ranges::copy(header, block.begin()).out, block.end(), 0);
+}
+
 }  // namespace
 
 void encode_record(const RecordLocation& location, const StoredChunk& chunk,
                    std::span<char> output) {
-  const std::string fields = encode_big_endian(kFormatVersion) +
-                             encode_big_endian(static_cast<uint16_t>(location.proof_size)) +
-                             encode_big_endian(location.payload_size) +
-                             location.address.to_bytes() + chunk.proof;
-  const std::string checksum = compute_checksum(location.segment_id, location.offset, fields);
-  auto end = output.begin();
-  for (const std::string_view part : std::initializer_list<std::string_view>{
-           kMagic, checksum, fields, chunk.payload.get_bytes()}) {
-    end = std::copy(part.begin(), part.end(), end);
-  }
-  std::fill(end, output.end(), 0);
+  encode_header(location, chunk.proof, kTrailingPaddingVersion, output.first<kBlockSize>());
+  const std::span<char> rest = output.subspan(location.get_proof_end());
+  std::ranges::fill(rest.subspan(chunk.payload.get_bytes().copy(rest.data(), rest.size())), 0);
+}
+
+void encode_first_block(const RecordLocation& location, const StoredChunk& chunk,
+                        std::span<char, kBlockSize> output) {
+  encode_header(location, chunk.proof, kLeadingPaddingVersion, output);
+}
+
+size_t get_payload_offset(const RecordLocation& location, std::string_view record) {
+  return decode_big_endian<uint16_t>(&record[kVersionOffset]) == kLeadingPaddingVersion
+             ? location.get_record_size() - location.payload_size
+             : location.get_proof_end();
 }
 
 Result<RecordLocation> decode_record_header(SegmentId segment_id, uint64_t offset,
@@ -53,18 +71,18 @@ Result<RecordLocation> decode_record_header(SegmentId segment_id, uint64_t offse
       .offset = offset,
       .proof_size = decode_big_endian<uint16_t>(&bytes[kProofSizeOffset]),
       .payload_size = decode_big_endian<uint32_t>(&bytes[kPayloadSizeOffset])};
-  const auto fields = bytes.substr(kVersionOffset, location.get_payload_offset() - kVersionOffset);
-  if (bytes.size() < location.get_payload_offset() ||
+  const auto fields = bytes.substr(kVersionOffset, location.get_proof_end() - kVersionOffset);
+  if (bytes.size() < location.get_proof_end() ||
       !bytes.substr(kChecksumOffset).starts_with(compute_checksum(segment_id, offset, fields))) {
     return make_error(ErrorCode::kCorruptData, "the record at offset {} has a wrong checksum",
                       offset);
   }
   const auto version = decode_big_endian<uint16_t>(&bytes[kVersionOffset]);
-  if (version != kFormatVersion) {
+  if (version != kTrailingPaddingVersion && version != kLeadingPaddingVersion) {
     return make_error(ErrorCode::kUnsupportedVersion,
-                      "a chunk record has format version {}, but this program supports version {}; "
-                      "upgrade the program",
-                      version, kFormatVersion);
+                      "a chunk record has format version {}, but this program supports versions "
+                      "up to {}; upgrade the program",
+                      version, kLeadingPaddingVersion);
   }
   if (location.proof_size > kMaxProofSize || location.payload_size > kMaxChunkSize) {
     return make_error(ErrorCode::kCorruptData, "the record at offset {} exceeds {} bytes", offset,

@@ -31,15 +31,22 @@ struct RecordLocation {
   uint32_t proof_size = 0;
   uint32_t payload_size = 0;
 
-  size_t get_payload_offset() const { return kRecordHeaderSize + proof_size; }
+  size_t get_proof_end() const { return kRecordHeaderSize + proof_size; }
   // Includes the padding.
-  size_t get_record_size() const { return round_up_to_block(get_payload_offset() + payload_size); }
+  size_t get_record_size() const { return round_up_to_block(get_proof_end() + payload_size); }
   bool operator==(const RecordLocation&) const = default;
 };
 
 // Fills `output`, which has location.get_record_size() bytes.
 void encode_record(const RecordLocation& location, const StoredChunk& chunk,
                    std::span<char> output);
+
+// Fills the block that precedes the payload in the record of a chunk of kMaxChunkSize bytes.
+void encode_first_block(const RecordLocation& location, const StoredChunk& chunk,
+                        std::span<char, kBlockSize> output);
+
+// Returns where the payload starts in `record`, whose header was decoded as `location`.
+size_t get_payload_offset(const RecordLocation& location, std::string_view record);
 
 // Verifies the header and the proof at the start of `bytes`, which were read at `offset`. Returns
 // kCorruptData, or kUnsupportedVersion for an intact record of a newer format.

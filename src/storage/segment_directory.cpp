@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <array>
@@ -51,6 +52,26 @@ Result<RecordLocation> read_header(const File& file, SegmentId id, uint64_t offs
   return decode_record_header(id, offset, {block.data(), size});
 }
 
+bool can_write_without_copy(std::string_view payload) {
+  return payload.size() == kMaxChunkSize &&
+         reinterpret_cast<uintptr_t>(payload.data()) % kBlockSize == 0;
+}
+
+// Writes `head` and then `tail` with one request to the disk.
+Result<> write_gathered(const File& file, uint64_t offset, std::string_view head,
+                        std::string_view tail) {
+  const std::array<iovec, 2> parts{{{const_cast<char*>(head.data()), head.size()},
+                                    {const_cast<char*>(tail.data()), tail.size()}}};
+  const ssize_t count = TEMP_FAILURE_RETRY(
+      pwritev(file.get_descriptor(), parts.data(), parts.size(), static_cast<off_t>(offset)));
+  if (count < 0) return make_file_error("write", file.get_path());
+  // After a short write, these write the rest or report the cause.
+  const size_t head_count = std::min<size_t>(count, head.size());
+  const size_t tail_count = count - head_count;
+  RETURN_IF_ERROR(file.write_at(offset + head_count, head.substr(head_count)));
+  return file.write_at(offset + head.size() + tail_count, tail.substr(tail_count));
+}
+
 // Writes to a file that was deleted while it was open succeed, but do not survive the process.
 Result<> check_is_linked(const File& file) {
   struct stat status{};
@@ -76,21 +97,30 @@ Result<std::vector<RecordLocation>> SegmentWriter::append_chunks(
   PayloadBuffer allocation(kMaxRecordSize, kBlockSize);
   const std::span<char> buffer = allocation.get_span();
   size_t buffered_size = 0;
-  const auto flush = [&]() -> Result<> {
-    RETURN_IF_ERROR(file_.write_at(size_, {buffer.data(), buffered_size}));
-    size_ += std::exchange(buffered_size, 0);
+  const auto flush = [&](std::string_view tail) -> Result<> {
+    if (buffered_size == 0) return {};
+    RETURN_IF_ERROR(write_gathered(file_, size_, {buffer.data(), buffered_size}, tail));
+    size_ += std::exchange(buffered_size, 0) + tail.size();
     return {};
   };
 
   std::vector<RecordLocation> locations;
   for (const NewChunk* chunk : chunks) {
-    const size_t record_size = chunk->get_record_size();
-    if (buffered_size + record_size > buffer.size()) RETURN_IF_ERROR(flush());
+    const std::string_view payload = chunk->chunk.payload.get_bytes();
+    const bool is_copied = !can_write_without_copy(payload);
+    const size_t size = is_copied ? chunk->get_record_size() : kBlockSize;
+    if (buffered_size + size > buffer.size()) RETURN_IF_ERROR(flush({}));
     locations.push_back(chunk->get_location(id_, size_ + buffered_size));
-    encode_record(locations.back(), chunk->chunk, buffer.subspan(buffered_size, record_size));
-    buffered_size += record_size;
+    const std::span<char> output = buffer.subspan(buffered_size, size);
+    buffered_size += size;
+    if (is_copied) {
+      encode_record(locations.back(), chunk->chunk, output);
+    } else {
+      encode_first_block(locations.back(), chunk->chunk, output.first<kBlockSize>());
+      RETURN_IF_ERROR(flush(payload));
+    }
   }
-  RETURN_IF_ERROR(flush());
+  RETURN_IF_ERROR(flush({}));
   RETURN_IF_ERROR(sync_(file_));
   RETURN_IF_ERROR(check_is_linked(file_));
   return locations;
@@ -134,9 +164,8 @@ Result<> SegmentDirectory::remove_if_empty(SegmentId id) const {
 }
 
 Result<StoredChunk> SegmentDirectory::read_chunk(const RecordLocation& location) const {
-  const size_t payload_offset = location.get_payload_offset();
-  ASSIGN_OR_RETURN(const Payload record,
-                   read_record(location, payload_offset + location.payload_size));
+  ASSIGN_OR_RETURN(const Payload record, read_record(location, location.get_record_size()));
+  const size_t payload_offset = get_payload_offset(location, record.get_bytes());
   Payload payload = record.get_slice(payload_offset, location.payload_size);
   if (compute_chunk_address(payload.get_bytes()) != location.address) {
     return make_error(ErrorCode::kCorruptData, "the payload at offset {} has a wrong hash",
@@ -147,7 +176,7 @@ Result<StoredChunk> SegmentDirectory::read_chunk(const RecordLocation& location)
 }
 
 Result<std::string> SegmentDirectory::read_proof(const RecordLocation& location) const {
-  ASSIGN_OR_RETURN(const Payload record, read_record(location, location.get_payload_offset()));
+  ASSIGN_OR_RETURN(const Payload record, read_record(location, location.get_proof_end()));
   return std::string(record.get_bytes().substr(kRecordHeaderSize, location.proof_size));
 }
 

@@ -25,7 +25,7 @@ std::string encode_seed_record(uint64_t offset, std::string_view payload) {
                                 static_cast<uint32_t>(payload.size())};
   std::string bytes(location.get_record_size(), '\0');
   encode_record(location, chunk, bytes);
-  return bytes.substr(0, location.get_payload_offset() + payload.size()).append(kSeparator);
+  return bytes.substr(0, location.get_proof_end() + payload.size()).append(kSeparator);
 }
 
 std::string expand_blocks(std::string_view input) {

@@ -23,14 +23,15 @@ def _scan_segment(path: Path) -> Iterator[tuple[str, bytes]]:
     segment_id = int(path.stem, 16).to_bytes(8, "big")
     offset = 0
     while offset + HEADER.size <= len(content):
-        magic, checksum, _, proof_size, payload_size, address = HEADER.unpack_from(content, offset)
-        payload_offset = offset + HEADER.size + proof_size
+        magic, checksum, version, proof_size, size, address = HEADER.unpack_from(content, offset)
+        proof_end = offset + HEADER.size + proof_size
         location = segment_id + offset.to_bytes(8, "big")
-        digest = hashlib.sha256(location + content[offset + CHECKSUM_END_OFFSET : payload_offset])
+        digest = hashlib.sha256(location + content[offset + CHECKSUM_END_OFFSET : proof_end])
         if magic != b"LKCH" or not digest.digest().startswith(checksum):
             offset += BLOCK_SIZE
             continue
-        end = payload_offset + payload_size
-        if hashlib.sha256(content[payload_offset:end]).digest() == address:
-            yield address.hex(), bytes(content[offset + HEADER.size : payload_offset])
-        offset = end + -end % BLOCK_SIZE
+        padding_size = -(proof_end + size) % BLOCK_SIZE
+        payload_offset = proof_end + (padding_size if version == 2 else 0)
+        if hashlib.sha256(content[payload_offset : payload_offset + size]).digest() == address:
+            yield address.hex(), bytes(content[offset + HEADER.size : proof_end])
+        offset = proof_end + size + padding_size
