@@ -156,10 +156,7 @@ Task<Semaphore::Permit> ChunkReader::wait_for_turn(Search& search) {
   // The delay is read again after each wait, because it follows the transfers that finish
   // meanwhile.
   while (!co_await wait_until(context_.loop, search.changed, kMinHedgeDelay, has_failed)) {
-    const Duration hedge_delay = context_.statistics.fetched_chunk_count == 0
-                                     ? kFirstHedgeDelay
-                                     : 3 * window_.get_typical_duration();
-    if (search.payload || context_.loop.get_time() - start_time < hedge_delay) continue;
+    if (search.payload || context_.loop.get_time() - start_time < get_hedge_delay()) continue;
     hedge_slots_.set_capacity(1 + window_.get_limit() / kTransferCountPerHedge);
     if (auto slot = hedge_slots_.try_acquire()) {
       ++context_.statistics.hedge_count;
@@ -167,6 +164,13 @@ Task<Semaphore::Permit> ChunkReader::wait_for_turn(Search& search) {
     }
   }
   co_return {};
+}
+
+Duration ChunkReader::get_hedge_delay() const {
+  if (context_.statistics.fetched_chunk_count == 0) return kFirstHedgeDelay;
+  // On an idle link a hedge delays no other chunk.
+  const Duration delay = 3 * window_.get_typical_duration();
+  return window_.is_draining() ? delay / 2 : delay;
 }
 
 Task<> ChunkReader::run_request(Search& search, PeerSelector::Lease lease,

@@ -28,6 +28,7 @@ class ChunkReader {
   // Waits until the latest request has failed, or is slow enough for a hedge, whose slot it
   // returns.
   Task<Semaphore::Permit> wait_for_turn(Search& search);
+  Duration get_hedge_delay() const;
   Task<> run_request(Search& search, PeerSelector::Lease lease, Semaphore::Permit hedge_slot);
   Task<Result<Payload>> request_chunk(ChunkAddress address, RecordPtr node, Duration timeout);
 

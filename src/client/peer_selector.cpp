@@ -21,6 +21,7 @@ constexpr int kOverallWindowSize = 64;
 // A dial costs round trips and an entry in the router's NAT table.
 constexpr double kDialCostFactor = 2;
 constexpr double kCostPerRunningRequest = 0.5;
+constexpr int64_t kRiskPerUnmeasuredRequest = 3;
 // A request rather waits for a node at its limit than uses one that is this much slower.
 constexpr double kMaxCostRatio = 4;
 
@@ -133,8 +134,10 @@ Duration PeerSelector::estimate_duration(const Peer& peer) const {
   if (has_recent_sample(peer)) return peer.duration->get_value();
   // A claim cannot make a node seem more than twice as fast as the mean.
   if (peer.claimed_duration) return std::max(*peer.claimed_duration, duration_.get_value() / 2);
-  // An unknown node may be much slower than the mean, and only a little faster.
-  return duration_.get_value() * 3 / 2;
+  // An unknown node may be much slower than the mean, and only a little faster. If it is slow,
+  // every further request waits long, so it rather gets one until that has measured it.
+  const auto risk_factor = 1 + kRiskPerUnmeasuredRequest * static_cast<int64_t>(peer.request_count);
+  return duration_.get_value() * 3 / 2 * risk_factor;
 }
 
 double PeerSelector::estimate_cost(const Candidate& candidate) const {
