@@ -1,5 +1,6 @@
 #include "ledger_app/payout_file.hpp"
 
+#include <algorithm>
 #include <boost/algorithm/string/classification.hpp>
 #include <boost/algorithm/string/split.hpp>
 
@@ -55,7 +56,9 @@ Result<PayoutFile> PayoutFile::from_csv(std::string_view text) {
   PayoutFile file;
   __int128 sum = 0;
   for (size_t index = 1; index < lines.size(); ++index) {
-    if (const auto result = add_row(file, split_fields(lines[index])); !result) {
+    const std::vector<std::string> fields = split_fields(lines[index]);
+    if (std::ranges::all_of(fields, &std::string::empty)) continue;
+    if (const auto result = add_row(file, fields); !result) {
       return make_error(ErrorCode::kCorruptData, "row {}: {}", index, result.error().message);
     }
     sum += file.items.back().amount();

@@ -15,8 +15,8 @@ struct PayoutFile {
   wire::Payout payout;
   std::vector<wire::PayoutItem> items;
 
-  // Also accepts what a spreadsheet saves: a byte-order mark, CRLF, quotes and semicolons. Fails
-  // with kCorruptData.
+  // Also accepts what a spreadsheet saves: a byte-order mark, CRLF, quotes, semicolons and empty
+  // rows. Fails with kCorruptData.
   static Result<PayoutFile> from_csv(std::string_view text);
   std::string to_csv() const;
 };

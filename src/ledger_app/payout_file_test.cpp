@@ -23,7 +23,7 @@ std::string replace_all(const std::string& text, const char* pattern, const char
 }
 
 TEST(PayoutFileTest, ReadsFileAsSpreadsheetSavesIt) {
-  const std::string quoted = replace_all(make_csv(), "[^,\n]+", "\"$&\"");
+  const std::string quoted = replace_all(make_csv() + ",,,,\n", "[^,\n]+", "\"$&\"");
   const std::string saved =
       "\xEF\xBB\xBF" + replace_all(replace_all(quoted, ",", ";"), "\n", "\r\n");
   EXPECT_EQ(PayoutFile::from_csv(saved).value().to_csv(), make_csv());
