@@ -9,6 +9,8 @@ namespace {
 
 // Rounding a smaller buffer up to whole pages would waste much of it.
 constexpr size_t kMinArenaBufferSize = 16 * kKiB;
+// AddressSanitizer detects an overflow or a use after free only in buffers from the heap.
+constexpr bool kUsesArena = !__has_feature(address_sanitizer);
 
 // An aligned operator new needs more room than the equal buffer freed before it, which fragments
 // the heap.
@@ -21,7 +23,7 @@ std::shared_ptr<char[]> allocate_on_heap(size_t size, size_t alignment) {
 
 std::shared_ptr<char[]> allocate_buffer(size_t size, size_t alignment) {
   const bool is_bulk = size >= kMinArenaBufferSize && alignment <= PageArena::kPageSize;
-  char* buffer = is_bulk ? get_payload_arena().allocate_buffer(size) : nullptr;
+  char* buffer = kUsesArena && is_bulk ? get_payload_arena().allocate_buffer(size) : nullptr;
   if (buffer == nullptr) return allocate_on_heap(size, alignment);
   return {buffer, [size](char* data) { get_payload_arena().free_buffer(data, size); }};
 }
