@@ -11,7 +11,7 @@ namespace larkspur::sim {
 
 Result<std::string> create_invitation(Database& database, Random& random, int64_t unix_time_s,
                                       int64_t use_count) {
-  const std::string token = books::generate_invitation_token(random);
+  std::string token = books::generate_invitation_token(random);
   wire::CreateInvitationsRequest request;
   request.add_ids(books::compute_invitation_id(token));
   request.set_use_count(use_count);
