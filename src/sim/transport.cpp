@@ -172,23 +172,12 @@ Task<Result<CallResult>> SimulatedTransport::exchange_messages(OutgoingCall& cal
                                                                TimePoint deadline) {
   const bool is_dial = !packet.connected_instance;
   const size_t payload_size = packet.message.payload.get_size();
-  const size_t size = kHeaderSize + packet.message.body.size() + (is_dial ? kHandshakeSize : 0);
-  statistics_.dial_count += is_dial ? 1 : 0;
-  host_.loop.charge_cpu(&CpuCosts::message);
-  if (is_dial) host_.loop.charge_cpu(&CpuCosts::handshake);
-  statistics_.sent_bytes += size;
-  connections_.record_contact(call.peer.endpoint.address);
   const bool is_accepted =
       is_dial && network_.accepts_connection(host_, call.peer.endpoint.address);
   const auto observed = host_.observer != nullptr && payload_size > 0
                             ? std::make_unique<RequestPacket>(packet)
                             : nullptr;
-  network_.send_packet(
-      host_, call.peer.endpoint.address, size, false, is_dial ? 2 : 0,
-      [&network = network_, packet = std::move(packet)](Host& host, Duration) mutable {
-        receive_request(network, host, std::move(packet));
-      });
-
+  send_request(call.peer.endpoint.address, std::move(packet));
   EventLoop& loop = host_.loop;
   Task<> upload;
   while (!call.is_complete() && loop.get_time() < deadline) {
@@ -215,6 +204,21 @@ Task<Result<CallResult>> SimulatedTransport::exchange_messages(OutgoingCall& cal
                                 : is_accepted                  ? CallPhase::kHandshake
                                                                : CallPhase::kConnect;
   co_return error;
+}
+
+void SimulatedTransport::send_request(const IpAddress& address, RequestPacket packet) {
+  const bool is_dial = !packet.connected_instance;
+  const size_t size = kHeaderSize + packet.message.body.size() + (is_dial ? kHandshakeSize : 0);
+  statistics_.dial_count += is_dial ? 1 : 0;
+  host_.loop.charge_cpu(&CpuCosts::message);
+  if (is_dial) host_.loop.charge_cpu(&CpuCosts::handshake);
+  statistics_.sent_bytes += size;
+  connections_.record_contact(address);
+  network_.send_packet(
+      host_, address, size, false, is_dial ? 2 : 0,
+      [&network = network_, packet = std::move(packet)](Host& host, Duration) mutable {
+        receive_request(network, host, std::move(packet));
+      });
 }
 
 void SimulatedTransport::receive_request(Network& network, Host& host, RequestPacket packet) {

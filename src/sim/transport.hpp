@@ -37,6 +37,7 @@ class SimulatedTransport final : public Transport {
 
   Task<Result<CallResult>> exchange_messages(OutgoingCall& call, RequestPacket packet,
                                              TimePoint deadline);
+  void send_request(const IpAddress& address, RequestPacket packet);
 
   static void receive_request(Network& network, Host& host, RequestPacket packet);
   void accept_request(RequestPacket packet);
