@@ -23,7 +23,7 @@ class ManifestWriter {
   Task<Result<Link>> finish();
 
  private:
-  // A span whose chunk's address, and for a piece its key, are known once that chunk is saved.
+  // A span whose chunk's address, and for a piece its key, are known once that chunk is paid.
   struct PendingSpan {
     Span span;
     PendingChunk chunk;

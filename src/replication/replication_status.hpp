@@ -13,8 +13,8 @@ struct ReplicationCounters {
   uint64_t fetched_chunk_count = 0;
   uint64_t fetched_bytes = 0;   // Received by pull repair and handoff.
   uint64_t repaired_bytes = 0;  // The part of fetched_bytes that became new replicas.
-  uint64_t duplicate_bytes =
-      0;  // Received, also by upload, while another transfer stored the chunk.
+  // Received, also by upload, while another transfer stored the chunk.
+  uint64_t duplicate_bytes = 0;
   // The part of duplicate_bytes that came by upload after repair had stored the chunk.
   uint64_t late_upload_bytes = 0;
   uint64_t served_bytes = 0;  // Read for other nodes' repair, and handed off.
