@@ -75,10 +75,12 @@ def _measure_idle_cost(run: Run, nodes: list[Node]) -> Json:
 def _measure_repair_traffic(run: Run, nodes: list[Node]) -> Json:
     """A missing replica is one that a holder lacked and repair then stored, for any cause."""
     killed_nodes = [node for node in nodes if not node.conditions.values[-1].is_running]
-    served_bytes, fetched_bytes, missing_bytes = (
+    served_bytes, fetched_bytes, stored_bytes = (
         _sum_maximums(run, nodes, f"repair_{name}_bytes")
         for name in ("served", "fetched", "stored")
     )
+    # A replica whose forward arrived after repair had fetched it was not missing.
+    missing_bytes = stored_bytes - _sum_maximums(run, nodes, "late_upload_bytes")
     # A sender counts an aborted transfer, and a receiver one whose sender died before its sample.
     traffic_bytes = max(served_bytes, fetched_bytes)
     return {
@@ -88,6 +90,7 @@ def _measure_repair_traffic(run: Run, nodes: list[Node]) -> Json:
         "traffic_per_missing_byte": round(traffic_bytes / missing_bytes, 3)
         if missing_bytes
         else None,
+        "duplicate_bytes": _sum_maximums(run, nodes, "duplicate_bytes"),
         "failed_forward_count": _sum_maximums(run, nodes, "failed_forward_count"),
         "dead_nodes_stored_bytes": _sum_maximums(run, killed_nodes, "stored_bytes"),
     }

@@ -23,6 +23,8 @@ STATUS_KEYS = (
     "repair_fetched_bytes",
     "repair_served_bytes",
     "repair_stored_bytes",
+    "late_upload_bytes",
+    "duplicate_bytes",
     "failed_forward_count",
     "sent_bytes",
     "received_bytes",
