@@ -25,6 +25,8 @@ constexpr Duration kMaxConnectedSilence = 5s;
 // A node that is cut off keeps its table for this long, since most outages are shorter.
 constexpr Duration kMaxOutageTime = 3min;
 constexpr Duration kHedgeInterval = 1s;
+// The peer may lack CPU time, and each dial costs it a handshake.
+constexpr Duration kStalledHedgeInterval = 4s;
 constexpr size_t kMaxHedgeCount = 16;  // Over all peers, so that a mass failure is not slowed.
 constexpr size_t kHelperCount = 2;
 
@@ -186,7 +188,7 @@ Task<> Liveness::run_check(Check check) {
 
 Task<> Liveness::check_with_dials(Evidence& evidence) {
   if (evidence.old_status.is_monitored) evidence.tasks.spawn(continue_heartbeats(evidence.id));
-  Task<Result<>> dial = dial_peer(evidence, kFirstDialTimeout);
+  Task<Result<>> dial = dial_peer(evidence, kFirstDialTimeout, evidence.get_priority());
   if (evidence.heartbeat) {
     dial = race(view_.context.loop, wait_for_late_answer(*evidence.heartbeat), std::move(dial));
   }
@@ -201,7 +203,8 @@ Task<> Liveness::check_with_dials(Evidence& evidence) {
 Task<bool> Liveness::send_heartbeat(RecordPtr record, Evidence& evidence) {
   if (!view_.context.transport.is_connected(record->key)) {
     const bool keeps_connection = evidence.old_status.is_monitored;
-    const auto result = co_await pinger_.ping_node(record, !keeps_connection, kHeartbeatTimeout);
+    const auto result = co_await pinger_.ping_node(record, !keeps_connection, kHeartbeatTimeout,
+                                                   evidence.get_priority());
     evidence.has_stalled_handshake = is_stalled_handshake(result);
     co_return !is_failure(result);
   }
@@ -313,7 +316,9 @@ Task<Result<>> Liveness::dial_with_hedges(Evidence& evidence) {
   TaskScope attempts(view_.context.loop);
   attempts.spawn(run_dial_attempt(evidence, dial, std::nullopt));
   while (!dial.result) {
-    if (co_await dial.finished.wait_for(kHedgeInterval)) continue;
+    const Duration interval =
+        evidence.has_stalled_handshake ? kStalledHedgeInterval : kHedgeInterval;
+    if (co_await dial.finished.wait_for(interval)) continue;
     if (clear_overloaded_peer(evidence)) co_return Result<>();
     if (auto slot = hedge_slots_.try_acquire())
       attempts.spawn(run_dial_attempt(evidence, dial, std::move(slot)));
@@ -324,17 +329,18 @@ Task<Result<>> Liveness::dial_with_hedges(Evidence& evidence) {
 // Only the first attempt, which has no `hedge_slot`, can fail the dial.
 Task<> Liveness::run_dial_attempt(Evidence& evidence, PendingPing& dial,
                                   std::optional<Semaphore::Permit> hedge_slot) {
-  Result<> result = co_await dial_peer(evidence, kSecondDialTimeout);
+  Result<> result = co_await dial_peer(
+      evidence, kSecondDialTimeout, hedge_slot ? DialPriority::kNormal : evidence.get_priority());
   if (dial.result || (hedge_slot && !result)) co_return;
   dial.result = std::move(result);
   dial.finished.notify_all();
 }
 
-Task<Result<>> Liveness::dial_peer(Evidence& evidence, Duration timeout) {
+Task<Result<>> Liveness::dial_peer(Evidence& evidence, Duration timeout, DialPriority priority) {
   const RecordPtr record = view_.find_peer(evidence.id);
   if (!record) co_return Result<>();
   const TimePoint start_time = view_.get_time();
-  auto result = co_await pinger_.ping_node(record, true, timeout);
+  auto result = co_await pinger_.ping_node(record, true, timeout, priority);
   PeerStatus* status = view_.table.find_status(evidence.id);
   if (result || !status || status->dial_time > start_time) co_return Result<>();
   if (is_busy(result.error())) {

@@ -42,6 +42,10 @@ class Liveness {
     size_t failed_probe_count = 0;
     std::optional<PendingPing> heartbeat{};
     TaskScope tasks;
+
+    DialPriority get_priority() const {
+      return old_status.is_monitored ? DialPriority::kUrgent : DialPriority::kNormal;
+    }
   };
 
   Task<> run_ticks();
@@ -68,7 +72,7 @@ class Liveness {
   TimePoint get_stall_deadline(const Evidence& evidence) const;
   Task<> evict_unless_overloaded(const Evidence& evidence, Error error);
   // Both return an error only if the peer is still in the table and has failed a fresh dial.
-  Task<Result<>> dial_peer(Evidence& evidence, Duration timeout);
+  Task<Result<>> dial_peer(Evidence& evidence, Duration timeout, DialPriority priority);
   Task<Result<>> dial_with_hedges(Evidence& evidence);
   Task<> run_dial_attempt(Evidence& evidence, PendingPing& dial,
                           std::optional<Semaphore::Permit> hedge_slot);

@@ -16,11 +16,12 @@ Pinger::Pinger(LocalView& view, Revocations& revocations, RpcServer& server)
   server.add_method(this, &Pinger::answer_ping);
 }
 
-Task<Result<>> Pinger::ping_node(RecordPtr record, bool use_fresh_connection, Duration timeout) {
+Task<Result<>> Pinger::ping_node(RecordPtr record, bool use_fresh_connection, Duration timeout,
+                                 DialPriority priority) {
   const bool is_new_connection =
       use_fresh_connection || !view_.context.transport.is_connected(record->key);
   Semaphore::Permit dial_slot;
-  if (is_new_connection) dial_slot = co_await view_.dial_window.acquire_dial_slot();
+  if (is_new_connection) dial_slot = co_await view_.dial_window.acquire_dial_slot(priority);
 
   const CallOptions options{.timeout = view_.health.scale_timeout(timeout),
                             .use_fresh_connection = use_fresh_connection};

@@ -20,7 +20,8 @@ class Pinger {
 
   // Dials or reuses a connection to the endpoint in `record`, and applies the answer to the table,
   // which admits the node. Returns kBusy if the call says nothing against the node.
-  Task<Result<>> ping_node(RecordPtr record, bool use_fresh_connection, Duration timeout);
+  Task<Result<>> ping_node(RecordPtr record, bool use_fresh_connection, Duration timeout,
+                           DialPriority priority = DialPriority::kNormal);
 
  private:
   wire::PingRequest make_request(const NodeRecord& record, bool is_new_connection);

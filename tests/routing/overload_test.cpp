@@ -81,6 +81,29 @@ TEST_F(OverloadTest, JoinerDefersReportsThatArriveLate) {
   EXPECT_TRUE(wait_until_unreachable(joiner, 60s));
 }
 
+TEST_F(OverloadTest, NodeWithSlowDialsEvictsSeveralDeadCoHoldersWithinOneMinute) {
+  start_network(30);
+  // Dials of over a second shrink the node's dial window to its minimum.
+  network.members[20].host.link.latency = 170ms;
+  world.run_for(5min);
+  for (size_t index = 1; index <= 6; ++index) RouterNetwork::power_off(network.members[index]);
+  EXPECT_TRUE(world.run_until([&] { return network.count_invalid_entries() == 0; }, 60s, 1s));
+}
+
+TEST_F(OverloadTest, NodeThatRarelyRunsIsNotEvicted) {
+  start_network(12);
+  Member& member = network.members[5];
+  member.host.firewall = sim::Firewall::kStall;
+  // The node runs for one second in every 20.
+  for (int round = 0; round < 7; ++round) {
+    member.host.loop.set_paused(true);
+    world.run_for(19s);
+    member.host.loop.set_paused(false);
+    world.run_for(1s);
+  }
+  EXPECT_EQ(count_evictions(), 0);
+}
+
 TEST_F(OverloadTest, StoppedCoHolderIsOutWithinOneMinute) {
   start_network(20);
   for (size_t index = 1; index < 8; ++index) {
