@@ -90,6 +90,15 @@ void TlsStream::retain_ciphertext() {
 }
 
 void TlsStream::write_records(std::string_view bytes) {
+  const size_t record_count = 1 + (bytes.size() - 1) / SSL3_RT_MAX_PLAIN_LENGTH;
+  key_record_count_ += record_count;
+  // The write below sends the KeyUpdate first. Each side updates the key of its own direction.
+  if (key_record_count_ > kMaxRecordCountPerKey) {
+    key_record_count_ = record_count;
+    if (SSL_key_update(session_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1) {
+      write_error_ = context_.take_error().error();
+    }
+  }
   size_t size = 0;
   if (SSL_write_ex(session_.get(), bytes.data(), bytes.size(), &size) != 1) {
     write_error_ = context_.take_error().error();

@@ -13,6 +13,9 @@ namespace larkspur::transport {
 // The most bytes that one system call sends or receives.
 inline constexpr size_t kMaxBatchSize = 256 * kKiB;
 
+// RFC 8446 section 5.5 allows about 24 million AES-GCM records under one key. An update is cheap.
+inline constexpr size_t kMaxRecordCountPerKey = 65'536;
+
 // Working memory that all streams of one event loop share, so that an idle one holds none.
 struct TlsBuffers {
   std::array<char, kMaxBatchSize> received_ciphertext;
@@ -60,6 +63,7 @@ class TlsStream {
   SslPointer session_;
   std::string_view unread_ciphertext_;
   std::string unsent_ciphertext_;
+  size_t key_record_count_ = 0;
   bool is_blocked_ = false;
   std::optional<Error> write_error_;
 };
