@@ -17,17 +17,20 @@ struct ClassLimits {
   // The limit of an idle class. It grows to the bytes that were released within `window`.
   uint64_t initial_bytes;
   Duration window;
+  // A stopped client keeps its permits until the transport's minimum rate ends its transfers.
+  // While one client is alone in such a class, a second one is therefore always admitted.
+  bool serves_clients = false;
 };
 
 // In the order of PayloadClass. The senders of replicas limit their own rate.
 constexpr std::array<ClassLimits, 7> kClassLimits{{
-    {2 * kMiB, 2 * kMiB, 8s},
+    {2 * kMiB, 2 * kMiB, 8s, true},
     {3 * kMiB, PayloadPool::kCapacity, 8s},
     {3 * kMiB, 7 * kMiB, 6s},
-    {2 * kMiB, 4 * kMiB, 4s},
+    {2 * kMiB, 4 * kMiB, 4s, true},
     {2 * kMiB, 2 * kMiB, 2s},
     {1 * kMiB, 1 * kMiB, 1s},
-    {0, 3 * kMiB, 2s},
+    {0, 3 * kMiB, 2s, true},
 }};
 
 constexpr uint64_t kCommonBytes = [] {
@@ -143,16 +146,20 @@ class PayloadPool::State : public std::enable_shared_from_this<State> {
 
   bool has_room(const Demand& demand) const {
     const ClassUsage& usage = classes_[demand.class_index];
+    const ClassLimits& limits = kClassLimits[demand.class_index];
+    if (limits.serves_clients && usage.peer_bytes.size() == 1 &&
+        !usage.peer_bytes.contains(demand.peer)) {
+      return true;
+    }
+    const uint64_t used_bytes = usage.used_bytes + demand.byte_count;
     const auto recent_bytes =
         static_cast<uint64_t>(usage.released_bytes.get_value(loop_.get_time()));
-    if (usage.used_bytes + demand.byte_count >
-        std::max(recent_bytes, kClassLimits[demand.class_index].initial_bytes)) {
-      return false;
-    }
+    if (used_bytes > std::max(recent_bytes, limits.initial_bytes)) return false;
+    if (used_bytes <= limits.guaranteed_bytes) return true;
     uint64_t common_bytes = 0;
     for (size_t index = 0; index < classes_.size(); ++index) {
       const uint64_t byte_count =
-          classes_[index].used_bytes + (index == demand.class_index ? demand.byte_count : 0);
+          index == demand.class_index ? used_bytes : classes_[index].used_bytes;
       common_bytes += byte_count - std::min(byte_count, kClassLimits[index].guaranteed_bytes);
     }
     return common_bytes <= kCommonBytes;

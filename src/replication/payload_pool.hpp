@@ -21,7 +21,9 @@ enum class PayloadClass : uint8_t {
 
 // Bounds the memory of all chunk payloads of a node. Each class has a guaranteed share, and the
 // rest is common. A class also admits no more than it has recently completed in a few seconds, so
-// that a slow link answers kBusy instead of queueing a minute of transfers.
+// that a slow link answers kBusy instead of queueing a minute of transfers. Each of the three
+// classes that serve clients can exceed these limits by one request, so that one client cannot
+// shut all others out.
 class PayloadPool {
   class State;
 

@@ -61,6 +61,18 @@ TEST_F(PayloadPoolTest, TheLimitFollowsTheThroughput) {
   EXPECT_EQ(fill_class(PayloadClass::kClientRead).size(), idle_limit);
 }
 
+TEST_F(PayloadPoolTest, AStoppedClientDoesNotShutOthersOut) {
+  for (const PayloadClass payload_class :
+       {PayloadClass::kCoordinatorWrite, PayloadClass::kClientRead, PayloadClass::kTransit}) {
+    // The first round meets the idle limit of the class, the second that of the memory.
+    for (const int warm_up_count : {0, 10}) {
+      for (int round = 0; round < warm_up_count; ++round) fill_class(payload_class);
+      const auto stalled_permits = fill_class(payload_class);
+      EXPECT_TRUE(pool.try_acquire(payload_class, {{1}}, kMiB));
+    }
+  }
+}
+
 TEST_F(PayloadPoolTest, AFloodingPeerGetsNoMoreThanOthers) {
   std::array<int, 4> transfer_counts{};
   TaskScope tasks(loop);

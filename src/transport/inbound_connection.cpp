@@ -68,13 +68,21 @@ class InboundConnection::Request final : public IncomingRequest {
   // Judges the request by what its whole connection moved since the previous check, because it may
   // be queued behind other requests. An error closes the connection.
   Result<> check_progress(uint64_t received_size, bool is_sending_slowly) {
+    const TransportLimits& limits = connection_.get_context().limits;
+    if (outgoing_ || incoming_.get_outstanding_size() > 0) {
+      transfer_duration_ += limits.progress_interval;
+    }
+    if (transfer_duration_ > limits.max_transfer_duration) {
+      return make_error(ErrorCode::kTimeout, "a transfer has lasted over {:.1f} s",
+                        to_seconds(limits.max_transfer_duration));
+    }
     if (outgoing_) {
       if (!std::exchange(had_response_at_check_, true) || !is_sending_slowly) return {};
       return make_error(ErrorCode::kTimeout, "the peer reads below the minimum rate");
     }
     const size_t expected_size =
         std::min(std::exchange(outstanding_size_at_check_, incoming_.get_outstanding_size()),
-                 connection_.get_context().limits.min_progress_bytes);
+                 limits.min_progress_bytes);
     if (received_size >= expected_size) return {};
     if (!incoming_.has_body()) {
       return make_error(ErrorCode::kTimeout, "the peer sends below the minimum rate");
@@ -125,6 +133,7 @@ class InboundConnection::Request final : public IncomingRequest {
   InboundConnection& connection_;
   RequestBudget::Reservation reservation_;
   IncomingMessage incoming_;
+  Duration transfer_duration_{};
   size_t outstanding_size_at_check_ = 0;
   bool is_payload_stalled_ = false;
   Condition payload_ended_;

@@ -190,6 +190,21 @@ TEST_F(ListenerTest, ReleasesResponsesOfPeerThatDoesNotReadOrGiveCredit) {
   }
 }
 
+TEST_F(ListenerTest, EndsStalledTransferOnConnectionThatMovesOtherBytes) {
+  // With `min_progress_bytes` at 0, the connection always counts as moving.
+  start_server(
+      {.min_progress_bytes = 0, .progress_interval = 20ms, .max_transfer_duration = 100ms});
+  for (const RequestFrame& head :
+       {RequestFrame{.method = kDownload},
+        RequestFrame{.method = kEcho, .payload_size = kMaxPayloadSize}}) {
+    const auto peer = connect_raw_peer();
+    peer->send_frame(head);
+    EXPECT_TRUE(wait_for_connection_count(0));
+    EXPECT_EQ(handler.count_held_downloads(), 0);
+    EXPECT_EQ(handler.running_count, 0);
+  }
+}
+
 TEST_F(ListenerTest, ClosesPeerThatTricklesBody) {
   start_server({.progress_interval = 50ms});
   const auto peer = connect_raw_peer();

@@ -43,6 +43,8 @@ struct TransportLimits {
   // request or its response is in transit. The rate is low because many transfers share a link.
   size_t min_progress_bytes = 32 * kKiB;
   Duration progress_interval = 15s;
+  // It also fails once it has been in transit for this long, whatever else the connection moves.
+  Duration max_transfer_duration = 10min;
 };
 
 // Receives a key and the new result of Transport::is_connected for it, possibly unchanged.
