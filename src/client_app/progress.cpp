@@ -1,7 +1,5 @@
 #include "client_app/progress.hpp"
 
-#include <cstdio>
-
 #include "cli_support/command_output.hpp"
 #include "core/units.hpp"
 #include "core/utf8.hpp"
@@ -10,24 +8,21 @@ namespace larkspur::client_app {
 namespace {
 
 constexpr Duration kRateWindow = 15s;
-constexpr std::string_view kClearLine = "\r\x1b[K";
-// A line that wraps cannot be redrawn, so the terminal is told to cut it at its right margin.
-constexpr std::string_view kDisableWrap = "\x1b[?7l";
-constexpr std::string_view kEnableWrap = "\x1b[?7h";
+constexpr Duration kStallTimeout = 3s;
 
 Duration get_interval(ProgressMode mode) {
   if (mode == ProgressMode::kTerminal) return 500ms;
   return mode == ProgressMode::kJson ? 1s : 2s;
 }
 
-void write_error_stream(const std::string& text) { std::fputs(text.c_str(), stderr); }
-
 }  // namespace
 
-Progress::Progress(EventLoop& loop, ProgressMode mode, std::function<ProgressStatus()> get_status)
-    : loop_(loop), mode_(mode), get_status_(std::move(get_status)), timer_(loop) {
+Progress::Progress(EventLoop& loop, ProgressMode mode) : loop_(loop), mode_(mode), timer_(loop) {
   start_phase("connecting");
-  if (mode != ProgressMode::kNone) schedule_report();
+  if (mode == ProgressMode::kNone) return;
+  printer_.emplace(stderr, mode == ProgressMode::kTerminal, kStallTimeout);
+  prepare_stall_line({});
+  schedule_report();
 }
 
 void Progress::start_phase(std::string phase, uint64_t total, ProgressUnit unit) {
@@ -39,12 +34,13 @@ void Progress::start_phase(std::string phase, uint64_t total, ProgressUnit unit)
 }
 
 void Progress::clear_line() {
-  if (std::exchange(has_open_line_, false)) write_error_stream(std::string(kClearLine));
+  if (printer_) printer_->clear_line();
 }
 
 void Progress::stop() {
   timer_.cancel();
   clear_line();
+  printer_.reset();
 }
 
 void Progress::schedule_report() {
@@ -58,15 +54,17 @@ void Progress::print_report() {
   const double rate = update_rate();
   ProgressStatus status = get_status_();
   if (!status.delay_reason) status.delay_reason = delay_reason_;
-  if (mode_ == ProgressMode::kJson) {
-    write_error_stream(format_event(rate, status) + "\n");
-  } else if (mode_ == ProgressMode::kLines) {
-    write_error_stream(format_text(rate, status) + "\n");
-  } else {
-    write_error_stream(
-        fmt::format("{}{}{}{}", kClearLine, kDisableWrap, format_text(rate, status), kEnableWrap));
-    has_open_line_ = true;
-  }
+  printer_->print_line(format_line(rate, status));
+  prepare_stall_line(std::move(status));
+}
+
+void Progress::prepare_stall_line(ProgressStatus status) {
+  status.delay_reason = {ErrorCode::kTimeout, "this machine's disk or processor is not keeping up"};
+  printer_->set_stall_line(format_line(0, status));
+}
+
+std::string Progress::format_line(double rate, const ProgressStatus& status) const {
+  return mode_ == ProgressMode::kJson ? format_event(rate, status) : format_text(rate, status);
 }
 
 double Progress::update_rate() {

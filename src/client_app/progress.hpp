@@ -6,6 +6,7 @@
 #include <string>
 
 #include "archive/chunk_io.hpp"
+#include "client_app/progress_printer.hpp"
 #include "core/event_loop.hpp"
 
 namespace larkspur::client_app {
@@ -21,7 +22,12 @@ struct ProgressStatus {
 // Prints the state of a command on stderr at a fixed interval. A quick command prints nothing.
 class Progress {
  public:
-  Progress(EventLoop& loop, ProgressMode mode, std::function<ProgressStatus()> get_status);
+  Progress(EventLoop& loop, ProgressMode mode);
+
+  // `get_status` is called on the loop, for each report.
+  void set_status_source(std::function<ProgressStatus()> get_status) {
+    get_status_ = std::move(get_status);
+  }
 
   // `phase` is one word, such as "saving". A `total` of zero means unknown.
   void start_phase(std::string phase, uint64_t total = 0, ProgressUnit unit = ProgressUnit::kBytes);
@@ -48,19 +54,22 @@ class Progress {
   // Returns the units per second over the last seconds.
   double update_rate();
   std::optional<Duration> estimate_remaining_time(double rate) const;
+  // Tells the printer what to show if the next report is late.
+  void prepare_stall_line(ProgressStatus status);
+  std::string format_line(double rate, const ProgressStatus& status) const;
   std::string format_text(double rate, const ProgressStatus& status) const;
   std::string format_event(double rate, const ProgressStatus& status) const;
 
   EventLoop& loop_;
   ProgressMode mode_;
-  std::function<ProgressStatus()> get_status_;
+  std::function<ProgressStatus()> get_status_ = [] { return ProgressStatus(); };
   std::string phase_;
   ProgressUnit unit_ = ProgressUnit::kBytes;
   uint64_t total_ = 0;
   uint64_t completed_ = 0;
   std::deque<Sample> samples_;
   std::optional<Error> delay_reason_;
-  bool has_open_line_ = false;
+  std::optional<ProgressPrinter> printer_;
   Timer timer_;
 };
 

@@ -35,7 +35,9 @@ Result<CommandOutput> run_command(const SessionOptions& options, Access access,
                                   const Command& command, StopSignal stop_signal) {
   AsioLoop loop({.compute_thread_count = choose_compute_thread_count(),
                  .blocking_io_thread_count = kBlockingIoThreadCount});
-  ASSIGN_OR_RETURN(const auto session, Session::open(loop, options, access));
+  // It reports from here on, also while the files of the home are being opened.
+  Progress progress(loop, options.progress_mode);
+  ASSIGN_OR_RETURN(const auto session, Session::open(loop, progress, options, access));
   const Result<> result =
       loop.run_task(race(loop, wait_for_stop(loop, stop_signal), command(*session)));
   loop.run_task(session->close());

@@ -25,16 +25,16 @@ Result<NetworkConfig> load_network(const SessionOptions& options, const Home& ho
 
 }  // namespace
 
-Result<std::unique_ptr<Session>> Session::open(AsioLoop& loop, const SessionOptions& options,
-                                               Access access) {
+Result<std::unique_ptr<Session>> Session::open(AsioLoop& loop, Progress& progress,
+                                               const SessionOptions& options, Access access) {
   std::unique_ptr<Session> session;
   if (access == Access::kReader && !options.network_file.empty()) {
     ASSIGN_OR_RETURN(NetworkConfig network, NetworkConfig::from_file(options.network_file));
-    session.reset(new Session(loop, options, std::move(network)));
+    session.reset(new Session(loop, progress, options, std::move(network)));
   } else {
     ASSIGN_OR_RETURN(const Home home, Home::locate(options.home));
     ASSIGN_OR_RETURN(NetworkConfig network, load_network(options, home));
-    session.reset(new Session(loop, options, std::move(network)));
+    session.reset(new Session(loop, progress, options, std::move(network)));
     session->peer_cache_path_ = home.get_peer_cache_path();
     if (access == Access::kAccount) {
       ASSIGN_OR_RETURN(session->secret_, home.read_secret());
@@ -45,14 +45,15 @@ Result<std::unique_ptr<Session>> Session::open(AsioLoop& loop, const SessionOpti
   return session;
 }
 
-Session::Session(AsioLoop& loop, const SessionOptions& options, NetworkConfig network)
+Session::Session(AsioLoop& loop, Progress& progress, const SessionOptions& options,
+                 NetworkConfig network)
     : loop_(loop),
       options_(options),
       network_(std::move(network)),
       start_time_(loop.get_time()),
       records_({get_ed25519_scheme(), network_}, kRecordCacheSize),
       retry_policy_(loop, random_, options.retry_duration),
-      progress_(loop, options.progress_mode, [this] { return get_status(); }),
+      progress_(progress),
       report_(options.is_json, progress_) {}
 
 Result<> Session::connect() {
@@ -80,6 +81,7 @@ Result<> Session::connect() {
     if (cache) client_->import_peer_cache(*cache);
   }
   reader_.emplace(loop_, *this);
+  progress_.set_status_source([this] { return get_status(); });
   return {};
 }
 

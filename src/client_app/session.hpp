@@ -33,8 +33,8 @@ enum class Access { kReader, kAccount };
 // The parts that one command runs with.
 class Session final : public ChunkSource {
  public:
-  static Result<std::unique_ptr<Session>> open(AsioLoop& loop, const SessionOptions& options,
-                                               Access access);
+  static Result<std::unique_ptr<Session>> open(AsioLoop& loop, Progress& progress,
+                                               const SessionOptions& options, Access access);
 
   AsioLoop& get_loop() const { return loop_; }
   const SessionOptions& get_options() const { return options_; }
@@ -71,7 +71,7 @@ class Session final : public ChunkSource {
  private:
   static constexpr Duration kLedgerTimeout = 15s;
 
-  Session(AsioLoop& loop, const SessionOptions& options, NetworkConfig network);
+  Session(AsioLoop& loop, Progress& progress, const SessionOptions& options, NetworkConfig network);
 
   Result<> connect();
   TransportOptions make_transport_options(const KeyPair& key_pair,
@@ -95,7 +95,7 @@ class Session final : public ChunkSource {
   std::optional<Client> client_;
   RetryPolicy retry_policy_;
   std::optional<ArchiveReader> reader_;
-  Progress progress_;
+  Progress& progress_;
   Report report_;
 };
 

@@ -1,8 +1,10 @@
 """What a user sees while nodes or the ledger are down."""
 
+import contextlib
 import json
 import os
 import signal
+import sqlite3
 import subprocess
 
 import pytest
@@ -76,3 +78,20 @@ def test_upload_survives_outage_and_says_why_it_waits(network, tmp_path):
     assert balance - client.get_balance() == sum(chunk["price"] for chunk in chunks)
     client.run_command("get", result["link"], tmp_path / "copy")
     assert describe_tree(tmp_path / "copy") == describe_tree(source)
+
+
+def test_progress_continues_while_a_file_of_the_home_blocks(network, tmp_path):
+    source = write_random_file(tmp_path / "clip", MIB)
+    command = network.client.build_command("put", source, "--progress", "json", "--json")
+    # Another process's exclusive lock blocks the client's main thread, as a stalled disk does.
+    network.client.run_command("ls")
+    (path,) = network.client.home.rglob("*.sqlite")
+    with contextlib.closing(sqlite3.connect(path, isolation_level=None)) as database:
+        database.execute("PRAGMA locking_mode = EXCLUSIVE")
+        database.execute("BEGIN EXCLUSIVE")
+        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:
+            event = json.loads(process.stderr.readline())
+            database.close()
+            result = json.loads(process.communicate()[0])
+    assert "disk or processor" in event["delay"]["message"]
+    assert process.returncode == 0, result
