@@ -44,6 +44,10 @@ class Node:
         self.node_ids: Series[str | None] = Series(None)
         self.actions: list[Json] = []
 
+    @property
+    def was_dialable(self) -> bool:
+        return any(condition.is_dialable for condition in self.conditions.values)
+
     def change_condition(self, time_s: float, **changes: Any) -> None:
         self.conditions.append(time_s, replace(self.conditions.values[-1], **changes))
 

@@ -1,9 +1,12 @@
 """Reads a run directory, whose format docs/testbed.md defines."""
 
 import json
+import math
 import re
 from collections import defaultdict
+from collections.abc import Iterable
 from dataclasses import dataclass
+from itertools import pairwise, zip_longest
 from pathlib import Path
 from typing import Any
 
@@ -51,6 +54,9 @@ class Record:
             for line in file:
                 event = json.loads(line)
                 self._events[event["kind"]].append(event)
+        self._actions: dict[str, list[Json]] = defaultdict(list)
+        for action in self._events["action"]:
+            self._actions[action["target"]].append(action)
         if not self._events["timeline_finished"]:
             raise RecordError(f"the timeline did not finish: {self.summary['invalid_reasons']}")
         self.timeline_end_s: float = min(e["t"] for e in self._events["timeline_finished"])
@@ -60,6 +66,24 @@ class Record:
 
     def list_commands(self, *operations: str) -> list[Json]:
         return [event for event in self._events["command"] if event["operation"] in operations]
+
+    def measure_running_s(self, command: Json, begin_s: float, end_s: float) -> float:
+        """Returns the length of an interval of the command, without the time it was paused."""
+        actions = self._actions[command["client"]]
+        pauses_s = (action["started"] for action in actions if action["operation"] == "pause")
+        resumptions_s = (action["t"] for action in actions if action["operation"] == "resume")
+        paused_s = sum(
+            max(0, min(end_s, resumption_s) - max(begin_s, pause_s))
+            for pause_s, resumption_s in zip_longest(pauses_s, resumptions_s, fillvalue=math.inf)
+            if command["started"] <= pause_s
+        )
+        return float(end_s - begin_s - paused_s)
+
+    def measure_longest_gap_s(self, command: Json, times_s: Iterable[float]) -> float:
+        """Returns the longest running time of the command without one of `times_s`."""
+        begin_s, end_s = command["started"], get_end_s(command)
+        bounds_s = sorted([begin_s, end_s, *(t for t in times_s if begin_s < t < end_s)])
+        return max(self.measure_running_s(command, *gap) for gap in pairwise(bounds_s))
 
 
 def get_end_s(command: Json) -> float:

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from checker.checks import membership, payments, progress, reads, repair, resources, saved
+from checker.checks import membership, payments, progress, reads, recovery, repair, resources, saved
 from checker.metrics import compute_metrics
 from checker.record import Json
 from checker.run import Run
@@ -17,21 +17,32 @@ CHECKS: dict[str, Callable[[Run, Verdict], None]] = {
     "P1.stored": saved.check_receipts_are_stored,
     "P1.power_loss": saved.check_power_loss,
     "P1.retrievable": saved.check_retrievability,
+    "P1.deletions": saved.check_deletions,
+    "P1.verified_holders": saved.check_verified_holders,
+    "P1.repeated_receipts": recovery.check_repeated_receipts,
+    "P1.catalog": recovery.check_catalogs,
     "P2.bytes": reads.check_read_bytes,
     "P2.errors": reads.check_read_errors,
+    "P2.endings": reads.check_read_endings,
     "P3.repair": repair.check_promised_repair,
     "P3.repair_120_s": repair.check_expected_repair,
+    "P3.standbys": repair.check_standbys,
     "P3.stores": repair.check_final_stores,
     "P3.destinations": repair.check_copy_destinations,
     "P3.restart_traffic": repair.check_restart_traffic,
     "P4.debits": payments.check_debits,
     "P4.rows": payments.check_payment_rows,
+    "P4.stored_rows": payments.check_stored_chunks_are_paid,
+    "P4.reported_amounts": payments.check_reported_amounts,
+    "P4.repeated_put": recovery.check_repeated_uploads,
     "P4.books": payments.check_books,
     "P4.agreed_price": payments.check_agreed_prices,
     "P4.honest_price": payments.check_honest_prices,
     "P5.endings": progress.check_upload_endings,
     "P5.success": progress.check_upload_success,
     "P5.silence": progress.check_silence,
+    "P5.delay_reasons": progress.check_delay_reasons,
+    "P5.sent_bytes": progress.check_sent_bytes,
     "P5.goodput": progress.check_overload_goodput,
     "admission.tables": membership.check_undialable_peers,
     "admission.states": membership.check_undialable_states,

@@ -90,5 +90,21 @@ class Run:
             if node
         )
 
+    def has_lost_chunk(self, node: Node, address: str, held_s: float) -> bool:
+        """Whether an honest node's final disk lacks a chunk that it claimed to hold at `held_s`."""
+        store = self.stores.get(f"data/{node.name}")
+        is_excused = not node.is_honest or node.is_store_altered(held_s, self.record.timeline_end_s)
+        return store is not None and not is_excused and address not in store
+
+    def list_stable_holders(self, chunk: Chunk) -> list[Node]:
+        """Returns the members and standbys if no view can ever have had others, and else none."""
+        node_ids = (
+            i for i in self._rank_nodes(chunk.address) if self.truth.nodes_by_id[i].was_dialable
+        )
+        holder_ids = list(islice(node_ids, self.parameters.copy_count))
+        end_s = self.record.timeline_end_s
+        is_stable = all(self.is_established(i, chunk.earliest_s, end_s) for i in holder_ids)
+        return [self.truth.nodes_by_id[i] for i in holder_ids] if is_stable else []
+
     def _rank_nodes(self, address: str) -> list[str]:
         return self.placement.rank_nodes(get_prefix(address))

@@ -1,9 +1,11 @@
 """Drives one client: its uploads in order, or its reads in order."""
 
 import shutil
+import signal
 import threading
 from collections.abc import Callable, Iterable
 from dataclasses import replace
+from itertools import product
 from pathlib import Path
 from typing import Any
 
@@ -58,6 +60,9 @@ class Client:
         for upload in self.plan.uploads:
             if self._recorder.wait_until(self.plan.start_s):
                 self._save_upload(upload, is_expired)
+        for at_s, upload in product(self.plan.repeat_at_s, self.plan.uploads):
+            if self._recorder.wait_until(at_s) and upload.name in self._context.saved_links:
+                self._repeat_upload(upload, is_expired)
         for read in self.plan.reads:
             self._recorder.wait_until(read.at_s)
             link = self._find_link(read.upload)
@@ -77,10 +82,21 @@ class Client:
             command.crash()
         return {"was_running": command is not None}
 
-    def report_wallet(self) -> None:
+    def pause(self) -> None:
+        """Stops the running command. A later one starts as planned."""
+        if command := self._running_command:
+            command.send_signal(signal.SIGSTOP)
+
+    def resume(self) -> None:
+        if command := self._running_command:
+            command.send_signal(signal.SIGCONT)
+
+    def report_account(self) -> None:
         for report in ("balance", "history"):
             observation = observe_report(self._recorder, self._commands.wallet(report))
             self._record_command(f"wallet_{report}", observation)
+        commands = self._recover_home("second-home")
+        self._record_command("catalog", observe_report(self._recorder, commands.list_catalog()))
 
     def _build_init_command(self, commands: ClientCommands, secret: str | None) -> Command:
         key_file = None
@@ -88,6 +104,15 @@ class Client:
             key_file = commands.home.with_suffix(".key")
             key_file.write_text(format_recovery_key(bytes.fromhex(secret)))
         return commands.init(self._context.paths.network_file, key_file)
+
+    def _recover_home(self, name: str) -> ClientCommands:
+        """Replaces the home `name` by one that has only the secret, and returns its commands."""
+        commands = replace(self._commands, home=self._directory / name)
+        if commands.home.exists():
+            shutil.rmtree(commands.home)
+        command = self._build_init_command(commands, self.plan.secret)
+        self._record_command("recover", observe_report(self._recorder, command))
+        return commands
 
     def _find_link(self, upload: str) -> str | None:
         """Hosts exchange nothing, so another host's link comes from its uploader's catalog."""
@@ -108,18 +133,13 @@ class Client:
         self._recorder.record_event("input", upload=upload.name, bytes=upload.size, sha256=sha256)
 
     def _save_upload(self, upload: Upload, is_expired: Callable[[], bool]) -> None:
-        source = None if upload.stream else self._directory / upload.name
-        # Without a shaper, the client's own rate limit stands in for its uplink.
-        rate = None if self._context.shaper else round(self.plan.link.up_mbit * 1e6 / 8)
         for attempt in range(self.plan.attempt_count):
-            stdin = () if source else content.generate_bytes(upload.content_key, 0, upload.size)
-            command = self._commands.put(source, upload.name, rate)
             with self._saved_chunks.watch_upload(upload.name):
-                observation = self._run_command(command, is_expired, stdin)
+                observation = self._run_put(self._commands, upload, is_expired)
             self._record_command("put", observation, upload=upload.name, attempt=attempt)
             if observation["exit_status"] == 0:
                 self._context.saved_links[upload.name] = observation["stdout"]["link"]
-                self._report_receipts(upload)
+                self._report_receipts("receipts", self._commands, upload)
                 break
             is_temporary = observation["exit_status"] == TEMPORARY_FAILURE_STATUS
             if not (is_temporary or observation["killed_by"] == "crash"):
@@ -127,26 +147,40 @@ class Client:
             if not self._recorder.wait_until(self._recorder.get_elapsed_s() + RERUN_DELAY_S):
                 break
             self._recover_lost_home()
-        if source:
-            _remove_path(source)
+        if not upload.stream and not self.plan.repeat_at_s:
+            _remove_path(self._directory / upload.name)
+
+    def _repeat_upload(self, upload: Upload, is_expired: Callable[[], bool]) -> None:
+        commands = self._recover_home("second-home")
+        observation = self._run_put(commands, upload, is_expired)
+        self._record_command("repeated_put", observation, upload=upload.name)
+        if observation["exit_status"] == 0:
+            self._report_receipts("repeated_receipts", commands, upload)
+
+    def _run_put(
+        self, commands: ClientCommands, upload: Upload, is_expired: Callable[[], bool]
+    ) -> dict[str, Any]:
+        source = None if upload.stream else self._directory / upload.name
+        stdin = () if source else content.generate_bytes(upload.content_key, 0, upload.size)
+        # Without a shaper, the client's own rate limit stands in for its uplink.
+        rate = None if self._context.shaper else round(self.plan.link.up_mbit * 1e6 / 8)
+        return self._run_command(commands.put(source, upload.name, rate), is_expired, stdin)
 
     def _recover_lost_home(self) -> None:
         if self._home_lost.is_set():
             self._home_lost.clear()
-            shutil.rmtree(self._commands.home)
             self._saved_chunks.reset()
-            command = self._build_init_command(self._commands, self.plan.secret)
-            self._record_command("recover", observe_report(self._recorder, command))
+            self._recover_home(self._commands.home.name)
 
-    def _report_receipts(self, upload: Upload) -> None:
-        command = self._commands.receipts(self._context.saved_links[upload.name])
+    def _report_receipts(self, operation: str, commands: ClientCommands, upload: Upload) -> None:
+        command = commands.receipts(self._context.saved_links[upload.name])
         observation = observe_report(self._recorder, command)
         if observation["exit_status"] == 0:
             chunks = observation["stdout"]["chunks"]
             observation["chunk_count"] = len(chunks)
             observation["price_sum"] = sum(chunk["price"] for chunk in chunks)
             chunks[:] = [c for c in chunks if self._context.is_sampled_address(c["address"])]
-        self._record_command("receipts", observation, upload=upload.name)
+        self._record_command(operation, observation, upload=upload.name)
 
     def _read_upload(
         self, upload: Upload, link: str, read: Read, is_expired: Callable[[], bool]

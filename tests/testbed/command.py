@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor, wait
 from typing import IO, Any
 
-from testbed.product import Command
+from testbed.product import DELAY_MARKER, Command
 from testbed.system import read_process_usage
 
 POLL_INTERVAL_S = 0.2
@@ -25,9 +25,14 @@ class ObservedCommand:
         self._stdin = stdin
         self._crash_requested = threading.Event()
         self._started = time.time()
+        self._process: subprocess.Popen[bytes] | None = None
 
     def crash(self) -> None:
         self._crash_requested.set()
+
+    def send_signal(self, signal_number: int) -> None:
+        if self._process:
+            self._process.send_signal(signal_number)
 
     def run(self, is_expired: Callable[[], bool]) -> dict[str, Any]:
         """Returns the fields of a `command` event. Kills the process once `is_expired()`."""
@@ -37,6 +42,7 @@ class ObservedCommand:
             ThreadPoolExecutor() as pool,
         ):
             assert process.stdin and process.stdout and process.stderr
+            self._process = process
             writer = pool.submit(self._write_stdin, process.stdin)
             stdout = pool.submit(self._read_stdout, process.stdout)
             stderr = pool.submit(self._read_stderr, process.stderr)
@@ -93,8 +99,11 @@ class ObservedCommand:
 
     def _read_stderr(self, pipe: IO[bytes]) -> dict[str, Any]:
         times: list[float] = []
+        delay_times: list[float] = []
         tail: list[str] = []
         for line in pipe:
             times.append(self._get_elapsed_s())
+            if DELAY_MARKER in line:
+                delay_times.append(times[-1])
             tail = [*tail, line.decode(errors="replace").rstrip()][-STDERR_TAIL_LINE_COUNT:]
-        return {"stderr_times_s": times, "stderr_tail": tail}
+        return {"stderr_times_s": times, "delay_times_s": delay_times, "stderr_tail": tail}

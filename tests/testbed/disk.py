@@ -73,12 +73,12 @@ class Disk:
     def corrupt_segments(self, count: int, random: Random) -> list[dict[str, object]]:
         """Inverts up to `count` short runs of stored bytes, and returns their files and offsets."""
         paths = sorted(self.directory.glob(SEGMENT_FILE_PATTERN))
+        # Preallocated space is zeros, and holds no replica.
+        contents = {path: path.read_bytes().rstrip(b"\0") for path in paths}
         corruptions: list[dict[str, object]] = []
         for path in random.choices(paths, k=count) if paths else []:
             with path.open("r+b") as file:
-                # Preallocated space is zeros, and holds no replica.
-                content = file.read().rstrip(b"\0")
-                if content:
+                if content := contents[path]:
                     offset = file.seek(random.randrange(len(content)))
                     file.write(
                         bytes(b ^ 0xFF for b in content[offset : offset + CORRUPTION_LENGTH])

@@ -52,10 +52,11 @@ class FaultPlanner:
         if fault.kind == "ledger-crash":
             steps = _list_power_loss_steps(fault, keep_snapshot=False) + _list_restart_steps(fault)
             yield LEDGER, fault.at_s, steps
-        elif fault.kind == "client-crash":
+        elif fault.kind in ("client-crash", "client-pause"):
+            crash: Step = (0, "crash", {"lose_home": fault.lose_home})
+            steps = [crash] if fault.kind == "client-crash" else _list_pause_steps(fault)
             for client in self._select_clients(index, fault, random):
-                start_s = fault.at_s + random.uniform(0, fault.spread_s)
-                yield client.name, start_s, [(0, "crash", {"lose_home": fault.lose_home})]
+                yield client.name, fault.at_s + random.uniform(0, fault.spread_s), steps
         elif fault.kind == "partition":
             groups = self._select_nodes(index, fault, random)
             addresses = sorted({self._addresses[node.name] for group in groups for node in group})
@@ -72,7 +73,7 @@ class FaultPlanner:
         candidates = [
             client
             for client in self._clients
-            if client.uploads and fault.target_class in (None, client.class_name)
+            if (client.class_name == fault.target_class if fault.target_class else client.uploads)
         ]
         count = _count_targets(index, fault, len(candidates), len(candidates))
         return random.sample(candidates, count)
@@ -111,7 +112,7 @@ class FaultPlanner:
                 steps = _list_power_loss_steps(fault, keep_snapshot=True)
                 return steps + _list_restart_steps(fault)
             case "pause":
-                return [(0, "pause", {}), *_list_recovery_steps(fault, "resume", {})]
+                return _list_pause_steps(fault)
             case "corrupt-replicas":
                 arguments = {"count": fault.corruption_count, "seed": random.getrandbits(32)}
                 return [(0, "corrupt_replicas", arguments)]
@@ -187,6 +188,10 @@ def _get_period(fault: Fault) -> tuple[float, float]:
 
 def _list_recovery_steps(fault: Fault, operation: str, arguments: dict[str, Any]) -> list[Step]:
     return [] if fault.duration_s is None else [(fault.duration_s, operation, arguments)]
+
+
+def _list_pause_steps(fault: Fault) -> list[Step]:
+    return [(0, "pause", {}), *_list_recovery_steps(fault, "resume", {})]
 
 
 def _list_power_loss_steps(fault: Fault, keep_snapshot: bool) -> list[Step]:

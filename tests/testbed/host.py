@@ -103,7 +103,7 @@ class HostRunner:
         sampler.sample_inventories()
         for client in clients:
             if client.plan.uploads:
-                client.report_wallet()
+                client.report_account()
         self._run_final_reads(verifiers)
         self._wait_for_other_hosts()
         sampler.sample_status()

@@ -89,6 +89,8 @@ class ClientPlan:
     secret: str | None = None
     """An uploader's, in hexadecimal. With it, another host finds the links in the catalog."""
     uploads: tuple[Upload, ...] = ()
+    repeat_at_s: tuple[float, ...] = ()
+    """When the uploads are saved again, each time from a home that has only the secret."""
     reads: tuple[Read, ...] = ()
 
 

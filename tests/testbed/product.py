@@ -18,6 +18,7 @@ SAVED_CHUNKS_QUERY = (
 IDENTITY_FILE_PATTERNS = ("identity*",)
 RECOVERY_KEY_PREFIX = "LARKSPUR-SECRET-1"
 SEGMENT_FILE_PATTERN = "**/*.segment"
+DELAY_MARKER = b"; waiting:"
 
 Command = list[str]
 

@@ -38,6 +38,7 @@ FaultKind = Literal[
     "corrupt-replicas",
     "clock-skew",
     "client-crash",
+    "client-pause",
     "ledger-crash",
 ]
 
@@ -112,6 +113,7 @@ class ClientClass:
     balance: int = 10**15
     fetch_at_s: tuple[float, ...] = ()
     verify_at_s: tuple[float, ...] = ()
+    repeat_at_s: tuple[float, ...] = ()
 
     def __post_init__(self) -> None:
         if self.file_count < 1 or (self.stream and self.file_count > 1):

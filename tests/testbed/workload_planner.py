@@ -102,6 +102,7 @@ def _plan_uploader(
             )
             for upload_name in upload_names
         ),
+        repeat_at_s=client_class.repeat_at_s,
         reads=tuple(
             Read(at_s, upload_name, verify=verify)
             for at_s, verify in sorted(schedule)

@@ -158,7 +158,7 @@ def _is_undisturbed(node: Node, time_s: float) -> bool:
 
 
 def _list_undialable_nodes(run: Run) -> list[Node]:
-    return [node for node in run.truth.nodes.values() if not _was_dialable(node)]
+    return [node for node in run.truth.nodes.values() if not node.was_dialable]
 
 
 def _list_co_holders(run: Run) -> Iterator[tuple[Node, str]]:
@@ -173,10 +173,6 @@ def _list_co_holders(run: Run) -> Iterator[tuple[Node, str]]:
         neighbor_ids = set()
         for position in compute_positions(node_id, run.parameters.position_count):
             ranking = run.placement.rank_nodes(position)
-            dialable_ids = [i for i in ranking if _was_dialable(run.truth.nodes_by_id[i])]
+            dialable_ids = [i for i in ranking if run.truth.nodes_by_id[i].was_dialable]
             neighbor_ids.update(dialable_ids[: run.parameters.group_size])
         yield from ((node, peer_id) for peer_id in sorted(neighbor_ids & listed_ids))
-
-
-def _was_dialable(node: Node) -> bool:
-    return any(condition.is_dialable for condition in node.conditions.values)

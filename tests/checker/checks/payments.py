@@ -14,15 +14,13 @@ MAX_PRICE_STEP = 5
 
 def check_debits(run: Run, verdict: Verdict) -> None:
     """A client whose uploads are all saved was debited exactly the sum of their prices."""
-    deposits = {event["client"]: event["deposit"] for event in run.record.get_events("account")}
-    price_sums = {c["upload"]: c.get("price_sum") for c in run.record.list_commands("receipts")}
     for command in run.record.list_commands("wallet_balance"):
-        name = command["client"]
-        prices = [price_sums.get(upload["name"]) for upload in run.record.clients[name]["uploads"]]
         if command["exit_status"] != 0:
             verdict.require(False, describe_command(command))
-        elif None not in prices:
-            debit = deposits[name] - command["stdout"]["balance"]
+    price_sums = {c["upload"]: c.get("price_sum") for c in run.record.list_commands("receipts")}
+    for name, debit in _compute_debits(run).items():
+        prices = [price_sums.get(upload["name"]) for upload in run.record.clients[name]["uploads"]]
+        if None not in prices:
             expected_debit = sum(price or 0 for price in prices)
             verdict.require(
                 debit == expected_debit, f"{name} was debited {debit}, expected {expected_debit}"
@@ -44,6 +42,28 @@ def check_payment_rows(run: Run, verdict: Verdict) -> None:
         verdict.require(
             payers == [accounts[chunk.client]] and is_price_right,
             f"{chunk} has the payment rows {rows[address]}",
+        )
+
+
+def check_stored_chunks_are_paid(run: Run, verdict: Verdict) -> None:
+    """Each chunk that an honest node ever listed has a payment row, saved or not."""
+    if not run.books:
+        return
+    paid_addresses = {payment.address for payment in run.books.payments}
+    for node in run.truth.nodes.values():
+        for address in run.observations.nodes[node.name].chunks if node.is_honest else ():
+            verdict.require(address in paid_addresses, f"{node.name} has the unpaid {address}")
+
+
+def check_reported_amounts(run: Run, verdict: Verdict) -> None:
+    """The amounts that `put` reports add up to the debit, or to less if a run did not finish."""
+    for name, debit in _compute_debits(run).items():
+        puts = [p for p in run.record.list_commands("put", "repeated_put") if p["client"] == name]
+        amount = sum((put["stdout"] or {}).get("paid_amount", 0) for put in puts)
+        is_complete = all(put["exit_status"] == 0 for put in puts)
+        verdict.require(
+            amount == debit if is_complete else amount <= debit,
+            f"{name} reported payments of {amount}, and was debited {debit}",
         )
 
 
@@ -121,3 +141,12 @@ def list_agreed_prices(parameters: Parameters, quotes: Sequence[Vote]) -> set[in
             candidates.append(sorted(distinct[i].price for i in listed_ids & distinct.keys()))
     most_quotes = max(map(len, candidates), default=0)
     return {prices[parameters.majority - 1] for prices in candidates if len(prices) == most_quotes}
+
+
+def _compute_debits(run: Run) -> dict[str, int]:
+    deposits = {event["client"]: event["deposit"] for event in run.record.get_events("account")}
+    return {
+        command["client"]: deposits[command["client"]] - command["stdout"]["balance"]
+        for command in run.record.list_commands("wallet_balance")
+        if command["exit_status"] == 0
+    }

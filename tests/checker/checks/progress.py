@@ -1,14 +1,20 @@
 """P5: uploads end, say what they do, and keep the network productive under overload."""
 
-from itertools import pairwise
+from collections import defaultdict
 
 from checker.goodput import WINDOW_S, find_overload_end_s, measure_overload_ratio
-from checker.record import describe_command, get_error_code
+from checker.record import MIB, describe_command, get_error_code
 from checker.run import Run
 from checker.verdict import Verdict
 
 MAX_SILENCE_S = 10
+MAX_UNEXPLAINED_DELAY_S = 90
+"""The retry budget of one stage of an upload."""
 MIN_OVERLOAD_RATIO = 0.8
+MAX_SENT_RATIO = 1.5
+# A put also sends chunks that a fault interrupts, and lookups and quotes while it waits.
+SENT_OVERHEAD_BYTES = 16 * MIB
+SENT_OVERHEAD_BYTES_PER_S = 50_000
 TEMPORARY_FAILURE_STATUS = 75
 TEMPORARY_ERROR_CODES = (
     "network_unreachable",
@@ -40,11 +46,41 @@ def check_upload_success(run: Run, verdict: Verdict) -> None:
 
 def check_silence(run: Run, verdict: Verdict) -> None:
     """No client is silent for more than 10 s."""
-    for command in run.record.list_commands("put", "get", "cat"):
-        times_s = [0, *command["stderr_times_s"], command["elapsed_s"]]
-        silence_s = max(end - begin for begin, end in pairwise(times_s))
+    for command in run.record.list_commands("put", "repeated_put", "get", "cat"):
+        times_s = (command["started"] + time_s for time_s in command["stderr_times_s"])
+        silence_s = run.record.measure_longest_gap_s(command, times_s)
         verdict.require(
             silence_s <= MAX_SILENCE_S, f"{silence_s:.1f} s of silence: {describe_command(command)}"
+        )
+
+
+def check_delay_reasons(run: Run, verdict: Verdict) -> None:
+    """A `put` that saves nothing for 90 s says what it is waiting for."""
+    saved_times_s = defaultdict(list)
+    for event in run.record.get_events("saved"):
+        saved_times_s[event["upload"]].append(event["t"])
+    for put in run.record.list_commands("put"):
+        times_s = [put["started"] + time_s for time_s in put.get("delay_times_s", ())]
+        delay_s = run.record.measure_longest_gap_s(put, times_s + saved_times_s[put["upload"]])
+        verdict.require(
+            delay_s <= MAX_UNEXPLAINED_DELAY_S,
+            f"{delay_s:.0f} s without progress or a reason: {describe_command(put)}",
+        )
+
+
+def check_sent_bytes(run: Run, verdict: Verdict) -> None:
+    """A `put` does not loop, and a rerun does not send the chunks that are saved."""
+    for put in run.record.list_commands("put"):
+        if put["exit_status"] != 0:
+            continue
+        chunks = run.chunks_by_upload[put["upload"]]
+        saved_count = sum(chunk.saved_s < put["started"] for chunk in chunks)
+        unsaved_bytes = round(put["stdout"]["bytes"] * (1 - saved_count / max(1, len(chunks))))
+        overhead_bytes = SENT_OVERHEAD_BYTES + SENT_OVERHEAD_BYTES_PER_S * put["elapsed_s"]
+        sent_bytes = put["stdout"]["sent_bytes"]
+        verdict.require(
+            sent_bytes <= MAX_SENT_RATIO * unsaved_bytes + overhead_bytes,
+            f"sent {sent_bytes} bytes for {unsaved_bytes} unsaved ones: {describe_command(put)}",
         )
 
 

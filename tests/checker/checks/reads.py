@@ -1,8 +1,12 @@
 """P2: a read returns the right bytes or a clear error."""
 
-from checker.record import describe_command, get_error_code
+from checker.record import describe_command, get_end_s, get_error_code
 from checker.run import Run
 from checker.verdict import Verdict
+
+MAX_READ_DELAY_S = 150
+"""A lookup of 30 s, five retry budgets of 20 s, and one more for the manifest."""
+MIN_DOWNLINK_SHARE = 0.02
 
 
 def check_read_bytes(run: Run, verdict: Verdict) -> None:
@@ -33,3 +37,14 @@ def check_read_errors(run: Run, verdict: Verdict) -> None:
             continue
         codes = {"unavailable", "overloaded", "network_unreachable", "ledger_unavailable"}
         verdict.require(get_error_code(read) in codes, describe_command(read))
+
+
+def check_read_endings(run: Run, verdict: Verdict) -> None:
+    """No read hangs, also not one that the end of the timeline cuts off."""
+    sizes = {event["upload"]: event["bytes"] for event in run.record.get_events("input")}
+    for read in run.record.list_commands("get", "cat"):
+        if client := run.record.clients.get(read["client"]):
+            size_mbit = read.get("length", sizes[read["upload"]]) * 8e-6
+            transfer_s = size_mbit / (MIN_DOWNLINK_SHARE * client["link"]["down_mbit"])
+            running_s = run.record.measure_running_s(read, read["started"], get_end_s(read))
+            verdict.require(running_s <= MAX_READ_DELAY_S + transfer_s, describe_command(read))

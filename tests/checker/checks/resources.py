@@ -18,7 +18,7 @@ def check_node_memory(run: Run, verdict: Verdict) -> None:
 
 def check_client_memory(run: Run, verdict: Verdict) -> None:
     """No client passes 512 MiB."""
-    for command in run.record.list_commands("put", "get", "cat"):
+    for command in run.record.list_commands("put", "repeated_put", "get", "cat"):
         if peak_mib := command.get("peak_rss_kib", 0) / 1024:
             verdict.require(
                 peak_mib <= MAX_CLIENT_MEMORY_MIB,

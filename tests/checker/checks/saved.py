@@ -82,6 +82,34 @@ def check_receipts_are_stored(run: Run, verdict: Verdict) -> None:
             verdict.require(chunk.address in store, f"{node.name} signed for {chunk} and lacks it")
 
 
+def check_deletions(run: Run, verdict: Verdict) -> None:
+    """A node whose disk is intact and has space never drops a chunk."""
+    for node in run.truth.nodes.values():
+        for address, is_listed in run.observations.nodes[node.name].chunks.items():
+            times_s = [t for t in is_listed.list_times(False) if not node.is_store_altered(0, t)]
+            if node.is_honest:
+                verdict.require(not times_s, f"{node.name} dropped {address} by {times_s} s")
+
+
+def check_verified_holders(run: Run, verdict: Verdict) -> None:
+    """Each holder that `verify` names has the intact chunk, and its counts follow from them."""
+    for command in run.record.list_commands("verify"):
+        if command["exit_status"] != 0:
+            continue
+        chunks = command["stdout"]["chunks"]
+        incomplete_count = sum(not set(c["group"]) <= set(c["holders"]) for c in chunks)
+        verdict.require(
+            command["stdout"]["under_replicated_count"] >= incomplete_count,
+            f"{incomplete_count} chunks are under-replicated: {describe_command(command)}",
+        )
+        for chunk in chunks:
+            for node in (run.truth.nodes_by_id[node_id] for node_id in chunk["holders"]):
+                verdict.require(
+                    not run.has_lost_chunk(node, chunk["address"], command["started"]),
+                    f"{node.name} lacks {chunk['address']}: {describe_command(command)}",
+                )
+
+
 def check_retrievability(run: Run, verdict: Verdict) -> None:
     """A read succeeds, or says `overloaded`, if each chunk has a live receipt holder."""
     verdict.undecided_count = sum(

@@ -24,8 +24,12 @@ OPTIONAL_CHECKS = {
     "lookups.exact",
     "P1.group",
     "P1.power_loss",
+    "P1.repeated_receipts",
+    "P1.verified_holders",
     "P2.errors",
     "P3.restart_traffic",
+    "P3.standbys",
+    "P4.repeated_put",
     "P5.goodput",
 }
 
@@ -70,8 +74,11 @@ def test_checks_of_stores_are_not_exercised_without_work_directory(copied_direct
 def test_emptied_segments_are_found(run_directory, copied_directory):
     for path in run_directory.glob("work/*/*/chunks"):
         (copied_directory / path.relative_to(run_directory)).mkdir(parents=True)
-    run = Run(Record(copied_directory))
-    for name in ("P1.stored", "P3.stores"):
+    record = Record(copied_directory)
+    repeat_upload(record)
+    verify_with_signers_as_holders(record)
+    run = Run(record)
+    for name in ("P1.stored", "P1.repeated_receipts", "P1.verified_holders", "P3.stores"):
         assert run_check(run, name).status == "failed"
 
 
@@ -79,6 +86,7 @@ def test_emptied_segments_are_found(run_directory, copied_directory):
     ("name", "statement"),
     [
         ("P4.rows", "UPDATE payments SET price = price + 1"),
+        ("P4.stored_rows", "DELETE FROM payments"),
         ("P4.books", "UPDATE journal SET amount = 2 * amount WHERE kind = 'payment'"),
     ],
 )
@@ -111,6 +119,42 @@ def update_inventories(function):
                 function(record, inventory)
 
     return update
+
+
+def update_output(operation, **fields):
+    return lambda record: record.list_commands(operation)[-1]["stdout"].update(fields)
+
+
+def repeat_upload(record):
+    """The repetition reports the first run's payments again, and gets the same receipts."""
+    receipts = record.list_commands("receipts")[0]
+    put = next(put for put in record.list_commands("put") if put["upload"] == receipts["upload"])
+    record.get_events("command").append(put | {"operation": "repeated_put"})
+    record.get_events("command").append(receipts | {"operation": "repeated_receipts"})
+
+
+def verify_with_signers_as_holders(record):
+    receipts = record.list_commands("receipts")[0]
+    chunks = [
+        chunk | {"group": [], "holders": [receipt["node_id"] for receipt in chunk["receipts"]]}
+        for chunk in receipts["stdout"]["chunks"]
+    ]
+    output = {"chunks": chunks, "under_replicated_count": 0}
+    record.get_events("command").append(receipts | {"operation": "verify", "stdout": output})
+
+
+def hide_missing_member(record):
+    verify_with_signers_as_holders(record)
+    record.list_commands("verify")[0]["stdout"]["chunks"][0]["group"] = ["absent member"]
+
+
+def hang_read(record):
+    read = next(read for read in record.list_commands("cat") if read["client"] in record.clients)
+    read.update(elapsed_s=200, exit_status=-9, killed_by="timeout")
+
+
+def delay_upload(record):
+    record.list_commands("put")[0].update(elapsed_s=300, delay_times_s=[])
 
 
 def forge_receipt(record):
@@ -165,6 +209,11 @@ def lose_copies(record):
         ]
 
 
+def lose_copies_of_stable_groups(record):
+    activate_nodes_early(record)
+    lose_copies(record)
+
+
 def copy_everywhere(record):
     activate_nodes_early(record)
     for inventory in record.get_events("inventory")[-1]["nodes"].values():
@@ -205,17 +254,26 @@ FALSIFICATIONS = [
     ("P1.group", take_receipts_of_other_chunks),
     ("P1.power_loss", lose_store_with_power),
     ("P1.retrievable", update_command("get", exit_status=75)),
+    ("P1.deletions", lose_copies),
+    ("P1.verified_holders", hide_missing_member),
+    ("P1.catalog", update_output("catalog", entries=[])),
+    ("P2.endings", hang_read),
     ("P2.bytes", update_command("get", output_sha256="00")),
     ("P2.bytes", update_command("cat", output_sha256="00")),
     ("P2.errors", update_command("get", exit_status=1, stdout={"error": {"code": "not_found"}})),
     ("P3.repair", lose_copies),
     ("P3.repair_120_s", lose_copies),
+    ("P3.standbys", lose_copies_of_stable_groups),
     ("P3.destinations", copy_everywhere),
     ("P4.debits", debit_twice),
+    ("P4.reported_amounts", update_output("put", paid_amount=10**9)),
+    ("P4.repeated_put", repeat_upload),
     ("P4.agreed_price", keep_two_quotes),
     ("P5.endings", update_command("put", exit_status=-9, killed_by="timeout")),
     ("P5.success", update_command("put", exit_status=75)),
     ("P5.silence", update_command("put", stderr_times_s=[], elapsed_s=11)),
+    ("P5.delay_reasons", delay_upload),
+    ("P5.sent_bytes", update_output("put", sent_bytes=100 << 20)),
     ("admission.tables", update_inventories(admit_undialable_node)),
     ("admission.states", update_statuses(state="active")),
     ("admission.withdrawal", close_port_unnoticed),

@@ -63,7 +63,9 @@ def save_upload() -> str:
         time.sleep(3600)
     print("uploading", file=sys.stderr)
     if source == "-":
-        (STORE / link).write_bytes(sys.stdin.buffer.read())
+        # A repeated upload must not truncate the file under a reader.
+        STORE.with_name(link).write_bytes(sys.stdin.buffer.read())
+        STORE.with_name(link).replace(STORE / link)
     else:
         shutil.copytree(source, STORE / link)
     return link

@@ -77,6 +77,8 @@ def test_one_machine_records_every_action_and_observation(start_testbed, tmp_pat
         (None, ["uploading"]),
     ]
     assert find_events(run, "command", operation="recover", client="crashing-0", exit_status=0)
+    assert find_events(run, "command", operation="repeated_put", client="stream-0", exit_status=0)
+    assert len(find_events(run, "command", operation="catalog", exit_status=0)) == 2
     reads = find_events(run, "command", client="viewer-0")
     assert reads
     assert all(read["output_sha256"] == read["expected_sha256"] for read in reads)
