@@ -139,6 +139,15 @@ TEST_F(LateReplicaTest, P1FailsIfTheHolderHadTheChunkAtTheLastRequest) {
   expect_failure(Check::kSaved);
 }
 
+TEST_F(LateReplicaTest, P1FailsIfTheReadStoppedAskingTheHolder) {
+  ask_member();
+  write_replica();
+  simulation.world.run_for(21s);
+  end_read();
+  checker.check_read(read);
+  expect_failure(Check::kSaved);
+}
+
 TEST_F(LateReplicaTest, P1PassesIfTheChunkArrivedAfterTheLastRequest) {
   ask_member();
   write_replica();

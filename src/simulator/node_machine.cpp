@@ -91,6 +91,9 @@ bool NodeMachine::could_serve_read(const Outcome<Payload>& read) const {
       if (read.start_time <= time && time <= read.end_time) deadline = time;
     }
   }
+  // A read that stops asking a holder is not excused for longer than one round of attempts.
+  constexpr Duration kReadRound = 20s;
+  deadline = std::max(deadline, read.end_time - kReadRound);
   return host.disk.content.replicas.at(read.address).write_time <= deadline;
 }
 

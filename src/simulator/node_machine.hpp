@@ -46,8 +46,8 @@ class NodeMachine final : public TransferObserver {
   bool is_responsive() const;
   bool has_replica(const ChunkAddress& address) const { return node_host_.has_chunk(address); }
   bool has_intact_replica(const ChunkAddress& address) const;
-  // Returns whether an intact replica was written before `read` ended, and before its last request
-  // to this node, if it sent one.
+  // Returns whether an intact replica was written before `read` ended and, unless that was over 20
+  // s earlier, before its last request to this node.
   bool could_serve_read(const Outcome<Payload>& read) const;
   std::string get_name() const;
 
