@@ -89,18 +89,22 @@ Task<Result<>> ChunkWriter::write_data_chunk(PieceReader reader, std::vector<uin
     return encrypt_pieces(key, std::move(buffer), sizes);
   };
   SealedChunk chunk = co_await run_offloaded(loop_, WorkKind::kCompute, std::move(encrypt));
-  CO_RETURN_IF_ERROR(co_await store_any_variant(chunk.ciphertext, chunk.address,
+  const size_t size = chunk.ciphertext.get_size();
+  CO_RETURN_IF_ERROR(co_await store_any_variant(std::move(chunk.ciphertext), chunk.address,
                                                 std::move(chunk.piece_keys), std::move(result)));
-  on_progress_(chunk.ciphertext.get_size());
+  on_progress_(size);
   co_return {};
 }
 
-Task<Result<>> ChunkWriter::store_any_variant(Payload ciphertext, ChunkAddress address,
+Task<Result<>> ChunkWriter::store_any_variant(Payload chunk, ChunkAddress address,
                                               std::vector<CipherKey> piece_keys,
                                               PendingChunk result) {
   for (uint8_t variant = 0;; ++variant) {
-    const Payload chunk = apply_variant(ciphertext, variant);
-    if (variant > 0) address = compute_chunk_address(chunk.get_bytes());
+    if (variant > 0) {
+      // Undoes the previous variant, so that only one copy of the chunk stays in memory.
+      chunk = apply_variant(apply_variant(chunk, variant - 1), variant);
+      address = compute_chunk_address(chunk.get_bytes());
+    }
     // The last variant is never abandoned, so a retry always has an address to try.
     const bool is_last = variant + 1 == kVariantCount;
     if (!is_last && sink_.is_abandoned(address)) continue;

@@ -44,8 +44,8 @@ class ChunkWriter {
   Task<> report_error(Task<Result<>> task, PendingChunk result, Semaphore::Permit permit);
   Task<Result<>> write_data_chunk(PieceReader reader, std::vector<uint32_t> piece_sizes,
                                   PendingChunk result);
-  // Stores the first variant of `ciphertext` whose address is not abandoned.
-  Task<Result<>> store_any_variant(Payload ciphertext, ChunkAddress address,
+  // Stores the first variant of `chunk` whose address is not abandoned.
+  Task<Result<>> store_any_variant(Payload chunk, ChunkAddress address,
                                    std::vector<CipherKey> piece_keys, PendingChunk result);
 
   EventLoop& loop_;
