@@ -1,5 +1,7 @@
 #include "transport/threaded_transport.hpp"
 
+#include <unordered_map>
+
 #include "core/check.hpp"
 #include "transport/contact_log.hpp"
 #include "transport/host_lookup.hpp"
@@ -20,7 +22,7 @@ class ThreadedTransport final : public Transport {
   Task<Result<CallResult>> call(Destination destination, MethodId method, Message request,
                                 CallOptions options) override {
     contacts_.record_contact(destination.endpoint.address, loop_.get_time());
-    return select_thread(destination.key.value_or(PublicKey{}))
+    return assign_thread(destination.key.value_or(PublicKey{}))
         .call(destination, method, std::move(request), options);
   }
 
@@ -31,7 +33,8 @@ class ThreadedTransport final : public Transport {
   void set_handler(RequestHandler* /*handler*/) override {}
 
   bool is_connected(const PublicKey& key) const override {
-    return select_thread(key).is_connected(key);
+    const auto entry = thread_indexes_.find(key);
+    return entry != thread_indexes_.end() && threads_[entry->second]->is_connected(key);
   }
 
   double get_dial_budget() const override {
@@ -64,12 +67,16 @@ class ThreadedTransport final : public Transport {
   }
 
  private:
-  TransportThread& select_thread(const PublicKey& key) const {
-    return *threads_[key.get_prefix() % threads_.size()];
+  // In turns, because a hash of the key can put all nodes of a small network on one thread.
+  TransportThread& assign_thread(const PublicKey& key) {
+    const size_t next_index = thread_indexes_.size() % threads_.size();
+    return *threads_[thread_indexes_.try_emplace(key, next_index).first->second];
   }
 
   AsioLoop& loop_;
   std::vector<std::unique_ptr<TransportThread>> threads_;
+  // Has an entry for each node that was ever called.
+  std::unordered_map<PublicKey, size_t> thread_indexes_;
   transport::ContactLog contacts_;
 };
 
