@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "client/experiment.hpp"
+
 namespace larkspur::client {
 namespace {
 
@@ -44,7 +46,10 @@ Task<Result<>> UploadHedge::send_copies() {
 }
 
 std::vector<RecordPtr> UploadHedge::select_receivers() const {
-  if (!context_.window.is_draining(context_.unpaid_count) || view_.is_saved()) return {};
+  if (!context_.window.is_draining(get_setting("EARLY_HEDGE", 0) > 0 ? 0 : context_.unpaid_count) ||
+      view_.is_saved())
+    return {};
+  if (get_setting("ONE_HEDGE", 0) > 0 && has_sent_copy()) return {};
   std::vector<RecordPtr> members = view_.list_members();
   std::erase_if(members, [&](const RecordPtr& member) {
     return view_.has_receipt(member->id) || receiver_ids_.contains(member->id);
