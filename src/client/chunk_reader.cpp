@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <map>
 
-#include "client/experiment.hpp"
 #include "client/retry_budget.hpp"
 #include "core/async.hpp"
 #include "protocol/chunk_rpc.hpp"
@@ -170,8 +169,7 @@ Task<Semaphore::Permit> ChunkReader::wait_for_turn(Search& search) {
 Duration ChunkReader::get_hedge_delay() const {
   if (context_.statistics.fetched_chunk_count == 0) return kFirstHedgeDelay;
   // On an idle link a hedge delays no other chunk.
-  const Duration delay =
-      from_seconds(get_setting("READ_HEDGE", 3) * to_seconds(window_.get_typical_duration()));
+  const Duration delay = 3 * window_.get_typical_duration();
   return window_.is_draining() ? delay / 2 : delay;
 }
 

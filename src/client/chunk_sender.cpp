@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "client/experiment.hpp"
 #include "core/async.hpp"
 
 namespace larkspur::client {
@@ -91,15 +90,14 @@ Task<Result<>> ChunkSender::try_next_member(Transfer& transfer) {
 
 Task<Result<>> ChunkSender::send_to_coordinator(Transfer& transfer,
                                                 std::vector<RecordPtr> candidates) {
-  Semaphore::Permit slot = co_await window_.acquire_slot(transfer.retry.get_retry_count() > 0);
-  if (get_setting("STORE_HEDGE", 1) > 0 && transfer.retry.get_retry_count() == 0)
-    transfer.hedge.schedule_after(window_.get_typical_duration());
+  const bool is_retry = transfer.retry.get_retry_count() > 0;
+  Semaphore::Permit slot = co_await window_.acquire_slot(is_retry);
+  if (!is_retry) transfer.hedge.schedule_after(window_.get_typical_duration());
   for (const RecordPtr& candidate : candidates) {
     if (const auto duration = transfer.view.find_forward_duration(candidate->id)) {
       coordinators_.set_claimed_duration(candidate->id, *duration);
     }
   }
-  if (get_setting("NEAREST_COORDINATOR", 0) > 0) candidates.resize(1);
   PeerSelector::Lease lease = co_await coordinators_.acquire_peer(std::move(candidates));
   transfer.tried_ids.insert(lease.get_record()->id);
   const Result<> stored = co_await race(
@@ -117,7 +115,7 @@ Task<Result<>> ChunkSender::send_to_coordinator(Transfer& transfer,
     co_return stored;
   }
   transfer.is_sent = true;
-  hedge_context_.credit += get_setting("PUT_HEDGE_CREDIT", kHedgeCreditPerChunk);
+  hedge_context_.credit += kHedgeCreditPerChunk;
   window_.record_success(lease.get_elapsed_time(), context_.relaying_transport.get_relay_delay());
   slot = {};
   if (transfer.view.is_saved()) co_return {};

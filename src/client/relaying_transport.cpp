@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "client/experiment.hpp"
 #include "core/async.hpp"
 #include "protocol/peer_error.hpp"
 
@@ -98,7 +97,6 @@ void RelayingTransport::report_corrupt_payload(const PublicKey& target) {
 
 bool RelayingTransport::should_relay(const Call& call) {
   const RecordPtr& target = call.destination.record;
-  if (get_setting("RELAYS", 1) == 0) return false;
   if (!target || is_connected(target->key) ||
       get_dial_budget() > (call.is_transfer() ? kTransferDialBudget : kControlDialBudget)) {
     return false;

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "client/experiment.hpp"
-
 namespace larkspur::client {
 namespace {
 
@@ -48,9 +46,8 @@ void TransferWindow::record_success(Duration duration, Duration relay_delay) {
   if (duration_.is_full())
     lowest_typical_duration_ = std::min(lowest_typical_duration_, duration_.get_value());
   update_base_duration(duration);
-  const Duration short_path_target = std::clamp(
-      2 * lowest_typical_duration_,
-      from_seconds(get_setting("TARGET", to_seconds(kMinTargetDuration))), kDefaultTargetDuration);
+  const Duration short_path_target =
+      std::clamp(2 * lowest_typical_duration_, kMinTargetDuration, kDefaultTargetDuration);
   const Duration target = std::clamp(base_duration_.get_value() * 3 / 2,
                                      short_path_target + relay_delay, kMaxTargetDuration);
   const double speedup = to_seconds(target) / to_seconds(std::max(duration, Duration(1)));

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "client/experiment.hpp"
-
 namespace larkspur::client {
 namespace {
 
@@ -46,10 +44,7 @@ Task<Result<>> UploadHedge::send_copies() {
 }
 
 std::vector<RecordPtr> UploadHedge::select_receivers() const {
-  if (!context_.window.is_draining(get_setting("EARLY_HEDGE", 0) > 0 ? 0 : context_.unpaid_count) ||
-      view_.is_saved())
-    return {};
-  if (get_setting("ONE_HEDGE", 0) > 0 && has_sent_copy()) return {};
+  if (!context_.window.is_draining(context_.unpaid_count) || view_.is_saved()) return {};
   std::vector<RecordPtr> members = view_.list_members();
   std::erase_if(members, [&](const RecordPtr& member) {
     return view_.has_receipt(member->id) || receiver_ids_.contains(member->id);

@@ -1,9 +1,5 @@
 #include "sim_cluster/file_transfer.hpp"
 
-#include <algorithm>
-#include <numeric>
-
-#include "client/experiment.hpp"
 #include "core/check.hpp"
 #include "core/task_scope.hpp"
 
@@ -20,17 +16,6 @@ struct Upload {
   std::vector<UploadedChunk> chunks;
   std::optional<Error> error;
 };
-
-// Returns the indexes of `addresses`, with each batch of REGION_BATCH in the order of the key
-// space. A real client would have to read and encrypt a batch twice; here that is free.
-std::vector<size_t> order_by_region(const std::vector<ChunkAddress>& addresses) {
-  const auto batch_size = static_cast<size_t>(get_setting("REGION_BATCH", 1));
-  std::vector<size_t> indexes(addresses.size());
-  std::iota(indexes.begin(), indexes.end(), 0);
-  std::ranges::sort(indexes, {},
-                    [&](size_t index) { return std::pair(index / batch_size, addresses[index]); });
-  return indexes;
-}
 
 Task<> upload_chunk(Upload& upload, size_t index, Semaphore::Permit /*permit*/) {
   int variant_index = upload.variants.contains(index) ? upload.variants[index] : 0;
@@ -70,12 +55,7 @@ Task<Result<std::vector<UploadedChunk>>> upload_file(EventLoop& loop, Client& cl
                                                      VariantChoices& variants) {
   Upload upload{client, file, variants, std::vector<UploadedChunk>(file.chunk_count), std::nullopt};
   TaskScope saves(loop);
-  std::vector<ChunkAddress> addresses(file.chunk_count);
-  for (size_t index = 0; index < file.chunk_count; ++index) {
-    addresses[index] = compute_chunk_address(file.make_payload(index, 0).get_bytes());
-  }
-  for (const size_t index : order_by_region(addresses)) {
-    if (upload.error) break;
+  for (size_t index = 0; index < file.chunk_count && !upload.error; ++index) {
     saves.spawn(
         upload_chunk(upload, index, co_await client.acquire_upload_permit(file.chunk_size)));
   }
@@ -87,9 +67,6 @@ Task<Result<std::vector<UploadedChunk>>> upload_file(EventLoop& loop, Client& cl
 }
 
 Task<Result<>> download_file(EventLoop& loop, Client& client, std::vector<ChunkAddress> addresses) {
-  const std::vector<ChunkAddress> in_file_order = std::exchange(addresses, {});
-  for (const size_t index : order_by_region(in_file_order))
-    addresses.push_back(in_file_order[index]);
   std::vector<std::optional<Result<>>> results(addresses.size());
   Condition finished(loop);
   TaskScope fetches(loop);
