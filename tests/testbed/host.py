@@ -105,7 +105,7 @@ class HostRunner:
             if client.plan.uploads:
                 client.report_account()
         self._run_final_reads(verifiers)
-        self._wait_for_other_hosts()
+        self._wait_for_other_hosts(sampler)
         sampler.sample_status()
         if LEDGER in self._services:
             self._report_ledger()
@@ -207,10 +207,7 @@ class HostRunner:
 
     def _start_sampling(self, take_sample: Callable[[], None], interval_s: float) -> None:
         def take_samples() -> None:
-            recorder = self._recorder
-            while recorder.wait_until(
-                (max(0, recorder.get_elapsed_s()) // interval_s + 1) * interval_s
-            ):
+            while self._recorder.wait_until(self._get_next_sample_s(interval_s)):
                 take_sample()
 
         self._threads.append(self._recorder.start_thread(take_samples))
@@ -241,11 +238,23 @@ class HostRunner:
         self._threads += [self._recorder.start_thread(function) for function in work]
         _join_threads(self._threads)
 
-    def _wait_for_other_hosts(self) -> None:
+    def _wait_for_other_hosts(self, sampler: Sampler) -> None:
         """Keeps the nodes and the ledger up for as long as another host's final reads may take."""
-        if self._plan.hosts and self._services:
-            end_s = self._plan.scenario.duration_s + self._plan.scenario.final_reads.timeout_s
-            self._recorder.aborted.wait(max(0, end_s - self._recorder.get_elapsed_s()))
+        if not (self._plan.hosts and self._services):
+            return
+        scenario, recorder = self._plan.scenario, self._recorder
+        end_s = scenario.duration_s + scenario.final_reads.timeout_s
+        interval_s = scenario.sampling.inventory_interval_s
+        # The last round must end before the first host kills its nodes.
+        while (round_s := self._get_next_sample_s(interval_s)) <= end_s - interval_s:
+            if recorder.aborted.wait(round_s - recorder.get_elapsed_s()):
+                return
+            sampler.sample_status()
+            sampler.sample_inventories()
+        recorder.aborted.wait(max(0, end_s - recorder.get_elapsed_s()))
+
+    def _get_next_sample_s(self, interval_s: float) -> float:
+        return (max(0, self._recorder.get_elapsed_s()) // interval_s + 1) * interval_s
 
     def _report_ledger(self) -> None:
         paths = self._context.paths

@@ -114,7 +114,7 @@ def test_invalid_scenario_names_the_cause(override, message):
 
 
 def test_scale_plan_balances_hosts_and_reads_back_every_byte():
-    plan = plan_scenario("full-scale", hosts=create_hosts(600, 12))
+    plan = plan_scenario("full-scale", hosts=create_hosts(690, 10))
     counts = Counter(node.host for node in plan.nodes if node.reachability == "dialable")
     assert max(counts.values()) - min(counts.values()) <= 2
     reads = [(v.host, r) for v in plan.verifiers for r in v.reads if r.upload == "feature-0.0"]
