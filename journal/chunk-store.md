@@ -85,3 +85,11 @@ took its position back, they matched its co-holders' fingerprints and were never
 Removal now punches at most about 1 MiB ahead of the index, and the periodic capacity refresh unlists
 those records. The list is in memory, since nothing can be written: after a crash in that state, those
 few records stay listed until a read or the scrubber finds them.
+
+## A tiny chunk on a full disk
+
+The system test of a full disk timed out once. The first surplus chunk was a manifest of 4 KiB, whose
+erasure freed too little for the index to change. The reclaimer took that failure for a chunk that its
+group had not yet taken over, and waited 10 minutes before it released another position, although only
+a further deletion could help. A removal that fails for lack of space no longer delays a release. A
+reserve file for the index was the alternative; another program can take that space as soon as it is freed.

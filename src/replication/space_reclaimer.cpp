@@ -38,9 +38,11 @@ Task<bool> SpaceReclaimer::delete_pattern(KeyPattern pattern, uint64_t target_by
     for (const ChunkEntry& entry : *entries) {
       if (store_.get_usage().stored_bytes <= target_bytes) co_return is_exhaustive;
       auto holders = co_await finder.find_other_holders(entry.address);
-      const bool is_deleted = holders && co_await delete_chunk(entry.address, *std::move(holders));
-      is_exhaustive &= is_deleted;
-      failure_count = is_deleted ? 0 : failure_count + 1;
+      Result<> deleted = make_error(ErrorCode::kUnavailable, "the holders are unknown");
+      if (holders) deleted = co_await delete_chunk(entry.address, *std::move(holders));
+      // Erasing a tiny chunk may free too little for the index to change. Only more deletions help.
+      is_exhaustive &= deleted || deleted.error().code == ErrorCode::kDiskFull;
+      failure_count = deleted ? 0 : failure_count + 1;
       if (failure_count == kMaxFailureCount) co_return false;
     }
     if (entries->size() < kPageSize) co_return is_exhaustive;

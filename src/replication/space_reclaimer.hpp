@@ -15,7 +15,7 @@ class SpaceReclaimer {
       : context_(context), store_(store), access_(access), peers_(peers), reconciler_(reconciler) {}
 
   // Deletes chunks of `patterns` until at most `target_bytes` are stored. Returns false if a chunk
-  // had to be kept, which a later call may be able to delete.
+  // had to be kept for its group, which a later call may be able to delete.
   Task<bool> delete_chunks(std::vector<KeyPattern> patterns, uint64_t target_bytes);
 
  private:

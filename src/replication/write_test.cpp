@@ -166,6 +166,20 @@ TEST(FullDisk, AQuarterOfTheDisksFillWithoutLossOrRefetching) {
   EXPECT_EQ(network.machines[5].node->get_record()->active_positions.size(), 16);
 }
 
+TEST(FullDisk, ARemovalThatLacksSpaceDoesNotDelayTheNextRelease) {
+  TestNetwork network(20);
+  network.seed_chunks(1500);
+  Machine& machine = network.machines[5];
+  size_t index = 0;
+  for (const auto& [address, replica] : machine.get_replicas()) {
+    if (index++ % 10 == 0) machine.host.disk.unremovable_addresses.insert(address);
+  }
+  set_fullness(machine, 1.5);
+  network.world.run_for(5min);
+  EXPECT_TRUE(machine.node->replicator.check_free_space());
+  EXPECT_EQ(network.count_missing_member_replicas(), 0);
+}
+
 TEST(FullDisk, AFullNetworkKeepsItsPositionsAndSaysSo) {
   TestNetwork network(10);
   network.seed_chunks(500);

@@ -54,9 +54,12 @@ Task<Result<std::string>> SimulatedStore::get_proof(ChunkAddress address) {
 }
 
 Task<Result<>> SimulatedStore::remove_chunk(ChunkAddress address) {
-  return sync_write([this, address] {
+  return sync_write([this, address]() -> Result<> {
+    if (disk_.unremovable_addresses.contains(address)) {
+      return make_error(ErrorCode::kDiskFull, "the index has no space for a change");
+    }
     erase_replica(address);
-    return Result<>();
+    return {};
   });
 }
 

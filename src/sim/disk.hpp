@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "core/random.hpp"
@@ -28,8 +29,9 @@ struct Disk {
   uint64_t capacity_bytes = 1024 * kGiB;
   uint64_t ballast_bytes = 0;  // Counted as stored from the next start, without being chunks.
   Duration sync_latency = 5ms;
-  bool is_failing = false;  // Writes fail with kIoError.
-  bool is_stalled = false;  // Reads and writes wait.
+  bool is_failing = false;                       // Writes fail with kIoError.
+  bool is_stalled = false;                       // Reads and writes wait.
+  std::set<ChunkAddress> unremovable_addresses;  // Their removal fails with kDiskFull.
 
   uint64_t put_count = 0;  // Completed writes, duplicates included.
   uint64_t put_bytes = 0;
