@@ -15,7 +15,6 @@ constexpr Duration kRedialDelay = 500ms;
 // A peer whose handshakes stall is kept until it has been silent for this long.
 constexpr Duration kMaxSilence = 56s;
 constexpr Duration kContactPollInterval = 500ms;
-constexpr Duration kMaxHeartbeatGap = 35s;
 // Further dials for a peer that others can reach or that keeps sending pings, and after a dial that
 // started when this node had heard from nobody for kMaxConnectedSilence.
 constexpr int kExtraDialCount = 3;
@@ -151,7 +150,10 @@ TimePoint PeerCheck::get_stall_deadline() const {
   if (!has_stalled_handshake_) return start_time_;
   if (view_.health.is_slow()) return start_time_ + kMaxOutageTime;
   const TimePoint contact_time = old_status_.contact_time;
-  if (start_time_ - contact_time <= kMaxHeartbeatGap) return contact_time + kMaxSilence;
+  // The silence of a peer that has had no heartbeats says nothing.
+  if (old_status_.is_monitored && start_time_ - contact_time < kMaxSilence) {
+    return contact_time + kMaxSilence;
+  }
   const bool is_evicted_elsewhere = view_.table.find_status(id_)->is_evicted_elsewhere;
   return start_time_ + (is_evicted_elsewhere ? 0s : kMaxSilence);
 }
