@@ -58,6 +58,7 @@ struct SimulatedTransport::RequestPacket {
   MethodId method = 0;
   Priority priority = Priority::kControl;
   Message message;
+  TimePoint deadline{};
 };
 
 struct SimulatedTransport::ServedRequest final : Stream, IncomingRequest {
@@ -177,6 +178,7 @@ Task<Result<CallResult>> SimulatedTransport::exchange_messages(OutgoingCall& cal
   const auto observed = host_.observer != nullptr && payload_size > 0
                             ? std::make_unique<RequestPacket>(packet)
                             : nullptr;
+  packet.deadline = deadline;
   send_request(call.peer.endpoint.address, std::move(packet));
   EventLoop& loop = host_.loop;
   Task<> upload;
@@ -244,7 +246,8 @@ void SimulatedTransport::receive_request(Network& network, Host& host, RequestPa
     if (server == nullptr || host.firewall == Firewall::kReject) {
       return refuse(ErrorCode::kConnectionFailed, "connection refused");
     }
-    host.loop.charge_cpu(&CpuCosts::handshake);
+    // The real listener skips the handshake of a connection that its dialler has closed.
+    if (host.loop.get_time() < packet.deadline) host.loop.charge_cpu(&CpuCosts::handshake);
     server->statistics_.sent_bytes += kHandshakeSize;
     server->statistics_.received_bytes += kHandshakeSize;
   }
