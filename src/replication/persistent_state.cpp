@@ -11,6 +11,7 @@ namespace {
 constexpr const char* kValueName = "replication";
 constexpr uint32_t kFormatVersion = 1;
 constexpr Duration kMinSaveInterval = 2s;
+constexpr Duration kRetryInterval = 30s;
 
 std::string encode_values(const PersistentState::Values& values) {
   wire::ReplicationState state;
@@ -65,11 +66,12 @@ PersistentState::Values& PersistentState::change_values() {
 
 Task<> PersistentState::save_changes() {
   while (std::exchange(is_changed_, false)) {
-    if (const Result<> saved = co_await store_.save_value(kValueName, encode_values(values_));
-        !saved) {
+    const Result<> saved = co_await store_.save_value(kValueName, encode_values(values_));
+    if (!saved) {
       spdlog::warn("cannot save the replication state: {}", saved.error().message);
+      is_changed_ = true;
     }
-    co_await sleep_for(loop_, kMinSaveInterval);
+    co_await sleep_for(loop_, saved ? kMinSaveInterval : kRetryInterval);
   }
   can_start_save_ = true;
 }

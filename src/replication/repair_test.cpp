@@ -322,6 +322,20 @@ TEST(Handoff, ALeavingNodeIsSafeOnlyWhenEveryGroupHasItsChunks) {
   EXPECT_TRUE(network.wait_until_active(60s));
 }
 
+TEST(Handoff, ALeaveIsSavedOnceTheDiskWorksAgain) {
+  TestNetwork network(8);
+  Machine& machine = network.machines[6];
+  machine.host.disk.is_failing = true;
+  machine.node->replicator.start_leaving();
+  network.world.run_for(1min);
+  machine.host.disk.is_failing = false;
+  network.world.run_for(1min);
+  machine.node.reset();
+  network.start_node(machine);
+  network.world.run_for(1min);
+  EXPECT_EQ(machine.node->get_record()->state, NodeState::kLeaving);
+}
+
 TEST(Handoff, LeavingNodesDoNotRelyOnEachOther) {
   TestNetwork network(7);
   network.seed_chunks(50);
