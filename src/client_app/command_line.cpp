@@ -12,9 +12,6 @@
 namespace larkspur::client_app {
 namespace {
 
-// Below this rate one chunk would take longer than nodes wait for it.
-constexpr uint64_t kMinBandwidthLimit = 64 * kKiB;
-
 Result<Amount> parse_amount(std::string_view text) {
   ASSIGN_OR_RETURN(const int64_t value, parse_decimal(text));
   return Amount{value};
@@ -23,14 +20,6 @@ Result<Amount> parse_amount(std::string_view text) {
 Result<IpAddress> parse_ip_address(std::string_view text) {
   if (const auto address = IpAddress::from_text(trim_text(text))) return *address;
   return make_error(ErrorCode::kInvalidArgument, "'{}' is not an IP address", text);
-}
-
-Result<std::optional<uint64_t>> parse_bandwidth_limit(std::string_view text) {
-  ASSIGN_OR_RETURN(const uint64_t rate, text == "off" ? 0 : parse_size(text));
-  if (rate == 0) return std::nullopt;
-  if (rate >= kMinBandwidthLimit) return rate;
-  return make_error(ErrorCode::kInvalidArgument,
-                    "'{}' is below the minimum of 64K; a number without a suffix is bytes", text);
 }
 
 Result<std::string> parse_name(std::string_view text) {
@@ -222,7 +211,7 @@ class CommandLine : public std::enable_shared_from_this<CommandLine> {
   }
 
   void add_transfer_options(CLI::App& command) {
-    add_parsed_option(command, "--bwlimit", options_.bandwidth_limit, parse_bandwidth_limit,
+    add_parsed_option(command, "--bwlimit", options_.bandwidth_limit, parse_rate_limit,
                       "The highest rate in each direction; 30M is 30 MiB/s")
         ->type_name("RATE");
     add_retry_option(command);

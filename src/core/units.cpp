@@ -13,6 +13,9 @@
 namespace larkspur {
 namespace {
 
+// Below this rate a chunk does not arrive within its transfer timeout.
+constexpr uint64_t kMinRateLimit = 64 * kKiB;
+
 struct Quantity {
   double value;
   std::string upper_case_suffix;
@@ -57,6 +60,15 @@ Result<uint64_t> parse_size(std::string_view text) {
         "size '{}' is not a number with an optional suffix K, M, G, T or P, below 8 EiB", text);
   }
   return static_cast<uint64_t>(quantity->value * *factor);
+}
+
+Result<std::optional<uint64_t>> parse_rate_limit(std::string_view text) {
+  if (trim_text(text) == "off") return std::nullopt;
+  ASSIGN_OR_RETURN(const uint64_t rate, parse_size(text));
+  if (rate >= kMinRateLimit) return rate;
+  return make_error(ErrorCode::kInvalidArgument,
+                    "{} bytes per second is below the minimum of {}K; use off for no limit", rate,
+                    kMinRateLimit / kKiB);
 }
 
 Result<Duration> parse_duration(std::string_view text) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -10,6 +11,8 @@ namespace larkspur {
 
 // Parses a byte count with an optional binary suffix: "512", "30M", "1.5 GiB", "2TB".
 Result<uint64_t> parse_size(std::string_view text);
+// Parses bytes per second, at least 64K, or "off" for no limit.
+Result<std::optional<uint64_t>> parse_rate_limit(std::string_view text);
 // Parses a duration with the suffix s, m, h or d. A bare number is seconds.
 Result<Duration> parse_duration(std::string_view text);
 

@@ -8,9 +8,6 @@
 namespace larkspur::node_app {
 namespace {
 
-// Below this rate a chunk does not arrive within its transfer timeout.
-constexpr uint64_t kMinRateLimit = 64 * kKiB;
-
 Result<std::string> parse_text(std::string_view text) { return std::string(trim_text(text)); }
 
 Result<std::filesystem::path> parse_path(std::string_view text) { return text; }
@@ -20,15 +17,6 @@ Result<uint64_t> parse_capacity(std::string_view text) {
   if (size >= kMaxChunkSize) return size;
   return make_error(ErrorCode::kInvalidArgument,
                     "{} bytes is less than one chunk of 1M; add a suffix, as in 500G", size);
-}
-
-Result<std::optional<uint64_t>> parse_rate_limit(std::string_view text) {
-  if (trim_text(text) == "off") return std::nullopt;
-  ASSIGN_OR_RETURN(const uint64_t rate, parse_size(text));
-  if (rate >= kMinRateLimit) return rate;
-  return make_error(ErrorCode::kInvalidArgument,
-                    "{} bytes per second is below the minimum of {}K; use off for no limit", rate,
-                    kMinRateLimit / kKiB);
 }
 
 Result<size_t> parse_position_count(std::string_view text) {
