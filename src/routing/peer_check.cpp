@@ -154,8 +154,7 @@ TimePoint PeerCheck::get_stall_deadline() const {
   if (old_status_.is_monitored && start_time_ - contact_time < kMaxSilence) {
     return contact_time + kMaxSilence;
   }
-  const bool is_evicted_elsewhere = view_.table.find_status(id_)->is_evicted_elsewhere;
-  return start_time_ + (is_evicted_elsewhere ? 0s : kMaxSilence);
+  return start_time_ + kMaxSilence;
 }
 
 Task<> PeerCheck::evict_unless_overloaded(Error error) {
@@ -177,6 +176,8 @@ Task<Result<>> PeerCheck::dial_with_hedges() {
     const Duration interval = has_stalled_handshake_ ? kStalledHedgeInterval : kHedgeInterval;
     if (co_await dial.finished.wait_for(interval)) continue;
     if (clear_overloaded_peer()) co_return Result<>();
+    // Gossip makes hundreds of nodes check the same overloaded peer.
+    if (has_stalled_handshake_ && !old_status_.is_monitored) continue;
     if (auto slot = hedge_slots_.try_acquire())
       attempts.spawn(run_dial_attempt(dial, std::move(slot)));
   }

@@ -36,13 +36,11 @@ struct PeerStatus {
   bool is_present = false;
   bool is_monitored = false;
   bool is_suspect = false;
-  bool is_evicted_elsewhere = false;  // According to gossip since `dial_time`.
   bool is_in_check = false;
 
   void record_successful_dial(TimePoint time) {
     dial_time = time;
     is_suspect = false;
-    is_evicted_elsewhere = false;
   }
 };
 

@@ -147,9 +147,7 @@ void Pinger::apply_gossip(const RecordPtr& sender, const wire::Gossip& gossip) {
     const auto slot = view_.table.get_index().find_slot(gossip.evicted_id_prefixes(index));
     if (!slot) continue;
     PeerStatus& status = view_.table.get_statuses()[*slot];
-    if (view_.get_time() - status.dial_time <= kMinGossipDialInterval) continue;
-    status.is_suspect = true;
-    status.is_evicted_elsewhere = true;
+    status.is_suspect |= view_.get_time() - status.dial_time > kMinGossipDialInterval;
   }
 }
 
