@@ -177,10 +177,9 @@ Task<bool> DialBack::run_attempt(DialBackAttempt attempt) {
   }
   if (!is_failure_report(outcome) || !observed_address) co_return false;
   DialBackResult& result = round.result;
-  const bool is_stalled = outcome == wire::DIAL_OUTCOME_STALLED;
-  if (is_stalled || outcome == wire::DIAL_OUTCOME_DROPPED) {
+  if (is_timeout_report(outcome)) {
     if (view_.health.is_slow()) co_return false;
-    result.has_stalled_dial |= is_stalled;
+    result.has_stalled_dial |= outcome == wire::DIAL_OUTCOME_STALLED;
     result.has_late_report |= view_.get_time() - start_time > kWitnessDialTimeout + kMaxReportDelay;
   }
   round.reporting_relays.insert(attempt.relay->id);

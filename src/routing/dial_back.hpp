@@ -12,10 +12,14 @@ namespace larkspur::routing {
 inline constexpr Duration kRelayTimeout = 10s;
 inline constexpr Duration kWitnessDialTimeout = 5s;
 
+inline bool is_timeout_report(wire::DialOutcome outcome) {
+  return outcome == wire::DIAL_OUTCOME_DROPPED || outcome == wire::DIAL_OUTCOME_STALLED ||
+         outcome == wire::DIAL_OUTCOME_UNANSWERED;
+}
+
 inline bool is_failure_report(wire::DialOutcome outcome) {
-  return outcome == wire::DIAL_OUTCOME_DROPPED || outcome == wire::DIAL_OUTCOME_REJECTED ||
-         outcome == wire::DIAL_OUTCOME_WRONG_PEER || outcome == wire::DIAL_OUTCOME_WRONG_ADDRESS ||
-         outcome == wire::DIAL_OUTCOME_STALLED;
+  return is_timeout_report(outcome) || outcome == wire::DIAL_OUTCOME_REJECTED ||
+         outcome == wire::DIAL_OUTCOME_WRONG_PEER || outcome == wire::DIAL_OUTCOME_WRONG_ADDRESS;
 }
 
 // One request of a self-check. If `witness` is null, the relay dials.
@@ -46,7 +50,7 @@ struct DialBackResult {
   size_t failure_count = 0;
   wire::DialOutcome failure = wire::DIAL_OUTCOME_DROPPED;
   IpAddress observed_address;
-  // Whether any witness had its TCP connection accepted, and then got no answer.
+  // Whether any witness had its TCP connection accepted, and then the handshake timed out.
   bool has_stalled_dial = false;
   // Whether the report of a timeout itself took seconds to arrive, so that load may explain both.
   bool has_late_report = false;

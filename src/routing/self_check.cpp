@@ -243,8 +243,13 @@ size_t SelfCheck::get_failure_limit(const DialBackPlan& plan) const {
 bool SelfCheck::defer_failure(const DialBackResult& result, bool has_few_reports) {
   if (reachability_ == Reachability::kUnreachable) return false;
   const TimePoint now = view_.get_time();
-  if (!deferral_time_ || (result.has_stalled_dial && result.has_late_report)) deferral_time_ = now;
-  if (result.has_stalled_dial) return now - *deferral_time_ < kStalledDeferralTime;
+  // Two rounds of prompt handshakes without an answer show a process that does not serve.
+  const bool may_be_overload =
+      result.has_stalled_dial ||
+      (result.failure == wire::DIAL_OUTCOME_UNANSWERED &&
+       (result.has_late_report || reachability_ == Reachability::kProbing));
+  if (!deferral_time_ || (may_be_overload && result.has_late_report)) deferral_time_ = now;
+  if (may_be_overload) return now - *deferral_time_ < kStalledDeferralTime;
   return result.failure == wire::DIAL_OUTCOME_DROPPED &&
          (result.has_late_report || has_few_reports) &&
          now - *deferral_time_ < kDroppedDeferralTime;
@@ -306,6 +311,7 @@ std::string SelfCheck::describe_failure(const DialBackResult& result) const {
           "port {} of this machine",
           dialled, listen_port);
     case wire::DIAL_OUTCOME_STALLED:
+    case wire::DIAL_OUTCOME_UNANSWERED:
       return fmt::format(
           "inbound connections to {} are accepted but get no answer: this machine is overloaded, "
           "another program holds the port, or a firewall blocks TLS; {}",

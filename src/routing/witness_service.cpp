@@ -1,5 +1,6 @@
 #include "routing/witness_service.hpp"
 
+#include <array>
 #include <limits>
 
 #include "core/scope_exit.hpp"
@@ -25,8 +26,9 @@ wire::DialOutcome classify_failure(const Error& error, const LocalHealth& health
   }
   if (error.code == ErrorCode::kTimeout) {
     if (health.is_slow()) return wire::DIAL_OUTCOME_WITNESS_BUSY;
-    return error.timeout_phase == CallPhase::kConnect ? wire::DIAL_OUTCOME_DROPPED
-                                                      : wire::DIAL_OUTCOME_STALLED;
+    constexpr std::array kOutcomesByPhase = {wire::DIAL_OUTCOME_DROPPED, wire::DIAL_OUTCOME_STALLED,
+                                             wire::DIAL_OUTCOME_UNANSWERED};
+    return kOutcomesByPhase.at(std::to_underlying(error.timeout_phase));
   }
   if (error.code == ErrorCode::kConnectionFailed) return wire::DIAL_OUTCOME_REJECTED;
   return wire::DIAL_OUTCOME_WRONG_PEER;

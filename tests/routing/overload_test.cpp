@@ -61,6 +61,13 @@ TEST_F(OverloadTest, NodeWhoseHandshakesStallForGoodWithdrawsAndNamesTheCause) {
   EXPECT_THAT(member.get_router().get_reachability_reason(), testing::HasSubstr("no answer"));
 }
 
+TEST_F(OverloadTest, NodeThatCompletesHandshakesButAnswersNothingWithdrawsPromptly) {
+  start_network(20);
+  Member& member = network.members[5];
+  member.running->interceptor = [&](IncomingRequest&) { return stay_silent(member.host.loop); };
+  EXPECT_TRUE(wait_until_unreachable(member, 70s));
+}
+
 TEST_F(OverloadTest, JoinerDefersOneReportAmongBusyWitnesses) {
   start_network(14);
   // A round has six requests.
