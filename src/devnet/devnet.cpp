@@ -217,11 +217,16 @@ Result<> Devnet::wait_until_active(size_t first_index, Duration timeout) const {
   size_t index = first_index;
   Json status;
   wait_until(timeout, [&] {
+    // The other nodes lack a node that has exited, so it is reported first.
+    for (size_t other_index = first_index; other_index < get_node_count(); ++other_index) {
+      if (Daemon(get_node_directory(other_index)).find_pid()) continue;
+      index = other_index;
+      status = get_node_status(index);
+      return true;
+    }
     for (; index < get_node_count(); ++index) {
       status = get_node_status(index);
-      if (status["state"] != "active" || status["peer_count"] < min_peer_count) {
-        return status["pid"].is_null();
-      }
+      if (status["state"] != "active" || status["peer_count"] < min_peer_count) return false;
     }
     return true;
   });
