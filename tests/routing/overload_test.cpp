@@ -122,5 +122,27 @@ TEST_F(OverloadTest, StoppedCoHolderIsOutWithinOneMinute) {
   }
 }
 
+TEST(GossipTest, AccusedPeerWithStalledHandshakesStaysInTheTablesOfDistantNodes) {
+  // With one position each, most holders of a node are not its co-holders.
+  RouterNetwork network({.parameters = {.position_count = 1}});
+  for (int index = 0; index < 60; ++index) network.start_new_member();
+  ASSERT_TRUE(network.wait_until_converged(60s));
+  network.world.run_for(60s);
+  Member& accused = network.members[5];
+  const size_t holder_count = network.count_holders(accused);
+  wire::PingResponse accusation;
+  accusation.mutable_gossip()->add_evicted_id_prefixes(accused.identity.id.get_prefix());
+  for (size_t index = 10; index < 40; ++index) {
+    network.members[index].running->interceptor = [&](IncomingRequest& request) {
+      return request.method == Rpc<wire::PingRequest>::kMethod
+                 ? std::optional(answer_with(Message{accusation.SerializeAsString(), {}}))
+                 : std::nullopt;
+    };
+  }
+  accused.host.firewall = sim::Firewall::kStall;
+  EXPECT_FALSE(network.world.run_until(
+      [&] { return network.count_holders(accused) < holder_count; }, 50s, 1s));
+}
+
 }  // namespace
 }  // namespace larkspur::routing_sim
