@@ -49,3 +49,20 @@ the peak goodput, and the final reads did not finish. Three changes followed, me
 One run also had an upload that waited for over a minute although all members had its last chunk.
 The likely cause, from the code and not from a trace, is an answer held by TCP's backoff under a
 timeout that busy refusals had quadrupled. The client now polls the members for receipts every 12 s.
+
+## The last eviction
+
+One run in four still evicted one healthy peer. A repeat with the logs kept showed `TLS handshake timed
+out`: the peer's kernel had accepted the connection, and the eviction rule ignored that. Its hedges also
+share the dial window, which slow dials shrink to two, so probably few of them ran. The rule of
+[starved-nodes.md](starved-nodes.md) applies here unchanged: an accepted connection and any ping clear
+the peer. All runs of that work, on one shared machine with load averages of 10 to 260:
+
+| Version | Result | Evictions | Peak goodput, Mbit/s | Worst 30 s, of the peak |
+|---|---|---|---|---|
+| Before | failed | 1 | 66.0 | 83% |
+| The stall rule | passed | 0 | 66.3 | 85% |
+| Also reserved dial slots, fewer hedges and a second client's admission | passed | 0 | 67.1 | 80.4% |
+| The same, a few commits later | passed | 0 | 65.4 | 86% |
+
+Three passes do not exclude a rate of one in four. The goodput check requires 80%, so its margin is thin.
