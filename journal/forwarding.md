@@ -22,8 +22,8 @@ not built.
 
 The coordinator sends all copies itself. A chain would make each chunk as slow as the slowest of its
 first three nodes, while in a star the client picks the fastest of five, and the load lands on the
-nodes that have most of the capacity. The chain was not built: the star already fills the client's
-link (simulated: 94.4% of 1,000 Mbit/s on 200 nodes).
+nodes that have most of the capacity. Both were built: in the simulator the chain filled 35% of
+1,000 Mbit/s and the star 87% ([speed-wan.md](speed-wan.md)).
 
 Transport priorities cannot put the majority's copies first, because the kernel shares the link
 between connections. So a coordinator whose forwards take over 1.2 s starts with two members and adds

@@ -29,7 +29,8 @@ and so its plaintext. A variant is instead a second, public keystream over the f
 knows nothing about packs, and the ledger stores only a set of abandoned addresses.
 
 Because a variant can change an address at the last moment, a manifest block can be written only
-after its chunks are saved. Waiting in line would drain the upload window once per index block. The
+after its chunks are paid (at first, saved; see [upload-start-and-end.md](upload-start-and-end.md)).
+Waiting in line would drain the upload window once per index block. The
 manifest's steps are queued instead, up to 32,768, while the data runs ahead. A pack must then end
 after 16,384 steps: a small file followed by 40 GB would otherwise fill the queue behind its own
 unfinished pack, and deadlock.

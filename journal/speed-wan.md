@@ -10,6 +10,30 @@ A home router holds about 4,000 entries for 120 s each, so a client may dial 25 
 dials per chunk that is 100 to 200 Mbit/s, whatever the link. Networks of a few hundred nodes hide it,
 because the client is soon connected to all of them.
 
+### File order or key-space order
+
+The commit "Try key-space order, other coordinators and other hedging delays" (`34df908`; the next one
+removes it) sorts each batch of chunks by address, so that neighbors share groups and connections. It
+does so in the simulator's file driver, where the second read that a real client would need is free.
+7,152 chunks at 1,000 Mbit/s, share of the link:
+
+| Network | Order | Put | Get | Dials per chunk, put / get |
+|---|---|---|---|---|
+| 2,000 nodes, 2 positions, 2,000 NAT entries | file | 9.7% | 25.2% | 1.15 / 0.48 |
+| | batches of 256 | 8.7% | 22.0% | 1.27 / 0.54 |
+| | batches of 2,048 | 10.1% | 17.8% | 1.11 / 0.66 |
+| | the whole file sorted | 24.4% | 28.1% | 0.49 / 0.44 |
+| | the whole file sorted, with relays | 81.5% | 68.9% | 0.18 / 0.20 |
+| | **file, with relays** | **93.2%** | **94.2%** | 0.17 / 0.16 |
+| 1,000 nodes, 16 positions, 1,000 NAT entries | file | 16.7% | 35.7% | 0.35 / 0.18 |
+| | the whole file sorted | 14.3% | 23.8% | 0.40 / 0.25 |
+| | **file, with relays** | **94.2%** | **96.1%** | 0.09 / 0.08 |
+
+Sorting helps only once a batch has more chunks than the network has positions, which at 20,000 nodes
+of 16 is 320 GB. I expected it to be harmless below that. It is worse than file order, presumably
+because the transfers of one moment then compete for the uplinks of one region's few nodes. The sorted
+put with relays sent 1.12 times the bytes.
+
 ### Batching by node (computed, not built)
 
 With the addresses of many chunks known, one connection can carry all chunks of one node. A greedy
@@ -72,7 +96,18 @@ upload of every node, so the slow third limits the network. The star lets the cl
 the fastest of five. Claims make no difference that one run shows here, where the client soon has its
 own measurement of every node; they matter for short uploads ([transfer-window.md](transfer-window.md)).
 
+The first and third lines were measured again on `762c5f4`, with the test bed's links and the client's
+hedges on both sides. The losing sides are in `34df908`.
+
+| | 20 Mbit/s | 100 Mbit/s | 1,000 Mbit/s |
+|---|---|---|---|
+| **The member that is expected to be fastest coordinates** | 96.0% | 95.5% | **93.7%** |
+| The nearest member coordinates | 90.1% | 95.1% | 39.4% |
+| The first line without hedges | 96.0% | 95.7% | 85.2% |
+
 ### The tail
+
+This is the first version of the hedge; [upload-start-and-end.md](upload-start-and-end.md) continues.
 
 At 1,000 Mbit/s the link was full throughout, and the whole loss was 6 s at the end: among the last
 few hundred chunks, some group has only slow members. The client's link is idle then, so it now sends
@@ -97,6 +132,36 @@ The same network, no failures. Share of the link, and bytes received per file by
 | 1,000 (none after the first chunk) | 98.4%, 1.009 | 99.1%, 1.001 | 97.0%, 1.000 |
 
 Three stays. A shorter delay only adds bytes, and without hedges a dead holder costs a 10 s timeout.
+
+Without failures that table cannot show what hedges gain. Measured again with `34df908`, on the test
+bed's links; 15 of the 200 nodes go silent just before the get. An idle link halves the delay.
+
+| Delay | 100 Mbit/s | with failures | 1,000 Mbit/s | with failures |
+|---|---|---|---|---|
+| 1 | 80.3%, 1.240 | 80.2%, 1.243 | 84.3%, 1.171 | 84.1%, 1.170 |
+| **3** | 99.0%, 1.001 | 99.0%, 1.001 | 97.7%, 1.001 | 97.1%, 1.001 |
+| 1,000 | 99.0%, 1.001 | 94.8%, 1.001 | 97.6%, 1.000 | 71.5%, 1.000 |
+
+## The first byte
+
+A cold read was five steps in series: the bootstrap node, two nodes that confirm the root's group, the
+root, two nodes that confirm the chunk's group, and the chunk. The hash decides whether bytes are right,
+so the client now asks one of the four nearest nodes of any listing at once. Only `not_found` needs the
+confirmed group. It does so only while few transfers run, since a wrong guess costs a dial.
+
+On the test bed, one run of `speed-reads` in which each cold read drew one of four clients; 138 to 181
+reads each:
+
+| | Root at, p50 | Chunk at, p50 / p90 / p99 | Requests for the chunk |
+|---|---|---|---|
+| Before | 0.71 s | 1.76 / 2.38 / 2.90 s | 2.4 |
+| Fetching during the lookup | 0.57 s | 1.47 / 2.02 / 2.50 s | 1.5 |
+| **The same, hedging after 1.5 typical transfers on an idle link, not 3** | 0.56 s | 1.42 / 1.94 / 2.51 s | 2.1 |
+| The same after 0.7 | 0.55 s | 1.33 / 1.69 / 2.19 s | 3.5 |
+
+The last line would triple what volunteers send for a seek. Of the chosen line, 0.3 s is the process
+and the bootstrap node, 0.26 s the root with its dial, and 0.77 s the chunk: a dial, TCP's slow start
+and a whole MiB from one home uplink. Only verifying parts of a chunk would shorten that much.
 
 ## A member that never votes
 
@@ -128,9 +193,14 @@ waits, while the others fill the link.
   stays full, but other traffic in the same home would suffer.
 - A range of 1 MiB takes 1.2 s from its first byte to its last, because read-ahead starts at one chunk
   and the range spans two. Starting with two would delay the first byte on a slow link; not measured.
-- Not built for the first byte: fetching from the first listing of a lookup before two nodes have
-  confirmed it, which is safe because the hash decides.
 - Two runs of `speed-100` with an MTU of 1,500 were invalid: the load average passed 500 in their third
   minute and the shaper saturated. Before that, put with BBR had finished at 89.3%. With Reno it filled
   the link for 20 s and then fell to a quarter of it, waiting for receipts. That put, and the get with
-  BBR, were 85% done when their time ran out. Both runs need repeating on a quiet machine.
+  BBR, were 85% done when their time ran out. [transfer-window.md](transfer-window.md) has
+  the repetition.
+- A get at 1,000 Mbit/s once reached only 73%. That was most likely the machine: the same client later held
+  118 MiB/s. The stalls had two causes. The first write to a page of this virtual machine ran at
+  246 MiB/s against 900, and a run fills 60 GB. And low-priority compilers held 15 cores while runnable
+  nodes queued, up to 13 on one core. Gets of later versions reached 92.0%, 90.3%, 91.1% and 94.3%. All
+  prefetch the next index block, whose fetch otherwise queues behind a full window; that gain was not
+  measured apart.

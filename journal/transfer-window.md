@@ -37,6 +37,29 @@ must also fall. When the test machine stalled for 15 s, it rose to about 8 s, th
 180, and transfers took up to 37 s again. Letting the base expire after 3 minutes was too slow for
 that; now every transfer that takes less than half the base lowers it.
 
+## A shorter queue on fast links
+
+At 1,000 Mbit/s, 2 s are 250 transfers, and the stragglers among them set the end of the upload. Three
+simulated uploads of 30 s took 38.1, 34.6 and 33.0 s with that target, and 33.1, 33.2 and 32.9 s with
+1.2 s. A fixed 1.2 s would starve a fast link with long paths, so the target is twice the lowest mean
+duration seen, between 1.2 and 2 s.
+
+## Reno
+
+With an MTU of 1,500 and Reno, a transfer takes 1 to 9 s however few run, because loss limits each flow.
+The window shrinks to 4, learns its base duration there and grows again. But every single short transfer
+lowered the base, so it collapsed again. Now six short ones in a row are needed, and they reset it.
+
+| `speed-100` on the test bed, one run each | Collapses | Put | Get |
+|---|---|---|---|
+| One short transfer lowers the base | 2 | 50.5% | 90.4% |
+| Six in a row reset it | 1 | 56.7% | 86.8% |
+
+The one collapse lasted a minute, and the put then held 88% of the link. It is slow to end, probably
+because at a window of 5 to 10 the durations are near the target, and the base is learned only at 4. Not
+built: learning it whenever the limit falls below half of what the best rate so far needs. A short stall
+would then also raise the base, and the deep queue of the first section could return.
+
 ## The choice of coordinator
 
 A client learns a node's speed by using it, but a short upload meets each node once, and on 20,000
