@@ -22,7 +22,7 @@ TEST_F(SharedCoreTest, StartThatSaturatesTheCoresDoesNotCollapse) {
   start_members(3, 33, {.handshake = 10ms, .message = 300us});
   EXPECT_TRUE(world.run_until([&] { return network.has_final_states(); }, 3min, 1s));
   world.run_for(1min);
-  EXPECT_LT(count_evictions(), 10);
+  EXPECT_EQ(count_evictions(), 0);
   EXPECT_TRUE(network.wait_until_converged(0s));
 }
 
