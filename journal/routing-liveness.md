@@ -55,3 +55,12 @@ each, where gossip travels only a short distance. Each failed dial now starts th
 Keeping 32 active neighbors instead of 16, which replication needs, came with 577 admissions per
 node instead of 528, and a 99th percentile of 23 s to the final state instead of 13 s. The self-check
 changed between those runs too.
+
+## Pings that span a pause
+
+Two of 10,000 seeds (6582 and 8014 at `2ebc85a`) failed because a node fetched chunks outside its
+groups just after it resumed from a pause. The first guess was its two evictions at that instant, of
+which one hit a healthy peer: a watchdog that kept a check from evicting after a pause removed them,
+and the seed still failed. Admission dials had been running too. Their timeouts fired at the resume, so
+those neighbors counted as failed, and the view as complete without them. `Pinger` now returns `busy`
+for any ping whose timeout fires 5 s late, which covers checks and admission alike. Both seeds pass.

@@ -30,6 +30,8 @@ class LocalHealth {
   bool is_slow() const { return mean_latency_ > 2 * kHealthyLatency; }
   Duration get_silence() const { return loop_.get_time() - contact_time_; }
   bool is_cut_off() const { return get_silence() > kMaxSilence; }
+  // Returns whether a timer for `due_time` that has just fired shows that this process was paused.
+  bool was_paused(TimePoint due_time) const { return loop_.get_time() - due_time > kMinPause; }
 
   Duration scale_timeout(Duration timeout) const {
     const double factor = std::clamp(to_seconds(mean_latency_) / to_seconds(kHealthyLatency),
@@ -40,6 +42,7 @@ class LocalHealth {
  private:
   // Longer than the longest heartbeat interval.
   static constexpr Duration kMaxSilence = 35s;
+  static constexpr Duration kMinPause = 5s;
   static constexpr Duration kHealthyLatency = 750ms;
   // One slow peer, or a suspension of this process during a ping, must not lengthen all timeouts
   // and so delay evictions for minutes.

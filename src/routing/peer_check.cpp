@@ -159,8 +159,10 @@ TimePoint PeerCheck::get_stall_deadline() const {
 
 Task<> PeerCheck::evict_unless_overloaded(Error error) {
   while (error.code == ErrorCode::kTimeout && view_.get_time() < get_stall_deadline()) {
+    const TimePoint due_time = view_.get_time() + kContactPollInterval;
     co_await sleep_for(view_.context.loop, kContactPollInterval);
-    if (!view_.find_peer(id_) || clear_overloaded_peer()) co_return;
+    if (!view_.find_peer(id_) || clear_overloaded_peer() || view_.health.was_paused(due_time))
+      co_return;
   }
   view_.evict_peer(view_.find_peer(id_), error.message);
 }

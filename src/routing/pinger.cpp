@@ -28,6 +28,9 @@ Task<Result<>> Pinger::ping_node(RecordPtr record, bool use_fresh_connection, Du
   wire::PingRequest request = make_request(*record, is_new_connection);
   const TimePoint start_time = view_.get_time();
   auto peer = co_await send_ping(record, request, options);
+  if (!peer && view_.health.was_paused(start_time + options.timeout)) {
+    co_return make_error(ErrorCode::kBusy, "this process was paused during the ping");
+  }
   // While other answers are prompt, a timeout shows a dead peer and not a queue.
   if (is_new_connection &&
       (peer || (peer.error().code == ErrorCode::kTimeout && view_.health.is_slow()))) {

@@ -218,6 +218,24 @@ TEST_F(LivenessTest, PauseDuringAPingDoesNotDelayLaterEvictions) {
   EXPECT_TRUE(wait_until_evicted(dead, 60s));
 }
 
+TEST_F(LivenessTest, PauseDuringACheckDoesNotEvictAPeerThatHasRecovered) {
+  start_network(12);
+  Member& observer = network.members[5];
+  Member& peer = network.members[6];
+  for (Duration delay = 15s; delay < 55s; delay += 3s) {
+    peer.host.is_online = false;
+    world.run_for(delay);
+    observer.host.loop.set_paused(true);
+    const uint64_t eviction_count = observer.get_router().get_statistics().eviction_count;
+    peer.host.is_online = true;
+    world.run_for(2min);
+    observer.host.loop.set_paused(false);
+    world.run_for(1min);
+    EXPECT_EQ(observer.get_router().get_statistics().eviction_count, eviction_count);
+    ASSERT_TRUE(network.wait_until_converged(5min));
+  }
+}
+
 TEST_F(LivenessTest, PartitionHealsWithoutABootstrapNode) {
   start_network(24);
   RouterNetwork::power_off(network.members.front());
