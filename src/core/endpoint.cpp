@@ -29,6 +29,7 @@ std::optional<IpAddress> IpAddress::from_bytes(std::string_view bytes) {
 }
 
 std::optional<IpAddress> IpAddress::from_text(std::string_view text) {
+  if (text.contains('\0')) return std::nullopt;
   const std::string terminated(text);
   IpAddress result = from_v4(0);
   if (inet_pton(AF_INET, terminated.c_str(), &result.bytes[kV4Offset]) == 1 ||
@@ -70,7 +71,9 @@ Result<HostPort> HostPort::from_text(std::string_view text) {
   uint16_t port = 0;
   const auto [end, error] = std::from_chars(digits.begin(), digits.end(), port);
   if (error != std::errc() || end != digits.end() || host.empty() ||
-      host.find_first_of(has_brackets ? " /[]" : " /[]:") != std::string_view::npos) {
+      !std::ranges::all_of(host,
+                           [](char character) { return character > ' ' && character <= '~'; }) ||
+      host.find_first_of(has_brackets ? "/[]" : "/[]:") != std::string_view::npos) {
     return make_error(ErrorCode::kInvalidArgument,
                       "endpoint '{}' is not HOST:PORT or [IPV6]:PORT with a port of at most 65535",
                       text);

@@ -26,9 +26,14 @@ TEST(Units, ParsesAndFormatsDurations) {
 TEST(Endpoint, ParsesHostAndPort) {
   EXPECT_EQ(HostPort::from_text("[::1]:80"), (HostPort{"::1", 80}));
   EXPECT_EQ(HostPort::from_text(" example.org:7000 "), (HostPort{"example.org", 7000}));
-  for (const auto* text : {"", "host", ":80", "host:", "host:65536", "::1:80", "http://host:80"}) {
+  for (const auto* text :
+       {"", "host", ":80", "host:", "host:65536", "::1:80", "http://host:80", "[\nhost]:80"}) {
     EXPECT_FALSE(HostPort::from_text(text)) << text;
   }
+}
+
+TEST(Endpoint, RefusesAnAddressThatContinuesAfterANullByte) {
+  EXPECT_FALSE(IpAddress::from_text(std::string("127.0.0.1") + '\0' + "5"));
 }
 
 TEST(Endpoint, ComputesSubnets) {
