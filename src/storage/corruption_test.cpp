@@ -75,7 +75,10 @@ TEST_F(CorruptionTest, GetProofDetectsDamagedProof) {
 }
 
 TEST_F(CorruptionTest, FullChunksOfBothRecordVersionsShareABatchAndSurviveARebuild) {
-  const NewChunk aligned = make_chunk(4, kMaxChunkSize);
+  NewChunk aligned = make_chunk(4, kMaxChunkSize);
+  PayloadBuffer buffer(kMaxChunkSize, kBlockSize);
+  std::ranges::copy(aligned.chunk.payload.get_bytes(), buffer.get_span().begin());
+  aligned.chunk.payload = std::move(buffer).to_payload();
   NewChunk unaligned = make_chunk(5, kMaxChunkSize);
   unaligned.chunk.payload =
       Payload::copy_from("x" + std::string(unaligned.chunk.payload.get_bytes()))
