@@ -163,6 +163,8 @@ class CommandLine : public std::enable_shared_from_this<CommandLine> {
                     "A further host name by which requests may address the gateway")
         ->type_name("NAME");
     add_transfer_options(gateway);
+    gateway.get_option("--retry-for")
+        ->description("How long a request keeps trying without progress (default: 20s)");
   }
 
  private:
