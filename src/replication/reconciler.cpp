@@ -141,6 +141,11 @@ bool Reconciler::is_catching_up(const Cell& cell) const {
   return entry != work_.end() && entry->second.is_catching_up;
 }
 
+bool Reconciler::awaits_refill(const Cell& cell) const {
+  const auto entry = work_.find(cell.pattern);
+  return entry != work_.end() && entry->second.phase == Phase::kDeferred;
+}
+
 uint64_t Reconciler::get_catch_up_mask() const {
   uint64_t mask = 0;
   for (const auto& [pattern, work] : work_) {

@@ -48,6 +48,7 @@ class Reconciler {
     return is_enabled(cell) && !work_.contains(cell.pattern);
   }
   bool is_catching_up(const Cell& cell) const;
+  bool awaits_refill(const Cell& cell) const;
   // Returns the mask of the positions that have a cell which is catching up.
   uint64_t get_catch_up_mask() const;
   FetchProgress get_backlog() const;

@@ -119,6 +119,26 @@ TEST(Repair, CorruptReplicasAreFoundByReadsAndByTheScrubber) {
   EXPECT_EQ(network.count_missing_replicas(7), 0);
 }
 
+// A failure adds addresses to standby cells that already have chunks, and defers those cells.
+TEST(Repair, CorruptReplicasDoNotWaitForTheStandbyRefill) {
+  TestNetwork network(20);
+  network.seed_chunks(500);
+  for (size_t index = 7; index < 10; ++index) TestNetwork::kill_node(network.machines[index]);
+  network.world.run_for(3min);
+  Machine& machine = network.machines[4];
+  const size_t replica_count = machine.get_replicas().size();
+  const uint64_t transfer_count = network.count_transfers();
+  for (const ChunkAddress& address : network.addresses) {
+    if (!machine.get_replicas().contains(address)) continue;
+    machine.get_replicas().at(address).is_corrupt = true;
+    EXPECT_EQ(read_error(network, machine, address), ErrorCode::kUnavailable);
+    network.world.run_for(1s);
+  }
+  network.world.run_for(60s);
+  EXPECT_EQ(machine.get_replicas().size(), replica_count);
+  EXPECT_EQ(network.count_transfers() - transfer_count, replica_count);
+}
+
 // Bad sectors, and any corruption on Btrfs or ZFS, appear as EIO and not as wrong bytes.
 TEST(Repair, UnreadableReplicasAreReplacedAndNeverRemoved) {
   TestNetwork network(8);

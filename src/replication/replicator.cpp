@@ -47,7 +47,11 @@ struct Replicator::Components {
   void refetch_chunk(const ChunkAddress& address) {
     spdlog::warn("chunk {} was corrupt and is removed", address.to_hex());
     ++counters.corrupt_chunk_count;
-    if (const Cell* cell = find_cell(address)) reconciler.invalidate_cell(*cell);
+    const Cell* cell = find_cell(address);
+    if (cell == nullptr) return;
+    // The delay of a standby refill is for absent nodes, whose copies may return. This one cannot.
+    if (reconciler.awaits_refill(*cell)) return rewriter.start_rewrite(address);
+    reconciler.invalidate_cell(*cell);
   }
 
   Task<Result<wire::GetRepairStatusResponse>> handle_get_repair_status(
