@@ -20,4 +20,5 @@ option was tried through `GLIBC_TUNABLES`.
 I expected the thresholds to matter most. Alone they raised the peak and saved about 0.15 s of system
 time per GiB. One arena brings the peak down to the window plus the cache, and user time did not
 rise. The program sets the trim threshold to 64 MiB, so that an idle gateway returns its memory. A
-buffer pool would do the same with more code.
+buffer pool would do the same with more code. One was built later for its huge pages, and replaced
+these settings; see [speed-local](speed-local.md).

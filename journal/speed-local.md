@@ -73,7 +73,7 @@ whole get.
   303 at first, but 324 against 283 and 321 after the changes above. It can be set only from the
   environment, and a pool beside the heap could take a node past 64 MiB, so none was built.
 
-## What is missed
+## What the first round missed
 
 | Goal | Result | Bottleneck |
 |---|---|---|
@@ -83,3 +83,74 @@ whole get.
 
 The next steps would be a record layout whose payload is block-aligned, which saves the copy before
 each write (0.7 s per GiB), and OpenSSL 3.1 or later, whose AES-GCM uses AVX-512.
+
+## Second round
+
+The open goals were the three above, `verify` and small files. Figures are three alternating runs on
+an idle virtual machine, with 1 or 1.5 GiB; each row is one machine. A variant is the same commit with
+one line changed.
+
+A profile by system call and thread showed what "the rest" had hidden. A replica cost its node 15
+context switches, and each of its five calls on a worker thread cost about as much as verifying a
+signature. In a restore of small files, waking threads took 18% of the samples and spinning on
+one directory's lock 9%.
+
+| Change | Measure | Without | With |
+|---|---|---|---|
+| A Bloom filter answers "not stored" on the loop | nodes, s per GiB | 19.1, 19.2, 19.5 | 18.7, 17.6, 18.5 |
+| Full chunks are written without a copy (record version 2) | nodes, s per GiB | 17.9, 18.6, 18.5 | 16.4, 18.3, 17.3 |
+| The client's database waits 20 ms between busy commits | client, s per GiB | 5.62, 5.41, 5.53 | 5.21, 5.03, 5.27 |
+| Payloads in an arena of huge pages, with that wait (1) | client, s per GiB | 6.05, 5.73, 5.76 | 5.23, 5.27, 5.30 |
+| | nodes, s per GiB | 19.9, 19.0, 19.1 | 19.1, 19.2, 19.5 |
+| | repeated get, MiB/s | 1,015, 1,157, 1,076 | 1,318, 1,284, 1,274 |
+| One worker call per small file, and 16 staging directories (2) | get, MiB/s | 54, 59, 58 | 88, 92, 79 |
+| | client, s per GiB | 54, 50, 51 | 27, 25, 29 |
+| Only the first of an upload's three walks opens each file | put of small files, MiB/s | 104, 108, 103 | 132, 141, 122 |
+
+(1) The rows above it give the wait 0.3 s of this. (2) These two were not measured apart.
+
+**The arena** is the pool that the first round rejected. I expected it to save the nodes' CPU, and it
+saved none. It stays for the client, and because writing without a copy needs aligned, contiguous
+buffers. It serves every payload of 16 KiB or more, first fit, so a peer cannot fill the heap with
+one size and then the arena with another. It replaced the segment writer's huge page and the client's
+`malloc` settings of [client-memory](client-memory.md). `verify` of 2 GiB went from 7.1 to 4.2 s, on
+different machines; direct reads into huge pages are the probable cause.
+
+**Record version 2** moves the padding before the payload. The alternative within version 1 was to
+receive each payload at an offset that depends on its proof's size, which would tie the transport to
+the store's layout. Shorter chunks stay version 1.
+
+**Transport threads in turns.** Four of twelve networks fetched at 690 to 910 MiB/s instead of 1,300.
+I suspected the choice of holders, but the log showed an even spread. In 15 more networks, the one
+slow one had all six nodes on one transport thread, because the thread was a bit of the key. That
+explains 3% of networks, not a third, so another cause may remain. The fix was not measured by itself.
+
+### What did not help
+
+| Variant | Nodes, s per GiB | Unchanged |
+|---|---|---|
+| ChaCha20-Poly1305, which `openssl speed` ran 1.4x faster than AES-GCM on a loaded machine | 20.0, 20.2, 19.8 | 18.7, 17.6, 18.5 |
+| OpenSSL 3.5 or later from conda-forge, by `LD_LIBRARY_PATH` | 18.3, 18.0, 17.1 | 18.7, 17.6, 18.5 |
+| Socket batches of 128 KiB | 17.6, 17.6, 17.6 | 16.4, 18.3, 17.3 |
+| No `SSL_MODE_RELEASE_BUFFERS` | 16.6, 16.7, 17.6 | 16.4, 18.3, 17.3 |
+
+The first round's hope for a newer OpenSSL was thus not confirmed, and I did not put an x86-only
+AES-GCM library behind the TLS provider.
+
+### What is still missed
+
+**Put** hardly moved: 349, 361, 362 MiB/s before the first three changes and 379, 398, 343 after. `fio`
+wrote 1,240 to 1,720 MiB/s on this round's machines, less than in the first round and no more than the
+nodes do.
+
+**Get of 2 GiB to the disk** ranged from 431 to 1,163 MiB/s in the final table, so I repeated it on
+another machine: 570, 527, 610, 542 against 537, 720, 470, 499 for `baseline`, and 759 to 999 for a
+second get (put: 354 to 391 against 283 to 311; nodes: 16.4 to 18.2 s against 19.2 to 20.3). Gets of
+1.5 GiB on a third machine had reached 1,240 to 1,340. `dd` into tmpfs ran at 763, 333 and 324 MB/s
+into memory that the guest had never used, and at 1,800 to 2,100 into the same memory again. That fits
+the 210 MiB/s of the first round, and that the first get on a new machine was slow (242, 249, 310). I
+filled tmpfs for up to 40 s before the final runs, after which no get into tmpfs was below 1,080. The slow gets to
+the disk remained, so their cause is open.
+
+**A repeated put** went from 0.9 to 4.9 s per 2 GiB, because a node now hashes its stored copy before it
+signs a receipt. A receipt for a corrupt copy would be a wrong answer, so this stays.
