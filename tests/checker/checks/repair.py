@@ -43,10 +43,12 @@ def check_expected_repair(run: Run, verdict: Verdict) -> None:
 def check_standbys(run: Run, verdict: Verdict) -> None:
     """A chunk whose holders had no fault is on its standbys too, 120 s after it was saved."""
     end_s, overload_end_s = run.observations.round_times_s[-1], find_overload_end_s(run)
+    detections_s = find_corruption_detections(run)
     for address, chunk in run.chunks.items():
+        begin_s = max(chunk.saved_s, overload_end_s, detections_s.get(address, 0))
         for node in run.list_stable_holders(chunk)[run.parameters.group_size :]:
             is_held = run.observations.nodes[node.name].holds_chunk(address, end_s)
-            if is_held or end_s >= max(chunk.saved_s, overload_end_s) + EXPECTED_REPAIR_S:
+            if is_held or end_s >= begin_s + EXPECTED_REPAIR_S:
                 verdict.require(is_held, f"{chunk} is not on {node.name} at {end_s:.0f} s")
             else:
                 verdict.undecided_count += 1
