@@ -43,3 +43,25 @@ A wrong guess: that a truncated SHA-256 would keep the fuzzer out of a store rec
 libFuzzer copied the expected checksum from the intercepted comparison and built an intact record of
 format version 29696. The store rightly refused to open; the target had wrongly required that it
 always opens.
+
+## Second round
+
+Ten minutes each from an empty corpus at `90014de`, six at a time at low priority. `text` failed on a
+bracketed host that began with a newline: without its brackets the text was trimmed, so it did not
+survive a round trip. A host may now contain only printable ASCII. `text`, `network_file` and
+`node_config` then ran again at `e16c0f7`, from their first corpora, and all twelve results are clean.
+
+| Target | Inputs | Edges |
+|---|---|---|
+| `connection` | 56,766 | 2,747 |
+| `frame` | 1,653,576 | 224 |
+| `http_syntax` | 6,333,118 | 335 |
+| `link` | 10,377,985 | 308 |
+| `manifest` | 7,418,513 | 794 |
+| `network_file` | 4,694,378 | 1,741 |
+| `node_config` | 4,914,552 | 1,907 |
+| `request` | 498,438 | 30,256 |
+| `response` | 10,632 | 30,230 |
+| `statement` | 26,751,478 | 1,040 |
+| `store_record` | 135,383 | 1,564 |
+| `text` | 6,880,204 | 1,531 |
