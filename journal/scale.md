@@ -1,4 +1,4 @@
-# Climbing to 5,000 real nodes
+# Climbing to 30,000 real nodes
 
 All figures are from real processes on virtual machines, one run each. The plan was 1,000 processes on
 one machine, then 20, 100 and 600 machines of one core and 50 nodes.
@@ -52,16 +52,15 @@ The first regression test gave one simulated node a 5 KB/s uplink, and the secon
 The test that stayed checks the pacing on a long path (38 admissions in one second without the window,
 at most 12 with it).
 
-## The steps
+## Up to 5,000 nodes, on two cores per machine
 
 | Step | Cores for nodes | Result |
 |---|---|---|
-| 1,000 nodes on one shared machine | what other work left of 32 | Abandoned. At a load of over 500, 164 nodes were active after 222 s. |
+| 1,000 nodes on one shared machine | a loaded 32-core machine | Abandoned. At a load of over 500, 164 nodes were active after 222 s. |
 | 1,000 on 20 machines | 20 | Collapse; with the window, too slow. |
 | 1,000 on 20 | 40 | Passed. |
 | 5,000 on 100 | 200 | All joined, p99 185 s. Failed under load. |
-| 5,000 on 135 | 270 | The figures of docs/scale.md. Two checks failed. |
-| 30,000 | | Not run: it needs about 1,600 cores. |
+| 5,000 on 135 (ac36adf) | 270 | p99 75 s. Saved 80 GB at 99% of 1 Gbit/s, with `--nat-entries`, in a storm. Two checks failed: the read-back timed out, and one node was falsely `unreachable`. |
 
 On 100 machines, five gigabit clients offered over 600 chunks/s and got 382, with over half of the
 machines above 95% CPU. Every upload was saved, every byte that was read was right, each sampled chunk
@@ -73,9 +72,100 @@ complete forwards that had failed.
 
 The last run differs in the number of machines, in later code, and in its plan: a random third had left
 machines with 27 to over 40 dialable nodes, so the planner now gives each the same share. The withdrawal
-is not fixed, and happened to one node. A possible fix is to disbelieve "dropped" while the dial window
-is shrunk. It would also keep a distant node from ever noticing a closed firewall, and no machine time
-was left to try it.
+still happened to one node; [starved-nodes.md](starved-nodes.md) has its fix.
+
+I concluded that 30,000 nodes need 1,600 cores. That was wrong: it scaled the cores with the nodes,
+but the ingest that had filled them is the same 630 chunks/s at any size.
+
+## Back to one core
+
+On one core, the question was the cost of a join and of an idle node. Each rehearsal had 1,000 nodes on
+20 machines, started within 400 s. [join-cost.md](join-cost.md) describes the changes.
+
+| Code | Start | Dials per dialable node | Idle: median machine busy | Checker |
+|---|---|---|---|---|
+| 8ab8165 | still saturated at 530 s; 25 of one machine's 33 dialable nodes said `unreachable` | over 850, rising | | abandoned |
+| 3d6b98c, cheaper handshakes | p99 54 s | about 700 | 32% | one false eviction |
+| the changes of fd4a174, fewer dials | p99 46 s | about 540 by 400 s | 26% | passed |
+
+- I suspected the test bed's sampling. Its Python took 0.5 to 1.2% of the core, so I left it alone.
+- An idle machine spent 9 to 10% on its nodes, 14% on the tunnel and 5% on the platform's memory monitor.
+  A packet cost about 150 us, so packets mattered more than the nodes' own CPU.
+- My first packet counts came from the kernel's TCP counters. They included the tunnel's own segments,
+  and were over twice too high.
+- 1.2 chunks/s per machine raised the second row to 47-68% busy. The full size needs 0.93.
+
+With this code, 1,000 nodes also passed on the one shared machine (`scale-1000`, 26d2096).
+
+## 10,000 nodes on 256 machines
+
+I skipped the step of 100 machines. Beyond 256, this platform opens its tunnels on demand, and that was
+the larger unknown. Each machine therefore sent an empty datagram to every other one each 22 s; no run
+was made without that. The start took 380 s, about 1.6 times the full size's join work per core and second.
+The code was 26d2096.
+
+| Seconds | Machines busy: p50 / p90 | Over 95%, of 248 | Fully active, of 6,667 | Evictions |
+|---|---|---|---|---|
+| 120 | 65 / 96% | 26 | 1,623 | 0 |
+| 360, end of the start | 96 / 100% | 127 | 5,020 | 14 |
+| 480 | 52 / 100% | 41 | 6,344 | 3,393 |
+| 540, before any fault | 48 / 78% | 19 | 6,571 | 9,231 |
+| 660, storm at 221 chunks/s | 80 / 98% | 36 | 6,624 | 49,214 |
+
+The network survived it, with no false `unreachable`, wrong byte or failed upload, and a p99 of 267 s.
+But a few slow machines never left saturation, and 27 nodes never became fully active. Seven checks
+failed: `liveness.evictions`, `.active` and `.healthy_peers`, `lookups.exact` (63 of 1,290),
+`P3.repair_120_s` (39 of 743), `P3.destinations` (10 of 5,266) and `P1.retrievable`. The last was my
+timeout again: a reader with default options got about 40 MB/s.
+
+| Option for the full size | Verdict |
+|---|---|
+| Drop the slowest machines, or give them fewer nodes | Rejected. A machine's early cost per byte correlated with its later load at only 0.3 to 0.6. |
+| 8 positions per node | Rejected: it would halve the cost, but not test the default. |
+| 250 machines of 3 cores | Not tried. It starts sooner, but nothing showed a lower cost per node. |
+| **A start within 840 s, on as many machines as the budget allowed** | Chosen: 674. |
+
+## 30,000 nodes on 674 machines
+
+One run of a8cfb26; there was no machine time for a second. I would have stopped it if a quarter of the
+machines had been saturated at 600 s; 3% of a sample were. [The manual](../docs/scale.md) has the results.
+
+| Seconds | Phase | Median machine busy | Over 95%, of about 666 | Dials per second and dialable node, since the row above | Evictions so far |
+|---|---|---|---|---|---|
+| 840 | last start | 78% | 107 | | 4 |
+| 960 | all 20,000 fully active | 40% | 0 | 0.5 | 4 |
+| 1,050 | idle | 39% | 0 | 0.2 | 4 |
+| 1,110 | 690 chunks/s | 67% | 5 | 0.5 | 4 |
+| 1,260 | 264 killed | 91% | 229 | 1.1 | 140,517 |
+| 1,440 | 778 killed | 100% | 504 | 2.1 | 454,033 |
+| 1,740 | all 1,507 killed | 100% | 506 | 2.0 | 845,053 |
+| 1,950 | uploads end | 99% | 442 | 2.0 | 1,061,146 |
+| 2,100 | | 97% | 330 | 2.2 | 1,282,856 |
+
+**I predicted 72% for the storm, and was wrong.** I scaled the 10,000-node storm by its rate of kills. It
+had lasted only 95 s, and its load was still rising. I had also seen its slow machines stay saturated, and
+took that for a leftover of the start. And all the work on cost had gone into the join and the idle node.
+I had not measured what a death costs, and no rehearsal on 20 machines had a storm.
+
+A death cost about 7,000 dials in the first two minutes, beyond the rate under load, or 12 for each table
+that held the node. Candidates are the confirmation with its hedges, the dials after gossip, the three extra
+revalidations after each failed dial, the retries of evicted peers and the admission of replacements. The
+counters do not separate them. 1,507 nodes in about 581 tables each explain 876,000 evictions, so some
+400,000 were of live peers. 158,399 forwards failed, and repair moved more (181 GB) than the killed nodes
+had held (105 GB).
+
+The two gigabit uploads suffered most, and one kept 25% of its rate; the median upload kept 78%. My guess is
+that a gigabit client's memory bounds its window, so its rate follows a chunk's latency. Default options
+were not the cause: with them an upload ran at 108 to 111 MiB/s before the storm, and got further than the
+one with `--nat-entries`.
+
+Open, in order of value:
+
+1. Count a node's dials by purpose in a simulated storm on shared cores, and bound their sum, so that an
+   overload ends with its cause.
+2. A starved node blames its disk when the probe takes 30 s, and withdraws all positions. Whether these
+   disks were slow too was not measured.
+3. Repeat `full-scale` with cbb506e, which landed just after this run's build.
 
 ## Faults of the test bed
 
@@ -86,7 +176,10 @@ was left to try it.
 - One reader gets about 115 MB/s, so the 80 GB file is read as eight ranges. I guessed 400 MB/s for an
   8-core machine and set the timeout from that. It got 240 MB/s with half of its CPU idle, and the read
   ended at 70 GB. The machine's tunnel is the suspect: four readers on four other machines got 110 to
-  123 MB/s each in the same minute. The timeout was not changed afterwards.
+  123 MB/s each in the same minute. Ranges now go to all client machines, which find the
+  link in the uploader's catalog. They found it at 10,000 nodes, but have never read a whole 80 GB file.
+- A lost machine takes its log with it, and makes a run invalid. One of 685 was lost near the end of the
+  largest run; ten sampled tables dropped its nodes at 2,100 s. A copy of its log from 1,140 s gave their ids.
 
 ## The client's dial budget
 
@@ -97,6 +190,24 @@ allows, and relays remove it. With the default budget and relays, a client saved
 dialable nodes.
 
 ## Against the simulator
+
+| 30,000 nodes | Predicted | Real |
+|---|---|---|
+| Peers per table | 581 | 581 |
+| Dials per dialable node in the start | about 1,200, extrapolated with the CPU model | 1,240 by 900 s, idle dials included |
+| Idle dials per second | 0.25, among 1,000 | 0.22 |
+| Saturation of one core in the start | with 600 s; 900 s advised | a sixth of the machines at the end of 840 s |
+| Exact lookups before; after the storm | all; all | all; 96% |
+| Whole groups, after the last drop | 52 s | not within 411 s |
+| Repair bytes per missing byte | 1.00 | 1.09 |
+| Repair bytes / replicas on the dropped nodes | 3.6% | 172% |
+
+The CPU model of [join-cost.md](join-cost.md) was added because of these runs, and it predicted the start
+well. The storm's figures come from `make sim-storm` at ae64ef1, where computation takes no time and the
+ingest is a tenth. **The simulator has not been corrected for the storm**: no scenario kills nodes on shared
+cores at this size, so its storm results hold only for nodes with CPU to spare.
+
+The run with 5,000 nodes had that CPU, and older timers:
 
 | Measure | Simulated, 3,000 | Real, 5,000 | Simulated, 30,000 |
 |---|---|---|---|
@@ -113,13 +224,8 @@ Simulated values are means and real ones medians. Counts that the protocol deter
 percent, and the traffic figures differ in what they count. The rest has likely causes, none of them
 isolated by a run:
 
-- The start is slower because real machines were 95% busy. Simulated computation takes no time.
+- The start is slower because real machines were 95% busy. Simulated computation then took no time.
 - Repair ends sooner because a killed process refuses dials at once, and no link is limited.
 - Repair moves more because all real data was uploaded during the storm, so repair also completed the
   chunks whose forward met a dead or busy node; over half of it ran around the ingest peak. The
   simulator preloads most of its chunks.
-
-The simulator was not changed. Its one gap that hid a fault is the missing queue for CPU and handshakes,
-so a result of it says nothing about overloaded processors.
-
-The ledger used two thirds of a core at the peak of 662 payments a second.
