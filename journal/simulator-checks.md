@@ -90,3 +90,27 @@ and their refill waits an hour. That ratio would hide a repair that sends everyt
 check therefore divides by the distinct replicas that repair made, and the recipient check ensures
 that each of those was needed. The scenario `repair-traffic` sets the refill delay to 30 s, to cover
 the refill too.
+
+## Earlier storms
+
+The storm at `2ebc85a` is in docs/simulator.md. Its read p99 of 41 s was not investigated. These ran
+before the changes of [join-cost.md](join-cost.md), without a violation:
+
+| `make sim-storm`, seed 1 | 3,000 nodes (commit 5bb2780) | 30,000 nodes (commit ae64ef1) |
+|---|---|---|
+| All nodes active or `unreachable`, after the last start | 11 s | 14 s |
+| Undialable nodes ever in a table | 0 of 1,000 | 0 of 10,000 |
+| Exact lookups, before and after the storm | 20,000 of 20,000 | 20,000 of 20,000 |
+| Queries per cold lookup | 3.6 | 5.4 |
+| Peers per table, mean / max | 456 / 481 | 581 / 613 |
+| Idle bytes sent per second, mean / p99 / max | 2,524 / 3,978 / 4,624 | 2,567 / 4,255 / 7,692 |
+| Idle bytes received per second, mean / max | 2,493 / 4,585 | 2,524 / 6,021 |
+| Idle dials per second; outbound connections, mean | 0.35; 88 | 0.36; 91 |
+| Nodes dropped | 150 | 1,500 |
+| Uploads and reads; failed calls | 4,313 and 6,386; 0 | 42,822 and 63,606; 0 |
+| Time to save a chunk, p50 / p99 | 2.5 / 5.7 s | 2.6 / 5.4 s |
+| Chunks saved; lost | 24,313; 0 | 242,822; 0 |
+| Every chunk on its whole group, after the last drop | 41 s | 52 s |
+| Repair bytes; their ratio to the missing replicas | 451 MiB; 1.00 | 4.1 GiB; 1.00 |
+| Replicas on the dropped nodes | 11.3 GiB | 113 GiB |
+| Peak memory of the simulator | 0.8 GiB | 9.0 GiB |

@@ -57,3 +57,7 @@ Read in full by someone who wrote none of them: `git diff 8ab8165 -- tests '*_te
 Of 1,500 seeds with the tightened read rule at `26d2096`, 1,499 passed. Seed 515 is a false alarm of
 `4a2b8a4` itself: the requests of concurrent reads of one client and address are not told apart, so a
 request of another read, 0.35 s after the write, counted against the failed one.
+
+`69b9356` had another second reader. It times `P3.standbys` from the detection of a
+corrupt copy: a standby cannot replace a copy before a read has found the damage, `P3.repair` counts
+alike, and the run that had failed passed with the product's fix before this change.
