@@ -39,7 +39,7 @@ a chunk. It did not. Its trial made 14,938 copies of 776 chunks, 19 each, which 
 
 ## Runs
 
-One machine of 32 cores, three to five runs at once, at load averages of 25 to 210. No run was
+One machine of 32 cores, up to five runs at once, at load averages of 25 to 210. No run was
 invalid or repeated on the same code, and no check was undecided. `src/` is the same from `4c8d1b8`
 to `6b36517`.
 
@@ -56,8 +56,8 @@ to `6b36517`.
 | `absent-holders` | `6b36517`: passed | `dc420bd`: passed |
 | `resumed-uploads` | `5627689`: **failed** | `dc420bd`: passed |
 | `dishonest-nodes` | `6b36517`: passed | `dc420bd`: passed |
-| `withheld-quotes` | `e16c0f7`: passed | not run |
-| `refused-quotes` | `e16c0f7`: passed | not run |
+| `withheld-quotes` | `e16c0f7`: passed | `dc420bd`: passed |
+| `refused-quotes` | `e16c0f7`: passed | `dc420bd`: passed |
 | `overload` | `5627689`: passed | `dc420bd`: passed |
 
 ## The one failure
