@@ -165,7 +165,8 @@ Open, in order of value:
    overload ends with its cause.
 2. A starved node blames its disk when the probe takes 30 s, and withdraws all positions. Whether these
    disks were slow too was not measured.
-3. Repeat `full-scale` with cbb506e, which landed just after this run's build.
+3. Repeat `full-scale` after that. cbb506e, which landed just after this run's build, does not end the
+   overload in simulation; see [storm-dials.md](storm-dials.md).
 
 ## Faults of the test bed
 
