@@ -190,6 +190,19 @@ chunks a second. That cap was calculated, never measured. `--nat-entries` lifts 
 allows, and relays remove it. With the default budget and relays, a client saved at 125 MB/s among 3,333
 dialable nodes.
 
+## Reading 80 GB back
+
+Earlier read-backs of an 80 GB file ended at their timeout. `large-file` tests only that file, on 1,000 nodes
+with CPU to spare (the median machine was 35% busy while nodes were killed), and gives 32 readers on 4 machines 460 s.
+Its one run, at 002b823, was valid and passed; [scale.md](../docs/scale.md#80-gb-saved-and-read-back) has the figures.
+
+- The 8 readers of a machine finished together, after 61, 93, 96 and 125 s: 20 to 41 MB/s each. Those
+  machines were 73 to 88% busy, which includes the test bed's hashing.
+- The uploader used 589 s of CPU in 642 s, and reported no delay.
+- The checker followed 3,796 chunks. None lacked a group member later than 13 s after the last kill, at a
+  sampling interval of 40 s. It saw no repair copy among them, so this run says little about repair.
+- The run had no added delay or loss and no idle period, so it does not replace the storm or idle figures.
+
 ## Against the simulator
 
 | 30,000 nodes | Predicted | Real |
