@@ -95,7 +95,7 @@ On one core, the question was the cost of a join and of an idle node. Each rehea
   and were over twice too high.
 - 1.2 chunks/s per machine raised the second row to 47-68% busy. The full size needs 0.93.
 
-With this code, 1,000 nodes also passed on the one shared machine (`scale-1000`, 26d2096).
+With this code, 1,000 nodes also passed on the one shared machine (`scale-1000-light`, 26d2096).
 
 ## 10,000 nodes on 256 machines
 
@@ -165,7 +165,7 @@ Open, in order of value:
    overload ends with its cause.
 2. A starved node blames its disk when the probe takes 30 s, and withdraws all positions. Whether these
    disks were slow too was not measured.
-3. Repeat `full-scale` after that. cbb506e, which landed just after this run's build, does not end the
+3. Repeat `full-scale-one-core` after that. cbb506e, which landed just after this run's build, does not end the
    overload in simulation; see [storm-dials.md](storm-dials.md).
 
 ## Faults of the test bed

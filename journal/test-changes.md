@@ -52,7 +52,7 @@ Read in full by someone who wrote none of them: `git diff 8ab8165 -- tests '*_te
 | The test bed's segment reader accepts record version 2 | The format is new. | As strict: it follows `docs/storage.md`, and checks the same checksum and hash. |
 | `NewerRecordFormatIsRefused` uses version 3 | Version 2 exists now. | Unchanged otherwise. |
 | The lookup tests call `find_nearest` instead of `connect`; long tests moved to campaign programs; `test_flood.py` uses the harness | No change: the same call, sizes and limits. | |
-| `scale-5000` was deleted after a run with two failed checks, and later restored unchanged. `full-scale` starts its nodes within 840 s instead of 240, and `scale-1000` uploads 0.7 GB instead of 2.9 GB | Only `scale-5000`'s timeout for the final reads was wrong. The others were sized to the machines at hand, the start after a faster one had saturated them. | **Lighter.** They measure and are not regression tests, but their results say nothing about a faster start or the old load. |
+| `scale-5000` was deleted after a run with two failed checks, and later restored unchanged. `full-scale` starts its nodes within 840 s instead of 240, and `scale-1000` uploads 0.7 GB instead of 2.9 GB | Only `scale-5000`'s timeout for the final reads was wrong. The others were sized to the machines at hand, the start after a faster one had saturated them. | **Lighter.** They measure and are not regression tests, but their results say nothing about a faster start or the old load. Both files are restored; the variants that ran are `full-scale-one-core` and `scale-1000-light`. |
 
 Of 1,500 seeds with the tightened read rule at `26d2096`, 1,499 passed. Seed 515 is a false alarm of
 `4a2b8a4` itself: the requests of concurrent reads of one client and address are not told apart, so a

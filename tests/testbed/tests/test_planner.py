@@ -31,7 +31,7 @@ def plan_scenario(name, *overrides, hosts=ONE_MACHINE):
 @pytest.mark.parametrize("path", SCENARIO_FILES, ids=lambda path: path.stem)
 def test_every_scenario_plans_only_operations_that_exist(path, hosts):
     scenario = load_scenario(path)
-    if path.stem in ("scale-idle", "scale-5000", "full-scale"):
+    if path.stem in ("scale-idle", "scale-5000", "full-scale", "full-scale-one-core"):
         hosts = create_hosts(600)
     plan = create_plan(scenario, hosts)
     classes = {"ledger": Ledger, "network": Firewall} | {node.name: Node for node in plan.nodes}
@@ -114,7 +114,7 @@ def test_invalid_scenario_names_the_cause(override, message):
 
 
 def test_scale_plan_balances_hosts_and_reads_back_every_byte():
-    plan = plan_scenario("full-scale", hosts=create_hosts(690, 10))
+    plan = plan_scenario("full-scale-one-core", hosts=create_hosts(690, 10))
     counts = Counter(node.host for node in plan.nodes if node.reachability == "dialable")
     assert max(counts.values()) - min(counts.values()) <= 2
     reads = [(v.host, r) for v in plan.verifiers for r in v.reads if r.upload == "feature-0.0"]
