@@ -173,12 +173,12 @@ Task<Result<CallResult>> SimulatedTransport::exchange_messages(OutgoingCall& cal
                                                                TimePoint deadline) {
   const bool is_dial = !packet.connected_instance;
   const size_t payload_size = packet.message.payload.get_size();
-  const bool is_accepted =
-      is_dial && network_.accepts_connection(host_, call.peer.endpoint.address);
+  const bool is_accepted = is_dial && network_.accepts_connection(host_, call.peer.endpoint);
   const auto observed = host_.observer != nullptr && payload_size > 0
                             ? std::make_unique<RequestPacket>(packet)
                             : nullptr;
   packet.deadline = deadline;
+  if (is_accepted) host_.loop.charge_cpu(&CpuCosts::handshake);
   send_request(call.peer.endpoint.address, std::move(packet));
   EventLoop& loop = host_.loop;
   Task<> upload;
@@ -213,7 +213,6 @@ void SimulatedTransport::send_request(const IpAddress& address, RequestPacket pa
   const size_t size = kHeaderSize + packet.message.body.size() + (is_dial ? kHandshakeSize : 0);
   statistics_.dial_count += is_dial ? 1 : 0;
   host_.loop.charge_cpu(&CpuCosts::message);
-  if (is_dial) host_.loop.charge_cpu(&CpuCosts::handshake);
   statistics_.sent_bytes += size;
   connections_.record_contact(address);
   network_.send_packet(
