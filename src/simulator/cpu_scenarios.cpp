@@ -170,7 +170,7 @@ void run_shared_core_storm(Simulation& simulation) {
   simulation.workload = {0.0045 * dialable_count, 0.0015 * dialable_count};
   simulation.run_for(30s);
 
-  Json& load = simulation.figures["core_load"];
+  Json load;
   load["before"] = measure_core_load(simulation, cores, [&] { simulation.run_for(1min); });
   const NodeList victims =
       simulation.draw_responsive_nodes(static_cast<size_t>(kKilledFraction * dialable_count));
@@ -181,6 +181,7 @@ void run_shared_core_storm(Simulation& simulation) {
   simulation.figures["repair_s"] = to_seconds(simulation.wait_for_repair(2min));
   simulation.run_for(2min);
   load["after"] = measure_core_load(simulation, cores, [&] { simulation.run_for(1min); });
+  simulation.figures["core_load"] = load;
   simulation.figures["dead_entry_count"] = dead_entry_count;
   simulation.figures["eviction_count"] = count_evictions(simulation);
   simulation.expect_that(count_evictions(simulation) <= dead_entry_count,
