@@ -24,10 +24,20 @@ Connection::Connection(ConnectionContext& context, const Endpoint& peer_endpoint
 void Connection::open(int descriptor, TlsRole role) {
   socket_.emplace(context_.loop, descriptor, bind_step(&Connection::receive_batch),
                   bind_step(&Connection::send_batch));
-  stream_.emplace(context_.tls, context_.buffers, descriptor, role);
+  role_ = role;
   ++context_.statistics.connection_count;
+  if (role == TlsRole::kDialler) {
+    socket_->watch_writable();
+  } else {
+    socket_->watch_readable();
+  }
+}
+
+Result<> Connection::start_tls() {
+  RETURN_IF_ERROR(take_socket_error(socket_->get_descriptor()));
+  stream_.emplace(context_.tls, context_.buffers, socket_->get_descriptor(), role_);
   socket_->watch_readable();
-  if (role == TlsRole::kDialler) bind_step (&Connection::continue_handshake)();
+  return role_ == TlsRole::kDialler ? continue_handshake() : Result<>();
 }
 
 void Connection::close(const Error& error) {
@@ -69,6 +79,11 @@ void Connection::schedule_send() {
 }
 
 Result<> Connection::receive_batch() {
+  // The kernel still delivers the flights of a dialler that has given up.
+  if (!peer_key_ && role_ == TlsRole::kListener && !has_tcp_connection()) {
+    return make_error(ErrorCode::kConnectionFailed, "the peer abandoned the handshake");
+  }
+  if (!stream_) RETURN_IF_ERROR(start_tls());
   ASSIGN_OR_RETURN(const size_t size, stream_->receive());
   counters_.received_bytes += size;
   context_.statistics.received_bytes += size;
@@ -151,6 +166,7 @@ Result<> Connection::grant_credit() {
 }
 
 Result<> Connection::send_batch() {
+  if (!stream_) return start_tls();
   if (stream_->has_unsent_bytes()) RETURN_IF_ERROR(send_ciphertext());
   if (stream_->has_unsent_bytes() || !peer_key_) return {};
 

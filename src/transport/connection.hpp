@@ -67,7 +67,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   virtual void on_message_sent(StreamId stream_id) = 0;
   virtual void on_closed(const Error& error) = 0;
 
-  // Takes ownership of `descriptor` and starts the handshake.
+  // Takes ownership of `descriptor`. TLS starts once the TCP connection is established, so a dial
+  // that is refused or dropped costs no cryptography.
   void open(int descriptor, TlsRole role);
 
   // These send from the loop, so that the frames of one iteration share a system call.
@@ -80,6 +81,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   ConnectionContext& get_context() const { return context_; }
   bool has_tcp_connection() const { return socket_ && is_established(socket_->get_descriptor()); }
+  // Returns how many of the sent bytes the peer's kernel has, whatever its process does.
+  uint64_t count_acknowledged_bytes() const {
+    return counters_.sent_bytes - count_unacknowledged_bytes(socket_->get_descriptor());
+  }
   const Counters& get_counters() const { return counters_; }
   // Returns whether the local upload limit delayed a payload since the counters were `previous`.
   bool was_upload_throttled_since(const Counters& previous) const {
@@ -93,6 +98,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Callback bind_step(Result<> (Connection::*step)());
   void schedule_send();
 
+  Result<> start_tls();
   Result<> receive_batch();
   Result<> continue_handshake();
   Result<> dispatch_frames(std::string_view plaintext);
@@ -111,6 +117,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Counters counters_;
 
   std::optional<WatchedSocket> socket_;
+  TlsRole role_ = TlsRole::kDialler;
   std::optional<TlsStream> stream_;
   FrameParser parser_;
   // Messages that have not been given all their credit, in the order in which they get it.

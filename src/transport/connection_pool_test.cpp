@@ -1,3 +1,4 @@
+#include <linux/filter.h>
 #include <sys/socket.h>
 
 #include "transport/raw_peer_fixture.hpp"
@@ -5,6 +6,9 @@
 
 namespace larkspur::transport {
 namespace {
+
+// Longer than the kernel delays an acknowledgement.
+constexpr Duration kAcknowledgedTimeout = 1s;
 
 // The dialling side, against real listeners and against a socket that the test drives.
 class ConnectionPoolTest : public TransportTest {
@@ -23,6 +27,14 @@ class ConnectionPoolTest : public TransportTest {
       peer->poll_socket();
       return peer->failure || !peer->received_frames.empty();
     }));
+    return peer;
+  }
+
+  std::unique_ptr<RawPeer> connect_to_raw_peer(const Peer& client) {
+    auto task = start_call(client, raw_destination, kEcho);
+    auto peer = accept_raw_peer();
+    peer->send_frame(ResponseFrame{});
+    EXPECT_THAT(finish_call(task), succeeds());
     return peer;
   }
 
@@ -71,15 +83,38 @@ TEST_F(ConnectionPoolTest, RedialsPeerThatRestarted) {
   EXPECT_EQ(client->get_statistics().dial_count, 2);
 }
 
-TEST_F(ConnectionPoolTest, DropsConnectionThatWasSilentUntilTimeout) {
+TEST_F(ConnectionPoolTest, DropsConnectionWhoseRequestIsNotAcknowledged) {
   const Peer client = start_peer();
-  auto first = start_call(client, raw_destination, kEcho);
-  const auto peer = accept_raw_peer();
-  peer->send_frame(ResponseFrame{});
-  ASSERT_THAT(finish_call(first), succeeds());
+  const auto peer = connect_to_raw_peer(client);
+  sock_filter drop_packet = BPF_STMT(BPF_RET | BPF_K, 0);
+  const sock_fprog filter{.len = 1, .filter = &drop_packet};
+  ASSERT_EQ(
+      setsockopt(peer->get_descriptor(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof(filter)), 0);
   EXPECT_THAT(call(client, raw_destination, kEcho, {}, make_options(30ms)),
               fails_with(ErrorCode::kTimeout, "request timed out"));
   EXPECT_EQ(client->get_statistics().connection_count, 0);
+}
+
+TEST_F(ConnectionPoolTest, KeepsConnectionToSlowPeerUntilMaxSilenceDuration) {
+  for (const auto& [max_silence_duration, expected_connection_count] :
+       {std::pair<Duration, size_t>{kTestTimeout, 1}, {kAcknowledgedTimeout, 0}}) {
+    const Peer client = start_peer({.limits{.max_silence_duration = max_silence_duration}});
+    const auto peer = connect_to_raw_peer(client);
+    EXPECT_THAT(call(client, raw_destination, kEcho, {}, make_options(kAcknowledgedTimeout)),
+                fails_with(ErrorCode::kTimeout, "request timed out"));
+    EXPECT_EQ(client->get_statistics().connection_count, expected_connection_count);
+  }
+}
+
+TEST_F(ConnectionPoolTest, NextCallContinuesHandshakeWithSlowListener) {
+  const Peer client = start_peer({.limits{.handshake_timeout = kTestTimeout}});
+  ASSERT_THAT(call(client, raw_destination, kEcho, {}, make_options(kAcknowledgedTimeout)),
+              fails_with(ErrorCode::kTimeout, "TLS handshake timed out"));
+  auto second = start_call(client, raw_destination, kEcho);
+  const auto peer = accept_raw_peer();
+  peer->send_frame(ResponseFrame{.stream_id = 1});
+  EXPECT_THAT(finish_call(second), succeeds());
+  EXPECT_EQ(client->get_statistics().dial_count, 1);
 }
 
 TEST_F(ConnectionPoolTest, TimesOutHandshakeWithSilentListener) {

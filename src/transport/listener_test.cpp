@@ -73,6 +73,16 @@ TEST_F(ListenerTest, SkipsHandshakeOfDiallerThatHasGivenUp) {
   EXPECT_THAT(send_heartbeat(), succeeds());
 }
 
+TEST_F(ListenerTest, SkipsHandshakeOfDiallerThatGivesUpAfterAccept) {
+  start_server();
+  auto peer = open_silent_peer();
+  ASSERT_TRUE(wait_for_connection_count(1));
+  peer->poll_socket();
+  peer.reset();
+  ASSERT_TRUE(wait_for_connection_count(0));
+  EXPECT_EQ(server->get_statistics().received_bytes, 0);
+}
+
 TEST_F(ListenerTest, ClosesConnectionThatDoesNotSpeakTls) {
   start_server({.handshake_timeout = 1h});
   const int descriptor = open_dialling_socket(server.destination.endpoint, std::nullopt).value();

@@ -11,7 +11,7 @@ namespace {
 
 constexpr Duration kBusyRetryDelay = 500ms;
 // A caller with a timeout of its own cancels instead of timing out. After this much silence that
-// also marks the connection as stale.
+// counts as a timeout.
 constexpr Duration kMaxSilenceBeforeCancel = 5s;
 
 Error describe_reset(ResetReason reason) {
@@ -28,7 +28,7 @@ struct OutboundConnection::Call {
   RequestFrame request_head;
   size_t max_response_payload_size;
   TimePoint start_time;
-  uint64_t received_bytes_at_start;
+  Counters counters_at_start;
   OutgoingMessage request;
   Condition finished;
 
@@ -77,7 +77,7 @@ Task<OutboundConnection::Outcome> OutboundConnection::run_call(MethodId method,
   Call call{.request_head = head,
             .max_response_payload_size = max_response_size,
             .start_time = context.loop.get_time(),
-            .received_bytes_at_start = get_counters().received_bytes,
+            .counters_at_start = get_counters(),
             .request{head, request, options.priority, head.get_inline_size()},
             .finished = Condition(context.loop)};
   const bool was_established = get_peer_key().has_value();
@@ -115,6 +115,7 @@ Result<> OutboundConnection::on_frame(const Frame& frame) {
   if (std::holds_alternative<RequestFrame>(frame)) {
     return make_error(ErrorCode::kProtocolError, "the listening side sent a request");
   }
+  silence_start_time_.reset();
   // The frames of a cancelled call may still be in transit.
   const auto entry = calls_.find(get_stream_id(frame));
   if (entry == calls_.end()) return {};
@@ -166,11 +167,25 @@ void OutboundConnection::complete_response(Call& call) {
 
 void OutboundConnection::cancel_call(Call& call, const Error& error, bool has_timed_out) {
   const bool was_silent =
-      !get_peer_key() || get_counters().received_bytes == call.received_bytes_at_start;
+      !get_peer_key() || get_counters().received_bytes == call.counters_at_start.received_bytes;
   const Duration elapsed = get_context().loop.get_time() - call.start_time;
-  if (dial_time_ && was_silent && (has_timed_out || elapsed >= kMaxSilenceBeforeCancel)) retire();
+  if (dial_time_ && was_silent && (has_timed_out || elapsed >= kMaxSilenceBeforeCancel)) {
+    handle_silence(call);
+  }
   if (call.request.has_started()) send_control_frame(ResetFrame{call.request_head.stream_id});
   finish_call(call, name_peer(error));
+}
+
+void OutboundConnection::handle_silence(const Call& call) {
+  if (!has_tcp_connection()) return retire();
+  // The handshake has its own timeout.
+  if (!get_peer_key()) return;
+  if (!silence_start_time_) silence_start_time_ = call.start_time;
+  const Duration silence_duration = get_context().loop.get_time() - *silence_start_time_;
+  if (count_acknowledged_bytes() <= call.counters_at_start.sent_bytes ||
+      silence_duration >= get_context().limits.max_silence_duration) {
+    retire();
+  }
 }
 
 void OutboundConnection::finish_call(Call& call, Result<CallResult> result) {

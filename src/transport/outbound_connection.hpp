@@ -48,6 +48,9 @@ class OutboundConnection final : public Connection {
   void complete_response(Call& call);
   // Tells the peer that the caller no longer waits.
   void cancel_call(Call& call, const Error& error, bool has_timed_out);
+  // Retires the connection after the unanswered `call`, unless its peer is only slow: a new
+  // connection would then be no faster, and cost that peer another handshake.
+  void handle_silence(const Call& call);
   void finish_call(Call& call, Result<CallResult> result);
   void handle_idle_state();
   CallPhase get_timeout_phase(Duration timeout) const;
@@ -60,6 +63,8 @@ class OutboundConnection final : public Connection {
   StreamId next_stream_id_ = 0;
   std::optional<TimePoint> dial_time_;
   TimePoint handshake_end_time_;
+  // The start of the first call that went unanswered since the last received frame.
+  std::optional<TimePoint> silence_start_time_;
   bool is_retired_ = false;
   // The handshake timeout, and later the idle timeout.
   Timer timer_;

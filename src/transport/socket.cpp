@@ -1,10 +1,12 @@
 #include "transport/socket.hpp"
 
 #include <linux/sock_diag.h>
+#include <linux/sockios.h>
 #include <linux/tcp.h>
 #include <netdb.h>
 #include <netinet/in.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
 #include <unistd.h>
@@ -163,6 +165,20 @@ Result<int> open_dialling_socket(const Endpoint& endpoint,
 bool is_established(int descriptor) {
   pollfd request{.fd = descriptor, .events = POLLOUT | POLLRDHUP};
   return poll(&request, 1, 0) == 1 && request.revents == POLLOUT;
+}
+
+size_t count_unacknowledged_bytes(int descriptor) {
+  int byte_count = 0;
+  ioctl(descriptor, SIOCOUTQ, &byte_count);
+  return byte_count;
+}
+
+Result<> take_socket_error(int descriptor) {
+  int error_number = 0;
+  socklen_t size = sizeof(error_number);
+  getsockopt(descriptor, SOL_SOCKET, SO_ERROR, &error_number, &size);
+  if (error_number != 0) return make_socket_error(error_number);
+  return {};
 }
 
 Result<> validate_source_address(const IpAddress& address) {

@@ -21,11 +21,15 @@ struct AcceptedSocket {
 // up: a process that is behind would otherwise spend all its time on their handshakes.
 Result<std::optional<AcceptedSocket>> accept_socket(int listening_descriptor);
 
-// Starts to connect. A later failure is reported by the first send or receive.
+// Starts to connect. The socket becomes writable when that has succeeded or failed.
 Result<int> open_dialling_socket(const Endpoint& endpoint, std::optional<IpAddress> source_address);
 // Returns whether the TCP handshake has finished and the peer has not closed its side. The kernel
 // knows that even if neither process has run since the dial.
 bool is_established(int descriptor);
+// Returns how many bytes that the socket took are unsent or await the peer's acknowledgement.
+size_t count_unacknowledged_bytes(int descriptor);
+// Returns and clears the socket's pending error, such as that of a refused dial.
+Result<> take_socket_error(int descriptor);
 // Fails if `address` is not an address of this host.
 Result<> validate_source_address(const IpAddress& address);
 

@@ -39,6 +39,8 @@ struct TransportLimits {
   // The dialling side closes a connection without requests after this time; the listening side
   // after twice this time.
   Duration idle_timeout = 60s;
+  // A connection whose peer acknowledges requests but answers none is reused for this long.
+  Duration max_silence_duration = 30s;
   // A request fails if its connection moves fewer bytes than this in an interval in which the
   // request or its response is in transit. The rate is low because many transfers share a link.
   size_t min_progress_bytes = 32 * kKiB;
