@@ -11,6 +11,11 @@ constexpr Duration kSuspicionDelay = 3s;
 constexpr int kMaxFailedWriteCount = 3;
 constexpr Duration kProbeInterval = 10s;
 constexpr int kMaxRequiredProbeCount = 360;
+constexpr Duration kTickInterval = 1s;
+// A longer delay of a tick shows that this process lacks CPU time.
+constexpr Duration kMaxTickDelay = 500ms;
+// Bounds the time for which a lack of CPU time can hide a stalled disk.
+constexpr int kMaxTickCount = 180;
 
 template <typename T>
 bool is_disk_fault(const Result<T>& result) {
@@ -44,7 +49,8 @@ Task<Result<T>> MonitoredStore::run_read(ChunkAddress address, Task<Result<T>> r
 Task<Result<>> MonitoredStore::put_chunk(ChunkAddress address, StoredChunk chunk) {
   Result<> result = co_await run_operation(store_.put_chunk(address, std::move(chunk)));
   if (result) failed_write_count_ = 0;
-  if (is_disk_fault(result)) ++failed_write_count_;
+  // A timeout is left to the probe, which waits behind the same writes.
+  if (!result && result.error().code == ErrorCode::kIoError) ++failed_write_count_;
   listeners_.on_write();
   co_return result;
 }
@@ -73,7 +79,26 @@ Task<Result<std::vector<RangeSummary>>> MonitoredStore::summarize_ranges(
 }
 
 Task<Result<>> MonitoredStore::probe_disk() {
-  return run_with_timeout(loop_, kTimeout, store_.probe_disk());
+  return race(loop_, store_.probe_disk(), wait_for_stall());
+}
+
+Task<Result<>> MonitoredStore::wait_for_stall() {
+  const TimePoint start_time = loop_.get_time();
+  TimePoint stall_start_time = start_time;
+  for (int tick = 0; tick < kMaxTickCount && loop_.get_time() - stall_start_time < kTimeout;
+       ++tick) {
+    const uint64_t chunk_count = store_.get_usage().chunk_count;
+    const TimePoint due_time = loop_.get_time() + kTickInterval;
+    co_await sleep_for(loop_, kTickInterval);
+    // Timers precede the loop's backlog. This result waits in it, as that of a disk operation does.
+    co_await run_offloaded(loop_, WorkKind::kCompute, [] { return true; });
+    const bool is_starved = loop_.get_time() - due_time > kMaxTickDelay;
+    if (is_starved || store_.get_usage().chunk_count != chunk_count) {
+      stall_start_time = loop_.get_time();
+    }
+  }
+  co_return make_error(ErrorCode::kTimeout, "a test write has not finished after {} s",
+                       (loop_.get_time() - start_time) / 1s);
 }
 
 void MonitoredStore::start_diagnosis() {

@@ -33,6 +33,7 @@ class MonitoredStore final : public ChunkStore {
                                                     size_t limit) override;
   Task<Result<std::vector<RangeSummary>>> summarize_ranges(
       std::vector<AddressRange> ranges) override;
+  // Fails with kTimeout after kTimeout in which the process had CPU time and no write finished.
   Task<Result<>> probe_disk() override;
   StoreUsage get_usage() const override { return store_.get_usage(); }
 
@@ -44,6 +45,8 @@ class MonitoredStore final : public ChunkStore {
   Task<Result<T>> run_operation(Task<Result<T>> operation);
   template <typename T>
   Task<Result<T>> run_read(ChunkAddress address, Task<Result<T>> read);
+  // Returns the error of a probe that is still running.
+  Task<Result<>> wait_for_stall();
   void start_diagnosis();
   Task<> diagnose_disk();
 
