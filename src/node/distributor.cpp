@@ -24,6 +24,7 @@ struct Distributor::Distribution {
   wire::StoreChunkRequest request;
   Condition changed;
   std::vector<wire::Vote> votes;
+  std::vector<NodeId> receiver_ids;  // Of the forwards that have succeeded.
   size_t required_vote_count = 1;
   size_t started_count = 0;
   size_t finished_count = 0;
@@ -68,6 +69,7 @@ Task<> Distributor::run_distribution(ChunkAddress address, DistributionPtr distr
   co_await forward_to_group(address, *distribution, std::move(payload));
   distribution->is_finished = true;
   distribution->changed.notify_all();
+  co_await context_.replicator.complete_forwarding(address, distribution->receiver_ids);
   co_await wait_until(context_.loop, distribution->changed, kReceiptLifetime,
                       [&] { return distribution->is_collected; });
   distributions_.erase(address);
@@ -134,6 +136,7 @@ Task<> Distributor::send_copy(Distribution& distribution, ForwardLinks::Forward&
     if (reply) {
       is_stored = true;
       forward.record_success();
+      distribution.receiver_ids.push_back(receiver->id);
       const wire::Vote& vote = reply->body.vote();
       if (vote.has_receipt() && vote.ByteSizeLong() <= kMaxVoteSize)
         distribution.votes.push_back(vote);

@@ -45,13 +45,17 @@ Task<> OfferSender::offer_to_peer(PeerOffers offers, OfferKind kind) {
   for (int index = 0; index < request.addresses_size(); ++index) {
     const auto& [address, result] = offers.chunks[index];
     const wire::OfferAnswer answer = reply->body.answers(index);
-    if (answer == wire::OFFER_ANSWER_STORED) ++result->stored_count;
-    if (answer == wire::OFFER_ANSWER_NO_SPACE) ++result->declined_count;
-    if (answer != wire::OFFER_ANSWER_MISSING || !can_push) continue;
-    const Result<> pushed = co_await push_chunk(offers.peer, address, kind);
-    if (pushed) ++result->stored_count;
-    // The caller tries again later, so one slow peer does not delay the offers to the others.
-    can_push = pushed || (pushed.error().code != ErrorCode::kTimeout && !pushed.error().is_answer);
+    bool is_stored = answer == wire::OFFER_ANSWER_STORED;
+    if (answer == wire::OFFER_ANSWER_MISSING && can_push) {
+      const Result<> pushed = co_await push_chunk(offers.peer, address, kind);
+      is_stored = pushed.has_value();
+      // The caller tries again later, so one slow peer does not delay the offers to the others.
+      can_push = pushed || (pushed.error().code != ErrorCode::kTimeout && !pushed.error().is_answer);
+    }
+    if (is_stored) ++result->stored_count;
+    if (is_stored || answer == wire::OFFER_ANSWER_NO_SPACE) {
+      result->answered_ids.push_back(offers.peer->id);
+    }
   }
 }
 

@@ -15,7 +15,7 @@ struct Offer {
 
 struct OfferResult {
   size_t stored_count = 0;    // The targets that have the chunk now.
-  size_t declined_count = 0;  // The targets that have no space for it.
+  std::vector<NodeId> answered_ids;  // Those, and the targets that have no space for it.
 };
 
 enum class OfferKind { kFreshUpload, kHandoff };

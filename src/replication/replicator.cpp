@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "replication/handoff.hpp"
+#include "replication/pattern_queries.hpp"
 #include "replication/repair_service.hpp"
 #include "replication/replica_rewriter.hpp"
 #include "replication/scrubber.hpp"
@@ -13,6 +14,13 @@
 namespace larkspur {
 
 using namespace replication;
+
+namespace {
+
+// A transfer of the chunk that is already running has usually ended by then.
+constexpr Duration kInvalidationDelay = 5s;
+
+}  // namespace
 
 // Each member uses only those before it, except through listeners, which run from the loop.
 struct Replicator::Components {
@@ -42,6 +50,10 @@ struct Replicator::Components {
 
   const Cell* find_cell(const ChunkAddress& address) const {
     return reconciler.get_map().find_cell(address.get_prefix());
+  }
+
+  void invalidate_address(const ChunkAddress& address) {
+    if (const Cell* cell = find_cell(address)) reconciler.invalidate_cell(*cell, kInvalidationDelay);
   }
 
   void refetch_chunk(const ChunkAddress& address) {
@@ -152,13 +164,21 @@ Task<Result<Amount>> Replicator::write_chunk(ChunkAddress address, wire::Signed 
                          address.to_hex());
   }
   const auto on_verified = [&](Payload payload) {
-    components_->follower.add_chunk(address);
-    if (listener) listener(std::move(payload));
+    if (listener) return listener(std::move(payload));
+    components_->follower.add_received_chunk(address, request.peer_key);
   };
   co_return co_await components_->access.receive_chunk(
       address, std::move(proof), request,
       listener ? PayloadClass::kCoordinatorWrite : PayloadClass::kReplicaWrite, on_verified,
       is_hedge);
+}
+
+Task<> Replicator::complete_forwarding(ChunkAddress address, std::vector<NodeId> receiver_ids) {
+  components_->follower.add_forwarded_chunk(address, std::move(receiver_ids));
+  // No holder offers the chunk to its coordinator, whose own write ends if the client cancels it.
+  if (!(co_await contains_chunk(components_->store, address)).value_or(false)) {
+    components_->invalidate_address(address);
+  }
 }
 
 Task<Result<StoredChunk>> Replicator::read_chunk(ChunkAddress address, PublicKey peer,

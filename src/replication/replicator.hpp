@@ -60,6 +60,10 @@ class Replicator {
                                    IncomingRequest& request, PayloadListener listener = {},
                                    bool is_hedge = false);
 
+  // Leaves a chunk that this node has forwarded to repair, which sends it to the holders that are
+  // not among `receiver_ids`. Call it after each write_chunk that has called its listener.
+  Task<> complete_forwarding(ChunkAddress address, std::vector<NodeId> receiver_ids);
+
   // Returns a verified chunk whose Payload keeps a share of the pool, charged to `peer` in the
   // class `priority`. Fails with kBusy, or with kUnavailable if the chunk is missing or unreadable.
   // Among waiting repair reads, the lowest `repair_rank` goes first.

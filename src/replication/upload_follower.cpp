@@ -9,7 +9,6 @@ namespace {
 constexpr Duration kOfferDelay = 12s;
 // Chunks that become due within this time share their requests.
 constexpr Duration kBatchWindow = 5s;
-constexpr size_t kTargetCount = 2;
 constexpr int kMaxAttemptCount = 20;
 constexpr size_t kMaxQueueSize = 16'384;
 constexpr size_t kMaxBatchCount = 4;
@@ -25,9 +24,21 @@ UploadFollower::UploadFollower(ReplicationContext context, OfferSender& sender)
   tasks_.spawn(run_offers());
 }
 
-void UploadFollower::enqueue_chunk(const ChunkAddress& address, int attempt_count) {
-  if (queue_.size() == kMaxQueueSize || attempt_count == kMaxAttemptCount) return;
-  queue_.push_back({address, context_.get_time() + kOfferDelay, attempt_count});
+void UploadFollower::add_forwarded_chunk(const ChunkAddress& address,
+                                         std::vector<NodeId> receiver_ids) {
+  enqueue_chunk(
+      {.address = address, .is_coordinator = true, .answered_ids = std::move(receiver_ids)});
+}
+
+void UploadFollower::add_received_chunk(const ChunkAddress& address,
+                                        std::optional<PublicKey> sender_key) {
+  enqueue_chunk({.address = address, .sender_key = sender_key});
+}
+
+void UploadFollower::enqueue_chunk(Entry entry) {
+  if (queue_.size() == kMaxQueueSize) return;
+  entry.due_time = context_.get_time() + kOfferDelay;
+  queue_.push_back(std::move(entry));
   queue_changed_.notify_all();
 }
 
@@ -40,7 +51,7 @@ Task<> UploadFollower::run_offers() {
     std::vector<Entry> entries;
     while (!queue_.empty() && queue_.front().due_time <= context_.get_time() &&
            entries.size() < kMaxOfferedAddressCount) {
-      entries.push_back(queue_.front());
+      entries.push_back(std::move(queue_.front()));
       queue_.pop_front();
     }
     batches_.spawn(offer_chunks(std::move(entries)));
@@ -51,26 +62,33 @@ Task<> UploadFollower::run_offers() {
 Task<> UploadFollower::offer_chunks(std::vector<Entry> entries) {
   std::vector<Offer> offers;
   offers.reserve(entries.size());
-  for (const Entry& entry : entries)
-    offers.push_back({entry.address, select_targets(entry.address)});
+  for (const Entry& entry : entries) offers.push_back({entry.address, select_targets(entry)});
   const auto results = co_await sender_.send_offers(offers, OfferKind::kFreshUpload);
   for (size_t index = 0; index < entries.size(); ++index) {
-    const size_t answer_count = results[index].stored_count + results[index].declined_count;
-    if (answer_count < offers[index].targets.size()) {
-      enqueue_chunk(entries[index].address, entries[index].attempt_count + 1);
-    }
+    if (results[index].stored_count == offers[index].targets.size()) continue;
+    Entry& entry = entries[index];
+    std::ranges::copy(results[index].answered_ids, std::back_inserter(entry.answered_ids));
+    entry.sender_key.reset();
+    if (++entry.attempt_count < kMaxAttemptCount) enqueue_chunk(std::move(entry));
   }
 }
 
-std::vector<RecordPtr> UploadFollower::select_targets(const ChunkAddress& address) const {
+std::vector<RecordPtr> UploadFollower::select_targets(const Entry& entry) const {
   std::vector<RecordPtr> holders = context_.membership.rank_nearest(
-      address.get_prefix(), context_.get_parameters().get_copy_count(), PositionSet::kActive);
+      entry.address.get_prefix(), context_.get_parameters().get_copy_count(), PositionSet::kActive);
   const auto own = std::ranges::find(holders, context_.get_own_id(), &NodeRecord::id);
   if (own != holders.end()) {
     std::ranges::rotate(holders, own + 1);
     holders.pop_back();
   }
-  holders.resize(std::min(holders.size(), kTargetCount));
+  if (!entry.is_coordinator) {
+    const auto is_sender = [&](const RecordPtr& holder) { return holder->key == entry.sender_key; };
+    const bool has_coordinator = std::erase_if(holders, is_sender) > 0;
+    holders.resize(std::min<size_t>(holders.size(), has_coordinator ? 1 : 2));
+  }
+  std::erase_if(holders, [&](const RecordPtr& holder) {
+    return std::ranges::count(entry.answered_ids, holder->id) > 0;
+  });
   return holders;
 }
 

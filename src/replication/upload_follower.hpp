@@ -7,27 +7,36 @@
 
 namespace larkspur::replication {
 
-// Completes uploads whose coordinator failed to reach every holder. Some seconds after it stores a
-// fresh chunk, each holder offers it to the next two holders in rank order, cyclically. One copy
-// thus reaches all of them, also past one that is dead or dishonest.
+// Completes uploads that did not reach every holder, by offers some seconds later. The coordinator
+// offers a chunk to the holders that did not confirm its forward. In case the coordinator is dead or
+// dishonest, each of the others offers it to the next one of them in rank order, cyclically. So one
+// copy reaches all holders, whichever one of them fails.
+//
+// A chunk is dropped if the queue is full; the comparison of co-holders then finds it later.
 class UploadFollower {
  public:
   UploadFollower(ReplicationContext context, OfferSender& sender);
 
-  // Drops the address if the queue is full; the comparison of co-holders then finds it later.
-  void add_chunk(const ChunkAddress& address) { enqueue_chunk(address, 0); }
+  // Adds a chunk that this node has forwarded, and that the nodes of `receiver_ids` have stored.
+  void add_forwarded_chunk(const ChunkAddress& address, std::vector<NodeId> receiver_ids);
+  // Adds a chunk that this node has received. Unless `sender_key` is that of a holder, there is no
+  // coordinator to rely on, and the chunk is offered to the next two holders.
+  void add_received_chunk(const ChunkAddress& address, std::optional<PublicKey> sender_key);
 
  private:
   struct Entry {
     ChunkAddress address;
-    TimePoint due_time;
+    bool is_coordinator = false;
+    std::optional<PublicKey> sender_key;  // Until the first attempt has failed.
+    std::vector<NodeId> answered_ids;     // The holders that have the chunk, or no space for it.
     int attempt_count = 0;
+    TimePoint due_time;
   };
 
-  void enqueue_chunk(const ChunkAddress& address, int attempt_count);
+  void enqueue_chunk(Entry entry);
   Task<> run_offers();
   Task<> offer_chunks(std::vector<Entry> entries);
-  std::vector<RecordPtr> select_targets(const ChunkAddress& address) const;
+  std::vector<RecordPtr> select_targets(const Entry& entry) const;
 
   ReplicationContext context_;
   OfferSender& sender_;
