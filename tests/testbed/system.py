@@ -34,9 +34,9 @@ def read_process_usage(pid: int) -> dict[str, float]:
 
 
 def read_cpu_ticks() -> dict[str, int]:
-    """Returns the idle and the total time of all cores since the boot."""
+    """Returns the time of all cores since the boot. `idle` includes `io_wait`."""
     ticks = [int(word) for word in Path("/proc/stat").read_text().split()[1:9]]
-    return {"idle": ticks[3] + ticks[4], "total": sum(ticks)}
+    return {"idle": sum(ticks[3:5]), "io_wait": ticks[4], "steal": ticks[7], "total": sum(ticks)}
 
 
 def read_device_counters() -> dict[str, dict[str, int]]:
@@ -47,6 +47,7 @@ def read_device_counters() -> dict[str, dict[str, int]]:
         counters[name.strip()] = {
             "received_bytes": values[0],
             "sent_bytes": values[8],
+            "sent_packet_count": values[9],
             "send_drop_count": values[11],
         }
     return counters
