@@ -85,7 +85,8 @@ void Discovery::handle_table_change() {
 }
 
 void Discovery::schedule_refresh(Progress& progress, Duration delay) {
-  const TimePoint time = view_.get_time() + view_.context.random.add_jitter(delay);
+  const TimePoint time =
+      view_.get_time() + view_.context.random.add_jitter(view_.health.scale_interval(delay));
   if (time >= progress.refresh_time) return;
   progress.refresh_time = time;
   woken_.notify_all();
@@ -198,7 +199,8 @@ Task<bool> Discovery::refresh_and_reschedule(Position position, bool asks_edge) 
   }
   // The jitter spans a whole interval, or nodes that start together would refresh in waves.
   const double factor = 0.5 + view_.context.random.generate_fraction();
-  entry->second.refresh_time = view_.get_time() + from_seconds(factor * to_seconds(interval));
+  entry->second.refresh_time =
+      view_.get_time() + from_seconds(factor * to_seconds(view_.health.scale_interval(interval)));
   if (interval >= kMinBucketFillInterval) co_await fill_buckets(position);
   co_return true;
 }
@@ -228,7 +230,7 @@ RecordPtr Discovery::select_near_peer(std::vector<RecordPtr> peers) const {
   peers.resize(std::min(peers.size(), kNearPeerCount));
   std::ranges::shuffle(peers, view_.context.random);
   const auto connected = std::ranges::find_if(peers, [&](const RecordPtr& peer) {
-    return view_.context.transport.is_connected(peer->key);
+    return view_.context.transport.is_connected(peer->key) && !view_.is_overloaded(peer->id);
   });
   return connected != peers.end() ? *connected : peers.front();
 }
@@ -254,7 +256,7 @@ Task<std::vector<RecordPtr>> Discovery::ask_peer(RecordPtr peer, Query query) {
                           std::move(known_records), view_.health.scale_timeout(kQueryTimeout));
   if (!listing) {
     PeerStatus* status = view_.table.find_status(peer->id);
-    if (status != nullptr && !is_busy(listing.error())) status->is_suspect = true;
+    if (status != nullptr && !is_busy(listing.error())) status->raise_suspicion();
     co_return std::vector<RecordPtr>();
   }
   admission_.nominate_candidate(listing->responder);

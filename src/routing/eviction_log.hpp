@@ -7,16 +7,19 @@
 
 namespace larkspur::routing {
 
+// Gossip makes hundreds of nodes dial the peer, so an eviction that load can explain stays private.
+enum class Publicity { kGossiped, kPrivate };
+
 // The most recently evicted peers. Their ids are gossiped for a short time. Their records are kept
 // without a time limit, to find the other side of a partition again.
 class EvictionLog {
  public:
   static constexpr int kMaxGossipCount = 16;
 
-  void add_record(RecordPtr record, TimePoint time) {
+  void add_record(RecordPtr record, TimePoint time, Publicity publicity) {
     erase_node(record->id);
     if (entries_.size() == kCapacity) entries_.erase(entries_.begin());
-    entries_.push_back({std::move(record), time});
+    entries_.push_back({std::move(record), time, publicity});
   }
 
   void erase_node(const NodeId& id) {
@@ -30,9 +33,14 @@ class EvictionLog {
 
   void add_to_gossip(wire::Gossip& gossip, TimePoint now, Random& random) const {
     const auto first = std::ranges::lower_bound(entries_, now - kGossipLifetime, {}, &Entry::time);
-    std::vector<Entry> sample;
-    std::sample(first, entries_.end(), std::back_inserter(sample), kMaxGossipCount, random);
-    for (const Entry& entry : sample) gossip.add_evicted_id_prefixes(entry.record->id.get_prefix());
+    std::vector<uint64_t> id_prefixes;
+    for (const Entry& entry : std::span(first, entries_.end())) {
+      if (entry.publicity == Publicity::kGossiped)
+        id_prefixes.push_back(entry.record->id.get_prefix());
+    }
+    std::sample(id_prefixes.begin(), id_prefixes.end(),
+                RepeatedFieldBackInserter(gossip.mutable_evicted_id_prefixes()), kMaxGossipCount,
+                random);
   }
 
  private:
@@ -43,6 +51,7 @@ class EvictionLog {
   struct Entry {
     RecordPtr record;
     TimePoint time;
+    Publicity publicity;
   };
   std::vector<Entry> entries_;
 };

@@ -56,8 +56,8 @@ void Liveness::report_failure(const NodeId& id) {
   if (!slot) return;
   PeerStatus& status = view_.table.get_statuses()[*slot];
   if (view_.get_time() - status.dial_time < kMinReportAge) return;
-  status.is_suspect = true;
-  start_check(*slot, false);
+  status.raise_suspicion();
+  if (status.is_suspect) start_check(*slot, false);
 }
 
 void Liveness::reset_acknowledgements() {
@@ -78,7 +78,7 @@ Task<> Liveness::run_ticks() {
           std::max(kMinRevalidationTickCount,
                    view_.table.get_peer_count() / kPeerCountPerRevalidationTick)) {
         revalidation_tick = tick_count;
-        start_revalidation(kMinRevalidationAge);
+        if (!view_.health.is_delayed()) start_revalidation(kMinRevalidationAge);
       }
     }
     start_due_checks();
@@ -131,7 +131,9 @@ void Liveness::start_revalidation(Duration min_age) {
   std::optional<size_t> oldest_slot;
   for (size_t slot = 0; slot < statuses.size(); ++slot) {
     const PeerStatus& status = statuses[slot];
-    if (!status.is_present || status.is_in_check || status.dial_time >= oldest_time) continue;
+    if (!status.is_present || status.is_in_check || status.dial_time >= oldest_time ||
+        (status.is_overloaded && status.is_monitored))
+      continue;
     oldest_time = status.dial_time;
     oldest_slot = slot;
   }
@@ -152,9 +154,9 @@ Task<> Liveness::run_check(Check check) {
   const bool needs_dial =
       old_status.is_suspect || check.is_revalidation || !co_await peer_check.send_heartbeat();
   if (needs_dial && !co_await peer_check.try_first_dial()) {
-    // Dead peers come in groups, but a stalled handshake more often shows load, which dials add to.
-    for (int index = 0; index < kRevalidationBurst && !peer_check.has_stalled_handshake();
-         ++index) {
+    // Dead peers come in groups. But gossip will report the others too, and load explains a stall.
+    const bool may_be_mass_failure = !old_status.is_reported && !peer_check.may_be_overload();
+    for (int index = 0; may_be_mass_failure && index < kRevalidationBurst; ++index) {
       start_revalidation(kMinBurstRevalidationAge);
     }
     co_await peer_check.confirm_failure();

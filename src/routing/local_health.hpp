@@ -21,7 +21,9 @@ class LocalHealth {
     contact_time_ = loop_.get_time();
     if (was_cut_off) on_reconnect();
   }
-  void record_latency(Duration latency) {
+  // The late answer of an overloaded peer says nothing about this node.
+  void record_latency(Duration latency, bool is_peer_overloaded) {
+    if (is_peer_overloaded && latency > mean_latency_) return;
     mean_latency_ += (std::min(latency, kMaxLatencySample) - mean_latency_) / 8;
   }
 
@@ -32,6 +34,11 @@ class LocalHealth {
   bool is_cut_off() const { return get_silence() > kMaxSilence; }
   // Returns whether a timer for `due_time` that has just fired shows that this process was paused.
   bool was_paused(TimePoint due_time) const { return loop_.get_time() - due_time > kMinPause; }
+
+  // Maintenance that can wait becomes rarer, which ends an overload that it would otherwise feed.
+  Duration scale_interval(Duration interval) const {
+    return is_delayed() ? kDelayedIntervalFactor * interval : interval;
+  }
 
   Duration scale_timeout(Duration timeout) const {
     const double factor = std::clamp(to_seconds(mean_latency_) / to_seconds(kHealthyLatency),
@@ -48,6 +55,7 @@ class LocalHealth {
   // and so delay evictions for minutes.
   static constexpr Duration kMaxLatencySample = 5s;
   static constexpr double kMaxFactor = 4;
+  static constexpr int kDelayedIntervalFactor = 4;
 
   EventLoop& loop_;
   TimePoint contact_time_;

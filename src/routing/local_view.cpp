@@ -37,6 +37,12 @@ double LocalView::estimate_node_count() const {
   return table.estimate_node_count(context.get_parameters().position_count);
 }
 
+bool LocalView::is_overloaded(const NodeId& id) const {
+  if (id == get_own_record()->id) return health.is_delayed();
+  const auto slot = table.get_index().find_slot(id.get_prefix());
+  return slot && table.get_statuses()[*slot].is_overloaded;
+}
+
 void LocalView::apply_answer(const VerifiedPeer& peer, bool is_new_connection) {
   const RecordPtr& record = peer.get_record();
   const RecordPtr known = find_peer(record->id);
@@ -53,6 +59,7 @@ void LocalView::apply_answer(const VerifiedPeer& peer, bool is_new_connection) {
   status.heartbeat_time = get_time() + draw_heartbeat_delay(context.random, was_due);
   status.acknowledged_sequence = peer.get_acknowledged_sequence();
   status.contact_time = get_time();
+  status.is_overloaded = peer.is_overloaded();
   if (is_new_connection || !known) status.record_successful_dial(get_time());
   if (is_changed) changes.report_table_change();
   if (known) return;
@@ -72,11 +79,11 @@ bool LocalView::apply_record(RecordPtr record) {
   return true;
 }
 
-void LocalView::evict_peer(const RecordPtr& record, std::string_view reason) {
+void LocalView::evict_peer(const RecordPtr& record, std::string_view reason, Publicity publicity) {
   spdlog::info("evicting peer {} at {}: {}", record->id.to_hex(), record->endpoint.to_text(),
                reason);
   ++eviction_count;
-  remove_peer(record);
+  remove_peer(record, publicity);
   // An answer on a connection that stayed open must not admit the peer again.
   context.transport.disconnect(record->key);
 }
@@ -87,8 +94,8 @@ void LocalView::prune_peers_if_changed() {
   }
 }
 
-void LocalView::remove_peer(const RecordPtr& record) {
-  evictions.add_record(record, get_time());
+void LocalView::remove_peer(const RecordPtr& record, Publicity publicity) {
+  evictions.add_record(record, get_time(), publicity);
   table.erase_peer(record->id);
   changes.report_table_change();
 }

@@ -23,6 +23,8 @@ class LocalView {
   // Returns the peers nearest to `target`, syncing ones too, whatever their failure domain.
   std::vector<RecordPtr> list_nearest_peers(Position target, size_t count) const;
   double estimate_node_count() const;
+  // `id` is that of a peer or of this node.
+  bool is_overloaded(const NodeId& id) const;
 
   // Adds or refreshes a peer, or removes it if it has no positions. `is_new_connection` tells
   // whether the answer proves that the peer is still dialable.
@@ -30,8 +32,8 @@ class LocalView {
   // Applies a peer's newer record, which is no evidence that it is alive. Returns false if the
   // record has another endpoint, which needs a dial.
   bool apply_record(RecordPtr record);
-  // Removes a peer and gossips that.
-  void evict_peer(const RecordPtr& record, std::string_view reason);
+  void evict_peer(const RecordPtr& record, std::string_view reason,
+                  Publicity publicity = Publicity::kGossiped);
   void prune_peers_if_changed();
 
   NetworkContext context;
@@ -45,7 +47,7 @@ class LocalView {
   uint64_t eviction_count = 0;
 
  private:
-  void remove_peer(const RecordPtr& record);
+  void remove_peer(const RecordPtr& record, Publicity publicity = Publicity::kGossiped);
 
   size_t unpruned_change_count_ = 0;
 };

@@ -26,6 +26,10 @@ constexpr Duration kHedgeInterval = 1s;
 // The peer may lack CPU time, and each dial costs it a handshake.
 constexpr Duration kStalledHedgeInterval = 4s;
 constexpr size_t kHelperCount = 2;
+// For a peer that has announced its overload.
+constexpr int kOverloadTimeoutFactor = 4;
+constexpr Duration kMaxOverloadSilence = 3min;
+constexpr Duration kLimitedDialDelay = 20s;
 
 bool is_failure(const Result<>& result) { return !result && !is_busy(result.error()); }
 
@@ -49,14 +53,15 @@ Task<bool> PeerCheck::send_heartbeat() {
   RecordPtr record = view_.find_peer(id_);
   if (!view_.context.transport.is_connected(record->key)) {
     const bool keeps_connection = old_status_.is_monitored;
-    const auto result =
-        co_await pinger_.ping_node(record, !keeps_connection, kHeartbeatTimeout, get_priority());
+    const auto result = co_await pinger_.ping_node(
+        record, !keeps_connection, scale_timeout(kHeartbeatTimeout), get_priority());
     has_stalled_handshake_ = is_stalled_handshake(result);
     co_return !is_failure(result);
   }
   start_heartbeat(std::move(record));
   PendingPing& heartbeat = *heartbeat_;
-  co_await heartbeat.finished.wait_for(view_.health.scale_timeout(kHeartbeatTimeout));
+  co_await heartbeat.finished.wait_for(
+      view_.health.scale_timeout(scale_timeout(kHeartbeatTimeout)));
   co_return heartbeat.result && !is_failure(*heartbeat.result);
 }
 
@@ -92,6 +97,7 @@ Task<bool> PeerCheck::try_first_dial() {
   if (heartbeat_)
     dial = race(view_.context.loop, wait_for_late_answer(*heartbeat_), std::move(dial));
   const Result<> result = co_await dial;
+  if (!result) first_error_ = result.error();
   // The race resumes from the loop, so the peer may have been removed since the dial failed.
   co_return result || !view_.find_peer(id_);
 }
@@ -99,17 +105,22 @@ Task<bool> PeerCheck::try_first_dial() {
 // Only this node's own dials evict. What others report merely decides how many it takes.
 Task<> PeerCheck::confirm_failure() {
   const RecordPtr record = view_.find_peer(id_);
+  if (old_status_.is_reported && first_error_->code == ErrorCode::kConnectionFailed) {
+    co_return view_.evict_peer(record, first_error_->message);
+  }
   if (has_stalled_handshake_ && !heartbeat_ && view_.context.transport.is_connected(record->key)) {
     start_heartbeat(record);
   }
-  if (old_status_.is_monitored) {
+  if (old_status_.is_monitored && !old_status_.is_reported && !must_limit_dials()) {
     for (RecordPtr& helper : select_helpers()) {
       tasks_.spawn(probe_indirectly(std::move(helper), record));
     }
   }
   for (int dial_count = 0;; ++dial_count) {
-    co_await sleep_for(view_.context.loop, view_.context.random.add_jitter(
-                                               dial_count == 0 ? kRedialDelay : kExtraDialDelay));
+    const Duration delay = must_limit_dials() ? kLimitedDialDelay
+                           : dial_count == 0  ? kRedialDelay
+                                              : kExtraDialDelay;
+    co_await sleep_for(view_.context.loop, view_.context.random.add_jitter(delay));
     const bool was_connected = view_.health.get_silence() < kMaxConnectedSilence;
     const bool was_cut_off = view_.health.is_cut_off();
     const auto result = co_await dial_with_hedges();
@@ -120,7 +131,7 @@ Task<> PeerCheck::confirm_failure() {
          view_.get_time() + kExtraDialDelay + kSecondDialTimeout < get_stall_deadline())) {
       continue;
     }
-    const bool has_failed_probe = failed_probe_count_ > 0;
+    const bool has_failed_probe = failed_probe_count_ > 0 || old_status_.is_reported;
     const bool may_be_alive =
         answered_probe_count_ == kHelperCount || (has_had_contact() && !has_failed_probe);
     // The transport's limit on a handshake caps the lengthened timeout, so further dials replace
@@ -131,6 +142,20 @@ Task<> PeerCheck::confirm_failure() {
       co_return co_await evict_unless_overloaded(result.error());
     }
   }
+}
+
+bool PeerCheck::may_be_overload() const {
+  return has_stalled_handshake_ || (first_error_->code == ErrorCode::kTimeout &&
+                                    (old_status_.is_overloaded || view_.health.is_delayed()));
+}
+
+// Gossip makes hundreds of nodes check the same unmonitored peer.
+bool PeerCheck::must_limit_dials() const {
+  return has_stalled_handshake_ && (old_status_.is_overloaded || !old_status_.is_monitored);
+}
+
+Duration PeerCheck::scale_timeout(Duration timeout) const {
+  return old_status_.is_overloaded ? kOverloadTimeoutFactor * timeout : timeout;
 }
 
 bool PeerCheck::has_had_contact() const {
@@ -149,6 +174,7 @@ bool PeerCheck::clear_overloaded_peer() {
 TimePoint PeerCheck::get_stall_deadline() const {
   if (!has_stalled_handshake_) return start_time_;
   if (view_.health.is_slow()) return start_time_ + kMaxOutageTime;
+  if (old_status_.is_overloaded) return start_time_ + kMaxOverloadSilence;
   const TimePoint contact_time = old_status_.contact_time;
   // The silence of a peer that has had no heartbeats says nothing.
   if (old_status_.is_monitored && start_time_ - contact_time < kMaxSilence) {
@@ -164,7 +190,11 @@ Task<> PeerCheck::evict_unless_overloaded(Error error) {
     if (!view_.find_peer(id_) || clear_overloaded_peer() || view_.health.was_paused(due_time))
       co_return;
   }
-  view_.evict_peer(view_.find_peer(id_), error.message);
+  // Only heartbeats tell a stopped peer from an overloaded one, and only if this node is prompt.
+  const bool is_conclusive = error.code != ErrorCode::kTimeout || old_status_.is_reported ||
+                             (old_status_.is_monitored && !view_.health.is_delayed());
+  view_.evict_peer(view_.find_peer(id_), error.message,
+                   is_conclusive ? Publicity::kGossiped : Publicity::kPrivate);
 }
 
 // On a link that drops many packets, TCP's exponential backoff stalls one handshake in several for
@@ -178,8 +208,7 @@ Task<Result<>> PeerCheck::dial_with_hedges() {
     const Duration interval = has_stalled_handshake_ ? kStalledHedgeInterval : kHedgeInterval;
     if (co_await dial.finished.wait_for(interval)) continue;
     if (clear_overloaded_peer()) co_return Result<>();
-    // Gossip makes hundreds of nodes check the same overloaded peer.
-    if (has_stalled_handshake_ && !old_status_.is_monitored) continue;
+    if (must_limit_dials() || (old_status_.is_reported && !old_status_.is_monitored)) continue;
     if (auto slot = hedge_slots_.try_acquire())
       attempts.spawn(run_dial_attempt(dial, std::move(slot)));
   }
@@ -199,7 +228,7 @@ Task<Result<>> PeerCheck::dial_peer(Duration timeout, DialPriority priority) {
   const RecordPtr record = view_.find_peer(id_);
   if (!record) co_return Result<>();
   const TimePoint start_time = view_.get_time();
-  auto result = co_await pinger_.ping_node(record, true, timeout, priority);
+  auto result = co_await pinger_.ping_node(record, true, scale_timeout(timeout), priority);
   PeerStatus* status = view_.table.find_status(id_);
   if (result || !status || status->dial_time > start_time) co_return Result<>();
   if (is_busy(result.error())) {
@@ -222,7 +251,8 @@ std::vector<RecordPtr> PeerCheck::select_helpers() {
   constexpr size_t kSampleSize = 16;
   auto helpers = view_.table.get_index().sample_records(view_.context.random, kSampleSize);
   std::erase_if(helpers, [&](const RecordPtr& record) {
-    return record->id == id_ || view_.table.find_status(record->id)->is_suspect;
+    const PeerStatus& status = *view_.table.find_status(record->id);
+    return record->id == id_ || status.is_suspect || status.is_overloaded;
   });
   std::ranges::partition(helpers, [&](const RecordPtr& record) {
     return view_.context.transport.is_connected(record->key);

@@ -23,8 +23,8 @@ class PeerCheck {
   // Evicts the peer unless it answers.
   Task<> confirm_failure();
 
-  // Returns whether the peer's kernel accepted a fresh connection, but the handshake timed out.
-  bool has_stalled_handshake() const { return has_stalled_handshake_; }
+  // Returns whether the load of either node can explain the failures so far.
+  bool may_be_overload() const;
 
  private:
   struct PendingPing {
@@ -45,6 +45,9 @@ class PeerCheck {
   // Returns until when a peer whose handshakes stall may stay silent.
   TimePoint get_stall_deadline() const;
   Task<> evict_unless_overloaded(Error error);
+  // Returns whether repeated dials would add much to the load of a peer that may be alive.
+  bool must_limit_dials() const;
+  Duration scale_timeout(Duration timeout) const;
   // Both return an error only if the peer is still in the table and has failed a fresh dial.
   Task<Result<>> dial_peer(Duration timeout, DialPriority priority);
   Task<Result<>> dial_with_hedges();
@@ -59,7 +62,9 @@ class PeerCheck {
   NodeId id_;
   TimePoint start_time_;
   PeerStatus old_status_;
+  // The peer's kernel accepted a fresh connection, but the handshake timed out.
   bool has_stalled_handshake_ = false;
+  std::optional<Error> first_error_;
   size_t answered_probe_count_ = 0;
   size_t failed_probe_count_ = 0;
   std::optional<PendingPing> heartbeat_;

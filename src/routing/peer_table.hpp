@@ -18,14 +18,18 @@ class VerifiedPeer {
   const RecordPtr& get_record() const { return record_; }
   // Returns the sequence of this node's record that the peer has.
   uint64_t get_acknowledged_sequence() const { return acknowledged_sequence_; }
+  bool is_overloaded() const { return is_overloaded_; }
 
  private:
   friend class Pinger;
-  VerifiedPeer(RecordPtr record, uint64_t acknowledged_sequence)
-      : record_(std::move(record)), acknowledged_sequence_(acknowledged_sequence) {}
+  VerifiedPeer(RecordPtr record, uint64_t acknowledged_sequence, bool is_overloaded)
+      : record_(std::move(record)),
+        acknowledged_sequence_(acknowledged_sequence),
+        is_overloaded_(is_overloaded) {}
 
   RecordPtr record_;
   uint64_t acknowledged_sequence_;
+  bool is_overloaded_;
 };
 
 struct PeerStatus {
@@ -37,10 +41,15 @@ struct PeerStatus {
   bool is_monitored = false;
   bool is_suspect = false;
   bool is_in_check = false;
+  bool is_reported = false;    // Another node has evicted it since dial_time.
+  bool is_overloaded = false;  // It said so in its last ping or answer.
 
+  // A dial would add to an overloaded peer's load, so its heartbeats decide.
+  void raise_suspicion() { is_suspect |= !is_overloaded || !is_monitored; }
   void record_successful_dial(TimePoint time) {
     dial_time = time;
     is_suspect = false;
+    is_reported = false;
   }
 };
 
@@ -86,6 +95,7 @@ class PeerTable {
   PeerStatus* find_status(const NodeId& id);
   // Indexed as RecordIndex::get_slots.
   std::span<PeerStatus> get_statuses() { return statuses_; }
+  std::span<const PeerStatus> get_statuses() const { return statuses_; }
 
   // Returns whether the table has every node of `set` within `distance` of `target`.
   bool covers_range(Position target, uint64_t distance, PositionSet set) const;

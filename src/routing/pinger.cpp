@@ -64,7 +64,7 @@ Task<Result<VerifiedPeer>> Pinger::send_ping(const RecordPtr& record,
       const auto reply,
       co_await call_rpc(view_.context.transport, get_destination(*record), request, options));
   const wire::PingResponse& response = reply.body;
-  view_.health.record_latency(view_.get_time() - start_time);
+  view_.health.record_latency(view_.get_time() - start_time, response.gossip().is_overloaded());
   view_.health.record_contact();
 
   RecordPtr current = record;
@@ -78,7 +78,8 @@ Task<Result<VerifiedPeer>> Pinger::send_ping(const RecordPtr& record,
   apply_gossip(current, response.gossip());
   if (response.is_address_changed()) on_address_change();
   co_return VerifiedPeer(std::move(current),
-                         sent_sequence != 0 ? sent_sequence : response.sender_sequence());
+                         sent_sequence != 0 ? sent_sequence : response.sender_sequence(),
+                         response.gossip().is_overloaded());
 }
 
 wire::PingRequest Pinger::make_request(const NodeRecord& record, bool is_new_connection) {
@@ -106,7 +107,7 @@ Task<Result<wire::PingResponse>> Pinger::answer_ping(const wire::PingRequest& re
   if (!sender || revocations_.is_revoked(sender->id)) co_return response;
 
   view_.health.record_contact();
-  accept_sender(sender, response);
+  accept_sender(sender, request.gossip().is_overloaded(), response);
   response.set_is_address_changed(sender->endpoint.address != incoming.peer_endpoint.address &&
                                   sender->endpoint.address.is_v4() ==
                                       incoming.peer_endpoint.address.is_v4());
@@ -126,7 +127,8 @@ Result<RecordPtr> Pinger::identify_sender(const wire::PingRequest& request,
 
 // An inbound ping postpones the heartbeat, but never the next fresh dial: it shows that the sender
 // is alive, not that it is dialable.
-void Pinger::accept_sender(const RecordPtr& sender, wire::PingResponse& response) {
+void Pinger::accept_sender(const RecordPtr& sender, bool is_overloaded,
+                           wire::PingResponse& response) {
   response.set_sender_sequence(sender->sequence);
   const RecordPtr known = view_.find_peer(sender->id);
   if (known && known->sequence > sender->sequence) response.set_obsolete_record(known->encoded);
@@ -135,11 +137,13 @@ void Pinger::accept_sender(const RecordPtr& sender, wire::PingResponse& response
   } else if (PeerStatus* status = view_.table.find_status(sender->id)) {
     status->heartbeat_time = view_.get_time() + kPassiveHeartbeatDelay;
     status->contact_time = view_.get_time();
+    status->is_overloaded = is_overloaded;
   }
 }
 
 void Pinger::fill_gossip(wire::Gossip& gossip) const {
   view_.evictions.add_to_gossip(gossip, view_.get_time(), view_.context.random);
+  gossip.set_is_overloaded(view_.health.is_delayed());
   gossip.set_revocation_count(revocations_.get_list().size());
 }
 
@@ -150,7 +154,9 @@ void Pinger::apply_gossip(const RecordPtr& sender, const wire::Gossip& gossip) {
     const auto slot = view_.table.get_index().find_slot(gossip.evicted_id_prefixes(index));
     if (!slot) continue;
     PeerStatus& status = view_.table.get_statuses()[*slot];
-    status.is_suspect |= view_.get_time() - status.dial_time > kMinGossipDialInterval;
+    if (view_.get_time() - status.dial_time <= kMinGossipDialInterval) continue;
+    status.is_reported = true;
+    status.raise_suspicion();
   }
 }
 

@@ -31,7 +31,7 @@ class Pinger {
                                                IncomingRequest& incoming);
   // Returns the sender's record, or null if the request has none and the sender is not a peer.
   Result<RecordPtr> identify_sender(const wire::PingRequest& request, const PublicKey& key) const;
-  void accept_sender(const RecordPtr& sender, wire::PingResponse& response);
+  void accept_sender(const RecordPtr& sender, bool is_overloaded, wire::PingResponse& response);
   void fill_gossip(wire::Gossip& gossip) const;
   void apply_gossip(const RecordPtr& sender, const wire::Gossip& gossip);
 
