@@ -21,9 +21,15 @@ class LocalHealth {
     contact_time_ = loop_.get_time();
     if (was_cut_off) on_reconnect();
   }
-  // The late answer of an overloaded peer says nothing about this node.
+  // While other answers are prompt, the late one of an overloaded peer says nothing about this
+  // node.
   void record_latency(Duration latency, bool is_peer_overloaded) {
-    if (is_peer_overloaded && latency > mean_latency_) return;
+    if (latency <= kHealthyLatency) {
+      prompt_answer_time_ = loop_.get_time();
+    } else if (is_peer_overloaded &&
+               loop_.get_time() - prompt_answer_time_ < kPromptAnswerLifetime) {
+      return;
+    }
     mean_latency_ += (std::min(latency, kMaxLatencySample) - mean_latency_) / 8;
   }
 
@@ -54,11 +60,13 @@ class LocalHealth {
   // One slow peer, or a suspension of this process during a ping, must not lengthen all timeouts
   // and so delay evictions for minutes.
   static constexpr Duration kMaxLatencySample = 5s;
+  static constexpr Duration kPromptAnswerLifetime = 10s;
   static constexpr double kMaxFactor = 4;
   static constexpr int kDelayedIntervalFactor = 4;
 
   EventLoop& loop_;
   TimePoint contact_time_;
+  TimePoint prompt_answer_time_;
   Duration mean_latency_{};
 };
 

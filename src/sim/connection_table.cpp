@@ -6,6 +6,7 @@ namespace larkspur::sim {
 namespace {
 
 constexpr Duration kIdleTimeout = 60s;
+constexpr Duration kMaxSilenceDuration = 30s;
 constexpr Duration kContactLifetime = 10min;
 
 }  // namespace
@@ -14,6 +15,17 @@ void ConnectionTable::record_use(const PublicKey& key, const Endpoint& endpoint,
                                  uint32_t peer_instance) {
   connections_by_key_prefix_[key.get_prefix()] = {endpoint, host_.address, peer_instance,
                                                   host_.loop.get_time()};
+}
+
+void ConnectionTable::record_silence(const PublicKey& key, TimePoint call_start_time) {
+  const auto entry = connections_by_key_prefix_.find(key.get_prefix());
+  if (entry == connections_by_key_prefix_.end()) return;
+  Connection& connection = entry->second;
+  connection.last_used_time = host_.loop.get_time();
+  connection.silence_start_time = connection.silence_start_time.value_or(call_start_time);
+  if (connection.last_used_time - *connection.silence_start_time >= kMaxSilenceDuration) {
+    close_connection(key);
+  }
 }
 
 void ConnectionTable::close_connection(const PublicKey& key) {

@@ -15,12 +15,16 @@ class ConnectionTable {
     IpAddress local_address;
     uint32_t peer_instance = 0;
     TimePoint last_used_time;
+    std::optional<TimePoint> silence_start_time{};
   };
 
   explicit ConnectionTable(Host& host) : host_(host) {}
 
   // Opens the connection to `key`, or restarts its idle timeout.
   void record_use(const PublicKey& key, const Endpoint& endpoint, uint32_t peer_instance);
+  // For a call that the peer's kernel acknowledged, but that got no answer. Closes the connection
+  // once all calls have been unanswered for long.
+  void record_silence(const PublicKey& key, TimePoint call_start_time);
   void close_connection(const PublicKey& key);
   // Returns null unless a connection to `key` is open.
   const Connection* find_connection(const PublicKey& key) const;

@@ -29,9 +29,14 @@ Host* Network::find_route(const Host& source, const IpAddress& address) const {
 
 bool Network::accepts_connection(const Host& source, const Endpoint& endpoint) const {
   const Host* target = find_route(source, endpoint.address);
+  return target != nullptr && acknowledges_bytes(source, endpoint) &&
+         (target->firewall == Firewall::kOpen || target->firewall == Firewall::kStall);
+}
+
+bool Network::acknowledges_bytes(const Host& source, const Endpoint& endpoint) const {
+  const Host* target = find_route(source, endpoint.address);
   return target != nullptr && target->is_online &&
          target->transports_by_port.contains(endpoint.port) &&
-         (target->firewall == Firewall::kOpen || target->firewall == Firewall::kStall) &&
          !(partition_ && partition_(*target, source));
 }
 

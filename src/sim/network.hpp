@@ -87,6 +87,8 @@ class Network {
   // Returns whether the kernel at `address` would accept a TCP connection from `source` now. It
   // does so for a paused process too. A NAT mapping does not count.
   bool accepts_connection(const Host& source, const Endpoint& endpoint) const;
+  // The same for the acknowledgement of bytes on an open connection, which no firewall stops.
+  bool acknowledges_bytes(const Host& source, const Endpoint& endpoint) const;
 
   // Sends `size` bytes after `round_trip_count` round trips of set-up. A bulk packet waits for the
   // packets before it on both links; any other passes them, as on a fair-queueing link. A loss

@@ -153,10 +153,14 @@ Task<Result<CallResult>> SimulatedTransport::call(Destination destination, Metho
     call.dial_slot = std::move(*slot);
   }
 
+  const bool is_acknowledged =
+      packet.connected_instance && network_.acknowledges_bytes(host_, destination.endpoint);
   auto result = co_await exchange_messages(call, std::move(packet), deadline);
   if (destination.key && !options.use_fresh_connection) {
     if (call.peer_instance) {
       connections_.record_use(*destination.key, destination.endpoint, *call.peer_instance);
+    } else if (is_acknowledged && !result && result.error().code == ErrorCode::kTimeout) {
+      connections_.record_silence(*destination.key, deadline - options.timeout);
     } else {
       connections_.close_connection(*destination.key);
     }
