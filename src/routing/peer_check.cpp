@@ -137,7 +137,7 @@ Task<> PeerCheck::confirm_failure() {
     // The transport's limit on a handshake caps the lengthened timeout, so further dials replace
     // it.
     const bool may_be_own_outage =
-        (!was_connected && !has_failed_probe) || (is_timeout && view_.health.is_delayed());
+        !has_failed_probe && (!was_connected || (is_timeout && view_.health.is_delayed()));
     if (dial_count >= kExtraDialCount || (!may_be_alive && !may_be_own_outage)) {
       co_return co_await evict_unless_overloaded(result.error());
     }
