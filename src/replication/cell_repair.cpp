@@ -34,9 +34,12 @@ CellRepair::CellRepair(RepairServices services, Comparison comparison, RepairOpt
 }
 
 Task<> CellRepair::run_repair(Comparison comparison, Condition& finished) {
-  if (!comparison.is_complete) degrade_outcome(RepairOutcome::kUnverified);
+  std::vector<NodeId> unanswered_ids = std::move(comparison.unanswered_ids);
   co_await repair_pattern(std::move(comparison));
   co_await fetches_.wait_for_all();
+  const bool has_missing_chunks = outcome_ != RepairOutcome::kComplete || skipped_copy_count_;
+  if (!unanswered_ids.empty()) degrade_outcome(RepairOutcome::kUnverified);
+  if (!has_missing_chunks) retry_peer_ids_ = std::move(unanswered_ids);
   final_outcome_ = outcome_;
   finished.notify_all();
 }

@@ -44,6 +44,8 @@ class CellRepair {
   const FetchProgress& get_progress() const { return *progress_; }
   // Returns the fewest copies of a chunk that was left for later.
   std::optional<size_t> get_skipped_copy_count() const { return skipped_copy_count_; }
+  // Returns the peers that the survey did not reach, if nothing else is left to do in the cell.
+  const std::vector<NodeId>& get_retry_peer_ids() const { return retry_peer_ids_; }
 
  private:
   // Maps the indexes of some peers of a Comparison to the missing addresses that they all list.
@@ -65,6 +67,7 @@ class CellRepair {
   RepairOutcome outcome_ = RepairOutcome::kComplete;
   std::optional<RepairOutcome> final_outcome_;
   std::optional<size_t> skipped_copy_count_;
+  std::vector<NodeId> retry_peer_ids_;
   TaskScope fetches_;
   TaskScope tasks_;
 };

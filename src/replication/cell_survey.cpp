@@ -28,7 +28,7 @@ Task<> compare_with_peer(PeerIndex& peer_index, PeerQuery query) {
     if (summaries) {
       query.comparisons[index]->add_answer(query.peer, (*summaries)[index]);
     } else {
-      query.comparisons[index]->is_complete = false;
+      query.comparisons[index]->unanswered_ids.push_back(query.peer->id);
     }
   }
 }
@@ -69,8 +69,12 @@ Task<std::vector<Comparison>> survey_cells(EventLoop& loop, ChunkStore& store,
   std::map<NodeId, PeerQuery> queries;
   TaskScope tasks(loop);
   for (size_t index = 0; index < items.size(); ++index) {
-    comparisons[index].is_complete = own_summaries.has_value();
-    if (!own_summaries) continue;
+    if (!own_summaries) {
+      for (const RecordPtr& peer : items[index].peers) {
+        comparisons[index].unanswered_ids.push_back(peer->id);
+      }
+      continue;
+    }
     comparisons[index].own_summary = (*own_summaries)[index];
     for (const RecordPtr& peer : std::exchange(items[index].peers, {})) {
       PeerQuery& query = queries[peer->id];

@@ -18,7 +18,7 @@ struct Comparison {
   KeyPattern pattern;
   RangeSummary own_summary;
   std::vector<PeerSummary> differing;  // The peers that may store a chunk that this node lacks.
-  bool is_complete = true;             // Every peer has answered.
+  std::vector<NodeId> unanswered_ids;  // The peers that could not be compared.
 
   // Returns a lower bound of what this node lacks.
   FetchProgress estimate_deficit() const;

@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kCheckInterval = 10s;
 // Uploads that were in flight during a check have arrived by then.
 constexpr Duration kConfirmationDelay = 5s;
+constexpr size_t kRoundsPerDialRound = 8;
 
 // A peer with fewer chunks, such as a standby that awaits its refill, can differ for hours. Listing
 // its chunks in every round would cost in proportion to the store.
@@ -50,14 +51,25 @@ void CoHolderChecker::check_peer(const PublicKey& key) {
 
 Task<> CoHolderChecker::run_checks() {
   Random& random = services_.context.random;
-  for (uint32_t turn = random();; ++turn) {
+  turn_ = random();
+  while (true) {
     co_await sleep_for(services_.context.loop, random.add_jitter(kCheckInterval));
     const std::vector<RecordPtr>& co_holders = reconciler_.get_map().co_holders;
     if (co_holders.empty() || reconciler_.get_mode() == RepairMode::kPaused) continue;
-    const NodeId routine_id = co_holders[turn % co_holders.size()]->id;
+    const NodeId routine_id = select_routine_peer(co_holders);
     if (!pending_ids_.empty())
       co_await check_co_holders(std::exchange(pending_ids_, {}), Reason::kEvent);
     co_await check_co_holders({routine_id}, Reason::kRoutine);
+  }
+}
+
+// The heartbeats of two co-holders keep a connection open in one direction. A comparison over it
+// serves both, because the request has the caller's counts. So most rounds need no dial.
+NodeId CoHolderChecker::select_routine_peer(std::span<const RecordPtr> co_holders) {
+  while (true) {
+    const NodeRecord& peer = *co_holders[++turn_ % co_holders.size()];
+    const bool may_dial = turn_ / co_holders.size() % kRoundsPerDialRound == 0;
+    if (may_dial || services_.context.transport.is_connected(peer.key)) return peer.id;
   }
 }
 
@@ -77,13 +89,20 @@ Task<> CoHolderChecker::check_co_holders(std::set<NodeId> ids, Reason reason) {
   const auto comparisons = co_await survey_cells(services_.context.loop, services_.store,
                                                  services_.peer_index, std::move(items));
   for (const Comparison& comparison : comparisons) {
-    const bool is_suspect = reason == Reason::kRoutine
-                                ? has_peer_with_as_many(comparison)
-                                : !comparison.differing.empty() || !comparison.is_complete;
-    if (!is_suspect) continue;
-    for (const Cell* cell : find_origin(reconciler_.get_map(), comparison.pattern).predecessors) {
-      reconciler_.invalidate_cell(*cell, kConfirmationDelay);
+    if (has_peer_with_as_many(comparison)) {
+      invalidate_pattern(comparison.pattern, {});
+    } else if (reason == Reason::kEvent) {
+      // Nothing suggests that the other holders have a chunk that this node lacks.
+      std::vector<NodeId> peer_ids = comparison.unanswered_ids;
+      for (const PeerSummary& other : comparison.differing) peer_ids.push_back(other.peer->id);
+      if (!peer_ids.empty()) invalidate_pattern(comparison.pattern, peer_ids);
     }
+  }
+}
+
+void CoHolderChecker::invalidate_pattern(KeyPattern pattern, const std::vector<NodeId>& peer_ids) {
+  for (const Cell* cell : find_origin(reconciler_.get_map(), pattern).predecessors) {
+    reconciler_.invalidate_cell(*cell, kConfirmationDelay, peer_ids);
   }
 }
 

@@ -22,11 +22,14 @@ class CoHolderChecker {
   enum class Reason { kEvent, kRoutine };
 
   Task<> run_checks();
+  NodeId select_routine_peer(std::span<const RecordPtr> co_holders);
   Task<> check_co_holders(std::set<NodeId> ids, Reason reason);
+  void invalidate_pattern(KeyPattern pattern, const std::vector<NodeId>& peer_ids);
 
   RepairServices services_;
   Reconciler& reconciler_;
   std::set<NodeId> pending_ids_;
+  uint32_t turn_ = 0;
   TaskScope tasks_;
 };
 

@@ -50,7 +50,8 @@ Task<> OfferSender::offer_to_peer(PeerOffers offers, OfferKind kind) {
       const Result<> pushed = co_await push_chunk(offers.peer, address, kind);
       is_stored = pushed.has_value();
       // The caller tries again later, so one slow peer does not delay the offers to the others.
-      can_push = pushed || (pushed.error().code != ErrorCode::kTimeout && !pushed.error().is_answer);
+      can_push =
+          pushed || (pushed.error().code != ErrorCode::kTimeout && !pushed.error().is_answer);
     }
     if (is_stored) ++result->stored_count;
     if (is_stored || answer == wire::OFFER_ANSWER_NO_SPACE) {

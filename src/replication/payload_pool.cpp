@@ -88,9 +88,12 @@ class PayloadPool::State : public std::enable_shared_from_this<State> {
   }
 
   PermitPtr try_acquire(const Demand& demand) {
-    const bool has_earlier_waiter = std::ranges::any_of(
-        waiters_, [&](Waiter* waiter) { return waiter->demand.class_index == demand.class_index; });
-    return !has_earlier_waiter && has_room(demand) ? grant_permit(demand) : nullptr;
+    return !has_waiter(demand.class_index) && has_room(demand) ? grant_permit(demand) : nullptr;
+  }
+
+  bool has_waiter(size_t class_index) const {
+    return std::ranges::any_of(
+        waiters_, [&](Waiter* waiter) { return waiter->demand.class_index == class_index; });
   }
 
   // Returns null if the demand is refused.
@@ -235,6 +238,10 @@ Task<Result<PayloadPool::PermitPtr>> PayloadPool::acquire(PayloadClass payload_c
 void PayloadPool::shrink_permit(Permit& permit, uint64_t byte_count) {
   const uint64_t kept_bytes = std::clamp(byte_count, kMinChargedBytes, permit.demand.byte_count);
   state_->return_bytes(permit, permit.demand.byte_count - kept_bytes);
+}
+
+bool PayloadPool::has_waiter(PayloadClass payload_class) const {
+  return state_->has_waiter(std::to_underlying(payload_class));
 }
 
 uint64_t PayloadPool::get_used_bytes() const { return state_->get_used_bytes(); }

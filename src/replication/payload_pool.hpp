@@ -46,6 +46,7 @@ class PayloadPool {
   // Lowers a permit that was acquired before the payload's size was known.
   void shrink_permit(Permit& permit, uint64_t byte_count);
 
+  bool has_waiter(PayloadClass payload_class) const;
   uint64_t get_used_bytes() const;
 
  private:

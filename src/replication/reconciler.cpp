@@ -73,7 +73,7 @@ std::optional<Reconciler::Work> Reconciler::inherit_work(const Cell& cell,
     if (entry == previous_work.end()) continue;
     const Work& inherited = entry->second;
     is_due = true;
-    if (inherited.phase == Phase::kDeferred)
+    if (inherited.phase == Phase::kAwaitingRefill)
       refill_time = std::min(refill_time, inherited.due_time);
     work.is_catching_up |= inherited.is_catching_up;
     if (predecessor->pattern == cell.pattern) work.deficit = inherited.get_backlog();
@@ -81,7 +81,7 @@ std::optional<Reconciler::Work> Reconciler::inherit_work(const Cell& cell,
   if (refill_time == TimePoint::max())
     return is_due ? std::optional(std::move(work)) : std::nullopt;
   if (cell.is_member || work.is_catching_up) return work;
-  return Work{.phase = Phase::kDeferred, .due_time = refill_time};
+  return Work{.phase = Phase::kAwaitingRefill, .due_time = refill_time};
 }
 
 // Most nodes that fail return with their disks, so a standby waits before it replaces one.
@@ -96,7 +96,7 @@ TimePoint Reconciler::draw_refill_time() const {
 void Reconciler::set_mode(RepairMode mode) {
   if (mode == std::exchange(mode_, mode)) return;
   for (auto& [pattern, work] : work_) {
-    if (work.phase == Phase::kDeferred) continue;
+    if (work.phase == Phase::kAwaitingRefill) continue;
     work = {.is_catching_up = work.is_catching_up, .deficit = work.get_backlog()};
   }
   survey_needed_.notify_all();
@@ -113,11 +113,13 @@ void Reconciler::set_standby_enabled(bool is_enabled) {
   listeners_.on_caught_up();
 }
 
-void Reconciler::invalidate_cell(const Cell& cell, Duration delay) {
+void Reconciler::invalidate_cell(const Cell& cell, Duration delay, std::vector<NodeId> peer_ids) {
   if (!is_enabled(cell)) return;
   const TimePoint due_time = services_.context.get_time() + delay;
-  Work& work = work_.try_emplace(cell.pattern, Work{.due_time = due_time}).first->second;
-  if (work.phase == Phase::kDeferred) return;
+  const auto [entry, is_new] = work_.try_emplace(cell.pattern, Work{.due_time = due_time});
+  Work& work = entry->second;
+  if (work.phase == Phase::kAwaitingRefill) return;
+  work.peer_ids = is_new ? std::move(peer_ids) : std::vector<NodeId>();
   work.due_time = std::min(work.due_time, due_time);
   work.is_invalidated = true;
   survey_needed_.notify_all();
@@ -141,9 +143,10 @@ bool Reconciler::is_catching_up(const Cell& cell) const {
   return entry != work_.end() && entry->second.is_catching_up;
 }
 
-bool Reconciler::awaits_refill(const Cell& cell) const {
-  const auto entry = work_.find(cell.pattern);
-  return entry != work_.end() && entry->second.phase == Phase::kDeferred;
+bool Reconciler::awaits_refill(KeyPattern pattern) const {
+  return std::ranges::any_of(work_, [pattern](const auto& entry) {
+    return entry.second.phase == Phase::kAwaitingRefill && entry.first.intersects(pattern);
+  });
 }
 
 uint64_t Reconciler::get_catch_up_mask() const {
@@ -217,6 +220,10 @@ std::vector<SurveyItem> Reconciler::start_due_surveys() {
         }
       }
     }
+    if (const std::vector<NodeId> ids = std::exchange(work.peer_ids, {}); !ids.empty()) {
+      std::erase_if(peers,
+                    [&](const RecordPtr& peer) { return std::ranges::count(ids, peer->id) == 0; });
+    }
     items.push_back({pattern, std::move(peers)});
   }
   return items;
@@ -229,8 +236,10 @@ void Reconciler::apply_comparison(Comparison comparison) {
   Work& work = entry->second;
   work.deficit = comparison.estimate_deficit();
   if (comparison.differing.empty()) {
-    finish_attempt(entry,
-                   comparison.is_complete ? RepairOutcome::kComplete : RepairOutcome::kUnverified);
+    // One slow holder must not make this node ask all the others again and again.
+    if (!work.is_invalidated) work.peer_ids = comparison.unanswered_ids;
+    finish_attempt(entry, comparison.unanswered_ids.empty() ? RepairOutcome::kComplete
+                                                            : RepairOutcome::kUnverified);
     return;
   }
   work.phase = Phase::kQueued;
@@ -260,6 +269,7 @@ void Reconciler::finish_repairs() {
     const std::optional<size_t> skipped_copy_count = work.repair->get_skipped_copy_count();
     work.min_copy_count = skipped_copy_count.value_or(0);
     work.deficit = work.get_backlog();
+    if (!work.is_invalidated) work.peer_ids = work.repair->get_retry_peer_ids();
     work.repair.reset();
     if (!skipped_copy_count) {
       finish_attempt(entry, outcome);

@@ -36,8 +36,9 @@ class Reconciler {
   // Returns whether the node takes new chunks in `cell`.
   bool is_enabled(const Cell& cell) const { return cell.is_member || is_standby_enabled_; }
 
-  // Has `cell` compared again after `delay`. A delayed standby refill keeps its own time.
-  void invalidate_cell(const Cell& cell, Duration delay = 0s);
+  // Has `cell` compared again after `delay`, with at least the holders of `peer_ids`, or with all
+  // if that is empty. A delayed standby refill keeps its own time.
+  void invalidate_cell(const Cell& cell, Duration delay = 0s, std::vector<NodeId> peer_ids = {});
   // Invalidates the cells of the positions in `position_mask`.
   void invalidate_positions(uint64_t position_mask);
   // Invalidates every cell, and withholds its votes until it has caught up again.
@@ -48,13 +49,14 @@ class Reconciler {
     return is_enabled(cell) && !work_.contains(cell.pattern);
   }
   bool is_catching_up(const Cell& cell) const;
-  bool awaits_refill(const Cell& cell) const;
+  // Returns whether a cell that overlaps `pattern` waits for its standby refill.
+  bool awaits_refill(KeyPattern pattern) const;
   // Returns the mask of the positions that have a cell which is catching up.
   uint64_t get_catch_up_mask() const;
   FetchProgress get_backlog() const;
 
  private:
-  enum class Phase : uint8_t { kDeferred, kWaiting, kSurveying, kQueued, kRepairing };
+  enum class Phase : uint8_t { kAwaitingRefill, kWaiting, kSurveying, kQueued, kRepairing };
 
   // The state of a cell that is not settled.
   struct Work {
@@ -63,9 +65,10 @@ class Reconciler {
     bool is_invalidated = false;  // The running attempt may have missed something.
     bool awaits_joiners = false;  // The last attempt ended with RepairOutcome::kDeferred.
     int failure_count = 0;
-    size_t min_copy_count = 0;  // Of the chunks that the last attempt left for later.
-    TimePoint due_time;         // Of the next survey.
-    TimePoint progress_time;    // Of the first survey, or the last attempt that fetched a chunk.
+    size_t min_copy_count = 0;     // Of the chunks that the last attempt left for later.
+    TimePoint due_time;            // Of the next survey.
+    TimePoint progress_time;       // Of the first survey, or the last attempt that fetched a chunk.
+    std::vector<NodeId> peer_ids;  // Unless it is empty, the next survey asks only these.
     FetchProgress deficit;
     RepairRank rank;
     std::unique_ptr<Comparison> comparison;  // While kQueued.

@@ -63,7 +63,8 @@ Task<Result<wire::SummarizePatternsResponse>> RepairService::handle_summarize_pa
   for (int index = 0; index < request.patterns_size(); ++index) {
     *response.add_summaries() = encode_summary(summaries[index]);
     if (index < request.chunk_counts_size() &&
-        request.chunk_counts(index) > summaries[index].chunk_count) {
+        request.chunk_counts(index) > summaries[index].chunk_count &&
+        !reconciler_.awaits_refill(patterns[index])) {
       lacks_chunks = true;
     }
   }

@@ -9,8 +9,7 @@ namespace larkspur::replication {
 
 // Replaces stored chunks whose read fails with an I/O error. The index still lists them, so
 // reconciliation does not see that they are missing. They are not removed first, because the error
-// may be transient and the copy may be the last one. Also replaces corrupt chunks of cells whose
-// reconciliation is deferred.
+// may be transient and the copy may be the last one. Also replaces corrupt chunks.
 class ReplicaRewriter {
  public:
   ReplicaRewriter(EventLoop& loop, const Reconciler& reconciler, Fetcher& fetcher)

@@ -53,17 +53,16 @@ struct Replicator::Components {
   }
 
   void invalidate_address(const ChunkAddress& address) {
-    if (const Cell* cell = find_cell(address)) reconciler.invalidate_cell(*cell, kInvalidationDelay);
+    if (const Cell* cell = find_cell(address))
+      reconciler.invalidate_cell(*cell, kInvalidationDelay);
   }
 
   void refetch_chunk(const ChunkAddress& address) {
     spdlog::warn("chunk {} was corrupt and is removed", address.to_hex());
     ++counters.corrupt_chunk_count;
-    const Cell* cell = find_cell(address);
-    if (cell == nullptr) return;
-    // The delay of a standby refill is for absent nodes, whose copies may return. This one cannot.
-    if (reconciler.awaits_refill(*cell)) return rewriter.start_rewrite(address);
-    reconciler.invalidate_cell(*cell);
+    // The rewrite does not wait for a standby refill, and the comparison repeats one that fails.
+    rewriter.start_rewrite(address);
+    invalidate_address(address);
   }
 
   Task<Result<wire::GetRepairStatusResponse>> handle_get_repair_status(
@@ -171,6 +170,10 @@ Task<Result<Amount>> Replicator::write_chunk(ChunkAddress address, wire::Signed 
       address, std::move(proof), request,
       listener ? PayloadClass::kCoordinatorWrite : PayloadClass::kReplicaWrite, on_verified,
       is_hedge);
+}
+
+bool Replicator::has_waiting_upload() const {
+  return components_->pool.has_waiter(PayloadClass::kCoordinatorWrite);
 }
 
 Task<> Replicator::complete_forwarding(ChunkAddress address, std::vector<NodeId> receiver_ids) {

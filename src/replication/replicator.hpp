@@ -60,6 +60,8 @@ class Replicator {
                                    IncomingRequest& request, PayloadListener listener = {},
                                    bool is_hedge = false);
 
+  // Returns whether a write_chunk with a listener waits for a share of the pool.
+  bool has_waiting_upload() const;
   // Leaves a chunk that this node has forwarded to repair, which sends it to the holders that are
   // not among `receiver_ids`. Call it after each write_chunk that has called its listener.
   Task<> complete_forwarding(ChunkAddress address, std::vector<NodeId> receiver_ids);

@@ -56,9 +56,11 @@ void SourceTracker::record_refusal(const NodeId& id) {
 
 void SourceTracker::record_failure(const NodeId& id, const Error& error) {
   suspend_source(id);
-  const bool is_silent = error.code == ErrorCode::kTimeout ||
-                         error.code == ErrorCode::kConnectionFailed ||
-                         error.code == ErrorCode::kWrongPeer;
+  // A peer that has accepted the connection is more often slow than dead, and routing's dials
+  // would slow it further. If it is hung, its heartbeats show that.
+  const bool is_silent =
+      (error.code == ErrorCode::kTimeout && error.timeout_phase == CallPhase::kConnect) ||
+      error.code == ErrorCode::kConnectionFailed || error.code == ErrorCode::kWrongPeer;
   if (is_silent && !error.is_answer) context_.membership.report_failure(id);
 }
 

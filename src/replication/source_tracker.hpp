@@ -26,7 +26,7 @@ class SourceTracker {
   void record_busy(const NodeId& id, Duration retry_delay, bool has_alternative);
   // Records that the peer did not supply a chunk that it had listed. Disks cause that too.
   void record_refusal(const NodeId& id);
-  // Suspends the peer, and reports it to routing if `error` is not its answer.
+  // Suspends the peer, and reports it to routing if `error` shows that it cannot be dialled.
   void record_failure(const NodeId& id, const Error& error);
 
   void remove_idle_sources();

@@ -146,6 +146,16 @@ class TestNetwork {
     return byte_count / kMiB;
   }
 
+  // Returns how many requests of this type the running processes have received.
+  template <typename Request>
+  size_t count_requests() const {
+    size_t request_count = 0;
+    for (const Machine& machine : machines) {
+      if (machine.node) request_count += machine.node->request_counts[Rpc<Request>::kMethod];
+    }
+    return request_count;
+  }
+
   bool wait_until(const std::function<bool()>& predicate, Duration timeout) {
     return world.run_until(predicate, timeout, std::min<Duration>(timeout / 100, 2s));
   }

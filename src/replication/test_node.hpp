@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "protocol/chunk_rpc.hpp"
 #include "protocol/possession.hpp"
 #include "protocol/replication_rpc.hpp"
@@ -44,6 +46,7 @@ class TestNode final : public RequestHandler {
   RecordPtr get_record() const { return router.get_own_record(); }
 
   Task<Result<Message>> handle_request(IncomingRequest& request) override {
+    ++request_counts[request.method];
     if (request.method == kStoreMethod) return store_chunk(request);
     const bool is_repair_request = request.method >= Rpc<wire::FetchChunkRequest>::kMethod;
     return is_repair_request && misbehavior != Misbehavior::kNone ? misbehave(request)
@@ -51,6 +54,7 @@ class TestNode final : public RequestHandler {
   }
 
   Misbehavior misbehavior = Misbehavior::kNone;
+  std::map<MethodId, size_t> request_counts;
   sim::Process process;
   RpcServer server;
   Router router;

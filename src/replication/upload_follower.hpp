@@ -8,9 +8,9 @@
 namespace larkspur::replication {
 
 // Completes uploads that did not reach every holder, by offers some seconds later. The coordinator
-// offers a chunk to the holders that did not confirm its forward. In case the coordinator is dead or
-// dishonest, each of the others offers it to the next one of them in rank order, cyclically. So one
-// copy reaches all holders, whichever one of them fails.
+// offers a chunk to the holders that did not confirm its forward. In case the coordinator is dead
+// or dishonest, each of the others offers it to the next one of them in rank order, cyclically. So
+// one copy reaches all holders, whichever one of them fails.
 //
 // A chunk is dropped if the queue is full; the comparison of co-holders then finds it later.
 class UploadFollower {

@@ -7,6 +7,16 @@ namespace {
 
 using Machine = TestNetwork::Machine;
 
+Task<Result<CallResult>> send_chunk(Transport& transport, const Machine& machine,
+                                    const TestNetwork::Chunk& chunk,
+                                    MethodId method = TestNode::kStoreMethod) {
+  wire::PushChunkRequest request;
+  request.set_address(chunk.address.to_bytes());
+  *request.mutable_proof() = chunk.proof;
+  return transport.call(get_destination(*machine.node->get_record()), method,
+                        {request.SerializeAsString(), chunk.payload}, {.timeout = 60s});
+}
+
 class Uploader {
  public:
   explicit Uploader(TestNetwork& network)
@@ -15,11 +25,7 @@ class Uploader {
 
   Task<Result<CallResult>> send_chunk(const Machine& machine, const TestNetwork::Chunk& chunk,
                                       MethodId method = TestNode::kStoreMethod) {
-    wire::PushChunkRequest request;
-    request.set_address(chunk.address.to_bytes());
-    *request.mutable_proof() = chunk.proof;
-    return process_.transport.call(get_destination(*machine.node->get_record()), method,
-                                   {request.SerializeAsString(), chunk.payload}, {.timeout = 60s});
+    return replication::send_chunk(process_.transport, machine, chunk, method);
   }
   Result<CallResult> store_chunk(const Machine& machine, const TestNetwork::Chunk& chunk) {
     return world_.run_task(send_chunk(machine, chunk));
@@ -128,6 +134,34 @@ TEST(WritePath, OneCopyOfAnUploadReachesAllHoldersOnce) {
   }
   EXPECT_EQ(repaired_bytes, 600 * kMiB);
   EXPECT_EQ(network.count_surplus_replicas(), 0);
+}
+
+// The nearest holder acts as a coordinator that makes no offers.
+class ForwardedUpload : public ::testing::Test {
+ protected:
+  void forward_chunk(size_t rank) {
+    ASSERT_TRUE(network.world.run_task(
+        send_chunk(holders[0]->node->process.transport, *holders[rank], chunk)));
+  }
+
+  TestNetwork network{20};
+  TestNetwork::Chunk chunk = network.make_chunk();
+  std::vector<Machine*> holders = network.rank_machines(chunk.address);
+};
+
+TEST_F(ForwardedUpload, CostsOneOfferPerReceiver) {
+  holders[0]->get_replicas()[chunk.address] = {{chunk.payload, chunk.proof.SerializeAsString()}};
+  for (size_t rank = 1; rank < 7; ++rank) forward_chunk(rank);
+  network.world.run_for(2min);
+  EXPECT_EQ(network.count_requests<wire::OfferChunksRequest>(), 6);
+}
+
+TEST_F(ForwardedUpload, IsOfferedPastItsCoordinatorAndADeadHolder) {
+  forward_chunk(6);
+  TestNetwork::kill_node(*holders[1]);
+  network.world.run_for(70s);
+  EXPECT_GT(holders[2]->node->request_counts[Rpc<wire::OfferChunksRequest>::kMethod], 0);
+  EXPECT_TRUE(holders[2]->get_replicas().contains(chunk.address));
 }
 
 TEST(FullDisk, SurplusCopiesStayUntilSpaceIsNeeded) {
