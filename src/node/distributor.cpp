@@ -112,8 +112,12 @@ Task<> Distributor::run_forward(Distribution& distribution, RecordPtr receiver, 
   ForwardLinks::Forward forward(context_.forward_links, receiver->id);
   Task<> transfer = send_copy(distribution, forward, receiver, std::move(payload));
   transfer.start();
-  while (!transfer.is_done() && context_.loop.get_time() < deadline &&
-         !(distribution.has_majority() && forward.is_stuck())) {
+  while (!transfer.is_done() && context_.loop.get_time() < deadline) {
+    if (distribution.has_majority() && forward.is_stuck()) {
+      // Repair costs a slow receiver more than the rest of this transfer does.
+      if (!forward.has_slot() || context_.replicator.has_waiting_upload()) break;
+      forward.exclude_from_typical_duration();
+    }
     co_await distribution.changed.wait_for(kStallCheckInterval);
   }
   ++distribution.finished_count;

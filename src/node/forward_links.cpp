@@ -33,7 +33,7 @@ void ForwardLinks::Forward::record_success() {
   link_.progress_time = links_.loop_.get_time();
   link_.slots.set_capacity(kSlotCount);
   links_.success_time_ = link_.progress_time;
-  links_.duration_.add_sample(link_.progress_time - *slot_time_);
+  if (is_typical_) links_.duration_.add_sample(link_.progress_time - *slot_time_);
 }
 
 bool ForwardLinks::Forward::is_stuck() const {

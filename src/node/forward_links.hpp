@@ -23,6 +23,9 @@ class ForwardLinks {
 
     // Waits for one of the receiver's transfer slots, and keeps it.
     Task<> acquire_slot();
+    bool has_slot() const { return slot_time_.has_value(); }
+    // Call it if the duration of this forward shows the receiver's speed, and not this node's.
+    void exclude_from_typical_duration() { is_typical_ = false; }
     void record_success();
     // Returns whether the receiver is stalled, and this forward has no slot or has had it too long.
     bool is_stuck() const;
@@ -34,6 +37,7 @@ class ForwardLinks {
     Semaphore::Permit slot_;
     std::optional<TimePoint> slot_time_;
     bool is_successful_ = false;
+    bool is_typical_ = true;
   };
 
   // Until a forward has been measured, the uplink counts as slow.

@@ -157,6 +157,27 @@ TEST_F(NodeTest, CountsForwardsThatSucceedAndFail) {
   EXPECT_EQ(statistics.failed_forward_count, 1);
 }
 
+TEST_F(NodeTest, ASlowReceiverGetsItsCopyByTheForward) {
+  holders[6]->host.link.down_bytes_per_second = 120e3;
+  ASSERT_TRUE(store(*holders[0], proof, payload));
+  world.run_for(60s);
+  EXPECT_EQ(holders[0]->get_node()->get_status().chunk_service.forwarded_chunk_count, 6);
+}
+
+TEST_F(NodeTest, TheCoordinatorSendsACopyAgainAfterAFailedForward) {
+  // The last holder refuses the forward, and its predecessor cannot offer it the chunk.
+  world.get_network().set_partition([&](const Host& source, const Host& target) {
+    return &target == &holders[6]->host && &source == &holders[5]->host;
+  });
+  const uint64_t capacity_bytes = std::exchange(holders[6]->host.disk.capacity_bytes, 1);
+  ASSERT_TRUE(store(*holders[0], proof, payload));
+  world.run_for(2s);
+  holders[6]->host.disk.capacity_bytes = capacity_bytes;
+  world.run_for(20s);
+  EXPECT_EQ(holders[0]->get_node()->get_status().replication.counters.served_bytes, kMaxChunkSize);
+  EXPECT_TRUE(holders[6]->has_chunk(address));
+}
+
 TEST_F(NodeTest, RefusesAShortNonce) {
   wire::ProvePossessionRequest request;
   request.set_nonce("short");
