@@ -35,7 +35,9 @@ struct Generator {
   }
 
   Result<std::unique_ptr<TlsTransport>> create_transport(const KeyPair& key_pair) {
-    return TlsTransport::create(loop, {.key_pair = key_pair, .network_id = network.id});
+    return TlsTransport::create(
+        loop,
+        {.key_pair = key_pair, .network_id = network.id, .network_parameters = network.parameters});
   }
   template <typename Request>
   Task<Result<ResponseOf<Request>>> call(Transport& transport, Request request) {

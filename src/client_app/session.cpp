@@ -89,6 +89,7 @@ TransportOptions Session::make_transport_options(const KeyPair& key_pair,
                                                  std::optional<uint64_t> rate_limit) const {
   return {.key_pair = key_pair,
           .network_id = network_.id,
+          .network_parameters = network_.parameters,
           .source_address = options_.bind_address,
           .upload_rate_limit = rate_limit,
           .download_rate_limit = rate_limit,

@@ -15,6 +15,7 @@ Result<std::unique_ptr<AdminClient>> AdminClient::create(const AdminOptions& opt
       client->transport_,
       TlsTransport::create(client->loop_, {.key_pair = key_pair,
                                            .network_id = network.id,
+                                           .network_parameters = network.parameters,
                                            .limits = TransportLimits::make_for_client()}));
   client->timeout_ = options.timeout;
   client->ledger_.emplace(Environment{client->loop_, client->random_, get_ed25519_scheme()},

@@ -53,6 +53,7 @@ Result<> serve_ledger(const LedgerDirectory& directory, const ServeOptions& opti
   ASSIGN_OR_RETURN(const auto transport,
                    TlsTransport::create(loop, {.key_pair = key_pair,
                                                .network_id = network.id,
+                                               .network_parameters = network.parameters,
                                                .listen_endpoint = endpoint,
                                                .limits = TransportLimits::make_for_ledger()}));
   SystemRandom random;

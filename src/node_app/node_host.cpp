@@ -30,6 +30,7 @@ Result<std::unique_ptr<NodeHost>> NodeHost::open(AsioLoop& loop, const NodeConfi
   const TransportOptions options{
       .key_pair = get_ed25519_scheme().derive_key_pair(directory.get_identity_file().seed),
       .network_id = network.id,
+      .network_parameters = network.parameters,
       .listen_endpoint = listen_endpoints.front(),
       .upload_rate_limit = config.upload_limit,
       .download_rate_limit = config.download_limit};

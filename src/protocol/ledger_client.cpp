@@ -9,12 +9,18 @@ constexpr Duration kAttemptTimeout = 10s;
 constexpr Duration kMinRetryDelay = 50ms;
 constexpr Duration kMaxRetryDelay = 2s;
 
+bool is_incompatible_peer(const Error& error) {
+  return error.code == ErrorCode::kUnsupportedVersion ||
+         error.code == ErrorCode::kInvalidNetworkFile;
+}
+
 }  // namespace
 
 Task<Result<std::string>> LedgerClient::call_with_retries(MethodId method, std::string body,
                                                           Duration timeout) {
   EventLoop& loop = environment_.loop;
   const TimePoint deadline = loop.get_time() + timeout;
+  size_t incompatible_count = 0;
   for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
     const size_t attempt_index = attempt_index_;
     auto result =
@@ -22,8 +28,9 @@ Task<Result<std::string>> LedgerClient::call_with_retries(MethodId method, std::
                                   call_endpoint(attempt_index, method, body, kAttemptTimeout));
     if (result) co_return result;
     const Error& error = result.error();
-    if (error.is_answer ? !is_temporary(error.code)
-                        : error.code == ErrorCode::kUnsupportedVersion) {
+    if (error.is_answer && !is_temporary(error.code)) co_return result;
+    // One misconfigured ledger process must not fail a call that another one can answer.
+    if (is_incompatible_peer(error) && ++incompatible_count >= network_.ledger_endpoints.size()) {
       co_return result;
     }
     // Concurrent calls that fail on one endpoint advance the index once.

@@ -105,6 +105,10 @@ Result<Json> parse_document(std::string_view text) {
 
 }  // namespace
 
+std::string_view get_failure_domain_name(FailureDomain failure_domain) {
+  return failure_domain == FailureDomain::kNode ? "node" : "subnet";
+}
+
 Result<> NetworkParameters::apply_assignment(std::string_view assignment) {
   const size_t separator = assignment.find('=');
   if (separator == std::string_view::npos) {
@@ -174,7 +178,7 @@ std::string NetworkConfig::to_json() const {
        {{"group_size", parameters.group_size},
         {"standby_count", parameters.standby_count},
         {"position_count", parameters.position_count},
-        {"failure_domain", parameters.failure_domain == FailureDomain::kNode ? "node" : "subnet"},
+        {"failure_domain", get_failure_domain_name(parameters.failure_domain)},
         {"price_floor", parameters.price_floor.value},
         {"price_ceiling", parameters.price_ceiling.value},
         {"epoch_s", parameters.epoch_duration / 1s},

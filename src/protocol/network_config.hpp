@@ -13,7 +13,10 @@ inline constexpr int kMaxPositionCount = 64;
 
 enum class FailureDomain { kSubnet, kNode };
 
-// The rules on which all nodes, clients and the ledger of one network must agree.
+std::string_view get_failure_domain_name(FailureDomain failure_domain);
+
+// The rules of one network. Two programs connect only if their group_size, standby_count and
+// failure_domain are equal, because these decide what counts as saved and what may be deleted.
 struct NetworkParameters {
   size_t group_size = 5;
   size_t standby_count = 2;

@@ -95,9 +95,9 @@ class Transport {
   virtual ~Transport() = default;
 
   // An error of the peer's handler has `is_answer` set. The local errors are kTimeout,
-  // kConnectionFailed, kWrongPeer, kUnsupportedVersion, kProtocolError, and kBusy when a local
-  // bound prevented the attempt, which says nothing about the peer. Cancelling the Task resets the
-  // request.
+  // kConnectionFailed, kWrongPeer, kUnsupportedVersion, kInvalidNetworkFile, kProtocolError, and
+  // kBusy when a local bound prevented the attempt, which says nothing about the peer. Cancelling
+  // the Task resets the request.
   virtual Task<Result<CallResult>> call(Destination destination, MethodId method, Message request,
                                         CallOptions options) = 0;
 

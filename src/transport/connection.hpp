@@ -19,7 +19,7 @@ struct ConnectionContext {
   ConnectionContext(AsioLoop& event_loop, const TransportOptions& options)
       : loop(event_loop),
         limits(options.limits),
-        tls(options.key_pair, options.network_id),
+        tls(options.key_pair, options.network_id, options.network_parameters),
         upload_limiter(event_loop, options.upload_rate_limit),
         download_limiter(event_loop, options.download_rate_limit) {}
 

@@ -17,7 +17,7 @@ class RawPeer {
   RawPeer(int descriptor, TlsRole role, const KeyPair& key_pair,
           std::string_view protocol_name = kProtocolName)
       : descriptor_(descriptor),
-        context_(key_pair, {}, protocol_name),
+        context_(key_pair, {}, {}, protocol_name),
         stream_(context_, *buffers_, descriptor, role) {}
   ~RawPeer() { close(descriptor_); }
 

@@ -11,6 +11,8 @@ namespace {
 
 // A peer's certificate has about 200 bytes. The default of 100 KiB would let a peer fill memory.
 constexpr long kMaxCertificateListSize = 2048;
+// 128 bits, the strength of each algorithm of the handshake.
+constexpr int kSecurityLevel = 3;
 
 void install_key(SSL_CTX* context, const KeyPair& key_pair) {
   const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key(
@@ -29,13 +31,17 @@ void install_key(SSL_CTX* context, const KeyPair& key_pair) {
   check_invariant(is_installed, "OpenSSL accepts an Ed25519 key");
 }
 
+// Sets everything that the handshake needs, because openssl.cnf can change each default.
 void configure_context(SSL_CTX* context) {
   const bool is_configured = context != nullptr &&
                              SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
+                             SSL_CTX_set_max_proto_version(context, TLS1_3_VERSION) == 1 &&
                              SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1 &&
                              SSL_CTX_set1_groups_list(context, "X25519") == 1 &&
-                             SSL_CTX_set1_sigalgs_list(context, "ed25519") == 1;
+                             SSL_CTX_set1_sigalgs_list(context, "ed25519") == 1 &&
+                             SSL_CTX_set1_client_sigalgs_list(context, "ed25519") == 1;
   check_invariant(is_configured, "OpenSSL supports TLS 1.3 with Ed25519");
+  SSL_CTX_set_security_level(context, kSecurityLevel);
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
   SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
   // Resumption would save little, and would skip the proof of the key.
@@ -50,9 +56,12 @@ void configure_context(SSL_CTX* context) {
 }  // namespace
 
 TlsContext::TlsContext(const KeyPair& key_pair, const NetworkId& network_id,
-                       std::string_view protocol_name)
-    // A label of a host name has at most 63 characters.
-    : server_name_(network_id.to_hex().insert(NetworkId::kSize, ".")),
+                       const NetworkParameters& parameters, std::string_view protocol_name)
+    : parameters_(parameters),
+      // A label of a host name has at most 63 characters.
+      network_name_(network_id.to_hex().insert(NetworkId::kSize, ".")),
+      server_name_(fmt::format("{}-{}-{}.{}", parameters.group_size, parameters.standby_count,
+                               get_failure_domain_name(parameters.failure_domain), network_name_)),
       protocol_list_(static_cast<char>(protocol_name.size()) + std::string(protocol_name)),
       context_(SSL_CTX_new_ex(get_tls_library_context(), nullptr, TLS_method()), SSL_CTX_free) {
   configure_context(context_.get());
@@ -103,6 +112,13 @@ std::unexpected<Error> TlsContext::take_error() const {
       return make_version_error();
     case SSL_R_TLSV1_UNRECOGNIZED_NAME:
       return make_error(ErrorCode::kWrongPeer, "the peer belongs to another network");
+    case SSL_R_TLSV1_ALERT_ACCESS_DENIED:
+      return make_error(
+          ErrorCode::kInvalidNetworkFile,
+          "the peer's network file has other parameters than group_size {}, standby_count {} and "
+          "failure_domain {}; get the current file from the network's administrator",
+          parameters_.group_size, parameters_.standby_count,
+          get_failure_domain_name(parameters_.failure_domain));
     default:
       const char* reason = ERR_reason_error_string(error);
       return make_error(ErrorCode::kProtocolError, "TLS failed ({})",
@@ -111,11 +127,12 @@ std::unexpected<Error> TlsContext::take_error() const {
 }
 
 int TlsContext::check_server_name(SSL* session, int* alert, void* self) {
-  const char* name = SSL_get_servername(session, TLSEXT_NAMETYPE_host_name);
-  if (name != nullptr && name == static_cast<TlsContext*>(self)->server_name_) {
-    return SSL_TLSEXT_ERR_OK;
-  }
-  *alert = SSL_AD_UNRECOGNIZED_NAME;
+  const TlsContext& context = *static_cast<TlsContext*>(self);
+  const char* given_name = SSL_get_servername(session, TLSEXT_NAMETYPE_host_name);
+  const std::string_view name = given_name != nullptr ? given_name : "";
+  // The label exposes mistakes and proves nothing, so a diagnostic tool may omit it.
+  if (name == context.server_name_ || name == context.network_name_) return SSL_TLSEXT_ERR_OK;
+  *alert = name.ends_with(context.network_name_) ? SSL_AD_ACCESS_DENIED : SSL_AD_UNRECOGNIZED_NAME;
   return SSL_TLSEXT_ERR_ALERT_FATAL;
 }
 

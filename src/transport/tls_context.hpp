@@ -6,7 +6,7 @@
 #include <string>
 
 #include "core/signature.hpp"
-#include "protocol/types.hpp"
+#include "protocol/network_config.hpp"
 
 namespace larkspur::transport {
 
@@ -22,7 +22,7 @@ using SslPointer = std::unique_ptr<SSL, void (*)(SSL*)>;
 class TlsContext {
  public:
   TlsContext(const KeyPair& key_pair, const NetworkId& network_id,
-             std::string_view protocol_name = kProtocolName);
+             const NetworkParameters& parameters, std::string_view protocol_name = kProtocolName);
   TlsContext(const TlsContext&) = delete;
   TlsContext& operator=(const TlsContext&) = delete;
 
@@ -39,7 +39,10 @@ class TlsContext {
                              unsigned int offered_size, void* self);
   std::unexpected<Error> make_version_error() const;
 
+  NetworkParameters parameters_;
   // The network id in the form of a host name.
+  std::string network_name_;
+  // That name below a label with the parameters that must be equal.
   std::string server_name_;
   // The protocol name after its one-byte length.
   std::string protocol_list_;

@@ -38,8 +38,8 @@ std::vector<unsigned char> sign_message(OSSL_LIB_CTX* library, std::string_view 
 // Runs a handshake in memory in which `role` presents a certificate for `claimed_key_pair`, while
 // it signs with key pair 1. Returns the key that the other side has authenticated.
 Result<PublicKey> authenticate_peer(TlsRole role, const KeyPair& claimed_key_pair) {
-  const TlsContext claimant_context(make_key_pair(1), {});
-  const TlsContext verifier_context(make_key_pair(2), {});
+  const TlsContext claimant_context(make_key_pair(1), {}, {});
+  const TlsContext verifier_context(make_key_pair(2), {}, {});
   const SslPointer claimant = claimant_context.create_session(role);
   const SslPointer verifier = verifier_context.create_session(
       role == TlsRole::kDialler ? TlsRole::kListener : TlsRole::kDialler);

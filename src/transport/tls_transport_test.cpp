@@ -49,6 +49,18 @@ TEST_F(TransportTest, RefusesPeerOfAnotherNetwork) {
               fails_with(ErrorCode::kWrongPeer, "another network"));
 }
 
+TEST_F(TransportTest, RefusesPeerWithOtherPlacementParameters) {
+  const Peer server = start_peer();
+  for (const NetworkParameters& parameters :
+       {NetworkParameters{.group_size = 3}, NetworkParameters{.standby_count = 0},
+        NetworkParameters{.failure_domain = FailureDomain::kNode}}) {
+    EXPECT_THAT(call(start_peer({.network_parameters = parameters}), server.destination, kEcho),
+                fails_with(ErrorCode::kInvalidNetworkFile, "other parameters"));
+  }
+  const Peer other_prices = start_peer({.network_parameters = {.price_ceiling{2000}}});
+  EXPECT_THAT(call(other_prices, server.destination, kEcho), succeeds());
+}
+
 TEST_F(TransportTest, DialsFromListenOrSourceAddress) {
   const Peer server = start_peer();
   const IpAddress address = IpAddress::from_v4(0x7f000107);

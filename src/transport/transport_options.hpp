@@ -6,6 +6,7 @@
 #include "core/endpoint.hpp"
 #include "core/signature.hpp"
 #include "core/time.hpp"
+#include "protocol/network_config.hpp"
 #include "protocol/types.hpp"
 
 namespace larkspur {
@@ -55,6 +56,7 @@ using ConnectionObserver = std::function<void(const PublicKey& key, bool is_conn
 struct TransportOptions {
   KeyPair key_pair;
   NetworkId network_id;
+  NetworkParameters network_parameters;
   // Port 0 selects a free port. The address :: accepts IPv4 too.
   std::optional<Endpoint> listen_endpoint;
   // The source of dials to its address family. Defaults to the listen address if that is specific.
