@@ -25,6 +25,10 @@ Json format_error(const Error& error) {
   return {{"code", get_error_name(error.code)}, {"message", error.message}};
 }
 
+std::string format_error_line(const Error& error) {
+  return fmt::format("error ({}): {}", get_error_name(error.code), error.message);
+}
+
 int get_exit_status(ErrorCode code) {
   if (code == ErrorCode::kInvalidArgument) return kUsageExitStatus;
   return is_temporary(code) ? EX_TEMPFAIL : EXIT_FAILURE;
@@ -43,7 +47,7 @@ int print_result(Result<CommandOutput> result, bool is_json) {
   }
   const bool is_written = std::fflush(stdout) == 0 && std::ferror(stdout) == 0;
   if (error) {
-    print_line(stderr, fmt::format("error ({}): {}", get_error_name(error->code), error->message));
+    print_line(stderr, format_error_line(*error));
     return get_exit_status(error->code);
   }
   if (is_written) return EXIT_SUCCESS;

@@ -25,6 +25,8 @@ std::string format_json(const Json& value);
 
 // Returns the object with the members "code" and "message".
 Json format_error(const Error& error);
+// Returns the text for standard error, without a newline.
+std::string format_error_line(const Error& error);
 
 // Returns 2 for kInvalidArgument, 75 for a temporary error, and otherwise 1.
 int get_exit_status(ErrorCode code);

@@ -6,6 +6,9 @@
 #include <algorithm>
 #include <span>
 
+#include "cli_support/resource_exhaustion.hpp"
+#include "core/hash.hpp"
+
 namespace larkspur {
 namespace {
 
@@ -73,6 +76,7 @@ void Program::set_action(CLI::App& command, const std::string& example, Action a
 
 int Program::run(int argument_count, const char* const* arguments) {
   is_json_ = has_json_flag({arguments, static_cast<size_t>(argument_count)});
+  exit_on_resource_exhaustion(is_json_);
   return print_result(parse_and_run(argument_count, arguments), is_json_);
 }
 
@@ -97,6 +101,7 @@ Result<CommandOutput> Program::parse_and_run(int argument_count, const char* con
     return make_error(ErrorCode::kInvalidArgument, "{}; see --help", error.what());
   }
   configure_logging(log_level_);
+  RETURN_IF_ERROR(check_sha256_available());
 
   const CLI::App* command = &root_;
   while (!command->get_subcommands().empty()) command = command->get_subcommands().front();

@@ -18,6 +18,13 @@ const EVP_MD* get_sha256() {
 
 }  // namespace
 
+Result<> check_sha256_available() {
+  if (get_sha256() != nullptr) return {};
+  return make_error(ErrorCode::kInternal,
+                    "this system's OpenSSL configuration provides no SHA-256; enable its default "
+                    "provider, or set OPENSSL_CONF=/dev/null for this program");
+}
+
 Digest compute_sha256(std::initializer_list<std::string_view> parts) {
   const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(EVP_MD_CTX_new(),
                                                                         EVP_MD_CTX_free);

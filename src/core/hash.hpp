@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "core/bytes.hpp"
+#include "core/result.hpp"
 
 namespace larkspur {
 
@@ -14,5 +15,8 @@ Digest compute_sha256(std::initializer_list<std::string_view> parts);
 
 // Returns HMAC-SHA-256 of `message` under `key`. Thread-safe.
 Digest compute_hmac(std::string_view key, std::string_view message);
+
+// Fails if openssl.cnf disables the algorithm, in which case the functions above would abort.
+Result<> check_sha256_available();
 
 }  // namespace larkspur

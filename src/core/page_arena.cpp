@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "core/check.hpp"
-
 namespace larkspur {
 namespace {
 
@@ -21,22 +19,28 @@ char* align_to_huge_page(char* address) {
   return address + (round_up(value, kHugePageSize) - value);
 }
 
-std::span<char> map_memory(size_t size) {
-  void* start = mmap(nullptr, size, PROT_READ | PROT_WRITE,
-                     MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  check_invariant(start != MAP_FAILED, "the kernel reserves address space for buffers");
+// Returns an empty span unless the address space has room for twice `size`, so that the arena never
+// takes what RLIMIT_AS leaves to the rest of the process. Inaccessible pages count neither toward
+// RLIMIT_DATA nor toward the commit limit of strict overcommit.
+std::span<char> reserve_address_space(size_t size) {
+  void* start =
+      mmap(nullptr, 2 * size, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (start == MAP_FAILED) return {};
+  const std::span mapping(static_cast<char*>(start), size);
+  munmap(mapping.data() + size, size);
   madvise(start, size, MADV_HUGEPAGE);
-  return {static_cast<char*>(start), size};
+  return mapping;
 }
 
 }  // namespace
 
 // The mapping has room to align both ends of the arena.
 PageArena::PageArena(size_t capacity, size_t max_retained_size)
-    : mapping_(map_memory(round_up(capacity, kHugePageSize) + kHugePageSize)),
+    : mapping_(reserve_address_space(round_up(capacity, kHugePageSize) + kHugePageSize)),
       max_retained_size_(max_retained_size),
       used_end_(align_to_huge_page(mapping_.data())),
-      resident_end_(used_end_) {}
+      resident_end_(used_end_),
+      writable_end_(used_end_) {}
 
 PageArena::~PageArena() { munmap(mapping_.data(), mapping_.size()); }
 
@@ -51,10 +55,18 @@ char* PageArena::allocate_buffer(size_t size) {
     return start;
   }
   const size_t used_size = used_end_ - align_to_huge_page(mapping_.data());
-  if (used_size + size > mapping_.size() - kHugePageSize) return nullptr;
+  if (used_size + size + kHugePageSize > mapping_.size()) return nullptr;
+  if (!make_writable_until(align_to_huge_page(used_end_ + size))) return nullptr;
   used_end_ += size;
   resident_end_ = std::max(resident_end_, align_to_huge_page(used_end_));
   return used_end_ - size;
+}
+
+bool PageArena::make_writable_until(char* end) {
+  if (end <= writable_end_) return true;
+  if (mprotect(writable_end_, end - writable_end_, PROT_READ | PROT_WRITE) != 0) return false;
+  writable_end_ = end;
+  return true;
 }
 
 void PageArena::free_buffer(char* buffer, size_t size) {

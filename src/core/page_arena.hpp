@@ -15,8 +15,8 @@ class PageArena {
  public:
   static constexpr size_t kPageSize = 4 * kKiB;
 
-  // Only reserves address space. More than `max_retained_size` free bytes above the highest buffer
-  // are returned to the kernel.
+  // Only reserves address space; if the kernel refuses that, the arena has no room. More than
+  // `max_retained_size` free bytes above the highest buffer are returned to the kernel.
   PageArena(size_t capacity, size_t max_retained_size);
   PageArena(const PageArena&) = delete;
   PageArena& operator=(const PageArena&) = delete;
@@ -31,6 +31,7 @@ class PageArena {
   void release_free_memory();
 
  private:
+  bool make_writable_until(char* end);
   void release_free_memory_over(size_t retained_size);
 
   std::span<char> mapping_;
@@ -40,6 +41,7 @@ class PageArena {
   std::map<char*, size_t> gaps_;
   char* used_end_;
   char* resident_end_;
+  char* writable_end_;
 };
 
 // Returns the arena of this process's PayloadBuffers.

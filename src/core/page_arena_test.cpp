@@ -43,6 +43,12 @@ TEST(PageArenaTest, RandomBuffersAreAlignedAndDisjointAndTheirSpaceIsReused) {
   EXPECT_EQ(arena.allocate_buffer(1), nullptr);
 }
 
+TEST(PageArenaTest, HasNoRoomWithoutAddressSpace) {
+  PageArena arena(size_t{1} << 60, 0);
+  EXPECT_EQ(arena.allocate_buffer(1), nullptr);
+  arena.release_free_memory();
+}
+
 TEST(PageArenaTest, ReleasesOnlyFreeMemory) {
   PageArena arena(16 * kMiB, 4 * kMiB);
   const auto allocate_and_touch = [&](size_t size) {

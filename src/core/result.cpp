@@ -58,6 +58,7 @@ constexpr std::array kErrors = {
     ErrorInfo{ErrorCode::kImplausibleGroup, "implausible_group", true},
     ErrorInfo{ErrorCode::kInvalidRecoveryKey, "invalid_recovery_key", false},
     ErrorInfo{ErrorCode::kUnderReplicated, "under_replicated", true},
+    ErrorInfo{ErrorCode::kResourceExhausted, "resource_exhausted", false},
 };
 static_assert(std::ranges::all_of(kErrors, [](const ErrorInfo& info) {
   return &info == &kErrors[std::to_underlying(info.code)];

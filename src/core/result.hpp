@@ -55,6 +55,7 @@ enum class ErrorCode : uint16_t {
   kImplausibleGroup = 39,
   kInvalidRecoveryKey = 40,
   kUnderReplicated = 41,
+  kResourceExhausted = 42,
 };
 
 // Returns the snake_case name that `--json` prints.

@@ -9,6 +9,8 @@
 #include <boost/asio/thread_pool.hpp>
 #include <csignal>
 #include <optional>
+#include <thread>
+#include <vector>
 
 #include "core/condition.hpp"
 #include "core/timer_queue.hpp"
@@ -32,6 +34,22 @@ struct OffloadedWork {
   void operator()() { completion(); }
 };
 
+// Creates its own threads, because the constructor of asio::thread_pool deadlocks if it cannot
+// create all of them.
+struct WorkerPool {
+  explicit WorkerPool(size_t thread_count) {
+    std::generate_n(std::back_inserter(threads), thread_count, [this] {
+      return std::jthread([this](const std::stop_token& stop_token) {
+        const std::stop_callback stop_queue(stop_token, [this] { queue.stop(); });
+        queue.attach();
+      });
+    });
+  }
+
+  asio::thread_pool queue{0};
+  std::vector<std::jthread> threads;
+};
+
 }  // namespace
 
 struct AsioLoop::State {
@@ -45,11 +63,11 @@ struct AsioLoop::State {
 
   asio::thread_pool& get_pool(WorkKind kind) {
     const bool is_compute = kind == WorkKind::kCompute;
-    std::optional<asio::thread_pool>& pool = is_compute ? compute_pool : blocking_io_pool;
+    std::optional<WorkerPool>& pool = is_compute ? compute_pool : blocking_io_pool;
     if (!pool) {
       pool.emplace(is_compute ? options.compute_thread_count : options.blocking_io_thread_count);
     }
-    return *pool;
+    return pool->queue;
   }
 
   AsioLoopOptions options;
@@ -58,8 +76,8 @@ struct AsioLoop::State {
   TimerQueue delayed_timers;
   asio::io_context context{1};
   asio::executor_work_guard<asio::io_context::executor_type> work_guard{context.get_executor()};
-  std::optional<asio::thread_pool> compute_pool;
-  std::optional<asio::thread_pool> blocking_io_pool;
+  std::optional<WorkerPool> compute_pool;
+  std::optional<WorkerPool> blocking_io_pool;
 };
 
 AsioLoop::AsioLoop(AsioLoopOptions options) : state_(std::make_unique<State>(options)) {}
