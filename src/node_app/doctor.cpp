@@ -4,6 +4,7 @@
 
 #include "core/units.hpp"
 #include "node_app/data_directory.hpp"
+#include "node_app/port_mapper.hpp"
 #include "node_app/status_client.hpp"
 
 namespace larkspur::node_app {
@@ -26,8 +27,8 @@ std::string_view get_verdict_name(Verdict verdict) {
   return verdict == Verdict::kWarning ? "warning" : "failed";
 }
 
-bool is_reachable(const Json& status) {
-  return status["state"] != "probing" && status["state"] != "unreachable";
+bool is_reachable(const ReportedStatus& status) {
+  return status.state != NodeState::kProbing && status.state != NodeState::kUnreachable;
 }
 
 Result<> check_startup(const NodeConfig& config) {
@@ -52,35 +53,33 @@ std::vector<Finding> diagnose_stopped_node(const NodeConfig& config, const Error
   return findings;
 }
 
-Finding check_reachability(const Json& status) {
-  const std::string port_mapping = status["port_mapping"];
+Finding check_reachability(const ReportedStatus& status) {
   if (is_reachable(status)) {
     return {"reachability", Verdict::kOk,
-            fmt::format("other nodes can dial {} (port mapping: {})",
-                        status["endpoint"].get<std::string>(), port_mapping)};
+            fmt::format("other nodes can dial {} (port mapping: {})", status.endpoint,
+                        status.port_mapping)};
   }
   return {"reachability", Verdict::kFailed,
-          fmt::format("{} (port mapping: {})", status["state_reason"].get<std::string>(),
-                      port_mapping)};
+          fmt::format("{} (port mapping: {})", status.state_reason, status.port_mapping)};
 }
 
-Finding check_state(const Json& status) {
-  const bool is_active = status["state"] == "active" && status["position_count"] != 0;
-  const std::string reason = status["state_reason"];
-  return {"state", is_active ? Verdict::kOk : Verdict::kWarning,
-          fmt::format("{} with {} active positions and {} peers{}",
-                      status["state"].get<std::string>(), status["position_count"].dump(),
-                      status["peer_count"].dump(), reason.empty() ? "" : ": " + reason)};
+Finding check_state(const ReportedStatus& status) {
+  const bool is_active = status.state == NodeState::kActive && status.position_count != 0;
+  const std::string& reason = status.state_reason;
+  return {
+      "state", is_active ? Verdict::kOk : Verdict::kWarning,
+      fmt::format("{} with {} active positions and {} peers{}", get_state_name(status.state),
+                  status.position_count, status.peer_count, reason.empty() ? "" : ": " + reason)};
 }
 
-Finding check_disk(const NodeConfig& config, const Json& status) {
-  const uint64_t capacity = status["capacity_bytes"];
+Finding check_disk(const NodeConfig& config, const ReportedStatus& status) {
+  const uint64_t capacity = status.usage.capacity_bytes;
   const std::string usage =
-      fmt::format("{} of {} used", format_size(status["stored_bytes"]), format_size(capacity));
-  if (status["corrupt_chunk_count"] != 0) {
+      fmt::format("{} of {} used", format_size(status.usage.stored_bytes), format_size(capacity));
+  if (status.corrupt_chunk_count != 0) {
     return {"disk", Verdict::kWarning,
             fmt::format("{}; {} chunks were corrupt, so check the disk's health", usage,
-                        status["corrupt_chunk_count"].dump())};
+                        status.corrupt_chunk_count)};
   }
   if (capacity < config.capacity_bytes.value_or(0)) {
     return {"disk", Verdict::kWarning,
@@ -91,31 +90,30 @@ Finding check_disk(const NodeConfig& config, const Json& status) {
   return {"disk", Verdict::kOk, usage};
 }
 
-Finding check_ledger(const Json& status) {
-  if (status["earned_amount"].is_null()) {
+Finding check_ledger(const ReportedStatus& status) {
+  if (!status.earnings) {
     return {"ledger", Verdict::kWarning,
             "the ledger does not answer; the node serves without it, but audits and earnings "
             "pause. If this lasts, tell the network's administrator"};
   }
-  return {"ledger", Verdict::kOk,
-          fmt::format("earned {}; {} audits passed and {} failed", status["earned_amount"].dump(),
-                      status["passed_audit_count"].dump(), status["failed_audit_count"].dump())};
+  return {
+      "ledger", Verdict::kOk,
+      fmt::format("earned {}; {} audits passed and {} failed", status.earnings->earned_amount.value,
+                  status.earnings->passed_audit_count, status.earnings->failed_audit_count)};
 }
 
-Result<Json> fetch_settled_status(const StatusClient& client) {
-  RETURN_IF_ERROR(client.wait_for_status(kSettleTimeout, [](const Json& status) {
-    const std::string port_mapping = status["port_mapping"];
-    const bool has_given_up = port_mapping == "off" || port_mapping.starts_with("failed");
-    return is_reachable(status) || (status["state"] == "unreachable" && has_given_up);
+Result<ReportedStatus> fetch_settled_status(const StatusClient& client) {
+  RETURN_IF_ERROR(client.wait_for_status(kSettleTimeout, [](const ReportedStatus& status) {
+    return is_reachable(status) ||
+           (status.state == NodeState::kUnreachable && is_off_or_failed(status.port_mapping));
   }));
   return client.wait_for_status(
-      kLedgerTimeout, [](const Json& status) { return !status["earned_amount"].is_null(); });
+      kLedgerTimeout, [](const ReportedStatus& status) { return status.earnings.has_value(); });
 }
 
-std::vector<Finding> diagnose_running_node(const NodeConfig& config, const Json& status) {
+std::vector<Finding> diagnose_running_node(const NodeConfig& config, const ReportedStatus& status) {
   std::vector<Finding> findings = {
-      {"process", Verdict::kOk,
-       "running for " + format_duration(from_seconds(status["uptime_seconds"]))},
+      {"process", Verdict::kOk, "running for " + format_duration(status.uptime)},
       check_reachability(status)};
   if (is_reachable(status)) findings.push_back(check_state(status));
   findings.push_back(check_disk(config, status));

@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kRequestedLifetime = 40min;
 constexpr Duration kMinAttemptInterval = 30s;
 constexpr Duration kPollInterval = 1s;
+constexpr std::string_view kOffDescription = "off";
+constexpr std::string_view kFailurePrefix = "failed";
 
 struct V4Prefix {
   uint32_t first;
@@ -63,10 +65,14 @@ Result<PortMapping> map_port(const MappingRequest& request) {
   auto by_upnp = map_port_by_upnp(request);
   if (by_upnp) return by_upnp;
   return make_error(ErrorCode::kUnavailable,
-                    "failed (NAT-PMP: {}; UPnP: {}); enable one of them in the router, or forward "
+                    "{} (NAT-PMP: {}; UPnP: {}); enable one of them in the router, or forward "
                     "TCP port {} to this machine",
-                    by_nat_pmp.error().message, by_upnp.error().message,
+                    kFailurePrefix, by_nat_pmp.error().message, by_upnp.error().message,
                     request.listen_endpoint.port);
+}
+
+bool is_off_or_failed(std::string_view description) {
+  return description == kOffDescription || description.starts_with(kFailurePrefix);
 }
 
 PortMapper::PortMapper(EventLoop& loop, Endpoint listen_endpoint, bool is_enabled,
@@ -74,7 +80,7 @@ PortMapper::PortMapper(EventLoop& loop, Endpoint listen_endpoint, bool is_enable
     : loop_(loop),
       listen_endpoint_(listen_endpoint),
       hooks_(std::move(hooks)),
-      description_(is_enabled ? "not needed so far" : "off"),
+      description_(is_enabled ? "not needed so far" : kOffDescription),
       tasks_(loop) {
   if (is_enabled) tasks_.spawn(maintain_mapping());
 }

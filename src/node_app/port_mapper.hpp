@@ -52,4 +52,7 @@ class PortMapper {
   TaskScope tasks_;
 };
 
+// Returns whether a PortMapper with this description offers no mapping to wait for.
+bool is_off_or_failed(std::string_view description);
+
 }  // namespace larkspur::node_app

@@ -33,30 +33,30 @@ StatusClient::StatusClient(const NodeConfig& config)
       url_(find_status_url(config)),
       node_id_(config.node_id ? config.node_id : read_node_id(config.data_directory)) {}
 
-Result<Json> StatusClient::fetch_status() const {
+Result<ReportedStatus> StatusClient::fetch_status() const {
   httplib::Client client(url_);
   client.set_connection_timeout(kRequestTimeout);
   client.set_read_timeout(kRequestTimeout);
   const auto response = client.Get("/status");
-  Json status = Json::parse(response ? response->body : "", nullptr, false);
-  const bool is_node = status.contains("is_safe_to_switch_off");
-  if (is_node && (!node_id_ || status["node_id"] == node_id_->to_hex())) return status;
+  auto status =
+      ReportedStatus::from_json(Json::parse(response ? response->body : "", nullptr, false));
+  if (status && (!node_id_ || status->node_id == node_id_->to_hex())) return std::move(*status);
   if (is_forbidden(data_directory_)) {
     return make_error(ErrorCode::kPermissionDenied,
                       "the node does not answer at {}, and this user cannot read its actual "
                       "address in '{}'; repeat the command with sudo",
                       url_, data_directory_.string());
   }
-  if (!is_node) return make_error(ErrorCode::kUnavailable, "no node answers at {}", url_);
+  if (!status) return make_error(ErrorCode::kUnavailable, "no node answers at {}", url_);
   return make_error(ErrorCode::kUnavailable, "node {} is not running: another node answers at {}",
                     node_id_->to_hex(), url_);
 }
 
-Result<Json> StatusClient::wait_for_status(
-    Duration timeout, const std::function<bool(const Json&)>& predicate) const {
+Result<ReportedStatus> StatusClient::wait_for_status(
+    Duration timeout, const std::function<bool(const ReportedStatus&)>& predicate) const {
   const auto start_time = std::chrono::steady_clock::now();
   while (true) {
-    ASSIGN_OR_RETURN(Json status, fetch_status());
+    ASSIGN_OR_RETURN(ReportedStatus status, fetch_status());
     const auto elapsed = std::chrono::steady_clock::now() - start_time;
     if (predicate(status) || std::chrono::floor<Duration>(elapsed) >= timeout) return status;
     std::this_thread::sleep_for(kPollInterval);

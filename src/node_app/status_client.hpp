@@ -3,7 +3,7 @@
 #include <functional>
 #include <string>
 
-#include "cli_support/command_output.hpp"
+#include "node_app/reported_status.hpp"
 #include "node_app/settings.hpp"
 
 namespace larkspur::node_app {
@@ -17,10 +17,10 @@ class StatusClient {
 
   // Returns kUnavailable if that node is not running, or kPermissionDenied if this user cannot
   // tell. Another node's answer is never returned if `config` has a node id or a readable identity.
-  Result<Json> fetch_status() const;
+  Result<ReportedStatus> fetch_status() const;
   // Polls until `predicate` holds or `timeout` has elapsed, and returns the last status.
-  Result<Json> wait_for_status(Duration timeout,
-                               const std::function<bool(const Json&)>& predicate) const;
+  Result<ReportedStatus> wait_for_status(
+      Duration timeout, const std::function<bool(const ReportedStatus&)>& predicate) const;
 
  private:
   std::filesystem::path data_directory_;

@@ -52,9 +52,7 @@ NodeStatus StatusPages::get_node_status() {
 }
 
 Json StatusPages::describe_status() {
-  Json json = format_status(get_node_status(), get_uptime());
-  json["port_mapping"] = port_mapper_.get_description();
-  return json;
+  return format_status(get_node_status(), get_uptime(), port_mapper_.get_description());
 }
 
 Json StatusPages::describe_peers() const {

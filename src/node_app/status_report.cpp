@@ -105,7 +105,7 @@ std::string format_metric_header(std::string_view name, Kind kind, std::string_v
 
 }  // namespace
 
-Json format_status(const NodeStatus& status, Duration uptime) {
+Json format_status(const NodeStatus& status, Duration uptime, std::string_view port_mapping) {
   const NodeRecord& record = *status.record;
   Json positions = Json::array();
   for (uint32_t index = 0; index < kMaxPositionCount; ++index) {
@@ -118,6 +118,7 @@ Json format_status(const NodeStatus& status, Duration uptime) {
                {"state_reason", status.state_reason},
                {"endpoint", record.endpoint.to_text()},
                {"positions", positions},
+               {"port_mapping", port_mapping},
                {"is_leaving", status.replication.is_leaving},
                {"is_safe_to_switch_off", status.replication.is_safe_to_switch_off}};
   for (const Figure& figure : list_figures(status, uptime)) json[figure.key] = figure.value;
@@ -125,10 +126,9 @@ Json format_status(const NodeStatus& status, Duration uptime) {
 }
 
 std::string format_metrics(const NodeStatus& status, Duration uptime) {
-  using enum NodeState;
   const std::string state_name = fmt::format("{}state", kMetricPrefix);
   std::string text = format_metric_header(state_name, Kind::kGauge, "1 for the current state");
-  for (const NodeState state : {kProbing, kUnreachable, kSyncing, kActive, kLeaving}) {
+  for (const NodeState state : kNodeStates) {
     text += fmt::format("{}{{state=\"{}\"}} {:d}\n", state_name, get_state_name(state),
                         state == status.record->state);
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <string>
 
 #include "cli_support/command_output.hpp"
@@ -8,7 +9,11 @@
 // One table of figures, as JSON and as Prometheus text.
 namespace larkspur::node_app {
 
-Json format_status(const NodeStatus& status, Duration uptime);
+inline constexpr std::array kNodeStates = {NodeState::kProbing, NodeState::kUnreachable,
+                                           NodeState::kSyncing, NodeState::kActive,
+                                           NodeState::kLeaving};
+
+Json format_status(const NodeStatus& status, Duration uptime, std::string_view port_mapping);
 std::string format_metrics(const NodeStatus& status, Duration uptime);
 
 }  // namespace larkspur::node_app
