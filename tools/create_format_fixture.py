@@ -4,19 +4,28 @@ Run it once for a release that changes a format, and keep the earlier archives:
 
     PYTHONPATH=tools python3 tools/create_format_fixture.py tests/fixtures/VERSION.tar.xz
 
-The keys in the archive belong to a test network that exists nowhere else.
+With --postgresql the books are on PostgreSQL, and are archived as its dump. The keys in the
+archive belong to a test network that exists nowhere else.
 """
 
 import argparse
 import json
 import tarfile
 import tempfile
+from contextlib import ExitStack
 from pathlib import Path
 
 from harness.devnet import Client, fetch_node_page, list_stored_addresses
 from harness.footage import MIB, describe_tree, write_card
-from harness.formats import abandon_address, execute_sql, write_state_file
+from harness.formats import (
+    BOOKS_DUMP_NAME,
+    PREPAID_CONTENT,
+    abandon_address,
+    execute_sql,
+    write_state_file,
+)
 from harness.ledger import LedgerNetwork, create_ledger_network
+from harness.postgresql import dump_database, run_postgresql
 from harness.programs import Json, run_program, wait_until
 
 NODE_COUNT = 3
@@ -68,6 +77,19 @@ def fill_books(network: LedgerNetwork) -> Json:
     return payout
 
 
+def prepay_upload(client: Client, source: Path) -> None:
+    """Interrupts an upload once its one piece and its manifest are paid."""
+
+    def is_paid() -> bool:
+        uploads = client.run_command("ls")["entries"]
+        return any(entry["name"] == source.name and entry["cost"] == 2 * PRICE for entry in uploads)
+
+    source.write_bytes(PREPAID_CONTENT)
+    with client.start_command("put", source, "--bwlimit", "64K") as upload:
+        wait_until(is_paid, TIMEOUT_S, "both chunks are paid")
+        upload.terminate()
+
+
 def save_history(network: LedgerNetwork, node_index: int) -> Json:
     """Writes what the node itself saves only after an hour, and returns the first sample."""
     samples: list[Json] = fetch_node_page(network.get_status_url(node_index), "/history")["samples"]
@@ -78,12 +100,13 @@ def save_history(network: LedgerNetwork, node_index: int) -> Json:
 
 def fill_network(network: LedgerNetwork, source: Path) -> Json:
     """Saves `source`, stops all processes, and returns what a later version must report."""
-    network.start_ledgers()
     network.add_nodes(NODE_COUNT)
     client = network.create_client("client", BALANCE)
     link = save_uploads(client, source)
+    payout = fill_books(network)
+    prepay_upload(client, source.with_name("prepaid.bin"))
     expected = {
-        "payout": fill_books(network),
+        "payout": payout,
         "invitations": network.run_command("invitations"),
         "uploads": client.run_command("ls")["entries"],
         "addresses": list_stored_addresses(network.get_status_url(0)),
@@ -111,14 +134,22 @@ def fill_network(network: LedgerNetwork, source: Path) -> Json:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("archive", type=Path, help="the .tar.xz file to create")
-    archive_path = parser.parse_args().archive
+    parser.add_argument("--postgresql", action="store_true", help="instead of SQLite")
+    arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as temporary_name:
         directory = Path(temporary_name, "network")
         directory.mkdir()
-        with create_ledger_network(directory, group_size=NODE_COUNT, epoch_s=EPOCH_S) as network:
+        with ExitStack() as stack:
+            url = stack.enter_context(run_postgresql()) if arguments.postgresql else ""
+            network = stack.enter_context(
+                create_ledger_network(directory, group_size=NODE_COUNT, epoch_s=EPOCH_S)
+            )
+            network.start_ledgers("--database", url)
             expected = fill_network(network, write_source(Path(temporary_name, "card")))
+            if url:
+                dump_database(url, directory / BOOKS_DUMP_NAME)
         (directory / "expected.json").write_text(json.dumps(expected, default=str, indent=2))
-        with tarfile.open(archive_path, "x:xz") as archive:
+        with tarfile.open(arguments.archive, "x:xz") as archive:
             for path in sorted(directory.iterdir()):
                 if path.suffix != ".log":
                     archive.add(path, path.name)

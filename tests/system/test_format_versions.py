@@ -8,16 +8,26 @@ import socket
 import ssl
 import subprocess
 import tarfile
+from contextlib import ExitStack
 
 import pytest
 
 from harness.devnet import Client, fetch_node_page, list_stored_addresses
 from harness.footage import describe_tree
-from harness.formats import abandon_address, derive_home_key, execute_sql, write_state_file
+from harness.formats import (
+    BOOKS_DUMP_NAME,
+    PREPAID_CONTENT,
+    abandon_address,
+    derive_home_key,
+    execute_sql,
+    write_state_file,
+)
 from harness.ledger import create_ledger_network
+from harness.postgresql import load_dump, query_database, run_postgresql
 from harness.programs import REPOSITORY, build_command, run_json_command
 
-ARCHIVES = sorted((REPOSITORY / "tests/fixtures").glob("*.tar.xz"))
+FIXTURE_DIRECTORY = REPOSITORY / "tests/fixtures"
+ARCHIVE_NAMES = sorted(path.name for path in FIXTURE_DIRECTORY.glob("*.tar.xz"))
 NEWER_VERSION = 9
 
 
@@ -27,10 +37,17 @@ def update_json_file(path, update):
     path.write_text(json.dumps(document))
 
 
-@pytest.fixture(params=ARCHIVES, ids=lambda path: path.name)
-def network(request, tmp_path):
+@pytest.fixture
+def archive_name():
+    """One archive suffices for the tests that give a file a newer version."""
+    return "0.1.0-prepaid.tar.xz"
+
+
+@pytest.fixture
+def network(archive_name, tmp_path):
     """An archived network, not yet started, on new loopback addresses."""
-    with create_ledger_network(tmp_path) as network:
+    with ExitStack() as stack:
+        network = stack.enter_context(create_ledger_network(tmp_path))
         addresses = json.loads(network.network_file.read_text())
 
         def replace_addresses(document):
@@ -38,10 +55,14 @@ def network(request, tmp_path):
             document["ledger"]["endpoints"] = addresses["ledger"]["endpoints"]
 
         shutil.rmtree(network.ledger_directory)
-        with tarfile.open(request.param) as archive:
+        with tarfile.open(FIXTURE_DIRECTORY / archive_name) as archive:
             archive.extractall(tmp_path)
         for path in tmp_path.glob("*/network.json"):
             update_json_file(path, replace_addresses)
+        if (tmp_path / BOOKS_DUMP_NAME).exists():
+            url = stack.enter_context(run_postgresql())
+            load_dump(url, tmp_path / BOOKS_DUMP_NAME)
+            (network.ledger_directory / "database.url").write_text(url)
         yield network
 
 
@@ -57,9 +78,10 @@ def client(network):
 
 def test_archives_exist():
     """Without an archive, pytest would skip the other tests."""
-    assert ARCHIVES
+    assert ARCHIVE_NAMES
 
 
+@pytest.mark.parametrize("archive_name", ARCHIVE_NAMES)
 def test_archived_network_opens_whole(network, client, expected, tmp_path):
     # A node that has lost its index reads the segments alone.
     (network.get_data_directory(0) / "chunks/index.sqlite").unlink()
@@ -130,8 +152,39 @@ def check_client(client, expected, directory):
         assert (repeated["link"], repeated["paid_amount"]) == (link, 0)
 
 
+@pytest.mark.parametrize("archive_name", ["0.1.0-prepaid.tar.xz", "0.1.0-postgresql.tar.xz"])
+def test_archived_prepaid_chunk_is_saved_without_payment(network, client, tmp_path):
+    network.start_ledgers()
+    network.add_nodes(3)
+    source = tmp_path / "prepaid.bin"
+    source.write_bytes(PREPAID_CONTENT)
+
+    def list_uploads():
+        return [
+            entry for entry in client.run_command("ls")["entries"] if entry["name"] == source.name
+        ]
+
+    (upload,) = list_uploads()
+    assert (upload["saved_bytes"], upload["prepaid_amount"]) == (0, 200)
+    balance = client.get_balance()
+    result = client.run_command("put", source, "--verify")
+    # Only the manifest is new, because it has the modification time.
+    assert (result["chunk_count"], result["paid_chunk_count"]) == (2, 1)
+    assert client.get_balance() == balance - result["paid_amount"]
+    assert [upload["state"] for upload in list_uploads()] == ["saved"]
+
+
+def delete_books(network):
+    if (network.directory / BOOKS_DUMP_NAME).exists():
+        url = (network.ledger_directory / "database.url").read_text()
+        query_database(url, "DROP SCHEMA public CASCADE; CREATE SCHEMA public")
+    else:
+        (network.ledger_directory / "ledger.sqlite").unlink()
+
+
+@pytest.mark.parametrize("archive_name", ARCHIVE_NAMES)
 def test_archived_backup_is_restored(network, client, expected):
-    (network.ledger_directory / "ledger.sqlite").unlink()
+    delete_books(network)
     network.run_command("restore", network.directory / "backup")
     network.start_ledgers()
     network.add_nodes(len(expected["node_ids"]))

@@ -36,6 +36,15 @@ def query_database(url: str, statement: str) -> list[Any]:
         return list(cursor) if cursor.description else []
 
 
+def dump_database(url: str, path: Path) -> None:
+    subprocess.run([BIN_DIRECTORY / "pg_dump", "--no-owner", "--file", path, url], check=True)
+
+
+def load_dump(url: str, path: Path) -> None:
+    options = ("--no-psqlrc", "--set", "ON_ERROR_STOP=1", "--file", path, url)
+    subprocess.run([BIN_DIRECTORY / "psql", *options], check=True, stdout=subprocess.DEVNULL)
+
+
 def _get_user_options(group_id: int | None = None) -> dict[str, Any]:
     """PostgreSQL refuses to run as root."""
     return {"user": "postgres", "group": group_id} if os.geteuid() == 0 else {}
