@@ -6,7 +6,7 @@ function(larkspur_add_test_program name)
   if(BUILD_TESTING AND argument_SOURCES)
     add_executable(${name} ${argument_SOURCES})
     set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)
-    target_link_libraries(${name} PRIVATE ${argument_LIBRARIES} GTest::gmock_main)
+    target_link_libraries(${name} PRIVATE ${argument_LIBRARIES} larkspur_test_support GTest::gmock_main)
   endif()
 endfunction()
 

@@ -8,8 +8,8 @@
 #include "cli_support/program.hpp"
 #include "core/async.hpp"
 #include "core/random.hpp"
-#include "core/temporary_directory.hpp"
 #include "storage/segment_store.hpp"
+#include "test_support/temporary_directory.hpp"
 #include "transport/asio_loop.hpp"
 
 namespace larkspur {

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "core/virtual_loop.hpp"
+#include "test_support/virtual_loop.hpp"
 
 namespace larkspur::client_app {
 namespace {

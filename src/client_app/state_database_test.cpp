@@ -3,8 +3,8 @@
 #include <gtest/gtest.h>
 
 #include "client_app/upload_log.hpp"
-#include "core/temporary_directory.hpp"
-#include "core/virtual_loop.hpp"
+#include "test_support/temporary_directory.hpp"
+#include "test_support/virtual_loop.hpp"
 
 namespace larkspur::client_app {
 namespace {

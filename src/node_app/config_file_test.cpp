@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "core/file.hpp"
-#include "core/temporary_directory.hpp"
+#include "test_support/temporary_directory.hpp"
 
 namespace larkspur::node_app {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "core/temporary_directory.hpp"
+#include "test_support/temporary_directory.hpp"
 
 namespace larkspur::node_app {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "core/virtual_loop.hpp"
+#include "test_support/virtual_loop.hpp"
 
 namespace larkspur::node_app {
 namespace {

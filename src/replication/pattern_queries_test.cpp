@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "core/virtual_loop.hpp"
 #include "sim/disk.hpp"
+#include "test_support/virtual_loop.hpp"
 
 namespace larkspur::replication {
 namespace {

@@ -113,8 +113,7 @@ Result<> GroupFinder::import_cache(std::string_view exported) {
 }
 
 LookupStatistics GroupFinder::get_statistics() const {
-  return {cache_->runner.get_lookup_count(), cache_->runner.get_query_count(),
-          cache_->index.get_record_count()};
+  return {cache_->runner.get_lookup_count(), cache_->runner.get_query_count()};
 }
 
 }  // namespace larkspur

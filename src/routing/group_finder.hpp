@@ -19,7 +19,6 @@ using RankingObserver = std::function<void(std::vector<RecordPtr>)>;
 struct LookupStatistics {
   uint64_t lookup_count = 0;
   uint64_t query_count = 0;
-  size_t cached_record_count = 0;
 };
 
 // Finds the nodes nearest to an address, for a participant that is not a node: a client or the

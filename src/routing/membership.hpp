@@ -49,8 +49,6 @@ class Membership {
   virtual bool is_overloaded(const NodeId& id) const = 0;
   // Reports that a call to a peer got no answer. Routing confirms that before it evicts the peer.
   virtual void report_failure(const NodeId& id) = 0;
-  // Offers a record that was learned elsewhere as a candidate, or as a peer's newer record.
-  virtual void nominate_candidate(RecordPtr record) = 0;
 
   // Adds a function that is called from the loop after a burst of changes to the table, a record,
   // the reachability or has_complete_view().

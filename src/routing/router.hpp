@@ -50,7 +50,6 @@ class Router final : public Membership {
   void set_co_holders(std::vector<NodeId> ids) override;
   bool is_overloaded(const NodeId& id) const override;
   void report_failure(const NodeId& id) override;
-  void nominate_candidate(RecordPtr record) override;
   void add_change_listener(std::function<void()> listener) override;
 
   // Replaces RouterOptions::advertised_endpoint, as after a port mapping, and repeats the
@@ -58,6 +57,8 @@ class Router final : public Membership {
   void set_advertised_endpoint(std::optional<Endpoint> endpoint);
   // Repeats the self-check now.
   void recheck_reachability();
+  // Offers a record as a candidate, as a third party's listing does. Tests inject hearsay with it.
+  void nominate_candidate(RecordPtr record);
 
   RoutingStatistics get_statistics() const;
 

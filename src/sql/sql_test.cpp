@@ -1,9 +1,9 @@
 #include <gmock/gmock.h>
 
 #include "core/async.hpp"
-#include "core/virtual_loop.hpp"
 #include "sql/test_database.hpp"
 #include "sql/transaction_queue.hpp"
+#include "test_support/virtual_loop.hpp"
 
 namespace larkspur::sql {
 namespace {

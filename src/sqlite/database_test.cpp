@@ -5,7 +5,7 @@
 
 #include "core/file.hpp"
 #include "core/scope_exit.hpp"
-#include "core/temporary_directory.hpp"
+#include "test_support/temporary_directory.hpp"
 
 namespace larkspur::sqlite {
 namespace {

@@ -9,9 +9,9 @@
 
 #include "core/async.hpp"
 #include "core/random.hpp"
-#include "core/temporary_directory.hpp"
-#include "core/virtual_loop.hpp"
 #include "storage/segment_store.hpp"
+#include "test_support/temporary_directory.hpp"
+#include "test_support/virtual_loop.hpp"
 
 namespace larkspur::storage {
 

@@ -2,11 +2,11 @@
 // but must not fail or return wrong bytes.
 
 #include "core/file.hpp"
-#include "core/temporary_directory.hpp"
-#include "core/virtual_loop.hpp"
 #include "fuzz_target.hpp"
 #include "storage/record_format.hpp"
 #include "storage/segment_store.hpp"
+#include "test_support/temporary_directory.hpp"
+#include "test_support/virtual_loop.hpp"
 
 namespace larkspur::fuzz {
 namespace {

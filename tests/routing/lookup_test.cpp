@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "protocol/routing_rpc.hpp"
+#include "routing/records.hpp"
 #include "routing_sim/fixture.hpp"
 
 namespace larkspur::routing_sim {
@@ -63,7 +64,7 @@ TEST_F(LookupTest, NodesAndClientsAgreeWithTheTrueRanking) {
     EXPECT_EQ(list_ids(*ranking), rank_truly(target));
     EXPECT_EQ(look_up(client, target), rank_truly(target));
   }
-  EXPECT_LE(client.finder.get_statistics().cached_record_count, 8);
+  EXPECT_LE(routing::parse_snapshot(client.finder.export_cache())->records_size(), 8);
 }
 
 TEST_F(LookupTest, WideLookupFindsTheTwentyNearest) {

@@ -1,4 +1,4 @@
-#include "core/virtual_loop.hpp"
+#include "test_support/virtual_loop.hpp"
 
 #include <algorithm>
 

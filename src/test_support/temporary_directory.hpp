@@ -8,7 +8,7 @@
 
 namespace larkspur {
 
-// For tests and benchmarks: a new directory that the destructor removes with its content.
+// A new directory that the destructor removes with its content.
 class TemporaryDirectory {
  public:
   explicit TemporaryDirectory(

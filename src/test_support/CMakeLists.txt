@@ -1,0 +1,3 @@
+if(BUILD_TESTING)
+  larkspur_add_module(test_support PUBLIC larkspur_core)
+endif()
