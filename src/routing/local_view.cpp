@@ -9,6 +9,11 @@ namespace {
 // Heartbeats are most of an idle node's packets, so they are as rare as that delay allows.
 constexpr Duration kMinHeartbeatInterval = 24s;
 constexpr Duration kHeartbeatJitter = 3s;
+// Heartbeats are also the largest load that an overloaded node can shed. With this delay, they
+// still keep their connection from its idle timeout.
+constexpr Duration kOverloadHeartbeatDelay = 20s;
+// With fewer peers they cost little, and longer gaps would make the node seem cut off.
+constexpr size_t kMinSheddingPeerCount = 64;
 // Pruning scans the table, so it is amortized over this many changes.
 constexpr size_t kPruneInterval = 48;
 
@@ -43,6 +48,12 @@ bool LocalView::is_overloaded(const NodeId& id) const {
   return slot && table.get_statuses()[*slot].is_overloaded;
 }
 
+Duration LocalView::get_extra_heartbeat_delay(bool is_peer_overloaded) const {
+  const bool sheds_load = (is_peer_overloaded || health.is_delayed()) &&
+                          table.get_peer_count() >= kMinSheddingPeerCount;
+  return sheds_load ? kOverloadHeartbeatDelay : 0s;
+}
+
 void LocalView::apply_answer(const VerifiedPeer& peer, bool is_new_connection) {
   const RecordPtr& record = peer.get_record();
   const RecordPtr known = find_peer(record->id);
@@ -56,7 +67,8 @@ void LocalView::apply_answer(const VerifiedPeer& peer, bool is_new_connection) {
   const bool is_changed = !known || known->sequence != record->sequence;
   PeerStatus& status = is_changed ? table.insert_peer(peer) : *table.find_status(record->id);
   const bool was_due = known && status.heartbeat_time <= get_time();
-  status.heartbeat_time = get_time() + draw_heartbeat_delay(context.random, was_due);
+  status.heartbeat_time = get_time() + draw_heartbeat_delay(context.random, was_due) +
+                          get_extra_heartbeat_delay(peer.is_overloaded());
   status.acknowledged_sequence = peer.get_acknowledged_sequence();
   status.contact_time = get_time();
   status.is_overloaded = peer.is_overloaded();

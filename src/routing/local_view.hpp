@@ -25,6 +25,8 @@ class LocalView {
   double estimate_node_count() const;
   // `id` is that of a peer or of this node.
   bool is_overloaded(const NodeId& id) const;
+  // Returns by how much both sides postpone their next heartbeat.
+  Duration get_extra_heartbeat_delay(bool is_peer_overloaded) const;
 
   // Adds or refreshes a peer, or removes it if it has no positions. `is_new_connection` tells
   // whether the answer proves that the peer is still dialable.

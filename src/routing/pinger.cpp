@@ -135,7 +135,8 @@ void Pinger::accept_sender(const RecordPtr& sender, bool is_overloaded,
   if (!known || (known->sequence < sender->sequence && !view_.apply_record(sender))) {
     on_candidate(sender);
   } else if (PeerStatus* status = view_.table.find_status(sender->id)) {
-    status->heartbeat_time = view_.get_time() + kPassiveHeartbeatDelay;
+    status->heartbeat_time =
+        view_.get_time() + kPassiveHeartbeatDelay + view_.get_extra_heartbeat_delay(is_overloaded);
     status->contact_time = view_.get_time();
     status->is_overloaded = is_overloaded;
   }
