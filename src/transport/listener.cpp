@@ -66,7 +66,8 @@ bool Listener::admit_connection(InboundConnection& connection) {
   }
   const auto position = std::ranges::find_if(
       pending_connections_, [&](const auto& pending) { return pending.get() == &connection; });
-  admitted_connections_.splice(admitted_connections_.end(), pending_connections_, position);
+  admitted_connections_.push_back(std::move(*position));
+  pending_connections_.erase(position);
   socket_.watch_readable();
   return true;
 }
@@ -88,7 +89,9 @@ InboundConnection* Listener::select_eviction(const InboundConnection& newcomer) 
 
 void Listener::remove_connection(InboundConnection& connection) {
   const auto is_same = [&](const auto& other) { return other.get() == &connection; };
-  if (pending_connections_.remove_if(is_same) == 0) admitted_connections_.remove_if(is_same);
+  if (std::erase_if(pending_connections_, is_same) == 0) {
+    std::erase_if(admitted_connections_, is_same);
+  }
   socket_.watch_readable();
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <list>
+#include <vector>
 
 #include "transport/inbound_connection.hpp"
 
@@ -16,7 +16,8 @@ class Listener final : InboundConnection::Owner {
   void set_handler(RequestHandler* handler);
 
  private:
-  using ConnectionList = std::list<std::shared_ptr<InboundConnection>>;
+  // Contiguous, because each closed connection is searched for.
+  using ConnectionList = std::vector<std::shared_ptr<InboundConnection>>;
 
   bool admit_connection(InboundConnection& connection) override;
   void remove_connection(InboundConnection& connection) override;
