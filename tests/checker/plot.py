@@ -8,14 +8,24 @@ from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 
 from checker.goodput import WINDOW_S, list_offered_mbit, list_windows
-from checker.host_metrics import get_sent_bytes
+from checker.host_metrics import get_sent_bytes, measure_hosts
 from checker.replication import list_rounds
 from checker.run import Run
 
+LOAD_WINDOW_S = 60
+
 
 def plot_timeline(run: Run, path: Path) -> None:
-    painters = (_plot_nodes, _plot_goodput, _plot_traffic, _plot_repair, _plot_reads, _plot_memory)
-    figure = Figure(figsize=(9, 10), layout="constrained")
+    painters = (
+        _plot_nodes,
+        _plot_goodput,
+        _plot_traffic,
+        _plot_host_load,
+        _plot_repair,
+        _plot_reads,
+        _plot_memory,
+    )
+    figure = Figure(figsize=(9, 11), layout="constrained")
     for axes, paint in zip(figure.subplots(len(painters), sharex=True), painters, strict=True):
         paint(run, axes)
         axes.axvline(run.truth.churn_end_s, color="gray", linestyle=":")
@@ -61,6 +71,20 @@ def _plot_traffic(run: Run, axes: Axes) -> None:
             rates_mbit[second] += max(0, end - begin) * 8e-6 / (end_s - begin_s)
     axes.plot(rates_mbit, label="all traffic")
     axes.set_ylabel("Mbit/s")
+
+
+def _plot_host_load(run: Run, axes: Axes) -> None:
+    loads = {
+        end_s: measure_hosts(run, end_s - LOAD_WINDOW_S, end_s)["host_busy_percent"]
+        for end_s in range(LOAD_WINDOW_S, int(run.record.timeline_end_s), LOAD_WINDOW_S)
+    }
+    for percentile in ("p99", "p90", "p50"):
+        axes.plot(
+            [end_s - LOAD_WINDOW_S / 2 for end_s in loads],
+            [load.get(percentile) for load in loads.values()],
+            label=f"{percentile} of the nodes' hosts",
+        )
+    axes.set_ylabel("CPU busy, %")
 
 
 def _plot_repair(run: Run, axes: Axes) -> None:

@@ -101,9 +101,8 @@ class HostRunner:
         self._recorder.record_event("timeline_finished")
         sampler.sample_status()
         sampler.sample_inventories()
-        for client in clients:
-            if client.plan.uploads:
-                client.report_account()
+        # Beside the reads, because the other hosts stop at a fixed time after the timeline.
+        self._threads.append(self._recorder.start_thread(partial(_report_accounts, clients)))
         self._run_final_reads(verifiers)
         self._wait_for_other_hosts(sampler)
         sampler.sample_status()
@@ -262,6 +261,12 @@ class HostRunner:
         self._recorder.record_event("command", client=None, operation="ledger_check", **observation)
         if self._plan.scenario.sampling.copy_ledger:
             _copy_database(paths.ledger_directory / LEDGER_DATABASE_NAME, paths.output)
+
+
+def _report_accounts(clients: Sequence[Client]) -> None:
+    for client in clients:
+        if client.plan.uploads:
+            client.report_account()
 
 
 def _join_threads(threads: Sequence[Thread]) -> None:
