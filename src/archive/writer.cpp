@@ -92,7 +92,8 @@ class ArchiveWriter {
     co_await wait_for_fewer_steps(1);
     co_await chunks_.wait_for_addresses();
     // The root is stored while the last data chunks are being sent. The first check avoids paying
-    // for the root of a changed source.
+    // for the root of a changed source. The second covers the time of those transfers, which on a
+    // slow link is minutes.
     CO_RETURN_IF_ERROR(co_await snapshot.check_unchanged(loop_));
     CO_ASSIGN_OR_RETURN(Link link, co_await manifest_.finish());
     CO_RETURN_IF_ERROR(co_await snapshot.check_unchanged(loop_));

@@ -93,9 +93,7 @@ Task<> ChunkReader::widen_search(Search& search) {
   TaskScope requests(context_.loop);
   co_await query_nodes(search, requests, locator_.guess_holders(search.address),
                        kMaxGuessedRequestCount);
-  // A request before the lookup has ended saves round trips, but may cost a dial in vain.
-  auto nodes = co_await (window_.is_draining() ? query_during_lookup(search, requests)
-                                               : locator_.find_holders(search.address));
+  auto nodes = co_await query_during_lookup(search, requests);
   if (nodes) {
     search.members = *nodes;
     search.members.resize(std::min(nodes->size(), context_.get_parameters().group_size));
@@ -114,24 +112,30 @@ Task<> ChunkReader::widen_search(Search& search) {
 
 Task<Result<std::vector<RecordPtr>>> ChunkReader::query_during_lookup(Search& search,
                                                                       TaskScope& requests) {
-  std::vector<RecordPtr> nearest_nodes;
-  const auto on_listing = [&](std::vector<RecordPtr> ranking) {
+  std::vector<RecordPtr> ranking = locator_.guess_holders(search.address);
+  bool has_new_listing = false;
+  const auto on_listing = [&](std::vector<RecordPtr> new_ranking) {
     // The chunk's arrival cancels the lookup before it has cached anything.
-    for (const RecordPtr& record : ranking) locator_.add_record(record);
-    nearest_nodes = std::move(ranking);
-    nearest_nodes.resize(std::min(nearest_nodes.size(), kEarlyCandidateCount));
+    for (const RecordPtr& record : new_ranking) locator_.add_record(record);
+    ranking = std::move(new_ranking);
+    has_new_listing = true;
     search.changed.notify_all();
   };
   std::optional<Result<std::vector<RecordPtr>>> holders;
   Task<> lookup =
       store_result(locator_.find_holders(search.address, on_listing), holders, search.changed);
   lookup.start();
-  while (!holders) {
-    if (nearest_nodes.empty()) {
-      co_await search.changed.wait();
-    } else {
-      co_await query_nodes(search, requests, std::exchange(nearest_nodes, {}), 1);
-    }
+  // A request before the lookup has ended saves round trips, but may cost a dial in vain. It is
+  // made if the link is idle or the lookup has stalled.
+  const auto is_due = [&] { return holders || (has_new_listing && window_.is_draining()); };
+  while (true) {
+    const bool is_stalled = !co_await wait_until(
+        context_.loop, search.changed, std::max(kMinHedgeDelay, get_hedge_delay()), is_due);
+    if (holders) break;
+    has_new_listing = false;
+    std::vector<RecordPtr> nodes = ranking;
+    if (!is_stalled) nodes.resize(std::min(nodes.size(), kEarlyCandidateCount));
+    co_await query_nodes(search, requests, std::move(nodes), 1);
   }
   co_return *std::move(holders);
 }
@@ -168,9 +172,9 @@ Task<Semaphore::Permit> ChunkReader::wait_for_turn(Search& search) {
 
 Duration ChunkReader::get_hedge_delay() const {
   if (context_.statistics.fetched_chunk_count == 0) return kFirstHedgeDelay;
-  // On an idle link a hedge delays no other chunk.
+  // While the link has room, a hedge delays no other chunk.
   const Duration delay = 3 * window_.get_typical_duration();
-  return window_.is_draining() ? delay / 2 : delay;
+  return window_.is_underused() ? delay / 2 : delay;
 }
 
 Task<> ChunkReader::run_request(Search& search, PeerSelector::Lease lease,

@@ -24,13 +24,13 @@ Duration compute_timeout(Duration typical_duration) {
 
 }  // namespace
 
-ChunkSender::ChunkSender(ClientContext context, GroupCaller& caller, const size_t& unpaid_count)
+ChunkSender::ChunkSender(ClientContext context, GroupCaller& caller)
     : context_(context),
       caller_(caller),
       window_(context.loop),
       coordinators_(context, kMaxTransferCountPerCoordinator),
       forward_duration_(1s, 32),
-      hedge_context_{context, caller, window_, unpaid_count} {}
+      hedge_context_{context, caller, window_} {}
 
 Task<Result<bool>> ChunkSender::send_chunk(GroupView& view, Payload payload) {
   Transfer transfer{.view = view,
@@ -93,6 +93,10 @@ Task<Result<>> ChunkSender::send_to_coordinator(Transfer& transfer,
   const bool is_retry = transfer.retry.get_retry_count() > 0;
   Semaphore::Permit slot = co_await window_.acquire_slot(is_retry);
   if (!is_retry) transfer.hedge.schedule_after(window_.get_typical_duration());
+  // On a large network the selector has measured few nodes, but a vote shows that one is
+  // responsive.
+  const auto is_silent = [&](const RecordPtr& node) { return !transfer.view.has_vote(node->id); };
+  if (!std::ranges::all_of(candidates, is_silent)) std::erase_if(candidates, is_silent);
   for (const RecordPtr& candidate : candidates) {
     if (const auto duration = transfer.view.find_forward_duration(candidate->id)) {
       coordinators_.set_claimed_duration(candidate->id, *duration);
@@ -171,7 +175,7 @@ Task<Result<>> ChunkSender::poll_receipts(GroupView& view) {
 
 Task<Result<>> ChunkSender::refresh_view(Transfer& transfer) {
   GroupView& view = transfer.view;
-  CO_RETURN_IF_ERROR(co_await caller_.look_up_group(view));
+  CO_RETURN_IF_ERROR(co_await caller_.look_up_group(view, transfer.retry));
   std::vector<RecordPtr> members = view.list_members();
   const auto is_tried = [&](const RecordPtr& node) {
     return transfer.tried_ids.contains(node->id);
@@ -181,6 +185,7 @@ Task<Result<>> ChunkSender::refresh_view(Transfer& transfer) {
   std::erase_if(members, [&](const RecordPtr& member) {
     return view.has_receipt(member->id) || is_tried(member);
   });
+  std::ranges::copy(view.list_doubtful_nodes(), std::back_inserter(members));
   co_await caller_.request_votes(view, std::move(members), kVoteTimeout,
                                  [&] { return view.is_saved(); });
   co_return {};

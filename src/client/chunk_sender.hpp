@@ -7,15 +7,20 @@
 #include "client/retry_budget.hpp"
 #include "client/transfer_window.hpp"
 #include "client/upload_hedge.hpp"
+#include "core/scope_exit.hpp"
 
 namespace larkspur::client {
 
 // Brings a paid chunk to a majority of its group, over the client's link as few times as possible.
 class ChunkSender {
  public:
-  // `unpaid_count` is the caller's count of the chunks that it will pass to send_chunk once paid.
-  ChunkSender(ClientContext context, GroupCaller& caller, const size_t& unpaid_count);
+  ChunkSender(ClientContext context, GroupCaller& caller);
 
+  // Returns a guard that counts one chunk as due for send_chunk once it is paid.
+  [[nodiscard]] auto announce_unpaid_chunk() {
+    ++hedge_context_.unpaid_count;
+    return ScopeExit([this] { --hedge_context_.unpaid_count; });
+  }
   // Succeeds once view.is_saved(). Returns whether it had to send `payload`.
   Task<Result<bool>> send_chunk(GroupView& view, Payload payload);
   Duration estimate_queue_delay() const { return window_.estimate_queue_delay(); }

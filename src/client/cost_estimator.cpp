@@ -57,7 +57,14 @@ Task<Result<uint64_t>> CostEstimator::count_paid_chunks(std::vector<ChunkAddress
 }
 
 Task<Result<>> CostEstimator::sample_other_groups() {
-  CO_ASSIGN_OR_RETURN(const auto prices, co_await quoter_.sample_prices(kOtherGroupSampleCount));
+  // Once half of the groups have an acceptable price, the slow ones cannot change the result.
+  const auto is_enough = [&](const std::vector<Amount>& prices) {
+    const size_t count =
+        std::ranges::count_if(prices, [&](Amount price) { return check_price(price).has_value(); });
+    return 2 * count >= kOtherGroupSampleCount;
+  };
+  CO_ASSIGN_OR_RETURN(const auto prices,
+                      co_await quoter_.sample_prices(kOtherGroupSampleCount, is_enough));
   if (2 * prices.size() < kOtherGroupSampleCount) {
     co_return make_error(ErrorCode::kUnavailable, "only {} of {} sampled groups agree on a price",
                          prices.size(), kOtherGroupSampleCount);

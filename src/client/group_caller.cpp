@@ -7,6 +7,9 @@ namespace {
 
 // The time for a CollectReceipts request and its response, beyond the wait that it asks for.
 constexpr Duration kResponseTimeout = 4s;
+// How long a doubtful node may block a chunk. One that stays unlisted for so long and whose dial
+// does not fail is frozen or revoked.
+constexpr Duration kDoubtDuration = 60s;
 
 struct UnverifiedVote {
   RecordPtr signer;
@@ -61,14 +64,23 @@ std::vector<wire::Vote> list_votes(const Response& response) {
 
 }  // namespace
 
-Task<Result<>> GroupCaller::look_up_group(GroupView& view) {
-  CO_ASSIGN_OR_RETURN(const auto holders, co_await locator_.find_holders(view.get_address()));
+Task<Result<>> GroupCaller::look_up_group(GroupView& view, const RetryBudget& retry) {
+  const auto on_listing = [&](const std::vector<RecordPtr>& ranking) {
+    view.add_doubtful_nodes(ranking);
+  };
+  CO_ASSIGN_OR_RETURN(const auto holders,
+                      co_await locator_.find_holders(view.get_address(), on_listing));
   view.set_candidates(holders);
-  const size_t member_count = view.list_members().size();
-  if (member_count >= context_.get_parameters().get_majority()) co_return {};
+  if (retry.get_elapsed_time() >= kDoubtDuration) view.remove_doubtful_nodes();
+  const auto has_majority = [&] {
+    return view.list_members().size() >= context_.get_parameters().get_majority();
+  };
+  // A doubtful node whose dial fails gives up its rank.
+  co_await request_votes(view, view.list_doubtful_nodes(), kResponseTimeout, has_majority);
+  if (has_majority()) co_return {};
   co_return make_error(ErrorCode::kImplausibleGroup,
                        "found {} active nodes at a plausible distance from chunk {}, need {}",
-                       member_count, view.get_address().to_hex(),
+                       view.list_members().size(), view.get_address().to_hex(),
                        context_.get_parameters().get_majority());
 }
 
@@ -94,6 +106,9 @@ Task<Result<>> GroupCaller::store_chunk(GroupView& view, RecordPtr member, Paylo
   *request.mutable_proof() = view.get_payment()->proof;
   request.set_should_forward(kind == StoreKind::kToCoordinator);
   request.set_is_hedge(kind == StoreKind::kHedge);
+  for (const RecordPtr& silent_member : view.list_silent_members()) {
+    request.add_slow_member_ids(silent_member->id.to_bytes());
+  }
   return call_node(view, std::move(member), std::move(request),
                    {.timeout = timeout, .priority = Priority::kClient}, std::move(payload));
 }

@@ -4,6 +4,7 @@
 
 #include "client/group_locator.hpp"
 #include "client/group_view.hpp"
+#include "client/retry_budget.hpp"
 #include "protocol/chunk_rpc.hpp"
 
 namespace larkspur::client {
@@ -16,8 +17,9 @@ class GroupCaller {
   GroupCaller(ClientContext context, GroupLocator& locator)
       : context_(context), locator_(locator) {}
 
-  // Replaces the view's candidates by the result of a lookup.
-  Task<Result<>> look_up_group(GroupView& view);
+  // Replaces the view's candidates by the result of a lookup. The nodes that it passes over are
+  // doubtful, until `retry` has run for a minute.
+  Task<Result<>> look_up_group(GroupView& view, const RetryBudget& retry);
   Task<Result<>> collect_votes(GroupView& view, RecordPtr coordinator, Duration timeout);
   // Asks `members` concurrently, until all have answered or failed, or `is_enough` returns true.
   Task<> request_votes(GroupView& view, std::vector<RecordPtr> members, Duration timeout,

@@ -17,10 +17,14 @@ Task<Result<std::vector<RecordPtr>>> GroupLocator::find_holders(ChunkAddress add
   CO_ASSIGN_OR_RETURN(auto holders,
                       co_await finder_.find_nearest(address.get_prefix(), copy_count_,
                                                     PositionSet::kActive, std::move(on_listing)));
-  const bool is_predicted =
-      std::ranges::equal(guess, holders, {}, &NodeRecord::id, &NodeRecord::id);
-  prediction_rate_ += kSampleWeight * ((is_predicted ? 1 : 0) - prediction_rate_);
+  record_prediction(std::ranges::equal(guess, holders, {}, &NodeRecord::id, &NodeRecord::id));
+  // The finder forgets a node that has timed out, but a guess needs it while its neighbors list it.
+  for (const RecordPtr& holder : holders) add_record(holder);
   co_return holders;
+}
+
+void GroupLocator::record_prediction(bool is_correct) {
+  prediction_rate_ += kSampleWeight * ((is_correct ? 1 : 0) - prediction_rate_);
 }
 
 std::vector<RecordPtr> GroupLocator::guess_holders(const ChunkAddress& address) const {

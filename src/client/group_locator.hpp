@@ -16,6 +16,8 @@ class GroupLocator {
   // Returns nothing unless the cache has predicted most recent lookups. The caller must confirm a
   // guess, by the hash of the bytes or by the members' signed views.
   std::vector<RecordPtr> guess_holders(const ChunkAddress& address) const;
+  // Counts a guess that was judged without a lookup.
+  void record_prediction(bool is_correct);
   // Returns the nodes that may have a copy during churn, syncing ones included.
   Task<Result<std::vector<RecordPtr>>> find_neighborhood(ChunkAddress address);
 

@@ -5,12 +5,30 @@
 #include "protocol/placement.hpp"
 
 namespace larkspur::client {
+namespace {
+
+// Returns whether `error` is one that an overloaded member would cause.
+bool is_caused_by_delay(const Error& error) {
+  return error.code == ErrorCode::kBusy ||
+         (error.code == ErrorCode::kTimeout &&
+          (error.is_answer || error.timeout_phase != CallPhase::kConnect));
+}
+
+}  // namespace
 
 void GroupView::set_candidates(const std::vector<RecordPtr>& records) {
-  std::erase_if(candidates_, [&](const auto& entry) {
-    return std::ranges::count(records, entry.first, &NodeRecord::id) == 0;
-  });
-  for (const RecordPtr& record : records) add_candidate(record);
+  for (auto& [id, candidate] : candidates_) candidate.is_doubtful = true;
+  for (const RecordPtr& record : records) add_candidate(record).is_doubtful = false;
+}
+
+void GroupView::add_doubtful_nodes(const std::vector<RecordPtr>& records) {
+  for (const RecordPtr& record : records) {
+    candidates_.try_emplace(record->id, Candidate{.record = record, .is_doubtful = true});
+  }
+}
+
+void GroupView::remove_doubtful_nodes() {
+  std::erase_if(candidates_, [](const auto& entry) { return entry.second.is_doubtful; });
 }
 
 void GroupView::add_vote(VerifiedVote vote) {
@@ -32,17 +50,35 @@ void GroupView::clear_quotes() {
   for (auto& [id, candidate] : candidates_) candidate.quote.reset();
 }
 
-std::vector<RecordPtr> GroupView::list_members() const {
+std::vector<RecordPtr> GroupView::list_ranked_nodes() const {
   const Position target = address_.get_prefix();
   std::vector<RecordPtr> records;
   for (const auto& [id, candidate] : candidates_) {
     const auto distance = compute_distance(*candidate.record, target, PositionSet::kActive);
-    if (distance && is_plausible_distance(*distance, beacon_.body) &&
-        !(candidate.error && is_omitted_by_majority(id))) {
+    if (distance && is_plausible_distance(*distance, beacon_.body) && !is_dropped(candidate)) {
       records.push_back(candidate.record);
     }
   }
   return rank_nodes(records, target, parameters_.group_size, parameters_.failure_domain);
+}
+
+std::vector<RecordPtr> GroupView::list_members() const {
+  std::vector<RecordPtr> nodes = list_ranked_nodes();
+  std::erase_if(nodes, [&](const RecordPtr& node) { return candidates_.at(node->id).is_doubtful; });
+  return nodes;
+}
+
+std::vector<RecordPtr> GroupView::list_doubtful_nodes() const {
+  std::vector<RecordPtr> nodes = list_ranked_nodes();
+  std::erase_if(nodes,
+                [&](const RecordPtr& node) { return !candidates_.at(node->id).is_doubtful; });
+  return nodes;
+}
+
+std::vector<RecordPtr> GroupView::list_silent_members() const {
+  std::vector<RecordPtr> members = list_members();
+  std::erase_if(members, [&](const RecordPtr& member) { return has_vote(member->id); });
+  return members;
 }
 
 bool GroupView::has_majority_of_quotes() const {
@@ -58,12 +94,12 @@ bool GroupView::has_receipt(const NodeId& id) const {
          entry->second.receipt->price == payment_->price;
 }
 
-bool GroupView::is_unanimous() const {
+bool GroupView::is_confirmed() const {
   const std::vector<RecordPtr> members = list_members();
-  return !members.empty() && std::ranges::all_of(members, [&](const RecordPtr& member) {
-    const std::optional<VerifiedQuote>& quote = candidates_.at(member->id).quote;
-    return quote && std::ranges::equal(quote->group, members, {}, {}, &NodeRecord::id);
-  });
+  return has_majority_of_quotes() && std::ranges::all_of(members, [&](const RecordPtr& member) {
+           const std::optional<VerifiedQuote>& quote = candidates_.at(member->id).quote;
+           return !quote || std::ranges::equal(quote->group, members, {}, {}, &NodeRecord::id);
+         });
 }
 
 Result<Agreement> GroupView::compute_agreement() const {
@@ -109,6 +145,11 @@ GroupView::Candidate& GroupView::add_candidate(const RecordPtr& record) {
   Candidate& candidate = candidates_[record->id];
   if (!candidate.record || candidate.record->sequence < record->sequence) candidate.record = record;
   return candidate;
+}
+
+bool GroupView::is_dropped(const Candidate& candidate) const {
+  return candidate.error && !is_caused_by_delay(*candidate.error) &&
+         (candidate.is_doubtful || is_omitted_by_majority(candidate.record->id));
 }
 
 bool GroupView::is_omitted_by_majority(const NodeId& id) const {

@@ -34,8 +34,12 @@ class GroupView {
   const std::optional<Payment>& get_payment() const { return payment_; }
   void set_payment(Payment payment) { payment_ = std::move(payment); }
 
-  // Forgets every other node, and its votes.
+  // Makes every other candidate doubtful. A doubtful node may have been evicted only for being
+  // slow, or rightly revoked, so it keeps its rank but its votes do not count.
   void set_candidates(const std::vector<RecordPtr>& records);
+  // Adds the unknown ones of `records` as doubtful.
+  void add_doubtful_nodes(const std::vector<RecordPtr>& records);
+  void remove_doubtful_nodes();
   // Makes the signer a candidate.
   void add_vote(VerifiedVote vote);
   // Records the error of the client's own call to a candidate.
@@ -43,8 +47,14 @@ class GroupView {
   void clear_quotes();
 
   // Returns the nearest candidates at a plausible distance. A candidate is skipped only if the
-  // client's own call to it failed and the quotes of a majority omit it.
+  // client's own call to it failed, other than by being slow, and if it is doubtful or the quotes
+  // of a majority omit it.
+  std::vector<RecordPtr> list_ranked_nodes() const;
+  // Returns the ranked nodes that are not doubtful.
   std::vector<RecordPtr> list_members() const;
+  std::vector<RecordPtr> list_doubtful_nodes() const;
+  // Returns the members without a vote, which are likely slow or dead.
+  std::vector<RecordPtr> list_silent_members() const;
   bool has_majority_of_quotes() const;
   bool has_vote(const NodeId& id) const {
     return candidates_.at(id).quote || candidates_.at(id).receipt;
@@ -55,8 +65,8 @@ class GroupView {
     return candidates_.at(id).forward_duration;
   }
 
-  // Returns whether every member has signed a quote that lists exactly list_members().
-  bool is_unanimous() const;
+  // Returns whether a majority has quoted, and each member's quote lists exactly list_members().
+  bool is_confirmed() const;
   // Without an agreement, the error has the code of a majority of the members, or kUnavailable.
   Result<Agreement> compute_agreement() const;
   std::vector<NodeStatement> list_quotes(const Agreement& agreement) const;
@@ -71,9 +81,11 @@ class GroupView {
     std::optional<NodeStatement> receipt;
     std::optional<Error> error;
     std::optional<Duration> forward_duration;
+    bool is_doubtful = false;
   };
 
   Candidate& add_candidate(const RecordPtr& record);
+  bool is_dropped(const Candidate& candidate) const;
   bool is_omitted_by_majority(const NodeId& id) const;
 
   ChunkAddress address_;

@@ -60,7 +60,37 @@ TEST_F(GroupViewTest, AFailedNodeIsDroppedOnlyOnceAMajorityOmitsIt) {
 TEST_F(GroupViewTest, ANodeThatHasNotFailedIsNeverDropped) {
   for (const size_t index : {1, 2, 3, 4, 5}) add_quote(index, 1);
   EXPECT_EQ(view.list_members().front(), nodes[0]);
-  EXPECT_FALSE(view.is_unanimous());
+  EXPECT_FALSE(view.is_confirmed());
+}
+
+TEST_F(GroupViewTest, ASlowNodeIsNotDroppedAlthoughAMajorityOmitsIt) {
+  for (const size_t index : {1, 2, 3, 4, 5}) add_quote(index, 1);
+  for (const Error& error :
+       {Error{.code = ErrorCode::kTimeout, .timeout_phase = CallPhase::kHandshake},
+        Error{.code = ErrorCode::kTimeout, .timeout_phase = CallPhase::kRequest},
+        Error{.code = ErrorCode::kBusy}}) {
+    view.add_error(nodes[0]->id, error);
+    EXPECT_EQ(view.list_members().front(), nodes[0]);
+  }
+}
+
+TEST_F(GroupViewTest, ANodeThatALookupPassesOverKeepsItsRankUntilItsDialFails) {
+  view.set_payment({.price = {100}});
+  view.set_candidates({nodes.begin() + 1, nodes.end()});
+  for (const size_t index : {0, 3, 4, 5}) add_receipt(index);
+  EXPECT_EQ(view.list_doubtful_nodes(), std::vector{nodes[0]});
+  EXPECT_EQ(view.list_receipts().size(), 2);
+  view.add_error(nodes[0]->id, {ErrorCode::kConnectionFailed, ""});
+  EXPECT_TRUE(view.is_saved());
+}
+
+TEST_F(GroupViewTest, OnlyAMajorityOfQuotesWithoutDissentConfirmsTheGroup) {
+  for (const size_t index : {0, 1}) add_quote(index, 0);
+  EXPECT_FALSE(view.is_confirmed());
+  add_quote(2, 0);
+  EXPECT_TRUE(view.is_confirmed());
+  add_quote(3, 1);
+  EXPECT_FALSE(view.is_confirmed());
 }
 
 TEST_F(GroupViewTest, OnlyAMajorityChoosesTheErrorCode) {

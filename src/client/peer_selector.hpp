@@ -44,6 +44,9 @@ class PeerSelector {
     get_peer(id).claimed_duration = duration;
   }
 
+  // Returns the mean duration of the recent successful requests to all nodes.
+  Duration get_typical_duration() const { return duration_.get_value(); }
+
   // Waits until one of `candidates`, which must not be empty, can take a request.
   Task<Lease> acquire_peer(std::vector<RecordPtr> candidates);
 

@@ -10,6 +10,8 @@ namespace larkspur::client {
 // Obtains the price of a group.
 class Quoter {
  public:
+  using PricePredicate = std::function<bool(const std::vector<Amount>&)>;
+
   Quoter(ClientContext context, GroupLocator& locator, GroupCaller& caller, BeaconSource& beacons);
 
   // Runs one round: a coordinator collects the votes, and the client asks the members whose
@@ -22,11 +24,15 @@ class Quoter {
   }
 
   // Returns the prices of the groups of `count` random addresses, omitting those without one.
-  // Fails if none has a price.
-  Task<Result<std::vector<Amount>>> sample_prices(size_t count);
+  // Fails if none has a price. Ends early if `is_enough` accepts the prices so far.
+  Task<Result<std::vector<Amount>>> sample_prices(size_t count, PricePredicate is_enough = {});
 
  private:
-  Task<> ask_coordinator(GroupView& view, Duration timeout);
+  // Asks one member to collect the votes, and a further one whenever no answer comes in time.
+  Task<> ask_coordinators(GroupView& view, Duration timeout);
+  // Removes the coordinator from `unasked_members`, and returns whether it has answered.
+  Task<bool> ask_coordinator(GroupView& view, std::vector<RecordPtr>& unasked_members,
+                             Duration timeout);
   Task<Result<Amount>> sample_price();
 
   ClientContext context_;

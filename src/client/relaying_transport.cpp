@@ -81,8 +81,10 @@ Task<Result<CallResult>> RelayingTransport::call(Destination destination, Method
     }
     set_route(target->key, nullptr);
     if (loop.get_time() >= call.deadline) {
-      co_return make_error(ErrorCode::kTimeout, "the relayed request to {} timed out",
-                           target->endpoint.to_text());
+      auto error = make_error(ErrorCode::kTimeout, "the relayed request to {} timed out",
+                              target->endpoint.to_text());
+      error.error().timeout_phase = CallPhase::kRequest;  // No dial of the client's has failed.
+      co_return error;
     }
   }
   co_return co_await send_directly(std::move(call));

@@ -20,6 +20,8 @@ class TransferWindow {
   void record_timeout();
 
   size_t get_limit() const { return slots_.get_capacity(); }
+  // Returns whether over a quarter of the slots are free, as behind the late chunk of a reader.
+  bool is_underused() const { return 4 * slots_.get_used_count() < 3 * get_limit(); }
   // Returns whether the link has room for more than the running transfers and `upcoming_count`.
   bool is_draining(size_t upcoming_count = 0) const {
     return 4 * (slots_.get_used_count() + upcoming_count) <= get_limit();
@@ -31,6 +33,8 @@ class TransferWindow {
  private:
   size_t get_waiter_count() const;
   void update_base_duration(Duration duration);
+  void update_peak_rate();
+  double compute_target_factor() const;
   void set_limit(double limit);
 
   EventLoop& loop_;
@@ -43,6 +47,9 @@ class TransferWindow {
   MovingAverage base_duration_;
   std::optional<TimePoint> lowest_limit_time_;
   int short_transfer_count_ = 0;  // Consecutive transfers of under half the base duration.
+  TimePoint rate_start_time_;
+  size_t rate_transfer_count_ = 0;
+  double peak_rate_ = 0;  // In transfers per second.
 };
 
 }  // namespace larkspur::client

@@ -78,6 +78,16 @@ TEST_F(TransferWindowTest, StaysOpenWhenLossMakesTransfersSlowAndUneven) {
   }
 }
 
+TEST_F(TransferWindowTest, StaysOpenWhenAllNodesBecomeSlow) {
+  chunks_per_second = 120;
+  loop.run_for(1min);
+  path_duration = 2s;
+  for (int second = 0; second < 120; ++second) {
+    loop.run_for(1s);
+    ASSERT_GE(window.get_limit(), 60) << "after " << second << " s";
+  }
+}
+
 TEST_F(TransferWindowTest, ReturnsToItsSizeAfterAStall) {
   path_duration = 8s;
   loop.run_for(25s);

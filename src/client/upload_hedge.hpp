@@ -19,7 +19,7 @@ class UploadHedge {
     const TransferWindow& window;
     // The chunks that await their payment. While many do, an idle link is not the upload's end,
     // for which the credit is kept.
-    const size_t& unpaid_count;
+    size_t unpaid_count = 0;
     double credit = 0;  // The number of extra copies that may still be sent.
   };
 

@@ -143,6 +143,36 @@ TEST_F(UploadTest, ASlowMemberIsNotReplacedByAFasterOutsider) {
   }
 }
 
+TEST_F(UploadTest, AStalledMemberKeepsItsRankAfterItsNeighborsEvictIt) {
+  cluster.add_nodes(12);
+  const auto process = cluster.start_client(user);
+  upload(*process, {"earlier", 50});
+  const std::vector<NodeHost*> holders = rank_first_chunk({"file"});
+  holders[0]->host.loop.set_paused(true);
+  world.run_for(3min);
+  // The sixth node, which the others now list, signs long before these two.
+  for (const size_t rank : {1, 2}) holders[rank]->host.link.down_bytes_per_second = 100e3;
+  const SavedChunk saved = upload(*process, {"file"}).at(0).saved;
+  for (const auto& statements : {saved.quotes, saved.receipts}) {
+    EXPECT_GE(statements.size(), 3);
+    for (const NodeStatement& statement : statements) {
+      EXPECT_NE(statement.signer->id, holders[5]->identity.id);
+    }
+  }
+}
+
+TEST_F(UploadTest, AGroupWhoseMajorityStaysFrozenIsReplaced) {
+  cluster.add_nodes(12);
+  const auto process = cluster.start_client(user);
+  upload(*process, {"earlier", 50});
+  const std::vector<NodeHost*> holders = rank_first_chunk({"file"});
+  for (const size_t rank : {0, 1, 2}) holders[rank]->host.loop.set_paused(true);
+  world.run_for(3min);
+  const TimePoint start_time = world.get_time();
+  EXPECT_EQ(upload(*process, {"file"}).size(), 1);
+  EXPECT_LT(world.get_time() - start_time, 90s);
+}
+
 TEST_F(UploadTest, OutsidersSignNothingWhileTheGroupIsHiddenFromTheClient) {
   cluster.add_nodes(12);
   std::set<const Host*> members;

@@ -19,7 +19,7 @@ Uploader::Uploader(ClientContext context, BeaconSource& beacons, GroupCaller& ca
       quoter_(quoter),
       costs_(costs),
       payer_(context),
-      sender_(context, caller, unpaid_count_),
+      sender_(context, caller),
       save_finished_(context.loop) {}
 
 Task<Result<SavedChunk>> Uploader::save_chunk(ChunkAddress address, Payload payload) {
@@ -45,8 +45,7 @@ Task<Result<SavedChunk>> Uploader::save_chunk(ChunkAddress address, Payload payl
 }
 
 Task<Result<>> Uploader::obtain_payment(GroupView& view, SavedChunk& saved) {
-  ++unpaid_count_;
-  const ScopeExit finish([&] { --unpaid_count_; });
+  const auto announcement = sender_.announce_unpaid_chunk();
   RetryBudget retry(context_, context_.options.retry_budget);
   while (true) {
     CO_ASSIGN_OR_RETURN(const auto round_error, co_await run_payment_round(view, saved, retry));

@@ -32,7 +32,6 @@ class Uploader {
   Quoter& quoter_;
   CostEstimator& costs_;
   Payer payer_;
-  size_t unpaid_count_ = 0;
   ChunkSender sender_;
   std::set<ChunkAddress> running_addresses_;
   Condition save_finished_;

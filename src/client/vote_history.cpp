@@ -21,15 +21,13 @@ void VoteHistory::record_failures(const GroupView& view, TimePoint start_time) {
   // Without a majority, the client's own link may be the cause.
   if (!view.has_majority_of_quotes()) return;
   std::erase_if(failures_, [&](const auto& entry) { return !is_recent(entry.second); });
-  for (const RecordPtr& member : view.list_members()) {
-    if (view.has_vote(member->id)) continue;
+  for (const RecordPtr& member : view.list_silent_members()) {
     failures_.try_emplace(member->id, start_time).first->second.last_time = loop_.get_time();
   }
 }
 
 bool VoteHistory::lacks_only_failing_members(const GroupView& view) const {
-  std::vector<RecordPtr> members = view.list_members();
-  std::erase_if(members, [&](const RecordPtr& member) { return view.has_vote(member->id); });
+  const std::vector<RecordPtr> members = view.list_silent_members();
   const auto is_failing = [&](const RecordPtr& member) {
     const auto entry = failures_.find(member->id);
     return entry != failures_.end() && is_recent(entry->second) &&

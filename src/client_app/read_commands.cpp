@@ -14,7 +14,8 @@
 namespace larkspur::client_app {
 namespace {
 
-constexpr size_t kMaxReadAhead = 128;
+// In chunks. It keeps the link in use while the next chunk to be written is seconds late.
+constexpr size_t kMaxReadAhead = 224;
 
 Task<Result<Entry>> open_link(Session& session, const std::string& link) {
   CO_ASSIGN_OR_RETURN(LinkPath location, LinkPath::from_text(link));

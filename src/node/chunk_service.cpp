@@ -19,7 +19,8 @@ Task<Result<wire::StoreChunkResponse>> ChunkService::store_chunk(
   Replicator::PayloadListener listener;
   if (request.should_forward()) {
     listener = [&](Payload payload) {
-      distributor_.start_forwarding(address, request.beacon(), request.proof(), std::move(payload));
+      distributor_.start_forwarding(address, request.beacon(), request.proof(), std::move(payload),
+                                    request.slow_member_ids());
     };
   }
   CO_ASSIGN_OR_RETURN(const Amount price,

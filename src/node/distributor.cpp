@@ -1,6 +1,7 @@
 #include "node/distributor.hpp"
 
 #include <algorithm>
+#include <set>
 
 #include "core/async.hpp"
 #include "core/scope_exit.hpp"
@@ -23,6 +24,7 @@ struct Distributor::Distribution {
 
   wire::StoreChunkRequest request;
   Condition changed;
+  std::set<NodeId> slow_ids;
   std::vector<wire::Vote> votes;
   std::vector<NodeId> receiver_ids;  // Of the forwards that have succeeded.
   size_t required_vote_count = 1;
@@ -35,7 +37,8 @@ struct Distributor::Distribution {
 Distributor::Distributor(ServiceContext context) : context_(context), scope_(context.loop) {}
 
 void Distributor::start_forwarding(const ChunkAddress& address, const wire::Signed& beacon,
-                                   const wire::Signed& proof, Payload payload) {
+                                   const wire::Signed& proof, Payload payload,
+                                   const EncodedIds& slow_member_ids) {
   if (has_distribution(address) || distributions_.size() >= kMaxDistributionCount) return;
   wire::StoreChunkRequest request;
   request.set_address(address.to_bytes());
@@ -43,6 +46,10 @@ void Distributor::start_forwarding(const ChunkAddress& address, const wire::Sign
   *request.mutable_proof() = proof;
   const auto distribution =
       std::make_shared<Distribution>(std::move(request), Condition(context_.loop));
+  for (const std::string& bytes : slow_member_ids) {
+    if (distribution->slow_ids.size() == context_.get_parameters().group_size) break;
+    if (const auto id = NodeId::from_bytes(bytes)) distribution->slow_ids.insert(*id);
+  }
   distributions_.emplace(address, distribution);
   scope_.spawn(run_distribution(address, distribution, std::move(payload)));
 }
@@ -78,7 +85,7 @@ Task<> Distributor::run_distribution(ChunkAddress address, DistributionPtr distr
 Task<> Distributor::forward_to_group(ChunkAddress address, Distribution& distribution,
                                      Payload payload) {
   const Placement placement = context_.replicator.get_placement(address);
-  const std::vector<RecordPtr> members = order_receivers(placement.members);
+  const std::vector<RecordPtr> members = order_receivers(placement.members, distribution);
   const size_t own_vote_count = placement.members.size() - members.size();
   distribution.required_vote_count = context_.get_parameters().get_majority() - own_vote_count;
 
@@ -103,7 +110,7 @@ Task<> Distributor::forward_to_group(ChunkAddress address, Distribution& distrib
   while (!distribution.has_majority() && distribution.finished_count < members.size()) {
     co_await distribution.changed.wait();
   }
-  std::ranges::for_each(order_receivers(placement.standbys), start_forward);
+  std::ranges::for_each(order_receivers(placement.standbys, distribution), start_forward);
   co_await forwards.wait_for_all();
 }
 
@@ -153,10 +160,13 @@ Task<> Distributor::send_copy(Distribution& distribution, ForwardLinks::Forward&
   }
 }
 
-std::vector<RecordPtr> Distributor::order_receivers(std::vector<RecordPtr> nodes) const {
+std::vector<RecordPtr> Distributor::order_receivers(std::vector<RecordPtr> nodes,
+                                                    const Distribution& distribution) const {
   std::erase_if(nodes, [&](const RecordPtr& node) { return node->id == context_.identity.id; });
-  std::ranges::partition(
-      nodes, [&](const RecordPtr& node) { return !context_.forward_links.is_stalled(node->id); });
+  std::ranges::partition(nodes, [&](const RecordPtr& node) {
+    return !context_.forward_links.is_stalled(node->id) &&
+           !distribution.slow_ids.contains(node->id);
+  });
   return nodes;
 }
 

@@ -14,11 +14,14 @@ namespace larkspur::node {
 // on gets the chunk by repair.
 class Distributor {
  public:
+  using EncodedIds = google::protobuf::RepeatedPtrField<std::string>;
+
   explicit Distributor(ServiceContext context);
 
   // Has no effect if the chunk is being forwarded, or too many chunks are.
   void start_forwarding(const ChunkAddress& address, const wire::Signed& beacon,
-                        const wire::Signed& proof, Payload payload);
+                        const wire::Signed& proof, Payload payload,
+                        const EncodedIds& slow_member_ids = {});
   // Returns whether the chunk is being forwarded, or its receipts have not been collected yet.
   bool has_distribution(const ChunkAddress& address) const;
   // Returns the other members' votes once they complete a majority, forwarding has ended, or
@@ -34,8 +37,9 @@ class Distributor {
   Task<> run_forward(Distribution& distribution, RecordPtr receiver, Payload payload);
   Task<> send_copy(Distribution& distribution, ForwardLinks::Forward& forward, RecordPtr receiver,
                    Payload payload);
-  // Omits this node, and puts stalled receivers last.
-  std::vector<RecordPtr> order_receivers(std::vector<RecordPtr> nodes) const;
+  // Omits this node, and puts stalled receivers and those that the client found slow last.
+  std::vector<RecordPtr> order_receivers(std::vector<RecordPtr> nodes,
+                                         const Distribution& distribution) const;
 
   ServiceContext context_;
   std::map<ChunkAddress, DistributionPtr> distributions_;

@@ -8,6 +8,7 @@ namespace {
 
 constexpr size_t kHandshakeSize = 1500;  // Each way.
 constexpr size_t kMaxDialCount = 64;
+constexpr size_t kMaxClientDialCount = 256;  // As with a large --nat-entries.
 constexpr uint16_t kFirstEphemeralPort = 32768;
 
 SimulatedTransport* find_transport(Host& host, uint16_t port) {
@@ -110,7 +111,7 @@ SimulatedTransport::SimulatedTransport(Network& network, Host& host, PublicKey k
       key_(key),
       instance_(++host.transport_count),
       port_(listen_port.value_or(kFirstEphemeralPort + instance_ % kFirstEphemeralPort)),
-      dial_slots_(host.loop, kMaxDialCount),
+      dial_slots_(host.loop, listen_port ? kMaxDialCount : kMaxClientDialCount),
       connections_(host),
       streams_(network, host, port_, instance_, statistics_) {
   check_invariant(host.transports_by_port.emplace(port_, this).second, "a port has one transport");
@@ -149,7 +150,8 @@ Task<Result<CallResult>> SimulatedTransport::call(Destination destination, Metho
     };
     auto slot = co_await run_with_timeout(host_.loop, options.timeout, acquire(dial_slots_));
     if (!slot)
-      co_return make_error(ErrorCode::kBusy, "all {} dial slots are in use", kMaxDialCount);
+      co_return make_error(ErrorCode::kBusy, "all {} dial slots are in use",
+                           dial_slots_.get_capacity());
     call.dial_slot = std::move(*slot);
   }
 

@@ -24,6 +24,7 @@ std::span<const Scenario> list_repair_scenarios();
 std::span<const Scenario> list_large_scenarios();
 std::span<const Scenario> list_bandwidth_scenarios();
 std::span<const Scenario> list_cpu_scenarios();
+std::span<const Scenario> list_slow_node_scenarios();
 
 std::vector<Scenario> list_scenarios();
 // Returns a random-fault scenario for an even seed, and the other short ones in turn for odd seeds.

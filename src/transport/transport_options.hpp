@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <optional>
 
@@ -69,8 +70,11 @@ struct TransportOptions {
 };
 
 inline TransportLimits TransportLimits::make_for_client(size_t nat_entry_count) {
-  return {.max_outbound_connection_count = 256,
-          .max_concurrent_dial_count = 128,
+  // A client that never needs relays has a connection for each chunk in flight, and slow nodes hold
+  // those for seconds.
+  const size_t connection_count = std::clamp<size_t>(nat_entry_count / 16, 256, 512);
+  return {.max_outbound_connection_count = connection_count,
+          .max_concurrent_dial_count = connection_count / 2,
           .max_dial_count_per_window = nat_entry_count};
 }
 
