@@ -156,6 +156,20 @@ TEST_F(LateReplicaTest, P1PassesIfTheChunkArrivedAfterTheLastRequest) {
   EXPECT_THAT(list_failed_checks(), testing::IsEmpty());
 }
 
+TEST_F(LateReplicaTest, AConcurrentReadExcusesOnlyOneRequestAfterTheWrite) {
+  read.concurrent_read_count = 1;
+  ask_member();
+  write_replica();
+  ask_member();
+  end_read();
+  checker.check_read(read);
+  EXPECT_THAT(list_failed_checks(), testing::IsEmpty());
+  ask_member();
+  end_read();
+  checker.check_read(read);
+  expect_failure(Check::kSaved);
+}
+
 TEST_F(LateReplicaTest, P1PassesIfTheChunkArrivedAfterTheRead) {
   end_read();
   write_replica();

@@ -81,7 +81,14 @@ Task<> ClientMachine::run_upload(uint64_t content_id, Duration delay) {
 
 Task<> ClientMachine::run_read(ChunkAddress address, Duration delay) {
   co_await sleep_for(host.loop, delay);
+  ReadCounts& counts = read_counts_[address];  // Entries are never erased.
+  const size_t initial_success_count = counts.success_count;
+  ++counts.running_count;
+  const ScopeExit finish([&] { --counts.running_count; });
   auto outcome = co_await record_call(address, process_->client.fetch_chunk(address));
+  outcome.concurrent_read_count =
+      counts.running_count - 1 + counts.success_count - initial_success_count;
+  if (outcome.result) ++counts.success_count;
   events_.reads.push_back(std::move(outcome));
 }
 

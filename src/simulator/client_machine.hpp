@@ -20,6 +20,8 @@ struct Outcome {
   TimePoint start_time;
   TimePoint end_time;
   Result<T> result;
+  // The client's other reads of the address that succeeded during this read, or are still running.
+  size_t concurrent_read_count = 0;
 };
 
 // What happened on one machine since the previous take_events.
@@ -55,6 +57,11 @@ class ClientMachine final : public TransferObserver {
   const sim::User user;
 
  private:
+  struct ReadCounts {
+    size_t running_count = 0;
+    size_t success_count = 0;
+  };
+
   Task<> run_upload(uint64_t content_id, Duration delay);
   Task<> run_read(ChunkAddress address, Duration delay);
   Task<> run_probe(ChunkAddress address);
@@ -65,6 +72,7 @@ class ClientMachine final : public TransferObserver {
   std::string peer_cache_;
   std::map<uint64_t, int> variants_by_content_id_;  // Of the unfinished uploads.
   std::multiset<TimePoint> call_times_;
+  std::map<ChunkAddress, ReadCounts> read_counts_;
   ClientEvents events_;
   std::unique_ptr<sim::ClientProcess> process_;
   TaskScope tasks_;

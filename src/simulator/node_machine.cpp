@@ -84,17 +84,22 @@ bool NodeMachine::has_intact_replica(const ChunkAddress& address) const {
 
 bool NodeMachine::could_serve_read(const Outcome<Payload>& read) const {
   if (!has_intact_replica(read.address)) return false;
+  const TimePoint write_time = host.disk.content.replicas.at(read.address).write_time;
   TimePoint deadline = read.end_time;
   if (const auto entry = fetch_times_.find({read.address, read.client_address});
       entry != fetch_times_.end()) {
+    // A request does not name its read. One that follows the write is served and ends its read, so
+    // each concurrent read accounts for at most one.
+    size_t served_count = 0;
     for (const TimePoint time : entry->second) {
-      if (read.start_time <= time && time <= read.end_time) deadline = time;
+      if (time < read.start_time || time > read.end_time) continue;
+      if (time < write_time || ++served_count > read.concurrent_read_count) deadline = time;
     }
   }
   // A read that stops asking a holder is not excused for longer than one round of attempts.
   constexpr Duration kReadRound = 20s;
   deadline = std::max(deadline, read.end_time - kReadRound);
-  return host.disk.content.replicas.at(read.address).write_time <= deadline;
+  return write_time <= deadline;
 }
 
 std::string NodeMachine::get_name() const {
