@@ -1,4 +1,4 @@
-// The requests and dials that repair makes when no chunk has to move.
+// The work that repair does when no chunk has to move.
 #include "replication/source_tracker.hpp"
 #include "replication/test_network.hpp"
 
@@ -73,6 +73,18 @@ TEST(RepairCost, MostRoutineComparisonsNeedNoDial) {
   for (const DialCounter& counter : counters) dial_count += counter.dial_count;
   EXPECT_GT(dial_count, 0);
   EXPECT_LT(dial_count, comparison_count / 6);
+}
+
+TEST(RepairCost, TheScrubberOfASmallStoreYieldsToWrites) {
+  TestNetwork network(7);
+  const Replicator& replicator = network.machines[4].node->replicator;
+  for (int step = 0; step < 30; ++step) {
+    network.seed_chunks(1);
+    network.world.run_for(4s);
+  }
+  EXPECT_EQ(replicator.get_status().counters.scrubbed_bytes, 0);
+  network.world.run_for(1min);
+  EXPECT_GT(replicator.get_status().counters.scrubbed_bytes, 0);
 }
 
 TEST(RepairCost, RoutingDialsAPeerOnlyAfterATimeoutWithoutAConnection) {

@@ -17,9 +17,16 @@ Scrubber::Scrubber(ReplicationContext context, ChunkStore& store, ChunkAccess& a
 
 Task<> Scrubber::run_passes() {
   std::optional<ChunkAddress> after = context_.random.generate_id<ChunkAddress>();
-  while (true) {
-    co_await sleep_for(context_.loop, context_.random.add_jitter(get_read_interval()));
-    if (store_.get_usage().chunk_count == 0) continue;
+  TimePoint read_time = context_.get_time();
+  for (uint64_t chunk_count = 0;;) {
+    const Duration interval = std::min(get_required_interval(), kMaxReadInterval);
+    co_await sleep_for(context_.loop, context_.random.add_jitter(interval));
+    const uint64_t previous_count = std::exchange(chunk_count, store_.get_usage().chunk_count);
+    // The reads that the monthly pass does not require yield to uploads and repair.
+    const bool is_required =
+        context_.get_time() + kMaxReadInterval - read_time >= get_required_interval();
+    if (chunk_count == 0 || (chunk_count > previous_count && !is_required)) continue;
+    read_time = context_.get_time();
     const auto entries = co_await store_.list_chunks({}, after, 1);
     if (!entries) continue;
     if (entries->empty()) {
@@ -35,9 +42,9 @@ Task<> Scrubber::run_passes() {
   }
 }
 
-Duration Scrubber::get_read_interval() const {
+Duration Scrubber::get_required_interval() const {
   const auto chunk_count = static_cast<int64_t>(store_.get_usage().chunk_count);
-  return std::min(kMaxPassDuration / (chunk_count + 1), kMaxReadInterval);
+  return kMaxPassDuration / (chunk_count + 1);
 }
 
 }  // namespace larkspur::replication

@@ -13,7 +13,8 @@ class Scrubber {
 
  private:
   Task<> run_passes();
-  Duration get_read_interval() const;
+  // Returns the time between reads with which a pass takes a month.
+  Duration get_required_interval() const;
 
   ReplicationContext context_;
   ChunkStore& store_;
