@@ -122,7 +122,7 @@ Task<Result<wire::PushChunkResponse>> RepairService::handle_push_chunk(
   const auto on_verified = [&](const Payload& payload) {
     ++context_.counters.fetched_chunk_count;
     context_.counters.fetched_bytes += payload.get_size();
-    if (request.is_fresh()) follower_.add_received_chunk(address, std::nullopt);
+    if (request.is_fresh()) follower_.add_pushed_chunk(address);
   };
   CO_RETURN_IF_ERROR(co_await access_.receive_chunk(address, request.proof(), incoming,
                                                     PayloadClass::kRepairWrite, on_verified));

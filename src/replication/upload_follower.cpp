@@ -7,6 +7,8 @@ namespace {
 
 // The coordinator's own forwarding has usually finished by then.
 constexpr Duration kOfferDelay = 12s;
+// A pushed chunk has had that time already, and only the write to the own disk remains.
+constexpr Duration kPushedOfferDelay = 4s;
 // Chunks that become due within this time share their requests.
 constexpr Duration kBatchWindow = 5s;
 constexpr int kMaxAttemptCount = 20;
@@ -27,32 +29,37 @@ UploadFollower::UploadFollower(ReplicationContext context, OfferSender& sender)
 void UploadFollower::add_forwarded_chunk(const ChunkAddress& address,
                                          std::vector<NodeId> receiver_ids) {
   enqueue_chunk(
-      {.address = address, .is_coordinator = true, .answered_ids = std::move(receiver_ids)});
+      {.address = address, .is_coordinator = true, .answered_ids = std::move(receiver_ids)},
+      kOfferDelay);
 }
 
-void UploadFollower::add_received_chunk(const ChunkAddress& address,
-                                        std::optional<PublicKey> sender_key) {
-  enqueue_chunk({.address = address, .sender_key = sender_key});
+void UploadFollower::add_received_chunk(const ChunkAddress& address, const PublicKey& sender_key) {
+  enqueue_chunk({.address = address, .sender_key = sender_key}, kOfferDelay);
 }
 
-void UploadFollower::enqueue_chunk(Entry entry) {
+void UploadFollower::add_pushed_chunk(const ChunkAddress& address) {
+  enqueue_chunk({.address = address}, kPushedOfferDelay);
+}
+
+void UploadFollower::enqueue_chunk(Entry entry, Duration delay) {
   if (queue_.size() == kMaxQueueSize) return;
-  entry.due_time = context_.get_time() + kOfferDelay;
-  queue_.push_back(std::move(entry));
+  queue_.emplace(context_.get_time() + delay, std::move(entry));
   queue_changed_.notify_all();
 }
 
 Task<> UploadFollower::run_offers() {
   while (true) {
     while (queue_.empty()) co_await queue_changed_.wait();
-    const Duration delay = queue_.front().due_time - context_.get_time();
-    if (delay > 0s)
-      co_await sleep_for(context_.loop, delay + context_.random.add_jitter(kBatchWindow));
+    if (queue_.begin()->first > context_.get_time()) {
+      const Duration window = context_.random.add_jitter(kBatchWindow);
+      while (
+          co_await queue_changed_.wait_for(queue_.begin()->first + window - context_.get_time())) {
+      }
+    }
     std::vector<Entry> entries;
-    while (!queue_.empty() && queue_.front().due_time <= context_.get_time() &&
+    while (!queue_.empty() && queue_.begin()->first <= context_.get_time() &&
            entries.size() < kMaxOfferedAddressCount) {
-      entries.push_back(std::move(queue_.front()));
-      queue_.pop_front();
+      entries.push_back(std::move(queue_.extract(queue_.begin()).mapped()));
     }
     batches_.spawn(offer_chunks(std::move(entries)));
     co_await batches_.wait_until_fewer_than(kMaxBatchCount);
@@ -69,7 +76,7 @@ Task<> UploadFollower::offer_chunks(std::vector<Entry> entries) {
     Entry& entry = entries[index];
     std::ranges::copy(results[index].answered_ids, std::back_inserter(entry.answered_ids));
     entry.sender_key.reset();
-    if (++entry.attempt_count < kMaxAttemptCount) enqueue_chunk(std::move(entry));
+    if (++entry.attempt_count < kMaxAttemptCount) enqueue_chunk(std::move(entry), kOfferDelay);
   }
 }
 

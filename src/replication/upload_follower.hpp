@@ -1,6 +1,6 @@
 #pragma once
 
-#include <deque>
+#include <map>
 
 #include "core/task_scope.hpp"
 #include "replication/offer_sender.hpp"
@@ -19,9 +19,11 @@ class UploadFollower {
 
   // Adds a chunk that this node has forwarded, and that the nodes of `receiver_ids` have stored.
   void add_forwarded_chunk(const ChunkAddress& address, std::vector<NodeId> receiver_ids);
-  // Adds a chunk that this node has received. Unless `sender_key` is that of a holder, there is no
-  // coordinator to rely on, and the chunk is offered to the next two holders.
-  void add_received_chunk(const ChunkAddress& address, std::optional<PublicKey> sender_key);
+  // Adds an upload that this node has received. Unless `sender_key` is that of a holder, there is
+  // no coordinator to rely on, and the chunk is offered to the next two holders.
+  void add_received_chunk(const ChunkAddress& address, const PublicKey& sender_key);
+  // Adds a chunk that this node has received after an offer, for the next two holders.
+  void add_pushed_chunk(const ChunkAddress& address);
 
  private:
   struct Entry {
@@ -30,17 +32,16 @@ class UploadFollower {
     std::optional<PublicKey> sender_key;  // Until the first attempt has failed.
     std::vector<NodeId> answered_ids;     // The holders that have the chunk, or no space for it.
     int attempt_count = 0;
-    TimePoint due_time;
   };
 
-  void enqueue_chunk(Entry entry);
+  void enqueue_chunk(Entry entry, Duration delay);
   Task<> run_offers();
   Task<> offer_chunks(std::vector<Entry> entries);
   std::vector<RecordPtr> select_targets(const Entry& entry) const;
 
   ReplicationContext context_;
   OfferSender& sender_;
-  std::deque<Entry> queue_;
+  std::multimap<TimePoint, Entry> queue_;  // By due time.
   Condition queue_changed_;
   TaskScope batches_;
   TaskScope tasks_;
