@@ -18,6 +18,7 @@ class ForwardingTransport : public Transport {
   }
   void set_handler(RequestHandler* handler) override { inner_.set_handler(handler); }
   bool is_connected(const PublicKey& key) const override { return inner_.is_connected(key); }
+  bool is_acknowledged(const PublicKey& key) const override { return inner_.is_acknowledged(key); }
   double get_dial_budget() const override { return inner_.get_dial_budget(); }
   void disconnect(const PublicKey& key) override { inner_.disconnect(key); }
   std::optional<TimePoint> get_last_contact_time(const IpAddress& address) const override {

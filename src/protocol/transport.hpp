@@ -110,6 +110,9 @@ class Transport {
 
   // Returns whether a call to `key` would reuse an open connection.
   virtual bool is_connected(const PublicKey& key) const = 0;
+  // Returns whether the kernel of `key` is known to have received all that was sent over that
+  // connection. If an answer is then missing, the peer's process is slow or stopped.
+  virtual bool is_acknowledged(const PublicKey& /*key*/) const { return false; }
   // Returns the share of a burst of dials that could start now: 1 without a limit on the rate of
   // dials, and 0 or less if a dial would wait.
   virtual double get_dial_budget() const = 0;

@@ -14,6 +14,8 @@ constexpr Duration kSecondDialTimeout = 10s;
 constexpr Duration kRedialDelay = 500ms;
 // A peer whose handshakes stall is kept until it has been silent for this long.
 constexpr Duration kMaxSilence = 56s;
+// Leaves time for both dials.
+constexpr Duration kMaxAcknowledgedSilence = 40s;
 constexpr Duration kContactPollInterval = 500ms;
 // Further dials for a peer that others can reach or that keeps sending pings, and after a dial that
 // started when this node had heard from nobody for kMaxConnectedSilence.
@@ -25,11 +27,11 @@ constexpr Duration kMaxOutageTime = 3min;
 constexpr Duration kHedgeInterval = 1s;
 // The peer may lack CPU time, and each dial costs it a handshake.
 constexpr Duration kStalledHedgeInterval = 4s;
+constexpr Duration kLimitedDialDelay = 20s;
 constexpr size_t kHelperCount = 2;
 // For a peer that has announced its overload.
 constexpr int kOverloadTimeoutFactor = 4;
 constexpr Duration kMaxOverloadSilence = 3min;
-constexpr Duration kLimitedDialDelay = 20s;
 
 bool is_failure(const Result<>& result) { return !result && !is_busy(result.error()); }
 
@@ -58,10 +60,17 @@ Task<bool> PeerCheck::send_heartbeat() {
     has_stalled_handshake_ = is_stalled_handshake(result);
     co_return !is_failure(result);
   }
+  const PublicKey key = record->key;
   start_heartbeat(std::move(record));
   PendingPing& heartbeat = *heartbeat_;
   co_await heartbeat.finished.wait_for(
       view_.health.scale_timeout(scale_timeout(kHeartbeatTimeout)));
+  // The peer's kernel has the ping, so a dial would only queue behind it, at several times its
+  // cost.
+  if (!heartbeat.result && view_.context.transport.is_acknowledged(key)) {
+    const Duration silence = view_.get_time() - old_status_.contact_time;
+    co_await heartbeat.finished.wait_for(scale_timeout(kMaxAcknowledgedSilence) - silence);
+  }
   co_return heartbeat.result && !is_failure(*heartbeat.result);
 }
 
@@ -97,7 +106,7 @@ Task<bool> PeerCheck::try_first_dial() {
   if (heartbeat_)
     dial = race(view_.context.loop, wait_for_late_answer(*heartbeat_), std::move(dial));
   const Result<> result = co_await dial;
-  if (!result) first_error_ = result.error();
+  if (!result) last_error_ = result.error();
   // The race resumes from the loop, so the peer may have been removed since the dial failed.
   co_return result || !view_.find_peer(id_);
 }
@@ -105,8 +114,8 @@ Task<bool> PeerCheck::try_first_dial() {
 // Only this node's own dials evict. What others report merely decides how many it takes.
 Task<> PeerCheck::confirm_failure() {
   const RecordPtr record = view_.find_peer(id_);
-  if (old_status_.is_reported && first_error_->code == ErrorCode::kConnectionFailed) {
-    co_return view_.evict_peer(record, first_error_->message);
+  if (old_status_.is_reported && last_error_->code == ErrorCode::kConnectionFailed) {
+    co_return view_.evict_peer(record, last_error_->message);
   }
   if (has_stalled_handshake_ && !heartbeat_ && view_.context.transport.is_connected(record->key)) {
     start_heartbeat(record);
@@ -117,14 +126,19 @@ Task<> PeerCheck::confirm_failure() {
     }
   }
   for (int dial_count = 0;; ++dial_count) {
-    const Duration delay = must_limit_dials() ? kLimitedDialDelay
-                           : dial_count == 0  ? kRedialDelay
-                                              : kExtraDialDelay;
-    co_await sleep_for(view_.context.loop, view_.context.random.add_jitter(delay));
+    Duration delay =
+        view_.context.random.add_jitter(dial_count == 0 ? kRedialDelay : kExtraDialDelay);
+    if (must_limit_dials()) {
+      const Duration max_delay = get_stall_deadline() - kSecondDialTimeout - view_.get_time();
+      if (max_delay < 0s) co_return co_await evict_unless_overloaded(*last_error_);
+      delay = std::min(view_.context.random.add_jitter(kLimitedDialDelay), max_delay);
+    }
+    co_await sleep_for(view_.context.loop, delay);
     const bool was_connected = view_.health.get_silence() < kMaxConnectedSilence;
     const bool was_cut_off = view_.health.is_cut_off();
     const auto result = co_await dial_with_hedges();
     if (result) co_return;
+    last_error_ = result.error();
     const bool is_timeout = result.error().code == ErrorCode::kTimeout;
     if (is_timeout &&
         ((was_cut_off && view_.health.get_silence() < kMaxOutageTime) ||
@@ -145,11 +159,12 @@ Task<> PeerCheck::confirm_failure() {
 }
 
 bool PeerCheck::may_be_overload() const {
-  return has_stalled_handshake_ || (first_error_->code == ErrorCode::kTimeout &&
+  return has_stalled_handshake_ || (last_error_->code == ErrorCode::kTimeout &&
                                     (old_status_.is_overloaded || view_.health.is_delayed()));
 }
 
-// Gossip makes hundreds of nodes check the same unmonitored peer.
+// Otherwise packet loss may have stalled the handshake. Gossip makes hundreds of nodes check the
+// same unmonitored peer.
 bool PeerCheck::must_limit_dials() const {
   return has_stalled_handshake_ && (old_status_.is_overloaded || !old_status_.is_monitored);
 }

@@ -338,6 +338,11 @@ bool SimulatedTransport::is_connected(const PublicKey& key) const {
   return connections_.find_connection(key) != nullptr;
 }
 
+bool SimulatedTransport::is_acknowledged(const PublicKey& key) const {
+  const auto* connection = connections_.find_connection(key);
+  return connection != nullptr && network_.acknowledges_bytes(host_, connection->endpoint);
+}
+
 void SimulatedTransport::disconnect(const PublicKey& key) {
   connections_.close_connection(key);
   for (const auto& [id, stream] : streams_.get_streams()) {

@@ -25,6 +25,7 @@ class SimulatedTransport final : public Transport {
   Task<Result<std::vector<Endpoint>>> resolve_host(HostPort host_port) override;
   void set_handler(RequestHandler* handler) override;
   bool is_connected(const PublicKey& key) const override;
+  bool is_acknowledged(const PublicKey& key) const override;
   double get_dial_budget() const override { return 1; }
   void disconnect(const PublicKey& key) override;
   std::optional<TimePoint> get_last_contact_time(const IpAddress& address) const override;

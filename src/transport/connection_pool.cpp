@@ -46,12 +46,17 @@ Task<Result<CallResult>> ConnectionPool::call(Destination destination, MethodId 
   }
 }
 
-bool ConnectionPool::is_connected(const PublicKey& key) const {
+const OutboundConnection* ConnectionPool::find_open_connection(const PublicKey& key) const {
   for (auto entry = current_connections_.lower_bound({key, {}});
        entry != current_connections_.end() && entry->first.first == key; ++entry) {
-    if (entry->second->is_reusable() && entry->second->get_peer_key()) return true;
+    if (entry->second->is_reusable() && entry->second->get_peer_key()) return entry->second.get();
   }
-  return false;
+  return nullptr;
+}
+
+bool ConnectionPool::is_acknowledged(const PublicKey& key) const {
+  const OutboundConnection* connection = find_open_connection(key);
+  return connection != nullptr && connection->is_acknowledged();
 }
 
 double ConnectionPool::get_dial_budget() const {

@@ -17,13 +17,15 @@ class ConnectionPool {
   // These implement the methods of Transport.
   Task<Result<CallResult>> call(Destination destination, MethodId method, Message request,
                                 CallOptions options);
-  bool is_connected(const PublicKey& key) const;
+  bool is_connected(const PublicKey& key) const { return find_open_connection(key) != nullptr; }
+  bool is_acknowledged(const PublicKey& key) const;
   double get_dial_budget() const;
   void disconnect(const PublicKey& key);
 
  private:
   using ConnectionPointer = std::shared_ptr<OutboundConnection>;
 
+  const OutboundConnection* find_open_connection(const PublicKey& key) const;
   Result<ConnectionPointer> find_or_queue_connection(const Destination& destination, bool is_fresh);
   void handle_change(OutboundConnection& connection);
   void schedule_dials(Duration delay);

@@ -32,6 +32,8 @@ class OutboundConnection final : public Connection {
   void abort_calls(const Error& error);
 
   const Destination& get_destination() const { return destination_; }
+  // Requires an established connection.
+  bool is_acknowledged() const { return count_acknowledged_bytes() == get_counters().sent_bytes; }
   bool is_reusable() const { return !is_retired_ && !is_closed(); }
   bool is_dialling() const { return dial_time_ && !get_peer_key(); }
   bool is_idle() const { return calls_.empty(); }

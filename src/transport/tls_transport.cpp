@@ -30,6 +30,7 @@ class SocketTransport final : public TlsTransport {
   }
 
   bool is_connected(const PublicKey& key) const override { return pool_.is_connected(key); }
+  bool is_acknowledged(const PublicKey& key) const override { return pool_.is_acknowledged(key); }
   double get_dial_budget() const override { return pool_.get_dial_budget(); }
   void disconnect(const PublicKey& key) override { pool_.disconnect(key); }
 
