@@ -57,7 +57,7 @@ Task<bool> PeerCheck::send_heartbeat() {
     const bool keeps_connection = old_status_.is_monitored;
     const auto result = co_await pinger_.ping_node(
         record, !keeps_connection, scale_timeout(kHeartbeatTimeout), get_priority());
-    has_stalled_handshake_ = is_stalled_handshake(result);
+    has_stalled_handshake_ = has_stalled_heartbeat_ = is_stalled_handshake(result);
     co_return !is_failure(result);
   }
   const PublicKey key = record->key;
@@ -166,7 +166,8 @@ bool PeerCheck::may_be_overload() const {
 // Otherwise packet loss may have stalled the handshake. Gossip makes hundreds of nodes check the
 // same unmonitored peer.
 bool PeerCheck::must_limit_dials() const {
-  return has_stalled_handshake_ && (old_status_.is_overloaded || !old_status_.is_monitored);
+  return has_stalled_handshake_ &&
+         (old_status_.is_overloaded || has_stalled_heartbeat_ || !old_status_.is_monitored);
 }
 
 Duration PeerCheck::scale_timeout(Duration timeout) const {

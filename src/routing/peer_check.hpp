@@ -64,6 +64,7 @@ class PeerCheck {
   PeerStatus old_status_;
   // The peer's kernel accepted a fresh connection, but the handshake timed out.
   bool has_stalled_handshake_ = false;
+  bool has_stalled_heartbeat_ = false;  // The same for the dial of a heartbeat.
   std::optional<Error> last_error_;
   size_t answered_probe_count_ = 0;
   size_t failed_probe_count_ = 0;

@@ -252,7 +252,8 @@ void SimulatedTransport::receive_request(Network& network, Host& host, RequestPa
       return refuse(ErrorCode::kConnectionFailed, "connection refused");
     }
     // The real listener skips the handshake of a connection that its dialler has closed.
-    if (host.loop.get_time() < packet.deadline) host.loop.charge_cpu(&CpuCosts::handshake);
+    if (host.loop.get_time() >= packet.deadline) return;
+    host.loop.charge_cpu(&CpuCosts::handshake);
     server->statistics_.sent_bytes += kHandshakeSize;
     server->statistics_.received_bytes += kHandshakeSize;
   }
