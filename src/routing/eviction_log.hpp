@@ -1,14 +1,12 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <vector>
 
 #include "routing/records.hpp"
 
 namespace larkspur::routing {
-
-// Gossip makes hundreds of nodes dial the peer, so an eviction that load can explain stays private.
-enum class Publicity { kGossiped, kPrivate };
 
 // The most recently evicted peers. Their ids are gossiped for a short time. Their records are kept
 // without a time limit, to find the other side of a partition again.
@@ -16,10 +14,18 @@ class EvictionLog {
  public:
   static constexpr int kMaxGossipCount = 16;
 
-  void add_record(RecordPtr record, TimePoint time, Publicity publicity) {
+  // The gossip starts at `gossip_time`, if there is one.
+  void add_record(RecordPtr record, std::optional<TimePoint> gossip_time) {
     erase_node(record->id);
     if (entries_.size() == kCapacity) entries_.erase(entries_.begin());
-    entries_.push_back({std::move(record), time, publicity});
+    entries_.push_back({std::move(record), gossip_time});
+  }
+
+  // For a node that has shown that it runs. Gossip that has started or had no delay continues.
+  void cancel_delayed_gossip(const NodeId& id, TimePoint now) {
+    for (Entry& entry : entries_) {
+      if (entry.gossip_time > now && entry.record->id == id) entry.gossip_time.reset();
+    }
   }
 
   void erase_node(const NodeId& id) {
@@ -32,11 +38,11 @@ class EvictionLog {
   }
 
   void add_to_gossip(wire::Gossip& gossip, TimePoint now, Random& random) const {
-    const auto first = std::ranges::lower_bound(entries_, now - kGossipLifetime, {}, &Entry::time);
     std::vector<uint64_t> id_prefixes;
-    for (const Entry& entry : std::span(first, entries_.end())) {
-      if (entry.publicity == Publicity::kGossiped)
+    for (const Entry& entry : entries_) {
+      if (entry.gossip_time > now - kGossipLifetime && entry.gossip_time <= now) {
         id_prefixes.push_back(entry.record->id.get_prefix());
+      }
     }
     std::sample(id_prefixes.begin(), id_prefixes.end(),
                 RepeatedFieldBackInserter(gossip.mutable_evicted_id_prefixes()), kMaxGossipCount,
@@ -50,8 +56,7 @@ class EvictionLog {
 
   struct Entry {
     RecordPtr record;
-    TimePoint time;
-    Publicity publicity;
+    std::optional<TimePoint> gossip_time;
   };
   std::vector<Entry> entries_;
 };

@@ -91,11 +91,12 @@ bool LocalView::apply_record(RecordPtr record) {
   return true;
 }
 
-void LocalView::evict_peer(const RecordPtr& record, std::string_view reason, Publicity publicity) {
+void LocalView::evict_peer(const RecordPtr& record, std::string_view reason,
+                           std::optional<Duration> gossip_delay) {
   spdlog::info("evicting peer {} at {}: {}", record->id.to_hex(), record->endpoint.to_text(),
                reason);
   ++eviction_count;
-  remove_peer(record, publicity);
+  remove_peer(record, gossip_delay);
   // An answer on a connection that stayed open must not admit the peer again.
   context.transport.disconnect(record->key);
 }
@@ -106,8 +107,9 @@ void LocalView::prune_peers_if_changed() {
   }
 }
 
-void LocalView::remove_peer(const RecordPtr& record, Publicity publicity) {
-  evictions.add_record(record, get_time(), publicity);
+void LocalView::remove_peer(const RecordPtr& record, std::optional<Duration> gossip_delay) {
+  evictions.add_record(record,
+                       gossip_delay.transform([&](Duration delay) { return get_time() + delay; }));
   table.erase_peer(record->id);
   changes.report_table_change();
 }

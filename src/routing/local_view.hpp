@@ -34,8 +34,9 @@ class LocalView {
   // Applies a peer's newer record, which is no evidence that it is alive. Returns false if the
   // record has another endpoint, which needs a dial.
   bool apply_record(RecordPtr record);
+  // Removes a peer, and gossips that after `gossip_delay`, if there is one.
   void evict_peer(const RecordPtr& record, std::string_view reason,
-                  Publicity publicity = Publicity::kGossiped);
+                  std::optional<Duration> gossip_delay = 0s);
   void prune_peers_if_changed();
 
   NetworkContext context;
@@ -49,7 +50,7 @@ class LocalView {
   uint64_t eviction_count = 0;
 
  private:
-  void remove_peer(const RecordPtr& record, Publicity publicity = Publicity::kGossiped);
+  void remove_peer(const RecordPtr& record, std::optional<Duration> gossip_delay = 0s);
 
   size_t unpruned_change_count_ = 0;
 };

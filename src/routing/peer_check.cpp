@@ -27,7 +27,9 @@ constexpr Duration kMaxOutageTime = 3min;
 constexpr Duration kHedgeInterval = 1s;
 // The peer may lack CPU time, and each dial costs it a handshake.
 constexpr Duration kStalledHedgeInterval = 4s;
-constexpr Duration kLimitedDialDelay = 20s;
+constexpr Duration kLimitedDialDelay = 30s;
+// A peer that runs sends a heartbeat within this time, which cancels the gossip.
+constexpr Duration kStalledGossipDelay = 55s;
 constexpr size_t kHelperCount = 2;
 // For a peer that has announced its overload.
 constexpr int kOverloadTimeoutFactor = 4;
@@ -190,7 +192,12 @@ bool PeerCheck::clear_overloaded_peer() {
 TimePoint PeerCheck::get_stall_deadline() const {
   if (!has_stalled_handshake_) return start_time_;
   if (view_.health.is_slow()) return start_time_ + kMaxOutageTime;
-  if (old_status_.is_overloaded) return start_time_ + kMaxOverloadSilence;
+  // The co-holders of an unmonitored peer know better, and will report it if it has stopped.
+  const PeerStatus* status = view_.table.find_status(id_);
+  if (old_status_.is_overloaded ||
+      (!old_status_.is_monitored && status != nullptr && !status->is_reported)) {
+    return start_time_ + kMaxOverloadSilence;
+  }
   const TimePoint contact_time = old_status_.contact_time;
   // The silence of a peer that has had no heartbeats says nothing.
   if (old_status_.is_monitored && start_time_ - contact_time < kMaxSilence) {
@@ -206,11 +213,17 @@ Task<> PeerCheck::evict_unless_overloaded(Error error) {
     if (!view_.find_peer(id_) || clear_overloaded_peer() || view_.health.was_paused(due_time))
       co_return;
   }
+  view_.evict_peer(view_.find_peer(id_), error.message, get_gossip_delay(error));
+}
+
+// Gossip makes hundreds of nodes dial the peer, which an overloaded one would not survive.
+std::optional<Duration> PeerCheck::get_gossip_delay(const Error& error) const {
+  if (error.code != ErrorCode::kTimeout) return 0s;
   // Only heartbeats tell a stopped peer from an overloaded one, and only if this node is prompt.
-  const bool is_conclusive = error.code != ErrorCode::kTimeout || old_status_.is_reported ||
-                             (old_status_.is_monitored && !view_.health.is_delayed());
-  view_.evict_peer(view_.find_peer(id_), error.message,
-                   is_conclusive ? Publicity::kGossiped : Publicity::kPrivate);
+  if (!old_status_.is_reported && (!old_status_.is_monitored || view_.health.is_delayed())) {
+    return std::nullopt;
+  }
+  return has_stalled_handshake_ ? kStalledGossipDelay : 0s;
 }
 
 // On a link that drops many packets, TCP's exponential backoff stalls one handshake in several for

@@ -45,6 +45,7 @@ class PeerCheck {
   // Returns until when a peer whose handshakes stall may stay silent.
   TimePoint get_stall_deadline() const;
   Task<> evict_unless_overloaded(Error error);
+  std::optional<Duration> get_gossip_delay(const Error& error) const;
   // Returns whether repeated dials would add much to the load of a peer that may be alive.
   bool must_limit_dials() const;
   Duration scale_timeout(Duration timeout) const;

@@ -131,6 +131,7 @@ void Pinger::accept_sender(const RecordPtr& sender, bool is_overloaded,
                            wire::PingResponse& response) {
   response.set_sender_sequence(sender->sequence);
   const RecordPtr known = view_.find_peer(sender->id);
+  if (!known) view_.evictions.cancel_delayed_gossip(sender->id, view_.get_time());
   if (known && known->sequence > sender->sequence) response.set_obsolete_record(known->encoded);
   if (!known || (known->sequence < sender->sequence && !view_.apply_record(sender))) {
     on_candidate(sender);
