@@ -3,6 +3,22 @@
 #include "pricing/agreement.hpp"
 
 namespace larkspur::client {
+namespace {
+
+// The ledger would refuse prices that this client accepts, and each such chunk would use up its
+// variants.
+Result<> check_price_range(const wire::GetBeaconResponse& ledger, const NetworkParameters& own) {
+  if (ledger.price_floor() == own.price_floor.value &&
+      ledger.price_ceiling() == own.price_ceiling.value)
+    return {};
+  return make_error(ErrorCode::kInvalidNetworkFile,
+                    "the network file has price_floor {} and price_ceiling {}, but the ledger has "
+                    "{} and {}; get the current file from the network's administrator",
+                    own.price_floor.value, own.price_ceiling.value, ledger.price_floor(),
+                    ledger.price_ceiling());
+}
+
+}  // namespace
 
 BeaconSource::BeaconSource(ClientContext context)
     : context_(context), beacon_(context.loop, kQuoteLifetime / 4) {}
@@ -10,6 +26,7 @@ BeaconSource::BeaconSource(ClientContext context)
 Task<Result<VerifiedBeacon>> BeaconSource::fetch_beacon() {
   CO_ASSIGN_OR_RETURN(const auto response,
                       co_await call_ledger(context_, wire::GetBeaconRequest()));
+  CO_RETURN_IF_ERROR(check_price_range(response, context_.get_parameters()));
   CO_ASSIGN_OR_RETURN(auto body,
                       context_.get_codec().verify_from_ledger<wire::Beacon>(response.beacon()));
   co_return VerifiedBeacon{std::move(body), response.beacon()};

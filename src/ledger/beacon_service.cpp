@@ -41,6 +41,8 @@ Task<Result<wire::GetBeaconResponse>> BeaconService::sign_beacon(
     const wire::GetBeaconRequest& /*request*/, IncomingRequest& /*incoming*/) {
   wire::GetBeaconResponse response;
   *response.mutable_beacon() = context_.get_codec().sign(context_.key_pair, get_beacon());
+  response.set_price_floor(context_.get_parameters().price_floor.value);
+  response.set_price_ceiling(context_.get_parameters().price_ceiling.value);
   co_return response;
 }
 

@@ -17,6 +17,7 @@ std::string_view get_failure_domain_name(FailureDomain failure_domain);
 
 // The rules of one network. Two programs connect only if their group_size, standby_count and
 // failure_domain are equal, because these decide what counts as saved and what may be deleted.
+// A client uploads only if its prices equal those of the ledger.
 struct NetworkParameters {
   size_t group_size = 5;
   size_t standby_count = 2;

@@ -55,13 +55,20 @@ def test_client_passes_over_ledger_process_with_other_parameters(tmp_path):
         assert client.get_balance() == 5
 
 
-def test_price_range_changes_while_others_keep_the_old_file(tmp_path):
+def test_new_price_range_stops_uploads_until_the_client_has_the_file(tmp_path):
     with create_ledger_network(tmp_path, group_size=3) as network:
         network.start_ledgers()
         network.add_nodes(3)
-        client = network.create_client("client", 1000)
+        client = network.create_client("client", 10_000)
+        link = client.run_command("put", "-", stdin=b"footage")["link"]
         write_network_file(
             network.network_file, network.network_file, price_floor=50, price_ceiling=2000
         )
         network.start_ledgers()
-        assert client.run_command("put", "-", stdin=b"")["paid_amount"] == 100
+        outcome = client.try_command("put", "-")
+        assert (outcome.exit_status, outcome.get_error_code()) == (1, "invalid_network_file")
+        assert "the ledger has 50 and 2000" in outcome.output["error"]["message"]
+        client.run_command("verify", link)
+        client.run_command("init", "--network", network.network_file)
+        # The nodes still have the old file.
+        assert client.run_command("put", "-")["paid_amount"] == 100
