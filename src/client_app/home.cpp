@@ -33,11 +33,6 @@ fs::path get_environment_path(const char* name) {
   return value == nullptr ? "" : value;
 }
 
-bool is_absent(const fs::path& path) {
-  std::error_code ignored;
-  return fs::symlink_status(path, ignored).type() == fs::file_type::not_found;
-}
-
 }  // namespace
 
 Result<NetworkConfig> read_recovery_kit_network(const fs::path& path) {

@@ -43,6 +43,12 @@ std::filesystem::path get_parent_directory(const std::filesystem::path& path) {
   return parent.empty() ? "." : parent;
 }
 
+bool is_absent(const std::filesystem::path& path) {
+  std::error_code ignored;
+  return std::filesystem::symlink_status(path, ignored).type() ==
+         std::filesystem::file_type::not_found;
+}
+
 Result<File> File::open(const std::filesystem::path& path, int flags, mode_t mode) {
   const int descriptor = ::open(path.c_str(), flags | O_CLOEXEC, mode);
   if (descriptor < 0) return make_file_error("open", path);

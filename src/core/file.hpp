@@ -22,6 +22,10 @@ std::unexpected<Error> make_file_error(std::string_view verb, const std::filesys
 // Ignores a trailing separator, and returns "." for a bare name.
 std::filesystem::path get_parent_directory(const std::filesystem::path& path);
 
+// Returns false also for a dangling symbolic link, as to an unmounted disk, and for a path that
+// cannot be examined, so that neither is taken for a file to create.
+bool is_absent(const std::filesystem::path& path);
+
 class File {
  public:
   // `flags` and `mode` are those of open(2); O_CLOEXEC is added.

@@ -19,11 +19,6 @@ constexpr const char* kDatabaseUrlName = "database.url";
 constexpr std::string_view kSqliteScheme = "sqlite:";
 constexpr size_t kMaxFileSize = kMiB;
 
-bool is_present(const fs::path& path) {
-  std::error_code error;
-  return fs::status(path, error).type() != fs::file_type::not_found;
-}
-
 Result<KeyPair> create_key(const fs::path& path, std::string_view kind) {
   const auto seed = SystemRandom().generate_id<KeySeed>();
   RETURN_IF_ERROR(write_key_file(path, kind, seed));
@@ -36,7 +31,7 @@ Result<KeyPair> read_key(const fs::path& path, std::string_view kind) {
 }
 
 Result<> copy_file_if_missing(const fs::path& source, const fs::path& destination, mode_t mode) {
-  if (is_present(destination)) return {};
+  if (!is_absent(destination)) return {};
   ASSIGN_OR_RETURN(const std::string bytes, read_file(source, kMaxFileSize));
   return write_file(destination, bytes, Overwrite::kNo, mode);
 }
@@ -54,7 +49,7 @@ Result<> LedgerDirectory::check_owner() const {
 
 Result<NetworkConfig> LedgerDirectory::create_network(NetworkConfig network) const {
   for (const fs::path& path : {get_network_file(), path_ / kLedgerKeyName, path_ / kAdminKeyName}) {
-    if (!is_present(path)) continue;
+    if (is_absent(path)) continue;
     return make_error(ErrorCode::kAlreadyExists, "'{}' exists; a new network needs a new --dir",
                       path.string());
   }
@@ -80,14 +75,14 @@ Result<> LedgerDirectory::copy_network(const LedgerDirectory& destination) const
                       destination.path_.string());
   }
   for (const char* name : {kLedgerKeyName, kAdminKeyName, kAdminPublicKeyName}) {
-    if (!is_present(path_ / name)) continue;
+    if (is_absent(path_ / name)) continue;
     RETURN_IF_ERROR(copy_file_if_missing(path_ / name, destination.path_ / name, 0600));
   }
   return {};
 }
 
 Result<NetworkConfig> LedgerDirectory::read_network() const {
-  if (is_present(get_network_file())) return NetworkConfig::from_file(get_network_file());
+  if (!is_absent(get_network_file())) return NetworkConfig::from_file(get_network_file());
   return make_error(ErrorCode::kNotInitialized,
                     "'{}' does not exist; pass --dir, or run `larkspur-ledger init`",
                     get_network_file().string());
@@ -122,7 +117,7 @@ Result<std::string> LedgerDirectory::resolve_database_url(const std::string& url
   return std::string(kSqliteScheme) + (path_ / recorded.substr(kSqliteScheme.size())).string();
 }
 
-bool LedgerDirectory::has_recorded_database() const { return is_present(path_ / kDatabaseUrlName); }
+bool LedgerDirectory::has_recorded_database() const { return !is_absent(path_ / kDatabaseUrlName); }
 
 Result<> LedgerDirectory::record_database_url(const std::string& url) const {
   std::string recorded = url;
