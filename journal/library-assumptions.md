@@ -87,6 +87,31 @@ The first test of the backup passed on the old code, and I nearly took the fault
 | A read returns at most one record of 16 KiB; a write is never partial | SSL_read(3), SSL_CTX_set_mode(3) | Holds. |
 | Without an overlap, `SSL_select_next_proto` still returns a name | SSL_CTX_set_alpn_select_cb(3) | Holds: its status is checked, and the result again after the handshake. |
 | Zero tickets means no resumption | SSL_CTX_set_num_tickets(3) | Holds. |
+| The system's `openssl.cnf` leaves the handshake alone | config(5), `system_default` | **Wrong**, seen: `SECLEVEL=4` aborted the program, and with `MaxProtocol = TLSv1.2` or `ClientSignatureAlgorithms` it never connected. The context now sets all three. |
+| The default provider is always there | config(5) | **Wrong**, seen with `fips=yes` and with only the base provider: an abort at the first hash. Now an error at the start. |
+
+## Memory and threads
+
+The client put 30 MiB under `ulimit -v`.
+
+| Limit, MB | Before | After |
+|---|---|---|
+| 30 | `std::terminate` | `resource_exhausted` |
+| 60 | **hung** | `resource_exhausted` |
+| 100, 150, 300, 600 | abort in the payload arena | `resource_exhausted` |
+| 200 | not run | saved |
+| 1,500 | abort in the payload arena | saved |
+
+I looked only for the arena's abort, and found the hang by sweeping the limit. If the constructor of
+`asio::thread_pool` cannot create one of its threads, it joins the others without stopping them. The
+loop now creates the threads and attaches them. 300 and 600 MB fail where 200 works, probably because
+glibc then finds room to reserve 64 MiB of heap per thread; a node has one heap, and started at 150 MB.
+
+Falling back to the heap when `mmap` fails would not have sufficed: a limit just above 1 GiB would
+leave nothing for the stacks, and strict overcommit would charge the whole GiB. So the arena asks for
+twice its size, returns half, and makes pages writable as its highest buffer rises: one `mprotect` per
+2 MiB, once. The tests use `RLIMIT_DATA`, which counts the same pages; strict overcommit itself is a
+setting of the whole machine, and was not run.
 
 ## Port mapping
 
@@ -120,7 +145,7 @@ Where a page warned of a default that can lose data or money or leak footage, th
 | `devnet up` gave a wiped node a new identity | A fault: a test of a node that returns with an empty disk tested a join instead. It now restores the identity. |
 | `put -` cannot tell that its producer failed | Stays: a pipe does not carry that. `--verify` refuses standard input. |
 | Old database files that are copied into place are not recognized as a backup | Stays: a snapshot of the whole directory looks like a restart. A copy made by `backup` is marked, and `payout` refuses books that lack an exported payout. |
-| Everyone must use the same network parameters | Stays: binding them to the network id would change every signature, and forbid any change of prices. |
+| Everyone must use the same network parameters | A mismatch is now [an error](network-parameters.md). |
 | The gateway has no TLS; etcd has no authentication | Stays: the gateway listens on loopback, and etcd only on the address that the administrator enters. |
 
 ## Newer formats
@@ -133,4 +158,4 @@ old and a new program may share a home and it holds nothing of value.
 
 The fixture's test opened every file, but the archive had no payout, revocation, variant, unfinished
 upload, history or backup, and a silently rebuilt index or an ignored peer cache would have passed.
-It still has no prepaid chunk and no PostgreSQL database.
+Two further archives add a prepaid upload and PostgreSQL's books.
