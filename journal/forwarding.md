@@ -43,6 +43,7 @@ grows only by completed transfers. One trickling node among ten therefore blocke
 
 "Stalled" is no success for 3 s or four typical forwards, so a slow coordinator does not abandon
 healthy receivers. Repair delivers what was abandoned; the test checks that two minutes later.
+A running forward is now abandoned only if another upload waits: see [storm-repair.md](storm-repair.md).
 
 ## Overload
 

@@ -78,10 +78,12 @@ there at 271.216 s. The check ran at 271.459 s.
 With the chosen rule that seed passes at that commit. `LateReplicaTest` has the two cases that must
 fail and the two that must pass.
 
-A review added that the excuse ends 20 s before the read does. It also found a false alarm that
-remains, in 1 of 1,500 seeds of `group-outage` (515 at commit `26d2096`): requests are recorded by
+A review added that the excuse ends 20 s before the read does. It also found a false alarm
+in 1 of 1,500 seeds of `group-outage` (515 at commit `26d2096`): requests are recorded by
 client and address, so a concurrent read of the same chunk by the same client counts as a request of
-the failed one.
+the failed one. Each concurrent read that has not failed now accounts for one request after the
+write, with which that seed passes at that commit. A failed read's own single request after the write
+can hide behind such a read.
 
 ## A figure that says less than it seems to
 
