@@ -31,7 +31,7 @@ on 20 shared cores of which 2 were 2.5 times slower. Each figure is from one run
 | Comparisons cause no further ones | `SummarizePatterns` per death | 7,900 | 1,310 |
 | | `ListPattern` per death | 1,377 | 143 |
 | | Dials per death | 407 | **406** |
-| A retry asks only the silent holder | Comparisons in 5 minutes among 29 nodes with one silent, with the change above; 870 are routine | 33,592 | at most 1,044 |
+| The same | Comparisons in 5 minutes among 29 nodes, one of them silent; 870 are routine | 33,592 | at most 1,044 |
 | Routine comparisons use open connections | Their dials, when idle | 13,233 | 3,012 |
 | The ring of offers omits the coordinator | Offers per chunk; their dials | 14; 5.0 | 6; 2.6 |
 | All of these, and slow forwards finish | On shared cores: failed forwards | 439 | 28 |
