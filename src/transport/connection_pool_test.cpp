@@ -106,6 +106,16 @@ TEST_F(ConnectionPoolTest, KeepsConnectionToSlowPeerUntilMaxSilenceDuration) {
   }
 }
 
+TEST_F(ConnectionPoolTest, ReportsThatTheKernelOfASilentPeerHasAcknowledgedTheRequest) {
+  const Peer client = start_peer();
+  EXPECT_FALSE(client->is_acknowledged(*raw_destination.key));
+  const auto peer = connect_to_raw_peer(client);
+  ASSERT_THAT(call(client, raw_destination, kEcho, {}, make_options(kAcknowledgedTimeout)),
+              fails_with(ErrorCode::kTimeout, "request timed out"));
+  // The frame that cancels the request is acknowledged a little later.
+  EXPECT_TRUE(wait_until([&] { return client->is_acknowledged(*raw_destination.key); }));
+}
+
 TEST_F(ConnectionPoolTest, NextCallContinuesHandshakeWithSlowListener) {
   const Peer client = start_peer({.limits{.handshake_timeout = kTestTimeout}});
   ASSERT_THAT(call(client, raw_destination, kEcho, {}, make_options(kAcknowledgedTimeout)),

@@ -122,6 +122,48 @@ TEST_F(OverloadTest, StoppedCoHolderIsOutWithinOneMinute) {
   }
 }
 
+TEST_F(OverloadTest, PeerThatAnnouncedItsOverloadMayBeSilentForLonger) {
+  start_network(12);
+  Member& member = network.members[5];
+  member.host.link.latency = 600ms;
+  world.run_for(3min);
+  ASSERT_TRUE(network.members[0].get_router().is_overloaded(member.identity.id));
+  EXPECT_FALSE(member.get_router().is_overloaded(network.members[0].identity.id));
+  member.host.loop.set_paused(true);
+  world.run_for(2min);
+  EXPECT_EQ(count_evictions(), 0);
+  EXPECT_TRUE(world.run_until([&] { return network.count_holders(member) == 0; }, 2min, 1s));
+}
+
+// With one position each, most holders of a node are not its co-holders.
+class DistantHolderTest : public testing::Test {
+ protected:
+  DistantHolderTest() {
+    for (int index = 0; index < 60; ++index) network.start_new_member();
+    network.world.run_for(10min);
+  }
+
+  RouterNetwork network{{.parameters = {.position_count = 1}}};
+};
+
+TEST_F(DistantHolderTest, PeerThatResumesAfterItsEvictionStaysInDistantTables) {
+  Member& member = network.members[5];
+  const size_t holder_count = network.count_holders(member);
+  member.host.loop.set_paused(true);
+  network.world.run_for(100s);
+  EXPECT_LT(network.count_holders(member), holder_count);
+  EXPECT_GT(network.count_holders(member), holder_count / 2);
+  member.host.loop.set_paused(false);
+  EXPECT_TRUE(network.wait_until_converged(60s));
+}
+
+TEST_F(DistantHolderTest, StoppedPeerLeavesAllTables) {
+  Member& member = network.members[5];
+  member.host.loop.set_paused(true);
+  EXPECT_TRUE(
+      network.world.run_until([&] { return network.count_holders(member) == 0; }, 10min, 1s));
+}
+
 TEST(GossipTest, AccusedPeerWithStalledHandshakesStaysInTheTablesOfDistantNodes) {
   // With one position each, most holders of a node are not its co-holders.
   RouterNetwork network({.parameters = {.position_count = 1}});
