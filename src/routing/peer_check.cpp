@@ -116,8 +116,8 @@ Task<bool> PeerCheck::try_first_dial() {
 // Only this node's own dials evict. What others report merely decides how many it takes.
 Task<> PeerCheck::confirm_failure() {
   const RecordPtr record = view_.find_peer(id_);
-  if (old_status_.is_reported && last_error_->code == ErrorCode::kConnectionFailed) {
-    co_return view_.evict_peer(record, last_error_->message);
+  if (old_status_.is_reported && last_error_.code == ErrorCode::kConnectionFailed) {
+    co_return view_.evict_peer(record, last_error_.message);
   }
   if (has_stalled_handshake_ && !heartbeat_ && view_.context.transport.is_connected(record->key)) {
     start_heartbeat(record);
@@ -128,41 +128,43 @@ Task<> PeerCheck::confirm_failure() {
     }
   }
   for (int dial_count = 0;; ++dial_count) {
-    Duration delay =
-        view_.context.random.add_jitter(dial_count == 0 ? kRedialDelay : kExtraDialDelay);
-    if (must_limit_dials()) {
-      const Duration max_delay = get_stall_deadline() - kSecondDialTimeout - view_.get_time();
-      if (max_delay < 0s) co_return co_await evict_unless_overloaded(*last_error_);
-      delay = std::min(view_.context.random.add_jitter(kLimitedDialDelay), max_delay);
-    }
-    co_await sleep_for(view_.context.loop, delay);
+    const std::optional<Duration> delay = draw_redial_delay(dial_count);
+    if (!delay) break;
+    co_await sleep_for(view_.context.loop, *delay);
     const bool was_connected = view_.health.get_silence() < kMaxConnectedSilence;
     const bool was_cut_off = view_.health.is_cut_off();
     const auto result = co_await dial_with_hedges();
     if (result) co_return;
     last_error_ = result.error();
-    const bool is_timeout = result.error().code == ErrorCode::kTimeout;
-    if (is_timeout &&
+    if (has_timed_out() &&
         ((was_cut_off && view_.health.get_silence() < kMaxOutageTime) ||
          view_.get_time() + kExtraDialDelay + kSecondDialTimeout < get_stall_deadline())) {
       continue;
     }
-    const bool has_failed_probe = failed_probe_count_ > 0 || old_status_.is_reported;
-    const bool may_be_alive =
-        answered_probe_count_ == kHelperCount || (has_had_contact() && !has_failed_probe);
-    // The transport's limit on a handshake caps the lengthened timeout, so further dials replace
-    // it.
-    const bool may_be_own_outage =
-        !has_failed_probe && (!was_connected || (is_timeout && view_.health.is_delayed()));
-    if (dial_count >= kExtraDialCount || (!may_be_alive && !may_be_own_outage)) {
-      co_return co_await evict_unless_overloaded(result.error());
-    }
+    if (dial_count >= kExtraDialCount || !is_failure_doubtful(was_connected)) break;
   }
+  co_await evict_unless_overloaded();
+}
+
+std::optional<Duration> PeerCheck::draw_redial_delay(int dial_count) {
+  Random& random = view_.context.random;
+  const Duration delay = random.add_jitter(dial_count == 0 ? kRedialDelay : kExtraDialDelay);
+  if (!must_limit_dials()) return delay;
+  const Duration max_delay = get_stall_deadline() - kSecondDialTimeout - view_.get_time();
+  if (max_delay < 0s) return std::nullopt;
+  return std::min(random.add_jitter(kLimitedDialDelay), max_delay);
+}
+
+bool PeerCheck::is_failure_doubtful(bool was_connected) const {
+  if (answered_probe_count_ == kHelperCount) return true;
+  if (failed_probe_count_ > 0 || old_status_.is_reported) return false;
+  // The transport's limit on a handshake caps the lengthened timeout, so further dials replace it.
+  return has_had_contact() || !was_connected || (has_timed_out() && view_.health.is_delayed());
 }
 
 bool PeerCheck::may_be_overload() const {
-  return has_stalled_handshake_ || (last_error_->code == ErrorCode::kTimeout &&
-                                    (old_status_.is_overloaded || view_.health.is_delayed()));
+  return has_stalled_handshake_ ||
+         (has_timed_out() && (old_status_.is_overloaded || view_.health.is_delayed()));
 }
 
 // Otherwise packet loss may have stalled the handshake. Gossip makes hundreds of nodes check the
@@ -206,19 +208,19 @@ TimePoint PeerCheck::get_stall_deadline() const {
   return start_time_ + kMaxSilence;
 }
 
-Task<> PeerCheck::evict_unless_overloaded(Error error) {
-  while (error.code == ErrorCode::kTimeout && view_.get_time() < get_stall_deadline()) {
+Task<> PeerCheck::evict_unless_overloaded() {
+  while (has_timed_out() && view_.get_time() < get_stall_deadline()) {
     const TimePoint due_time = view_.get_time() + kContactPollInterval;
     co_await sleep_for(view_.context.loop, kContactPollInterval);
     if (!view_.find_peer(id_) || clear_overloaded_peer() || view_.health.was_paused(due_time))
       co_return;
   }
-  view_.evict_peer(view_.find_peer(id_), error.message, get_gossip_delay(error));
+  view_.evict_peer(view_.find_peer(id_), last_error_.message, get_gossip_delay());
 }
 
 // Gossip makes hundreds of nodes dial the peer, which an overloaded one would not survive.
-std::optional<Duration> PeerCheck::get_gossip_delay(const Error& error) const {
-  if (error.code != ErrorCode::kTimeout) return 0s;
+std::optional<Duration> PeerCheck::get_gossip_delay() const {
+  if (!has_timed_out()) return 0s;
   // Only heartbeats tell a stopped peer from an overloaded one, and only if this node is prompt.
   if (!old_status_.is_reported && (!old_status_.is_monitored || view_.health.is_delayed())) {
     return std::nullopt;

@@ -39,13 +39,19 @@ class PeerCheck {
   Task<Result<>> wait_for_late_answer(PendingPing& heartbeat);
   // Sends the heartbeats that fall due during the check, which may wait long for its dial slots.
   Task<> continue_heartbeats();
+  // Returns nothing if no further dial would end before the stall deadline.
+  std::optional<Duration> draw_redial_delay(int dial_count);
+  // Returns whether the peer may be alive, or the outage this node's own. `was_connected` tells
+  // whether this node had just heard from another when the last dial began.
+  bool is_failure_doubtful(bool was_connected) const;
+  bool has_timed_out() const { return last_error_.code == ErrorCode::kTimeout; }
   bool has_had_contact() const;
   // Returns whether the peer is overloaded and not dead, and if so ends the suspicion.
   bool clear_overloaded_peer();
   // Returns until when a peer whose handshakes stall may stay silent.
   TimePoint get_stall_deadline() const;
-  Task<> evict_unless_overloaded(Error error);
-  std::optional<Duration> get_gossip_delay(const Error& error) const;
+  Task<> evict_unless_overloaded();
+  std::optional<Duration> get_gossip_delay() const;
   // Returns whether repeated dials would add much to the load of a peer that may be alive.
   bool must_limit_dials() const;
   Duration scale_timeout(Duration timeout) const;
@@ -66,7 +72,7 @@ class PeerCheck {
   // The peer's kernel accepted a fresh connection, but the handshake timed out.
   bool has_stalled_handshake_ = false;
   bool has_stalled_heartbeat_ = false;  // The same for the dial of a heartbeat.
-  std::optional<Error> last_error_;
+  Error last_error_{};                  // Of the last failed dial.
   size_t answered_probe_count_ = 0;
   size_t failed_probe_count_ = 0;
   std::optional<PendingPing> heartbeat_;
