@@ -18,6 +18,21 @@ below were compared by reasoning and tests; only the last section is a measureme
 | A silent pooled connection | closing it at the first timeout, which fails other calls that may be slow but healthy | it takes no new calls, and closes after its last one |
 | Dial rate of a client | a sliding window of 4,000 per 120 s, which stalls for the rest of the window after a burst | a bucket of 1,000 plus 25 per second, which meets the same bound |
 
+## A timeout on a slow peer
+
+At first, a connection that was silent during a timeout took no new calls. On an overloaded peer that
+turned each late answer into another handshake, at about four times the cost of the request.
+
+| Option | Verdict |
+|---|---|
+| Keep every connection until the kernel's 30 s | Rejected: after a NAT router forgets a mapping, every call would time out for that long. |
+| Retire it if the send queue is not empty | Rejected: another call's bytes may be in flight. |
+| Compare the age of the last acknowledgement with the call's | Rejected: on a short path both are equal within a clock tick. |
+| **Keep it if the peer acknowledged a byte written since the call began** | Chosen. It costs one `ioctl` per timeout. |
+
+A proxy or a stopped process acknowledges too, so 30 s without any answer still retires the connection.
+Tests cover each case; the gain was not measured apart from routing's changes.
+
 ## Timers after a pause
 
 With one timer queue, polling the sockets before a timeout is not enough. The response wakes its
