@@ -78,7 +78,7 @@ Task<> Liveness::run_ticks() {
           std::max(kMinRevalidationTickCount,
                    view_.table.get_peer_count() / kPeerCountPerRevalidationTick)) {
         revalidation_tick = tick_count;
-        if (!view_.health.is_delayed()) start_revalidation(kMinRevalidationAge);
+        if (!view_.health.is_overloaded()) start_revalidation(kMinRevalidationAge);
       }
     }
     start_due_checks();

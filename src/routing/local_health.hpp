@@ -31,11 +31,14 @@ class LocalHealth {
       return;
     }
     mean_latency_ += (std::min(latency, kMaxLatencySample) - mean_latency_) / 8;
+    if (is_delayed()) overload_end_time_ = loop_.get_time() + kOverloadHoldTime;
   }
 
   bool is_delayed() const { return mean_latency_ > kHealthyLatency; }
   // Returns whether answers take so long that a dial with a fixed timeout may fail for that reason.
   bool is_slow() const { return mean_latency_ > 2 * kHealthyLatency; }
+  // Stays true for a while, since the load that this sheds would bring the delay back.
+  bool is_overloaded() const { return loop_.get_time() < overload_end_time_; }
   Duration get_silence() const { return loop_.get_time() - contact_time_; }
   bool is_cut_off() const { return get_silence() > kMaxSilence; }
   // Returns whether a timer for `due_time` that has just fired shows that this process was paused.
@@ -43,7 +46,7 @@ class LocalHealth {
 
   // Maintenance that can wait becomes rarer, which ends an overload that it would otherwise feed.
   Duration scale_interval(Duration interval) const {
-    return is_delayed() ? kDelayedIntervalFactor * interval : interval;
+    return is_overloaded() ? kOverloadIntervalFactor * interval : interval;
   }
 
   Duration scale_timeout(Duration timeout) const {
@@ -61,12 +64,14 @@ class LocalHealth {
   // and so delay evictions for minutes.
   static constexpr Duration kMaxLatencySample = 5s;
   static constexpr Duration kPromptAnswerLifetime = 10s;
+  static constexpr Duration kOverloadHoldTime = 2min;
   static constexpr double kMaxFactor = 4;
-  static constexpr int kDelayedIntervalFactor = 4;
+  static constexpr int kOverloadIntervalFactor = 4;
 
   EventLoop& loop_;
   TimePoint contact_time_;
   TimePoint prompt_answer_time_;
+  TimePoint overload_end_time_;
   Duration mean_latency_{};
 };
 

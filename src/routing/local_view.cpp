@@ -43,18 +43,18 @@ double LocalView::estimate_node_count() const {
 }
 
 bool LocalView::is_overloaded(const NodeId& id) const {
-  if (id == get_own_record()->id) return health.is_delayed();
+  if (id == get_own_record()->id) return health.is_overloaded();
   const auto slot = table.get_index().find_slot(id.get_prefix());
   return slot && table.get_statuses()[*slot].is_overloaded;
 }
 
-Duration LocalView::get_extra_heartbeat_delay(bool is_peer_overloaded) const {
-  const bool sheds_load = (is_peer_overloaded || health.is_delayed()) &&
-                          table.get_peer_count() >= kMinSheddingPeerCount;
+Duration LocalView::get_extra_heartbeat_delay(bool has_overloaded_side) const {
+  const bool sheds_load = has_overloaded_side && table.get_peer_count() >= kMinSheddingPeerCount;
   return sheds_load ? kOverloadHeartbeatDelay : 0s;
 }
 
-void LocalView::apply_answer(const VerifiedPeer& peer, bool is_new_connection) {
+void LocalView::apply_answer(const VerifiedPeer& peer, bool is_new_connection,
+                             bool has_announced_overload) {
   const RecordPtr& record = peer.get_record();
   const RecordPtr known = find_peer(record->id);
   // A push can overtake the answer to a ping.
@@ -68,7 +68,7 @@ void LocalView::apply_answer(const VerifiedPeer& peer, bool is_new_connection) {
   PeerStatus& status = is_changed ? table.insert_peer(peer) : *table.find_status(record->id);
   const bool was_due = known && status.heartbeat_time <= get_time();
   status.heartbeat_time = get_time() + draw_heartbeat_delay(context.random, was_due) +
-                          get_extra_heartbeat_delay(peer.is_overloaded());
+                          get_extra_heartbeat_delay(peer.is_overloaded() || has_announced_overload);
   status.acknowledged_sequence = peer.get_acknowledged_sequence();
   status.contact_time = get_time();
   status.is_overloaded = peer.is_overloaded();

@@ -25,12 +25,13 @@ class LocalView {
   double estimate_node_count() const;
   // `id` is that of a peer or of this node.
   bool is_overloaded(const NodeId& id) const;
-  // Returns by how much both sides postpone their next heartbeat.
-  Duration get_extra_heartbeat_delay(bool is_peer_overloaded) const;
+  // Returns by how much the sender of a heartbeat postpones its next one.
+  Duration get_extra_heartbeat_delay(bool has_overloaded_side) const;
 
   // Adds or refreshes a peer, or removes it if it has no positions. `is_new_connection` tells
-  // whether the answer proves that the peer is still dialable.
-  void apply_answer(const VerifiedPeer& peer, bool is_new_connection);
+  // whether the answer proves that the peer is still dialable, and `has_announced_overload` what
+  // the ping said about this node.
+  void apply_answer(const VerifiedPeer& peer, bool is_new_connection, bool has_announced_overload);
   // Applies a peer's newer record, which is no evidence that it is alive. Returns false if the
   // record has another endpoint, which needs a dial.
   bool apply_record(RecordPtr record);

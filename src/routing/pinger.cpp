@@ -50,7 +50,7 @@ Task<Result<>> Pinger::ping_node(RecordPtr record, bool use_fresh_connection, Du
     co_return make_error(ErrorCode::kWrongPeer, "the node now advertises {}",
                          current->endpoint.to_text());
   }
-  view_.apply_answer(*peer, is_new_connection);
+  view_.apply_answer(*peer, is_new_connection, request.gossip().is_overloaded());
   co_return Result<>();
 }
 
@@ -136,8 +136,10 @@ void Pinger::accept_sender(const RecordPtr& sender, bool is_overloaded,
   if (!known || (known->sequence < sender->sequence && !view_.apply_record(sender))) {
     on_candidate(sender);
   } else if (PeerStatus* status = view_.table.find_status(sender->id)) {
-    status->heartbeat_time =
-        view_.get_time() + kPassiveHeartbeatDelay + view_.get_extra_heartbeat_delay(is_overloaded);
+    // An overloaded sender is also late, and this side would need a dial for its own heartbeat.
+    const Duration extra_delay =
+        2 * view_.get_extra_heartbeat_delay(is_overloaded || view_.health.is_overloaded());
+    status->heartbeat_time = view_.get_time() + kPassiveHeartbeatDelay + extra_delay;
     status->contact_time = view_.get_time();
     status->is_overloaded = is_overloaded;
   }
@@ -145,7 +147,7 @@ void Pinger::accept_sender(const RecordPtr& sender, bool is_overloaded,
 
 void Pinger::fill_gossip(wire::Gossip& gossip) const {
   view_.evictions.add_to_gossip(gossip, view_.get_time(), view_.context.random);
-  gossip.set_is_overloaded(view_.health.is_delayed());
+  gossip.set_is_overloaded(view_.health.is_overloaded());
   gossip.set_revocation_count(revocations_.get_list().size());
 }
 
@@ -158,7 +160,7 @@ void Pinger::apply_gossip(const RecordPtr& sender, const wire::Gossip& gossip) {
     PeerStatus& status = view_.table.get_statuses()[*slot];
     if (view_.get_time() - status.dial_time <= kMinGossipDialInterval) continue;
     status.is_reported = true;
-    status.raise_suspicion();
+    status.is_suspect = true;
   }
 }
 

@@ -185,7 +185,7 @@ void run_shared_core_storm(Simulation& simulation) {
   simulation.figures["dead_entry_count"] = dead_entry_count;
   simulation.figures["eviction_count"] = count_evictions(simulation);
   simulation.expect_that(count_evictions(simulation) <= dead_entry_count,
-                         "only dead peers are evicted");
+                         "the evictions do not outnumber the entries of dead peers");
   simulation.expect_that(load["after"]["mean"] <= 1.1 * load["before"]["mean"].get<double>(),
                          "the cores return to within 10% of their earlier load");
   check_lookups(simulation, measure_member_views(simulation, 2000));
