@@ -3,8 +3,10 @@
 In [the run with 30,000 nodes](scale.md), a death cost about 7,000 dials, or 12 for each table that held the
 node, and the overload outlasted the kills. The real counters do not separate the causes.
 
-**All numbers below are simulated, on 002b823 with temporary counters and switches. None of the reductions is
-in the product.** The simulator reproduces both the cost and the overload. bd58a45 and cbb506e do not end it.
+**All numbers below are simulated.** The diagnosis used 002b823 with temporary counters and switches. The
+simulator reproduces both the cost and the overload; bd58a45 and cbb506e did not end it. [The fix](#the-fix)
+follows the diagnosis. [storm-repair.md](storm-repair.md) and [slow-nodes.md](slow-nodes.md) have the changes to
+replication and the client.
 
 ## Method
 
@@ -102,21 +104,63 @@ With A the checker reports no violation, and detection is about as fast: 17,638 
 **A only adds margin.** At x 2 its slowest core still reaches 95%. At x 3, even A, B and C together leave all 20
 cores saturated at 540 s, with 520 evictions of live peers and 166 failed uploads.
 
-## Recommended fix
+## The fix
 
-1. Make change A. It needs one flag in `PeerStatus`, set by gossip and cleared by a successful dial, and one
-   condition in `Liveness::run_check`. Run the mass-failure and partition scenarios and the campaign first:
-   bursts exist for those, and I ran none of them with A.
-2. Keep this storm as a scenario that requires the cores to return to their earlier load.
-3. Then remove the feedback, with x 3 as the test. Untried: keep a connection whose request timed out while
-   this node is slow, and limit the rate of all of a node's dials. `DialWindow` limits only their concurrency,
-   and not for repair or witnesses.
-4. Untried: no hedges for an unmonitored peer that gossip has reported, and an exponential backoff for
-   retries. B alone would slow the merge after a partition, which I did not measure.
+The x 3 storm became the scenario `shared-core-storm`. Its cores are 66% busy before the kills, and the slow
+quarter 88 to 97%; the real machines were at 67%, and 82% at the 90th percentile. A temporary counter gave the
+evictions of live peers and the cost by request type. Each cell is one run, of seed 1 unless it lists several.
+Replication and the client changed during this work, so only rows that say so isolate one change.
+
+| Step | Nodes, costs | Live peers evicted | Mean core in the storm; after it | Repair |
+|---|---|---|---|---|
+| Before, with refused dials no longer charged a handshake | 1,000, x 2 | 10,244 | | |
+| 1. Change A; no probes or hedges after gossip; the overload flag | 1,000, x 3 | 4,226 | 96%; 100% | over 120 s |
+| 2. A timeout keeps an acknowledged connection | 500, x 3 | 1,166 | 87%; 81% | over 120 s |
+| 3. An overloaded node's heartbeats are rarer (with the fix of the older weakness below) | 500, x 3 | **0** | 74%; 61% | 16 s |
+| 3, with replication's fewer comparisons | 500, x 3 | 10 | 71%; 51% | 2 s |
+| The same, 7% slower | 500, x 3.2, 3 seeds | 1,473; 2,537; 2,384 | 82-87%; 56-63% | over 120 s |
+| 4. No dial while the kernel has acknowledged the heartbeat | the same | 711; 1,576; 1,930 | 79-83%; 55-58% | 94 s, or over 120 |
+| 5. Few dials after a stalled heartbeat dial, and a model correction | the same | 0; 201; 30 | 75-76%; 54-55% | 2-41 s |
+| 6. The gossip about a stalled peer is delayed (alone against 5) | the same, seeds 2 and 3 | 22; 14 | 75-76%; 54-55% | 22-37 s |
+| 6 | 1,000, x 3, 2 seeds | 2,863; 89 | 80-85%; 52-63% | 106 s, or over 120 |
+| 7. The flag is held for 2 minutes; the passive side waits 72 s | the same | **1; 12** | 74%; 51% | 15-18 s |
+| 6 | 500, x 3.9 | 2,060 | 95%; 83% | over 120 s |
+| 7 | the same | **0** | 78%; 64% | 1 s |
+
+- **I first looked for dials to remove, and that was the smaller part.** A saturated core recovers only if its
+  load falls with its delay. Heartbeats were half of that load and did not fall; each late one became several
+  handshakes instead. Steps 3 and 7 make them elastic.
+- **The passive side of a heartbeat pair has no outbound connection.** When the active side was 5 s late, all its
+  passive partners dialled it at once, which made it 30 s late. Nearly all first evictions came from them.
+- **The flag oscillated.** Shedding lowered the latency, the flag fell, and the peers were back on short timeouts
+  when the load returned. Holding it was part of the largest single gain.
+- **Gossip multiplied a false eviction by ten or more**: at step 5 and x 3.9, 1,984 of 2,564 were by nodes that had only
+  heard of it.
+- The model correction in step 5: the simulated listener had served dials whose callers had given up, which the
+  real one drops. It is not measured apart from the product's change.
+
+What failed:
+
+| Attempt | Result |
+|---|---|
+| Ignore all late answers of flagged peers in the own latency | When all links slowed together, some nodes never flagged themselves, and one was evicted. They are ignored only while other answers are prompt. |
+| No hedges after any stalled handshake, or after an acknowledged heartbeat | Evictions in the test with 15% packet loss. A co-holder keeps its hedges after a single stall. |
+| Ignore gossip about a flagged co-holder | Removed in step 7: the passive side would find its death only after 72 s. |
+| A unit test of the dials per death | 15 per holder against 18 without change A, too close to the noise of 60 nodes. The scenario at 500 nodes runs in the tests instead. |
+
+One existing test failed on the way and showed an older weakness. A node with round trips of 0.4 s counts as delayed
+after a few dials, and then made three more before each eviction, over 60 s in all. It now skips them once another node
+confirms the failure.
+
+Not built: a backoff for the retries of evicted peers, which are refused dials of two packets, and a lazier refill
+of neighborhoods, which is the largest remaining cost of routing in a storm. Monitoring fewer co-holders would
+lower the idle cost too, but makes the 60 s depend on gossip.
 
 ## Unknown
 
-- Whether the real machines had this distribution of purposes. Only the total and the symptoms agree.
-- Whether A suffices at 30,000 nodes, and whether the overload ends later than 240 s after the last kill.
-- The model charges the caller a whole handshake for a refused or dropped dial, so it overstates the CPU cost of
-  dials to dead nodes. It has no cost for payloads or disks, and no whole machine was killed.
+- A core whose load stays far above its capacity still loses nodes. At step 6, with one core 1.6 times slower than
+  the slow ones, 3,481 entries were evicted, and the checker found signers outside the true group: it counts a node
+  as a member that has been silent for a minute.
+- The scenario compares the number of evictions with that of dead peers' entries. Pruning removes a few of those, so
+  it does not notice the 1 and 12 false evictions above.
+- The model has no cost for payloads or disks, and kills no whole machine.
