@@ -114,6 +114,20 @@ The old code took 114 s, and 194 s with 30% slow, where the new one takes 108 s.
 100 s of slowness, the new ones after 20 s. Two ideas were removed: more hedge slots while the window has room
 (57.6 s without), and asking after every listing while a quarter is free (60.4 s, and 98 s at 30%).
 
+## On the test bed
+
+One run each, on one shared machine of 32 cores whose load average was mostly 50 to 100. All three passed the
+checker. Neither scenario has slow nodes, so they only test for harm.
+
+| Scenario | Commit | Share of the uplink: slowest; median |
+|---|---|---|
+| `withheld-quotes` | a61d1df | 95.2%; the other upload 95.9% |
+| `speed-storm` | a61d1df | 70.0%; 75.8% |
+| `speed-storm` with `stream = true` | 191de7b | 77.5%; 81.2% |
+
+The last row was 83.0% and 85.4% at dc420bd. The old code was not run under the same load, so the machine,
+these changes and the other commits in between are all possible causes of the difference.
+
 ## Two checks of the source
 
 `put` compares the source with its snapshot before it pays for the root, and again after the last chunk is
