@@ -226,11 +226,12 @@ Task<std::vector<RecordPtr>> Discovery::refresh_neighborhood(Position position, 
   co_return candidates;
 }
 
-RecordPtr Discovery::select_near_peer(std::vector<RecordPtr> peers) const {
+RecordPtr Discovery::select_near_peer(std::vector<RecordPtr> peers) {
   peers.resize(std::min(peers.size(), kNearPeerCount));
   std::ranges::shuffle(peers, view_.context.random);
   const auto connected = std::ranges::find_if(peers, [&](const RecordPtr& peer) {
-    return view_.context.transport.is_connected(peer->key) && !view_.is_overloaded(peer->id);
+    return view_.context.transport.is_connected(peer->key) &&
+           !view_.table.find_status(peer->id)->is_overloaded;
   });
   return connected != peers.end() ? *connected : peers.front();
 }

@@ -42,7 +42,7 @@ class Discovery {
   // Returns the candidates that the neighbors named.
   Task<std::vector<RecordPtr>> refresh_neighborhood(Position position, bool asks_edge);
   // Returns one of the first of `peers`, with an open connection if possible.
-  RecordPtr select_near_peer(std::vector<RecordPtr> peers) const;
+  RecordPtr select_near_peer(std::vector<RecordPtr> peers);
   Task<> fill_buckets(Position position);
   Task<std::vector<RecordPtr>> ask_peer(RecordPtr peer, Query query);
   std::vector<RecordPtr> nominate_candidates(std::vector<RecordPtr> records);

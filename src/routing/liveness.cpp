@@ -74,11 +74,11 @@ Task<> Liveness::run_ticks() {
       tick_time = view_.get_time() + view_.context.random.add_jitter(kTickInterval);
       if (std::exchange(is_monitored_set_stale_, false)) update_monitored_peers();
       if (++tick_count % kPruneTickCount == 0) view_.prune_peers_if_changed();
-      if (tick_count - revalidation_tick >=
-          std::max(kMinRevalidationTickCount,
-                   view_.table.get_peer_count() / kPeerCountPerRevalidationTick)) {
+      const size_t revalidation_tick_count = std::max(
+          kMinRevalidationTickCount, view_.table.get_peer_count() / kPeerCountPerRevalidationTick);
+      if (tick_count - revalidation_tick >= view_.health.scale_interval(revalidation_tick_count)) {
         revalidation_tick = tick_count;
-        if (!view_.health.is_overloaded()) start_revalidation(kMinRevalidationAge);
+        start_revalidation(kMinRevalidationAge);
       }
     }
     start_due_checks();
@@ -131,9 +131,7 @@ void Liveness::start_revalidation(Duration min_age) {
   std::optional<size_t> oldest_slot;
   for (size_t slot = 0; slot < statuses.size(); ++slot) {
     const PeerStatus& status = statuses[slot];
-    if (!status.is_present || status.is_in_check || status.dial_time >= oldest_time ||
-        (status.is_overloaded && status.is_monitored))
-      continue;
+    if (!status.is_present || status.is_in_check || status.dial_time >= oldest_time) continue;
     oldest_time = status.dial_time;
     oldest_slot = slot;
   }

@@ -45,7 +45,8 @@ class LocalHealth {
   bool was_paused(TimePoint due_time) const { return loop_.get_time() - due_time > kMinPause; }
 
   // Maintenance that can wait becomes rarer, which ends an overload that it would otherwise feed.
-  Duration scale_interval(Duration interval) const {
+  template <typename Interval>
+  Interval scale_interval(Interval interval) const {
     return is_overloaded() ? kOverloadIntervalFactor * interval : interval;
   }
 

@@ -42,12 +42,6 @@ double LocalView::estimate_node_count() const {
   return table.estimate_node_count(context.get_parameters().position_count);
 }
 
-bool LocalView::is_overloaded(const NodeId& id) const {
-  if (id == get_own_record()->id) return health.is_overloaded();
-  const auto slot = table.get_index().find_slot(id.get_prefix());
-  return slot && table.get_statuses()[*slot].is_overloaded;
-}
-
 Duration LocalView::get_extra_heartbeat_delay(bool has_overloaded_side) const {
   const bool sheds_load = has_overloaded_side && table.get_peer_count() >= kMinSheddingPeerCount;
   return sheds_load ? kOverloadHeartbeatDelay : 0s;

@@ -23,8 +23,6 @@ class LocalView {
   // Returns the peers nearest to `target`, syncing ones too, whatever their failure domain.
   std::vector<RecordPtr> list_nearest_peers(Position target, size_t count) const;
   double estimate_node_count() const;
-  // `id` is that of a peer or of this node.
-  bool is_overloaded(const NodeId& id) const;
   // Returns by how much the sender of a heartbeat postpones its next one.
   Duration get_extra_heartbeat_delay(bool has_overloaded_side) const;
 

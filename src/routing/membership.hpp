@@ -45,8 +45,6 @@ class Membership {
 
   // Sets the peers that exchange heartbeats with this node, so that a dead one is out within 60 s.
   virtual void set_co_holders(std::vector<NodeId> ids) = 0;
-  // Returns whether a peer, or this node, lacks CPU time or bandwidth. Work that can wait should.
-  virtual bool is_overloaded(const NodeId& id) const = 0;
   // Reports that a call to a peer got no answer. Routing confirms that before it evicts the peer.
   virtual void report_failure(const NodeId& id) = 0;
 

@@ -7,7 +7,7 @@ namespace larkspur::routing {
 namespace {
 
 // A dead monitored peer is out after at most 32 s of silence, one tick of Liveness and the three
-// timeouts below: 57 s.
+// timeouts below: 57 s, unless one of the two nodes is overloaded.
 constexpr Duration kHeartbeatTimeout = 5s;
 constexpr Duration kFirstDialTimeout = 6s;
 constexpr Duration kSecondDialTimeout = 10s;

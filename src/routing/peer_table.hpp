@@ -95,7 +95,6 @@ class PeerTable {
   PeerStatus* find_status(const NodeId& id);
   // Indexed as RecordIndex::get_slots.
   std::span<PeerStatus> get_statuses() { return statuses_; }
-  std::span<const PeerStatus> get_statuses() const { return statuses_; }
 
   // Returns whether the table has every node of `set` within `distance` of `target`.
   bool covers_range(Position target, uint64_t distance, PositionSet set) const;

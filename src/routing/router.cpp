@@ -104,8 +104,6 @@ void Router::set_co_holders(std::vector<NodeId> ids) {
   components_->liveness.set_co_holders(std::move(ids));
 }
 
-bool Router::is_overloaded(const NodeId& id) const { return components_->view.is_overloaded(id); }
-
 void Router::report_failure(const NodeId& id) { components_->liveness.report_failure(id); }
 
 void Router::nominate_candidate(RecordPtr record) {

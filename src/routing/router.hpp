@@ -48,7 +48,6 @@ class Router final : public Membership {
   RecordPtr find_peer(const NodeId& id) const override;
   std::vector<RecordPtr> list_peers() const override;
   void set_co_holders(std::vector<NodeId> ids) override;
-  bool is_overloaded(const NodeId& id) const override;
   void report_failure(const NodeId& id) override;
   void add_change_listener(std::function<void()> listener) override;
 

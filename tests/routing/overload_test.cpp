@@ -127,12 +127,20 @@ TEST_F(OverloadTest, PeerThatAnnouncedItsOverloadMayBeSilentForLonger) {
   Member& member = network.members[5];
   member.host.link.latency = 600ms;
   world.run_for(3min);
-  ASSERT_TRUE(network.members[0].get_router().is_overloaded(member.identity.id));
-  EXPECT_FALSE(member.get_router().is_overloaded(network.members[0].identity.id));
   member.host.loop.set_paused(true);
   world.run_for(2min);
   EXPECT_EQ(count_evictions(), 0);
   EXPECT_TRUE(world.run_until([&] { return network.count_holders(member) == 0; }, 2min, 1s));
+}
+
+TEST_F(OverloadTest, NodeThatStaysSlowIsEvictedOnceItIsUndialable) {
+  start_network(12);
+  Member& member = network.members[5];
+  member.host.link.latency = 500ms;
+  world.run_for(3min);
+  intercept_self_checks([](Member& relay) { return stay_silent(relay.host.loop); });
+  member.host.firewall = sim::Firewall::kDrop;
+  EXPECT_TRUE(world.run_until([&] { return network.count_holders(member) == 0; }, 5min, 1s));
 }
 
 // With one position each, most holders of a node are not its co-holders.
