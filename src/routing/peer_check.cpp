@@ -59,8 +59,10 @@ Task<bool> PeerCheck::send_heartbeat() {
     const bool keeps_connection = old_status_.is_monitored;
     const auto result = co_await pinger_.ping_node(
         record, !keeps_connection, scale_timeout(kHeartbeatTimeout), get_priority());
-    has_stalled_handshake_ = has_stalled_heartbeat_ = is_stalled_handshake(result);
-    co_return !is_failure(result);
+    has_stalled_handshake_ = is_stalled_handshake(result);
+    if (is_failure(result)) last_error_ = result.error();
+    has_failed_heartbeat_dial_ = is_failure(result);
+    co_return !has_failed_heartbeat_dial_;
   }
   const PublicKey key = record->key;
   start_heartbeat(std::move(record));
@@ -104,6 +106,7 @@ Task<> PeerCheck::continue_heartbeats() {
 
 Task<bool> PeerCheck::try_first_dial() {
   if (old_status_.is_monitored) tasks_.spawn(continue_heartbeats());
+  if (has_failed_heartbeat_dial_) co_return !view_.find_peer(id_);
   Task<Result<>> dial = dial_peer(kFirstDialTimeout, get_priority());
   if (heartbeat_)
     dial = race(view_.context.loop, wait_for_late_answer(*heartbeat_), std::move(dial));
@@ -170,8 +173,7 @@ bool PeerCheck::may_be_overload() const {
 // Otherwise packet loss may have stalled the handshake. Gossip makes hundreds of nodes check the
 // same unmonitored peer.
 bool PeerCheck::must_limit_dials() const {
-  return has_stalled_handshake_ &&
-         (old_status_.is_overloaded || has_stalled_heartbeat_ || !old_status_.is_monitored);
+  return has_stalled_handshake_ && (old_status_.is_overloaded || !old_status_.is_monitored);
 }
 
 Duration PeerCheck::scale_timeout(Duration timeout) const {

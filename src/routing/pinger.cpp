@@ -6,6 +6,9 @@ namespace {
 // Longer than any heartbeat interval, so that one side of a pair keeps sending, over one
 // connection.
 constexpr Duration kPassiveHeartbeatDelay = 32s;
+// A heartbeat that needs a dial takes the place of the first dial of a check, and so can start
+// later. All of a late sender's passive peers would otherwise dial it at once.
+constexpr Duration kUnconnectedHeartbeatDelay = 39s;
 // Bounds the dials that false gossip can cause.
 constexpr Duration kMinGossipDialInterval = 20s;
 
@@ -139,7 +142,10 @@ void Pinger::accept_sender(const RecordPtr& sender, bool is_overloaded,
     // An overloaded sender is also late, and this side would need a dial for its own heartbeat.
     const Duration extra_delay =
         2 * view_.get_extra_heartbeat_delay(is_overloaded || view_.health.is_overloaded());
-    status->heartbeat_time = view_.get_time() + kPassiveHeartbeatDelay + extra_delay;
+    const Duration delay = view_.context.transport.is_connected(sender->key)
+                               ? kPassiveHeartbeatDelay
+                               : kUnconnectedHeartbeatDelay;
+    status->heartbeat_time = view_.get_time() + delay + extra_delay;
     status->contact_time = view_.get_time();
     status->is_overloaded = is_overloaded;
   }

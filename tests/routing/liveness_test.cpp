@@ -118,15 +118,35 @@ TEST_F(LivenessTest, SlowLinksLengthenTimeoutsInsteadOfCausingEvictions) {
   EXPECT_TRUE(network.has_final_states());
 }
 
+// The simulated transport never retransmits these packets, so about a quarter of all calls stall.
+bool drop_random_packet(const sim::Host& source, const sim::Host& target) {
+  const auto time = source.loop.get_time().time_since_epoch().count();
+  return SeededRandom(time + target.index).generate_fraction() < 0.15;
+}
+
 TEST_F(LivenessTest, HandshakesThatStallOnLossyLinksCauseNoEvictions) {
   start_network(15);
-  // The simulated transport never retransmits these packets, so about a quarter of all calls stall.
-  world.get_network().set_partition([](const sim::Host& source, const sim::Host& target) {
-    const auto time = source.loop.get_time().time_since_epoch().count();
-    return SeededRandom(time + target.index).generate_fraction() < 0.15;
-  });
+  world.get_network().set_partition(drop_random_packet);
   world.run_for(5min);
   EXPECT_EQ(count_evictions(), 0);
+}
+
+// One seed can pass by chance. Without the hedges after a stalled heartbeat, 20 have about 10
+// evictions.
+TEST(LossyLinkTest, EvictionsAreRareOverManySeeds) {
+  spdlog::set_level(spdlog::level::err);
+  uint64_t eviction_count = 0;
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    RouterNetwork network({.seed = seed});
+    for (int index = 0; index < 15; ++index) network.start_new_member();
+    ASSERT_TRUE(network.wait_until_converged(30s));
+    network.world.get_network().set_partition(drop_random_packet);
+    network.world.run_for(5min);
+    for (const Member& member : network.members) {
+      eviction_count += member.get_router().get_statistics().eviction_count;
+    }
+  }
+  EXPECT_LE(eviction_count, 2);
 }
 
 TEST_F(LivenessTest, LiarCannotGetAnHonestNodeEvictedOrWithdrawn) {
