@@ -123,9 +123,13 @@ Replication and the client changed during this work, so only rows that say so is
 | 5. Few dials after a stalled heartbeat dial, and a model correction | the same | 0; 201; 30 | 75-76%; 54-55% | 2-41 s |
 | 6. The gossip about a stalled peer is delayed (alone against 5) | the same, seeds 2 and 3 | 22; 14 | 75-76%; 54-55% | 22-37 s |
 | 6 | 1,000, x 3, 2 seeds | 2,863; 89 | 80-85%; 52-63% | 106 s, or over 120 |
-| 7. The flag is held for 2 minutes; the passive side waits 72 s | the same | **1; 12** | 74%; 51% | 15-18 s |
+| 7. The flag is held for 2 minutes; the passive side waits 72 s | the same | 1; 12 | 74%; 51% | 15-18 s |
 | 6 | 500, x 3.9 | 2,060 | 95%; 83% | over 120 s |
 | 7 | the same | **0** | 78%; 64% | 1 s |
+| 8. Overloaded peers are revalidated again (alone against 7) | 1,000, x 3, 4 seeds | 30; 6; 3; 0 | 74-75%; 50-52% | 10-16 s |
+| 9. A heartbeat that needs a dial starts at 39 s and replaces the first dial (alone against 8) | the same | **0; 0; 0; 0** | 73-74%; 51-52% | 10-16 s |
+
+The second run with 30,000 real nodes had step 7.
 
 - **I first looked for dials to remove, and that was the smaller part.** A saturated core recovers only if its
   load falls with its delay. Heartbeats were half of that load and did not fall; each late one became several
@@ -146,6 +150,8 @@ What failed:
 | Ignore all late answers of flagged peers in the own latency | When all links slowed together, some nodes never flagged themselves, and one was evicted. They are ignored only while other answers are prompt. |
 | No hedges after any stalled handshake, or after an acknowledged heartbeat | Evictions in the test with 15% packet loss. A co-holder keeps its hedges after a single stall. |
 | Ignore gossip about a flagged co-holder | Removed in step 7: the passive side would find its death only after 72 s. |
+| Step 7 skipped the revalidation of overloaded co-holders, and by overloaded nodes | A node that stayed slow, became undialable and did not withdraw stayed in the tables. I found that by reading; step 8 has its test. |
+| Step 5 dropped the hedges after a stalled heartbeat dial | The test with 15% loss passed, but by chance: 40 seeds had 17 evictions, and 46 with step 9. With the hedges restored they have 1, and step 9 still evicts nobody in the storm. A test now runs 20 seeds. |
 | A unit test of the dials per death | 15 per holder against 18 without change A, too close to the noise of 60 nodes. The scenario at 500 nodes runs in the tests instead. |
 
 One existing test failed on the way and showed an older weakness. A node with round trips of 0.4 s counts as delayed
@@ -158,9 +164,9 @@ lower the idle cost too, but makes the 60 s depend on gossip.
 
 ## Unknown
 
-- A core whose load stays far above its capacity still loses nodes. At step 6, with one core 1.6 times slower than
-  the slow ones, 3,481 entries were evicted, and the checker found signers outside the true group: it counts a node
+- A core whose load stays far above its capacity still loses nodes. At step 8, with one core 1.6 times slower than
+  the slow ones, 3,443 entries were evicted, and the checker found signers outside the true group: it counts a node
   as a member that has been silent for a minute.
 - The scenario compares the number of evictions with that of dead peers' entries. Pruning removes a few of those, so
-  it does not notice the 1 and 12 false evictions above.
+  it can miss about 15 false evictions.
 - The model has no cost for payloads or disks, and kills no whole machine.
