@@ -61,3 +61,30 @@ request of another read, 0.35 s after the write, counted against the failed one.
 `69b9356` had another second reader. It times `P3.standbys` from the detection of a
 corrupt copy: a standby cannot replace a copy before a read has found the damage, `P3.repair` counts
 alike, and the run that had failed passed with the product's fix before this change.
+
+## Changes since `af68efc`
+
+Read in full, up to `7e5af0a`, by someone who wrote none of them. No existing scenario file, checker rule
+or frozen archive changed. Changes that only add a test or move a header are omitted.
+
+| Test and change | Was the old test wrong? | Now |
+|---|---|---|
+| `ca6d1d9`: the simulator's read rule excuses one request after the replica's write for each concurrent read of the same client and address | Yes: it blamed a failed read for another read's request (seed 515 above). | **Slightly looser, and justified.** A request does not name its read, so a concurrent read that never asked this node also excuses one. The rule is unchanged without concurrent reads, and the limit of 20 s still applies. `AConcurrentReadExcusesOnlyOneRequestAfterTheWrite` fails a second request. |
+| `OneCopyOfAnUploadReachesAllHoldersOnce` | It was not changed. The product's delay before an offer was shortened instead. | As strict: 60 s and exactly 700 transfers. It runs one seed, and [one of 120 others](storm-repair.md#offers) takes 76 s. |
+| `f142a04`: the tests that give a file a newer version ran on one archive instead of on all | No. It saved time, but the remaining archive does not cover a store with only records of version 1. | `test_newer_file_is_refused_and_unchanged` runs on `0.1.0` again. `0.1.0-prepaid`, which has the same kinds of files, replaces `0.1.0-record-2`. The other refusals do not depend on the archive. |
+| `DropsConnectionThatWasSilentUntilTimeout` was split | No. The product now keeps a connection whose request the peer's kernel has acknowledged. | As strict: the old assertions hold for an unacknowledged request, and a second test bounds the new case. |
+| `ANodeThatHasNotFailedIsNeverDropped` calls `is_confirmed` instead of `is_unanimous` | The function was replaced. | As strict: a majority now suffices for it, and it must still be false. |
+| The lookup test counts the exported cache instead of a statistic | The statistic was removed. | As strict: the same index and bound. |
+| The test bed reads the wallets and catalogs beside the final reads, not before them | It could overrun the other hosts' end. | As strict: the thread is joined before the ledger check. |
+
+The simulated transport also changed. Each change was compared with `src/transport`:
+
+| Simulated | Real | Verdict |
+|---|---|---|
+| A refused or dropped dial costs its caller no handshake (`c2fc6cf`) | `Connection::start_tls` runs only after the socket has connected. | Justified. |
+| The listener drops a dial whose call has timed out (`9ddfbc6`) | It skips a handshake that the dialler has closed. But `OutboundConnection::handle_silence` keeps a pooled handshake open after its call's timeout. | Exact for fresh connections, which routing's checks use. For pooled ones the model is **too cheap** in CPU time, and too pessimistic in that no connection results. |
+| A connection survives an acknowledged call without an answer, for 30 s of silence (`d6f8f9d`) | The same, with `max_silence_duration`. | Justified. The simulated acknowledgement takes no time and is never lost, so it is **optimistic** on slow or lossy links. |
+| A client has 256 dial slots instead of 64 (`7171c83`) | 128 by default, and 256 from 8,192 NAT entries. | Nearer than before, but twice the default. |
+
+These differences weaken no assertion. They make simulated figures for overloaded nodes optimistic, so those
+need the test bed's confirmation.

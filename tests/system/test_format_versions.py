@@ -39,7 +39,7 @@ def update_json_file(path, update):
 
 @pytest.fixture
 def archive_name():
-    """One archive suffices for the tests that give a file a newer version."""
+    """The archive of the tests that name none."""
     return "0.1.0-prepaid.tar.xz"
 
 
@@ -265,6 +265,8 @@ def assert_version_error(outcome):
     assert f"version {NEWER_VERSION}, but this program" in message
 
 
+# The segments of these archives have the record versions 1 and 2.
+@pytest.mark.parametrize("archive_name", ["0.1.0.tar.xz", "0.1.0-prepaid.tar.xz"])
 @pytest.mark.parametrize(
     ("directory_name", "pattern", "set_version"),
     [
