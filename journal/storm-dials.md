@@ -162,6 +162,23 @@ Not built: a backoff for the retries of evicted peers, which are refused dials o
 of neighborhoods, which is the largest remaining cost of routing in a storm. Monitoring fewer co-holders would
 lower the idle cost too, but makes the 60 s depend on gossip.
 
+## Healing after a partition
+
+On a saturated machine, `partitions` failed at 7e5af0a: 21 s after the partition, four quotes still omitted two nodes
+from the other side. Evicted peers were retried one at a time, and each dead one among them ended the retries for 8 s.
+I simulated 200 routers, a quarter of them cut off for 70 s, during which 10 died. The share of exact groups, for two seeds:
+
+| After the partition | 15 s | 30 s | 60 s |
+|---|---|---|---|
+| af68efc | 20%; 17% | 45%; 48% | 100%; 99% |
+| 7e5af0a | 12%; 15% | 65%; 71% | 99%; 99% |
+| **Each answer starts three more retries** | 91%; 95% | 100%; 99% | 100%; 100% |
+| The same with 200 ms on every link | 7%; 9% | 9%; 10% | 31%; 34% |
+
+So the weakness was older than the overload rules. Retrying the whole log after one answer was rejected: every restart
+of a node would cost each of its peers up to 256 dials. On slow links the dial window of two is the limit, and the change
+gains nothing. There af68efc stayed near 68% throughout, apparently because its nodes had not finished their evictions.
+
 ## Unknown
 
 - A core whose load stays far above its capacity still loses nodes. At step 8, with one core 1.6 times slower than

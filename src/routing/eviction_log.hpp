@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "routing/records.hpp"
@@ -32,9 +33,13 @@ class EvictionLog {
     std::erase_if(entries_, [&](const Entry& entry) { return entry.record->id == id; });
   }
 
-  // Returns null if the log is empty.
-  RecordPtr sample_record(Random& random) const {
-    return entries_.empty() ? nullptr : entries_[random.generate_below(entries_.size())].record;
+  // Returns null if the log has only `excluded_ids`.
+  RecordPtr sample_record(Random& random, const std::set<NodeId>& excluded_ids) const {
+    std::vector<const Entry*> options;
+    for (const Entry& entry : entries_) {
+      if (!excluded_ids.contains(entry.record->id)) options.push_back(&entry);
+    }
+    return options.empty() ? nullptr : options[random.generate_below(options.size())]->record;
   }
 
   void add_to_gossip(wire::Gossip& gossip, TimePoint now, Random& random) const {

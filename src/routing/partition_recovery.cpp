@@ -4,6 +4,7 @@ namespace larkspur::routing {
 namespace {
 
 constexpr Duration kRetryInterval = 8s;
+constexpr int kRetryFanOut = 3;
 constexpr Duration kDialTimeout = 5s;
 constexpr Duration kMinMergeInterval = 20s;
 constexpr Duration kBootstrapInterval = 60s;
@@ -24,20 +25,31 @@ PartitionRecovery::PartitionRecovery(LocalView& view, Pinger& pinger, ContactBoo
 }
 
 Task<> PartitionRecovery::retry_evicted_peers() {
-  Random& random = view_.context.random;
-  for (TimePoint merge_time;;) {
-    co_await sleep_for(view_.context.loop, random.add_jitter(kRetryInterval));
-    // If one peer is back, others probably are, so the dials continue until one fails.
-    while (const RecordPtr record = view_.evictions.sample_record(random)) {
-      const auto result = co_await pinger_.ping_node(record, true, kDialTimeout);
-      if (!result && is_temporary(result.error().code)) break;
-      view_.evictions.erase_node(record->id);
-      const RecordPtr peer = view_.find_peer(record->id);
-      if (!peer || view_.get_time() < merge_time) continue;
-      merge_time = view_.get_time() + kMinMergeInterval;
-      scope_.spawn(discovery_.merge_with({peer}));
-    }
+  for (;;) {
+    co_await sleep_for(view_.context.loop, view_.context.random.add_jitter(kRetryInterval));
+    RetryWave wave{.dials = TaskScope(view_.context.loop)};
+    start_retry(wave);
+    co_await wave.dials.wait_for_all();
   }
+}
+
+void PartitionRecovery::start_retry(RetryWave& wave) {
+  if (RecordPtr record = view_.evictions.sample_record(view_.context.random, wave.dialled_ids)) {
+    wave.dialled_ids.insert(record->id);
+    wave.dials.spawn(retry_peer(wave, std::move(record)));
+  }
+}
+
+Task<> PartitionRecovery::retry_peer(RetryWave& wave, RecordPtr record) {
+  const auto result = co_await pinger_.ping_node(record, true, kDialTimeout);
+  if (!result && is_temporary(result.error().code)) co_return;
+  view_.evictions.erase_node(record->id);
+  const RecordPtr peer = view_.find_peer(record->id);
+  // If one peer is back, others probably are. The wave dies out unless over a third of them answer.
+  for (int index = 0; index < (peer ? kRetryFanOut : 1); ++index) start_retry(wave);
+  if (!peer || view_.get_time() < next_merge_time_) co_return;
+  next_merge_time_ = view_.get_time() + kMinMergeInterval;
+  scope_.spawn(discovery_.merge_with({peer}));
 }
 
 Task<> PartitionRecovery::visit_bootstrap_nodes() {

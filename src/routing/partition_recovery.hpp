@@ -1,23 +1,33 @@
 #pragma once
 
+#include <set>
+
 #include "routing/discovery.hpp"
 
 namespace larkspur::routing {
 
 // Reunites parts of a network that have evicted each other. It keeps dialling evicted peers, one at
-// a time, and occasionally looks up an own position through a bootstrap node.
+// a time until one answers, and occasionally looks up an own position through a bootstrap node.
 class PartitionRecovery {
  public:
   PartitionRecovery(LocalView& view, Pinger& pinger, ContactBook& contacts, Discovery& discovery);
 
  private:
+  struct RetryWave {
+    std::set<NodeId> dialled_ids{};
+    TaskScope dials;
+  };
+
   Task<> retry_evicted_peers();
+  void start_retry(RetryWave& wave);
+  Task<> retry_peer(RetryWave& wave, RecordPtr record);
   Task<> visit_bootstrap_nodes();
 
   LocalView& view_;
   Pinger& pinger_;
   ContactBook& contacts_;
   Discovery& discovery_;
+  TimePoint next_merge_time_;
   TaskScope scope_;
 };
 

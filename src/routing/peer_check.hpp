@@ -72,7 +72,7 @@ class PeerCheck {
   // The peer's kernel accepted a fresh connection, but the handshake timed out.
   bool has_stalled_handshake_ = false;
   bool has_failed_heartbeat_dial_ = false;  // It counts as the first dial.
-  Error last_error_{};  // Of the last failed dial.
+  Error last_error_{};                      // Of the last failed dial.
   size_t answered_probe_count_ = 0;
   size_t failed_probe_count_ = 0;
   std::optional<PendingPing> heartbeat_;

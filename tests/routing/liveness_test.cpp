@@ -266,6 +266,19 @@ TEST_F(LivenessTest, PartitionHealsWithoutABootstrapNode) {
   EXPECT_TRUE(network.wait_until_converged(45s));
 }
 
+// Retrying one evicted peer at a time, until one fails, leaves a quarter of the groups exact.
+TEST_F(LivenessTest, NodesThatDiedDuringAPartitionHardlyDelayItsHealing) {
+  start_network(200);
+  world.get_network().set_partition([](const sim::Host& source, const sim::Host& target) {
+    return (source.index % 4 == 0) != (target.index % 4 == 0);
+  });
+  for (size_t index = 21; index < 100; index += 8) RouterNetwork::power_off(network.members[index]);
+  world.run_for(70s);
+  world.get_network().set_partition({});
+  world.run_for(20s);
+  EXPECT_GT(network.measure_view_accuracy(500), 0.8);
+}
+
 TEST_F(LivenessTest, PartitionHealsAfterBothSidesHaveRestarted) {
   start_network(16);
   partition_by_parity();
