@@ -179,6 +179,17 @@ So the weakness was older than the overload rules. Retrying the whole log after 
 of a node would cost each of its peers up to 256 dials. On slow links the dial window of two is the limit, and the change
 gains nothing. There af68efc stayed near 68% throughout, apparently because its nodes had not finished their evictions.
 
+## Nodes on long paths
+
+`slow-nodes-fail` gives a quarter of the nodes round trips of 1 to 1.6 s, and found two faults at 7e5af0a.
+
+- Such nodes took 79 s to over 229 s to withdraw after their port closed. I had made an overloaded node's self-checks
+  four times rarer, and a node with slow pings discards every report of a timeout. Self-checks have their usual interval
+  again, and "slow" is now relative to the node's shortest ping.
+- None of them finished its join in 350 s, because the dial window takes their path for a queue. A threshold of 1.5 times
+  the shortest dial still gave 201 s among 120 simulated routers, against the scenario's 120 s, and would have changed the
+  start that the large run had just tested. It is not in the product, and **the scenario still fails**.
+
 ## Unknown
 
 - A core whose load stays far above its capacity still loses nodes. At step 8, with one core 1.6 times slower than

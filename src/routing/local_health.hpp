@@ -24,6 +24,7 @@ class LocalHealth {
   // While other answers are prompt, the late one of an overloaded peer says nothing about this
   // node.
   void record_latency(Duration latency, bool is_peer_overloaded) {
+    min_latency_ = std::min(min_latency_, latency);
     if (latency <= kHealthyLatency) {
       prompt_answer_time_ = loop_.get_time();
     } else if (is_peer_overloaded &&
@@ -36,7 +37,8 @@ class LocalHealth {
 
   bool is_delayed() const { return mean_latency_ > kHealthyLatency; }
   // Returns whether answers take so long that a dial with a fixed timeout may fail for that reason.
-  bool is_slow() const { return mean_latency_ > 2 * kHealthyLatency; }
+  // A long path alone does not count, on which a dial takes three times the shortest ping.
+  bool is_slow() const { return mean_latency_ > std::max(2 * kHealthyLatency, 4 * min_latency_); }
   // Stays true for a while, since the load that this sheds would bring the delay back.
   bool is_overloaded() const { return loop_.get_time() < overload_end_time_; }
   Duration get_silence() const { return loop_.get_time() - contact_time_; }
@@ -74,6 +76,7 @@ class LocalHealth {
   TimePoint prompt_answer_time_;
   TimePoint overload_end_time_;
   Duration mean_latency_{};
+  Duration min_latency_ = kMaxLatencySample;
 };
 
 }  // namespace larkspur::routing

@@ -103,7 +103,7 @@ Task<> SelfCheck::run_checks() {
     inconclusive_count_ = check_result == CheckResult::kInconclusive ? inconclusive_count_ + 1 : 0;
     if (check_result == CheckResult::kPassed) {
       retry_delay = kMinRetryDelay;
-      co_await expedited_.wait_for(random.add_jitter(view_.health.scale_interval(kPassInterval)));
+      co_await expedited_.wait_for(random.add_jitter(kPassInterval));
     } else if (reachability_ == Reachability::kUnreachable) {
       retry_delay = std::clamp(2 * retry_delay, kMinUnreachableInterval, kMaxUnreachableInterval);
       co_await expedited_.wait_for(random.add_jitter(retry_delay));

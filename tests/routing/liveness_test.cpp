@@ -266,9 +266,10 @@ TEST_F(LivenessTest, PartitionHealsWithoutABootstrapNode) {
   EXPECT_TRUE(network.wait_until_converged(45s));
 }
 
-// Retrying one evicted peer at a time, until one fails, leaves a quarter of the groups exact.
+// Retrying one evicted peer at a time, until one fails, leaves most groups inexact.
 TEST_F(LivenessTest, NodesThatDiedDuringAPartitionHardlyDelayItsHealing) {
-  start_network(200);
+  for (int index = 0; index < 120; ++index) network.start_new_member();
+  world.run_for(40s);
   world.get_network().set_partition([](const sim::Host& source, const sim::Host& target) {
     return (source.index % 4 == 0) != (target.index % 4 == 0);
   });

@@ -133,6 +133,14 @@ TEST_F(OverloadTest, PeerThatAnnouncedItsOverloadMayBeSilentForLonger) {
   EXPECT_TRUE(world.run_until([&] { return network.count_holders(member) == 0; }, 2min, 1s));
 }
 
+TEST_F(OverloadTest, NodeOnALongPathWithdrawsWithinTwoMinutesOnceItIsUndialable) {
+  start_network(40);
+  const Member& member = network.start_new_member(sim::Firewall::kOpen, {.latency = 750ms});
+  ASSERT_TRUE(world.run_until([&] { return network.count_holders(member) > 0; }, 5min, 1s));
+  member.host.firewall = sim::Firewall::kDrop;
+  EXPECT_TRUE(wait_until_unreachable(member, 2min));
+}
+
 TEST_F(OverloadTest, NodeThatStaysSlowIsEvictedOnceItIsUndialable) {
   start_network(12);
   Member& member = network.members[5];
