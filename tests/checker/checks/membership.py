@@ -13,6 +13,8 @@ EVICTION_S = 60
 MIN_EXACT_LOOKUP_FRACTION = 0.999
 SETTLING_S = 120
 """The time that a node gets after a start or a fault to reach its final state."""
+DISK_WITHDRAWAL_S = 60
+MIN_HUNG_DISK_DELAY_MS = 60_000
 
 
 def check_undialable_peers(run: Run, verdict: Verdict) -> None:
@@ -120,6 +122,49 @@ def check_dead_peers(run: Run, verdict: Verdict) -> None:
                 verdict.require(
                     not observed.has_peer(peer_id, time_s),
                     f"{node.name} lists {peer.name}, dead since {kill['t']:.0f} s, at {time_s} s",
+                )
+
+
+def check_returned_peers(run: Run, verdict: Verdict) -> None:
+    """A co-holder is back in a node's table once both have been healthy for 120 s."""
+    for node, peer_id in _list_co_holders(run):
+        peer, observed = run.truth.nodes_by_id[peer_id], run.observations.nodes[node.name]
+        end_s = observed.inventory_times_s[-1]
+        is_healthy = all(n.is_healthy_throughout(end_s - SETTLING_S, end_s) for n in (node, peer))
+        if is_healthy and peer.node_ids.get_value(end_s) == peer_id:
+            verdict.require(
+                observed.has_peer(peer_id, end_s), f"{node.name} lacks {peer.name} at {end_s:.0f} s"
+            )
+
+
+def check_withdrawn_peers(run: Run, verdict: Verdict) -> None:
+    """A co-holder whose port has been closed for 120 s is in no healthy node's table."""
+    for node, peer_id in _list_co_holders(run):
+        peer, observed = run.truth.nodes_by_id[peer_id], run.observations.nodes[node.name]
+        end_s = observed.inventory_times_s[-1]
+        begin_s = end_s - SETTLING_S - run.record.sampling["inventory_interval_s"]
+        is_closed = not any(c.is_dialable for c in peer.conditions.list_values(begin_s, end_s))
+        if is_closed and node.is_healthy_throughout(begin_s, end_s):
+            verdict.require(
+                not observed.has_peer(peer_id, end_s),
+                f"{node.name} lists the undialable {peer.name} at {end_s:.0f} s",
+            )
+
+
+def check_failed_disks(run: Run, verdict: Verdict) -> None:
+    """A node whose disk hangs or fails its writes for 60 s has withdrawn all its positions."""
+    for node in run.truth.nodes.values():
+        counts = run.observations.nodes[node.name].status["position_count"]
+        for action in node.list_actions("set_disk"):
+            arguments, deadline_s = action["arguments"], action["t"] + DISK_WITHDRAWAL_S
+            is_hung = arguments.get("delay_ms", 0) >= MIN_HUNG_DISK_DELAY_MS
+            # The fault may end up to one sample before the deadline.
+            end_s = deadline_s - run.record.sampling["status_interval_s"]
+            is_lasting = len(node.conditions.list_values(action["t"] + 1, end_s)) == 1
+            if (is_hung or arguments.get("fails_writes")) and is_lasting:
+                verdict.require(
+                    0 in counts.list_values(action["t"], deadline_s),
+                    f"{node.name} kept positions until {deadline_s:.0f} s with {arguments}",
                 )
 
 

@@ -21,6 +21,8 @@ REPOSITORY = Path(__file__).parents[3]
 # The scenario has no evidence for these, or only by chance.
 OPTIONAL_CHECKS = {
     "admission.withdrawal",
+    "admission.withdrawn_peers",
+    "liveness.failed_disks",
     "lookups.exact",
     "P1.group",
     "P1.power_loss",
@@ -236,10 +238,24 @@ def count_early_eviction(record):
         event["changes"].setdefault("node-0", {})["eviction_count"] = 1
 
 
-def close_port_unnoticed(record):
-    action = {"kind": "action", "target": "node-0", "operation": "set_reachability"}
-    details = {"t": 10, "started": 9, "arguments": {"reachability": "drop"}, "fault_index": 0}
+def add_unnoticed_fault(record, operation, **arguments):
+    action = {"kind": "action", "target": "node-0", "operation": operation}
+    details = {"t": 10, "started": 9, "arguments": arguments, "fault_index": 0}
     record.get_events("action").append(action | details)
+
+
+def close_port_unnoticed(record):
+    add_unnoticed_fault(record, "set_reachability", reachability="drop")
+
+
+def keep_undialable_peer(record):
+    close_port_unnoticed(record)
+    record.get_events("inventory")[-1]["t"] += 600
+
+
+def hang_disk_unnoticed(record):
+    activate_nodes_early(record)
+    add_unnoticed_fault(record, "set_disk", delay_ms=60_000)
 
 
 def exit_unplanned(record):
@@ -277,10 +293,13 @@ FALSIFICATIONS = [
     ("admission.tables", update_inventories(admit_undialable_node)),
     ("admission.states", update_statuses(state="active")),
     ("admission.withdrawal", close_port_unnoticed),
+    ("admission.withdrawn_peers", keep_undialable_peer),
     ("liveness.evictions", count_early_eviction),
     ("liveness.active", update_statuses(position_count=0)),
     ("liveness.healthy_peers", evict_all_peers),
     ("liveness.dead_peers", update_inventories(lambda _, item: item.pop("peers_removed", None))),
+    ("liveness.returned_peers", evict_all_peers),
+    ("liveness.failed_disks", hang_disk_unnoticed),
     ("resources.node_memory", update_statuses(peak_rss_kib=65 * 1024)),
     ("resources.client_memory", update_command("put", peak_rss_kib=513 * 1024)),
     ("resources.exits", exit_unplanned),
