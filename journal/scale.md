@@ -125,10 +125,11 @@ timeout again: a reader with default options got about 40 MB/s.
 | 250 machines of 3 cores | Not tried. It starts sooner, but nothing showed a lower cost per node. |
 | **A start within 840 s, on as many machines as the budget allowed** | Chosen: 674. |
 
-## 30,000 nodes on 674 machines
+## The first run of 30,000 nodes
 
-One run of a8cfb26; there was no machine time for a second. I would have stopped it if a quarter of the
-machines had been saturated at 600 s; 3% of a sample were. [The manual](../docs/scale.md) has the results.
+It ran a8cfb26 on 674 machines. I would have stopped it if a quarter of the machines had been saturated at
+600 s; 3% of a sample were. The start (p99 89 s) and the idle cost (27.7 MiB and 0.30% of a core) were as
+planned, and the storm failed. [The comparison](#the-second-run-of-30000-nodes) has its checks.
 
 | Seconds | Phase | Median machine busy | Over 95%, of about 666 | Dials per second and dialable node, since the row above | Evictions so far |
 |---|---|---|---|---|---|
@@ -159,15 +160,110 @@ that a gigabit client's memory bounds its window, so its rate follows a chunk's 
 were not the cause: with them an upload ran at 108 to 111 MiB/s before the storm, and got further than the
 one with `--nat-entries`.
 
-Open, in order of value:
+## Where the first storm's CPU went
 
-1. Count a node's dials by purpose in a simulated storm on shared cores, and bound their sum, so that an
-   overload ends with its cause.
-2. A starved node blames its disk when the probe takes 30 s, and withdraws all positions. Whether these
-   disks were slow too was not measured.
-3. Repeat `full-scale-one-core` after that. cbb506e, which landed just after this run's build, does not end the
-   overload in simulation; see [storm-dials.md](storm-dials.md).
+The median machine in that record, with 30 dialable nodes:
 
+| Phase | Busy | Of that, the node processes | Dials per second | Copies stored per second |
+|---|---|---|---|---|
+| Idle | 39% | 9.5% | 7 | 0 |
+| End of the start | 74% | 28% | 48 | 0 |
+| 690 chunks/s | 68% | 20% | 15 | 7.0 |
+| Storm, second half | 99% | 31% | 59 | 3.5 |
+| After the uploads | 96% | 32% | 69 | 0 |
+
+- **The nodes got less than a third of a saturated core.** By these rows a dial with its call costs a machine
+  about 8.5 ms for both ends, and a stored copy 30 ms.
+- **The worst machines were slow beforehand.** A machine's load at 690 chunks/s was 11 + 1.3 times its idle load,
+  which ranged from 24 to 58% (p1 to p99). Five of the seven whose nodes withdrew were among the 16 busiest
+  before the first kill.
+- **Their overload fed on repair.** They received 5.8 MB/s, 5.3 of it by repair, against 0.15 on the median
+  machine, and sent almost nothing. They held under 4 GB of chunks and 1.3 GB of memory, so nothing was full.
+- **Routing alone kept the cores busy.** With the uploads over, 98% of the nodes dialled 1.0 to 4.3 times a second.
+
+`storm-one-core` repeats the full size's load per machine on 23 machines, for 6 core-hours. Its profile on
+af68efc, on one machine:
+
+| Phase | Packets sent per second | Nodes | Tunnel, with its proxy and kernel thread | The platform's memory monitor |
+|---|---|---|---|---|
+| 7 copies per second | 680 | 17% | 23% | 4% |
+| Storm | 880 | 31% | 30% | 5% |
+
+I expected a hot spot, and there was none. OpenSSL had 33% of the nodes' CPU, the kernel 24%, the C library
+(mostly `malloc`) 20% and the project's own code 15%, no function of it over 0.6%. There were no listen
+overflows, at most 1% of I/O wait, and 0.4% retransmissions. A transfer of 1 MiB took about 24 packets and 16
+acknowledgements, against a floor of 18 and 9. So only fewer messages could help much.
+
+| Option | Verdict |
+|---|---|
+| Fewer dials and comparisons; tolerance of slow nodes | Built: [storm-dials.md](storm-dials.md), [storm-repair.md](storm-repair.md), [slow-nodes.md](slow-nodes.md) |
+| Keep a connection whose peer is only slow | Built: [transport-limits.md](transport-limits.md#a-timeout-on-a-slow-peer) |
+| No TLS work for a refused or abandoned dial; a vector for the listener's connections | Built, not measured apart. A quarter of the storm's dials were refused, and the list took 0.6% of the nodes' CPU. |
+| `MSG_MORE`, for full segments | Not tried: it saves about 5 packets per MiB, and a held tail can stall for 200 ms. |
+| Another allocator | Not tried: an idle node is within 2 MiB of its memory goal. |
+| Cheaper sampling | Not built: the test bed's Python took at most 1.5% of a core. |
+| The tunnel's priority; the memory monitor | Left alone: they are the platform's, and the tunnel already goes first. |
+
+The scenario passed before and after the changes, because 23 machines have a cheaper tunnel than 674 (30%
+busy when idle, against 39%). For the second run a busy loop made up for that with 16% of each core, and
+more on four machines. It kept two of them at 100%, but yielded under contention, so that overload was mild.
+
+| `storm-one-core`, one run each | af68efc | 955693d, with the busy loop |
+|---|---|---|
+| Dials per second and node: under load; the storm's mean | 0.46; 1.15 | 0.36; 0.75 |
+| Median machine busy: under load; the storm's highest 30 s | 51%; 65% | 62%; 71% |
+| Failed forwards | 80 | 57 |
+
+A profile of 1,000 nodes on the one shared machine was useless: started within 60 s, they overloaded it.
+
+## The second run of 30,000 nodes
+
+The same scenario at 301635c, on 668 machines. [The manual](../docs/scale.md) has the results.
+
+| Seconds | Phase | Median machine busy | Over 95%, of 660 | Dials per second and dialable node, since the row above | Evictions so far |
+|---|---|---|---|---|---|
+| 840 | last start | 71% | 67 | | 1 |
+| 1,050 | idle | 38% | 0 | 0.3 | 1 |
+| 1,110 | 690 chunks/s | 63% | 2 | 0.4 | 1 |
+| 1,260 | 266 killed | 79% | 41 | 0.8 | 139,813 |
+| 1,440 | 782 killed | 72% | 16 | 1.1 | 425,592 |
+| 1,740 | all 1,513 killed; uploads end | 60% | 1 | 1.0 | 864,098 |
+| 1,800 | | 40% | 0 | 0.4 | 870,274 |
+| 2,100 | | 40% | 0 | 0.4 | 870,284 |
+
+1,513 nodes in about 575 tables each account for about that many evictions. Many changes landed together, so the
+differences below belong to none of them alone.
+
+| | First run | Second run |
+|---|---|---|
+| Dials per death, beyond the rate under load | 7,000 | 4,100 |
+| Chunks saved per second in the storm, median | 361 | 686 |
+| Slowest upload's share of its earlier rate | 25% | 97% |
+| The two 80 GB files | 25 and 28 GiB in 892 s | saved in 647 and 664 s, and read back |
+| Failed forwards; repair bytes | 158,399; 181 GB | 6,910; 13 GB |
+| Whole groups, after the last kill | not within 411 s | 41 s |
+| `P1.group` violations | 4 of 2,696 | 0 of 4,566 |
+| `P3.repair_120_s`; `P3.standbys`; `P3.destinations` | 132; 7; 61 | 0; 0; 0 |
+| Uploads unfinished, of 58 | 6 | 0 |
+| Inexact lookups, of 4,644 | 91 | 0 |
+| Sampled co-holders evicted alive | 69 of 3,516 | 0 of 3,262 |
+| `liveness.active` violations | 264, most in the storm | 31, all in the start |
+| Evictions in the start | 4 | 1 |
+| Idle nodes over 0.5% of a core | 198 | 96 |
+
+**The start is now the weak phase.** The machine with 15 of the 31 late nodes was at 100% for the first ten
+minutes, a fifth of that steal time, although it was not saturated in the storm. Nothing was changed for the
+start, and why these five machines were slow then is unknown.
+
+**The second run did not repeat the first one's worst overload**, so it does not show that a machine that stays far
+above its capacity keeps its nodes. In simulation it does not; see [storm-dials.md](storm-dials.md#unknown).
+
+My mistakes in running it:
+
+- I allowed 55 s for the hosts to get their command and finish their setup. One needed 55.6 s and had to be resumed.
+- I collected the first logs 5 s after the end, to save machine time. One host had not yet copied its final log.
+- Both runs lost machines within about a minute of the end. Copies of the logs from a few minutes earlier saved this
+  run's record of the storm; the first run's copy was from before it.
 ## Faults of the test bed
 
 - On 100 machines, one client machine was still hashing a 12 GiB read when the ledger stopped, which
@@ -178,7 +274,7 @@ Open, in order of value:
   8-core machine and set the timeout from that. It got 240 MB/s with half of its CPU idle, and the read
   ended at 70 GB. The machine's tunnel is the suspect: four readers on four other machines got 110 to
   123 MB/s each in the same minute. Ranges now go to all client machines, which find the
-  link in the uploader's catalog. They found it at 10,000 nodes, but have never read a whole 80 GB file.
+  link in the uploader's catalog. Their account reports took 20 s of the reads' time, and now run beside them.
 - A lost machine takes its log with it, and makes a run invalid. One of 685 was lost near the end of the
   largest run; ten sampled tables dropped its nodes at 2,100 s. A copy of its log from 1,140 s gave their ids.
 
@@ -194,7 +290,7 @@ dialable nodes.
 
 Earlier read-backs of an 80 GB file ended at their timeout. `large-file` tests only that file, on 1,000 nodes
 with CPU to spare (the median machine was 35% busy while nodes were killed), and gives 32 readers on 4 machines 460 s.
-Its one run, at 002b823, was valid and passed; [scale.md](../docs/scale.md#80-gb-saved-and-read-back) has the figures.
+Its one run, at 002b823, was valid and passed: on 68 machines, it saved the file in 642 s, and all 32 ranges matched.
 
 - The 8 readers of a machine finished together, after 61, 93, 96 and 125 s: 20 to 41 MB/s each. Those
   machines were 73 to 88% busy, which includes the test bed's hashing.
@@ -205,23 +301,24 @@ Its one run, at 002b823, was valid and passed; [scale.md](../docs/scale.md#80-gb
 
 ## Against the simulator
 
-| 30,000 nodes | Predicted | Real |
-|---|---|---|
-| Peers per table | 581 | 581 |
-| Dials per dialable node in the start | about 1,200, extrapolated with the CPU model | 1,240 by 900 s, idle dials included |
-| Idle dials per second | 0.25, among 1,000 | 0.22 |
-| Saturation of one core in the start | with 600 s; 900 s advised | a sixth of the machines at the end of 840 s |
-| Exact lookups before; after the storm | all; all | all; 96% |
-| Whole groups, after the last drop | 52 s | not within 411 s |
-| Repair bytes per missing byte | 1.00 | 1.09 |
-| Repair bytes / replicas on the dropped nodes | 3.6% | 172% |
+| 30,000 nodes | Predicted | First run | Second run |
+|---|---|---|---|
+| Peers per table | 581 | 581 | 581 |
+| Dials per dialable node in the start | about 1,200, extrapolated with the CPU model | 1,240 by 900 s, idle dials included | 1,180 |
+| Idle dials per second | 0.25, among 1,000 | 0.22 | 0.17 |
+| Saturation of one core in the start | with 600 s; 900 s advised | a sixth of the machines at the end of 840 s | a tenth |
+| Exact lookups before; after the storm | all; all | all; 96% | all; all |
+| Whole groups, after the last drop | 52 s | not within 411 s | within 41 s |
+| Repair bytes per missing byte | 1.00 | 1.09 | 1.03 |
+| Repair bytes / replicas on the dropped nodes | 3.6% | 172% | 9.6% |
 
 The CPU model of [join-cost.md](join-cost.md) was added because of these runs, and it predicted the start
-well. The storm's figures come from `make sim-storm` at ae64ef1, where computation takes no time and the
-ingest is a tenth. **The simulator has not been corrected for the storm**: no scenario kills nodes on shared
-cores at this size, so its storm results hold only for nodes with CPU to spare.
+well. The storm's predictions come from `make sim-storm` at ae64ef1, where computation takes no time and the
+ingest is a tenth, so they missed the first run's overload. The simulator was then corrected: `shared-core-storm`
+kills nodes on shared cores, reproduced that overload with 500 to 1,000 nodes, and predicted that the changes
+end it, as they did. Its costs are chosen and not fitted, and it has not run at the full size.
 
-The run with 5,000 nodes had that CPU, and older timers:
+The run with 5,000 nodes had CPU to spare, and older timers:
 
 | Measure | Simulated, 3,000 | Real, 5,000 | Simulated, 30,000 |
 |---|---|---|---|

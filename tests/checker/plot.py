@@ -95,7 +95,12 @@ def _plot_repair(run: Run, axes: Axes) -> None:
 
 
 def _plot_reads(run: Run, axes: Axes) -> None:
-    reads = [read for read in run.record.list_commands("cat") if not read["killed_by"]]
+    """Leaves out the final reads, which follow the timeline and are far longer."""
+    reads = [
+        read
+        for read in run.record.list_commands("cat")
+        if read["client"] in run.record.clients and not read["killed_by"]
+    ]
     for label, marker, has_failed in (("range read", ".", False), ("failed", "rx", True)):
         selected = [read for read in reads if (read["exit_status"] != 0) == has_failed]
         times_s, durations_s = (
