@@ -125,8 +125,28 @@ checker. Neither scenario has slow nodes, so they only test for harm.
 | `speed-storm` | a61d1df | 70.0%; 75.8% |
 | `speed-storm` with `stream = true` | 191de7b | 77.5%; 81.2% |
 
-The last row was 83.0% and 85.4% at dc420bd. The old code was not run under the same load, so the machine,
-these changes and the other commits in between are all possible causes of the difference.
+The last row was 83.0% and 85.4% at dc420bd, which suggested that these changes had slowed uploads. So
+`speed-storm`, as committed, ran on an otherwise idle virtual machine of 32 cores, before the changes (af68efc) and
+after them (7e5af0a), in this order. All six runs passed the checker, with no failed command. In each, 2 to 13
+of about 4,500 cases of `P3.repair` were undecided.
+
+| Commit | Slowest | Median | Puts over the goal's 83.9 s | Bytes sent per file byte, at most | Virtual CPUs' wait for the host, s |
+|---|---|---|---|---|---|
+| af68efc | 72.1% | 80.3% | 2 | 1.063 | 38 |
+| 7e5af0a | 73.5% | 82.6% | 1 | 1.039 | 14 |
+| af68efc | 72.3% | 81.5% | 1 | 1.044 | 52 |
+| 7e5af0a | 68.4% | 80.2% | 4 | 1.048 | 632 |
+| af68efc | 75.5% | 81.4% | 0 | 1.042 | 47 |
+| 7e5af0a | 75.0% | 80.9% | 0 | 1.048 | 22 |
+
+**The runs show no slowdown.** Over three runs, the median of the slowest upload went from 72.3% to 73.5%, and that
+of the median upload from 81.4% to 80.9%. Both lie within the old code's range, so a change of a point or two
+would not be visible. The worst run is of the new code; it coincided with contention on the host, which is a
+likely but unproven cause. The two commits also differ in routing, replication and transport.
+
+**Both commits miss the goal of 75% in two runs of three**, so load on the shared machine is not the whole
+explanation. The 83.0% was a single run with `stream = true`. That variant was not repeated, so neither its fall to
+77.5% nor its lead over uploads from a file is explained.
 
 ## Two checks of the source
 
