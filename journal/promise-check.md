@@ -85,3 +85,69 @@ The root is now written once the data is paid. A `put` of 10 MiB was killed when
 data chunks were saved. It had printed no link, `ls` said `unfinished`, and a recovered home listed
 nothing. With the link from another network, `verify --source` said not safe to erase, with 5
 chunks missing. The rerun sent 5.3 MB and paid nothing.
+
+## The check after the overload rules
+
+A third reader again listed the promises first, 42 of them, and then read the checker. Three had no
+check, and each new one fails on a falsified record in `test_smoke.py`. No existing rule or scenario changed.
+
+| Promise | The gap | New check |
+|---|---|---|
+| An evicted node returns by itself | Only removals from tables were judged. | `liveness.returned_peers` |
+| An undialable node is in no table | Only nodes that were never dialable were judged. | `admission.withdrawn_peers` |
+| A node that cannot write withdraws | Only the uploads' success was judged. | `liveness.failed_disks` |
+
+`slow-links`, `slow-nodes-fail` and `hung-disks` aim at the new code. The second was meant to kill active nodes that
+announce overload, but its slow nodes never became active, so `overloaded-nodes-fail` slows them after their join.
+
+One machine of 32 cores, up to five runs at once. The first round ran beside other work, and was cut short by
+the fixes. In the second, `churn-storm` and `partitions` each took the share of two runs.
+
+| Scenario | `7e5af0a` | `1dc0a8b` |
+|---|---|---|
+| `smoke` | not run | passed |
+| `churn-storm` | **failed** | passed |
+| `heavy-churn` | passed | passed |
+| `crashes` | passed | passed |
+| `disk-faults` | passed | passed |
+| `partitions` | **failed** | passed |
+| `mass-failure` | passed | passed |
+| `mass-join` | **failed** | **failed** |
+| `absent-holders` | passed | passed |
+| `resumed-uploads` | passed | passed |
+| `dishonest-nodes` | passed | passed |
+| `withheld-quotes` | not run | passed |
+| `refused-quotes` | not run | passed |
+| `overload` | passed | passed |
+| `hung-disks` | passed | passed |
+| `overloaded-nodes-fail` | **failed** | passed |
+| `slow-links` | passed | **failed** |
+| `slow-nodes-fail` | **failed** | **failed** |
+
+A further run of `slow-links` was stopped unjudged, because its programs were rebuilt while it ran.
+
+### The failures
+
+| Scenario at `7e5af0a` | Violations | Diagnosis |
+|---|---|---|
+| `partitions` | `P1.group`: 1 of 1,880 chunks. `P3.destinations`: 10 copies | **A product fault**, exposed at 96 to 98% CPU load. 21 s after the partition, four quotes omitted two nodes from the other side, and the seventh node signed. `daeb32a` [retries evicted peers faster](storm-dials.md#healing-after-a-partition). |
+| `churn-storm` | `liveness.active`: 237 of 370 nodes. `P1.group`: 1 chunk | The machine was saturated: status samples were up to 56 s apart, and 243 of 400 nodes were still syncing at 100 s. That chunk's third signer was killed before the test bed had learned its id, so the checker could not count it. |
+| `mass-join` | `liveness.active`: 29 of 162 nodes | Joiners got their last positions after up to 140 s instead of 120, at 86 to 94% CPU load. The cause was not isolated, and no fix aimed at it. |
+| `overloaded-nodes-fail` | `admission.withdrawal`: 4 of 6 nodes | **A product fault.** They stayed active for up to 186 s after their port closed, because overload made self-checks four times rarer. With `1dc0a8b` they withdraw in 42 to 66 s. |
+| `slow-nodes-fail` | the checks below, `admission.withdrawn_peers` and `liveness.returned_peers` | The same fault, and the slow join. |
+
+The second round had both fixes and less load, so it does not show which of the two made `partitions` pass.
+
+**`slow-nodes-fail` still fails at `1dc0a8b`.** None of its 40 dialable nodes with round trips of 1 to 1.6 s becomes active in
+350 s, because [each dial shrinks their dial window](storm-dials.md#nodes-on-long-paths). That fails `liveness.active`. The true
+group includes them, so `P3.repair_120_s` fails for 570 of 853 chunks, `P3.repair` is undecided for those, and `lookups.exact` fails
+too. At 300 s every chunk was on its 5 nearest active nodes. Two of five such nodes also withdrew after 128 and 131 s instead of 120.
+
+**`slow-links` fails at `1dc0a8b`**, in `P3.repair_120_s`. Two chunks with six copies each reached one member, whose round trip had
+been 8 s, between 121 and 132 s after its link recovered. It reported no backlog, so it had not noticed them. The cause was not isolated.
+
+**`mass-join` fails again at `1dc0a8b`.** The machine was at 100% CPU from the run's start until 178 s. 147 of 162 nodes missed
+`liveness.active`, with about 160 s at the median and up to 226 s, and 5 of 132 groups in `lookups.exact` differed. The checks of P1 to P5 passed.
+
+`P1.group` lets no node on a changed link refute a rank. Counting those too, all 949 chunks of `slow-links` at `7e5af0a` still
+had three signers in their group.

@@ -77,6 +77,13 @@ or frozen archive changed. Changes that only add a test or move a header are omi
 | The lookup test counts the exported cache instead of a statistic | The statistic was removed. | As strict: the same index and bound. |
 | The test bed reads the wallets and catalogs beside the final reads, not before them | It could overrun the other hosts' end. | As strict: the thread is joined before the ledger check. |
 
+`daeb32a` and `1dc0a8b` only add tests. One of them, `NodesThatDiedDuringAPartitionHardlyDelayItsHealing`, was reduced from
+200 to 120 nodes in the second commit, with the same limit of 80% after 20 s.
+
+The record of the last run with 30,000 nodes was [edited](../docs/scale.md#what-was-missed): one `host_resumed` became `host_ready`.
+By the checker's code that loosens no check, provided that none of that host's nodes had run, and it makes `liveness.evictions` cover the
+start. Omitting the aborted attempt does remove one reason for an invalid run, which is invalid anyway.
+
 The simulated transport also changed. Each change was compared with `src/transport`:
 
 | Simulated | Real | Verdict |
