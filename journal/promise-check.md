@@ -148,6 +148,9 @@ been 8 s, between 121 and 132 s after its link recovered. It reported no backlog
 
 **`mass-join` fails again at `1dc0a8b`.** The machine was at 100% CPU from the run's start until 178 s. 147 of 162 nodes missed
 `liveness.active`, with about 160 s at the median and up to 226 s, and 5 of 132 groups in `lookups.exact` differed. The checks of P1 to P5 passed.
+To test whether load was the cause, it ran once more as the only scenario, at 78 to 87% CPU during the join. `lookups.exact` passed, but
+`liveness.active` still failed for 23 of 162 nodes: 111 s at the median, and up to 154 s. So saturation does not explain all of it. It passed
+at `dc420bd`, which makes a regression likely; that commit was not rerun for comparison.
 
 `P1.group` lets no node on a changed link refute a rank. Counting those too, all 949 chunks of `slow-links` at `7e5af0a` still
 had three signers in their group.
