@@ -112,7 +112,7 @@ the fixes. In the second, `churn-storm` and `partitions` each took the share of 
 | `disk-faults` | passed | passed |
 | `partitions` | **failed** | passed |
 | `mass-failure` | passed | passed |
-| `mass-join` | **failed** | **failed** |
+| `mass-join` | **failed** | **failed**; passed alone |
 | `absent-holders` | passed | passed |
 | `resumed-uploads` | passed | passed |
 | `dishonest-nodes` | passed | passed |
@@ -148,9 +148,17 @@ been 8 s, between 121 and 132 s after its link recovered. It reported no backlog
 
 **`mass-join` fails again at `1dc0a8b`.** The machine was at 100% CPU from the run's start until 178 s. 147 of 162 nodes missed
 `liveness.active`, with about 160 s at the median and up to 226 s, and 5 of 132 groups in `lookups.exact` differed. The checks of P1 to P5 passed.
-To test whether load was the cause, it ran once more as the only scenario, at 78 to 87% CPU during the join. `lookups.exact` passed, but
-`liveness.active` still failed for 23 of 162 nodes: 111 s at the median, and up to 154 s. So saturation does not explain all of it. It passed
-at `dc420bd`, which makes a regression likely; that commit was not rerun for comparison.
+Four further runs tested whether load was the cause. The first three overlapped each other, which the reader of the third
+did not know, and so at first took its failure for a regression.
+
+| Code | Beside it | `liveness.active`, of 162 | `lookups.exact`, of 132 |
+|---|---|---|---|
+| `af68efc`, whose product code passed before | the next two runs, and tests | 145 | 6 |
+| `1dc0a8b` | the same, started at the same time | 147 | 8 |
+| `1dc0a8b` | the two above, started 40 s after them | 23 | 0 |
+| `1dc0a8b`, at the highest scheduling priority | a compiler, and no other scenario | **0; the run passed** | 0 |
+
+So the old code fails alike when the machine is saturated, and the scenario needs most of this machine during its join.
 
 `P1.group` lets no node on a changed link refute a rank. Counting those too, all 949 chunks of `slow-links` at `7e5af0a` still
 had three signers in their group.
