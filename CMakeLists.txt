@@ -24,9 +24,10 @@ if(BUILD_TESTING)
   find_package(GTest REQUIRED)
 endif()
 
-file(GLOB module_lists CONFIGURE_DEPENDS src/*/CMakeLists.txt)
+file(GLOB_RECURSE module_lists CONFIGURE_DEPENDS src/CMakeLists.txt)
 if(BUILD_TESTING)
-  file(GLOB test_lists CONFIGURE_DEPENDS tests/*/CMakeLists.txt benchmarks/CMakeLists.txt)
+  file(GLOB test_lists CONFIGURE_DEPENDS
+       testing/*/CMakeLists.txt tests/*/CMakeLists.txt benchmarks/CMakeLists.txt)
 endif()
 foreach(list_file IN LISTS module_lists test_lists)
   cmake_path(GET list_file PARENT_PATH directory)

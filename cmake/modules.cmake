@@ -16,8 +16,9 @@ endfunction()
 #
 #   larkspur_add_module(<name> [PUBLIC libraries...] [PRIVATE libraries...] [TEST libraries...])
 #
-# A module exports an include directory that holds only a link to its own sources, so a file that
-# includes a header of an undeclared dependency fails to compile.
+# A module exports an include directory that holds only links to its own headers, so a file that
+# includes a header of an undeclared dependency fails to compile. A header is included by its path
+# in the repository, without "src/".
 function(larkspur_add_module name)
   cmake_parse_arguments(PARSE_ARGV 1 argument "" "" "PUBLIC;PRIVATE;TEST")
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
@@ -26,8 +27,15 @@ function(larkspur_add_module name)
   list(FILTER sources EXCLUDE REGEX "(_test|_campaign|/main)\\.cpp$")
 
   set(include_directory ${PROJECT_BINARY_DIR}/include/${name})
-  file(MAKE_DIRECTORY ${include_directory})
-  file(CREATE_LINK ${CMAKE_CURRENT_SOURCE_DIR} ${include_directory}/${name} SYMBOLIC)
+  file(RELATIVE_PATH prefix ${PROJECT_SOURCE_DIR} ${CMAKE_CURRENT_SOURCE_DIR})
+  string(REGEX REPLACE "^src/" "" prefix ${prefix})
+  file(REMOVE_RECURSE ${include_directory})
+  file(MAKE_DIRECTORY ${include_directory}/${prefix})
+  file(GLOB headers CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.hpp)
+  foreach(header IN LISTS headers)
+    file(CREATE_LINK ${CMAKE_CURRENT_SOURCE_DIR}/${header} ${include_directory}/${prefix}/${header}
+         SYMBOLIC)
+  endforeach()
 
   add_library(larkspur_${name} STATIC ${sources})
   target_include_directories(larkspur_${name} PUBLIC ${include_directory})

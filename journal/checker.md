@@ -46,7 +46,7 @@ nodes, 613 hosts and 1,000 sampled chunks took 34 s and 1.1 GB on a loaded machi
 ## Where the checker was wrong
 
 Each of these rules failed a run and was then changed. No scenario was. A second reader accepted
-the changes, and the exemption after a partition only as a stated limit in `docs/repair.md`.
+the changes, and the exemption after a partition only as a stated limit in `docs/design/replication.md`.
 
 | First rule | Why it was wrong | Now |
 |---|---|---|

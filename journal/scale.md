@@ -218,7 +218,7 @@ A profile of 1,000 nodes on the one shared machine was useless: started within 6
 
 ## The second run of 30,000 nodes
 
-The same scenario at 301635c, on 668 machines. [The manual](../docs/scale.md) has the results.
+The same scenario at 301635c, on 668 machines. [The manual](../docs/testing/scale.md) has the results.
 
 | Seconds | Phase | Median machine busy | Over 95%, of 660 | Dials per second and dialable node, since the row above | Evictions so far |
 |---|---|---|---|---|---|

@@ -95,7 +95,7 @@ the refill too.
 
 ## Earlier storms
 
-The storm at `2ebc85a` is in docs/simulator.md. Its read p99 of 41 s was not investigated. These ran
+The storm at `2ebc85a` is in docs/testing/simulator.md. Its read p99 of 41 s was not investigated. These ran
 before the changes of [join-cost.md](join-cost.md), without a violation:
 
 | `make sim-storm`, seed 1 | 3,000 nodes (commit 5bb2780) | 30,000 nodes (commit ae64ef1) |

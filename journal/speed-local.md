@@ -6,7 +6,7 @@ On loopback nothing but CPU and the disk limits a transfer. The goals, with 5 co
 and Garage and 2x SeaweedFS, get at 1 GiB/s, half of the best peer's CPU and memory, and 10 Gbit/s
 from a client on 4 cores. The figures are from `tools/bench.py` or the same commands by hand, with
 2 GiB, on 32-core virtual machines that ran nothing else. The final table is in
-[performance](../docs/performance.md).
+[performance](../docs/results.md).
 
 Those machines were noisy. Cold get of similar code ranged from 360 to 1,120 MiB/s among them, and
 the first touch of guest memory is so slow that it probably caused the gets of about 210 MiB/s into

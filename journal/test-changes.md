@@ -49,7 +49,7 @@ Read in full by someone who wrote none of them: `git diff 8ab8165 -- tests '*_te
 | `StoresFullPiecesAndRootLast` was replaced | No. The root is now written once the data is paid. | The order protected the link. Three tests require that no link is returned before all chunks are saved and the source is unchanged. |
 | `NamesFileThatChangesAfterItWasRead` counts payments instead of stored chunks | The chunk's transfer is now cancelled after its payment. | As strict: the root is still not paid. |
 | `StartThatSaturatesTheCoresDoesNotCollapse` allowed 9 evictions, after a draft that allowed none saw one | No: all its peers are healthy. The product has since been fixed. | None again. Seeds 1 to 20 pass. |
-| The test bed's segment reader accepts record version 2 | The format is new. | As strict: it follows `docs/storage.md`, and checks the same checksum and hash. |
+| The test bed's segment reader accepts record version 2 | The format is new. | As strict: it follows `docs/reference/storage.md`, and checks the same checksum and hash. |
 | `NewerRecordFormatIsRefused` uses version 3 | Version 2 exists now. | Unchanged otherwise. |
 | The lookup tests call `find_nearest` instead of `connect`; long tests moved to campaign programs; `test_flood.py` uses the harness | No change: the same call, sizes and limits. | |
 | `scale-5000` was deleted after a run with two failed checks, and later restored unchanged. `full-scale` starts its nodes within 840 s instead of 240, and `scale-1000` uploads 0.7 GB instead of 2.9 GB | Only `scale-5000`'s timeout for the final reads was wrong. The others were sized to the machines at hand, the start after a faster one had saturated them. | **Lighter.** They measure and are not regression tests, but their results say nothing about a faster start or the old load. Both files are restored; the variants that ran are `full-scale-one-core` and `scale-1000-light`. |
@@ -80,7 +80,7 @@ or frozen archive changed. Changes that only add a test or move a header are omi
 `daeb32a` and `1dc0a8b` only add tests. One of them, `NodesThatDiedDuringAPartitionHardlyDelayItsHealing`, was reduced from
 200 to 120 nodes in the second commit, with the same limit of 80% after 20 s.
 
-The record of the last run with 30,000 nodes was [edited](../docs/scale.md#what-was-missed): one `host_resumed` became `host_ready`.
+The record of the last run with 30,000 nodes was [edited](../docs/testing/scale.md#what-was-missed): one `host_resumed` became `host_ready`.
 By the checker's code that loosens no check, provided that none of that host's nodes had run, and it makes `liveness.evictions` cover the
 start. Omitting the aborted attempt does remove one reason for an invalid run, which is invalid anyway.
 

@@ -1,4 +1,4 @@
-# The ledger; see docs/ledger.md and docs/ledger-replication.md.
+# The ledger; see docs/design/payments.md and docs/guide/ledger-replication.md.
 .PHONY: ledger-cluster bench-ledger test-ledger-failover
 
 ledger-cluster: release packages-test

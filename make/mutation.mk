@@ -1,6 +1,6 @@
 .PHONY: mutations
 
-# Shows that the checker fails on deliberately broken builds; see docs/promises.md. Needs root.
+# Shows that the checker fails on deliberately broken builds; see docs/testing/promises.md. Needs root.
 mutations: release packages-test
 	rm -rf build/mutation/runs
 	$(PYTHON) -m mutation build/mutation/runs $(MUTATIONS)

@@ -1,4 +1,4 @@
-# Simulates a network of routers alone; see docs/routing.md.
+# Simulates a network of routers alone; see docs/design/membership.md.
 ROUTING_NODES ?= 1200
 ROUTING_START_SECONDS ?= 20
 ROUTING_THREADS ?= 1
@@ -10,5 +10,5 @@ bench-routing: release
 	  $(ROUTING_NODES) $(ROUTING_START_SECONDS) $(ROUTING_THREADS)
 
 routing-campaign: release
-	build/release/test/routing_sim_test --gtest_filter='Seeds/*' --gtest_brief=1 \
+	build/release/test/membership_sim_test --gtest_filter='Seeds/*' --gtest_brief=1 \
 	  --gtest_shuffle --gtest_random_seed=1 --gtest_repeat=50

@@ -1,4 +1,4 @@
-# Long simulations; see docs/simulator.md.
+# Long simulations; see docs/testing/simulator.md.
 # Huge pages and a larger thread cache in malloc; see journal/simulator-scheduler.md.
 HUGE_PAGES := glibc.malloc.hugetlb=1:glibc.malloc.top_pad=67108864
 THREAD_CACHE := glibc.malloc.tcache_count=4000:glibc.malloc.mxfast=0

@@ -1,4 +1,4 @@
-# The test bed; see docs/testbed.md. Runs need root.
+# The test bed; see docs/testing/testbed.md. Runs need root.
 SCENARIO ?= smoke
 RUN_DIRECTORY ?= build/runs/$(SCENARIO)
 

@@ -2,10 +2,10 @@
 #include <ctime>
 #include <unordered_map>
 
+#include "apps/cli/program.hpp"
 #include "archive/compare.hpp"
 #include "archive/restore.hpp"
 #include "archive/writer.hpp"
-#include "cli_support/program.hpp"
 #include "transport/asio_loop.hpp"
 
 namespace larkspur {

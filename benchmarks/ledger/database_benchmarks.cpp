@@ -1,11 +1,11 @@
+#include "apps/ledger/ledger_directory.hpp"
 #include "benchmarks.hpp"
-#include "books/epochs.hpp"
-#include "books/payments.hpp"
-#include "books/status.hpp"
 #include "core/random.hpp"
-#include "ledger_app/ledger_directory.hpp"
-#include "protocol/ledger_rpc.hpp"
-#include "sql/database.hpp"
+#include "ledger/accounting/epochs.hpp"
+#include "ledger/accounting/payments.hpp"
+#include "ledger/accounting/status.hpp"
+#include "ledger/sql/database.hpp"
+#include "rpc/ledger_rpc.hpp"
 
 namespace larkspur::benchmark {
 namespace {
@@ -21,17 +21,18 @@ Result<std::shared_ptr<sql::Database>> open_database(const AdminOptions& options
 int64_t get_unix_seconds() { return std::chrono::system_clock::now().time_since_epoch() / 1s; }
 
 Result<> load_batch(sql::Connection& connection, Random& random, unsigned char first_byte) {
-  books::PaymentBatch batch{{derive_key("payer", random.generate_below(kPayerCount)).public_key},
-                            encode_hex(random.generate_bytes(32)),
-                            get_unix_seconds(),
-                            {},
-                            {}};
+  accounting::PaymentBatch batch{
+      {derive_key("payer", random.generate_below(kPayerCount)).public_key},
+      encode_hex(random.generate_bytes(32)),
+      get_unix_seconds(),
+      {},
+      {}};
   while (batch.addresses.size() < kMaxPaymentBatchSize) {
     ChunkAddress& address = batch.addresses.emplace_back(random.generate_id<ChunkAddress>());
     address.bytes[0] = first_byte;
     batch.prices[address] = {300};
   }
-  RETURN_IF_ERROR(books::charge_batch(connection, batch));
+  RETURN_IF_ERROR(accounting::charge_batch(connection, batch));
   return {};
 }
 
@@ -39,13 +40,14 @@ Result<> prepare_epoch(sql::Connection& connection) {
   SystemRandom random;
   RETURN_IF_ERROR(load_batch(connection, random, 0));
   ASSIGN_OR_RETURN(const auto rows, connection.query_rows("SELECT node_id FROM nodes"));
-  books::AuditReport report{.price = {300}};
+  accounting::AuditReport report{.price = {300}};
   for (const sql::Row& row : rows) report.passed_nodes.push_back(row[0].get_id<NodeId>());
-  RETURN_IF_ERROR(books::record_audit(connection, report));
+  RETURN_IF_ERROR(accounting::record_audit(connection, report));
   // With this escrow every node earns something, whatever the number of payments.
-  books::Payment payment{.price = {1'000'000'000}, .payer = {derive_key("payer", 0).public_key}};
+  accounting::Payment payment{.price = {1'000'000'000},
+                              .payer = {derive_key("payer", 0).public_key}};
   payment.address = random.generate_id<ChunkAddress>();
-  RETURN_IF_ERROR(books::recover_payments(connection, {&payment, 1}));
+  RETURN_IF_ERROR(accounting::recover_payments(connection, {&payment, 1}));
   return {};
 }
 
@@ -79,8 +81,8 @@ Result<Json> measure_epoch(const AdminOptions& options) {
   const auto start_time = Clock::now();
   RETURN_IF_ERROR(
       database->run_transaction(sql::Access::kWrite, [&](sql::Connection& connection) -> Result<> {
-        ASSIGN_OR_RETURN(totals, books::get_totals(connection));
-        return books::close_epoch_if_due(connection, 0s, get_unix_seconds());
+        ASSIGN_OR_RETURN(totals, accounting::get_totals(connection));
+        return accounting::close_epoch_if_due(connection, 0s, get_unix_seconds());
       }));
   return Json{{"epoch_ms", (Clock::now() - start_time) / 1ms},
               {"payment_count", totals.payment_count()}};

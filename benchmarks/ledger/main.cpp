@@ -1,5 +1,5 @@
+#include "apps/cli/program.hpp"
 #include "benchmarks.hpp"
-#include "cli_support/program.hpp"
 
 int main(int argument_count, char** arguments) {
   using namespace larkspur;

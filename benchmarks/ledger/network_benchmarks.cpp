@@ -1,10 +1,10 @@
 #include <cmath>
 
+#include "apps/ledger/admin_client.hpp"
+#include "apps/ledger/ledger_directory.hpp"
 #include "benchmarks.hpp"
-#include "books/invitations.hpp"
 #include "core/async.hpp"
-#include "ledger_app/admin_client.hpp"
-#include "ledger_app/ledger_directory.hpp"
+#include "ledger/accounting/invitations.hpp"
 
 namespace larkspur::benchmark {
 namespace {
@@ -151,9 +151,9 @@ Result<Json> register_participants(const AdminOptions& options) {
   Generator generator{network};
   RETURN_IF_ERROR(fund_payers(generator, *administrator));
   wire::RegisterNodeRequest request;
-  request.set_invitation_token(books::generate_invitation_token(generator.random));
+  request.set_invitation_token(accounting::generate_invitation_token(generator.random));
   wire::CreateInvitationsRequest invitation;
-  invitation.add_ids(books::compute_invitation_id(request.invitation_token()));
+  invitation.add_ids(accounting::compute_invitation_id(request.invitation_token()));
   invitation.set_use_count(kNodeCount);
   invitation.set_lifetime_s(1h / 1s);
   RETURN_IF_ERROR(administrator->call(invitation));

@@ -7,9 +7,9 @@
 #include <cstdio>
 #include <string>
 
-#include "routing_sim/router_network.hpp"
+#include "tests/membership/router_network.hpp"
 
-namespace larkspur::routing_sim {
+namespace larkspur::membership_sim {
 namespace {
 
 constexpr size_t kBootstrapCount = 3;
@@ -159,7 +159,7 @@ void run_benchmark(size_t node_count, Duration start_time, const sim::WorldOptio
 }
 
 }  // namespace
-}  // namespace larkspur::routing_sim
+}  // namespace larkspur::membership_sim
 
 int main(int argument_count, char** arguments) {
   if (argument_count < 4) {
@@ -168,8 +168,8 @@ int main(int argument_count, char** arguments) {
   }
   spdlog::set_level(spdlog::level::err);
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
-  larkspur::routing_sim::run_benchmark(std::stoul(arguments[1]),
-                                       std::chrono::seconds(std::stoul(arguments[2])),
-                                       {.seed = argument_count > 4 ? std::stoul(arguments[4]) : 1,
-                                        .thread_count = std::stoul(arguments[3])});
+  larkspur::membership_sim::run_benchmark(
+      std::stoul(arguments[1]), std::chrono::seconds(std::stoul(arguments[2])),
+      {.seed = argument_count > 4 ? std::stoul(arguments[4]) : 1,
+       .thread_count = std::stoul(arguments[3])});
 }

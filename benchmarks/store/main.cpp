@@ -1,15 +1,15 @@
-// Measures the chunk store, and a file per chunk as its alternative. See docs/storage.md.
+// Measures the chunk store, and a file per chunk as its alternative. See docs/reference/storage.md.
 #include <fcntl.h>
 #include <sys/resource.h>
 
 #include <csignal>
 
-#include "cli_support/options.hpp"
-#include "cli_support/program.hpp"
+#include "apps/cli/options.hpp"
+#include "apps/cli/program.hpp"
 #include "core/async.hpp"
 #include "core/random.hpp"
 #include "storage/segment_store.hpp"
-#include "test_support/temporary_directory.hpp"
+#include "testing/support/temporary_directory.hpp"
 #include "transport/asio_loop.hpp"
 
 namespace larkspur {

@@ -11,8 +11,8 @@
 #include "archive/restore.hpp"
 #include "archive/writer.hpp"
 #include "core/random.hpp"
-#include "test_support/temporary_directory.hpp"
-#include "test_support/virtual_loop.hpp"
+#include "testing/support/temporary_directory.hpp"
+#include "testing/support/virtual_loop.hpp"
 
 namespace larkspur {
 

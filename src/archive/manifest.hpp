@@ -7,7 +7,7 @@
 
 #include "archive/cipher.hpp"
 
-// The records of a manifest and their encoding. See docs/formats.md.
+// The records of a manifest and their encoding. See docs/reference/formats.md.
 namespace larkspur {
 
 // A file is cut into pieces of this size. The rest, its tail, is one or two shorter pieces.

@@ -1,2 +1,2 @@
-larkspur_add_module(client PUBLIC larkspur_protocol PRIVATE larkspur_pricing larkspur_routing
-                    TEST larkspur_pricing larkspur_sim_cluster)
+larkspur_add_module(client PUBLIC larkspur_rpc PRIVATE larkspur_dht
+                    TEST larkspur_cluster)

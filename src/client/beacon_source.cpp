@@ -1,6 +1,6 @@
 #include "client/beacon_source.hpp"
 
-#include "pricing/agreement.hpp"
+#include "protocol/agreement.hpp"
 
 namespace larkspur::client {
 namespace {

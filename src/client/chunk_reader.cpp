@@ -7,7 +7,7 @@
 
 #include "client/retry_budget.hpp"
 #include "core/async.hpp"
-#include "protocol/chunk_rpc.hpp"
+#include "rpc/chunk_rpc.hpp"
 
 namespace larkspur::client {
 namespace {

@@ -10,7 +10,7 @@ namespace larkspur::client {
 namespace {
 
 constexpr size_t kMaxTransferCountPerCoordinator = 16;
-constexpr Duration kVoteTimeout = 3s;
+constexpr Duration kAttestationTimeout = 3s;
 constexpr Duration kMinHedgeDelay = 800ms;
 constexpr Duration kReceiptPollInterval = 12s;
 // Hedges may add this fraction to the bytes sent.
@@ -93,9 +93,11 @@ Task<Result<>> ChunkSender::send_to_coordinator(Transfer& transfer,
   const bool is_retry = transfer.retry.get_retry_count() > 0;
   Semaphore::Permit slot = co_await window_.acquire_slot(is_retry);
   if (!is_retry) transfer.hedge.schedule_after(window_.get_typical_duration());
-  // On a large network the selector has measured few nodes, but a vote shows that one is
+  // On a large network the selector has measured few nodes, but an attestation shows that one is
   // responsive.
-  const auto is_silent = [&](const RecordPtr& node) { return !transfer.view.has_vote(node->id); };
+  const auto is_silent = [&](const RecordPtr& node) {
+    return !transfer.view.has_attestation(node->id);
+  };
   if (!std::ranges::all_of(candidates, is_silent)) std::erase_if(candidates, is_silent);
   for (const RecordPtr& candidate : candidates) {
     if (const auto duration = transfer.view.find_forward_duration(candidate->id)) {
@@ -167,8 +169,8 @@ Task<Result<>> ChunkSender::poll_receipts(GroupView& view) {
     co_await sleep_for(context_.loop, context_.random.add_jitter(kReceiptPollInterval));
     std::vector<RecordPtr> members = view.list_members();
     std::erase_if(members, [&](const RecordPtr& member) { return view.has_receipt(member->id); });
-    co_await caller_.request_votes(view, std::move(members), kVoteTimeout,
-                                   [&] { return view.is_saved(); });
+    co_await caller_.request_attestations(view, std::move(members), kAttestationTimeout,
+                                          [&] { return view.is_saved(); });
   }
   co_return {};
 }
@@ -185,9 +187,9 @@ Task<Result<>> ChunkSender::refresh_view(Transfer& transfer) {
   std::erase_if(members, [&](const RecordPtr& member) {
     return view.has_receipt(member->id) || is_tried(member);
   });
-  std::ranges::copy(view.list_doubtful_nodes(), std::back_inserter(members));
-  co_await caller_.request_votes(view, std::move(members), kVoteTimeout,
-                                 [&] { return view.is_saved(); });
+  std::ranges::copy(view.list_unconfirmed_nodes(), std::back_inserter(members));
+  co_await caller_.request_attestations(view, std::move(members), kAttestationTimeout,
+                                        [&] { return view.is_saved(); });
   co_return {};
 }
 

@@ -47,7 +47,7 @@ Task<> Client::connect_to_nodes() {
 }
 
 Task<Semaphore::Permit> Client::acquire_upload_permit(uint64_t byte_count) {
-  // Bounds the number of small chunks too, each of which has its votes and coroutines.
+  // Bounds the number of small chunks too, each of which has its attestations and coroutines.
   constexpr uint64_t kMinChargedSize = 256 * kKiB;
   return components_->upload_window.acquire(std::max(byte_count, kMinChargedSize));
 }

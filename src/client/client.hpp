@@ -5,8 +5,8 @@
 #include "client/types.hpp"
 #include "core/payload.hpp"
 #include "core/semaphore.hpp"
-#include "protocol/ledger_client.hpp"
-#include "protocol/network_context.hpp"
+#include "rpc/ledger_client.hpp"
+#include "rpc/network_context.hpp"
 
 namespace larkspur {
 

@@ -3,8 +3,8 @@
 #include "client/delay_log.hpp"
 #include "client/relaying_transport.hpp"
 #include "client/types.hpp"
-#include "protocol/ledger_client.hpp"
-#include "protocol/network_context.hpp"
+#include "rpc/ledger_client.hpp"
+#include "rpc/network_context.hpp"
 
 namespace larkspur::client {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
-#include "pricing/price_curve.hpp"
+#include "protocol/price_curve.hpp"
 
 namespace larkspur::client {
 namespace {

@@ -7,13 +7,13 @@ namespace {
 
 // The time for a CollectReceipts request and its response, beyond the wait that it asks for.
 constexpr Duration kResponseTimeout = 4s;
-// How long a doubtful node may block a chunk. One that stays unlisted for so long and whose dial
-// does not fail is frozen or revoked.
-constexpr Duration kDoubtDuration = 60s;
+// How long an unconfirmed node may block a chunk. One that stays unlisted for so long and whose
+// dial does not fail is frozen or revoked.
+constexpr Duration kUnconfirmedDuration = 60s;
 
-struct UnverifiedVote {
+struct UnverifiedAttestation {
   RecordPtr signer;
-  wire::Vote vote;
+  wire::Attestation attestation;
 };
 
 std::optional<NodeStatement> verify_receipt(const StatementCodec& codec,
@@ -27,38 +27,40 @@ std::optional<NodeStatement> verify_receipt(const StatementCodec& codec,
   return NodeStatement{signer, {receipt->price()}, envelope};
 }
 
-// Omits a vote that has no valid quote or receipt. Verifies proofs until it has found a valid one.
-std::vector<VerifiedVote> verify_votes(const StatementCodec& codec, const ChunkAddress& address,
-                                       const std::vector<UnverifiedVote>& votes, bool has_payment) {
-  std::vector<VerifiedVote> verified_votes;
-  for (const auto& [signer, vote] : votes) {
-    VerifiedVote verified{.signer = signer};
-    if (vote.forward_duration_ms() > 0)
-      verified.forward_duration = vote.forward_duration_ms() * 1ms;
-    if (vote.has_receipt()) {
-      verified.receipt = verify_receipt(codec, address, signer, vote.receipt());
-    } else if (auto quote = verify_quote(codec, vote.quote(), signer->id, signer->key,
+// Omits an attestation that has no valid quote or receipt. Verifies proofs until it has found a
+// valid one.
+std::vector<VerifiedAttestation> verify_attestations(
+    const StatementCodec& codec, const ChunkAddress& address,
+    const std::vector<UnverifiedAttestation>& attestations, bool has_payment) {
+  std::vector<VerifiedAttestation> verified_attestations;
+  for (const auto& [signer, attestation] : attestations) {
+    VerifiedAttestation verified{.signer = signer};
+    if (attestation.forward_duration_ms() > 0)
+      verified.forward_duration = attestation.forward_duration_ms() * 1ms;
+    if (attestation.has_receipt()) {
+      verified.receipt = verify_receipt(codec, address, signer, attestation.receipt());
+    } else if (auto quote = verify_quote(codec, attestation.quote(), signer->id, signer->key,
                                          signer->active_positions);
                quote && quote->address == address) {
       verified.quote = *std::move(quote);
     }
     if (verified.receipt && !has_payment) {
-      const auto price = codec.verify_payment_proof(vote.proof(), address);
+      const auto price = codec.verify_payment_proof(attestation.proof(), address);
       if (!price) continue;
-      verified.payment = {*price, vote.proof()};
+      verified.payment = {*price, attestation.proof()};
       has_payment = true;
     }
-    if (verified.quote || verified.receipt) verified_votes.push_back(std::move(verified));
+    if (verified.quote || verified.receipt) verified_attestations.push_back(std::move(verified));
   }
-  return verified_votes;
+  return verified_attestations;
 }
 
 template <typename Response>
-std::vector<wire::Vote> list_votes(const Response& response) {
-  if constexpr (requires { response.votes(); }) {
-    return {response.votes().begin(), response.votes().end()};
+std::vector<wire::Attestation> list_attestations(const Response& response) {
+  if constexpr (requires { response.attestations(); }) {
+    return {response.attestations().begin(), response.attestations().end()};
   } else {
-    return {response.vote()};
+    return {response.attestation()};
   }
 }
 
@@ -66,17 +68,18 @@ std::vector<wire::Vote> list_votes(const Response& response) {
 
 Task<Result<>> GroupCaller::look_up_group(GroupView& view, const RetryBudget& retry) {
   const auto on_listing = [&](const std::vector<RecordPtr>& ranking) {
-    view.add_doubtful_nodes(ranking);
+    view.add_unconfirmed_nodes(ranking);
   };
   CO_ASSIGN_OR_RETURN(const auto holders,
                       co_await locator_.find_holders(view.get_address(), on_listing));
   view.set_candidates(holders);
-  if (retry.get_elapsed_time() >= kDoubtDuration) view.remove_doubtful_nodes();
+  if (retry.get_elapsed_time() >= kUnconfirmedDuration) view.remove_unconfirmed_nodes();
   const auto has_majority = [&] {
     return view.list_members().size() >= context_.get_parameters().get_majority();
   };
-  // A doubtful node whose dial fails gives up its rank.
-  co_await request_votes(view, view.list_doubtful_nodes(), kResponseTimeout, has_majority);
+  // An unconfirmed node whose dial fails gives up its rank.
+  co_await request_attestations(view, view.list_unconfirmed_nodes(), kResponseTimeout,
+                                has_majority);
   if (has_majority()) co_return {};
   co_return make_error(ErrorCode::kImplausibleGroup,
                        "found {} active nodes at a plausible distance from chunk {}, need {}",
@@ -84,18 +87,19 @@ Task<Result<>> GroupCaller::look_up_group(GroupView& view, const RetryBudget& re
                        context_.get_parameters().get_majority());
 }
 
-Task<Result<>> GroupCaller::collect_votes(GroupView& view, RecordPtr coordinator,
-                                          Duration timeout) {
-  return call_node(view, std::move(coordinator), wire::CollectVotesRequest(), {.timeout = timeout});
+Task<Result<>> GroupCaller::collect_attestations(GroupView& view, RecordPtr coordinator,
+                                                 Duration timeout) {
+  return call_node(view, std::move(coordinator), wire::CollectAttestationsRequest(),
+                   {.timeout = timeout});
 }
 
-Task<> GroupCaller::request_votes(GroupView& view, std::vector<RecordPtr> members, Duration timeout,
-                                  std::function<bool()> is_enough) {
+Task<> GroupCaller::request_attestations(GroupView& view, std::vector<RecordPtr> members,
+                                         Duration timeout, std::function<bool()> is_enough) {
   size_t pending_count = members.size();
   Condition changed(context_.loop);
   TaskScope requests(context_.loop);
   for (const RecordPtr& member : members) {
-    requests.spawn(request_vote(view, member, timeout, pending_count, changed));
+    requests.spawn(request_attestation(view, member, timeout, pending_count, changed));
   }
   while (pending_count > 0 && !is_enough()) co_await changed.wait();
 }
@@ -141,36 +145,36 @@ Task<Result<>> GroupCaller::call_node(GroupView& view, RecordPtr node, Request r
     view.add_error(node->id, error);
     co_return std::unexpected(std::move(error));
   }
-  co_await add_votes(view, list_votes(reply->body));
+  co_await add_attestations(view, list_attestations(reply->body));
   co_return {};
 }
 
-Task<> GroupCaller::request_vote(GroupView& view, RecordPtr member, Duration timeout,
-                                 size_t& pending_count, Condition& changed) {
-  std::ignore =
-      co_await call_node(view, std::move(member), wire::GetVoteRequest(), {.timeout = timeout});
+Task<> GroupCaller::request_attestation(GroupView& view, RecordPtr member, Duration timeout,
+                                        size_t& pending_count, Condition& changed) {
+  std::ignore = co_await call_node(view, std::move(member), wire::GetAttestationRequest(),
+                                   {.timeout = timeout});
   --pending_count;
   changed.notify_all();
 }
 
-Task<> GroupCaller::add_votes(GroupView& view, std::vector<wire::Vote> votes) {
-  votes.resize(std::min(votes.size(), context_.get_parameters().get_copy_count()));
-  std::vector<UnverifiedVote> unverified;
-  for (wire::Vote& vote : votes) {
-    if (auto signer = context_.records.verify_record(vote.record())) {
-      unverified.emplace_back(*std::move(signer), std::move(vote));
+Task<> GroupCaller::add_attestations(GroupView& view, std::vector<wire::Attestation> attestations) {
+  attestations.resize(std::min(attestations.size(), context_.get_parameters().get_copy_count()));
+  std::vector<UnverifiedAttestation> unverified;
+  for (wire::Attestation& attestation : attestations) {
+    if (auto signer = context_.records.verify_record(attestation.record())) {
+      unverified.emplace_back(*std::move(signer), std::move(attestation));
     }
   }
   // Eight signatures per chunk would limit the loop to about 2,000 chunks a second.
-  std::vector<VerifiedVote> verified = co_await run_offloaded(
+  std::vector<VerifiedAttestation> verified = co_await run_offloaded(
       context_.loop, WorkKind::kCompute,
       [codec = context_.get_codec(), address = view.get_address(),
        unverified = std::move(unverified), has_payment = view.get_payment().has_value()] {
-        return verify_votes(codec, address, unverified, has_payment);
+        return verify_attestations(codec, address, unverified, has_payment);
       });
-  for (VerifiedVote& vote : verified) {
-    locator_.add_record(vote.signer);
-    view.add_vote(std::move(vote));
+  for (VerifiedAttestation& attestation : verified) {
+    locator_.add_record(attestation.signer);
+    view.add_attestation(std::move(attestation));
   }
 }
 

@@ -5,25 +5,26 @@
 #include "client/group_locator.hpp"
 #include "client/group_view.hpp"
 #include "client/retry_budget.hpp"
-#include "protocol/chunk_rpc.hpp"
+#include "rpc/chunk_rpc.hpp"
 
 namespace larkspur::client {
 
 enum class StoreKind { kToCoordinator, kHedge };
 
-// Sends the requests that return votes, verifies the votes and records the outcome in the view.
+// Sends the requests that return attestations, verifies the attestations and records the outcome in
+// the view.
 class GroupCaller {
  public:
   GroupCaller(ClientContext context, GroupLocator& locator)
       : context_(context), locator_(locator) {}
 
   // Replaces the view's candidates by the result of a lookup. The nodes that it passes over are
-  // doubtful, until `retry` has run for a minute.
+  // unconfirmed, until `retry` has run for a minute.
   Task<Result<>> look_up_group(GroupView& view, const RetryBudget& retry);
-  Task<Result<>> collect_votes(GroupView& view, RecordPtr coordinator, Duration timeout);
+  Task<Result<>> collect_attestations(GroupView& view, RecordPtr coordinator, Duration timeout);
   // Asks `members` concurrently, until all have answered or failed, or `is_enough` returns true.
-  Task<> request_votes(GroupView& view, std::vector<RecordPtr> members, Duration timeout,
-                       std::function<bool()> is_enough);
+  Task<> request_attestations(GroupView& view, std::vector<RecordPtr> members, Duration timeout,
+                              std::function<bool()> is_enough);
   // The view must have a payment.
   Task<Result<>> store_chunk(GroupView& view, RecordPtr member, Payload payload, Duration timeout,
                              StoreKind kind);
@@ -33,9 +34,9 @@ class GroupCaller {
   template <typename Request>
   Task<Result<>> call_node(GroupView& view, RecordPtr node, Request request, CallOptions options,
                            Payload payload = {});
-  Task<> request_vote(GroupView& view, RecordPtr member, Duration timeout, size_t& pending_count,
-                      Condition& changed);
-  Task<> add_votes(GroupView& view, std::vector<wire::Vote> votes);
+  Task<> request_attestation(GroupView& view, RecordPtr member, Duration timeout,
+                             size_t& pending_count, Condition& changed);
+  Task<> add_attestations(GroupView& view, std::vector<wire::Attestation> attestations);
 
   ClientContext context_;
   GroupLocator& locator_;

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "client/client_context.hpp"
-#include "routing/group_finder.hpp"
+#include "dht/group_finder.hpp"
 
 namespace larkspur::client {
 

@@ -17,27 +17,27 @@ bool is_caused_by_delay(const Error& error) {
 }  // namespace
 
 void GroupView::set_candidates(const std::vector<RecordPtr>& records) {
-  for (auto& [id, candidate] : candidates_) candidate.is_doubtful = true;
-  for (const RecordPtr& record : records) add_candidate(record).is_doubtful = false;
+  for (auto& [id, candidate] : candidates_) candidate.is_unconfirmed = true;
+  for (const RecordPtr& record : records) add_candidate(record).is_unconfirmed = false;
 }
 
-void GroupView::add_doubtful_nodes(const std::vector<RecordPtr>& records) {
+void GroupView::add_unconfirmed_nodes(const std::vector<RecordPtr>& records) {
   for (const RecordPtr& record : records) {
-    candidates_.try_emplace(record->id, Candidate{.record = record, .is_doubtful = true});
+    candidates_.try_emplace(record->id, Candidate{.record = record, .is_unconfirmed = true});
   }
 }
 
-void GroupView::remove_doubtful_nodes() {
-  std::erase_if(candidates_, [](const auto& entry) { return entry.second.is_doubtful; });
+void GroupView::remove_unconfirmed_nodes() {
+  std::erase_if(candidates_, [](const auto& entry) { return entry.second.is_unconfirmed; });
 }
 
-void GroupView::add_vote(VerifiedVote vote) {
-  Candidate& candidate = add_candidate(vote.signer);
+void GroupView::add_attestation(VerifiedAttestation attestation) {
+  Candidate& candidate = add_candidate(attestation.signer);
   candidate.error.reset();
-  candidate.forward_duration = vote.forward_duration;
-  if (vote.quote) candidate.quote = std::move(vote.quote);
-  if (vote.receipt) candidate.receipt = std::move(vote.receipt);
-  if (!payment_) payment_ = std::move(vote.payment);
+  candidate.forward_duration = attestation.forward_duration;
+  if (attestation.quote) candidate.quote = std::move(attestation.quote);
+  if (attestation.receipt) candidate.receipt = std::move(attestation.receipt);
+  if (!payment_) payment_ = std::move(attestation.payment);
 }
 
 void GroupView::add_error(const NodeId& id, Error error) {
@@ -64,20 +64,21 @@ std::vector<RecordPtr> GroupView::list_ranked_nodes() const {
 
 std::vector<RecordPtr> GroupView::list_members() const {
   std::vector<RecordPtr> nodes = list_ranked_nodes();
-  std::erase_if(nodes, [&](const RecordPtr& node) { return candidates_.at(node->id).is_doubtful; });
+  std::erase_if(nodes,
+                [&](const RecordPtr& node) { return candidates_.at(node->id).is_unconfirmed; });
   return nodes;
 }
 
-std::vector<RecordPtr> GroupView::list_doubtful_nodes() const {
+std::vector<RecordPtr> GroupView::list_unconfirmed_nodes() const {
   std::vector<RecordPtr> nodes = list_ranked_nodes();
   std::erase_if(nodes,
-                [&](const RecordPtr& node) { return !candidates_.at(node->id).is_doubtful; });
+                [&](const RecordPtr& node) { return !candidates_.at(node->id).is_unconfirmed; });
   return nodes;
 }
 
 std::vector<RecordPtr> GroupView::list_silent_members() const {
   std::vector<RecordPtr> members = list_members();
-  std::erase_if(members, [&](const RecordPtr& member) { return has_vote(member->id); });
+  std::erase_if(members, [&](const RecordPtr& member) { return has_attestation(member->id); });
   return members;
 }
 
@@ -149,7 +150,7 @@ GroupView::Candidate& GroupView::add_candidate(const RecordPtr& record) {
 
 bool GroupView::is_dropped(const Candidate& candidate) const {
   return candidate.error && !is_caused_by_delay(*candidate.error) &&
-         (candidate.is_doubtful || is_omitted_by_majority(candidate.record->id));
+         (candidate.is_unconfirmed || is_omitted_by_majority(candidate.record->id));
 }
 
 bool GroupView::is_omitted_by_majority(const NodeId& id) const {

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "client/beacon_source.hpp"
-#include "pricing/agreement.hpp"
+#include "protocol/agreement.hpp"
 
 namespace larkspur::client {
 
@@ -12,8 +12,8 @@ struct Payment {
   wire::Signed proof;
 };
 
-// The parts of a wire::Vote whose signatures are valid.
-struct VerifiedVote {
+// The parts of a wire::Attestation whose signatures are valid.
+struct VerifiedAttestation {
   RecordPtr signer;
   std::optional<VerifiedQuote> quote;
   std::optional<NodeStatement> receipt;
@@ -34,29 +34,29 @@ class GroupView {
   const std::optional<Payment>& get_payment() const { return payment_; }
   void set_payment(Payment payment) { payment_ = std::move(payment); }
 
-  // Makes every other candidate doubtful. A doubtful node may have been evicted only for being
-  // slow, or rightly revoked, so it keeps its rank but its votes do not count.
+  // Makes every other candidate unconfirmed. An unconfirmed node may have been evicted only for
+  // being slow, or rightly revoked, so it keeps its rank but its attestations do not count.
   void set_candidates(const std::vector<RecordPtr>& records);
-  // Adds the unknown ones of `records` as doubtful.
-  void add_doubtful_nodes(const std::vector<RecordPtr>& records);
-  void remove_doubtful_nodes();
+  // Adds the unknown ones of `records` as unconfirmed.
+  void add_unconfirmed_nodes(const std::vector<RecordPtr>& records);
+  void remove_unconfirmed_nodes();
   // Makes the signer a candidate.
-  void add_vote(VerifiedVote vote);
+  void add_attestation(VerifiedAttestation attestation);
   // Records the error of the client's own call to a candidate.
   void add_error(const NodeId& id, Error error);
   void clear_quotes();
 
   // Returns the nearest candidates at a plausible distance. A candidate is skipped only if the
-  // client's own call to it failed, other than by being slow, and if it is doubtful or the quotes
-  // of a majority omit it.
+  // client's own call to it failed, other than by being slow, and if it is unconfirmed or the
+  // quotes of a majority omit it.
   std::vector<RecordPtr> list_ranked_nodes() const;
-  // Returns the ranked nodes that are not doubtful.
+  // Returns the ranked nodes that are not unconfirmed.
   std::vector<RecordPtr> list_members() const;
-  std::vector<RecordPtr> list_doubtful_nodes() const;
-  // Returns the members without a vote, which are likely slow or dead.
+  std::vector<RecordPtr> list_unconfirmed_nodes() const;
+  // Returns the members without an attestation, which are likely slow or dead.
   std::vector<RecordPtr> list_silent_members() const;
   bool has_majority_of_quotes() const;
-  bool has_vote(const NodeId& id) const {
+  bool has_attestation(const NodeId& id) const {
     return candidates_.at(id).quote || candidates_.at(id).receipt;
   }
   bool has_receipt(const NodeId& id) const;
@@ -81,7 +81,7 @@ class GroupView {
     std::optional<NodeStatement> receipt;
     std::optional<Error> error;
     std::optional<Duration> forward_duration;
-    bool is_doubtful = false;
+    bool is_unconfirmed = false;
   };
 
   Candidate& add_candidate(const RecordPtr& record);

@@ -21,11 +21,11 @@ class GroupViewTest : public testing::Test {
     for (const RecordPtr& node : std::span(nodes).subspan(first_listed_index, 5)) {
       quote.group.push_back(node->id);
     }
-    view.add_vote({.signer = nodes[index], .quote = quote});
+    view.add_attestation({.signer = nodes[index], .quote = quote});
   }
 
   void add_receipt(size_t index, Amount price = {100}) {
-    view.add_vote(
+    view.add_attestation(
         {.signer = nodes[index], .receipt = NodeStatement{.signer = nodes[index], .price = price}});
   }
 
@@ -78,7 +78,7 @@ TEST_F(GroupViewTest, ANodeThatALookupPassesOverKeepsItsRankUntilItsDialFails) {
   view.set_payment({.price = {100}});
   view.set_candidates({nodes.begin() + 1, nodes.end()});
   for (const size_t index : {0, 3, 4, 5}) add_receipt(index);
-  EXPECT_EQ(view.list_doubtful_nodes(), std::vector{nodes[0]});
+  EXPECT_EQ(view.list_unconfirmed_nodes(), std::vector{nodes[0]});
   EXPECT_EQ(view.list_receipts().size(), 2);
   view.add_error(nodes[0]->id, {ErrorCode::kConnectionFailed, ""});
   EXPECT_TRUE(view.is_saved());

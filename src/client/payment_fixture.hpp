@@ -1,9 +1,9 @@
 #pragma once
 
-#include "protocol/chunk_rpc.hpp"
-#include "protocol/forwarding_transport.hpp"
-#include "sim_cluster/cluster_fixture.hpp"
-#include "sim_cluster/test_books.hpp"
+#include "rpc/chunk_rpc.hpp"
+#include "rpc/forwarding_transport.hpp"
+#include "testing/cluster/cluster_fixture.hpp"
+#include "testing/cluster/test_accounting.hpp"
 
 namespace larkspur::sim {
 
@@ -66,7 +66,7 @@ class PaymentTest : public ClusterTest {
   // Kills the client every `run_duration` and restarts a node with each run, until it finishes.
   void upload_with_faults(size_t node_count, const std::vector<uint64_t>& percents,
                           const TestFile& file, Duration run_duration) {
-    add_nodes(node_count, percents, lose_responses<wire::GetVoteRequest>(0.2));
+    add_nodes(node_count, percents, lose_responses<wire::GetAttestationRequest>(0.2));
     Amount fault_free_cost;
     for (size_t index = 0; index < file.chunk_count; ++index) {
       fault_free_cost +=

@@ -6,7 +6,7 @@
 #include "core/condition.hpp"
 #include "core/moving_average.hpp"
 #include "core/task.hpp"
-#include "protocol/network_context.hpp"
+#include "rpc/network_context.hpp"
 
 namespace larkspur::client {
 

@@ -1,8 +1,8 @@
 #include "client/prober.hpp"
 
 #include "core/async.hpp"
-#include "protocol/possession.hpp"
-#include "protocol/replication_rpc.hpp"
+#include "rpc/possession.hpp"
+#include "rpc/replication_rpc.hpp"
 
 namespace larkspur::client {
 namespace {

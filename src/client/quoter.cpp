@@ -1,7 +1,7 @@
 #include "client/quoter.hpp"
 
 #include "core/async.hpp"
-#include "routing/staggered.hpp"
+#include "dht/staggered.hpp"
 
 namespace larkspur::client {
 namespace {
@@ -40,7 +40,7 @@ Task<Result<Agreement>> Quoter::request_agreement(GroupView& view, const RetryBu
   } else if (is_guess) {
     CO_RETURN_IF_ERROR(co_await caller_.look_up_group(view, retry));
   }
-  history_.record_votes(view);
+  history_.record_attestations(view);
   if (Result<Agreement> agreement = view.compute_agreement();
       agreement || view.get_payment() || is_outcome_final(view)) {
     round_slots_.set_capacity(std::min(round_slots_.get_capacity() + 1, kMaxRoundLimit));
@@ -52,10 +52,11 @@ Task<Result<Agreement>> Quoter::request_agreement(GroupView& view, const RetryBu
   const Duration timeout =
       view.has_majority_of_quotes() ? kMemberTimeout : retry.scale_timeout(kMemberTimeout);
   const TimePoint start_time = context_.loop.get_time();
-  co_await caller_.request_votes(view, view.list_ranked_nodes(), timeout,
-                                 [&] { return view.get_payment() || view.compute_agreement(); });
+  co_await caller_.request_attestations(view, view.list_ranked_nodes(), timeout, [&] {
+    return view.get_payment() || view.compute_agreement();
+  });
   Result<Agreement> agreement = view.compute_agreement();
-  history_.record_votes(view);
+  history_.record_attestations(view);
   if (!agreement && !view.get_payment()) history_.record_failures(view, start_time);
   co_return agreement;
 }
@@ -65,14 +66,14 @@ Task<> Quoter::ask_coordinators(GroupView& view, Duration timeout) {
   std::vector<Task<bool>> attempts(std::min(unasked_members.size(), kMaxCoordinatorCount));
   for (Task<bool>& attempt : attempts) attempt = ask_coordinator(view, unasked_members, timeout);
   const Duration hedge_delay = std::max(kMinHedgeDelay, 2 * coordinators_.get_typical_duration());
-  co_await routing::run_staggered(context_.loop, hedge_delay, std::move(attempts));
+  co_await dht::run_staggered(context_.loop, hedge_delay, std::move(attempts));
 }
 
 Task<bool> Quoter::ask_coordinator(GroupView& view, std::vector<RecordPtr>& unasked_members,
                                    Duration timeout) {
   PeerSelector::Lease lease = co_await coordinators_.acquire_peer(unasked_members);
   std::erase(unasked_members, lease.get_record());
-  const Result<> result = co_await caller_.collect_votes(view, lease.get_record(), timeout);
+  const Result<> result = co_await caller_.collect_attestations(view, lease.get_record(), timeout);
   if (!result) {
     lease.record_error(result.error());
   } else if (!view.get_payment() && !view.has_majority_of_quotes()) {

@@ -1,9 +1,9 @@
 #pragma once
 
+#include "client/attestation_history.hpp"
 #include "client/group_caller.hpp"
 #include "client/peer_selector.hpp"
 #include "client/retry_budget.hpp"
-#include "client/vote_history.hpp"
 
 namespace larkspur::client {
 
@@ -14,9 +14,9 @@ class Quoter {
 
   Quoter(ClientContext context, GroupLocator& locator, GroupCaller& caller, BeaconSource& beacons);
 
-  // Runs one round: a coordinator collects the votes, and the client asks the members whose
-  // missing votes matter. Votes of earlier rounds are kept. If a member has the chunk, the view
-  // has a payment afterwards and the result is irrelevant.
+  // Runs one round: a coordinator collects the attestations, and the client asks the members whose
+  // missing attestations matter. Attestations of earlier rounds are kept. If a member has the
+  // chunk, the view has a payment afterwards and the result is irrelevant.
   Task<Result<Agreement>> request_agreement(GroupView& view, const RetryBudget& retry);
   // Returns whether another round for `view` would most likely end as the last one did.
   bool is_outcome_final(const GroupView& view) const {
@@ -28,7 +28,8 @@ class Quoter {
   Task<Result<std::vector<Amount>>> sample_prices(size_t count, PricePredicate is_enough = {});
 
  private:
-  // Asks one member to collect the votes, and a further one whenever no answer comes in time.
+  // Asks one member to collect the attestations, and a further one whenever no answer comes in
+  // time.
   Task<> ask_coordinators(GroupView& view, Duration timeout);
   // Removes the coordinator from `unasked_members`, and returns whether it has answered.
   Task<bool> ask_coordinator(GroupView& view, std::vector<RecordPtr>& unasked_members,
@@ -41,7 +42,7 @@ class Quoter {
   BeaconSource& beacons_;
   PeerSelector coordinators_;
   Semaphore round_slots_;
-  VoteHistory history_;
+  AttestationHistory history_;
 };
 
 }  // namespace larkspur::client

@@ -1,4 +1,4 @@
-#include "sim_cluster/cluster_fixture.hpp"
+#include "testing/cluster/cluster_fixture.hpp"
 
 namespace larkspur::sim {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "protocol/network_context.hpp"
+#include "rpc/network_context.hpp"
 
 namespace larkspur::client {
 

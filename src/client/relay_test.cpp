@@ -1,8 +1,8 @@
-#include "protocol/chunk_rpc.hpp"
-#include "protocol/relay_rpc.hpp"
-#include "protocol/replication_rpc.hpp"
-#include "sim_cluster/cluster_fixture.hpp"
-#include "sim_cluster/nat_limited_transport.hpp"
+#include "rpc/chunk_rpc.hpp"
+#include "rpc/relay_rpc.hpp"
+#include "rpc/replication_rpc.hpp"
+#include "testing/cluster/cluster_fixture.hpp"
+#include "testing/cluster/nat_limited_transport.hpp"
 
 namespace larkspur::sim {
 namespace {

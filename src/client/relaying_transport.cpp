@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "core/async.hpp"
-#include "protocol/peer_error.hpp"
+#include "rpc/peer_error.hpp"
 
 namespace larkspur::client {
 namespace {

@@ -5,8 +5,8 @@
 #include "client/peer_selector.hpp"
 #include "client/relay_set.hpp"
 #include "client/types.hpp"
-#include "protocol/forwarding_transport.hpp"
-#include "protocol/relay_rpc.hpp"
+#include "rpc/forwarding_transport.hpp"
+#include "rpc/relay_rpc.hpp"
 
 namespace larkspur::client {
 

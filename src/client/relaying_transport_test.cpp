@@ -2,9 +2,9 @@
 
 #include <gtest/gtest.h>
 
-#include "protocol/relay_rpc.hpp"
-#include "protocol/replication_rpc.hpp"
-#include "sim/world.hpp"
+#include "rpc/relay_rpc.hpp"
+#include "rpc/replication_rpc.hpp"
+#include "testing/world/world.hpp"
 
 namespace larkspur::client {
 namespace {

@@ -1,6 +1,6 @@
 // Full-size simulations for `make datapath-campaign`.
 #include "client/throughput_fixture.hpp"
-#include "sim_cluster/nat_limited_transport.hpp"
+#include "testing/cluster/nat_limited_transport.hpp"
 
 namespace larkspur::sim {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sim_cluster/cluster_fixture.hpp"
+#include "testing/cluster/cluster_fixture.hpp"
 
 namespace larkspur::sim {
 

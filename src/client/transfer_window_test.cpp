@@ -6,7 +6,7 @@
 
 #include "core/random.hpp"
 #include "core/task_scope.hpp"
-#include "test_support/virtual_loop.hpp"
+#include "testing/support/virtual_loop.hpp"
 
 namespace larkspur::client {
 namespace {

@@ -1,7 +1,7 @@
 #include "core/async.hpp"
-#include "protocol/chunk_rpc.hpp"
-#include "protocol/forwarding_transport.hpp"
-#include "sim_cluster/cluster_fixture.hpp"
+#include "rpc/chunk_rpc.hpp"
+#include "rpc/forwarding_transport.hpp"
+#include "testing/cluster/cluster_fixture.hpp"
 
 namespace larkspur::sim {
 namespace {

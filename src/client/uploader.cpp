@@ -96,7 +96,7 @@ Task<Result<>> Uploader::check_round_error(Error round_error, const GroupView& v
                                            const RetryBudget& retry) {
   const bool is_persistent =
       round_error.code == ErrorCode::kPriceTooHigh ||
-      retry.get_elapsed_time() >= VoteHistory::kVoteDeadline ||
+      retry.get_elapsed_time() >= AttestationHistory::kAttestationDeadline ||
       (round_error.code == ErrorCode::kUnavailable && quoter_.is_outcome_final(view));
   if (!is_persistent || round_error.code == ErrorCode::kNetworkUnreachable) co_return {};
   // Variant keys are few and their use is permanent, so a network-wide fault must not use them up.

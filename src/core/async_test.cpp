@@ -6,7 +6,7 @@
 
 #include "core/random.hpp"
 #include "core/semaphore.hpp"
-#include "test_support/virtual_loop.hpp"
+#include "testing/support/virtual_loop.hpp"
 
 namespace larkspur {
 namespace {

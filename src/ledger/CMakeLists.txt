@@ -1,4 +1,4 @@
 larkspur_add_module(ledger
-  PUBLIC larkspur_protocol
-  PRIVATE larkspur_books larkspur_pricing larkspur_routing
-  TEST larkspur_books larkspur_dishonest larkspur_routing larkspur_sim_cluster)
+  PUBLIC larkspur_rpc
+  PRIVATE larkspur_accounting larkspur_dht
+  TEST larkspur_accounting larkspur_dishonest larkspur_dht larkspur_cluster)

@@ -1,6 +1,6 @@
 #include "ledger/account_service.hpp"
 
-#include "books/journal.hpp"
+#include "ledger/accounting/journal.hpp"
 
 namespace larkspur::ledger {
 namespace {
@@ -22,32 +22,33 @@ AccountService::AccountService(const Context& context, RpcServer& server)
 Task<Result<wire::OpenAccountResponse>> AccountService::open_account(
     const wire::OpenAccountRequest& /*request*/, IncomingRequest& incoming) {
   const std::string name = get_account_name(incoming);
-  CO_ASSIGN_OR_RETURN(const auto account, co_await context_.read_books(books::find_account, name));
+  CO_ASSIGN_OR_RETURN(const auto account,
+                      co_await context_.read_books(accounting::find_account, name));
   wire::OpenAccountResponse response;
   if (account) {
     response.set_balance(account->balance.value);
     response.set_is_frozen(account->is_frozen);
   } else {
     CO_RETURN_IF_ERROR(new_accounts_.admit_request(incoming.peer_endpoint.address));
-    CO_RETURN_IF_ERROR(co_await context_.write_books(books::create_account, name));
+    CO_RETURN_IF_ERROR(co_await context_.write_books(accounting::create_account, name));
   }
   co_return response;
 }
 
 Task<Result<wire::ListHistoryResponse>> AccountService::list_history(
     const wire::ListHistoryRequest& request, IncomingRequest& incoming) {
-  return context_.read_books(books::list_history, get_account_name(incoming), request);
+  return context_.read_books(accounting::list_history, get_account_name(incoming), request);
 }
 
 Task<Result<wire::PutEntryResponse>> AccountService::put_entry(const wire::PutEntryRequest& request,
                                                                IncomingRequest& incoming) {
-  return context_.write_books(books::put_entry, get_account_name(incoming), request,
+  return context_.write_books(accounting::put_entry, get_account_name(incoming), request,
                               context_.get_parameters().price_floor);
 }
 
 Task<Result<wire::ListEntriesResponse>> AccountService::list_entries(
     const wire::ListEntriesRequest& request, IncomingRequest& incoming) {
-  return context_.read_books(books::list_entries, get_account_name(incoming), request);
+  return context_.read_books(accounting::list_entries, get_account_name(incoming), request);
 }
 
 }  // namespace larkspur::ledger

@@ -126,7 +126,7 @@ TEST_F(AccountTest, CheckFindsEachKindOfDamage) {
 TEST_F(AccountTest, RefusesBooksOfAnotherNetworkOrVersion) {
   const auto verify = [&](const NetworkId& id) {
     return database->run_transaction(sql::Access::kRead, [&](sql::Connection& connection) {
-      return books::verify_books(connection, id);
+      return accounting::verify_books(connection, id);
     });
   };
   EXPECT_THAT(verify({}), fails_with(ErrorCode::kInvalidDataDirectory));

@@ -1,12 +1,12 @@
 #include "ledger/admin_service.hpp"
 
-#include "books/check.hpp"
-#include "books/deposits.hpp"
-#include "books/invitations.hpp"
-#include "books/nodes.hpp"
-#include "books/payouts.hpp"
-#include "books/restore.hpp"
-#include "books/status.hpp"
+#include "ledger/accounting/check.hpp"
+#include "ledger/accounting/deposits.hpp"
+#include "ledger/accounting/invitations.hpp"
+#include "ledger/accounting/nodes.hpp"
+#include "ledger/accounting/payouts.hpp"
+#include "ledger/accounting/restore.hpp"
+#include "ledger/accounting/status.hpp"
 #include "ledger/payment_recovery.hpp"
 
 namespace larkspur::ledger {
@@ -31,25 +31,25 @@ AdminService::AdminService(const Context& context, RpcServer& server, NodeRegist
     : context_(context), registry_(registry), census_(context, registry) {
   using Self = AdminService;
   const auto add_methods = [&](auto... methods) { (server.add_method(this, methods), ...); };
-  add_methods(&Self::serve_read<wire::ListInvitationsRequest, books::list_invitations>,
-              &Self::serve_read<wire::ListNodesRequest, books::list_nodes>,
-              &Self::serve_read<wire::ListAccountsRequest, books::list_accounts>,
-              &Self::serve_read<wire::ListPayoutItemsRequest, books::list_payout_items>,
-              &Self::serve_write<wire::CreateInvitationsRequest, books::create_invitations>,
-              &Self::serve_write<wire::RevokeInvitationRequest, books::revoke_invitation>,
-              &Self::serve_write<wire::DepositRequest, books::record_deposit>,
-              &Self::serve_write<wire::ReverseDepositRequest, books::reverse_deposit>,
-              &Self::serve_write<wire::FreezeAccountRequest, books::freeze_account>,
-              &Self::serve_write<wire::RecordPayoutRequest, books::record_payout>,
-              &Self::serve_write<wire::ImportPayoutRequest, books::import_payout>,
-              &Self::serve_write<wire::FinishRestoreRequest, books::finish_restore>,
+  add_methods(&Self::serve_read<wire::ListInvitationsRequest, accounting::list_invitations>,
+              &Self::serve_read<wire::ListNodesRequest, accounting::list_nodes>,
+              &Self::serve_read<wire::ListAccountsRequest, accounting::list_accounts>,
+              &Self::serve_read<wire::ListPayoutItemsRequest, accounting::list_payout_items>,
+              &Self::serve_write<wire::CreateInvitationsRequest, accounting::create_invitations>,
+              &Self::serve_write<wire::RevokeInvitationRequest, accounting::revoke_invitation>,
+              &Self::serve_write<wire::DepositRequest, accounting::record_deposit>,
+              &Self::serve_write<wire::ReverseDepositRequest, accounting::reverse_deposit>,
+              &Self::serve_write<wire::FreezeAccountRequest, accounting::freeze_account>,
+              &Self::serve_write<wire::RecordPayoutRequest, accounting::record_payout>,
+              &Self::serve_write<wire::ImportPayoutRequest, accounting::import_payout>,
+              &Self::serve_write<wire::FinishRestoreRequest, accounting::finish_restore>,
               &Self::revoke_node, &Self::run_recovery, &Self::check_books, &Self::get_status);
 }
 
 Task<Result<wire::RevokeNodeResponse>> AdminService::revoke_node(
     const wire::RevokeNodeRequest& request, IncomingRequest& /*incoming*/) {
   CO_ASSIGN_OR_RETURN(const auto response,
-                      co_await context_.write_books(books::revoke_node, request));
+                      co_await context_.write_books(accounting::revoke_node, request));
   CO_RETURN_IF_ERROR(co_await registry_.load_revocations());
   co_return response;
 }
@@ -61,7 +61,7 @@ Task<Result<wire::RecoverPaymentsResponse>> AdminService::run_recovery(
 
 Task<Result<wire::CheckBooksResponse>> AdminService::check_books(
     const wire::CheckBooksRequest& /*request*/, IncomingRequest& /*incoming*/) {
-  return context_.transactions.read(books::check_books, sql::kScanTimeout);
+  return context_.transactions.read(accounting::check_books, sql::kScanTimeout);
 }
 
 Task<Result<wire::GetLedgerStatusResponse>> AdminService::get_status(
@@ -72,8 +72,9 @@ Task<Result<wire::GetLedgerStatusResponse>> AdminService::get_status(
   } else {
     response.set_census_error(census.error().message);
   }
-  CO_ASSIGN_OR_RETURN(*response.mutable_books(),
-                      co_await context_.read_books(books::get_status, context_.get_unix_seconds()));
+  CO_ASSIGN_OR_RETURN(
+      *response.mutable_books(),
+      co_await context_.read_books(accounting::get_status, context_.get_unix_seconds()));
   co_return response;
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "ledger/census.hpp"
-#include "protocol/admin_rpc.hpp"
+#include "rpc/admin_rpc.hpp"
 
 namespace larkspur::ledger {
 

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "books/nodes.hpp"
+#include "ledger/accounting/nodes.hpp"
 #include "ledger/challenge.hpp"
 
 namespace larkspur::ledger {
@@ -30,17 +30,18 @@ Task<> Auditor::run_audits() {
 
 Task<Duration> Auditor::compute_interval() {
   if (interval_) co_return *interval_;
-  const auto node_count = co_await context_.read_books(books::count_nodes);
+  const auto node_count = co_await context_.read_books(accounting::count_nodes);
   const int64_t sample_count =
       std::max(kSamplesPerNode * node_count.value_or(0), kMinSamplesPerEpoch);
   co_return std::max(context_.get_parameters().epoch_duration / sample_count, kMinInterval);
 }
 
 Task<> Auditor::audit_sample() {
-  const auto payments = co_await context_.read_books(books::sample_payments, context_.random());
+  const auto payments =
+      co_await context_.read_books(accounting::sample_payments, context_.random());
   if (!payments) co_return;
   const Duration min_age = std::min(kMinPaymentAge, context_.get_parameters().epoch_duration);
-  for (const books::Payment& payment : *payments) {
+  for (const accounting::Payment& payment : *payments) {
     if (context_.get_unix_seconds() - payment.unix_time_s < min_age / 1s) continue;
     if (const auto result = co_await audit_payment(payment); !result) {
       spdlog::debug("the audit of chunk {} has no result: {}", payment.address.to_hex(),
@@ -49,15 +50,15 @@ Task<> Auditor::audit_sample() {
   }
 }
 
-Task<Result<>> Auditor::audit_payment(books::Payment payment) {
+Task<Result<>> Auditor::audit_payment(accounting::Payment payment) {
   CO_ASSIGN_OR_RETURN(const auto holders,
                       co_await context_.finder.find_nearest(
                           payment.address, context_.get_parameters().get_copy_count()));
   CO_RETURN_IF_ERROR(co_await registry_.adopt_certificates(holders));
-  CO_ASSIGN_OR_RETURN(books::AuditReport report,
+  CO_ASSIGN_OR_RETURN(accounting::AuditReport report,
                       co_await challenge_holders(context_, payment.address, holders));
   report.price = payment.price;
-  co_return co_await context_.write_books(books::record_audit, std::move(report));
+  co_return co_await context_.write_books(accounting::record_audit, std::move(report));
 }
 
 }  // namespace larkspur::ledger

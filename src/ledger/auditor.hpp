@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "books/payments.hpp"
+#include "ledger/accounting/payments.hpp"
 #include "ledger/node_registry.hpp"
 
 namespace larkspur::ledger {
@@ -19,7 +19,7 @@ class Auditor {
  private:
   Task<Duration> compute_interval();
   Task<> audit_sample();
-  Task<Result<>> audit_payment(books::Payment payment);
+  Task<Result<>> audit_payment(accounting::Payment payment);
 
   const Context& context_;
   std::optional<Duration> interval_;

@@ -2,7 +2,7 @@
 
 #include "ledger/context.hpp"
 #include "ledger/density.hpp"
-#include "protocol/ledger_rpc.hpp"
+#include "rpc/ledger_rpc.hpp"
 
 namespace larkspur::ledger {
 

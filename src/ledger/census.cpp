@@ -2,7 +2,7 @@
 
 #include "core/async.hpp"
 #include "ledger/node_crawl.hpp"
-#include "protocol/inspection_rpc.hpp"
+#include "rpc/inspection_rpc.hpp"
 
 namespace larkspur::ledger {
 namespace {

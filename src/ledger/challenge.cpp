@@ -1,7 +1,7 @@
 #include "ledger/challenge.hpp"
 
 #include "core/async.hpp"
-#include "protocol/possession.hpp"
+#include "rpc/possession.hpp"
 
 namespace larkspur::ledger {
 namespace {
@@ -23,9 +23,10 @@ struct Challenge {
 bool is_busy(const Answer& answer) { return !answer && answer.error().code == ErrorCode::kBusy; }
 
 // Returns nothing unless `copy` is the chunk.
-std::optional<books::AuditReport> grade_answers(const Challenge& challenge, const Payload& copy) {
+std::optional<accounting::AuditReport> grade_answers(const Challenge& challenge,
+                                                     const Payload& copy) {
   if (compute_chunk_address(copy.get_bytes()) != challenge.address) return std::nullopt;
-  books::AuditReport report;
+  accounting::AuditReport report;
   for (size_t rank = 0; rank < challenge.holders.size(); ++rank) {
     const NodeId& id = challenge.holders[rank]->id;
     const Answer& answer = challenge.answers[rank];
@@ -35,14 +36,14 @@ std::optional<books::AuditReport> grade_answers(const Challenge& challenge, cons
       report.passed_nodes.push_back(id);
     } else if (answer || (is_member && !is_busy(answer))) {
       report.failed_nodes.push_back(id);
-      if (is_member) report.health = books::ChunkHealth::kUnderReplicated;
+      if (is_member) report.health = accounting::ChunkHealth::kUnderReplicated;
     }
   }
   return report;
 }
 
-Task<Result<books::AuditReport>> verify_answers(NetworkContext context,
-                                                std::shared_ptr<const Challenge> challenge) {
+Task<Result<accounting::AuditReport>> verify_answers(NetworkContext context,
+                                                     std::shared_ptr<const Challenge> challenge) {
   wire::FetchChunkRequest request;
   request.set_address(challenge->address.to_bytes());
   const size_t holder_count = challenge->holders.size();
@@ -62,14 +63,15 @@ Task<Result<books::AuditReport>> verify_answers(NetworkContext context,
         [challenge, copy = reply->payload] { return grade_answers(*challenge, copy); });
     if (report) co_return *report;
   }
-  if (is_conclusive) co_return books::AuditReport{.health = books::ChunkHealth::kMissing};
+  if (is_conclusive) co_return accounting::AuditReport{.health = accounting::ChunkHealth::kMissing};
   co_return make_error(ErrorCode::kUnavailable, "no holder has sent a copy in time");
 }
 
 }  // namespace
 
-Task<Result<books::AuditReport>> challenge_holders(NetworkContext context, ChunkAddress address,
-                                                   std::vector<RecordPtr> holders) {
+Task<Result<accounting::AuditReport>> challenge_holders(NetworkContext context,
+                                                        ChunkAddress address,
+                                                        std::vector<RecordPtr> holders) {
   if (holders.empty()) co_return make_error(ErrorCode::kUnavailable, "no node is active");
   const auto request = make_possession_request(address, context.random);
   const auto challenge = std::make_shared<Challenge>(address, request.nonce(), std::move(holders));

@@ -2,8 +2,8 @@
 
 #include <vector>
 
-#include "books/epochs.hpp"
-#include "protocol/network_context.hpp"
+#include "ledger/accounting/epochs.hpp"
+#include "rpc/network_context.hpp"
 
 namespace larkspur::ledger {
 
@@ -12,7 +12,8 @@ namespace larkspur::ledger {
 //
 // A busy holder, and a standby that awaits its delayed refill, neither pass nor fail. Nobody fails
 // for a chunk of which there is no copy, since its payer may never have sent it.
-Task<Result<books::AuditReport>> challenge_holders(NetworkContext context, ChunkAddress address,
-                                                   std::vector<RecordPtr> holders);
+Task<Result<accounting::AuditReport>> challenge_holders(NetworkContext context,
+                                                        ChunkAddress address,
+                                                        std::vector<RecordPtr> holders);
 
 }  // namespace larkspur::ledger

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "protocol/network_context.hpp"
-#include "routing/group_finder.hpp"
-#include "sql/transaction_queue.hpp"
+#include "dht/group_finder.hpp"
+#include "ledger/sql/transaction_queue.hpp"
+#include "rpc/network_context.hpp"
 
 namespace larkspur::ledger {
 

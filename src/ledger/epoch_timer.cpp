@@ -1,6 +1,6 @@
 #include "ledger/epoch_timer.hpp"
 
-#include "books/epochs.hpp"
+#include "ledger/accounting/epochs.hpp"
 
 namespace larkspur::ledger {
 namespace {
@@ -13,10 +13,10 @@ constexpr Duration kMaxSleepDuration = 10min;
 Task<Result<Duration>> advance_epoch(const Context& context) {
   const Duration duration = context.get_parameters().epoch_duration;
   CO_ASSIGN_OR_RETURN(const int64_t start_time,
-                      co_await context.read_books(books::get_epoch_start_time));
+                      co_await context.read_books(accounting::get_epoch_start_time));
   const Duration remaining = UnixTime(start_time * 1s + duration) - context.loop.get_unix_time();
   if (remaining > 0s) co_return std::min(remaining, kMaxSleepDuration);
-  CO_RETURN_IF_ERROR(co_await context.write_books(books::close_epoch_if_due, duration,
+  CO_RETURN_IF_ERROR(co_await context.write_books(accounting::close_epoch_if_due, duration,
                                                   context.get_unix_seconds()));
   co_return 0s;
 }

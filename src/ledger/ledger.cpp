@@ -1,13 +1,13 @@
 #include "ledger/ledger.hpp"
 
-#include "books/commit_number.hpp"
 #include "ledger/account_service.hpp"
+#include "ledger/accounting/commit_number.hpp"
 #include "ledger/admin_service.hpp"
 #include "ledger/auditor.hpp"
 #include "ledger/beacon_service.hpp"
 #include "ledger/epoch_timer.hpp"
 #include "ledger/payment_service.hpp"
-#include "protocol/admin_rpc.hpp"
+#include "rpc/admin_rpc.hpp"
 
 namespace larkspur {
 namespace {
@@ -24,9 +24,9 @@ Result<std::shared_ptr<Database>> open_books(const std::string& url, const Netwo
   ASSIGN_OR_RETURN(auto database, Database::from_url(url));
   const bool may_create = create == CreateBooks::kIfMissing;
   const auto prepare_books = [&](sql::Connection& connection) -> Result<> {
-    ASSIGN_OR_RETURN(const bool has_books, books::has_books(connection));
-    if (may_create && !has_books) return books::create_books(connection, network_id);
-    return books::verify_books(connection, network_id);
+    ASSIGN_OR_RETURN(const bool has_books, accounting::has_books(connection));
+    if (may_create && !has_books) return accounting::create_books(connection, network_id);
+    return accounting::verify_books(connection, network_id);
   };
   RETURN_IF_ERROR(database->run_transaction(may_create ? sql::Access::kWrite : sql::Access::kRead,
                                             prepare_books));
@@ -37,7 +37,7 @@ struct Ledger::Components final : RequestHandler {
   Components(NetworkContext network, const KeyPair& key_pair, std::shared_ptr<Database> database,
              const LedgerOptions& options)
       : administrator_key(options.administrator_key),
-        transactions(network.loop, std::move(database), books::assign_commit_number),
+        transactions(network.loop, std::move(database), accounting::assign_commit_number),
         finder(network),
         context{network, key_pair, transactions, finder},
         auditor(context, options.audit_interval, registry),

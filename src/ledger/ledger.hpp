@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "protocol/network_context.hpp"
+#include "rpc/network_context.hpp"
 
 namespace larkspur {
 

@@ -2,16 +2,16 @@
 
 #include <gmock/gmock.h>
 
-#include "books/invitations.hpp"
-#include "books/restore.hpp"
 #include "core/async.hpp"
+#include "ledger/accounting/invitations.hpp"
+#include "ledger/accounting/restore.hpp"
 #include "ledger/ledger.hpp"
-#include "protocol/admin_rpc.hpp"
-#include "protocol/ledger_rpc.hpp"
-#include "sim/world.hpp"
-#include "sim_cluster/test_books.hpp"
-#include "sql/database.hpp"
-#include "sql/test_database.hpp"
+#include "ledger/sql/database.hpp"
+#include "ledger/sql/test_database.hpp"
+#include "rpc/admin_rpc.hpp"
+#include "rpc/ledger_rpc.hpp"
+#include "testing/cluster/test_accounting.hpp"
+#include "testing/world/world.hpp"
 
 namespace larkspur::ledger {
 
@@ -32,7 +32,7 @@ inline std::shared_ptr<Database> copy_database(Database& source) {
                                      [&](sql::Connection& reader) {
                                        return copy->run_transaction(
                                            sql::Access::kWrite, [&](sql::Connection& writer) {
-                                             return books::copy_books(reader, writer);
+                                             return accounting::copy_books(reader, writer);
                                            });
                                      }),
               succeeds());

@@ -1,8 +1,8 @@
-#include "dishonest/dishonest_transport.hpp"
 #include "ledger/ledger_fixture.hpp"
-#include "protocol/inspection_rpc.hpp"
-#include "sim_cluster/cluster.hpp"
-#include "sim_cluster/file_transfer.hpp"
+#include "rpc/inspection_rpc.hpp"
+#include "testing/cluster/cluster.hpp"
+#include "testing/cluster/file_transfer.hpp"
+#include "testing/dishonest/dishonest_transport.hpp"
 
 namespace larkspur::ledger {
 namespace {

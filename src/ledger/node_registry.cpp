@@ -1,8 +1,8 @@
 #include "ledger/node_registry.hpp"
 
-#include "books/epochs.hpp"
-#include "books/invitations.hpp"
-#include "books/nodes.hpp"
+#include "ledger/accounting/epochs.hpp"
+#include "ledger/accounting/invitations.hpp"
+#include "ledger/accounting/nodes.hpp"
 
 namespace larkspur::ledger {
 namespace {
@@ -10,20 +10,20 @@ namespace {
 constexpr Duration kRevocationPollInterval = 5s;
 
 Result<SignerMap> load_signers(sql::Connection& connection, const std::vector<NodeId>& ids) {
-  ASSIGN_OR_RETURN(const auto registrations, books::find_registrations(connection, ids));
+  ASSIGN_OR_RETURN(const auto registrations, accounting::find_registrations(connection, ids));
   SignerMap signers;
-  for (const books::Registration& node : registrations) {
+  for (const accounting::Registration& node : registrations) {
     signers[node.id] = std::make_shared<const Signer>(
         node.key, compute_positions(node.id, make_position_mask(kMaxPositionCount)));
   }
   return signers;
 }
 
-Result<books::Registration> extract_registration(const StatementCodec& codec,
-                                                 const NodeRecord& record) {
+Result<accounting::Registration> extract_registration(const StatementCodec& codec,
+                                                      const NodeRecord& record) {
   ASSIGN_OR_RETURN(const auto envelope, extract_certificate(record));
   ASSIGN_OR_RETURN(const auto certificate, verify_certificate(codec, envelope));
-  return books::Registration{certificate.id, certificate.key, certificate.payout_account};
+  return accounting::Registration{certificate.id, certificate.key, certificate.payout_account};
 }
 
 }  // namespace
@@ -57,14 +57,14 @@ Task<Result<>> NodeRegistry::adopt_certificates(std::vector<RecordPtr> records) 
   ids.reserve(records.size());
   for (const RecordPtr& record : records) ids.push_back(record->id);
   CO_RETURN_IF_ERROR(co_await find_signers(std::move(ids)));
-  std::vector<books::Registration> unknown;
+  std::vector<accounting::Registration> unknown;
   for (const RecordPtr& record : records) {
     if (signers_.contains(record->id)) continue;
     CO_ASSIGN_OR_RETURN(unknown.emplace_back(),
                         extract_registration(context_.get_codec(), *record));
   }
   if (unknown.empty()) co_return {};
-  co_return co_await context_.write_books(books::recover_registrations, std::move(unknown),
+  co_return co_await context_.write_books(accounting::recover_registrations, std::move(unknown),
                                           context_.get_unix_seconds());
 }
 
@@ -81,7 +81,7 @@ Task<Result<>> NodeRegistry::adopt_revocations(RecordPtr node) {
     }
     if (revocations.empty()) break;
     CO_RETURN_IF_ERROR(
-        co_await context_.write_books(books::recover_revocations, std::move(revocations)));
+        co_await context_.write_books(accounting::recover_revocations, std::move(revocations)));
     CO_RETURN_IF_ERROR(co_await load_revocations());
   } while (revocations_.size() > request.after_sequence());
   co_return {};
@@ -89,9 +89,11 @@ Task<Result<>> NodeRegistry::adopt_revocations(RecordPtr node) {
 
 Task<Result<>> NodeRegistry::load_revocations() {
   const size_t known_count = revocations_.size();
-  CO_ASSIGN_OR_RETURN(auto ids, co_await context_.read_books(books::list_revocations, known_count));
+  CO_ASSIGN_OR_RETURN(auto ids,
+                      co_await context_.read_books(accounting::list_revocations, known_count));
   if (ids.empty()) co_return {};
-  CO_ASSIGN_OR_RETURN(ids, co_await context_.write_books(books::list_revocations, known_count));
+  CO_ASSIGN_OR_RETURN(ids,
+                      co_await context_.write_books(accounting::list_revocations, known_count));
   // A concurrent call may have added some of them.
   for (size_t index = revocations_.size() - known_count; index < ids.size(); ++index) {
     wire::Revocation revocation;
@@ -121,10 +123,10 @@ Task<Result<wire::RegisterNodeResponse>> NodeRegistry::register_node(
   const PublicKey key = incoming.peer_key;
   const std::string salt = derive_salt(key);
   CO_RETURN_IF_ERROR(co_await context_.write_books(
-      books::register_node,
-      books::Registration{
+      accounting::register_node,
+      accounting::Registration{
           compute_node_id(key, salt), key, {account_key}, request.installation_id()},
-      books::compute_invitation_id(request.invitation_token()), context_.get_unix_seconds()));
+      accounting::compute_invitation_id(request.invitation_token()), context_.get_unix_seconds()));
 
   wire::Certificate certificate;
   certificate.set_public_key(key.to_bytes());
@@ -138,7 +140,7 @@ Task<Result<wire::RegisterNodeResponse>> NodeRegistry::register_node(
 
 Task<Result<wire::GetEarningsResponse>> NodeRegistry::get_earnings(
     const wire::GetEarningsRequest& /*request*/, IncomingRequest& incoming) {
-  return context_.read_books(books::get_earnings,
+  return context_.read_books(accounting::get_earnings,
                              compute_node_id(incoming.peer_key, derive_salt(incoming.peer_key)));
 }
 
@@ -146,7 +148,8 @@ Task<Result<wire::ListRevocationsResponse>> NodeRegistry::list_revocations(
     const wire::ListRevocationsRequest& request, IncomingRequest& /*incoming*/) {
   wire::ListRevocationsResponse response;
   for (uint64_t index = request.after_sequence();
-       index < revocations_.size() && response.revocations_size() < books::kPageSize; ++index) {
+       index < revocations_.size() && response.revocations_size() < accounting::kPageSize;
+       ++index) {
     *response.add_revocations() = revocations_[index];
   }
   co_return response;

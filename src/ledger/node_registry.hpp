@@ -8,7 +8,7 @@
 
 #include "ledger/context.hpp"
 #include "ledger/rate_limiter.hpp"
-#include "protocol/ledger_rpc.hpp"
+#include "rpc/ledger_rpc.hpp"
 
 namespace larkspur::ledger {
 

@@ -2,11 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
-#include "books/restore.hpp"
 #include "core/async.hpp"
+#include "ledger/accounting/restore.hpp"
 #include "ledger/node_crawl.hpp"
 #include "ledger/proof_codec.hpp"
-#include "protocol/inspection_rpc.hpp"
+#include "rpc/inspection_rpc.hpp"
 
 namespace larkspur::ledger {
 namespace {
@@ -21,9 +21,9 @@ constexpr Duration kRetryDelay = 2s;
 constexpr Duration kClockMargin = 24h;
 constexpr int64_t kMaxFailedPercent = 10;
 
-Result<std::vector<books::Payment>> verify_proofs(const ProofCodec& codec,
-                                                  const wire::ListProofsResponse& page) {
-  std::vector<books::Payment> payments;
+Result<std::vector<accounting::Payment>> verify_proofs(const ProofCodec& codec,
+                                                       const wire::ListProofsResponse& page) {
+  std::vector<accounting::Payment> payments;
   for (const wire::Signed& proof : page.proofs()) {
     ASSIGN_OR_RETURN(payments.emplace_back(), codec.verify_proof(proof));
   }
@@ -42,9 +42,9 @@ Task<Result<std::string>> recover_page(const Context& context, const NodeRecord&
   };
   CO_ASSIGN_OR_RETURN(auto payments,
                       co_await run_offloaded(context.loop, WorkKind::kCompute, std::move(verify)));
-  CO_ASSIGN_OR_RETURN(const auto recovered,
-                      co_await context.write_books(books::recover_payments, std::move(payments)));
-  for (const books::Payment& payment : recovered) {
+  CO_ASSIGN_OR_RETURN(const auto recovered, co_await context.write_books(
+                                                accounting::recover_payments, std::move(payments)));
+  for (const accounting::Payment& payment : recovered) {
     totals.set_recovered_payment_count(totals.recovered_payment_count() + 1);
     totals.set_recovered_amount(totals.recovered_amount() + payment.price.value);
   }
@@ -75,7 +75,7 @@ Task<Result<>> scan_node(const Context& context, NodeRegistry& registry, RecordP
 Task<Result<wire::RecoverPaymentsResponse>> recover_payments(const Context& context,
                                                              NodeRegistry& registry) {
   CO_ASSIGN_OR_RETURN(const int64_t backup_time,
-                      co_await context.read_books(books::get_backup_time));
+                      co_await context.read_books(accounting::get_backup_time));
   if (backup_time == 0) {
     co_return make_error(ErrorCode::kNotFound, "the books were never restored from a backup");
   }
@@ -94,7 +94,7 @@ Task<Result<wire::RecoverPaymentsResponse>> recover_payments(const Context& cont
                          "only {} of {} nodes have listed their proofs; repeat the command later",
                          counts.visited_count, node_count);
   }
-  CO_RETURN_IF_ERROR(co_await context.write_books(books::mark_payments_recovered));
+  CO_RETURN_IF_ERROR(co_await context.write_books(accounting::mark_payments_recovered));
   totals.set_scanned_node_count(counts.visited_count);
   totals.set_failed_node_count(counts.failed_count);
   co_return totals;

@@ -34,18 +34,18 @@ std::vector<Result<Amount>> price_slice(const PricingInput& input, size_t first_
 
 // Refuses a payer without funds before any signature is verified. It also reads the index pages
 // of the addresses, so that the write lock is not held during disk reads.
-Result<> check_batch(sql::Connection& connection, const books::PaymentBatch& batch,
+Result<> check_batch(sql::Connection& connection, const accounting::PaymentBatch& batch,
                      const std::vector<ChunkAddress>& quoted_addresses, Amount price_floor) {
-  ASSIGN_OR_RETURN(const auto payments, books::find_payments(connection, batch.addresses));
+  ASSIGN_OR_RETURN(const auto payments, accounting::find_payments(connection, batch.addresses));
   const auto is_paid = [&](const ChunkAddress& address) { return payments.contains(address); };
   if (std::ranges::all_of(quoted_addresses, is_paid)) return {};
-  ASSIGN_OR_RETURN(const auto account, books::find_account(connection, batch.payer.to_text()));
-  return books::check_spendable(account.value_or(books::Account()), price_floor);
+  ASSIGN_OR_RETURN(const auto account, accounting::find_account(connection, batch.payer.to_text()));
+  return accounting::check_spendable(account.value_or(accounting::Account()), price_floor);
 }
 
-wire::PayResponse make_response(const ProofCodec& proofs, const books::PaymentBatch& batch,
+wire::PayResponse make_response(const ProofCodec& proofs, const accounting::PaymentBatch& batch,
                                 std::span<const Result<Amount>> prices,
-                                const books::BatchOutcome& outcome) {
+                                const accounting::BatchOutcome& outcome) {
   wire::PayResponse response;
   response.set_balance(outcome.balance.value);
   std::set<ChunkAddress> charged_addresses;
@@ -57,7 +57,7 @@ wire::PayResponse make_response(const ProofCodec& proofs, const books::PaymentBa
       result.set_error_message(prices[index].error().message);
       continue;
     }
-    const books::StoredPayment& payment = found->second;
+    const accounting::StoredPayment& payment = found->second;
     *result.mutable_proof() = proofs.sign_proof(payment);
     // An address that the batch repeats is reported as charged once.
     result.set_is_charged(payment.payer == batch.payer && payment.reference == batch.reference &&
@@ -85,8 +85,8 @@ Task<Result<wire::PayResponse>> PaymentService::pay_batch(const wire::PayRequest
     co_return make_busy_error("the ledger has too many payments in progress");
   }
   CO_ASSIGN_OR_RETURN(auto chunks, parse_batch(request, parameters.group_size));
-  books::PaymentBatch batch{.payer = {incoming.peer_key},
-                            .reference = encode_hex(request.batch_id())};
+  accounting::PaymentBatch batch{.payer = {incoming.peer_key},
+                                 .reference = encode_hex(request.batch_id())};
   std::vector<ChunkAddress> quoted_addresses;
   for (const QuotedChunk& chunk : chunks) {
     batch.addresses.push_back(chunk.address);
@@ -100,7 +100,7 @@ Task<Result<wire::PayResponse>> PaymentService::pay_batch(const wire::PayRequest
     if (prices[index]) batch.prices.emplace(batch.addresses[index], *prices[index]);
   }
   batch.unix_time_s = context_.get_unix_seconds();
-  CO_ASSIGN_OR_RETURN(auto outcome, co_await context_.write_books(books::charge_batch, batch));
+  CO_ASSIGN_OR_RETURN(auto outcome, co_await context_.write_books(accounting::charge_batch, batch));
 
   co_return co_await run_offloaded(
       context_.loop, WorkKind::kCompute,

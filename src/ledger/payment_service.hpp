@@ -1,7 +1,7 @@
 #pragma once
 
-#include "books/payments.hpp"
 #include "core/semaphore.hpp"
+#include "ledger/accounting/payments.hpp"
 #include "ledger/beacon_service.hpp"
 #include "ledger/quoted_batch.hpp"
 

@@ -1,5 +1,5 @@
-#include "books/epochs.hpp"
-#include "books/payments.hpp"
+#include "ledger/accounting/epochs.hpp"
+#include "ledger/accounting/payments.hpp"
 #include "ledger/ledger_fixture.hpp"
 
 namespace larkspur::ledger {
@@ -19,9 +19,10 @@ class PayoutTest : public LedgerTest {
   // Runs one epoch in which node i passes an audit of a chunk with price weights[i].
   void run_epoch(const std::vector<int64_t>& weights) {
     for (size_t index = 0; index < weights.size(); ++index) {
-      change_books(books::record_audit, books::AuditReport{.price = {weights[index]},
-                                                           .passed_nodes = {nodes[index].id},
-                                                           .failed_nodes = {nodes[4].id}});
+      change_books(accounting::record_audit,
+                   accounting::AuditReport{.price = {weights[index]},
+                                           .passed_nodes = {nodes[index].id},
+                                           .failed_nodes = {nodes[4].id}});
     }
     world.run_for(kEpoch);
   }
@@ -84,8 +85,8 @@ TEST_F(PayoutTest, SamplesEveryPaymentEquallyOften) {
   std::map<ChunkAddress, int> sample_counts;
   change_books([&](sql::Connection& connection) -> Result<> {
     for (Position prefix = 0; prefix < 256; ++prefix) {
-      ASSIGN_OR_RETURN(const auto payments, books::sample_payments(connection, prefix << 56));
-      for (const books::Payment& payment : payments) ++sample_counts[payment.address];
+      ASSIGN_OR_RETURN(const auto payments, accounting::sample_payments(connection, prefix << 56));
+      for (const accounting::Payment& payment : payments) ++sample_counts[payment.address];
     }
     return {};
   });
@@ -144,7 +145,7 @@ TEST_F(PayoutTest, RestoreCannotRepeatPayout) {
   const auto is_frozen = fails_with(ErrorCode::kPermissionDenied);
   EXPECT_THAT(record_payout("first"), is_frozen);
   EXPECT_THAT(finish_restore(""), is_frozen);
-  change_books(books::mark_payments_recovered);
+  change_books(accounting::mark_payments_recovered);
   EXPECT_THAT(finish_restore("second"), is_frozen);
   ASSERT_THAT(call(administrator, second), succeeds());
   EXPECT_THAT(finish_restore("second"), is_frozen);

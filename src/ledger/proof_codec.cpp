@@ -4,7 +4,7 @@
 
 namespace larkspur::ledger {
 
-wire::Signed ProofCodec::sign_proof(const books::Payment& payment) const {
+wire::Signed ProofCodec::sign_proof(const accounting::Payment& payment) const {
   wire::PaymentProof proof;
   proof.set_address(payment.address.to_bytes());
   proof.set_price(payment.price.value);
@@ -14,14 +14,14 @@ wire::Signed ProofCodec::sign_proof(const books::Payment& payment) const {
   return codec_.sign(key_pair_, proof);
 }
 
-Result<books::Payment> ProofCodec::verify_proof(const wire::Signed& proof) const {
+Result<accounting::Payment> ProofCodec::verify_proof(const wire::Signed& proof) const {
   ASSIGN_OR_RETURN(const auto body, codec_.verify_from_ledger<wire::PaymentProof>(proof));
   ASSIGN_OR_RETURN(const auto address, parse_id<ChunkAddress>(body.address(), "address"));
   ASSIGN_OR_RETURN(const auto sealed, parse_id<PublicKey>(body.sealed_payer(), "sealed_payer"));
-  return books::Payment{address,
-                        {body.price()},
-                        {apply_key_stream(sealed, address, body.unix_time_s())},
-                        body.unix_time_s()};
+  return accounting::Payment{address,
+                             {body.price()},
+                             {apply_key_stream(sealed, address, body.unix_time_s())},
+                             body.unix_time_s()};
 }
 
 PublicKey ProofCodec::apply_key_stream(PublicKey payer, const ChunkAddress& address,

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "books/payments.hpp"
+#include "ledger/accounting/payments.hpp"
 #include "protocol/signing.hpp"
 
 namespace larkspur::ledger {
@@ -11,8 +11,8 @@ class ProofCodec {
  public:
   ProofCodec(StatementCodec codec, const KeyPair& key_pair) : codec_(codec), key_pair_(key_pair) {}
 
-  wire::Signed sign_proof(const books::Payment& payment) const;
-  Result<books::Payment> verify_proof(const wire::Signed& proof) const;
+  wire::Signed sign_proof(const accounting::Payment& payment) const;
+  Result<accounting::Payment> verify_proof(const wire::Signed& proof) const;
 
  private:
   // Encrypts or decrypts, so that nodes cannot tell which chunks have the same payer.

@@ -1,6 +1,6 @@
 #include "ledger/quoted_batch.hpp"
 
-#include "pricing/agreement.hpp"
+#include "protocol/agreement.hpp"
 
 namespace larkspur::ledger {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "protocol/network_context.hpp"
+#include "rpc/network_context.hpp"
 
 namespace larkspur::ledger {
 

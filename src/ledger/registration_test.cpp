@@ -34,12 +34,12 @@ TEST_F(RegistrationTest, RefusesUnknownRevokedAndExpiredTokens) {
 
   const std::string revoked = create_token(1);
   wire::RevokeInvitationRequest request;
-  request.set_id(books::compute_invitation_id(revoked));
+  request.set_id(accounting::compute_invitation_id(revoked));
   ASSERT_THAT(call(administrator, request), succeeds());
   EXPECT_THAT(register_new_node(revoked), fails_with(ErrorCode::kInvalidInvitation));
 
   wire::CreateInvitationsRequest creation;
-  creation.add_ids(books::compute_invitation_id("lsi_01"));
+  creation.add_ids(accounting::compute_invitation_id("lsi_01"));
   creation.set_use_count(2);
   creation.set_lifetime_s(60);
   ASSERT_THAT(call(administrator, creation), succeeds());

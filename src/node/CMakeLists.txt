@@ -1,2 +1,1 @@
-larkspur_add_module(node PUBLIC larkspur_replication larkspur_routing PRIVATE larkspur_pricing
-                    TEST larkspur_sim_cluster)
+larkspur_add_module(node PUBLIC larkspur_replication PRIVATE larkspur_retention TEST larkspur_cluster)

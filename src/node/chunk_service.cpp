@@ -1,11 +1,11 @@
 #include "node/chunk_service.hpp"
 
-#include "protocol/possession.hpp"
+#include "rpc/possession.hpp"
 
 namespace larkspur::node {
 
-ChunkService::ChunkService(ServiceContext context, Voter& voter, RpcServer& server)
-    : context_(context), voter_(voter), distributor_(context) {
+ChunkService::ChunkService(ServiceContext context, Attester& attester, RpcServer& server)
+    : context_(context), attester_(attester), distributor_(context) {
   server.add_method(this, &ChunkService::store_chunk);
   server.add_method(this, &ChunkService::collect_receipts);
   server.add_method(this, &ChunkService::fetch_chunk);
@@ -15,7 +15,7 @@ ChunkService::ChunkService(ServiceContext context, Voter& voter, RpcServer& serv
 Task<Result<wire::StoreChunkResponse>> ChunkService::store_chunk(
     const wire::StoreChunkRequest& request, IncomingRequest& incoming) {
   CO_ASSIGN_OR_RETURN(const auto address, parse_id<ChunkAddress>(request.address(), "address"));
-  CO_RETURN_IF_ERROR(voter_.verify_beacon(request.beacon()));
+  CO_RETURN_IF_ERROR(attester_.verify_beacon(request.beacon()));
   Replicator::PayloadListener listener;
   if (request.should_forward()) {
     listener = [&](Payload payload) {
@@ -28,8 +28,8 @@ Task<Result<wire::StoreChunkResponse>> ChunkService::store_chunk(
                                                                listener, request.is_hedge()));
   // A standby or a syncing node keeps the chunk, but may not sign for it.
   wire::StoreChunkResponse response;
-  if (auto vote = voter_.sign_receipt(address, request.beacon(), price)) {
-    *response.mutable_vote() = *std::move(vote);
+  if (auto attestation = attester_.sign_receipt(address, request.beacon(), price)) {
+    *response.mutable_attestation() = *std::move(attestation);
   }
   co_return response;
 }
@@ -37,17 +37,17 @@ Task<Result<wire::StoreChunkResponse>> ChunkService::store_chunk(
 Task<Result<wire::CollectReceiptsResponse>> ChunkService::collect_receipts(
     const wire::CollectReceiptsRequest& request, IncomingRequest& incoming) {
   CO_ASSIGN_OR_RETURN(const auto address, parse_id<ChunkAddress>(request.address(), "address"));
-  CO_RETURN_IF_ERROR(voter_.verify_beacon(request.beacon()));
+  CO_RETURN_IF_ERROR(attester_.verify_beacon(request.beacon()));
   if (!distributor_.has_distribution(address)) {
     CO_ASSIGN_OR_RETURN(StoredChunk chunk, co_await context_.replicator.read_chunk(
                                                address, incoming.peer_key, Priority::kClient));
     CO_ASSIGN_OR_RETURN(const auto proof, parse_message<wire::Signed>(chunk.proof));
     distributor_.start_forwarding(address, request.beacon(), proof, std::move(chunk.payload));
   }
-  CO_ASSIGN_OR_RETURN(const auto votes,
+  CO_ASSIGN_OR_RETURN(const auto attestations,
                       co_await distributor_.collect_receipts(address, request.wait_ms() * 1ms));
   wire::CollectReceiptsResponse response;
-  response.mutable_votes()->Add(votes.begin(), votes.end());
+  response.mutable_attestations()->Add(attestations.begin(), attestations.end());
   co_return response;
 }
 

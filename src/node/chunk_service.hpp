@@ -1,14 +1,14 @@
 #pragma once
 
+#include "node/attester.hpp"
 #include "node/distributor.hpp"
-#include "node/voter.hpp"
 
 namespace larkspur::node {
 
 // Serves the requests that write or read a chunk's bytes.
 class ChunkService {
  public:
-  ChunkService(ServiceContext context, Voter& voter, RpcServer& server);
+  ChunkService(ServiceContext context, Attester& attester, RpcServer& server);
 
  private:
   Task<Result<wire::StoreChunkResponse>> store_chunk(const wire::StoreChunkRequest& request,
@@ -21,7 +21,7 @@ class ChunkService {
       const wire::ProvePossessionRequest& request, IncomingRequest& incoming);
 
   ServiceContext context_;
-  Voter& voter_;
+  Attester& attester_;
   Distributor distributor_;
 };
 

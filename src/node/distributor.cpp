@@ -20,14 +20,14 @@ constexpr Duration kSlowForwardDuration = 1200ms;
 }  // namespace
 
 struct Distributor::Distribution {
-  bool has_majority() const { return votes.size() >= required_vote_count; }
+  bool has_majority() const { return attestations.size() >= required_attestation_count; }
 
   wire::StoreChunkRequest request;
   Condition changed;
   std::set<NodeId> slow_ids;
-  std::vector<wire::Vote> votes;
+  std::vector<wire::Attestation> attestations;
   std::vector<NodeId> receiver_ids;  // Of the forwards that have succeeded.
-  size_t required_vote_count = 1;
+  size_t required_attestation_count = 1;
   size_t started_count = 0;
   size_t finished_count = 0;
   bool is_finished = false;
@@ -58,8 +58,8 @@ bool Distributor::has_distribution(const ChunkAddress& address) const {
   return distributions_.contains(address);
 }
 
-Task<Result<std::vector<wire::Vote>>> Distributor::collect_receipts(ChunkAddress address,
-                                                                    Duration timeout) {
+Task<Result<std::vector<wire::Attestation>>> Distributor::collect_receipts(ChunkAddress address,
+                                                                           Duration timeout) {
   if (!has_distribution(address)) {
     co_return make_busy_error("too many chunks are being forwarded");
   }
@@ -68,7 +68,7 @@ Task<Result<std::vector<wire::Vote>>> Distributor::collect_receipts(ChunkAddress
                       [&] { return distribution->has_majority() || distribution->is_finished; });
   distribution->is_collected = true;
   distribution->changed.notify_all();
-  co_return distribution->votes;
+  co_return distribution->attestations;
 }
 
 Task<> Distributor::run_distribution(ChunkAddress address, DistributionPtr distribution,
@@ -86,8 +86,9 @@ Task<> Distributor::forward_to_group(ChunkAddress address, Distribution& distrib
                                      Payload payload) {
   const Placement placement = context_.replicator.get_placement(address);
   const std::vector<RecordPtr> members = order_receivers(placement.members, distribution);
-  const size_t own_vote_count = placement.members.size() - members.size();
-  distribution.required_vote_count = context_.get_parameters().get_majority() - own_vote_count;
+  const size_t own_attestation_count = placement.members.size() - members.size();
+  distribution.required_attestation_count =
+      context_.get_parameters().get_majority() - own_attestation_count;
 
   // On a slow uplink, the copies that a majority needs get the whole link first.
   const Duration typical_duration = context_.forward_links.get_typical_duration();
@@ -99,10 +100,10 @@ Task<> Distributor::forward_to_group(ChunkAddress address, Distribution& distrib
     forwards.spawn(run_forward(distribution, receiver, payload));
   };
   for (const RecordPtr& member : members) {
-    if (distribution.started_count == distribution.required_vote_count) {
+    if (distribution.started_count == distribution.required_attestation_count) {
       co_await wait_until(context_.loop, distribution.changed, stage_timeout, [&] {
         return distribution.has_majority() ||
-               distribution.finished_count > distribution.votes.size();
+               distribution.finished_count > distribution.attestations.size();
       });
     }
     start_forward(member);
@@ -148,9 +149,9 @@ Task<> Distributor::send_copy(Distribution& distribution, ForwardLinks::Forward&
       is_stored = true;
       forward.record_success();
       distribution.receiver_ids.push_back(receiver->id);
-      const wire::Vote& vote = reply->body.vote();
-      if (vote.has_receipt() && vote.ByteSizeLong() <= kMaxVoteSize)
-        distribution.votes.push_back(vote);
+      const wire::Attestation& attestation = reply->body.attestation();
+      if (attestation.has_receipt() && attestation.ByteSizeLong() <= kMaxAttestationSize)
+        distribution.attestations.push_back(attestation);
       co_return;
     }
     context_.report_call_error(receiver->id, reply.error());

@@ -5,7 +5,7 @@
 
 #include "core/task_scope.hpp"
 #include "node/service_context.hpp"
-#include "protocol/chunk_rpc.hpp"
+#include "rpc/chunk_rpc.hpp"
 
 namespace larkspur::node {
 
@@ -24,9 +24,10 @@ class Distributor {
                         const EncodedIds& slow_member_ids = {});
   // Returns whether the chunk is being forwarded, or its receipts have not been collected yet.
   bool has_distribution(const ChunkAddress& address) const;
-  // Returns the other members' votes once they complete a majority, forwarding has ended, or
+  // Returns the other members' attestations once they complete a majority, forwarding has ended, or
   // `timeout` has passed. Fails with kBusy unless has_distribution(address).
-  Task<Result<std::vector<wire::Vote>>> collect_receipts(ChunkAddress address, Duration timeout);
+  Task<Result<std::vector<wire::Attestation>>> collect_receipts(ChunkAddress address,
+                                                                Duration timeout);
 
  private:
   struct Distribution;

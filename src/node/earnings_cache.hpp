@@ -2,8 +2,8 @@
 
 #include "core/task_scope.hpp"
 #include "node/node_status.hpp"
-#include "protocol/ledger_client.hpp"
-#include "protocol/network_context.hpp"
+#include "rpc/ledger_client.hpp"
+#include "rpc/network_context.hpp"
 
 namespace larkspur::node {
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "protocol/chunk_store.hpp"
-#include "protocol/inspection_rpc.hpp"
+#include "rpc/inspection_rpc.hpp"
 
 namespace larkspur::node {
 

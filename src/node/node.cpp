@@ -1,11 +1,11 @@
 #include "node/node.hpp"
 
+#include "node/attestation_service.hpp"
 #include "node/chunk_service.hpp"
 #include "node/earnings_cache.hpp"
 #include "node/inspection_service.hpp"
 #include "node/relay_service.hpp"
-#include "node/vote_service.hpp"
-#include "pricing/price_curve.hpp"
+#include "protocol/price_curve.hpp"
 
 namespace larkspur {
 
@@ -27,9 +27,9 @@ struct Node::Components {
   ChunkServiceStatistics statistics;
   node::ForwardLinks forward_links;
   node::ServiceContext context;
-  node::Voter voter{context};
-  node::VoteService vote_service{context, voter, server};
-  node::ChunkService chunk_service{context, voter, server};
+  node::Attester attester{context};
+  node::AttestationService attestation_service{context, attester, server};
+  node::ChunkService chunk_service{context, attester, server};
   node::RelayService relay_service{context, server};
   node::InspectionService inspection_service;
   node::EarningsCache earnings{context};

@@ -4,12 +4,12 @@
 #include <optional>
 #include <vector>
 
+#include "membership/router.hpp"
 #include "node/node_status.hpp"
+#include "node/replicator.hpp"
 #include "protocol/chunk_store.hpp"
-#include "protocol/network_context.hpp"
 #include "protocol/state_store.hpp"
-#include "replication/replicator.hpp"
-#include "routing/router.hpp"
+#include "rpc/network_context.hpp"
 
 namespace larkspur {
 

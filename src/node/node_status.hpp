@@ -3,11 +3,11 @@
 #include <optional>
 #include <string>
 
+#include "membership/router.hpp"
 #include "protocol/chunk_store.hpp"
 #include "protocol/node_record.hpp"
-#include "protocol/transport.hpp"
 #include "replication/replication_status.hpp"
-#include "routing/router.hpp"
+#include "rpc/transport.hpp"
 
 namespace larkspur {
 

@@ -1,5 +1,5 @@
-#include "protocol/chunk_rpc.hpp"
-#include "sim_cluster/cluster_fixture.hpp"
+#include "rpc/chunk_rpc.hpp"
+#include "testing/cluster/cluster_fixture.hpp"
 
 namespace larkspur::sim {
 namespace {
@@ -71,12 +71,13 @@ TEST_F(NodeTest, SignsAReceiptOnlyAfterTheSyncAndAtThePaidPrice) {
   // Far longer than the round trip, so an early receipt would arrive before the chunk is on disk.
   holders[0]->host.disk.sync_latency = 1s;
   const TimePoint start_time = world.get_time();
-  const wire::Vote vote = store(*holders[0], proof, payload).value().body.vote();
+  const wire::Attestation attestation =
+      store(*holders[0], proof, payload).value().body.attestation();
   // The jitter of the sync latency is at most 25%.
   EXPECT_GE(world.get_time() - start_time, 750ms);
   EXPECT_TRUE(holders[0]->has_chunk(address));
   const PublicKey& key = holders[0]->identity.key_pair.public_key;
-  EXPECT_EQ(codec.verify<wire::Receipt>(key, vote.receipt()).value().price(), 250);
+  EXPECT_EQ(codec.verify<wire::Receipt>(key, attestation.receipt()).value().price(), 250);
 }
 
 TEST_F(NodeTest, SignsNoReceiptAfterAFailedWrite) {
@@ -84,15 +85,16 @@ TEST_F(NodeTest, SignsNoReceiptAfterAFailedWrite) {
   EXPECT_EQ(get_outcome_name(store(*holders[0], proof, payload)), "io_error");
 }
 
-TEST_F(NodeTest, VotesWithAQuoteInsteadOfAReceiptForADamagedCopy) {
+TEST_F(NodeTest, AttestsWithAQuoteInsteadOfAReceiptForADamagedCopy) {
   ASSERT_TRUE(store(*holders[0], proof, payload));
   world.run_for(5s);
   holders[0]->host.disk.content.replicas.at(address).is_corrupt = true;
   holders[1]->host.disk.content.replicas.at(address).is_unreadable = true;
   for (size_t rank = 0; rank < 3; ++rank) {
-    const wire::Vote vote = call_node(*holders[rank], wire::GetVoteRequest()).value().body.vote();
-    EXPECT_EQ(vote.has_receipt(), rank == 2);
-    EXPECT_EQ(vote.has_quote(), rank != 2);
+    const wire::Attestation attestation =
+        call_node(*holders[rank], wire::GetAttestationRequest()).value().body.attestation();
+    EXPECT_EQ(attestation.has_receipt(), rank == 2);
+    EXPECT_EQ(attestation.has_quote(), rank != 2);
   }
 }
 
@@ -100,30 +102,32 @@ TEST_F(NodeTest, ReplacesACorruptCopyBeforeItSignsAReceipt) {
   ASSERT_TRUE(store(*holders[0], proof, payload));
   auto& replicas = holders[0]->host.disk.content.replicas;
   replicas.at(address).is_corrupt = true;
-  EXPECT_TRUE(store(*holders[0], proof, payload).value().body.vote().has_receipt());
+  EXPECT_TRUE(store(*holders[0], proof, payload).value().body.attestation().has_receipt());
   EXPECT_FALSE(replicas.at(address).is_corrupt);
 }
 
-TEST_F(NodeTest, OnlyMembersVote) {
-  EXPECT_EQ(get_outcome_name(call_node(*holders[5], wire::GetVoteRequest())), "wrong_group");
-  EXPECT_FALSE(store(*holders[5], proof, payload).value().body.vote().has_receipt());
+TEST_F(NodeTest, OnlyMembersAttest) {
+  EXPECT_EQ(get_outcome_name(call_node(*holders[5], wire::GetAttestationRequest())), "wrong_group");
+  EXPECT_FALSE(store(*holders[5], proof, payload).value().body.attestation().has_receipt());
   for (NodeHost& node : cluster.nodes) {
     if (std::ranges::count(holders, &node) > 0) continue;
     EXPECT_EQ(get_outcome_name(store(node, proof, payload)), "wrong_group");
   }
 }
 
-TEST_F(NodeTest, ARestartedNodeDoesNotVoteBeforeItHasCaughtUp) {
+TEST_F(NodeTest, ARestartedNodeDoesNotAttestBeforeItHasCaughtUp) {
   holders[0]->start_node();
-  EXPECT_EQ(get_outcome_name(call_node(*holders[0], wire::GetVoteRequest())), "syncing");
+  EXPECT_EQ(get_outcome_name(call_node(*holders[0], wire::GetAttestationRequest())), "syncing");
   EXPECT_EQ(get_outcome_name(call_node(*holders[0], wire::FetchChunkRequest())), "unavailable");
 }
 
 TEST_F(NodeTest, AQuoteListsTheGroupAndExpiresOnTheLedgersClock) {
   holders[0]->host.loop.set_clock_offset(5h);
-  const wire::Vote vote = call_node(*holders[0], wire::GetVoteRequest()).value().body.vote();
+  const wire::Attestation attestation =
+      call_node(*holders[0], wire::GetAttestationRequest()).value().body.attestation();
   const wire::Quote quote =
-      codec.verify<wire::Quote>(holders[0]->identity.key_pair.public_key, vote.quote()).value();
+      codec.verify<wire::Quote>(holders[0]->identity.key_pair.public_key, attestation.quote())
+          .value();
   EXPECT_EQ(quote.expiry_unix_time_s(), 1600);
   ASSERT_EQ(quote.group_size(), 5);
   for (int rank = 0; rank < 5; ++rank) {
@@ -133,10 +137,12 @@ TEST_F(NodeTest, AQuoteListsTheGroupAndExpiresOnTheLedgersClock) {
 
 TEST_F(NodeTest, RefusesAForgedBeaconAndAnImplausibleGroup) {
   beacon = codec.sign(user.account_key, wire::Beacon());
-  EXPECT_EQ(get_outcome_name(call_node(*holders[0], wire::GetVoteRequest())), "invalid_signature");
+  EXPECT_EQ(get_outcome_name(call_node(*holders[0], wire::GetAttestationRequest())),
+            "invalid_signature");
   beacon = sign_beacon(1'000'000'000);
-  EXPECT_EQ(get_outcome_name(call_node(*holders[0], wire::GetVoteRequest())), "implausible_group");
-  EXPECT_FALSE(store(*holders[0], proof, payload).value().body.vote().has_receipt());
+  EXPECT_EQ(get_outcome_name(call_node(*holders[0], wire::GetAttestationRequest())),
+            "implausible_group");
+  EXPECT_FALSE(store(*holders[0], proof, payload).value().body.attestation().has_receipt());
 }
 
 TEST_F(NodeTest, AHolderForwardsFromItsDiskOnRequest) {
@@ -145,7 +151,7 @@ TEST_F(NodeTest, AHolderForwardsFromItsDiskOnRequest) {
   ASSERT_TRUE(call_node(*holders[2], store_request, payload));
   wire::CollectReceiptsRequest request;
   request.set_wait_ms(1000);
-  EXPECT_GE(call_node(*holders[2], request).value().body.votes_size(), 2);
+  EXPECT_GE(call_node(*holders[2], request).value().body.attestations_size(), 2);
 }
 
 TEST_F(NodeTest, CountsForwardsThatSucceedAndFail) {

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <array>
 
-#include "protocol/chunk_rpc.hpp"
-#include "protocol/replication_rpc.hpp"
-#include "protocol/routing_rpc.hpp"
+#include "rpc/chunk_rpc.hpp"
+#include "rpc/replication_rpc.hpp"
+#include "rpc/routing_rpc.hpp"
 
 namespace larkspur::node {
 namespace {
@@ -19,10 +19,10 @@ constexpr Duration kMaxCallTimeout = 1min;
 
 // The target sees the relay's key and address, so no method that trusts those is among these.
 constexpr std::array kDeliverableMethods = {
-    Rpc<wire::FindNodesRequest>::kMethod,       Rpc<wire::GetVoteRequest>::kMethod,
-    Rpc<wire::CollectVotesRequest>::kMethod,    Rpc<wire::StoreChunkRequest>::kMethod,
-    Rpc<wire::CollectReceiptsRequest>::kMethod, Rpc<wire::FetchChunkRequest>::kMethod,
-    Rpc<wire::ProvePossessionRequest>::kMethod, Rpc<wire::GetRepairStatusRequest>::kMethod};
+    Rpc<wire::FindNodesRequest>::kMethod,           Rpc<wire::GetAttestationRequest>::kMethod,
+    Rpc<wire::CollectAttestationsRequest>::kMethod, Rpc<wire::StoreChunkRequest>::kMethod,
+    Rpc<wire::CollectReceiptsRequest>::kMethod,     Rpc<wire::FetchChunkRequest>::kMethod,
+    Rpc<wire::ProvePossessionRequest>::kMethod,     Rpc<wire::GetRepairStatusRequest>::kMethod};
 
 // Only repair may use the repair priorities.
 Priority limit_priority(Priority priority) { return std::min(priority, Priority::kClient); }

@@ -3,7 +3,7 @@
 #include "core/semaphore.hpp"
 #include "core/token_bucket.hpp"
 #include "node/service_context.hpp"
-#include "protocol/relay_rpc.hpp"
+#include "rpc/relay_rpc.hpp"
 
 namespace larkspur::node {
 

@@ -1,10 +1,10 @@
 #pragma once
 
+#include "membership/membership.hpp"
 #include "node/forward_links.hpp"
 #include "node/node_status.hpp"
-#include "protocol/network_context.hpp"
-#include "replication/replicator.hpp"
-#include "routing/membership.hpp"
+#include "node/replicator.hpp"
+#include "rpc/network_context.hpp"
 
 namespace larkspur::node {
 

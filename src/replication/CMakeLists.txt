@@ -1,1 +1,2 @@
-larkspur_add_module(replication PUBLIC larkspur_routing PRIVATE spdlog::spdlog TEST larkspur_sim)
+larkspur_add_module(replication PUBLIC larkspur_membership larkspur_placement
+                    TEST larkspur_node larkspur_world)

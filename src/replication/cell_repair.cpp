@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "core/async.hpp"
-#include "replication/pattern_queries.hpp"
+#include "placement/pattern_queries.hpp"
 
 namespace larkspur::replication {
 namespace {
@@ -64,7 +64,7 @@ Task<> CellRepair::repair_pattern(Comparison comparison) {
 }
 
 Task<Result<std::vector<Comparison>>> CellRepair::split_comparison(Comparison comparison) {
-  const std::vector<KeyPattern> patterns = comparison.pattern.split(kSplitBitCount);
+  const std::vector<placement::KeyPattern> patterns = comparison.pattern.split(kSplitBitCount);
   std::vector<Task<Result<std::vector<RangeSummary>>>> queries;
   queries.reserve(comparison.differing.size());
   for (const PeerSummary& whole : comparison.differing) {
@@ -72,7 +72,7 @@ Task<Result<std::vector<Comparison>>> CellRepair::split_comparison(Comparison co
   }
   const auto answers = co_await gather(services_.context.loop, std::move(queries));
   CO_ASSIGN_OR_RETURN(const auto own_summaries,
-                      co_await summarize_patterns(services_.store, patterns));
+                      co_await placement::summarize_patterns(services_.store, patterns));
 
   std::vector<Comparison> parts;
   parts.reserve(patterns.size());
@@ -99,8 +99,8 @@ Task<Result<CellRepair::AddressesByPeers>> CellRepair::list_missing_chunks(Compa
   }
   const auto answers = co_await gather(services_.context.loop, std::move(queries));
   CO_ASSIGN_OR_RETURN(const auto own_entries,
-                      co_await list_pattern(services_.store, comparison.pattern, std::nullopt,
-                                            kMaxListedAddressCount));
+                      co_await placement::list_pattern(services_.store, comparison.pattern,
+                                                       std::nullopt, kMaxListedAddressCount));
 
   std::map<ChunkAddress, std::vector<size_t>> listers;
   for (size_t peer_index = 0; peer_index < answers.size(); ++peer_index) {
@@ -128,22 +128,22 @@ Task<Result<CellRepair::AddressesByPeers>> CellRepair::list_missing_chunks(Compa
 
 // A peer must back each count with at least as many chunks at the next level. Otherwise false
 // counts could keep the bisection going without end.
-Task<Result<std::vector<RangeSummary>>> CellRepair::summarize_parts(PeerSummary whole,
-                                                                    std::vector<KeyPattern> parts) {
-  CO_ASSIGN_OR_RETURN(auto summaries, co_await services_.peer_index.summarize_patterns(
+Task<Result<std::vector<RangeSummary>>> CellRepair::summarize_parts(
+    PeerSummary whole, std::vector<placement::KeyPattern> parts) {
+  CO_ASSIGN_OR_RETURN(auto summaries, co_await services_.remote_index.summarize_patterns(
                                           whole.peer, std::move(parts)));
   uint64_t chunk_count = 0;
   for (const RangeSummary& summary : summaries) chunk_count += summary.chunk_count;
   if (chunk_count >= whole.summary.chunk_count) co_return summaries;
-  co_return services_.peer_index.reject_answer(whole.peer->id, "the parts are below their total");
+  co_return services_.remote_index.reject_answer(whole.peer->id, "the parts are below their total");
 }
 
 Task<Result<std::vector<ChunkAddress>>> CellRepair::list_addresses(PeerSummary whole,
-                                                                   KeyPattern pattern) {
+                                                                   placement::KeyPattern pattern) {
   CO_ASSIGN_OR_RETURN(auto addresses,
-                      co_await services_.peer_index.list_pattern(whole.peer, pattern));
+                      co_await services_.remote_index.list_pattern(whole.peer, pattern));
   if (addresses.size() >= whole.summary.chunk_count) co_return addresses;
-  co_return services_.peer_index.reject_answer(whole.peer->id, "the list is below its count");
+  co_return services_.remote_index.reject_answer(whole.peer->id, "the list is below its count");
 }
 
 Task<> CellRepair::fetch_chunks(std::vector<ChunkAddress> addresses,

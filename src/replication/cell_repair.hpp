@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "replication/cell_survey.hpp"
 #include "replication/join_deferral.hpp"
+#include "replication/summary_exchange.hpp"
 
 namespace larkspur::replication {
 
@@ -11,7 +11,7 @@ namespace larkspur::replication {
 struct RepairServices {
   ReplicationContext context;
   ChunkStore& store;
-  PeerIndex& peer_index;
+  RemoteIndexClient& remote_index;
   Fetcher& fetcher;
   JoinDeferral& deferral;
 };
@@ -44,7 +44,8 @@ class CellRepair {
   const FetchProgress& get_progress() const { return *progress_; }
   // Returns the fewest copies of a chunk that was left for later.
   std::optional<size_t> get_skipped_copy_count() const { return skipped_copy_count_; }
-  // Returns the peers that the survey did not reach, if nothing else is left to do in the cell.
+  // Returns the peers that the summary exchange did not reach, if nothing else is left to do in the
+  // cell.
   const std::vector<NodeId>& get_retry_peer_ids() const { return retry_peer_ids_; }
 
  private:
@@ -56,8 +57,9 @@ class CellRepair {
   Task<Result<std::vector<Comparison>>> split_comparison(Comparison comparison);
   Task<Result<AddressesByPeers>> list_missing_chunks(Comparison comparison);
   Task<Result<std::vector<RangeSummary>>> summarize_parts(PeerSummary whole,
-                                                          std::vector<KeyPattern> parts);
-  Task<Result<std::vector<ChunkAddress>>> list_addresses(PeerSummary whole, KeyPattern pattern);
+                                                          std::vector<placement::KeyPattern> parts);
+  Task<Result<std::vector<ChunkAddress>>> list_addresses(PeerSummary whole,
+                                                         placement::KeyPattern pattern);
   Task<> fetch_chunks(std::vector<ChunkAddress> addresses, std::vector<RecordPtr> sources);
   void degrade_outcome(RepairOutcome outcome) { outcome_ = std::max(outcome_, outcome); }
 

@@ -1,7 +1,7 @@
 #include "replication/chunk_access.hpp"
 
 #include "core/async.hpp"
-#include "replication/pattern_queries.hpp"
+#include "placement/pattern_queries.hpp"
 
 namespace larkspur::replication {
 namespace {
@@ -103,7 +103,7 @@ Task<Result<StoredChunk>> ChunkAccess::read_chunk(ChunkAddress address, PublicKe
   const PayloadClass payload_class = get_read_class(priority);
   PayloadPool::PermitPtr permit = pool_.try_acquire(payload_class, peer, kMaxChunkSize);
   if (!permit) {
-    CO_ASSIGN_OR_RETURN(const bool is_stored, co_await contains_chunk(store_, address));
+    CO_ASSIGN_OR_RETURN(const bool is_stored, co_await placement::contains_chunk(store_, address));
     if (!is_stored) co_return make_error(ErrorCode::kNotFound, "the chunk is not stored");
     CO_ASSIGN_OR_RETURN(permit,
                         co_await admit_payload(payload_class, peer, kMaxChunkSize, repair_rank));

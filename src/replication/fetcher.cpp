@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "core/scope_exit.hpp"
-#include "protocol/chunk_rpc.hpp"
-#include "replication/pattern_queries.hpp"
+#include "placement/pattern_queries.hpp"
+#include "rpc/chunk_rpc.hpp"
 
 namespace larkspur::replication {
 namespace {
@@ -139,7 +139,7 @@ Task<bool> Fetcher::transfer_chunk(Assignment assignment, ChunkAddress address,
   ActiveBatch& batch = *assignment.batch;
   if (access_.is_arriving(address) || !access_.check_capacity()) co_return false;
   const ChunkAccess::Arrival arrival(access_, address);
-  const Result<bool> is_stored = co_await contains_chunk(store_, address);
+  const Result<bool> is_stored = co_await placement::contains_chunk(store_, address);
   if (!is_stored) co_return false;
   if (!*is_stored || batch.replaces_stored_copies) {
     Result<StoredChunk> chunk = co_await download_chunk(assignment, address);

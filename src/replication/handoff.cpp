@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "replication/pattern_queries.hpp"
+#include "placement/pattern_queries.hpp"
 
 namespace larkspur::replication {
 namespace {
@@ -31,21 +31,21 @@ Handoff::Handoff(ReplicationContext context, ChunkStore& store, OfferSender& sen
   tasks_.spawn(run_passes());
 }
 
-void Handoff::offer_changed_cells(const HolderMap& previous) {
+void Handoff::offer_changed_cells(const placement::HolderMap& previous) {
   if (store_.get_usage().chunk_count == 0) return;
-  const HolderMap& map = reconciler_.get_map();
-  for (const Cell& cell : previous.cells) {
-    if (find_origin(map, cell.pattern).has_new_addresses) add_pattern(cell.pattern);
+  const placement::HolderMap& map = reconciler_.get_map();
+  for (const placement::Cell& cell : previous.cells) {
+    if (placement::find_origin(map, cell.pattern).has_new_addresses) add_pattern(cell.pattern);
   }
-  for (const Cell& cell : map.cells) {
-    if (cell.is_sparse && !is_unchanged(previous, map, cell)) add_pattern(cell.pattern);
+  for (const placement::Cell& cell : map.cells) {
+    if (cell.is_sparse && !placement::is_unchanged(previous, map, cell)) add_pattern(cell.pattern);
   }
 }
 
-void Handoff::add_pattern(KeyPattern pattern) {
+void Handoff::add_pattern(placement::KeyPattern pattern) {
   pending_patterns_.insert(pattern);
   if (pending_patterns_.contains({}) || pending_patterns_.size() > kMaxPendingPatternCount) {
-    pending_patterns_ = {KeyPattern{}};
+    pending_patterns_ = {placement::KeyPattern{}};
   }
   patterns_added_.notify_all();
 }
@@ -63,7 +63,7 @@ Task<> Handoff::run_passes() {
 
     if (context_.get_time() >= repeat_time) add_pattern({});
     const bool is_full_pass = pending_patterns_.contains({});
-    const std::set<KeyPattern> patterns = std::exchange(pending_patterns_, {});
+    const std::set<placement::KeyPattern> patterns = std::exchange(pending_patterns_, {});
     is_offering_ = true;
     const bool is_confirmed = co_await run_pass({patterns.begin(), patterns.end()});
     is_offering_ = false;
@@ -75,16 +75,17 @@ Task<> Handoff::run_passes() {
   }
 }
 
-Task<bool> Handoff::run_pass(std::vector<KeyPattern> patterns) {
+Task<bool> Handoff::run_pass(std::vector<placement::KeyPattern> patterns) {
   pass_cost_ = {};
   if (store_.get_usage().chunk_count == 0) co_return true;
-  std::vector<KeyPattern> surplus;
-  const std::vector<KeyPattern> compared = reconciler_.get_map().list_compared_patterns();
-  for (const KeyPattern pattern : patterns) {
-    std::ranges::copy(subtract_patterns(pattern, compared), std::back_inserter(surplus));
+  std::vector<placement::KeyPattern> surplus;
+  const std::vector<placement::KeyPattern> compared =
+      reconciler_.get_map().list_compared_patterns();
+  for (const placement::KeyPattern pattern : patterns) {
+    std::ranges::copy(placement::subtract_patterns(pattern, compared), std::back_inserter(surplus));
   }
-  std::ranges::sort(surplus, {}, &KeyPattern::value);
-  const auto summaries = co_await summarize_patterns(store_, surplus);
+  std::ranges::sort(surplus, {}, &placement::KeyPattern::value);
+  const auto summaries = co_await placement::summarize_patterns(store_, surplus);
 
   HolderFinder finder(context_);
   bool is_confirmed = true;
@@ -98,14 +99,15 @@ Task<bool> Handoff::run_pass(std::vector<KeyPattern> patterns) {
   co_return is_confirmed;
 }
 
-Task<bool> Handoff::offer_pattern(KeyPattern pattern, HolderFinder& finder) {
+Task<bool> Handoff::offer_pattern(placement::KeyPattern pattern, HolderFinder& finder) {
   bool is_confirmed = true;
   for (std::optional<ChunkAddress> after; positions_.has_current_map();) {
-    const auto entries = co_await list_pattern(store_, pattern, after, kMaxOfferedAddressCount);
+    const auto entries =
+        co_await placement::list_pattern(store_, pattern, after, kMaxOfferedAddressCount);
     if (!entries) break;
     std::vector<Offer> offers;
     for (const ChunkEntry& entry : *entries) {
-      const Cell* cell = reconciler_.get_map().find_cell(entry.address.get_prefix());
+      const placement::Cell* cell = reconciler_.get_map().find_cell(entry.address.get_prefix());
       if (cell != nullptr && !cell->is_sparse) continue;
       auto holders = co_await finder.find_other_holders(entry.address);
       if (!holders) co_return false;

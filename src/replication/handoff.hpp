@@ -17,24 +17,24 @@ class Handoff {
           const Reconciler& reconciler, const PositionController& positions);
 
   // Call after Reconciler::replace_map.
-  void offer_changed_cells(const HolderMap& previous);
+  void offer_changed_cells(const placement::HolderMap& previous);
   // Returns whether the group of every chunk outside the current map has confirmed it.
   bool is_complete() const { return pending_patterns_.empty() && !is_offering_; }
 
  private:
   Task<> run_passes();
   // These return whether all groups have confirmed their chunks.
-  Task<bool> run_pass(std::vector<KeyPattern> patterns);
-  Task<bool> offer_pattern(KeyPattern pattern, HolderFinder& finder);
+  Task<bool> run_pass(std::vector<placement::KeyPattern> patterns);
+  Task<bool> offer_pattern(placement::KeyPattern pattern, HolderFinder& finder);
   Task<bool> offer_to_groups(std::vector<Offer> offers);
-  void add_pattern(KeyPattern pattern);
+  void add_pattern(placement::KeyPattern pattern);
 
   ReplicationContext context_;
   ChunkStore& store_;
   OfferSender& sender_;
   const Reconciler& reconciler_;
   const PositionController& positions_;
-  std::set<KeyPattern> pending_patterns_{KeyPattern{}};
+  std::set<placement::KeyPattern> pending_patterns_{placement::KeyPattern{}};
   bool is_offering_ = false;
   Duration pass_cost_{};  // The time over which the traffic of the last pass is amortized.
   Condition patterns_added_;

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "routing/group_finder.hpp"
+#include "dht/group_finder.hpp"
 
 namespace larkspur::replication {
 namespace {

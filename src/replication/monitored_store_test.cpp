@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "sim/world.hpp"
+#include "testing/world/world.hpp"
 
 namespace larkspur::replication {
 namespace {

@@ -2,9 +2,9 @@
 
 #include <vector>
 
-#include "protocol/replication_rpc.hpp"
 #include "replication/chunk_access.hpp"
 #include "replication/source_tracker.hpp"
+#include "rpc/replication_rpc.hpp"
 
 namespace larkspur::replication {
 

@@ -4,7 +4,7 @@
 
 #include "core/payload.hpp"
 #include "core/task_scope.hpp"
-#include "test_support/virtual_loop.hpp"
+#include "testing/support/virtual_loop.hpp"
 
 namespace larkspur::replication {
 namespace {

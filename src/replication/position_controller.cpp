@@ -17,7 +17,7 @@ constexpr Duration kMaxUpdateGap = 30s;
 // Each new record costs every neighbor a verification, so positions are activated in batches.
 constexpr Duration kPartialActivationInterval = 30s;
 // After evictions, routing gets this long to find new neighbors before the map relies on them.
-constexpr Duration kHorizonRetention = 45s;
+constexpr Duration kKnownRangeRetention = 45s;
 // The cells of a longer catch-up are compared again after the activation.
 constexpr Duration kShortCatchUpDuration = 5s;
 
@@ -175,14 +175,14 @@ void PositionController::publish_positions() {
 void PositionController::update_map() {
   Membership& membership = context_.membership;
   const uint64_t mask = active_mask_ | syncing_mask_;
-  has_table_changed_ |= update_time_ >= horizon_release_time_;
+  has_table_changed_ |= update_time_ >= known_range_release_time_;
   // The table's listeners run late, and the map must never be older than the history.
   if (mask != 0) {
     has_table_changed_ |= history_.update_presence(
         update_time_, [&](const NodeId& id) { return membership.find_peer(id); });
   }
   if ((std::exchange(has_table_changed_, false) && mask != 0) || mapped_mask_ != mask) {
-    HolderMap map = compute_map();
+    placement::HolderMap map = compute_map();
     std::vector<NodeId> ids;
     ids.reserve(map.co_holders.size());
     for (const RecordPtr& peer : map.co_holders) ids.push_back(peer->id);
@@ -198,17 +198,19 @@ void PositionController::update_map() {
   }
 }
 
-HolderMap PositionController::compute_map() {
+placement::HolderMap PositionController::compute_map() {
   const std::vector<RecordPtr> peers = context_.membership.list_peers();
   peer_count_ = peers.size();
-  std::span<const AddressRange> retained_horizons = reconciler_.get_map().horizons;
-  if (update_time_ >= horizon_release_time_) retained_horizons = {};
-  HolderMap map = compute_holder_map(
+  std::span<const AddressRange> retained_known_ranges = reconciler_.get_map().known_ranges;
+  if (update_time_ >= known_range_release_time_) retained_known_ranges = {};
+  placement::HolderMap map = placement::compute_holder_map(
       *context_.membership.get_own_record(), peers, context_.get_parameters(),
-      [this](const NodeRecord& peer) { return history_.is_returning(peer); }, retained_horizons);
-  horizon_release_time_ = map.has_retained_horizon
-                              ? std::min(horizon_release_time_, update_time_ + kHorizonRetention)
-                              : TimePoint::max();
+      [this](const NodeRecord& peer) { return history_.is_returning(peer); },
+      retained_known_ranges);
+  known_range_release_time_ =
+      map.has_retained_known_range
+          ? std::min(known_range_release_time_, update_time_ + kKnownRangeRetention)
+          : TimePoint::max();
   return map;
 }
 

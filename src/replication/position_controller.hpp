@@ -14,7 +14,7 @@ namespace larkspur::replication {
 class PositionController {
  public:
   // Receives the previous map after the Reconciler's map was replaced.
-  using MapListener = std::function<void(const HolderMap&)>;
+  using MapListener = std::function<void(const placement::HolderMap&)>;
 
   PositionController(ReplicationContext context, PersistentState& state,
                      const MonitoredStore& store, Reconciler& reconciler, JoinDeferral& deferral,
@@ -23,7 +23,7 @@ class PositionController {
   // Call after a change of the persistent state, the disk's health or the catch-up.
   void request_update();
 
-  // Fails with kSyncing, and a message for the operator, if no position may vote now.
+  // Fails with kSyncing, and a message for the operator, if no position may attest now.
   Result<> check_ready() const;
   // Returns whether the map reflects the published positions and a trustworthy view.
   bool has_current_map() const;
@@ -39,7 +39,7 @@ class PositionController {
   uint64_t get_target_mask() const;
   void publish_positions();
   void update_map();
-  HolderMap compute_map();
+  placement::HolderMap compute_map();
   RepairMode select_mode() const;
   void activate_positions();
   bool has_missed_updates() const;
@@ -61,7 +61,7 @@ class PositionController {
   TimePoint update_time_;
   TimePoint catch_up_start_;
   TimePoint activation_time_;
-  TimePoint horizon_release_time_ = TimePoint::max();
+  TimePoint known_range_release_time_ = TimePoint::max();
   Condition update_requested_;
   TaskScope tasks_;
 };

@@ -10,7 +10,7 @@ constexpr size_t kRepairsPerRank = 8;
 constexpr size_t kMaxRepairCount = 24;
 constexpr size_t kMaxIsolatedCopyCount = 2;
 // Cells that become due within this time share their requests.
-constexpr Duration kSurveyWindow = 1s;
+constexpr Duration kExchangeWindow = 1s;
 constexpr Duration kMinRetryDelay = 2s;
 constexpr Duration kMaxRetryDelay = 30s;
 
@@ -31,19 +31,19 @@ FetchProgress Reconciler::Work::get_backlog() const {
 Reconciler::Reconciler(RepairServices services, Listeners listeners)
     : services_(services),
       listeners_(std::move(listeners)),
-      survey_needed_(services.context.loop),
+      exchange_needed_(services.context.loop),
       repairs_changed_(services.context.loop),
       tasks_(services.context.loop) {
-  tasks_.spawn(run_surveys());
+  tasks_.spawn(run_exchanges());
   tasks_.spawn(run_repairs());
 }
 
-HolderMap Reconciler::replace_map(HolderMap map, uint64_t syncing_mask) {
-  HolderMap previous = std::exchange(map_, std::move(map));
+placement::HolderMap Reconciler::replace_map(placement::HolderMap map, uint64_t syncing_mask) {
+  placement::HolderMap previous = std::exchange(map_, std::move(map));
   WorkMap previous_work = std::exchange(work_, {});
-  for (const Cell& cell : map_.cells) {
+  for (const placement::Cell& cell : map_.cells) {
     if (!is_enabled(cell)) continue;
-    if (is_unchanged(previous, map_, cell)) {
+    if (placement::is_unchanged(previous, map_, cell)) {
       work_.insert(previous_work.extract(cell.pattern));
       continue;
     }
@@ -53,21 +53,21 @@ HolderMap Reconciler::replace_map(HolderMap map, uint64_t syncing_mask) {
       work_.emplace(cell.pattern, *std::move(work));
     }
   }
-  survey_needed_.notify_all();
+  exchange_needed_.notify_all();
   repairs_changed_.notify_all();
   return previous;
 }
 
-std::optional<Reconciler::Work> Reconciler::inherit_work(const Cell& cell,
-                                                         const HolderMap& previous,
+std::optional<Reconciler::Work> Reconciler::inherit_work(const placement::Cell& cell,
+                                                         const placement::HolderMap& previous,
                                                          const WorkMap& previous_work,
                                                          bool is_syncing) const {
   const TimePoint now = services_.context.get_time();
-  const CellOrigin origin = find_origin(previous, cell.pattern);
+  const placement::CellOrigin origin = placement::find_origin(previous, cell.pattern);
   Work work{.is_catching_up = is_syncing && origin.has_new_addresses, .due_time = now};
   bool is_due = false;
   TimePoint refill_time = origin.has_new_addresses ? draw_refill_time() : TimePoint::max();
-  for (const Cell* predecessor : origin.predecessors) {
+  for (const placement::Cell* predecessor : origin.predecessors) {
     is_due |= cell.is_member && !predecessor->is_member;
     const auto entry = previous_work.find(predecessor->pattern);
     if (entry == previous_work.end()) continue;
@@ -99,12 +99,12 @@ void Reconciler::set_mode(RepairMode mode) {
     if (work.phase == Phase::kAwaitingRefill) continue;
     work = {.is_catching_up = work.is_catching_up, .deficit = work.get_backlog()};
   }
-  survey_needed_.notify_all();
+  exchange_needed_.notify_all();
 }
 
 void Reconciler::set_standby_enabled(bool is_enabled) {
   if (is_enabled == std::exchange(is_standby_enabled_, is_enabled)) return;
-  for (const Cell& cell : map_.cells) {
+  for (const placement::Cell& cell : map_.cells) {
     if (cell.is_member) continue;
     work_.erase(cell.pattern);
     invalidate_cell(cell);
@@ -113,7 +113,8 @@ void Reconciler::set_standby_enabled(bool is_enabled) {
   listeners_.on_caught_up();
 }
 
-void Reconciler::invalidate_cell(const Cell& cell, Duration delay, std::vector<NodeId> peer_ids) {
+void Reconciler::invalidate_cell(const placement::Cell& cell, Duration delay,
+                                 std::vector<NodeId> peer_ids) {
   if (!is_enabled(cell)) return;
   const TimePoint due_time = services_.context.get_time() + delay;
   const auto [entry, is_new] = work_.try_emplace(cell.pattern, Work{.due_time = due_time});
@@ -122,28 +123,28 @@ void Reconciler::invalidate_cell(const Cell& cell, Duration delay, std::vector<N
   work.peer_ids = is_new ? std::move(peer_ids) : std::vector<NodeId>();
   work.due_time = std::min(work.due_time, due_time);
   work.is_invalidated = true;
-  survey_needed_.notify_all();
+  exchange_needed_.notify_all();
 }
 
 void Reconciler::invalidate_positions(uint64_t position_mask) {
-  for (const Cell& cell : map_.cells) {
+  for (const placement::Cell& cell : map_.cells) {
     if ((cell.position_mask & position_mask) != 0) invalidate_cell(cell);
   }
 }
 
 void Reconciler::restart_catch_up() {
-  for (const Cell& cell : map_.cells) {
+  for (const placement::Cell& cell : map_.cells) {
     if (is_enabled(cell)) work_[cell.pattern] = {.is_catching_up = true};
   }
-  survey_needed_.notify_all();
+  exchange_needed_.notify_all();
 }
 
-bool Reconciler::is_catching_up(const Cell& cell) const {
+bool Reconciler::is_catching_up(const placement::Cell& cell) const {
   const auto entry = work_.find(cell.pattern);
   return entry != work_.end() && entry->second.is_catching_up;
 }
 
-bool Reconciler::awaits_refill(KeyPattern pattern) const {
+bool Reconciler::awaits_refill(placement::KeyPattern pattern) const {
   return std::ranges::any_of(work_, [pattern](const auto& entry) {
     return entry.second.phase == Phase::kAwaitingRefill && entry.first.intersects(pattern);
   });
@@ -167,24 +168,24 @@ FetchProgress Reconciler::get_backlog() const {
   return total;
 }
 
-Task<> Reconciler::run_surveys() {
+Task<> Reconciler::run_exchanges() {
   const ReplicationContext& context = services_.context;
   while (true) {
-    const std::optional<TimePoint> survey_time = find_next_survey_time();
-    if (!survey_time) {
-      co_await survey_needed_.wait();
-    } else if (*survey_time > context.get_time()) {
-      co_await survey_needed_.wait_for(*survey_time - context.get_time());
+    const std::optional<TimePoint> exchange_time = find_next_exchange_time();
+    if (!exchange_time) {
+      co_await exchange_needed_.wait();
+    } else if (*exchange_time > context.get_time()) {
+      co_await exchange_needed_.wait_for(*exchange_time - context.get_time());
     } else {
-      auto comparisons = co_await survey_cells(context.loop, services_.store, services_.peer_index,
-                                               start_due_surveys());
+      auto comparisons = co_await exchange_summaries(context.loop, services_.store,
+                                                     services_.remote_index, start_due_exchanges());
       for (Comparison& comparison : comparisons) apply_comparison(std::move(comparison));
       repairs_changed_.notify_all();
     }
   }
 }
 
-std::optional<TimePoint> Reconciler::find_next_survey_time() const {
+std::optional<TimePoint> Reconciler::find_next_exchange_time() const {
   std::optional<TimePoint> time;
   if (mode_ == RepairMode::kPaused) return time;
   for (const auto& [pattern, work] : work_) {
@@ -194,22 +195,22 @@ std::optional<TimePoint> Reconciler::find_next_survey_time() const {
   return time;
 }
 
-std::vector<SurveyItem> Reconciler::start_due_surveys() {
+std::vector<SummaryQuery> Reconciler::start_due_exchanges() {
   const TimePoint now = services_.context.get_time();
-  std::vector<SurveyItem> items;
+  std::vector<SummaryQuery> items;
   std::map<uint64_t, std::vector<RecordPtr>> catch_up_peers;
   for (auto& [pattern, work] : work_) {
-    if (work.phase > Phase::kWaiting || work.due_time > now + kSurveyWindow) continue;
+    if (work.phase > Phase::kWaiting || work.due_time > now + kExchangeWindow) continue;
     const TimePoint deferral_end_time = services_.deferral.get_end_time();
-    if (work.awaits_joiners && !work.is_invalidated && deferral_end_time > now + kSurveyWindow) {
+    if (work.awaits_joiners && !work.is_invalidated && deferral_end_time > now + kExchangeWindow) {
       work.due_time = deferral_end_time;
       continue;
     }
-    work.phase = Phase::kSurveying;
+    work.phase = Phase::kExchanging;
     work.is_invalidated = false;
     if (work.failure_count == 0) work.progress_time = now;
 
-    const Cell& cell = *map_.find_cell(pattern);
+    const placement::Cell& cell = *map_.find_cell(pattern);
     std::vector<RecordPtr> peers = map_.list_holders(cell);
     if (work.is_catching_up) {
       const auto [entry, is_new] = catch_up_peers.try_emplace(cell.position_mask);
@@ -230,9 +231,9 @@ std::vector<SurveyItem> Reconciler::start_due_surveys() {
 }
 
 void Reconciler::apply_comparison(Comparison comparison) {
-  // Surveys run one at a time, so a cell that changed meanwhile is in another phase.
+  // Exchanges run one at a time, so a cell that changed meanwhile is in another phase.
   const auto entry = work_.find(comparison.pattern);
-  if (entry == work_.end() || entry->second.phase != Phase::kSurveying) return;
+  if (entry == work_.end() || entry->second.phase != Phase::kExchanging) return;
   Work& work = entry->second;
   work.deficit = comparison.estimate_deficit();
   if (comparison.differing.empty()) {
@@ -278,7 +279,7 @@ void Reconciler::finish_repairs() {
       finish_attempt(entry, RepairOutcome::kIncomplete);
     } else {
       work.phase = Phase::kWaiting;
-      survey_needed_.notify_all();
+      exchange_needed_.notify_all();
     }
   }
 }
@@ -340,7 +341,7 @@ void Reconciler::finish_attempt(WorkMap::iterator entry, RepairOutcome outcome) 
     work.phase = Phase::kWaiting;
     work.due_time = now + services_.context.random.add_jitter(std::min(delay, kMaxRetryDelay));
   }
-  survey_needed_.notify_all();
+  exchange_needed_.notify_all();
 }
 
 }  // namespace larkspur::replication

@@ -3,8 +3,8 @@
 #include <map>
 #include <memory>
 
+#include "placement/holder_map.hpp"
 #include "replication/cell_repair.hpp"
-#include "replication/holder_map.hpp"
 
 namespace larkspur::replication {
 
@@ -15,7 +15,7 @@ enum class RepairMode {
 };
 
 // Owns the holder map, knows which of its cells may lack chunks, and brings those up to date: a
-// cheap survey first, then a CellRepair for each cell that differs, fewest copies first.
+// cheap summary exchange first, then a CellRepair for each cell that differs, fewest copies first.
 class Reconciler {
  public:
   struct Listeners {
@@ -26,37 +26,40 @@ class Reconciler {
 
   Reconciler(RepairServices services, Listeners listeners);
 
-  const HolderMap& get_map() const { return map_; }
+  const placement::HolderMap& get_map() const { return map_; }
   // Installs `map` and returns the previous one. The new addresses of the positions in
   // `syncing_mask` need a catch-up.
-  HolderMap replace_map(HolderMap map, uint64_t syncing_mask);
+  placement::HolderMap replace_map(placement::HolderMap map, uint64_t syncing_mask);
   void set_mode(RepairMode mode);
   RepairMode get_mode() const { return mode_; }
   void set_standby_enabled(bool is_enabled);
   // Returns whether the node takes new chunks in `cell`.
-  bool is_enabled(const Cell& cell) const { return cell.is_member || is_standby_enabled_; }
+  bool is_enabled(const placement::Cell& cell) const {
+    return cell.is_member || is_standby_enabled_;
+  }
 
   // Has `cell` compared again after `delay`, with at least the holders of `peer_ids`, or with all
   // if that is empty. A delayed standby refill keeps its own time.
-  void invalidate_cell(const Cell& cell, Duration delay = 0s, std::vector<NodeId> peer_ids = {});
+  void invalidate_cell(const placement::Cell& cell, Duration delay = 0s,
+                       std::vector<NodeId> peer_ids = {});
   // Invalidates the cells of the positions in `position_mask`.
   void invalidate_positions(uint64_t position_mask);
-  // Invalidates every cell, and withholds its votes until it has caught up again.
+  // Invalidates every cell, and withholds its attestations until it has caught up again.
   void restart_catch_up();
 
   // Returns whether the node has every chunk that it knows of in `cell`.
-  bool is_settled(const Cell& cell) const {
+  bool is_settled(const placement::Cell& cell) const {
     return is_enabled(cell) && !work_.contains(cell.pattern);
   }
-  bool is_catching_up(const Cell& cell) const;
+  bool is_catching_up(const placement::Cell& cell) const;
   // Returns whether a cell that overlaps `pattern` waits for its standby refill.
-  bool awaits_refill(KeyPattern pattern) const;
+  bool awaits_refill(placement::KeyPattern pattern) const;
   // Returns the mask of the positions that have a cell which is catching up.
   uint64_t get_catch_up_mask() const;
   FetchProgress get_backlog() const;
 
  private:
-  enum class Phase : uint8_t { kAwaitingRefill, kWaiting, kSurveying, kQueued, kRepairing };
+  enum class Phase : uint8_t { kAwaitingRefill, kWaiting, kExchanging, kQueued, kRepairing };
 
   // The state of a cell that is not settled.
   struct Work {
@@ -65,10 +68,11 @@ class Reconciler {
     bool is_invalidated = false;  // The running attempt may have missed something.
     bool awaits_joiners = false;  // The last attempt ended with RepairOutcome::kDeferred.
     int failure_count = 0;
-    size_t min_copy_count = 0;     // Of the chunks that the last attempt left for later.
-    TimePoint due_time;            // Of the next survey.
-    TimePoint progress_time;       // Of the first survey, or the last attempt that fetched a chunk.
-    std::vector<NodeId> peer_ids;  // Unless it is empty, the next survey asks only these.
+    size_t min_copy_count = 0;  // Of the chunks that the last attempt left for later.
+    TimePoint due_time;         // Of the next summary exchange.
+    TimePoint
+        progress_time;  // Of the first summary exchange, or the last attempt that fetched a chunk.
+    std::vector<NodeId> peer_ids;  // Unless it is empty, the next summary exchange asks only these.
     FetchProgress deficit;
     RepairRank rank;
     std::unique_ptr<Comparison> comparison;  // While kQueued.
@@ -76,14 +80,15 @@ class Reconciler {
 
     FetchProgress get_backlog() const;
   };
-  using WorkMap = std::map<KeyPattern, Work>;
+  using WorkMap = std::map<placement::KeyPattern, Work>;
 
-  std::optional<Work> inherit_work(const Cell& cell, const HolderMap& previous,
+  std::optional<Work> inherit_work(const placement::Cell& cell,
+                                   const placement::HolderMap& previous,
                                    const WorkMap& previous_work, bool is_syncing) const;
   TimePoint draw_refill_time() const;
-  Task<> run_surveys();
-  std::optional<TimePoint> find_next_survey_time() const;
-  std::vector<SurveyItem> start_due_surveys();
+  Task<> run_exchanges();
+  std::optional<TimePoint> find_next_exchange_time() const;
+  std::vector<SummaryQuery> start_due_exchanges();
   void apply_comparison(Comparison comparison);
   Task<> run_repairs();
   void finish_repairs();
@@ -93,10 +98,10 @@ class Reconciler {
 
   RepairServices services_;
   Listeners listeners_;
-  HolderMap map_;
+  placement::HolderMap map_;
   RepairMode mode_ = RepairMode::kPaused;
   bool is_standby_enabled_ = true;
-  Condition survey_needed_;
+  Condition exchange_needed_;
   Condition repairs_changed_;
   WorkMap work_;
   TaskScope tasks_;

@@ -1,7 +1,7 @@
 #include "replication/repair_service.hpp"
 
 #include "core/async.hpp"
-#include "replication/pattern_queries.hpp"
+#include "placement/pattern_queries.hpp"
 
 namespace larkspur::replication {
 namespace {
@@ -25,14 +25,15 @@ Task<Result<T>> run_with_permit(Semaphore& semaphore, Task<Result<T>> task) {
 
 RepairService::RepairService(ReplicationContext context, ChunkStore& store, ChunkAccess& access,
                              const Reconciler& reconciler, const JoinDeferral& deferral,
-                             CoHolderChecker& checker, UploadFollower& follower, RpcServer& server)
+                             AntiEntropy& anti_entropy, HintedHandoff& hinted_handoff,
+                             RpcServer& server)
     : context_(context),
       store_(store),
       access_(access),
       reconciler_(reconciler),
       deferral_(deferral),
-      checker_(checker),
-      follower_(follower),
+      anti_entropy_(anti_entropy),
+      hinted_handoff_(hinted_handoff),
       query_slots_(context.loop, kMaxRunningQueryCount) {
   server.add_method(this, &RepairService::handle_summarize_patterns);
   server.add_method(this, &RepairService::handle_list_pattern);
@@ -45,19 +46,19 @@ Task<Result<T>> RepairService::admit_query(Task<Result<T>> query) {
   if (query_slots_.get_waiter_count() >= kMaxWaitingQueryCount) {
     co_return make_busy_error("too many index queries wait", 1s);
   }
-  co_return co_await run_with_timeout(context_.loop, PeerIndex::kTimeout,
+  co_return co_await run_with_timeout(context_.loop, RemoteIndexClient::kTimeout,
                                       run_with_permit(query_slots_, std::move(query)));
 }
 
 Task<Result<wire::SummarizePatternsResponse>> RepairService::handle_summarize_patterns(
     const wire::SummarizePatternsRequest& request, IncomingRequest& incoming) {
   CO_RETURN_IF_ERROR(check_count(request.patterns_size(), kMaxPatternCount, "patterns"));
-  std::vector<KeyPattern> patterns;
+  std::vector<placement::KeyPattern> patterns;
   for (const wire::KeyPattern& encoded : request.patterns()) {
     CO_ASSIGN_OR_RETURN(patterns.emplace_back(), decode_pattern(encoded));
   }
   CO_ASSIGN_OR_RETURN(const auto summaries,
-                      co_await admit_query(summarize_patterns(store_, patterns)));
+                      co_await admit_query(placement::summarize_patterns(store_, patterns)));
   wire::SummarizePatternsResponse response;
   bool lacks_chunks = false;
   for (int index = 0; index < request.patterns_size(); ++index) {
@@ -68,16 +69,16 @@ Task<Result<wire::SummarizePatternsResponse>> RepairService::handle_summarize_pa
       lacks_chunks = true;
     }
   }
-  if (lacks_chunks) checker_.check_peer(incoming.peer_key);
+  if (lacks_chunks) anti_entropy_.check_peer(incoming.peer_key);
   co_return response;
 }
 
 Task<Result<wire::ListPatternResponse>> RepairService::handle_list_pattern(
     const wire::ListPatternRequest& request, IncomingRequest& /*incoming*/) {
-  CO_ASSIGN_OR_RETURN(const KeyPattern pattern, decode_pattern(request.pattern()));
-  CO_ASSIGN_OR_RETURN(
-      const auto entries,
-      co_await admit_query(list_pattern(store_, pattern, std::nullopt, kMaxListedAddressCount)));
+  CO_ASSIGN_OR_RETURN(const placement::KeyPattern pattern, decode_pattern(request.pattern()));
+  CO_ASSIGN_OR_RETURN(const auto entries,
+                      co_await admit_query(placement::list_pattern(store_, pattern, std::nullopt,
+                                                                   kMaxListedAddressCount)));
   wire::ListPatternResponse response;
   for (const ChunkEntry& entry : entries) response.add_addresses(entry.address.to_bytes());
   co_return response;
@@ -97,7 +98,7 @@ Task<Result<wire::OfferChunksResponse>> RepairService::answer_offers(
     std::vector<ChunkAddress> addresses) {
   wire::OfferChunksResponse response;
   for (const ChunkAddress& address : addresses) {
-    CO_ASSIGN_OR_RETURN(const bool is_stored, co_await contains_chunk(store_, address));
+    CO_ASSIGN_OR_RETURN(const bool is_stored, co_await placement::contains_chunk(store_, address));
     response.add_answers(select_answer(address, is_stored));
   }
   co_return response;
@@ -122,7 +123,7 @@ Task<Result<wire::PushChunkResponse>> RepairService::handle_push_chunk(
   const auto on_verified = [&](const Payload& payload) {
     ++context_.counters.fetched_chunk_count;
     context_.counters.fetched_bytes += payload.get_size();
-    if (request.is_fresh()) follower_.add_pushed_chunk(address);
+    if (request.is_fresh()) hinted_handoff_.add_pushed_chunk(address);
   };
   CO_RETURN_IF_ERROR(co_await access_.receive_chunk(address, request.proof(), incoming,
                                                     PayloadClass::kRepairWrite, on_verified));
@@ -130,7 +131,7 @@ Task<Result<wire::PushChunkResponse>> RepairService::handle_push_chunk(
 }
 
 Result<> RepairService::check_push(const ChunkAddress& address) const {
-  const std::optional<Cell> cell = find_own_cell(address.get_prefix());
+  const std::optional<placement::Cell> cell = find_own_cell(address.get_prefix());
   if (!cell) return make_error(ErrorCode::kWrongGroup, "the node is not a holder of the address");
   if (!reconciler_.is_enabled(*cell)) {
     return make_error(ErrorCode::kDiskFull, "the node is too full for standby copies");
@@ -138,18 +139,18 @@ Result<> RepairService::check_push(const ChunkAddress& address) const {
   return access_.check_capacity();
 }
 
-// Beyond the horizons the table can rank this node too high, but the sender has looked it up.
-std::optional<Cell> RepairService::find_own_cell(Position position) const {
-  const HolderMap& map = reconciler_.get_map();
-  if (const Cell* cell = map.find_cell(position)) return *cell;
-  if (map.is_within_horizon(position)) return std::nullopt;
+// Beyond the known ranges the table can rank this node too high, but the sender has looked it up.
+std::optional<placement::Cell> RepairService::find_own_cell(Position position) const {
+  const placement::HolderMap& map = reconciler_.get_map();
+  if (const placement::Cell* cell = map.find_cell(position)) return *cell;
+  if (map.is_within_known_range(position)) return std::nullopt;
   const NetworkParameters& parameters = context_.get_parameters();
   const std::vector<RecordPtr> holders =
       context_.membership.rank_nearest(position, parameters.get_copy_count(), PositionSet::kActive);
   const size_t rank =
       std::ranges::find(holders, context_.get_own_id(), &NodeRecord::id) - holders.begin();
   if (rank == holders.size()) return std::nullopt;
-  return Cell{.is_member = rank < parameters.group_size};
+  return placement::Cell{.is_member = rank < parameters.group_size};
 }
 
 }  // namespace larkspur::replication

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "core/semaphore.hpp"
-#include "replication/co_holder_checker.hpp"
-#include "replication/upload_follower.hpp"
+#include "replication/anti_entropy.hpp"
+#include "replication/hinted_handoff.hpp"
 
 namespace larkspur::replication {
 
@@ -11,7 +11,7 @@ class RepairService {
  public:
   RepairService(ReplicationContext context, ChunkStore& store, ChunkAccess& access,
                 const Reconciler& reconciler, const JoinDeferral& deferral,
-                CoHolderChecker& checker, UploadFollower& follower, RpcServer& server);
+                AntiEntropy& anti_entropy, HintedHandoff& hinted_handoff, RpcServer& server);
 
  private:
   Task<Result<wire::SummarizePatternsResponse>> handle_summarize_patterns(
@@ -30,16 +30,16 @@ class RepairService {
   wire::OfferAnswer select_answer(const ChunkAddress& address, bool is_stored) const;
   // Fails with kWrongGroup or kDiskFull unless the node takes the chunk.
   Result<> check_push(const ChunkAddress& address) const;
-  // Returns nothing unless the node holds `position`. Beyond the horizons only the role is set.
-  std::optional<Cell> find_own_cell(Position position) const;
+  // Returns nothing unless the node holds `position`. Beyond the known ranges only the role is set.
+  std::optional<placement::Cell> find_own_cell(Position position) const;
 
   ReplicationContext context_;
   ChunkStore& store_;
   ChunkAccess& access_;
   const Reconciler& reconciler_;
   const JoinDeferral& deferral_;
-  CoHolderChecker& checker_;
-  UploadFollower& follower_;
+  AntiEntropy& anti_entropy_;
+  HintedHandoff& hinted_handoff_;
   Semaphore query_slots_;
 };
 

@@ -13,10 +13,11 @@ ErrorCode read_error(TestNetwork& network, Machine& machine, const ChunkAddress&
   return chunk ? ErrorCode::kAlreadyExists : chunk.error().code;
 }
 
-// Runs until `predicate` holds, and returns how often a node could vote on a chunk that it lacked.
-size_t count_premature_votes(TestNetwork& network, const std::function<bool()>& predicate,
-                             Duration timeout) {
-  size_t vote_count = 0;
+// Runs until `predicate` holds, and returns how often a node could attestation on a chunk that it
+// lacked.
+size_t count_premature_attestations(TestNetwork& network, const std::function<bool()>& predicate,
+                                    Duration timeout) {
+  size_t attestation_count = 0;
   const TimePoint deadline = network.world.get_time() + timeout;
   while (!predicate() && network.world.get_time() < deadline) {
     network.world.run_for(300ms);
@@ -25,12 +26,12 @@ size_t count_premature_votes(TestNetwork& network, const std::function<bool()>& 
           network.addresses[network.world.get_random().generate_below(network.addresses.size())];
       for (Machine* holder : network.rank_machines(address)) {
         if (holder->get_replicas().contains(address)) continue;
-        vote_count += holder->node->replicator.check_vote(address) ? 1 : 0;
+        attestation_count += holder->node->replicator.check_attestation(address) ? 1 : 0;
       }
     }
   }
   EXPECT_TRUE(predicate());
-  return vote_count;
+  return attestation_count;
 }
 
 TEST(Positions, ANewNetworkIsActiveWithinSeconds) {
@@ -40,7 +41,7 @@ TEST(Positions, ANewNetworkIsActiveWithinSeconds) {
   const std::vector<Machine*> holders = network.rank_machines(address);
   for (Machine& machine : network.machines) {
     const size_t rank = std::ranges::find(holders, &machine) - holders.begin();
-    EXPECT_EQ(machine.node->replicator.check_vote(address).has_value(), rank < 5);
+    EXPECT_EQ(machine.node->replicator.check_attestation(address).has_value(), rank < 5);
     EXPECT_EQ(machine.node->replicator.should_hold(address), rank < 7);
     EXPECT_EQ(read_error(network, machine, address), ErrorCode::kUnavailable);
     EXPECT_EQ(machine.node->replicator.get_status().state_reason, "");
@@ -184,14 +185,14 @@ TEST(CatchUp, ARestartTransfersOnlyWhatTheNodeMissed) {
   network.seed_chunks(100);
   const size_t old_count = machine.get_replicas().size();
   network.start_node(machine);
-  EXPECT_EQ(count_premature_votes(network, [&] { return machine.is_active(); }, 30s), 0);
+  EXPECT_EQ(count_premature_attestations(network, [&] { return machine.is_active(); }, 30s), 0);
   EXPECT_EQ(network.count_missing_replicas(7), 0);
   network.world.run_for(120s);
   EXPECT_EQ(network.count_transfers(), machine.get_replicas().size() - old_count);
   EXPECT_LE(network.count_transfers(), 100);
 }
 
-TEST(CatchUp, ANodeWithAnEmptyDiskVotesOnlyAfterItIsRefilled) {
+TEST(CatchUp, ANodeWithAnEmptyDiskAttestsOnlyAfterItIsRefilled) {
   TestNetwork network(15, {}, {.down_bytes_per_second = 10e6});
   network.seed_chunks(1000);
   Machine& machine = network.machines[6];
@@ -199,7 +200,7 @@ TEST(CatchUp, ANodeWithAnEmptyDiskVotesOnlyAfterItIsRefilled) {
   machine.node.reset();
   machine.host.disk.content = {};
   network.start_node(machine);
-  EXPECT_EQ(count_premature_votes(network, [&] { return machine.is_active(); }, 120s), 0);
+  EXPECT_EQ(count_premature_attestations(network, [&] { return machine.is_active(); }, 120s), 0);
   EXPECT_EQ(machine.get_replicas().size(), replica_count);
   EXPECT_EQ(network.count_transfers(), replica_count);
 }
@@ -271,7 +272,7 @@ TEST(CatchUp, RestartingAllNodesTransfersNothing) {
     network.world.run_for(300ms);
   }
   const auto is_active = [&] { return std::ranges::all_of(network.machines, &Machine::is_active); };
-  EXPECT_EQ(count_premature_votes(network, is_active, 60s), 0);
+  EXPECT_EQ(count_premature_attestations(network, is_active, 60s), 0);
   network.world.run_for(120s);
   EXPECT_EQ(network.count_transfers(), 0);
 }
@@ -285,7 +286,7 @@ TEST(CatchUp, AFewNodesThatRestartTogetherAreActiveWithinSeconds) {
   }
 }
 
-TEST(Isolation, AMinorityStopsVotingAndTheHealedNetworkAgrees) {
+TEST(Isolation, AMinorityStopsAttestingAndTheHealedNetworkAgrees) {
   TestNetwork network(24);
   network.seed_chunks(500);
   network.world.get_network().set_partition([](const sim::Host& source, const sim::Host& target) {
@@ -294,7 +295,8 @@ TEST(Isolation, AMinorityStopsVotingAndTheHealedNetworkAgrees) {
   network.world.run_for(100s);
   const Replicator& isolated = network.machines[4].node->replicator;
   EXPECT_TRUE(isolated.get_status().state_reason.starts_with("isolated"));
-  for (const ChunkAddress& address : network.addresses) EXPECT_FALSE(isolated.check_vote(address));
+  for (const ChunkAddress& address : network.addresses)
+    EXPECT_FALSE(isolated.check_attestation(address));
 
   network.world.run_for(300s);
   EXPECT_EQ(isolated.get_status().state_reason, "");

@@ -10,8 +10,8 @@ constexpr size_t kMaxRewriteCount = 64;
 }  // namespace
 
 void ReplicaRewriter::start_rewrite(const ChunkAddress& address) {
-  const HolderMap& map = reconciler_.get_map();
-  const Cell* cell = map.find_cell(address.get_prefix());
+  const placement::HolderMap& map = reconciler_.get_map();
+  const placement::Cell* cell = map.find_cell(address.get_prefix());
   if (cell == nullptr || !reconciler_.is_enabled(*cell) ||
       running_addresses_.size() == kMaxRewriteCount || !running_addresses_.insert(address).second) {
     return;

@@ -1,9 +1,9 @@
 #pragma once
 
-#include "protocol/network_context.hpp"
-#include "protocol/rpc.hpp"
+#include "membership/membership.hpp"
 #include "replication/replication_status.hpp"
-#include "routing/membership.hpp"
+#include "rpc/network_context.hpp"
+#include "rpc/rpc.hpp"
 
 namespace larkspur::replication {
 

@@ -1,11 +1,11 @@
-// Repair of addresses that lie beyond the horizon of some of their members.
+// Repair of addresses that lie beyond the known range of some of their members.
 #include "replication/test_network.hpp"
 
 namespace larkspur::replication {
 namespace {
 
 // The upper half of the key space has as many nodes as the parameter. So the other members of its
-// addresses are in the lower half, which has enough nodes to be their horizon.
+// addresses are in the lower half, which has enough nodes to be their known range.
 class SparseRange : public ::testing::TestWithParam<size_t> {
  protected:
   void SetUp() override {

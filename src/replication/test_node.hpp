@@ -2,12 +2,12 @@
 
 #include <map>
 
-#include "protocol/chunk_rpc.hpp"
-#include "protocol/possession.hpp"
-#include "protocol/replication_rpc.hpp"
-#include "replication/replicator.hpp"
-#include "routing/router.hpp"
-#include "sim/world.hpp"
+#include "membership/router.hpp"
+#include "node/replicator.hpp"
+#include "rpc/chunk_rpc.hpp"
+#include "rpc/possession.hpp"
+#include "rpc/replication_rpc.hpp"
+#include "testing/world/world.hpp"
 
 namespace larkspur::replication {
 

@@ -8,9 +8,9 @@
 #include <optional>
 #include <vector>
 
-#include "sqlite/database.hpp"
 #include "storage/prefix_filter.hpp"
 #include "storage/record_format.hpp"
+#include "storage/sqlite/database.hpp"
 #include "storage/summary_tree.hpp"
 
 namespace larkspur::storage {

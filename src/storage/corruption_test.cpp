@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "core/hash.hpp"
-#include "sqlite/database.hpp"
+#include "storage/sqlite/database.hpp"
 #include "storage/store_fixture.hpp"
 
 namespace larkspur::storage {

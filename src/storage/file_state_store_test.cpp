@@ -4,8 +4,8 @@
 
 #include "core/file.hpp"
 #include "core/hash.hpp"
-#include "test_support/temporary_directory.hpp"
-#include "test_support/virtual_loop.hpp"
+#include "testing/support/temporary_directory.hpp"
+#include "testing/support/virtual_loop.hpp"
 
 namespace larkspur {
 namespace {

@@ -6,7 +6,7 @@
 
 #include "protocol/chunk_store.hpp"
 
-// The bytes of one record of a segment file, as docs/storage.md specifies them.
+// The bytes of one record of a segment file, as docs/reference/storage.md specifies them.
 namespace larkspur::storage {
 
 // Records start at multiples of this size, so that O_DIRECT can write them, a torn write cannot

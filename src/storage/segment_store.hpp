@@ -15,8 +15,9 @@ namespace storage {
 class BlockingStore;
 }
 
-// The ChunkStore of a real node: append-only segment files and an index, as docs/storage.md
-// describes them. Concurrent puts share one sync. It must outlive its callers' Tasks.
+// The ChunkStore of a real node: append-only segment files and an index, as
+// docs/reference/storage.md describes them. Concurrent puts share one sync. It must outlive its
+// callers' Tasks.
 class SegmentStore final : public ChunkStore {
  public:
   // Recovers from a crash, and blocks while it does so.

@@ -10,8 +10,8 @@
 #include "core/async.hpp"
 #include "core/random.hpp"
 #include "storage/segment_store.hpp"
-#include "test_support/temporary_directory.hpp"
-#include "test_support/virtual_loop.hpp"
+#include "testing/support/temporary_directory.hpp"
+#include "testing/support/virtual_loop.hpp"
 
 namespace larkspur::storage {
 

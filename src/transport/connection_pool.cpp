@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "protocol/dial_bucket.hpp"
+#include "rpc/dial_bucket.hpp"
 
 namespace larkspur::transport {
 namespace {

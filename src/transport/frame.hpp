@@ -5,9 +5,10 @@
 #include <string_view>
 #include <variant>
 
-#include "protocol/transport.hpp"
+#include "rpc/transport.hpp"
 
-// The frames that multiplex requests on one connection. docs/transport.md gives their layout.
+// The frames that multiplex requests on one connection. docs/reference/transport.md gives their
+// layout.
 namespace larkspur::transport {
 
 // One request and its response. The dialling side chooses the id.

@@ -4,7 +4,7 @@
 #include <array>
 
 #include "core/scope_exit.hpp"
-#include "protocol/peer_error.hpp"
+#include "rpc/peer_error.hpp"
 
 namespace larkspur::transport {
 namespace {

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "core/bytes.hpp"
-#include "test_support/virtual_loop.hpp"
+#include "testing/support/virtual_loop.hpp"
 
 namespace larkspur::transport {
 namespace {

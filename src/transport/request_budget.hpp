@@ -3,7 +3,7 @@
 #include <map>
 #include <optional>
 
-#include "protocol/transport.hpp"
+#include "rpc/transport.hpp"
 #include "transport/transport_options.hpp"
 
 namespace larkspur::transport {

@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "protocol/transport.hpp"
+#include "rpc/transport.hpp"
 #include "transport/asio_loop.hpp"
 #include "transport/transport_options.hpp"
 

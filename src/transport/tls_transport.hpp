@@ -2,14 +2,14 @@
 
 #include <memory>
 
-#include "protocol/transport.hpp"
+#include "rpc/transport.hpp"
 #include "transport/asio_loop.hpp"
 #include "transport/transport_options.hpp"
 
 namespace larkspur {
 
 // The Transport of a real process: TCP and mutual TLS 1.3 with Ed25519 keys. It must outlive the
-// Tasks that it returns. docs/transport.md has the wire format.
+// Tasks that it returns. docs/reference/transport.md has the wire format.
 class TlsTransport : public Transport {
  public:
   // Fails with kIoError, naming the endpoint, if it cannot listen or the source address is not

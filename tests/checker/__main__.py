@@ -24,7 +24,7 @@ def print_report(report: Json) -> None:
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(prog="checker", description="See docs/promises.md.")
+    parser = argparse.ArgumentParser(prog="checker", description="See docs/testing/promises.md.")
     parser.add_argument("run_directory", type=Path, help="gets report.json and timeline.png")
     run_directory = parser.parse_args().run_directory
     try:

@@ -1,4 +1,4 @@
-"""Reads the copy of the ledger's database, as docs/books.md defines it."""
+"""Reads the copy of the ledger's database, as docs/reference/accounting.md defines it."""
 
 import contextlib
 import sqlite3

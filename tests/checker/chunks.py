@@ -4,7 +4,7 @@ from dataclasses import dataclass, field
 
 from checker.books import Books
 from checker.record import Json, Record
-from checker.statements import Proof, StatementError, Vote, verify_proof, verify_vote
+from checker.statements import Attestation, Proof, StatementError, verify_attestation, verify_proof
 
 
 @dataclass
@@ -20,8 +20,8 @@ class Chunk:
     """No receipt can be newer: when the chunk last entered a home, which may be a recovered one."""
     proof: Proof | None = None
     """The evidence exists only if the upload finished."""
-    quotes: list[Vote] = field(default_factory=list)
-    receipts: list[Vote] = field(default_factory=list)
+    quotes: list[Attestation] = field(default_factory=list)
+    receipts: list[Attestation] = field(default_factory=list)
     errors: list[str] = field(default_factory=list)
 
     @property
@@ -61,13 +61,13 @@ def _apply_payment_times(record: Record, books: Books, chunks: dict[str, Chunk])
 def _verify_evidence(record: Record, chunk: Chunk, item: Json) -> None:
     parameters = record.parameters
     try:
-        chunk.quotes = [verify_vote(parameters, "Quote", quote) for quote in item["quotes"]]
-        chunk.receipts = [verify_vote(parameters, "Receipt", r) for r in item["receipts"]]
+        chunk.quotes = [verify_attestation(parameters, "Quote", quote) for quote in item["quotes"]]
+        chunk.receipts = [verify_attestation(parameters, "Receipt", r) for r in item["receipts"]]
         chunk.proof = verify_proof(parameters, item["proof"])
     except StatementError as error:
         chunk.errors.append(str(error))
         return
     if chunk.proof != Proof(chunk.address, item["price"]):
         chunk.errors.append(f"{chunk.proof} is not for this address at price {item['price']}")
-    if any(vote.address != chunk.address for vote in chunk.quotes + chunk.receipts):
+    if any(attestation.address != chunk.address for attestation in chunk.quotes + chunk.receipts):
         chunk.errors.append("a quote or receipt is for another address")

@@ -1,4 +1,4 @@
-"""The ranking of docs/protocol.md, over every identity that existed in the run."""
+"""The ranking of docs/reference/protocol.md, over every identity that existed in the run."""
 
 import hashlib
 from bisect import bisect_left

@@ -1,4 +1,4 @@
-"""Reads a run directory, whose format docs/testbed.md defines."""
+"""Reads a run directory, whose format docs/testing/testbed.md defines."""
 
 import json
 import math

@@ -1,4 +1,4 @@
-"""Runs every check. docs/promises.md describes them under the same names."""
+"""Runs every check. docs/testing/promises.md describes them under the same names."""
 
 from collections.abc import Callable
 

@@ -1,4 +1,4 @@
-"""Verifies and decodes signed statements, as docs/protocol.md defines them."""
+"""Verifies and decodes signed statements, as docs/reference/protocol.md defines them."""
 
 import hashlib
 from collections import defaultdict
@@ -20,7 +20,7 @@ class StatementError(Exception):
 
 
 @dataclass(frozen=True)
-class Vote:
+class Attestation:
     """A quote or a receipt."""
 
     address: str
@@ -35,7 +35,7 @@ class Proof:
     price: int
 
 
-def verify_vote(parameters: Parameters, type_name: str, item: Json) -> Vote:
+def verify_attestation(parameters: Parameters, type_name: str, item: Json) -> Attestation:
     """`item` is a quote or a receipt in the output of `larkspur receipts`."""
     key, salt = bytes.fromhex(item["public_key"]), bytes.fromhex(item["salt"])
     fields = _verify_item(parameters, type_name, key, item)
@@ -43,7 +43,7 @@ def verify_vote(parameters: Parameters, type_name: str, item: Json) -> Vote:
     if node_id != hashlib.sha256(key + salt).hexdigest():
         raise StatementError(f"{type_name} of node {node_id} is signed by another key")
     group = frozenset(member.hex() for member in fields[5])
-    return Vote(_get_hexadecimal(fields, 1), node_id, sum(fields[3][-1:]), group)
+    return Attestation(_get_hexadecimal(fields, 1), node_id, sum(fields[3][-1:]), group)
 
 
 def verify_proof(parameters: Parameters, item: Json) -> Proof:

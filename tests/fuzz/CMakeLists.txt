@@ -23,7 +23,7 @@ function(larkspur_add_fuzzer name)
 endfunction()
 
 add_library(fuzz_cluster STATIC tapped_cluster.cpp)
-target_link_libraries(fuzz_cluster PUBLIC larkspur_sim_cluster)
+target_link_libraries(fuzz_cluster PUBLIC larkspur_cluster)
 
 larkspur_add_fuzzer(connection larkspur_transport)
 larkspur_add_fuzzer(frame larkspur_transport)

@@ -2,7 +2,7 @@
 // is answered, and the books still balance.
 
 #include "fuzz_target.hpp"
-#include "protocol/ledger_rpc.hpp"
+#include "rpc/ledger_rpc.hpp"
 #include "tapped_cluster.hpp"
 
 namespace larkspur::fuzz {

@@ -2,9 +2,9 @@
 // saves and reads a chunk or a node catches up. The selector's bits choose the honest nodes.
 
 #include "fuzz_target.hpp"
-#include "protocol/chunk_rpc.hpp"
-#include "protocol/ledger_rpc.hpp"
-#include "protocol/replication_rpc.hpp"
+#include "rpc/chunk_rpc.hpp"
+#include "rpc/ledger_rpc.hpp"
+#include "rpc/replication_rpc.hpp"
 #include "tapped_cluster.hpp"
 
 namespace larkspur::fuzz {

@@ -5,8 +5,8 @@
 #include "fuzz_target.hpp"
 #include "storage/record_format.hpp"
 #include "storage/segment_store.hpp"
-#include "test_support/temporary_directory.hpp"
-#include "test_support/virtual_loop.hpp"
+#include "testing/support/temporary_directory.hpp"
+#include "testing/support/virtual_loop.hpp"
 
 namespace larkspur::fuzz {
 namespace {

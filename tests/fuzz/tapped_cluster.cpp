@@ -1,7 +1,7 @@
 #include "tapped_cluster.hpp"
 
-#include "protocol/forwarding_transport.hpp"
-#include "sim_cluster/test_books.hpp"
+#include "rpc/forwarding_transport.hpp"
+#include "testing/cluster/test_accounting.hpp"
 
 namespace larkspur::fuzz {
 namespace {

@@ -4,7 +4,7 @@
 #include <optional>
 #include <set>
 
-#include "sim_cluster/cluster.hpp"
+#include "testing/cluster/cluster.hpp"
 
 namespace larkspur::fuzz {
 

@@ -11,7 +11,7 @@ from pathlib import Path
 from mutation.catalog import DIRECTORY, REPOSITORY, Edit, load_mutations
 
 PROGRAMS = ["larkspur", "larkspur-node", "larkspur-ledger", "larkspur-node-dishonest"]
-BUILD_INPUTS = ["src", "cmake", "packaging", "CMakeLists.txt", "CMakePresets.json"]
+BUILD_INPUTS = ["src", "testing", "cmake", "packaging", "CMakeLists.txt", "CMakePresets.json"]
 SOURCE_COPY = REPOSITORY / "build/mutation/source"
 
 

@@ -2,8 +2,8 @@
 
 #include <thread>
 
-#include "sql/database.hpp"
-#include "sql/test_database.hpp"
+#include "ledger/sql/database.hpp"
+#include "ledger/sql/test_database.hpp"
 
 namespace larkspur::sql {
 namespace {

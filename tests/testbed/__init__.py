@@ -1,1 +1,1 @@
-"""Runs real Larkspur processes on shaped, firewalled links under faults; see docs/testbed.md."""
+"""Runs real processes on shaped, firewalled links under faults; see docs/testing/testbed.md."""

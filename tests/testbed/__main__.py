@@ -104,7 +104,7 @@ def _create_parser() -> argparse.ArgumentParser:
         programs.add_argument(f"--{name}", type=_resolve_path, default=default, help=default)
     output.add_argument("--output", type=_resolve_path, required=True, help="a new directory")
 
-    parser = argparse.ArgumentParser(prog="testbed", description="See docs/testbed.md.")
+    parser = argparse.ArgumentParser(prog="testbed", description="See docs/testing/testbed.md.")
     subparsers = parser.add_subparsers(required=True)
     commands = {}
     for name, function, parents, summary in (

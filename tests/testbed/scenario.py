@@ -1,4 +1,4 @@
-"""The scenario file. docs/testbed.md describes each key."""
+"""The scenario file. docs/testing/testbed.md describes each key."""
 
 import tomllib
 from collections.abc import Mapping, Sequence

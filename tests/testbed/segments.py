@@ -1,4 +1,4 @@
-"""Reads a node's segments, as docs/storage.md defines them. It does not use their index."""
+"""Reads a node's segments without their index, as docs/reference/storage.md defines them."""
 
 import hashlib
 import struct

@@ -1,4 +1,4 @@
-"""A second implementation of the wire format in docs/transport.md, for requests to one node."""
+"""A second implementation of docs/reference/transport.md, for requests to one node."""
 
 import json
 import socket

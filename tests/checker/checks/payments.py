@@ -6,7 +6,7 @@ from itertools import combinations
 
 from checker.record import Parameters, describe_command
 from checker.run import Run
-from checker.statements import Vote
+from checker.statements import Attestation
 from checker.verdict import Verdict
 
 MAX_PRICE_STEP = 5
@@ -126,7 +126,7 @@ def compute_price(parameters: Parameters, fullness: float) -> int:
     return parameters.price_floor + price_range * step**2 // MAX_PRICE_STEP**2
 
 
-def list_agreed_prices(parameters: Parameters, quotes: Sequence[Vote]) -> set[int]:
+def list_agreed_prices(parameters: Parameters, quotes: Sequence[Attestation]) -> set[int]:
     """Returns the price of each majority with which most quotes count."""
     distinct = {
         quote.node_id: quote

@@ -2,7 +2,7 @@
 
 from checker.record import Json, describe_command
 from checker.run import Run
-from checker.statements import StatementError, verify_vote
+from checker.statements import StatementError, verify_attestation
 from checker.verdict import Verdict
 
 
@@ -49,7 +49,9 @@ def check_repeated_receipts(run: Run, verdict: Verdict) -> None:
 
 def _check_receipts(run: Run, verdict: Verdict, item: Json, begin_s: float) -> None:
     address = item["address"]
-    receipts = (verify_vote(run.parameters, "Receipt", receipt) for receipt in item["receipts"])
+    receipts = (
+        verify_attestation(run.parameters, "Receipt", receipt) for receipt in item["receipts"]
+    )
     signer_ids = {receipt.node_id for receipt in receipts if receipt.address == address}
     signers = [run.truth.nodes_by_id[node_id] for node_id in signer_ids]
     false_signers = [node.name for node in signers if run.has_lost_chunk(node, address, begin_s)]

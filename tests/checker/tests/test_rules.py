@@ -9,7 +9,7 @@ from checker.checks.payments import compute_price, list_agreed_prices
 from checker.placement import CANDIDATE_COUNT, Placement, compute_positions
 from checker.record import Parameters
 from checker.series import Series
-from checker.statements import Vote
+from checker.statements import Attestation
 from checker.storm_metrics import list_rate_ratios
 from checker.verdict import Verdict
 
@@ -35,8 +35,8 @@ def test_price_curve():
 
 def test_agreed_price_is_third_lowest_of_signers_that_list_each_other():
     prices = {"a": 100, "b": 136, "c": 244, "d": 424, "e": 1000}
-    quotes = [Vote("", i, price, frozenset(prices)) for i, price in prices.items()]
-    outsider = Vote("", "f", 100, frozenset("abcdf"))
+    quotes = [Attestation("", i, price, frozenset(prices)) for i, price in prices.items()]
+    outsider = Attestation("", "f", 100, frozenset("abcdf"))
     assert list_agreed_prices(PARAMETERS, [outsider, *quotes]) == {244}
     assert list_agreed_prices(PARAMETERS, [outsider, *quotes[:2]]) == set()
     assert list_agreed_prices(PARAMETERS, [quotes[0]] * 3) == set()

@@ -314,5 +314,5 @@ def test_falsified_record_fails(copied_directory, name, falsify):
 
 
 def test_every_check_is_documented():
-    text = (REPOSITORY / "docs/promises.md").read_text()
+    text = (REPOSITORY / "docs/testing/promises.md").read_text()
     assert [name for name in CHECKS if f"`{name}`" not in text] == []

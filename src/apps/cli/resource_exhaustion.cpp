@@ -1,0 +1,56 @@
+#include "apps/cli/resource_exhaustion.hpp"
+
+#include <unistd.h>
+
+#include <cstdlib>
+#include <exception>
+#include <mutex>
+#include <new>
+#include <system_error>
+
+#include "apps/cli/command_output.hpp"
+
+namespace larkspur {
+namespace {
+
+// Formatted in advance, because the handlers cannot allocate.
+std::string stdout_text;
+std::string stderr_text;
+std::terminate_handler default_terminate_handler = nullptr;
+
+[[noreturn]] void print_error_and_exit() {
+  // Never unlocked, so that only one of several failing threads prints.
+  static std::mutex mutex;
+  mutex.lock();
+  std::ignore = write(STDOUT_FILENO, stdout_text.data(), stdout_text.size());
+  std::ignore = write(STDERR_FILENO, stderr_text.data(), stderr_text.size());
+  std::_Exit(get_exit_status(ErrorCode::kResourceExhausted));
+}
+
+void handle_terminate() {
+  try {
+    if (const auto exception = std::current_exception()) std::rethrow_exception(exception);
+  } catch (const std::system_error& error) {
+    // This is how std::thread reports a limit on threads, or no memory for a stack.
+    if (error.code() == std::errc::resource_unavailable_try_again) print_error_and_exit();
+  } catch (...) {
+    default_terminate_handler();
+  }
+  default_terminate_handler();
+}
+
+}  // namespace
+
+void exit_on_resource_exhaustion(bool is_json) {
+  const Error error{ErrorCode::kResourceExhausted,
+                    "the system refuses more memory or threads; check the free memory and the "
+                    "limits that `ulimit -v -d -u` prints"};
+  stdout_text = is_json ? format_json({{"error", format_error(error)}}) + "\n" : "";
+  stderr_text = format_error_line(error) + "\n";
+  std::set_new_handler(print_error_and_exit);
+  if (default_terminate_handler == nullptr) {
+    default_terminate_handler = std::set_terminate(handle_terminate);
+  }
+}
+
+}  // namespace larkspur

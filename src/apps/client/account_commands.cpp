@@ -1,0 +1,206 @@
+#include "apps/client/account_commands.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "apps/client/catalog.hpp"
+#include "apps/client/path_output.hpp"
+#include "apps/client/upload_log.hpp"
+#include "archive/chunk_list.hpp"
+#include "core/units.hpp"
+
+namespace larkspur::client_app {
+namespace {
+
+constexpr Duration kCatalogRefreshTimeout = 5s;
+constexpr size_t kEvidenceBatchSize = 256;
+
+std::string format_upload_line(int64_t unix_time_s, uint64_t size, Amount cost,
+                               std::string_view name, std::string_view detail) {
+  return fmt::format("{}  {:>10}  cost {:<9}  {}\n    {}", format_local_time(unix_time_s),
+                     format_size(size), cost.value, escape_text(name), escape_text(detail));
+}
+
+void add_upload_item(Report& report, const wire::CatalogEntry& entry) {
+  Json item;
+  set_name_member(item, "name", entry.name());
+  item.update({{"state", "saved"},
+               {"link", entry.link()},
+               {"unix_time_s", entry.unix_time_s()},
+               {"bytes", entry.size()},
+               {"chunk_count", entry.chunk_count()},
+               {"cost", entry.cost()}});
+  report.add_item(item, format_upload_line(entry.unix_time_s(), entry.size(), {entry.cost()},
+                                           entry.name(), entry.link()));
+}
+
+void add_upload_item(Report& report, const UnfinishedUpload& upload) {
+  Json item;
+  set_name_member(item, "name", upload.name);
+  set_name_member(item, "source", upload.source);
+  item.update({{"state", "unfinished"},
+               {"link", nullptr},
+               {"unix_time_s", upload.unix_time_s},
+               {"bytes", upload.size},
+               {"saved_bytes", upload.saved_size},
+               {"cost", upload.paid_amount.value},
+               {"prepaid_amount", upload.prepaid_amount.value}});
+  const std::string detail =
+      fmt::format("UNFINISHED: {} saved, {} prepaid; to resume, put '{}'",
+                  format_size(upload.saved_size), upload.prepaid_amount.value, upload.source);
+  report.add_item(item, format_upload_line(upload.unix_time_s, upload.size, upload.paid_amount,
+                                           upload.name, detail));
+}
+
+template <typename Statement>
+Json format_envelope(const StatementCodec& codec, const wire::Signed& envelope) {
+  return {{"signed_bytes",
+           encode_hex(codec.get_signed_bytes(Statement::default_instance(), envelope.body()))},
+          {"signature", encode_hex(envelope.signature())}};
+}
+
+template <typename Statement>
+Json format_statements(const StatementCodec& codec, const wire::StoredStatements& stored) {
+  Json items = Json::array();
+  for (const wire::StoredStatement& statement : stored.statements()) {
+    const PublicKey key = PublicKey::from_bytes(statement.public_key()).value_or(PublicKey{});
+    Json item = {{"node_id", compute_node_id(key, statement.salt()).to_hex()},
+                 {"price", statement.price()},
+                 {"public_key", key.to_hex()},
+                 {"salt", encode_hex(statement.salt())}};
+    item.update(format_envelope<Statement>(codec, statement.envelope()));
+    items.push_back(std::move(item));
+  }
+  return items;
+}
+
+void add_evidence_item(Session& session, const ChunkEvidence& chunk) {
+  const StatementCodec codec(get_ed25519_scheme(), session.get_network());
+  session.get_report().add_item(
+      {{"address", chunk.address.to_hex()},
+       {"price", chunk.price.value},
+       {"proof", format_envelope<wire::PaymentProof>(codec, chunk.proof)},
+       {"quotes", format_statements<wire::Quote>(codec, chunk.quotes)},
+       {"receipts", format_statements<wire::Receipt>(codec, chunk.receipts)}},
+      fmt::format("{}  price {}  {} quotes  {} receipts", chunk.address.to_hex(), chunk.price.value,
+                  chunk.quotes.statements_size(), chunk.receipts.statements_size()));
+}
+
+}  // namespace
+
+Result<> initialize_home(const SessionOptions& options,
+                         const std::filesystem::path& recovery_key_file) {
+  if (options.network_file.empty() && (recovery_key_file.empty() || recovery_key_file == "-")) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "init requires --network FILE, or a recovery kit as --recovery-key FILE");
+  }
+  std::optional<Secret> secret;
+  if (!recovery_key_file.empty()) {
+    ASSIGN_OR_RETURN(
+        secret, Secret::from_file(recovery_key_file == "-" ? "/dev/stdin" : recovery_key_file));
+  }
+  ASSIGN_OR_RETURN(const NetworkConfig network,
+                   options.network_file.empty() ? read_recovery_kit_network(recovery_key_file)
+                                                : NetworkConfig::from_file(options.network_file));
+  ASSIGN_OR_RETURN(const Home home, Home::locate(options.home));
+  return home.initialize(network, secret);
+}
+
+Task<Result<>> run_open_account(Session& session) {
+  CO_ASSIGN_OR_RETURN(const Home home, Home::locate(session.get_options().home));
+  CO_RETURN_IF_ERROR(co_await run_balance(session));
+  CO_ASSIGN_OR_RETURN(const AccountEntries catalog,
+                      co_await synchronize_entries(session, wire::COLLECTION_CATALOG));
+  CommandOutput& output = session.get_report().get_output();
+  const std::string kit_path = home.get_recovery_kit_path();
+  output.json.update({{"upload_count", catalog.size()}, {"recovery_kit", kit_path}});
+  output.text += fmt::format(
+      "Uploads: {}\n\nCopy '{}' to a safe place AWAY FROM THIS COMPUTER.\nIt is the only way to "
+      "recover your uploads and balance, and anyone who has it can use both.\n",
+      catalog.size(), kit_path);
+  co_return {};
+}
+
+Result<CommandOutput> export_key(const SessionOptions& options) {
+  ASSIGN_OR_RETURN(const Home home, Home::locate(options.home));
+  ASSIGN_OR_RETURN(const Secret secret, home.read_secret());
+  return CommandOutput{{{"recovery_key", secret.to_recovery_key()}}, secret.to_recovery_key()};
+}
+
+Task<Result<>> run_balance(Session& session) {
+  CO_ASSIGN_OR_RETURN(const auto state, co_await session.call_ledger(wire::OpenAccountRequest()));
+  const std::string account = session.get_account().to_text();
+  session.get_report().get_output() = {
+      {{"account", account}, {"balance", state.balance()}, {"is_frozen", state.is_frozen()}},
+      fmt::format("Account: {}\nBalance: {}{}\n", account, state.balance(),
+                  state.is_frozen() ? " (frozen)" : "")};
+  co_return {};
+}
+
+Task<Result<>> run_history(Session& session) {
+  Report& report = session.get_report();
+  report.begin_list("entries");
+  wire::ListHistoryRequest request;
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const auto page, co_await session.call_ledger(request));
+    if (page.entries().empty()) co_return {};
+    for (const wire::HistoryEntry& entry : page.entries()) {
+      const std::string detail = entry.chunk_count() > 0
+                                     ? fmt::format("{} chunks", entry.chunk_count())
+                                     : escape_text(entry.reference());
+      report.add_item({{"id", entry.id()},
+                       {"unix_time_s", entry.unix_time_s()},
+                       {"kind", entry.kind()},
+                       {"amount", entry.amount()},
+                       {"reference", entry.reference()},
+                       {"chunk_count", entry.chunk_count()}},
+                      fmt::format("{}  {:8}  {:+12}  {}", format_local_time(entry.unix_time_s()),
+                                  entry.kind(), entry.amount(), detail));
+      request.set_after_id(entry.id());
+    }
+  }
+}
+
+Task<Result<>> run_list_uploads(Session& session) {
+  auto entries = co_await run_with_timeout(session.get_loop(), kCatalogRefreshTimeout,
+                                           synchronize_entries(session, wire::COLLECTION_CATALOG));
+  Report& report = session.get_report();
+  report.get_output().json["is_synchronized"] = entries.has_value();
+  if (!entries) {
+    session.get_progress().clear_line();
+    spdlog::warn(
+        "uploads from other computers may be missing: the ledger's catalog was not read: {}",
+        entries.error().message);
+    CO_ASSIGN_OR_RETURN(entries, co_await read_local_entries(session, wire::COLLECTION_CATALOG));
+  }
+  CO_ASSIGN_OR_RETURN(const auto catalog, decrypt_catalog(session.get_secret(), *entries));
+  CO_ASSIGN_OR_RETURN(const auto unfinished, co_await list_unfinished_uploads(session.get_state()));
+  report.begin_list("entries");
+  for (const wire::CatalogEntry& entry : catalog) add_upload_item(report, entry);
+  for (const UnfinishedUpload& upload : unfinished) add_upload_item(report, upload);
+  if (catalog.empty() && unfinished.empty()) report.get_output().text = "No uploads.";
+  co_return {};
+}
+
+Task<Result<>> run_receipts(Session& session, std::string link) {
+  CO_ASSIGN_OR_RETURN(LinkPath location, LinkPath::from_text(link));
+  CO_ASSIGN_OR_RETURN(const ChunkList chunks,
+                      co_await list_chunks(session.get_loop(), session, std::move(location)));
+  session.get_report().begin_list("chunks");
+  uint64_t found_count = 0;
+  for (std::span remainder(chunks.addresses); !remainder.empty();) {
+    const auto batch = remainder.first(std::min(kEvidenceBatchSize, remainder.size()));
+    remainder = remainder.subspan(batch.size());
+    CO_ASSIGN_OR_RETURN(const auto found,
+                        co_await read_evidence(session.get_state(), {batch.begin(), batch.end()}));
+    for (const ChunkEvidence& chunk : found) add_evidence_item(session, chunk);
+    found_count += found.size();
+  }
+  if (chunks.manifest_error) co_return std::unexpected(*chunks.manifest_error);
+  if (found_count == chunks.addresses.size()) co_return {};
+  co_return make_error(ErrorCode::kNotFound,
+                       "this home has no receipts for {} of {} chunks; `larkspur put` of the same "
+                       "source under the same secret collects them at no cost",
+                       chunks.addresses.size() - found_count, chunks.addresses.size());
+}
+
+}  // namespace larkspur::client_app

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <string>
+
+#include "apps/client/session.hpp"
+
+// The commands that show what an account and its home hold.
+namespace larkspur::client_app {
+
+// The local part of `init`. An empty `recovery_key_file` keeps or generates the secret.
+Result<> initialize_home(const SessionOptions& options,
+                         const std::filesystem::path& recovery_key_file);
+// The rest of `init`.
+Task<Result<>> run_open_account(Session& session);
+
+Result<CommandOutput> export_key(const SessionOptions& options);
+Task<Result<>> run_balance(Session& session);
+Task<Result<>> run_history(Session& session);
+Task<Result<>> run_list_uploads(Session& session);
+Task<Result<>> run_receipts(Session& session, std::string link);
+
+}  // namespace larkspur::client_app

@@ -1,0 +1,103 @@
+#include "apps/client/chunk_prober.hpp"
+
+#include <algorithm>
+
+namespace larkspur::client_app {
+namespace {
+
+constexpr size_t kMaxConcurrentProbeCount = 96;
+// Each probe makes the holders read the chunk, so a long wait probes less often.
+constexpr Duration kMinSettleInterval = 1s;
+constexpr Duration kMaxSettleInterval = 30s;
+constexpr int kWaitedTimePerInterval = 8;
+
+Json format_node_ids(const std::vector<NodeId>& ids) {
+  Json array = Json::array();
+  for (const NodeId& id : ids) array.push_back(id.to_hex());
+  return array;
+}
+
+size_t count_holding_members(const ChunkProbe& probe) {
+  return std::ranges::count_if(probe.group, [&](const NodeId& member) {
+    return std::ranges::find(probe.holders, member) != probe.holders.end();
+  });
+}
+
+}  // namespace
+
+ChunkProber::ChunkProber(Session& session, bool should_list, Duration settle_duration)
+    : session_(session),
+      should_list_(should_list),
+      settle_deadline_(session.get_loop().get_time() + settle_duration),
+      probes_(session.get_loop()) {}
+
+Task<> ChunkProber::start_probe(ChunkAddress address, std::optional<Payload> chunk) {
+  if (error_ || !started_addresses_.insert(address).second) co_return;
+  co_await probes_.wait_until_fewer_than(kMaxConcurrentProbeCount);
+  probes_.spawn(run_probe(address, std::move(chunk)));
+}
+
+Task<Result<ProbeSummary>> ChunkProber::wait_for_summary() {
+  co_await probes_.wait_for_all();
+  if (error_) co_return std::unexpected(*error_);
+  co_return summary_;
+}
+
+Task<> ChunkProber::run_probe(ChunkAddress address, std::optional<Payload> chunk) {
+  EventLoop& loop = session_.get_loop();
+  const TimePoint start_time = loop.get_time();
+  while (!error_) {
+    const auto probe = co_await session_.get_retry_policy().run_with_retries(
+        [&] { return session_.get_client().probe_chunk(address, chunk); });
+    if (!probe) {
+      error_ = probe.error();
+    } else if (has_whole_group(*probe) || loop.get_time() >= settle_deadline_) {
+      add_result(address, *probe);
+      co_return;
+    } else {
+      co_await wait_for_replication(start_time);
+    }
+  }
+}
+
+Task<> ChunkProber::wait_for_replication(TimePoint first_probe_time) {
+  EventLoop& loop = session_.get_loop();
+  ++waiting_count_;
+  session_.get_progress().set_delay_reason(
+      Error{ErrorCode::kUnderReplicated, "some chunks are not yet on all members of their group"});
+  co_await sleep_for(loop, std::clamp((loop.get_time() - first_probe_time) / kWaitedTimePerInterval,
+                                      kMinSettleInterval, kMaxSettleInterval));
+  if (--waiting_count_ == 0) session_.get_progress().set_delay_reason(std::nullopt);
+}
+
+bool ChunkProber::has_whole_group(const ChunkProbe& probe) const {
+  return count_holding_members(probe) >= session_.get_network().parameters.group_size;
+}
+
+void ChunkProber::add_result(const ChunkAddress& address, const ChunkProbe& probe) {
+  ++summary_.chunk_count;
+  if (has_progress_) session_.get_progress().add_completed(1);
+  std::string line;
+  if (probe.holders.empty()) {
+    ++summary_.missing_count;
+    line = fmt::format("chunk {}: MISSING", address.to_hex());
+  } else if (!has_whole_group(probe)) {
+    ++summary_.under_replicated_count;
+    line = fmt::format("chunk {}: on {} of {} members, {} copies in all", address.to_hex(),
+                       count_holding_members(probe), session_.get_network().parameters.group_size,
+                       probe.holders.size());
+  }
+  for (const RepairBacklog& backlog : probe.backlogs) {
+    summary_.repair_backlog_bytes = std::max(summary_.repair_backlog_bytes, backlog.byte_count);
+    summary_.repair_duration =
+        std::max(summary_.repair_duration, backlog.estimated_duration.value_or(0s));
+  }
+  if (!should_list_) return;
+  session_.get_report().add_item({{"address", address.to_hex()},
+                                  {"group", format_node_ids(probe.group)},
+                                  {"standbys", format_node_ids(probe.standbys)},
+                                  {"holders", format_node_ids(probe.holders)}},
+                                 line);
+}
+
+}  // namespace larkspur::client_app

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <set>
+
+#include "apps/client/session.hpp"
+
+namespace larkspur::client_app {
+
+struct ProbeSummary {
+  uint64_t chunk_count = 0;
+  uint64_t under_replicated_count = 0;  // Held by some node, but not by a whole group.
+  uint64_t missing_count = 0;           // Held by no node that answers.
+  // The largest among the nodes that answered.
+  uint64_t repair_backlog_bytes = 0;
+  Duration repair_duration{};
+};
+
+// Challenges the holders of each distinct chunk, concurrently.
+class ChunkProber {
+ public:
+  // With `should_list`, each chunk becomes an item of the report. A chunk that is not on its whole
+  // group is probed again until `settle_duration` has passed since this call.
+  ChunkProber(Session& session, bool should_list, Duration settle_duration);
+
+  // Returns once the probe is started. Without `chunk`, the probe has to fetch it.
+  Task<> start_probe(ChunkAddress address, std::optional<Payload> chunk);
+  Task<Result<ProbeSummary>> wait_for_summary();
+  const ProbeSummary& get_summary() const { return summary_; }
+  // From now on, each finished probe advances the session's progress.
+  void enable_progress() { has_progress_ = true; }
+
+ private:
+  Task<> run_probe(ChunkAddress address, std::optional<Payload> chunk);
+  // Sleeps before a repeated probe, and shows the reason in the progress meanwhile.
+  Task<> wait_for_replication(TimePoint first_probe_time);
+  bool has_whole_group(const ChunkProbe& probe) const;
+  void add_result(const ChunkAddress& address, const ChunkProbe& probe);
+
+  Session& session_;
+  bool should_list_;
+  TimePoint settle_deadline_;
+  size_t waiting_count_ = 0;
+  bool has_progress_ = false;
+  std::set<ChunkAddress> started_addresses_;
+  ProbeSummary summary_;
+  std::optional<Error> error_;
+  TaskScope probes_;
+};
+
+}  // namespace larkspur::client_app

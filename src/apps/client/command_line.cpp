@@ -1,0 +1,249 @@
+#include "apps/client/command_line.hpp"
+
+#include <unistd.h>
+
+#include "apps/cli/options.hpp"
+#include "apps/client/account_commands.hpp"
+#include "apps/client/put.hpp"
+#include "apps/client/read_commands.hpp"
+#include "apps/client/runner.hpp"
+#include "apps/client/verify.hpp"
+
+namespace larkspur::client_app {
+namespace {
+
+Result<Amount> parse_amount(std::string_view text) {
+  ASSIGN_OR_RETURN(const int64_t value, parse_decimal(text));
+  return Amount{value};
+}
+
+Result<IpAddress> parse_ip_address(std::string_view text) {
+  if (const auto address = IpAddress::from_text(trim_text(text))) return *address;
+  return make_error(ErrorCode::kInvalidArgument, "'{}' is not an IP address", text);
+}
+
+Result<std::string> parse_name(std::string_view text) {
+  if (is_valid_name(text)) return std::string(text);
+  return make_error(ErrorCode::kInvalidArgument,
+                    "expected a file name of 1 to 255 bytes without '/'");
+}
+
+// The values of all options, and the definition of each command.
+class CommandLine : public std::enable_shared_from_this<CommandLine> {
+ public:
+  explicit CommandLine(Program& program) : program_(program), root_(program.get_root()) {}
+
+  void add_global_options() {
+    root_
+        .add_option("--home", options_.home,
+                    "The directory of the secret, catalog and receipts (default: "
+                    "~/.local/share/larkspur)")
+        ->envname("LARKSPUR_HOME")
+        ->type_name("DIR");
+    root_
+        .add_option("--network", options_.network_file,
+                    "The network file; with it, reading a link needs no home")
+        ->type_name("FILE");
+    add_parsed_option(root_, "--bind-address", options_.bind_address, parse_ip_address,
+                      "The source address of connections")
+        ->type_name("IP");
+    root_
+        .add_option("--nat-entries", options_.nat_entry_count,
+                    "The most connections to open in any 2 minutes; beyond that, connected "
+                    "nodes relay the requests")
+        ->check(CLI::Range(1000, 1'000'000))
+        ->capture_default_str()
+        ->type_name("COUNT");
+    root_.add_option("--progress", progress_, "The format of the progress on stderr")
+        ->check(CLI::IsMember({"text", "json", "none"}))
+        ->capture_default_str();
+  }
+
+  void add_setup_commands() {
+    CLI::App& init = add_action(root_, "init", "Create a home and its account, or recover them",
+                                "--network network.json", [this]() -> Result<CommandOutput> {
+                                  RETURN_IF_ERROR(initialize_home(options_, recovery_key_file_));
+                                  return run(Access::kAccount, run_open_account);
+                                });
+    init.add_option("--network", options_.network_file,
+                    "The network file (default: the one in the recovery kit)")
+        ->type_name("FILE");
+    init.add_option("--recovery-key", recovery_key_file_,
+                    "A recovery kit or exported key of an earlier home; - is standard input")
+        ->type_name("FILE");
+    add_retry_option(init);
+
+    CLI::App& key = add_group("key", "Manage the secret", "export");
+    add_action(key, "export", "Print the recovery key, which grants access to everything",
+               "> recovery-key.txt", [this] { return export_key(options_); });
+
+    CLI::App& wallet = add_group("wallet", "Show the account", "balance");
+    add_retry_option(add_action(wallet, "balance", "Show the account id and its balance", "",
+                                [this] { return run(Access::kAccount, run_balance); }));
+    add_retry_option(add_action(wallet, "history", "List deposits and payments", "",
+                                [this] { return run(Access::kAccount, run_history); }));
+  }
+
+  void add_put_command() {
+    CLI::App& put = add_action(root_, "put", "Save a file, a directory tree or standard input",
+                               "/media/CARD_A --verify --retry-for 12h",
+                               [this] { return run(Access::kAccount, run_put, put_); });
+    put.add_option("PATH", put_.path, "What to save; - is standard input")->required();
+    add_parsed_option(put, "--name", put_.name, parse_name,
+                      "The name in the catalog, and the file name of standard input")
+        ->type_name("NAME");
+    add_parsed_option(put, "--max-price", options_.max_price, parse_amount,
+                      "The highest price to pay for one chunk")
+        ->type_name("AMOUNT");
+    add_parsed_option(put, "--max-total", options_.max_total, parse_amount,
+                      "The highest amount that this run may spend")
+        ->type_name("AMOUNT");
+    CLI::Option* dry_run = put.add_flag("--dry-run", put_.is_dry_run,
+                                        "Read the source and show the cost; pay nothing");
+    put.add_flag("--verify", put_.should_verify,
+                 "Then reread the source, and fail unless it is safe to erase")
+        ->excludes(dry_run);
+    add_transfer_options(put);
+  }
+
+  void add_read_commands() {
+    CLI::App& get = add_link_action(
+        "get", "Fetch a file or tree, or a part of one", "LINK/CLIPS/A001.mov A001.mov",
+        [this] { return run(Access::kReader, run_get, link_, output_path_); });
+    get.add_option("OUTPUT_PATH", output_path_, "The file or directory to create")->required();
+
+    CLI::App& cat = add_link_action(
+        "cat", "Write a file, or a range of it, to stdout", "LINK/A001.mov --offset 1G --length 4M",
+        [this] { return run(Access::kReader, run_cat, link_, offset_, length_); });
+    add_size_option(cat, "--offset", offset_, "The first byte");
+    add_size_option(cat, "--length", length_, "The most bytes to write");
+
+    add_link_action("share", "Print a link to one file or subdirectory that reveals nothing else",
+                    "LINK/CLIPS/A001.mov",
+                    [this] { return run(Access::kReader, run_share, link_); });
+  }
+
+  void add_inspection_commands() {
+    CLI::App& list = add_action(root_, "ls", "List the tree of a link, or this account's uploads",
+                                "LINK", [this] {
+                                  if (!listed_link_) return run(Access::kAccount, run_list_uploads);
+                                  return run(Access::kReader, run_list_tree, *listed_link_);
+                                });
+    list.add_option("LINK", listed_link_, "A link, optionally followed by /PATH");
+    add_retry_option(list);
+
+    CLI::App& verify = add_link_action("verify", "Challenge the holders of every chunk",
+                                       "LINK --source /media/CARD_A", [this] {
+                                         return run(source_ ? Access::kAccount : Access::kReader,
+                                                    run_verify, VerifyOptions{link_, source_});
+                                       });
+    verify.add_option("--source", source_, "Also reread PATH, and fail unless it is safe to erase")
+        ->type_name("PATH");
+
+    add_link_action("receipts", "List the price, signed quotes and signed receipts of every chunk",
+                    "LINK --json", [this] { return run(Access::kAccount, run_receipts, link_); });
+  }
+
+  void add_gateway_command() {
+    CLI::App& gateway = add_action(
+        root_, "gateway", "Serve /LINK[/PATH] over HTTP to players, editors and browsers",
+        "--listen 127.0.0.1:8080", [this] {
+          SessionOptions options = get_session_options();
+          // A player is better served by an error than by a response that stalls for minutes.
+          options.retry_duration = options.retry_duration.value_or(20s);
+          return run_command(
+              options, Access::kReader,
+              [&](Session& session) { return run_gateway(session, gateway_); },
+              StopSignal::kSucceeds);
+        });
+    add_endpoint_option(gateway, "--listen", gateway_.listen_address, "The address to listen on")
+        ->default_str(gateway_.listen_address.to_text());
+    gateway
+        .add_option("--allow-host", gateway_.allowed_hosts,
+                    "A further host name by which requests may address the gateway")
+        ->type_name("NAME");
+    add_transfer_options(gateway);
+    gateway.get_option("--retry-for")
+        ->description("How long a request keeps trying without progress (default: 20s)");
+  }
+
+ private:
+  SessionOptions get_session_options() const {
+    SessionOptions options = options_;
+    options.is_json = program_.is_json();
+    if (progress_ == "json") options.progress_mode = ProgressMode::kJson;
+    if (progress_ == "text") {
+      options.progress_mode =
+          isatty(STDERR_FILENO) != 0 ? ProgressMode::kTerminal : ProgressMode::kLines;
+    }
+    return options;
+  }
+
+  template <typename Function, typename... Arguments>
+  Result<CommandOutput> run(Access access, Function function, const Arguments&... arguments) const {
+    return run_command(get_session_options(), access,
+                       [&](Session& session) { return function(session, arguments...); });
+  }
+
+  CLI::App& add_group(const std::string& name, const std::string& description,
+                      const std::string& example_command) {
+    return program_.add_command(root_, name, description,
+                                fmt::format("larkspur {} {}", name, example_command), {});
+  }
+
+  CLI::App& add_action(CLI::App& parent, const std::string& name, const std::string& description,
+                       const std::string& example_arguments, Program::Action action) {
+    const std::string prefix = &parent == &root_ ? "larkspur" : "larkspur " + parent.get_name();
+    const std::string example = fmt::format("{} {} {}", prefix, name, example_arguments);
+    return program_.add_command(parent, name, description, std::string(trim_text(example)),
+                                [owner = shared_from_this(), action] { return action(); });
+  }
+
+  CLI::App& add_link_action(const std::string& name, const std::string& description,
+                            const std::string& example_arguments, Program::Action action) {
+    CLI::App& command = add_action(root_, name, description, example_arguments, std::move(action));
+    command.add_option("LINK", link_, "A link, optionally followed by /PATH")->required();
+    add_transfer_options(command);
+    return command;
+  }
+
+  void add_retry_option(CLI::App& command) {
+    add_duration_option(command, "--retry-for", options_.retry_duration,
+                        "How long to keep trying without progress (default: 5m once connected)");
+  }
+
+  void add_transfer_options(CLI::App& command) {
+    add_parsed_option(command, "--bwlimit", options_.bandwidth_limit, parse_rate_limit,
+                      "The highest rate in each direction; 30M is 30 MiB/s")
+        ->type_name("RATE");
+    add_retry_option(command);
+  }
+
+  Program& program_;
+  CLI::App& root_;
+  SessionOptions options_;
+  std::string progress_ = "text";
+  std::string recovery_key_file_;
+  PutOptions put_;
+  GatewayOptions gateway_;
+  std::string link_;
+  std::optional<std::string> listed_link_;
+  std::string output_path_;
+  std::optional<std::string> source_;
+  uint64_t offset_ = 0;
+  std::optional<uint64_t> length_;
+};
+
+}  // namespace
+
+void add_commands(Program& program) {
+  const auto command_line = std::make_shared<CommandLine>(program);
+  command_line->add_global_options();
+  command_line->add_setup_commands();
+  command_line->add_put_command();
+  command_line->add_read_commands();
+  command_line->add_inspection_commands();
+  command_line->add_gateway_command();
+}
+
+}  // namespace larkspur::client_app

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "apps/client/progress_printer.hpp"
+#include "archive/chunk_io.hpp"
+#include "core/event_loop.hpp"
+
+namespace larkspur::client_app {
+
+enum class ProgressMode { kNone, kTerminal, kLines, kJson };
+enum class ProgressUnit { kBytes, kChunks };
+
+struct ProgressStatus {
+  Amount paid_amount;
+  std::optional<Error> delay_reason;
+};
+
+// Prints the state of a command on stderr at a fixed interval. A quick command prints nothing.
+class Progress {
+ public:
+  Progress(EventLoop& loop, ProgressMode mode);
+
+  // `get_status` is called on the loop, for each report.
+  void set_status_source(std::function<ProgressStatus()> get_status) {
+    get_status_ = std::move(get_status);
+  }
+
+  // `phase` is one word, such as "saving". A `total` of zero means unknown.
+  void start_phase(std::string phase, uint64_t total = 0, ProgressUnit unit = ProgressUnit::kBytes);
+  void add_completed(uint64_t count) { completed_ += count; }
+  uint64_t get_completed() const { return completed_; }
+  ProgressCallback get_callback() {
+    return [this](uint64_t count) { add_completed(count); };
+  }
+  // Is shown unless the status has a reason of its own.
+  void set_delay_reason(std::optional<Error> reason) { delay_reason_ = std::move(reason); }
+
+  // Removes the line from a terminal, so that other output can follow.
+  void clear_line();
+  void stop();
+
+ private:
+  struct Sample {
+    TimePoint time;
+    uint64_t completed = 0;
+  };
+
+  void schedule_report();
+  void print_report();
+  // Returns the units per second over the last seconds.
+  double update_rate();
+  std::optional<Duration> estimate_remaining_time(double rate) const;
+  // Tells the printer what to show if the next report is late.
+  void prepare_stall_line(ProgressStatus status);
+  std::string format_line(double rate, const ProgressStatus& status) const;
+  std::string format_text(double rate, const ProgressStatus& status) const;
+  std::string format_event(double rate, const ProgressStatus& status) const;
+
+  EventLoop& loop_;
+  ProgressMode mode_;
+  std::function<ProgressStatus()> get_status_ = [] { return ProgressStatus(); };
+  std::string phase_;
+  ProgressUnit unit_ = ProgressUnit::kBytes;
+  uint64_t total_ = 0;
+  uint64_t completed_ = 0;
+  std::deque<Sample> samples_;
+  std::optional<Error> delay_reason_;
+  std::optional<ProgressPrinter> printer_;
+  Timer timer_;
+};
+
+}  // namespace larkspur::client_app

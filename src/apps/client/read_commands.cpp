@@ -1,0 +1,134 @@
+#include "apps/client/read_commands.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <array>
+
+#include "apps/client/path_output.hpp"
+#include "archive/range_reader.hpp"
+#include "archive/restore.hpp"
+#include "core/units.hpp"
+#include "gateway/server.hpp"
+#include "transport/socket.hpp"
+
+namespace larkspur::client_app {
+namespace {
+
+// In chunks. It keeps the link in use while the next chunk to be written is seconds late.
+constexpr size_t kMaxReadAhead = 224;
+
+Task<Result<Entry>> open_link(Session& session, const std::string& link) {
+  CO_ASSIGN_OR_RETURN(LinkPath location, LinkPath::from_text(link));
+  co_return co_await session.get_reader().open_entry(std::move(location));
+}
+
+void add_tree_item(Report& report, const std::string& path, const Entry& entry) {
+  constexpr std::array kTypeNames = {"file", "directory", "symlink"};
+  const Metadata& metadata = entry.metadata;
+  const auto& time = metadata.modification_time;
+  Json item;
+  set_name_member(item, "path", path);
+  item.update({{"type", kTypeNames.at(std::to_underlying(metadata.type))},
+               {"bytes", entry.get_totals().size},
+               {"mode", metadata.mode},
+               {"modification_time_s", time ? Json(time->seconds) : Json()}});
+  std::string suffix = metadata.type == EntryType::kDirectory ? "/" : "";
+  if (metadata.type == EntryType::kSymbolicLink) {
+    set_name_member(item, "link_target", metadata.link_target);
+    suffix = " -> " + metadata.link_target;
+  }
+  report.add_item(
+      item, fmt::format("{:>10}  {:16}  {}", format_size(entry.get_totals().size),
+                        time ? format_local_time(time->seconds) : "", escape_text(path + suffix)));
+}
+
+}  // namespace
+
+Task<Result<>> run_get(Session& session, std::string link, std::filesystem::path output_path) {
+  CO_ASSIGN_OR_RETURN(Entry root, co_await open_link(session, link));
+  Progress& progress = session.get_progress();
+  progress.start_phase("fetching", root.get_totals().size);
+  CO_ASSIGN_OR_RETURN(const FailureList failures,
+                      co_await restore_tree(session.get_reader(), std::move(root), output_path,
+                                            progress.get_callback()));
+  CommandOutput& output = session.get_report().get_output();
+  output.json = {{"bytes", progress.get_completed()},
+                 {"received_bytes", session.get_received_bytes()},
+                 {"elapsed_s", session.get_elapsed_seconds()}};
+  add_failures(output, "failure", failures);
+  if (failures.count > 0) {
+    const Error& first = failures.listed.front().error;
+    co_return make_error(first.code, "{} paths were not restored, the first because: {}",
+                         failures.count, first.message);
+  }
+  output.text = fmt::format("Fetched {} to '{}' in {}.", format_size(progress.get_completed()),
+                            escape_text(output_path.string()),
+                            format_duration(from_seconds(session.get_elapsed_seconds())));
+  co_return {};
+}
+
+Task<Result<>> run_cat(Session& session, std::string link, uint64_t offset,
+                       std::optional<uint64_t> length) {
+  CO_ASSIGN_OR_RETURN(const Entry file, co_await open_link(session, link));
+  if (file.metadata.type != EntryType::kFile) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "'{}' is not a regular file; see `larkspur ls`", file.metadata.name);
+  }
+  const uint64_t size = file.get_totals().size;
+  if (offset > size) {
+    co_return make_error(ErrorCode::kInvalidArgument, "--offset {} exceeds the file size {}",
+                         offset, size);
+  }
+  const uint64_t count = std::min(length.value_or(size), size - offset);
+  session.get_report().get_output().json = nullptr;
+  session.get_progress().start_phase("fetching", count);
+  RangeReader range(session.get_reader(), file, offset, count);
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const Payload bytes, co_await range.read_next(kMaxReadAhead));
+    if (bytes.get_size() == 0) co_return {};
+    CO_RETURN_IF_ERROR(co_await run_offloaded(session.get_loop(), WorkKind::kBlockingIo, [bytes] {
+      return write_standard_output(bytes.get_bytes());
+    }));
+    session.get_progress().add_completed(bytes.get_size());
+  }
+}
+
+Task<Result<>> run_share(Session& session, std::string link) {
+  CO_ASSIGN_OR_RETURN(const Entry entry, co_await open_link(session, link));
+  const std::string shared_link = Link{entry.record}.to_text();
+  session.get_report().get_output() = {{{"link", shared_link}}, shared_link};
+  co_return {};
+}
+
+Task<Result<>> run_list_tree(Session& session, std::string link) {
+  CO_ASSIGN_OR_RETURN(const Entry root, co_await open_link(session, link));
+  Report& report = session.get_report();
+  session.get_progress().start_phase("listing");
+  report.begin_list("entries");
+  TreeCursor cursor(session.get_reader(), root);
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const auto item, co_await cursor.read_next());
+    if (!item) co_return {};
+    if (item->depth > 0) {
+      add_tree_item(report, item->path, item->entry);
+    } else if (root.metadata.type != EntryType::kDirectory) {
+      add_tree_item(report, root.metadata.name, root);
+    }
+  }
+}
+
+Task<Result<>> run_gateway(Session& session, GatewayOptions options) {
+  session.get_progress().stop();
+  CO_ASSIGN_OR_RETURN(const auto endpoints, transport::look_up_host(options.listen_address));
+  options.allowed_hosts.push_back(options.listen_address.host);
+  CO_ASSIGN_OR_RETURN(const auto server,
+                      gateway::Server::create(session.get_loop(), session.get_reader(),
+                                              endpoints.front(), options.allowed_hosts));
+  const std::string url = fmt::format("http://{}/", server->get_endpoint().to_text());
+  session.get_report().get_output().json = {{"url", url}};
+  spdlog::info("serving {}LINK[/PATH]", url);
+  co_await server->run_accept_loop();
+  co_return {};
+}
+
+}  // namespace larkspur::client_app

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "apps/client/session.hpp"
+
+// The commands that need only a link. Each `link` is "LINK" or "LINK/PATH".
+namespace larkspur::client_app {
+
+Task<Result<>> run_get(Session& session, std::string link, std::filesystem::path output_path);
+Task<Result<>> run_cat(Session& session, std::string link, uint64_t offset,
+                       std::optional<uint64_t> length);
+Task<Result<>> run_share(Session& session, std::string link);
+Task<Result<>> run_list_tree(Session& session, std::string link);
+
+struct GatewayOptions {
+  HostPort listen_address{"127.0.0.1", 8080};
+  std::vector<std::string> allowed_hosts;
+};
+
+// Serves until it is cancelled.
+Task<Result<>> run_gateway(Session& session, GatewayOptions options);
+
+}  // namespace larkspur::client_app

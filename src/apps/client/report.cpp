@@ -1,0 +1,53 @@
+#include "apps/client/report.hpp"
+
+#include <cerrno>
+#include <csignal>
+#include <cstdio>
+
+#include "apps/cli/command_output.hpp"
+#include "core/utf8.hpp"
+
+namespace larkspur::client_app {
+namespace {
+
+// print_result reports a failed write, because the error flag of stdout stays set.
+void write_output(const std::string& text) { std::ignore = write_standard_output(text); }
+
+}  // namespace
+
+Result<> write_standard_output(std::string_view bytes) {
+  if (std::fwrite(bytes.data(), 1, bytes.size(), stdout) == bytes.size()) return {};
+  if (errno == EPIPE) {
+    // The transport ignores the signal for the sake of its sockets.
+    std::signal(SIGPIPE, SIG_DFL);
+    std::raise(SIGPIPE);
+  }
+  return make_system_error(errno, "cannot write to standard output");
+}
+
+void Report::begin_list(const std::string& key) {
+  has_list_ = true;
+  if (is_json_) write_output("{" + format_json(key) + ":[");
+}
+
+void Report::add_item(const Json& item, const std::string& line) {
+  progress_.clear_line();
+  if (is_json_) {
+    write_output((std::exchange(has_item_, true) ? "," : "") + format_json(item));
+  } else if (!line.empty()) {
+    write_output(line + "\n");
+  }
+}
+
+int Report::finish(const Result<>& result) {
+  progress_.stop();
+  if (!result) output_.error = Error{result.error().code, escape_text(result.error().message)};
+  if (!is_json_ || !has_list_) return print_result(std::move(output_), is_json_);
+  if (const auto& error = output_.error) {
+    output_.json["error"] = format_error(*error);
+  }
+  write_output(output_.json.empty() ? "]}\n" : "]," + format_json(output_.json).substr(1) + "\n");
+  return print_result(CommandOutput{.error = output_.error}, false);
+}
+
+}  // namespace larkspur::client_app

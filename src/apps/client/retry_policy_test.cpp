@@ -1,0 +1,64 @@
+#include "apps/client/retry_policy.hpp"
+
+#include <gtest/gtest.h>
+
+#include "testing/support/virtual_loop.hpp"
+
+namespace larkspur::client_app {
+namespace {
+
+class RetryPolicyTest : public testing::Test {
+ protected:
+  Task<Result<>> fail_until(TimePoint end_time, ErrorCode code) {
+    if (loop.get_time() >= end_time) co_return {};
+    co_return make_error(code, "outage");
+  }
+
+  Result<> run_through_outage(RetryPolicy& policy, Duration duration,
+                              ErrorCode code = ErrorCode::kNetworkUnreachable) {
+    const TimePoint start_time = loop.get_time();
+    Result<> result = loop.run_task(policy.run_with_retries(
+        [&] { return fail_until(start_time + duration, code); }, ErrorCode::kNoAgreement));
+    elapsed = loop.get_time() - start_time;
+    return result;
+  }
+
+  VirtualLoop loop;
+  SeededRandom random{1};
+  Duration elapsed{};
+};
+
+TEST_F(RetryPolicyTest, SurvivesOutagesShorterThanRetryDuration) {
+  RetryPolicy policy(loop, random, 1h);
+  EXPECT_TRUE(run_through_outage(policy, 59min));
+  EXPECT_TRUE(run_through_outage(policy, 59min));
+  EXPECT_FALSE(policy.get_delay_reason());
+  EXPECT_FALSE(run_through_outage(policy, 2h));
+  EXPECT_NEAR(to_seconds(elapsed), 3600, 5);
+}
+
+TEST_F(RetryPolicyTest, RetriesByDefaultOnlyAfterFirstSuccess) {
+  RetryPolicy policy(loop, random, std::nullopt);
+  EXPECT_FALSE(run_through_outage(policy, 1min));
+  EXPECT_TRUE(run_through_outage(policy, 0s));
+  EXPECT_TRUE(run_through_outage(policy, 1min));
+  EXPECT_FALSE(run_through_outage(policy, RetryPolicy::kDefaultDuration + 1min));
+}
+
+TEST_F(RetryPolicyTest, DoesNotCountTimeInWhichProcessWasStopped) {
+  RetryPolicy policy(loop, random, 1min);
+  Timer stop(loop);
+  stop.schedule(10s, [this] { loop.skip_time(1h); });
+  EXPECT_TRUE(run_through_outage(policy, 1h + 30s));
+}
+
+TEST_F(RetryPolicyTest, ReturnsPermanentAndFinalErrorsAtOnce) {
+  RetryPolicy policy(loop, random, 1h);
+  for (const ErrorCode code : {ErrorCode::kInsufficientFunds, ErrorCode::kNoAgreement}) {
+    EXPECT_EQ(run_through_outage(policy, 1min, code).error().code, code);
+    EXPECT_EQ(elapsed, 0s);
+  }
+}
+
+}  // namespace
+}  // namespace larkspur::client_app

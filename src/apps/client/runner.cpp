@@ -1,0 +1,48 @@
+#include "apps/client/runner.hpp"
+
+#include <sched.h>
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "core/async.hpp"
+
+namespace larkspur::client_app {
+namespace {
+
+// One thread encrypts and hashes about 600 MiB/s.
+constexpr int kMaxComputeThreadCount = 8;
+constexpr size_t kBlockingIoThreadCount = 6;
+
+// Leaves a core to the loop and the transport, whose latency otherwise starves the pipeline.
+// std::thread::hardware_concurrency would count cores that this process may not use.
+size_t choose_compute_thread_count() {
+  cpu_set_t cores{};
+  sched_getaffinity(0, sizeof(cores), &cores);
+  return std::clamp(CPU_COUNT(&cores) - 1, 1, kMaxComputeThreadCount);
+}
+
+Task<Result<>> wait_for_stop(AsioLoop& loop, StopSignal stop_signal) {
+  const int number = co_await loop.wait_for_stop_signal();
+  if (stop_signal == StopSignal::kSucceeds) co_return {};
+  co_return make_error(ErrorCode::kInterrupted, "stopped by signal {}; the same command resumes",
+                       number);
+}
+
+}  // namespace
+
+Result<CommandOutput> run_command(const SessionOptions& options, Access access,
+                                  const Command& command, StopSignal stop_signal) {
+  AsioLoop loop({.compute_thread_count = choose_compute_thread_count(),
+                 .blocking_io_thread_count = kBlockingIoThreadCount});
+  // It reports from here on, also while the files of the home are being opened.
+  Progress progress(loop, options.progress_mode);
+  ASSIGN_OR_RETURN(const auto session, Session::open(loop, progress, options, access));
+  const Result<> result =
+      loop.run_task(race(loop, wait_for_stop(loop, stop_signal), command(*session)));
+  loop.run_task(session->close());
+  // The loop's destructor would wait for a worker that is blocked on a pipe or on a failing card.
+  std::quick_exit(session->get_report().finish(result));
+}
+
+}  // namespace larkspur::client_app

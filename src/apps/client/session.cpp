@@ -1,0 +1,136 @@
+#include "apps/client/session.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "core/file.hpp"
+#include "transport/threaded_transport.hpp"
+
+namespace larkspur::client_app {
+namespace {
+
+constexpr size_t kRecordCacheSize = 30'000;
+constexpr size_t kMaxPeerCacheSize = 64 * kMiB;
+// Even with --retry-for 0, one attempt gets time for a connection and a request.
+constexpr Duration kMinAttemptDuration = 3s;
+
+Result<NetworkConfig> load_network(const SessionOptions& options, const Home& home) {
+  ASSIGN_OR_RETURN(NetworkConfig network, home.read_network());
+  if (options.network_file.empty()) return network;
+  ASSIGN_OR_RETURN(NetworkConfig given, NetworkConfig::from_file(options.network_file));
+  if (given.id == network.id) return given;
+  return make_error(ErrorCode::kInvalidNetworkFile,
+                    "network file '{}' is for network {}, but the home belongs to network {}",
+                    options.network_file.string(), given.id.to_hex(), network.id.to_hex());
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Session>> Session::open(AsioLoop& loop, Progress& progress,
+                                               const SessionOptions& options, Access access) {
+  std::unique_ptr<Session> session;
+  if (access == Access::kReader && !options.network_file.empty()) {
+    ASSIGN_OR_RETURN(NetworkConfig network, NetworkConfig::from_file(options.network_file));
+    session.reset(new Session(loop, progress, options, std::move(network)));
+  } else {
+    ASSIGN_OR_RETURN(const Home home, Home::locate(options.home));
+    ASSIGN_OR_RETURN(NetworkConfig network, load_network(options, home));
+    session.reset(new Session(loop, progress, options, std::move(network)));
+    session->peer_cache_path_ = home.get_peer_cache_path();
+    if (access == Access::kAccount) {
+      ASSIGN_OR_RETURN(session->secret_, home.read_secret());
+      ASSIGN_OR_RETURN(session->state_, StateDatabase::open(loop, home.get_state_path()));
+    }
+  }
+  RETURN_IF_ERROR(session->connect());
+  return session;
+}
+
+Session::Session(AsioLoop& loop, Progress& progress, const SessionOptions& options,
+                 NetworkConfig network)
+    : loop_(loop),
+      options_(options),
+      network_(std::move(network)),
+      start_time_(loop.get_time()),
+      records_({get_ed25519_scheme(), network_}, kRecordCacheSize),
+      retry_policy_(loop, random_, options.retry_duration),
+      progress_(progress),
+      report_(options.is_json, progress_) {}
+
+Result<> Session::connect() {
+  const Environment environment{loop_, random_, get_ed25519_scheme()};
+  // Nodes see only this key, so they cannot link chunks to the account or to other runs.
+  const KeyPair random_key = environment.signatures.derive_key_pair(random_.generate_id<KeySeed>());
+  ASSIGN_OR_RETURN(node_transport_,
+                   create_threaded_transport(
+                       loop_, make_transport_options(random_key, options_.bandwidth_limit)));
+  const KeyPair ledger_key = secret_ ? secret_->derive_account_key_pair() : random_key;
+  ASSIGN_OR_RETURN(ledger_transport_,
+                   TlsTransport::create(loop_, make_transport_options(ledger_key, {})));
+  ledger_.emplace(environment, *ledger_transport_, network_);
+
+  ClientOptions options{.max_price = options_.max_price, .max_total = options_.max_total};
+  options.retry_budget = limit_to_retry_duration(options.retry_budget);
+  options.read_retry_budget = limit_to_retry_duration(options.read_retry_budget);
+  options.on_chunk_paid = [this](const ChunkAddress& address, Amount price, bool is_charged) {
+    if (payment_observer_) payment_observer_(address, price, is_charged);
+  };
+  client_.emplace(NetworkContext{environment, network_, *node_transport_, records_}, *ledger_,
+                  std::move(options));
+  if (peer_cache_path_) {
+    const auto cache = read_file(*peer_cache_path_, kMaxPeerCacheSize);
+    if (cache) client_->import_peer_cache(*cache);
+  }
+  reader_.emplace(loop_, *this);
+  progress_.set_status_source([this] { return get_status(); });
+  return {};
+}
+
+TransportOptions Session::make_transport_options(const KeyPair& key_pair,
+                                                 std::optional<uint64_t> rate_limit) const {
+  return {.key_pair = key_pair,
+          .network_id = network_.id,
+          .network_parameters = network_.parameters,
+          .source_address = options_.bind_address,
+          .upload_rate_limit = rate_limit,
+          .download_rate_limit = rate_limit,
+          .limits = TransportLimits::make_for_client(options_.nat_entry_count)};
+}
+
+Duration Session::limit_to_retry_duration(Duration duration) const {
+  return std::clamp(options_.retry_duration.value_or(duration), kMinAttemptDuration, duration);
+}
+
+ProgressStatus Session::get_status() const {
+  const std::optional<Error> reason = client_->get_delay_reason();
+  return {client_->get_statistics().paid_amount,
+          reason ? reason : retry_policy_.get_delay_reason()};
+}
+
+uint64_t Session::get_sent_bytes() const {
+  return node_transport_->get_statistics().sent_bytes +
+         ledger_transport_->get_statistics().sent_bytes;
+}
+
+uint64_t Session::get_received_bytes() const {
+  return node_transport_->get_statistics().received_bytes +
+         ledger_transport_->get_statistics().received_bytes;
+}
+
+Task<Result<Payload>> Session::fetch_chunk(ChunkAddress address) {
+  // By default, one unavailable chunk does not hold up the report of the files that were restored.
+  const auto final_code =
+      options_.retry_duration ? std::nullopt : std::optional(ErrorCode::kUnavailable);
+  return retry_policy_.run_with_retries([this, address] { return client_->fetch_chunk(address); },
+                                        final_code);
+}
+
+Task<> Session::close() {
+  reader_.reset();
+  if (state_) co_await state_->wait_for_commits();
+  if (!peer_cache_path_ || node_transport_->get_statistics().received_bytes == 0) co_return;
+  const Result<> result =
+      write_file(*peer_cache_path_, client_->export_peer_cache(), Overwrite::kYes);
+  if (!result) spdlog::debug("the peer cache was not saved: {}", result.error().message);
+}
+
+}  // namespace larkspur::client_app

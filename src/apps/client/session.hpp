@@ -1,0 +1,102 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+
+#include "apps/client/home.hpp"
+#include "apps/client/report.hpp"
+#include "apps/client/retry_policy.hpp"
+#include "apps/client/state_database.hpp"
+#include "archive/reader.hpp"
+#include "client/client.hpp"
+#include "transport/tls_transport.hpp"
+
+namespace larkspur::client_app {
+
+struct SessionOptions {
+  std::filesystem::path home;
+  std::filesystem::path network_file;
+  std::optional<IpAddress> bind_address;
+  size_t nat_entry_count = kDefaultNatEntryCount;
+  std::optional<uint64_t> bandwidth_limit;
+  std::optional<Duration> retry_duration;
+  std::optional<Amount> max_price;
+  std::optional<Amount> max_total;
+  ProgressMode progress_mode = ProgressMode::kNone;
+  bool is_json = false;
+};
+
+// Whether a command uses the secret and the state of the home, or only a network file.
+enum class Access { kReader, kAccount };
+
+// The parts that one command runs with.
+class Session final : public ChunkSource {
+ public:
+  static Result<std::unique_ptr<Session>> open(AsioLoop& loop, Progress& progress,
+                                               const SessionOptions& options, Access access);
+
+  AsioLoop& get_loop() const { return loop_; }
+  const SessionOptions& get_options() const { return options_; }
+  const NetworkConfig& get_network() const { return network_; }
+  Client& get_client() { return *client_; }
+  ArchiveReader& get_reader() { return *reader_; }
+  RetryPolicy& get_retry_policy() { return retry_policy_; }
+  Progress& get_progress() { return progress_; }
+  Report& get_report() { return report_; }
+  double get_elapsed_seconds() const { return to_seconds(loop_.get_time() - start_time_); }
+  // Counts the traffic with nodes and with the ledger.
+  uint64_t get_sent_bytes() const;
+  uint64_t get_received_bytes() const;
+
+  // With Access::kAccount only.
+  const Secret& get_secret() const { return *secret_; }
+  StateDatabase& get_state() { return *state_; }
+  AccountId get_account() const { return {secret_->derive_account_key_pair().public_key}; }
+  void set_payment_observer(decltype(ClientOptions::on_chunk_paid) observer) {
+    payment_observer_ = std::move(observer);
+  }
+
+  template <typename Request>
+  Task<Result<ResponseOf<Request>>> call_ledger(Request request) {
+    return retry_policy_.run_with_retries([this, request] {
+      return ledger_->call(request, limit_to_retry_duration(kLedgerTimeout));
+    });
+  }
+  Task<Result<Payload>> fetch_chunk(ChunkAddress address) override;
+
+  // Completes the writes to the home. The command must have ended.
+  Task<> close();
+
+ private:
+  static constexpr Duration kLedgerTimeout = 15s;
+
+  Session(AsioLoop& loop, Progress& progress, const SessionOptions& options, NetworkConfig network);
+
+  Result<> connect();
+  TransportOptions make_transport_options(const KeyPair& key_pair,
+                                          std::optional<uint64_t> rate_limit) const;
+  Duration limit_to_retry_duration(Duration duration) const;
+  ProgressStatus get_status() const;
+
+  AsioLoop& loop_;
+  SessionOptions options_;
+  NetworkConfig network_;
+  TimePoint start_time_;
+  SystemRandom random_;
+  std::optional<std::filesystem::path> peer_cache_path_;
+  std::optional<Secret> secret_;
+  std::unique_ptr<StateDatabase> state_;
+  decltype(ClientOptions::on_chunk_paid) payment_observer_;
+  RecordVerifier records_;
+  std::unique_ptr<Transport> node_transport_;
+  std::unique_ptr<TlsTransport> ledger_transport_;
+  std::optional<LedgerClient> ledger_;
+  std::optional<Client> client_;
+  RetryPolicy retry_policy_;
+  std::optional<ArchiveReader> reader_;
+  Progress& progress_;
+  Report report_;
+};
+
+}  // namespace larkspur::client_app

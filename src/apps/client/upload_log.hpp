@@ -1,0 +1,64 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "apps/client/state_database.hpp"
+#include "client/types.hpp"
+#include "wire/home.pb.h"
+
+// The home's record of unfinished uploads, payments and receipts.
+namespace larkspur::client_app {
+
+struct UnfinishedUpload {
+  std::string source;  // An absolute path, or "-".
+  std::string name;
+  int64_t unix_time_s = 0;
+  uint64_t size = 0;
+  uint64_t saved_size = 0;
+  Amount paid_amount;
+  Amount prepaid_amount;  // For the chunks that are paid but not saved.
+};
+
+// Records one upload. An unfinished upload with the same source path and size is continued; the
+// size tells apart the cards that are mounted on one path.
+class UploadLog {
+ public:
+  static Task<Result<UploadLog>> begin_upload(StateDatabase& state, UnfinishedUpload upload);
+
+  // Returns the price of a chunk that an earlier run of this upload saved, unless the first run
+  // began more than a day ago.
+  std::optional<Amount> find_saved_chunk(const ChunkAddress& address) const;
+
+  void record_payment(const ChunkAddress& address, Amount price, bool is_charged) const;
+  Task<Result<>> record_saved_chunk(const ChunkAddress& address, size_t size,
+                                    SavedChunk chunk) const;
+  // Also removes the unfinished uploads from which this one took over chunks, such as an attempt
+  // from another path or before a file changed.
+  Task<Result<>> finish_upload() const;
+
+ private:
+  explicit UploadLog(StateDatabase& state) : state_(&state) {}
+
+  StateDatabase* state_;
+  int64_t upload_id_ = 0;
+  std::map<ChunkAddress, Amount> earlier_chunks_;
+};
+
+Task<Result<std::vector<UnfinishedUpload>>> list_unfinished_uploads(StateDatabase& state);
+
+struct ChunkEvidence {
+  ChunkAddress address;
+  Amount price;
+  wire::Signed proof;
+  wire::StoredStatements quotes;
+  wire::StoredStatements receipts;
+};
+
+// Omits the addresses for which this home has no receipts.
+Task<Result<std::vector<ChunkEvidence>>> read_evidence(StateDatabase& state,
+                                                       std::vector<ChunkAddress> addresses);
+
+}  // namespace larkspur::client_app

@@ -1,0 +1,2 @@
+pkg_check_modules(devnet_httplib REQUIRED IMPORTED_TARGET cpp-httplib)
+larkspur_add_module(devnet PUBLIC larkspur_cli PRIVATE larkspur_protocol PkgConfig::devnet_httplib)

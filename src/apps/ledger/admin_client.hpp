@@ -1,0 +1,61 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "apps/ledger/admin_options.hpp"
+#include "rpc/admin_rpc.hpp"
+#include "rpc/ledger_client.hpp"
+#include "transport/tls_transport.hpp"
+
+namespace larkspur::ledger_app {
+
+// Blocking requests to the running ledger, under the administrator's key.
+class AdminClient {
+ public:
+  static Result<std::unique_ptr<AdminClient>> create(const AdminOptions& options);
+
+  template <typename Request>
+  Result<ResponseOf<Request>> call(const Request& request) {
+    return loop_.run_task(ledger_->call(request, timeout_));
+  }
+
+  // For a request that reads all books or all nodes, and may take hours.
+  template <typename Request>
+  Result<ResponseOf<Request>> call_long_running(const Request& request) {
+    RETURN_IF_ERROR(call(wire::GetBeaconRequest()));
+    return loop_.run_task(ledger_->call_once(request, 24h));
+  }
+
+  // Returns the items of all pages. `advance(request, last_item)` selects the next page.
+  template <typename Request, typename Advance,
+            typename Item = std::remove_cvref_t<decltype(ResponseOf<Request>().items(0))>>
+  Result<std::vector<Item>> list_items(Request request, Advance advance) {
+    std::vector<Item> items;
+    while (true) {
+      ASSIGN_OR_RETURN(const auto page, call(request));
+      if (page.items().empty()) return items;
+      items.insert(items.end(), page.items().begin(), page.items().end());
+      advance(request, items.back());
+    }
+  }
+
+ private:
+  AdminClient() = default;
+
+  AsioLoop loop_;
+  SystemRandom random_;
+  NetworkConfig network_;
+  Duration timeout_{};
+  std::unique_ptr<TlsTransport> transport_;
+  std::optional<LedgerClient> ledger_;
+};
+
+// Connects and sends one request.
+template <typename Request>
+Result<ResponseOf<Request>> call_ledger(const AdminOptions& options, const Request& request) {
+  ASSIGN_OR_RETURN(const auto client, AdminClient::create(options));
+  return client->call(request);
+}
+
+}  // namespace larkspur::ledger_app

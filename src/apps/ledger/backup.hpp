@@ -1,0 +1,22 @@
+#pragma once
+
+#include "apps/ledger/ledger_directory.hpp"
+#include "wire/admin.pb.h"
+
+// A backup is a ledger directory with SQLite books whose payouts are frozen. An empty
+// `database_url` stands for the directory's default.
+namespace larkspur::ledger_app {
+
+// Works while the ledger runs. `destination` appears only once it is complete.
+Result<> create_backup(const LedgerDirectory& directory, const std::string& database_url,
+                       std::filesystem::path destination);
+
+// The database must be empty.
+Result<> restore_backup(const LedgerDirectory& backup, const LedgerDirectory& directory,
+                        const std::string& database_url);
+
+// Checks the books without a running ledger.
+Result<wire::CheckBooksResponse> check_database(const LedgerDirectory& directory,
+                                                const std::string& database_url);
+
+}  // namespace larkspur::ledger_app

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <memory>
+
+#include "apps/cli/options.hpp"
+#include "apps/cli/program.hpp"
+#include "apps/ledger/admin_options.hpp"
+
+namespace larkspur::ledger_app {
+
+// A command, and the values that its options are parsed into.
+template <typename Options>
+struct AddedCommand {
+  CLI::App& command;
+  Options& options;
+};
+
+// The command line of larkspur-ledger.
+class CommandLine {
+ public:
+  CommandLine();
+
+  // Adds a command, and returns it with the options that `action` will be given.
+  template <typename Options>
+  AddedCommand<Options> add_command(const std::string& name, const std::string& description,
+                                    const std::string& example_arguments,
+                                    Result<CommandOutput> (*action)(const AdminOptions&,
+                                                                    const Options&)) {
+    const auto options = std::make_shared<Options>();
+    CLI::App& command =
+        program_.add_command(program_.get_root(), name, description,
+                             fmt::format("larkspur-ledger {} {}", name, example_arguments),
+                             [this, action, options] { return action(admin_options_, *options); });
+    return {command, *options};
+  }
+
+  int run(int argument_count, char** arguments);
+
+ private:
+  Program program_;
+  AdminOptions admin_options_;
+};
+
+struct NoOptions {};
+
+// Adds --database, which is empty if absent.
+CLI::Option* add_database_option(CLI::App& command, std::string& url);
+
+void add_setup_commands(CommandLine& command_line);
+void add_node_commands(CommandLine& command_line);
+void add_account_commands(CommandLine& command_line);
+void add_payout_commands(CommandLine& command_line);
+void add_report_commands(CommandLine& command_line);
+
+}  // namespace larkspur::ledger_app

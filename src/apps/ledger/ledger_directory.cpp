@@ -1,0 +1,133 @@
+#include "apps/ledger/ledger_directory.hpp"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "apps/cli/key_file.hpp"
+#include "core/file.hpp"
+#include "core/random.hpp"
+
+namespace larkspur::ledger_app {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kLedgerKeyName = "ledger.key";
+constexpr const char* kAdminKeyName = "admin.key";
+constexpr const char* kAdminPublicKeyName = "admin.pub";
+constexpr const char* kDatabaseUrlName = "database.url";
+constexpr std::string_view kSqliteScheme = "sqlite:";
+constexpr size_t kMaxFileSize = kMiB;
+
+Result<KeyPair> create_key(const fs::path& path, std::string_view kind) {
+  const auto seed = SystemRandom().generate_id<KeySeed>();
+  RETURN_IF_ERROR(write_key_file(path, kind, seed));
+  return get_ed25519_scheme().derive_key_pair(seed);
+}
+
+Result<KeyPair> read_key(const fs::path& path, std::string_view kind) {
+  ASSIGN_OR_RETURN(const KeySeed seed, read_key_file(path, kind));
+  return get_ed25519_scheme().derive_key_pair(seed);
+}
+
+Result<> copy_file_if_missing(const fs::path& source, const fs::path& destination, mode_t mode) {
+  if (!is_absent(destination)) return {};
+  ASSIGN_OR_RETURN(const std::string bytes, read_file(source, kMaxFileSize));
+  return write_file(destination, bytes, Overwrite::kNo, mode);
+}
+
+}  // namespace
+
+Result<> LedgerDirectory::check_owner() const {
+  struct stat status{};
+  if (geteuid() != 0 || stat(path_.c_str(), &status) != 0 || status.st_uid == 0) return {};
+  return make_error(ErrorCode::kPermissionDenied,
+                    "'{0}' belongs to user id {1}, who could not read files that root creates in "
+                    "it; run this command with `sudo -u '#{1}'`",
+                    path_.string(), status.st_uid);
+}
+
+Result<NetworkConfig> LedgerDirectory::create_network(NetworkConfig network) const {
+  for (const fs::path& path : {get_network_file(), path_ / kLedgerKeyName, path_ / kAdminKeyName}) {
+    if (is_absent(path)) continue;
+    return make_error(ErrorCode::kAlreadyExists, "'{}' exists; a new network needs a new --dir",
+                      path.string());
+  }
+  RETURN_IF_ERROR(ensure_directory(path_));
+  ASSIGN_OR_RETURN(const KeyPair ledger_key, create_key(path_ / kLedgerKeyName, "ledger"));
+  ASSIGN_OR_RETURN(const KeyPair admin_key, create_key(path_ / kAdminKeyName, "admin"));
+  RETURN_IF_ERROR(write_file(path_ / kAdminPublicKeyName, admin_key.public_key.to_hex() + "\n",
+                             Overwrite::kYes, 0644));
+  network.id = SystemRandom().generate_id<NetworkId>();
+  network.ledger_key = ledger_key.public_key;
+  RETURN_IF_ERROR(write_file(get_network_file(), network.to_json(), Overwrite::kNo, 0644));
+  return network;
+}
+
+Result<> LedgerDirectory::copy_network(const LedgerDirectory& destination) const {
+  ASSIGN_OR_RETURN(const NetworkConfig network, read_network());
+  RETURN_IF_ERROR(read_ledger_key(network));
+  RETURN_IF_ERROR(ensure_directory(destination.path_));
+  RETURN_IF_ERROR(copy_file_if_missing(get_network_file(), destination.get_network_file(), 0644));
+  ASSIGN_OR_RETURN(const NetworkConfig destination_network, destination.read_network());
+  if (destination_network.id != network.id) {
+    return make_error(ErrorCode::kInvalidDataDirectory, "'{}' belongs to another network",
+                      destination.path_.string());
+  }
+  for (const char* name : {kLedgerKeyName, kAdminKeyName, kAdminPublicKeyName}) {
+    if (is_absent(path_ / name)) continue;
+    RETURN_IF_ERROR(copy_file_if_missing(path_ / name, destination.path_ / name, 0600));
+  }
+  return {};
+}
+
+Result<NetworkConfig> LedgerDirectory::read_network() const {
+  if (!is_absent(get_network_file())) return NetworkConfig::from_file(get_network_file());
+  return make_error(ErrorCode::kNotInitialized,
+                    "'{}' does not exist; pass --dir, or run `larkspur-ledger init`",
+                    get_network_file().string());
+}
+
+Result<KeyPair> LedgerDirectory::read_ledger_key(const NetworkConfig& network) const {
+  ASSIGN_OR_RETURN(const KeyPair key_pair, read_key(path_ / kLedgerKeyName, "ledger"));
+  if (key_pair.public_key == network.ledger_key) return key_pair;
+  return make_error(ErrorCode::kInvalidDataDirectory, "'{}' is not the ledger key of '{}'",
+                    (path_ / kLedgerKeyName).string(), get_network_file().string());
+}
+
+Result<KeyPair> LedgerDirectory::read_admin_key() const {
+  return read_key(path_ / kAdminKeyName, "admin");
+}
+
+Result<PublicKey> LedgerDirectory::read_admin_public_key() const {
+  const fs::path path = path_ / kAdminPublicKeyName;
+  ASSIGN_OR_RETURN(const std::string text, read_file(path, kMaxFileSize));
+  if (const auto key = PublicKey::from_hex(trim_text(text))) return *key;
+  return make_error(ErrorCode::kCorruptData, "'{}' is not 64 hexadecimal digits", path.string());
+}
+
+Result<std::string> LedgerDirectory::resolve_database_url(const std::string& url) const {
+  if (!url.empty()) return url;
+  std::string recorded = "sqlite:ledger.sqlite";
+  if (has_recorded_database()) {
+    ASSIGN_OR_RETURN(const std::string text, read_file(path_ / kDatabaseUrlName, kMaxFileSize));
+    recorded = trim_text(text);
+  }
+  if (!recorded.starts_with(kSqliteScheme)) return recorded;
+  return std::string(kSqliteScheme) + (path_ / recorded.substr(kSqliteScheme.size())).string();
+}
+
+bool LedgerDirectory::has_recorded_database() const { return !is_absent(path_ / kDatabaseUrlName); }
+
+Result<> LedgerDirectory::record_database_url(const std::string& url) const {
+  std::string recorded = url;
+  if (url.starts_with(kSqliteScheme)) {
+    // A path inside the directory is relative, so that a copy never serves the original's books.
+    const fs::path file = fs::absolute(url.substr(kSqliteScheme.size()));
+    const fs::path relative = fs::relative(file, path_);
+    recorded = std::string(kSqliteScheme) + (*relative.begin() == ".." ? file : relative).string();
+  }
+  return write_file(path_ / kDatabaseUrlName, recorded + "\n", Overwrite::kYes);
+}
+
+}  // namespace larkspur::ledger_app

@@ -1,0 +1,12 @@
+#include "apps/ledger/commands.hpp"
+
+int main(int argument_count, char** arguments) {
+  using namespace larkspur::ledger_app;
+  CommandLine command_line;
+  add_setup_commands(command_line);
+  add_node_commands(command_line);
+  add_account_commands(command_line);
+  add_payout_commands(command_line);
+  add_report_commands(command_line);
+  return command_line.run(argument_count, arguments);
+}

@@ -1,0 +1,141 @@
+#include <fmt/format.h>
+
+#include "apps/ledger/admin_client.hpp"
+#include "apps/ledger/commands.hpp"
+#include "apps/ledger/formatting.hpp"
+#include "ledger/accounting/invitations.hpp"
+#include "ledger/accounting/text.hpp"
+
+namespace larkspur::ledger_app {
+namespace {
+
+constexpr int64_t kMaxInvitationCount = 100'000;
+
+struct InviteOptions {
+  int64_t count = 1;
+  int64_t use_count = 1;
+  Duration lifetime = accounting::kDefaultInvitationLifetime;
+  std::string note;
+};
+
+struct RevokeOptions {
+  std::string subject;
+};
+
+Result<CommandOutput> run_invite(const AdminOptions& admin, const InviteOptions& options) {
+  if (options.count < 1 || options.count > kMaxInvitationCount) {
+    return make_error(ErrorCode::kInvalidArgument, "--count {} is not between 1 and {}",
+                      options.count, kMaxInvitationCount);
+  }
+  RETURN_IF_ERROR(accounting::validate_text(options.note, "--note"));
+  ASSIGN_OR_RETURN(const auto client, AdminClient::create(admin));
+  wire::CreateInvitationsRequest request;
+  request.set_use_count(options.use_count);
+  request.set_lifetime_s(options.lifetime / 1s);
+  request.set_note(options.note);
+  SystemRandom random;
+  std::vector<std::string> tokens;
+  wire::CreateInvitationsResponse response;
+  while (std::ssize(tokens) < options.count) {
+    tokens.push_back(accounting::generate_invitation_token(random));
+    request.add_ids(accounting::compute_invitation_id(tokens.back()));
+    if (tokens.size() % kMaxAdminBatchSize == 0 || std::ssize(tokens) == options.count) {
+      ASSIGN_OR_RETURN(response, client->call(request));
+      request.clear_ids();
+    }
+  }
+  return CommandOutput{
+      {{"tokens", tokens}, {"expiry", format_unix_time(response.expiry_unix_time_s())}},
+      fmt::to_string(fmt::join(tokens, "\n"))};
+}
+
+Result<CommandOutput> run_invitations(const AdminOptions& admin, const NoOptions& /*options*/) {
+  ASSIGN_OR_RETURN(const auto client, AdminClient::create(admin));
+  const auto advance = [](auto& request, const auto& item) { request.set_after_id(item.id()); };
+  ASSIGN_OR_RETURN(const auto items, client->list_items(wire::ListInvitationsRequest(), advance));
+  Json rows = Json::array();
+  for (const wire::InvitationSummary& item : items) {
+    rows.push_back({{"id", item.id()},
+                    {"remaining_use_count", item.remaining_use_count()},
+                    {"expiry", format_unix_time(item.expiry_unix_time_s())},
+                    {"is_revoked", item.is_revoked()},
+                    {"note", item.note()}});
+  }
+  return make_table_output("invitations", rows);
+}
+
+Result<CommandOutput> run_revoke_invitation(const AdminOptions& admin,
+                                            const RevokeOptions& options) {
+  const std::string subject(trim_text(options.subject));
+  RETURN_IF_ERROR(accounting::validate_text(subject, "INVITATION"));
+  wire::RevokeInvitationRequest request;
+  request.set_id(subject.starts_with(accounting::kTokenPrefix)
+                     ? accounting::compute_invitation_id(subject)
+                     : subject);
+  RETURN_IF_ERROR(call_ledger(admin, request));
+  return make_record_output({{"id", request.id()}, {"is_revoked", true}});
+}
+
+Result<CommandOutput> run_nodes(const AdminOptions& admin, const NoOptions& /*options*/) {
+  ASSIGN_OR_RETURN(const auto client, AdminClient::create(admin));
+  const auto advance = [](auto& request, const auto& item) {
+    request.set_after_node_id(item.node_id());
+  };
+  ASSIGN_OR_RETURN(const auto items, client->list_items(wire::ListNodesRequest(), advance));
+  Json rows = Json::array();
+  for (const wire::NodeSummary& item : items) {
+    rows.push_back({{"node_id", encode_hex(item.node_id())},
+                    {"earned_amount", item.earned_amount()},
+                    {"passed_audit_count", item.passed_audit_count()},
+                    {"failed_audit_count", item.failed_audit_count()},
+                    {"is_revoked", item.is_revoked()},
+                    {"registered", format_unix_time(item.registration_unix_time_s())},
+                    {"payout_account", item.payout_account()},
+                    {"invitation_id", item.invitation_id()}});
+  }
+  return make_table_output("nodes", rows);
+}
+
+Result<CommandOutput> run_revoke_node(const AdminOptions& admin, const RevokeOptions& options) {
+  const auto id = NodeId::from_hex(trim_text(options.subject));
+  if (!id) {
+    return make_error(ErrorCode::kInvalidArgument, "node id '{}' is not 64 hexadecimal digits",
+                      options.subject);
+  }
+  wire::RevokeNodeRequest request;
+  request.set_node_id(id->to_bytes());
+  ASSIGN_OR_RETURN(const auto response, call_ledger(admin, request));
+  return make_record_output(
+      {{"node_id", id->to_hex()}, {"is_revoked", true}, {"sequence", response.sequence()}});
+}
+
+void add_invite_command(CommandLine& command_line) {
+  auto [command, options] =
+      command_line.add_command("invite", "Issue invitation tokens, with which nodes register",
+                               "--count 20 --expires-in 14d --note 'spring drive'", run_invite);
+  add_integer_option(command, "--count", options.count, "The number of tokens (default: 1)");
+  add_integer_option(command, "--uses", options.use_count,
+                     "The number of nodes that each token registers (default: 1)");
+  add_duration_option(command, "--expires-in", options.lifetime,
+                      "The lifetime of the tokens (default: 30d)");
+  command.add_option("--note", options.note, "A text that `invitations` shows");
+}
+
+}  // namespace
+
+void add_node_commands(CommandLine& command_line) {
+  add_invite_command(command_line);
+  command_line.add_command("invitations", "List the invitations", "--json", run_invitations);
+  auto [revoke_invitation, invitation] =
+      command_line.add_command("revoke-invitation", "Stop a token from registering more nodes",
+                               "lsi_5f0c...", run_revoke_invitation);
+  revoke_invitation.add_option("INVITATION", invitation.subject, "The token or its id")->required();
+
+  command_line.add_command("nodes", "List the registered nodes with their audits and earnings",
+                           "--json", run_nodes);
+  auto [revoke_node, node] = command_line.add_command(
+      "revoke-node", "Exclude a node from the network, permanently", "9a41...", run_revoke_node);
+  revoke_node.add_option("NODE_ID", node.subject, "The node's id")->required();
+}
+
+}  // namespace larkspur::ledger_app

@@ -1,0 +1,69 @@
+#include "apps/ledger/server.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <thread>
+
+#include "ledger/ledger.hpp"
+#include "ledger/sql/transaction_queue.hpp"
+#include "transport/tls_transport.hpp"
+
+namespace larkspur::ledger_app {
+namespace {
+
+constexpr size_t kRecordCacheSize = 32768;
+constexpr Duration kMinAuditInterval = 1ms;
+
+Result<Endpoint> get_listen_endpoint(const ServeOptions& options, const NetworkConfig& network) {
+  const HostPort listen =
+      options.listen_endpoint.value_or(HostPort{"::", network.ledger_endpoints.front().port});
+  if (const auto address = IpAddress::from_text(listen.host))
+    return Endpoint{*address, listen.port};
+  return make_error(ErrorCode::kInvalidArgument, "--listen needs an IP address, not '{}'",
+                    listen.host);
+}
+
+Result<std::shared_ptr<Database>> open_database(const LedgerDirectory& directory,
+                                                const std::string& given_url,
+                                                const NetworkId& network_id) {
+  ASSIGN_OR_RETURN(const std::string url, directory.resolve_database_url(given_url));
+  const bool is_recorded = directory.has_recorded_database();
+  ASSIGN_OR_RETURN(
+      auto database,
+      open_books(url, network_id, is_recorded ? CreateBooks::kNo : CreateBooks::kIfMissing));
+  if (!is_recorded || !given_url.empty()) RETURN_IF_ERROR(directory.record_database_url(url));
+  return database;
+}
+
+}  // namespace
+
+Result<> serve_ledger(const LedgerDirectory& directory, const ServeOptions& options) {
+  if (options.audit_interval && options.audit_interval < kMinAuditInterval) {
+    return make_error(ErrorCode::kInvalidArgument, "--audit-interval must be at least 0.001s");
+  }
+  ASSIGN_OR_RETURN(const NetworkConfig network, directory.read_network());
+  ASSIGN_OR_RETURN(const KeyPair key_pair, directory.read_ledger_key(network));
+  ASSIGN_OR_RETURN(const PublicKey administrator_key, directory.read_admin_public_key());
+  ASSIGN_OR_RETURN(const Endpoint endpoint, get_listen_endpoint(options, network));
+  ASSIGN_OR_RETURN(auto database, open_database(directory, options.database_url, network.id));
+
+  // Besides the readers, one blocking thread writes and one resolves names.
+  AsioLoop loop({.compute_thread_count = std::clamp(std::thread::hardware_concurrency(), 2U, 16U),
+                 .blocking_io_thread_count = sql::TransactionQueue::kReaderCount + 2});
+  ASSIGN_OR_RETURN(const auto transport,
+                   TlsTransport::create(loop, {.key_pair = key_pair,
+                                               .network_id = network.id,
+                                               .network_parameters = network.parameters,
+                                               .listen_endpoint = endpoint,
+                                               .limits = TransportLimits::make_for_ledger()}));
+  SystemRandom random;
+  const SignatureScheme& signatures = get_ed25519_scheme();
+  RecordVerifier records({signatures, network}, kRecordCacheSize);
+  const Ledger ledger({{loop, random, signatures}, network, *transport, records}, key_pair,
+                      std::move(database), {administrator_key, options.audit_interval});
+  spdlog::info("serving network {} on {}", network.id.to_hex(), endpoint.to_text());
+  spdlog::info("stopping on signal {}", loop.run_task(loop.wait_for_stop_signal()));
+  return {};
+}
+
+}  // namespace larkspur::ledger_app

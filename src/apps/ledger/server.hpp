@@ -1,0 +1,19 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "apps/ledger/ledger_directory.hpp"
+
+namespace larkspur::ledger_app {
+
+struct ServeOptions {
+  std::string database_url;
+  std::optional<HostPort> listen_endpoint;
+  std::optional<Duration> audit_interval;
+};
+
+// Runs a ledger process until SIGINT or SIGTERM.
+Result<> serve_ledger(const LedgerDirectory& directory, const ServeOptions& options);
+
+}  // namespace larkspur::ledger_app

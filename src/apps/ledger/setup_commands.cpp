@@ -1,0 +1,137 @@
+#include "apps/ledger/backup.hpp"
+#include "apps/ledger/commands.hpp"
+#include "apps/ledger/server.hpp"
+
+namespace larkspur::ledger_app {
+namespace {
+
+struct InitOptions {
+  std::vector<std::string> ledger_endpoints;
+  std::vector<std::string> bootstrap_endpoints;
+  std::vector<std::string> assignments;
+  bool is_test_network = false;
+};
+
+struct BackupOptions {
+  std::filesystem::path backup_directory;
+  std::string database_url;
+};
+
+Result<std::vector<HostPort>> parse_endpoints(const std::vector<std::string>& texts) {
+  std::vector<HostPort> endpoints;
+  for (const std::string& text : texts) {
+    ASSIGN_OR_RETURN(const HostPort endpoint, HostPort::from_text(text));
+    const auto address = IpAddress::from_text(endpoint.host);
+    if (endpoint.port == 0 || (address && address->is_unspecified())) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "endpoint {} cannot be dialled; give the public address and port", text);
+    }
+    endpoints.push_back(endpoint);
+  }
+  return endpoints;
+}
+
+Result<CommandOutput> run_init(const AdminOptions& admin, const InitOptions& options) {
+  NetworkConfig network;
+  ASSIGN_OR_RETURN(network.ledger_endpoints, parse_endpoints(options.ledger_endpoints));
+  ASSIGN_OR_RETURN(network.bootstrap_endpoints, parse_endpoints(options.bootstrap_endpoints));
+  if (options.is_test_network) network.parameters.failure_domain = FailureDomain::kNode;
+  for (const std::string& assignment : options.assignments) {
+    RETURN_IF_ERROR(network.parameters.apply_assignment(assignment));
+  }
+  if (const auto result = network.parameters.validate(); !result) {
+    return make_error(ErrorCode::kInvalidArgument, "{}", result.error().message);
+  }
+  const LedgerDirectory directory(admin.directory);
+  RETURN_IF_ERROR(directory.check_owner());
+  ASSIGN_OR_RETURN(network, directory.create_network(std::move(network)));
+  const std::string network_file = directory.get_network_file();
+  return CommandOutput{
+      {{"network_id", network.id.to_hex()}, {"network_file", network_file}},
+      fmt::format("Created network {}.\nGive {} to every volunteer and filmmaker. Keep ledger.key "
+                  "and admin.key secret.\nNext: `larkspur-ledger serve`, then `larkspur-ledger "
+                  "backup`. Without ledger.key the network cannot take payments.",
+                  network.id.to_hex(), network_file)};
+}
+
+Result<CommandOutput> run_serve(const AdminOptions& admin, const ServeOptions& options) {
+  const LedgerDirectory directory(admin.directory);
+  RETURN_IF_ERROR(directory.check_owner());
+  RETURN_IF_ERROR(serve_ledger(directory, options));
+  return CommandOutput();
+}
+
+Result<CommandOutput> run_backup(const AdminOptions& admin, const BackupOptions& options) {
+  RETURN_IF_ERROR(create_backup(LedgerDirectory(admin.directory), options.database_url,
+                                options.backup_directory));
+  const std::string path = options.backup_directory;
+  return CommandOutput{{{"backup", path}},
+                       fmt::format("Wrote {}. It holds the signing key: keep it secret.", path)};
+}
+
+Result<CommandOutput> run_restore(const AdminOptions& admin, const BackupOptions& options) {
+  const LedgerDirectory directory(admin.directory);
+  RETURN_IF_ERROR(directory.check_owner());
+  RETURN_IF_ERROR(
+      restore_backup(LedgerDirectory(options.backup_directory), directory, options.database_url));
+  return CommandOutput{{{"is_restore_pending", true}},
+                       "Restored. Payouts are frozen. Next: `larkspur-ledger serve`, repeat the "
+                       "deposits since the backup, then `larkspur-ledger reconcile`."};
+}
+
+void add_init_command(CommandLine& command_line) {
+  auto [command, options] = command_line.add_command(
+      "init", "Create a network: its network file and its keys",
+      "--dir ledger --endpoint ledger.example.org:7300 --bootstrap node1.example.org:7400",
+      run_init);
+  command.add_option("--endpoint", options.ledger_endpoints, "The address of each ledger process")
+      ->type_name("HOST:PORT")
+      ->required();
+  command
+      .add_option("--bootstrap", options.bootstrap_endpoints,
+                  "The address of each node that newcomers contact first")
+      ->type_name("HOST:PORT")
+      ->required();
+  command
+      .add_option("--param", options.assignments,
+                  "A network parameter: group_size, standby_count, position_count, price_floor, "
+                  "price_ceiling, epoch_s, standby_refill_delay_s or failure_domain")
+      ->type_name("NAME=VALUE");
+  command.add_flag("--test-network", options.is_test_network,
+                   "Let nodes of one subnet share a group, and lift the rate limits");
+}
+
+void add_serve_command(CommandLine& command_line) {
+  auto [command, options] =
+      command_line.add_command("serve", "Run a ledger process until SIGINT or SIGTERM",
+                               "--dir ledger --listen [::]:7300", run_serve);
+  add_endpoint_option(command, "--listen", options.listen_endpoint,
+                      "The local address (default: all, on the port of the first endpoint)");
+  add_database_option(command, options.database_url);
+  add_duration_option(command, "--audit-interval", options.audit_interval,
+                      "The time between audit samples (default: 8 per node and epoch, at most 2 "
+                      "a second)");
+}
+
+void add_backup_options(AddedCommand<BackupOptions> added) {
+  auto [command, options] = added;
+  command.add_option("BACKUP", options.backup_directory, "The backup's directory")
+      ->type_name("DIR")
+      ->required();
+  add_database_option(command, options.database_url);
+}
+
+}  // namespace
+
+void add_setup_commands(CommandLine& command_line) {
+  add_init_command(command_line);
+  add_serve_command(command_line);
+  add_backup_options(command_line.add_command("backup",
+                                              "Copy the books and the keys, while the ledger runs",
+                                              "/mnt/backups/2027-01-31 --dir ledger", run_backup));
+  add_backup_options(command_line.add_command(
+      "restore", "Copy a backup into --dir and an empty database, with payouts frozen",
+      "/mnt/backups/2027-01-31 --dir ledger", run_restore));
+}
+
+}  // namespace larkspur::ledger_app

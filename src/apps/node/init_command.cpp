@@ -1,0 +1,53 @@
+#include "apps/node/init_command.hpp"
+
+#include "apps/node/node_host.hpp"
+
+namespace larkspur::node_app {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Neither file holds a secret, and `larkspur-node status` reads them as any user.
+constexpr mode_t kPublicFileMode = 0644;
+constexpr mode_t kPublicDirectoryMode = 0755;
+
+// The original is often in a download directory, which the service cannot read.
+Result<fs::path> copy_network_file(const NetworkConfig& network, const fs::path& config_file) {
+  const fs::path path = fs::path(config_file).replace_extension(".network.json");
+  RETURN_IF_ERROR(write_file(path, network.to_json(), Overwrite::kYes, kPublicFileMode));
+  return path.filename();
+}
+
+}  // namespace
+
+Result<CommandOutput> initialize_node(const SettingSources& sources) {
+  if (sources.config_file.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "init requires --config, the file to write");
+  }
+  const fs::path config_file = fs::absolute(sources.config_file);
+  std::error_code ignored;
+  ASSIGN_OR_RETURN(SettingValues values,
+                   fs::exists(config_file, ignored) ? merge_settings(sources) : sources.flags);
+  ASSIGN_OR_RETURN(NodeConfig config, parse_config(values));
+  config.config_file = config_file;
+
+  AsioLoop loop;
+  ASSIGN_OR_RETURN(const auto host, NodeHost::open(loop, config));
+  ASSIGN_OR_RETURN(const NodeIdentity identity, loop.run_task(host->ensure_registered()));
+
+  RETURN_IF_ERROR(ensure_directory(config_file.parent_path(), kPublicDirectoryMode));
+  ASSIGN_OR_RETURN(values["network"], copy_network_file(host->get_network(), config_file));
+  values["data_dir"] = fs::absolute(config.data_directory);
+  values["node_id"] = identity.id.to_hex();
+  values.erase("invite");
+  values.erase("payout_account");
+  RETURN_IF_ERROR(
+      write_file(config_file, format_config_file(values), Overwrite::kYes, kPublicFileMode));
+  return CommandOutput{{{"node_id", values["node_id"]},
+                        {"config_file", config_file},
+                        {"data_dir", values["data_dir"]}},
+                       fmt::format("Registered node {}.\nIts configuration is in {}.",
+                                   values["node_id"], config_file.string())};
+}
+
+}  // namespace larkspur::node_app

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <memory>
+
+#include "apps/node/data_directory.hpp"
+#include "apps/node/settings.hpp"
+#include "core/environment.hpp"
+#include "transport/tls_transport.hpp"
+
+namespace larkspur::node_app {
+
+// What a node has before it is registered: its network file, its locked data directory and a
+// listening transport. Opening it finds configuration errors before the invitation is used.
+class NodeHost {
+ public:
+  // `config` must outlive the result.
+  static Result<std::unique_ptr<NodeHost>> open(AsioLoop& loop, const NodeConfig& config);
+  NodeHost(AsioLoop& loop, const NodeConfig& config, NetworkConfig network, DataDirectory directory,
+           std::unique_ptr<TlsTransport> transport);
+
+  // Returns the node's identity. Only an unregistered node calls the ledger, and fails with
+  // kLedgerUnavailable if that does not answer within 30 s.
+  Task<Result<NodeIdentity>> ensure_registered();
+
+  Environment get_environment() { return {loop_, random_, get_ed25519_scheme()}; }
+  const NetworkConfig& get_network() const { return network_; }
+  TlsTransport& get_transport() { return *transport_; }
+
+ private:
+  AsioLoop& loop_;
+  const NodeConfig& config_;
+  SystemRandom random_;
+  NetworkConfig network_;
+  DataDirectory directory_;
+  std::unique_ptr<TlsTransport> transport_;
+};
+
+}  // namespace larkspur::node_app

@@ -1,0 +1,103 @@
+#include "apps/node/operator_commands.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "apps/node/data_directory.hpp"
+#include "apps/node/status_client.hpp"
+#include "core/units.hpp"
+
+namespace larkspur::node_app {
+namespace {
+
+// The first request for the status makes the node ask the ledger.
+constexpr Duration kEarningsTimeout = 2s;
+constexpr Duration kProgressInterval = 10s;
+// The node may run as another user than the command.
+constexpr mode_t kIntentFileMode = 0644;
+
+std::string describe_state(const ReportedStatus& status) {
+  return std::string(get_state_name(status.state)) +
+         (status.state_reason.empty() ? "" : ": " + status.state_reason);
+}
+
+std::string describe_earnings(const ReportedStatus& status) {
+  if (!status.earnings) return "unknown: the ledger has not answered";
+  return fmt::format("{} (audits: {} passed, {} failed)", status.earnings->earned_amount.value,
+                     status.earnings->passed_audit_count, status.earnings->failed_audit_count);
+}
+
+std::string describe_backlog(const ReportedStatus& status) {
+  if (status.repair_backlog_bytes == 0) return "none";
+  const auto& duration = status.repair_backlog_duration;
+  return format_size(status.repair_backlog_bytes) +
+         (duration ? ", about " + format_duration(*duration) : "");
+}
+
+}  // namespace
+
+Result<CommandOutput> show_status(const NodeConfig& config) {
+  const StatusClient client(config);
+  ASSIGN_OR_RETURN(const ReportedStatus status,
+                   client.wait_for_status(kEarningsTimeout, [](const ReportedStatus& polled) {
+                     return polled.earnings.has_value();
+                   }));
+  std::string text;
+  const auto add_row = [&](std::string_view label, const std::string& value) {
+    text += fmt::format("{:<16}{}\n", label, value);
+  };
+  add_row("Node", status.node_id);
+  add_row("State", describe_state(status));
+  add_row("Endpoint", status.endpoint);
+  add_row("Uptime", format_duration(status.uptime));
+  add_row("Stored",
+          fmt::format("{} of {} in {} chunks", format_size(status.usage.stored_bytes),
+                      format_size(status.usage.capacity_bytes), status.usage.chunk_count));
+  add_row("Positions", std::to_string(status.position_count));
+  add_row("Peers", std::to_string(status.peer_count));
+  add_row("Traffic", fmt::format("{} sent, {} received", format_size(status.sent_bytes),
+                                 format_size(status.received_bytes)));
+  add_row("Repair backlog", describe_backlog(status));
+  add_row("Earned", describe_earnings(status));
+  add_row("Dashboard", client.get_url() + "/");
+  return CommandOutput{status.json, text};
+}
+
+Result<CommandOutput> leave_network(const NodeConfig& config, const LeaveOptions& options) {
+  if (config.data_directory.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "leave requires --data-dir or --config");
+  }
+  if (!read_node_id(config.data_directory)) {
+    return make_error(ErrorCode::kInvalidDataDirectory,
+                      "cannot read an identity in '{}'; check the path, and run this as the node's "
+                      "user or as root",
+                      config.data_directory.string());
+  }
+  const StatusClient client(config);
+  RETURN_IF_ERROR(client.fetch_status());
+  RETURN_IF_ERROR(write_file(config.data_directory / kIntentFileName,
+                             options.is_cancellation ? kStayIntent : kLeaveIntent, Overwrite::kYes,
+                             kIntentFileMode));
+
+  const auto is_done = [&](const ReportedStatus& status) {
+    return options.is_cancellation ? !status.is_leaving : status.is_safe_to_switch_off;
+  };
+  for (Duration remaining = options.timeout;; remaining -= kProgressInterval) {
+    ASSIGN_OR_RETURN(const ReportedStatus status,
+                     client.wait_for_status(std::min(remaining, kProgressInterval), is_done));
+    if (is_done(status)) {
+      return CommandOutput{status.json,
+                           options.is_cancellation
+                               ? "The node takes part in the network again."
+                               : "Other nodes hold all of this node's chunks. It is safe "
+                                 "to switch it off and delete its data directory."};
+    }
+    if (remaining <= kProgressInterval) {
+      return CommandOutput{status.json, "",
+                           Error{ErrorCode::kTimeout, "do not switch the node off yet; it is " +
+                                                          describe_state(status)}};
+    }
+    spdlog::info("the node is {}", describe_state(status));
+  }
+}
+
+}  // namespace larkspur::node_app

@@ -1,0 +1,55 @@
+#include "apps/node/reported_status.hpp"
+
+#include <algorithm>
+
+#include "apps/node/status_report.hpp"
+
+namespace larkspur::node_app {
+namespace {
+
+// Throws Json::exception for a missing member or a wrong type.
+ReportedStatus read_members(const Json& json, NodeState state) {
+  ReportedStatus status{.node_id = json.at("node_id"),
+                        .state = state,
+                        .state_reason = json.at("state_reason"),
+                        .endpoint = json.at("endpoint"),
+                        .port_mapping = json.at("port_mapping"),
+                        .is_leaving = json.at("is_leaving"),
+                        .is_safe_to_switch_off = json.at("is_safe_to_switch_off"),
+                        .uptime = from_seconds(json.at("uptime_seconds")),
+                        .position_count = json.at("position_count"),
+                        .peer_count = json.at("peer_count"),
+                        .corrupt_chunk_count = json.at("corrupt_chunk_count"),
+                        .sent_bytes = json.at("sent_bytes"),
+                        .received_bytes = json.at("received_bytes"),
+                        .repair_backlog_bytes = json.at("repair_backlog_bytes")};
+  status.usage.chunk_count = json.at("chunk_count");
+  status.usage.stored_bytes = json.at("stored_bytes");
+  status.usage.capacity_bytes = json.at("capacity_bytes");
+  if (const Json& seconds = json.at("repair_backlog_seconds"); !seconds.is_null()) {
+    status.repair_backlog_duration = from_seconds(seconds);
+  }
+  if (const Json& amount = json.at("earned_amount"); !amount.is_null()) {
+    status.earnings = {.earned_amount = Amount{amount.get<int64_t>()},
+                       .passed_audit_count = json.at("passed_audit_count"),
+                       .failed_audit_count = json.at("failed_audit_count")};
+  }
+  return status;
+}
+
+}  // namespace
+
+std::optional<ReportedStatus> ReportedStatus::from_json(Json json) {
+  try {
+    const std::string state_name = json.at("state");
+    const auto* state = std::ranges::find(kNodeStates, state_name, get_state_name);
+    if (state == kNodeStates.end()) return std::nullopt;
+    ReportedStatus status = read_members(json, *state);
+    status.json = std::move(json);
+    return status;
+  } catch (const Json::exception&) {
+    return std::nullopt;
+  }
+}
+
+}  // namespace larkspur::node_app

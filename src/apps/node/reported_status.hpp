@@ -1,0 +1,37 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "apps/cli/command_output.hpp"
+#include "node/node_status.hpp"
+
+namespace larkspur::node_app {
+
+// What the operator's commands read from /status of a running node.
+struct ReportedStatus {
+  // Returns nothing unless `json` has every member, with its type.
+  static std::optional<ReportedStatus> from_json(Json json);
+
+  std::string node_id;
+  NodeState state = NodeState::kProbing;
+  std::string state_reason;
+  std::string endpoint;
+  std::string port_mapping;  // PortMapper's description.
+  bool is_leaving = false;
+  bool is_safe_to_switch_off = false;
+  Duration uptime{};
+  StoreUsage usage;
+  uint64_t position_count = 0;
+  uint64_t peer_count = 0;
+  uint64_t corrupt_chunk_count = 0;
+  uint64_t sent_bytes = 0;
+  uint64_t received_bytes = 0;
+  uint64_t repair_backlog_bytes = 0;
+  std::optional<Duration> repair_backlog_duration;
+  std::optional<Earnings> earnings;
+  // The whole page, which --json prints.
+  Json json;
+};
+
+}  // namespace larkspur::node_app

@@ -1,0 +1,135 @@
+#include "apps/node/settings.hpp"
+
+#include <algorithm>
+
+#include "apps/cli/options.hpp"
+#include "protocol/network_config.hpp"
+
+namespace larkspur::node_app {
+namespace {
+
+Result<std::string> parse_text(std::string_view text) { return std::string(trim_text(text)); }
+
+Result<std::filesystem::path> parse_path(std::string_view text) { return text; }
+
+Result<uint64_t> parse_capacity(std::string_view text) {
+  ASSIGN_OR_RETURN(const uint64_t size, parse_size(text));
+  if (size >= kMaxChunkSize) return size;
+  return make_error(ErrorCode::kInvalidArgument,
+                    "{} bytes is less than one chunk of 1M; add a suffix, as in 500G", size);
+}
+
+Result<size_t> parse_position_count(std::string_view text) {
+  ASSIGN_OR_RETURN(const int64_t count, parse_decimal(text));
+  if (count >= 1 && count <= kMaxPositionCount) return count;
+  return make_error(ErrorCode::kInvalidArgument, "{} is not from 1 to {}", count,
+                    kMaxPositionCount);
+}
+
+Result<PortMappingMode> parse_port_mapping(std::string_view text) {
+  text = trim_text(text);
+  if (text == "auto") return PortMappingMode::kAuto;
+  if (text == "on") return PortMappingMode::kOn;
+  if (text == "off") return PortMappingMode::kOff;
+  return make_error(ErrorCode::kInvalidArgument, "'{}' is not auto, on or off", text);
+}
+
+Result<NodeId> parse_node_id(std::string_view text) {
+  if (const auto id = NodeId::from_hex(trim_text(text))) return *id;
+  return make_error(ErrorCode::kInvalidArgument, "'{}' is not 64 hexadecimal digits", text);
+}
+
+template <auto kMember, auto kParse>
+Result<> assign_member(NodeConfig& config, std::string_view text) {
+  ASSIGN_OR_RETURN(config.*kMember, kParse(text));
+  return {};
+}
+
+}  // namespace
+
+std::string Setting::get_flag() const {
+  std::string flag = "--" + key;
+  std::ranges::replace(flag, '_', '-');
+  return flag;
+}
+
+const std::vector<Setting>& list_settings() {
+  static const std::vector<Setting> settings = {
+      {"data_dir", "DIR", "/var/lib/larkspur", "The directory for the node's identity and chunks",
+       assign_member<&NodeConfig::data_directory, parse_path>},
+      {"network", "FILE", "network.json", "The network file that came with the invitation",
+       assign_member<&NodeConfig::network_file, parse_path>},
+      {"capacity", "SIZE", "2T",
+       "The most chunk bytes to store; if it is lowered, the node hands chunks off before it "
+       "deletes them",
+       assign_member<&NodeConfig::capacity_bytes, parse_capacity>},
+      {"min_free_space", "SIZE", "20G",
+       "The space that stays free on the file system (default: 1G, or 5% of a smaller disk)",
+       assign_member<&NodeConfig::min_free_bytes, parse_size>},
+      {"listen", "HOST:PORT", "0.0.0.0:7400",
+       "The TCP endpoint for nodes and clients; the node also dials from a specific address "
+       "(default: 0.0.0.0:7400)",
+       assign_member<&NodeConfig::listen, HostPort::from_text>},
+      {"advertise", "HOST:PORT", "node.example.org:7400",
+       "The public endpoint, if a router forwards another port (default: the address that peers "
+       "observe, with the listening port)",
+       assign_member<&NodeConfig::advertise, HostPort::from_text>},
+      {"status_listen", "HOST:PORT", "127.0.0.1:7380",
+       "The endpoint of the read-only dashboard and metrics, which have no password (default: "
+       "127.0.0.1:7380, or a free port if that is taken)",
+       assign_member<&NodeConfig::status_listen, HostPort::from_text>},
+      {"port_mapping", "auto|on|off", "auto",
+       "Whether an unreachable node asks its router for a port by NAT-PMP and UPnP; auto does not "
+       "on a test network, a loopback address or with an advertised endpoint (default: auto)",
+       assign_member<&NodeConfig::port_mapping, parse_port_mapping>},
+      {"upload_limit", "RATE", "2M",
+       "The most bytes per second to send; set it below a slow uplink's rate, so that the node "
+       "takes fewer positions (default: off)",
+       assign_member<&NodeConfig::upload_limit, parse_rate_limit>},
+      {"download_limit", "RATE", "10M", "The most bytes per second to receive (default: off)",
+       assign_member<&NodeConfig::download_limit, parse_rate_limit>},
+      {"positions", "COUNT", "16",
+       "The node's share of the address space, from 1 to 64 (default: derived from the capacity "
+       "and the upload limit)",
+       assign_member<&NodeConfig::position_count, parse_position_count>},
+      {"node_id", "ID", "", "Refuse to start unless the data directory holds this identity",
+       assign_member<&NodeConfig::node_id, parse_node_id>},
+      {"invite", "TOKEN", "", "The invitation token, for the first start only",
+       assign_member<&NodeConfig::invitation_token, parse_text>},
+      {"payout_account", "ACCOUNT", "",
+       "The account for the earnings, as 'larkspur init' prints it, for the first start only",
+       assign_member<&NodeConfig::payout_account, AccountId::from_text>},
+  };
+  return settings;
+}
+
+Result<NodeConfig> parse_config(const SettingValues& values) {
+  NodeConfig config;
+  for (const Setting& setting : list_settings()) {
+    const auto value = values.find(setting.key);
+    if (value == values.end()) continue;
+    if (const auto assigned = setting.assign(config, value->second); !assigned) {
+      return make_error(ErrorCode::kInvalidArgument, "{}: {}", setting.key,
+                        assigned.error().message);
+    }
+  }
+  if (config.advertise && config.port_mapping == PortMappingMode::kOn) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "port_mapping = on excludes advertise: the mapping selects the public port");
+  }
+  return config;
+}
+
+Result<> check_required_settings(const NodeConfig& config) {
+  for (const auto& [flag, is_set] : {std::pair{"--data-dir", !config.data_directory.empty()},
+                                     {"--network", !config.network_file.empty()},
+                                     {"--capacity", config.capacity_bytes.has_value()}}) {
+    if (!is_set) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{} is required, as a flag or in the --config file; see --help", flag);
+    }
+  }
+  return {};
+}
+
+}  // namespace larkspur::node_app

@@ -1,0 +1,66 @@
+#include "apps/node/status_client.hpp"
+
+#include <httplib.h>
+#include <unistd.h>
+
+#include <thread>
+
+#include "apps/node/data_directory.hpp"
+#include "apps/node/status_server.hpp"
+
+namespace larkspur::node_app {
+namespace {
+
+constexpr Duration kRequestTimeout = 5s;
+constexpr Duration kPollInterval = 250ms;
+
+std::string find_status_url(const NodeConfig& config) {
+  if (!config.data_directory.empty()) {
+    const auto url = read_file(config.data_directory / kStatusUrlFileName, kKiB);
+    if (url) return *url;
+  }
+  return make_local_url(config.status_listen.value_or(kDefaultStatusListen));
+}
+
+bool is_forbidden(const std::filesystem::path& directory) {
+  return access(directory.c_str(), X_OK) != 0 && errno == EACCES;
+}
+
+}  // namespace
+
+StatusClient::StatusClient(const NodeConfig& config)
+    : data_directory_(config.data_directory),
+      url_(find_status_url(config)),
+      node_id_(config.node_id ? config.node_id : read_node_id(config.data_directory)) {}
+
+Result<ReportedStatus> StatusClient::fetch_status() const {
+  httplib::Client client(url_);
+  client.set_connection_timeout(kRequestTimeout);
+  client.set_read_timeout(kRequestTimeout);
+  const auto response = client.Get("/status");
+  auto status =
+      ReportedStatus::from_json(Json::parse(response ? response->body : "", nullptr, false));
+  if (status && (!node_id_ || status->node_id == node_id_->to_hex())) return std::move(*status);
+  if (is_forbidden(data_directory_)) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "the node does not answer at {}, and this user cannot read its actual "
+                      "address in '{}'; repeat the command with sudo",
+                      url_, data_directory_.string());
+  }
+  if (!status) return make_error(ErrorCode::kUnavailable, "no node answers at {}", url_);
+  return make_error(ErrorCode::kUnavailable, "node {} is not running: another node answers at {}",
+                    node_id_->to_hex(), url_);
+}
+
+Result<ReportedStatus> StatusClient::wait_for_status(
+    Duration timeout, const std::function<bool(const ReportedStatus&)>& predicate) const {
+  const auto start_time = std::chrono::steady_clock::now();
+  while (true) {
+    ASSIGN_OR_RETURN(ReportedStatus status, fetch_status());
+    const auto elapsed = std::chrono::steady_clock::now() - start_time;
+    if (predicate(status) || std::chrono::floor<Duration>(elapsed) >= timeout) return status;
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
+}  // namespace larkspur::node_app

@@ -1,0 +1,144 @@
+#include "apps/node/status_report.hpp"
+
+#include <vector>
+
+namespace larkspur::node_app {
+namespace {
+
+constexpr std::string_view kMetricPrefix = "larkspur_node_";
+
+enum class Kind { kGauge, kCounter };
+
+struct Figure {
+  std::string_view key;
+  Kind kind;
+  Json value;  // A number, or null while it is unknown.
+  std::string_view description;
+};
+
+std::vector<Figure> list_figures(const NodeStatus& status, Duration uptime) {
+  using enum Kind;
+  const ReplicationStatus& repair = status.replication;
+  const ChunkServiceStatistics& service = status.chunk_service;
+  const std::optional<Earnings>& earnings = status.earnings;
+  return {
+      {"uptime_seconds", kGauge, uptime / 1s, "Time since the process started"},
+      {"position_count", kGauge, status.record->active_positions.size(), "Active positions"},
+      {"syncing_position_count", kGauge, status.record->syncing_positions.size(),
+       "Positions that are catching up"},
+      {"chunk_count", kGauge, status.usage.chunk_count, "Stored chunks"},
+      {"stored_bytes", kGauge, status.usage.stored_bytes, "Size of the stored chunks"},
+      {"capacity_bytes", kGauge, status.usage.capacity_bytes,
+       "The configured capacity, or less if the disk has less room"},
+      {"price", kGauge, status.price.value, "The price that the node quotes for a chunk"},
+      {"earned_amount", kCounter, earnings ? Json(earnings->earned_amount.value) : Json(),
+       "Earnings in all epochs"},
+      {"passed_audit_count", kCounter, earnings ? Json(earnings->passed_audit_count) : Json(),
+       "Passed audits"},
+      {"failed_audit_count", kCounter, earnings ? Json(earnings->failed_audit_count) : Json(),
+       "Failed audits"},
+      {"repair_backlog_chunk_count", kGauge, repair.backlog_chunk_count, "Chunks to fetch"},
+      {"repair_backlog_bytes", kGauge, repair.backlog_bytes, "Size of the chunks to fetch"},
+      {"repair_backlog_seconds", kGauge,
+       repair.backlog_duration ? Json(*repair.backlog_duration / 1s) : Json(),
+       "Estimated time to fetch the backlog"},
+      {"repair_fetched_chunk_count", kCounter, repair.counters.fetched_chunk_count,
+       "Chunks received by repair and handoff"},
+      {"repair_fetched_bytes", kCounter, repair.counters.fetched_bytes,
+       "Bytes received by repair and handoff"},
+      {"repair_stored_bytes", kCounter, repair.counters.repaired_bytes,
+       "The part of those bytes that became new replicas"},
+      {"duplicate_bytes", kCounter, repair.counters.duplicate_bytes,
+       "Bytes received by upload or repair while another transfer stored the same chunk"},
+      {"late_upload_bytes", kCounter, repair.counters.late_upload_bytes,
+       "The part of those bytes that came by upload after repair had stored the chunk"},
+      {"repair_served_bytes", kCounter, repair.counters.served_bytes,
+       "Bytes sent for repair and handoff"},
+      {"reconciliation_count", kCounter, repair.counters.reconciliation_count,
+       "Comparisons with co-holders that this node started"},
+      {"reconciliation_bytes", kCounter, repair.counters.reconciliation_bytes,
+       "Bytes of those comparisons"},
+      {"deleted_chunk_count", kCounter, repair.counters.deleted_chunk_count,
+       "Chunks deleted to free space"},
+      {"corrupt_chunk_count", kCounter, repair.counters.corrupt_chunk_count,
+       "Corrupt chunks found"},
+      {"scrubbed_bytes", kCounter, repair.counters.scrubbed_bytes,
+       "Bytes verified by the scrubber"},
+      {"busy_response_count", kCounter, repair.counters.busy_count,
+       "Transfers refused for lack of buffers"},
+      {"pool_used_bytes", kGauge, repair.pool_used_bytes, "Chunk buffers in use"},
+      {"quote_count", kCounter, service.quote_count, "Signed quotes"},
+      {"receipt_count", kCounter, service.receipt_count, "Signed receipts"},
+      {"forwarded_chunk_count", kCounter, service.forwarded_chunk_count,
+       "Chunks forwarded as a coordinator"},
+      {"failed_forward_count", kCounter, service.failed_forward_count,
+       "Forwards that failed or were abandoned, and are left to repair"},
+      {"served_chunk_count", kCounter, service.served_chunk_count, "Chunks sent to readers"},
+      {"possession_proof_count", kCounter, service.possession_proof_count,
+       "Answered challenges of possession"},
+      {"peer_count", kGauge, status.routing.peer_count, "Peers in the routing table"},
+      {"admission_count", kCounter, status.routing.admission_count, "Peers admitted to the table"},
+      {"eviction_count", kCounter, status.routing.eviction_count, "Peers evicted as failed"},
+      {"lookup_count", kCounter, status.routing.lookup_count, "Started lookups"},
+      {"lookup_request_count", kCounter, status.routing.query_count, "Lookup queries sent"},
+      {"connection_count", kGauge, status.transport.connection_count, "Open connections"},
+      {"dial_count", kCounter, status.transport.dial_count, "Dialled connections"},
+      {"sent_bytes", kCounter, status.transport.sent_bytes, "Bytes sent"},
+      {"received_bytes", kCounter, status.transport.received_bytes, "Bytes received"},
+      {"sent_payload_bytes", kCounter, status.transport.sent_payload_bytes, "Chunk bytes sent"},
+      {"received_payload_bytes", kCounter, status.transport.received_payload_bytes,
+       "Chunk bytes received"},
+  };
+}
+
+// Prometheus reserves the suffix _count for histograms, and ends a counter's name with _total.
+std::string make_metric_name(const Figure& figure) {
+  std::string name = fmt::format("{}{}", kMetricPrefix, figure.key);
+  if (name.ends_with("_count")) name = name.substr(0, name.rfind('_')) + "s";
+  return figure.kind == Kind::kCounter ? name + "_total" : name;
+}
+
+std::string format_metric_header(std::string_view name, Kind kind, std::string_view description) {
+  return fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n", name, description,
+                     kind == Kind::kCounter ? "counter" : "gauge");
+}
+
+}  // namespace
+
+Json format_status(const NodeStatus& status, Duration uptime, std::string_view port_mapping) {
+  const NodeRecord& record = *status.record;
+  Json positions = Json::array();
+  for (uint32_t index = 0; index < kMaxPositionCount; ++index) {
+    if (record.active_mask >> index & 1) {
+      positions.push_back(compute_position_hash(record.id, index).to_hex());
+    }
+  }
+  Json json = {{"node_id", record.id.to_hex()},
+               {"state", get_state_name(record.state)},
+               {"state_reason", status.state_reason},
+               {"endpoint", record.endpoint.to_text()},
+               {"positions", positions},
+               {"port_mapping", port_mapping},
+               {"is_leaving", status.replication.is_leaving},
+               {"is_safe_to_switch_off", status.replication.is_safe_to_switch_off}};
+  for (const Figure& figure : list_figures(status, uptime)) json[figure.key] = figure.value;
+  return json;
+}
+
+std::string format_metrics(const NodeStatus& status, Duration uptime) {
+  const std::string state_name = fmt::format("{}state", kMetricPrefix);
+  std::string text = format_metric_header(state_name, Kind::kGauge, "1 for the current state");
+  for (const NodeState state : kNodeStates) {
+    text += fmt::format("{}{{state=\"{}\"}} {:d}\n", state_name, get_state_name(state),
+                        state == status.record->state);
+  }
+  for (const Figure& figure : list_figures(status, uptime)) {
+    if (figure.value.is_null()) continue;
+    const std::string name = make_metric_name(figure);
+    text += format_metric_header(name, figure.kind, figure.description);
+    text += fmt::format("{} {}\n", name, figure.value.dump());
+  }
+  return text;
+}
+
+}  // namespace larkspur::node_app

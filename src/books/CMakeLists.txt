@@ -1,1 +1,0 @@
-larkspur_add_module(books PUBLIC larkspur_protocol larkspur_sql)

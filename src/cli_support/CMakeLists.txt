@@ -1,3 +1,0 @@
-find_package(CLI11 REQUIRED)
-larkspur_add_module(cli_support PUBLIC larkspur_core CLI11::CLI11 nlohmann_json::nlohmann_json)
-target_compile_definitions(larkspur_cli_support PRIVATE LARKSPUR_VERSION="${PROJECT_VERSION}")

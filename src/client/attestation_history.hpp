@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+
+#include "client/group_view.hpp"
+
+namespace larkspur::client {
+
+// Remembers the members that give no attestation although the client asks them itself, so that the
+// chunks of one upload do not each wait for the same node.
+class AttestationHistory {
+ public:
+  // A group gets this long to complete its attestations before its chunk moves to another group.
+  static constexpr Duration kAttestationDeadline = 3s;
+
+  explicit AttestationHistory(EventLoop& loop) : loop_(loop) {}
+
+  // Forgets the failures of the members that have attested.
+  void record_attestations(const GroupView& view);
+  // Records that the other members were asked directly from `start_time` until now.
+  void record_failures(const GroupView& view, TimePoint start_time);
+  // Returns whether a majority has quoted, and the other members, at least one, have all given no
+  // attestation on any chunk for kAttestationDeadline.
+  bool lacks_only_failing_members(const GroupView& view) const;
+
+ private:
+  struct Failures {
+    TimePoint first_time;
+    TimePoint last_time;
+  };
+
+  bool is_recent(const Failures& failures) const;
+
+  EventLoop& loop_;
+  std::map<NodeId, Failures> failures_;
+};
+
+}  // namespace larkspur::client

@@ -1,0 +1,2 @@
+find_package(absl REQUIRED GLOBAL)
+larkspur_add_module(dht PUBLIC larkspur_rpc absl::btree)

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "protocol/placement.hpp"
+#include "rpc/network_context.hpp"
+
+namespace larkspur {
+
+// The largest `count` of a lookup.
+inline constexpr size_t kMaxLookupCount = 32;
+
+// Receives a lookup's ranking so far, which no node may have confirmed.
+using RankingObserver = std::function<void(std::vector<RecordPtr>)>;
+
+struct LookupStatistics {
+  uint64_t lookup_count = 0;
+  uint64_t query_count = 0;
+};
+
+// Finds the nodes nearest to an address, for a participant that is not a node: a client or the
+// ledger. It caches the records that it learns, so that most lookups take one query. Lookups may
+// run concurrently; their Tasks must not outlive the GroupFinder.
+class GroupFinder {
+ public:
+  explicit GroupFinder(NetworkContext context, size_t max_cached_record_count = 50'000);
+  ~GroupFinder();
+
+  // Returns at most `count` nodes in the order of rank_nodes; fewer only if the network has no
+  // more. A node that is slow or has just died can be among them. Fails with kNetworkUnreachable
+  // if no node answers, and with kOverloaded if the nearest nodes stay busy. It ends within 30 s.
+  Task<Result<std::vector<RecordPtr>>> find_nearest(Position target, size_t count,
+                                                    PositionSet set = PositionSet::kActive,
+                                                    RankingObserver on_listing = {});
+  Task<Result<std::vector<RecordPtr>>> find_nearest(const ChunkAddress& address, size_t count,
+                                                    PositionSet set = PositionSet::kActive) {
+    return find_nearest(address.get_prefix(), count, set);
+  }
+
+  // Ranks the cache without a query. The result is a guess: it can lack nodes and hold dead ones.
+  std::vector<RecordPtr> rank_cached(Position target, size_t count,
+                                     PositionSet set = PositionSet::kActive) const;
+  // Returns null unless the node is cached.
+  RecordPtr find_cached(const NodeId& id) const;
+  // Caches a record that was learned elsewhere, unless a newer one is known.
+  void add_record(RecordPtr record);
+  // Reports that the caller's own call to a node got no answer. The node leaves the cache, and for
+  // a while lookups ask it only as a last resort. They still return it while its neighbors list it.
+  void report_failure(const NodeId& id);
+
+  std::string export_cache() const;
+  // Adds the records of an earlier export_cache. Fails with kCorruptData or kUnsupportedVersion,
+  // after which the GroupFinder still works.
+  Result<> import_cache(std::string_view exported);
+
+  LookupStatistics get_statistics() const;
+
+ private:
+  class Cache;
+  std::unique_ptr<Cache> cache_;
+};
+
+}  // namespace larkspur

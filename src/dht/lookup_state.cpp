@@ -1,0 +1,225 @@
+#include "dht/lookup_state.hpp"
+
+#include <algorithm>
+
+namespace larkspur::dht {
+namespace {
+
+using Candidate = LookupState::Candidate;
+
+constexpr size_t kFrontCount = kCoreCount + 1;
+constexpr size_t kResponderCount = 2;
+constexpr size_t kDisputeResponderCount = 3;
+
+// How the responders other than the node itself judge it.
+struct ListingCounts {
+  ListingCounts(const Candidate& candidate, const LookupState::Responders& responders)
+      : listed_count(
+            std::popcount(responders.mask & ~candidate.responder_bit & candidate.listed_mask)),
+        omitted_count(
+            std::popcount(responders.mask & ~candidate.responder_bit & ~candidate.listed_mask)),
+        is_authoritative(responders.count > 0) {}
+
+  bool is_confirmed() const { return listed_count >= 2 && listed_count > omitted_count; }
+  bool is_refuted() const { return omitted_count >= 2 && omitted_count > listed_count; }
+
+  size_t listed_count;
+  size_t omitted_count;
+  bool is_authoritative;
+};
+
+// A node that its neighbors list stays ranked even if it does not answer the asker, because all
+// participants must rank alike. One that answers but that no neighbor admits, as after a
+// revocation, is dropped. Responders can judge only the core of the ranking.
+bool is_excluded(const Candidate& candidate, const ListingCounts& listings, bool is_core) {
+  if (candidate.state == QueryState::kAsker) return false;
+  if (candidate.has_failed()) return listings.omitted_count > listings.listed_count;
+  if (candidate.state == QueryState::kStalled && listings.is_refuted()) return true;
+  return is_core && listings.is_authoritative && listings.listed_count == 0 &&
+         listings.omitted_count >= kDisputeResponderCount;
+}
+
+bool has_current_record(const Candidate& candidate) {
+  return candidate.state == QueryState::kAnswered || candidate.state == QueryState::kAsker;
+}
+
+bool is_alive(const Candidate& candidate) {
+  return has_current_record(candidate) || candidate.state == QueryState::kBusy;
+}
+
+bool is_disputed(const Candidate& candidate, const ListingCounts& listings, bool is_core) {
+  if (candidate.state == QueryState::kAsker || !listings.is_authoritative) return false;
+  if (!is_core)
+    return listings.listed_count == 0 && listings.omitted_count > 0 && !is_alive(candidate);
+  if (listings.omitted_count == 0 || listings.is_confirmed()) return false;
+  return listings.listed_count == 0 || !is_alive(candidate);
+}
+
+LookupState::Responders find_responders(const std::vector<const Candidate*>& front) {
+  LookupState::Responders responders;
+  responders.count = std::ranges::count_if(front, &Candidate::is_authoritative);
+  for (const Candidate* candidate : front) {
+    if (candidate->is_authoritative || responders.count == 0)
+      responders.mask |= candidate->responder_bit;
+  }
+  return responders;
+}
+
+}  // namespace
+
+Candidate* LookupState::find_candidate(const NodeId& id) {
+  const auto match = std::ranges::find(candidates_, id.get_prefix(), &Candidate::id_prefix);
+  return match == candidates_.end() ? nullptr : &*match;
+}
+
+// What a node says of itself is current even with a lower sequence, as after a lost disk.
+Candidate& LookupState::store_record(RecordPtr record, bool is_current) {
+  Candidate candidate{.id_prefix = record->id.get_prefix(), .is_seed = !has_listing_};
+  if (Candidate* known = find_candidate(record->id)) {
+    const bool is_newer = record->sequence > known->record->sequence && !has_current_record(*known);
+    if (record == known->record || (!is_current && !is_newer)) return *known;
+    candidate = *known;
+    if (candidate.has_failed()) candidate.state = QueryState::kUnasked;
+    candidates_.erase(candidates_.begin() + (known - candidates_.data()));
+  }
+  if (candidate.state == QueryState::kUnasked &&
+      failed_fingerprints_->contains(compute_fingerprint(*record))) {
+    candidate.state = QueryState::kSkipped;
+  }
+  auto distance = compute_distance(*record, query_.target, query_.set);
+  const bool is_unranked = !distance;
+  if (is_unranked) distance = compute_distance(record->syncing_positions, query_.target);
+  candidate.order = {is_unranked, distance.value_or(kUnboundedRadius)};
+  candidate.record = std::move(record);
+  const auto next = std::ranges::upper_bound(candidates_, candidate.order, {}, &Candidate::order);
+  return *candidates_.insert(next, std::move(candidate));
+}
+
+void LookupState::add_listing(const NodeListing& listing) {
+  has_listing_ = true;
+  Candidate& responder = store_record(listing.responder, true);
+  responder.state = QueryState::kAnswered;
+  responder.is_authoritative = listing.is_authoritative;
+  if (responder.responder_bit == 0) {
+    responder.responder_bit = std::exchange(next_responder_bit_, next_responder_bit_ << 1);
+  }
+  const uint64_t responder_bit = responder.responder_bit;
+  for (const RecordPtr& record : listing.records) {
+    store_record(record, false).listed_mask |= responder_bit;
+  }
+}
+
+void LookupState::set_state(const NodeId& id, QueryState state) {
+  Candidate& candidate = *find_candidate(id);
+  if (!has_current_record(candidate)) candidate.state = state;
+}
+
+size_t LookupState::replace_state(QueryState from, QueryState to) {
+  size_t replaced_count = 0;
+  for (Candidate& candidate : candidates_) {
+    if (candidate.state != from) continue;
+    candidate.state = to;
+    ++replaced_count;
+  }
+  return replaced_count;
+}
+
+std::vector<const Candidate*> LookupState::select_front() const {
+  std::vector<const Candidate*> front;
+  for (const Candidate& candidate : candidates_) {
+    if (candidate.has_failed() || candidate.state == QueryState::kStalled) continue;
+    front.push_back(&candidate);
+    if (front.size() == kFrontCount) break;
+  }
+  return front;
+}
+
+std::vector<const Candidate*> LookupState::select_ranked(const Responders& responders) const {
+  // Failure domains can skip nodes, so rank_nodes gets more than it returns.
+  const size_t limit =
+      query_.failure_domain == FailureDomain::kNode ? query_.count + 1 : candidates_.size();
+  std::vector<const Candidate*> eligible;
+  std::vector<RecordPtr> records;
+  for (const Candidate& candidate : candidates_) {
+    if (eligible.size() == limit) break;
+    if (is_excluded(candidate, {candidate, responders}, eligible.size() < kCoreCount)) continue;
+    eligible.push_back(&candidate);
+    records.push_back(candidate.record);
+  }
+  std::vector<const Candidate*> ranked;
+  for (const RecordPtr& record :
+       rank_nodes(records, query_.target, query_.count, query_.failure_domain, query_.set)) {
+    ranked.push_back(*std::ranges::find(eligible, record, &Candidate::record));
+  }
+  return ranked;
+}
+
+LookupState::Plan LookupState::make_plan() const {
+  Plan plan;
+  const auto front = select_front();
+  const Responders responders = find_responders(front);
+  const auto ranked = select_ranked(responders);
+  bool has_dispute = false;
+  for (size_t rank = 0; rank < ranked.size(); ++rank) {
+    const Candidate& candidate = *ranked[rank];
+    if (!is_disputed(candidate, {candidate, responders}, rank < kCoreCount)) continue;
+    has_dispute = true;
+    if (candidate.state == QueryState::kUnasked) plan.disputed_nodes.push_back(candidate.record);
+  }
+
+  size_t required_count = trusts_seeds_ && !has_corrected_seeds() ? 1 : kResponderCount;
+  if (has_dispute) required_count = kDisputeResponderCount;
+  plan.has_responder = responders.count > 0;
+  size_t expected_count = responders.count;
+  for (const Candidate* candidate : front) {
+    plan.has_near_answer |= candidate->state == QueryState::kAnswered;
+    if (candidate->state == QueryState::kPending) ++expected_count;
+    if (candidate->state == QueryState::kUnasked)
+      plan.unasked_responders.push_back(candidate->record);
+  }
+  plan.missing_responder_count = required_count - std::min(required_count, expected_count);
+  plan.is_settled = !has_dispute && responders.count >= required_count;
+  return plan;
+}
+
+std::vector<RecordPtr> LookupState::get_ranking() const {
+  std::vector<RecordPtr> ranking;
+  for (const Candidate* candidate : select_ranked(find_responders(select_front()))) {
+    ranking.push_back(candidate->record);
+  }
+  return ranking;
+}
+
+std::vector<RecordPtr> LookupState::list_excluded() const {
+  const Responders responders = find_responders(select_front());
+  std::vector<RecordPtr> excluded;
+  size_t rank = 0;
+  for (const Candidate& candidate : candidates_) {
+    const bool is_ranked = !candidate.order.first && rank < query_.count;
+    if (candidate.has_failed() ||
+        (is_ranked && is_excluded(candidate, {candidate, responders}, rank < kCoreCount))) {
+      excluded.push_back(candidate.record);
+    } else {
+      ++rank;
+    }
+  }
+  return excluded;
+}
+
+std::vector<RecordPtr> LookupState::list_nearest(size_t limit) const {
+  std::vector<RecordPtr> records;
+  for (const Candidate& candidate : candidates_) {
+    if (records.size() == limit) break;
+    records.push_back(candidate.record);
+  }
+  return records;
+}
+
+bool LookupState::has_corrected_seeds() const {
+  const auto nearest = std::span(candidates_).first(std::min(candidates_.size(), query_.count));
+  return std::ranges::any_of(nearest, [](const Candidate& candidate) {
+    return !candidate.is_seed || candidate.has_failed();
+  });
+}
+
+}  // namespace larkspur::dht

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <vector>
+
+#include "dht/expiring_set.hpp"
+#include "dht/find_nodes.hpp"
+
+namespace larkspur::dht {
+
+enum class QueryState {
+  kUnasked,
+  kPending,
+  kStalled,  // Pending for longer than the short timeout. A late reply still counts.
+  kBusy,
+  kFailed,
+  kSkipped,  // It failed in a recent lookup, and is asked only as a last resort.
+  kAnswered,
+  kAsker,
+};
+
+// The decisions of one iterative lookup, without I/O.
+//
+// A responder is one of the nearest nodes that has answered with an authoritative listing. The
+// lookup is settled when enough responders agree on the nearest nodes. A node on which they
+// disagree is asked directly, and a further responder decides, so one liar can neither add a node
+// nor hide one.
+class LookupState {
+ public:
+  // With `trusts_seeds`, one responder suffices if it agrees with the seeds. A record whose
+  // fingerprint is in `failed_fingerprints` starts as kSkipped.
+  LookupState(const Query& query, bool trusts_seeds, const ExpiringSet& failed_fingerprints)
+      : query_(query), trusts_seeds_(trusts_seeds), failed_fingerprints_(&failed_fingerprints) {}
+
+  // Adds a record, or updates an older one, and returns the node's state.
+  QueryState add_record(RecordPtr record) { return store_record(std::move(record), false).state; }
+  void add_listing(const NodeListing& listing);
+  void set_state(const NodeId& id, QueryState state);
+  // Changes the state of all nodes that are in state `from`, and returns their number.
+  size_t replace_state(QueryState from, QueryState to);
+
+  struct Plan {
+    bool is_settled = false;
+    // Whether one of the nearest nodes has answered.
+    bool has_near_answer = false;
+    bool has_responder = false;
+    std::vector<RecordPtr> disputed_nodes;      // To be asked now.
+    std::vector<RecordPtr> unasked_responders;  // Nearest first.
+    size_t missing_responder_count = 0;         // Beyond those that have answered or are pending.
+  };
+  Plan make_plan() const;
+
+  std::vector<RecordPtr> get_ranking() const;
+  // Returns the nodes that failed or that the responders refuted.
+  std::vector<RecordPtr> list_excluded() const;
+  // Returns at most `limit` records, nearest first.
+  std::vector<RecordPtr> list_nearest(size_t limit) const;
+  // Returns whether the listings changed the seeds' ranking.
+  bool has_corrected_seeds() const;
+
+  struct Candidate {
+    RecordPtr record;
+    uint64_t id_prefix = 0;
+    // Nodes without a position in the query's set follow all others, as they can only give hints.
+    std::pair<bool, uint64_t> order;
+    QueryState state = QueryState::kUnasked;
+    bool is_seed = false;
+    bool is_authoritative = false;
+    uint64_t responder_bit = 0;  // Nonzero once it has given a listing.
+    uint64_t listed_mask = 0;    // The responder bits of the listings that contain it.
+
+    bool has_failed() const {
+      return state == QueryState::kFailed || state == QueryState::kSkipped;
+    }
+  };
+  const std::vector<Candidate>& get_candidates() const { return candidates_; }
+
+  struct Responders {
+    size_t count = 0;
+    // Their responder bits. Without any responder, as in a new network, those of all nearest nodes.
+    uint64_t mask = 0;
+  };
+
+ private:
+  Candidate* find_candidate(const NodeId& id);
+  Candidate& store_record(RecordPtr record, bool is_current);
+  // Returns the nearest nodes that can still answer.
+  std::vector<const Candidate*> select_front() const;
+  std::vector<const Candidate*> select_ranked(const Responders& responders) const;
+
+  Query query_;
+  bool trusts_seeds_;
+  const ExpiringSet* failed_fingerprints_;
+  bool has_listing_ = false;
+  uint64_t next_responder_bit_ = 1;
+  std::vector<Candidate> candidates_;  // Sorted by `order`.
+};
+
+}  // namespace larkspur::dht

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "core/random.hpp"
+#include "rpc/network_context.hpp"
+#include "rpc/routing_rpc.hpp"
+
+// Operations on node records that several parts of routing share.
+namespace larkspur::dht {
+
+inline bool has_positions(const NodeRecord& record) {
+  return (record.active_mask | record.syncing_mask) != 0;
+}
+
+// Identifies one version of one node's record.
+inline uint64_t compute_fingerprint(const NodeRecord& record) {
+  return record.id.get_prefix() + record.sequence;
+}
+
+// Returns whether the peer's handler, or a local bound, refused the call for now.
+inline bool is_busy(const Error& error) { return error.code == ErrorCode::kBusy; }
+
+// Returns the record, or an error unless it is valid and belongs to `key`.
+Result<RecordPtr> verify_record_of(const NetworkContext& context, std::string_view encoded,
+                                   const PublicKey& key);
+
+// Returns the valid ones among the first `limit` of `encoded_records`.
+std::vector<RecordPtr> verify_records(
+    const NetworkContext& context,
+    const google::protobuf::RepeatedPtrField<std::string>& encoded_records, size_t limit);
+
+// Returns a snapshot of the current version.
+wire::RoutingSnapshot make_snapshot(std::span<const RecordPtr> records);
+// Fails with kCorruptData or kUnsupportedVersion.
+Result<wire::RoutingSnapshot> parse_snapshot(std::string_view bytes);
+
+// Returns the network file's bootstrap hosts in random order, which spreads the load over them.
+std::vector<HostPort> shuffle_bootstrap_hosts(const NetworkContext& context);
+
+}  // namespace larkspur::dht

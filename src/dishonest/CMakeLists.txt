@@ -1,9 +1,0 @@
-if(NOT BUILD_TESTING)
-  return()
-endif()
-
-larkspur_add_module(dishonest PUBLIC larkspur_protocol TEST larkspur_sim_cluster)
-
-# Not installed.
-add_executable(larkspur-node-dishonest main.cpp)
-target_link_libraries(larkspur-node-dishonest PRIVATE larkspur_dishonest larkspur_node_app)

@@ -1,0 +1,1 @@
+larkspur_add_module(accounting PUBLIC larkspur_rpc larkspur_sql)

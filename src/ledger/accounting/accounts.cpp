@@ -1,0 +1,155 @@
+#include "ledger/accounting/accounts.hpp"
+
+#include "rpc/transport.hpp"
+
+namespace larkspur::accounting {
+namespace {
+
+constexpr size_t kEntryKeySize = 32;
+constexpr size_t kMaxEntryValueSize = 8 * kKiB;
+constexpr size_t kEntryOverhead = 128;
+// The quota grows with each chunk that the account's credits buy at the floor price. An upload
+// needs at most one catalog entry and 15 variant entries of one byte per chunk.
+constexpr int64_t kBaseEntryQuota = kMiB;
+constexpr int64_t kEntryQuotaPerChunk = 4 * kKiB;
+constexpr size_t kEntryPageSize = 48;
+static_assert(kEntryPageSize * (kMaxEntryValueSize + kKiB) <= kMaxBodySize);
+
+Result<> validate_entry(const wire::PutEntryRequest& request) {
+  if (wire::Collection_IsValid(request.collection()) && request.key().size() == kEntryKeySize &&
+      request.value().size() <= kMaxEntryValueSize) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "an entry needs a known collection, a key of {} bytes and a value of at most "
+                    "{} bytes; the key has {} and the value {}",
+                    kEntryKeySize, kMaxEntryValueSize, request.key().size(),
+                    request.value().size());
+}
+
+// Counts an entry of `value_size` bytes against the quota of the account.
+Result<> charge_entry(Connection& connection, std::string_view name, size_t value_size,
+                      Amount price_floor) {
+  ASSIGN_OR_RETURN(const Account account, get_account(connection, name));
+  if (account.is_frozen) return check_spendable(account, {});
+  ASSIGN_OR_RETURN(
+      const int64_t credited_amount,
+      connection.query_integer(
+          "SELECT CAST(SUM(amount) AS BIGINT) FROM journal WHERE credit_account = $1", {name}));
+  if (credited_amount == 0) {
+    return make_error(ErrorCode::kInsufficientFunds, "account {} has not had a deposit yet", name);
+  }
+  ASSIGN_OR_RETURN(const int64_t entry_bytes,
+                   connection.query_integer("UPDATE accounts SET entry_bytes = entry_bytes + $1 "
+                                            "WHERE account = $2 RETURNING entry_bytes",
+                                            {kEntryOverhead + value_size, name}));
+  const int64_t excess_bytes = entry_bytes - kBaseEntryQuota;
+  if (excess_bytes / kEntryQuotaPerChunk <= credited_amount / price_floor.value) return {};
+  return make_error(ErrorCode::kInsufficientFunds,
+                    "{} bytes of catalog and variant entries exceed the quota of account {}; a "
+                    "deposit raises it",
+                    entry_bytes, name);
+}
+
+}  // namespace
+
+Result<> create_account(Connection& connection, std::string_view name) {
+  return connection.execute("INSERT INTO accounts VALUES ($1, 0, 0, 0, 0) ON CONFLICT DO NOTHING",
+                            {name});
+}
+
+Result<std::optional<Account>> find_account(Connection& connection, std::string_view name) {
+  ASSIGN_OR_RETURN(
+      const auto row,
+      connection.find_row(
+          "SELECT balance, unpaid_earnings, is_frozen FROM accounts WHERE account = $1", {name}));
+  if (!row) return std::nullopt;
+  return Account{
+      {(*row)[0].get_integer()}, {(*row)[1].get_integer()}, (*row)[2].get_integer() != 0};
+}
+
+Result<Account> get_account(Connection& connection, std::string_view name) {
+  ASSIGN_OR_RETURN(const auto account, find_account(connection, name));
+  if (account) return *account;
+  return make_error(ErrorCode::kNotFound,
+                    "account {} is unknown; its owner opens it with `larkspur init`", name);
+}
+
+Result<std::string> resolve_account(Connection& connection, std::string_view text) {
+  ASSIGN_OR_RETURN(const AccountId id, AccountId::from_text(text));
+  RETURN_IF_ERROR(get_account(connection, id.to_text()));
+  return id.to_text();
+}
+
+Result<> check_spendable(const Account& account, Amount amount) {
+  if (account.is_frozen) {
+    return make_error(ErrorCode::kAccountFrozen, "the administrator has frozen the account");
+  }
+  if (account.balance >= amount) return {};
+  return make_error(ErrorCode::kInsufficientFunds, "the balance {} does not cover the amount {}",
+                    account.balance.value, amount.value);
+}
+
+Result<wire::FreezeAccountResponse> freeze_account(Connection& connection,
+                                                   const wire::FreezeAccountRequest& request) {
+  ASSIGN_OR_RETURN(const std::string name, resolve_account(connection, request.account()));
+  RETURN_IF_ERROR(connection.execute("UPDATE accounts SET is_frozen = $1 WHERE account = $2",
+                                     {request.is_frozen(), name}));
+  return wire::FreezeAccountResponse();
+}
+
+Result<wire::ListAccountsResponse> list_accounts(Connection& connection,
+                                                 const wire::ListAccountsRequest& request) {
+  ASSIGN_OR_RETURN(
+      const auto rows,
+      connection.query_rows(fmt::format("SELECT account, balance, unpaid_earnings, is_frozen "
+                                        "FROM accounts WHERE account > $1 AND {} "
+                                        "ORDER BY account LIMIT $2",
+                                        kUserAccountCondition),
+                            {request.after_account(), kPageSize}));
+  wire::ListAccountsResponse response;
+  for (const sql::Row& row : rows) {
+    wire::AccountSummary& item = *response.add_items();
+    item.set_account(row[0].get_text());
+    item.set_balance(row[1].get_integer());
+    item.set_unpaid_earnings(row[2].get_integer());
+    item.set_is_frozen(row[3].get_integer() != 0);
+  }
+  return response;
+}
+
+Result<wire::PutEntryResponse> put_entry(Connection& connection, std::string_view name,
+                                         const wire::PutEntryRequest& request, Amount price_floor) {
+  RETURN_IF_ERROR(validate_entry(request));
+  sql::Row entry = {name, static_cast<int>(request.collection()), sql::Blob{request.key()}};
+  ASSIGN_OR_RETURN(const auto stored,
+                   connection.find_row("SELECT entry_value FROM account_entries "
+                                       "WHERE account = $1 AND collection = $2 AND entry_key = $3",
+                                       entry));
+  wire::PutEntryResponse response;
+  response.set_value(stored ? stored->front().get_bytes() : request.value());
+  if (stored) return response;
+  RETURN_IF_ERROR(charge_entry(connection, name, request.value().size(), price_floor));
+  entry.emplace_back(sql::Blob{request.value()});
+  RETURN_IF_ERROR(connection.execute("INSERT INTO account_entries VALUES ($1, $2, $3, $4)", entry));
+  return response;
+}
+
+Result<wire::ListEntriesResponse> list_entries(Connection& connection, std::string_view name,
+                                               const wire::ListEntriesRequest& request) {
+  ASSIGN_OR_RETURN(const auto rows,
+                   connection.query_rows("SELECT entry_key, entry_value FROM account_entries "
+                                         "WHERE account = $1 AND collection = $2 "
+                                         "AND entry_key > $3 ORDER BY entry_key LIMIT $4",
+                                         {name, static_cast<int>(request.collection()),
+                                          sql::Blob{request.after_key()}, kEntryPageSize}));
+  wire::ListEntriesResponse response;
+  for (const sql::Row& row : rows) {
+    wire::AccountEntry& entry = *response.add_entries();
+    entry.set_key(row[0].get_bytes());
+    entry.set_value(row[1].get_bytes());
+  }
+  return response;
+}
+
+}  // namespace larkspur::accounting

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "ledger/accounting/schema.hpp"
+#include "wire/admin.pb.h"
+#include "wire/ledger.pb.h"
+
+namespace larkspur::accounting {
+
+// An account's name is the text form of an AccountId, or one of these.
+inline constexpr std::string_view kDepositsAccount = "system:deposits";
+inline constexpr std::string_view kEscrowAccount = "system:escrow";
+inline constexpr std::string_view kPayoutsAccount = "system:payouts";
+// Selects the rows of the table accounts that belong to users.
+inline constexpr std::string_view kUserAccountCondition = "account NOT LIKE 'system:%'";
+
+struct Account {
+  Amount balance;
+  // The earnings less the payouts. Only this part of the balance is paid out.
+  Amount unpaid_earnings;
+  bool is_frozen = false;
+};
+
+// Has no effect if the account exists.
+Result<> create_account(Connection& connection, std::string_view name);
+Result<std::optional<Account>> find_account(Connection& connection, std::string_view name);
+// Returns kNotFound if the account does not exist.
+Result<Account> get_account(Connection& connection, std::string_view name);
+// Returns the name for `text`, or an error unless it is the id of an existing account.
+Result<std::string> resolve_account(Connection& connection, std::string_view text);
+
+// Returns kAccountFrozen or kInsufficientFunds unless `account` may spend `amount`.
+Result<> check_spendable(const Account& account, Amount amount);
+
+Result<wire::FreezeAccountResponse> freeze_account(Connection& connection,
+                                                   const wire::FreezeAccountRequest& request);
+Result<wire::ListAccountsResponse> list_accounts(Connection& connection,
+                                                 const wire::ListAccountsRequest& request);
+
+// Only an account that has ever been credited stores entries, since anyone can open an account.
+// Its quota grows with its credits; past it the error is kInsufficientFunds.
+Result<wire::PutEntryResponse> put_entry(Connection& connection, std::string_view name,
+                                         const wire::PutEntryRequest& request, Amount price_floor);
+Result<wire::ListEntriesResponse> list_entries(Connection& connection, std::string_view name,
+                                               const wire::ListEntriesRequest& request);
+
+}  // namespace larkspur::accounting

@@ -1,0 +1,138 @@
+#include "ledger/accounting/epochs.hpp"
+
+#include <map>
+
+#include "ledger/accounting/journal.hpp"
+
+namespace larkspur::accounting {
+namespace {
+
+constexpr std::string_view kCurrentEpochCondition = "number = (SELECT MAX(number) FROM epochs)";
+
+struct Share {
+  sql::Value node_id;
+  std::string account;
+  int64_t weight = 0;
+  Amount amount{};
+};
+
+// Rounds the running total, so that the amounts add up to exactly `total`.
+void divide_by_weight(Amount total, std::span<Share> shares) {
+  __int128 total_weight = 0;
+  for (const Share& share : shares) total_weight += share.weight;
+  __int128 running_weight = 0;
+  Amount divided;
+  for (Share& share : shares) {
+    running_weight += share.weight;
+    share.amount =
+        Amount{static_cast<int64_t>(total.value * running_weight / total_weight)} - divided;
+    divided += share.amount;
+  }
+}
+
+Result<std::vector<Share>> list_shares(Connection& connection) {
+  ASSIGN_OR_RETURN(const auto rows, connection.query_rows(R"(
+    SELECT node_id, payout_account, epoch_weight FROM earnings JOIN nodes USING (node_id)
+    WHERE epoch_weight > 0 AND node_id NOT IN (SELECT node_id FROM revocations)
+    ORDER BY node_id)"));
+  std::vector<Share> shares;
+  shares.reserve(rows.size());
+  for (const sql::Row& row : rows) {
+    shares.push_back({row[0], row[1].get_text(), row[2].get_integer()});
+  }
+  return shares;
+}
+
+Result<> credit_shares(Connection& connection, std::span<const Share> shares,
+                       const std::string& reference, int64_t unix_time_s) {
+  std::vector<sql::Row> node_rows;
+  std::map<std::string, Amount> account_amounts;
+  for (const Share& share : shares) {
+    if (share.amount == Amount{}) continue;
+    node_rows.push_back({share.node_id, share.amount.value});
+    account_amounts[share.account] += share.amount;
+  }
+  std::vector<Transfer> transfers;
+  transfers.reserve(account_amounts.size());
+  for (const auto& [account, amount] : account_amounts) {
+    transfers.push_back({unix_time_s, TransferKind::kEarnings, std::string(kEscrowAccount), account,
+                         amount, reference});
+  }
+  RETURN_IF_ERROR(post_transfers(connection, transfers));
+  return connection.insert_rows(
+      "INSERT INTO earnings (node_id, earned_amount) VALUES {} ON CONFLICT (node_id) "
+      "DO UPDATE SET earned_amount = earnings.earned_amount + excluded.earned_amount",
+      node_rows);
+}
+
+// Returns the released amount.
+Result<Amount> release_escrow(Connection& connection, int64_t epoch_number, int64_t unix_time_s) {
+  ASSIGN_OR_RETURN(const Account escrow, get_account(connection, kEscrowAccount));
+  ASSIGN_OR_RETURN(auto shares, list_shares(connection));
+  if (shares.empty() || escrow.balance <= Amount{}) return Amount{};
+  const Amount amount{(escrow.balance.value + kEscrowReleaseDivisor - 1) / kEscrowReleaseDivisor};
+  // The rounding favors the last share, so each epoch starts with another node.
+  std::ranges::rotate(shares, shares.begin() + epoch_number % std::ssize(shares));
+  divide_by_weight(amount, shares);
+  RETURN_IF_ERROR(
+      credit_shares(connection, shares, fmt::format("epoch {}", epoch_number), unix_time_s));
+  return amount;
+}
+
+}  // namespace
+
+Result<> record_audit(Connection& connection, const AuditReport& report) {
+  std::vector<sql::Row> rows;
+  rows.reserve(report.passed_nodes.size() + report.failed_nodes.size());
+  for (const NodeId& id : report.passed_nodes) rows.push_back({id, report.price.value, 1, 0});
+  for (const NodeId& id : report.failed_nodes) rows.push_back({id, 0, 0, 1});
+  RETURN_IF_ERROR(connection.insert_rows(R"(
+    INSERT INTO earnings (node_id, epoch_weight, passed_audit_count, failed_audit_count) VALUES {}
+    ON CONFLICT (node_id) DO UPDATE SET
+      epoch_weight = earnings.epoch_weight + excluded.epoch_weight,
+      passed_audit_count = earnings.passed_audit_count + excluded.passed_audit_count,
+      failed_audit_count = earnings.failed_audit_count + excluded.failed_audit_count)",
+                                         rows));
+  return connection.execute(
+      fmt::format("UPDATE epochs SET sampled_chunk_count = sampled_chunk_count + 1, "
+                  "under_replicated_count = under_replicated_count + $1, "
+                  "missing_count = missing_count + $2 WHERE {}",
+                  kCurrentEpochCondition),
+      {report.health == ChunkHealth::kUnderReplicated, report.health == ChunkHealth::kMissing});
+}
+
+Result<int64_t> get_epoch_start_time(Connection& connection) {
+  return connection.query_integer(
+      fmt::format("SELECT start_unix_time_s FROM epochs WHERE {}", kCurrentEpochCondition));
+}
+
+Result<> close_epoch_if_due(Connection& connection, Duration duration, int64_t unix_time_s) {
+  ASSIGN_OR_RETURN(const int64_t start_time, get_epoch_start_time(connection));
+  if (unix_time_s < start_time + duration / 1s) return {};
+  ASSIGN_OR_RETURN(const int64_t number,
+                   connection.query_integer("SELECT MAX(number) FROM epochs"));
+  ASSIGN_OR_RETURN(const Amount released, release_escrow(connection, number, unix_time_s));
+  RETURN_IF_ERROR(
+      connection.execute("UPDATE earnings SET epoch_weight = 0 WHERE epoch_weight > 0"));
+  RETURN_IF_ERROR(connection.execute("UPDATE epochs SET released_amount = $1 WHERE number = $2",
+                                     {released.value, number}));
+  return connection.execute(
+      "INSERT INTO epochs (number, start_unix_time_s, start_payment_count) "
+      "SELECT $1, $2, payment_count FROM books",
+      {number + 1, unix_time_s});
+}
+
+Result<wire::GetEarningsResponse> get_earnings(Connection& connection, const NodeId& id) {
+  ASSIGN_OR_RETURN(const auto row,
+                   connection.find_row("SELECT earned_amount, passed_audit_count, "
+                                       "failed_audit_count FROM earnings WHERE node_id = $1",
+                                       {id}));
+  wire::GetEarningsResponse response;
+  if (!row) return response;
+  response.set_earned_amount((*row)[0].get_integer());
+  response.set_passed_audit_count((*row)[1].get_integer());
+  response.set_failed_audit_count((*row)[2].get_integer());
+  return response;
+}
+
+}  // namespace larkspur::accounting

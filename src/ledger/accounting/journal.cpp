@@ -1,0 +1,84 @@
+#include "ledger/accounting/journal.hpp"
+
+#include <array>
+#include <map>
+#include <utility>
+
+namespace larkspur::accounting {
+namespace {
+
+std::string_view get_kind_name(TransferKind kind) {
+  constexpr std::array kNames = {"deposit", "reversal", "payment", "earnings", "payout"};
+  return kNames.at(std::to_underlying(kind));
+}
+
+Result<> update_balances(Connection& connection, std::span<const Transfer> transfers) {
+  std::map<std::string_view, Account> changes;
+  for (const Transfer& transfer : transfers) {
+    Account& debited = changes[transfer.debit_account];
+    Account& credited = changes[transfer.credit_account];
+    debited.balance -= transfer.amount;
+    credited.balance += transfer.amount;
+    if (transfer.kind == TransferKind::kEarnings) credited.unpaid_earnings += transfer.amount;
+    if (transfer.kind == TransferKind::kPayout) debited.unpaid_earnings -= transfer.amount;
+  }
+  std::vector<sql::Row> rows;
+  rows.reserve(changes.size());
+  for (const auto& [name, change] : changes) {
+    rows.push_back({name, change.balance.value, change.unpaid_earnings.value});
+  }
+  return connection.insert_rows(
+      "INSERT INTO accounts (account, balance, unpaid_earnings) VALUES {} "
+      "ON CONFLICT (account) DO UPDATE SET balance = accounts.balance + excluded.balance, "
+      "unpaid_earnings = accounts.unpaid_earnings + excluded.unpaid_earnings",
+      rows);
+}
+
+}  // namespace
+
+Result<int64_t> post_transfers(Connection& connection, std::span<const Transfer> transfers) {
+  int64_t chunk_count = 0;
+  for (const Transfer& transfer : transfers) chunk_count += transfer.chunk_count;
+  ASSIGN_OR_RETURN(const int64_t last_id,
+                   connection.query_integer("UPDATE books "
+                                            "SET last_journal_id = last_journal_id + $1, "
+                                            "payment_count = payment_count + $2 "
+                                            "RETURNING last_journal_id",
+                                            {transfers.size(), chunk_count}));
+  const int64_t first_id = last_id - std::ssize(transfers) + 1;
+  std::vector<sql::Row> rows;
+  for (const Transfer& transfer : transfers) {
+    rows.push_back({first_id + std::ssize(rows), transfer.unix_time_s, get_kind_name(transfer.kind),
+                    transfer.debit_account, transfer.credit_account, transfer.amount.value,
+                    transfer.reference, transfer.chunk_count});
+  }
+  RETURN_IF_ERROR(connection.insert_rows("INSERT INTO journal VALUES {}", rows));
+  RETURN_IF_ERROR(update_balances(connection, transfers));
+  return first_id;
+}
+
+Result<wire::ListHistoryResponse> list_history(Connection& connection, std::string_view name,
+                                               const wire::ListHistoryRequest& request) {
+  constexpr std::string_view kQuery = R"(
+    SELECT * FROM (SELECT id, unix_time_s, kind, -amount, reference, chunk_count FROM journal
+                   WHERE debit_account = $1 AND id > $2 ORDER BY id LIMIT $3) AS debits
+    UNION ALL
+    SELECT * FROM (SELECT id, unix_time_s, kind, amount, reference, chunk_count FROM journal
+                   WHERE credit_account = $1 AND id > $2 ORDER BY id LIMIT $3) AS credits
+    ORDER BY 1 LIMIT $3)";
+  ASSIGN_OR_RETURN(const auto rows,
+                   connection.query_rows(kQuery, {name, request.after_id(), kPageSize}));
+  wire::ListHistoryResponse response;
+  for (const sql::Row& row : rows) {
+    wire::HistoryEntry& entry = *response.add_entries();
+    entry.set_id(row[0].get_integer());
+    entry.set_unix_time_s(row[1].get_integer());
+    entry.set_kind(row[2].get_text());
+    entry.set_amount(row[3].get_integer());
+    entry.set_reference(row[4].get_text());
+    entry.set_chunk_count(row[5].get_integer());
+  }
+  return response;
+}
+
+}  // namespace larkspur::accounting

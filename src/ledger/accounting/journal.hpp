@@ -1,0 +1,30 @@
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "ledger/accounting/accounts.hpp"
+
+namespace larkspur::accounting {
+
+enum class TransferKind { kDeposit, kReversal, kPayment, kEarnings, kPayout };
+
+// One journal entry. It moves a positive `amount` from `debit_account` to `credit_account`.
+struct Transfer {
+  int64_t unix_time_s = 0;
+  TransferKind kind = TransferKind::kDeposit;
+  std::string debit_account;
+  std::string credit_account;
+  Amount amount;
+  std::string reference;
+  int64_t chunk_count = 0;
+};
+
+// Appends `transfers` with consecutive ids and returns the first id. This is the only function that
+// changes a balance. It creates missing accounts and allows negative balances.
+Result<int64_t> post_transfers(Connection& connection, std::span<const Transfer> transfers);
+
+Result<wire::ListHistoryResponse> list_history(Connection& connection, std::string_view name,
+                                               const wire::ListHistoryRequest& request);
+
+}  // namespace larkspur::accounting

@@ -1,0 +1,155 @@
+#include "ledger/accounting/nodes.hpp"
+
+#include "ledger/accounting/invitations.hpp"
+#include "ledger/accounting/restore.hpp"
+
+namespace larkspur::accounting {
+namespace {
+
+// Returns 0 unless the node is revoked.
+Result<int64_t> find_revocation_sequence(Connection& connection, const NodeId& id) {
+  return connection.query_integer("SELECT sequence FROM revocations WHERE node_id = $1", {id});
+}
+
+Result<> insert_node(Connection& connection, const Registration& registration,
+                     std::string_view invitation_id, int64_t unix_time_s) {
+  const std::string account = registration.payout_account.to_text();
+  RETURN_IF_ERROR(create_account(connection, account));
+  return connection.execute(
+      "INSERT INTO nodes VALUES ($1, $2, $3, $4, $5, $6) ON CONFLICT DO NOTHING",
+      {registration.id, registration.key, account, invitation_id, unix_time_s,
+       sql::Blob{registration.installation_id}});
+}
+
+// A node whose disk is not mounted has no identity, and repeats its first registration with a new
+// key. Only the ledger can tell that from a first start.
+Result<> check_new_installation(Connection& connection, const std::string& installation_id,
+                                std::string_view invitation_id) {
+  if (installation_id.empty()) return {};
+  ASSIGN_OR_RETURN(const auto row,
+                   connection.find_row("SELECT node_id FROM nodes "
+                                       "WHERE installation_id = $1 AND invitation_id = $2",
+                                       {sql::Blob{installation_id}, invitation_id}));
+  if (!row) return {};
+  return make_error(ErrorCode::kInvalidDataDirectory,
+                    "this invitation has registered node {} with the same machine and data "
+                    "directory, which no longer holds its identity; check that the disk is "
+                    "mounted, or restore identity.json. A new node there needs a new invitation",
+                    row->front().get_id<NodeId>().to_hex());
+}
+
+}  // namespace
+
+Result<std::vector<Registration>> find_registrations(Connection& connection,
+                                                     std::span<const NodeId> ids) {
+  ASSIGN_OR_RETURN(const auto rows,
+                   connection.query_by_keys(
+                       "SELECT node_id, public_key, payout_account FROM nodes WHERE node_id IN {}",
+                       sql::Row(ids.begin(), ids.end())));
+  std::vector<Registration> registrations;
+  for (const sql::Row& row : rows) {
+    ASSIGN_OR_RETURN(const AccountId account, AccountId::from_text(row[2].get_text()));
+    registrations.push_back({row[0].get_id<NodeId>(), row[1].get_id<PublicKey>(), account});
+  }
+  return registrations;
+}
+
+Result<> register_node(Connection& connection, const Registration& registration,
+                       std::string_view invitation_id, int64_t unix_time_s) {
+  ASSIGN_OR_RETURN(const int64_t sequence, find_revocation_sequence(connection, registration.id));
+  if (sequence != 0) {
+    return make_error(ErrorCode::kPermissionDenied, "node {} is revoked", registration.id.to_hex());
+  }
+  ASSIGN_OR_RETURN(const auto earlier, find_registrations(connection, {&registration.id, 1}));
+  if (earlier.empty()) {
+    RETURN_IF_ERROR(
+        check_new_installation(connection, registration.installation_id, invitation_id));
+    RETURN_IF_ERROR(redeem_invitation(connection, invitation_id, unix_time_s));
+    return insert_node(connection, registration, invitation_id, unix_time_s);
+  }
+  if (earlier.front().payout_account == registration.payout_account) return {};
+  return make_error(ErrorCode::kAlreadyExists, "node {} is registered with payout account {}",
+                    registration.id.to_hex(), earlier.front().payout_account.to_text());
+}
+
+Result<> recover_registrations(Connection& connection, std::span<const Registration> registrations,
+                               int64_t unix_time_s) {
+  for (const Registration& registration : registrations) {
+    RETURN_IF_ERROR(insert_node(connection, registration, "", unix_time_s));
+  }
+  return {};
+}
+
+Result<wire::RevokeNodeResponse> revoke_node(Connection& connection,
+                                             const wire::RevokeNodeRequest& request) {
+  ASSIGN_OR_RETURN(const auto id, parse_id<NodeId>(request.node_id(), "node_id"));
+  ASSIGN_OR_RETURN(const RestoreState state, get_restore_state(connection));
+  if (state == RestoreState::kRestored) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "the restored books may lack revocations; run `larkspur-ledger reconcile`");
+  }
+  ASSIGN_OR_RETURN(const auto registrations, find_registrations(connection, {&id, 1}));
+  if (registrations.empty()) {
+    return make_error(ErrorCode::kNotFound, "node {} is not registered", id.to_hex());
+  }
+  RETURN_IF_ERROR(connection.execute(
+      "INSERT INTO revocations VALUES ((SELECT COUNT(*) + 1 FROM revocations), $1) "
+      "ON CONFLICT DO NOTHING",
+      {id}));
+  ASSIGN_OR_RETURN(const int64_t sequence, find_revocation_sequence(connection, id));
+  wire::RevokeNodeResponse response;
+  response.set_sequence(sequence);
+  return response;
+}
+
+Result<> recover_revocations(Connection& connection,
+                             std::span<const wire::Revocation> revocations) {
+  for (const wire::Revocation& revocation : revocations) {
+    RETURN_IF_ERROR(connection.execute(
+        "INSERT INTO revocations SELECT $1, $2 "
+        "WHERE $1 = (SELECT COUNT(*) + 1 FROM revocations) ON CONFLICT DO NOTHING",
+        {revocation.sequence(), sql::Blob{revocation.node_id()}}));
+  }
+  return {};
+}
+
+Result<std::vector<NodeId>> list_revocations(Connection& connection, uint64_t after_sequence) {
+  ASSIGN_OR_RETURN(
+      const auto rows,
+      connection.query_rows("SELECT node_id FROM revocations WHERE sequence > $1 ORDER BY sequence",
+                            {after_sequence}));
+  std::vector<NodeId> ids;
+  ids.reserve(rows.size());
+  for (const sql::Row& row : rows) ids.push_back(row[0].get_id<NodeId>());
+  return ids;
+}
+
+Result<int64_t> count_nodes(Connection& connection) {
+  return connection.query_integer("SELECT COUNT(*) FROM nodes");
+}
+
+Result<wire::ListNodesResponse> list_nodes(Connection& connection,
+                                           const wire::ListNodesRequest& request) {
+  constexpr std::string_view kQuery = R"(
+    SELECT node_id, payout_account, invitation_id, registration_unix_time_s, sequence,
+           earned_amount, passed_audit_count, failed_audit_count
+    FROM nodes LEFT JOIN revocations USING (node_id) LEFT JOIN earnings USING (node_id)
+    WHERE node_id > $1 ORDER BY node_id LIMIT $2)";
+  ASSIGN_OR_RETURN(const auto rows,
+                   connection.query_rows(kQuery, {sql::Blob{request.after_node_id()}, kPageSize}));
+  wire::ListNodesResponse response;
+  for (const sql::Row& row : rows) {
+    wire::NodeSummary& item = *response.add_items();
+    item.set_node_id(row[0].get_bytes());
+    item.set_payout_account(row[1].get_text());
+    item.set_invitation_id(row[2].get_text());
+    item.set_registration_unix_time_s(row[3].get_integer());
+    item.set_is_revoked(row[4].get_integer() != 0);
+    item.set_earned_amount(row[5].get_integer());
+    item.set_passed_audit_count(row[6].get_integer());
+    item.set_failed_audit_count(row[7].get_integer());
+  }
+  return response;
+}
+
+}  // namespace larkspur::accounting

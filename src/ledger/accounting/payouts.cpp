@@ -1,0 +1,174 @@
+#include "ledger/accounting/payouts.hpp"
+
+#include "ledger/accounting/journal.hpp"
+#include "ledger/accounting/restore.hpp"
+#include "ledger/accounting/text.hpp"
+
+namespace larkspur::accounting {
+namespace {
+
+Result<std::optional<wire::Payout>> find_payout(Connection& connection,
+                                                const std::string& reference) {
+  RETURN_IF_ERROR(validate_payout_reference(reference));
+  ASSIGN_OR_RETURN(
+      const auto row,
+      connection.find_row("SELECT number, total_amount FROM payouts WHERE reference = $1",
+                          {reference}));
+  if (!row) return std::nullopt;
+  wire::Payout payout;
+  payout.set_reference(reference);
+  payout.set_number((*row)[0].get_integer());
+  payout.set_total_amount((*row)[1].get_integer());
+  return payout;
+}
+
+Result<> insert_payout(Connection& connection, const wire::Payout& payout) {
+  return connection.execute("INSERT INTO payouts VALUES ($1, $2, $3)",
+                            {payout.reference(), payout.number(), payout.total_amount()});
+}
+
+Transfer make_payout_transfer(const std::string& account, Amount amount,
+                              const std::string& reference, int64_t unix_time_s) {
+  return {unix_time_s, TransferKind::kPayout, account, std::string(kPayoutsAccount), amount,
+          reference};
+}
+
+// Returns the number of the last payout, unless the books may lack a later one.
+Result<int64_t> get_last_number(Connection& connection, int64_t last_exported_number) {
+  ASSIGN_OR_RETURN(const RestoreState state, get_restore_state(connection));
+  if (state != RestoreState::kNone) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "payouts are frozen since the books were restored; run `larkspur-ledger "
+                      "reconcile`");
+  }
+  ASSIGN_OR_RETURN(const int64_t number,
+                   connection.query_integer("SELECT MAX(number) FROM payouts"));
+  if (number >= last_exported_number) return number;
+  return make_error(ErrorCode::kCorruptData,
+                    "payout {} was exported, but the books end at payout {}: they were rolled "
+                    "back; back them up, restore that backup and reconcile it",
+                    last_exported_number, number);
+}
+
+Result<wire::Payout> create_payout(Connection& connection, const wire::RecordPayoutRequest& request,
+                                   int64_t unix_time_s) {
+  ASSIGN_OR_RETURN(const int64_t last_number,
+                   get_last_number(connection, request.last_exported_number()));
+  ASSIGN_OR_RETURN(const auto rows,
+                   connection.query_rows("SELECT account, balance, unpaid_earnings FROM accounts "
+                                         "WHERE is_frozen = 0 AND balance >= $1 "
+                                         "AND unpaid_earnings >= $1 ORDER BY account",
+                                         {std::max<int64_t>(request.min_amount(), 1)}));
+  wire::Payout payout;
+  payout.set_reference(request.reference());
+  std::vector<Transfer> transfers;
+  for (const sql::Row& row : rows) {
+    const Amount amount{std::min(row[1].get_integer(), row[2].get_integer())};
+    transfers.push_back(
+        make_payout_transfer(row[0].get_text(), amount, request.reference(), unix_time_s));
+    payout.set_total_amount(payout.total_amount() + amount.value);
+  }
+  // An export without rows cannot state a number, which a restore would then miss.
+  payout.set_number(transfers.empty() ? 0 : last_number + 1);
+  RETURN_IF_ERROR(post_transfers(connection, transfers));
+  RETURN_IF_ERROR(insert_payout(connection, payout));
+  return payout;
+}
+
+std::unexpected<Error> make_conflict_error(const wire::Payout& payout) {
+  return make_error(ErrorCode::kAlreadyExists,
+                    "payout '{}' with number {} and total {} conflicts with the recorded payouts",
+                    payout.reference(), payout.number(), payout.total_amount());
+}
+
+Result<> import_payout_header(Connection& connection, const wire::Payout& payout) {
+  ASSIGN_OR_RETURN(const auto stored, find_payout(connection, payout.reference()));
+  if (stored) {
+    if (stored->SerializeAsString() == payout.SerializeAsString()) return {};
+    return make_conflict_error(payout);
+  }
+  ASSIGN_OR_RETURN(
+      const auto same_number,
+      connection.find_row("SELECT 1 FROM payouts WHERE number = $1", {payout.number()}));
+  if (same_number || payout.number() < 1) return make_conflict_error(payout);
+  return insert_payout(connection, payout);
+}
+
+// Returns the amount that was not recorded yet.
+Result<Amount> import_item(Connection& connection, const wire::Payout& payout,
+                           const wire::PayoutItem& item, int64_t unix_time_s) {
+  ASSIGN_OR_RETURN(const AccountId id, AccountId::from_text(item.account()));
+  const std::string name = id.to_text();
+  const Amount amount{item.amount()};
+  ASSIGN_OR_RETURN(const int64_t stored_amount,
+                   connection.query_integer("SELECT amount FROM journal WHERE kind = 'payout' "
+                                            "AND reference = $1 AND debit_account = $2",
+                                            {payout.reference(), name}));
+  if (stored_amount == amount.value) return Amount{};
+  if (stored_amount != 0 || amount <= Amount{}) return make_conflict_error(payout);
+
+  ASSIGN_OR_RETURN(const auto account, find_account(connection, name));
+  const Amount forgotten_earnings = amount - account.value_or(Account()).unpaid_earnings;
+  std::vector<Transfer> transfers;
+  if (forgotten_earnings > Amount{}) {
+    transfers.push_back({unix_time_s, TransferKind::kEarnings, std::string(kEscrowAccount), name,
+                         forgotten_earnings, "recovered"});
+  }
+  transfers.push_back(make_payout_transfer(name, amount, payout.reference(), unix_time_s));
+  RETURN_IF_ERROR(post_transfers(connection, transfers));
+  return amount;
+}
+
+}  // namespace
+
+Result<wire::RecordPayoutResponse> record_payout(Connection& connection,
+                                                 const wire::RecordPayoutRequest& request,
+                                                 int64_t unix_time_s) {
+  ASSIGN_OR_RETURN(auto payout, find_payout(connection, request.reference()));
+  wire::RecordPayoutResponse response;
+  response.set_is_new(!payout);
+  if (!payout) {
+    ASSIGN_OR_RETURN(payout, create_payout(connection, request, unix_time_s));
+  }
+  *response.mutable_payout() = *payout;
+  return response;
+}
+
+Result<wire::ListPayoutItemsResponse> list_payout_items(
+    Connection& connection, const wire::ListPayoutItemsRequest& request) {
+  ASSIGN_OR_RETURN(const auto rows, connection.query_rows(
+                                        "SELECT debit_account, amount FROM journal "
+                                        "WHERE kind = 'payout' AND reference = $1 "
+                                        "AND debit_account > $2 ORDER BY debit_account LIMIT $3",
+                                        {request.reference(), request.after_account(), kPageSize}));
+  wire::ListPayoutItemsResponse response;
+  for (const sql::Row& row : rows) {
+    wire::PayoutItem& item = *response.add_items();
+    item.set_account(row[0].get_text());
+    item.set_amount(row[1].get_integer());
+  }
+  return response;
+}
+
+Result<wire::ImportPayoutResponse> import_payout(Connection& connection,
+                                                 const wire::ImportPayoutRequest& request,
+                                                 int64_t unix_time_s) {
+  RETURN_IF_ERROR(import_payout_header(connection, request.payout()));
+  Amount imported;
+  for (const wire::PayoutItem& item : request.items()) {
+    ASSIGN_OR_RETURN(const Amount amount,
+                     import_item(connection, request.payout(), item, unix_time_s));
+    imported += amount;
+  }
+  ASSIGN_OR_RETURN(const RestoreState state, get_restore_state(connection));
+  if (imported > Amount{} && state == RestoreState::kNone) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "payout '{}' is not in the books, and no restore is pending",
+                      request.payout().reference());
+  }
+  wire::ImportPayoutResponse response;
+  response.set_imported_amount(imported.value);
+  return response;
+}
+
+}  // namespace larkspur::accounting

@@ -1,0 +1,71 @@
+#include "ledger/sql/connection.hpp"
+
+namespace larkspur::sql {
+namespace {
+
+constexpr size_t kMaxRowsPerStatement = 128;
+
+// SQLite keeps a prepared statement for each length, so only powers of two are used.
+template <typename T>
+std::span<const T> take_slice(std::span<const T>& items) {
+  const auto slice = items.first(std::bit_floor(std::min(items.size(), kMaxRowsPerStatement)));
+  items = items.subspan(slice.size());
+  return slice;
+}
+
+std::string expand_tuples(std::string_view sql, size_t tuple_count, size_t tuple_size) {
+  std::string tuples = "($1";
+  for (size_t index = 1; index < tuple_count * tuple_size; ++index) {
+    tuples.append(index % tuple_size == 0 ? "), ($" : ", $").append(std::to_string(index + 1));
+  }
+  return fmt::format(fmt::runtime(sql), tuples + ")");
+}
+
+}  // namespace
+
+Result<> Connection::execute(std::string_view sql, const Row& parameters) {
+  return for_each_row(sql, parameters, [](const Row&) { return Result<>(); });
+}
+
+Result<std::vector<Row>> Connection::query_rows(std::string_view sql, const Row& parameters) {
+  std::vector<Row> rows;
+  RETURN_IF_ERROR(for_each_row(sql, parameters, [&](Row row) {
+    rows.push_back(std::move(row));
+    return Result<>();
+  }));
+  return rows;
+}
+
+Result<std::optional<Row>> Connection::find_row(std::string_view sql, const Row& parameters) {
+  ASSIGN_OR_RETURN(auto rows, query_rows(sql, parameters));
+  return rows.empty() ? std::nullopt : std::optional(std::move(rows.front()));
+}
+
+Result<int64_t> Connection::query_integer(std::string_view sql, const Row& parameters) {
+  ASSIGN_OR_RETURN(const auto row, find_row(sql, parameters));
+  return row ? row->front().get_integer() : 0;
+}
+
+Result<> Connection::insert_rows(std::string_view sql, std::span<const Row> rows) {
+  while (!rows.empty()) {
+    const auto slice = take_slice(rows);
+    Row parameters;
+    for (const Row& row : slice) parameters.insert(parameters.end(), row.begin(), row.end());
+    RETURN_IF_ERROR(execute(expand_tuples(sql, slice.size(), slice.front().size()), parameters));
+  }
+  return {};
+}
+
+Result<std::vector<Row>> Connection::query_by_keys(std::string_view sql,
+                                                   std::span<const Value> keys) {
+  std::vector<Row> rows;
+  while (!keys.empty()) {
+    const auto slice = take_slice(keys);
+    ASSIGN_OR_RETURN(auto found,
+                     query_rows(expand_tuples(sql, 1, slice.size()), {slice.begin(), slice.end()}));
+    std::ranges::move(found, std::back_inserter(rows));
+  }
+  return rows;
+}
+
+}  // namespace larkspur::sql

@@ -1,0 +1,60 @@
+#include "ledger/sql/database.hpp"
+
+#include "ledger/sql/drivers.hpp"
+
+namespace larkspur::sql {
+namespace {
+
+Result<> run_body(Connection& connection, Access access, const TransactionBody& body,
+                  Duration timeout) {
+  RETURN_IF_ERROR(connection.begin_transaction(access, timeout));
+  RETURN_IF_ERROR(body(connection));
+  return connection.commit_transaction(access);
+}
+
+}  // namespace
+
+Result<std::shared_ptr<Database>> Database::from_url(const std::string& url) {
+  constexpr std::string_view kSqliteScheme = "sqlite:";
+  if (url.starts_with(kSqliteScheme) && url != kSqliteScheme) {
+    const std::string path = url.substr(kSqliteScheme.size());
+    return std::make_shared<Database>([path] { return connect_to_sqlite(path); },
+                                      path == ":memory:");
+  }
+  if (url.starts_with("postgresql://") || url.starts_with("postgres://")) {
+    return std::make_shared<Database>([url] { return connect_to_postgresql(url); }, false);
+  }
+  // The URL is not repeated, since it may contain a password.
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the database URL is neither sqlite:PATH nor postgresql://...");
+}
+
+Result<> Database::run_transaction(Access access, const TransactionBody& body, Duration timeout) {
+  std::unique_lock memory_lock(memory_mutex_, std::defer_lock);
+  if (is_in_memory_) memory_lock.lock();
+  ASSIGN_OR_RETURN(auto connection, acquire_connection());
+  auto result = run_body(*connection, access, body, timeout);
+  const bool is_reusable = result || connection->execute("ROLLBACK") || is_in_memory_;
+
+  const std::scoped_lock lock(pool_mutex_);
+  if (is_reusable) {
+    idle_connections_.push_back(std::move(connection));
+  } else {
+    // After a failover the other connections are dead too, and each would cost a timeout.
+    idle_connections_.clear();
+  }
+  return result;
+}
+
+Result<std::unique_ptr<Connection>> Database::acquire_connection() {
+  std::unique_lock lock(pool_mutex_);
+  if (idle_connections_.empty()) {
+    lock.unlock();
+    return connect_();
+  }
+  auto connection = std::move(idle_connections_.back());
+  idle_connections_.pop_back();
+  return connection;
+}
+
+}  // namespace larkspur::sql

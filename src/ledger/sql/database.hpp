@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "ledger/sql/connection.hpp"
+
+namespace larkspur::sql {
+
+using TransactionBody = std::function<Result<>(Connection&)>;
+
+// A pool of connections to one database. Thread-safe.
+class Database {
+ public:
+  // `url` is "sqlite:PATH", "sqlite::memory:" or "postgresql://...". Does not connect yet.
+  static Result<std::shared_ptr<Database>> from_url(const std::string& url);
+
+  using Connector = std::function<Result<std::unique_ptr<Connection>>()>;
+  Database(Connector connect, bool is_in_memory)
+      : connect_(std::move(connect)), is_in_memory_(is_in_memory) {}
+
+  // Commits if `body` succeeds, and rolls back otherwise. After kUnavailable, the transaction may
+  // or may not have committed. Blocks.
+  Result<> run_transaction(Access access, const TransactionBody& body,
+                           Duration timeout = kStatementTimeout);
+
+ private:
+  Result<std::unique_ptr<Connection>> acquire_connection();
+
+  Connector connect_;
+  // An in-memory database is one connection, whose transactions run under `memory_mutex_`.
+  bool is_in_memory_;
+  std::mutex memory_mutex_;
+  std::mutex pool_mutex_;
+  std::vector<std::unique_ptr<Connection>> idle_connections_;
+};
+
+}  // namespace larkspur::sql

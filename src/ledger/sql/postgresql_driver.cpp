@@ -1,0 +1,248 @@
+#include <libpq-fe.h>
+#include <poll.h>
+#include <spdlog/spdlog.h>
+
+#include <array>
+#include <map>
+#include <thread>
+
+#include "ledger/sql/drivers.hpp"
+
+namespace larkspur::sql {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+using ConnectionHandle = std::unique_ptr<PGconn, decltype(&PQfinish)>;
+using ResultHandle = std::unique_ptr<PGresult, decltype(&PQclear)>;
+
+// The fixed ids of the built-in types.
+constexpr Oid kByteaType = 17;
+constexpr Oid kBigintType = 20;
+constexpr Oid kIntegerType = 23;
+constexpr Oid kTextType = 25;
+constexpr int kBinaryFormat = 1;
+
+// Returns 1 if a failover could lose the WAL before $1. A server without any standby has no
+// failover. An asynchronous standby, or the slot of a disconnected one, could be promoted.
+// pg_basebackup is no standby, but the name * in synchronous_standby_names lets it confirm commits.
+constexpr std::string_view kReplicationQuery = R"(
+  WITH standbys AS (SELECT sync_state, flush_lsn FROM pg_stat_replication
+                    WHERE application_name <> 'pg_basebackup')
+  SELECT COUNT(*)
+  WHERE NOT EXISTS (SELECT FROM standbys
+                    WHERE sync_state IN ('sync', 'quorum') AND flush_lsn >= CAST($1 AS pg_lsn))
+    AND (current_setting('synchronous_standby_names') <> ''
+         OR EXISTS (SELECT FROM standbys)
+         OR EXISTS (SELECT FROM pg_replication_slots
+                    WHERE slot_type = 'physical' AND NOT temporary)))";
+
+std::unexpected<Error> make_database_error(std::string_view cause) {
+  return make_error(ErrorCode::kUnavailable, "PostgreSQL: {}", trim_text(cause));
+}
+
+struct Parameter {
+  Oid type;
+  std::string bytes;
+};
+
+struct ParameterEncoder {
+  Parameter operator()(int64_t integer) const {
+    return {kBigintType, encode_big_endian(static_cast<uint64_t>(integer))};
+  }
+  Parameter operator()(const std::string& text) const { return {kTextType, text}; }
+  Parameter operator()(const Blob& blob) const { return {kByteaType, blob.bytes}; }
+};
+
+Value decode_value(const PGresult* result, int column_index) {
+  if (PQgetisnull(result, 0, column_index) != 0) return 0;
+  const std::string_view bytes(PQgetvalue(result, 0, column_index),
+                               PQgetlength(result, 0, column_index));
+  switch (PQftype(result, column_index)) {
+    case kBigintType:
+      return decode_big_endian<uint64_t>(bytes.begin());
+    case kIntegerType:
+      return static_cast<int32_t>(decode_big_endian<uint32_t>(bytes.begin()));
+    case kByteaType:
+      return Blob{std::string(bytes)};
+    default:
+      return bytes;
+  }
+}
+
+Row decode_row(const PGresult* result) {
+  Row row;
+  row.reserve(PQnfields(result));
+  for (int index = 0; index < PQnfields(result); ++index) {
+    row.push_back(decode_value(result, index));
+  }
+  return row;
+}
+
+class PostgresqlConnection final : public Connection {
+ public:
+  explicit PostgresqlConnection(ConnectionHandle handle) : handle_(std::move(handle)) {}
+
+  Result<> begin_transaction(Access access, Duration timeout) override {
+    timeout_ = timeout;
+    const bool is_read = access == Access::kRead;
+    RETURN_IF_ERROR(execute(is_read ? "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"
+                                    : "BEGIN ISOLATION LEVEL READ COMMITTED"));
+    // A copy of the books leaves each of its two transactions idle while the other one works.
+    if (timeout > kStatementTimeout) {
+      RETURN_IF_ERROR(execute(
+          fmt::format("SET LOCAL idle_in_transaction_session_timeout = {}", timeout / 1ms)));
+    }
+    return is_read ? Result<>() : execute("SELECT pg_advisory_xact_lock(1818325611)");
+  }
+
+  Result<> commit_transaction(Access access) override {
+    // In a failed transaction, COMMIT rolls back and reports success.
+    if (PQtransactionStatus(handle_.get()) != PQTRANS_INTRANS) {
+      return make_database_error("the transaction has failed");
+    }
+    RETURN_IF_ERROR(execute("COMMIT"));
+    return access == Access::kWrite ? wait_for_standby() : Result<>();
+  }
+
+  Result<> for_each_row(std::string_view sql, const Row& parameters,
+                        const RowVisitor& visit) override {
+    RETURN_IF_ERROR(send_query(sql, parameters));
+    return receive_rows(visit);
+  }
+
+  Result<bool> has_table(std::string_view name) override {
+    ASSIGN_OR_RETURN(const auto row,
+                     find_row("SELECT 1 WHERE to_regclass($1) IS NOT NULL", {name}));
+    return row.has_value();
+  }
+
+  std::string_view get_clustering_clause() const override { return ""; }
+
+ private:
+  // COMMIT also succeeds if its wait for the standby was cancelled or replication is not
+  // synchronous, so the standby's position is checked. The WAL is sequential, so this confirms the
+  // rows of earlier transactions too.
+  Result<> wait_for_standby() {
+    ASSIGN_OR_RETURN(const auto position,
+                     find_row("SELECT CAST(pg_current_wal_flush_lsn() AS TEXT)"));
+    const auto deadline = Clock::now() + timeout_;
+    for (Duration delay = 1ms; Clock::now() < deadline; delay = std::min<Duration>(2 * delay, 1s)) {
+      ASSIGN_OR_RETURN(const int64_t is_at_risk, query_integer(kReplicationQuery, *position));
+      if (is_at_risk == 0) return {};
+      std::this_thread::sleep_for(delay);
+    }
+    return make_database_error(
+        "no synchronous standby has confirmed the commit; check that one is running, that "
+        "synchronous_standby_names is set, and that the role is a member of pg_read_all_stats");
+  }
+
+  Result<> send_query(std::string_view sql, const Row& values) {
+    std::vector<Parameter> parameters;
+    parameters.reserve(values.size());
+    std::vector<Oid> types;
+    std::vector<const char*> pointers;
+    std::vector<int> lengths;
+    for (const Value& value : values) {
+      const Parameter& parameter =
+          parameters.emplace_back(std::visit(ParameterEncoder(), value.content));
+      types.push_back(parameter.type);
+      pointers.push_back(parameter.bytes.data());
+      lengths.push_back(static_cast<int>(parameter.bytes.size()));
+    }
+    const std::vector<int> formats(values.size(), kBinaryFormat);
+    PGconn* const connection = handle_.get();
+    ASSIGN_OR_RETURN(const std::string name, prepare_statement(sql, types));
+    if (PQsendQueryPrepared(connection, name.c_str(), static_cast<int>(values.size()),
+                            pointers.data(), lengths.data(), formats.data(), kBinaryFormat) == 0 ||
+        PQsetSingleRowMode(connection) == 0) {
+      return make_database_error(PQerrorMessage(connection));
+    }
+    return {};
+  }
+
+  // Returns the name of the statement, which is prepared once for each distinct `sql`.
+  Result<std::string> prepare_statement(std::string_view sql, const std::vector<Oid>& types) {
+    if (const auto found = statement_names_.find(sql); found != statement_names_.end())
+      return found->second;
+    const std::string name = fmt::format("s{}", statement_names_.size());
+    if (PQsendPrepare(handle_.get(), name.c_str(), std::string(sql).c_str(),
+                      static_cast<int>(types.size()), types.data()) == 0) {
+      return make_database_error(PQerrorMessage(handle_.get()));
+    }
+    RETURN_IF_ERROR(receive_rows({}));
+    return statement_names_.emplace(sql, name).first->second;
+  }
+
+  Result<> receive_rows(const RowVisitor& visit) {
+    Result<> status;
+    while (true) {
+      ASSIGN_OR_RETURN(const ResultHandle result, receive_result());
+      if (!result) return status;
+      const ExecStatusType type = PQresultStatus(result.get());
+      if (!status || type == PGRES_COMMAND_OK || type == PGRES_TUPLES_OK) continue;
+      status = type == PGRES_SINGLE_TUPLE ? visit(decode_row(result.get()))
+                                          : make_database_error(PQresultErrorMessage(result.get()));
+    }
+  }
+
+  // Returns null after the last result. The blocking calls of libpq would wait forever for a paused
+  // server, or for a commit that no standby confirms.
+  Result<ResultHandle> receive_result() {
+    PGconn* const connection = handle_.get();
+    while (PQisBusy(connection) != 0) {
+      const int flush_status = PQflush(connection);
+      if (flush_status < 0) return make_database_error(PQerrorMessage(connection));
+      pollfd socket{PQsocket(connection),
+                    static_cast<short>(flush_status == 0 ? POLLIN : POLLIN | POLLOUT), 0};
+      if (poll(&socket, 1, static_cast<int>(timeout_ / 1ms)) == 0) {
+        return make_database_error(fmt::format("no answer in {:.0f} s", to_seconds(timeout_)));
+      }
+      if (PQconsumeInput(connection) == 0) return make_database_error(PQerrorMessage(connection));
+    }
+    return ResultHandle(PQgetResult(connection), PQclear);
+  }
+
+  ConnectionHandle handle_;
+  std::map<std::string, std::string, std::less<>> statement_names_;
+  Duration timeout_ = kStatementTimeout;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Connection>> connect_to_postgresql(const std::string& url) {
+  // The messages of libpq's parser quote the URL or its password.
+  const std::unique_ptr<PQconninfoOption, decltype(&PQconninfoFree)> parsed(
+      PQconninfoParse(url.c_str(), nullptr), PQconninfoFree);
+  if (!parsed) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the PostgreSQL URL is malformed; percent-encode its special characters");
+  }
+  // Later entries override earlier ones, so `url` can change only those before it.
+  const std::array<const char*, 7> keywords = {"connect_timeout",
+                                               "tcp_user_timeout",
+                                               "fallback_application_name",
+                                               "dbname",
+                                               "target_session_attrs",
+                                               "options",
+                                               nullptr};
+  // The timeouts end the transaction of a paused process, which would block all other writers.
+  const std::array<const char*, 7> values = {
+      "2",
+      "10000",
+      "larkspur-ledger",
+      url.c_str(),
+      "read-write",
+      "-c synchronous_commit=on -c idle_in_transaction_session_timeout=10s -c lock_timeout=15s",
+      nullptr};
+  ConnectionHandle handle(PQconnectdbParams(keywords.data(), values.data(), 1), PQfinish);
+  if (PQstatus(handle.get()) != CONNECTION_OK || PQsetnonblocking(handle.get(), 1) != 0) {
+    return make_database_error(PQerrorMessage(handle.get()));
+  }
+  PQsetNoticeProcessor(
+      handle.get(),
+      [](void*, const char* message) { spdlog::warn("PostgreSQL: {}", trim_text(message)); },
+      nullptr);
+  return std::make_unique<PostgresqlConnection>(std::move(handle));
+}
+
+}  // namespace larkspur::sql

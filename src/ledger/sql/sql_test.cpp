@@ -1,0 +1,101 @@
+#include <gmock/gmock.h>
+
+#include "core/async.hpp"
+#include "ledger/sql/test_database.hpp"
+#include "ledger/sql/transaction_queue.hpp"
+#include "testing/support/virtual_loop.hpp"
+
+namespace larkspur::sql {
+namespace {
+
+class SqlTest : public testing::Test {
+ protected:
+  SqlTest() {
+    EXPECT_TRUE(database->run_transaction(Access::kWrite, [](Connection& connection) {
+      return connection.execute(
+          "CREATE TABLE items (id BIGINT PRIMARY KEY, name TEXT, data BYTEA)");
+    }));
+  }
+
+  // Inserts `id`, and then fails if `id` is negative.
+  Task<Result<>> insert_item(int64_t id) {
+    return queue.write([id](Connection& connection) -> Result<> {
+      RETURN_IF_ERROR(connection.execute("INSERT INTO items (id) VALUES ($1)", {id}));
+      if (id < 0) return make_error(ErrorCode::kInvalidArgument, "id is negative");
+      return {};
+    });
+  }
+
+  Result<int64_t> sum_ids() {
+    return loop.run_task(queue.read([](Connection& connection) {
+      return connection.query_integer("SELECT CAST(SUM(id) AS BIGINT) FROM items");
+    }));
+  }
+
+  VirtualLoop loop;
+  std::shared_ptr<Database> database = *Database::from_url(create_test_database());
+  int commit_count = 0;
+  TransactionQueue queue{loop, database, [this](Connection&, int64_t) { return ++commit_count; }};
+};
+
+TEST_F(SqlTest, KeepsValuesAndParameterOrder) {
+  const std::string name = "'); DROP TABLE items; -- $1 {} é";
+  const std::string data("\0\xff\0", 3);
+  const auto row = loop.run_task(queue.write([&](Connection& connection) {
+    return connection.find_row("INSERT INTO items VALUES ($3, $2, $1) RETURNING id, name, data",
+                               {Blob{data}, name, std::numeric_limits<int64_t>::min()});
+  }));
+  ASSERT_TRUE(row) << row.error().message;
+  EXPECT_EQ((**row)[0].get_integer(), std::numeric_limits<int64_t>::min());
+  EXPECT_EQ((**row)[1].get_text(), name);
+  EXPECT_EQ((**row)[2].get_bytes(), data);
+}
+
+TEST_F(SqlTest, InsertsAndFindsMoreRowsThanOneStatementHolds) {
+  std::vector<Row> rows;
+  Row keys;
+  for (int id = 1; id <= 333; ++id) {
+    rows.push_back({id, "name"});
+    keys.emplace_back(2 * id);
+  }
+  const auto found = loop.run_task(queue.write([&](Connection& connection) {
+    EXPECT_TRUE(connection.insert_rows("INSERT INTO items (id, name) VALUES {}", rows));
+    return connection.query_by_keys("SELECT id FROM items WHERE id IN {}", keys);
+  }));
+  EXPECT_EQ(found->size(), 166);
+  EXPECT_EQ(sum_ids(), 333 * 334 / 2);
+}
+
+TEST_F(SqlTest, FailedWritesDoNotAffectOthersInTheirCommit) {
+  std::vector<Task<Result<>>> writes;
+  for (const int id : {1, -10, 100, 1, 1000}) writes.push_back(insert_item(id));
+  const auto results = loop.run_task(gather(loop, std::move(writes)));
+  EXPECT_EQ(commit_count, 1);
+  EXPECT_TRUE(results[0] && results[2] && results[4]);
+  EXPECT_EQ(results[1].error().code, ErrorCode::kInvalidArgument);
+  EXPECT_EQ(results[3].error().code, ErrorCode::kUnavailable);
+  EXPECT_EQ(sum_ids(), 1101);
+}
+
+TEST_F(SqlTest, SkipsWriteThatWasCancelledInQueue) {
+  insert_item(1).start();
+  EXPECT_TRUE(loop.run_task(insert_item(2)));
+  EXPECT_EQ(sum_ids(), 2);
+}
+
+TEST_F(SqlTest, RefusesWritesPastQueueLimit) {
+  std::vector<Task<Result<>>> writes(5000);
+  for (auto& write : writes) write = queue.write([](Connection&) { return Result<>(); });
+  const auto results = loop.run_task(gather(loop, std::move(writes)));
+  EXPECT_TRUE(results.front());
+  EXPECT_EQ(results.back().error().code, ErrorCode::kBusy);
+}
+
+TEST(DatabaseTest, RefusesUnknownUrlWithoutRepeatingIt) {
+  const auto database = Database::from_url("mysql://user:secret@host/books");
+  EXPECT_EQ(database.error().code, ErrorCode::kInvalidArgument);
+  EXPECT_THAT(database.error().message, testing::Not(testing::HasSubstr("secret")));
+}
+
+}  // namespace
+}  // namespace larkspur::sql

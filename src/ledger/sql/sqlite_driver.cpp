@@ -1,0 +1,79 @@
+#include "ledger/sql/drivers.hpp"
+#include "storage/sqlite/database.hpp"
+
+namespace larkspur::sql {
+namespace {
+
+std::unexpected<Error> make_database_error(const Error& cause) {
+  return make_error(ErrorCode::kUnavailable, "{}", cause.message);
+}
+
+struct ParameterConverter {
+  sqlite::Value operator()(int64_t integer) const { return integer; }
+  sqlite::Value operator()(const std::string& text) const { return text; }
+  sqlite::Value operator()(const Blob& blob) const { return sqlite::Blob{blob.bytes}; }
+};
+
+Row convert_row(const sqlite::Row& source) {
+  Row row;
+  row.reserve(source.get_column_count());
+  for (int index = 0; index < source.get_column_count(); ++index) {
+    if (source.is_null(index) || source.is_integer(index)) {
+      row.emplace_back(source.get_integer(index));
+    } else if (source.is_blob(index)) {
+      row.emplace_back(Blob{std::string(source.get_bytes(index))});
+    } else {
+      row.emplace_back(source.get_bytes(index));
+    }
+  }
+  return row;
+}
+
+class SqliteConnection final : public Connection {
+ public:
+  explicit SqliteConnection(sqlite::Database database) : database_(std::move(database)) {}
+
+  Result<> begin_transaction(Access access, Duration /*timeout*/) override {
+    return execute(access == Access::kWrite ? "BEGIN IMMEDIATE" : "BEGIN");
+  }
+
+  Result<> commit_transaction(Access /*access*/) override { return execute("COMMIT"); }
+
+  Result<> for_each_row(std::string_view sql, const Row& parameters,
+                        const RowVisitor& visit) override {
+    // SQLite numbers $N parameters by their first occurrence, and only ?N parameters by N.
+    std::string statement(sql);
+    std::ranges::replace(statement, '$', '?');
+    sqlite::Parameters values;
+    values.reserve(parameters.size());
+    for (const Value& value : parameters) {
+      values.push_back(std::visit(ParameterConverter(), value.content));
+    }
+    Result<> visit_result;
+    const auto result = database_.for_each_row(statement, values, [&](const sqlite::Row& row) {
+      if (visit_result) visit_result = visit(convert_row(row));
+    });
+    return result ? visit_result : make_database_error(result.error());
+  }
+
+  Result<bool> has_table(std::string_view name) override {
+    ASSIGN_OR_RETURN(const auto row,
+                     find_row("SELECT 1 FROM sqlite_schema WHERE name = $1", {name}));
+    return row.has_value();
+  }
+
+  std::string_view get_clustering_clause() const override { return "WITHOUT ROWID"; }
+
+ private:
+  sqlite::Database database_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Connection>> connect_to_sqlite(const std::string& path) {
+  auto database = sqlite::Database::open(path, {.cache_size = 32 * kMiB});
+  if (!database) return make_database_error(database.error());
+  return std::make_unique<SqliteConnection>(std::move(*database));
+}
+
+}  // namespace larkspur::sql

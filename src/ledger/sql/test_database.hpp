@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstdlib>
+#include <string>
+
+#include "core/check.hpp"
+#include "core/random.hpp"
+#include "ledger/sql/drivers.hpp"
+
+namespace larkspur::sql {
+
+// For tests: returns the URL of a new, empty database. It is on the throwaway PostgreSQL server
+// whose URL, with a query, is in LARKSPUR_TEST_POSTGRESQL, and otherwise SQLite in memory.
+inline std::string create_test_database() {
+  const char* const server_url = std::getenv("LARKSPUR_TEST_POSTGRESQL");
+  if (server_url == nullptr) return "sqlite::memory:";
+  const std::string name = "test_" + encode_hex(SystemRandom().generate_bytes(8));
+  const auto connection = connect_to_postgresql(server_url);
+  check_invariant(connection && (*connection)->execute("CREATE DATABASE " + name),
+                  "the test server creates a database");
+  return fmt::format("{}&dbname={}", server_url, name);
+}
+
+}  // namespace larkspur::sql

@@ -1,0 +1,95 @@
+#include "ledger/sql/transaction_queue.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "core/async.hpp"
+
+namespace larkspur::sql {
+namespace {
+
+constexpr size_t kMaxQueueLength = 4096;
+// PostgreSQL slows all readers down once a transaction has more than 64 subtransactions.
+constexpr size_t kMaxWriteGroupSize = 32;
+constexpr Duration kWarningInterval = 10s;
+
+// Fails only if the whole transaction has failed. The result of `body` is stored in `status`.
+Result<> run_under_savepoint(Connection& connection, const TransactionBody& body,
+                             Result<>& status) {
+  RETURN_IF_ERROR(connection.execute("SAVEPOINT job"));
+  status = body(connection);
+  if (!status && !connection.execute("ROLLBACK TO SAVEPOINT job")) return status;
+  return connection.execute("RELEASE SAVEPOINT job");
+}
+
+}  // namespace
+
+TransactionQueue::TransactionQueue(EventLoop& loop, std::shared_ptr<Database> database,
+                                   WritePrologue write_prologue)
+    : loop_(loop),
+      database_(std::move(database)),
+      write_prologue_(std::move(write_prologue)),
+      reads_{Access::kRead, 1, Condition(loop), {}},
+      writes_{Access::kWrite, kMaxWriteGroupSize, Condition(loop), {}},
+      workers_(loop) {
+  workers_.spawn(run_worker(writes_));
+  for (size_t index = 0; index < kReaderCount; ++index) workers_.spawn(run_worker(reads_));
+}
+
+Task<Result<>> TransactionQueue::run_job(Lane& lane, TransactionBody body, Duration timeout) {
+  if (lane.jobs.size() >= kMaxQueueLength) {
+    co_return make_busy_error("the transaction queue is full", 1s);
+  }
+  const auto job = std::make_shared<Job>(std::move(body), timeout, Condition(loop_), std::nullopt);
+  lane.jobs.push_back(job);
+  lane.job_added.notify_all();
+  while (!job->status) co_await job->done.wait();
+
+  const Result<>& status = *job->status;
+  const TimePoint now = loop_.get_time();
+  if (!status && status.error().code == ErrorCode::kUnavailable &&
+      (!last_warning_time_ || now >= *last_warning_time_ + kWarningInterval)) {
+    last_warning_time_ = now;
+    spdlog::warn("a transaction failed: {}", status.error().message);
+  }
+  co_return status;
+}
+
+Task<> TransactionQueue::run_worker(Lane& lane) {
+  while (true) {
+    Jobs jobs;
+    for (; !lane.jobs.empty() && jobs.size() < lane.max_group_size; lane.jobs.pop_front()) {
+      if (auto job = lane.jobs.front().lock()) jobs.push_back(std::move(job));
+    }
+    if (jobs.empty()) {
+      co_await lane.job_added.wait();
+      continue;
+    }
+    GroupOutcome outcome = co_await run_group(lane.access, jobs);
+    commit_number_ = outcome.commit_number.value_or(commit_number_);
+    for (size_t index = 0; index < jobs.size(); ++index) {
+      jobs[index]->status = std::move(outcome.statuses[index]);
+      jobs[index]->done.notify_all();
+    }
+  }
+}
+
+Task<TransactionQueue::GroupOutcome> TransactionQueue::run_group(Access access, Jobs jobs) {
+  auto run = [database = database_, prologue = write_prologue_, last_number = commit_number_,
+              access, jobs = std::move(jobs)] {
+    GroupOutcome outcome{std::vector<Result<>>(jobs.size())};
+    const auto run_jobs = [&](Connection& connection) -> Result<> {
+      if (access == Access::kRead) return jobs.front()->body(connection);
+      ASSIGN_OR_RETURN(outcome.commit_number, prologue(connection, last_number));
+      for (size_t index = 0; index < jobs.size(); ++index) {
+        RETURN_IF_ERROR(
+            run_under_savepoint(connection, jobs[index]->body, outcome.statuses[index]));
+      }
+      return {};
+    };
+    const Result<> result = database->run_transaction(access, run_jobs, jobs.front()->timeout);
+    return result ? outcome : GroupOutcome{std::vector(jobs.size(), result)};
+  };
+  return run_offloaded(loop_, WorkKind::kBlockingIo, std::move(run));
+}
+
+}  // namespace larkspur::sql

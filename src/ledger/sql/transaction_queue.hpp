@@ -1,0 +1,85 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+
+#include "core/task_scope.hpp"
+#include "ledger/sql/database.hpp"
+
+namespace larkspur::sql {
+
+// Runs transactions for the coroutines of one EventLoop, on its blocking threads. Writes that queue
+// up during one commit share the next, each under its own savepoint.
+//
+// A body takes a Connection& and returns a Result. It may still run after its Task is cancelled, so
+// it must own what it uses. A full queue answers kBusy.
+class TransactionQueue {
+ public:
+  static constexpr size_t kReaderCount = 4;
+
+  // Starts every write transaction, and returns a number for it. It is given the number of the last
+  // one that this queue has committed, or 0.
+  using WritePrologue = std::function<Result<int64_t>(Connection&, int64_t)>;
+
+  TransactionQueue(EventLoop& loop, std::shared_ptr<Database> database,
+                   WritePrologue write_prologue);
+
+  template <typename Body>
+  auto read(Body body, Duration timeout = kStatementTimeout) {
+    return run_body(reads_, std::move(body), timeout);
+  }
+
+  // Returns the result only after the commit.
+  template <typename Body>
+  auto write(Body body) {
+    return run_body(writes_, std::move(body), kStatementTimeout);
+  }
+
+ private:
+  struct Job {
+    TransactionBody body;
+    Duration timeout;
+    Condition done;
+    std::optional<Result<>> status;
+  };
+  using Jobs = std::vector<std::shared_ptr<Job>>;
+
+  struct GroupOutcome {
+    std::vector<Result<>> statuses;  // One per job.
+    std::optional<int64_t> commit_number{};
+  };
+
+  struct Lane {
+    Access access;
+    size_t max_group_size;
+    Condition job_added;
+    std::deque<std::weak_ptr<Job>> jobs;  // A job expires when its Task is cancelled.
+  };
+
+  template <typename Body, typename Output = std::invoke_result_t<Body&, Connection&>>
+  Task<Output> run_body(Lane& lane, Body body, Duration timeout) {
+    const auto output = std::make_shared<std::optional<Output>>();
+    TransactionBody store_output = [output, body = std::move(body)](Connection& connection) {
+      const Output& result = output->emplace(body(connection));
+      return result ? Result<>() : std::unexpected(result.error());
+    };
+    CO_RETURN_IF_ERROR(co_await run_job(lane, std::move(store_output), timeout));
+    co_return std::move(**output);
+  }
+
+  Task<Result<>> run_job(Lane& lane, TransactionBody body, Duration timeout);
+  Task<> run_worker(Lane& lane);
+  Task<GroupOutcome> run_group(Access access, Jobs jobs);
+
+  EventLoop& loop_;
+  std::shared_ptr<Database> database_;
+  WritePrologue write_prologue_;
+  int64_t commit_number_ = 0;
+  Lane reads_;
+  Lane writes_;
+  std::optional<TimePoint> last_warning_time_;
+  TaskScope workers_;
+};
+
+}  // namespace larkspur::sql

@@ -1,4 +1,0 @@
-larkspur_add_module(ledger_app
-  PUBLIC larkspur_cli_support larkspur_protocol
-  PRIVATE larkspur_books larkspur_ledger larkspur_transport)
-larkspur_add_program(larkspur-ledger ledger_app)

@@ -1,0 +1,1 @@
+larkspur_add_module(membership PUBLIC larkspur_dht)

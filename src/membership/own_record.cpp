@@ -1,0 +1,59 @@
+#include "membership/own_record.hpp"
+
+#include "core/check.hpp"
+#include "dht/records.hpp"
+
+namespace larkspur::membership {
+namespace {
+
+// A random increment keeps a restored disk from reusing a sequence for different content.
+constexpr uint64_t kMaxSequenceIncrement = 1'000'000;
+
+}  // namespace
+
+OwnRecord::OwnRecord(NetworkContext context, NodeIdentity identity, Endpoint endpoint)
+    : context_(context),
+      identity_(std::move(identity)),
+      record_(sign_announcement({.endpoint = endpoint})) {}
+
+void OwnRecord::set_endpoint(Endpoint endpoint) {
+  NodeAnnouncement announcement = *record_;
+  announcement.endpoint = endpoint;
+  replace_record(announcement);
+}
+
+void OwnRecord::set_positions(NodeState state, uint64_t active_mask, uint64_t syncing_mask) {
+  replace_record({record_->endpoint, state, active_mask, syncing_mask, record_->sequence});
+}
+
+void OwnRecord::exceed_sequence(uint64_t sequence) {
+  NodeAnnouncement announcement = *record_;
+  announcement.sequence = std::max(announcement.sequence, sequence);
+  replace_record(announcement);
+}
+
+void OwnRecord::supersede_record(std::string_view encoded) {
+  if (encoded.empty()) return;
+  if (const auto record = dht::verify_record_of(context_, encoded, record_->key)) {
+    exceed_sequence((*record)->sequence);
+  }
+}
+
+RecordPtr OwnRecord::sign_announcement(NodeAnnouncement announcement) const {
+  const int64_t clock = context_.loop.get_unix_time().time_since_epoch().count();
+  announcement.sequence = std::max<uint64_t>(announcement.sequence, std::max<int64_t>(clock, 0)) +
+                          1 + context_.random.generate_below(kMaxSequenceIncrement);
+  auto record =
+      context_.records.verify_record(sign_record(context_.get_codec(), identity_, announcement));
+  check_invariant(record.has_value(), "the own certificate and position masks are valid");
+  return *std::move(record);
+}
+
+void OwnRecord::replace_record(const NodeAnnouncement& announcement) {
+  if (announcement == static_cast<const NodeAnnouncement&>(*record_)) return;
+  record_ = sign_announcement(announcement);
+  change_time_ = context_.loop.get_time();
+  on_change();
+}
+
+}  // namespace larkspur::membership

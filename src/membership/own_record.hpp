@@ -1,0 +1,42 @@
+#pragma once
+
+#include <functional>
+
+#include "rpc/network_context.hpp"
+
+namespace larkspur::membership {
+
+// The node's current signed record.
+//
+// Its sequence must exceed that of every earlier record, which three sources ensure together: the
+// wall clock, the stored sequence, and any higher record that a peer still has.
+class OwnRecord {
+ public:
+  OwnRecord(NetworkContext context, NodeIdentity identity, Endpoint endpoint);
+
+  // Is called after each new record.
+  std::function<void()> on_change;
+
+  const RecordPtr& get_record() const { return record_; }
+  TimePoint get_change_time() const { return change_time_; }
+
+  // Both sign a new record unless nothing changes.
+  void set_endpoint(Endpoint endpoint);
+  void set_positions(NodeState state, uint64_t active_mask, uint64_t syncing_mask);
+
+  // Signs a new record unless the current sequence is at least `sequence`.
+  void exceed_sequence(uint64_t sequence);
+  // Calls exceed_sequence if `encoded` is a valid record of this node.
+  void supersede_record(std::string_view encoded);
+
+ private:
+  RecordPtr sign_announcement(NodeAnnouncement announcement) const;
+  void replace_record(const NodeAnnouncement& announcement);
+
+  NetworkContext context_;
+  NodeIdentity identity_;
+  RecordPtr record_;
+  TimePoint change_time_;
+};
+
+}  // namespace larkspur::membership

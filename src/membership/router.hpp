@@ -1,0 +1,69 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "membership/membership.hpp"
+#include "protocol/state_store.hpp"
+#include "rpc/network_context.hpp"
+#include "rpc/rpc.hpp"
+
+namespace larkspur {
+
+struct RouterOptions {
+  // With a wildcard address, the node advertises the address that its peers observe.
+  Endpoint listen_endpoint;
+  // Overrides `listen_endpoint` in the node's record. A wildcard address is again the observed one.
+  std::optional<Endpoint> advertised_endpoint;
+};
+
+struct RoutingStatistics {
+  size_t peer_count = 0;
+  uint64_t admission_count = 0;
+  // Peers that were removed because they failed, not because a nearer one replaced them.
+  uint64_t eviction_count = 0;
+  uint64_t lookup_count = 0;
+  uint64_t query_count = 0;
+};
+
+// The routing part of a node. From its construction until its destruction it joins the network,
+// checks its own reachability, maintains its peer table and answers routing requests on `server`.
+// The node enters other tables only after publish_positions. `state_store` must outlive the Router,
+// and the transport's handler must be reset before the Router is destroyed.
+class Router final : public Membership {
+ public:
+  Router(NetworkContext context, NodeIdentity identity, StateStore& state_store, RpcServer& server,
+         RouterOptions options);
+  ~Router() override;
+
+  RecordPtr get_own_record() const override;
+  Reachability get_reachability() const override;
+  std::string get_reachability_reason() const override;
+  void publish_positions(NodeState state, uint64_t active_mask, uint64_t syncing_mask) override;
+  bool has_complete_view() const override;
+  std::vector<RecordPtr> rank_nearest(Position target, size_t count,
+                                      PositionSet set) const override;
+  Task<Result<std::vector<RecordPtr>>> find_nearest(Position target, size_t count,
+                                                    PositionSet set) override;
+  RecordPtr find_peer(const NodeId& id) const override;
+  std::vector<RecordPtr> list_peers() const override;
+  void set_co_holders(std::vector<NodeId> ids) override;
+  void report_failure(const NodeId& id) override;
+  void add_change_listener(std::function<void()> listener) override;
+
+  // Replaces RouterOptions::advertised_endpoint, as after a port mapping, and repeats the
+  // self-check if that changes the endpoint.
+  void set_advertised_endpoint(std::optional<Endpoint> endpoint);
+  // Repeats the self-check now.
+  void recheck_reachability();
+  // Offers a record as a candidate, as a third party's listing does. Tests inject hearsay with it.
+  void nominate_candidate(RecordPtr record);
+
+  RoutingStatistics get_statistics() const;
+
+ private:
+  struct Components;
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace larkspur

@@ -1,0 +1,92 @@
+#include "node/attestation_service.hpp"
+
+#include "core/async.hpp"
+
+namespace larkspur::node {
+namespace {
+
+constexpr size_t kMaxCollectionCount = 256;
+constexpr Duration kAttestationTimeout = 2500ms;
+// The wait for the other members once a majority has attested. The client asks them itself if their
+// quotes could change the price.
+constexpr Duration kMinorityTimeout = 500ms;
+
+}  // namespace
+
+struct AttestationService::Collection {
+  ChunkAddress address;
+  wire::Signed beacon;
+  size_t pending_count = 0;
+  Condition changed;
+  wire::CollectAttestationsResponse response;
+};
+
+AttestationService::AttestationService(ServiceContext context, Attester& attester,
+                                       RpcServer& server)
+    : context_(context), attester_(attester), collection_slots_(context.loop, kMaxCollectionCount) {
+  server.add_method(this, &AttestationService::get_attestation);
+  server.add_method(this, &AttestationService::collect_attestations);
+}
+
+Task<Result<wire::GetAttestationResponse>> AttestationService::get_attestation(
+    const wire::GetAttestationRequest& request, IncomingRequest& /*incoming*/) {
+  CO_ASSIGN_OR_RETURN(const auto address, parse_id<ChunkAddress>(request.address(), "address"));
+  wire::GetAttestationResponse response;
+  CO_ASSIGN_OR_RETURN(*response.mutable_attestation(),
+                      co_await attester_.create_attestation(address, request.beacon()));
+  co_return response;
+}
+
+Task<Result<wire::CollectAttestationsResponse>> AttestationService::collect_attestations(
+    const wire::CollectAttestationsRequest& request, IncomingRequest& /*incoming*/) {
+  CO_ASSIGN_OR_RETURN(const auto address, parse_id<ChunkAddress>(request.address(), "address"));
+  CO_RETURN_IF_ERROR(attester_.verify_beacon(request.beacon()));
+  CO_ASSIGN_OR_RETURN(const Placement placement, context_.replicator.check_attestation(address));
+  const auto slot = collection_slots_.try_acquire();
+  if (!slot) {
+    co_return make_busy_error("too many attestation collections are running");
+  }
+
+  EventLoop& loop = context_.loop;
+  Collection collection{.address = address,
+                        .beacon = request.beacon(),
+                        .pending_count = placement.members.size(),
+                        .changed = Condition(loop)};
+  TaskScope requests(loop);
+  for (const RecordPtr& member : placement.members) {
+    requests.spawn(add_member_attestation(collection, member));
+  }
+  const auto is_complete = [&] { return collection.pending_count == 0; };
+  co_await wait_until(loop, collection.changed, kAttestationTimeout, [&] {
+    return is_complete() || std::cmp_greater_equal(collection.response.attestations_size(),
+                                                   context_.get_parameters().get_majority());
+  });
+  co_await wait_until(loop, collection.changed, kMinorityTimeout, is_complete);
+  co_return std::move(collection.response);
+}
+
+Task<> AttestationService::add_member_attestation(Collection& collection, RecordPtr member) {
+  Result<wire::Attestation> attestation = co_await request_attestation(collection, member);
+  if (!attestation) {
+    context_.report_call_error(member->id, attestation.error());
+  } else if (attestation->ByteSizeLong() <= kMaxAttestationSize) {
+    *collection.response.add_attestations() = *std::move(attestation);
+  }
+  --collection.pending_count;
+  collection.changed.notify_all();
+}
+
+Task<Result<wire::Attestation>> AttestationService::request_attestation(
+    const Collection& collection, RecordPtr member) {
+  if (member->id == context_.identity.id) {
+    co_return co_await attester_.create_attestation(collection.address, collection.beacon);
+  }
+  wire::GetAttestationRequest request;
+  request.set_address(collection.address.to_bytes());
+  *request.mutable_beacon() = collection.beacon;
+  CO_ASSIGN_OR_RETURN(auto reply,
+                      co_await call_rpc(context_.transport, get_destination(*member), request));
+  co_return std::move(*reply.body.mutable_attestation());
+}
+
+}  // namespace larkspur::node

@@ -1,0 +1,87 @@
+#include "node/attester.hpp"
+
+#include "protocol/agreement.hpp"
+#include "protocol/price_curve.hpp"
+
+namespace larkspur::node {
+
+Task<Result<wire::Attestation>> Attester::create_attestation(ChunkAddress address,
+                                                             wire::Signed beacon) {
+  const Result<std::string> encoded_proof =
+      co_await context_.replicator.verify_stored_chunk(address);
+  if (!encoded_proof) {
+    // A disk that cannot answer now could not store the chunk either.
+    const ErrorCode code = encoded_proof.error().code;
+    if (code == ErrorCode::kBusy || code == ErrorCode::kTimeout) {
+      co_return std::unexpected(encoded_proof.error());
+    }
+    co_return sign_quote(address, beacon);
+  }
+  CO_ASSIGN_OR_RETURN(auto proof, parse_message<wire::Signed>(*encoded_proof));
+  CO_ASSIGN_OR_RETURN(const auto payment, parse_message<wire::PaymentProof>(proof.body()));
+  CO_ASSIGN_OR_RETURN(wire::Attestation attestation,
+                      sign_receipt(address, beacon, {payment.price()}));
+  *attestation.mutable_proof() = std::move(proof);
+  co_return attestation;
+}
+
+Result<wire::Attestation> Attester::sign_receipt(const ChunkAddress& address,
+                                                 const wire::Signed& beacon, Amount price) {
+  RETURN_IF_ERROR(check_attestation(address, beacon));
+  wire::Receipt receipt;
+  receipt.set_address(address.to_bytes());
+  receipt.set_node_id(context_.identity.id.to_bytes());
+  receipt.set_price(price.value);
+
+  ++context_.statistics.receipt_count;
+  wire::Attestation attestation;
+  attestation.set_record(context_.membership.get_own_record()->encoded);
+  *attestation.mutable_receipt() = context_.get_codec().sign(context_.identity.key_pair, receipt);
+  return attestation;
+}
+
+Result<wire::Attestation> Attester::sign_quote(const ChunkAddress& address,
+                                               const wire::Signed& beacon) {
+  ASSIGN_OR_RETURN(const AttestationInputs inputs, check_attestation(address, beacon));
+  RETURN_IF_ERROR(context_.replicator.check_free_space());
+  wire::Quote quote;
+  quote.set_address(address.to_bytes());
+  quote.set_node_id(context_.identity.id.to_bytes());
+  quote.set_price(compute_node_price(context_.store.get_usage(), context_.get_parameters()).value);
+  quote.set_expiry_unix_time_s(inputs.ledger_unix_time_s + kQuoteLifetime / 1s);
+  for (const RecordPtr& member : inputs.members) quote.add_group(member->id.to_bytes());
+
+  ++context_.statistics.quote_count;
+  wire::Attestation attestation;
+  attestation.set_record(context_.membership.get_own_record()->encoded);
+  *attestation.mutable_quote() = context_.get_codec().sign(context_.identity.key_pair, quote);
+  if (const auto duration = context_.forward_links.find_recent_duration()) {
+    attestation.set_forward_duration_ms(static_cast<uint32_t>(*duration / 1ms) + 1);
+  }
+  return attestation;
+}
+
+Result<Attester::AttestationInputs> Attester::check_attestation(const ChunkAddress& address,
+                                                                const wire::Signed& envelope) {
+  ASSIGN_OR_RETURN(const wire::Beacon beacon, verify_beacon(envelope));
+  ASSIGN_OR_RETURN(Placement placement, context_.replicator.check_attestation(address));
+  const auto distance = compute_distance(*context_.membership.get_own_record(),
+                                         address.get_prefix(), PositionSet::kActive);
+  if (!distance || !is_plausible_distance(*distance, beacon)) {
+    return make_error(ErrorCode::kImplausibleGroup,
+                      "this node is too far from chunk {} for a network of {} positions",
+                      address.to_hex(), beacon.position_count());
+  }
+  return AttestationInputs{std::move(placement.members), beacon.unix_time_s()};
+}
+
+Result<wire::Beacon> Attester::verify_beacon(const wire::Signed& envelope) {
+  if (verified_beacon_ && verified_beacon_->body() == envelope.body()) {
+    return parse_message<wire::Beacon>(envelope.body());
+  }
+  ASSIGN_OR_RETURN(auto beacon, context_.get_codec().verify_from_ledger<wire::Beacon>(envelope));
+  verified_beacon_ = envelope;
+  return beacon;
+}
+
+}  // namespace larkspur::node

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "membership/membership.hpp"
+#include "protocol/chunk_store.hpp"
+#include "protocol/state_store.hpp"
+#include "replication/replication_status.hpp"
+#include "rpc/network_context.hpp"
+#include "rpc/rpc.hpp"
+
+namespace larkspur {
+
+struct ReplicatorOptions {
+  // At most the certificate's position limit.
+  size_t position_count = 16;
+};
+
+// The holders of an address as this node sees them, nearest first, this node included.
+struct Placement {
+  std::vector<RecordPtr> members;
+  std::vector<RecordPtr> standbys;
+};
+
+// Keeps this node's chunks in agreement with its positions, and is the only user of its
+// ChunkStore. It calls Membership::publish_positions and set_co_holders, and serves the requests
+// of wire/replication.proto.
+class Replicator {
+ public:
+  // Receives the verified payload while it is being written, so that a coordinator can forward it.
+  using PayloadListener = std::function<void(Payload)>;
+
+  // Starts from the loop. The arguments outlive this object, and the loop must not run the
+  // listeners of `membership` or the handlers of `server` after its destruction.
+  Replicator(NetworkContext context, Membership& membership, ChunkStore& store, StateStore& state,
+             RpcServer& server, ReplicatorOptions options);
+  ~Replicator();
+
+  // Succeeds if this node may sign a quote or a receipt for `address`. Fails with kSyncing (not
+  // reachable, not caught up, or isolated) or kWrongGroup.
+  Result<Placement> check_attestation(const ChunkAddress& address) const;
+  // Succeeds if this node may quote for a chunk that it does not have. Fails with kNetworkFull or
+  // kIoError. Paid chunks may still be written: they use the reserve.
+  Result<> check_free_space() const;
+  // Ranks the active positions, whatever this node's state.
+  Placement get_placement(const ChunkAddress& address) const;
+  // Returns whether this node is a member or a standby of `address`, or will be after its catch-up.
+  bool should_hold(const ChunkAddress& address) const;
+
+  // Verifies `proof`, admits, reads and verifies the payload of `request`, and returns the paid
+  // price once the chunk is durable. If an intact copy is stored already, or arrives by another
+  // transfer meanwhile, the payload is not read and `listener` is not called. Fails with
+  // kWrongGroup unless should_hold(address), or with kInvalidProof, kHashMismatch, kBusy,
+  // kDiskFull, kIoError or kTimeout. Every copy of the listener's Payload keeps its share of the
+  // pool. A write with a listener never takes the share of writes without one, so coordinators
+  // cannot deadlock. With `is_hedge` it does not wait for another transfer.
+  Task<Result<Amount>> write_chunk(ChunkAddress address, wire::Signed proof,
+                                   IncomingRequest& request, PayloadListener listener = {},
+                                   bool is_hedge = false);
+
+  // Returns whether a write_chunk with a listener waits for a share of the pool.
+  bool has_waiting_upload() const;
+  // Leaves a chunk that this node has forwarded to repair, which sends it to the holders that are
+  // not among `receiver_ids`. Call it after each write_chunk that has called its listener.
+  Task<> complete_forwarding(ChunkAddress address, std::vector<NodeId> receiver_ids);
+
+  // Returns a verified chunk whose Payload keeps a share of the pool, charged to `peer` in the
+  // class `priority`. Fails with kBusy, or with kUnavailable if the chunk is missing or unreadable.
+  // Among waiting repair reads, the lowest `repair_rank` goes first.
+  Task<Result<StoredChunk>> read_chunk(ChunkAddress address, PublicKey peer, Priority priority,
+                                       size_t repair_rank = 0);
+  // Hashes the stored copy and returns its serialized proof. Fails as ChunkStore::get_chunk does,
+  // or with kTimeout.
+  Task<Result<std::string>> verify_stored_chunk(ChunkAddress address);
+
+  // Returns a share of the pool for a payload that this node only relays, or null if none is free.
+  std::shared_ptr<const void> try_reserve_transit(const PublicKey& peer, uint64_t byte_count);
+
+  ReplicationStatus get_status() const;
+  // Withdraws all positions and hands the chunks off, until is_safe_to_switch_off. Persisted: a
+  // restarted node continues to leave.
+  void start_leaving();
+  // Takes up the positions again.
+  void cancel_leaving();
+
+ private:
+  struct Components;
+
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace larkspur

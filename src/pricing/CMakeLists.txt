@@ -1,1 +1,0 @@
-larkspur_add_module(pricing PUBLIC larkspur_protocol)

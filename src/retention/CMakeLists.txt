@@ -1,0 +1,1 @@
+larkspur_add_module(retention PUBLIC larkspur_replication)

@@ -1,0 +1,1 @@
+larkspur_add_module(rpc PUBLIC larkspur_protocol)

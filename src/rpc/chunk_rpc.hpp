@@ -1,0 +1,18 @@
+#pragma once
+
+#include "rpc/rpc.hpp"
+#include "wire/chunk.pb.h"
+
+namespace larkspur {
+
+// A coordinator drops a larger wire::Attestation, so that no member can inflate its response.
+inline constexpr size_t kMaxAttestationSize = 2 * kKiB;
+
+LARKSPUR_DEFINE_RPC(FetchChunk, 20);
+LARKSPUR_DEFINE_RPC(ProvePossession, 21);
+LARKSPUR_DEFINE_RPC(GetAttestation, 22);
+LARKSPUR_DEFINE_RPC(CollectAttestations, 23);
+LARKSPUR_DEFINE_RPC(StoreChunk, 24);
+LARKSPUR_DEFINE_RPC(CollectReceipts, 25);
+
+}  // namespace larkspur

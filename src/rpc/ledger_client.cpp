@@ -1,0 +1,60 @@
+#include "rpc/ledger_client.hpp"
+
+#include "core/async.hpp"
+
+namespace larkspur {
+namespace {
+
+constexpr Duration kAttemptTimeout = 10s;
+constexpr Duration kMinRetryDelay = 50ms;
+constexpr Duration kMaxRetryDelay = 2s;
+
+bool is_incompatible_peer(const Error& error) {
+  return error.code == ErrorCode::kUnsupportedVersion ||
+         error.code == ErrorCode::kInvalidNetworkFile;
+}
+
+}  // namespace
+
+Task<Result<std::string>> LedgerClient::call_with_retries(MethodId method, std::string body,
+                                                          Duration timeout) {
+  EventLoop& loop = environment_.loop;
+  const TimePoint deadline = loop.get_time() + timeout;
+  size_t incompatible_count = 0;
+  for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
+    const size_t attempt_index = attempt_index_;
+    auto result =
+        co_await run_with_timeout(loop, std::min(kAttemptTimeout, deadline - loop.get_time()),
+                                  call_endpoint(attempt_index, method, body, kAttemptTimeout));
+    if (result) co_return result;
+    const Error& error = result.error();
+    if (error.is_answer && !is_temporary(error.code)) co_return result;
+    // One misconfigured ledger process must not fail a call that another one can answer.
+    if (is_incompatible_peer(error) && ++incompatible_count >= network_.ledger_endpoints.size()) {
+      co_return result;
+    }
+    // Concurrent calls that fail on one endpoint advance the index once.
+    attempt_index_ = std::max(attempt_index_, attempt_index + 1);
+    const Duration retry_delay = environment_.random.add_jitter(std::max(delay, error.retry_delay));
+    if (loop.get_time() + retry_delay >= deadline) {
+      co_return make_error(ErrorCode::kLedgerUnavailable,
+                           "the ledger did not answer within {:.0f} s: {}", to_seconds(timeout),
+                           error.message);
+    }
+    co_await sleep_for(loop, retry_delay);
+  }
+}
+
+Task<Result<std::string>> LedgerClient::call_endpoint(size_t attempt_index, MethodId method,
+                                                      std::string body, Duration timeout) {
+  const std::vector<HostPort>& hosts = network_.ledger_endpoints;
+  CO_ASSIGN_OR_RETURN(const auto endpoints,
+                      co_await transport_.resolve_host(hosts[attempt_index % hosts.size()]));
+  const Endpoint endpoint = endpoints[attempt_index / hosts.size() % endpoints.size()];
+  CO_ASSIGN_OR_RETURN(CallResult result,
+                      co_await transport_.call({endpoint, network_.ledger_key}, method,
+                                               {std::move(body), {}}, {.timeout = timeout}));
+  co_return std::move(result.message.body);
+}
+
+}  // namespace larkspur

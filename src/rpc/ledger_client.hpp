@@ -1,0 +1,46 @@
+#pragma once
+
+#include "core/environment.hpp"
+#include "protocol/network_config.hpp"
+#include "rpc/ledger_rpc.hpp"
+
+namespace larkspur {
+
+// Calls the ledger as the key of `transport`, failing over between its endpoints. Every ledger
+// request is idempotent, so repeating one is safe.
+class LedgerClient {
+ public:
+  LedgerClient(Environment environment, Transport& transport, const NetworkConfig& network)
+      : environment_(environment), transport_(transport), network_(network) {}
+
+  // Repeats the request after temporary errors, and returns kLedgerUnavailable after `timeout`.
+  template <typename Request>
+  Task<Result<ResponseOf<Request>>> call(Request request, Duration timeout) {
+    CO_ASSIGN_OR_RETURN(
+        const std::string body,
+        co_await call_with_retries(Rpc<Request>::kMethod, request.SerializeAsString(), timeout));
+    co_return parse_message<ResponseOf<Request>>(body);
+  }
+
+  // Sends the request once, to the endpoint that answered last. For a request that takes long.
+  template <typename Request>
+  Task<Result<ResponseOf<Request>>> call_once(Request request, Duration timeout) {
+    CO_ASSIGN_OR_RETURN(const std::string body,
+                        co_await call_endpoint(attempt_index_, Rpc<Request>::kMethod,
+                                               request.SerializeAsString(), timeout));
+    co_return parse_message<ResponseOf<Request>>(body);
+  }
+
+ private:
+  Task<Result<std::string>> call_with_retries(MethodId method, std::string body, Duration timeout);
+  Task<Result<std::string>> call_endpoint(size_t attempt_index, MethodId method, std::string body,
+                                          Duration timeout);
+
+  Environment environment_;
+  Transport& transport_;
+  const NetworkConfig& network_;
+  // Selects the endpoint and its address. It is kept, so later calls start where one succeeded.
+  size_t attempt_index_ = 0;
+};
+
+}  // namespace larkspur

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "core/event_loop.hpp"
+#include "core/hash.hpp"
+#include "core/random.hpp"
+#include "rpc/chunk_rpc.hpp"
+
+// The challenge by which a node proves that it has a chunk's bytes.
+namespace larkspur {
+
+inline constexpr size_t kPossessionNonceSize = 32;
+
+wire::ProvePossessionRequest make_possession_request(const ChunkAddress& address, Random& random);
+
+Digest compute_possession_digest(std::string_view nonce, const NodeId& holder,
+                                 std::string_view chunk_bytes);
+
+// Runs compute_possession_digest on a worker thread of `loop`.
+Task<Digest> offload_possession_digest(EventLoop& loop, std::string nonce, NodeId holder,
+                                       Payload payload);
+
+}  // namespace larkspur

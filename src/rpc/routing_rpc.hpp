@@ -1,0 +1,15 @@
+#pragma once
+
+#include "rpc/rpc.hpp"
+#include "wire/routing.pb.h"
+
+namespace larkspur {
+
+LARKSPUR_DEFINE_RPC(FindNodes, 1);
+LARKSPUR_DEFINE_RPC(Ping, 2);
+LARKSPUR_DEFINE_RPC(ListContacts, 3);
+LARKSPUR_DEFINE_RPC(CheckReachability, 4);
+LARKSPUR_DEFINE_RPC(DialNode, 5);
+LARKSPUR_DEFINE_RPC(DeliverNonce, 6);
+
+}  // namespace larkspur

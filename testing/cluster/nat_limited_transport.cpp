@@ -1,0 +1,75 @@
+#include "testing/cluster/nat_limited_transport.hpp"
+
+#include "core/async.hpp"
+#include "core/scope_exit.hpp"
+#include "rpc/dial_bucket.hpp"
+
+namespace larkspur::sim {
+
+NatLimitedTransport::NatLimitedTransport(EventLoop& loop, Transport& inner, NatLimits limits)
+    : ForwardingTransport(inner),
+      loop_(loop),
+      max_connection_count_(limits.connection_count),
+      dial_bucket_(make_dial_bucket(limits.dial_count_per_window, loop.get_time())),
+      dial_queue_(loop, 1),
+      call_finished_(loop) {}
+
+Task<Result<CallResult>> NatLimitedTransport::call(Destination destination, MethodId method,
+                                                   Message request, CallOptions options) {
+  const PublicKey key = destination.key.value_or(PublicKey());
+  const TimePoint deadline = loop_.get_time() + options.timeout;
+  if (const auto entry = connections_.find(key);
+      entry != connections_.end() && entry->second.call_count == 0 && !is_connected(key)) {
+    connections_.erase(entry);
+  }
+  if (!connections_.contains(key) &&
+      !co_await run_with_timeout(loop_, options.timeout, open_connection(key))) {
+    co_return make_error(ErrorCode::kBusy, "the call waited for a dial until its timeout");
+  }
+  ++connections_[key].call_count;
+  const ScopeExit finish([&] {
+    Connection& connection = connections_.at(key);
+    --connection.call_count;
+    connection.last_use_time = loop_.get_time();
+    call_finished_.notify_all();
+  });
+  options.timeout = deadline - loop_.get_time();
+  co_return co_await ForwardingTransport::call(destination, method, std::move(request), options);
+}
+
+double NatLimitedTransport::get_dial_budget() const {
+  return compute_dial_budget(dial_bucket_, dial_queue_.get_waiter_count(), loop_.get_time());
+}
+
+TransportStatistics NatLimitedTransport::get_statistics() const {
+  TransportStatistics statistics = ForwardingTransport::get_statistics();
+  statistics.dial_count = dial_count_;
+  return statistics;
+}
+
+Task<Result<>> NatLimitedTransport::open_connection(PublicKey key) {
+  const Semaphore::Permit turn = co_await dial_queue_.acquire();
+  if (connections_.contains(key)) co_return {};
+  if (const Duration delay = dial_bucket_.get_delay(1, loop_.get_time()); delay > 0s) {
+    co_await sleep_for(loop_, delay);
+  }
+  while (connections_.size() >= max_connection_count_ && !close_idle_connection()) {
+    co_await call_finished_.wait();
+  }
+  dial_bucket_.remove_tokens(1, loop_.get_time());
+  ++dial_count_;
+  connections_[key].last_use_time = loop_.get_time();
+  co_return {};
+}
+
+bool NatLimitedTransport::close_idle_connection() {
+  const auto oldest = std::ranges::min_element(connections_, {}, [](const auto& entry) {
+    return std::pair(entry.second.call_count > 0, entry.second.last_use_time);
+  });
+  if (oldest->second.call_count > 0) return false;
+  disconnect(oldest->first);
+  connections_.erase(oldest);
+  return true;
+}
+
+}  // namespace larkspur::sim

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+
+#include "core/condition.hpp"
+#include "core/semaphore.hpp"
+#include "core/token_bucket.hpp"
+#include "rpc/forwarding_transport.hpp"
+
+namespace larkspur::sim {
+
+struct NatLimits {
+  size_t connection_count = 256;
+  size_t dial_count_per_window = 4000;
+};
+
+// Gives a simulated client the real client transport's limits on connections and dials.
+class NatLimitedTransport final : public ForwardingTransport {
+ public:
+  NatLimitedTransport(EventLoop& loop, Transport& inner, NatLimits limits);
+
+  Task<Result<CallResult>> call(Destination destination, MethodId method, Message request,
+                                CallOptions options) override;
+  double get_dial_budget() const override;
+  // Unlike the inner transport's, `dial_count` counts concurrent calls to one node once.
+  TransportStatistics get_statistics() const override;
+
+ private:
+  struct Connection {
+    size_t call_count = 0;
+    TimePoint last_use_time;
+  };
+
+  Task<Result<>> open_connection(PublicKey key);
+  // Closes the least recently used idle connection, if there is one.
+  bool close_idle_connection();
+
+  EventLoop& loop_;
+  size_t max_connection_count_;
+  TokenBucket dial_bucket_;
+  Semaphore dial_queue_;
+  Condition call_finished_;
+  std::map<PublicKey, Connection> connections_;
+  uint64_t dial_count_ = 0;
+};
+
+}  // namespace larkspur::sim

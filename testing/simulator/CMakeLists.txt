@@ -1,0 +1,23 @@
+larkspur_add_module(simulator
+  PUBLIC larkspur_cli larkspur_cluster
+  PRIVATE larkspur_accounting larkspur_dishonest
+  TEST larkspur_accounting)
+
+add_executable(larkspur-sim main.cpp)
+target_link_libraries(larkspur-sim PRIVATE larkspur_simulator)
+
+# A seed takes about a second, and ten times as long under sanitizers. 100 consecutive seeds include
+# every scenario.
+if(CMAKE_CXX_FLAGS_RELEASE MATCHES "-fsanitize")
+  set(shard_count 16)
+  set(shard_size 1)
+else()
+  set(shard_count 32)
+  set(shard_size 10)
+  add_test(NAME simulator.SharedCoreStorm COMMAND larkspur-sim run shared-core-storm --nodes 500)
+endif()
+math(EXPR last_seed "${shard_count} * ${shard_size} - 1")
+foreach(first_seed RANGE 0 ${last_seed} ${shard_size})
+  add_test(NAME simulator.Seeds.From${first_seed}
+           COMMAND larkspur-sim campaign --first-seed ${first_seed} --seeds ${shard_size} --jobs 1)
+endforeach()

@@ -1,0 +1,288 @@
+#include "testing/simulator/checker.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "ledger/accounting/payments.hpp"
+#include "ledger/sql/database.hpp"
+#include "testing/cluster/test_accounting.hpp"
+
+namespace larkspur::simulator {
+namespace {
+
+constexpr size_t kMaxViolationCount = 100;
+constexpr double kMaxRepairTrafficRatio = 1.1;
+
+// Returns whether the documentation of Client lists `code`.
+bool is_named_error(ErrorCode code) {
+  using enum ErrorCode;
+  constexpr std::array kCodes = {
+      kNoAgreement,       kOverloaded,        kNetworkFull,   kNetworkUnreachable, kUnavailable,
+      kLedgerUnavailable, kInsufficientFunds, kAccountFrozen, kPriceTooHigh,       kSpendingLimit};
+  return std::ranges::count(kCodes, code) > 0;
+}
+
+bool has_expected_state(const NodeMachine& node) {
+  const RecordPtr record = node.get_record();
+  if (!node.is_dialable()) return record->state == NodeState::kUnreachable;
+  if (record->endpoint != sim::get_endpoint(node.host)) return false;
+  if (record->state == NodeState::kLeaving) {
+    return node.get_node().get_status().replication.is_safe_to_switch_off;
+  }
+  if (node.host.disk.is_failing) return record->active_mask == 0;
+  // A node that is short of space chooses how many positions it keeps.
+  if (node.host.disk.capacity_bytes < sim::Disk().capacity_bytes) {
+    return record->state != NodeState::kProbing && record->state != NodeState::kUnreachable;
+  }
+  return record->state == NodeState::kActive &&
+         record->active_mask == make_position_mask(node.options.replication.position_count);
+}
+
+struct Books {
+  accounting::PaymentMap payments;
+  Amount debited_amount;
+};
+
+Books read_books(Fleet& fleet, std::span<const ChunkAddress> addresses) {
+  Books result;
+  const auto read = [&](sql::Connection& connection) -> Result<> {
+    ASSIGN_OR_RETURN(result.payments, accounting::find_payments(connection, addresses));
+    for (const ClientMachine& client : fleet.clients) {
+      ASSIGN_OR_RETURN(const auto account,
+                       accounting::get_account(
+                           connection, AccountId{client.user.account_key.public_key}.to_text()));
+      result.debited_amount += sim::Cluster::kDefaultBalance - account.balance;
+    }
+    return {};
+  };
+  check_invariant(
+      fleet.cluster.get_database().run_transaction(sql::Access::kRead, read).has_value(),
+      "the books are readable");
+  return result;
+}
+
+}  // namespace
+
+void Checker::check_events() {
+  std::vector<ChunkAddress> removed_addresses;
+  for (NodeMachine& node : fleet_.nodes) {
+    const NodeEvents events = node.take_events();
+    std::ranges::copy(events.removed_addresses, std::back_inserter(removed_addresses));
+    for (const auto& [check, message] : events.violations) add_violation(check, message);
+  }
+  repair_traffic_.removed_bytes += removed_addresses.size() * kMaxChunkSize;
+  truth_.update_state(removed_addresses);
+  for (NodeMachine& node : fleet_.nodes) {
+    for (const Transfer& transfer : node.take_transfers()) check_transfer(transfer);
+  }
+
+  for (ClientMachine& client : fleet_.clients) {
+    for (const Transfer& transfer : client.take_transfers()) check_transfer(transfer);
+    const ClientEvents events = client.take_events();
+    for (const auto& upload : events.uploads) check_upload(upload);
+    for (const auto& read : events.reads) check_read(read);
+    const auto call_time = client.get_oldest_call_time();
+    if (call_time && fleet_.world.get_time() - *call_time > kCallTimeout) {
+      add_violation(Check::kNoHang, fmt::format("a call on host {} has not ended after {} s",
+                                                client.host.index, kCallTimeout / 1s));
+    }
+  }
+}
+
+template <typename T>
+void Checker::check_completion(const Outcome<T>& outcome, CallStatistics& statistics) {
+  if (outcome.result) return statistics.durations.push_back(outcome.end_time - outcome.start_time);
+  const Error& error = outcome.result.error();
+  const std::string description =
+      fmt::format("chunk {} failed with {}: {}", outcome.address.to_hex(),
+                  get_error_name(error.code), error.message);
+  spdlog::info("{}", description);
+  ++statistics.error_counts[error.code];
+  if (!is_named_error(error.code) || error.message.empty()) {
+    add_violation(Check::kNoHang, "an undocumented error: " + description);
+  }
+}
+
+void Checker::check_upload(const Outcome<SavedChunk>& upload) {
+  check_completion(upload, uploads_);
+  if (!upload.result) return;
+  const SavedChunk& saved = *upload.result;
+  check_receipts(upload);
+  latest_upload_ = upload;
+  for (const NodeStatement& quote : saved.quotes) check_signer(quote, upload, Check::kPaidOnce);
+
+  const auto [entry, is_new] = saved_prices_.emplace(upload.address, saved.price);
+  if (is_new) saved_addresses_.push_back(upload.address);
+  if (entry->second != saved.price ||
+      (saved.is_charged && !charged_addresses_.insert(upload.address).second)) {
+    add_violation(Check::kPaidOnce, fmt::format("chunk {} was charged twice or has two prices",
+                                                upload.address.to_hex()));
+  }
+}
+
+void Checker::check_receipts(const Outcome<SavedChunk>& upload) {
+  const StatementCodec codec(sim::World::get_signatures(), fleet_.world.get_config());
+  std::set<NodeId> signers;
+  for (const NodeStatement& statement : upload.result->receipts) {
+    const auto receipt = codec.verify<wire::Receipt>(statement.signer->key, statement.envelope);
+    if (receipt && receipt->address() == upload.address.get_view()) {
+      signers.insert(statement.signer->id);
+    }
+    check_signer(statement, upload, Check::kSaved);
+  }
+  if (signers.size() < fleet_.get_parameters().get_majority()) {
+    add_violation(Check::kSaved, fmt::format("chunk {} is reported as saved with {} valid receipts",
+                                             upload.address.to_hex(), signers.size()));
+  }
+}
+
+void Checker::check_signer(const NodeStatement& statement, const Outcome<SavedChunk>& upload,
+                           Check check) {
+  const NodeMachine& signer = *fleet_.find_node(statement.signer->key);
+  if (signer.is_honest() &&
+      truth_.is_outranked(signer, upload.address, fleet_.get_parameters().group_size,
+                          upload.start_time)) {
+    add_violation(check, fmt::format("the client counted {}, which is not in the group of chunk {}",
+                                     signer.get_name(), upload.address.to_hex()));
+  }
+}
+
+void Checker::check_read(const Outcome<Payload>& read) {
+  check_completion(read, reads_);
+  if (read.result) {
+    if (compute_chunk_address(read.result->get_bytes()) == read.address) return;
+    return add_violation(
+        Check::kCorrectReads,
+        fmt::format("a read of chunk {} returned other bytes", read.address.to_hex()));
+  }
+  const Error& error = read.result.error();
+  if (error.code == ErrorCode::kNotFound) {
+    return add_violation(Check::kCorrectReads,
+                         fmt::format("a read denied the saved chunk {}", read.address.to_hex()));
+  }
+  if (error.code == ErrorCode::kOverloaded || !truth_.has_stable_holder(read)) {
+    return;
+  }
+  add_violation(Check::kSaved,
+                fmt::format("a stable holder has chunk {}, but a read failed with {}: {}",
+                            read.address.to_hex(), get_error_name(error.code), error.message));
+}
+
+void Checker::check_transfer(const Transfer& transfer) {
+  const NodeMachine* receiver = fleet_.find_node(transfer.receiver_key);
+  if (receiver == nullptr) return;
+  spdlog::debug("chunk {:.8} goes to {} by {}", transfer.address.to_hex(), receiver->get_name(),
+                transfer.is_repair ? "repair" : "upload");
+  if (transfer.is_repair) {
+    repair_traffic_.sent_bytes += transfer.size;
+    if (repaired_replicas_.emplace(transfer.address, receiver->host.index).second) {
+      repair_traffic_.missing_bytes += transfer.size;
+    }
+  }
+  // A link outage is a partition with one node on its side, and that node has evicted its peers.
+  // That explains what it fetches, but not an upload to it.
+  if (transfer.is_repair && receiver->last_outage_time > transfer.time - kViewDelay) return;
+  if (truth_.is_outranked(*receiver, transfer.address, fleet_.get_parameters().get_copy_count(),
+                          transfer.time)) {
+    spdlog::debug("the true holders are{}", describe_nodes(truth_.get_holders(transfer.address)));
+    add_violation(Check::kRecipients,
+                  fmt::format("chunk {} went by {} to {}, which is neither member nor standby",
+                              transfer.address.to_hex(), transfer.is_repair ? "repair" : "upload",
+                              receiver->get_name()));
+  }
+}
+
+void Checker::check_payments() {
+  const auto& quoted_prices = fleet_.payment_observer.get_quoted_prices();
+  std::vector<ChunkAddress> addresses;
+  for (const auto& [address, prices] : quoted_prices) addresses.push_back(address);
+  const auto [payments, debited_amount] = read_books(fleet_, addresses);
+
+  Amount price_sum;
+  for (const auto& [address, payment] : payments) {
+    price_sum += payment.price;
+    if (quoted_prices.at(address).contains(payment.price)) continue;
+    add_violation(Check::kPaidOnce, fmt::format("no majority quoted the price {} of chunk {}",
+                                                payment.price.value, address.to_hex()));
+  }
+  for (const auto& [address, price] : saved_prices_) {
+    if (payments.contains(address) && payments.at(address).price == price) continue;
+    add_violation(Check::kPaidOnce, fmt::format("the books lack the payment of {} for chunk {}",
+                                                price.value, address.to_hex()));
+  }
+  if (debited_amount != price_sum) {
+    add_violation(Check::kPaidOnce, fmt::format("clients paid {} for chunks whose prices sum to {}",
+                                                debited_amount.value, price_sum.value));
+  }
+  if (const Result<> books = sim::check_books(fleet_.cluster.get_database()); !books) {
+    add_violation(Check::kPaidOnce, books.error().message);
+  }
+}
+
+void Checker::check_repair_traffic() {
+  if (static_cast<double>(repair_traffic_.sent_bytes) <=
+      kMaxRepairTrafficRatio * static_cast<double>(repair_traffic_.missing_bytes)) {
+    return;
+  }
+  add_violation(Check::kRepairTraffic,
+                fmt::format("repair sent {} bytes for missing replicas of {} bytes",
+                            repair_traffic_.sent_bytes, repair_traffic_.missing_bytes));
+}
+
+std::optional<std::string> Checker::find_missing_replica(size_t chunk_count) const {
+  for (const ChunkAddress& address : std::span(saved_addresses_).first(chunk_count)) {
+    if (truth_.is_lost(address)) continue;
+    const NodeList group = truth_.get_group(address);
+    if (group.size() < fleet_.get_parameters().get_majority()) {
+      return fmt::format("the group of chunk {} has {} members", address.to_hex(), group.size());
+    }
+    for (const NodeMachine* member : group) {
+      if (member->has_replica(address) || !member->is_honest()) continue;
+      return fmt::format("{} is a member for chunk {} and lacks it", member->get_name(),
+                         address.to_hex());
+    }
+  }
+  return std::nullopt;
+}
+
+std::vector<ChunkAddress> Checker::list_corrupt_chunks() const {
+  std::vector<ChunkAddress> addresses;
+  for (const ChunkAddress& address : saved_addresses_) {
+    const auto is_corrupt = [&](const NodeMachine* member) {
+      return member->is_honest() && member->has_replica(address) &&
+             !member->has_intact_replica(address);
+    };
+    if (!truth_.is_lost(address) && std::ranges::any_of(truth_.get_group(address), is_corrupt)) {
+      addresses.push_back(address);
+    }
+  }
+  return addresses;
+}
+
+std::optional<std::string> Checker::find_unconverged_node() const {
+  for (const NodeMachine& node : fleet_.nodes) {
+    if (!node.is_running() || !node.is_honest() || has_expected_state(node)) continue;
+    const NodeStatus status = node.get_node().get_status();
+    return fmt::format("{} is {} and has the state {} with {} active positions at {}: {}",
+                       node.get_name(), node.is_dialable() ? "dialable" : "undialable",
+                       get_state_name(status.record->state), status.record->active_positions.size(),
+                       status.record->endpoint.to_text(), status.state_reason);
+  }
+  return std::nullopt;
+}
+
+void Checker::add_violation(Check check, const std::string& message) {
+  if (violations_.size() == kMaxViolationCount) return;
+  spdlog::error("{}: {}", get_check_name(check), message);
+  violations_.push_back(
+      {check, fmt::format("at {:.1f} s, {}", to_seconds(fleet_.world.get_time().time_since_epoch()),
+                          message)});
+}
+
+void Checker::reset_repair_traffic() {
+  repair_traffic_ = {};
+  repaired_replicas_.clear();
+}
+
+}  // namespace larkspur::simulator

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <set>
+#include <span>
+
+#include "testing/simulator/fleet.hpp"
+
+namespace larkspur::simulator {
+
+// How long a node's view of a peer may lag: 60 s of detection and 30 s for a running operation.
+inline constexpr Duration kViewDelay = 90s;
+
+// What is true in a Fleet, read from its machines and disks and from no node's view. Its ranking
+// shares no code with rank_nodes.
+class GroundTruth {
+ public:
+  explicit GroundTruth(Fleet& fleet) : fleet_(fleet) {}
+
+  // Call after the world has run and after a fault, with the removed_addresses of NodeEvents.
+  void update_state(std::span<const ChunkAddress> removed_addresses);
+
+  // Returns the nearest nodes by their active positions, among the responsive ones.
+  NodeList rank_responsive(Position target, size_t count) const;
+  NodeList get_group(const ChunkAddress& address) const;
+  // Returns the group and its standbys.
+  NodeList get_holders(const ChunkAddress& address) const;
+  // Returns whether `count` nodes are nearer to `address` than every position of `node`, although
+  // they have been stable since kViewDelay before `time`. No correct view then ranks `node` within
+  // `count`.
+  bool is_outranked(const NodeMachine& node, const ChunkAddress& address, size_t count,
+                    TimePoint time) const;
+  // Returns whether a member or standby could serve `read`, and has been stable since kViewDelay
+  // before it.
+  bool has_stable_holder(const Outcome<Payload>& read) const;
+
+  // Returns whether a fault removed the last intact copy on a running node, and none has returned.
+  // P1 and P3 apply to every other saved chunk.
+  bool is_lost(const ChunkAddress& address) const { return lost_addresses_.contains(address); }
+  size_t get_lost_count() const { return lost_addresses_.size(); }
+
+ private:
+  struct Entry {
+    Position position;
+    NodeMachine* node;
+    uint64_t mask_bit;
+  };
+  using Filter = std::function<bool(const Entry&)>;
+
+  void index_new_nodes();
+  void update_stability();
+  bool has_running_copy(const ChunkAddress& address) const;
+  NodeList rank_entries(Position target, size_t count, const Filter& filter) const;
+  static void collect_nearest(std::span<const Entry> entries, Position target, size_t count,
+                              const Filter& filter, NodeList& nearest);
+
+  Fleet& fleet_;
+  size_t indexed_node_count_ = 0;
+  std::vector<Entry> entries_;  // All positions that nodes may take, in ascending order.
+  std::set<ChunkAddress> lost_addresses_;
+};
+
+}  // namespace larkspur::simulator

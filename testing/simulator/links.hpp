@@ -1,0 +1,17 @@
+#pragma once
+
+#include "testing/world/network.hpp"
+
+namespace larkspur::simulator {
+
+// Returns a lossless link with a latency of 5 ms.
+sim::Link make_link(double up_mbit_per_second, double down_mbit_per_second);
+
+// Returns a DSL, cable or fiber link: an uplink of 5 to 1,000 Mbit/s. Between two such links the
+// round trip is 20 to 200 ms and the loss 0.1 to 1%.
+sim::Link draw_home_link(Random& random);
+
+// Returns a symmetric link of 20, 100 or 1,000 Mbit/s with the latency and loss of a home link.
+sim::Link draw_client_link(Random& random);
+
+}  // namespace larkspur::simulator

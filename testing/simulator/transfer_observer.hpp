@@ -1,0 +1,39 @@
+#pragma once
+
+#include <vector>
+
+#include "protocol/signing.hpp"
+#include "testing/world/network.hpp"
+
+namespace larkspur::simulator {
+
+// A chunk's payload on its way. It is recorded when its sender starts, so an aborted one counts.
+struct Transfer {
+  ChunkAddress address;
+  PublicKey receiver_key;
+  size_t size = 0;
+  bool is_repair = false;  // False for an upload and its forwarding.
+  // When the transfer was due. A sender that was paused answers requests that are minutes old.
+  TimePoint time = sim::get_execution_point().time;
+};
+
+// Records the payloads that one host sends.
+class TransferObserver : public sim::RequestObserver {
+ public:
+  void observe_response(const IncomingRequest& request, const Message& response) override;
+  void observe_payload_send(const Destination& destination, MethodId method,
+                            const Message& request) override;
+
+  std::vector<Transfer> take_transfers() { return std::exchange(transfers_, {}); }
+
+ private:
+  std::vector<Transfer> transfers_;
+};
+
+// Returns the field `address` of a well-formed message.
+template <typename Message>
+ChunkAddress parse_address(std::string_view body) {
+  return ChunkAddress::from_bytes(parse_message<Message>(body).value().address()).value();
+}
+
+}  // namespace larkspur::simulator

@@ -1,0 +1,1 @@
+larkspur_add_module(test_support PUBLIC larkspur_core)

@@ -1,0 +1,70 @@
+#include "testing/world/connection_table.hpp"
+
+#include <algorithm>
+
+namespace larkspur::sim {
+namespace {
+
+constexpr Duration kIdleTimeout = 60s;
+constexpr Duration kMaxSilenceDuration = 30s;
+constexpr Duration kContactLifetime = 10min;
+
+}  // namespace
+
+void ConnectionTable::record_use(const PublicKey& key, const Endpoint& endpoint,
+                                 uint32_t peer_instance) {
+  connections_by_key_prefix_[key.get_prefix()] = {endpoint, host_.address, peer_instance,
+                                                  host_.loop.get_time()};
+}
+
+void ConnectionTable::record_silence(const PublicKey& key, TimePoint call_start_time) {
+  const auto entry = connections_by_key_prefix_.find(key.get_prefix());
+  if (entry == connections_by_key_prefix_.end()) return;
+  Connection& connection = entry->second;
+  connection.last_used_time = host_.loop.get_time();
+  connection.silence_start_time = connection.silence_start_time.value_or(call_start_time);
+  if (connection.last_used_time - *connection.silence_start_time >= kMaxSilenceDuration) {
+    close_connection(key);
+  }
+}
+
+void ConnectionTable::close_connection(const PublicKey& key) {
+  connections_by_key_prefix_.erase(key.get_prefix());
+}
+
+size_t ConnectionTable::count_connections() const {
+  return std::ranges::count_if(connections_by_key_prefix_,
+                               [&](const auto& entry) { return is_open(entry.second); });
+}
+
+bool ConnectionTable::is_open(const Connection& connection) const {
+  return connection.local_address == host_.address &&
+         host_.loop.get_time() - connection.last_used_time <= kIdleTimeout;
+}
+
+const ConnectionTable::Connection* ConnectionTable::find_connection(const PublicKey& key) const {
+  const auto entry = connections_by_key_prefix_.find(key.get_prefix());
+  return entry != connections_by_key_prefix_.end() && is_open(entry->second) ? &entry->second
+                                                                             : nullptr;
+}
+
+void ConnectionTable::record_contact(const IpAddress& address) {
+  const TimePoint now = host_.loop.get_time();
+  contact_times_[get_v4_bits(address)] = now;
+  if (now < next_prune_time_) return;
+  next_prune_time_ = now + kIdleTimeout;
+  erase_if(contact_times_,
+           [&](const auto& entry) { return now - entry.second > kContactLifetime; });
+  erase_if(connections_by_key_prefix_, [&](const auto& entry) { return !is_open(entry.second); });
+  contact_times_.rehash(0);
+  connections_by_key_prefix_.rehash(0);
+}
+
+std::optional<TimePoint> ConnectionTable::find_contact_time(const IpAddress& address) const {
+  const auto entry = contact_times_.find(get_v4_bits(address));
+  if (entry == contact_times_.end() || host_.loop.get_time() - entry->second > kContactLifetime)
+    return std::nullopt;
+  return entry->second;
+}
+
+}  // namespace larkspur::sim

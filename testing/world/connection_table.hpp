@@ -1,0 +1,45 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "core/signature.hpp"
+#include "testing/world/network.hpp"
+
+namespace larkspur::sim {
+
+// The outbound connections of one simulated process, and the addresses that it has contacted.
+class ConnectionTable {
+ public:
+  struct Connection {
+    Endpoint endpoint;
+    IpAddress local_address;
+    uint32_t peer_instance = 0;
+    TimePoint last_used_time;
+    std::optional<TimePoint> silence_start_time{};
+  };
+
+  explicit ConnectionTable(Host& host) : host_(host) {}
+
+  // Opens the connection to `key`, or restarts its idle timeout.
+  void record_use(const PublicKey& key, const Endpoint& endpoint, uint32_t peer_instance);
+  // For a call that the peer's kernel acknowledged, but that got no answer. Closes the connection
+  // once all calls have been unanswered for long.
+  void record_silence(const PublicKey& key, TimePoint call_start_time);
+  void close_connection(const PublicKey& key);
+  // Returns null unless a connection to `key` is open.
+  const Connection* find_connection(const PublicKey& key) const;
+  size_t count_connections() const;
+
+  void record_contact(const IpAddress& address);
+  std::optional<TimePoint> find_contact_time(const IpAddress& address) const;
+
+ private:
+  bool is_open(const Connection& connection) const;
+
+  Host& host_;
+  TimePoint next_prune_time_;
+  boost::unordered_flat_map<uint32_t, TimePoint> contact_times_;
+  boost::unordered_flat_map<uint64_t, Connection> connections_by_key_prefix_;
+};
+
+}  // namespace larkspur::sim

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "core/condition.hpp"
+#include "testing/world/network.hpp"
+
+namespace larkspur::sim {
+
+// TCP/IP, TLS and frame headers, and the acknowledgement.
+inline constexpr size_t kHeaderSize = 120;
+inline constexpr Duration kStallTimeout = 30s;
+
+struct StreamAddress {
+  Endpoint endpoint;
+  uint64_t stream_id = 0;
+};
+
+// One end of a request. Destroying it resets the other end, unless `is_closed`.
+struct Stream {
+  explicit Stream(StreamTable& owner);
+  Stream(const Stream&) = delete;
+  virtual ~Stream();
+
+  virtual void handle_reset() = 0;
+  virtual bool is_served() const { return false; }
+
+  StreamTable& table;
+  uint64_t id;
+  StreamAddress peer;
+  bool is_closed = false;
+  size_t unacknowledged_block_count = 0;
+  size_t received_size = 0;
+  TimePoint receive_end_time;  // When the blocks received so far will have crossed the downlink.
+  Condition changed;
+};
+
+// The streams of one port, and the packets between their ends. A payload moves in blocks, with a
+// window of unacknowledged blocks, so that transfers share both access links.
+class StreamTable {
+ public:
+  using StreamMap = boost::unordered_flat_map<uint64_t, Stream*>;
+
+  // `instance` makes the stream ids differ from those of the host's earlier processes.
+  StreamTable(Network& network, Host& host, uint16_t port, uint32_t instance,
+              TransportStatistics& statistics);
+  StreamTable(const StreamTable&) = delete;
+  ~StreamTable();
+
+  // Returns null if the stream or its process has ended.
+  static Stream* find_stream(Host& host, const StreamAddress& address);
+  const StreamMap& get_streams() const { return streams_; }
+  StreamAddress get_address(const Stream& stream) const {
+    return {{host_.address, port_}, stream.id};
+  }
+
+  // Runs `action(stream, downlink_delay)` at the other end. If a caller is gone, its server is
+  // reset.
+  template <typename Action>
+  void send_to_peer(const Stream& sender, size_t size, bool is_bulk, Action action) {
+    statistics_.sent_bytes += size;
+    auto deliver = [size, is_to_caller = sender.is_served(), source = get_address(sender),
+                    target = sender.peer,
+                    action = std::move(action)](Host& host, Duration downlink_delay) mutable {
+      StreamTable* table = find_table(host, target.endpoint.port);
+      if (table == nullptr) return;
+      table->statistics_.received_bytes += size;
+      if (Stream* stream = find_stream(host, target)) {
+        stream->peer.stream_id = source.stream_id;
+        action(*stream, downlink_delay);
+      } else if (is_to_caller) {
+        table->send_reset(source);
+      }
+    };
+    network_.send_packet(host_, sender.peer.endpoint.address, size, is_bulk, 0, std::move(deliver));
+  }
+  Task<> send_blocks(Stream& stream, size_t size);
+
+ private:
+  friend Stream;
+
+  static StreamTable* find_table(Host& host, uint16_t port);
+  void receive_block(Stream& receiver, size_t size, Duration downlink_delay);
+  void send_reset(const StreamAddress& target);
+
+  Network& network_;
+  Host& host_;
+  uint16_t port_;
+  TransportStatistics& statistics_;
+  uint64_t last_stream_id_;
+  StreamMap streams_;
+};
+
+}  // namespace larkspur::sim

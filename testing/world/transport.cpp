@@ -1,0 +1,365 @@
+#include "testing/world/transport.hpp"
+
+#include "core/async.hpp"
+#include "core/check.hpp"
+
+namespace larkspur::sim {
+namespace {
+
+constexpr size_t kHandshakeSize = 1500;  // Each way.
+constexpr size_t kMaxDialCount = 64;
+constexpr size_t kMaxClientDialCount = 256;  // As with a large --nat-entries.
+constexpr uint16_t kFirstEphemeralPort = 32768;
+
+SimulatedTransport* find_transport(Host& host, uint16_t port) {
+  const auto entry = host.transports_by_port.find(port);
+  return entry == host.transports_by_port.end() ? nullptr : entry->second;
+}
+
+// The sender's payload may own a pool permit, which must not reach another host's thread.
+Payload copy_payload(const Payload& payload) {
+  return payload.get_size() > 0 ? Payload::make_size_only(payload.get_bytes(), payload.get_size())
+                                : Payload();
+}
+
+void charge_received_message(HostLoop& loop, size_t body_size) {
+  loop.charge_cpu(&CpuCosts::message);
+  loop.charge_cpu(&CpuCosts::received_kibibyte, static_cast<double>(body_size) / kKiB);
+}
+
+}  // namespace
+
+struct SimulatedTransport::OutgoingCall final : Stream {
+  using Stream::Stream;
+  void handle_reset() override {
+    fail_call({ErrorCode::kConnectionFailed, "connection reset by peer"});
+  }
+  void fail_call(Error error) {
+    if (is_complete()) return;
+    result = std::unexpected(std::move(error));
+    peer_instance.reset();
+    changed.notify_all();
+  }
+  bool is_complete() const {
+    return result && (!*result || received_size >= (*result)->message.payload.get_size());
+  }
+
+  std::optional<PublicKey> expected_key;
+  std::optional<uint32_t> peer_instance;  // Set once the peer's process has answered.
+  std::optional<Semaphore::Permit> dial_slot;
+  bool is_payload_requested = false;
+  std::optional<Result<CallResult>> result;
+};
+
+struct SimulatedTransport::RequestPacket {
+  StreamAddress caller;
+  PublicKey caller_key;
+  Destination destination;
+  std::optional<uint32_t> connected_instance;  // Absent on a new connection.
+  MethodId method = 0;
+  Priority priority = Priority::kControl;
+  Message message;
+  TimePoint deadline{};
+};
+
+struct SimulatedTransport::ServedRequest final : Stream, IncomingRequest {
+  explicit ServedRequest(SimulatedTransport& owner)
+      : Stream(owner.streams_), transport(owner), close_timer(owner.host_.loop) {}
+  void handle_reset() override {
+    is_closed = true;
+    transport.close_request(id);
+  }
+  bool is_served() const override { return true; }
+  Task<Result<Payload>> read_payload() override;
+  // Tells the caller the id of this end, which it needs to cancel or to send the payload.
+  void announce_stream(bool is_payload_requested);
+
+  SimulatedTransport& transport;
+  Payload payload;
+  Timer close_timer;
+  Task<> task;
+};
+
+void SimulatedTransport::ServedRequest::announce_stream(bool is_payload_requested) {
+  table.send_to_peer(
+      *this, kHeaderSize, false,
+      [is_payload_requested, instance = transport.instance_](Stream& stream, Duration) {
+        auto& call = static_cast<OutgoingCall&>(stream);
+        call.peer_instance = instance;
+        call.dial_slot.reset();
+        call.is_payload_requested |= is_payload_requested;
+        call.changed.notify_all();
+      });
+}
+
+Task<Result<Payload>> SimulatedTransport::ServedRequest::read_payload() {
+  if (payload_size > 0) announce_stream(true);
+  while (received_size < payload_size) {
+    if (!co_await changed.wait_for(kStallTimeout)) {
+      co_return make_error(ErrorCode::kTimeout, "the payload arrives below the minimum rate");
+    }
+  }
+  EventLoop& loop = transport.host_.loop;
+  co_await sleep_for(loop, receive_end_time - loop.get_time());
+  co_return std::move(payload);
+}
+
+SimulatedTransport::SimulatedTransport(Network& network, Host& host, PublicKey key,
+                                       std::optional<uint16_t> listen_port)
+    : network_(network),
+      host_(host),
+      key_(key),
+      instance_(++host.transport_count),
+      port_(listen_port.value_or(kFirstEphemeralPort + instance_ % kFirstEphemeralPort)),
+      dial_slots_(host.loop, listen_port ? kMaxDialCount : kMaxClientDialCount),
+      connections_(host),
+      streams_(network, host, port_, instance_, statistics_) {
+  check_invariant(host.transports_by_port.emplace(port_, this).second, "a port has one transport");
+}
+
+SimulatedTransport::~SimulatedTransport() {
+  set_handler(nullptr);
+  host_.transports_by_port.erase(port_);
+}
+
+Task<Result<CallResult>> SimulatedTransport::call(Destination destination, MethodId method,
+                                                  Message request, CallOptions options) {
+  check_invariant(
+      request.body.size() <= kMaxBodySize && request.payload.get_size() <= kMaxPayloadSize,
+      "a request is within the size limits");
+  const TimePoint deadline = host_.loop.get_time() + options.timeout;
+  OutgoingCall call(streams_);
+  call.peer.endpoint = destination.endpoint;
+  call.expected_key = destination.key;
+  RequestPacket packet{streams_.get_address(call),
+                       key_,
+                       destination,
+                       std::nullopt,
+                       method,
+                       options.priority,
+                       {std::move(request.body), copy_payload(request.payload)}};
+
+  const auto* connection =
+      destination.key ? connections_.find_connection(*destination.key) : nullptr;
+  if (connection != nullptr && connection->endpoint == destination.endpoint &&
+      !options.use_fresh_connection) {
+    packet.connected_instance = connection->peer_instance;
+  } else if (call.dial_slot = dial_slots_.try_acquire(); !call.dial_slot) {
+    const auto acquire = [](Semaphore& slots) -> Task<Result<Semaphore::Permit>> {
+      co_return co_await slots.acquire();
+    };
+    auto slot = co_await run_with_timeout(host_.loop, options.timeout, acquire(dial_slots_));
+    if (!slot)
+      co_return make_error(ErrorCode::kBusy, "all {} dial slots are in use",
+                           dial_slots_.get_capacity());
+    call.dial_slot = std::move(*slot);
+  }
+
+  const bool is_acknowledged =
+      packet.connected_instance && network_.acknowledges_bytes(host_, destination.endpoint);
+  auto result = co_await exchange_messages(call, std::move(packet), deadline);
+  if (destination.key && !options.use_fresh_connection) {
+    if (call.peer_instance) {
+      connections_.record_use(*destination.key, destination.endpoint, *call.peer_instance);
+    } else if (is_acknowledged && !result && result.error().code == ErrorCode::kTimeout) {
+      connections_.record_silence(*destination.key, deadline - options.timeout);
+    } else {
+      connections_.close_connection(*destination.key);
+    }
+  }
+  if (result && result->message.payload.get_size() > options.max_response_payload_size) {
+    co_return make_error(ErrorCode::kProtocolError,
+                         "the response payload exceeds max_response_payload_size");
+  }
+  co_return result;
+}
+
+Task<Result<CallResult>> SimulatedTransport::exchange_messages(OutgoingCall& call,
+                                                               RequestPacket packet,
+                                                               TimePoint deadline) {
+  const bool is_dial = !packet.connected_instance;
+  const size_t payload_size = packet.message.payload.get_size();
+  const bool is_accepted = is_dial && network_.accepts_connection(host_, call.peer.endpoint);
+  const auto observed = host_.observer != nullptr && payload_size > 0
+                            ? std::make_unique<RequestPacket>(packet)
+                            : nullptr;
+  packet.deadline = deadline;
+  if (is_accepted) host_.loop.charge_cpu(&CpuCosts::handshake);
+  send_request(call.peer.endpoint.address, std::move(packet));
+  EventLoop& loop = host_.loop;
+  Task<> upload;
+  while (!call.is_complete() && loop.get_time() < deadline) {
+    if (std::exchange(call.is_payload_requested, false)) {
+      if (observed)
+        host_.observer->observe_payload_send(observed->destination, observed->method,
+                                             observed->message);
+      upload = streams_.send_blocks(call, payload_size);
+      upload.start();
+    }
+    co_await call.changed.wait_for(deadline - loop.get_time());
+  }
+  if (call.result && *call.result)
+    charge_received_message(host_.loop, (*call.result)->message.body.size());
+  if (is_dial && call.peer_instance) statistics_.received_bytes += kHandshakeSize;
+  call.is_closed = call.is_complete();
+  if (call.is_closed && call.receive_end_time > loop.get_time()) {
+    co_await sleep_for(loop, std::min(call.receive_end_time, deadline) - loop.get_time());
+  }
+  if (call.is_closed && call.receive_end_time <= loop.get_time()) co_return std::move(*call.result);
+  auto error =
+      make_error(ErrorCode::kTimeout, "the request to {} timed out", call.peer.endpoint.to_text());
+  error.error().timeout_phase = !is_dial || call.peer_instance ? CallPhase::kRequest
+                                : is_accepted                  ? CallPhase::kHandshake
+                                                               : CallPhase::kConnect;
+  co_return error;
+}
+
+void SimulatedTransport::send_request(const IpAddress& address, RequestPacket packet) {
+  const bool is_dial = !packet.connected_instance;
+  const size_t size = kHeaderSize + packet.message.body.size() + (is_dial ? kHandshakeSize : 0);
+  statistics_.dial_count += is_dial ? 1 : 0;
+  host_.loop.charge_cpu(&CpuCosts::message);
+  statistics_.sent_bytes += size;
+  connections_.record_contact(address);
+  network_.send_packet(
+      host_, address, size, false, is_dial ? 2 : 0,
+      [&network = network_, packet = std::move(packet)](Host& host, Duration) mutable {
+        receive_request(network, host, std::move(packet));
+      });
+}
+
+void SimulatedTransport::receive_request(Network& network, Host& host, RequestPacket packet) {
+  SimulatedTransport* server = find_transport(host, packet.destination.endpoint.port);
+  const auto refuse = [&](ErrorCode code, const char* message) {
+    network.send_packet(host, packet.caller.endpoint.address, kHeaderSize, false, 0,
+                        [caller = packet.caller, code, message](Host& caller_host, Duration) {
+                          if (Stream* stream = StreamTable::find_stream(caller_host, caller)) {
+                            static_cast<OutgoingCall*>(stream)->fail_call({code, message});
+                          }
+                        });
+  };
+  // A caller whose connection was to an earlier process has seen it close, and dials again.
+  const bool is_dial = server == nullptr || packet.connected_instance != server->instance_;
+  if (is_dial) {
+    const auto contact_time = server != nullptr
+                                  ? server->get_last_contact_time(packet.caller.endpoint.address)
+                                  : std::nullopt;
+    const bool has_mapping = contact_time > host.loop.get_time() - host.nat_timeout;
+    if (host.firewall == Firewall::kDrop || host.firewall == Firewall::kStall ||
+        (host.firewall == Firewall::kStatefulNat && !has_mapping))
+      return;
+    if (server == nullptr || host.firewall == Firewall::kReject) {
+      return refuse(ErrorCode::kConnectionFailed, "connection refused");
+    }
+    // The real listener skips the handshake of a connection that its dialler has closed.
+    if (host.loop.get_time() >= packet.deadline) return;
+    host.loop.charge_cpu(&CpuCosts::handshake);
+    server->statistics_.sent_bytes += kHandshakeSize;
+    server->statistics_.received_bytes += kHandshakeSize;
+  }
+  if (packet.destination.key.value_or(server->key_) != server->key_) {
+    return refuse(ErrorCode::kWrongPeer, "the peer has another key");
+  }
+  server->accept_request(std::move(packet));
+}
+
+void SimulatedTransport::accept_request(RequestPacket packet) {
+  statistics_.received_bytes += kHeaderSize + packet.message.body.size();
+  charge_received_message(host_.loop, packet.message.body.size());
+  connections_.record_contact(packet.caller.endpoint.address);
+  auto owner = std::make_unique<ServedRequest>(*this);
+  ServedRequest& request = *owner;
+  served_requests_.emplace(request.id, std::move(owner));
+  request.peer = packet.caller;
+  request.method = packet.method;
+  request.priority = packet.priority;
+  request.body = std::move(packet.message.body);
+  request.payload_size = packet.message.payload.get_size();
+  request.payload = std::move(packet.message.payload);
+  request.peer_key = packet.caller_key;
+  request.peer_endpoint = packet.caller.endpoint;
+  request.task = serve_request(request);
+  request.task.start();
+  if (!request.task.is_done()) request.announce_stream(false);
+}
+
+Task<> SimulatedTransport::serve_request(ServedRequest& request) {
+  Result<Message> response = make_error(ErrorCode::kBusy, "no request handler");
+  if (host_.observer != nullptr) host_.observer->observe_request(request);
+  if (handler_ != nullptr) response = co_await handler_->handle_request(request);
+  Result<CallResult> result;
+  if (response) {
+    check_invariant(response->body.size() <= kMaxBodySize, "a response is within the size limit");
+    if (host_.observer != nullptr) host_.observer->observe_response(request, *response);
+    result = {{std::move(response->body), copy_payload(response->payload)}, key_};
+  } else {
+    response.error().is_answer = true;
+    result = std::unexpected(std::move(response.error()));
+  }
+  const size_t size =
+      kHeaderSize + (result ? result->message.body.size() : result.error().message.size());
+  host_.loop.charge_cpu(&CpuCosts::message);
+  streams_.send_to_peer(
+      request, size, false,
+      [result = std::move(result), instance = instance_](Stream& stream, Duration) mutable {
+        auto& call = static_cast<OutgoingCall&>(stream);
+        call.peer_instance = instance;
+        call.dial_slot.reset();
+        if (!call.result) call.result = std::move(result);
+        call.changed.notify_all();
+      });
+  if (response && response->payload.get_size() > 0)
+    co_await streams_.send_blocks(request, response->payload.get_size());
+  // The payload, and any pool permit that it owns, is held until its blocks have left the link.
+  while (request.unacknowledged_block_count > 0 &&
+         co_await request.changed.wait_for(kStallTimeout)) {
+  }
+  request.is_closed = request.unacknowledged_block_count == 0;
+  request.close_timer.schedule(0s, [this, id = request.id] { close_request(id); });
+}
+
+void SimulatedTransport::close_request(uint64_t stream_id) {
+  // The request is destroyed outside the map, because its destructor runs the handler's.
+  const auto entry = served_requests_.extract(stream_id);
+}
+
+Task<Result<std::vector<Endpoint>>> SimulatedTransport::resolve_host(HostPort host_port) {
+  const auto address = IpAddress::from_text(host_port.host);
+  if (!address)
+    co_return make_error(ErrorCode::kConnectionFailed, "host '{}' is unknown", host_port.host);
+  co_return std::vector{Endpoint{*address, host_port.port}};
+}
+
+void SimulatedTransport::set_handler(RequestHandler* handler) {
+  handler_ = handler;
+  while (!served_requests_.empty()) close_request(served_requests_.begin()->first);
+}
+
+bool SimulatedTransport::is_connected(const PublicKey& key) const {
+  return connections_.find_connection(key) != nullptr;
+}
+
+bool SimulatedTransport::is_acknowledged(const PublicKey& key) const {
+  const auto* connection = connections_.find_connection(key);
+  return connection != nullptr && network_.acknowledges_bytes(host_, connection->endpoint);
+}
+
+void SimulatedTransport::disconnect(const PublicKey& key) {
+  connections_.close_connection(key);
+  for (const auto& [id, stream] : streams_.get_streams()) {
+    auto* call = dynamic_cast<OutgoingCall*>(stream);
+    if (call != nullptr && call->expected_key == key) call->handle_reset();
+  }
+}
+
+std::optional<TimePoint> SimulatedTransport::get_last_contact_time(const IpAddress& address) const {
+  return connections_.find_contact_time(address);
+}
+
+TransportStatistics SimulatedTransport::get_statistics() const {
+  TransportStatistics statistics = statistics_;
+  statistics.connection_count = connections_.count_connections();
+  return statistics;
+}
+
+}  // namespace larkspur::sim

@@ -1,0 +1,1 @@
+larkspur_add_module(membership_sim PUBLIC larkspur_membership larkspur_world)

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include "tests/membership/router_network.hpp"
+
+namespace larkspur::membership_sim {
+
+// Answers no request, though the transport still accepts connections.
+inline Task<Result<Message>> stay_silent(EventLoop& loop) {
+  co_await sleep_for(loop, 24h);
+  co_return Message();
+}
+
+inline Task<Result<Message>> answer_with(Result<Message> answer) { co_return answer; }
+
+class RouterFixture : public testing::Test {
+ protected:
+  RouterFixture() { spdlog::set_level(spdlog::level::err); }
+
+  // Starts `node_count` dialable members and runs until they have converged.
+  void start_network(size_t node_count) {
+    for (size_t index = 0; index < node_count; ++index) network.start_new_member();
+    ASSERT_TRUE(network.wait_until_converged(30s));
+    world.run_for(10s);
+  }
+
+  uint64_t count_evictions() const {
+    uint64_t eviction_count = 0;
+    for (const Member& member : network.members) {
+      if (member.running) eviction_count += member.get_router().get_statistics().eviction_count;
+    }
+    return eviction_count;
+  }
+
+  RouterNetwork network;
+  sim::World& world = network.world;
+};
+
+}  // namespace larkspur::membership_sim

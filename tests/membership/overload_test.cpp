@@ -1,0 +1,206 @@
+#include <gmock/gmock.h>
+
+#include "rpc/routing_rpc.hpp"
+#include "tests/membership/fixture.hpp"
+
+namespace larkspur::membership_sim {
+namespace {
+
+Task<Result<Message>> report_dropped_dial(EventLoop& loop, Duration delay) {
+  co_await sleep_for(loop, delay);
+  wire::CheckReachabilityResponse report;
+  report.set_outcome(wire::DIAL_OUTCOME_DROPPED);
+  report.set_observed_address(IpAddress::from_v4(1).to_bytes());
+  co_return Message{report.SerializeAsString(), {}};
+}
+
+// Nodes that are dialable, but answer new connections too late.
+class OverloadTest : public RouterFixture {
+ protected:
+  bool wait_until_unreachable(const Member& member, Duration timeout) {
+    return world.run_until(
+        [&] { return member.get_router().get_reachability() == Reachability::kUnreachable; },
+        timeout, 500ms);
+  }
+
+  // Replaces the answer of each member as a relay by that of `answer`.
+  void intercept_self_checks(std::function<Task<Result<Message>>(Member&)> answer) {
+    for (Member& member : network.members) {
+      member.running->interceptor = [&member, answer](IncomingRequest& request) {
+        const bool is_self_check = request.method == Rpc<wire::CheckReachabilityRequest>::kMethod;
+        return is_self_check ? std::optional(answer(member)) : std::nullopt;
+      };
+    }
+  }
+};
+
+TEST_F(OverloadTest, NodeWhoseHandshakesStallNeitherWithdrawsNorIsEvicted) {
+  start_network(20);
+  Member& member = network.members[5];
+  member.host.firewall = sim::Firewall::kStall;
+  EXPECT_FALSE(wait_until_unreachable(member, 170s));
+  member.host.firewall = sim::Firewall::kOpen;
+  EXPECT_FALSE(wait_until_unreachable(member, 60s));
+  EXPECT_EQ(count_evictions(), 0);
+}
+
+TEST_F(OverloadTest, JoinerWhoseHandshakesStallKeepsProbing) {
+  start_network(20);
+  Member& joiner = network.start_new_member(sim::Firewall::kStall);
+  EXPECT_FALSE(wait_until_unreachable(joiner, 2min));
+  EXPECT_EQ(network.count_holders(joiner), 0);
+  joiner.host.firewall = sim::Firewall::kOpen;
+  EXPECT_TRUE(network.wait_until_converged(30s));
+}
+
+TEST_F(OverloadTest, NodeWhoseHandshakesStallForGoodWithdrawsAndNamesTheCause) {
+  start_network(20);
+  Member& member = network.members[5];
+  member.host.firewall = sim::Firewall::kStall;
+  ASSERT_TRUE(network.wait_until_converged(5min));
+  EXPECT_THAT(member.get_router().get_reachability_reason(), testing::HasSubstr("no answer"));
+}
+
+TEST_F(OverloadTest, NodeThatCompletesHandshakesButAnswersNothingWithdrawsPromptly) {
+  start_network(20);
+  Member& member = network.members[5];
+  member.running->interceptor = [&](IncomingRequest&) { return stay_silent(member.host.loop); };
+  EXPECT_TRUE(wait_until_unreachable(member, 70s));
+}
+
+TEST_F(OverloadTest, JoinerDefersOneReportAmongBusyWitnesses) {
+  start_network(14);
+  // A round has six requests.
+  intercept_self_checks([request_count = std::make_shared<int>()](Member& member) {
+    return ++*request_count % 6 == 0 ? report_dropped_dial(member.host.loop, 5s)
+                                     : answer_with(make_error(ErrorCode::kBusy, "overloaded"));
+  });
+  const Member& joiner = network.start_new_member();
+  EXPECT_FALSE(wait_until_unreachable(joiner, 40s));
+  EXPECT_TRUE(wait_until_unreachable(joiner, 60s));
+}
+
+TEST_F(OverloadTest, JoinerDefersReportsThatArriveLate) {
+  start_network(14);
+  intercept_self_checks([](Member& member) { return report_dropped_dial(member.host.loop, 9s); });
+  const Member& joiner = network.start_new_member();
+  EXPECT_FALSE(wait_until_unreachable(joiner, 40s));
+  EXPECT_TRUE(wait_until_unreachable(joiner, 60s));
+}
+
+TEST_F(OverloadTest, NodeWithSlowDialsEvictsSeveralDeadCoHoldersWithinOneMinute) {
+  start_network(30);
+  // Dials of over a second shrink the node's dial window to its minimum.
+  network.members[20].host.link.latency = 170ms;
+  world.run_for(5min);
+  for (size_t index = 1; index <= 6; ++index) RouterNetwork::power_off(network.members[index]);
+  EXPECT_TRUE(world.run_until([&] { return network.count_invalid_entries() == 0; }, 60s, 1s));
+}
+
+TEST_F(OverloadTest, NodeThatRarelyRunsIsNotEvicted) {
+  start_network(12);
+  Member& member = network.members[5];
+  member.host.firewall = sim::Firewall::kStall;
+  // The node runs for one second in every 20.
+  for (int round = 0; round < 7; ++round) {
+    member.host.loop.set_paused(true);
+    world.run_for(19s);
+    member.host.loop.set_paused(false);
+    world.run_for(1s);
+  }
+  EXPECT_EQ(count_evictions(), 0);
+}
+
+TEST_F(OverloadTest, StoppedCoHolderIsOutWithinOneMinute) {
+  start_network(20);
+  for (size_t index = 1; index < 8; ++index) {
+    Member& stopped = network.members[index];
+    stopped.host.loop.set_paused(true);
+    EXPECT_TRUE(world.run_until([&] { return network.count_holders(stopped) == 0; }, 60s, 1s))
+        << index;
+    RouterNetwork::power_off(stopped);
+  }
+}
+
+TEST_F(OverloadTest, PeerThatAnnouncedItsOverloadMayBeSilentForLonger) {
+  start_network(12);
+  Member& member = network.members[5];
+  member.host.link.latency = 600ms;
+  world.run_for(3min);
+  member.host.loop.set_paused(true);
+  world.run_for(2min);
+  EXPECT_EQ(count_evictions(), 0);
+  EXPECT_TRUE(world.run_until([&] { return network.count_holders(member) == 0; }, 2min, 1s));
+}
+
+TEST_F(OverloadTest, NodeOnALongPathWithdrawsWithinTwoMinutesOnceItIsUndialable) {
+  start_network(40);
+  const Member& member = network.start_new_member(sim::Firewall::kOpen, {.latency = 750ms});
+  ASSERT_TRUE(world.run_until([&] { return network.count_holders(member) > 0; }, 5min, 1s));
+  member.host.firewall = sim::Firewall::kDrop;
+  EXPECT_TRUE(wait_until_unreachable(member, 2min));
+}
+
+TEST_F(OverloadTest, NodeThatStaysSlowIsEvictedOnceItIsUndialable) {
+  start_network(12);
+  Member& member = network.members[5];
+  member.host.link.latency = 500ms;
+  world.run_for(3min);
+  intercept_self_checks([](Member& relay) { return stay_silent(relay.host.loop); });
+  member.host.firewall = sim::Firewall::kDrop;
+  EXPECT_TRUE(world.run_until([&] { return network.count_holders(member) == 0; }, 5min, 1s));
+}
+
+// With one position each, most holders of a node are not its co-holders.
+class DistantHolderTest : public testing::Test {
+ protected:
+  DistantHolderTest() {
+    for (int index = 0; index < 60; ++index) network.start_new_member();
+    network.world.run_for(10min);
+  }
+
+  RouterNetwork network{{.parameters = {.position_count = 1}}};
+};
+
+TEST_F(DistantHolderTest, PeerThatResumesAfterItsEvictionStaysInDistantTables) {
+  Member& member = network.members[5];
+  const size_t holder_count = network.count_holders(member);
+  member.host.loop.set_paused(true);
+  network.world.run_for(100s);
+  EXPECT_LT(network.count_holders(member), holder_count);
+  EXPECT_GT(network.count_holders(member), holder_count / 2);
+  member.host.loop.set_paused(false);
+  EXPECT_TRUE(network.wait_until_converged(60s));
+}
+
+TEST_F(DistantHolderTest, StoppedPeerLeavesAllTables) {
+  Member& member = network.members[5];
+  member.host.loop.set_paused(true);
+  EXPECT_TRUE(
+      network.world.run_until([&] { return network.count_holders(member) == 0; }, 10min, 1s));
+}
+
+TEST(GossipTest, AccusedPeerWithStalledHandshakesStaysInTheTablesOfDistantNodes) {
+  // With one position each, most holders of a node are not its co-holders.
+  RouterNetwork network({.parameters = {.position_count = 1}});
+  for (int index = 0; index < 60; ++index) network.start_new_member();
+  ASSERT_TRUE(network.wait_until_converged(60s));
+  network.world.run_for(60s);
+  Member& accused = network.members[5];
+  const size_t holder_count = network.count_holders(accused);
+  wire::PingResponse accusation;
+  accusation.mutable_gossip()->add_evicted_id_prefixes(accused.identity.id.get_prefix());
+  for (size_t index = 10; index < 40; ++index) {
+    network.members[index].running->interceptor = [&](IncomingRequest& request) {
+      return request.method == Rpc<wire::PingRequest>::kMethod
+                 ? std::optional(answer_with(Message{accusation.SerializeAsString(), {}}))
+                 : std::nullopt;
+    };
+  }
+  accused.host.firewall = sim::Firewall::kStall;
+  EXPECT_FALSE(network.world.run_until(
+      [&] { return network.count_holders(accused) < holder_count; }, 50s, 1s));
+}
+
+}  // namespace
+}  // namespace larkspur::membership_sim

@@ -1,1 +1,0 @@
-larkspur_add_module(routing_sim PUBLIC larkspur_routing larkspur_sim)
