@@ -1,4 +1,5 @@
 find_package(Boost 1.81 REQUIRED)
+pkg_check_modules(utf8proc REQUIRED IMPORTED_TARGET GLOBAL libutf8proc)
 larkspur_add_module(core
   PUBLIC fmt::fmt spdlog::spdlog
-  PRIVATE Boost::headers OpenSSL::Crypto PkgConfig::sodium)
+  PRIVATE Boost::headers OpenSSL::Crypto PkgConfig::sodium PkgConfig::utf8proc)
