@@ -14,10 +14,11 @@
 // Combinators for Task.
 namespace larkspur {
 
-// Runs `task`, stores its result and notifies `done`.
+// Runs `task`, stores its result unless `result` already has a value, and notifies `done`.
 template <typename T>
 Task<> store_result(Task<T> task, std::optional<T>& result, Condition& done) {
-  result.emplace(co_await task);
+  T value = co_await task;
+  if (!result) result.emplace(std::move(value));
   done.notify_all();
 }
 
@@ -44,8 +45,8 @@ Task<bool> wait_until(EventLoop& loop, Condition& changed, Duration timeout, Pre
   co_return true;
 }
 
-// Starts `first`, then `second`. Returns the result of the one that finishes, and cancels the
-// other.
+// Starts `first`, then `second`. Returns the result of the one that finishes first, also if both
+// finish in one turn of the loop, and cancels the other.
 template <typename T>
 Task<T> race(EventLoop& loop, Task<T> first, Task<T> second) {
   std::optional<T> result;

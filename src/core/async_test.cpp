@@ -33,6 +33,25 @@ TEST(Async, TimeoutCancelsOnlyASlowTask) {
   loop.run_for(1min);
 }
 
+TEST(Async, RaceReturnsTheFirstFinisherOfOneLoopTurn) {
+  VirtualLoop loop;
+  EXPECT_EQ(loop.run_task(race(loop, return_after(loop, 1s, 1), return_after(loop, 1s, 2))), 1);
+}
+
+TEST(Async, RaceCancelsTheSlowerTask) {
+  VirtualLoop loop;
+  bool has_finished = false;
+  const auto finish_late = [&]() -> Task<Result<int>> {
+    co_await sleep_for(loop, 2s);
+    has_finished = true;
+    co_return 1;
+  };
+  EXPECT_EQ(loop.run_task(race(loop, finish_late(), return_after(loop, 1s, 2))), 2);
+  EXPECT_EQ(loop.get_time(), TimePoint(1s));
+  loop.run_for(1min);
+  EXPECT_FALSE(has_finished);
+}
+
 TEST(Async, GatherRunsConcurrentlyAndKeepsOrder) {
   VirtualLoop loop;
   std::vector<Task<Result<int>>> tasks;
