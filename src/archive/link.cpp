@@ -10,7 +10,7 @@ namespace {
 constexpr size_t kKeyOffset = ChunkAddress::kSize;
 constexpr size_t kRangeOffset = kKeyOffset + CipherKey::kSize;
 constexpr size_t kVariantOffset = kRangeOffset + sizeof(uint32_t) + sizeof(uint16_t);
-constexpr WordCodec kLinkCodec{"link", "lark", kVariantOffset + 1, ErrorCode::kInvalidLink};
+constexpr WordCodec kLinkCodec{"link", "lark", {kVariantOffset + 1}, ErrorCode::kInvalidLink};
 
 }  // namespace
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/async.hpp"
+#include "core/unicode.hpp"
 
 namespace larkspur {
 namespace {
@@ -66,7 +67,14 @@ Task<Result<std::optional<Entry>>> ArchiveReader::find_child(const Entry& direct
   DirectoryCursor cursor(*this, directory, name);
   CO_ASSIGN_OR_RETURN(auto child, co_await cursor.read_next());
   if (child && child->metadata.name == name) co_return child;
-  co_return std::nullopt;
+  if (is_ascii(name)) co_return std::nullopt;
+  // macOS stores "è" as two code points, and a keyboard types it as one.
+  const std::string normalized_name = normalize_unicode(name);
+  DirectoryCursor all_children(*this, directory);
+  while (true) {
+    CO_ASSIGN_OR_RETURN(child, co_await all_children.read_next());
+    if (!child || normalize_unicode(child->metadata.name) == normalized_name) co_return child;
+  }
 }
 
 Task<Result<std::vector<Span>>> ArchiveReader::read_index_block(Span span, EntryType type) {

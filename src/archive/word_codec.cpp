@@ -2,14 +2,12 @@
 
 #include <sodium.h>
 
-#include <cctype>
-
 #include "core/hash.hpp"
+#include "core/unicode.hpp"
 
 namespace larkspur {
 namespace {
 
-constexpr char kVersion = '1';
 constexpr size_t kChecksumSize = 4;
 constexpr int kAlphabet = sodium_base64_VARIANT_URLSAFE_NO_PADDING;
 
@@ -20,7 +18,8 @@ size_t get_base64_length(size_t byte_count) {
 }  // namespace
 
 std::string WordCodec::encode(std::string_view bytes) const {
-  const std::string header = std::string(prefix) + kVersion;
+  const std::string header = fmt::format(
+      "{}{}", prefix, std::ranges::find(byte_counts, bytes.size()) - byte_counts.begin() + 1);
   const std::string body =
       std::string(bytes) + compute_sha256({header, bytes}).to_bytes().substr(0, kChecksumSize);
   std::string text(get_base64_length(body.size()), '\0');
@@ -29,18 +28,19 @@ std::string WordCodec::encode(std::string_view bytes) const {
 }
 
 Result<std::string> WordCodec::decode(std::string_view text) const {
-  std::string word(trim_text(text));
-  std::erase_if(word, [](unsigned char character) { return std::isspace(character) != 0; });
-  const char version = word.starts_with(prefix) ? word[prefix.size()] : '\0';
-  if (version < kVersion || version > '9') {
-    return make_error(error_code, "the {} does not start with '{}{}'", description, prefix,
-                      kVersion);
+  const std::string word = clean_pasted_token(text);
+  const int version = word.starts_with(prefix) ? word[prefix.size()] - '0' : 0;
+  if (version < 1 || version > 9) {
+    return make_error(error_code, "the {} does not start with '{}' and a digit", description,
+                      prefix);
   }
-  if (version != kVersion) {
+  const auto newest_version = std::ranges::find(byte_counts, 0U) - byte_counts.begin();
+  if (version > newest_version) {
     return make_error(ErrorCode::kUnsupportedVersion,
                       "the {} has version {}, but this program reads version {}", description,
-                      version, kVersion);
+                      version, newest_version);
   }
+  const size_t byte_count = byte_counts.at(version - 1);
   std::string body(byte_count + kChecksumSize, '\0');
   const size_t header_length = prefix.size() + 1;
   const size_t expected_length = header_length + get_base64_length(body.size());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <string>
 #include <string_view>
 
@@ -12,11 +13,13 @@ namespace larkspur {
 struct WordCodec {
   std::string_view description;  // Names the value in error messages, which never quote it.
   std::string_view prefix;
-  size_t byte_count;
+  // The size of the value in version 1, 2 and so on. The sizes differ, and 0 is no version.
+  std::array<size_t, 2> byte_counts;
   ErrorCode error_code;
 
+  // The size of `bytes` selects the version.
   std::string encode(std::string_view bytes) const;
-  // Ignores a byte-order mark and white space, which mail programs insert into long words.
+  // Accepts `text` as it was pasted: see clean_pasted_token.
   Result<std::string> decode(std::string_view text) const;
 };
 

@@ -102,11 +102,18 @@ class ArchiveWriter {
 
   Task<Result<Link>> write_stream(std::shared_ptr<const File> input, std::string name) {
     co_await add_step(manifest_.add_entry({.name = std::move(name), .mode = 0644}, 0));
-    for (uint32_t size = kPieceSize; size == kPieceSize;) {
+    bool is_first_piece = true;
+    for (uint32_t size = kPieceSize; size == kPieceSize; is_first_piece = false) {
       CO_ASSIGN_OR_RETURN(PayloadBuffer piece,
                           co_await run_offloaded(loop_, WorkKind::kBlockingIo,
                                                  [input] { return read_stream_piece(*input); }));
       size = piece.get_span().size();
+      if (size == 0 && is_first_piece) {
+        co_return make_error(
+            ErrorCode::kSourceUnreadable,
+            "{} is empty, as if the command that writes it had failed; nothing was saved",
+            input->get_path().string());
+      }
       if (size == 0) break;
       const PendingChunk chunk(loop_);
       co_await chunks_.start_data_chunk(

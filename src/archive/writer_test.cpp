@@ -183,7 +183,7 @@ TEST_F(WriterTest, ReadsAnyRangeOf80GigabytesInThreeFetches) {
 }
 
 TEST_F(WriterTest, ReadsRangesOfStream) {
-  for (const size_t size : {size_t{0}, size_t{1}, kMiB, 2 * kMiB + 3}) {
+  for (const size_t size : {size_t{1}, kMiB, 2 * kMiB + 3}) {
     const std::string bytes = create_file("stream", size);
     const auto input = std::make_shared<File>(File::open(source / "stream", O_RDONLY).value());
     const Link link = loop.run_task(write_stream({loop, network, secret_key}, input, "s")).value();

@@ -16,7 +16,23 @@ TEST(Units, ParsesSizesWithBinarySuffixes) {
   }
 }
 
+TEST(Units, DistinguishesRatesInBitsAndBytes) {
+  for (const auto* text : {"20Mb", "20Mbit", "20 mbit/s", "20\u00a0Mbps", "20mbps", "0.02Gb/s"}) {
+    EXPECT_EQ(parse_rate_limit(text).value(), 2'500'000) << text;
+  }
+  for (const auto* text : {"2M", "2m", "2MB/s", "2 MiB/s", "2MBps"}) {
+    EXPECT_EQ(parse_rate_limit(text).value(), 2 * kMiB) << text;
+  }
+  for (const auto* text : {"20mb", "20mb/s", "20M/h", "100kbit", "2M 2M"}) {
+    EXPECT_FALSE(parse_rate_limit(text)) << text;
+  }
+}
+
 TEST(Units, ParsesAndFormatsDurations) {
+  for (const auto* text : {"1h30m", "90min", "1 hour 30 Minutes", "5400"}) {
+    EXPECT_EQ(parse_duration(text), 90min) << text;
+  }
+  for (const auto* text : {"", "1h30", "1 30m", "h"}) EXPECT_FALSE(parse_duration(text)) << text;
   EXPECT_EQ(parse_duration("1.5h"), 90min);
   EXPECT_FALSE(parse_duration("5ms"));
   EXPECT_EQ(format_duration(125min), "2h05m");

@@ -47,11 +47,11 @@ std::string map_text(std::string_view text, unsigned options,
   return {reinterpret_cast<const char*>(output), static_cast<size_t>(size)};
 }
 
+}  // namespace
+
 bool is_ascii(std::string_view text) {
   return std::ranges::all_of(text, [](unsigned char byte) { return byte < 0x80; });
 }
-
-}  // namespace
 
 std::string normalize_unicode(std::string_view text) {
   return is_ascii(text) ? std::string(text) : map_text(text, 0);

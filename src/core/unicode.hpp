@@ -6,6 +6,8 @@
 // Canonical forms of text that people type or paste. Bytes that are not UTF-8 are preserved.
 namespace larkspur {
 
+bool is_ascii(std::string_view text);
+
 // Returns Normalization Form C, in which a name stored by macOS equals the same name as typed.
 std::string normalize_unicode(std::string_view text);
 

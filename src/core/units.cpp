@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "core/bytes.hpp"
+#include "core/unicode.hpp"
 
 namespace larkspur {
 namespace {
@@ -18,70 +19,118 @@ constexpr uint64_t kMinRateLimit = 64 * kKiB;
 
 struct Quantity {
   double value;
-  std::string upper_case_suffix;
+  std::string_view unit;
 };
 
-std::optional<Quantity> parse_quantity(std::string_view text) {
-  text = trim_text(text);
+// Removes a number and the letters behind it from the start of `text`.
+std::optional<Quantity> take_quantity(std::string_view& text) {
   double value = 0;
   const auto [end, error] =
       std::from_chars(text.begin(), text.end(), value, std::chars_format::fixed);
   if (error != std::errc() || !std::isfinite(value) || value < 0) return std::nullopt;
-  std::string suffix(trim_text({end, text.end()}));
-  std::ranges::transform(suffix, suffix.begin(), [](unsigned char c) { return std::toupper(c); });
-  return Quantity{value, suffix};
+  text = trim_text({end, text.end()});
+  const std::string_view unit = text.substr(0, text.find_first_of(" 0123456789"));
+  text = trim_text(text.substr(unit.size()));
+  return Quantity{value, unit};
 }
 
-std::optional<double> get_size_factor(std::string_view suffix) {
-  if (suffix.empty() || suffix == "B") return 1;
-  const size_t index = std::string_view("KMGTP").find(suffix.front());
-  suffix.remove_prefix(1);
-  const bool is_valid = suffix.empty() || suffix == "I" || suffix == "B" || suffix == "IB";
-  if (index == std::string_view::npos || !is_valid) return std::nullopt;
-  return std::pow(1024, index + 1);
+// Returns the power of `base` that the prefix of the lower-case `unit` stands for, if one of
+// `symbols` follows that prefix.
+std::optional<double> get_prefix_factor(std::string_view unit, double base,
+                                        std::initializer_list<std::string_view> symbols) {
+  const size_t index = unit.empty() ? unit.npos : std::string_view("kmgtp").find(unit.front());
+  if (index != unit.npos) unit.remove_prefix(1);
+  if (std::ranges::find(symbols, unit) == symbols.end()) return std::nullopt;
+  return index == unit.npos ? 1 : std::pow(base, index + 1);
 }
 
-std::optional<double> get_duration_factor(std::string_view suffix) {
-  if (suffix.empty() || suffix == "S") return 1;
-  if (suffix == "M") return 60;
-  if (suffix == "H") return 3600;
-  if (suffix == "D") return 86400;
+std::optional<double> get_size_factor(std::string_view unit) {
+  return get_prefix_factor(fold_case(unit), 1024, {"", "i", "b", "ib"});
+}
+
+// "Mb", "Mbit" and "Mbps" are decimal megabits, as providers state a link's rate. "mb" could be
+// either unit, and is refused.
+std::optional<double> get_rate_factor(std::string_view unit) {
+  const bool is_bps = unit.ends_with("bps");
+  if (unit.ends_with("/s") || unit.ends_with("ps")) unit.remove_suffix(2);
+  const std::string lower_case_unit = fold_case(unit);
+  if (!unit.ends_with('b') && !lower_case_unit.ends_with("bit")) return get_size_factor(unit);
+  if (unit.ends_with('b') && unit == lower_case_unit && !is_bps) return std::nullopt;
+  const auto bit_count = get_prefix_factor(lower_case_unit, 1000, {"b", "bit"});
+  return bit_count ? std::optional(*bit_count / 8) : std::nullopt;
+}
+
+std::optional<double> get_duration_factor(std::string_view unit) {
+  struct Unit {
+    std::array<std::string_view, 5> names;
+    double seconds;
+  };
+  constexpr std::array kUnits = {Unit{{"s", "sec", "secs", "second", "seconds"}, 1},
+                                 Unit{{"m", "min", "mins", "minute", "minutes"}, 60},
+                                 Unit{{"h", "hr", "hrs", "hour", "hours"}, 3600},
+                                 Unit{{"d", "day", "days"}, 86400}};
+  if (unit.empty()) return 1;
+  for (const auto& [names, seconds] : kUnits) {
+    if (std::ranges::find(names, fold_case(unit)) != names.end()) return seconds;
+  }
   return std::nullopt;
+}
+
+std::optional<uint64_t> parse_byte_count(std::string_view text,
+                                         std::optional<double> (*get_factor)(std::string_view)) {
+  const std::string cleaned = clean_pasted_text(text);
+  std::string_view remainder = cleaned;
+  const auto quantity = take_quantity(remainder);
+  const auto factor = quantity && remainder.empty() ? get_factor(quantity->unit) : std::nullopt;
+  if (!factor || quantity->value * *factor >= 0x1p63) return std::nullopt;
+  return static_cast<uint64_t>(quantity->value * *factor);
 }
 
 }  // namespace
 
 Result<uint64_t> parse_size(std::string_view text) {
-  const auto quantity = parse_quantity(text);
-  const auto factor = quantity ? get_size_factor(quantity->upper_case_suffix) : std::nullopt;
-  if (!factor || quantity->value * *factor >= 0x1p63) {
-    return make_error(
-        ErrorCode::kInvalidArgument,
-        "size '{}' is not a number with an optional suffix K, M, G, T or P, below 8 EiB", text);
-  }
-  return static_cast<uint64_t>(quantity->value * *factor);
+  if (const auto size = parse_byte_count(text, get_size_factor)) return *size;
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "size '{}' is not a number with an optional suffix K, M, G, T or P, below 8 EiB", text);
 }
 
 Result<std::optional<uint64_t>> parse_rate_limit(std::string_view text) {
-  if (trim_text(text) == "off") return std::nullopt;
-  ASSIGN_OR_RETURN(const uint64_t rate, parse_size(text));
-  if (rate >= kMinRateLimit) return rate;
+  if (fold_case(clean_pasted_text(text)) == "off") return std::nullopt;
+  const auto rate = parse_byte_count(text, get_rate_factor);
+  if (!rate) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "rate '{}' is neither bytes per second, such as 2M or 2MB/s, nor bits per "
+                      "second, such as 20Mbit",
+                      text);
+  }
+  if (*rate >= kMinRateLimit) return rate;
   return make_error(ErrorCode::kInvalidArgument,
-                    "{} bytes per second is below the minimum of {}K; use off for no limit", rate,
+                    "{} bytes per second is below the minimum of {}K; use off for no limit", *rate,
                     kMinRateLimit / kKiB);
 }
 
 Result<Duration> parse_duration(std::string_view text) {
   constexpr double kMaxSeconds = 100.0 * 365 * 86400;
-  const auto quantity = parse_quantity(text);
-  const auto factor = quantity ? get_duration_factor(quantity->upper_case_suffix) : std::nullopt;
-  if (!factor || quantity->value * *factor > kMaxSeconds) {
-    return make_error(
-        ErrorCode::kInvalidArgument,
-        "duration '{}' is not a number with an optional suffix s, m, h or d, up to 100 years",
-        text);
+  const std::string cleaned = clean_pasted_text(text);
+  std::string_view remainder = cleaned;
+  double seconds = 0;
+  for (bool is_first = true; is_first || !remainder.empty(); is_first = false) {
+    const auto quantity = take_quantity(remainder);
+    // The 30 of "1h30" is not seconds, so only a sole number may lack its unit.
+    const bool has_unit = quantity && (!quantity->unit.empty() || (is_first && remainder.empty()));
+    const auto factor = has_unit ? get_duration_factor(quantity->unit) : std::nullopt;
+    if (factor) seconds += quantity->value * *factor;
+    if (!factor || seconds > kMaxSeconds) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "duration '{}' is not like 90s, 30min, 1h30m or 2d, up to 100 years", text);
+    }
   }
-  return from_seconds(quantity->value * *factor);
+  return from_seconds(seconds);
+}
+
+std::string format_count(uint64_t count, std::string_view singular_noun) {
+  return fmt::format("{} {}{}", count, singular_noun, count == 1 ? "" : "s");
 }
 
 std::string format_size(uint64_t byte_count) {

@@ -11,11 +11,13 @@ namespace larkspur {
 
 // Parses a byte count with an optional binary suffix: "512", "30M", "1.5 GiB", "2TB".
 Result<uint64_t> parse_size(std::string_view text);
-// Parses bytes per second, at least 64K, or "off" for no limit.
+// Returns the bytes per second, at least 64K, of "2M", "2MB/s" or "20Mbit". "off" is no limit.
 Result<std::optional<uint64_t>> parse_rate_limit(std::string_view text);
-// Parses a duration with the suffix s, m, h or d. A bare number is seconds.
+// Parses a duration such as "90s", "30min", "1h30m" or "2d". A bare number is seconds.
 Result<Duration> parse_duration(std::string_view text);
 
+// Returns, for example, "1 chunk" or "2 chunks".
+std::string format_count(uint64_t count, std::string_view singular_noun);
 // Returns, for example, "1.5 GiB".
 std::string format_size(uint64_t byte_count);
 // Returns, for example, "2h05m", "3m20s" or "12s".

@@ -46,6 +46,8 @@ TEST(AccountId, DetectsATypingError) {
   const AccountId account{{{7}}};
   std::string text = account.to_text();
   EXPECT_EQ(AccountId::from_text(" " + text + "\r\n"), account);
+  EXPECT_EQ(AccountId::from_text("<" + text.substr(0, 4) + " \u200b" + text.substr(4) + ">."),
+            account);
   text[5] = '9';
   EXPECT_THAT(AccountId::from_text(text).error().message, HasSubstr("checksum"));
 }

@@ -1,6 +1,7 @@
 #include "protocol/types.hpp"
 
 #include "core/hash.hpp"
+#include "core/unicode.hpp"
 
 namespace larkspur {
 namespace {
@@ -18,8 +19,7 @@ ChunkAddress compute_chunk_address(std::string_view stored_bytes) {
 }
 
 Result<AccountId> AccountId::from_text(std::string_view text) {
-  text = trim_text(text);
-  const auto bytes = decode_hex(text);
+  const auto bytes = decode_hex(clean_pasted_token(text));
   if (!bytes || bytes->size() != PublicKey::kSize + kChecksumSize) {
     return make_error(ErrorCode::kInvalidArgument, "account '{}' is not {} hexadecimal digits",
                       text, 2 * (PublicKey::kSize + kChecksumSize));

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import stat
 
 import pytest
@@ -57,6 +58,15 @@ def test_recovery_kit_needs_no_network_file(client, tmp_path):
     kit = (client.home / "recovery-kit.txt").read_bytes()
     (tmp_path / "kit").write_bytes(kit.replace(b"\n", b"\r\n"))
     result = recovered.run_command("init", "--recovery-key", tmp_path / "kit")
+    assert result["account"] == client.get_account()
+
+
+@pytest.mark.parametrize("line_break", ["\r\n", "=\r\n", "\n> "])
+def test_recovery_kit_survives_mail_program(client, tmp_path, line_break):
+    kit = (client.home / "recovery-kit.txt").read_text()
+    wrapped = re.sub(r"(.{76})(?=.)", rf"\1{line_break}", kit).replace("  ", "\u00a0 ")
+    (tmp_path / "kit").write_text(wrapped + "\n-- \nSent from a phone\n")
+    result = Client(tmp_path / "new").run_command("init", "--recovery-key", tmp_path / "kit")
     assert result["account"] == client.get_account()
 
 

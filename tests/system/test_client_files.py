@@ -2,6 +2,7 @@
 
 import json
 import os
+import shlex
 import signal
 import subprocess
 import time
@@ -86,7 +87,7 @@ def test_cat_writes_ranges(client, card):
     assert client.try_command("cat", link).exit_status == 2
 
 
-@pytest.mark.parametrize("size", [0, 2 * MIB + 1])
+@pytest.mark.parametrize("size", [1, 2 * MIB, 2 * MIB + 1])
 def test_put_reads_standard_input(client, size):
     content = os.urandom(size)
     first = client.run_command("put", "-", stdin=content)
@@ -94,6 +95,35 @@ def test_put_reads_standard_input(client, size):
     assert run_cat(client, first["link"]) == content
     second = client.run_command("put", "-", stdin=content)
     assert (second["link"], second["paid_amount"]) == (first["link"], 0)
+
+
+def test_empty_standard_input_is_refused(client):
+    outcome = client.try_command("put", "-")
+    assert (outcome.exit_status, outcome.get_error_code()) == (1, "source_unreadable")
+    assert client.run_command("ls")["entries"] == []
+    assert client.get_balance() == 10**9
+
+
+def test_ctrl_c_ends_shell_loop(client, tmp_path):
+    sources = [write_random_file(tmp_path / name, 8 * MIB) for name in ("first", "second")]
+    put = shlex.join(client.build_command("put", "--bwlimit", "1M"))
+    command = ["bash", "-c", f'for source; do {put} "$source"; done', "loop", *sources]
+    with subprocess.Popen(
+        ["env", "--default-signal=INT", *command], stdout=subprocess.PIPE, process_group=0
+    ) as shell:
+        wait_until(lambda: client.run_command("ls")["entries"], 60, "the first put has begun")
+        os.killpg(shell.pid, signal.SIGINT)
+        assert b"UNFINISHED" in shell.communicate()[0]
+    assert [entry["name"] for entry in client.run_command("ls")["entries"]] == ["first"]
+
+
+def test_path_matches_in_either_normalization_form(client, tmp_path):
+    (tmp_path / "card").mkdir()
+    (tmp_path / "card/Sce\u0300ne.mov").write_bytes(b"decomposed")
+    (tmp_path / "card/\u00e9t\u00e9.mov").write_bytes(b"composed")
+    link = client.run_command("put", tmp_path / "card")["link"]
+    assert run_cat(client, f"{link}/Sc\u00e8ne.mov") == b"decomposed"
+    assert run_cat(client, f"<http://localhost:8080/{link}/e%CC%81te%CC%81.mov>.") == b"composed"
 
 
 def test_repeated_chunks_are_paid_and_sent_once(client, tmp_path):
@@ -132,7 +162,10 @@ def test_killed_get_resumes(client, tmp_path):
     assert list(output.parent.iterdir()) == [output]
 
 
-def test_interrupted_put_is_listed_and_resumes(client, tmp_path):
+@pytest.mark.parametrize(
+    ("number", "status"), [(signal.SIGINT, -signal.SIGINT), (signal.SIGTERM, 75)]
+)
+def test_interrupted_put_is_listed_and_resumes(client, tmp_path, number, status):
     source = write_random_file(tmp_path / "clip", 24 * MIB)
     balance = client.get_balance()
     process = client.start_command("put", source, "--bwlimit", "2M")
@@ -141,9 +174,9 @@ def test_interrupted_put_is_listed_and_resumes(client, tmp_path):
         60,
         "a chunk is saved",
     )
-    process.send_signal(signal.SIGINT)
+    process.send_signal(number)
     interrupted = json.loads(process.communicate()[0])
-    assert (process.returncode, interrupted["error"]["code"]) == (75, "interrupted")
+    assert (process.returncode, interrupted["error"]["code"]) == (status, "interrupted")
     (upload,) = client.run_command("ls")["entries"]
     assert upload["state"] == "unfinished"
     assert upload["prepaid_amount"] > 0

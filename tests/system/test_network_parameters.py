@@ -65,10 +65,10 @@ def test_new_price_range_stops_uploads_until_the_client_has_the_file(tmp_path):
             network.network_file, network.network_file, price_floor=50, price_ceiling=2000
         )
         network.start_ledgers()
-        outcome = client.try_command("put", "-")
+        outcome = client.try_command("put", "-", stdin=b"x")
         assert (outcome.exit_status, outcome.get_error_code()) == (1, "invalid_network_file")
         assert "the ledger has 50 and 2000" in outcome.output["error"]["message"]
         client.run_command("verify", link)
         client.run_command("init", "--network", network.network_file)
         # The nodes still have the old file.
-        assert client.run_command("put", "-")["paid_amount"] == 100
+        assert client.run_command("put", "-", stdin=b"x")["paid_amount"] == 100

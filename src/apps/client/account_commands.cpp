@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "apps/client/catalog.hpp"
+#include "apps/client/pasted_text.hpp"
 #include "apps/client/path_output.hpp"
 #include "apps/client/upload_log.hpp"
 #include "archive/chunk_list.hpp"
@@ -182,7 +183,7 @@ Task<Result<>> run_list_uploads(Session& session) {
 }
 
 Task<Result<>> run_receipts(Session& session, std::string link) {
-  CO_ASSIGN_OR_RETURN(LinkPath location, LinkPath::from_text(link));
+  CO_ASSIGN_OR_RETURN(LinkPath location, parse_pasted_link(link));
   CO_ASSIGN_OR_RETURN(const ChunkList chunks,
                       co_await list_chunks(session.get_loop(), session, std::move(location)));
   session.get_report().begin_list("chunks");

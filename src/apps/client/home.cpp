@@ -2,6 +2,7 @@
 
 #include <cstdlib>
 
+#include "apps/client/pasted_text.hpp"
 #include "core/file.hpp"
 #include "core/random.hpp"
 
@@ -38,7 +39,8 @@ fs::path get_environment_path(const char* name) {
 Result<NetworkConfig> read_recovery_kit_network(const fs::path& path) {
   ASSIGN_OR_RETURN(const std::string text, read_file(path, kMaxRecoveryKitSize));
   const size_t start = std::min(text.find('{'), text.size());
-  auto network = NetworkConfig::from_json(text.substr(start));
+  const std::string json = unwrap_lines(text.substr(start));
+  auto network = NetworkConfig::from_json(json.substr(0, json.rfind('}') + 1));
   if (network || network.error().code == ErrorCode::kUnsupportedVersion) return network;
   return make_error(ErrorCode::kInvalidNetworkFile,
                     "'{}' does not end with an intact network file; add --network FILE",
@@ -72,7 +74,7 @@ Result<> Home::initialize(const NetworkConfig& network,
   RETURN_IF_ERROR(ensure_directory(directory_));
   ASSIGN_OR_RETURN(const Secret secret, ensure_secret(recovered_secret));
   RETURN_IF_ERROR(write_file(get_network_path(), network.to_json(), Overwrite::kYes, 0644));
-  const AccountId account{secret.derive_account_key_pair().public_key};
+  const AccountId account = secret.derive_account_id();
   return write_file(
       get_recovery_kit_path(),
       fmt::format(kRecoveryKit, secret.to_recovery_key(), account.to_text(), network.to_json()),

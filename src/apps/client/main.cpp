@@ -1,6 +1,6 @@
 #include "apps/client/command_line.hpp"
+#include "apps/client/pasted_text.hpp"
 #include "apps/devnet/commands.hpp"
-#include "archive/link.hpp"
 
 int main(int argument_count, char** arguments) {
   larkspur::Program program("larkspur", "Saves footage on a Larkspur network and fetches it again");
@@ -8,6 +8,6 @@ int main(int argument_count, char** arguments) {
   larkspur::client_app::add_commands(program);
   larkspur::devnet::add_commands(program);
   return program.run(argument_count, arguments, [](std::string_view argument) {
-    return larkspur::LinkPath::from_text(argument).has_value();
+    return larkspur::client_app::parse_pasted_link(argument).has_value();
   });
 }

@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "apps/client/pasted_text.hpp"
 #include "apps/client/path_output.hpp"
 #include "archive/range_reader.hpp"
 #include "archive/restore.hpp"
@@ -18,7 +19,7 @@ namespace {
 constexpr size_t kMaxReadAhead = 224;
 
 Task<Result<Entry>> open_link(Session& session, const std::string& link) {
-  CO_ASSIGN_OR_RETURN(LinkPath location, LinkPath::from_text(link));
+  CO_ASSIGN_OR_RETURN(LinkPath location, parse_pasted_link(link));
   co_return co_await session.get_reader().open_entry(std::move(location));
 }
 

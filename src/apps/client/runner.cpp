@@ -3,6 +3,7 @@
 #include <sched.h>
 
 #include <algorithm>
+#include <csignal>
 #include <cstdlib>
 
 #include "core/async.hpp"
@@ -22,8 +23,8 @@ size_t choose_compute_thread_count() {
   return std::clamp(CPU_COUNT(&cores) - 1, 1, kMaxComputeThreadCount);
 }
 
-Task<Result<>> wait_for_stop(AsioLoop& loop, StopSignal stop_signal) {
-  const int number = co_await loop.wait_for_stop_signal();
+Task<Result<>> wait_for_stop(AsioLoop& loop, StopSignal stop_signal, int& number) {
+  number = co_await loop.wait_for_stop_signal();
   if (stop_signal == StopSignal::kSucceeds) co_return {};
   co_return make_error(ErrorCode::kInterrupted, "stopped by signal {}; the same command resumes",
                        number);
@@ -38,11 +39,18 @@ Result<CommandOutput> run_command(const SessionOptions& options, Access access,
   // It reports from here on, also while the files of the home are being opened.
   Progress progress(loop, options.progress_mode);
   ASSIGN_OR_RETURN(const auto session, Session::open(loop, progress, options, access));
+  int signal_number = 0;
   const Result<> result =
-      loop.run_task(race(loop, wait_for_stop(loop, stop_signal), command(*session)));
+      loop.run_task(race(loop, wait_for_stop(loop, stop_signal, signal_number), command(*session)));
   loop.run_task(session->close());
+  const int exit_status = session->get_report().finish(result);
+  if (signal_number == SIGINT && !result) {
+    // A shell leaves its loop on Ctrl-C only if the command ends by the signal.
+    std::signal(SIGINT, SIG_DFL);
+    std::raise(SIGINT);
+  }
   // The loop's destructor would wait for a worker that is blocked on a pipe or on a failing card.
-  std::quick_exit(session->get_report().finish(result));
+  std::quick_exit(exit_status);
 }
 
 }  // namespace larkspur::client_app

@@ -1,34 +1,45 @@
 #include "apps/client/secret.hpp"
 
+#include "apps/client/pasted_text.hpp"
 #include "archive/word_codec.hpp"
 #include "core/file.hpp"
 
 namespace larkspur::client_app {
 namespace {
 
-constexpr WordCodec kCodec{"recovery key", "LARKSPUR-SECRET-", CipherKey::kSize,
+constexpr WordCodec kCodec{"recovery key",
+                           "LARKSPUR-SECRET-",
+                           {CipherKey::kSize, 2 * CipherKey::kSize},
                            ErrorCode::kInvalidRecoveryKey};
 constexpr size_t kMaxFileSize = 2 * kMiB;
+
+// Decodes the recovery key at the start of `text`.
+Result<Secret> decode_recovery_key(std::string_view text) {
+  const bool is_rotated = text.substr(kCodec.prefix.size()).starts_with('2');
+  const Secret prototype{.rotated_key = is_rotated ? std::optional(CipherKey()) : std::nullopt};
+  ASSIGN_OR_RETURN(const std::string bytes,
+                   kCodec.decode(text.substr(0, prototype.to_recovery_key().size())));
+  return Secret{*CipherKey::from_bytes(bytes.substr(0, CipherKey::kSize)),
+                CipherKey::from_bytes(bytes.substr(CipherKey::kSize))};
+}
 
 }  // namespace
 
 Result<Secret> Secret::from_text(std::string_view text) {
-  const size_t start = text.find(kCodec.prefix);
-  if (start == text.npos) {
-    return make_error(kCodec.error_code,
-                      "no word starts with '{}'; the file must be plain text in ASCII or UTF-8",
-                      kCodec.prefix);
+  const std::string line = unwrap_lines(text);
+  std::optional<Secret> secret;
+  for (size_t start = line.find(kCodec.prefix); start != line.npos;
+       start = line.find(kCodec.prefix, start + 1)) {
+    ASSIGN_OR_RETURN(const Secret found, decode_recovery_key(std::string_view(line).substr(start)));
+    if (secret.value_or(found) != found) {
+      return make_error(kCodec.error_code, "there are two different recovery keys; keep only one");
+    }
+    secret = found;
   }
-  text.remove_prefix(start);
-  constexpr std::string_view kWordCharacters =
-      "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
-  const std::string_view word = text.substr(0, text.find_first_not_of(kWordCharacters));
-  ASSIGN_OR_RETURN(const std::string bytes, kCodec.decode(word));
-  const Secret secret{*CipherKey::from_bytes(bytes)};
-  if (const auto other = from_text(text.substr(word.size(), kKiB)); other && *other != secret) {
-    return make_error(kCodec.error_code, "there are two different recovery keys; keep only one");
-  }
-  return secret;
+  if (secret) return *secret;
+  return make_error(kCodec.error_code,
+                    "no word starts with '{}'; the file must be plain text in ASCII or UTF-8",
+                    kCodec.prefix);
 }
 
 Result<Secret> Secret::from_file(const std::filesystem::path& path) {
@@ -44,10 +55,13 @@ Result<Secret> Secret::from_file(const std::filesystem::path& path) {
   return make_error(secret.error().code, "'{}': {}", path.string(), secret.error().message);
 }
 
-std::string Secret::to_recovery_key() const { return kCodec.encode(key.get_view()); }
+std::string Secret::to_recovery_key() const {
+  return kCodec.encode(key.to_bytes() + (rotated_key ? rotated_key->to_bytes() : ""));
+}
 
 KeyPair Secret::derive_account_key_pair() const {
-  return get_ed25519_scheme().derive_key_pair({derive_key(key, "account").bytes});
+  return get_ed25519_scheme().derive_key_pair(
+      {derive_key(rotated_key.value_or(key), "account").bytes});
 }
 
 }  // namespace larkspur::client_app

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 
 #include "archive/cipher.hpp"
@@ -10,16 +11,20 @@ namespace larkspur::client_app {
 
 // All that a filmmaker must keep: every other key derives from it.
 struct Secret {
+  // The account's first secret. It stays for ever, so equal content keeps its addresses.
   CipherKey key;
+  // After `key rotate`: it replaces `key` as the ledger's credential and for new catalog records.
+  std::optional<CipherKey> rotated_key{};
 
   // Finds the recovery key anywhere in `text`, such as a recovery kit or the JSON of `key export`.
   static Result<Secret> from_text(std::string_view text);
   static Result<Secret> from_file(const std::filesystem::path& path);
   std::string to_recovery_key() const;
 
+  AccountId derive_account_id() const { return {Secret{key}.derive_account_key_pair().public_key}; }
   KeyPair derive_account_key_pair() const;
   CipherKey derive_archive_key() const { return derive_key(key, "archive"); }
-  CipherKey derive_catalog_key() const { return derive_key(key, "catalog"); }
+  CipherKey derive_catalog_key() const { return derive_key(rotated_key.value_or(key), "catalog"); }
   CipherKey derive_variant_key() const { return derive_key(key, "variants"); }
 
   bool operator==(const Secret&) const = default;

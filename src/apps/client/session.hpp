@@ -52,7 +52,7 @@ class Session final : public ChunkSource {
   // With Access::kAccount only.
   const Secret& get_secret() const { return *secret_; }
   StateDatabase& get_state() { return *state_; }
-  AccountId get_account() const { return {secret_->derive_account_key_pair().public_key}; }
+  AccountId get_account() const { return secret_->derive_account_id(); }
   void set_payment_observer(decltype(ClientOptions::on_chunk_paid) observer) {
     payment_observer_ = std::move(observer);
   }

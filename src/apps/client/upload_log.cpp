@@ -113,7 +113,7 @@ Task<Result<std::vector<UnfinishedUpload>>> list_unfinished_uploads(StateDatabas
         "SELECT source, name, unix_time_s, size,"
         " (SELECT sum(size) FROM saved_chunks WHERE upload_id = id), paid_amount,"
         " (SELECT sum(price) FROM prepaid_chunks WHERE upload_id = id)"
-        " FROM unfinished_uploads ORDER BY id",
+        " FROM unfinished_uploads WHERE size > 0 OR paid_amount > 0 ORDER BY id",
         {}, [&](const Row& row) {
           uploads.push_back({.source = std::string(row.get_bytes(0)),
                              .name = std::string(row.get_bytes(1)),

@@ -2,6 +2,7 @@
 
 #include "apps/client/catalog.hpp"
 #include "apps/client/chunk_prober.hpp"
+#include "apps/client/pasted_text.hpp"
 #include "apps/client/path_output.hpp"
 #include "archive/chunk_list.hpp"
 #include "archive/compare.hpp"
@@ -103,7 +104,7 @@ Task<Result<>> report_safe_to_erase(Session& session, ChunkProber& prober, LinkP
 
 Task<Result<>> run_verify(Session& session, VerifyOptions options) {
   if (options.source) session.get_report().get_output().json["safe_to_erase"] = false;
-  CO_ASSIGN_OR_RETURN(const LinkPath location, LinkPath::from_text(options.link));
+  CO_ASSIGN_OR_RETURN(const LinkPath location, parse_pasted_link(options.link));
   const Duration settle_duration =
       options.source ? session.get_options().retry_duration.value_or(0s) : 0s;
   ChunkProber prober(session, true, settle_duration);

@@ -1,0 +1,30 @@
+#include "apps/client/pasted_text.hpp"
+
+#include <gtest/gtest.h>
+
+namespace larkspur::client_app {
+namespace {
+
+const Link kLink{{.offset = 5, .length = 100}};
+
+Result<LinkPath> parse_pattern(std::string_view pattern) {
+  return parse_pasted_link(fmt::format(fmt::runtime(pattern), kLink.to_text()));
+}
+
+TEST(PastedText, IgnoresCharactersAroundLink) {
+  for (const auto* pattern :
+       {"{}\u00a0", "\u200b{}", "{}.", "<{}>", "\"{}\",", "http://[::1]:80/{}/"}) {
+    const LinkPath location = parse_pattern(pattern).value();
+    EXPECT_EQ(location.link, kLink) << pattern;
+    EXPECT_EQ(location.path, "") << pattern;
+  }
+}
+
+TEST(PastedText, DecodesPathOnlyInUrl) {
+  EXPECT_EQ(parse_pattern("<https://example.org/media/{}/A%201.mov?download>.")->path, "A 1.mov");
+  EXPECT_EQ(parse_pattern("<{}/A%201 (2)>")->path, "A%201 (2)");
+  EXPECT_EQ(parse_pattern("https://example.org/x{}").error().code, ErrorCode::kInvalidLink);
+}
+
+}  // namespace
+}  // namespace larkspur::client_app
