@@ -17,10 +17,13 @@ def print_report(report: Json) -> None:
     for name, check in report["checks"].items():
         counts = (f"{check[f'{key}_count']} {key}" for key in ("violation", "undecided"))
         details = "".join(f", {text}" for text in counts if not text.startswith("0 "))
-        print(f"{name:24} {check['status']:14} {check['case_count']} cases{details}")
+        details += "".join(f", {n} in grace period {g}" for g, n in check["grace_counts"].items())
+        print(f"{name:25} {check['status']:14} {check['case_count']} cases{details}")
         for violation in check["violations"][:PRINTED_VIOLATION_COUNT]:
             print(f"    {violation}")
-    print("result:", report["result"], *report["invalid_reasons"])
+    for fault in report["host_faults"]:
+        print(f"{fault['kind']}: host {fault['host']} at {fault['t']:.0f} s")
+    print("result:", report["result"], *report["failed_checks"], *report["invalid_reasons"])
 
 
 def main() -> int:
@@ -29,10 +32,10 @@ def main() -> int:
     run_directory = parser.parse_args().run_directory
     try:
         run = Run(Record(run_directory))
+        report = create_report(run)
     except (RecordError, OSError) as error:
         print(f"checker: {error}", file=sys.stderr)
         return 2
-    report = create_report(run)
     (run_directory / "report.json").write_text(json.dumps(report, indent=2) + "\n")
     plot_timeline(run, run_directory / "timeline.png")
     print_report(report)

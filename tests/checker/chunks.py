@@ -1,10 +1,37 @@
 """The sampled chunks that clients counted as saved, with their verified evidence."""
 
+from collections.abc import Callable
 from dataclasses import dataclass, field
+from typing import Any
 
 from checker.books import Books
-from checker.record import Json, Record
-from checker.statements import Attestation, Proof, StatementError, verify_attestation, verify_proof
+from checker.record import Json, Parameters, Record
+from checker.statements import (
+    Attestation,
+    Proof,
+    StatementError,
+    verify_attestations,
+    verify_encoded_proof,
+    verify_proof,
+    verify_stored_attestations,
+)
+
+
+@dataclass
+class Evidence:
+    """What one home held when it counted a chunk as saved."""
+
+    saved_s: float = field(compare=False)
+    """No receipt can be newer."""
+    proof: Proof | None = None
+    quotes: list[Attestation] = field(default_factory=list)
+    """Only the run that paid has them."""
+    receipts: list[Attestation] = field(default_factory=list)
+    errors: list[str] = field(default_factory=list)
+
+    @property
+    def signer_ids(self) -> set[str]:
+        return {r.node_id for r in self.receipts if self.proof and r.price == self.proof.price}
 
 
 @dataclass
@@ -14,60 +41,82 @@ class Chunk:
     client: str
     earliest_s: float
     """No receipt can be older: the start of the upload, or the payment if its time is known."""
-    saved_s: float
-    """When the chunk first entered the client's home."""
-    latest_s: float
-    """No receipt can be newer: when the chunk last entered a home, which may be a recovered one."""
-    proof: Proof | None = None
-    """The evidence exists only if the upload finished."""
-    quotes: list[Attestation] = field(default_factory=list)
-    receipts: list[Attestation] = field(default_factory=list)
-    errors: list[str] = field(default_factory=list)
+    evidence: list[Evidence] = field(default_factory=list)
+    """One item for each home that saved it, also a lost one, in order of time."""
 
     @property
-    def has_evidence(self) -> bool:
-        return self.proof is not None or bool(self.errors)
+    def saved_s(self) -> float:
+        return self.evidence[0].saved_s
+
+    @property
+    def prices(self) -> set[int]:
+        return {item.proof.price for item in self.evidence if item.proof}
 
     def __str__(self) -> str:
         return f"chunk {self.address[:12]} of {self.upload} (saved at {self.saved_s:.0f} s)"
 
 
 def collect_chunks(record: Record, books: Books | None) -> dict[str, Chunk]:
-    starts = {put["upload"]: put["started"] for put in reversed(record.list_commands("put"))}
+    starts: dict[str, float] = {}
+    for put in record.list_commands("put"):
+        starts[put["upload"]] = min(put["started"], starts.get(put["upload"], put["started"]))
     chunks: dict[str, Chunk] = {}
 
     def get_chunk(address: str, event: Json) -> Chunk:
-        upload, time_s = event["upload"], event["t"]
-        chunk = Chunk(address, upload, event["client"], starts[upload], time_s, time_s)
-        return chunks.setdefault(address, chunk)
+        upload = event["upload"]
+        return chunks.setdefault(address, Chunk(address, upload, event["client"], starts[upload]))
 
     for event in record.get_events("saved"):
-        for address in event["addresses"]:
-            get_chunk(address, event).latest_s = event["t"]
+        for row in event["chunks"]:
+            evidence = _verify_evidence(record, row, event["t"], _STORED_FORMAT)
+            get_chunk(row["address"], event).evidence.append(evidence)
     for command in record.list_commands("receipts"):
         for item in command["stdout"]["chunks"] if command["exit_status"] == 0 else ():
-            _verify_evidence(record, get_chunk(item["address"], command), item)
-    if books:
-        _apply_payment_times(record, books, chunks)
+            chunk = get_chunk(item["address"], command)
+            saved_s = chunk.evidence[-1].saved_s if chunk.evidence else command["t"]
+            evidence = _verify_evidence(record, item, saved_s, _PRINTED_FORMAT)
+            if evidence not in chunk.evidence:
+                chunk.evidence.append(evidence)
+    for address, time_s in find_payment_times(record, books).items():
+        if address in chunks:
+            chunks[address].earliest_s = time_s
     return chunks
 
 
-def _apply_payment_times(record: Record, books: Books, chunks: dict[str, Chunk]) -> None:
-    for payment in books.payments:
-        if payment.address in chunks and (entry := books.journal.get(payment.journal_id)):
-            chunks[payment.address].earliest_s = entry.unix_time_s - record.summary["start_time"]
+def find_payment_times(record: Record, books: Books | None) -> dict[str, float]:
+    if not books:
+        return {}
+    return {
+        payment.address: entry.unix_time_s - record.summary["start_time"]
+        for payment in books.payments
+        if (entry := books.journal.get(payment.journal_id))
+    }
 
 
-def _verify_evidence(record: Record, chunk: Chunk, item: Json) -> None:
-    parameters = record.parameters
+@dataclass(frozen=True)
+class _Format:
+    verify_attestations: Callable[[Parameters, str, Any], list[Attestation]]
+    verify_proof: Callable[[Parameters, Any], Proof]
+
+
+_PRINTED_FORMAT = _Format(verify_attestations, verify_proof)
+_STORED_FORMAT = _Format(
+    verify_stored_attestations,
+    lambda parameters, text: verify_encoded_proof(parameters, bytes.fromhex(text)),
+)
+
+
+def _verify_evidence(record: Record, item: Json, saved_s: float, encoding: _Format) -> Evidence:
+    parameters, evidence = record.parameters, Evidence(saved_s)
     try:
-        chunk.quotes = [verify_attestation(parameters, "Quote", quote) for quote in item["quotes"]]
-        chunk.receipts = [verify_attestation(parameters, "Receipt", r) for r in item["receipts"]]
-        chunk.proof = verify_proof(parameters, item["proof"])
+        evidence.quotes = encoding.verify_attestations(parameters, "Quote", item["quotes"])
+        evidence.receipts = encoding.verify_attestations(parameters, "Receipt", item["receipts"])
+        evidence.proof = encoding.verify_proof(parameters, item["proof"])
     except StatementError as error:
-        chunk.errors.append(str(error))
-        return
-    if chunk.proof != Proof(chunk.address, item["price"]):
-        chunk.errors.append(f"{chunk.proof} is not for this address at price {item['price']}")
-    if any(attestation.address != chunk.address for attestation in chunk.quotes + chunk.receipts):
-        chunk.errors.append("a quote or receipt is for another address")
+        evidence.errors.append(str(error))
+        return evidence
+    if evidence.proof != Proof(item["address"], item["price"]):
+        evidence.errors.append(f"{evidence.proof} is not for this address at price {item['price']}")
+    if any(a.address != item["address"] for a in evidence.quotes + evidence.receipts):
+        evidence.errors.append("a quote or receipt is for another address")
+    return evidence

@@ -54,9 +54,9 @@ def list_offered_mbit(run: Run) -> list[float]:
 
 
 def compute_capacity_mbit(run: Run) -> float:
-    """The dialable nodes' uplinks carry every copy but the client's own."""
-    plans = [node.plan for node in run.truth.nodes.values()]
-    uplink_mbit = sum(p["link"]["up_mbit"] for p in plans if p["reachability"] == "dialable")
+    """The reachable nodes' uplinks carry every copy but the client's own."""
+    nodes = (node for node in run.truth.nodes.values() if node.conditions.values[0].is_reachable)
+    uplink_mbit = sum(node.plan["link"]["up_mbit"] for node in nodes)
     return float(uplink_mbit / (run.parameters.copy_count - 1))
 
 

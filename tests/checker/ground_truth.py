@@ -1,32 +1,56 @@
-"""Which nodes were alive and dialable, from the plan and the applied faults alone."""
+"""Which nodes were alive and reachable, from the plan and the applied faults alone."""
 
 import math
 from collections import defaultdict
+from collections.abc import Iterable
 from dataclasses import dataclass, replace
 from typing import Any
 
-from checker.record import Json, Record
+from checker.placement import get_subnet
+from checker.record import Json, Parameters, Record, RecordError
 from checker.series import Series
 
-STORE_ALTERING_OPERATIONS = ("wipe_disk", "restore_disk", "corrupt_replicas")
+MIN_HUNG_DISK_DELAY_MS = 60_000
+LEDGER_OPERATIONS = ("set_disk", "kill", "drop_unsynced_writes", "start")
+CLIENT_OPERATIONS = ("crash", "pause", "resume")
 
 
 @dataclass(frozen=True)
 class Condition:
     address: str
     is_dialable: bool
+    """Whether a new connection to the node's advertised endpoint succeeds."""
     is_running: bool = False
     is_paused: bool = False
     partitions: frozenset[int] = frozenset()
-    has_failed_disk: bool = False
+    is_revoked: bool = False
+    has_full_disk: bool = False
+    fails_writes: bool = False
+    fails_reads: bool = False
     has_slow_disk: bool = False
     has_changed_link: bool = False
+    is_unobserved: bool = False
+    """Its host's log has ended. It counts as not running, although it may be."""
+
+    @property
+    def is_reachable(self) -> bool:
+        """Whether a peer can reach the node by an advertised path, which is its endpoint."""
+        return self.is_dialable
+
+    @property
+    def is_online(self) -> bool:
+        return self.is_running and not (self.is_paused or self.partitions)
+
+    @property
+    def is_alive(self) -> bool:
+        """Whether the node can pass its chunks on, if only slowly or over its own connections."""
+        return self.is_online and not (self.is_revoked or self.fails_reads)
 
     @property
     def is_eligible(self) -> bool:
         """Whether the node belongs in close groups."""
-        is_faulty = self.is_paused or self.partitions or self.has_failed_disk
-        return self.is_running and self.is_dialable and not is_faulty
+        is_faulty = self.is_revoked or self.has_full_disk or self.fails_writes
+        return self.is_online and self.is_reachable and not is_faulty
 
     @property
     def is_healthy(self) -> bool:
@@ -34,10 +58,12 @@ class Condition:
 
 
 class Node:
-    def __init__(self, plan: Json) -> None:
+    def __init__(self, plan: Json, parameters: Parameters) -> None:
         self.plan = plan
         self.name: str = plan["name"]
         self.is_honest = plan["behavior"] is None
+        self.position_count: int = plan["position_count"] or parameters.position_count
+        self._has_own_domain = parameters.failure_domain == "node"
         self.conditions = Series(
             Condition(plan["listen"]["address"], plan["reachability"] == "dialable")
         )
@@ -45,8 +71,13 @@ class Node:
         self.actions: list[Json] = []
 
     @property
-    def was_dialable(self) -> bool:
-        return any(condition.is_dialable for condition in self.conditions.values)
+    def was_reachable(self) -> bool:
+        return any(condition.is_reachable for condition in self.conditions.values)
+
+    def get_domain(self, time_s: float) -> str:
+        if self._has_own_domain:
+            return self.name
+        return get_subnet(self.conditions.get_value(time_s).address)
 
     def change_condition(self, time_s: float, **changes: Any) -> None:
         self.conditions.append(time_s, replace(self.conditions.values[-1], **changes))
@@ -55,29 +86,47 @@ class Node:
         conditions = self.conditions.list_values(begin_s, end_s)
         return self.is_honest and all(condition.is_healthy for condition in conditions)
 
+    def is_alive_throughout(self, begin_s: float, end_s: float) -> bool:
+        conditions = self.conditions.list_values(begin_s, end_s)
+        return self.is_honest and all(condition.is_alive for condition in conditions)
+
     def list_actions(self, *operations: str) -> list[Json]:
         return [action for action in self.actions if action["operation"] in operations]
 
-    def is_store_altered(self, begin_s: float, end_s: float) -> bool:
-        """Whether the test bed destroyed chunks, or forced deletions by filling the disk."""
-        actions = self.list_actions(*STORE_ALTERING_OPERATIONS)
-        actions += [a for a in self.list_actions("set_disk") if a["arguments"].get("is_full")]
-        return any(begin_s <= action["t"] and action["started"] <= end_s for action in actions)
+    def is_copy_corrupted(self, address: str, begin_s: float, end_s: float) -> bool:
+        return any(
+            address in corruption["addresses"]
+            for action in self._list_actions_between(begin_s, end_s, "corrupt_replicas")
+            for corruption in action["result"]["corruptions"]
+        )
+
+    def is_copy_destroyed(self, address: str, begin_s: float, end_s: float) -> bool:
+        """Whether the test bed corrupted this copy or replaced the whole store."""
+        replacements = self._list_actions_between(begin_s, end_s, "wipe_disk", "restore_disk")
+        return bool(replacements) or self.is_copy_corrupted(address, begin_s, end_s)
+
+    def _list_actions_between(self, begin_s: float, end_s: float, *operations: str) -> list[Json]:
+        actions = self.list_actions(*operations)
+        return [
+            action for action in actions if begin_s <= action["t"] and action["started"] <= end_s
+        ]
 
 
 class GroundTruth:
     def __init__(self, record: Record) -> None:
-        self.nodes = {plan["name"]: Node(plan) for plan in record.plan["nodes"]}
+        self.nodes = {plan["name"]: Node(plan, record.parameters) for plan in record.plan["nodes"]}
         self.nodes_by_id: dict[str, Node] = {}
         self.churn_begin_s = math.inf
         """When the first fault on nodes began."""
         self.churn_end_s = 0.0
         """When a fault on nodes last began or ended, or a node started."""
+        self.host_loss_times_s: list[float] = []
+        """They do not move `churn_end_s`, so that a late loss excuses no earlier delay."""
         self.partition_counts = Series(0)
         self._host_nodes: dict[int, list[Node]] = defaultdict(list)
         for node in self.nodes.values():
             self._host_nodes[node.plan["host"]].append(node)
-        kinds = ("action", "unplanned_exit", "host_resumed", "node_started")
+        kinds = ("action", "unplanned_exit", "host_resumed", "host_lost", "node_started")
         events = [event for kind in kinds for event in record.get_events(kind)]
         for event in sorted(events, key=lambda event: float(event["t"])):
             self._apply_event(record, event)
@@ -85,13 +134,30 @@ class GroundTruth:
     def count_eligible_nodes(self, time_s: float) -> int:
         return sum(node.conditions.get_value(time_s).is_eligible for node in self.nodes.values())
 
+    def identify_lost_nodes(self, signer_ids: Iterable[str]) -> None:
+        """Attributes unknown signers, one each, to nodes whose ids were lost with their logs."""
+        nodes = (
+            node
+            for node in self.nodes.values()
+            if node.conditions.values[-1].is_unobserved and node.was_reachable
+            if node.node_ids.values == [None]
+        )
+        unknown_ids = sorted(set(signer_ids) - self.nodes_by_id.keys())
+        self.nodes_by_id.update(zip(unknown_ids, nodes, strict=False))
+
     def _apply_event(self, record: Record, event: Json) -> None:
         node = self.nodes.get(event.get("target", ""))
+        if event["kind"] == "host_lost":
+            self._stop_host(event["host"], event["t"], is_unobserved=True)
+            self.host_loss_times_s.append(event["t"])
+            return
         if event["kind"] == "host_resumed":
             self._apply_outage(record, event)
-        elif event.get("target") == "network":
+        elif event.get("operation") in ("add_partition", "heal_partition"):
             self._apply_partition(event)
         elif node is None:
+            if event["kind"] == "action" and not _spares_nodes(record, event):
+                raise _create_action_error(event)
             return
         elif event["kind"] == "node_started":
             node.node_ids.append(event["t"], event["node_id"])
@@ -103,7 +169,7 @@ class GroundTruth:
             node.actions.append(event)
             node.change_condition(event["started"], **_get_changes(node, event))
         self.churn_end_s = event["t"]
-        if event["kind"] != "action" or event["fault_index"] is not None:
+        if event["kind"] == "unplanned_exit" or event.get("fault_index") is not None:
             self.churn_begin_s = min(self.churn_begin_s, event["t"])
 
     def _apply_partition(self, action: Json) -> None:
@@ -122,9 +188,25 @@ class GroundTruth:
         host, resumed_s = resumption["host"], resumption["t"]
         samples = [e for e in record.get_events("status") if e["host"] == host]
         last_sample_s = max((e["t"] for e in samples if e["t"] < resumed_s), default=0)
+        self._stop_host(host, last_sample_s, is_unobserved=False)
+
+    def _stop_host(self, host: int, time_s: float, is_unobserved: bool) -> None:
         for node in self._host_nodes[host]:
-            node.change_condition(last_sample_s, is_running=False)
-        self.churn_begin_s = min(self.churn_begin_s, last_sample_s)
+            if node.conditions.values[-1].is_running:
+                self.churn_begin_s = min(self.churn_begin_s, time_s)
+            node.change_condition(time_s, is_running=False, is_unobserved=is_unobserved)
+
+
+def _spares_nodes(record: Record, action: Json) -> bool:
+    if action["target"] in record.clients:
+        return action["operation"] in CLIENT_OPERATIONS
+    # Each kill of `kill_holders` is an action of its own.
+    operations = {"ledger": LEDGER_OPERATIONS, "holders": ("kill_holders",)}
+    return action["operation"] in operations.get(action["target"], ())
+
+
+def _create_action_error(action: Json) -> RecordError:
+    return RecordError(f"the effect of {action['operation']!r} on {action['target']} is unknown")
 
 
 def _get_changes(node: Node, action: Json) -> Json:
@@ -142,9 +224,18 @@ def _get_changes(node: Node, action: Json) -> Json:
             return {"is_dialable": True, "address": arguments["address"]}
         case "set_link":
             return {"has_changed_link": arguments != node.plan["link"]}
+        case "revoke":
+            return {"is_revoked": True}
         case "set_disk" | "drop_unsynced_writes":
+            is_hung = arguments.get("delay_ms", 0) >= MIN_HUNG_DISK_DELAY_MS
             return {
-                "has_failed_disk": bool(arguments.get("is_full") or arguments.get("fails_writes")),
+                "has_full_disk": bool(arguments.get("is_full")),
+                "fails_writes": bool(arguments.get("fails_writes")),
+                "fails_reads": bool(arguments.get("fails_reads")) or is_hung,
                 "has_slow_disk": bool(arguments.get("delay_ms") or arguments.get("stalls_syncs")),
             }
-    return {}
+        case "wipe_disk" | "back_up_disk" | "restore_disk" | "corrupt_replicas":
+            return {}
+        case "set_clock" | "list_stored_chunks":
+            return {}
+    raise _create_action_error(action)

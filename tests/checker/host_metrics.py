@@ -9,7 +9,7 @@ from checker.run import Run
 
 def measure_hosts(run: Run, begin_s: float, end_s: float) -> Json:
     """Uses each host's last samples before `begin_s` and before `end_s`."""
-    dialable_counts = Counter(
+    eligible_counts = Counter(
         node.plan["host"]
         for node in run.truth.nodes.values()
         if node.conditions.get_value(end_s).is_eligible
@@ -19,7 +19,7 @@ def measure_hosts(run: Run, begin_s: float, end_s: float) -> Json:
         for time_s in (begin_s, end_s)
     )
     busy_percents, rates = [], []
-    for host in dialable_counts.keys() & first_samples.keys():
+    for host in eligible_counts.keys() & first_samples.keys():
         first, last = first_samples[host], last_samples[host]
         if first is last:
             continue
@@ -28,7 +28,7 @@ def measure_hosts(run: Run, begin_s: float, end_s: float) -> Json:
         )
         busy_percents.append(100 * (1 - idle / total))
         sent_bytes = get_sent_bytes(last) - get_sent_bytes(first)
-        rates.append(sent_bytes / (last["t"] - first["t"]) / dialable_counts[host])
+        rates.append(sent_bytes / (last["t"] - first["t"]) / eligible_counts[host])
     return {
         "host_busy_percent": compute_percentiles(busy_percents),
         "host_sent_bytes_per_node_s": compute_percentiles(rates),

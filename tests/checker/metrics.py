@@ -4,6 +4,7 @@ from collections import Counter, defaultdict
 
 from checker.checks.resources import get_peak_memory_mib
 from checker.goodput import compute_capacity_mbit, list_windows, measure_overload_ratio
+from checker.groups import compute_group
 from checker.node_metrics import measure_nodes
 from checker.percentiles import compute_percentiles
 from checker.record import Json, get_end_s, get_error_code
@@ -89,7 +90,7 @@ def _measure_repair(run: Run) -> Json:
         "resolution_s": run.record.sampling["inventory_interval_s"],
         "copy_count": len(copies),
         "member_copy_count": sum(
-            copy.node in run.compute_group(copy.chunk.address, end_s) for copy in copies
+            copy.node in compute_group(run, copy.chunk.address, end_s) for copy in copies
         ),
         "copied_bytes": round(len(copies) * bytes_per_copy),
         "chunks_without_holder_count": len(find_lost_addresses(run)),

@@ -37,9 +37,9 @@ def measure_nodes(run: Run) -> Json:
 
 def _measure_start_s(run: Run, node: Node) -> float:
     """Returns the time to the first sample with all positions active, or with `unreachable`."""
-    is_dialable = node.conditions.values[0].is_dialable
-    key = "position_count" if is_dialable else "state"
-    final_value = run.parameters.position_count if is_dialable else "unreachable"
+    is_reachable = node.conditions.values[0].is_reachable
+    key = "position_count" if is_reachable else "state"
+    final_value = node.position_count if is_reachable else "unreachable"
     series = run.observations.nodes[node.name].status[key]
     if final_value not in series.values:
         return math.inf

@@ -1,5 +1,6 @@
 """What the nodes reported about themselves: status samples, stores and routing tables."""
 
+from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from dataclasses import dataclass, field
 from typing import Any
@@ -7,9 +8,14 @@ from typing import Any
 from checker.record import Json, Record
 from checker.series import Series
 
+MAX_INVENTORY_AGE_IN_INTERVALS = 3
+STATE_KEYS = ("state", "position_count")
+"""These are None while a node does not answer. The counters keep their last values."""
+
 
 @dataclass
 class NodeObservations:
+    max_inventory_age_s: float
     status: dict[str, Series[Any]] = field(default_factory=lambda: defaultdict(_create_series))
     chunks: dict[str, Series[bool]] = field(default_factory=dict)
     """By address: whether the node's inventory listed it."""
@@ -18,7 +24,18 @@ class NodeObservations:
     inventory_times_s: list[float] = field(default_factory=list)
 
     def holds_chunk(self, address: str, time_s: float) -> bool:
-        return address in self.chunks and self.chunks[address].get_value(time_s)
+        """A stale inventory proves nothing."""
+        if address not in self.chunks or not self.chunks[address].get_value(time_s):
+            return False
+        inventory_s = self.inventory_times_s[bisect_right(self.inventory_times_s, time_s) - 1]
+        return time_s - inventory_s <= self.max_inventory_age_s
+
+    def list_removal_times(self, address: str) -> list[float]:
+        return self.chunks[address].list_times(False) if address in self.chunks else []
+
+    def find_previous_inventory_s(self, time_s: float) -> float:
+        index = bisect_left(self.inventory_times_s, time_s)
+        return self.inventory_times_s[index - 1] if index else 0
 
     def has_peer(self, node_id: str, time_s: float) -> bool:
         return node_id in self.peers and self.peers[node_id].get_value(time_s)
@@ -29,17 +46,30 @@ class NodeObservations:
 
 class Observations:
     def __init__(self, record: Record) -> None:
-        self.nodes: dict[str, NodeObservations] = defaultdict(NodeObservations)
-        for event in record.get_events("status"):
-            for name, changes in event["changes"].items():
-                for key, value in changes.items():
-                    self.nodes[name].status[key].append(event["t"], value)
+        max_age_s = MAX_INVENTORY_AGE_IN_INTERVALS * record.sampling["inventory_interval_s"]
+        self.nodes: dict[str, NodeObservations] = defaultdict(lambda: NodeObservations(max_age_s))
+        self.holder_names: dict[str, set[str]] = defaultdict(set)
+        """By address: the nodes that ever listed it."""
+        self._apply_statuses(record)
         for event in record.get_events("inventory"):
             for name, inventory in event["nodes"].items():
                 if "error" not in inventory:
                     _apply_inventory(self.nodes[name], inventory, event["t"])
+                for address in inventory.get("chunks_added", ()):
+                    self.holder_names[address].add(name)
         self.round_times_s = _list_round_times(record)
         """When each round of inventories was complete on all hosts."""
+
+    def _apply_statuses(self, record: Record) -> None:
+        samples: dict[str, Json] = defaultdict(dict)
+        for event in record.get_events("status"):
+            for name, changes in event["changes"].items():
+                sample = samples[name]
+                sample.update(changes)
+                is_current = sample["running"] and sample["error"] is None
+                state = {key: sample.get(key) if is_current else None for key in STATE_KEYS}
+                for key, value in (changes | state).items():
+                    self.nodes[name].status[key].append(event["t"], value)
 
 
 def _create_series() -> Series[Any]:

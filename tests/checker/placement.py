@@ -2,11 +2,14 @@
 
 import hashlib
 from bisect import bisect_left
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from typing import TypeVar
 
 CANDIDATE_COUNT = 64
 """Enough to contain a group and its standbys, even if most nodes are ineligible."""
 KEY_BIT_COUNT = 64
+
+T = TypeVar("T")
 
 
 def get_prefix(hexadecimal: str) -> int:
@@ -18,11 +21,25 @@ def compute_positions(node_id: str, position_count: int) -> list[int]:
     return [get_prefix(hashlib.sha256(message).hexdigest()) for message in messages]
 
 
+def get_subnet(ipv4_address: str) -> str:
+    return ipv4_address.rpartition(".")[0]
+
+
+def select_distinct_domains(ranking: Iterable[T], get_domain: Callable[[T], str]) -> Iterator[T]:
+    """Skips each node that shares its failure domain with a nearer one."""
+    domains = set()
+    for node in ranking:
+        if (domain := get_domain(node)) not in domains:
+            domains.add(domain)
+            yield node
+
+
 class Placement:
-    def __init__(self, node_ids: Iterable[str], position_count: int) -> None:
+    def __init__(self, position_counts: Mapping[str, int]) -> None:
+        """`position_counts` is by node id."""
         self._entries = sorted(
             (position, node_id)
-            for node_id in node_ids
+            for node_id, position_count in position_counts.items()
             for position in compute_positions(node_id, position_count)
         )
         self._rankings: dict[int, list[str]] = {}

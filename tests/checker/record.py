@@ -10,7 +10,9 @@ from itertools import pairwise, zip_longest
 from pathlib import Path
 from typing import Any
 
-FORMAT_VERSION = 1
+from testbed.plan import is_in_sample
+
+FORMAT_VERSION = 2
 MIB = 1 << 20
 
 Json = dict[str, Any]
@@ -29,6 +31,7 @@ class Parameters:
     position_count: int
     price_floor: int
     price_ceiling: int
+    failure_domain: str
 
     @property
     def majority(self) -> int:
@@ -66,6 +69,9 @@ class Record:
 
     def list_commands(self, *operations: str) -> list[Json]:
         return [event for event in self._events["command"] if event["operation"] in operations]
+
+    def is_sampled_address(self, address: str) -> bool:
+        return is_in_sample(address, self.sampling["address_fraction"])
 
     def measure_running_s(self, command: Json, begin_s: float, end_s: float) -> float:
         """Returns the length of an interval of the command, without the time it was paused."""
@@ -111,10 +117,11 @@ def describe_command(command: Json) -> str:
 def _read_parameters(path: Path) -> Parameters:
     network = json.loads(path.read_text())
     names = ("group_size", "standby_count", "position_count", "price_floor", "price_ceiling")
-    if (failure_domain := network["parameters"]["failure_domain"]) != "node":
-        raise RecordError(f"failure_domain is {failure_domain!r}, expected 'node'")
+    if (failure_domain := network["parameters"]["failure_domain"]) not in ("node", "subnet"):
+        raise RecordError(f"failure_domain is {failure_domain!r}, expected 'node' or 'subnet'")
     return Parameters(
         network_id=bytes.fromhex(network["network_id"]),
         ledger_key=bytes.fromhex(network["ledger"]["public_key"]),
+        failure_domain=failure_domain,
         **{name: network["parameters"][name] for name in names},
     )

@@ -6,7 +6,9 @@ from functools import cache
 from itertools import pairwise
 
 from checker.chunks import Chunk
+from checker.copies import has_live_copy
 from checker.ground_truth import Node
+from checker.groups import compute_group
 from checker.run import Run
 
 
@@ -30,13 +32,13 @@ class Copy:
 @cache
 def list_rounds(run: Run) -> list[Round]:
     rounds = []
-    lost_addresses = find_lost_addresses(run)
     for time_s in run.observations.round_times_s:
         missing_members = {
             address: names
             for address, chunk in run.chunks.items()
-            if chunk.saved_s < time_s and address not in lost_addresses
+            if chunk.saved_s < time_s
             if (names := _list_missing_members(run, address, time_s))
+            if has_live_copy(run, chunk, time_s)
         }
         rounds.append(Round(time_s, missing_members))
     return rounds
@@ -44,30 +46,20 @@ def list_rounds(run: Run) -> list[Round]:
 
 @cache
 def find_lost_addresses(run: Run) -> set[str]:
-    """Returns the chunks that the faults left with no holder, for which nothing is promised."""
+    """Returns the chunks that the faults left with no live copy, for which nothing is promised."""
     end_s = run.observations.round_times_s[-1]
-    held_addresses = {
-        address
-        for node in run.truth.nodes.values()
-        if node.is_honest and node.conditions.get_value(end_s).is_eligible
-        for address, is_listed in run.observations.nodes[node.name].chunks.items()
-        if is_listed.get_value(end_s)
-    }
-    return {
-        address
-        for address, chunk in run.chunks.items()
-        if address not in held_addresses and not run.has_live_receipt_holder(chunk, end_s, end_s)
-    }
+    return {a for a, chunk in run.chunks.items() if not has_live_copy(run, chunk, end_s)}
 
 
 def find_corruption_detections(run: Run) -> dict[str, float]:
-    """By address: when a node last dropped a copy after the test bed had corrupted its store."""
+    """By address: when a node last dropped a copy that the test bed had corrupted."""
     detections = [
         (removal_s, address)
         for node in run.truth.nodes.values()
         if node.list_actions("corrupt_replicas")
         for address, is_listed in run.observations.nodes[node.name].chunks.items()
         for removal_s in is_listed.list_times(False)
+        if node.is_copy_corrupted(address, 0, removal_s)
     ]
     return {address: removal_s for removal_s, address in sorted(detections)}
 
@@ -100,6 +92,6 @@ def list_copies(run: Run) -> Iterator[Copy]:
 def _list_missing_members(run: Run, address: str, time_s: float) -> list[str]:
     return [
         node.name
-        for node in run.compute_group(address, time_s)
+        for node in compute_group(run, address, time_s)
         if node.is_honest and not run.observations.nodes[node.name].holds_chunk(address, time_s)
     ]

@@ -1,15 +1,28 @@
 """Runs every check. docs/testing/promises.md describes them under the same names."""
 
 from collections.abc import Callable
+from fnmatch import filter as filter_names
 
-from checker.checks import membership, payments, progress, reads, recovery, repair, resources, saved
+from checker.checks import (
+    content,
+    membership,
+    payments,
+    progress,
+    reads,
+    recovery,
+    repair,
+    resources,
+    saved,
+)
+from checker.grace import ALL_GRACES
 from checker.metrics import compute_metrics
-from checker.record import Json
+from checker.record import Json, RecordError
 from checker.run import Run
 from checker.verdict import Verdict
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 MAX_EXAMPLE_COUNT = 20
+HOST_FAULT_KINDS = ("host_late", "host_resumed", "host_lost")
 
 CHECKS: dict[str, Callable[[Run, Verdict], None]] = {
     "P1.receipts": saved.check_receipts,
@@ -32,6 +45,7 @@ CHECKS: dict[str, Callable[[Run, Verdict], None]] = {
     "P3.restart_traffic": repair.check_restart_traffic,
     "P4.debits": payments.check_debits,
     "P4.rows": payments.check_payment_rows,
+    "P4.content": content.check_paid_content,
     "P4.stored_rows": payments.check_stored_chunks_are_paid,
     "P4.reported_amounts": payments.check_reported_amounts,
     "P4.repeated_put": recovery.check_repeated_uploads,
@@ -44,8 +58,8 @@ CHECKS: dict[str, Callable[[Run, Verdict], None]] = {
     "P5.delay_reasons": progress.check_delay_reasons,
     "P5.sent_bytes": progress.check_sent_bytes,
     "P5.goodput": progress.check_overload_goodput,
-    "admission.tables": membership.check_undialable_peers,
-    "admission.states": membership.check_undialable_states,
+    "admission.tables": membership.check_unreachable_peers,
+    "admission.states": membership.check_unreachable_states,
     "admission.withdrawal": membership.check_withdrawals,
     "admission.withdrawn_peers": membership.check_withdrawn_peers,
     "liveness.evictions": membership.check_eviction_counts,
@@ -62,13 +76,24 @@ CHECKS: dict[str, Callable[[Run, Verdict], None]] = {
 
 
 def create_report(run: Run) -> Json:
-    checks = {name: _describe_check(run, name) for name in CHECKS}
-    has_failed = any(check["status"] == "failed" for check in checks.values())
-    result = "failed" if has_failed else "passed"
+    required_names = expand_check_names(run.record.plan["scenario"]["required_checks"])
+    checks = {name: _describe_check(run, name, name in required_names) for name in CHECKS}
+    failed_names = [name for name, check in checks.items() if _fails_run(check)]
+    result = "failed" if failed_names else "passed"
+    host_faults = [e for kind in HOST_FAULT_KINDS for e in run.record.get_events(kind)]
     return {
         "version": FORMAT_VERSION,
         "result": result if run.record.summary["valid"] else "invalid",
         "invalid_reasons": run.record.summary["invalid_reasons"],
+        "failed_checks": failed_names,
+        "host_faults": [{key: e[key] for key in ("kind", "host", "t")} for e in host_faults],
+        "grace_periods": {
+            grace.name: {
+                "bound_s": grace.bound_s,
+                "case_count": sum(c["grace_counts"].get(grace.name, 0) for c in checks.values()),
+            }
+            for grace in ALL_GRACES
+        },
         "checks": checks,
         "metrics": compute_metrics(run),
     }
@@ -80,12 +105,29 @@ def run_check(run: Run, name: str) -> Verdict:
     return verdict
 
 
-def _describe_check(run: Run, name: str) -> Json:
+def expand_check_names(patterns: list[str]) -> set[str]:
+    """`patterns` are a scenario's `required_checks`, which may contain `*`."""
+    if not patterns:
+        raise RecordError("the scenario has no required_checks")
+    if unknown_patterns := [p for p in patterns if not filter_names(CHECKS, p)]:
+        raise RecordError(f"required_checks {unknown_patterns} match no check")
+    return {name for pattern in patterns for name in filter_names(CHECKS, pattern)}
+
+
+def _fails_run(check: Json) -> bool:
+    if check["status"] == "not_exercised":
+        return bool(check["is_required"])
+    return bool(check["status"] != "passed")
+
+
+def _describe_check(run: Run, name: str, is_required: bool) -> Json:
     verdict = run_check(run, name)
     return {
         "promise": CHECKS[name].__doc__,
         "status": verdict.status,
+        "is_required": is_required,
         "case_count": verdict.case_count,
+        "grace_counts": {grace.name: count for grace, count in verdict.grace_counts.items()},
         "undecided_count": verdict.undecided_count,
         "violation_count": len(verdict.violations),
         "violations": verdict.violations[:MAX_EXAMPLE_COUNT],

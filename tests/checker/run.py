@@ -1,21 +1,17 @@
-"""All that is known about one run, and the questions that several checks ask of it."""
+"""All that is known about one run."""
 
 from collections import defaultdict
-from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import cached_property
-from itertools import islice, takewhile
 
-from checker.books import read_books
-from checker.chunks import Chunk, collect_chunks
+from checker.books import Payment, read_books
+from checker.chunks import Chunk, Evidence, collect_chunks
 from checker.ground_truth import GroundTruth, Node
 from checker.observations import Observations
-from checker.placement import Placement, get_prefix
+from checker.placement import Placement
 from checker.record import Record
 from checker.stores import read_store
 
-PROPAGATION_S = 15
-"""The time that other nodes get to learn that a node has become active."""
 STORE_READER_COUNT = 8
 
 
@@ -25,10 +21,14 @@ class Run:
         self.parameters = self.record.parameters
         self.truth = GroundTruth(self.record)
         self.observations = Observations(self.record)
-        self.placement = Placement(self.truth.nodes_by_id, self.parameters.position_count)
         ledger_file = record.directory / "ledger.sqlite"
         self.books = read_books(ledger_file) if ledger_file.exists() else None
         self.chunks = collect_chunks(self.record, self.books)
+        self.truth.identify_lost_nodes(
+            i for chunk in self.chunks.values() for item in chunk.evidence for i in item.signer_ids
+        )
+        nodes_by_id = self.truth.nodes_by_id
+        self.placement = Placement({i: node.position_count for i, node in nodes_by_id.items()})
 
     @cached_property
     def chunks_by_upload(self) -> dict[str, list[Chunk]]:
@@ -46,65 +46,26 @@ class Run:
             stores = pool.map(lambda path: read_store(self.parameters, path), paths)
             return {str(p.relative_to(work)): s for p, s in zip(paths, stores, strict=True)}
 
-    def compute_group(self, address: str, time_s: float) -> list[Node]:
-        """Returns the true close group. It uses nothing that a node reported but its id."""
-        nodes = ((i, self.truth.nodes_by_id[i]) for i in self._rank_nodes(address))
-        eligible = (
-            node
-            for node_id, node in nodes
-            if node.node_ids.get_value(time_s) == node_id
-            and node.conditions.get_value(time_s).is_eligible
-        )
-        return list(islice(eligible, self.parameters.group_size))
+    @cached_property
+    def payments_by_client(self) -> dict[str, list[Payment]]:
+        """Empty without the books."""
+        if not self.books:
+            return {}
+        payments = defaultdict(list)
+        for payment in self.books.payments:
+            if entry := self.books.journal.get(payment.journal_id):
+                payments[entry.debit_account].append(payment)
+        accounts = (event for event in self.record.get_events("account") if event["deposit"])
+        return {event["client"]: payments[event["account"]] for event in accounts}
 
-    def count_nearer_nodes(self, address: str, node_id: str, accept: Callable[[str], bool]) -> int:
-        return sum(map(accept, takewhile(lambda i: i != node_id, self._rank_nodes(address))))
+    def sum_over_uploads(self, client: str, key: str) -> int | None:
+        """Adds up `key` of the `receipts` commands. Returns None if an upload is unfinished."""
+        values: dict[str, int | None] = {}
+        for command in self.record.list_commands("put", "receipts"):
+            if command["client"] == client and values.get(command["upload"]) is None:
+                values[command["upload"]] = command.get(key)
+        return None if None in values.values() else sum(value or 0 for value in values.values())
 
-    def has_established_group(self, address: str, is_established: Callable[[str], bool]) -> bool:
-        """With fewer established nodes than a group has, no rank can be refuted."""
-        established_ids = islice(
-            filter(is_established, self._rank_nodes(address)), self.parameters.group_size
-        )
-        return len(list(established_ids)) == self.parameters.group_size
-
-    def is_established(self, node_id: str, begin_s: float, end_s: float) -> bool:
-        """Whether every view must have contained the node throughout the interval."""
-        node = self.truth.nodes_by_id[node_id]
-        begin_s -= PROPAGATION_S
-        position_counts = self.observations.nodes[node.name].status["position_count"]
-        sample_interval_s = self.record.sampling["status_interval_s"]
-        return (
-            node.is_healthy_throughout(begin_s - sample_interval_s, end_s)
-            and node.node_ids.list_values(begin_s, end_s) == [node_id]
-            and position_counts.list_values(begin_s, end_s + sample_interval_s)
-            == [self.parameters.position_count]
-        )
-
-    def has_live_receipt_holder(self, chunk: Chunk, begin_s: float, end_s: float) -> bool:
-        """The premise of P1: an honest signer is healthy, and has not had its store destroyed."""
-        signers = (self.truth.nodes_by_id.get(receipt.node_id) for receipt in chunk.receipts)
-        return any(
-            node.is_healthy_throughout(begin_s, end_s)
-            and not node.is_store_altered(chunk.earliest_s, end_s)
-            for node in signers
-            if node
-        )
-
-    def has_lost_chunk(self, node: Node, address: str, held_s: float) -> bool:
-        """Whether an honest node's final disk lacks a chunk that it claimed to hold at `held_s`."""
-        store = self.stores.get(f"data/{node.name}")
-        is_excused = not node.is_honest or node.is_store_altered(held_s, self.record.timeline_end_s)
-        return store is not None and not is_excused and address not in store
-
-    def list_stable_holders(self, chunk: Chunk) -> list[Node]:
-        """Returns the members and standbys if no view can ever have had others, and else none."""
-        node_ids = (
-            i for i in self._rank_nodes(chunk.address) if self.truth.nodes_by_id[i].was_dialable
-        )
-        holder_ids = list(islice(node_ids, self.parameters.copy_count))
-        end_s = self.record.timeline_end_s
-        is_stable = all(self.is_established(i, chunk.earliest_s, end_s) for i in holder_ids)
-        return [self.truth.nodes_by_id[i] for i in holder_ids] if is_stable else []
-
-    def _rank_nodes(self, address: str) -> list[str]:
-        return self.placement.rank_nodes(get_prefix(address))
+    def list_honest_signers(self, evidence: Evidence) -> list[Node]:
+        nodes = (self.truth.nodes_by_id.get(receipt.node_id) for receipt in evidence.receipts)
+        return [node for node in nodes if node and node.is_honest]

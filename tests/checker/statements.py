@@ -35,8 +35,26 @@ class Proof:
     price: int
 
 
-def verify_attestation(parameters: Parameters, type_name: str, item: Json) -> Attestation:
-    """`item` is a quote or a receipt in the output of `larkspur receipts`."""
+def verify_attestations(
+    parameters: Parameters, type_name: str, items: list[Json]
+) -> list[Attestation]:
+    """`items` are the quotes or the receipts of a chunk in the output of `larkspur receipts`."""
+    return [_verify_attestation(parameters, type_name, item) for item in items]
+
+
+def verify_stored_attestations(
+    parameters: Parameters, type_name: str, hexadecimal: str
+) -> list[Attestation]:
+    """`hexadecimal` is a `StoredStatements` message, as a home stores it."""
+    items = [
+        {"public_key": _get_hexadecimal(fields, 1), "salt": _get_hexadecimal(fields, 2)}
+        | _decode_envelope(parameters, type_name, bytes.fromhex(_get_hexadecimal(fields, 4)))
+        for fields in map(_parse_fields, _parse_fields(bytes.fromhex(hexadecimal))[1])
+    ]
+    return verify_attestations(parameters, type_name, items)
+
+
+def _verify_attestation(parameters: Parameters, type_name: str, item: Json) -> Attestation:
     key, salt = bytes.fromhex(item["public_key"]), bytes.fromhex(item["salt"])
     fields = _verify_item(parameters, type_name, key, item)
     node_id = _get_hexadecimal(fields, 2)
@@ -54,10 +72,13 @@ def verify_proof(parameters: Parameters, item: Json) -> Proof:
 
 def verify_encoded_proof(parameters: Parameters, encoding: bytes) -> Proof:
     """`encoding` is a `Signed` message, as a segment stores it."""
+    return verify_proof(parameters, _decode_envelope(parameters, "PaymentProof", encoding))
+
+
+def _decode_envelope(parameters: Parameters, type_name: str, encoding: bytes) -> Json:
     signed = _parse_fields(encoding)
-    signed_bytes = get_signed_prefix(parameters, "PaymentProof").hex() + _get_hexadecimal(signed, 1)
-    item = {"signed_bytes": signed_bytes, "signature": _get_hexadecimal(signed, 2)}
-    return verify_proof(parameters, item)
+    signed_bytes = get_signed_prefix(parameters, type_name).hex() + _get_hexadecimal(signed, 1)
+    return {"signed_bytes": signed_bytes, "signature": _get_hexadecimal(signed, 2)}
 
 
 def get_signed_prefix(parameters: Parameters, type_name: str) -> bytes:

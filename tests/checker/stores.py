@@ -10,7 +10,7 @@ from testbed.segments import list_intact_records
 def read_store(parameters: Parameters, data_directory: Path) -> set[str]:
     """Returns the addresses whose record has a right checksum, payload and payment proof."""
     records = list_intact_records(data_directory)
-    return {address for address, proof in records if _is_paid(parameters, address, proof)}
+    return {r.address for r in records if _is_paid(parameters, r.address, r.proof)}
 
 
 def _is_paid(parameters: Parameters, address: str, proof: bytes) -> bool:

@@ -24,7 +24,7 @@ def measure_storm(run: Run) -> Json:
         "begin_s": round(begin_s, 1),
         "end_s": round(end_s, 1),
         "lost_eligible_node_count": sum(
-            node.conditions.values[0].is_dialable and not node.conditions.values[-1].is_eligible
+            node.conditions.values[0].is_reachable and not node.conditions.values[-1].is_eligible
             for node in nodes
         ),
         "chunks_per_s": compute_percentiles(w.goodput_mbit / CHUNK_MBIT for w in windows),

@@ -3,8 +3,10 @@
 import shutil
 import signal
 import threading
-from collections.abc import Callable, Iterable
+import time
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import replace
+from functools import partial
 from itertools import product
 from pathlib import Path
 from typing import Any
@@ -32,6 +34,7 @@ class Client:
             self._directory / "home",
             plan.address,
             plan.link.nat_entry_count,
+            plan.max_price,
         )
         self._saved_chunks = SavedChunkWatcher(context, plan.name, self._commands.home)
         self._running_command: ObservedCommand | None = None
@@ -59,7 +62,10 @@ class Client:
     def run_workload(self, uploads: dict[str, Upload], is_expired: Callable[[], bool]) -> None:
         for upload in self.plan.uploads:
             if self._recorder.wait_until(self.plan.start_s):
+                save_concurrently = partial(self._save_concurrently, upload, is_expired)
+                thread = self._recorder.start_thread(save_concurrently)
                 self._save_upload(upload, is_expired)
+                thread.join()
         for at_s, upload in product(self.plan.repeat_at_s, self.plan.uploads):
             if self._recorder.wait_until(at_s) and upload.name in self._context.saved_links:
                 self._repeat_upload(upload, is_expired)
@@ -139,7 +145,7 @@ class Client:
             self._record_command("put", observation, upload=upload.name, attempt=attempt)
             if observation["exit_status"] == 0:
                 self._context.saved_links[upload.name] = observation["stdout"]["link"]
-                self._report_receipts("receipts", self._commands, upload)
+                self._report_receipts("receipts", self._commands, upload, observation)
                 break
             is_temporary = observation["exit_status"] == TEMPORARY_FAILURE_STATUS
             if not (is_temporary or observation["killed_by"] == "crash"):
@@ -150,12 +156,26 @@ class Client:
         if not upload.stream and not self.plan.repeat_at_s:
             _remove_path(self._directory / upload.name)
 
+    def _save_concurrently(self, upload: Upload, is_expired: Callable[[], bool]) -> None:
+        """Saves the stream from another home, which the client's crashes and pauses spare."""
+        if not (source_mbit := self.plan.concurrent_source_mbit):
+            return
+        commands = self._recover_home("second-home")
+        stdin = _limit_rate(content.generate_bytes(upload.content_key, 0, upload.size), source_mbit)
+        command = ObservedCommand(commands.put(None, upload.name, None), stdin)
+        watcher = SavedChunkWatcher(self._context, self.plan.name, commands.home)
+        with watcher.watch_upload(upload.name):
+            observation = command.run(is_expired)
+        self._record_command("put", observation, upload=upload.name, attempt=0)
+        if observation["exit_status"] == 0:
+            self._report_receipts("receipts", commands, upload, observation)
+
     def _repeat_upload(self, upload: Upload, is_expired: Callable[[], bool]) -> None:
         commands = self._recover_home("second-home")
         observation = self._run_put(commands, upload, is_expired)
         self._record_command("repeated_put", observation, upload=upload.name)
         if observation["exit_status"] == 0:
-            self._report_receipts("repeated_receipts", commands, upload)
+            self._report_receipts("repeated_receipts", commands, upload, observation)
 
     def _run_put(
         self, commands: ClientCommands, upload: Upload, is_expired: Callable[[], bool]
@@ -172,15 +192,20 @@ class Client:
             self._saved_chunks.reset()
             self._recover_home(self._commands.home.name)
 
-    def _report_receipts(self, operation: str, commands: ClientCommands, upload: Upload) -> None:
-        command = commands.receipts(self._context.saved_links[upload.name])
+    def _report_receipts(
+        self, operation: str, commands: ClientCommands, upload: Upload, put: dict[str, Any]
+    ) -> None:
+        command = commands.receipts(put["stdout"]["link"])
         observation = observe_report(self._recorder, command)
         if observation["exit_status"] == 0:
             chunks = observation["stdout"]["chunks"]
             observation["chunk_count"] = len(chunks)
             observation["price_sum"] = sum(chunk["price"] for chunk in chunks)
             chunks[:] = [c for c in chunks if self._context.is_sampled_address(c["address"])]
-        self._record_command(operation, observation, upload=upload.name)
+            for chunk in chunks:
+                signer_ids = {receipt["node_id"] for receipt in chunk["receipts"]}
+                self._context.signer_ids[chunk["address"]] = signer_ids
+        self._record_command(operation, observation, upload=upload.name, link=put["stdout"]["link"])
 
     def _read_upload(
         self, upload: Upload, link: str, read: Read, is_expired: Callable[[], bool]
@@ -224,6 +249,12 @@ class Client:
         self._recorder.record_event(
             "command", client=self.plan.name, operation=operation, **fields, **observation
         )
+
+
+def _limit_rate(blocks: Iterable[bytes], rate_mbit: float) -> Iterator[bytes]:
+    for block in blocks:
+        time.sleep(len(block) * 8e-6 / rate_mbit)
+        yield block
 
 
 def _remove_path(path: Path) -> None:

@@ -11,11 +11,12 @@ from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor, wait
 from typing import IO, Any
 
-from testbed.product import DELAY_MARKER, Command
+from testbed.product import Command
 from testbed.system import read_process_usage
 
 POLL_INTERVAL_S = 0.2
 STDERR_TAIL_LINE_COUNT = 10
+PROGRESS_KEYS = ("phase", "completed", "paid_amount")
 
 
 class ObservedCommand:
@@ -98,12 +99,14 @@ class ObservedCommand:
         }
 
     def _read_stderr(self, pipe: IO[bytes]) -> dict[str, Any]:
-        times: list[float] = []
-        delay_times: list[float] = []
+        progress: list[dict[str, Any]] = []
         tail: list[str] = []
         for line in pipe:
-            times.append(self._get_elapsed_s())
-            if DELAY_MARKER in line:
-                delay_times.append(times[-1])
-            tail = [*tail, line.decode(errors="replace").rstrip()][-STDERR_TAIL_LINE_COUNT:]
-        return {"stderr_times_s": times, "delay_times_s": delay_times, "stderr_tail": tail}
+            text = line.decode(errors="replace").rstrip()
+            if text.startswith("{") and line.endswith(b"\n"):
+                event = json.loads(text)
+                state = [event[key] for key in PROGRESS_KEYS]
+                delay = event["delay"] and event["delay"]["code"]
+                progress.append({"time_s": self._get_elapsed_s(), "state": state, "delay": delay})
+            tail = [*tail, text][-STDERR_TAIL_LINE_COUNT:]
+        return {"progress": progress, "stderr_tail": tail}

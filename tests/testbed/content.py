@@ -1,4 +1,4 @@
-"""The bytes of an upload: the AES-128-CTR key stream of its key, so any range can be recomputed."""
+"""The bytes of an upload: the AES-CTR key stream of its key, so any range can be recomputed."""
 
 import hashlib
 import os
@@ -18,7 +18,8 @@ FILES_PER_DIRECTORY = 100
 
 def generate_bytes(content_key: str, offset: int, length: int) -> Iterator[bytes]:
     counter, skipped_length = divmod(offset, AES_BLOCK_SIZE)
-    command = ["openssl", "enc", "-aes-128-ctr", "-K", content_key, "-iv", f"{counter:032x}"]
+    cipher = f"-aes-{4 * len(content_key)}-ctr"
+    command = ["openssl", "enc", cipher, "-K", content_key, "-iv", f"{counter:032x}"]
     command += ["-in", "/dev/zero", "-bufsize", "65536"]
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as process:
         assert process.stdout

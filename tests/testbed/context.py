@@ -4,7 +4,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from testbed.firewall import Firewall
-from testbed.plan import Link, Plan
+from testbed.plan import Link, Plan, is_in_sample
 from testbed.product import NETWORK_FILE_NAME, LedgerCommands
 from testbed.recorder import Recorder
 from testbed.shaper import Shaper
@@ -39,10 +39,12 @@ class HostContext:
     shaper: Shaper | None
     saved_links: dict[str, str] = field(default_factory=dict)
     """The link of each saved upload, by the upload's name."""
+    signer_ids: dict[str, set[str]] = field(default_factory=dict)
+    """By sampled address of a saved upload: the nodes that signed its receipts."""
 
     def set_link(self, address: str, link: Link) -> None:
         if self.shaper:
             self.shaper.set_link(address, link)
 
     def is_sampled_address(self, address: str) -> bool:
-        return int(address[:8], 16) < self.plan.scenario.sampling.address_fraction * 2**32
+        return is_in_sample(address, self.plan.scenario.sampling.address_fraction)

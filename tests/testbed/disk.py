@@ -7,6 +7,7 @@ from random import Random
 
 from testbed.errors import RunError
 from testbed.product import IDENTITY_FILE_PATTERNS, SEGMENT_FILE_PATTERN
+from testbed.segments import find_record_address
 from testbed.system import run_program
 
 CORRUPTION_LENGTH = 16
@@ -71,7 +72,7 @@ class Disk:
                 path.unlink()
 
     def corrupt_segments(self, count: int, random: Random) -> list[dict[str, object]]:
-        """Inverts up to `count` short runs of stored bytes, and returns their files and offsets."""
+        """Inverts up to `count` short runs of stored bytes, and describes each."""
         paths = sorted(self.directory.glob(SEGMENT_FILE_PATTERN))
         # Preallocated space is zeros, and holds no replica.
         contents = {path: path.read_bytes().rstrip(b"\0") for path in paths}
@@ -84,5 +85,7 @@ class Disk:
                         bytes(b ^ 0xFF for b in content[offset : offset + CORRUPTION_LENGTH])
                     )
                     name = str(path.relative_to(self.directory))
-                    corruptions.append({"file": name, "offset": offset})
+                    ends = (offset, offset + CORRUPTION_LENGTH - 1)
+                    addresses = [find_record_address(content, end) for end in ends]
+                    corruptions.append({"file": name, "offset": offset, "addresses": addresses})
         return corruptions

@@ -8,9 +8,11 @@ from random import Random
 from typing import Any
 
 from testbed.errors import ScenarioError
-from testbed.plan import LEDGER, NETWORK, Action, ClientPlan, NodePlan
+from testbed.plan import HOLDERS, LEDGER, NETWORK, Action, ClientPlan, NodePlan
 from testbed.planning_context import PlanningContext
 from testbed.scenario import Fault
+
+ONE_MACHINE_KINDS = ("change-link", "kill-holders", "revoke")
 
 Step = tuple[float, str, dict[str, Any]]
 """Seconds after the fault begins, an operation, and its arguments."""
@@ -33,7 +35,7 @@ class FaultPlanner:
         scenario = self._context.scenario
         actions = []
         for index, fault in sorted(enumerate(scenario.faults), key=lambda item: item[1].at_s):
-            if fault.kind == "change-link" and self._context.hosts.addresses:
+            if fault.kind in ONE_MACHINE_KINDS and self._context.hosts.addresses:
                 self.omitted_indexes.append(index)
                 continue
             if fault.at_s + fault.spread_s + (fault.duration_s or 0) >= scenario.duration_s:
@@ -57,6 +59,9 @@ class FaultPlanner:
             steps = [crash] if fault.kind == "client-crash" else _list_pause_steps(fault)
             for client in self._select_clients(index, fault, random):
                 yield client.name, fault.at_s + random.uniform(0, fault.spread_s), steps
+        elif fault.kind == "kill-holders":
+            arguments = {"index": index, "signer_class": fault.target_class}
+            yield HOLDERS, fault.at_s, [(0, "kill_holders", arguments)]
         elif fault.kind == "partition":
             groups = self._select_nodes(index, fault, random)
             addresses = sorted({self._addresses[node.name] for group in groups for node in group})
@@ -113,6 +118,8 @@ class FaultPlanner:
                 return steps + _list_restart_steps(fault)
             case "pause":
                 return _list_pause_steps(fault)
+            case "revoke":
+                return [(0, "revoke", {})]
             case "corrupt-replicas":
                 arguments = {"count": fault.corruption_count, "seed": random.getrandbits(32)}
                 return [(0, "corrupt_replicas", arguments)]

@@ -21,6 +21,7 @@ class Firewall:
         self._is_shaped = is_shaped
         self._reachabilities: dict[Endpoint, Reachability] = {}
         self._partitions: dict[int, tuple[list[str], Direction]] = {}
+        self._addresses_without_ledger: set[str] = set()
         self._lock = threading.Lock()
         definition = f"""
             table {self._table} {{
@@ -53,6 +54,11 @@ class Firewall:
             del self._partitions[index]
             self._replace_rules()
 
+    def block_ledger(self, address: str) -> None:
+        with self._lock:
+            self._addresses_without_ledger.add(address)
+            self._replace_rules()
+
     def count_unbound_dials(self) -> int:
         listing = json.loads(run_program("nft", "-j", f"list counter {self._table} unbound_dials"))
         return int(listing["nftables"][-1]["counter"]["packets"])
@@ -63,6 +69,8 @@ class Firewall:
         run_program("nft", "-f", "-", stdin="\n".join(lines) + "\n")
 
     def _list_partition_rules(self) -> Iterator[str]:
+        for address in self._addresses_without_ledger:
+            yield f"input ip saddr {address} tcp dport {LEDGER_PORT} drop"
         for addresses, direction in self._partitions.values():
             side = _format_set(addresses)
             matches = {

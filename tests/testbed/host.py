@@ -18,9 +18,9 @@ from threading import Thread
 from testbed.administration import observe_report, run_until_success
 from testbed.client import Client
 from testbed.context import HostContext, Paths
-from testbed.errors import RunError
 from testbed.firewall import Firewall
-from testbed.plan import LEDGER, NETWORK, Action, ClientPlan, Plan
+from testbed.holder_faults import HolderFaults
+from testbed.plan import HOLDERS, LEDGER, NETWORK, Action, ClientPlan, Plan
 from testbed.product import LEDGER_DATABASE_NAME, LedgerCommands, NodeCommands
 from testbed.recorder import Recorder
 from testbed.sampler import Sampler
@@ -29,6 +29,7 @@ from testbed.shaper import Shaper
 from testbed.system import run_program
 
 SETUP_CONCURRENCY = 8
+COPY_DELAY_S = 30
 EVENT_FILE_NAME = "events.jsonl"
 
 
@@ -99,12 +100,17 @@ class HostRunner:
         if self._recorder.aborted.is_set():
             return
         self._recorder.record_event("timeline_finished")
+        end_s = self._recorder.get_elapsed_s()
         sampler.sample_status()
         sampler.sample_inventories()
         # Beside the reads, because the other hosts stop at a fixed time after the timeline.
         self._threads.append(self._recorder.start_thread(partial(_report_accounts, clients)))
         self._run_final_reads(verifiers)
         self._wait_for_other_hosts(sampler)
+        if self._plan.scenario.stop_when_idle and self._plan.is_shaped:
+            # The timeline ended with the last upload, whose last copies were still being made.
+            self._recorder.aborted.wait(end_s + COPY_DELAY_S - self._recorder.get_elapsed_s())
+            sampler.sample_inventories()
         sampler.sample_status()
         if LEDGER in self._services:
             self._report_ledger()
@@ -173,7 +179,7 @@ class HostRunner:
             for name in self._services:
                 self._restore_service(name)
         elif self._options.start_time and time.time() > self._options.start_time:
-            raise RunError(f"setup ended {self._recorder.get_elapsed_s():.0f} s after start_time")
+            self._recorder.record_event("host_late")
 
     def _restore_service(self, name: str) -> None:
         """Replays the settings from before the outage, and restarts the process if it was up."""
@@ -188,6 +194,8 @@ class HostRunner:
     def _run_timeline(self, clients: Sequence[Client], sampler: Sampler) -> None:
         scenario, recorder = self._plan.scenario, self._recorder
         targets: dict[str, object] = {NETWORK: self._context.firewall, **self._services}
+        nodes = [service for service in self._services.values() if isinstance(service, Node)]
+        targets[HOLDERS] = HolderFaults(self._context, nodes, self._apply_action)
         targets |= {client.plan.name: client for client in clients}
         work = [partial(self._apply_actions, name, target) for name, target in targets.items()]
         work += [partial(c.run_workload, self._uploads, recorder.stopping.is_set) for c in clients]
@@ -215,17 +223,20 @@ class HostRunner:
         for action in self._actions[name]:
             if not self._recorder.wait_until(action.at_s):
                 return
-            started = round(time.time(), 3)
-            result = getattr(target, action.operation)(**action.arguments)
-            self._recorder.record_event(
-                "action",
-                started=started,
-                target=name,
-                operation=action.operation,
-                arguments=action.arguments,
-                fault_index=action.fault_index,
-                result=result or {},
-            )
+            self._apply_action(action, target)
+
+    def _apply_action(self, action: Action, target: object) -> None:
+        started = round(time.time(), 3)
+        result = getattr(target, action.operation)(**action.arguments)
+        self._recorder.record_event(
+            "action",
+            started=started,
+            target=action.target,
+            operation=action.operation,
+            arguments=action.arguments,
+            fault_index=action.fault_index,
+            result=result or {},
+        )
 
     def _run_final_reads(self, verifiers: Sequence[Client]) -> None:
         deadline_s = self._recorder.get_elapsed_s() + self._plan.scenario.final_reads.timeout_s

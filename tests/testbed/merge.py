@@ -11,7 +11,7 @@ from testbed.host import EVENT_FILE_NAME
 from testbed.plan import Plan
 from testbed.product import LEDGER_DATABASE_NAME, NETWORK_FILE_NAME
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 
 Event = dict[str, Any]
 
@@ -24,9 +24,10 @@ def merge_outputs(plan: Plan, host_outputs: Sequence[Path], run_directory: Path)
         for index, directory in enumerate(host_outputs)
         for event in _read_events(directory)
     ]
+    start_time = min((e["start_time"] for e in events if e["kind"] == "host_ready"), default=0)
+    events += _list_host_losses(plan, events, start_time)
     events.sort(key=lambda event: float(event["t"]))
     invalid_reasons = _list_invalid_reasons(plan, events)
-    start_time = min((e["start_time"] for e in events if e["kind"] == "host_ready"), default=0)
     with (run_directory / EVENT_FILE_NAME).open("w") as file:
         for event in events:
             times = {k: round(event[k] - start_time, 3) for k in ("t", "started") if k in event}
@@ -49,18 +50,29 @@ def _read_events(directory: Path) -> list[Event]:
     """A host that did not finish has left an uncompressed log, whose last line may be partial."""
     path = directory / EVENT_FILE_NAME
     compressed_path = path.with_suffix(".jsonl.xz")
-    if compressed_path.exists():
-        content = lzma.decompress(compressed_path.read_bytes())
+    if path.exists():
+        content = path.read_bytes()
     else:
-        content = path.read_bytes() if path.exists() else b""
+        content = lzma.decompress(compressed_path.read_bytes()) if compressed_path.exists() else b""
     return [json.loads(line) for line in content.split(b"\n")[:-1]]
+
+
+def _list_host_losses(plan: Plan, events: Sequence[Event], start_time: float) -> list[Event]:
+    """A host whose log is incomplete counts as lost from its last event on."""
+    last_events = {event["host"]: event for event in events}
+    return [
+        {"t": last_events.get(host, {"t": start_time})["t"], "kind": "host_lost", "host": host}
+        for host in range(max(1, len(plan.hosts)))
+        if host not in last_events or last_events[host]["kind"] != "host_finished"
+    ]
 
 
 def _list_invalid_reasons(plan: Plan, events: Sequence[Event]) -> list[str]:
     reasons = [f"host {e['host']}: {e['reason']}" for e in events if e["kind"] == "invalid"]
-    finished_hosts = {event["host"] for event in events if event["kind"] == "host_finished"}
-    if unfinished_hosts := set(range(max(1, len(plan.hosts)))) - finished_hosts:
-        reasons.append(f"hosts {sorted(unfinished_hosts)} did not finish")
+    lost_hosts = {event["host"] for event in events if event["kind"] == "host_lost"}
+    required_hosts = {plan.ledger.host, *(c.host for c in (*plan.clients, *plan.verifiers))}
+    if hosts := sorted(lost_hosts & required_hosts):
+        reasons.append(f"hosts {hosts}, which have the ledger or clients, did not finish")
     ready_events = [event for event in events if event["kind"] == "host_ready"]
     if {event["plan_sha256"] for event in ready_events} - {plan.compute_digest()}:
         reasons.append("a host ran another plan: the scenario or the arguments differ")

@@ -2,6 +2,7 @@
 
 import ipaddress
 from collections import Counter
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 from testbed.errors import ScenarioError
@@ -40,9 +41,9 @@ class Hosts:
 
 
 class AddressAllocator:
-    def __init__(self, hosts: Hosts) -> None:
+    def __init__(self, hosts: Hosts, subnet_count: int | None) -> None:
         self._hosts = hosts
-        self._shaped_addresses = SHAPED_NETWORK.hosts()
+        self._shaped_addresses = _generate_addresses(subnet_count)
         self._port_counts: Counter[int] = Counter()
 
     def allocate_address(self, host: int) -> str:
@@ -65,3 +66,11 @@ class AddressAllocator:
         if self._hosts.addresses:
             return self.allocate_endpoint(host)
         return Endpoint(self.allocate_address(host), listen.port)
+
+
+def _generate_addresses(subnet_count: int | None) -> Iterator[ipaddress.IPv4Address]:
+    """Returns consecutive addresses or, with `subnet_count`, one of each /24 in turn."""
+    if subnet_count is None:
+        return SHAPED_NETWORK.hosts()
+    subnets = list(SHAPED_NETWORK.subnets(new_prefix=24))[:subnet_count]
+    return (subnet[number] for number in range(1, 255) for subnet in subnets)

@@ -9,6 +9,11 @@ from testbed.scenario import Behavior, Reachability, Scenario
 
 LEDGER = "ledger"
 NETWORK = "network"
+HOLDERS = "holders"
+
+
+def is_in_sample(address: str, address_fraction: float) -> bool:
+    return int(address[:8], 16) < address_fraction * 2**32
 
 
 @dataclass(frozen=True)
@@ -49,6 +54,8 @@ class NodePlan:
     reachability: Reachability
     link: Link
     capacity: int
+    position_count: int | None
+    """None is the network's `position_count`."""
     behavior: Behavior | None
     is_bootstrap: bool
     start_s: float
@@ -92,6 +99,9 @@ class ClientPlan:
     repeat_at_s: tuple[float, ...] = ()
     """When the uploads are saved again, each time from a home that has only the secret."""
     reads: tuple[Read, ...] = ()
+    max_price: int | None = None
+    concurrent_source_mbit: float | None = None
+    """If set, another home with the secret saves each stream too, and reads it at this rate."""
 
 
 @dataclass(frozen=True)

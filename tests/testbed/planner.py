@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 from dataclasses import replace
-from itertools import cycle
+from itertools import cycle, repeat
 
 from testbed.errors import ScenarioError
 from testbed.fault_planner import FaultPlanner
@@ -69,6 +69,8 @@ def _plan_nodes(context: PlanningContext) -> tuple[NodePlan, ...]:
 def _draw_reachabilities(
     context: PlanningContext, node_class: NodeClass, bootstrap_count: int
 ) -> Iterator[Reachability]:
+    if node_class.reachability:
+        return repeat(node_class.reachability, node_class.count)
     # An undialable node is in no group, where a dishonest one would test nothing.
     fraction = 0 if node_class.behavior else context.scenario.network.undialable_fraction
     candidates = range(bootstrap_count, node_class.count)
@@ -107,6 +109,7 @@ def _plan_node(
         reachability=reachability,
         link=context.draw_link(random.choice(node_class.links), random),
         capacity=node_class.capacity,
+        position_count=node_class.position_count,
         behavior=node_class.behavior,
         is_bootstrap=is_bootstrap,
         start_s=0 if is_bootstrap else node_class.start_s.draw_value(random),

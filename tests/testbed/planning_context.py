@@ -12,7 +12,7 @@ class PlanningContext:
     def __init__(self, scenario: Scenario, hosts: Hosts) -> None:
         self.scenario = scenario
         self.hosts = hosts
-        self.allocator = AddressAllocator(hosts)
+        self.allocator = AddressAllocator(hosts, scenario.network.subnet_count)
 
     def create_random(self, purpose: str) -> Random:
         """Each purpose has its own sequence, so that editing one part of a file keeps the rest."""

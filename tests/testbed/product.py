@@ -13,12 +13,13 @@ NETWORK_FILE_NAME = "network.json"
 LEDGER_DATABASE_NAME = "ledger.sqlite"
 CLIENT_DATABASE_NAME = "state.sqlite"
 SAVED_CHUNKS_QUERY = (
-    "SELECT rowid, lower(hex(address)), size FROM saved_chunks WHERE rowid > ? ORDER BY rowid"
+    "SELECT rowid, size, lower(hex(address)) AS address, price, hex(proof) AS proof,"
+    " hex(quotes) AS quotes, hex(receipts) AS receipts"
+    " FROM saved_chunks WHERE rowid > ? ORDER BY rowid"
 )
 IDENTITY_FILE_PATTERNS = ("identity*",)
 RECOVERY_KEY_PREFIX = "LARKSPUR-SECRET-1"
 SEGMENT_FILE_PATTERN = "**/*.segment"
-DELAY_MARKER = b"; waiting:"
 
 Command = list[str]
 
@@ -55,6 +56,9 @@ class LedgerCommands:
     def deposit(self, account: str, amount: int, reference: str) -> Command:
         return self._build("deposit", account, amount, "--reference", reference, "--json")
 
+    def revoke_node(self, node_id: str) -> Command:
+        return self._build("revoke-node", node_id, "--json")
+
     def check(self) -> Command:
         return self._build("check", "--json")
 
@@ -79,6 +83,7 @@ class NodeCommands:
             *("--status-listen", f"127.0.0.1:{node.status_port}", "--capacity", node.capacity),
             *("--invite", self.invitations[identity_index]),
             *("--payout-account", self.payout_account),
+            *(("--positions", node.position_count) if node.position_count else ()),
             *(("--behavior", node.behavior) if node.behavior else ()),
         )
 
@@ -89,6 +94,7 @@ class ClientCommands:
     home: Path
     bind_address: str
     nat_entry_count: int | None
+    max_price: int | None
 
     def init(self, network_file: Path, recovery_key_file: Path | None = None) -> Command:
         recovery = ("--recovery-key", recovery_key_file) if recovery_key_file else ()
@@ -99,7 +105,8 @@ class ClientCommands:
 
     def put(self, source: Path | None, name: str, bytes_per_second: int | None) -> Command:
         limit = ("--bwlimit", f"{bytes_per_second // 1024}K") if bytes_per_second else ()
-        return self._build("put", source or "-", "--name", name, *limit, "--json")
+        cap = ("--max-price", self.max_price) if self.max_price else ()
+        return self._build("put", source or "-", "--name", name, *limit, *cap, "--json")
 
     def get(self, link: str, output_path: Path) -> Command:
         return self._build("get", link, output_path, "--json")
@@ -118,6 +125,6 @@ class ClientCommands:
         return self._build("wallet", report, "--json")
 
     def _build(self, *words: object) -> Command:
-        options = ("--home", self.home, "--bind-address", self.bind_address)
+        options = ("--home", self.home, "--bind-address", self.bind_address, "--progress", "json")
         limit = ("--nat-entries", self.nat_entry_count) if self.nat_entry_count else ()
         return _build_command(self.programs / "larkspur", *options, *limit, *words)

@@ -1,7 +1,6 @@
 """Periodic observations of one host's processes: status, routing tables, stores and traffic."""
 
 import http.client
-import json
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
@@ -10,7 +9,6 @@ from testbed.context import HostContext
 from testbed.service import Node, Service
 from testbed.system import read_cpu_ticks, read_device_counters, read_process_usage
 
-HTTP_TIMEOUT_S = 3
 REQUEST_CONCURRENCY = 8
 WATCH_INTERVAL_S = 0.25
 STATUS_KEYS = (
@@ -83,7 +81,7 @@ class Sampler:
         self._recorder.record_event("traffic", **traffic)
 
     def sample_inventories(self) -> None:
-        nodes = [node for node in self._nodes if _can_answer(node)]
+        nodes = [node for node in self._nodes if node.can_answer]
         with ThreadPoolExecutor(REQUEST_CONCURRENCY) as pool:
             inventories = pool.map(self._read_inventory, nodes)
             by_name = {node.name: item for node, item in zip(nodes, inventories, strict=True)}
@@ -91,10 +89,10 @@ class Sampler:
 
     def _record_start(self, node: Node) -> bool:
         try:
-            node_id = _can_answer(node) and _fetch_json(node, "/status")["node_id"]
+            node_id = node.can_answer and node.fetch_json("/status")["node_id"]
             if not node_id:
                 return False
-            addresses = self._list_chunks(node)
+            addresses = node.list_chunks()
         except REQUEST_ERRORS:
             return False
         self._recorder.record_event(
@@ -104,8 +102,8 @@ class Sampler:
 
     def _read_inventory(self, node: Node) -> dict[str, Any]:
         try:
-            peers = {(p["node_id"], p["endpoint"]) for p in _fetch_json(node, "/peers")["peers"]}
-            chunks = self._list_chunks(node)
+            peers = {(p["node_id"], p["endpoint"]) for p in node.fetch_json("/peers")["peers"]}
+            chunks = node.list_chunks()
         except REQUEST_ERRORS as error:
             return {"error": str(error)}
         inventory: dict[str, Any] = {
@@ -122,40 +120,16 @@ class Sampler:
             key: items for key, items in inventory.items() if items
         }
 
-    def _list_chunks(self, node: Node) -> set[str]:
-        addresses: set[str] = set()
-        query = ""
-        while page := _fetch_json(node, f"/chunks{query}")["addresses"]:
-            addresses.update(filter(self._context.is_sampled_address, page))
-            if not self._context.is_sampled_address(page[-1]):
-                break
-            query = f"?after={page[-1]}"
-        return addresses
-
-
-def _can_answer(service: Service) -> bool:
-    return service.is_running and not service.is_paused
-
 
 def _read_status(service: Service) -> dict[str, Any]:
     sample: dict[str, Any] = {"running": service.is_running, **service.read_usage(), "error": None}
-    if isinstance(service, Node) and _can_answer(service):
+    if service.is_paused:
+        sample["error"] = "paused"
+    elif isinstance(service, Node) and service.is_running:
         try:
-            status = _fetch_json(service, "/status")
+            status = service.fetch_json("/status")
             sample |= {key: status.get(key) for key in STATUS_KEYS}
             sample["position_count"] = len(status["positions"])
         except REQUEST_ERRORS as error:
             sample["error"] = str(error)
     return sample
-
-
-def _fetch_json(node: Node, path: str) -> Any:
-    connection = http.client.HTTPConnection("127.0.0.1", node.plan.status_port, HTTP_TIMEOUT_S)
-    try:
-        connection.request("GET", path)
-        response = connection.getresponse()
-        if response.status != http.HTTPStatus.OK:
-            raise http.client.HTTPException(f"GET {path}: status {response.status}")
-        return json.load(response)
-    finally:
-        connection.close()

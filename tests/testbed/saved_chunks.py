@@ -1,4 +1,4 @@
-"""Records when a client's home commits each chunk as saved, which bounds its receipts' age."""
+"""Records each chunk's evidence when a home commits it as saved, which bounds its receipts' age."""
 
 import contextlib
 import sqlite3
@@ -43,16 +43,17 @@ class SavedChunkWatcher:
         try:
             uri = f"{self._database_file.as_uri()}?mode=ro"
             with contextlib.closing(sqlite3.connect(uri, uri=True)) as database:
+                database.row_factory = sqlite3.Row
                 rows = database.execute(SAVED_CHUNKS_QUERY, [self._last_row_id]).fetchall()
         except sqlite3.OperationalError:
             # The client is creating or recovering the database; the next poll gets these rows.
             return
         if rows:
-            self._last_row_id = rows[-1][0]
+            self._last_row_id = rows[-1]["rowid"]
             self._context.recorder.record_event(
                 "saved",
                 client=self._client,
                 upload=upload,
-                bytes=sum(size for _, _, size in rows),
-                addresses=[a for _, a, _ in rows if self._context.is_sampled_address(a)],
+                bytes=sum(row["size"] for row in rows),
+                chunks=[dict(r) for r in rows if self._context.is_sampled_address(r["address"])],
             )

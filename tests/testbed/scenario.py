@@ -25,6 +25,7 @@ Behavior = Literal[
 ]
 FaultKind = Literal[
     "kill",
+    "kill-holders",
     "terminate",
     "pause",
     "power-loss",
@@ -32,6 +33,7 @@ FaultKind = Literal[
     "change-address",
     "change-link",
     "change-reachability",
+    "revoke",
     "disk-full",
     "disk-slow",
     "disk-failing",
@@ -58,6 +60,11 @@ class NetworkSettings:
     undialable_fraction: float = 1 / 3
     bootstrap_count: int = 3
     ledger_link: str = "datacenter"
+    subnet_count: int | None = None
+
+    def __post_init__(self) -> None:
+        if self.subnet_count is not None and not 1 <= self.subnet_count <= 256:
+            raise ValueError(f"subnet_count is {self.subnet_count}, expected 1 to 256")
 
 
 @dataclass(frozen=True)
@@ -97,6 +104,8 @@ class NodeClass:
     capacity: Size = DEFAULT_CAPACITY
     start_s: Interval = DEFAULT_NODE_START_S
     behavior: Behavior | None = None
+    position_count: int | None = None
+    reachability: Reachability | None = None
 
 
 @dataclass(frozen=True)
@@ -114,8 +123,12 @@ class ClientClass:
     fetch_at_s: tuple[float, ...] = ()
     verify_at_s: tuple[float, ...] = ()
     repeat_at_s: tuple[float, ...] = ()
+    max_price: int | None = None
+    concurrent_source_mbit: float | None = None
 
     def __post_init__(self) -> None:
+        if self.concurrent_source_mbit and not self.stream:
+            raise ValueError("concurrent_source_mbit needs stream")
         if self.file_count < 1 or (self.stream and self.file_count > 1):
             raise ValueError("file_count must be at least 1, and exactly 1 with stream")
 
@@ -166,6 +179,8 @@ class Fault:
     def __post_init__(self) -> None:
         if self.kind == "change-link" and self.link is None:
             raise ValueError("kind 'change-link' needs link")
+        if self.kind == "kill-holders" and self.target_class is None:
+            raise ValueError("kind 'kill-holders' needs target_class")
         if self.disk == "old" and self.backup_age_s >= self.at_s:
             raise ValueError(f"backup_age_s {self.backup_age_s} must be less than at_s {self.at_s}")
 
@@ -181,10 +196,17 @@ class Scenario:
     readers: tuple[ReaderClass, ...] = ()
     faults: tuple[Fault, ...] = ()
     parameters: Mapping[str, object] = field(default_factory=dict)
+    required_checks: tuple[str, ...] = ()
     stop_when_idle: bool = False
     network: NetworkSettings = NetworkSettings()
     sampling: Sampling = Sampling()
     final_reads: FinalReads = FinalReads()
+
+    def __post_init__(self) -> None:
+        # Such a node would derive its position count from the size of this machine's disk.
+        has_subnets = self.parameters.get("failure_domain") == "subnet"
+        if has_subnets and not all(node_class.position_count for node_class in self.nodes):
+            raise ValueError("failure_domain 'subnet' needs position_count in each node class")
 
 
 def load_scenario(path: Path, overrides: Sequence[str] = ()) -> Scenario:
@@ -198,7 +220,9 @@ def load_scenario(path: Path, overrides: Sequence[str] = ()) -> Scenario:
 def _read_table(path: Path) -> dict[str, Any]:
     table = _parse_toml(path.read_text(encoding="utf-8-sig"), str(path))
     for name in reversed(table.pop("include", [])):
-        table = _merge_tables(_read_table(path.parent / name), table)
+        included = _read_table(path.parent / name)
+        checks = [*included.get("required_checks", ()), *table.get("required_checks", ())]
+        table = _merge_tables(included, table) | {"required_checks": checks}
     return table
 
 

@@ -1,5 +1,7 @@
 """A long-running product process, and the operations that a plan applies to it."""
 
+import http.client
+import json
 import os
 import signal
 import subprocess
@@ -9,6 +11,7 @@ from dataclasses import replace
 from random import Random
 from typing import Any
 
+from testbed.administration import run_until_success
 from testbed.context import HostContext
 from testbed.disk import Disk
 from testbed.plan import LEDGER, Endpoint, Link, NodePlan
@@ -18,6 +21,7 @@ from testbed.segments import list_intact_records
 from testbed.system import read_process_usage
 
 TERMINATION_TIMEOUT_S = 30
+HTTP_TIMEOUT_S = 3
 LOG_TAIL_LENGTH = 2000
 # Every joiner asks a bootstrap node, which in a real network does not share a core with 49 others.
 BOOTSTRAP_NICE_VALUE = -10
@@ -46,6 +50,10 @@ class Service:
     @property
     def is_running(self) -> bool:
         return self._process is not None
+
+    @property
+    def can_answer(self) -> bool:
+        return self.is_running and not self.is_paused
 
     def build_command(self) -> Command:
         raise NotImplementedError
@@ -97,7 +105,7 @@ class Service:
 
     def list_stored_chunks(self) -> dict[str, Any]:
         """Stands in for a snapshot where the checker cannot reach the host's files."""
-        addresses = {address for address, _ in list_intact_records(self._disk.directory)}
+        addresses = {record.address for record in list_intact_records(self._disk.directory)}
         return {"chunks": sorted(filter(self._context.is_sampled_address, addresses))}
 
     def back_up_disk(self) -> None:
@@ -197,6 +205,35 @@ class Node(Service):
         if self.plan.is_bootstrap:
             os.setpriority(os.PRIO_PROCESS, result["pid"], BOOTSTRAP_NICE_VALUE)
         return result
+
+    def fetch_json(self, path: str) -> Any:
+        connection = http.client.HTTPConnection("127.0.0.1", self.plan.status_port, HTTP_TIMEOUT_S)
+        try:
+            connection.request("GET", path)
+            response = connection.getresponse()
+            if response.status != http.HTTPStatus.OK:
+                raise http.client.HTTPException(f"GET {path}: status {response.status}")
+            return json.load(response)
+        finally:
+            connection.close()
+
+    def list_chunks(self) -> set[str]:
+        """Returns the sampled addresses that the node lists."""
+        addresses: set[str] = set()
+        query = ""
+        while page := self.fetch_json(f"/chunks{query}")["addresses"]:
+            addresses.update(filter(self._context.is_sampled_address, page))
+            if not self._context.is_sampled_address(page[-1]):
+                break
+            query = f"?after={page[-1]}"
+        return addresses
+
+    def revoke(self) -> None:
+        """The node loses its path to the ledger first, so it cannot learn of that there."""
+        self._context.firewall.block_ledger(self.plan.listen.address)
+        node_id = self.fetch_json("/status")["node_id"]
+        command = self._context.paths.ledger_commands.revoke_node(node_id)
+        run_until_success(self._context.recorder, command)
 
     def set_link(self, **link: Any) -> None:
         self.plan = replace(self.plan, link=Link(**link))

@@ -103,6 +103,8 @@ def _plan_uploader(
             for upload_name in upload_names
         ),
         repeat_at_s=client_class.repeat_at_s,
+        max_price=client_class.max_price,
+        concurrent_source_mbit=client_class.concurrent_source_mbit,
         reads=tuple(
             Read(at_s, upload_name, verify=verify)
             for at_s, verify in sorted(schedule)

@@ -1,27 +1,30 @@
-"""Routing tables hold the dialable, live nodes and no others."""
+"""Routing tables hold the reachable, live nodes and no others."""
 
 from collections import defaultdict
 from collections.abc import Iterator
+from functools import partial
+from itertools import islice
 
-from checker.ground_truth import Node
-from checker.placement import compute_positions
+from checker.grace import CATCH_UP, STATUS, Graces
+from checker.ground_truth import MIN_HUNG_DISK_DELAY_MS, Node
+from checker.groups import compute_group
+from checker.placement import compute_positions, select_distinct_domains
 from checker.record import describe_command, get_end_s
 from checker.run import Run
 from checker.verdict import Verdict
 
 EVICTION_S = 60
 MIN_EXACT_LOOKUP_FRACTION = 0.999
-SETTLING_S = 120
+SETTLING_S = CATCH_UP.bound_s
 """The time that a node gets after a start or a fault to reach its final state."""
 DISK_WITHDRAWAL_S = 60
-MIN_HUNG_DISK_DELAY_MS = 60_000
 
 
-def check_undialable_peers(run: Run, verdict: Verdict) -> None:
-    """A node that was never dialable is in no honest node's routing table."""
+def check_unreachable_peers(run: Run, verdict: Verdict) -> None:
+    """A node that was never reachable is in no honest node's routing table."""
     names = {
         f"{node.plan[key]['address']}:{node.plan[key]['port']}": node.name
-        for node in _list_undialable_nodes(run)
+        for node in _list_unreachable_nodes(run)
         for key in ("listen", "advertise")
     }
     for event in run.record.get_events("inventory") if names else ():
@@ -31,10 +34,10 @@ def check_undialable_peers(run: Run, verdict: Verdict) -> None:
                 verdict.require(not peers, f"{name} lists {peers} at {event['t']:.0f} s")
 
 
-def check_undialable_states(run: Run, verdict: Verdict) -> None:
-    """A node that was never dialable never reports that it joined, and says `unreachable`."""
+def check_unreachable_states(run: Run, verdict: Verdict) -> None:
+    """A node that was never reachable never reports that it joined, and says `unreachable`."""
     end_s = run.record.timeline_end_s
-    for node in _list_undialable_nodes(run):
+    for node in _list_unreachable_nodes(run):
         states = run.observations.nodes[node.name].status["state"].values
         conditions = node.conditions.list_values(end_s - SETTLING_S, end_s)
         has_joined = "syncing" in states or "active" in states
@@ -52,7 +55,7 @@ def check_withdrawals(run: Run, verdict: Verdict) -> None:
         for action in node.list_actions("set_reachability"):
             deadline_s = action["t"] + SETTLING_S
             conditions = node.conditions.list_values(action["t"], deadline_s)
-            is_closed = all(c.is_running and not c.is_dialable for c in conditions)
+            is_closed = all(c.is_running and not c.is_reachable for c in conditions)
             if is_closed and deadline_s < run.record.timeline_end_s:
                 state = run.observations.nodes[node.name].status["state"].get_value(deadline_s)
                 verdict.require(
@@ -77,20 +80,19 @@ def check_healthy_states(run: Run, verdict: Verdict) -> None:
     for event in run.record.get_events("status"):
         sample_times_s[event["host"]].append(event["t"])
     for node in run.truth.nodes.values():
-        status = run.observations.nodes[node.name].status
         times_s = [
             time_s
             for time_s in sample_times_s[node.plan["host"]]
             if node.is_healthy_throughout(time_s - SETTLING_S, time_s)
             and not _is_catch_up_blocked(run, node, time_s)
         ]
-        inactive = {
-            round(time_s): status["state_reason"].get_value(time_s)
-            for time_s in times_s
-            if status["position_count"].get_value(time_s) != run.parameters.position_count
-        }
         if times_s:
-            verdict.require(not inactive, f"{node.name} lacked positions, by time: {inactive}")
+            reasons = _find_inactivity_reasons(run, node, times_s, (STATUS,))
+            verdict.require_with_grace(
+                (STATUS,),
+                partial(_is_always_active, run, node, times_s),
+                f"{node.name} lacked positions, by time: {reasons}",
+            )
 
 
 def check_healthy_peers(run: Run, verdict: Verdict) -> None:
@@ -143,11 +145,11 @@ def check_withdrawn_peers(run: Run, verdict: Verdict) -> None:
         peer, observed = run.truth.nodes_by_id[peer_id], run.observations.nodes[node.name]
         end_s = observed.inventory_times_s[-1]
         begin_s = end_s - SETTLING_S - run.record.sampling["inventory_interval_s"]
-        is_closed = not any(c.is_dialable for c in peer.conditions.list_values(begin_s, end_s))
+        is_closed = not any(c.is_reachable for c in peer.conditions.list_values(begin_s, end_s))
         if is_closed and node.is_healthy_throughout(begin_s, end_s):
             verdict.require(
                 not observed.has_peer(peer_id, end_s),
-                f"{node.name} lists the undialable {peer.name} at {end_s:.0f} s",
+                f"{node.name} lists the unreachable {peer.name} at {end_s:.0f} s",
             )
 
 
@@ -177,13 +179,37 @@ def check_lookups(run: Run, verdict: Verdict) -> None:
             continue
         times_s = (command["started"] - EVICTION_S, get_end_s(command))
         for chunk in command["stdout"]["chunks"]:
-            earlier_group, group = (run.compute_group(chunk["address"], t) for t in times_s)
-            if earlier_group == group:
+            earlier_group, group = (compute_group(run, chunk["address"], t) for t in times_s)
+            # A host whose log has ended may still run its nodes.
+            members = map(run.truth.nodes_by_id.get, chunk["group"])
+            is_known = not any(
+                m and m.conditions.get_value(times_s[1]).is_unobserved for m in members
+            )
+            if earlier_group == group and is_known:
                 verdict.case_count += 1
                 if chunk["group"] != [node.node_ids.get_value(times_s[1]) for node in group]:
                     mismatches.append(f"{chunk['address'][:12]} at {command['started']:.0f} s")
     if len(mismatches) > (1 - MIN_EXACT_LOOKUP_FRACTION) * verdict.case_count:
         verdict.violations += mismatches
+
+
+def _is_always_active(run: Run, node: Node, times_s: list[float], graces: Graces) -> bool:
+    return not _find_inactivity_reasons(run, node, times_s, graces)
+
+
+def _find_inactivity_reasons(
+    run: Run, node: Node, times_s: list[float], graces: Graces
+) -> dict[int, str]:
+    status = run.observations.nodes[node.name].status
+    reasons = {}
+    for time_s in times_s:
+        counts = status["position_count"].list_values(time_s - STATUS.bound_s, time_s)
+        if counts[-1] is None:
+            if STATUS not in graces or counts[-2:-1] != [node.position_count]:
+                reasons[round(time_s)] = "no answer"
+        elif counts[-1] != node.position_count:
+            reasons[round(time_s)] = status["state_reason"].get_value(time_s)
+    return reasons
 
 
 def _is_catch_up_blocked(run: Run, node: Node, time_s: float) -> bool:
@@ -192,7 +218,7 @@ def _is_catch_up_blocked(run: Run, node: Node, time_s: float) -> bool:
         return False
     started_s = max(a["t"] for a in node.list_actions("start") if a["t"] < time_s)
     counts = run.observations.nodes[node.name].status["position_count"]
-    activations_s = counts.list_times(run.parameters.position_count)
+    activations_s = counts.list_times(node.position_count)
     return not any(started_s < activation_s <= time_s for activation_s in activations_s)
 
 
@@ -202,8 +228,8 @@ def _is_undisturbed(node: Node, time_s: float) -> bool:
     return node.is_healthy_throughout(max(started_s + 1, time_s - SETTLING_S), time_s)
 
 
-def _list_undialable_nodes(run: Run) -> list[Node]:
-    return [node for node in run.truth.nodes.values() if not node.was_dialable]
+def _list_unreachable_nodes(run: Run) -> list[Node]:
+    return [node for node in run.truth.nodes.values() if not node.was_reachable]
 
 
 def _list_co_holders(run: Run) -> Iterator[tuple[Node, str]]:
@@ -211,13 +237,15 @@ def _list_co_holders(run: Run) -> Iterator[tuple[Node, str]]:
 
     Only such peers are certain to belong in the table: a full bucket may replace any other.
     """
-    for node_id, node in run.truth.nodes_by_id.items():
+    nodes = run.truth.nodes_by_id
+    for node_id, node in nodes.items():
         listed_ids = run.observations.nodes[node.name].peers.keys()
         if not listed_ids or not node.is_honest or len(node.node_ids.values) > 2:
             continue
-        neighbor_ids = set()
-        for position in compute_positions(node_id, run.parameters.position_count):
+        neighbor_ids: set[str] = set()
+        for position in compute_positions(node_id, node.position_count):
             ranking = run.placement.rank_nodes(position)
-            dialable_ids = [i for i in ranking if run.truth.nodes_by_id[i].was_dialable]
-            neighbor_ids.update(dialable_ids[: run.parameters.group_size])
+            reachable_ids = (i for i in ranking if nodes[i].was_reachable)
+            member_ids = select_distinct_domains(reachable_ids, lambda i: nodes[i].get_domain(0))
+            neighbor_ids.update(islice(member_ids, run.parameters.group_size))
         yield from ((node, peer_id) for peer_id in sorted(neighbor_ids & listed_ids))

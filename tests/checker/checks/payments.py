@@ -2,8 +2,10 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Sequence
-from itertools import combinations
+from itertools import chain, combinations
 
+from checker.chunks import find_payment_times
+from checker.groups import CommonView
 from checker.record import Parameters, describe_command
 from checker.run import Run
 from checker.statements import Attestation
@@ -13,15 +15,17 @@ MAX_PRICE_STEP = 5
 
 
 def check_debits(run: Run, verdict: Verdict) -> None:
-    """A client whose uploads are all saved was debited exactly the sum of their prices."""
+    """A client was debited the prices of its uploads' chunks or, if unfinished, of its payments."""
     for command in run.record.list_commands("wallet_balance"):
         if command["exit_status"] != 0:
             verdict.require(False, describe_command(command))
-    price_sums = {c["upload"]: c.get("price_sum") for c in run.record.list_commands("receipts")}
     for name, debit in _compute_debits(run).items():
-        prices = [price_sums.get(upload["name"]) for upload in run.record.clients[name]["uploads"]]
-        if None not in prices:
-            expected_debit = sum(price or 0 for price in prices)
+        expected_debit = run.sum_over_uploads(name, "price_sum")
+        if expected_debit is None and run.books:
+            expected_debit = sum(payment.price for payment in run.payments_by_client.get(name, ()))
+        if expected_debit is None:
+            verdict.undecided_count += 1
+        else:
             verdict.require(
                 debit == expected_debit, f"{name} was debited {debit}, expected {expected_debit}"
             )
@@ -38,7 +42,7 @@ def check_payment_rows(run: Run, verdict: Verdict) -> None:
         rows[payment.address].append((entry and entry.debit_account, payment.price))
     for address, chunk in run.chunks.items():
         payers = [payer for payer, _ in rows[address]]
-        is_price_right = not chunk.proof or all(p == chunk.proof.price for _, p in rows[address])
+        is_price_right = all(chunk.prices <= {price} for _, price in rows[address])
         verdict.require(
             payers == [accounts[chunk.client]] and is_price_right,
             f"{chunk} has the payment rows {rows[address]}",
@@ -94,12 +98,25 @@ def check_books(run: Run, verdict: Verdict) -> None:
 
 def check_agreed_prices(run: Run, verdict: Verdict) -> None:
     """The price is the third lowest quote of signers that list each other."""
-    for chunk in run.chunks.values():
-        if chunk.proof and chunk.quotes:
+    puts = run.record.list_commands("put")
+    interrupted_uploads = {put["upload"] for put in puts if put["exit_status"] != 0}
+    for address, chunk in run.chunks.items():
+        quote_lists = [evidence.quotes for evidence in chunk.evidence if evidence.quotes]
+        if not quote_lists and chunk.upload in interrupted_uploads:
+            view = CommonView(run, address, chunk.earliest_s, chunk.saved_s)
+            _check_unquoted_prices(verdict, view, chunk.prices)
+            continue
+        for quotes in quote_lists or [[]]:
             verdict.require(
-                chunk.proof.price in list_agreed_prices(run.parameters, chunk.quotes),
-                f"{chunk} cost {chunk.proof.price}; quotes: {[q.price for q in chunk.quotes]}",
+                chunk.prices <= list_agreed_prices(run.parameters, quotes),
+                f"{chunk} cost {chunk.prices}; quotes: {[quote.price for quote in quotes]}",
             )
+    times_s = find_payment_times(run.record, run.books)
+    for payment in chain.from_iterable(run.payments_by_client.values()):
+        if payment.address not in run.chunks and run.record.is_sampled_address(payment.address):
+            time_s = times_s[payment.address]
+            view = CommonView(run, payment.address, time_s, time_s)
+            _check_unquoted_prices(verdict, view, {payment.price})
 
 
 def check_honest_prices(run: Run, verdict: Verdict) -> None:
@@ -112,11 +129,12 @@ def check_honest_prices(run: Run, verdict: Verdict) -> None:
     bounds = [run.parameters.price_floor, compute_price(run.parameters, fullness)]
     honest_ids = {node_id for node_id, node in run.truth.nodes_by_id.items() if node.is_honest}
     for chunk in run.chunks.values():
-        if chunk.proof:
-            prices = [quote.price for quote in chunk.quotes if quote.node_id in honest_ids]
+        quotes = (quote for evidence in chunk.evidence for quote in evidence.quotes)
+        prices = [quote.price for quote in quotes if quote.node_id in honest_ids]
+        for price in chunk.prices:
             verdict.require(
-                all(min(p) <= chunk.proof.price <= max(p) for p in (bounds, prices) if p),
-                f"{chunk} cost {chunk.proof.price}; honest quotes: {prices}, curve: {bounds}",
+                all(min(p) <= price <= max(p) for p in (bounds, prices) if p),
+                f"{chunk} cost {price}; honest quotes: {prices}, curve: {bounds}",
             )
 
 
@@ -141,6 +159,23 @@ def list_agreed_prices(parameters: Parameters, quotes: Sequence[Attestation]) ->
             candidates.append(sorted(distinct[i].price for i in listed_ids & distinct.keys()))
     most_quotes = max(map(len, candidates), default=0)
     return {prices[parameters.majority - 1] for prices in candidates if len(prices) == most_quotes}
+
+
+def _check_unquoted_prices(verdict: Verdict, view: CommonView, prices: set[int]) -> None:
+    """An interrupted run keeps no quotes, but a majority's price is at most an honest member's."""
+    run = view.run
+    end_s = view.end_s + run.record.sampling["status_interval_s"]
+    fullnesses = (
+        (size or 0) / node.plan["capacity"]
+        for node in view.list_possible_members()
+        if node.is_honest
+        for size in run.observations.nodes[node.name].status["stored_bytes"].list_values(0, end_s)
+    )
+    max_price = compute_price(run.parameters, max(fullnesses, default=0))
+    verdict.require(
+        all(run.parameters.price_floor <= price <= max_price for price in prices),
+        f"chunk {view.address[:12]} cost {prices}; no honest member can quote over {max_price}",
+    )
 
 
 def _compute_debits(run: Run) -> dict[str, int]:

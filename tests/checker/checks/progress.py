@@ -1,9 +1,11 @@
 """P5: uploads end, say what they do, and keep the network productive under overload."""
 
 from collections import defaultdict
+from functools import partial
 
-from checker.goodput import WINDOW_S, find_overload_end_s, measure_overload_ratio
-from checker.record import MIB, describe_command, get_error_code
+from checker.goodput import WINDOW_S, list_windows, measure_overload_ratio
+from checker.grace import OVERLOAD, Graces
+from checker.record import MIB, Json, describe_command, get_end_s, get_error_code
 from checker.run import Run
 from checker.verdict import Verdict
 
@@ -36,18 +38,28 @@ def check_upload_endings(run: Run, verdict: Verdict) -> None:
 
 
 def check_upload_success(run: Run, verdict: Verdict) -> None:
-    """Unless the network is overloaded, no fault or dishonest node fails a `put`."""
-    if find_overload_end_s(run):
-        return
+    """No fault or dishonest node fails a `put`, unless the network is overloaded at its end."""
+    overload_ends_s = [window.end_s for window in list_windows(run) if window.is_overloaded]
+
+    def is_satisfied(put: Json, graces: Graces) -> bool:
+        # A window ends at a whole second.
+        delay_s = 1 + OVERLOAD.get_length_s(graces)
+        is_overloaded = any(t - WINDOW_S <= get_end_s(put) <= t + delay_s for t in overload_ends_s)
+        return put["exit_status"] == 0 or is_overloaded
+
     for put in run.record.list_commands("put"):
         if put["killed_by"] != "crash":
-            verdict.require(put["exit_status"] == 0, describe_command(put))
+            predicate = partial(is_satisfied, put)
+            verdict.require_with_grace((OVERLOAD,), predicate, describe_command(put))
 
 
 def check_silence(run: Run, verdict: Verdict) -> None:
-    """No client is silent for more than 10 s."""
+    """In every 10 s, a client reports new progress or the error that delays it."""
     for command in run.record.list_commands("put", "repeated_put", "get", "cat"):
-        times_s = (command["started"] + time_s for time_s in command["stderr_times_s"])
+        lines = command["progress"]
+        first_lines = {tuple(line["state"]): line for line in reversed(lines)}
+        informative_lines = [*first_lines.values(), *(line for line in lines if line["delay"])]
+        times_s = (command["started"] + line["time_s"] for line in informative_lines)
         silence_s = run.record.measure_longest_gap_s(command, times_s)
         verdict.require(
             silence_s <= MAX_SILENCE_S, f"{silence_s:.1f} s of silence: {describe_command(command)}"
@@ -60,7 +72,7 @@ def check_delay_reasons(run: Run, verdict: Verdict) -> None:
     for event in run.record.get_events("saved"):
         saved_times_s[event["upload"]].append(event["t"])
     for put in run.record.list_commands("put"):
-        times_s = [put["started"] + time_s for time_s in put.get("delay_times_s", ())]
+        times_s = [put["started"] + line["time_s"] for line in put["progress"] if line["delay"]]
         delay_s = run.record.measure_longest_gap_s(put, times_s + saved_times_s[put["upload"]])
         verdict.require(
             delay_s <= MAX_UNEXPLAINED_DELAY_S,

@@ -1,8 +1,9 @@
 """The secret alone brings back every link, and makes a repeated upload free and trustworthy."""
 
+from checker.copies import has_lost_chunk
 from checker.record import Json, describe_command
 from checker.run import Run
-from checker.statements import StatementError, verify_attestation
+from checker.statements import StatementError, verify_attestations
 from checker.verdict import Verdict
 
 
@@ -20,7 +21,8 @@ def check_catalogs(run: Run, verdict: Verdict) -> None:
 
 def check_repeated_uploads(run: Run, verdict: Verdict) -> None:
     """A `put` of a saved source from a recovered home gives the same link and pays nothing."""
-    outputs = {put["upload"]: put["stdout"] for put in run.record.list_commands("put")}
+    puts = run.record.list_commands("put")
+    outputs = {put["upload"]: put["stdout"] for put in puts if put["exit_status"] == 0}
     for put in run.record.list_commands("repeated_put"):
         output = put["stdout"] if put["exit_status"] == 0 else {}
         verdict.require(
@@ -49,13 +51,11 @@ def check_repeated_receipts(run: Run, verdict: Verdict) -> None:
 
 def _check_receipts(run: Run, verdict: Verdict, item: Json, begin_s: float) -> None:
     address = item["address"]
-    receipts = (
-        verify_attestation(run.parameters, "Receipt", receipt) for receipt in item["receipts"]
-    )
+    receipts = verify_attestations(run.parameters, "Receipt", item["receipts"])
     signer_ids = {receipt.node_id for receipt in receipts if receipt.address == address}
-    signers = [run.truth.nodes_by_id[node_id] for node_id in signer_ids]
-    false_signers = [node.name for node in signers if run.has_lost_chunk(node, address, begin_s)]
+    signers = filter(None, map(run.truth.nodes_by_id.get, signer_ids))
+    false_signers = [node.name for node in signers if has_lost_chunk(run, node, address, begin_s)]
     verdict.require(
-        len(signers) >= run.parameters.majority and not false_signers,
-        f"chunk {address[:12]} has {len(signers)} receipts; without a copy: {false_signers}",
+        len(signer_ids) >= run.parameters.majority and not false_signers,
+        f"chunk {address[:12]} has {len(signer_ids)} receipts; without a copy: {false_signers}",
     )

@@ -1,11 +1,14 @@
 """P3: saved chunks return to their true groups in time, without needless transfers."""
 
-from functools import partial
+import math
+from itertools import pairwise
 
 from checker.goodput import find_overload_end_s
 from checker.ground_truth import Node
+from checker.groups import CommonView
 from checker.record import MIB, Json, get_end_s
 from checker.replication import (
+    Round,
     find_corruption_detections,
     find_lost_addresses,
     list_copies,
@@ -46,7 +49,8 @@ def check_standbys(run: Run, verdict: Verdict) -> None:
     detections_s = find_corruption_detections(run)
     for address, chunk in run.chunks.items():
         begin_s = max(chunk.saved_s, overload_end_s, detections_s.get(address, 0))
-        for node in run.list_stable_holders(chunk)[run.parameters.group_size :]:
+        view = CommonView(run, address, chunk.earliest_s, run.record.timeline_end_s)
+        for node in view.list_stable_holders()[run.parameters.group_size :]:
             is_held = run.observations.nodes[node.name].holds_chunk(address, end_s)
             if is_held or end_s >= begin_s + EXPECTED_REPAIR_S:
                 verdict.require(is_held, f"{chunk} is not on {node.name} at {end_s:.0f} s")
@@ -60,9 +64,10 @@ def check_final_stores(run: Run, verdict: Verdict) -> None:
     for node in run.truth.nodes.values():
         store, observed = run.stores.get(f"data/{node.name}"), run.observations.nodes[node.name]
         is_judged = node.is_healthy_throughout(end_s, end_s)
-        if store is not None and is_judged and not node.list_actions("corrupt_replicas"):
+        if store is not None and is_judged:
             for address in observed.chunks:
-                if observed.holds_chunk(address, end_s):
+                is_listed = observed.holds_chunk(address, end_s)
+                if is_listed and not node.is_copy_corrupted(address, 0, end_s):
                     verdict.require(address in store, f"{node.name} lists and lacks {address}")
 
 
@@ -76,8 +81,8 @@ def check_copy_destinations(run: Run, verdict: Verdict) -> None:
             continue
         if node_id and copy.node.is_healthy_throughout(copy.chunk.earliest_s, copy.end_s):
             begin_s = max(copy.chunk.earliest_s, copy.begin_s - EXPECTED_REPAIR_S)
-            is_established = partial(run.is_established, begin_s=begin_s, end_s=copy.end_s)
-            rank = run.count_nearer_nodes(copy.chunk.address, node_id, is_established)
+            view = CommonView(run, copy.chunk.address, begin_s, copy.end_s)
+            rank = view.compute_min_rank(node_id)
             verdict.require(
                 rank < run.parameters.copy_count,
                 f"{copy.node.name}, at rank {rank} from 0, got {copy.chunk} by {copy.end_s:.0f} s",
@@ -88,30 +93,38 @@ def check_restart_traffic(run: Run, verdict: Verdict) -> None:
     """A node that restarts with an intact disk receives only the chunks that it missed."""
     for node in run.truth.nodes.values():
         for start in node.list_actions("start")[1:]:
-            if node.is_honest and not node.is_store_altered(0, start["t"]):
+            damages = node.list_actions("wipe_disk", "restore_disk", "corrupt_replicas")
+            if node.is_honest and all(start["t"] < action["started"] for action in damages):
                 _check_restart(run, verdict, node, start["started"])
 
 
 def _check_repair(run: Run, verdict: Verdict, begin_s: float, limit_s: float) -> None:
-    rounds = list_rounds(run)
+    """A later loss of a host ends the period that is judged, and begins another one."""
     detections_s = find_corruption_detections(run)
     for address, chunk in run.chunks.items():
-        if address in find_lost_addresses(run):
-            continue
-        deadline_s = max(begin_s, chunk.saved_s, detections_s.get(address, 0)) + limit_s
-        incomplete = (sample for sample in reversed(rounds) if address in sample.missing_members)
-        last = next(incomplete, None)
-        # The copies are known to exist only from the round after that one.
-        if last is None or any(last.time_s < sample.time_s <= deadline_s for sample in rounds):
-            verdict.case_count += 1
-        elif last.time_s < deadline_s:
+        first_s = max(begin_s, chunk.saved_s, detections_s.get(address, 0))
+        bounds_s = [first_s, *(t for t in run.truth.host_loss_times_s if t > first_s), math.inf]
+        is_repaired, violation = False, ""
+        for period_begin_s, period_end_s in pairwise(bounds_s):
+            deadline_s = period_begin_s + limit_s
+            rounds = [r for r in list_rounds(run) if period_begin_s <= r.time_s < period_end_s]
+            last = next((r for r in reversed(rounds) if address in r.missing_members), None)
+            is_repaired |= _has_later_round(rounds, last, deadline_s)
+            if last and last.time_s >= deadline_s:
+                violation = (
+                    f"{chunk} is not on {last.missing_members[address]} at {last.time_s:.0f} s; "
+                    f"the deadline is {deadline_s:.0f} s"
+                )
+        if not (violation or is_repaired):
             verdict.undecided_count += 1
-        else:
-            verdict.require(
-                False,
-                f"{chunk} is not on {last.missing_members[address]} at {last.time_s:.0f} s; "
-                f"the deadline is {deadline_s:.0f} s",
-            )
+        elif violation or address not in find_lost_addresses(run):
+            verdict.require(not violation, violation)
+
+
+def _has_later_round(rounds: list[Round], incomplete: Round | None, deadline_s: float) -> bool:
+    """The copies are known to exist only from the round after the last incomplete one."""
+    begin_s = incomplete.time_s if incomplete else -math.inf
+    return any(begin_s < sample.time_s <= deadline_s for sample in rounds)
 
 
 def _check_restart(run: Run, verdict: Verdict, node: Node, start_s: float) -> None:

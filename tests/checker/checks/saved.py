@@ -1,11 +1,29 @@
 """P1: a saved chunk has receipts from a majority of its group, and stays retrievable."""
 
+import re
 from collections import defaultdict
 from collections.abc import Iterator
 from functools import partial
 
-from checker.chunks import Chunk
+from checker.chunks import Chunk, Evidence
+from checker.copies import (
+    count_other_holders,
+    has_lost_chunk,
+    is_copy_removed,
+    is_short_of_space,
+    must_be_readable,
+)
+from checker.grace import (
+    ALL_GRACES,
+    CATCH_UP,
+    DETECTION,
+    HANDOFF,
+    PROPAGATION,
+    REVOCATION,
+    Graces,
+)
 from checker.ground_truth import Node
+from checker.groups import CommonView
 from checker.record import Json, describe_command, get_end_s, get_error_code
 from checker.run import Run
 from checker.verdict import Verdict
@@ -13,41 +31,33 @@ from checker.verdict import Verdict
 
 def check_receipts(run: Run, verdict: Verdict) -> None:
     """Each saved chunk has a valid proof, and a majority of valid receipts at its price."""
-    puts = {put["upload"]: put for put in run.record.list_commands("put")}
+    outputs = [put["stdout"] for put in run.record.list_commands("put") if put["exit_status"] == 0]
+    chunk_counts = {output["link"]: output["chunk_count"] for output in outputs}
     for command in run.record.list_commands("receipts"):
-        expected_count = puts[command["upload"]]["stdout"]["chunk_count"]
+        expected_count = chunk_counts[command["link"]]
         verdict.require(
             command.get("chunk_count") == expected_count,
             f"{describe_command(command)}: {command.get('chunk_count')} of {expected_count} chunks",
         )
-    for chunk in run.chunks.values():
-        if chunk.has_evidence:
-            signers = _list_signers(chunk)
-            verdict.require(
-                not chunk.errors and len(signers) >= run.parameters.majority,
-                f"{chunk} has {len(signers)} valid receipts; errors: {chunk.errors}",
-            )
+    for chunk, evidence in _list_evidence(run):
+        verdict.require(
+            not evidence.errors and len(evidence.signer_ids) >= run.parameters.majority,
+            f"{chunk} has {len(evidence.signer_ids)} valid receipts; errors: {evidence.errors}",
+        )
 
 
 def check_receipt_groups(run: Run, verdict: Verdict) -> None:
-    """A majority of each chunk's receipts is from its true close group."""
-    for chunk in run.chunks.values():
-        if not chunk.proof:
-            continue
-        is_established = partial(run.is_established, begin_s=chunk.earliest_s, end_s=chunk.latest_s)
-        if not run.has_established_group(chunk.address, is_established):
-            continue
-        ranks = {
-            run.truth.nodes_by_id[node_id].name: run.count_nearer_nodes(
-                chunk.address, node_id, is_established
+    """A majority of each chunk's receipts is from reachable members of its true close group."""
+    for chunk, evidence in _list_evidence(run):
+        has_majority = partial(_has_member_majority, run, chunk, evidence)
+        view = CommonView(run, chunk.address, chunk.earliest_s, evidence.saved_s)
+        if evidence.proof and (view.has_whole_group() or not has_majority(ALL_GRACES)):
+            objections = [_find_objection(view, node_id) for node_id in evidence.signer_ids]
+            verdict.require_with_grace(
+                (CATCH_UP, PROPAGATION, DETECTION, REVOCATION),
+                has_majority,
+                f"{chunk}: {sorted(filter(None, objections)) or 'signers share a failure domain'}",
             )
-            for node_id in _list_signers(chunk) & run.truth.nodes_by_id.keys()
-        }
-        verdict.require(
-            sum(rank < run.parameters.group_size for rank in ranks.values())
-            >= run.parameters.majority,
-            f"{chunk}: the signers' ranks from 0 are at least {ranks}",
-        )
 
 
 def check_power_loss(run: Run, verdict: Verdict) -> None:
@@ -55,12 +65,12 @@ def check_power_loss(run: Run, verdict: Verdict) -> None:
     starts: dict[str, list[Json]] = defaultdict(list)
     for event in run.record.get_events("node_started"):
         starts[event["target"]].append(event)
-    for chunk, node in _list_honest_receipts(run):
+    for chunk, evidence, node in _list_honest_receipts(run):
         for action in node.list_actions("drop_unsynced_writes", "list_stored_chunks"):
             restarts = [a["started"] for a in node.list_actions("start") if a["t"] > action["t"]]
-            if chunk.latest_s > min(restarts, default=chunk.latest_s):
+            if evidence.saved_s > min(restarts, default=evidence.saved_s):
                 continue
-            if node.is_store_altered(chunk.earliest_s, action["t"]):
+            if is_copy_removed(run, node, chunk.address, chunk.earliest_s, action["t"]):
                 continue
             # The disk as the outage left it, and the node's first listing after its restart.
             result = action["result"]
@@ -75,20 +85,25 @@ def check_power_loss(run: Run, verdict: Verdict) -> None:
 
 def check_receipts_are_stored(run: Run, verdict: Verdict) -> None:
     """Each honest signer's final disk has the intact chunk and its proof."""
-    for chunk, node in _list_honest_receipts(run):
-        store = run.stores.get(f"data/{node.name}")
-        is_altered = node.is_store_altered(chunk.earliest_s, run.record.timeline_end_s)
-        if store is not None and not is_altered:
-            verdict.require(chunk.address in store, f"{node.name} signed for {chunk} and lacks it")
+    for chunk, _, node in _list_honest_receipts(run):
+        if f"data/{node.name}" in run.stores:
+            verdict.require(
+                not has_lost_chunk(run, node, chunk.address, chunk.earliest_s),
+                f"{node.name} signed for {chunk} and lacks it",
+            )
 
 
 def check_deletions(run: Run, verdict: Verdict) -> None:
-    """A node whose disk is intact and has space never drops a chunk."""
+    """A node drops an intact copy only for lack of space, and if a whole group has the chunk."""
     for node in run.truth.nodes.values():
-        for address, is_listed in run.observations.nodes[node.name].chunks.items():
-            times_s = [t for t in is_listed.list_times(False) if not node.is_store_altered(0, t)]
-            if node.is_honest:
-                verdict.require(not times_s, f"{node.name} dropped {address} by {times_s} s")
+        for address in run.observations.nodes[node.name].chunks if node.is_honest else ():
+            removal_times_s = run.observations.nodes[node.name].list_removal_times(address)
+            times_s = [t for t in removal_times_s if not node.is_copy_destroyed(address, 0, t)]
+            verdict.require_with_grace(
+                (DETECTION,),
+                partial(_are_deletions_allowed, run, node, address, times_s),
+                f"{node.name} dropped {address} by {times_s} s",
+            )
 
 
 def check_verified_holders(run: Run, verdict: Verdict) -> None:
@@ -103,15 +118,15 @@ def check_verified_holders(run: Run, verdict: Verdict) -> None:
             f"{incomplete_count} chunks are under-replicated: {describe_command(command)}",
         )
         for chunk in chunks:
-            for node in (run.truth.nodes_by_id[node_id] for node_id in chunk["holders"]):
+            for node in filter(None, map(run.truth.nodes_by_id.get, chunk["holders"])):
                 verdict.require(
-                    not run.has_lost_chunk(node, chunk["address"], command["started"]),
+                    not has_lost_chunk(run, node, chunk["address"], command["started"]),
                     f"{node.name} lacks {chunk['address']}: {describe_command(command)}",
                 )
 
 
 def check_retrievability(run: Run, verdict: Verdict) -> None:
-    """A read succeeds, or says `overloaded`, if each chunk has a live receipt holder."""
+    """A read succeeds, or says `overloaded`, unless a chunk that it names has no live signer."""
     verdict.undecided_count = sum(
         event["client"] not in run.record.clients and event["reason"] == "run_ended"
         for event in run.record.get_events("read_skipped")
@@ -120,21 +135,69 @@ def check_retrievability(run: Run, verdict: Verdict) -> None:
         is_final = read["client"] not in run.record.clients
         if read["killed_by"] and not is_final:
             continue
-        chunks = run.chunks_by_upload[read["upload"]]
+        if read["exit_status"] == 0 or (get_error_code(read) == "overloaded" and not is_final):
+            verdict.case_count += 1
+        else:
+            _check_failed_read(run, verdict, read)
+
+
+def _check_failed_read(run: Run, verdict: Verdict, read: Json) -> None:
+    """Only the chunk on which the read failed can excuse it, and no other one of the upload."""
+    message = f"{read.get('stdout')} {read['stderr_tail'][-1:]}"
+    named_addresses = re.findall(r"\b[0-9a-f]{64}\b", message)
+    chunks = run.chunks_by_upload[read["upload"]]
+    suspects = [c for c in chunks if c.address in named_addresses] if named_addresses else chunks
+
+    def is_excused(graces: Graces) -> bool:
         begin_s, end_s = read["started"], get_end_s(read)
-        if read["exit_status"] == 0 or all(
-            run.has_live_receipt_holder(chunk, begin_s, end_s) for chunk in chunks
-        ):
-            is_refused = get_error_code(read) == "overloaded" and not is_final
-            verdict.require(read["exit_status"] == 0 or is_refused, describe_command(read))
+        return not all(must_be_readable(run, c, begin_s, end_s, graces) for c in suspects)
+
+    if not named_addresses and is_excused(ALL_GRACES):
+        verdict.undecided_count += 1
+    else:
+        verdict.require_with_grace((HANDOFF,), is_excused, describe_command(read))
 
 
-def _list_signers(chunk: Chunk) -> set[str]:
-    return {r.node_id for r in chunk.receipts if chunk.proof and r.price == chunk.proof.price}
+def _has_member_majority(run: Run, chunk: Chunk, evidence: Evidence, graces: Graces) -> bool:
+    view = CommonView(run, chunk.address, chunk.earliest_s, evidence.saved_s, graces)
+    domains = {
+        run.truth.nodes_by_id[node_id].get_domain(evidence.saved_s)
+        for node_id in evidence.signer_ids
+        if not _find_objection(view, node_id)
+    }
+    return len(domains) >= run.parameters.majority
 
 
-def _list_honest_receipts(run: Run) -> Iterator[tuple[Chunk, Node]]:
-    for chunk in run.chunks.values():
-        for receipt in chunk.receipts:
-            if (node := run.truth.nodes_by_id.get(receipt.node_id)) and node.is_honest:
-                yield chunk, node
+def _find_objection(view: CommonView, node_id: str) -> str | None:
+    """Returns why the node was no member at any time of the view's interval."""
+    node = view.run.truth.nodes_by_id.get(node_id)
+    if node is None:
+        return f"{node_id[:12]} is no node of the run"
+    if node.conditions.get_value(view.begin_s - REVOCATION.get_length_s(view.graces)).is_revoked:
+        return f"{node.name} is revoked"
+    begin_s = view.begin_s - DETECTION.get_length_s(view.graces)
+    conditions = node.conditions.list_values(begin_s, view.end_s)
+    if not any(c.is_reachable and (c.is_online or c.is_unobserved) for c in conditions):
+        return f"{node.name} is unreachable"
+    if (rank := view.compute_min_rank(node_id)) >= view.run.parameters.group_size:
+        return f"{node.name} has at least rank {rank} from 0"
+    return None
+
+
+def _are_deletions_allowed(
+    run: Run, node: Node, address: str, times_s: list[float], graces: Graces
+) -> bool:
+    return all(
+        is_short_of_space(run, node, time_s, graces)
+        and count_other_holders(run, node, address, time_s) >= run.parameters.group_size
+        for time_s in times_s
+    )
+
+
+def _list_evidence(run: Run) -> Iterator[tuple[Chunk, Evidence]]:
+    return ((chunk, evidence) for chunk in run.chunks.values() for evidence in chunk.evidence)
+
+
+def _list_honest_receipts(run: Run) -> Iterator[tuple[Chunk, Evidence, Node]]:
+    for chunk, evidence in _list_evidence(run):
+        yield from ((chunk, evidence, node) for node in run.list_honest_signers(evidence))

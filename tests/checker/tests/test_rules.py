@@ -1,5 +1,6 @@
 """The checker's own versions of the documented rules, against brute force and the docs' tables."""
 
+from pathlib import Path
 from random import Random
 from types import SimpleNamespace
 
@@ -8,24 +9,31 @@ import pytest
 from checker.checks.payments import compute_price, list_agreed_prices
 from checker.placement import CANDIDATE_COUNT, Placement, compute_positions
 from checker.record import Parameters
+from checker.report import expand_check_names
 from checker.series import Series
 from checker.statements import Attestation
 from checker.storm_metrics import list_rate_ratios
 from checker.verdict import Verdict
+from testbed.scenario import load_scenario
 
-PARAMETERS = Parameters(b"", b"", 5, 2, 16, 100, 1000)
+SCENARIOS = Path(__file__).parents[2] / "scenarios"
+PARAMETERS = Parameters(b"", b"", 5, 2, 16, 100, 1000, "node")
 
 
 @pytest.mark.parametrize("node_count", [1, 10, 500])
 def test_ranking_equals_brute_force(node_count):
     random = Random(node_count)
-    positions = {
-        i: compute_positions(i, 16) for i in (random.randbytes(32).hex() for _ in range(node_count))
-    }
-    placement = Placement(positions, 16)
+    counts = {random.randbytes(32).hex(): random.randint(1, 16) for _ in range(node_count)}
+    positions = {i: compute_positions(i, count) for i, count in counts.items()}
+    placement = Placement(counts)
     for key in (0, 2**64 - 1, *(random.getrandbits(64) for _ in range(50))):
         distances = sorted((min(p ^ key for p in own), i) for i, own in positions.items())
         assert placement.rank_nodes(key) == [i for _, i in distances[:CANDIDATE_COUNT]]
+
+
+@pytest.mark.parametrize("path", sorted(SCENARIOS.glob("*.toml")), ids=lambda path: path.stem)
+def test_every_scenario_requires_existing_checks(path):
+    assert "resources.exits" in expand_check_names(load_scenario(path).required_checks)
 
 
 def test_price_curve():

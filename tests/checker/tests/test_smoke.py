@@ -1,39 +1,35 @@
 """Runs the smoke scenario on the product, then falsifies its record to see each check fail."""
 
+import hashlib
 import json
 import os
 import shutil
 import sqlite3
 import subprocess
 import sys
-from itertools import pairwise
 from pathlib import Path
 
 import pytest
 
-from checker.record import Record
-from checker.report import CHECKS, run_check
+from checker.books import Payment
+from checker.goodput import Window
+from checker.record import Record, RecordError, get_end_s
+from checker.report import CHECKS, create_report, run_check
 from checker.run import Run
+from checker.tests.falsifications import (
+    FALSIFICATIONS,
+    fail_read_after_faults,
+    fail_read_beside_destroyed_chunk,
+    lose_copies,
+    lose_host,
+    repeat_upload,
+    verify_with_signers_as_holders,
+)
+from testbed.segments import list_intact_records
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="the test bed needs root")
 
 REPOSITORY = Path(__file__).parents[3]
-# The scenario has no evidence for these, or only by chance.
-OPTIONAL_CHECKS = {
-    "admission.withdrawal",
-    "admission.withdrawn_peers",
-    "liveness.failed_disks",
-    "lookups.exact",
-    "P1.group",
-    "P1.power_loss",
-    "P1.repeated_receipts",
-    "P1.verified_holders",
-    "P2.errors",
-    "P3.restart_traffic",
-    "P3.standbys",
-    "P4.repeated_put",
-    "P5.goodput",
-}
 
 
 def run_module(*words):
@@ -60,11 +56,9 @@ def copied_directory(run_directory, tmp_path):
 def test_product_passes_every_check(run_directory):
     exit_status = run_module("checker", run_directory).returncode
     report = json.loads((run_directory / "report.json").read_text())
-    unpassed = {name for name, check in report["checks"].items() if check["status"] != "passed"}
-    assert unpassed <= OPTIONAL_CHECKS
+    assert {name: report["checks"][name] for name in report["failed_checks"]} == {}
     # Other tests load the machine, so the shaper may add latency, which excuses no violation.
     assert all("shaper was saturated" in reason for reason in report["invalid_reasons"])
-    assert all(check["violation_count"] == 0 for check in report["checks"].values())
     assert exit_status == (1 if report["invalid_reasons"] else 0)
     assert (run_directory / "timeline.png").stat().st_size > 0
 
@@ -98,219 +92,105 @@ def test_falsified_books_fail(copied_directory, name, statement):
     assert run_check(Run(Record(copied_directory)), name).status == "failed"
 
 
-def get_first_chunk(record):
-    return record.list_commands("receipts")[0]["stdout"]["chunks"][0]
-
-
-def update_command(operation, **fields):
-    return lambda record: record.list_commands(operation)[-1].update(fields)
-
-
-def update_statuses(**fields):
-    def update(record):
-        for change in record.get_events("status")[-1]["changes"].values():
-            change.update(fields)
-
-    return update
-
-
-def update_inventories(function):
-    def update(record):
-        for event in record.get_events("inventory"):
-            for inventory in event["nodes"].values():
-                function(record, inventory)
-
-    return update
-
-
-def update_output(operation, **fields):
-    return lambda record: record.list_commands(operation)[-1]["stdout"].update(fields)
-
-
-def repeat_upload(record):
-    """The repetition reports the first run's payments again, and gets the same receipts."""
-    receipts = record.list_commands("receipts")[0]
-    put = next(put for put in record.list_commands("put") if put["upload"] == receipts["upload"])
-    record.get_events("command").append(put | {"operation": "repeated_put"})
-    record.get_events("command").append(receipts | {"operation": "repeated_receipts"})
-
-
-def verify_with_signers_as_holders(record):
-    receipts = record.list_commands("receipts")[0]
-    chunks = [
-        chunk | {"group": [], "holders": [receipt["node_id"] for receipt in chunk["receipts"]]}
-        for chunk in receipts["stdout"]["chunks"]
-    ]
-    output = {"chunks": chunks, "under_replicated_count": 0}
-    record.get_events("command").append(receipts | {"operation": "verify", "stdout": output})
-
-
-def hide_missing_member(record):
-    verify_with_signers_as_holders(record)
-    record.list_commands("verify")[0]["stdout"]["chunks"][0]["group"] = ["absent member"]
-
-
-def hang_read(record):
-    read = next(read for read in record.list_commands("cat") if read["client"] in record.clients)
-    read.update(elapsed_s=200, exit_status=-9, killed_by="timeout")
-
-
-def delay_upload(record):
-    record.list_commands("put")[0].update(elapsed_s=300, delay_times_s=[])
-
-
-def forge_receipt(record):
-    get_first_chunk(record)["receipts"][0]["signature"] = "00" * 64
-
-
-def repeat_receipt(record):
-    chunk = get_first_chunk(record)
-    chunk["receipts"] = chunk["receipts"][:1] * 3
-
-
-def keep_two_quotes(record):
-    for command in record.list_commands("receipts"):
-        for chunk in command["stdout"]["chunks"]:
-            del chunk["quotes"][2:]
-
-
-def activate_nodes_early(record):
-    """Only active nodes refute a rank, and load delays their activation."""
-    for event in record.get_events("status"):
-        for change in event["changes"].values():
-            change["position_count"] = record.parameters.position_count
-
-
-def take_receipts_of_other_chunks(record):
-    activate_nodes_early(record)
-    for command in record.list_commands("receipts"):
-        chunks = command["stdout"]["chunks"]
-        for chunk, other in pairwise(chunks):
-            chunk["receipts"] = other["receipts"]
-
-
-def lose_store_with_power(record):
-    """Every node has an empty store after a power loss at the end of the run."""
-    for started in list(record.get_events("node_started")):
-        record.get_events("node_started").append(started | {"t": 202, "chunks": []})
-        for time_s, operation in ((200, "drop_unsynced_writes"), (201, "start")):
-            action = {"kind": "action", "target": started["target"], "operation": operation}
-            details = {"t": time_s, "started": time_s, "arguments": {}, "result": {"snapshot": ""}}
-            record.get_events("action").append(action | details | {"fault_index": 0})
-
-
-def debit_twice(record):
-    record.list_commands("wallet_balance")[0]["stdout"]["balance"] -= 100
-
-
-def lose_copies(record):
-    record.get_events("inventory")[-1]["t"] += 600
-    for inventory in list(record.get_events("inventory")[-1]["nodes"].values())[::2]:
-        inventory["chunks_removed"] = [
-            a for e in record.get_events("saved") for a in e["addresses"]
-        ]
-
-
-def lose_copies_of_stable_groups(record):
-    activate_nodes_early(record)
-    lose_copies(record)
-
-
-def copy_everywhere(record):
-    activate_nodes_early(record)
-    for inventory in record.get_events("inventory")[-1]["nodes"].values():
-        inventory["chunks_added"] = record.get_events("saved")[-1]["addresses"]
-
-
-def admit_undialable_node(record, inventory):
-    node = next(node for node in record.plan["nodes"] if node["reachability"] == "drop")
-    inventory["undialable_peers"] = ["{address}:{port}".format(**node["advertise"])]
-
-
-def evict_all_peers(record):
-    peers = [[event["node_id"], ""] for event in record.get_events("node_started")]
-    for inventory in record.get_events("inventory")[-1]["nodes"].values():
-        inventory["peers_removed"] = peers
-
-
-def count_early_eviction(record):
-    for event in record.get_events("status"):
-        event["changes"].setdefault("node-0", {})["eviction_count"] = 1
-
-
-def add_unnoticed_fault(record, operation, **arguments):
-    action = {"kind": "action", "target": "node-0", "operation": operation}
-    details = {"t": 10, "started": 9, "arguments": arguments, "fault_index": 0}
-    record.get_events("action").append(action | details)
-
-
-def close_port_unnoticed(record):
-    add_unnoticed_fault(record, "set_reachability", reachability="drop")
-
-
-def keep_undialable_peer(record):
-    close_port_unnoticed(record)
-    record.get_events("inventory")[-1]["t"] += 600
-
-
-def hang_disk_unnoticed(record):
-    activate_nodes_early(record)
-    add_unnoticed_fault(record, "set_disk", delay_ms=60_000)
-
-
-def exit_unplanned(record):
-    event = {"kind": "unplanned_exit", "t": 130, "target": "node-0", "exit_status": -6}
-    record.get_events("unplanned_exit").append(event | {"log_tail": ""})
-
-
-FALSIFICATIONS = [
-    ("P1.receipts", forge_receipt),
-    ("P1.receipts", repeat_receipt),
-    ("P1.receipts", take_receipts_of_other_chunks),
-    ("P1.group", take_receipts_of_other_chunks),
-    ("P1.power_loss", lose_store_with_power),
-    ("P1.retrievable", update_command("get", exit_status=75)),
-    ("P1.deletions", lose_copies),
-    ("P1.verified_holders", hide_missing_member),
-    ("P1.catalog", update_output("catalog", entries=[])),
-    ("P2.endings", hang_read),
-    ("P2.bytes", update_command("get", output_sha256="00")),
-    ("P2.bytes", update_command("cat", output_sha256="00")),
-    ("P2.errors", update_command("get", exit_status=1, stdout={"error": {"code": "not_found"}})),
-    ("P3.repair", lose_copies),
-    ("P3.repair_120_s", lose_copies),
-    ("P3.standbys", lose_copies_of_stable_groups),
-    ("P3.destinations", copy_everywhere),
-    ("P4.debits", debit_twice),
-    ("P4.reported_amounts", update_output("put", paid_amount=10**9)),
-    ("P4.repeated_put", repeat_upload),
-    ("P4.agreed_price", keep_two_quotes),
-    ("P5.endings", update_command("put", exit_status=-9, killed_by="timeout")),
-    ("P5.success", update_command("put", exit_status=75)),
-    ("P5.silence", update_command("put", stderr_times_s=[], elapsed_s=11)),
-    ("P5.delay_reasons", delay_upload),
-    ("P5.sent_bytes", update_output("put", sent_bytes=100 << 20)),
-    ("admission.tables", update_inventories(admit_undialable_node)),
-    ("admission.states", update_statuses(state="active")),
-    ("admission.withdrawal", close_port_unnoticed),
-    ("admission.withdrawn_peers", keep_undialable_peer),
-    ("liveness.evictions", count_early_eviction),
-    ("liveness.active", update_statuses(position_count=0)),
-    ("liveness.healthy_peers", evict_all_peers),
-    ("liveness.dead_peers", update_inventories(lambda _, item: item.pop("peers_removed", None))),
-    ("liveness.returned_peers", evict_all_peers),
-    ("liveness.failed_disks", hang_disk_unnoticed),
-    ("resources.node_memory", update_statuses(peak_rss_kib=65 * 1024)),
-    ("resources.client_memory", update_command("put", peak_rss_kib=513 * 1024)),
-    ("resources.exits", exit_unplanned),
-]
-
-
 @pytest.mark.parametrize(("name", "falsify"), FALSIFICATIONS)
 def test_falsified_record_fails(copied_directory, name, falsify):
     record = Record(copied_directory)
     falsify(record)
     assert run_check(Run(record), name).status == "failed"
+
+
+def test_undecided_check_fails_the_run(copied_directory):
+    record = Record(copied_directory)
+    lose_copies(record)
+    record.get_events("inventory")[-1]["t"] -= 600
+    report = create_report(Run(record))
+    assert report["checks"]["P3.repair"]["status"] == "undecided"
+    assert "P3.repair" in report["failed_checks"]
+
+
+def test_required_check_without_evidence_fails_the_run(copied_directory):
+    record = Record(copied_directory)
+    record.summary["valid"] = True
+    record.plan["scenario"]["required_checks"] = ["P5.*"]
+    report = create_report(Run(record))
+    assert (report["result"], report["failed_checks"]) == ("failed", ["P5.goodput"])
+
+
+@pytest.mark.parametrize("target", ["node-0", "ledger", "network", "live-0"])
+def test_unknown_action_is_refused(copied_directory, target):
+    record = Record(copied_directory)
+    record.get_events("action")[-1].update(target=target, operation="unplug")
+    with pytest.raises(RecordError, match=f"'unplug' on {target}"):
+        Run(record)
+
+
+def test_destroyed_chunk_excuses_a_read_that_names_it(copied_directory):
+    record = Record(copied_directory)
+    fail_read_beside_destroyed_chunk(record, chunk_index=0)
+    assert run_check(Run(record), "P1.retrievable").status == "passed"
+
+
+def test_report_counts_the_uses_of_a_grace_period(copied_directory):
+    record = Record(copied_directory)
+    fail_read_after_faults(("set_reachability", {"reachability": "drop"}), time_s=230)(record)
+    report = create_report(Run(record))
+    assert report["checks"]["P1.retrievable"]["status"] == "passed"
+    assert report["grace_periods"]["handoff"] == {"bound_s": 180, "case_count": 1}
+
+
+def test_earlier_overload_excuses_no_failed_upload(copied_directory, monkeypatch):
+    record = Record(copied_directory)
+    put = record.list_commands("put")[-1]
+    put["exit_status"] = 75
+    for age_s, expected_status in ((20, "passed"), (40, "failed")):
+        windows = [Window(int(get_end_s(put)) - age_s, 0, is_overloaded=True)]
+        monkeypatch.setattr("checker.checks.progress.list_windows", lambda _, w=windows: w)
+        assert run_check(Run(record), "P5.success").status == expected_status
+
+
+def test_unfinished_upload_that_paid_for_a_variant_fails(run_directory):
+    record = Record(run_directory)
+    receipts = record.list_commands("receipts")[0]
+    record.get_events("command").remove(receipts)
+    run = Run(record)
+    assert run_check(run, "P4.content").status == "passed"
+
+    address = receipts["stdout"]["chunks"][0]["address"]
+    path = run_directory / "work" / next(p for p, store in run.stores.items() if address in store)
+    payload = next(item.payload for item in list_intact_records(path) if item.address == address)
+    key = hashlib.sha256(b"larkspur variant\x01").hexdigest()
+    command = ["openssl", "enc", "-aes-256-ctr", "-K", key, "-iv", "00" * 16]
+    variant = subprocess.check_output(command, input=bytes(payload))
+    payment = Payment(hashlib.sha256(variant).hexdigest(), price=1000, journal_id=0)
+    run.payments_by_client[receipts["client"]].append(payment)
+    assert run_check(run, "P4.content").status == "failed"
+
+
+def test_overpriced_payment_of_an_unsaved_chunk_fails(copied_directory):
+    with sqlite3.connect(copied_directory / "ledger.sqlite") as database:
+        database.execute(
+            "UPDATE payments SET address = zeroblob(32), price = 136"
+            " WHERE address = (SELECT min(address) FROM payments)"
+        )
+    verdict = run_check(Run(Record(copied_directory)), "P4.agreed_price")
+    assert "chunk 000000000000 cost {136}" in verdict.violations[0]
+
+
+def test_late_loss_of_a_host_hides_no_missed_repair(copied_directory):
+    record = Record(copied_directory)
+    lose_copies(record)
+    lose_host(record, "node-0", 800)
+    assert run_check(Run(record), "P3.repair").status == "failed"
+
+
+@pytest.mark.parametrize("time_s", [0, 134])
+def test_lost_host_fails_no_promise_of_its_receipts(copied_directory, time_s):
+    record = Record(copied_directory)
+    lose_host(record, "node-0", time_s)
+    report = create_report(Run(record))
+    assert report["host_faults"] == [{"kind": "host_lost", "host": 1, "t": time_s}]
+    checks = [check for name, check in report["checks"].items() if name.startswith(("P1", "P4"))]
+    assert [check["violations"] for check in checks if check["violations"]] == []
 
 
 def test_every_check_is_documented():

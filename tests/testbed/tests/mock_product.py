@@ -80,7 +80,10 @@ def run_client() -> None:
     elif "put" in WORDS:
         output["link"] = save_upload()
     elif "receipts" in WORDS:
-        output["chunks"] = [{"address": "00" * 32, "price": 2}, {"address": "ff" * 32, "price": 3}]
+        output["chunks"] = [
+            {"address": byte * 32, "price": price, "receipts": []}
+            for byte, price in (("00", 2), ("ff", 3))
+        ]
     elif "get" in WORDS:
         shutil.copytree(STORE / get_word_after("get"), get_word_after("get", 2))
     elif "cat" in WORDS:

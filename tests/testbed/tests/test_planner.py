@@ -7,6 +7,7 @@ import pytest
 from testbed.client import Client
 from testbed.errors import ScenarioError
 from testbed.firewall import Firewall
+from testbed.holder_faults import HolderFaults
 from testbed.placement import Hosts
 from testbed.planner import create_plan, scale_nodes
 from testbed.scenario import Behavior, FaultKind, load_scenario
@@ -34,7 +35,8 @@ def test_every_scenario_plans_only_operations_that_exist(path, hosts):
     if path.stem in ("scale-idle", "scale-5000", "full-scale", "full-scale-one-core"):
         hosts = create_hosts(600)
     plan = create_plan(scenario, hosts)
-    classes = {"ledger": Ledger, "network": Firewall} | {node.name: Node for node in plan.nodes}
+    classes = {"ledger": Ledger, "network": Firewall, "holders": HolderFaults}
+    classes |= {node.name: Node for node in plan.nodes}
     for action in plan.actions:
         assert hasattr(classes.get(action.target, Client), action.operation)
         assert 0 <= action.at_s < scenario.duration_s

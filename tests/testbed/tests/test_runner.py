@@ -128,6 +128,36 @@ def test_hosts_run_independently_resume_and_merge(start_testbed, tmp_path):
     assert "another plan" in (tmp_path / "run/run.json").read_text()
 
 
+def test_late_and_lost_node_hosts_are_faults_of_a_valid_run(start_testbed, tmp_path):
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    (tmp_path / "hosts").write_text("".join(f"127.0.0.{number}\n" for number in range(2, 7)))
+    options = ["--hosts", "hosts", "--client-host-count", 1, "--set", "duration_s=6"]
+    options += ["--set", "faults=[{kind='client-crash',at_s=1,target_class='crashing'}]"]
+    assert start_testbed("prepare", *options, "--output", "ledger").wait() == 0
+    host_options = [*options, "--ledger", "ledger", "--start-time", time.time() + 5]
+
+    def start_host(index):
+        paths = [f"--work=work{index}", f"--output=out{index}"]
+        return start_testbed("host", *host_options, f"--index={index}", *paths)
+
+    # Host 2 dies, host 3 is late, and host 4 never starts.
+    ledger_host, client_host, dying_host = map(start_host, range(3))
+    wait_for_text(tmp_path / "out2/events.jsonl", '"action"')
+    os.killpg(dying_host.pid, signal.SIGKILL)
+    hosts = (dying_host, start_host(3), ledger_host, client_host)
+    assert [host.wait() for host in hosts] == [-signal.SIGKILL, 0, 0, 0]
+
+    run = tmp_path / "run"
+    merge_options = [*options, "--inputs", "out{index}", "--output", run]
+    assert start_testbed("merge", *merge_options).wait() == 0
+    assert {event["host"] for event in find_events(run, "host_lost")} == {2, 4}
+    assert find_events(run, "host_late", host=3)
+
+    (tmp_path / "out1/events.jsonl.xz").unlink()
+    assert start_testbed("merge", *merge_options).wait() == 1
+    assert "hosts [1], which have the ledger or clients" in (run / "run.json").read_text()
+
+
 def test_ranges_of_one_upload_are_read_on_several_hosts(start_testbed, tmp_path):
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     (tmp_path / "hosts").write_text("127.0.0.2\n127.0.0.3\n127.0.0.4\n127.0.0.5\n")
