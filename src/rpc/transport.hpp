@@ -20,6 +20,7 @@ using MethodId = uint16_t;
 
 inline constexpr size_t kMaxBodySize = 512 * kKiB;
 inline constexpr size_t kMaxPayloadSize = kMaxChunkSize;
+inline constexpr Duration kMaxCallDuration = 10min;
 
 // The class of a request and of its response. Bodies are sent before any queued payload bytes;
 // client and urgent repair payloads share a link, and background payloads yield to both.
@@ -46,6 +47,12 @@ struct CallOptions {
   size_t max_response_payload_size = 0;
   // Dials a new connection for this call alone, to test reachability.
   bool use_fresh_connection = false;
+  // Calls with different indexes use different connections, because packet loss limits the rate of
+  // each one.
+  uint8_t flow_index = 0;
+  // Renews `timeout` whenever the call's connection has moved payload bytes during it, up to
+  // kMaxCallDuration in all.
+  bool is_idle_timeout = false;
 };
 
 struct CallResult {

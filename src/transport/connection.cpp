@@ -136,6 +136,7 @@ Result<> Connection::dispatch_frames(std::string_view plaintext) {
 Result<> Connection::receive_data(IncomingMessage& message, std::string_view bytes) {
   ASSIGN_OR_RETURN(const size_t payload_size, message.append_bytes(bytes));
   counters_.received_message_bytes += bytes.size();
+  counters_.payload_bytes += payload_size;
   context_.statistics.received_payload_bytes += payload_size;
   return {};
 }
@@ -203,6 +204,7 @@ void Connection::encrypt_bulk_items() {
   while (capacity > 0 && send_queue_.has_payload()) {
     const SendItem item = send_queue_.take_payload(capacity);
     capacity -= item.content.size();
+    counters_.payload_bytes += item.content.size();
     context_.statistics.sent_payload_bytes += item.content.size();
     encrypt_item(item);
   }

@@ -56,6 +56,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     uint64_t received_bytes = 0;
     // The body and payload bytes of open streams.
     uint64_t received_message_bytes = 0;
+    uint64_t payload_bytes = 0;  // In both directions.
     uint64_t upload_limiter_wait_count = 0;
   };
 

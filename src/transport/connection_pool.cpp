@@ -37,7 +37,7 @@ Task<Result<CallResult>> ConnectionPool::call(Destination destination, MethodId 
   const TimePoint deadline = context_.loop.get_time() + options.timeout;
   for (bool is_first_attempt = true;; is_first_attempt = false) {
     CO_ASSIGN_OR_RETURN(const ConnectionPointer connection,
-                        find_or_queue_connection(destination, options.use_fresh_connection));
+                        find_or_queue_connection(destination, options));
     auto outcome = co_await connection->run_call(method, request, options);
     options.timeout = deadline - context_.loop.get_time();
     if (!outcome.was_stale || !is_first_attempt || options.timeout <= 0s) {
@@ -47,8 +47,8 @@ Task<Result<CallResult>> ConnectionPool::call(Destination destination, MethodId 
 }
 
 const OutboundConnection* ConnectionPool::find_open_connection(const PublicKey& key) const {
-  for (auto entry = current_connections_.lower_bound({key, {}});
-       entry != current_connections_.end() && entry->first.first == key; ++entry) {
+  for (auto entry = current_connections_.lower_bound({key, {}, 0});
+       entry != current_connections_.end() && std::get<0>(entry->first) == key; ++entry) {
     if (entry->second->is_reusable() && entry->second->get_peer_key()) return entry->second.get();
   }
   return nullptr;
@@ -77,8 +77,9 @@ void ConnectionPool::disconnect(const PublicKey& key) {
 }
 
 Result<ConnectionPool::ConnectionPointer> ConnectionPool::find_or_queue_connection(
-    const Destination& destination, bool is_fresh) {
-  const std::pair index_key(destination.key, destination.endpoint);
+    const Destination& destination, const CallOptions& options) {
+  const bool is_fresh = options.use_fresh_connection;
+  const std::tuple index_key(destination.key, destination.endpoint, options.flow_index);
   const auto entry = current_connections_.find(index_key);
   if (!is_fresh && entry != current_connections_.end() && entry->second->is_reusable()) {
     return entry->second;
@@ -106,11 +107,7 @@ void ConnectionPool::handle_change(OutboundConnection& connection) {
     std::erase(dialling_connections_, &connection);
   if (connection.is_closed()) {
     const auto is_same = [&](const ConnectionPointer& other) { return other.get() == &connection; };
-    const Destination& destination = connection.get_destination();
-    const auto entry = current_connections_.find({destination.key, destination.endpoint});
-    if (entry != current_connections_.end() && is_same(entry->second)) {
-      current_connections_.erase(entry);
-    }
+    std::erase_if(current_connections_, [&](const auto& entry) { return is_same(entry.second); });
     if (std::erase_if(dialled_connections_, is_same) == 0) queued_connections_.remove_if(is_same);
   }
   if (!queued_connections_.empty()) schedule_dials(0s);

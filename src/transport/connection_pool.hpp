@@ -26,7 +26,8 @@ class ConnectionPool {
   using ConnectionPointer = std::shared_ptr<OutboundConnection>;
 
   const OutboundConnection* find_open_connection(const PublicKey& key) const;
-  Result<ConnectionPointer> find_or_queue_connection(const Destination& destination, bool is_fresh);
+  Result<ConnectionPointer> find_or_queue_connection(const Destination& destination,
+                                                     const CallOptions& options);
   void handle_change(OutboundConnection& connection);
   void schedule_dials(Duration delay);
   void start_dials();
@@ -41,8 +42,10 @@ class ConnectionPool {
   std::list<ConnectionPointer> queued_connections_;
   std::vector<ConnectionPointer> dialled_connections_;
   std::vector<const OutboundConnection*> dialling_connections_;  // Those still in their handshake.
-  // The connection that the next call to each destination uses, unless it is retired.
-  std::map<std::pair<std::optional<PublicKey>, Endpoint>, ConnectionPointer> current_connections_;
+  // The connection that the next call to each destination and flow index uses, unless it is
+  // retired.
+  std::map<std::tuple<std::optional<PublicKey>, Endpoint, uint8_t>, ConnectionPointer>
+      current_connections_;
   Timer dial_timer_;
 };
 

@@ -71,6 +71,28 @@ TEST_F(ConnectionPoolTest, DoesNotReuseConnectionForAnotherEndpoint) {
   EXPECT_THAT(call(client, moved, kEcho), fails_with(ErrorCode::kConnectionFailed, "refused"));
 }
 
+TEST_F(ConnectionPoolTest, KeepsOneConnectionPerFlowIndex) {
+  const Peer server = start_peer();
+  const Peer client = start_peer();
+  CallOptions options = make_options();
+  for (const uint8_t flow_index : {0, 1, 0, 1}) {
+    options.flow_index = flow_index;
+    ASSERT_THAT(call(client, server.destination, kEcho, {}, options), succeeds());
+  }
+  EXPECT_EQ(client->get_statistics().dial_count, 2);
+}
+
+TEST_F(ConnectionPoolTest, IdleTimeoutEndsOnlyACallWithoutProgress) {
+  const Peer server = start_peer();
+  const Peer client = start_peer({.download_rate_limit = 300 * kKiB});
+  CallOptions options = make_options(2s);
+  options.is_idle_timeout = true;
+  EXPECT_THAT(call(client, server.destination, kDownload, {}, options), succeeds());
+  options.timeout = 50ms;
+  EXPECT_THAT(call(client, server.destination, kHang, {}, options),
+              fails_with(ErrorCode::kTimeout, "timed out"));
+}
+
 TEST_F(ConnectionPoolTest, RedialsPeerThatRestarted) {
   TransportOptions options{.key_pair = generate_key_pair()};
   Peer server = start_peer(options);

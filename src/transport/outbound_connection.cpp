@@ -88,7 +88,13 @@ Task<OutboundConnection::Outcome> OutboundConnection::run_call(MethodId method,
   const ScopeExit cancel_if_running([&] {
     if (!call.outcome) cancel_call(call, {}, false);
   });
-  co_await call.finished.wait_for(options.timeout);
+  uint64_t payload_bytes = 0;
+  do {
+    payload_bytes = get_counters().payload_bytes;
+    co_await call.finished.wait_for(options.timeout);
+  } while (!call.outcome && options.is_idle_timeout &&
+           get_counters().payload_bytes > payload_bytes &&
+           context.loop.get_time() - call.start_time < kMaxCallDuration);
   if (!call.outcome) cancel_call(call, describe_timeout(options.timeout), true);
   call.outcome->was_stale &= was_established;
   co_return std::move(*call.outcome);

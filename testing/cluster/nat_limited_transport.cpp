@@ -20,10 +20,12 @@ Task<Result<CallResult>> NatLimitedTransport::call(Destination destination, Meth
   const TimePoint deadline = loop_.get_time() + options.timeout;
   if (const auto entry = connections_.find(key);
       entry != connections_.end() && entry->second.call_count == 0 && !is_connected(key)) {
+    connection_count_ -= entry->second.flow_indexes.size();
     connections_.erase(entry);
   }
-  if (!connections_.contains(key) &&
-      !co_await run_with_timeout(loop_, options.timeout, open_connection(key))) {
+  if (!has_connection(key, options.flow_index) &&
+      !co_await run_with_timeout(loop_, options.timeout,
+                                 open_connection(key, options.flow_index))) {
     co_return make_error(ErrorCode::kBusy, "the call waited for a dial until its timeout");
   }
   ++connections_[key].call_count;
@@ -47,17 +49,24 @@ TransportStatistics NatLimitedTransport::get_statistics() const {
   return statistics;
 }
 
-Task<Result<>> NatLimitedTransport::open_connection(PublicKey key) {
+bool NatLimitedTransport::has_connection(const PublicKey& key, uint8_t flow_index) const {
+  const auto entry = connections_.find(key);
+  return entry != connections_.end() && entry->second.flow_indexes.contains(flow_index);
+}
+
+Task<Result<>> NatLimitedTransport::open_connection(PublicKey key, uint8_t flow_index) {
   const Semaphore::Permit turn = co_await dial_queue_.acquire();
-  if (connections_.contains(key)) co_return {};
+  if (has_connection(key, flow_index)) co_return {};
   if (const Duration delay = dial_bucket_.get_delay(1, loop_.get_time()); delay > 0s) {
     co_await sleep_for(loop_, delay);
   }
-  while (connections_.size() >= max_connection_count_ && !close_idle_connection()) {
+  while (connection_count_ >= max_connection_count_ && !close_idle_connection()) {
     co_await call_finished_.wait();
   }
   dial_bucket_.remove_tokens(1, loop_.get_time());
   ++dial_count_;
+  ++connection_count_;
+  connections_[key].flow_indexes.insert(flow_index);
   connections_[key].last_use_time = loop_.get_time();
   co_return {};
 }
@@ -68,6 +77,7 @@ bool NatLimitedTransport::close_idle_connection() {
   });
   if (oldest->second.call_count > 0) return false;
   disconnect(oldest->first);
+  connection_count_ -= oldest->second.flow_indexes.size();
   connections_.erase(oldest);
   return true;
 }

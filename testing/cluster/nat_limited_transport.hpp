@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "core/condition.hpp"
 #include "core/semaphore.hpp"
@@ -26,12 +27,15 @@ class NatLimitedTransport final : public ForwardingTransport {
   TransportStatistics get_statistics() const override;
 
  private:
+  // The connections to one peer, which are closed together.
   struct Connection {
+    std::set<uint8_t> flow_indexes;
     size_t call_count = 0;
     TimePoint last_use_time;
   };
 
-  Task<Result<>> open_connection(PublicKey key);
+  bool has_connection(const PublicKey& key, uint8_t flow_index) const;
+  Task<Result<>> open_connection(PublicKey key, uint8_t flow_index);
   // Closes the least recently used idle connection, if there is one.
   bool close_idle_connection();
 
@@ -41,6 +45,7 @@ class NatLimitedTransport final : public ForwardingTransport {
   Semaphore dial_queue_;
   Condition call_finished_;
   std::map<PublicKey, Connection> connections_;
+  size_t connection_count_ = 0;
   uint64_t dial_count_ = 0;
 };
 

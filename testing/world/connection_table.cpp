@@ -12,9 +12,9 @@ constexpr Duration kContactLifetime = 10min;
 }  // namespace
 
 void ConnectionTable::record_use(const PublicKey& key, const Endpoint& endpoint,
-                                 uint32_t peer_instance) {
-  connections_by_key_prefix_[key.get_prefix()] = {endpoint, host_.address, peer_instance,
-                                                  host_.loop.get_time()};
+                                 uint32_t peer_instance, uint8_t flow_index) {
+  connections_by_key_prefix_[key.get_prefix() + flow_index] = {
+      endpoint, host_.address, peer_instance, host_.loop.get_time()};
 }
 
 void ConnectionTable::record_silence(const PublicKey& key, TimePoint call_start_time) {
@@ -28,8 +28,8 @@ void ConnectionTable::record_silence(const PublicKey& key, TimePoint call_start_
   }
 }
 
-void ConnectionTable::close_connection(const PublicKey& key) {
-  connections_by_key_prefix_.erase(key.get_prefix());
+void ConnectionTable::close_connection(const PublicKey& key, uint8_t flow_index) {
+  connections_by_key_prefix_.erase(key.get_prefix() + flow_index);
 }
 
 size_t ConnectionTable::count_connections() const {
@@ -42,8 +42,9 @@ bool ConnectionTable::is_open(const Connection& connection) const {
          host_.loop.get_time() - connection.last_used_time <= kIdleTimeout;
 }
 
-const ConnectionTable::Connection* ConnectionTable::find_connection(const PublicKey& key) const {
-  const auto entry = connections_by_key_prefix_.find(key.get_prefix());
+const ConnectionTable::Connection* ConnectionTable::find_connection(const PublicKey& key,
+                                                                    uint8_t flow_index) const {
+  const auto entry = connections_by_key_prefix_.find(key.get_prefix() + flow_index);
   return entry != connections_by_key_prefix_.end() && is_open(entry->second) ? &entry->second
                                                                              : nullptr;
 }

@@ -21,13 +21,14 @@ class ConnectionTable {
   explicit ConnectionTable(Host& host) : host_(host) {}
 
   // Opens the connection to `key`, or restarts its idle timeout.
-  void record_use(const PublicKey& key, const Endpoint& endpoint, uint32_t peer_instance);
+  void record_use(const PublicKey& key, const Endpoint& endpoint, uint32_t peer_instance,
+                  uint8_t flow_index = 0);
   // For a call that the peer's kernel acknowledged, but that got no answer. Closes the connection
   // once all calls have been unanswered for long.
   void record_silence(const PublicKey& key, TimePoint call_start_time);
-  void close_connection(const PublicKey& key);
+  void close_connection(const PublicKey& key, uint8_t flow_index = 0);
   // Returns null unless a connection to `key` is open.
-  const Connection* find_connection(const PublicKey& key) const;
+  const Connection* find_connection(const PublicKey& key, uint8_t flow_index = 0) const;
   size_t count_connections() const;
 
   void record_contact(const IpAddress& address);
@@ -39,6 +40,7 @@ class ConnectionTable {
   Host& host_;
   TimePoint next_prune_time_;
   boost::unordered_flat_map<uint32_t, TimePoint> contact_times_;
+  // The flow index is added to the prefix.
   boost::unordered_flat_map<uint64_t, Connection> connections_by_key_prefix_;
 };
 

@@ -49,7 +49,6 @@ Duration Network::occupy_link(TimePoint now, TimePoint& free_time, double bytes_
 
 Duration Network::draw_path_delay(Host& source, const Host& target, size_t size,
                                   int round_trip_count) {
-  constexpr size_t kSegmentSize = 1448;
   constexpr Duration kMinRetransmissionTimeout = 200ms;
   const Duration latency = std::max(kLookahead, source.link.latency + target.link.latency);
   Duration delay = latency * (1 + 2 * round_trip_count);

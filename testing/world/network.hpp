@@ -7,6 +7,7 @@
 #include "core/endpoint.hpp"
 #include "core/random.hpp"
 #include "rpc/transport.hpp"
+#include "testing/world/congestion_window.hpp"
 #include "testing/world/disk.hpp"
 #include "testing/world/scheduler.hpp"
 
@@ -30,6 +31,12 @@ struct Link {
   double loss_fraction = 0;
   double up_bytes_per_second = 125e6;
   double down_bytes_per_second = 125e6;
+  // Of the payloads that the host sends.
+  CongestionControl congestion_control = CongestionControl::kFixedWindow;
+  // A burst that waits for longer counts as lost for its sender's window, but still arrives.
+  Duration queue_limit = 100ms;
+  // Lets small packets pass the queued payload bytes.
+  bool has_fair_queueing = true;
 };
 
 // Sees the requests of a host, on the thread of that host.
@@ -91,27 +98,39 @@ class Network {
   bool acknowledges_bytes(const Host& source, const Endpoint& endpoint) const;
 
   // Sends `size` bytes after `round_trip_count` round trips of set-up. A bulk packet waits for the
-  // packets before it on both links; any other passes them, as on a fair-queueing link. A loss
+  // packets before it on both links; any other passes them on a fair-queueing link. A loss
   // costs a retransmission delay. `deliver(target, downlink_delay)` runs on the target's loop, with
   // the time that the packet still needs to cross the downlink.
   template <typename Deliver>
   void send_packet(Host& source, const IpAddress& address, size_t size, bool is_bulk,
                    int round_trip_count, Deliver deliver) {
     Host* target = find_route(source, address);
-    const Duration uplink_delay = occupy_link(source.loop.get_time(), source.uplink_free_time,
-                                              source.link.up_bytes_per_second, size, is_bulk);
+    Duration uplink_delay = is_bulk ? 0s : get_small_packet_delay(source, source.uplink_free_time);
+    uplink_delay += occupy_link(source.loop.get_time(), source.uplink_free_time,
+                                source.link.up_bytes_per_second, size, is_bulk);
     if (target == nullptr) return;
     source.loop.send_event(
         target->loop, uplink_delay + draw_path_delay(source, *target, size, round_trip_count),
         [target, size, is_bulk, deliver = std::move(deliver)]() mutable {
           if (!target->is_online) return;
-          deliver(*target, occupy_link(target->loop.get_time(), target->downlink_free_time,
-                                       target->link.down_bytes_per_second, size, is_bulk));
+          const Duration queue_delay =
+              is_bulk ? 0s : get_small_packet_delay(*target, target->downlink_free_time);
+          const Duration downlink_delay =
+              occupy_link(target->loop.get_time(), target->downlink_free_time,
+                          target->link.down_bytes_per_second, size, is_bulk);
+          if (queue_delay == 0s) return deliver(*target, downlink_delay);
+          target->loop.schedule_timer(
+              queue_delay,
+              [target, deliver = std::move(deliver)]() mutable { deliver(*target, 0s); });
         });
   }
 
  private:
   Host* find_route(const Host& source, const IpAddress& address) const;
+  static Duration get_small_packet_delay(const Host& host, TimePoint free_time) {
+    if (host.link.has_fair_queueing) return 0s;
+    return std::clamp<Duration>(free_time - host.loop.get_time(), 0s, host.link.queue_limit);
+  }
   static Duration occupy_link(TimePoint now, TimePoint& free_time, double bytes_per_second,
                               size_t size, bool is_bulk);
   static Duration draw_path_delay(Host& source, const Host& target, size_t size,

@@ -5,8 +5,9 @@
 namespace larkspur::sim {
 namespace {
 
-constexpr size_t kBlockSize = 128 * kKiB;
-constexpr size_t kWindowBlockCount = 4;
+constexpr Duration kFlowLifetime = 60s;
+// IP, TCP and TLS, with an MTU of 1,500 bytes.
+constexpr size_t kSegmentOverhead = 55;
 
 }  // namespace
 
@@ -17,6 +18,11 @@ Stream::Stream(StreamTable& owner)
 
 Stream::~Stream() {
   table.streams_.erase(id);
+  if (flow) {
+    --flow->stream_count;
+    flow->unacknowledged_size -= unacknowledged_size;
+    flow->acknowledged.notify_all();
+  }
   if (peer.stream_id != 0 && !is_closed) table.send_reset(peer);
 }
 
@@ -42,17 +48,52 @@ Stream* StreamTable::find_stream(Host& host, const StreamAddress& address) {
   return entry == table->streams_.end() ? nullptr : entry->second;
 }
 
-Task<> StreamTable::send_blocks(Stream& stream, size_t size) {
-  for (size_t offset = 0; offset < size; offset += kBlockSize) {
-    const size_t block_size = std::min(kBlockSize, size - offset);
-    ++stream.unacknowledged_block_count;
-    statistics_.sent_payload_bytes += block_size;
-    send_to_peer(stream, block_size, true, [block_size](Stream& receiver, Duration downlink_delay) {
-      receiver.table.receive_block(receiver, block_size, downlink_delay);
+void StreamTable::attach_flow(Stream& stream, std::optional<uint8_t> flow_index) {
+  if (stream.flow) return;
+  if (const TimePoint now = host_.loop.get_time(); now >= next_prune_time_) {
+    next_prune_time_ = now + kFlowLifetime / 4;
+    std::erase_if(flows_, [&](const auto& entry) {
+      return entry.second->stream_count == 0 && now - entry.second->progress_time > kFlowLifetime;
     });
-    while (offset + block_size < size && stream.unacknowledged_block_count >= kWindowBlockCount) {
-      if (!co_await stream.changed.wait_for(kStallTimeout)) co_return;
+  }
+  std::shared_ptr<Flow>& flow =
+      flow_index ? flows_[{stream.peer.endpoint, *flow_index, stream.is_served()}] : stream.flow;
+  if (!flow) flow = std::make_shared<Flow>(host_);
+  ++flow->stream_count;
+  stream.flow = flow;
+}
+
+Task<> StreamTable::send_blocks(Stream& stream, size_t size) {
+  Flow& flow = *stream.flow;
+  const bool has_segments = host_.link.congestion_control != CongestionControl::kFixedWindow;
+  const Semaphore::Permit turn = co_await flow.turn.acquire();
+  if (flow.unacknowledged_size == 0) flow.window.restart_after_idle(host_.loop.get_time());
+  while (size > 0) {
+    // Rounding to the nearest burst keeps the mean of the bytes in flight at the window's size.
+    while (flow.unacknowledged_size + flow.window.get_burst_size() / 2 > flow.window.get_size()) {
+      if (!co_await flow.acknowledged.wait_for(kStallTimeout)) co_return;
     }
+    Block block{std::min(flow.window.get_burst_size(), size), host_.loop.get_time()};
+    draw_loss(block, host_.uplink_free_time - block.send_time);
+    size -= block.size;
+    stream.unacknowledged_size += block.size;
+    flow.unacknowledged_size += block.size;
+    statistics_.sent_payload_bytes += block.size;
+    send_to_peer(stream,
+                 block.size + (has_segments ? block.size * kSegmentOverhead / kSegmentSize : 0),
+                 true, [block](Stream& receiver, Duration downlink_delay) {
+                   receiver.table.receive_block(receiver, block, downlink_delay);
+                 });
+  }
+}
+
+void StreamTable::draw_loss(Block& block, Duration queue_delay) {
+  if (host_.link.congestion_control == CongestionControl::kFixedWindow) return;
+  const double segment_count = static_cast<double>(block.size) / kSegmentSize;
+  if (queue_delay > host_.link.queue_limit) {
+    block.loss = CongestionWindow::Loss::kOverflow;
+  } else if (host_.random.generate_fraction() < host_.link.loss_fraction * segment_count) {
+    block.loss = std::max(block.loss, CongestionWindow::Loss::kRandom);
   }
 }
 
@@ -61,15 +102,24 @@ StreamTable* StreamTable::find_table(Host& host, uint16_t port) {
   return entry == host.stream_tables_by_port.end() ? nullptr : entry->second;
 }
 
-void StreamTable::receive_block(Stream& receiver, size_t size, Duration downlink_delay) {
-  statistics_.received_payload_bytes += size;
-  receiver.received_size += size;
+void StreamTable::receive_block(Stream& receiver, Block block, Duration downlink_delay) {
+  draw_loss(block, downlink_delay - from_seconds(static_cast<double>(block.size) /
+                                                 host_.link.down_bytes_per_second));
+  statistics_.received_payload_bytes += block.size;
+  receiver.received_size += block.size;
   receiver.receive_end_time = host_.loop.get_time() + downlink_delay;
+  if (receiver.flow) receiver.flow->progress_time = receiver.receive_end_time;
   receiver.changed.notify_all();
 
-  const auto acknowledge = [target = receiver.peer](Host& host, Duration) {
+  const auto acknowledge = [target = receiver.peer, block](Host& host, Duration) {
     if (Stream* stream = find_stream(host, target)) {
-      --stream->unacknowledged_block_count;
+      Flow& flow = *stream->flow;
+      flow.progress_time = host.loop.get_time();
+      flow.window.record_acknowledgement(block.size, block.send_time, flow.progress_time,
+                                         block.loss);
+      flow.unacknowledged_size -= block.size;
+      flow.acknowledged.notify_all();
+      stream->unacknowledged_size -= block.size;
       stream->changed.notify_all();
     }
   };

@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "core/condition.hpp"
+#include "core/semaphore.hpp"
 #include "testing/world/network.hpp"
 
 namespace larkspur::sim {
@@ -16,6 +17,19 @@ struct StreamAddress {
   uint64_t stream_id = 0;
 };
 
+// One end of a connection, as far as payloads are concerned.
+struct Flow {
+  explicit Flow(Host& host)
+      : window(host.link.congestion_control), turn(host.loop, 1), acknowledged(host.loop) {}
+
+  CongestionWindow window;
+  Semaphore turn;  // Payloads are sent one after another.
+  Condition acknowledged;
+  size_t stream_count = 0;
+  size_t unacknowledged_size = 0;
+  TimePoint progress_time;  // When payload bytes last arrived or were acknowledged.
+};
+
 // One end of a request. Destroying it resets the other end, unless `is_closed`.
 struct Stream {
   explicit Stream(StreamTable& owner);
@@ -24,12 +38,14 @@ struct Stream {
 
   virtual void handle_reset() = 0;
   virtual bool is_served() const { return false; }
+  bool has_progressed_since(TimePoint time) const { return flow && flow->progress_time > time; }
 
   StreamTable& table;
   uint64_t id;
   StreamAddress peer;
   bool is_closed = false;
-  size_t unacknowledged_block_count = 0;
+  std::shared_ptr<Flow> flow;  // Null unless the request or its response can have a payload.
+  size_t unacknowledged_size = 0;
   size_t received_size = 0;
   TimePoint receive_end_time;  // When the blocks received so far will have crossed the downlink.
   Condition changed;
@@ -74,13 +90,23 @@ class StreamTable {
     };
     network_.send_packet(host_, sender.peer.endpoint.address, size, is_bulk, 0, std::move(deliver));
   }
+  // Without `flow_index`, the stream gets a flow of its own.
+  void attach_flow(Stream& stream, std::optional<uint8_t> flow_index);
   Task<> send_blocks(Stream& stream, size_t size);
 
  private:
   friend Stream;
 
+  struct Block {
+    size_t size;
+    TimePoint send_time;
+    CongestionWindow::Loss loss = CongestionWindow::Loss::kNone;
+  };
+
   static StreamTable* find_table(Host& host, uint16_t port);
-  void receive_block(Stream& receiver, size_t size, Duration downlink_delay);
+  void receive_block(Stream& receiver, Block block, Duration downlink_delay);
+  // Marks `block` as lost if this host's link drops one of its segments.
+  void draw_loss(Block& block, Duration queue_delay);
   void send_reset(const StreamAddress& target);
 
   Network& network_;
@@ -89,6 +115,9 @@ class StreamTable {
   TransportStatistics& statistics_;
   uint64_t last_stream_id_;
   StreamMap streams_;
+  // By peer, flow index, and whether this side listens.
+  std::map<std::tuple<Endpoint, uint8_t, bool>, std::shared_ptr<Flow>> flows_;
+  TimePoint next_prune_time_;
 };
 
 }  // namespace larkspur::sim

@@ -60,6 +60,8 @@ struct SimulatedTransport::RequestPacket {
   Priority priority = Priority::kControl;
   Message message;
   TimePoint deadline{};
+  std::optional<uint8_t> flow_index{};  // See StreamTable::attach_flow.
+  bool shares_dial = false;             // An earlier call pays for the handshake.
 };
 
 struct SimulatedTransport::ServedRequest final : Stream, IncomingRequest {
@@ -76,6 +78,7 @@ struct SimulatedTransport::ServedRequest final : Stream, IncomingRequest {
 
   SimulatedTransport& transport;
   Payload payload;
+  std::optional<uint8_t> flow_index;
   Timer close_timer;
   Task<> task;
 };
@@ -93,13 +96,15 @@ void SimulatedTransport::ServedRequest::announce_stream(bool is_payload_requeste
 }
 
 Task<Result<Payload>> SimulatedTransport::ServedRequest::read_payload() {
+  EventLoop& loop = transport.host_.loop;
+  table.attach_flow(*this, flow_index);
   if (payload_size > 0) announce_stream(true);
   while (received_size < payload_size) {
-    if (!co_await changed.wait_for(kStallTimeout)) {
+    if (!co_await changed.wait_for(kStallTimeout) &&
+        !has_progressed_since(loop.get_time() - kStallTimeout)) {
       co_return make_error(ErrorCode::kTimeout, "the payload arrives below the minimum rate");
     }
   }
-  EventLoop& loop = transport.host_.loop;
   co_await sleep_for(loop, receive_end_time - loop.get_time());
   co_return std::move(payload);
 }
@@ -138,12 +143,22 @@ Task<Result<CallResult>> SimulatedTransport::call(Destination destination, Metho
                        method,
                        options.priority,
                        {std::move(request.body), copy_payload(request.payload)}};
+  // Fixed windows are independent, which is cheaper, unless the timeout depends on the connection.
+  if (options.is_idle_timeout || host_.link.congestion_control != CongestionControl::kFixedWindow) {
+    packet.flow_index = options.flow_index;
+  }
+  if (request.payload.get_size() > 0 || options.max_response_payload_size > 0) {
+    streams_.attach_flow(call, packet.flow_index);
+  }
 
-  const auto* connection =
-      destination.key ? connections_.find_connection(*destination.key) : nullptr;
+  const auto* connection = destination.key
+                               ? connections_.find_connection(*destination.key, options.flow_index)
+                               : nullptr;
   if (connection != nullptr && connection->endpoint == destination.endpoint &&
       !options.use_fresh_connection) {
     packet.connected_instance = connection->peer_instance;
+  } else if (call.flow && call.flow->stream_count > 1) {
+    packet.shares_dial = true;
   } else if (call.dial_slot = dial_slots_.try_acquire(); !call.dial_slot) {
     const auto acquire = [](Semaphore& slots) -> Task<Result<Semaphore::Permit>> {
       co_return co_await slots.acquire();
@@ -157,14 +172,17 @@ Task<Result<CallResult>> SimulatedTransport::call(Destination destination, Metho
 
   const bool is_acknowledged =
       packet.connected_instance && network_.acknowledges_bytes(host_, destination.endpoint);
-  auto result = co_await exchange_messages(call, std::move(packet), deadline);
+  auto result = co_await exchange_messages(
+      call, std::move(packet), deadline,
+      options.is_idle_timeout ? std::optional(options.timeout) : std::nullopt);
   if (destination.key && !options.use_fresh_connection) {
     if (call.peer_instance) {
-      connections_.record_use(*destination.key, destination.endpoint, *call.peer_instance);
+      connections_.record_use(*destination.key, destination.endpoint, *call.peer_instance,
+                              options.flow_index);
     } else if (is_acknowledged && !result && result.error().code == ErrorCode::kTimeout) {
       connections_.record_silence(*destination.key, deadline - options.timeout);
     } else {
-      connections_.close_connection(*destination.key);
+      connections_.close_connection(*destination.key, options.flow_index);
     }
   }
   if (result && result->message.payload.get_size() > options.max_response_payload_size) {
@@ -174,9 +192,11 @@ Task<Result<CallResult>> SimulatedTransport::call(Destination destination, Metho
   co_return result;
 }
 
-Task<Result<CallResult>> SimulatedTransport::exchange_messages(OutgoingCall& call,
-                                                               RequestPacket packet,
-                                                               TimePoint deadline) {
+Task<Result<CallResult>> SimulatedTransport::exchange_messages(
+    OutgoingCall& call, RequestPacket packet, TimePoint deadline,
+    std::optional<Duration> idle_timeout) {
+  const TimePoint final_deadline = host_.loop.get_time() + kMaxCallDuration;
+  const bool has_handshake = !packet.connected_instance && !packet.shares_dial;
   const bool is_dial = !packet.connected_instance;
   const size_t payload_size = packet.message.payload.get_size();
   const bool is_accepted = is_dial && network_.accepts_connection(host_, call.peer.endpoint);
@@ -184,7 +204,7 @@ Task<Result<CallResult>> SimulatedTransport::exchange_messages(OutgoingCall& cal
                             ? std::make_unique<RequestPacket>(packet)
                             : nullptr;
   packet.deadline = deadline;
-  if (is_accepted) host_.loop.charge_cpu(&CpuCosts::handshake);
+  if (is_accepted && has_handshake) host_.loop.charge_cpu(&CpuCosts::handshake);
   send_request(call.peer.endpoint.address, std::move(packet));
   EventLoop& loop = host_.loop;
   Task<> upload;
@@ -197,10 +217,13 @@ Task<Result<CallResult>> SimulatedTransport::exchange_messages(OutgoingCall& cal
       upload.start();
     }
     co_await call.changed.wait_for(deadline - loop.get_time());
+    if (idle_timeout && call.has_progressed_since(deadline - *idle_timeout)) {
+      deadline = std::min(call.flow->progress_time + *idle_timeout, final_deadline);
+    }
   }
   if (call.result && *call.result)
     charge_received_message(host_.loop, (*call.result)->message.body.size());
-  if (is_dial && call.peer_instance) statistics_.received_bytes += kHandshakeSize;
+  if (has_handshake && call.peer_instance) statistics_.received_bytes += kHandshakeSize;
   call.is_closed = call.is_complete();
   if (call.is_closed && call.receive_end_time > loop.get_time()) {
     co_await sleep_for(loop, std::min(call.receive_end_time, deadline) - loop.get_time());
@@ -216,8 +239,10 @@ Task<Result<CallResult>> SimulatedTransport::exchange_messages(OutgoingCall& cal
 
 void SimulatedTransport::send_request(const IpAddress& address, RequestPacket packet) {
   const bool is_dial = !packet.connected_instance;
-  const size_t size = kHeaderSize + packet.message.body.size() + (is_dial ? kHandshakeSize : 0);
-  statistics_.dial_count += is_dial ? 1 : 0;
+  const bool has_handshake = is_dial && !packet.shares_dial;
+  const size_t size =
+      kHeaderSize + packet.message.body.size() + (has_handshake ? kHandshakeSize : 0);
+  statistics_.dial_count += has_handshake ? 1 : 0;
   host_.loop.charge_cpu(&CpuCosts::message);
   statistics_.sent_bytes += size;
   connections_.record_contact(address);
@@ -253,6 +278,8 @@ void SimulatedTransport::receive_request(Network& network, Host& host, RequestPa
     }
     // The real listener skips the handshake of a connection that its dialler has closed.
     if (host.loop.get_time() >= packet.deadline) return;
+  }
+  if (is_dial && !packet.shares_dial) {
     host.loop.charge_cpu(&CpuCosts::handshake);
     server->statistics_.sent_bytes += kHandshakeSize;
     server->statistics_.received_bytes += kHandshakeSize;
@@ -271,6 +298,7 @@ void SimulatedTransport::accept_request(RequestPacket packet) {
   ServedRequest& request = *owner;
   served_requests_.emplace(request.id, std::move(owner));
   request.peer = packet.caller;
+  request.flow_index = packet.flow_index;
   request.method = packet.method;
   request.priority = packet.priority;
   request.body = std::move(packet.message.body);
@@ -308,13 +336,14 @@ Task<> SimulatedTransport::serve_request(ServedRequest& request) {
         if (!call.result) call.result = std::move(result);
         call.changed.notify_all();
       });
-  if (response && response->payload.get_size() > 0)
+  if (response && response->payload.get_size() > 0) {
+    streams_.attach_flow(request, request.flow_index);
     co_await streams_.send_blocks(request, response->payload.get_size());
-  // The payload, and any pool permit that it owns, is held until its blocks have left the link.
-  while (request.unacknowledged_block_count > 0 &&
-         co_await request.changed.wait_for(kStallTimeout)) {
   }
-  request.is_closed = request.unacknowledged_block_count == 0;
+  // The payload, and any pool permit that it owns, is held until its blocks have left the link.
+  while (request.unacknowledged_size > 0 && co_await request.changed.wait_for(kStallTimeout)) {
+  }
+  request.is_closed = request.unacknowledged_size == 0;
   request.close_timer.schedule(0s, [this, id = request.id] { close_request(id); });
 }
 

@@ -37,7 +37,8 @@ class SimulatedTransport final : public Transport {
   struct RequestPacket;
 
   Task<Result<CallResult>> exchange_messages(OutgoingCall& call, RequestPacket packet,
-                                             TimePoint deadline);
+                                             TimePoint deadline,
+                                             std::optional<Duration> idle_timeout);
   void send_request(const IpAddress& address, RequestPacket packet);
 
   static void receive_request(Network& network, Host& host, RequestPacket packet);

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
+
 #include "core/async.hpp"
 
 namespace larkspur::sim {
@@ -47,6 +49,20 @@ TEST(World, ConcurrentTransfersShareTheSlowestLink) {
     EXPECT_EQ(result.value().message.payload.get_bytes(), "tag");
   }
   EXPECT_NEAR(to_seconds(world.get_time().time_since_epoch()), 10, 0.5);
+}
+
+TEST(World, ARenoFlowFollowsTheMathisFormula) {
+  World world({});
+  const Link link{
+      .latency = 20ms, .loss_fraction = 0.0015, .congestion_control = CongestionControl::kReno};
+  EchoServer client(world, link);
+  EchoServer server(world, link);
+  std::vector<Task<Result<CallResult>>> calls(24);
+  for (auto& call : calls) call = client.call_peer(server, 1);
+  ASSERT_TRUE(world.run_task(gather(client.host.loop, std::move(calls))).back());
+  const double expected_rate = kSegmentSize / 0.08 * std::sqrt(1.5 / 0.003);
+  EXPECT_NEAR(25 * kMiB / to_seconds(world.get_time().time_since_epoch()), expected_rate,
+              0.2 * expected_rate);
 }
 
 TEST(World, AnUnreadPayloadIsNotSent) {
