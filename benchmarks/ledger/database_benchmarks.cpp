@@ -25,12 +25,10 @@ Result<> load_batch(sql::Connection& connection, Random& random, unsigned char f
       {derive_key("payer", random.generate_below(kPayerCount)).public_key},
       encode_hex(random.generate_bytes(32)),
       get_unix_seconds(),
-      {},
       {}};
-  while (batch.addresses.size() < kMaxPaymentBatchSize) {
-    ChunkAddress& address = batch.addresses.emplace_back(random.generate_id<ChunkAddress>());
-    address.bytes[0] = first_byte;
-    batch.prices[address] = {300};
+  while (batch.orders.size() < kMaxPaymentBatchSize) {
+    batch.orders.push_back({random.generate_id<ChunkAddress>(), Amount{300}});
+    batch.orders.back().address.bytes[0] = first_byte;
   }
   RETURN_IF_ERROR(accounting::charge_batch(connection, batch));
   return {};

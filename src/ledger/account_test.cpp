@@ -130,10 +130,43 @@ TEST_F(AccountTest, RefusesBooksOfAnotherNetworkOrVersion) {
     });
   };
   EXPECT_THAT(verify({}), fails_with(ErrorCode::kInvalidDataDirectory));
-  change_books(&sql::Connection::execute, "UPDATE books SET format_version = 2", sql::Row());
+  change_books(&sql::Connection::execute, "UPDATE books SET format_version = 9", sql::Row());
   EXPECT_THAT(verify(world.get_config().id), fails_with(ErrorCode::kUnsupportedVersion));
   EXPECT_THAT(open_books(sql::create_test_database(), {}, CreateBooks::kNo),
               fails_with(ErrorCode::kNotInitialized));
+}
+
+TEST_F(AccountTest, ReferenceCountsOnceInAnySpelling) {
+  ASSERT_TRUE(deposit(payer, 5, "Überweisung-1042").value().is_new());
+  for (const char* spelling : {"Überweisung-1042\u00a0", "üBERWEISUNG-1042",
+                               "Überweisung\u20131042", "U\u0308berweisung - 10\u200b42."}) {
+    EXPECT_FALSE(deposit(payer, 5, spelling).value().is_new()) << spelling;
+  }
+  ASSERT_TRUE(deposit(payer, 5, "000731").value().is_new());
+  EXPECT_FALSE(deposit(payer, 5, "731").value().is_new());
+  EXPECT_EQ(get_balance(payer), kBalance + 10);
+}
+
+TEST_F(AccountTest, ReversalFreesReferenceForCorrectedDeposit) {
+  const PublicKey intended = create_payer(0);
+  wire::ReverseDepositRequest request;
+  request.set_reference(payer.to_hex());
+  ASSERT_THAT(call(administrator, request), succeeds());
+  EXPECT_THAT(deposit(intended, kBalance, payer.to_hex()), succeeds());
+
+  // Repeating the three commands, as after a restore, changes nothing.
+  EXPECT_THAT(deposit(payer, kBalance, payer.to_hex()), fails_with(ErrorCode::kAlreadyExists));
+  EXPECT_THAT(call(administrator, request), fails_with(ErrorCode::kInvalidArgument));
+  EXPECT_THAT(deposit(intended, kBalance, payer.to_hex()), succeeds());
+  EXPECT_EQ(get_balance(intended), kBalance);
+  EXPECT_EQ(get_balance(payer), 0);
+}
+
+TEST_F(AccountTest, ReversedDepositEarnsNoEntryQuota) {
+  wire::ReverseDepositRequest request;
+  request.set_reference(payer.to_hex());
+  ASSERT_THAT(call(administrator, request), succeeds());
+  EXPECT_THAT(put_entry(payer, 1, "value"), fails_with(ErrorCode::kInsufficientFunds));
 }
 
 }  // namespace

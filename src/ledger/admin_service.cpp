@@ -6,6 +6,7 @@
 #include "ledger/accounting/nodes.hpp"
 #include "ledger/accounting/payouts.hpp"
 #include "ledger/accounting/restore.hpp"
+#include "ledger/accounting/sanctions.hpp"
 #include "ledger/accounting/status.hpp"
 #include "ledger/payment_recovery.hpp"
 
@@ -61,7 +62,7 @@ Task<Result<wire::RecoverPaymentsResponse>> AdminService::run_recovery(
 
 Task<Result<wire::CheckBooksResponse>> AdminService::check_books(
     const wire::CheckBooksRequest& /*request*/, IncomingRequest& /*incoming*/) {
-  return context_.transactions.read(accounting::check_books, sql::kScanTimeout);
+  return context_.transactions.scan(accounting::check_books);
 }
 
 Task<Result<wire::GetLedgerStatusResponse>> AdminService::get_status(

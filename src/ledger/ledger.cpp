@@ -1,5 +1,7 @@
 #include "ledger/ledger.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include "ledger/account_service.hpp"
 #include "ledger/accounting/commit_number.hpp"
 #include "ledger/admin_service.hpp"
@@ -31,6 +33,20 @@ Result<std::shared_ptr<Database>> open_books(const std::string& url, const Netwo
   RETURN_IF_ERROR(database->run_transaction(may_create ? sql::Access::kWrite : sql::Access::kRead,
                                             prepare_books));
   return database;
+}
+
+Result<> upgrade_books(Database& database) {
+  int64_t version = 0;
+  const auto read_version = [&](sql::Connection& connection) -> Result<> {
+    ASSIGN_OR_RETURN(version, accounting::get_format_version(connection));
+    return {};
+  };
+  RETURN_IF_ERROR(database.run_transaction(sql::Access::kRead, read_version));
+  if (version == accounting::kFormatVersion) return {};
+  spdlog::info("converting the books from format version {} to {}", version,
+               accounting::kFormatVersion);
+  return database.run_transaction(sql::Access::kWrite, accounting::upgrade_books,
+                                  sql::kScanTimeout);
 }
 
 struct Ledger::Components final : RequestHandler {

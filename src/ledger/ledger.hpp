@@ -20,6 +20,10 @@ enum class CreateBooks { kNo, kIfMissing };
 Result<std::shared_ptr<Database>> open_books(const std::string& url, const NetworkId& network_id,
                                              CreateBooks create = CreateBooks::kIfMissing);
 
+// Converts the books of an earlier release, in one transaction. A Ledger needs the current format,
+// and running processes of the earlier release stop writing. Blocks.
+Result<> upgrade_books(Database& database);
+
 struct LedgerOptions {
   // The only caller that may send administrative requests.
   std::optional<PublicKey> administrator_key;

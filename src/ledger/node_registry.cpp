@@ -3,6 +3,7 @@
 #include "ledger/accounting/epochs.hpp"
 #include "ledger/accounting/invitations.hpp"
 #include "ledger/accounting/nodes.hpp"
+#include "ledger/accounting/sanctions.hpp"
 
 namespace larkspur::ledger {
 namespace {
@@ -23,7 +24,8 @@ Result<accounting::Registration> extract_registration(const StatementCodec& code
                                                       const NodeRecord& record) {
   ASSIGN_OR_RETURN(const auto envelope, extract_certificate(record));
   ASSIGN_OR_RETURN(const auto certificate, verify_certificate(codec, envelope));
-  return accounting::Registration{certificate.id, certificate.key, certificate.payout_account};
+  return accounting::Registration{certificate.id, certificate.key, certificate.payout_account,
+                                  certificate.position_limit};
 }
 
 }  // namespace
@@ -81,7 +83,7 @@ Task<Result<>> NodeRegistry::adopt_revocations(RecordPtr node) {
     }
     if (revocations.empty()) break;
     CO_RETURN_IF_ERROR(
-        co_await context_.write_books(accounting::recover_revocations, std::move(revocations)));
+        co_await context_.write_books(accounting::recover_sanctions, std::move(revocations)));
     CO_RETURN_IF_ERROR(co_await load_revocations());
   } while (revocations_.size() > request.after_sequence());
   co_return {};
@@ -89,18 +91,15 @@ Task<Result<>> NodeRegistry::adopt_revocations(RecordPtr node) {
 
 Task<Result<>> NodeRegistry::load_revocations() {
   const size_t known_count = revocations_.size();
-  CO_ASSIGN_OR_RETURN(auto ids,
-                      co_await context_.read_books(accounting::list_revocations, known_count));
-  if (ids.empty()) co_return {};
-  CO_ASSIGN_OR_RETURN(ids,
-                      co_await context_.write_books(accounting::list_revocations, known_count));
-  // A concurrent call may have added some of them.
-  for (size_t index = revocations_.size() - known_count; index < ids.size(); ++index) {
-    wire::Revocation revocation;
-    revocation.set_node_id(ids[index].to_bytes());
-    revocation.set_sequence(revocations_.size() + 1);
-    revocations_.push_back(context_.get_codec().sign(context_.key_pair, revocation));
-    revoked_ids_.insert(ids[index]);
+  CO_ASSIGN_OR_RETURN(auto entries,
+                      co_await context_.read_books(accounting::list_sanctions, known_count));
+  if (entries.empty()) co_return {};
+  CO_ASSIGN_OR_RETURN(entries,
+                      co_await context_.write_books(accounting::list_sanctions, known_count));
+  for (const wire::Revocation& entry : entries) {
+    // A concurrent call may have added some of them.
+    if (!sanctions_.apply(entry)) continue;
+    revocations_.push_back(context_.get_codec().sign(context_.key_pair, entry));
   }
   co_return {};
 }
@@ -124,8 +123,11 @@ Task<Result<wire::RegisterNodeResponse>> NodeRegistry::register_node(
   const std::string salt = derive_salt(key);
   CO_RETURN_IF_ERROR(co_await context_.write_books(
       accounting::register_node,
-      accounting::Registration{
-          compute_node_id(key, salt), key, {account_key}, request.installation_id()},
+      accounting::Registration{compute_node_id(key, salt),
+                               key,
+                               {account_key},
+                               kMaxPositionCount,
+                               request.installation_id()},
       accounting::compute_invitation_id(request.invitation_token()), context_.get_unix_seconds()));
 
   wire::Certificate certificate;

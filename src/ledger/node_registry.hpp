@@ -3,11 +3,11 @@
 #include <map>
 #include <memory>
 #include <unordered_map>
-#include <unordered_set>
 #include <vector>
 
 #include "ledger/context.hpp"
 #include "ledger/rate_limiter.hpp"
+#include "protocol/sanctions.hpp"
 #include "rpc/ledger_rpc.hpp"
 
 namespace larkspur::ledger {
@@ -27,7 +27,8 @@ class NodeRegistry {
 
   // Omits the nodes that are unknown or revoked.
   Task<Result<SignerMap>> find_signers(std::vector<NodeId> ids);
-  bool is_revoked(const NodeId& id) const { return revoked_ids_.contains(id); }
+  bool is_revoked(const NodeId& id) const { return sanctions_.is_revoked(id); }
+  const SanctionList& get_sanctions() const { return sanctions_; }
 
   // Registers those of `records` whose certificates the books lack, as they can after a restore.
   Task<Result<>> adopt_certificates(std::vector<RecordPtr> records);
@@ -55,7 +56,7 @@ class NodeRegistry {
   // A certificate never changes, so an entry never becomes stale.
   std::unordered_map<NodeId, std::shared_ptr<const Signer>> signers_;
   std::vector<wire::Signed> revocations_;
-  std::unordered_set<NodeId> revoked_ids_;
+  SanctionList sanctions_;
 };
 
 }  // namespace larkspur::ledger

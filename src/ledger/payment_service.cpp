@@ -3,13 +3,12 @@
 #include <set>
 
 #include "core/async.hpp"
+#include "core/scope_exit.hpp"
 #include "ledger/proof_codec.hpp"
 
 namespace larkspur::ledger {
 namespace {
 
-// About a second of work, so that an admitted batch is answered long before its timeout.
-constexpr size_t kMaxAdmittedChunkCount = 16384;
 // The signatures of a full batch take one core 30 ms or more, so several threads share them.
 constexpr size_t kSliceSize = 16;
 constexpr Duration kAdoptionTimeout = 5s;
@@ -32,36 +31,31 @@ std::vector<Result<Amount>> price_slice(const PricingInput& input, size_t first_
   return prices;
 }
 
-// Refuses a payer without funds before any signature is verified. It also reads the index pages
-// of the addresses, so that the write lock is not held during disk reads.
-Result<> check_batch(sql::Connection& connection, const accounting::PaymentBatch& batch,
-                     const std::vector<ChunkAddress>& quoted_addresses, Amount price_floor) {
-  ASSIGN_OR_RETURN(const auto payments, accounting::find_payments(connection, batch.addresses));
-  const auto is_paid = [&](const ChunkAddress& address) { return payments.contains(address); };
-  if (std::ranges::all_of(quoted_addresses, is_paid)) return {};
-  ASSIGN_OR_RETURN(const auto account, accounting::find_account(connection, batch.payer.to_text()));
-  return accounting::check_spendable(account.value_or(accounting::Account()), price_floor);
-}
-
 wire::PayResponse make_response(const ProofCodec& proofs, const accounting::PaymentBatch& batch,
                                 std::span<const Result<Amount>> prices,
                                 const accounting::BatchOutcome& outcome) {
   wire::PayResponse response;
   response.set_balance(outcome.balance.value);
   std::set<ChunkAddress> charged_addresses;
-  for (size_t index = 0; index < batch.addresses.size(); ++index) {
+  for (size_t index = 0; index < batch.orders.size(); ++index) {
     wire::PaymentResult& result = *response.add_results();
-    const auto found = outcome.payments.find(batch.addresses[index]);
-    if (found == outcome.payments.end()) {
-      result.set_error_code(std::to_underlying(prices[index].error().code));
-      result.set_error_message(prices[index].error().message);
+    const auto& payment = outcome.payments[index];
+    if (!payment) {
+      const Error error =
+          prices[index] ? Error{ErrorCode::kCorruptData, "the tag is bound to an unpaid address"}
+                        : prices[index].error();
+      result.set_error_code(std::to_underlying(error.code));
+      result.set_error_message(error.message);
       continue;
     }
-    const accounting::StoredPayment& payment = found->second;
-    *result.mutable_proof() = proofs.sign_proof(payment);
+    *result.mutable_proof() = proofs.sign_proof(*payment);
+    if (payment->address != batch.orders[index].address) {
+      result.set_paid_address(payment->address.to_bytes());
+      continue;
+    }
     // An address that the batch repeats is reported as charged once.
-    result.set_is_charged(payment.payer == batch.payer && payment.reference == batch.reference &&
-                          charged_addresses.insert(payment.address).second);
+    result.set_is_charged(payment->payer == batch.payer && payment->reference == batch.reference &&
+                          charged_addresses.insert(payment->address).second);
   }
   return response;
 }
@@ -70,34 +64,36 @@ wire::PayResponse make_response(const ProofCodec& proofs, const accounting::Paym
 
 PaymentService::PaymentService(const Context& context, RpcServer& server, NodeRegistry& registry,
                                const BeaconService& beacons)
-    : context_(context),
-      registry_(registry),
-      beacons_(beacons),
-      admitted_chunks_(context.loop, kMaxAdmittedChunkCount) {
+    : context_(context), registry_(registry), beacons_(beacons) {
   server.add_method(this, &PaymentService::pay_batch);
 }
 
 Task<Result<wire::PayResponse>> PaymentService::pay_batch(const wire::PayRequest& request,
                                                           IncomingRequest& incoming) {
-  const NetworkParameters& parameters = context_.get_parameters();
-  const auto permit = admitted_chunks_.try_acquire(request.chunks_size());
-  if (!permit) {
-    co_return make_busy_error("the ledger has too many payments in progress");
-  }
-  CO_ASSIGN_OR_RETURN(auto chunks, parse_batch(request, parameters.group_size));
   accounting::PaymentBatch batch{.payer = {incoming.peer_key},
                                  .reference = encode_hex(request.batch_id())};
-  std::vector<ChunkAddress> quoted_addresses;
-  for (const QuotedChunk& chunk : chunks) {
-    batch.addresses.push_back(chunk.address);
-    if (!chunk.quotes.empty()) quoted_addresses.push_back(chunk.address);
+  CO_ASSIGN_OR_RETURN(const auto account, co_await context_.read_books(accounting::find_account,
+                                                                       batch.payer.to_text()));
+  const Result<> can_pay = accounting::check_spendable(account.value_or(accounting::Account()),
+                                                       context_.get_parameters().price_floor);
+  CO_ASSIGN_OR_RETURN(auto chunks, parse_batch(request, context_.get_parameters().group_size));
+  const PaymentAdmission::Claim claim{batch.payer, can_pay.has_value(), chunks.size()};
+  CO_RETURN_IF_ERROR(admission_.acquire_permits(claim));
+  const ScopeExit release([&] { admission_.release_permits(claim); });
+
+  // This also reads the index pages of the addresses, so that the write lock is not held during
+  // disk reads. No signature is verified for paid content, or for a payer without funds.
+  batch.orders.assign(chunks.begin(), chunks.end());
+  CO_ASSIGN_OR_RETURN(const auto earlier, co_await context_.read_books(
+                                              accounting::find_content_payments, batch.orders));
+  for (size_t index = 0; index < chunks.size(); ++index) {
+    if (earlier[index]) chunks[index].quotes.clear();
+    if (!chunks[index].quotes.empty()) CO_RETURN_IF_ERROR(can_pay);
   }
-  CO_RETURN_IF_ERROR(co_await context_.read_books(check_batch, batch, std::move(quoted_addresses),
-                                                  parameters.price_floor));
 
   CO_ASSIGN_OR_RETURN(Prices prices, co_await compute_prices(std::move(chunks)));
   for (size_t index = 0; index < prices.size(); ++index) {
-    if (prices[index]) batch.prices.emplace(batch.addresses[index], *prices[index]);
+    if (prices[index]) batch.orders[index].price = *prices[index];
   }
   batch.unix_time_s = context_.get_unix_seconds();
   CO_ASSIGN_OR_RETURN(auto outcome, co_await context_.write_books(accounting::charge_batch, batch));

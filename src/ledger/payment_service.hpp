@@ -1,8 +1,8 @@
 #pragma once
 
-#include "core/semaphore.hpp"
 #include "ledger/accounting/payments.hpp"
 #include "ledger/beacon_service.hpp"
+#include "ledger/payment_admission.hpp"
 #include "ledger/quoted_batch.hpp"
 
 namespace larkspur::ledger {
@@ -25,7 +25,7 @@ class PaymentService {
   const Context& context_;
   NodeRegistry& registry_;
   const BeaconService& beacons_;
-  Semaphore admitted_chunks_;
+  PaymentAdmission admission_;
 };
 
 }  // namespace larkspur::ledger

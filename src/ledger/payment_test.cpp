@@ -153,5 +153,19 @@ TEST_F(PaymentTest, OnlyLedgerReadsPayerFromProof) {
   EXPECT_EQ(proofs.verify_proof(results[0].proof()).value().payer.key, payer);
 }
 
+TEST_F(PaymentTest, KeysWithoutFundsCannotTakeAllPermits) {
+  std::deque<sim::Process> processes;
+  std::vector<Task<Result<Reply<wire::PayResponse>>>> calls;
+  const auto send_batches = [&](const PublicKey& key, const wire::PayRequest& request, int count) {
+    sim::Process& process = processes.emplace_back(world, caller_host, key, std::nullopt);
+    for (int index = 0; index < count; ++index) {
+      calls.push_back(call_rpc(process.transport, {sim::get_endpoint(ledger_host), {}}, request));
+    }
+  };
+  send_batches(world.generate_key_pair().public_key, make_batch(kMaxPaymentBatchSize, {}), 128);
+  send_batches(payer, make_batch(1), 1);
+  EXPECT_THAT(world.run_task(gather(caller_host.loop, std::move(calls))).back(), succeeds());
+}
+
 }  // namespace
 }  // namespace larkspur::ledger

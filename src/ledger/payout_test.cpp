@@ -128,7 +128,7 @@ TEST_F(PayoutTest, LossOfConfirmedCommitFreezesPayouts) {
 }
 
 TEST_F(PayoutTest, RunningLedgerDoesNotWriteToNewerBooks) {
-  change_books(&sql::Connection::execute, "UPDATE books SET format_version = 2", sql::Row());
+  change_books(&sql::Connection::execute, "UPDATE books SET format_version = 9", sql::Row());
   EXPECT_THAT(record_payout("first"), fails_with(ErrorCode::kUnavailable));
 }
 

@@ -15,9 +15,10 @@ class ProofCodec {
   Result<accounting::Payment> verify_proof(const wire::Signed& proof) const;
 
  private:
-  // Encrypts or decrypts, so that nodes cannot tell which chunks have the same payer.
-  PublicKey apply_key_stream(PublicKey payer, const ChunkAddress& address,
-                             int64_t unix_time_s) const;
+  // Encrypts or decrypts the field `label` of the proof of `payment`. Nodes must neither tell which
+  // chunks have the same payer nor learn a tag.
+  template <typename Id>
+  Id apply_key_stream(std::string_view label, Id value, const accounting::Payment& payment) const;
 
   StatementCodec codec_;
   KeyPair key_pair_;

@@ -10,6 +10,13 @@ constexpr size_t kBatchIdSize = 32;
 Result<QuotedChunk> parse_chunk(const wire::ChunkPayment& payment, size_t group_size) {
   QuotedChunk chunk;
   ASSIGN_OR_RETURN(chunk.address, parse_id<ChunkAddress>(payment.address(), "address"));
+  if (!payment.tag().empty()) {
+    ASSIGN_OR_RETURN(chunk.tag, parse_id<accounting::PaymentTag>(payment.tag(), "tag"));
+  }
+  if (!payment.base_address().empty()) {
+    ASSIGN_OR_RETURN(chunk.base_address,
+                     parse_id<ChunkAddress>(payment.base_address(), "base_address"));
+  }
   if (std::cmp_greater(payment.quotes_size(), group_size)) {
     return make_error(ErrorCode::kInvalidQuote, "{} quotes exceed the group size {}",
                       payment.quotes_size(), group_size);

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "ledger/accounting/payments.hpp"
 #include "ledger/node_registry.hpp"
 
 namespace larkspur::ledger {
@@ -12,8 +13,7 @@ struct ClaimedQuote {
   wire::Signed envelope;
 };
 
-struct QuotedChunk {
-  ChunkAddress address;
+struct QuotedChunk : accounting::PaymentOrder {
   std::vector<ClaimedQuote> quotes;
 };
 

@@ -26,5 +26,12 @@ LARKSPUR_DEFINE_RPC(RecoverPayments, 92);
 LARKSPUR_DEFINE_RPC(FinishRestore, 93);
 LARKSPUR_DEFINE_RPC(CheckBooks, 94);
 LARKSPUR_DEFINE_RPC(GetLedgerStatus, 95);
+LARKSPUR_DEFINE_RPC(ImportDeposits, 96);
+LARKSPUR_DEFINE_RPC(Transfer, 97);
+LARKSPUR_DEFINE_RPC(LabelAccount, 98);
+LARKSPUR_DEFINE_RPC(SetPayoutAccount, 99);
+LARKSPUR_DEFINE_RPC(PreviewPayout, 100);
+LARKSPUR_DEFINE_RPC(ListAtRisk, 101);
+LARKSPUR_DEFINE_RPC(PublishNetwork, 102);
 
 }  // namespace larkspur

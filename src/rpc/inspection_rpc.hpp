@@ -5,7 +5,10 @@
 
 namespace larkspur {
 
+inline constexpr size_t kMaxInspectionBatchSize = 1024;
+
 LARKSPUR_DEFINE_RPC(GetUsage, 38);
 LARKSPUR_DEFINE_RPC(ListProofs, 39);
+LARKSPUR_DEFINE_RPC(FindStoredChunks, 76);
 
 }  // namespace larkspur

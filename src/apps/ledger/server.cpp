@@ -31,6 +31,7 @@ Result<std::shared_ptr<Database>> open_database(const LedgerDirectory& directory
   ASSIGN_OR_RETURN(
       auto database,
       open_books(url, network_id, is_recorded ? CreateBooks::kNo : CreateBooks::kIfMissing));
+  RETURN_IF_ERROR(upgrade_books(*database));
   if (!is_recorded || !given_url.empty()) RETURN_IF_ERROR(directory.record_database_url(url));
   return database;
 }
@@ -47,9 +48,9 @@ Result<> serve_ledger(const LedgerDirectory& directory, const ServeOptions& opti
   ASSIGN_OR_RETURN(const Endpoint endpoint, get_listen_endpoint(options, network));
   ASSIGN_OR_RETURN(auto database, open_database(directory, options.database_url, network.id));
 
-  // Besides the readers, one blocking thread writes and one resolves names.
+  // One more blocking thread resolves names and writes files.
   AsioLoop loop({.compute_thread_count = std::clamp(std::thread::hardware_concurrency(), 2U, 16U),
-                 .blocking_io_thread_count = sql::TransactionQueue::kReaderCount + 2});
+                 .blocking_io_thread_count = sql::TransactionQueue::kThreadCount + 1});
   ASSIGN_OR_RETURN(const auto transport,
                    TlsTransport::create(loop, {.key_pair = key_pair,
                                                .network_id = network.id,

@@ -1,5 +1,7 @@
 #include "ledger/accounting/accounts.hpp"
 
+#include "ledger/accounting/text.hpp"
+#include "protocol/payment_code.hpp"
 #include "rpc/transport.hpp"
 
 namespace larkspur::accounting {
@@ -32,11 +34,14 @@ Result<> charge_entry(Connection& connection, std::string_view name, size_t valu
                       Amount price_floor) {
   ASSIGN_OR_RETURN(const Account account, get_account(connection, name));
   if (account.is_frozen) return check_spendable(account, {});
-  ASSIGN_OR_RETURN(
-      const int64_t credited_amount,
-      connection.query_integer(
-          "SELECT CAST(SUM(amount) AS BIGINT) FROM journal WHERE credit_account = $1", {name}));
-  if (credited_amount == 0) {
+  // Money that left by a reversal, transfer or payout has bought no chunk and earns no quota.
+  constexpr std::string_view kNetCreditQuery = R"(
+    SELECT CAST(SUM(amount) AS BIGINT) FROM (
+      SELECT amount FROM journal WHERE credit_account = $1 UNION ALL
+      SELECT -amount FROM journal WHERE debit_account = $1 AND kind <> 'payment') AS postings)";
+  ASSIGN_OR_RETURN(const int64_t credited_amount,
+                   connection.query_integer(kNetCreditQuery, {name}));
+  if (credited_amount <= 0) {
     return make_error(ErrorCode::kInsufficientFunds, "account {} has not had a deposit yet", name);
   }
   ASSIGN_OR_RETURN(const int64_t entry_bytes,
@@ -51,11 +56,38 @@ Result<> charge_entry(Connection& connection, std::string_view name, size_t valu
                     entry_bytes, name);
 }
 
+constexpr std::string_view kSelectSummaries =
+    "SELECT account, balance, unpaid_earnings, is_frozen, label FROM accounts";
+
+wire::AccountSummary decode_summary(const sql::Row& row) {
+  wire::AccountSummary summary;
+  summary.set_account(row[0].get_text());
+  summary.set_balance(row[1].get_integer());
+  summary.set_unpaid_earnings(row[2].get_integer());
+  summary.set_is_frozen(row[3].get_integer() != 0);
+  summary.set_label(row[4].get_text());
+  return summary;
+}
+
+Result<std::string> resolve_payment_code(Connection& connection, std::string_view text) {
+  ASSIGN_OR_RETURN(const std::string prefix, parse_payment_code(text));
+  ASSIGN_OR_RETURN(const auto rows,
+                   connection.query_rows(
+                       "SELECT account FROM accounts WHERE account > $1 AND account < $2 LIMIT 2",
+                       {prefix, prefix + "g"}));
+  if (rows.size() == 1) return rows[0][0].get_text();
+  if (rows.empty()) return make_error(ErrorCode::kNotFound, "no account has payment code {}", text);
+  return make_error(ErrorCode::kInvalidArgument,
+                    "several accounts have payment code {}; use the whole account instead", text);
+}
+
 }  // namespace
 
 Result<> create_account(Connection& connection, std::string_view name) {
-  return connection.execute("INSERT INTO accounts VALUES ($1, 0, 0, 0, 0) ON CONFLICT DO NOTHING",
-                            {name});
+  return connection.execute(
+      "INSERT INTO accounts (account, balance, unpaid_earnings) VALUES ($1, 0, 0) "
+      "ON CONFLICT DO NOTHING",
+      {name});
 }
 
 Result<std::optional<Account>> find_account(Connection& connection, std::string_view name) {
@@ -76,6 +108,7 @@ Result<Account> get_account(Connection& connection, std::string_view name) {
 }
 
 Result<std::string> resolve_account(Connection& connection, std::string_view text) {
+  if (has_payment_code_prefix(text)) return resolve_payment_code(connection, text);
   ASSIGN_OR_RETURN(const AccountId id, AccountId::from_text(text));
   RETURN_IF_ERROR(get_account(connection, id.to_text()));
   return id.to_text();
@@ -95,26 +128,38 @@ Result<wire::FreezeAccountResponse> freeze_account(Connection& connection,
   ASSIGN_OR_RETURN(const std::string name, resolve_account(connection, request.account()));
   RETURN_IF_ERROR(connection.execute("UPDATE accounts SET is_frozen = $1 WHERE account = $2",
                                      {request.is_frozen(), name}));
-  return wire::FreezeAccountResponse();
+  wire::FreezeAccountResponse response;
+  response.set_account(name);
+  return response;
+}
+
+Result<wire::LabelAccountResponse> label_account(Connection& connection,
+                                                 const wire::LabelAccountRequest& request) {
+  RETURN_IF_ERROR(validate_text(request.label(), "the label"));
+  ASSIGN_OR_RETURN(const std::string name, resolve_account(connection, request.account()));
+  RETURN_IF_ERROR(connection.execute("UPDATE accounts SET label = $1 WHERE account = $2",
+                                     {request.label(), name}));
+  wire::LabelAccountResponse response;
+  response.set_account(name);
+  return response;
+}
+
+Result<wire::AccountSummary> summarize_account(Connection& connection, std::string_view name) {
+  ASSIGN_OR_RETURN(
+      const auto row,
+      connection.find_row(fmt::format("{} WHERE account = $1", kSelectSummaries), {name}));
+  if (row) return decode_summary(*row);
+  return make_error(ErrorCode::kNotFound, "account {} is unknown", name);
 }
 
 Result<wire::ListAccountsResponse> list_accounts(Connection& connection,
                                                  const wire::ListAccountsRequest& request) {
-  ASSIGN_OR_RETURN(
-      const auto rows,
-      connection.query_rows(fmt::format("SELECT account, balance, unpaid_earnings, is_frozen "
-                                        "FROM accounts WHERE account > $1 AND {} "
-                                        "ORDER BY account LIMIT $2",
-                                        kUserAccountCondition),
-                            {request.after_account(), kPageSize}));
+  const std::string query = fmt::format("{} WHERE account > $1 AND {} ORDER BY account LIMIT $2",
+                                        kSelectSummaries, kUserAccountCondition);
+  ASSIGN_OR_RETURN(const auto rows,
+                   connection.query_rows(query, {request.after_account(), kPageSize}));
   wire::ListAccountsResponse response;
-  for (const sql::Row& row : rows) {
-    wire::AccountSummary& item = *response.add_items();
-    item.set_account(row[0].get_text());
-    item.set_balance(row[1].get_integer());
-    item.set_unpaid_earnings(row[2].get_integer());
-    item.set_is_frozen(row[3].get_integer() != 0);
-  }
+  for (const sql::Row& row : rows) *response.add_items() = decode_summary(row);
   return response;
 }
 

@@ -19,7 +19,7 @@ inline constexpr std::string_view kUserAccountCondition = "account NOT LIKE 'sys
 struct Account {
   Amount balance;
   // The earnings less the payouts. Only this part of the balance is paid out.
-  Amount unpaid_earnings;
+  Amount unpaid_earnings{};
   bool is_frozen = false;
 };
 
@@ -28,7 +28,7 @@ Result<> create_account(Connection& connection, std::string_view name);
 Result<std::optional<Account>> find_account(Connection& connection, std::string_view name);
 // Returns kNotFound if the account does not exist.
 Result<Account> get_account(Connection& connection, std::string_view name);
-// Returns the name for `text`, or an error unless it is the id of an existing account.
+// Returns the name for `text`, or an error unless it is an existing account's id or payment code.
 Result<std::string> resolve_account(Connection& connection, std::string_view text);
 
 // Returns kAccountFrozen or kInsufficientFunds unless `account` may spend `amount`.
@@ -36,6 +36,9 @@ Result<> check_spendable(const Account& account, Amount amount);
 
 Result<wire::FreezeAccountResponse> freeze_account(Connection& connection,
                                                    const wire::FreezeAccountRequest& request);
+Result<wire::LabelAccountResponse> label_account(Connection& connection,
+                                                 const wire::LabelAccountRequest& request);
+Result<wire::AccountSummary> summarize_account(Connection& connection, std::string_view name);
 Result<wire::ListAccountsResponse> list_accounts(Connection& connection,
                                                  const wire::ListAccountsRequest& request);
 

@@ -1,31 +1,12 @@
 #include "ledger/accounting/deposits.hpp"
 
-#include "ledger/accounting/journal.hpp"
-#include "ledger/accounting/text.hpp"
+#include "ledger/accounting/references.hpp"
 
 namespace larkspur::accounting {
 namespace {
 
 // All money stems from deposits, so this limit keeps every sum far from an overflow.
 constexpr Amount kMaxTotalDeposits{1'000'000'000'000'000'000};
-
-struct Deposit {
-  std::string account;
-  Amount amount;
-  bool is_reversed = false;
-};
-
-Result<std::optional<Deposit>> find_deposit(Connection& connection, std::string_view reference) {
-  RETURN_IF_ERROR(validate_text(reference, "reference"));
-  if (reference.empty()) return make_error(ErrorCode::kInvalidArgument, "reference is empty");
-  constexpr std::string_view kQuery = R"(
-    SELECT credit_account, amount,
-           (SELECT COUNT(*) FROM journal WHERE kind = 'reversal' AND reference = $1)
-    FROM journal WHERE kind = 'deposit' AND reference = $1)";
-  ASSIGN_OR_RETURN(const auto row, connection.find_row(kQuery, {reference}));
-  if (!row) return std::nullopt;
-  return Deposit{(*row)[0].get_text(), {(*row)[1].get_integer()}, (*row)[2].get_integer() != 0};
-}
 
 Result<> validate_amount(Connection& connection, Amount amount) {
   ASSIGN_OR_RETURN(const Account deposits, get_account(connection, kDepositsAccount));
@@ -35,52 +16,143 @@ Result<> validate_amount(Connection& connection, Amount amount) {
                     max_amount.value);
 }
 
+bool has_same_effect(const Transfer& left, const Transfer& right) {
+  return left.debit_account == right.debit_account && left.credit_account == right.credit_account &&
+         left.amount == right.amount;
+}
+
+// Returns what `transfer` is to the `earlier` entries with its reference, or kAlreadyExists.
+Result<wire::DepositStatus> compare_with_earlier(const Transfer& transfer,
+                                                 std::span<const ReferencedTransfer> earlier) {
+  wire::DepositStatus status = wire::DEPOSIT_STATUS_NEW;
+  for (const ReferencedTransfer& entry : earlier) {
+    if (!has_same_effect(entry, transfer)) continue;
+    if (!entry.is_reversed) return wire::DEPOSIT_STATUS_RECORDED;
+    status = wire::DEPOSIT_STATUS_REVERSED;
+  }
+  const auto other = std::ranges::find(earlier, false, &ReferencedTransfer::is_reversed);
+  if (other == earlier.end() || status == wire::DEPOSIT_STATUS_REVERSED) return status;
+  return make_error(ErrorCode::kAlreadyExists,
+                    "reference '{}' belongs to a {} of {} units to account {}", other->reference,
+                    get_kind_name(other->kind), other->amount.value, other->credit_account);
+}
+
+Result<wire::DepositOutcome> apply_deposit(Connection& connection,
+                                           const wire::DepositRequest& request,
+                                           int64_t unix_time_s) {
+  Transfer transfer{unix_time_s, TransferKind::kDeposit,   std::string(kDepositsAccount),
+                    "",          Amount{request.amount()}, ""};
+  ASSIGN_OR_RETURN(transfer.credit_account, resolve_account(connection, request.account()));
+  ASSIGN_OR_RETURN(transfer.reference, parse_reference(request.reference()));
+  ASSIGN_OR_RETURN(auto earlier, find_by_reference(connection, transfer.kind, transfer.reference));
+  if (request.undoes_reversal())
+    std::erase_if(earlier, std::mem_fn(&ReferencedTransfer::is_reversed));
+  ASSIGN_OR_RETURN(const wire::DepositStatus status, compare_with_earlier(transfer, earlier));
+  if (status == wire::DEPOSIT_STATUS_NEW) {
+    RETURN_IF_ERROR(validate_amount(connection, transfer.amount));
+    RETURN_IF_ERROR(post_with_reference(connection, transfer));
+  }
+  wire::DepositOutcome outcome;
+  outcome.set_status(status);
+  outcome.set_account(transfer.credit_account);
+  return outcome;
+}
+
 }  // namespace
 
 Result<wire::DepositResponse> record_deposit(Connection& connection,
                                              const wire::DepositRequest& request,
                                              int64_t unix_time_s) {
-  const std::string reference(trim_text(request.reference()));
-  const Amount amount{request.amount()};
-  ASSIGN_OR_RETURN(const std::string name, resolve_account(connection, request.account()));
-  ASSIGN_OR_RETURN(const auto earlier, find_deposit(connection, reference));
-  if (!earlier) {
-    RETURN_IF_ERROR(validate_amount(connection, amount));
-    const Transfer transfer{
-        unix_time_s, TransferKind::kDeposit, std::string(kDepositsAccount), name, amount,
-        reference};
-    RETURN_IF_ERROR(post_transfers(connection, {&transfer, 1}));
-  } else if (earlier->account != name || earlier->amount != amount || earlier->is_reversed) {
+  ASSIGN_OR_RETURN(const auto outcome, apply_deposit(connection, request, unix_time_s));
+  if (outcome.status() == wire::DEPOSIT_STATUS_REVERSED) {
     return make_error(ErrorCode::kAlreadyExists,
-                      "reference '{}' belongs to a {}deposit of {} to account {}", reference,
-                      earlier->is_reversed ? "reversed " : "", earlier->amount.value,
-                      earlier->account);
+                      "the deposit with reference '{}' and this account and amount was reversed; "
+                      "pass --undo-reversal to credit it again",
+                      request.reference());
   }
-  ASSIGN_OR_RETURN(const Account account, get_account(connection, name));
+  ASSIGN_OR_RETURN(const Account account, get_account(connection, outcome.account()));
   wire::DepositResponse response;
+  response.set_account(outcome.account());
   response.set_balance(account.balance.value);
-  response.set_is_new(!earlier);
+  response.set_is_new(outcome.status() == wire::DEPOSIT_STATUS_NEW);
+  return response;
+}
+
+Result<wire::ImportDepositsResponse> import_deposits(Connection& connection,
+                                                     const wire::ImportDepositsRequest& request,
+                                                     int64_t unix_time_s) {
+  RETURN_IF_ERROR(connection.execute("SAVEPOINT import"));
+  wire::ImportDepositsResponse response;
+  for (const wire::DepositRequest& deposit : request.deposits()) {
+    const auto outcome = apply_deposit(connection, deposit, unix_time_s);
+    // Only a failure of the database can follow a write.
+    if (!outcome && outcome.error().code == ErrorCode::kUnavailable) {
+      return std::unexpected(outcome.error());
+    }
+    wire::DepositOutcome& item = *response.add_outcomes() =
+        outcome.value_or(wire::DepositOutcome());
+    if (!outcome) item.set_error_message(outcome.error().message);
+  }
+  if (request.is_dry_run()) RETURN_IF_ERROR(connection.execute("ROLLBACK TO SAVEPOINT import"));
+  RETURN_IF_ERROR(connection.execute("RELEASE SAVEPOINT import"));
   return response;
 }
 
 Result<wire::ReverseDepositResponse> reverse_deposit(Connection& connection,
                                                      const wire::ReverseDepositRequest& request,
                                                      int64_t unix_time_s) {
-  const std::string reference(trim_text(request.reference()));
-  ASSIGN_OR_RETURN(const auto deposit, find_deposit(connection, reference));
-  if (!deposit) return make_error(ErrorCode::kNotFound, "no deposit has reference '{}'", reference);
-  if (!deposit->is_reversed) {
-    const Transfer transfer{unix_time_s,      TransferKind::kReversal,
-                            deposit->account, std::string(kDepositsAccount),
-                            deposit->amount,  reference};
-    RETURN_IF_ERROR(post_transfers(connection, {&transfer, 1}));
+  ASSIGN_OR_RETURN(const std::string reference, parse_reference(request.reference()));
+  ASSIGN_OR_RETURN(const auto deposits,
+                   find_by_reference(connection, TransferKind::kDeposit, reference));
+  if (request.number() == 0 && deposits.size() > 1) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "reference '{0}' has {1} deposits; select one with --number, from 1 for the "
+                      "oldest to {1}",
+                      reference, deposits.size());
   }
-  ASSIGN_OR_RETURN(const Account account, get_account(connection, deposit->account));
+  const size_t index = std::max(request.number(), 1U) - 1;
+  if (index >= deposits.size()) {
+    return make_error(ErrorCode::kNotFound, "reference '{}' has no deposit number {}", reference,
+                      index + 1);
+  }
+  const ReferencedTransfer& deposit = deposits[index];
+  if (!deposit.is_reversed) RETURN_IF_ERROR(post_reversal(connection, deposit, unix_time_s));
+  ASSIGN_OR_RETURN(const Account account, get_account(connection, deposit.credit_account));
   wire::ReverseDepositResponse response;
-  response.set_account(deposit->account);
-  response.set_amount(deposit->amount.value);
+  response.set_account(deposit.credit_account);
+  response.set_amount(deposit.amount.value);
   response.set_balance(account.balance.value);
-  response.set_is_new(!deposit->is_reversed);
+  response.set_is_new(!deposit.is_reversed);
+  return response;
+}
+
+Result<wire::TransferResponse> record_transfer(Connection& connection,
+                                               const wire::TransferRequest& request,
+                                               int64_t unix_time_s) {
+  Transfer transfer{unix_time_s, TransferKind::kTransfer, "", "", Amount{request.amount()}, ""};
+  ASSIGN_OR_RETURN(transfer.debit_account, resolve_account(connection, request.source_account()));
+  ASSIGN_OR_RETURN(transfer.credit_account,
+                   resolve_account(connection, request.destination_account()));
+  ASSIGN_OR_RETURN(transfer.reference, parse_reference(request.reference()));
+  if (transfer.amount <= Amount{} || transfer.debit_account == transfer.credit_account) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a transfer needs a positive amount and two different accounts");
+  }
+  ASSIGN_OR_RETURN(const auto earlier,
+                   find_by_reference(connection, transfer.kind, transfer.reference));
+  ASSIGN_OR_RETURN(const wire::DepositStatus status, compare_with_earlier(transfer, earlier));
+  wire::TransferResponse response;
+  response.set_is_new(status == wire::DEPOSIT_STATUS_NEW);
+  if (response.is_new()) {
+    // A freeze does not stop the administrator, who may be rescuing a stolen account's balance.
+    ASSIGN_OR_RETURN(const Account source, get_account(connection, transfer.debit_account));
+    RETURN_IF_ERROR(check_spendable({.balance = source.balance}, transfer.amount));
+    RETURN_IF_ERROR(post_with_reference(connection, transfer));
+  }
+  ASSIGN_OR_RETURN(*response.mutable_source(),
+                   summarize_account(connection, transfer.debit_account));
+  ASSIGN_OR_RETURN(*response.mutable_destination(),
+                   summarize_account(connection, transfer.credit_account));
   return response;
 }
 

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "ledger/accounting/journal.hpp"
+#include "ledger/accounting/sanctions.hpp"
 
 namespace larkspur::accounting {
 namespace {
@@ -31,10 +32,12 @@ void divide_by_weight(Amount total, std::span<Share> shares) {
 }
 
 Result<std::vector<Share>> list_shares(Connection& connection) {
-  ASSIGN_OR_RETURN(const auto rows, connection.query_rows(R"(
+  constexpr std::string_view kQuery = R"(
     SELECT node_id, payout_account, epoch_weight FROM earnings JOIN nodes USING (node_id)
-    WHERE epoch_weight > 0 AND node_id NOT IN (SELECT node_id FROM revocations)
-    ORDER BY node_id)"));
+    WHERE epoch_weight > 0 AND node_id NOT IN (SELECT node_id FROM ({}) AS sanctioned)
+    ORDER BY node_id)";
+  ASSIGN_OR_RETURN(const auto rows,
+                   connection.query_rows(fmt::format(kQuery, kSanctionedNodesQuery)));
   std::vector<Share> shares;
   shares.reserve(rows.size());
   for (const sql::Row& row : rows) {
@@ -125,13 +128,16 @@ Result<> close_epoch_if_due(Connection& connection, Duration duration, int64_t u
 Result<wire::GetEarningsResponse> get_earnings(Connection& connection, const NodeId& id) {
   ASSIGN_OR_RETURN(const auto row,
                    connection.find_row("SELECT earned_amount, passed_audit_count, "
-                                       "failed_audit_count FROM earnings WHERE node_id = $1",
+                                       "failed_audit_count, payout_account FROM nodes "
+                                       "LEFT JOIN earnings USING (node_id) WHERE node_id = $1",
                                        {id}));
   wire::GetEarningsResponse response;
   if (!row) return response;
   response.set_earned_amount((*row)[0].get_integer());
   response.set_passed_audit_count((*row)[1].get_integer());
   response.set_failed_audit_count((*row)[2].get_integer());
+  ASSIGN_OR_RETURN(const AccountId account, AccountId::from_text((*row)[3].get_text()));
+  response.set_payout_account(account.key.to_bytes());
   return response;
 }
 

@@ -21,6 +21,10 @@ Result<> validate_request(const wire::CreateInvitationsRequest& request) {
                       "expected at most {} invitation ids of {} hexadecimal digits",
                       kMaxAdminBatchSize, kIdDigitCount);
   }
+  if (request.position_limit() > kMaxPositionCount) {
+    return make_error(ErrorCode::kInvalidArgument, "position limit {} exceeds {}",
+                      request.position_limit(), kMaxPositionCount);
+  }
   constexpr int64_t kMaxLifetimeSeconds = int64_t{100} * 365 * 86400;
   if (request.use_count() < 1 || request.lifetime_s() < 1 ||
       request.lifetime_s() > kMaxLifetimeSeconds) {
@@ -47,9 +51,12 @@ Result<wire::CreateInvitationsResponse> create_invitations(
   RETURN_IF_ERROR(validate_request(request));
   wire::CreateInvitationsResponse response;
   response.set_expiry_unix_time_s(unix_time_s + request.lifetime_s());
+  const int64_t position_limit =
+      request.position_limit() == 0 ? kMaxPositionCount : request.position_limit();
   std::vector<sql::Row> rows;
   for (const std::string& id : request.ids()) {
-    rows.push_back({id, request.use_count(), response.expiry_unix_time_s(), request.note(), 0});
+    rows.push_back({id, request.use_count(), response.expiry_unix_time_s(), request.note(), 0,
+                    position_limit});
   }
   RETURN_IF_ERROR(
       connection.insert_rows("INSERT INTO invitations VALUES {} ON CONFLICT DO NOTHING", rows));
@@ -71,8 +78,8 @@ Result<wire::ListInvitationsResponse> list_invitations(
     Connection& connection, const wire::ListInvitationsRequest& request) {
   ASSIGN_OR_RETURN(
       const auto rows,
-      connection.query_rows("SELECT id, remaining_use_count, expiry_unix_time_s, is_revoked, note "
-                            "FROM invitations WHERE id > $1 ORDER BY id LIMIT $2",
+      connection.query_rows("SELECT id, remaining_use_count, expiry_unix_time_s, is_revoked, note, "
+                            "position_limit FROM invitations WHERE id > $1 ORDER BY id LIMIT $2",
                             {request.after_id(), kPageSize}));
   wire::ListInvitationsResponse response;
   for (const sql::Row& row : rows) {
@@ -82,6 +89,7 @@ Result<wire::ListInvitationsResponse> list_invitations(
     item.set_expiry_unix_time_s(row[2].get_integer());
     item.set_is_revoked(row[3].get_integer() != 0);
     item.set_note(row[4].get_text());
+    item.set_position_limit(row[5].get_integer());
   }
   return response;
 }

@@ -7,11 +7,6 @@
 namespace larkspur::accounting {
 namespace {
 
-std::string_view get_kind_name(TransferKind kind) {
-  constexpr std::array kNames = {"deposit", "reversal", "payment", "earnings", "payout"};
-  return kNames.at(std::to_underlying(kind));
-}
-
 Result<> update_balances(Connection& connection, std::span<const Transfer> transfers) {
   std::map<std::string_view, Account> changes;
   for (const Transfer& transfer : transfers) {
@@ -35,6 +30,12 @@ Result<> update_balances(Connection& connection, std::span<const Transfer> trans
 }
 
 }  // namespace
+
+std::string_view get_kind_name(TransferKind kind) {
+  constexpr std::array kNames = {"deposit",  "reversal", "payment",
+                                 "earnings", "payout",   "transfer"};
+  return kNames.at(std::to_underlying(kind));
+}
 
 Result<int64_t> post_transfers(Connection& connection, std::span<const Transfer> transfers) {
   int64_t chunk_count = 0;

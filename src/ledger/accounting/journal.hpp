@@ -7,7 +7,9 @@
 
 namespace larkspur::accounting {
 
-enum class TransferKind { kDeposit, kReversal, kPayment, kEarnings, kPayout };
+enum class TransferKind { kDeposit, kReversal, kPayment, kEarnings, kPayout, kTransfer };
+
+std::string_view get_kind_name(TransferKind kind);
 
 // One journal entry. It moves a positive `amount` from `debit_account` to `credit_account`.
 struct Transfer {

@@ -1,24 +1,21 @@
 #include "ledger/accounting/nodes.hpp"
 
 #include "ledger/accounting/invitations.hpp"
-#include "ledger/accounting/restore.hpp"
+#include "ledger/accounting/sanctions.hpp"
 
 namespace larkspur::accounting {
 namespace {
-
-// Returns 0 unless the node is revoked.
-Result<int64_t> find_revocation_sequence(Connection& connection, const NodeId& id) {
-  return connection.query_integer("SELECT sequence FROM revocations WHERE node_id = $1", {id});
-}
 
 Result<> insert_node(Connection& connection, const Registration& registration,
                      std::string_view invitation_id, int64_t unix_time_s) {
   const std::string account = registration.payout_account.to_text();
   RETURN_IF_ERROR(create_account(connection, account));
   return connection.execute(
-      "INSERT INTO nodes VALUES ($1, $2, $3, $4, $5, $6) ON CONFLICT DO NOTHING",
+      "INSERT INTO nodes (node_id, public_key, payout_account, invitation_id, "
+      "registration_unix_time_s, installation_id, position_limit) "
+      "VALUES ($1, $2, $3, $4, $5, $6, $7) ON CONFLICT DO NOTHING",
       {registration.id, registration.key, account, invitation_id, unix_time_s,
-       sql::Blob{registration.installation_id}});
+       sql::Blob{registration.installation_id}, registration.position_limit});
 }
 
 // A node whose disk is not mounted has no identity, and repeats its first registration with a new
@@ -43,21 +40,22 @@ Result<> check_new_installation(Connection& connection, const std::string& insta
 Result<std::vector<Registration>> find_registrations(Connection& connection,
                                                      std::span<const NodeId> ids) {
   ASSIGN_OR_RETURN(const auto rows,
-                   connection.query_by_keys(
-                       "SELECT node_id, public_key, payout_account FROM nodes WHERE node_id IN {}",
-                       sql::Row(ids.begin(), ids.end())));
+                   connection.query_by_keys("SELECT node_id, public_key, payout_account, "
+                                            "position_limit FROM nodes WHERE node_id IN {}",
+                                            sql::Row(ids.begin(), ids.end())));
   std::vector<Registration> registrations;
   for (const sql::Row& row : rows) {
     ASSIGN_OR_RETURN(const AccountId account, AccountId::from_text(row[2].get_text()));
-    registrations.push_back({row[0].get_id<NodeId>(), row[1].get_id<PublicKey>(), account});
+    registrations.push_back({row[0].get_id<NodeId>(), row[1].get_id<PublicKey>(), account,
+                             static_cast<uint32_t>(row[3].get_integer())});
   }
   return registrations;
 }
 
 Result<> register_node(Connection& connection, const Registration& registration,
                        std::string_view invitation_id, int64_t unix_time_s) {
-  ASSIGN_OR_RETURN(const int64_t sequence, find_revocation_sequence(connection, registration.id));
-  if (sequence != 0) {
+  ASSIGN_OR_RETURN(const auto standing, get_last_sanction(connection, registration.id));
+  if (standing == wire::SANCTION_KIND_REVOKED) {
     return make_error(ErrorCode::kPermissionDenied, "node {} is revoked", registration.id.to_hex());
   }
   ASSIGN_OR_RETURN(const auto earlier, find_registrations(connection, {&registration.id, 1}));
@@ -80,48 +78,22 @@ Result<> recover_registrations(Connection& connection, std::span<const Registrat
   return {};
 }
 
-Result<wire::RevokeNodeResponse> revoke_node(Connection& connection,
-                                             const wire::RevokeNodeRequest& request) {
-  ASSIGN_OR_RETURN(const auto id, parse_id<NodeId>(request.node_id(), "node_id"));
-  ASSIGN_OR_RETURN(const RestoreState state, get_restore_state(connection));
-  if (state == RestoreState::kRestored) {
-    return make_error(ErrorCode::kPermissionDenied,
-                      "the restored books may lack revocations; run `larkspur-ledger reconcile`");
-  }
-  ASSIGN_OR_RETURN(const auto registrations, find_registrations(connection, {&id, 1}));
-  if (registrations.empty()) {
-    return make_error(ErrorCode::kNotFound, "node {} is not registered", id.to_hex());
-  }
-  RETURN_IF_ERROR(connection.execute(
-      "INSERT INTO revocations VALUES ((SELECT COUNT(*) + 1 FROM revocations), $1) "
-      "ON CONFLICT DO NOTHING",
-      {id}));
-  ASSIGN_OR_RETURN(const int64_t sequence, find_revocation_sequence(connection, id));
-  wire::RevokeNodeResponse response;
-  response.set_sequence(sequence);
+Result<wire::SetPayoutAccountResponse> set_payout_account(
+    Connection& connection, const wire::SetPayoutAccountRequest& request) {
+  ASSIGN_OR_RETURN(const NodeId id, resolve_node(connection, request.node_id()));
+  ASSIGN_OR_RETURN(const std::string account, resolve_account(connection, request.account()));
+  RETURN_IF_ERROR(
+      connection.execute("UPDATE nodes SET payout_account = $1 WHERE node_id = $2", {account, id}));
+  wire::SetPayoutAccountResponse response;
+  response.set_account(account);
   return response;
 }
 
-Result<> recover_revocations(Connection& connection,
-                             std::span<const wire::Revocation> revocations) {
-  for (const wire::Revocation& revocation : revocations) {
-    RETURN_IF_ERROR(connection.execute(
-        "INSERT INTO revocations SELECT $1, $2 "
-        "WHERE $1 = (SELECT COUNT(*) + 1 FROM revocations) ON CONFLICT DO NOTHING",
-        {revocation.sequence(), sql::Blob{revocation.node_id()}}));
-  }
-  return {};
-}
-
-Result<std::vector<NodeId>> list_revocations(Connection& connection, uint64_t after_sequence) {
-  ASSIGN_OR_RETURN(
-      const auto rows,
-      connection.query_rows("SELECT node_id FROM revocations WHERE sequence > $1 ORDER BY sequence",
-                            {after_sequence}));
-  std::vector<NodeId> ids;
-  ids.reserve(rows.size());
-  for (const sql::Row& row : rows) ids.push_back(row[0].get_id<NodeId>());
-  return ids;
+Result<NodeId> resolve_node(Connection& connection, std::string_view id_bytes) {
+  ASSIGN_OR_RETURN(const auto id, parse_id<NodeId>(id_bytes, "node_id"));
+  ASSIGN_OR_RETURN(const auto registrations, find_registrations(connection, {&id, 1}));
+  if (!registrations.empty()) return id;
+  return make_error(ErrorCode::kNotFound, "node {} is not registered", id.to_hex());
 }
 
 Result<int64_t> count_nodes(Connection& connection) {
@@ -131,12 +103,16 @@ Result<int64_t> count_nodes(Connection& connection) {
 Result<wire::ListNodesResponse> list_nodes(Connection& connection,
                                            const wire::ListNodesRequest& request) {
   constexpr std::string_view kQuery = R"(
-    SELECT node_id, payout_account, invitation_id, registration_unix_time_s, sequence,
-           earned_amount, passed_audit_count, failed_audit_count
-    FROM nodes LEFT JOIN revocations USING (node_id) LEFT JOIN earnings USING (node_id)
+    SELECT node_id, payout_account, invitation_id, registration_unix_time_s,
+           COALESCE((SELECT kind FROM sanctions WHERE sanctions.node_id = nodes.node_id
+                     ORDER BY sequence DESC LIMIT 1), $3),
+           earned_amount, passed_audit_count, failed_audit_count, state, version,
+           last_seen_unix_time_s, COALESCE(recent_audits, '')
+    FROM nodes LEFT JOIN earnings USING (node_id)
     WHERE node_id > $1 ORDER BY node_id LIMIT $2)";
   ASSIGN_OR_RETURN(const auto rows,
-                   connection.query_rows(kQuery, {sql::Blob{request.after_node_id()}, kPageSize}));
+                   connection.query_rows(kQuery, {sql::Blob{request.after_node_id()}, kPageSize,
+                                                  wire::SANCTION_KIND_REINSTATED}));
   wire::ListNodesResponse response;
   for (const sql::Row& row : rows) {
     wire::NodeSummary& item = *response.add_items();
@@ -144,10 +120,15 @@ Result<wire::ListNodesResponse> list_nodes(Connection& connection,
     item.set_payout_account(row[1].get_text());
     item.set_invitation_id(row[2].get_text());
     item.set_registration_unix_time_s(row[3].get_integer());
-    item.set_is_revoked(row[4].get_integer() != 0);
+    item.set_is_revoked(row[4].get_integer() == wire::SANCTION_KIND_REVOKED);
     item.set_earned_amount(row[5].get_integer());
     item.set_passed_audit_count(row[6].get_integer());
     item.set_failed_audit_count(row[7].get_integer());
+    item.set_state(item.is_revoked() ? "revoked" : row[8].get_text());
+    if (row[4].get_integer() == wire::SANCTION_KIND_SUSPENDED) item.set_state("suspended");
+    item.set_version(row[9].get_text());
+    item.set_last_seen_unix_time_s(row[10].get_integer());
+    item.set_recent_audits(row[11].get_text());
   }
   return response;
 }

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "ledger/accounting/accounts.hpp"
-#include "wire/signed.pb.h"
+#include "protocol/network_config.hpp"
 
 namespace larkspur::accounting {
 
@@ -13,6 +13,7 @@ struct Registration {
   NodeId id;
   PublicKey key;
   AccountId payout_account;
+  uint32_t position_limit = kMaxPositionCount;
   std::string installation_id{};  // Empty if unknown. find_registrations does not read it.
 };
 
@@ -29,13 +30,11 @@ Result<> register_node(Connection& connection, const Registration& registration,
 Result<> recover_registrations(Connection& connection, std::span<const Registration> registrations,
                                int64_t unix_time_s);
 
-// After a restore it fails until the nodes are scanned, since they may know later revocations.
-Result<wire::RevokeNodeResponse> revoke_node(Connection& connection,
-                                             const wire::RevokeNodeRequest& request);
-// Records signed revocations that a restore forgot, as far as they continue the sequence.
-Result<> recover_revocations(Connection& connection, std::span<const wire::Revocation> revocations);
-// Returns the nodes of the revocations `after_sequence` + 1, `after_sequence` + 2 and so on.
-Result<std::vector<NodeId>> list_revocations(Connection& connection, uint64_t after_sequence);
+// Returns the id in `id_bytes`, or an error unless it is that of a registered node.
+Result<NodeId> resolve_node(Connection& connection, std::string_view id_bytes);
+
+Result<wire::SetPayoutAccountResponse> set_payout_account(
+    Connection& connection, const wire::SetPayoutAccountRequest& request);
 
 Result<int64_t> count_nodes(Connection& connection);
 Result<wire::ListNodesResponse> list_nodes(Connection& connection,

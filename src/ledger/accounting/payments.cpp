@@ -6,15 +6,93 @@ namespace larkspur::accounting {
 namespace {
 
 // SQLite keeps the order of a CROSS JOIN, and so always starts from the address.
-constexpr std::string_view kSelectPayments =
-    "SELECT address, price, debit_account, unix_time_s, reference "
-    "FROM payments CROSS JOIN journal WHERE journal.id = journal_id AND ";
+constexpr std::string_view kSelectPayments = R"(
+  SELECT address, price, debit_account, unix_time_s, reference,
+         (SELECT tag FROM payment_tags WHERE payment_tags.address = payments.address),
+         (SELECT COUNT(*) FROM unconfirmed_payments AS unconfirmed
+          WHERE unconfirmed.journal_id = payments.journal_id
+            AND unconfirmed.address = payments.address)
+  FROM payments CROSS JOIN journal WHERE journal.id = journal_id AND )";
 
 Result<StoredPayment> decode_payment(const sql::Row& row) {
   ASSIGN_OR_RETURN(const AccountId payer, AccountId::from_text(row[2].get_text()));
-  return StoredPayment{
-      {row[0].get_id<ChunkAddress>(), {row[1].get_integer()}, payer, row[3].get_integer()},
-      row[4].get_text()};
+  return StoredPayment{{row[0].get_id<ChunkAddress>(),
+                        {row[1].get_integer()},
+                        payer,
+                        row[3].get_integer(),
+                        row[5].find_id<PaymentTag>()},
+                       row[4].get_text(),
+                       row[6].get_integer() == 0};
+}
+
+// The payments and tags that concern a list of orders. It alone decides between variants.
+class ContentIndex {
+ public:
+  static Result<ContentIndex> load(Connection& connection, std::span<const PaymentOrder> orders) {
+    sql::Row tags;
+    std::vector<ChunkAddress> addresses;
+    for (const PaymentOrder& order : orders) {
+      addresses.push_back(order.address);
+      if (order.tag) tags.emplace_back(*order.tag);
+      if (order.base_address && order.base_address != order.address) {
+        addresses.push_back(*order.base_address);
+      }
+    }
+    ContentIndex index;
+    ASSIGN_OR_RETURN(
+        const auto rows,
+        connection.query_by_keys("SELECT tag, address FROM payment_tags WHERE tag IN {}", tags));
+    for (const sql::Row& row : rows) {
+      addresses.push_back(row[1].get_id<ChunkAddress>());
+      index.bound_addresses_.emplace(row[0].get_id<PaymentTag>(), addresses.back());
+    }
+    ASSIGN_OR_RETURN(index.payments_, find_payments(connection, addresses));
+    return index;
+  }
+
+  std::optional<StoredPayment> find_payment(const PaymentOrder& order) const {
+    const auto bound = order.tag ? bound_addresses_.find(*order.tag) : bound_addresses_.end();
+    if (bound != bound_addresses_.end()) return find_address(bound->second);
+    const auto base = find_address(order.base_address.value_or(order.address));
+    return base ? base : find_address(order.address);
+  }
+
+  ContentPayments list_payments(std::span<const PaymentOrder> orders) const {
+    ContentPayments payments;
+    payments.reserve(orders.size());
+    for (const PaymentOrder& order : orders) payments.push_back(find_payment(order));
+    return payments;
+  }
+
+  void add_payment(const StoredPayment& payment) { payments_.emplace(payment.address, payment); }
+
+  // Binds the order's tag to its address and returns true if the content is paid under that
+  // address, by `payer`. Variant 0 needs no binding, since every order names its address. So the
+  // books hold a tag only for the rare other variants.
+  bool bind_tag(const PaymentOrder& order, const AccountId& payer) {
+    if (!order.tag || order.base_address == order.address) return false;
+    const auto payment = find_payment(order);
+    if (!payment || payment->address != order.address || payment->tag || payment->payer != payer) {
+      return false;
+    }
+    payments_[order.address].tag = order.tag;
+    bound_addresses_.emplace(*order.tag, order.address);
+    return true;
+  }
+
+ private:
+  std::optional<StoredPayment> find_address(const ChunkAddress& address) const {
+    const auto found = payments_.find(address);
+    return found == payments_.end() ? std::nullopt : std::optional(found->second);
+  }
+
+  std::map<PaymentTag, ChunkAddress> bound_addresses_;
+  PaymentMap payments_;
+};
+
+// Each row is a tag and an address. The first binding of either one stays.
+Result<> insert_tags(Connection& connection, std::span<const sql::Row> rows) {
+  return connection.insert_rows("INSERT INTO payment_tags VALUES {} ON CONFLICT DO NOTHING", rows);
 }
 
 Amount sum_prices(std::span<const Payment> payments) {
@@ -52,14 +130,22 @@ Result<PaymentMap> find_payments(Connection& connection, std::span<const ChunkAd
   return payments;
 }
 
+Result<ContentPayments> find_content_payments(Connection& connection,
+                                              std::span<const PaymentOrder> orders) {
+  ASSIGN_OR_RETURN(const ContentIndex index, ContentIndex::load(connection, orders));
+  return index.list_payments(orders);
+}
+
 Result<BatchOutcome> charge_batch(Connection& connection, const PaymentBatch& batch) {
-  ASSIGN_OR_RETURN(PaymentMap payments, find_payments(connection, batch.addresses));
+  ASSIGN_OR_RETURN(ContentIndex index, ContentIndex::load(connection, batch.orders));
   std::vector<Payment> new_payments;
-  for (const auto& [address, price] : batch.prices) {
-    const Payment payment{address, price, batch.payer, batch.unix_time_s};
-    if (payments.emplace(address, StoredPayment{payment, batch.reference}).second) {
-      new_payments.push_back(payment);
+  std::vector<sql::Row> new_tags;
+  for (const PaymentOrder& order : batch.orders) {
+    if (order.price && !index.find_payment(order)) {
+      new_payments.push_back({order.address, *order.price, batch.payer, batch.unix_time_s});
+      index.add_payment({new_payments.back(), batch.reference});
     }
+    if (index.bind_tag(order, batch.payer)) new_tags.push_back({*order.tag, order.address});
   }
   ASSIGN_OR_RETURN(const auto stored_account, find_account(connection, batch.payer.to_text()));
   const Account account = stored_account.value_or(Account());
@@ -68,7 +154,8 @@ Result<BatchOutcome> charge_batch(Connection& connection, const PaymentBatch& ba
     RETURN_IF_ERROR(check_spendable(account, total));
     RETURN_IF_ERROR(insert_payments(connection, new_payments, batch.reference));
   }
-  return BatchOutcome{std::move(payments), account.balance - total};
+  RETURN_IF_ERROR(insert_tags(connection, new_tags));
+  return BatchOutcome{index.list_payments(batch.orders), account.balance - total};
 }
 
 Result<std::vector<Payment>> recover_payments(Connection& connection,
@@ -80,7 +167,9 @@ Result<std::vector<Payment>> recover_payments(Connection& connection,
   // The time is kept, so that the ledger signs the same proof again.
   std::map<std::pair<AccountId, int64_t>, std::vector<Payment>> entries;
   std::vector<Payment> recovered;
+  std::vector<sql::Row> tags;
   for (const Payment& payment : payments) {
+    if (payment.tag) tags.push_back({*payment.tag, payment.address});
     if (!known.try_emplace(payment.address).second) continue;
     entries[{payment.payer, payment.unix_time_s}].push_back(payment);
     recovered.push_back(payment);
@@ -88,6 +177,7 @@ Result<std::vector<Payment>> recover_payments(Connection& connection,
   for (const auto& [key, entry] : entries) {
     RETURN_IF_ERROR(insert_payments(connection, entry, "recovered"));
   }
+  RETURN_IF_ERROR(insert_tags(connection, tags));
   return recovered;
 }
 

@@ -9,38 +9,55 @@
 
 namespace larkspur::accounting {
 
+// Identifies one content across its variants. Only its owner and the ledger know it.
+using PaymentTag = Bytes32<struct PaymentTagTag>;
+
 // All that a payment proof states.
 struct Payment {
-  ChunkAddress address;
+  ChunkAddress address{};
   Amount price;
-  AccountId payer;
+  AccountId payer{};
   int64_t unix_time_s = 0;
+  std::optional<PaymentTag> tag{};  // The one that is bound to `address`.
   bool operator==(const Payment&) const = default;
 };
 
 struct StoredPayment : Payment {
-  std::string reference;  // Of its journal entry: the batch id in hex, or "recovered".
+  std::string reference;      // Of its journal entry: the batch id in hex, or "recovered".
+  bool is_confirmed = false;  // Whether the ledger has ever seen a copy of the chunk.
 };
 
 using PaymentMap = std::map<ChunkAddress, StoredPayment>;
 
 Result<PaymentMap> find_payments(Connection& connection, std::span<const ChunkAddress> addresses);
 
+// One wire::ChunkPayment.
+struct PaymentOrder {
+  ChunkAddress address;
+  std::optional<Amount> price{};  // The agreed price. Without one, the content is only looked up.
+  std::optional<PaymentTag> tag{};
+  std::optional<ChunkAddress> base_address{};
+};
+
 struct PaymentBatch {
   AccountId payer;
   std::string reference;
   int64_t unix_time_s = 0;
-  std::vector<ChunkAddress> addresses;
-  // The agreed prices. An address without one is only looked up.
-  std::map<ChunkAddress, Amount> prices;
+  std::vector<PaymentOrder> orders;
 };
 
+// For each order, the payment for its content, which may be that of another variant.
+using ContentPayments = std::vector<std::optional<StoredPayment>>;
+
+Result<ContentPayments> find_content_payments(Connection& connection,
+                                              std::span<const PaymentOrder> orders);
+
 struct BatchOutcome {
-  PaymentMap payments;  // The earlier and the new ones.
+  ContentPayments payments;  // The earlier and the new ones.
   Amount balance;
 };
 
-// Pays for the unpaid addresses that have a price, in one journal entry, or fails as
+// Pays for the unpaid contents that have a price, in one journal entry, or fails as
 // check_spendable does.
 Result<BatchOutcome> charge_batch(Connection& connection, const PaymentBatch& batch);
 

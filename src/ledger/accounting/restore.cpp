@@ -26,10 +26,10 @@ Result<> copy_books(Connection& source, Connection& destination) {
   if (is_occupied) {
     return make_error(ErrorCode::kAlreadyExists, "the destination database already holds books");
   }
-  RETURN_IF_ERROR(create_tables(destination));
-  for (const Table& table : list_tables()) {
-    RETURN_IF_ERROR(copy_table(source, destination, table.name));
-  }
+  ASSIGN_OR_RETURN(const int64_t version, get_format_version(source));
+  RETURN_IF_ERROR(create_tables(destination, version));
+  ASSIGN_OR_RETURN(const auto names, list_tables(destination));
+  for (const std::string_view name : names) RETURN_IF_ERROR(copy_table(source, destination, name));
   return mark_restored(destination);
 }
 

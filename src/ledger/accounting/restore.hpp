@@ -8,8 +8,8 @@ namespace larkspur::accounting {
 // Payouts are frozen in every state but kNone.
 enum class RestoreState { kNone, kRestored, kPaymentsRecovered };
 
-// Copies all books into an empty database, as of the snapshot of `source`. The copy is in the
-// state kRestored, however it comes to be served.
+// Copies all books into an empty database, as of the snapshot of `source`. The copy keeps its
+// format version, and is in the state kRestored, however it comes to be served.
 Result<> copy_books(Connection& source, Connection& destination);
 
 Result<RestoreState> get_restore_state(Connection& connection);

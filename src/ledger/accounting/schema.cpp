@@ -3,13 +3,24 @@
 #include <array>
 
 #include "ledger/accounting/accounts.hpp"
+#include "ledger/accounting/references.hpp"
 
 namespace larkspur::accounting {
 namespace {
 
-constexpr int64_t kFormatVersion = 1;
+struct Table {
+  std::string_view name;
+  std::string_view definition;
+};
 
-constexpr std::array kTables = {
+// What one format version changes: it creates `tables`, then runs `statements` and `convert_rows`.
+struct Migration {
+  std::span<const Table> tables;
+  std::span<const char* const> statements;
+  Result<> (*convert_rows)(Connection&) = nullptr;
+};
+
+constexpr std::array kVersion1Tables = {
     Table{"books", R"(
       network_id BYTEA PRIMARY KEY,
       format_version BIGINT NOT NULL,
@@ -79,7 +90,7 @@ constexpr std::array kTables = {
       PRIMARY KEY (account, collection, entry_key))"},
 };
 
-constexpr std::array kIndexes = {
+constexpr std::array kVersion1Statements = {
     "CREATE INDEX journal_debits ON journal (debit_account, id)",
     "CREATE INDEX journal_credits ON journal (credit_account, id)",
     "CREATE INDEX nodes_installations ON nodes (installation_id)",
@@ -89,24 +100,113 @@ constexpr std::array kIndexes = {
     "WHERE kind = 'payout'",
 };
 
+constexpr std::array kVersion2Tables = {
+    Table{"payment_tags", R"(
+      tag BYTEA PRIMARY KEY CHECK (length(tag) = 32),
+      address BYTEA NOT NULL UNIQUE CHECK (length(address) = 32))"},
+    Table{"unconfirmed_payments", R"(
+      journal_id BIGINT NOT NULL,
+      address BYTEA NOT NULL CHECK (length(address) = 32),
+      PRIMARY KEY (journal_id, address))"},
+    Table{"journal_references", R"(
+      kind TEXT NOT NULL,
+      reference_key TEXT NOT NULL,
+      journal_id BIGINT NOT NULL,
+      is_reversed BIGINT NOT NULL,
+      PRIMARY KEY (kind, reference_key, journal_id))"},
+    Table{"sanctions", R"(
+      sequence BIGINT PRIMARY KEY,
+      node_id BYTEA NOT NULL CHECK (length(node_id) = 32),
+      kind BIGINT NOT NULL)"},
+    Table{"open_challenges", R"(
+      node_id BYTEA NOT NULL CHECK (length(node_id) = 32),
+      address BYTEA NOT NULL CHECK (length(address) = 32),
+      start_unix_time_s BIGINT NOT NULL,
+      due_unix_time_s BIGINT NOT NULL,
+      owed_duration_s BIGINT NOT NULL DEFAULT 0,
+      is_failed BIGINT NOT NULL DEFAULT 0,
+      is_overdue BIGINT NOT NULL DEFAULT 0,
+      PRIMARY KEY (node_id, address))"},
+    Table{"network_files", R"(
+      sequence BIGINT PRIMARY KEY,
+      content TEXT NOT NULL)"},
+};
+
+constexpr std::array kVersion2Statements = {
+    "ALTER TABLE accounts ADD COLUMN label TEXT NOT NULL DEFAULT ''",
+    "ALTER TABLE invitations ADD COLUMN position_limit BIGINT NOT NULL DEFAULT 64",
+    "ALTER TABLE nodes ADD COLUMN position_limit BIGINT NOT NULL DEFAULT 64",
+    "ALTER TABLE nodes ADD COLUMN state TEXT NOT NULL DEFAULT 'offline'",
+    "ALTER TABLE nodes ADD COLUMN version TEXT NOT NULL DEFAULT ''",
+    "ALTER TABLE nodes ADD COLUMN last_seen_unix_time_s BIGINT NOT NULL DEFAULT 0",
+    "ALTER TABLE nodes ADD COLUMN is_reconciled BIGINT NOT NULL DEFAULT 0",
+    "ALTER TABLE earnings ADD COLUMN recent_audits TEXT NOT NULL DEFAULT ''",
+    "INSERT INTO sanctions SELECT sequence, node_id, 0 FROM revocations",
+    "DROP TABLE revocations",
+    "DELETE FROM payouts WHERE number = 0",
+    "DROP INDEX journal_deposits",
+    "DROP INDEX journal_reversals",
+    "CREATE INDEX journal_withdrawals ON journal (debit_account, amount) WHERE kind <> 'payment'",
+    "CREATE INDEX nodes_payout_accounts ON nodes (payout_account)",
+    "CREATE INDEX nodes_invitations ON nodes (invitation_id)",
+    "CREATE INDEX sanctions_nodes ON sanctions (node_id, sequence)",
+    "CREATE INDEX open_challenges_due ON open_challenges (due_unix_time_s)",
+};
+
+// The element at index i leads to version i + 1.
+constexpr std::array kMigrations = {
+    Migration{kVersion1Tables, kVersion1Statements},
+    Migration{kVersion2Tables, kVersion2Statements, index_deposit_references},
+};
+static_assert(std::ssize(kMigrations) == kFormatVersion);
+
+Result<> apply_migrations(Connection& connection, std::span<const Migration> migrations) {
+  for (const Migration& migration : migrations) {
+    for (const Table& table : migration.tables) {
+      RETURN_IF_ERROR(
+          connection.execute(fmt::format("CREATE TABLE {} ({}) {}", table.name, table.definition,
+                                         connection.get_clustering_clause())));
+    }
+    for (const char* sql : migration.statements) RETURN_IF_ERROR(connection.execute(sql));
+    if (migration.convert_rows != nullptr) RETURN_IF_ERROR(migration.convert_rows(connection));
+  }
+  return {};
+}
+
 }  // namespace
 
-std::span<const Table> list_tables() { return kTables; }
-
-Result<> create_tables(Connection& connection) {
-  for (const Table& table : kTables) {
-    RETURN_IF_ERROR(
-        connection.execute(fmt::format("CREATE TABLE {} ({}) {}", table.name, table.definition,
-                                       connection.get_clustering_clause())));
+Result<std::vector<std::string_view>> list_tables(Connection& connection) {
+  std::vector<std::string_view> names;
+  for (const Migration& migration : kMigrations) {
+    for (const Table& table : migration.tables) {
+      ASSIGN_OR_RETURN(const bool exists, connection.has_table(table.name));
+      if (exists) names.push_back(table.name);
+    }
   }
-  for (const char* statement : kIndexes) RETURN_IF_ERROR(connection.execute(statement));
-  return {};
+  return names;
+}
+
+Result<> create_tables(Connection& connection, int64_t format_version) {
+  return apply_migrations(connection, std::span(kMigrations).first(format_version));
+}
+
+Result<int64_t> get_format_version(Connection& connection) {
+  ASSIGN_OR_RETURN(const int64_t version,
+                   connection.query_integer("SELECT format_version FROM books"));
+  RETURN_IF_ERROR(check_format_version(version));
+  return version;
+}
+
+Result<> upgrade_books(Connection& connection) {
+  ASSIGN_OR_RETURN(const int64_t version, get_format_version(connection));
+  RETURN_IF_ERROR(apply_migrations(connection, std::span(kMigrations).subspan(version)));
+  return connection.execute("UPDATE books SET format_version = $1", {kFormatVersion});
 }
 
 Result<bool> has_books(Connection& connection) { return connection.has_table("books"); }
 
 Result<> create_books(Connection& connection, const NetworkId& network_id) {
-  RETURN_IF_ERROR(create_tables(connection));
+  RETURN_IF_ERROR(create_tables(connection, kFormatVersion));
   RETURN_IF_ERROR(connection.execute("INSERT INTO books VALUES ($1, $2, 0, 0, 0, 0, 'none')",
                                      {network_id, kFormatVersion}));
   for (const std::string_view account : {kDepositsAccount, kEscrowAccount, kPayoutsAccount}) {
@@ -116,7 +216,7 @@ Result<> create_books(Connection& connection, const NetworkId& network_id) {
 }
 
 Result<> check_format_version(int64_t version) {
-  if (version == kFormatVersion) return {};
+  if (version >= 1 && version <= kFormatVersion) return {};
   return make_error(ErrorCode::kUnsupportedVersion,
                     "the books have format version {}, but this program reads version {}", version,
                     kFormatVersion);
@@ -128,9 +228,7 @@ Result<> verify_books(Connection& connection, const NetworkId& network_id) {
     return make_error(ErrorCode::kNotInitialized,
                       "the database holds no books; check its URL, or restore a backup into it");
   }
-  ASSIGN_OR_RETURN(const int64_t version,
-                   connection.query_integer("SELECT format_version FROM books"));
-  RETURN_IF_ERROR(check_format_version(version));
+  RETURN_IF_ERROR(get_format_version(connection));
   ASSIGN_OR_RETURN(const auto row,
                    connection.find_row("SELECT 1 FROM books WHERE network_id = $1", {network_id}));
   if (row) return {};

@@ -16,19 +16,21 @@ using sql::Connection;
 // The most rows in one page of a list.
 inline constexpr int kPageSize = 1000;
 
-struct Table {
-  std::string_view name;
-  std::string_view definition;
-};
+inline constexpr int64_t kFormatVersion = 2;
 
-std::span<const Table> list_tables();
+// Returns the names of the tables that the books have in their format version.
+Result<std::vector<std::string_view>> list_tables(Connection& connection);
 
-// Creates the tables and indexes, without rows.
-Result<> create_tables(Connection& connection);
+// Creates the tables and indexes of `format_version`, without rows.
+Result<> create_tables(Connection& connection, int64_t format_version);
+// Fails as check_format_version does.
+Result<int64_t> get_format_version(Connection& connection);
+// Migrates the books to kFormatVersion. It reads no payment, but indexes the journal.
+Result<> upgrade_books(Connection& connection);
 
 Result<bool> has_books(Connection& connection);
 Result<> create_books(Connection& connection, const NetworkId& network_id);
-// Fails with kUnsupportedVersion unless this program can use books of that `format_version`.
+// Fails with kUnsupportedVersion unless this program can use or upgrade that `format_version`.
 Result<> check_format_version(int64_t version);
 // Fails with kNotInitialized, kUnsupportedVersion, or kInvalidDataDirectory for another network.
 Result<> verify_books(Connection& connection, const NetworkId& network_id);

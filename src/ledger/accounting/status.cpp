@@ -2,6 +2,7 @@
 
 #include "ledger/accounting/accounts.hpp"
 #include "ledger/accounting/restore.hpp"
+#include "ledger/accounting/sanctions.hpp"
 
 namespace larkspur::accounting {
 namespace {
@@ -53,14 +54,19 @@ Result<wire::BookTotals> get_totals(Connection& connection) {
 Result<wire::BooksStatus> get_status(Connection& connection, int64_t unix_time_s) {
   wire::BooksStatus status;
   ASSIGN_OR_RETURN(*status.mutable_totals(), get_totals(connection));
-  ASSIGN_OR_RETURN(const auto counts,
-                   connection.find_row(fmt::format(
-                       "SELECT (SELECT COUNT(*) FROM accounts WHERE {}), "
-                       "(SELECT COUNT(*) FROM nodes), (SELECT COUNT(*) FROM revocations)",
-                       kUserAccountCondition)));
+  constexpr std::string_view kCountQuery = R"(
+    WITH sanctioned AS ({})
+    SELECT (SELECT COUNT(*) FROM accounts WHERE {}), (SELECT COUNT(*) FROM nodes),
+           (SELECT COUNT(*) FROM sanctioned WHERE kind = $1),
+           (SELECT COUNT(*) FROM sanctioned WHERE kind = $2))";
+  ASSIGN_OR_RETURN(
+      const auto counts,
+      connection.find_row(fmt::format(kCountQuery, kSanctionedNodesQuery, kUserAccountCondition),
+                          {wire::SANCTION_KIND_REVOKED, wire::SANCTION_KIND_SUSPENDED}));
   status.set_account_count((*counts)[0].get_integer());
   status.set_registered_node_count((*counts)[1].get_integer());
   status.set_revoked_node_count((*counts)[2].get_integer());
+  status.set_suspended_node_count((*counts)[3].get_integer());
   ASSIGN_OR_RETURN(const RestoreState state, get_restore_state(connection));
   status.set_is_restore_pending(state != RestoreState::kNone);
   RETURN_IF_ERROR(add_epoch_statistics(connection, unix_time_s, status));

@@ -26,6 +26,9 @@ struct Blob {
 struct Value {
   Value(std::integral auto integer) : content(static_cast<int64_t>(integer)) {}
   Value(const std::convertible_to<std::string_view> auto& text) : content(std::string(text)) {}
+  template <typename Enum>
+    requires std::is_enum_v<Enum>
+  Value(Enum enumerator) : content(static_cast<int64_t>(enumerator)) {}
   Value(Blob blob) : content(std::move(blob)) {}
   template <typename Tag>
   Value(const Bytes32<Tag>& id) : content(Blob{id.to_bytes()}) {}
@@ -37,6 +40,11 @@ struct Value {
   template <typename Id>
   Id get_id() const {
     return Id::from_bytes(get_bytes()).value();
+  }
+  // Returns nothing for NULL.
+  template <typename Id>
+  std::optional<Id> find_id() const {
+    return std::holds_alternative<Blob>(content) ? Id::from_bytes(get_bytes()) : std::nullopt;
   }
 
   std::variant<int64_t, std::string, Blob> content;

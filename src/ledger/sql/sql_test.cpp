@@ -83,6 +83,15 @@ TEST_F(SqlTest, SkipsWriteThatWasCancelledInQueue) {
   EXPECT_EQ(sum_ids(), 2);
 }
 
+TEST_F(SqlTest, ScansDoNotDelayReads) {
+  int64_t started_count = 0;
+  const auto get_start_index = [&](Connection&) { return Result<int64_t>(started_count++); };
+  std::vector<Task<Result<int64_t>>> tasks(2 * TransactionQueue::kReaderCount);
+  for (auto& task : tasks) task = queue.scan(get_start_index);
+  tasks.push_back(queue.read(get_start_index));
+  EXPECT_LE(loop.run_task(gather(loop, std::move(tasks))).back().value(), 1);
+}
+
 TEST_F(SqlTest, RefusesWritesPastQueueLimit) {
   std::vector<Task<Result<>>> writes(5000);
   for (auto& write : writes) write = queue.write([](Connection&) { return Result<>(); });

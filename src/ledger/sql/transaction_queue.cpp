@@ -28,18 +28,20 @@ TransactionQueue::TransactionQueue(EventLoop& loop, std::shared_ptr<Database> da
     : loop_(loop),
       database_(std::move(database)),
       write_prologue_(std::move(write_prologue)),
-      reads_{Access::kRead, 1, Condition(loop), {}},
-      writes_{Access::kWrite, kMaxWriteGroupSize, Condition(loop), {}},
+      reads_{Access::kRead, 1, kStatementTimeout, Condition(loop), {}},
+      scans_{Access::kRead, 1, kScanTimeout, Condition(loop), {}},
+      writes_{Access::kWrite, kMaxWriteGroupSize, kStatementTimeout, Condition(loop), {}},
       workers_(loop) {
   workers_.spawn(run_worker(writes_));
+  workers_.spawn(run_worker(scans_));
   for (size_t index = 0; index < kReaderCount; ++index) workers_.spawn(run_worker(reads_));
 }
 
-Task<Result<>> TransactionQueue::run_job(Lane& lane, TransactionBody body, Duration timeout) {
+Task<Result<>> TransactionQueue::run_job(Lane& lane, TransactionBody body) {
   if (lane.jobs.size() >= kMaxQueueLength) {
     co_return make_busy_error("the transaction queue is full", 1s);
   }
-  const auto job = std::make_shared<Job>(std::move(body), timeout, Condition(loop_), std::nullopt);
+  const auto job = std::make_shared<Job>(std::move(body), Condition(loop_), std::nullopt);
   lane.jobs.push_back(job);
   lane.job_added.notify_all();
   while (!job->status) co_await job->done.wait();
@@ -64,7 +66,7 @@ Task<> TransactionQueue::run_worker(Lane& lane) {
       co_await lane.job_added.wait();
       continue;
     }
-    GroupOutcome outcome = co_await run_group(lane.access, jobs);
+    GroupOutcome outcome = co_await run_group(lane, jobs);
     commit_number_ = outcome.commit_number.value_or(commit_number_);
     for (size_t index = 0; index < jobs.size(); ++index) {
       jobs[index]->status = std::move(outcome.statuses[index]);
@@ -73,9 +75,9 @@ Task<> TransactionQueue::run_worker(Lane& lane) {
   }
 }
 
-Task<TransactionQueue::GroupOutcome> TransactionQueue::run_group(Access access, Jobs jobs) {
+Task<TransactionQueue::GroupOutcome> TransactionQueue::run_group(const Lane& lane, Jobs jobs) {
   auto run = [database = database_, prologue = write_prologue_, last_number = commit_number_,
-              access, jobs = std::move(jobs)] {
+              access = lane.access, timeout = lane.timeout, jobs = std::move(jobs)] {
     GroupOutcome outcome{std::vector<Result<>>(jobs.size())};
     const auto run_jobs = [&](Connection& connection) -> Result<> {
       if (access == Access::kRead) return jobs.front()->body(connection);
@@ -86,7 +88,7 @@ Task<TransactionQueue::GroupOutcome> TransactionQueue::run_group(Access access, 
       }
       return {};
     };
-    const Result<> result = database->run_transaction(access, run_jobs, jobs.front()->timeout);
+    const Result<> result = database->run_transaction(access, run_jobs, timeout);
     return result ? outcome : GroupOutcome{std::vector(jobs.size(), result)};
   };
   return run_offloaded(loop_, WorkKind::kBlockingIo, std::move(run));

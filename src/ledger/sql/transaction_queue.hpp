@@ -17,6 +17,8 @@ namespace larkspur::sql {
 class TransactionQueue {
  public:
   static constexpr size_t kReaderCount = 4;
+  // The readers, one writer and one scanner.
+  static constexpr size_t kThreadCount = kReaderCount + 2;
 
   // Starts every write transaction, and returns a number for it. It is given the number of the last
   // one that this queue has committed, or 0.
@@ -26,20 +28,26 @@ class TransactionQueue {
                    WritePrologue write_prologue);
 
   template <typename Body>
-  auto read(Body body, Duration timeout = kStatementTimeout) {
-    return run_body(reads_, std::move(body), timeout);
+  auto read(Body body) {
+    return run_body(reads_, std::move(body));
+  }
+
+  // For a body that reads whole tables. Scans run one at a time and never occupy a reader, because
+  // one that has started outlasts its cancelled Task.
+  template <typename Body>
+  auto scan(Body body) {
+    return run_body(scans_, std::move(body));
   }
 
   // Returns the result only after the commit.
   template <typename Body>
   auto write(Body body) {
-    return run_body(writes_, std::move(body), kStatementTimeout);
+    return run_body(writes_, std::move(body));
   }
 
  private:
   struct Job {
     TransactionBody body;
-    Duration timeout;
     Condition done;
     std::optional<Result<>> status;
   };
@@ -53,30 +61,32 @@ class TransactionQueue {
   struct Lane {
     Access access;
     size_t max_group_size;
+    Duration timeout;
     Condition job_added;
     std::deque<std::weak_ptr<Job>> jobs;  // A job expires when its Task is cancelled.
   };
 
   template <typename Body, typename Output = std::invoke_result_t<Body&, Connection&>>
-  Task<Output> run_body(Lane& lane, Body body, Duration timeout) {
+  Task<Output> run_body(Lane& lane, Body body) {
     const auto output = std::make_shared<std::optional<Output>>();
     TransactionBody store_output = [output, body = std::move(body)](Connection& connection) {
       const Output& result = output->emplace(body(connection));
       return result ? Result<>() : std::unexpected(result.error());
     };
-    CO_RETURN_IF_ERROR(co_await run_job(lane, std::move(store_output), timeout));
+    CO_RETURN_IF_ERROR(co_await run_job(lane, std::move(store_output)));
     co_return std::move(**output);
   }
 
-  Task<Result<>> run_job(Lane& lane, TransactionBody body, Duration timeout);
+  Task<Result<>> run_job(Lane& lane, TransactionBody body);
   Task<> run_worker(Lane& lane);
-  Task<GroupOutcome> run_group(Access access, Jobs jobs);
+  Task<GroupOutcome> run_group(const Lane& lane, Jobs jobs);
 
   EventLoop& loop_;
   std::shared_ptr<Database> database_;
   WritePrologue write_prologue_;
   int64_t commit_number_ = 0;
   Lane reads_;
+  Lane scans_;
   Lane writes_;
   std::optional<TimePoint> last_warning_time_;
   TaskScope workers_;

@@ -1,0 +1,66 @@
+#include "ledger/accounting/journal.hpp"
+#include "ledger/ledger_fixture.hpp"
+
+namespace larkspur::ledger {
+namespace {
+
+using accounting::TransferKind;
+
+// Serves books of format version 1, directly or as a restored copy.
+class MigrationTest : public LedgerTest, public testing::WithParamInterface<bool> {
+ protected:
+  MigrationTest() {
+    database = *Database::from_url(sql::create_test_database());
+    change_books([&](sql::Connection& connection) { return write_version_1(connection); });
+    if (GetParam()) database = copy_database(*database);
+    EXPECT_THAT(upgrade_books(*database), succeeds());
+    EXPECT_THAT(upgrade_books(*database), succeeds());
+    start_ledger();
+  }
+
+  Result<> write_version_1(sql::Connection& connection) {
+    RETURN_IF_ERROR(accounting::create_tables(connection, 1));
+    RETURN_IF_ERROR(connection.execute("INSERT INTO books VALUES ($1, 1, 0, 0, 0, 0, 'none')",
+                                       {world.get_config().id}));
+    RETURN_IF_ERROR(accounting::create_account(connection, accounting::kPayoutsAccount));
+    const std::string name = AccountId{payer}.to_text();
+    const std::string deposits(accounting::kDepositsAccount);
+    const std::vector<accounting::Transfer> transfers = {
+        {1, TransferKind::kDeposit, deposits, name, {1000}, "Bank-1"},
+        {2, TransferKind::kDeposit, deposits, name, {1000}, "bank-1"},
+        {3, TransferKind::kDeposit, deposits, name, {70}, "bank-2"},
+        {4, TransferKind::kReversal, name, deposits, {70}, "bank-2"},
+        {5, TransferKind::kPayment, name, std::string(accounting::kEscrowAccount), {100}, "00", 1}};
+    RETURN_IF_ERROR(accounting::post_transfers(connection, transfers));
+    RETURN_IF_ERROR(connection.execute("INSERT INTO payments VALUES ($1, 100, 5)",
+                                       {sql::Blob{paid_batch.chunks(0).address()}}));
+    return connection.execute("INSERT INTO revocations VALUES (1, $1)", {nodes[0].id});
+  }
+
+  wire::PayRequest paid_batch = make_batch(1);
+};
+
+TEST_P(MigrationTest, KeepsPaymentsAndRevocations) {
+  const auto response = call(payer, paid_batch).value();
+  EXPECT_TRUE(response.results(0).has_proof());
+  EXPECT_EQ(response.balance(), 1900);
+  const auto revocations = call(payer, wire::ListRevocationsRequest()).value().revocations();
+  ASSERT_EQ(revocations.size(), 1);
+  EXPECT_EQ(codec.verify_from_ledger<wire::Revocation>(revocations[0]).value().node_id(),
+            nodes[0].id.to_bytes());
+}
+
+TEST_P(MigrationTest, KnowsEarlierReferencesAndReversesOneThatWasCreditedTwice) {
+  EXPECT_FALSE(deposit(payer, 1000, "BANK-1").value().is_new());
+  EXPECT_THAT(deposit(payer, 70, "bank-2"), fails_with(ErrorCode::kAlreadyExists));
+  wire::ReverseDepositRequest request;
+  request.set_reference("bank-1");
+  request.set_number(2);
+  EXPECT_EQ(call(administrator, request).value().balance(), 900);
+  EXPECT_FALSE(deposit(payer, 1000, "bank-1").value().is_new());
+}
+
+INSTANTIATE_TEST_SUITE_P(, MigrationTest, testing::Bool());
+
+}  // namespace
+}  // namespace larkspur::ledger
