@@ -58,7 +58,7 @@ Result<CommandOutput> run_benchmark(const std::string& source_path, const std::s
   RETURN_IF_ERROR(loop.run_task(write_tree({loop, network, {}}, source)));
   ASSIGN_OR_RETURN(const Link link, time_task("write", write_tree({loop, network, {}}, source)));
   ASSIGN_OR_RETURN(const Entry root, loop.run_task(reader.open_entry({.link = link})));
-  RETURN_IF_ERROR(time_task("restore", restore_tree(reader, root, output_path, ignore_progress)));
+  RETURN_IF_ERROR(time_task("restore", restore_tree(reader, root, output_path, {})));
   ASSIGN_OR_RETURN(const auto copy, loop.run_task(SourceSnapshot::scan_tree(loop, output_path)));
   ASSIGN_OR_RETURN(const FailureList differences,
                    time_task("compare", compare_tree(reader, root, copy, ignore_progress, {})));

@@ -1,5 +1,4 @@
 // Measures the chunk store, and a file per chunk as its alternative. See docs/reference/storage.md.
-#include <fcntl.h>
 #include <sys/resource.h>
 
 #include <csignal>
@@ -68,7 +67,7 @@ Task<Result<>> read_from_store(ChunkStore& store, ChunkAddress address) {
 }
 
 Result<> read_chunk_file(const std::filesystem::path& path, const NewChunk& chunk) {
-  ASSIGN_OR_RETURN(const File file, File::open(path, O_RDONLY));
+  ASSIGN_OR_RETURN(const File file, File::open(path, FileAccess::kRead));
   PayloadBuffer buffer(chunk.chunk.payload.get_size());
   ASSIGN_OR_RETURN(const size_t size, file.read(buffer.get_span()));
   if (compute_chunk_address({buffer.get_span().data(), size}) == chunk.address) return {};

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <fcntl.h>
 #include <gmock/gmock.h>
 
 #include <fstream>
@@ -100,10 +99,12 @@ class ArchiveTest : public testing::Test {
     return loop.run_task(reader.open_entry({link, path}));
   }
 
-  Result<FailureList> restore(const Link& link) {
+  Result<FailureList> restore(const Link& link, RestoreOptions options = {}) {
     ArchiveReader reader(loop, network);
     ASSIGN_OR_RETURN(const Entry root, loop.run_task(reader.open_entry({link, ""})));
-    return loop.run_task(restore_tree(reader, root, output, [](uint64_t /*byte_count*/) {}));
+    ASSIGN_OR_RETURN(restored,
+                     loop.run_task(restore_tree(reader, root, output, std::move(options))));
+    return restored.failures;
   }
 
   Result<std::string> read_range(const Link& link, const std::string& path, uint64_t offset,
@@ -126,6 +127,7 @@ class ArchiveTest : public testing::Test {
   TemporaryDirectory directory;
   std::filesystem::path source = directory.get_path() / "source";
   std::filesystem::path output = directory.get_path() / "output";
+  RestoreResult restored;  // Of the last call of restore.
 
  private:
   size_t chunk_count_ = 0;

@@ -23,7 +23,7 @@ using PendingChunk = SharedResult<std::shared_ptr<const WrittenChunk>>;
 class ChunkWriter {
  public:
   // Returns the concatenated pieces of a chunk. It runs on a worker thread.
-  using PieceReader = std::move_only_function<Result<PayloadBuffer>()>;
+  using PieceReader = absl::AnyInvocable<Result<PayloadBuffer>()>;
   using ErrorCallback = std::function<void(const Error&)>;
 
   ChunkWriter(EventLoop& loop, ChunkSink& sink, const CipherKey& secret_key,

@@ -1,12 +1,22 @@
 #include "archive/compare.hpp"
 
+#include <algorithm>
+
 #include "archive/piece_window.hpp"
 #include "core/async.hpp"
 
 namespace larkspur {
 namespace {
 
-namespace fs = std::filesystem;
+// Compares by component, as the walks order their entries.
+int compare_paths(std::string_view left, std::string_view right) {
+  const auto [left_rest, right_rest] = std::ranges::mismatch(left, right);
+  const auto get_rank = [](auto position, auto end) {
+    if (position == end) return -1;
+    return *position == '/' ? 0 : int{static_cast<unsigned char>(*position)};
+  };
+  return get_rank(left_rest, left.end()) - get_rank(right_rest, right.end());
+}
 
 class TreeComparison {
  public:
@@ -19,9 +29,9 @@ class TreeComparison {
         visit_(std::move(visit)),
         window_(loop_) {}
 
-  // Merges the two walks, which have the order of fs::path.
+  // Merges the two walks, which have the same order.
   Task<Result<FailureList>> compare_root(Entry root) {
-    SourceWalker walker(loop_, source_.get_root(), FileAction::kEvictFromPageCache);
+    SourceWalker walker(loop_, source_, WalkMode::kEvictCaches);
     TreeCursor cursor(reader_, std::move(root));
     CO_ASSIGN_OR_RETURN(auto local, co_await walker.read_next());
     CO_ASSIGN_OR_RETURN(auto stored, co_await cursor.read_next());
@@ -45,15 +55,10 @@ class TreeComparison {
     bool differs = false;
   };
 
-  fs::path get_relative_path(const SourceEntry& entry) const {
-    return entry.depth == 0 ? fs::path()
-                            : fs::path(entry.path).lexically_relative(source_.get_root());
-  }
-
   int compare_positions(const std::optional<SourceEntry>& local,
                         const std::optional<TreeEntry>& stored) const {
     if (!local || !stored) return local ? -1 : 1;
-    return get_relative_path(*local).compare(fs::path(stored->path));
+    return compare_paths(local->relative_path, stored->path);
   }
 
   void add_difference(std::string path, std::string reason) {
@@ -63,8 +68,10 @@ class TreeComparison {
   Task<Result<>> compare_next(int order, const std::optional<SourceEntry>& local,
                               const std::optional<TreeEntry>& stored) {
     if (order < 0) {
-      add_difference(get_relative_path(*local), "is not in the upload");
+      add_difference(local->relative_path, "is not in the upload");
     } else if (order > 0) {
+      const bool is_directory = stored->entry.metadata.type == EntryType::kDirectory;
+      if (source_.get_excluded().matches(stored->path, is_directory)) co_return {};
       add_difference(stored->path, "is not in the source");
     } else if (local->metadata.type != stored->entry.metadata.type) {
       add_difference(stored->path, "has another file type in the upload");
@@ -104,10 +111,8 @@ class TreeComparison {
   }
 
   Task<Result<bool>> compare_piece(const SourceEntry& local, const Leaf& piece) {
-    auto read = [local, piece]() -> Result<Payload> {
-      PayloadBuffer buffer(piece.span.slice.length);
-      RETURN_IF_ERROR(read_source_range(local, piece.offset, buffer.get_span()));
-      return std::move(buffer).to_payload();
+    auto read = [local, piece] {
+      return read_source_uncached(local, piece.offset, piece.span.slice.length);
     };
     CO_ASSIGN_OR_RETURN(Payload plaintext,
                         co_await run_offloaded(loop_, WorkKind::kBlockingIo, std::move(read)));

@@ -1,7 +1,5 @@
 #include "archive/manifest.hpp"
 
-#include <linux/limits.h>
-
 #include <array>
 
 #include "wire/manifest.pb.h"
@@ -9,6 +7,7 @@
 namespace larkspur {
 namespace {
 
+constexpr size_t kMaxNameSize = 255;
 using WireSpans = google::protobuf::RepeatedPtrField<wire::ManifestSpan>;
 
 constexpr uint8_t kFormatVersion = 1;
@@ -98,7 +97,7 @@ Result<Metadata> decode_metadata(const wire::ManifestEntry& message) {
   }
   if (!is_valid_name(message.name())) {
     return make_manifest_error("the bytes {} are not a file name",
-                               encode_hex(message.name().substr(0, NAME_MAX)));
+                               encode_hex(message.name().substr(0, kMaxNameSize)));
   }
   Metadata metadata{.name = message.name(),
                     .type = static_cast<EntryType>(message.type()),
@@ -141,7 +140,7 @@ Result<Message> parse_plaintext(std::string_view bytes) {
 }  // namespace
 
 bool is_valid_name(std::string_view name) {
-  return !name.empty() && name.size() <= NAME_MAX && name != "." && name != ".." &&
+  return !name.empty() && name.size() <= kMaxNameSize && name != "." && name != ".." &&
          !name.contains('/') && !name.contains('\0');
 }
 

@@ -3,15 +3,37 @@
 #include <filesystem>
 
 #include "archive/failure_list.hpp"
-#include "archive/reader.hpp"
+#include "archive/selection_cursor.hpp"
 
 namespace larkspur {
 
-// Durably writes `root` to `output_path`, or resumes an earlier attempt. Returns the paths that
-// could not be restored while the others were; an error, such as a full disk or an invalid
-// manifest, ends the restore at once.
-Task<Result<FailureList>> restore_tree(ArchiveReader& reader, Entry root,
-                                       std::filesystem::path output_path,
-                                       ProgressCallback on_progress);
+struct RestoreOptions {
+  // Adds to an existing output. An existing file is kept, and is a failure if its content differs.
+  bool is_update = false;
+  PathPatterns included;
+  ProgressCallback on_progress = [](uint64_t /*byte_count*/) {};
+};
+
+// An entry whose name the destination does not allow.
+struct RenamedPath {
+  std::string path;
+  std::string output_name;
+};
+
+struct RestoreResult {
+  // The paths that could not be restored while the others were.
+  FailureList failures;
+  // One for each kind of thing that the destination could not keep.
+  std::vector<std::string> warnings;
+  std::vector<RenamedPath> renamed;  // At most FailureList::kMaxListedCount.
+  // The regular files that are complete, and those of them that were so before this run.
+  uint64_t file_count = 0;
+  uint64_t existing_file_count = 0;
+};
+
+// Durably writes `root` to `output_path`, or resumes an earlier attempt. An error, such as a full
+// disk or an invalid manifest, ends the restore at once.
+Task<Result<RestoreResult>> restore_tree(ArchiveReader& reader, Entry root,
+                                         std::filesystem::path output_path, RestoreOptions options);
 
 }  // namespace larkspur

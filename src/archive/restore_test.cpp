@@ -54,7 +54,7 @@ class RestoreTest : public ArchiveTest {
   }
 
   void flip_byte(const fs::path& path, uint64_t offset) {
-    const File file = File::open(path, O_RDWR).value();
+    const File file = File::open(path, FileAccess::kUpdate).value();
     char byte = 0;
     ASSERT_TRUE(file.read_at(offset, {&byte, 1}));
     ASSERT_TRUE(file.write_at(offset, std::string(1, static_cast<char>(~byte))));
@@ -150,6 +150,77 @@ TEST_F(RestoreTest, ResumeKeepsChangedFileAndFollowsNoLink) {
   EXPECT_THAT(list_paths(restore(link).value()), ElementsAre("edited", "replaced"));
   EXPECT_EQ(read_file(output / "edited", kKiB), "edit");
   EXPECT_TRUE(fs::is_empty(outside));
+}
+
+TEST_F(RestoreTest, ResumeRefusesZerosOfTheRightSizeAndTime) {
+  create_file("large", 2 * kMiB);
+  create_file("missing", kMiB);
+  for (const char* name : {"packed", "sound"}) create_file(name, 100);
+  const Link link = write_source(source).value();
+  auto chunk = remove_piece(link, "missing", 0);
+  ASSERT_EQ(restore(link).value().count, 1);
+  network.chunks.insert(std::move(chunk));
+  for (const char* name : {"large", "packed"}) {
+    fs::resize_file(output / name, 0);
+    fs::resize_file(output / name, fs::file_size(source / name));
+    fs::last_write_time(output / name, fs::last_write_time(source / name));
+  }
+  EXPECT_THAT(list_paths(restore(link).value()), ElementsAre("large", "packed"));
+}
+
+TEST_F(RestoreTest, ResumeChecksPackedFilesWithoutFetchingThem) {
+  for (int index = 0; index < 100; ++index) create_file(std::to_string(index), 40'000);
+  create_file("missing", kMiB);
+  const Link link = write_source(source).value();
+  auto chunk = remove_piece(link, "missing", 0);
+  ASSERT_EQ(restore(link).value().count, 1);
+  network.chunks.insert(std::move(chunk));
+  network.fetch_count = 0;
+  EXPECT_EQ(restore(link).value().count, 0);
+  EXPECT_EQ(network.fetch_count, 2);
+  EXPECT_EQ(restored.existing_file_count, 100);
+}
+
+TEST_F(RestoreTest, ResumeOverwritesDamageInsideAHole) {
+  create_file("clip", kMiB);
+  fs::resize_file(source / "clip", 3 * kMiB + 5);
+  const Link link = write_source(source / "clip").value();
+  auto chunk = remove_piece(link, "", 0);
+  ASSERT_EQ(restore(link).value().count, 1);
+  for (const fs::path& path : fs::directory_iterator(directory.get_path())) {
+    if (path != source) flip_byte(path, 2 * kMiB);
+  }
+  network.chunks.insert(std::move(chunk));
+  EXPECT_EQ(restore(link).value().count, 0);
+  EXPECT_EQ(describe_path(output), describe_path(source / "clip"));
+}
+
+TEST_F(RestoreTest, IncludesMatchingPathsAndUpdatesWithTheRest) {
+  for (const char* name : {"a/b/1.mov", "a/b/1.xml", "a/c/2.xml", "d/3.mov", "e.xml"})
+    create_file(name, 10);
+  const Link link = write_source(source).value();
+  EXPECT_EQ(get_outcome(restore(link, {.included = PathPatterns({"*.MOV"})})), "not_found");
+  EXPECT_EQ(restore(link, {.included = PathPatterns({"*.mov"})}).value().count, 0);
+  using testing::Key;
+  EXPECT_THAT(describe_tree(output), ElementsAre(Key(""), Key("a"), Key("a/b"), Key("a/b/1.mov"),
+                                                 Key("d"), Key("d/3.mov")));
+
+  EXPECT_EQ(get_outcome(restore(link)), "already_exists");
+  EXPECT_EQ(restore(link, {.is_update = true}).value().count, 0);
+  EXPECT_EQ(describe_tree(output), describe_tree(source));
+  EXPECT_EQ(std::pair(restored.file_count, restored.existing_file_count), std::pair(5UL, 2UL));
+}
+
+TEST_F(RestoreTest, UpdateKeepsEveryExistingEntry) {
+  for (const char* name : {"blocked/a/1.mov", "edited.mov", "new.mov"}) create_file(name, 4);
+  const Link link = write_source(source).value();
+  fs::create_directory(output);
+  for (const char* name : {"blocked", "edited.mov", "own"}) std::ofstream(output / name) << "mine";
+  const RestoreOptions options{.is_update = true, .included = PathPatterns({"*.mov"})};
+  EXPECT_THAT(list_paths(restore(link, options).value()), ElementsAre("blocked", "edited.mov"));
+  for (const char* name : {"blocked", "edited.mov", "own"})
+    EXPECT_EQ(read_file(output / name, kKiB), "mine");
+  EXPECT_EQ(describe_path(output / "new.mov"), describe_path(source / "new.mov"));
 }
 
 TEST_F(RestoreTest, ContinuesBehindMissingManifestChunk) {

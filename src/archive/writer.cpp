@@ -80,7 +80,7 @@ class ArchiveWriter {
   }
 
   Task<Result<Link>> write_tree(const SourceSnapshot& snapshot) {
-    SourceWalker walker(loop_, snapshot.get_root());
+    SourceWalker walker(loop_, snapshot);
     for (size_t index = 0;; ++index) {
       CO_ASSIGN_OR_RETURN(auto entry, co_await walker.read_next());
       if (!entry) break;

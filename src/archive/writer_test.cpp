@@ -82,7 +82,7 @@ TEST_F(WriterTest, DependsOnlyOnSourceAndSecret) {
 // A change of this value makes every user pay again for a repeated or resumed upload.
 TEST_F(WriterTest, KeepsItsFormat) {
   create_file("clip", 20 * kMiB + 1);
-  const auto input = std::make_shared<File>(File::open(source / "clip", O_RDONLY).value());
+  const auto input = std::make_shared<File>(File::open(source / "clip", FileAccess::kRead).value());
   const auto link = loop.run_task(write_stream({loop, network, secret_key}, input, "clip"));
   EXPECT_EQ(link.value().record.chunk.address.to_hex(),
             "409635e66cd3e8b526817abf1bfca5ae20f42bdc0f6131f0e885d56c790c8b2c");
@@ -185,7 +185,8 @@ TEST_F(WriterTest, ReadsAnyRangeOf80GigabytesInThreeFetches) {
 TEST_F(WriterTest, ReadsRangesOfStream) {
   for (const size_t size : {size_t{1}, kMiB, 2 * kMiB + 3}) {
     const std::string bytes = create_file("stream", size);
-    const auto input = std::make_shared<File>(File::open(source / "stream", O_RDONLY).value());
+    const auto input =
+        std::make_shared<File>(File::open(source / "stream", FileAccess::kRead).value());
     const Link link = loop.run_task(write_stream({loop, network, secret_key}, input, "s")).value();
     EXPECT_EQ(read_range(link, "", 0, size), bytes);
     EXPECT_EQ(read_range(link, "", size / 3, size / 2), bytes.substr(size / 3, size / 2));
@@ -256,13 +257,29 @@ TEST_F(WriterTest, NamesFileThatIsTruncatedWhileItIsRead) {
   EXPECT_THAT(link.error().message, HasSubstr("source/clip"));
 }
 
-TEST_F(WriterTest, RefusesSpecialFileBeforeStoringAnything) {
-  create_file("a", kMiB);
+TEST_F(WriterTest, ReportsWhatItOmits) {
+  for (const char* name : {"a", "b.tmp", "proxy/c", "proxy/d", "../outside/e"})
+    create_file(name, 10);
   ASSERT_EQ(mkfifo((source / "pipe").c_str(), 0600), 0);
-  const auto link = write_source(source);
-  ASSERT_EQ(get_outcome(link), "source_unreadable");
-  EXPECT_THAT(link.error().message, HasSubstr("source/pipe"));
-  EXPECT_TRUE(network.chunks.empty());
+  std::filesystem::create_symlink("../source/a", source / "inner");
+  std::filesystem::create_symlink("../outside", source / "outer");
+  std::filesystem::create_symlink("outer/e", source / "through");
+  std::filesystem::create_symlink("/nonexistent", source / "unmounted");
+  const auto snapshot = loop.run_task(SourceSnapshot::scan_tree(
+                                          loop, source, PathPatterns({"*.tmp", "proxy/", "none"})))
+                            .value();
+  std::vector<std::string> lines;
+  std::ranges::transform(snapshot.get_omissions(), std::back_inserter(lines), describe_omission);
+  EXPECT_THAT(
+      lines,
+      testing::ElementsAre(
+          "'b.tmp' is excluded (1 file, 10 B)",
+          "'outer' is a symbolic link to '../outside', which is outside the source (1 file, 10 B)",
+          "'pipe' is a device, FIFO or socket", "'proxy' is excluded (2 files, 20 B)",
+          HasSubstr("'through' is a symbolic link"), HasSubstr("'unmounted' is a symbolic link")));
+  EXPECT_EQ(snapshot.get_file_count(), 1);
+  const Link link = loop.run_task(write_tree({loop, network, secret_key}, snapshot)).value();
+  EXPECT_EQ(open_entry(link)->get_totals(), (Totals{.size = 10, .entry_count = 5}));
 }
 
 }  // namespace

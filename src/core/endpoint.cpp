@@ -1,11 +1,10 @@
 #include "core/endpoint.hpp"
 
-#include <arpa/inet.h>
-
 #include <algorithm>
 #include <charconv>
 
 #include "core/bytes.hpp"
+#include "platform/socket.hpp"
 
 namespace larkspur {
 namespace {
@@ -14,12 +13,7 @@ constexpr size_t kV4Offset = 12;
 
 }  // namespace
 
-IpAddress IpAddress::from_v4(uint32_t address) {
-  IpAddress result;
-  result.bytes[kV4Offset - 2] = result.bytes[kV4Offset - 1] = 0xff;
-  std::ranges::copy(encode_big_endian(address), &result.bytes[kV4Offset]);
-  return result;
-}
+IpAddress IpAddress::from_v4(uint32_t address) { return {platform::make_v4_address(address)}; }
 
 std::optional<IpAddress> IpAddress::from_bytes(std::string_view bytes) {
   IpAddress result;
@@ -29,19 +23,11 @@ std::optional<IpAddress> IpAddress::from_bytes(std::string_view bytes) {
 }
 
 std::optional<IpAddress> IpAddress::from_text(std::string_view text) {
-  if (text.contains('\0')) return std::nullopt;
-  const std::string terminated(text);
-  IpAddress result = from_v4(0);
-  if (inet_pton(AF_INET, terminated.c_str(), &result.bytes[kV4Offset]) == 1 ||
-      inet_pton(AF_INET6, terminated.c_str(), result.bytes.data()) == 1) {
-    return result;
-  }
-  return std::nullopt;
+  const auto bytes = platform::parse_address(std::string(text));
+  return bytes ? std::optional(IpAddress{*bytes}) : std::nullopt;
 }
 
-bool IpAddress::is_v4() const {
-  return std::equal(bytes.begin(), bytes.begin() + kV4Offset, from_v4(0).bytes.begin());
-}
+bool IpAddress::is_v4() const { return platform::is_v4_address(bytes); }
 
 bool IpAddress::is_unspecified() const { return *this == IpAddress{} || *this == from_v4(0); }
 
@@ -51,12 +37,7 @@ IpAddress IpAddress::get_subnet() const {
   return subnet;
 }
 
-std::string IpAddress::to_text() const {
-  std::array<char, INET6_ADDRSTRLEN> text{};
-  inet_ntop(is_v4() ? AF_INET : AF_INET6, &bytes[is_v4() ? kV4Offset : 0], text.data(),
-            text.size());
-  return text.data();
-}
+std::string IpAddress::to_text() const { return platform::format_address(bytes); }
 
 std::string Endpoint::to_text() const { return HostPort{address.to_text(), port}.to_text(); }
 
@@ -69,8 +50,8 @@ Result<HostPort> HostPort::from_text(std::string_view text) {
   if (has_brackets) host = host.substr(1, host.size() - 2);
 
   uint16_t port = 0;
-  const auto [end, error] = std::from_chars(digits.begin(), digits.end(), port);
-  if (error != std::errc() || end != digits.end() || host.empty() ||
+  const auto [end, error] = std::from_chars(digits.data(), std::to_address(digits.end()), port);
+  if (error != std::errc() || end != std::to_address(digits.end()) || host.empty() ||
       !std::ranges::all_of(host,
                            [](char character) { return character > ' ' && character <= '~'; }) ||
       host.find_first_of(has_brackets ? "/[]" : "/[]:") != std::string_view::npos) {

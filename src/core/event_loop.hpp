@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/any_invocable.h>
+
 #include <coroutine>
 #include <cstdint>
 #include <functional>
@@ -9,7 +11,7 @@
 
 namespace larkspur {
 
-using Callback = std::move_only_function<void()>;
+using Callback = absl::AnyInvocable<void()>;
 
 enum class TimerId : uint64_t { kNone = 0 };
 

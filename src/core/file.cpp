@@ -1,114 +1,121 @@
 #include "core/file.hpp"
 
-#include <fcntl.h>
-#include <sys/file.h>
-#include <sys/stat.h>
-#include <unistd.h>
-
+#include <algorithm>
 #include <array>
-#include <cerrno>
 
+#include "core/random.hpp"
 #include "core/scope_exit.hpp"
 
 namespace larkspur {
 namespace {
 
+namespace fs = std::filesystem;
+
 // Repeats `transfer(done_count)` until `size` bytes are transferred or it returns 0.
 template <typename Transfer>
-Result<size_t> transfer_all(std::string_view verb, const std::filesystem::path& path, size_t size,
+Result<size_t> transfer_all(std::string_view verb, const fs::path& path, size_t size,
                             Transfer transfer) {
   size_t done_count = 0;
   while (done_count < size) {
-    const ssize_t count = TEMP_FAILURE_RETRY(transfer(done_count));
-    if (count < 0) return make_file_error(verb, path);
+    ASSIGN_OR_RETURN(const size_t count, describe_failure(transfer(done_count), verb, path));
     if (count == 0) break;
     done_count += count;
   }
   return done_count;
 }
 
-}  // namespace
-
-std::unexpected<Error> make_file_error(std::string_view verb, const std::filesystem::path& path) {
-  const int error_number = errno;
-  auto error = make_system_error(error_number, fmt::format("cannot {} '{}'", verb, path.string()));
-  if (error_number == ENOENT) error.error().code = ErrorCode::kNotFound;
-  if (error_number == EEXIST) error.error().code = ErrorCode::kAlreadyExists;
-  return error;
+bool has_directory_type(const platform::SystemResult<platform::FileStatus>& status) {
+  return status && status->type == platform::FileType::kDirectory;
 }
 
-std::filesystem::path get_parent_directory(const std::filesystem::path& path) {
-  const std::filesystem::path parent =
-      (path.has_filename() ? path : path.parent_path()).parent_path();
+}  // namespace
+
+std::unexpected<Error> make_file_error(std::error_code error, std::string_view verb,
+                                       const fs::path& path) {
+  auto result = make_system_error(error, fmt::format("cannot {} '{}'", verb, path.string()));
+  if (error == std::errc::no_such_file_or_directory) result.error().code = ErrorCode::kNotFound;
+  if (error == std::errc::file_exists) result.error().code = ErrorCode::kAlreadyExists;
+  return result;
+}
+
+bool is_unsupported_feature(std::error_code error) {
+  constexpr std::array kErrors = {
+      std::errc::operation_not_permitted, std::errc::not_supported,
+      std::errc::operation_not_supported, std::errc::function_not_supported,
+      std::errc::invalid_argument,        std::errc::no_lock_available};
+  return std::ranges::any_of(kErrors, [&](std::errc candidate) { return error == candidate; });
+}
+
+fs::path get_parent_directory(const fs::path& path) {
+  const fs::path parent = (path.has_filename() ? path : path.parent_path()).parent_path();
   return parent.empty() ? "." : parent;
 }
 
-bool is_absent(const std::filesystem::path& path) {
-  std::error_code ignored;
-  return std::filesystem::symlink_status(path, ignored).type() ==
-         std::filesystem::file_type::not_found;
+bool is_absent(const fs::path& path) {
+  const auto status = platform::get_status(path, platform::FollowLink::kNo);
+  return !status && (status.error() == std::errc::no_such_file_or_directory ||
+                     status.error() == std::errc::not_a_directory);
 }
 
-Result<File> File::open(const std::filesystem::path& path, int flags, mode_t mode) {
-  const int descriptor = ::open(path.c_str(), flags | O_CLOEXEC, mode);
-  if (descriptor < 0) return make_file_error("open", path);
-  return File(descriptor, path);
+Result<File> File::open(const fs::path& path, FileAccess access, FileMode mode) {
+  ASSIGN_OR_RETURN(auto handle,
+                   describe_failure(platform::open_file(path, access, mode), "open", path));
+  return File(std::move(handle), path);
 }
 
-File& File::operator=(File other) noexcept {
-  std::swap(descriptor_, other.descriptor_);
-  std::swap(path_, other.path_);
-  return *this;
-}
+File File::open_standard_input() { return {platform::open_standard_input(), "standard input"}; }
 
-File::~File() {
-  if (descriptor_ >= 0) ::close(descriptor_);
+Result<platform::FileStatus> File::get_status() const {
+  return describe_failure(platform::get_status(handle_), "examine", path_);
 }
 
 Result<size_t> File::read(std::span<char> buffer) const {
   return transfer_all("read", path_, buffer.size(), [&](size_t done_count) {
-    return ::read(descriptor_, &buffer[done_count], buffer.size() - done_count);
+    return platform::read_some(handle_, buffer.subspan(done_count));
   });
 }
 
 Result<size_t> File::read_at(uint64_t offset, std::span<char> buffer) const {
   return transfer_all("read", path_, buffer.size(), [&](size_t done_count) {
-    return pread(descriptor_, &buffer[done_count], buffer.size() - done_count,
-                 static_cast<off_t>(offset + done_count));
+    return platform::read_some_at(handle_, offset + done_count, buffer.subspan(done_count));
   });
 }
 
 Result<> File::write_at(uint64_t offset, std::string_view bytes) const {
-  ASSIGN_OR_RETURN(const size_t count,
-                   transfer_all("write", path_, bytes.size(), [&](size_t done_count) {
-                     return pwrite(descriptor_, &bytes[done_count], bytes.size() - done_count,
-                                   static_cast<off_t>(offset + done_count));
-                   }));
+  const auto write = [&](size_t done_count) {
+    return platform::write_some_at(handle_, offset + done_count, bytes.substr(done_count));
+  };
+  ASSIGN_OR_RETURN(const size_t count, transfer_all("write", path_, bytes.size(), write));
   if (count == bytes.size()) return {};
   return make_error(ErrorCode::kIoError, "wrote {} of {} bytes to '{}'", count, bytes.size(),
                     path_.string());
 }
 
+Result<> File::set_size(uint64_t size) const {
+  return describe_failure(platform::set_size(handle_, size), "truncate", path_);
+}
+
 Result<> File::sync() const {
-  if (fsync(descriptor_) != 0) return make_file_error("sync", path_);
-  return {};
+  const auto result = platform::sync_durably(handle_);
+  // Some network and FUSE file systems have no sync for a directory.
+  if (!result && is_unsupported_feature(result.error()) &&
+      has_directory_type(platform::get_status(handle_))) {
+    return {};
+  }
+  return describe_failure(result, "sync", path_);
 }
 
-Result<> File::close() {
-  if (::close(std::exchange(descriptor_, -1)) != 0) return make_file_error("write", path_);
-  return {};
-}
-
-void File::bypass_page_cache() const { fcntl(descriptor_, F_SETFL, O_DIRECT); }
+Result<> File::close() { return describe_failure(handle_.close(), "write", path_); }
 
 Result<> File::lock() const {
-  if (flock(descriptor_, LOCK_EX | LOCK_NB) == 0) return {};
-  if (errno != EWOULDBLOCK) return make_file_error("lock", path_);
+  ASSIGN_OR_RETURN(const bool is_locked,
+                   describe_failure(platform::try_lock(handle_), "lock", path_));
+  if (is_locked) return {};
   return make_error(ErrorCode::kBusy, "'{}' is locked by another process", path_.string());
 }
 
-Result<std::string> read_file(const std::filesystem::path& path, size_t max_size) {
-  ASSIGN_OR_RETURN(const File file, File::open(path, O_RDONLY));
+Result<std::string> read_file(const fs::path& path, size_t max_size) {
+  ASSIGN_OR_RETURN(const File file, File::open(path, FileAccess::kRead));
   std::string bytes;
   std::array<char, 4096> block{};
   while (bytes.size() <= max_size) {
@@ -120,48 +127,55 @@ Result<std::string> read_file(const std::filesystem::path& path, size_t max_size
                     path.string(), max_size);
 }
 
-Result<> write_file(const std::filesystem::path& path, std::string_view bytes, Overwrite overwrite,
-                    mode_t mode) {
-  std::string temporary_path = path.string() + ".XXXXXX";
-  const File file(mkostemp(temporary_path.data(), O_CLOEXEC), path);
-  if (file.get_descriptor() < 0) return make_file_error("create", path);
-  const ScopeExit remove_temporary([&] { unlink(temporary_path.c_str()); });
-  if (fchmod(file.get_descriptor(), mode) != 0) return make_file_error("set the mode of", path);
+Result<> write_file(const fs::path& path, std::string_view bytes, Overwrite overwrite,
+                    FileMode mode) {
+  const fs::path temporary_path =
+      fmt::format("{}.{:08x}", path.string(), static_cast<uint32_t>(SystemRandom()()));
+  ASSIGN_OR_RETURN(auto handle, describe_failure(platform::open_file(temporary_path,
+                                                                     FileAccess::kCreateNew, mode),
+                                                 "create", path));
+  const ScopeExit remove_temporary([&] { std::ignore = platform::remove_tree(temporary_path); });
+  File file(std::move(handle), path);
+  if (const auto result = platform::set_mode(file.get_handle(), mode);
+      !result && !is_unsupported_feature(result.error())) {
+    return make_file_error(result.error(), "set the mode of", path);
+  }
   RETURN_IF_ERROR(file.write_at(0, bytes));
   RETURN_IF_ERROR(file.sync());
-  const int status = overwrite == Overwrite::kYes
-                         ? rename(temporary_path.c_str(), path.c_str())
-                         : rename_without_replacing(AT_FDCWD, temporary_path, AT_FDCWD, path);
-  if (status != 0) return make_file_error("create", path);
-  return sync_directory(get_parent_directory(path));
+  RETURN_IF_ERROR(file.close());
+  return rename_sibling(temporary_path.filename().string(), path, overwrite);
 }
 
-int rename_without_replacing(int old_directory, const std::string& old_name, int new_directory,
-                             const std::string& new_name) {
-  const int status =
-      renameat2(old_directory, old_name.c_str(), new_directory, new_name.c_str(), RENAME_NOREPLACE);
-  if (status == 0 || errno != EINVAL) return status;
-  // NFS and many FUSE file systems reject the flag, but only after the kernel has found that the
-  // new name does not exist.
-  return renameat(old_directory, old_name.c_str(), new_directory, new_name.c_str());
+Result<> rename_sibling(const std::string& old_name, const fs::path& path, Overwrite overwrite) {
+  ASSIGN_OR_RETURN(const File parent,
+                   File::open(get_parent_directory(path), FileAccess::kDirectory));
+  const platform::FileHandle& handle = parent.get_handle();
+  RETURN_IF_ERROR(describe_failure(
+      platform::rename_child(handle, old_name, handle, path.filename().string(), overwrite),
+      "create", path));
+  return parent.sync();
 }
 
-Result<> sync_directory(const std::filesystem::path& path) {
-  ASSIGN_OR_RETURN(const File directory, File::open(path, O_RDONLY | O_DIRECTORY));
+Result<> sync_directory(const fs::path& path) {
+  ASSIGN_OR_RETURN(const File directory, File::open(path, FileAccess::kDirectory));
   return directory.sync();
 }
 
-Result<> ensure_directory(const std::filesystem::path& path, mode_t mode) {
-  std::error_code ignored;
-  if (std::filesystem::is_directory(path, ignored)) return {};
+Result<> ensure_directory(const fs::path& path, FileMode mode) {
+  const auto exists = [&] {
+    return has_directory_type(platform::get_status(path, platform::FollowLink::kYes));
+  };
+  if (exists()) return {};
   // A trailing separator makes parent_path() the directory itself.
   if (!path.has_filename() && path.has_relative_path()) {
     return ensure_directory(path.parent_path(), mode);
   }
-  if (path.has_parent_path()) RETURN_IF_ERROR(ensure_directory(path.parent_path(), 0777));
-  if (mkdir(path.c_str(), mode) != 0) {
-    auto error = make_file_error("create directory", path);
-    if (!std::filesystem::is_directory(path, ignored)) return error;
+  // A root, such as that of an absent drive, is its own parent.
+  if (path.has_parent_path() && path.has_relative_path()) {
+    RETURN_IF_ERROR(ensure_directory(path.parent_path(), 0777));
+  }
+  if (const auto result = platform::create_directory(path, mode); !result && !exists()) {
+    return make_file_error(result.error(), "create directory", path);
   }
   return sync_directory(get_parent_directory(path));
 }

@@ -1,8 +1,8 @@
 #include "core/page_arena.hpp"
 
-#include <sys/mman.h>
-
 #include <algorithm>
+
+#include "platform/memory.hpp"
 
 namespace larkspur {
 namespace {
@@ -19,30 +19,17 @@ char* align_to_huge_page(char* address) {
   return address + (round_up(value, kHugePageSize) - value);
 }
 
-// Returns an empty span unless the address space has room for twice `size`, so that the arena never
-// takes what RLIMIT_AS leaves to the rest of the process. Inaccessible pages count neither toward
-// RLIMIT_DATA nor toward the commit limit of strict overcommit.
-std::span<char> reserve_address_space(size_t size) {
-  void* start =
-      mmap(nullptr, 2 * size, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  if (start == MAP_FAILED) return {};
-  const std::span mapping(static_cast<char*>(start), size);
-  munmap(mapping.data() + size, size);
-  madvise(start, size, MADV_HUGEPAGE);
-  return mapping;
-}
-
 }  // namespace
 
 // The mapping has room to align both ends of the arena.
 PageArena::PageArena(size_t capacity, size_t max_retained_size)
-    : mapping_(reserve_address_space(round_up(capacity, kHugePageSize) + kHugePageSize)),
+    : mapping_(platform::reserve_address_space(round_up(capacity, kHugePageSize) + kHugePageSize)),
       max_retained_size_(max_retained_size),
       used_end_(align_to_huge_page(mapping_.data())),
       resident_end_(used_end_),
       writable_end_(used_end_) {}
 
-PageArena::~PageArena() { munmap(mapping_.data(), mapping_.size()); }
+PageArena::~PageArena() { platform::free_address_space(mapping_); }
 
 char* PageArena::allocate_buffer(size_t size) {
   size = round_up(size, kPageSize);
@@ -64,7 +51,7 @@ char* PageArena::allocate_buffer(size_t size) {
 
 bool PageArena::make_writable_until(char* end) {
   if (end <= writable_end_) return true;
-  if (mprotect(writable_end_, end - writable_end_, PROT_READ | PROT_WRITE) != 0) return false;
+  if (!platform::commit_pages({writable_end_, end})) return false;
   writable_end_ = end;
   return true;
 }
@@ -96,7 +83,7 @@ void PageArena::release_free_memory_over(size_t retained_size) {
   char* const free_start = align_to_huge_page(used_end_);
   const size_t free_size = resident_end_ - free_start;
   if (free_size <= retained_size) return;
-  madvise(free_start, free_size, MADV_DONTNEED);
+  platform::discard_pages({free_start, free_size});
   resident_end_ = free_start;
 }
 

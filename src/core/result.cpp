@@ -2,9 +2,9 @@
 
 #include <algorithm>
 #include <array>
-#include <cerrno>
-#include <system_error>
 #include <utility>
+
+#include "platform/file.hpp"
 
 namespace larkspur {
 namespace {
@@ -76,10 +76,13 @@ ErrorCode decode_error_code(uint32_t value) {
   return value < kErrors.size() ? kErrors[value].code : ErrorCode::kInternal;
 }
 
+std::unexpected<Error> make_system_error(std::error_code error, std::string_view operation) {
+  return make_error(platform::is_disk_full(error) ? ErrorCode::kDiskFull : ErrorCode::kIoError,
+                    "{}: {}", operation, error.message());
+}
+
 std::unexpected<Error> make_system_error(int error_number, std::string_view operation) {
-  const bool is_full = error_number == ENOSPC || error_number == EDQUOT;
-  return make_error(is_full ? ErrorCode::kDiskFull : ErrorCode::kIoError, "{}: {}", operation,
-                    std::generic_category().message(error_number));
+  return make_system_error({error_number, std::generic_category()}, operation);
 }
 
 }  // namespace larkspur

@@ -6,6 +6,7 @@
 #include <expected>
 #include <string>
 #include <string_view>
+#include <system_error>
 
 #include "core/time.hpp"
 
@@ -101,7 +102,8 @@ inline std::unexpected<Error> make_busy_error(std::string message, Duration retr
   return std::unexpected(Error{ErrorCode::kBusy, std::move(message), retry_delay});
 }
 
-// Returns kDiskFull or kIoError with the message "<operation>: <strerror(error_number)>".
+// Each returns kDiskFull or kIoError with the message "<operation>: <the system's message>".
+std::unexpected<Error> make_system_error(std::error_code error, std::string_view operation);
 std::unexpected<Error> make_system_error(int error_number, std::string_view operation);
 
 }  // namespace larkspur

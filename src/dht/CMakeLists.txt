@@ -1,2 +1,1 @@
-find_package(absl REQUIRED GLOBAL)
 larkspur_add_module(dht PUBLIC larkspur_rpc absl::btree)

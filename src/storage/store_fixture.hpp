@@ -1,6 +1,5 @@
 #pragma once
 
-#include <fcntl.h>
 #include <gtest/gtest.h>
 #include <sys/stat.h>
 
@@ -103,7 +102,7 @@ class StoreFixture : public testing::Test {
 
   static void overwrite_bytes(const std::filesystem::path& path, uint64_t offset,
                               std::string_view bytes) {
-    ASSERT_TRUE(File::open(path, O_WRONLY).value().write_at(offset, bytes));
+    ASSERT_TRUE(File::open(path, FileAccess::kUpdate).value().write_at(offset, bytes));
   }
 
   TemporaryDirectory directory;

@@ -3,17 +3,19 @@
 #include <algorithm>
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
-#include <boost/asio/posix/stream_descriptor.hpp>
+#include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/signal_set.hpp>
 #include <boost/asio/thread_pool.hpp>
 #include <csignal>
 #include <optional>
+#include <stop_token>
 #include <thread>
 #include <vector>
 
 #include "core/condition.hpp"
 #include "core/timer_queue.hpp"
+#include "platform/socket.hpp"
 
 namespace larkspur {
 namespace {
@@ -166,7 +168,7 @@ struct WatchedSocket::State {
   };
 
   static void start_watch(const std::shared_ptr<State>& state, Watch& watch,
-                          asio::posix::descriptor_base::wait_type type) {
+                          asio::socket_base::wait_type type) {
     if (std::exchange(watch.is_pending, true)) return;
     state->descriptor.async_wait(type, [state, &watch](const boost::system::error_code&) {
       watch.is_pending = false;
@@ -174,16 +176,26 @@ struct WatchedSocket::State {
     });
   }
 
-  asio::posix::basic_stream_descriptor<asio::io_context::executor_type> descriptor;
+  // Only waits and closes, so its protocol version is arbitrary.
+  asio::basic_stream_socket<asio::ip::tcp, asio::io_context::executor_type> descriptor;
   Watch readable;
   Watch writable;
+  Watch failed;
 };
 
 WatchedSocket::WatchedSocket(AsioLoop& loop, int descriptor, Callback on_readable,
                              Callback on_writable)
-    : state_(new State{.descriptor{loop.state_->context, descriptor},
-                       .readable{std::move(on_readable)},
-                       .writable{std::move(on_writable)}}) {}
+    : state_(
+          new State{.descriptor{loop.state_->context, asio::ip::tcp::v4(),
+                                static_cast<asio::ip::tcp::socket::native_handle_type>(descriptor)},
+                    .readable{std::move(on_readable)},
+                    .writable{std::move(on_writable)}}) {
+  if (!platform::is_failed_dial_exceptional()) return;
+  state_->failed.callback = [&writable = state_->writable] {
+    if (writable.is_pending) writable.callback();
+  };
+  State::start_watch(state_, state_->failed, asio::socket_base::wait_error);
+}
 
 WatchedSocket::~WatchedSocket() {
   boost::system::error_code ignored_error;
@@ -193,11 +205,11 @@ WatchedSocket::~WatchedSocket() {
 int WatchedSocket::get_descriptor() const { return state_->descriptor.native_handle(); }
 
 void WatchedSocket::watch_readable() {
-  State::start_watch(state_, state_->readable, asio::posix::descriptor_base::wait_read);
+  State::start_watch(state_, state_->readable, asio::socket_base::wait_read);
 }
 
 void WatchedSocket::watch_writable() {
-  State::start_watch(state_, state_->writable, asio::posix::descriptor_base::wait_write);
+  State::start_watch(state_, state_->writable, asio::socket_base::wait_write);
 }
 
 }  // namespace larkspur

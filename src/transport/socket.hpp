@@ -5,9 +5,14 @@
 #include <vector>
 
 #include "core/endpoint.hpp"
+#include "platform/socket.hpp"
 
-// Non-blocking TCP sockets. The caller owns each returned descriptor.
+// The sockets of platform/socket.hpp, with Endpoint and Error. The caller owns each descriptor.
 namespace larkspur::transport {
+
+using platform::count_unacknowledged_bytes;
+using platform::is_established;
+using platform::SendWindow;
 
 Result<int> open_listening_socket(const Endpoint& endpoint);
 Endpoint get_local_endpoint(int descriptor);
@@ -23,34 +28,15 @@ Result<std::optional<AcceptedSocket>> accept_socket(int listening_descriptor);
 
 // Starts to connect. The socket becomes writable when that has succeeded or failed.
 Result<int> open_dialling_socket(const Endpoint& endpoint, std::optional<IpAddress> source_address);
-// Returns whether the TCP handshake has finished and the peer has not closed its side. The kernel
-// knows that even if neither process has run since the dial.
-bool is_established(int descriptor);
-// Returns how many bytes that the socket took are unsent or await the peer's acknowledgement.
-size_t count_unacknowledged_bytes(int descriptor);
 // Returns and clears the socket's pending error, such as that of a refused dial.
 Result<> take_socket_error(int descriptor);
 // Fails if `address` is not an address of this host.
 Result<> validate_source_address(const IpAddress& address);
 
-// Converts the errno of a connect, send or receive to one of the errors of Transport::call.
-std::unexpected<Error> make_socket_error(int error_number);
-
-// Keeps the unsent bytes in one socket's kernel buffer to about 20 ms of its current rate. That is
-// enough to fill the link, and bounds how long a heartbeat waits behind a payload.
-class SendWindow {
- public:
-  // Returns how many bytes the socket should be given now. After zero, wait until it is writable.
-  size_t measure_capacity(int descriptor);
-
- private:
-  size_t unsent_limit_ = 0;
-};
+// Converts the error of a connect, send or receive to one of the errors of Transport::call.
+std::unexpected<Error> make_socket_error(std::error_code error);
 
 // Blocks. Returns the addresses in the order in which they should be tried.
 Result<std::vector<Endpoint>> look_up_host(const HostPort& host_port);
-
-// Ignores SIGPIPE, and raises the limit on open files to the hard limit.
-void prepare_process();
 
 }  // namespace larkspur::transport

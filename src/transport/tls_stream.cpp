@@ -2,7 +2,6 @@
 
 #include <openssl/err.h>
 #include <openssl/ssl.h>
-#include <sys/socket.h>
 
 #include "core/check.hpp"
 #include "transport/socket.hpp"
@@ -29,11 +28,12 @@ TlsStream::TlsStream(const TlsContext& context, TlsBuffers& buffers, int descrip
 
 Result<size_t> TlsStream::receive() {
   auto& buffer = buffers_.received_ciphertext;
-  const ssize_t size = recv(descriptor_, buffer.data(), buffer.size(), 0);
-  if (size == 0) return make_error(ErrorCode::kConnectionFailed, "the peer closed the connection");
-  if (size < 0) return errno == EAGAIN ? Result<size_t>(0) : make_socket_error(errno);
-  unread_ciphertext_ = {buffer.data(), static_cast<size_t>(size)};
-  return size;
+  const auto size = platform::receive_bytes(descriptor_, buffer);
+  if (!size && size.error() == std::errc::operation_would_block) return 0;
+  if (!size) return make_socket_error(size.error());
+  if (*size == 0) return make_error(ErrorCode::kConnectionFailed, "the peer closed the connection");
+  unread_ciphertext_ = {buffer.data(), *size};
+  return *size;
 }
 
 Result<std::optional<PublicKey>> TlsStream::continue_handshake() {
@@ -72,10 +72,11 @@ Result<size_t> TlsStream::send() {
   write_buffered_plaintext();
   std::string_view bytes = buffers_.outgoing_ciphertext;
   if (!unsent_ciphertext_.empty()) bytes = unsent_ciphertext_.append(bytes);
-  const ssize_t status =
-      bytes.empty() ? 0 : ::send(descriptor_, bytes.data(), bytes.size(), MSG_NOSIGNAL);
-  if (status < 0 && errno != EAGAIN) write_error_ = make_socket_error(errno).error();
-  const size_t sent_size = std::max<ssize_t>(status, 0);
+  const auto sent = bytes.empty() ? 0 : platform::send_bytes(descriptor_, bytes);
+  if (!sent && sent.error() != std::errc::operation_would_block) {
+    write_error_ = make_socket_error(sent.error()).error();
+  }
+  const size_t sent_size = sent.value_or(0);
   // Unlike an assignment, this frees the old capacity.
   std::string(bytes.substr(sent_size)).swap(unsent_ciphertext_);
   is_blocked_ = !unsent_ciphertext_.empty();

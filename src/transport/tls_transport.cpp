@@ -1,5 +1,6 @@
 #include "transport/tls_transport.hpp"
 
+#include "platform/process.hpp"
 #include "transport/connection_pool.hpp"
 #include "transport/host_lookup.hpp"
 #include "transport/listener.hpp"
@@ -58,7 +59,7 @@ Result<std::unique_ptr<TlsTransport>> TlsTransport::create(AsioLoop& loop,
   if (options.upload_rate_limit == 0 || options.download_rate_limit == 0) {
     return make_error(ErrorCode::kInvalidArgument, "a rate limit must be above 0 bytes per second");
   }
-  transport::prepare_process();
+  platform::prepare_process();
   if (options.source_address) {
     RETURN_IF_ERROR(transport::validate_source_address(*options.source_address));
   }

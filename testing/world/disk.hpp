@@ -60,7 +60,7 @@ class SimulatedStore final : public ChunkStore, public StateStore {
   Task<Result<>> save_value(std::string name, std::string value) override;
 
  private:
-  using Write = std::move_only_function<Result<>()>;
+  using Write = absl::AnyInvocable<Result<>()>;
 
   // Applies `write` after the sync latency, even if the returned Task is cancelled.
   Task<Result<>> sync_write(Write write);

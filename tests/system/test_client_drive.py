@@ -1,13 +1,18 @@
-"""get onto a drive that is mounted through FUSE and ignores the case of names."""
+"""put and get on the drives, cards and shares that filmmakers have."""
 
+import mmap
 import os
+import subprocess
 
 import pytest
 
+from harness.drive_image import OTHER_USER_ID, UnprivilegedClient, can_mount_image, mount_image
 from harness.footage import MIB, describe_tree, write_random_file
 from harness.fuse_drive import can_mount_drive, mount_drive
+from harness.programs import wait_until
 
 pytestmark = pytest.mark.skipif(not can_mount_drive(), reason="needs root and /dev/fuse")
+needs_images = pytest.mark.skipif(not can_mount_image(), reason="needs loop devices")
 
 
 @pytest.fixture
@@ -58,3 +63,107 @@ def test_names_that_differ_in_case_fail_also_when_resumed(client, drive, tmp_pat
         assert (outcome.get_error_code(), outcome.output["failure_count"]) == ("already_exists", 1)
         (restored,) = copy.rglob("*.mov")
         assert restored.read_bytes() == (card / restored.relative_to(copy)).read_bytes()
+
+
+def get_contents(root):
+    return {str(path.relative_to(root)): path.read_bytes() for path in root.rglob("*.mov")}
+
+
+def test_share_without_permissions_gets_all_files(client, drive, tmp_path):
+    card, copy = tmp_path / "card", drive.mount_point / "copy"
+    link = save_card(client, card, ["a.mov", "clips/b.mov"], 1000)
+    drive.refuse_permissions()
+    outcome = client.try_command("get", link, copy)
+    outcome.require_success()
+    assert describe_tree(copy) == describe_tree(card)
+    assert outcome.stderr.count("cannot keep the permissions") == 1
+
+
+@needs_images
+def test_exfat_drive_of_another_user_gets_all_files(client, tmp_path):
+    card = tmp_path / "card"
+    card.mkdir()
+    (card / "latest").symlink_to("clips")
+    link = save_card(client, card, ["a.mov", "clips/b.mov"], MIB + 1)
+    with mount_image(tmp_path / "drive", "exfat") as image:
+        outcome = UnprivilegedClient(client.home).try_command("get", link, image.mount_point)
+        outcome.require_success()
+        assert get_contents(image.mount_point) == get_contents(card)
+        assert {path.name for path in image.mount_point.iterdir()} == {"a.mov", "clips"}
+    for attribute in ("modification time", "permissions", "symbolic link"):
+        assert outcome.stderr.count(f"cannot keep the {attribute}") == 1
+
+
+@needs_images
+def test_get_resumes_on_drive_that_cannot_store_the_time(client, tmp_path):
+    card = tmp_path / "card"
+    card.mkdir()
+    os.utime(write_random_file(card / "a.mov", MIB), (0, 0))
+    write_random_file(card / "b.mov", 20 * MIB)
+    link = client.run_command("put", card)["link"]
+    with mount_image(tmp_path / "drive", "exfat") as image:
+        copy = image.mount_point / "copy"
+        process = client.start_command("get", link, copy, "--bwlimit", "2M")
+        wait_until((copy / "a.mov").exists, 60, "the first file is restored")
+        process.kill()
+        process.communicate()
+        image.remount()
+        client.run_command("get", link, copy)
+        assert get_contents(copy) == get_contents(card)
+
+
+@needs_images
+def test_root_of_ext4_drive_is_a_destination_and_a_source(client, tmp_path):
+    link = save_card(client, tmp_path / "card", ["a.mov"], 1000)
+    user = UnprivilegedClient(client.home)
+    with mount_image(tmp_path / "drive", "ext4") as image:
+        os.chown(image.mount_point / "lost+found", OTHER_USER_ID, OTHER_USER_ID)
+        user.run_command("get", link, image.mount_point)
+        result = user.run_command("put", image.mount_point, "--verify")
+        assert result["safe_to_erase"]
+        entries = user.run_command("ls", result["link"])["entries"]
+        assert [entry["path"] for entry in entries] == ["a.mov"]
+        link_with_lost_and_found = client.run_command("put", image.mount_point)["link"]
+        (image.mount_point / "a.mov").unlink()
+        user.run_command("get", link_with_lost_and_found, image.mount_point)
+        assert get_contents(image.mount_point) == get_contents(tmp_path / "card")
+
+
+@needs_images
+@pytest.mark.parametrize("file_system", ["exfat", "ext4", "ntfs"])
+def test_bytes_that_changed_on_the_device_deny_the_verdict(client, tmp_path, file_system):
+    with mount_image(tmp_path / "drive", file_system) as image:
+        clip = write_random_file(image.mount_point / "clip.mov", 2 * MIB + 1)
+        # A player that maps the clip keeps its pages in the cache.
+        with clip.open("rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapping:
+            os.fsync(file.fileno())
+            prefix = mapping.read()[:64]
+            result = client.run_command("put", clip, "--verify")
+            assert result["safe_to_erase"]
+            image.damage_content(prefix)
+            outcome = client.try_command("verify", result["link"], "--source", clip)
+    assert (outcome.get_error_code(), outcome.output["safe_to_erase"]) == ("source_changed", False)
+
+
+def test_every_unreadable_path_is_named(client, tmp_path):
+    (tmp_path / "card/closed").mkdir(mode=0, parents=True)
+    for name in ("first.mov", "second.mov"):
+        write_random_file(tmp_path / "card" / name, 10).chmod(0)
+    outcome = UnprivilegedClient(client.home).try_command("put", tmp_path / "card")
+    assert outcome.get_error_code() == "source_unreadable"
+    for name in ("closed", "first.mov", "second.mov"):
+        assert f"card/{name}" in outcome.output["error"]["message"]
+
+
+def test_get_honors_the_umask_and_keeps_holes(client, tmp_path):
+    card, copy = tmp_path / "card", tmp_path / "copy"
+    (card / "clips").mkdir(parents=True)
+    os.truncate(write_random_file(card / "clips/sparse.mov", 100), 64 * MIB + 70_000)
+    for path in (card, *card.rglob("*")):
+        path.chmod(0o777)
+    link = client.run_command("put", card)["link"]
+    subprocess.run(client.build_command("get", link, copy), umask=0o027, check=True)
+    assert describe_tree(copy) == describe_tree(card)
+    modes = {path.stat().st_mode & 0o777 for path in (copy, *copy.rglob("*"))}
+    is_sparse = (copy / "clips/sparse.mov").stat().st_blocks * 512 < MIB
+    assert (modes, is_sparse) == ({0o750}, True)

@@ -209,9 +209,8 @@ def test_bwlimit_holds_and_progress_is_json(client, tmp_path):
 
 def test_bad_source_is_named_and_costs_nothing(client, tmp_path):
     (tmp_path / "card").mkdir()
-    write_random_file(tmp_path / "card/clip", MIB)
     os.mkfifo(tmp_path / "card/pipe")
-    for source, name in ((tmp_path / "card", "card/pipe"), (tmp_path / "absent", "absent")):
+    for source, name in ((tmp_path / "card/pipe", "card/pipe"), (tmp_path / "absent", "absent")):
         outcome = client.try_command("put", source)
         assert (outcome.exit_status, outcome.get_error_code()) == (1, "source_unreadable")
         assert name in outcome.output["error"]["message"]

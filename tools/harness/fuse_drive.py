@@ -2,6 +2,7 @@
 
 It stores its files in a backing directory and appends each sync and rename to `EVENTS_NAME` there.
 While `FAILURE_NAME` exists there, it loses every write and reports that when the file is closed.
+While `SHARE_NAME` exists there, it refuses permission bits as an SMB share does.
 """
 
 import errno
@@ -20,6 +21,7 @@ from harness.programs import REPOSITORY, wait_until
 FILES_NAME = "files"
 EVENTS_NAME = "events"
 FAILURE_NAME = "failure"
+SHARE_NAME = "share"
 STAT_FIELDS = ("st_mode", "st_nlink", "st_size", "st_uid", "st_gid")
 
 
@@ -66,6 +68,8 @@ class DriveOperations(Operations):  # type: ignore[misc]
         self.resolve_path(old_path).rename(self.resolve_path(new_path))
 
     def chmod(self, path: str, mode: int) -> None:
+        if (self.directory / SHARE_NAME).exists():
+            raise FuseOSError(errno.EOPNOTSUPP)
         self.resolve_path(path).chmod(mode)
 
     def utimens(self, path: str, times: tuple[int, int]) -> None:
@@ -111,6 +115,9 @@ class Drive:
     def list_events(self) -> list[list[str]]:
         lines = (self.backing_directory / EVENTS_NAME).read_text().splitlines()
         return [line.split() for line in lines]
+
+    def refuse_permissions(self) -> None:
+        (self.backing_directory / SHARE_NAME).touch()
 
     @contextmanager
     def fail_writes(self) -> Iterator[None]:

@@ -1,13 +1,12 @@
 #include "apps/cli/command_output.hpp"
 
-#include <sysexits.h>
-
 #include <cstdio>
 
 namespace larkspur {
 namespace {
 
 constexpr int kUsageExitStatus = 2;
+constexpr int kTemporaryFailureExitStatus = 75;  // EX_TEMPFAIL of sysexits(3).
 
 void print_line(std::FILE* stream, std::string text) {
   if (text.empty()) return;
@@ -31,7 +30,7 @@ std::string format_error_line(const Error& error) {
 
 int get_exit_status(ErrorCode code) {
   if (code == ErrorCode::kInvalidArgument) return kUsageExitStatus;
-  return is_temporary(code) ? EX_TEMPFAIL : EXIT_FAILURE;
+  return is_temporary(code) ? kTemporaryFailureExitStatus : EXIT_FAILURE;
 }
 
 int print_result(Result<CommandOutput> result, bool is_json) {

@@ -1,7 +1,5 @@
 #include "apps/cli/resource_exhaustion.hpp"
 
-#include <unistd.h>
-
 #include <cstdlib>
 #include <exception>
 #include <mutex>
@@ -9,6 +7,7 @@
 #include <system_error>
 
 #include "apps/cli/command_output.hpp"
+#include "platform/process.hpp"
 
 namespace larkspur {
 namespace {
@@ -22,8 +21,8 @@ std::terminate_handler default_terminate_handler = nullptr;
   // Never unlocked, so that only one of several failing threads prints.
   static std::mutex mutex;
   mutex.lock();
-  std::ignore = write(STDOUT_FILENO, stdout_text.data(), stdout_text.size());
-  std::ignore = write(STDERR_FILENO, stderr_text.data(), stderr_text.size());
+  std::ignore = platform::write_standard_stream(platform::StandardStream::kOutput, stdout_text);
+  std::ignore = platform::write_standard_stream(platform::StandardStream::kError, stderr_text);
   std::_Exit(get_exit_status(ErrorCode::kResourceExhausted));
 }
 

@@ -1,13 +1,12 @@
 #include "apps/client/command_line.hpp"
 
-#include <unistd.h>
-
 #include "apps/cli/options.hpp"
 #include "apps/client/account_commands.hpp"
 #include "apps/client/put.hpp"
 #include "apps/client/read_commands.hpp"
 #include "apps/client/runner.hpp"
 #include "apps/client/verify.hpp"
+#include "platform/process.hpp"
 
 namespace larkspur::client_app {
 namespace {
@@ -173,8 +172,9 @@ class CommandLine : public std::enable_shared_from_this<CommandLine> {
     options.is_json = program_.is_json();
     if (progress_ == "json") options.progress_mode = ProgressMode::kJson;
     if (progress_ == "text") {
-      options.progress_mode =
-          isatty(STDERR_FILENO) != 0 ? ProgressMode::kTerminal : ProgressMode::kLines;
+      options.progress_mode = platform::is_terminal(platform::StandardStream::kError)
+                                  ? ProgressMode::kTerminal
+                                  : ProgressMode::kLines;
     }
     return options;
   }

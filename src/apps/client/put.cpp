@@ -1,7 +1,5 @@
 #include "apps/client/put.hpp"
 
-#include <unistd.h>
-
 #include "apps/client/catalog.hpp"
 #include "apps/client/upload_sinks.hpp"
 #include "apps/client/verify.hpp"
@@ -126,8 +124,7 @@ class Upload {
     const WriteContext context{session_.get_loop(), sink,
                                session_.get_secret().derive_archive_key(), progress.get_callback()};
     if (source_.snapshot) return write_tree(context, *source_.snapshot);
-    return write_stream(context, std::make_shared<File>(dup(STDIN_FILENO), "standard input"),
-                        source_.name);
+    return write_stream(context, std::make_shared<File>(File::open_standard_input()), source_.name);
   }
 
   Task<Result<>> count_chunks(CountingSink& sink) {

@@ -49,9 +49,11 @@ Task<Result<>> run_get(Session& session, std::string link, std::filesystem::path
   CO_ASSIGN_OR_RETURN(Entry root, co_await open_link(session, link));
   Progress& progress = session.get_progress();
   progress.start_phase("fetching", root.get_totals().size);
-  CO_ASSIGN_OR_RETURN(const FailureList failures,
+  CO_ASSIGN_OR_RETURN(const RestoreResult restored,
                       co_await restore_tree(session.get_reader(), std::move(root), output_path,
-                                            progress.get_callback()));
+                                            {.on_progress = progress.get_callback()}));
+  const FailureList& failures = restored.failures;
+  for (const std::string& warning : restored.warnings) spdlog::warn("{}", escape_text(warning));
   CommandOutput& output = session.get_report().get_output();
   output.json = {{"bytes", progress.get_completed()},
                  {"received_bytes", session.get_received_bytes()},

@@ -1,11 +1,11 @@
 #include "apps/client/report.hpp"
 
 #include <cerrno>
-#include <csignal>
 #include <cstdio>
 
 #include "apps/cli/command_output.hpp"
 #include "core/utf8.hpp"
+#include "platform/process.hpp"
 
 namespace larkspur::client_app {
 namespace {
@@ -17,11 +17,7 @@ void write_output(const std::string& text) { std::ignore = write_standard_output
 
 Result<> write_standard_output(std::string_view bytes) {
   if (std::fwrite(bytes.data(), 1, bytes.size(), stdout) == bytes.size()) return {};
-  if (errno == EPIPE) {
-    // The transport ignores the signal for the sake of its sockets.
-    std::signal(SIGPIPE, SIG_DFL);
-    std::raise(SIGPIPE);
-  }
+  platform::exit_if_pipe_is_broken();
   return make_system_error(errno, "cannot write to standard output");
 }
 

@@ -1,12 +1,11 @@
 #include "apps/client/runner.hpp"
 
-#include <sched.h>
-
 #include <algorithm>
 #include <csignal>
 #include <cstdlib>
 
 #include "core/async.hpp"
+#include "platform/process.hpp"
 
 namespace larkspur::client_app {
 namespace {
@@ -16,11 +15,9 @@ constexpr int kMaxComputeThreadCount = 8;
 constexpr size_t kBlockingIoThreadCount = 6;
 
 // Leaves a core to the loop and the transport, whose latency otherwise starves the pipeline.
-// std::thread::hardware_concurrency would count cores that this process may not use.
 size_t choose_compute_thread_count() {
-  cpu_set_t cores{};
-  sched_getaffinity(0, sizeof(cores), &cores);
-  return std::clamp(CPU_COUNT(&cores) - 1, 1, kMaxComputeThreadCount);
+  return std::clamp(static_cast<int>(platform::count_usable_cores()) - 1, 1,
+                    kMaxComputeThreadCount);
 }
 
 Task<Result<>> wait_for_stop(AsioLoop& loop, StopSignal stop_signal, int& number) {

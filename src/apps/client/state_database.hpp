@@ -15,7 +15,7 @@ namespace larkspur::client_app {
 class StateDatabase {
  public:
   // Runs on a worker thread, so it owns what it uses.
-  using Mutation = std::move_only_function<Result<>(sqlite::Database&)>;
+  using Mutation = absl::AnyInvocable<Result<>(sqlite::Database&)>;
 
   static Result<std::unique_ptr<StateDatabase>> open(EventLoop& loop,
                                                      const std::filesystem::path& path);

@@ -1,7 +1,5 @@
 #include "apps/ledger/backup.hpp"
 
-#include <fcntl.h>
-
 #include <cstdio>
 
 #include "core/file.hpp"
@@ -58,10 +56,7 @@ Result<> create_backup(const LedgerDirectory& directory, const std::string& data
   if (mkdtemp(partial_path.data()) == nullptr) return make_file_error("create", partial_path);
   const ScopeExit remove_partial([&] { fs::remove_all(partial_path, ignored); });
   RETURN_IF_ERROR(copy_ledger(directory, database_url, LedgerDirectory(partial_path), ""));
-  if (rename_without_replacing(AT_FDCWD, partial_path, AT_FDCWD, destination) != 0) {
-    return make_file_error("create", destination);
-  }
-  return sync_directory(destination.parent_path());
+  return rename_sibling(fs::path(partial_path).filename(), destination, Overwrite::kNo);
 }
 
 Result<> restore_backup(const LedgerDirectory& backup, const LedgerDirectory& directory,

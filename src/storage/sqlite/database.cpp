@@ -1,6 +1,5 @@
 #include "storage/sqlite/database.hpp"
 
-#include <fcntl.h>
 #include <sqlite3.h>
 
 #include "core/check.hpp"
@@ -50,7 +49,7 @@ ErrorCode to_error_code(int extended_code) {
 // SQLite would create the file readable by all, and gives its WAL file the same mode. An existing
 // file is not opened: closing any descriptor of it would release this process's POSIX locks on it.
 Result<> create_private_file(const std::filesystem::path& path) {
-  const auto file = File::open(path, O_WRONLY | O_CREAT | O_EXCL);
+  const auto file = File::open(path, FileAccess::kCreateNew);
   if (file || file.error().code == ErrorCode::kAlreadyExists) return {};
   return std::unexpected(file.error());
 }
@@ -90,14 +89,16 @@ Result<Database> Database::open(const std::filesystem::path& path, const Options
   // Debian's build takes a name that starts with "file:" for a URI.
   const std::filesystem::path name = is_file ? "." / path : path;
   sqlite3* connection = nullptr;
-  const int code =
-      sqlite3_open_v2(name.c_str(), &connection, SQLITE_OPEN_READWRITE | SQLITE_OPEN_NOMUTEX, {});
+  const int code = sqlite3_open_v2(name.string().c_str(), &connection,
+                                   SQLITE_OPEN_READWRITE | SQLITE_OPEN_NOMUTEX, {});
   Database database(connection, path);
   if (code != SQLITE_OK) return database.get_last_error();
   if (is_file && !options.is_exclusive) database.writer_lock_.emplace(path, options.busy_timeout);
+  // Without fullfsync, a commit on macOS stays in the drive's volatile cache.
   RETURN_IF_ERROR(database.execute_script(
       fmt::format("PRAGMA busy_timeout = {}; PRAGMA locking_mode = {}; PRAGMA journal_mode = WAL;"
-                  "PRAGMA synchronous = {}; PRAGMA cache_size = -{}; PRAGMA foreign_keys = ON",
+                  "PRAGMA synchronous = {}; PRAGMA cache_size = -{}; PRAGMA foreign_keys = ON;"
+                  "PRAGMA fullfsync = ON",
                   options.busy_timeout / 1ms, options.is_exclusive ? "EXCLUSIVE" : "NORMAL",
                   options.is_commit_durable ? "FULL" : "NORMAL", options.cache_size / kKiB)));
   return database;

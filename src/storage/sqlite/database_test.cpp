@@ -1,6 +1,5 @@
 #include "storage/sqlite/database.hpp"
 
-#include <fcntl.h>
 #include <gmock/gmock.h>
 
 #include "core/file.hpp"
@@ -37,7 +36,7 @@ TEST_F(SqliteTest, BindsEachType) {
 }
 
 TEST_F(SqliteTest, OnlyWritersHoldTheWriterLock) {
-  const File lock_file = File::open(path.native() + "-lock", O_RDWR).value();
+  const File lock_file = File::open(path.native() + "-lock", FileAccess::kUpdate).value();
   ASSERT_TRUE(database.run_transaction([&] {
     EXPECT_EQ(count_items(), 0);
     EXPECT_EQ(lock_file.lock().error().code, ErrorCode::kBusy);

@@ -1,7 +1,5 @@
 #include "storage/sqlite/writer_lock.hpp"
 
-#include <fcntl.h>
-
 #include <thread>
 
 namespace larkspur::sqlite {
@@ -13,7 +11,7 @@ constexpr Duration kPollInterval = 1ms;
 
 Result<> WriterLock::acquire() {
   if (locked_file_) return {};
-  ASSIGN_OR_RETURN(File file, File::open(path_, O_RDWR | O_CREAT));
+  ASSIGN_OR_RETURN(File file, File::open(path_, FileAccess::kCreate));
   const auto deadline = std::chrono::steady_clock::now() + timeout_;
   // A blocking flock would wait forever for a stopped process.
   for (Result<> locked = file.lock(); !locked; locked = file.lock()) {

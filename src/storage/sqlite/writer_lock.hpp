@@ -13,7 +13,7 @@ namespace larkspur::sqlite {
 class WriterLock {
  public:
   WriterLock(const std::filesystem::path& database_path, Duration timeout)
-      : path_(database_path.native() + "-lock"), timeout_(timeout) {}
+      : path_(database_path.string() + "-lock"), timeout_(timeout) {}
 
   // Has no effect if the lock is held. Returns kBusy after the timeout.
   Result<> acquire();

@@ -1,0 +1,96 @@
+#include "archive/source_file.hpp"
+
+namespace larkspur {
+namespace {
+
+Result<File> open_source_file(const SourceEntry& entry, FileAccess access) {
+  auto handle = platform::open_file(entry.path, access);
+  if (handle) return File(*std::move(handle), entry.path);
+  if (handle.error() == std::errc::no_such_file_or_directory) return make_changed_error(entry);
+  if (handle.error() != std::errc::not_supported) {
+    return make_unreadable_error(entry.path, handle.error());
+  }
+  return make_error(ErrorCode::kSourceUnreadable,
+                    "cannot read '{}' from its device: the file system refuses uncached reads",
+                    entry.path);
+}
+
+// `has_all_bytes` says whether the read returned the expected size.
+Result<> check_unchanged(const SourceEntry& entry, const File& file, bool has_all_bytes) {
+  const auto status = platform::get_status(file.get_handle());
+  if (!status) return make_unreadable_error(entry.path, status.error());
+  if (has_all_bytes && compute_fingerprint(entry.path, *status) == entry.fingerprint) return {};
+  return make_changed_error(entry);
+}
+
+Result<> evict_device(const SourceEntry& entry, const std::filesystem::path& device_path) {
+  const auto device = platform::open_file(device_path, FileAccess::kReadRegular);
+  const auto result =
+      device ? platform::evict_cached_pages(*device) : std::unexpected(device.error());
+  if (result) return {};
+  return make_error(ErrorCode::kSourceUnreadable,
+                    "cannot read '{0}' from its device: its FUSE driver reads '{1}' through a "
+                    "cache that this user cannot empty ({2}); mount the drive with a kernel "
+                    "driver, such as ntfs3 or exfat, or give this user read access to '{1}'",
+                    entry.path, device_path.string(), result.error().message());
+}
+
+}  // namespace
+
+// Omits the inode number, which FAT and exFAT assign anew when an inode leaves the cache.
+uint64_t compute_fingerprint(const std::string& path, const platform::FileStatus& status) {
+  return std::hash<std::string>()(fmt::format(
+      "{} {} {} {} {} {} {} {}", std::to_underlying(status.type), status.mode, status.size,
+      status.modification_time.seconds, status.modification_time.nanoseconds,
+      status.change_time.seconds, status.change_time.nanoseconds, path));
+}
+
+std::unexpected<Error> make_changed_error(const SourceEntry& entry) {
+  const bool is_directory = entry.metadata.type == EntryType::kDirectory;
+  return make_error(ErrorCode::kSourceChanged, "{}'{}' changed while it was being read",
+                    is_directory ? "the entries of " : "", entry.path);
+}
+
+std::unexpected<Error> make_unreadable_error(const std::string& path, std::error_code error) {
+  return make_error(ErrorCode::kSourceUnreadable, "cannot read '{}': {}", path, error.message());
+}
+
+Result<> read_source_range(const SourceEntry& file, uint64_t offset, std::span<char> buffer) {
+  ASSIGN_OR_RETURN(const File input, open_source_file(file, FileAccess::kReadRegular));
+  const auto count = input.read_at(offset, buffer);
+  if (!count) return make_error(ErrorCode::kSourceUnreadable, "{}", count.error().message);
+  return check_unchanged(file, input, *count == buffer.size());
+}
+
+Result<Payload> read_source_uncached(const SourceEntry& file, uint64_t offset, size_t size) {
+  ASSIGN_OR_RETURN(const File input, open_source_file(file, FileAccess::kReadUncached));
+  const size_t padding_size = offset % kDirectIoAlignment;
+  const size_t required_size = padding_size + size;
+  const size_t block_count = (required_size + kDirectIoAlignment - 1) / kDirectIoAlignment;
+  PayloadBuffer buffer(block_count * kDirectIoAlignment, kDirectIoAlignment);
+  size_t done_size = 0;
+  // A read that ends inside a block has reached the end of the file.
+  while (done_size < required_size && done_size % kDirectIoAlignment == 0) {
+    const auto count = platform::read_some_at(input.get_handle(), offset - padding_size + done_size,
+                                              buffer.get_span().subspan(done_size));
+    if (!count) return make_unreadable_error(file.path, count.error());
+    if (*count == 0) break;
+    done_size += *count;
+  }
+  RETURN_IF_ERROR(check_unchanged(file, input, done_size >= required_size));
+  return std::move(buffer).to_payload().get_slice(padding_size, size);
+}
+
+Result<> CacheEvictor::evict_file(const SourceEntry& file) {
+  ASSIGN_OR_RETURN(const File input, open_source_file(file, FileAccess::kReadRegular));
+  const auto status = platform::get_status(input.get_handle());
+  if (!status) return make_unreadable_error(file.path, status.error());
+  if (const auto result = platform::evict_cached_pages(input.get_handle()); !result) {
+    return make_unreadable_error(file.path, result.error());
+  }
+  if (!evicted_file_system_ids_.insert(status->file_system_id).second) return {};
+  const std::filesystem::path device_path = platform::find_cached_device(input.get_handle());
+  return device_path.empty() ? Result<>() : evict_device(file, device_path);
+}
+
+}  // namespace larkspur

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <set>
+#include <span>
+#include <string>
+
+#include "archive/manifest.hpp"
+#include "core/file.hpp"
+#include "core/payload.hpp"
+
+// Blocking reads of one file of a source. Errors are kSourceUnreadable or kSourceChanged.
+namespace larkspur {
+
+struct SourceEntry {
+  std::string path;
+  std::string relative_path;  // As in the upload: with '/', and empty for the root.
+  size_t depth = 0;           // 0 for the root.
+  Metadata metadata;
+  uint64_t size = 0;
+  uint64_t fingerprint = 0;  // Changes whenever the file does.
+};
+
+uint64_t compute_fingerprint(const std::string& path, const platform::FileStatus& status);
+std::unexpected<Error> make_changed_error(const SourceEntry& entry);
+std::unexpected<Error> make_unreadable_error(const std::string& path, std::error_code error);
+
+// Fills `buffer` from `offset` of `file`, and checks that the file is unchanged.
+Result<> read_source_range(const SourceEntry& file, uint64_t offset, std::span<char> buffer);
+// As read_source_range, but bypasses the page cache. Fails if the system refuses that. The bytes
+// come from the device if a CacheEvictor has processed `file` since it was last read.
+Result<Payload> read_source_uncached(const SourceEntry& file, uint64_t offset, size_t size);
+
+// Empties the caches that an uncached read can still hit: a file system may silently buffer such a
+// read, and a driver in user space reads its device through the page cache.
+class CacheEvictor {
+ public:
+  Result<> evict_file(const SourceEntry& file);
+
+ private:
+  std::set<uint64_t> evicted_file_system_ids_;
+};
+
+}  // namespace larkspur

@@ -1,0 +1,187 @@
+#include "archive/source_traversal.hpp"
+
+#include <algorithm>
+
+#include "core/unicode.hpp"
+
+namespace larkspur {
+namespace {
+
+namespace fs = std::filesystem;
+using platform::FileType;
+using platform::FollowLink;
+using platform::SystemResult;
+
+constexpr size_t kBatchSize = 256;
+constexpr uint64_t kMaxNamedUnreadableCount = 50;
+// Bounds the time to count omitted files, because a link may lead to a whole server.
+constexpr uint64_t kMaxOmittedEntryCount = 100'000;
+
+// Returns the names as the drive stores them, so that every system computes the same chunks.
+SystemResult<std::vector<std::string>> list_stored_names(const fs::path& path) {
+  ASSIGN_OR_RETURN(const auto directory, platform::open_file(path, FileAccess::kDirectory));
+  ASSIGN_OR_RETURN(auto names, platform::list_names(directory));
+  if (platform::decomposes_names(directory)) {
+    for (std::string& name : names) name = normalize_unicode(name);
+  }
+  return names;
+}
+
+}  // namespace
+
+Result<std::vector<SourceEntry>> SourceTraversal::read_batch() {
+  if (!canonical_root_) RETURN_IF_ERROR(visit_root());
+  while (!stack_.empty() && batch_.size() < kBatchSize) {
+    Directory& directory = stack_.back();
+    if (directory.remaining_names.empty()) {
+      stack_.pop_back();
+      continue;
+    }
+    const std::string name = std::move(directory.remaining_names.back());
+    directory.remaining_names.pop_back();
+    RETURN_IF_ERROR(visit_entry({.path = (directory.path / name).string(),
+                                 .relative_path = directory.relative_prefix + name,
+                                 .depth = stack_.size(),
+                                 .metadata = {.name = name}}));
+  }
+  if (stack_.empty()) RETURN_IF_ERROR(check_all_readable());
+  return std::exchange(batch_, {});
+}
+
+Result<> SourceTraversal::visit_root() {
+  const SystemResult<fs::path> resolved = platform::resolve_path(root_);
+  if (!resolved) return make_unreadable_error(root_.string(), resolved.error());
+  canonical_root_ = *resolved;
+  const std::string name = resolved->filename().string();
+  return visit_entry({.path = root_.string(), .metadata = {.name = name.empty() ? "root" : name}});
+}
+
+Result<> SourceTraversal::visit_entry(SourceEntry entry) {
+  if (entry.depth > kMaxTreeDepth || ++entry_count_ > kMaxEntryCount) {
+    return make_error(ErrorCode::kSourceUnreadable,
+                      "'{}' exceeds the limit of {} directory levels or {} entries", entry.path,
+                      kMaxTreeDepth, kMaxEntryCount);
+  }
+  const bool is_root = entry.depth == 0;
+  const auto status =
+      platform::get_status(entry.path, is_root ? FollowLink::kYes : FollowLink::kNo);
+  if (excluded_.matches(entry.relative_path, status && status->type == FileType::kDirectory)) {
+    add_omission(entry, OmissionReason::kExcluded);
+    return {};
+  }
+  if (!status) return handle_unreadable(entry, status.error());
+  if (status->type == FileType::kSpecial) {
+    add_omission(entry, OmissionReason::kSpecialFile);
+    if (!is_root) return {};
+    return make_error(ErrorCode::kSourceUnreadable,
+                      "'{}' is a device, FIFO or socket; pass a stream as standard input",
+                      entry.path);
+  }
+  if (const auto result = examine_entry(entry, *status); !result) {
+    return handle_unreadable(entry, result.error());
+  }
+  if (mode_ == WalkMode::kEvictCaches && status->type == FileType::kRegular) {
+    RETURN_IF_ERROR(cache_evictor_.evict_file(entry));
+  }
+  batch_.push_back(std::move(entry));
+  return {};
+}
+
+SystemResult<> SourceTraversal::examine_entry(SourceEntry& entry,
+                                              const platform::FileStatus& status) {
+  Metadata& metadata = entry.metadata;
+  metadata.mode = status.mode;
+  metadata.modification_time = {status.modification_time.seconds,
+                                status.modification_time.nanoseconds};
+  entry.fingerprint = compute_fingerprint(entry.path, status);
+  if (status.type == FileType::kDirectory) {
+    metadata.type = EntryType::kDirectory;
+    return enter_directory(entry);
+  }
+  if (status.type == FileType::kSymbolicLink) {
+    metadata.type = EntryType::kSymbolicLink;
+    ASSIGN_OR_RETURN(metadata.link_target, platform::read_symbolic_link(entry.path));
+    if (mode_ == WalkMode::kInspect && is_external_link(entry)) {
+      add_omission(entry, OmissionReason::kExternalLink);
+    }
+    return {};
+  }
+  entry.size = status.size;
+  if (mode_ == WalkMode::kInspect) {
+    RETURN_IF_ERROR(platform::open_file(entry.path, FileAccess::kReadRegular));
+  }
+  return {};
+}
+
+SystemResult<> SourceTraversal::enter_directory(const SourceEntry& entry) {
+  ASSIGN_OR_RETURN(auto names, list_stored_names(entry.path));
+  std::ranges::sort(names, std::greater());
+  stack_.push_back(
+      {entry.path, entry.depth == 0 ? "" : entry.relative_path + "/", std::move(names)});
+  return {};
+}
+
+Result<> SourceTraversal::handle_unreadable(const SourceEntry& entry, std::error_code error) {
+  const bool is_denied =
+      error == std::errc::permission_denied || error == std::errc::operation_not_permitted;
+  if (entry.depth > 0 && is_denied && entry.metadata.type == EntryType::kDirectory &&
+      is_system_name(entry.metadata.name)) {
+    add_omission(entry, OmissionReason::kSystemDirectory);
+    return {};
+  }
+  auto failure = make_unreadable_error(entry.path, error);
+  if (mode_ != WalkMode::kInspect || entry.depth == 0) return failure;
+  if (++unreadable_count_ <= kMaxNamedUnreadableCount) {
+    unreadable_list_ += failure.error().message + "; ";
+  }
+  return {};
+}
+
+Result<> SourceTraversal::check_all_readable() const {
+  if (unreadable_count_ == 0) return {};
+  const std::string remainder =
+      unreadable_count_ > kMaxNamedUnreadableCount
+          ? fmt::format("and {} more; ", unreadable_count_ - kMaxNamedUnreadableCount)
+          : "";
+  return make_error(ErrorCode::kSourceUnreadable, "{}{}--exclude leaves a path out",
+                    unreadable_list_, remainder);
+}
+
+bool SourceTraversal::is_external_link(const SourceEntry& link) const {
+  // A dangling link may lead to a drive that is not mounted, so its text decides.
+  const fs::path written_target =
+      (*canonical_root_ / link.relative_path).parent_path() / link.metadata.link_target;
+  const fs::path target =
+      platform::resolve_path(link.path).value_or(written_target.lexically_normal());
+  const fs::path relative_target = target.lexically_relative(*canonical_root_);
+  return relative_target.empty() || *relative_target.begin() == "..";
+}
+
+void SourceTraversal::add_omission(const SourceEntry& entry, OmissionReason reason) {
+  if (mode_ != WalkMode::kInspect) return;
+  omissions_.push_back({entry.relative_path, reason, entry.metadata.link_target});
+  count_files(entry.path,
+              reason == OmissionReason::kExternalLink ? FollowLink::kYes : FollowLink::kNo,
+              omissions_.back());
+}
+
+void SourceTraversal::count_files(const fs::path& path, FollowLink follow_link,
+                                  Omission& omission) {
+  const auto status = platform::get_status(path, follow_link);
+  if (status && status->type == FileType::kRegular) {
+    ++omission.file_count;
+    omission.size += status->size;
+  }
+  if (!status || status->type != FileType::kDirectory) return;
+  const auto names = omitted_entry_count_ < kMaxOmittedEntryCount
+                         ? list_stored_names(path)
+                         : platform::make_failure(std::errc::value_too_large);
+  if (!names) {
+    omission.is_lower_bound = true;
+    return;
+  }
+  omitted_entry_count_ += names->size();
+  for (const std::string& name : *names) count_files(path / name, FollowLink::kNo, omission);
+}
+
+}  // namespace larkspur

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <vector>
+
+#include "archive/omission.hpp"
+#include "archive/path_patterns.hpp"
+#include "archive/source_file.hpp"
+
+namespace larkspur {
+
+enum class WalkMode {
+  kList,
+  // Also checks that each file is readable, and collects the omissions.
+  kInspect,
+  // Also prepares each file for read_source_uncached.
+  kEvictCaches,
+};
+
+// Lists a tree, each directory before its entries and those in byte order of their names. Only the
+// root is resolved if it is a symbolic link. Blocks.
+class SourceTraversal {
+ public:
+  SourceTraversal(std::filesystem::path root, PathPatterns excluded, WalkMode mode)
+      : root_(std::move(root)), excluded_(std::move(excluded)), mode_(mode) {}
+
+  // Returns no entries at the end.
+  Result<std::vector<SourceEntry>> read_batch();
+  std::vector<Omission> take_omissions() { return std::move(omissions_); }
+
+ private:
+  struct Directory {
+    std::filesystem::path path;
+    std::string relative_prefix;
+    std::vector<std::string> remaining_names;  // In reverse order.
+  };
+
+  Result<> visit_root();
+  // Completes `entry`, of which the paths and the name are set, and appends it unless it is
+  // omitted.
+  Result<> visit_entry(SourceEntry entry);
+  platform::SystemResult<> examine_entry(SourceEntry& entry, const platform::FileStatus& status);
+  platform::SystemResult<> enter_directory(const SourceEntry& entry);
+  Result<> handle_unreadable(const SourceEntry& entry, std::error_code error);
+  Result<> check_all_readable() const;
+
+  bool is_external_link(const SourceEntry& link) const;
+  void add_omission(const SourceEntry& entry, OmissionReason reason);
+  void count_files(const std::filesystem::path& path, platform::FollowLink follow_link,
+                   Omission& omission);
+
+  std::filesystem::path root_;
+  PathPatterns excluded_;
+  WalkMode mode_;
+  std::optional<std::filesystem::path> canonical_root_;
+  uint64_t entry_count_ = 0;
+  std::vector<Directory> stack_;
+  std::vector<SourceEntry> batch_;
+  CacheEvictor cache_evictor_;
+
+  std::vector<Omission> omissions_;
+  uint64_t omitted_entry_count_ = 0;
+  uint64_t unreadable_count_ = 0;
+  std::string unreadable_list_;
+};
+
+}  // namespace larkspur

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "platform/file.hpp"
+
+// Blocking operations below an open directory. A `name` is in UTF-8 on Windows, may have several
+// components that '/' separates, and is not followed if its last component is a symbolic link.
+namespace larkspur::platform {
+
+// A new file is private on Linux and macOS until set_mode. On Windows it inherits its permissions.
+SystemResult<FileHandle> open_child(const FileHandle& directory, const std::string& name,
+                                    FileAccess access);
+// Opens a subdirectory only to address its entries, which needs no permission to list them.
+SystemResult<FileHandle> open_for_lookup(const FileHandle& directory, const std::string& name);
+// The umask applies to `mode`. On Windows the new directory inherits its permissions instead.
+SystemResult<> create_child_directory(const FileHandle& directory, const std::string& name,
+                                      FileMode mode);
+SystemResult<> create_directory(const std::filesystem::path& path, FileMode mode);
+// Fails with not_supported on Windows, where a link needs a privilege and can name a server.
+SystemResult<> create_symbolic_link(const FileHandle& directory, const std::string& name,
+                                    const std::string& target);
+SystemResult<> set_link_time(const FileHandle& directory, const std::string& name, Timestamp time);
+// Lets the owner open a read-only file for writing.
+SystemResult<> make_writable(const FileHandle& directory, const std::string& name);
+
+enum class Overwrite { kNo, kYes };
+
+// Atomic. With Overwrite::kNo it fails with file_exists if `new_name` exists.
+SystemResult<> rename_child(const FileHandle& old_directory, const std::string& old_name,
+                            const FileHandle& new_directory, const std::string& new_name,
+                            Overwrite overwrite);
+// Returns the names without "." and "..", in no particular order.
+SystemResult<std::vector<std::string>> list_names(const FileHandle& directory);
+// Returns whether list_names returns Unicode NFD whatever form a name was written in, as macOS does
+// on camera cards.
+bool decomposes_names(const FileHandle& directory);
+// Removes a file or a tree. An absent `path` is no error.
+SystemResult<> remove_tree(const std::filesystem::path& path);
+
+// The names that a file system stores unchanged.
+enum class NameRules { kAnyBytes, kUnicode, kWindows };
+
+struct FileSystemTraits {
+  NameRules name_rules = NameRules::kAnyBytes;
+  // sync_file_system makes all files durable, which is faster than syncing each one.
+  bool can_sync_at_once = false;
+  // Each is absent if the file system has no fixed total.
+  std::optional<uint64_t> free_size;
+  std::optional<uint64_t> free_inode_count;
+};
+
+// A file system that does not describe itself gets the defaults.
+FileSystemTraits get_file_system_traits(const FileHandle& directory);
+// Requires FileSystemTraits::can_sync_at_once.
+SystemResult<> sync_file_system(const FileHandle& directory);
+
+}  // namespace larkspur::platform

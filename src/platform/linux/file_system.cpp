@@ -1,0 +1,121 @@
+#include <linux/magic.h>
+#include <sys/statfs.h>
+#include <sys/sysmacros.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <fstream>
+#include <sstream>
+
+#include "platform/directory.hpp"
+#include "system_call.hpp"
+
+namespace larkspur::platform {
+namespace {
+
+struct statfs describe_file_system(const FileHandle& file) {
+  struct statfs status{};
+  fstatfs(get_descriptor(file), &status);
+  return status;
+}
+
+bool has_type(const struct statfs& status, std::initializer_list<uint32_t> types) {
+  return std::ranges::count(types, static_cast<uint32_t>(status.f_type)) > 0;
+}
+
+// /proc/self/mountinfo writes white space and backslashes as three octal digits.
+std::string unescape_mount_field(std::string field) {
+  for (size_t index = 0; (index = field.find('\\', index)) != std::string::npos; ++index) {
+    const auto code = std::strtol(field.substr(index + 1, 3).c_str(), nullptr, 8);
+    field.replace(index, 4, 1, static_cast<char>(code));
+  }
+  return field;
+}
+
+std::filesystem::path find_mount_source(uint64_t file_system_id) {
+  const std::string id =
+      std::to_string(major(file_system_id)) + ":" + std::to_string(minor(file_system_id));
+  std::ifstream mounts("/proc/self/mountinfo");
+  for (std::string line; std::getline(mounts, line);) {
+    // The id is the third field, and the source is the second after the separator "-".
+    std::istringstream fields(line);
+    std::string field;
+    fields >> field >> field >> field;
+    if (field != id) continue;
+    while (fields >> field && field != "-") continue;
+    fields >> field >> field;
+    return unescape_mount_field(field);
+  }
+  return {};
+}
+
+}  // namespace
+
+SystemResult<> disable_caching(const FileHandle& file) {
+  if (fcntl(get_descriptor(file), F_SETFL, O_DIRECT) == 0) return {};
+  // These have no device behind their cache.
+  if (has_type(describe_file_system(file), {TMPFS_MAGIC, RAMFS_MAGIC})) return {};
+  return make_failure(std::errc::not_supported);
+}
+
+SystemResult<> sync_durably(const FileHandle& file) {
+  return check_call(fsync(get_descriptor(file)));
+}
+
+void start_writeback(const FileHandle& file, uint64_t offset, uint64_t size) {
+  sync_file_range(get_descriptor(file), static_cast<off_t>(offset), static_cast<off_t>(size),
+                  SYNC_FILE_RANGE_WRITE);
+}
+
+SystemResult<> evict_cached_pages(const FileHandle& file, uint64_t offset, uint64_t size) {
+  constexpr unsigned kWriteAndWait =
+      SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+  const auto start = static_cast<off_t>(offset);
+  const auto length = static_cast<off_t>(size);
+  const int descriptor = get_descriptor(file);
+  if (sync_file_range(descriptor, start, length, kWriteAndWait) != 0) return get_last_error();
+  const int error_number = posix_fadvise(descriptor, start, length, POSIX_FADV_DONTNEED);
+  if (error_number != 0) return make_failure(std::errc{error_number});
+  return {};
+}
+
+std::filesystem::path find_cached_device(const FileHandle& file) {
+  const SystemResult<FileStatus> status = get_status(file);
+  if (!status || !has_type(describe_file_system(file), {FUSE_SUPER_MAGIC})) return {};
+  std::filesystem::path source = find_mount_source(status->file_system_id);
+  // The source of other drivers is a server, a directory or the character device /dev/fuse.
+  std::error_code ignored;
+  const auto type = std::filesystem::status(source, ignored);
+  if (!source.is_absolute() || is_directory(type) || is_character_file(type)) return {};
+  // A container may lack the device's file, and then cannot evict its cache.
+  return exists(type) || source.native().starts_with("/dev/") ? source : std::filesystem::path();
+}
+
+int rename_exclusively(int old_directory, const char* old_name, int new_directory,
+                       const char* new_name) {
+  return renameat2(old_directory, old_name, new_directory, new_name, RENAME_NOREPLACE);
+}
+
+bool decomposes_names(const FileHandle& /*directory*/) { return false; }
+
+FileSystemTraits get_file_system_traits(const FileHandle& directory) {
+  const struct statfs status = describe_file_system(directory);
+  FileSystemTraits traits;
+  // These drivers drop a name's trailing dots without an error.
+  if (has_type(status, {MSDOS_SUPER_MAGIC, EXFAT_SUPER_MAGIC})) {
+    traits.name_rules = NameRules::kWindows;
+  }
+  // syncfs(2) does not reach a FUSE driver or an SMB server, and on FAT and exFAT it does not flush
+  // the drive's cache.
+  traits.can_sync_at_once = has_type(status, {EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC,
+                                              TMPFS_MAGIC, OVERLAYFS_SUPER_MAGIC});
+  if (status.f_blocks > 0) traits.free_size = status.f_bavail * status.f_frsize;
+  if (status.f_files > 0) traits.free_inode_count = status.f_ffree;
+  return traits;
+}
+
+SystemResult<> sync_file_system(const FileHandle& directory) {
+  return check_call(syncfs(get_descriptor(directory)));
+}
+
+}  // namespace larkspur::platform

@@ -1,0 +1,26 @@
+#include "platform/process.hpp"
+
+#include <sched.h>
+
+#include <cstdlib>
+
+namespace larkspur::platform {
+
+size_t count_usable_cores() {
+  cpu_set_t cores{};
+  sched_getaffinity(0, sizeof(cores), &cores);
+  return CPU_COUNT(&cores);
+}
+
+std::filesystem::path get_user_data_directory() {
+  const char* data_home = std::getenv("XDG_DATA_HOME");
+  if (data_home != nullptr && *data_home == '/') return data_home;
+  const char* home = std::getenv("HOME");
+  if (home == nullptr || *home == '\0') return {};
+  return std::filesystem::path(home) / ".local/share";
+}
+
+// Linux has no such call: the desktop decides, and users run the command under systemd-inhibit.
+void prevent_idle_sleep() {}
+
+}  // namespace larkspur::platform

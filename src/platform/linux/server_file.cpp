@@ -1,0 +1,50 @@
+#include "platform/server_file.hpp"
+
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include "system_call.hpp"
+
+namespace larkspur::platform {
+
+void bypass_page_cache(const FileHandle& file) {
+  if (fcntl(get_descriptor(file), F_SETFL, O_DIRECT) == 0) return;
+  posix_fadvise(get_descriptor(file), 0, 0, POSIX_FADV_RANDOM);
+}
+
+SystemResult<> sync_data(const FileHandle& file) {
+  return check_call(fdatasync(get_descriptor(file)));
+}
+
+SystemResult<size_t> write_gathered(const FileHandle& file, uint64_t offset, std::string_view head,
+                                    std::string_view tail) {
+  const std::array<iovec, 2> parts{{{const_cast<char*>(head.data()), head.size()},
+                                    {const_cast<char*>(tail.data()), tail.size()}}};
+  return retry_transfer([&] {
+    return pwritev(get_descriptor(file), parts.data(), parts.size(), static_cast<off_t>(offset));
+  });
+}
+
+SystemResult<> punch_hole(const FileHandle& file, uint64_t offset, uint64_t size) {
+  return check_call(fallocate(get_descriptor(file), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                              static_cast<off_t>(offset), static_cast<off_t>(size)));
+}
+
+SystemResult<std::optional<uint64_t>> find_data(const FileHandle& file, uint64_t offset) {
+  const off_t data_offset = lseek(get_descriptor(file), static_cast<off_t>(offset), SEEK_DATA);
+  if (data_offset >= 0) return data_offset;
+  if (errno == ENXIO) return std::nullopt;
+  return get_last_error();
+}
+
+SystemResult<uint32_t> get_owner_id(const std::filesystem::path& path) {
+  struct stat status{};
+  if (stat(path.c_str(), &status) != 0) return get_last_error();
+  return status.st_uid;
+}
+
+bool is_entry_denied(const std::filesystem::path& directory) {
+  return access(directory.c_str(), X_OK) != 0 && errno == EACCES;
+}
+
+}  // namespace larkspur::platform

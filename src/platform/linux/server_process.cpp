@@ -1,0 +1,81 @@
+#include "platform/server_process.hpp"
+
+#include <malloc.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <iterator>
+#include <sstream>
+
+#include "system_call.hpp"
+
+namespace larkspur::platform {
+namespace {
+
+// Returns the bytes that precede the end of the file or an error.
+std::string read_from_start(const FileHandle& file) {
+  std::string text;
+  std::array<char, 4096> block{};
+  while (const size_t count = read_some_at(file, text.size(), block).value_or(0)) {
+    text.append(block.data(), count);
+  }
+  return text;
+}
+
+}  // namespace
+
+bool is_superuser() { return geteuid() == 0; }
+
+std::filesystem::path get_executable_path() {
+  return std::filesystem::read_symlink("/proc/self/exe");
+}
+
+void configure_heap(size_t retained_size) {
+  mallopt(M_ARENA_MAX, 1);
+  mallopt(M_MMAP_THRESHOLD, static_cast<int>(retained_size));
+  mallopt(M_TRIM_THRESHOLD, static_cast<int>(retained_size));
+}
+
+void trim_heap() { malloc_trim(0); }
+
+SystemResult<ProgramOutput> run_program(const CommandLine& command_line) {
+  const int descriptor = memfd_create("output", MFD_CLOEXEC);
+  if (descriptor < 0) return get_last_error();
+  const FileHandle output(descriptor);
+  const auto id =
+      spawn_program(command_line, {kNullDevice, descriptor, STDERR_FILENO}, Session::kShared);
+  if (!id) return std::unexpected(id.error());
+  int status = 0;
+  waitpid(*id, &status, 0);
+  return ProgramOutput{status == 0, read_from_start(output)};
+}
+
+SystemResult<ProcessId> start_daemon(const CommandLine& command_line,
+                                     const std::filesystem::path& log_path) {
+  const auto log = open_at(AT_FDCWD, log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600);
+  if (!log) return std::unexpected(log.error());
+  const int descriptor = get_descriptor(*log);
+  return spawn_program(command_line, {kNullDevice, descriptor, descriptor}, Session::kNew);
+}
+
+std::optional<std::string> get_start_time(ProcessId id) {
+  const auto file = open_file("/proc/" + std::to_string(id) + "/stat", FileAccess::kRead);
+  if (!file) return std::nullopt;
+  const std::string status = read_from_start(*file);
+  // The fields after the parenthesized name start with number 3 of proc(5).
+  constexpr size_t kState = 0;
+  constexpr size_t kThreadCount = 17;
+  constexpr size_t kStartTime = 19;
+  std::istringstream stream(status.substr(status.rfind(')') + 1));
+  const std::vector<std::string> fields(std::istream_iterator<std::string>(stream), {});
+  if (fields.size() <= kStartTime || (fields[kState] == "Z" && fields[kThreadCount] == "1")) {
+    return std::nullopt;
+  }
+  return fields[kStartTime];
+}
+
+void send_signal(ProcessId id, int signal_number) { kill(id, signal_number); }
+
+}  // namespace larkspur::platform

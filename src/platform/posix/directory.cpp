@@ -1,0 +1,91 @@
+#include "platform/directory.hpp"
+
+#include <dirent.h>
+#include <unistd.h>
+
+#include <cstdio>
+#include <memory>
+
+#include "native_names.hpp"
+#include "system_call.hpp"
+
+namespace larkspur::platform {
+
+SystemResult<FileHandle> open_child(const FileHandle& directory, const std::string& name,
+                                    FileAccess access) {
+  return open_at(get_descriptor(directory), name.c_str(), access, FollowLink::kNo, 0600);
+}
+
+SystemResult<FileHandle> open_for_lookup(const FileHandle& directory, const std::string& name) {
+  return open_at(get_descriptor(directory), name.c_str(), kLookupFlag | O_DIRECTORY | O_NOFOLLOW);
+}
+
+SystemResult<> create_child_directory(const FileHandle& directory, const std::string& name,
+                                      FileMode mode) {
+  return check_call(mkdirat(get_descriptor(directory), name.c_str(), mode));
+}
+
+SystemResult<> create_directory(const std::filesystem::path& path, FileMode mode) {
+  return check_call(mkdir(path.c_str(), mode));
+}
+
+SystemResult<> create_symbolic_link(const FileHandle& directory, const std::string& name,
+                                    const std::string& target) {
+  return check_call(symlinkat(target.c_str(), get_descriptor(directory), name.c_str()));
+}
+
+SystemResult<> set_link_time(const FileHandle& directory, const std::string& name, Timestamp time) {
+  return check_call(utimensat(get_descriptor(directory), name.c_str(), make_times(time).data(),
+                              AT_SYMLINK_NOFOLLOW));
+}
+
+SystemResult<> make_writable(const FileHandle& directory, const std::string& name) {
+  return check_call(fchmodat(get_descriptor(directory), name.c_str(), 0600, AT_SYMLINK_NOFOLLOW));
+}
+
+SystemResult<> rename_child(const FileHandle& old_directory, const std::string& old_name,
+                            const FileHandle& new_directory, const std::string& new_name,
+                            Overwrite overwrite) {
+  const int source = get_descriptor(old_directory);
+  const int destination = get_descriptor(new_directory);
+  if (overwrite == Overwrite::kNo) {
+    const int status = rename_exclusively(source, old_name.c_str(), destination, new_name.c_str());
+    if (status == 0 || (errno != EINVAL && errno != ENOTSUP)) return check_call(status);
+    // NFS and many FUSE file systems have no exclusive rename, so the check is a step of its own.
+    struct stat existing{};
+    if (fstatat(destination, new_name.c_str(), &existing, AT_SYMLINK_NOFOLLOW) == 0) {
+      return make_failure(std::errc::file_exists);
+    }
+  }
+  return check_call(renameat(source, old_name.c_str(), destination, new_name.c_str()));
+}
+
+SystemResult<std::vector<std::string>> list_names(const FileHandle& directory) {
+  // The stream owns its descriptor and moves its position.
+  const int descriptor = openat(get_descriptor(directory), ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (descriptor < 0) return get_last_error();
+  const std::unique_ptr<DIR, int (*)(DIR*)> stream(fdopendir(descriptor), closedir);
+  if (!stream) {
+    const FileHandle owner(descriptor);
+    return get_last_error();
+  }
+  std::vector<std::string> names;
+  while (true) {
+    errno = 0;
+    const dirent* entry = readdir(stream.get());
+    if (entry == nullptr) break;
+    const std::string_view name = entry->d_name;
+    if (name != "." && name != "..") names.emplace_back(name);
+  }
+  if (errno != 0) return get_last_error();
+  return names;
+}
+
+SystemResult<> remove_tree(const std::filesystem::path& path) {
+  std::error_code error;
+  std::filesystem::remove_all(path, error);
+  if (error) return std::unexpected(error);
+  return {};
+}
+
+}  // namespace larkspur::platform

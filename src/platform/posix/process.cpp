@@ -1,0 +1,87 @@
+#include "platform/process.hpp"
+
+#include <poll.h>
+#include <spawn.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <cstdlib>
+
+#include "native_names.hpp"
+#include "system_call.hpp"
+
+namespace larkspur::platform {
+
+void prepare_process() {
+  std::signal(SIGPIPE, SIG_IGN);
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = std::max(limit.rlim_cur, std::min(limit.rlim_max, kMaxDescriptorLimit));
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+size_t get_descriptor_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_cur;
+}
+
+SystemResult<int> spawn_program(std::vector<std::string> command_line,
+                                const StandardDescriptors& descriptors, Session session) {
+  std::vector<char*> arguments(command_line.size() + 1);
+  std::ranges::transform(command_line, arguments.begin(), [](auto& word) { return word.data(); });
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  for (int stream = 0; const int descriptor : descriptors) {
+    if (descriptor == kNullDevice) {
+      posix_spawn_file_actions_addopen(&actions, stream++, "/dev/null", O_RDWR, 0);
+    } else {
+      posix_spawn_file_actions_adddup2(&actions, descriptor, stream++);
+    }
+  }
+  const int flags =
+      close_other_descriptors(actions) | (session == Session::kNew ? POSIX_SPAWN_SETSID : 0);
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  posix_spawnattr_setflags(&attributes, static_cast<short>(flags));
+  pid_t id = 0;
+  const int error_number =
+      posix_spawnp(&id, arguments.front(), &actions, &attributes, arguments.data(), environ);
+  posix_spawn_file_actions_destroy(&actions);
+  posix_spawnattr_destroy(&attributes);
+  if (error_number != 0) return make_failure(std::errc{error_number});
+  return id;
+}
+
+bool is_terminal(StandardStream stream) { return isatty(std::to_underlying(stream)) != 0; }
+
+SystemResult<> write_standard_stream(StandardStream stream, std::string_view bytes) {
+  pollfd request{.fd = std::to_underlying(stream), .events = POLLOUT};
+  while (!bytes.empty()) {
+    const auto count =
+        retry_transfer([&] { return write(request.fd, bytes.data(), bytes.size()); });
+    if (count) {
+      bytes.remove_prefix(*count);
+    } else if (count.error() == std::errc::operation_would_block) {
+      // Another process that shares the stream has made it non-blocking.
+      poll(&request, 1, -1);
+    } else {
+      return std::unexpected(count.error());
+    }
+  }
+  return {};
+}
+
+void exit_by_signal(int signal_number) {
+  std::signal(signal_number, SIG_DFL);
+  std::raise(signal_number);
+  std::_Exit(128 + signal_number);
+}
+
+void exit_if_pipe_is_broken() {
+  if (errno == EPIPE) exit_by_signal(SIGPIPE);
+}
+
+}  // namespace larkspur::platform

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <filesystem>
+#include <string_view>
+
+#include "platform/system_result.hpp"
+
+// The running process and its user.
+namespace larkspur::platform {
+
+// Makes the standard streams binary and the console UTF-8, initializes sockets, turns SIGPIPE into
+// an error of the write, and raises the limit on open files to the hard limit. Idempotent.
+void prepare_process();
+
+// Returns how many files and sockets the process can have open.
+size_t get_descriptor_limit();
+// Unlike std::thread::hardware_concurrency, omits the cores that this process may not use.
+size_t count_usable_cores();
+// Returns the directory for the data of this user's applications, or an empty path if the
+// environment names none.
+std::filesystem::path get_user_data_directory();
+// Keeps the machine from sleeping while idle, until the process ends. Has no effect on Linux.
+void prevent_idle_sleep();
+
+enum class StandardStream { kInput, kOutput, kError };
+
+bool is_terminal(StandardStream stream);
+// Blocks until all bytes are written. It neither buffers nor allocates.
+SystemResult<> write_standard_stream(StandardStream stream, std::string_view bytes);
+
+// Ends the process as if it had no handler for `signal_number`, which tells a shell to leave a
+// loop.
+[[noreturn]] void exit_by_signal(int signal_number);
+// Ends the process silently if the last failed write to stdout found its pipe without a reader.
+void exit_if_pipe_is_broken();
+
+}  // namespace larkspur::platform

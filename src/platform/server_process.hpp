@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "platform/system_result.hpp"
+
+// Process operations that only nodes, the ledger and devnet need. They exist on Linux alone.
+namespace larkspur::platform {
+
+bool is_superuser();
+std::filesystem::path get_executable_path();
+
+// Makes all threads share one heap, which keeps freed blocks of up to `retained_size` for reuse.
+void configure_heap(size_t retained_size);
+// Returns the heap's free pages to the system.
+void trim_heap();
+
+using ProcessId = int;
+// The path of a program, then its arguments.
+using CommandLine = std::vector<std::string>;
+
+struct ProgramOutput {
+  bool has_succeeded = false;
+  std::string standard_output;
+};
+
+// Waits for the program, which shares the stderr of this process.
+SystemResult<ProgramOutput> run_program(const CommandLine& command_line);
+// Starts a program in a session of its own, which appends its stdout and stderr to `log_path`.
+SystemResult<ProcessId> start_daemon(const CommandLine& command_line,
+                                     const std::filesystem::path& log_path);
+// Returns a text that differs for a later process with the same id, or nothing once all threads of
+// the process have exited and closed their files.
+std::optional<std::string> get_start_time(ProcessId id);
+void send_signal(ProcessId id, int signal_number);
+
+}  // namespace larkspur::platform

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "platform/system_result.hpp"
+
+// Non-blocking TCP sockets, tuned for the node protocol. The caller owns each returned socket.
+namespace larkspur::platform {
+
+// Windows guarantees that a socket's handle has 32 significant bits.
+using Socket = int;
+
+// An IPv6 address, or an IPv4 address in its mapped form ::ffff:a.b.c.d.
+using AddressBytes = std::array<unsigned char, 16>;
+
+struct SocketAddress {
+  AddressBytes address{};
+  uint16_t port = 0;
+};
+
+AddressBytes make_v4_address(uint32_t address);
+bool is_v4_address(const AddressBytes& address);
+std::optional<AddressBytes> parse_address(const std::string& text);
+std::string format_address(const AddressBytes& address);
+// Blocks. Returns the addresses in the order in which they should be tried, or the resolver's
+// message.
+std::expected<std::vector<AddressBytes>, std::string> look_up_host(const std::string& host);
+
+SystemResult<Socket> open_listening_socket(const SocketAddress& local);
+// Starts to connect. The socket becomes writable when that has succeeded or failed.
+SystemResult<Socket> open_dialling_socket(const SocketAddress& peer,
+                                          const std::optional<AddressBytes>& source);
+// Fails if `address` is not an address of this host.
+SystemResult<> validate_source_address(const AddressBytes& address);
+// Fails with operation_would_block if no connection is waiting.
+SystemResult<Socket> accept_socket(Socket listener, SocketAddress& peer);
+void close_socket(Socket socket);
+
+// Both fail with operation_would_block if the socket is not ready. A result of 0 received bytes
+// means that the peer has closed its side.
+SystemResult<size_t> receive_bytes(Socket socket, std::span<char> buffer);
+SystemResult<size_t> send_bytes(Socket socket, std::string_view bytes);
+
+SocketAddress get_local_address(Socket socket);
+// Returns and clears the socket's pending error, such as that of a refused dial.
+SystemResult<> take_socket_error(Socket socket);
+// Returns whether a failed dial is reported as an exceptional condition instead of as writable.
+bool is_failed_dial_exceptional();
+// Returns whether the TCP handshake has finished and the peer has not closed its side. The kernel
+// knows that even if neither process has run since the dial.
+bool is_established(Socket socket);
+// Returns how many bytes that the socket took await the peer's acknowledgement.
+size_t count_unacknowledged_bytes(Socket socket);
+
+enum class Readiness { kReadable, kReadableOrWritable };
+
+// Blocks. Returns false if the socket has neither become ready nor failed within `timeout_ms`.
+bool wait_for_socket(Socket socket, Readiness readiness, int timeout_ms);
+
+// Keeps the unsent bytes in one socket's kernel buffer to what fills the link. That bounds how long
+// a heartbeat waits behind a payload.
+class SendWindow {
+ public:
+  // Returns how many bytes the socket should be given now. After zero, wait until it is writable.
+  // A kernel that hides its counters makes the result less exact, but never zero.
+  size_t measure_capacity(Socket socket);
+
+ private:
+  size_t applied_limit_ = 0;
+};
+
+}  // namespace larkspur::platform

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "platform/socket.hpp"
+
+// What socket.cpp needs from each system besides the BSD socket calls. Internal to this module.
+namespace larkspur::platform {
+
+// The kernel closes a connection whose sent bytes stay unacknowledged for this long.
+inline constexpr int kAcknowledgementTimeoutSeconds = 30;
+
+// Both return a non-blocking socket that child processes do not inherit, or a negative value.
+Socket create_socket(int family);
+Socket accept_non_blocking(Socket listener, void* address, size_t address_size);
+
+// Each is called before the socket is bound.
+void configure_listening_socket(Socket socket);
+void configure_dialling_socket(Socket socket, const SocketAddress& peer);
+// Lets the answer to a handshake or a call carry its acknowledgement.
+void delay_acknowledgements(Socket socket);
+
+// An option only tunes the socket, so a kernel that refuses one is not an error.
+void set_option(Socket socket, int level, int name, int value);
+// Returns about 20 ms of the rate that a congestion window of `window_size` bytes permits.
+size_t compute_unsent_limit(uint64_t window_size, uint64_t round_trip_us);
+// Sets the peer of `socket`.
+SystemResult<> connect_socket(Socket socket, const SocketAddress& peer);
+
+}  // namespace larkspur::platform
