@@ -39,8 +39,7 @@ std::vector<VerifiedAttestation> verify_attestations(
       verified.forward_duration = attestation.forward_duration_ms() * 1ms;
     if (attestation.has_receipt()) {
       verified.receipt = verify_receipt(codec, address, signer, attestation.receipt());
-    } else if (auto quote = verify_quote(codec, attestation.quote(), signer->id, signer->key,
-                                         signer->active_positions);
+    } else if (auto quote = verify_quote(codec, attestation.quote(), *signer);
                quote && quote->address == address) {
       verified.quote = *std::move(quote);
     }

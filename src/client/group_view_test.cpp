@@ -5,13 +5,14 @@
 namespace larkspur::client {
 namespace {
 
-// Node i is at distance i from the address.
+// Node i has rank i for the address.
 class GroupViewTest : public testing::Test {
  protected:
   GroupViewTest() {
     for (unsigned char index = 0; index < 7; ++index) {
-      nodes.push_back(
-          std::make_shared<NodeRecord>(NodeRecord{.id = {{index}}, .active_positions = {index}}));
+      NodeRecord record{.id = {{index}}};
+      record.set_bands({.active_mask = 1, .section_depth = 8});
+      nodes.push_back(std::make_shared<NodeRecord>(record));
     }
     view.set_candidates(nodes);
   }

@@ -88,7 +88,8 @@ Candidate& LookupState::store_record(RecordPtr record, bool is_current) {
   }
   auto distance = compute_distance(*record, query_.target, query_.set);
   const bool is_unranked = !distance;
-  if (is_unranked) distance = compute_distance(record->syncing_positions, query_.target);
+  if (is_unranked)
+    distance = compute_distance(*record, query_.target, PositionSet::kActiveAndSyncing);
   candidate.order = {is_unranked, distance.value_or(kUnboundedRadius)};
   candidate.record = std::move(record);
   const auto next = std::ranges::upper_bound(candidates_, candidate.order, {}, &Candidate::order);

@@ -16,10 +16,11 @@ RecordPtr generate_record(Random& random, const NodeId& id) {
   NodeRecord record;
   record.id = id;
   record.endpoint.address = IpAddress::from_v4(random.generate_below(40) << 8);
-  for (uint64_t count = random.generate_below(6); count > 0; --count) {
-    (random.generate_below(4) == 0 ? record.syncing_positions : record.active_positions)
-        .push_back(generate_position(random));
-  }
+  record.slot_count = kSlotsPerBlock;
+  record.set_bands({random.generate_below(16), random.generate_below(4) << 4});
+  const BandLayout layout(id.get_prefix(), 0, record.slot_count);
+  record.active_positions = layout.list_positions(record.active_mask);
+  record.syncing_positions = layout.list_positions(record.syncing_mask);
   return std::make_shared<const NodeRecord>(std::move(record));
 }
 

@@ -15,7 +15,7 @@ Density estimate_density(std::span<const GroupSample> samples, size_t group_size
     for (const RecordPtr& member : group) {
       position_count += 1;
       // A node is sampled in proportion to its positions.
-      node_count += 1 / static_cast<double>(member->active_positions.size());
+      node_count += 1 / static_cast<double>(count_active_positions(*member));
     }
   }
   if (covered_fraction == 0) return {};

@@ -10,7 +10,7 @@ namespace {
 
 constexpr size_t kGroupSize = 5;
 
-// Nodes with 1 to 64 positions.
+// Nodes with 1 to 64 bands.
 class DensityTest : public testing::Test {
  protected:
   // One node in `subnet_divisor` is outside the one subnet that all others share.
@@ -18,8 +18,7 @@ class DensityTest : public testing::Test {
     for (uint32_t index = 0; index < count; ++index) {
       NodeRecord record{.id = random.generate_id<NodeId>()};
       record.endpoint.address = IpAddress::from_v4(index % subnet_divisor == 0 ? index << 8 : 0);
-      record.active_positions =
-          compute_positions(record.id, make_position_mask(size_t{1} << random.generate_below(7)));
+      record.active_mask = make_position_mask(size_t{1} << random.generate_below(7));
       nodes.push_back(std::make_shared<const NodeRecord>(std::move(record)));
     }
   }
@@ -54,7 +53,7 @@ class DensityTest : public testing::Test {
 TEST_F(DensityTest, EstimatesPositionsWithinFactorOfTwo) {
   add_nodes(2000);
   size_t position_count = 0;
-  for (const RecordPtr& node : nodes) position_count += node->active_positions.size();
+  for (const RecordPtr& node : nodes) position_count += count_active_positions(*node);
   for (int round = 0; round < 20; ++round) {
     const Density density = estimate();
     EXPECT_GT(density.position_count, position_count / 2);

@@ -10,16 +10,6 @@ namespace {
 
 constexpr Duration kRevocationPollInterval = 5s;
 
-Result<SignerMap> load_signers(sql::Connection& connection, const std::vector<NodeId>& ids) {
-  ASSIGN_OR_RETURN(const auto registrations, accounting::find_registrations(connection, ids));
-  SignerMap signers;
-  for (const accounting::Registration& node : registrations) {
-    signers[node.id] = std::make_shared<const Signer>(
-        node.key, compute_positions(node.id, make_position_mask(kMaxPositionCount)));
-  }
-  return signers;
-}
-
 Result<accounting::Registration> extract_registration(const StatementCodec& codec,
                                                       const NodeRecord& record) {
   ASSIGN_OR_RETURN(const auto envelope, extract_certificate(record));
@@ -42,14 +32,20 @@ Task<Result<SignerMap>> NodeRegistry::find_signers(std::vector<NodeId> ids) {
   std::ranges::copy_if(ids, std::back_inserter(uncached_ids),
                        [&](const NodeId& id) { return !signers_.contains(id); });
   if (!uncached_ids.empty()) {
-    CO_ASSIGN_OR_RETURN(const SignerMap loaded,
-                        co_await context_.read_books(load_signers, std::move(uncached_ids)));
-    signers_.insert(loaded.begin(), loaded.end());
+    CO_ASSIGN_OR_RETURN(
+        const auto registrations,
+        co_await context_.read_books(accounting::find_registrations, std::move(uncached_ids)));
+    for (const accounting::Registration& node : registrations) signers_[node.id] = node.key;
   }
+  const NetworkParameters& parameters = context_.get_parameters();
   SignerMap signers;
   for (const NodeId& id : ids) {
     const auto signer = signers_.find(id);
-    if (signer != signers_.end() && !is_revoked(id)) signers.insert(*signer);
+    if (signer == signers_.end() || is_revoked(id)) continue;
+    NodeRecord& record =
+        signers[id] = {.id = id, .key = signer->second, .slot_count = parameters.slot_count};
+    record.set_bands({.active_mask = make_position_mask(kMaxPositionCount),
+                      .section_depth = parameters.section_depth});
   }
   co_return signers;
 }

@@ -12,13 +12,8 @@
 
 namespace larkspur::ledger {
 
-// What verifying a node's quote takes.
-struct Signer {
-  PublicKey key;
-  std::vector<Position> positions;  // All that its certificate allows.
-};
-
-using SignerMap = std::map<NodeId, std::shared_ptr<const Signer>>;
+// Unsigned records with all bands that a certificate allows.
+using SignerMap = std::map<NodeId, NodeRecord>;
 
 // Issues and revokes node certificates, and serves the requests of nodes. It stores no endpoint.
 class NodeRegistry {
@@ -54,7 +49,7 @@ class NodeRegistry {
   const Context& context_;
   RateLimiter registrations_;
   // A certificate never changes, so an entry never becomes stale.
-  std::unordered_map<NodeId, std::shared_ptr<const Signer>> signers_;
+  std::unordered_map<NodeId, PublicKey> signers_;
   std::vector<wire::Signed> revocations_;
   SanctionList sanctions_;
 };

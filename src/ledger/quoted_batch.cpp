@@ -56,8 +56,7 @@ Result<Amount> compute_price(const QuotedChunk& chunk, const SignerMap& signers,
     const auto signer = signers.find(id);
     if (signer == signers.end()) {
       defects += fmt::format("; node {} is unknown or revoked", id.to_hex());
-    } else if (auto quote = verify_quote(codec, envelope, id, signer->second->key,
-                                         signer->second->positions)) {
+    } else if (auto quote = verify_quote(codec, envelope, signer->second)) {
       verified.push_back(std::move(*quote));
     } else {
       defects += "; " + quote.error().message;

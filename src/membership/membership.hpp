@@ -25,7 +25,7 @@ class Membership {
   // Signs a new own record and pushes it to the peers near its positions. `state` is kSyncing,
   // kActive or kLeaving. While the node is not reachable, its record has the state kProbing or
   // kUnreachable and no positions instead, and the caller must publish again afterwards.
-  virtual void publish_positions(NodeState state, uint64_t active_mask, uint64_t syncing_mask) = 0;
+  virtual void publish_positions(NodeState state, const Bands& bands) = 0;
 
   // Returns whether the lookups for all published positions have converged since they were
   // published or the node was last cut off, so that the table holds their neighbors.

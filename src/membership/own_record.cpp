@@ -22,8 +22,11 @@ void OwnRecord::set_endpoint(Endpoint endpoint) {
   replace_record(announcement);
 }
 
-void OwnRecord::set_positions(NodeState state, uint64_t active_mask, uint64_t syncing_mask) {
-  replace_record({record_->endpoint, state, active_mask, syncing_mask, record_->sequence});
+void OwnRecord::set_positions(NodeState state, const Bands& bands) {
+  NodeAnnouncement announcement = *record_;
+  announcement.state = state;
+  announcement.set_bands(bands);
+  replace_record(announcement);
 }
 
 void OwnRecord::exceed_sequence(uint64_t sequence) {

@@ -22,7 +22,7 @@ class OwnRecord {
 
   // Both sign a new record unless nothing changes.
   void set_endpoint(Endpoint endpoint);
-  void set_positions(NodeState state, uint64_t active_mask, uint64_t syncing_mask);
+  void set_positions(NodeState state, const Bands& bands);
 
   // Signs a new record unless the current sequence is at least `sequence`.
   void exceed_sequence(uint64_t sequence);

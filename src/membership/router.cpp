@@ -75,9 +75,9 @@ Reachability Router::get_reachability() const { return components_->self_check.g
 
 std::string Router::get_reachability_reason() const { return components_->self_check.get_reason(); }
 
-void Router::publish_positions(NodeState state, uint64_t active_mask, uint64_t syncing_mask) {
+void Router::publish_positions(NodeState state, const Bands& bands) {
   if (get_reachability() != Reachability::kReachable) return;
-  components_->view.own.set_positions(state, active_mask, syncing_mask);
+  components_->view.own.set_positions(state, bands);
   // A node that withdraws all positions keeps its table, which it needs to hand off its chunks.
   const RecordPtr record = get_own_record();
   if (!dht::has_positions(*record)) return;

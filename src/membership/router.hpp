@@ -39,7 +39,7 @@ class Router final : public Membership {
   RecordPtr get_own_record() const override;
   Reachability get_reachability() const override;
   std::string get_reachability_reason() const override;
-  void publish_positions(NodeState state, uint64_t active_mask, uint64_t syncing_mask) override;
+  void publish_positions(NodeState state, const Bands& bands) override;
   bool has_complete_view() const override;
   std::vector<RecordPtr> rank_nearest(Position target, size_t count,
                                       PositionSet set) const override;

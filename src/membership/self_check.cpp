@@ -269,7 +269,7 @@ void SelfCheck::apply_pass(const IpAddress& address) {
   if (reachability_ == Reachability::kReachable) return;
   reachability_ = Reachability::kReachable;
   reason_.clear();
-  view_.own.set_positions(NodeState::kSyncing, 0, 0);
+  view_.own.set_positions(NodeState::kSyncing, {});
 }
 
 void SelfCheck::apply_failure(const DialBackResult& result) {
@@ -284,7 +284,7 @@ void SelfCheck::withdraw_node(std::string reason) {
   if (reachability_ == Reachability::kUnreachable) return;
   spdlog::warn("this node is unreachable: {}", reason_);
   reachability_ = Reachability::kUnreachable;
-  view_.own.set_positions(NodeState::kUnreachable, 0, 0);
+  view_.own.set_positions(NodeState::kUnreachable, {});
 }
 
 Endpoint SelfCheck::get_checked_endpoint() const {

@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
+#include <set>
+
 #include "core/random.hpp"
 #include "protocol/placement.hpp"
 
@@ -13,6 +16,25 @@ struct NetworkShape {
   size_t position_count;
   uint32_t subnet_count;  // Zero for the failure domain kNode.
 };
+
+std::vector<RecordPtr> rank_by_listed_positions(std::span<const RecordPtr> records, Position target,
+                                                size_t count, FailureDomain domain) {
+  std::map<uint64_t, RecordPtr> records_by_distance;
+  for (const RecordPtr& record : records) {
+    uint64_t distance = UINT64_MAX;
+    for (const Position position : record->active_positions)
+      distance = std::min(distance, position ^ target);
+    records_by_distance[distance] = record;
+  }
+  std::vector<RecordPtr> ranking;
+  std::set<IpAddress> subnets;
+  for (const auto& [distance, record] : records_by_distance) {
+    if (ranking.size() == count) break;
+    if (domain == FailureDomain::kNode || subnets.insert(get_failure_domain(*record)).second)
+      ranking.push_back(record);
+  }
+  return ranking;
+}
 
 RecordPtr make_record(Random& random, std::vector<Position> positions, uint32_t subnet = 0) {
   NodeRecord record;
@@ -31,8 +53,8 @@ HolderMap compute_map(std::span<const RecordPtr> records, const NetworkParameter
 
 void expect_true_holders(std::span<const RecordPtr> records, const NetworkParameters& parameters,
                          const HolderMap& map, Position target) {
-  const auto ranking =
-      rank_nodes(records, target, parameters.get_copy_count(), parameters.failure_domain);
+  const auto ranking = rank_by_listed_positions(records, target, parameters.get_copy_count(),
+                                                parameters.failure_domain);
   const size_t own_rank = std::ranges::find(ranking, records.back()) - ranking.begin();
   const auto cell_count = std::ranges::count_if(
       map.cells, [target](const Cell& cell) { return cell.pattern.matches(target); });
@@ -94,15 +116,16 @@ TEST(HolderMap, ATableOfNeighborsClaimsNoForeignAddresses) {
   const auto is_known = [&](const RecordPtr& peer) { return std::ranges::count(table, peer) > 0; };
   for (const Position position : records.back()->active_positions) {
     const auto peers = std::span(records).first(records.size() - 1);
-    std::ranges::remove_copy_if(rank_nodes(peers, position, 32, parameters.failure_domain),
-                                std::back_inserter(table), is_known);
+    std::ranges::remove_copy_if(
+        rank_by_listed_positions(peers, position, 32, parameters.failure_domain),
+        std::back_inserter(table), is_known);
   }
   table.push_back(records.back());
   const HolderMap map = compute_map(table, parameters);
   for (int sample = 0; sample < 1000; ++sample) {
     const Position target =
         records.back()->active_positions[sample % 16] ^ (random() >> random.generate_below(14));
-    const auto holders = rank_nodes(records, target, 7, parameters.failure_domain);
+    const auto holders = rank_by_listed_positions(records, target, 7, parameters.failure_domain);
     EXPECT_EQ(map.find_cell(target) != nullptr, std::ranges::count(holders, records.back()) > 0);
   }
 }

@@ -65,22 +65,21 @@ Consensus find_consensus(std::span<const VerifiedQuote> quotes, size_t majority)
 }  // namespace
 
 Result<VerifiedQuote> verify_quote(const StatementCodec& codec, const wire::Signed& envelope,
-                                   const NodeId& signer_id, const PublicKey& signer_key,
-                                   std::span<const Position> signer_positions) {
-  ASSIGN_OR_RETURN(const auto body, codec.verify<wire::Quote>(signer_key, envelope));
+                                   const NodeRecord& signer) {
+  ASSIGN_OR_RETURN(const auto body, codec.verify<wire::Quote>(signer.key, envelope));
   ASSIGN_OR_RETURN(const auto address, parse_id<ChunkAddress>(body.address(), "address"));
-  const auto distance = compute_distance(signer_positions, address.get_prefix());
-  if (body.node_id() != signer_id.get_view() || !distance) {
+  const auto distance = compute_distance(signer, address.get_prefix(), PositionSet::kActive);
+  if (body.node_id() != signer.id.get_view() || !distance) {
     return make_error(ErrorCode::kInvalidQuote,
                       "the quote signed by node {} names another node, or it has no position",
-                      signer_id.to_hex());
+                      signer.id.to_hex());
   }
   std::vector<NodeId> group(body.group_size());
   for (int index = 0; index < body.group_size(); ++index) {
     ASSIGN_OR_RETURN(group[index], parse_id<NodeId>(body.group(index), "group"));
   }
   return VerifiedQuote{.address = address,
-                       .node_id = signer_id,
+                       .node_id = signer.id,
                        .price = {body.price()},
                        .expiry_unix_time_s = body.expiry_unix_time_s(),
                        .group = std::move(group),

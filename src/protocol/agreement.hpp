@@ -3,6 +3,7 @@
 #include <span>
 #include <vector>
 
+#include "protocol/node_record.hpp"
 #include "protocol/signing.hpp"
 
 // The one definition of a group's price, for clients and the ledger. All functions are thread-safe.
@@ -22,11 +23,10 @@ struct VerifiedQuote {
   wire::Signed envelope;
 };
 
-// Returns the quote if `signer_key` signed it in the name of `signer_id`. A client passes the
-// active positions of the signer's record; the ledger passes all that its certificate allows.
+// Returns the quote if `signer` signed it in its own name. A client passes the
+// signer's record; the ledger passes one with all bands that its certificate allows.
 Result<VerifiedQuote> verify_quote(const StatementCodec& codec, const wire::Signed& envelope,
-                                   const NodeId& signer_id, const PublicKey& signer_key,
-                                   std::span<const Position> signer_positions);
+                                   const NodeRecord& signer);
 
 struct Agreement {
   Amount price;

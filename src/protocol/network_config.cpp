@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "core/file.hpp"
+#include "protocol/band_layout.hpp"
 
 namespace larkspur {
 namespace {
@@ -41,6 +42,15 @@ Result<> set_parameter(NetworkParameters& parameters, std::string_view name, con
     ASSIGN_OR_RETURN(parameters.standby_count, get_integer(0, 7));
   } else if (name == "position_count") {
     ASSIGN_OR_RETURN(parameters.position_count, get_integer(1, kMaxPositionCount));
+  } else if (name == "section_depth") {
+    ASSIGN_OR_RETURN(const int64_t depth, get_integer(0, kMaxSectionDepth));
+    parameters.section_depth = static_cast<int>(depth);
+  } else if (name == "slot_count") {
+    ASSIGN_OR_RETURN(parameters.slot_count, get_integer(kSlotsPerBlock, kMaxSlotCount));
+    if (!std::has_single_bit(parameters.slot_count)) {
+      return make_config_error("parameter slot_count is {}, expected a power of two",
+                               parameters.slot_count);
+    }
   } else if (name == "price_floor") {
     ASSIGN_OR_RETURN(parameters.price_floor.value, get_integer(1, kMaxPrice));
   } else if (name == "price_ceiling") {
@@ -178,6 +188,8 @@ std::string NetworkConfig::to_json() const {
        {{"group_size", parameters.group_size},
         {"standby_count", parameters.standby_count},
         {"position_count", parameters.position_count},
+        {"section_depth", parameters.section_depth},
+        {"slot_count", parameters.slot_count},
         {"failure_domain", get_failure_domain_name(parameters.failure_domain)},
         {"price_floor", parameters.price_floor.value},
         {"price_ceiling", parameters.price_ceiling.value},

@@ -2,13 +2,17 @@
 
 #include <array>
 #include <limits>
+#include <utility>
+
+#include "protocol/band_layout.hpp"
 
 namespace larkspur {
 namespace {
 
 constexpr size_t kMaxRecordSize = 512;
 
-Result<RecordPtr> decode_record(const StatementCodec& codec, std::string_view encoded) {
+Result<RecordPtr> decode_record(const StatementCodec& codec, const NetworkParameters& parameters,
+                                std::string_view encoded) {
   if (encoded.size() > kMaxRecordSize) {
     return make_error(ErrorCode::kProtocolError, "node record has {} bytes, limit is {}",
                       encoded.size(), kMaxRecordSize);
@@ -19,7 +23,7 @@ Result<RecordPtr> decode_record(const StatementCodec& codec, std::string_view en
   ASSIGN_OR_RETURN(const auto body, codec.verify<wire::NodeRecord>(certificate.key, envelope));
 
   const auto address = IpAddress::from_bytes(body.ip_address());
-  const uint64_t used_mask = body.active_mask() | body.syncing_mask();
+  const uint64_t used_mask = body.active_mask() | body.syncing_mask() | body.parent_mask();
   if (!address || body.port() > std::numeric_limits<uint16_t>::max() ||
       !wire::NodeState_IsValid(body.state()) || (body.active_mask() & body.syncing_mask()) != 0 ||
       (used_mask & ~make_position_mask(certificate.position_limit)) != 0) {
@@ -27,20 +31,37 @@ Result<RecordPtr> decode_record(const StatementCodec& codec, std::string_view en
                       "record of node {} has an invalid endpoint, state or position mask",
                       certificate.id.to_hex());
   }
-  return std::make_shared<const NodeRecord>(
-      NodeRecord{{{*address, static_cast<uint16_t>(body.port())},
-                  static_cast<NodeState>(body.state()),
-                  body.active_mask(),
-                  body.syncing_mask(),
-                  body.sequence()},
-                 certificate.id,
-                 certificate.key,
-                 compute_positions(certificate.id, body.active_mask()),
-                 compute_positions(certificate.id, body.syncing_mask()),
-                 std::string(encoded)});
+  // A greater depth would concentrate the node's positions. One step is allowed, because the node
+  // can have a newer network file.
+  if (std::cmp_greater(body.section_depth(), parameters.section_depth + 1) ||
+      (body.section_depth() == 0 && body.parent_mask() != 0)) {
+    return make_error(ErrorCode::kProtocolError,
+                      "record of node {} has bands that do not fit section_depth {}",
+                      certificate.id.to_hex(), parameters.section_depth);
+  }
+  NodeRecord record{.id = certificate.id,
+                    .key = certificate.key,
+                    .slot_count = parameters.slot_count,
+                    .encoded = std::string(encoded)};
+  record.endpoint = {*address, static_cast<uint16_t>(body.port())};
+  record.state = static_cast<NodeState>(body.state());
+  record.sequence = body.sequence();
+  record.set_bands({body.active_mask(), body.syncing_mask(), body.parent_mask(),
+                    static_cast<int>(body.section_depth())});
+  const BandLayout layout(record.id.get_prefix(), record.section_depth, record.slot_count);
+  record.active_positions = layout.list_positions(record.active_mask);
+  record.syncing_positions = layout.list_positions(record.syncing_mask);
+  return std::make_shared<const NodeRecord>(std::move(record));
 }
 
 }  // namespace
+
+void NodeAnnouncement::set_bands(const Bands& bands) {
+  active_mask = bands.active_mask;
+  syncing_mask = bands.syncing_mask;
+  parent_mask = bands.parent_mask;
+  section_depth = bands.section_depth;
+}
 
 std::string_view get_state_name(NodeState state) {
   constexpr std::array kNames = {"probing", "unreachable", "syncing", "active", "leaving"};
@@ -49,19 +70,6 @@ std::string_view get_state_name(NodeState state) {
 
 NodeId compute_node_id(const PublicKey& key, std::string_view salt) {
   return {compute_sha256({key.get_view(), salt}).bytes};
-}
-
-Digest compute_position_hash(const NodeId& id, uint32_t index) {
-  return compute_sha256({id.get_view(), encode_big_endian(index)});
-}
-
-std::vector<Position> compute_positions(const NodeId& id, uint64_t mask) {
-  std::vector<Position> positions;
-  positions.reserve(std::popcount(mask));
-  for (; mask != 0; mask &= mask - 1) {
-    positions.push_back(compute_position_hash(id, std::countr_zero(mask)).get_prefix());
-  }
-  return positions;
 }
 
 uint64_t make_position_mask(size_t position_count) {
@@ -93,12 +101,14 @@ std::string sign_record(const StatementCodec& codec, const NodeIdentity& identit
   body.set_active_mask(announcement.active_mask);
   body.set_syncing_mask(announcement.syncing_mask);
   body.set_sequence(announcement.sequence);
+  body.set_section_depth(announcement.section_depth);
+  body.set_parent_mask(announcement.parent_mask);
   return codec.sign(identity.key_pair, body).SerializeAsString();
 }
 
 Result<RecordPtr> RecordVerifier::verify_record(std::string_view encoded) {
   if (RecordPtr cached = find_cached(encoded)) return cached;
-  ASSIGN_OR_RETURN(RecordPtr record, decode_record(codec_, encoded));
+  ASSIGN_OR_RETURN(RecordPtr record, decode_record(codec_, parameters_, encoded));
   const std::scoped_lock lock(mutex_);
   add_to_cache(record);
   return record;

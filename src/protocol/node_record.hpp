@@ -19,11 +19,7 @@ enum class NodeState { kProbing, kUnreachable, kSyncing, kActive, kLeaving };
 std::string_view get_state_name(NodeState state);
 
 NodeId compute_node_id(const PublicKey& key, std::string_view salt);
-// Returns SHA-256(node id, `index` as 4 big-endian bytes). Its prefix is the Position.
-Digest compute_position_hash(const NodeId& id, uint32_t index);
-// Returns the positions whose index bit is set in `mask`, in index order.
-std::vector<Position> compute_positions(const NodeId& id, uint64_t mask);
-// Returns the mask of the first `position_count` positions.
+// Returns the mask of the first `position_count` bands.
 uint64_t make_position_mask(size_t position_count);
 
 // The content of a verified wire::Certificate.
@@ -45,6 +41,15 @@ struct NodeIdentity {
   wire::Signed certificate;
 };
 
+// The positions that a node takes: bit i of a mask stands for band i of its BandLayout.
+struct Bands {
+  uint64_t active_mask = 0;
+  uint64_t syncing_mask = 0;
+  uint64_t parent_mask = 0;  // During a split: the bands that are active at section_depth - 1.
+  int section_depth = 0;
+  bool operator==(const Bands&) const = default;
+};
+
 // The part of a record that its node chooses.
 struct NodeAnnouncement {
   Endpoint endpoint;
@@ -52,6 +57,13 @@ struct NodeAnnouncement {
   uint64_t active_mask = 0;
   uint64_t syncing_mask = 0;
   uint64_t sequence = 0;
+  uint64_t parent_mask = 0;
+  int section_depth = 0;
+
+  Bands get_bands() const { return {active_mask, syncing_mask, parent_mask, section_depth}; }
+  void set_bands(const Bands& bands);
+  bool has_active_positions() const { return (active_mask | parent_mask) != 0; }
+  bool has_positions() const { return has_active_positions() || syncing_mask != 0; }
   bool operator==(const NodeAnnouncement&) const = default;
 };
 
@@ -59,6 +71,7 @@ struct NodeAnnouncement {
 struct NodeRecord : NodeAnnouncement {
   NodeId id;
   PublicKey key;
+  size_t slot_count = kMaxSlotCount;  // That of the network.
   std::vector<Position> active_positions;
   std::vector<Position> syncing_positions;
   std::string encoded;  // The serialized wire::Signed, which messages carry as a bytes field.
@@ -77,8 +90,9 @@ std::string sign_record(const StatementCodec& codec, const NodeIdentity& identit
 // ones, so that equal records share memory and cost one verification. Thread-safe.
 class RecordVerifier {
  public:
-  RecordVerifier(StatementCodec codec, size_t cache_size)
-      : codec_(codec), cache_size_(cache_size) {}
+  // `parameters` outlives this object.
+  RecordVerifier(StatementCodec codec, const NetworkParameters& parameters, size_t cache_size)
+      : codec_(codec), parameters_(parameters), cache_size_(cache_size) {}
 
   Result<RecordPtr> verify_record(std::string_view encoded);
 
@@ -90,6 +104,7 @@ class RecordVerifier {
   void add_to_cache(const RecordPtr& record);
 
   StatementCodec codec_;
+  const NetworkParameters& parameters_;
   size_t cache_size_;
   std::mutex mutex_;
   Generation current_;

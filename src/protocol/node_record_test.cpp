@@ -21,16 +21,17 @@ class NodeRecordTest : public testing::Test {
   const SignatureScheme& scheme = get_ed25519_scheme();
   KeyPair ledger = scheme.derive_key_pair({{1}});
   StatementCodec codec{scheme, {.ledger_key = ledger.public_key}};
-  RecordVerifier verifier{codec, 2};
+  NetworkParameters parameters{.section_depth = 2};
+  RecordVerifier verifier{codec, parameters, 2};
   NodeAnnouncement announcement{
-      {IpAddress::from_v4(0x7f000001), 7000}, NodeState::kActive, 0b0101, 0b0010, 9};
+      {IpAddress::from_v4(0x7f000001), 7000}, NodeState::kActive, 0b0101, 0b0010, 9, 0b1000, 3};
 };
 
 TEST_F(NodeRecordTest, RoundTripsAndIsCached) {
   const std::string encoded = sign_record(codec, make_identity(ledger), announcement);
   const RecordPtr record = verifier.verify_record(encoded).value();
   EXPECT_EQ(announcement, static_cast<const NodeAnnouncement&>(*record));
-  EXPECT_EQ(record->active_positions.at(1), compute_position_hash(record->id, 2).get_prefix());
+  EXPECT_EQ(record->slot_count, parameters.slot_count);
   EXPECT_EQ(verifier.verify_record(encoded), record);
 }
 
@@ -48,6 +49,13 @@ TEST_F(NodeRecordTest, RefusesAForeignCertificateAndUncertifiedPositions) {
   EXPECT_FALSE(verifier.verify_record(sign_record(codec, foreign, announcement)));
   announcement.active_mask = 0b10000;
   EXPECT_FALSE(verifier.verify_record(sign_record(codec, make_identity(ledger), announcement)));
+}
+
+TEST_F(NodeRecordTest, RefusesADepthThatNoNewerNetworkFileExplains) {
+  for (const int depth : {0, 4}) {
+    announcement.section_depth = depth;
+    EXPECT_FALSE(verifier.verify_record(sign_record(codec, make_identity(ledger), announcement)));
+  }
 }
 
 TEST_F(NodeRecordTest, ProofIsBoundToAddressTypeAndNetwork) {

@@ -5,20 +5,51 @@
 
 namespace larkspur {
 
-std::optional<uint64_t> compute_distance(std::span<const Position> positions, Position target) {
-  if (positions.empty()) return std::nullopt;
-  uint64_t distance = std::numeric_limits<uint64_t>::max();
-  for (const Position position : positions) distance = std::min(distance, position ^ target);
+AddressRange get_section(const NodeRecord& record) {
+  return AddressRange::from_prefix(record.id.get_prefix(),
+                                   record.section_depth - (record.parent_mask != 0 ? 1 : 0));
+}
+
+IpAddress get_failure_domain(const NodeRecord& record) {
+  return record.endpoint.address.get_subnet();
+}
+
+std::vector<Position> list_active_positions(const NodeRecord& record) {
+  const auto list_positions = [&](int depth, uint64_t mask) {
+    return BandLayout(record.id.get_prefix(), depth, record.slot_count).list_positions(mask);
+  };
+  std::vector<Position> positions = list_positions(record.section_depth, record.active_mask);
+  std::ranges::copy(list_positions(record.section_depth - 1, record.parent_mask),
+                    std::back_inserter(positions));
+  std::ranges::sort(positions);
+  positions.erase(std::ranges::unique(positions).begin(), positions.end());
+  return positions;
+}
+
+size_t count_active_positions(const NodeRecord& record) {
+  const size_t band_count = std::popcount(record.active_mask) + std::popcount(record.parent_mask);
+  return band_count * record.slot_count / kSlotsPerBlock;
+}
+
+std::optional<uint64_t> compute_distance(uint64_t id_prefix, const Bands& bands, size_t slot_count,
+                                         Position target, PositionSet set) {
+  std::optional<uint64_t> distance;
+  const auto add_bands = [&](int depth, uint64_t mask) {
+    if (mask == 0) return;
+    const uint64_t band_distance =
+        BandLayout(id_prefix, depth, slot_count).find_nearest(target, mask).position ^ target;
+    distance = std::min(distance.value_or(band_distance), band_distance);
+  };
+  add_bands(bands.section_depth,
+            bands.active_mask | (set == PositionSet::kActive ? 0 : bands.syncing_mask));
+  add_bands(bands.section_depth - 1, bands.parent_mask);
   return distance;
 }
 
 std::optional<uint64_t> compute_distance(const NodeRecord& record, Position target,
                                          PositionSet set) {
-  const auto active = compute_distance(record.active_positions, target);
-  if (set == PositionSet::kActive) return active;
-  const auto syncing = compute_distance(record.syncing_positions, target);
-  if (active && syncing) return std::min(active, syncing);
-  return active ? active : syncing;
+  return compute_distance(record.id.get_prefix(), record.get_bands(), record.slot_count, target,
+                          set);
 }
 
 std::vector<RecordPtr> rank_nodes(std::span<const RecordPtr> candidates, Position target,
@@ -34,16 +65,19 @@ std::vector<RecordPtr> rank_nodes(std::span<const RecordPtr> candidates, Positio
       entries.push_back({*distance, &record});
     }
   }
-  std::ranges::sort(entries, {}, [](const Entry& entry) {
-    return std::tie(entry.distance, (*entry.record)->id);
-  });
+  // A heap sorts only as many candidates as the result needs.
+  const auto is_farther = [](const Entry& left, const Entry& right) {
+    return std::tie(left.distance, (*left.record)->id) >
+           std::tie(right.distance, (*right.record)->id);
+  };
+  std::ranges::make_heap(entries, is_farther);
 
   std::vector<RecordPtr> ranking;
-  for (const Entry& entry : entries) {
-    if (ranking.size() == count) break;
+  for (; !entries.empty() && ranking.size() < count; entries.pop_back()) {
+    std::ranges::pop_heap(entries, is_farther);
+    const Entry& entry = entries.back();
     const auto shares_subnet = [&](const RecordPtr& nearer) {
-      return nearer->endpoint.address.get_subnet() ==
-             (*entry.record)->endpoint.address.get_subnet();
+      return get_failure_domain(*nearer) == get_failure_domain(**entry.record);
     };
     if (failure_domain == FailureDomain::kNode || std::ranges::none_of(ranking, shares_subnet)) {
       ranking.push_back(*entry.record);

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "protocol/band_layout.hpp"
 #include "protocol/network_config.hpp"
 #include "protocol/node_record.hpp"
 
@@ -14,8 +15,18 @@ namespace larkspur {
 // Groups are made of active positions only. Catch-up and reads also rank syncing ones.
 enum class PositionSet { kActive, kActiveAndSyncing };
 
-// Returns the least XOR distance, or nothing if `positions` is empty.
-std::optional<uint64_t> compute_distance(std::span<const Position> positions, Position target);
+// Returns the range that has all positions of a node: its section, or the parent during a split.
+AddressRange get_section(const NodeRecord& record);
+// Returns the subnet of which a chunk has at most one holder, under FailureDomain::kSubnet.
+IpAddress get_failure_domain(const NodeRecord& record);
+
+std::vector<Position> list_active_positions(const NodeRecord& record);
+// During a split, a position that the node has at both depths counts twice.
+size_t count_active_positions(const NodeRecord& record);
+
+// Both return the least XOR distance of a node, or nothing if it has no position in `set`.
+std::optional<uint64_t> compute_distance(uint64_t id_prefix, const Bands& bands, size_t slot_count,
+                                         Position target, PositionSet set);
 std::optional<uint64_t> compute_distance(const NodeRecord& record, Position target,
                                          PositionSet set);
 

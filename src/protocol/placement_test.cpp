@@ -7,28 +7,28 @@ namespace {
 
 using testing::ElementsAre;
 
-RecordPtr make_record(uint32_t address, std::vector<Position> active,
-                      std::vector<Position> syncing = {}) {
-  NodeRecord record;
-  record.id = compute_node_id({}, encode_big_endian(address));
+// At this depth, the first byte of the id decides the order of the nodes.
+RecordPtr make_record(uint8_t section, Bands bands = {.active_mask = 1}, uint32_t address = 0) {
+  NodeRecord record{.id = {{section}}};
   record.endpoint.address = IpAddress::from_v4(address);
-  record.active_positions = std::move(active);
-  record.syncing_positions = std::move(syncing);
+  bands.section_depth = 8;
+  record.set_bands(bands);
   return std::make_shared<NodeRecord>(record);
 }
 
 TEST(Placement, RanksByTheXorDistanceOfTheNearestActivePosition) {
-  const std::vector nodes = {make_record(1, {7}), make_record(2, {64, 15}), make_record(3, {9}),
-                             make_record(4, {}, {8})};
-  EXPECT_THAT(rank_nodes(nodes, 8, 5, FailureDomain::kNode),
+  constexpr Position kTarget = Position{8} << 56;
+  const std::vector nodes = {make_record(7), make_record(15, {.parent_mask = 1}), make_record(9),
+                             make_record(8, {.syncing_mask = 1})};
+  EXPECT_THAT(rank_nodes(nodes, kTarget, 5, FailureDomain::kNode),
               ElementsAre(nodes[2], nodes[1], nodes[0]));
-  EXPECT_THAT(rank_nodes(nodes, 8, 2, FailureDomain::kNode, PositionSet::kActiveAndSyncing),
+  EXPECT_THAT(rank_nodes(nodes, kTarget, 2, FailureDomain::kNode, PositionSet::kActiveAndSyncing),
               ElementsAre(nodes[3], nodes[2]));
 }
 
 TEST(Placement, SkipsANodeInTheSubnetOfANearerOne) {
-  const std::vector nodes = {make_record(0x7f000101, {1}), make_record(0x7f000102, {2}),
-                             make_record(0x7f000201, {3})};
+  const std::vector nodes = {make_record(1, {1}, 0x7f000101), make_record(2, {1}, 0x7f000102),
+                             make_record(3, {1}, 0x7f000201)};
   EXPECT_THAT(rank_nodes(nodes, 0, 2, FailureDomain::kSubnet), ElementsAre(nodes[0], nodes[2]));
 }
 

@@ -4,6 +4,7 @@
 
 #include "core/random.hpp"
 #include "protocol/agreement.hpp"
+#include "protocol/placement.hpp"
 #include "protocol/price_curve.hpp"
 
 namespace larkspur {
@@ -123,13 +124,16 @@ TEST(Quote, IsValidOnlyUnderTheKeyAndIdOfItsSigner) {
   body.set_address(kAddress.to_bytes());
   body.set_node_id(make_id(0).to_bytes());
   const wire::Signed envelope = codec.sign(key_pair, body);
-  const std::vector<Position> positions = {kAddress.get_prefix() ^ 5};
-  EXPECT_EQ(
-      verify_quote(codec, envelope, make_id(0), key_pair.public_key, positions).value().distance,
-      5);
-  EXPECT_FALSE(verify_quote(codec, envelope, make_id(1), key_pair.public_key, positions));
-  EXPECT_FALSE(verify_quote(codec, envelope, make_id(0), scheme.derive_key_pair({{2}}).public_key,
-                            positions));
+  NodeRecord signer{.id = make_id(0), .key = key_pair.public_key};
+  EXPECT_FALSE(verify_quote(codec, envelope, signer)) << "the signer has no position";
+  signer.active_mask = 1;
+  EXPECT_EQ(verify_quote(codec, envelope, signer).value().distance,
+            compute_distance(signer, kAddress.get_prefix(), PositionSet::kActive));
+  NodeRecord other = signer;
+  other.id = make_id(1);
+  EXPECT_FALSE(verify_quote(codec, envelope, other));
+  signer.key = scheme.derive_key_pair({{2}}).public_key;
+  EXPECT_FALSE(verify_quote(codec, envelope, signer));
 }
 
 }  // namespace

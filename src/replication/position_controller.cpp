@@ -96,7 +96,9 @@ std::vector<RecordPtr> PositionController::list_catch_up_peers(uint64_t position
     if (RecordPtr peer = context_.membership.find_peer(id)) former_co_holders.push_back(peer);
   }
   std::vector<RecordPtr> peers;
-  for (const Position position : compute_positions(own_id, position_mask)) {
+  for (const Position position :
+       BandLayout(own_id.get_prefix(), parameters.section_depth, parameters.slot_count)
+           .list_positions(position_mask)) {
     const size_t count = parameters.get_copy_count();
     std::ranges::move(
         context_.membership.rank_nearest(position, count + 1, PositionSet::kActiveAndSyncing),
@@ -169,7 +171,8 @@ void PositionController::publish_positions() {
   }
   spdlog::info("{}: {} positions active, {} syncing", get_state_name(state),
                std::popcount(active_mask_), std::popcount(syncing_mask_));
-  context_.membership.publish_positions(state, active_mask_, syncing_mask_);
+  context_.membership.publish_positions(
+      state, {active_mask_, syncing_mask_, 0, context_.get_parameters().section_depth});
 }
 
 void PositionController::update_map() {

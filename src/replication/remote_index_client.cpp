@@ -8,7 +8,7 @@ constexpr uint64_t kMaxChunkCount = uint64_t{1} << 30;
 
 wire::KeyPattern encode_pattern(placement::KeyPattern pattern) {
   wire::KeyPattern encoded;
-  encoded.set_mask(pattern.mask);
+  encoded.set_mask(std::byteswap(pattern.mask));
   encoded.set_value(pattern.value);
   return encoded;
 }
@@ -16,10 +16,10 @@ wire::KeyPattern encode_pattern(placement::KeyPattern pattern) {
 }  // namespace
 
 Result<placement::KeyPattern> decode_pattern(const wire::KeyPattern& pattern) {
-  if ((pattern.value() & ~pattern.mask()) == 0)
-    return placement::KeyPattern{pattern.mask(), pattern.value()};
+  if ((pattern.value() & ~std::byteswap(pattern.mask())) == 0)
+    return placement::KeyPattern{std::byteswap(pattern.mask()), pattern.value()};
   return make_error(ErrorCode::kProtocolError, "pattern value {:#x} has bits outside mask {:#x}",
-                    pattern.value(), pattern.mask());
+                    pattern.value(), std::byteswap(pattern.mask()));
 }
 
 wire::PatternSummary encode_summary(const RangeSummary& summary) {

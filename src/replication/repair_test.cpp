@@ -256,7 +256,16 @@ TEST_F(SlowJoiners, DoNotDelayTheRepairOfFailures) {
 }
 
 TEST_F(SlowJoiners, DelayTheLastCopiesOfAFastJoinerByAMinute) {
-  network.add_nodes(1);
+  // Beside two active nodes, the joiner is outranked for some of its chunks.
+  std::vector<Position> positions;
+  for (size_t index = 0; index < 12; ++index) {
+    positions.push_back(list_active_positions(*network.machines[index].node->get_record()).front());
+  }
+  const Position crowded = std::ranges::max(positions, {}, [&](Position center) {
+    return std::ranges::count_if(positions,
+                                 [&](Position other) { return (other ^ center) >> 62 == 0; });
+  });
+  network.add_nodes(1, AddressRange::from_prefix(crowded, 2));
   ASSERT_TRUE(network.wait_until([&] { return network.machines.back().is_active(); }, 30s));
   network.world.run_for(50s);
   ASSERT_GT(network.count_missing_member_replicas(), 0);

@@ -64,7 +64,8 @@ class TestNetwork {
     for (size_t index = 0; index < machines.size(); ++index) {
       if (!machines[index].node || !machines[index].host.is_online) continue;
       const RecordPtr record = machines[index].node->get_record();
-      if (const auto distance = compute_distance(record->active_positions, address.get_prefix())) {
+      if (const auto distance =
+              compute_distance(*record, address.get_prefix(), PositionSet::kActive)) {
         distances.emplace_back(*distance, index);
       }
     }
@@ -179,7 +180,8 @@ class TestNetwork {
   NodeIdentity issue_identity(AddressRange range) {
     while (true) {
       NodeIdentity identity = world.issue_identity();
-      if (range.contains(compute_positions(identity.id, 1).front())) return identity;
+      if (range.contains(BandLayout(identity.id.get_prefix(), 0, 16).list_positions(1).front()))
+        return identity;
     }
   }
 

@@ -126,7 +126,7 @@ class TestNode final : public RequestHandler {
     } else if (request.method == Rpc<wire::ListPatternRequest>::kMethod) {
       const auto pattern = parse_message<wire::ListPatternRequest>(request.body)->pattern();
       auto response = *parse_message<wire::ListPatternResponse>(body);
-      response.add_addresses(encode_big_endian(pattern.value() | ~pattern.mask()) +
+      response.add_addresses(encode_big_endian(pattern.value() | ~std::byteswap(pattern.mask())) +
                              std::string(24, '\xff'));
       body = response.SerializeAsString();
     }

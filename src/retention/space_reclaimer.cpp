@@ -42,8 +42,9 @@ Task<bool> SpaceReclaimer::delete_pattern(placement::KeyPattern pattern, uint64_
       Result<> deleted = make_error(ErrorCode::kUnavailable, "the holders are unknown");
       if (holders) deleted = co_await delete_chunk(entry.address, *std::move(holders));
       // Erasing a tiny chunk may free too little for the index to change. Only more deletions help.
-      is_exhaustive &= deleted || deleted.error().code == ErrorCode::kDiskFull;
-      failure_count = deleted ? 0 : failure_count + 1;
+      const bool is_settled = deleted || deleted.error().code == ErrorCode::kDiskFull;
+      is_exhaustive &= is_settled;
+      failure_count = is_settled ? 0 : failure_count + 1;
       if (failure_count == kMaxFailureCount) co_return false;
     }
     if (entries->size() < kPageSize) co_return is_exhaustive;

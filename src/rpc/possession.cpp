@@ -13,7 +13,11 @@ wire::ProvePossessionRequest make_possession_request(const ChunkAddress& address
 
 Digest compute_possession_digest(std::string_view nonce, const NodeId& holder,
                                  std::string_view chunk_bytes) {
-  return compute_sha256({nonce, holder.get_view(), chunk_bytes});
+  return compute_possession_digest(compute_sha256({nonce, chunk_bytes}), holder);
+}
+
+Digest compute_possession_digest(const Digest& content_digest, const NodeId& holder) {
+  return compute_sha256({holder.get_view(), content_digest.get_view()});
 }
 
 Task<Digest> offload_possession_digest(EventLoop& loop, std::string nonce, NodeId holder,

@@ -266,8 +266,9 @@ std::optional<std::string> Checker::find_unconverged_node() const {
     const NodeStatus status = node.get_node().get_status();
     return fmt::format("{} is {} and has the state {} with {} active positions at {}: {}",
                        node.get_name(), node.is_dialable() ? "dialable" : "undialable",
-                       get_state_name(status.record->state), status.record->active_positions.size(),
-                       status.record->endpoint.to_text(), status.state_reason);
+                       get_state_name(status.record->state),
+                       std::popcount(status.record->active_mask), status.record->endpoint.to_text(),
+                       status.state_reason);
   }
   return std::nullopt;
 }

@@ -45,9 +45,13 @@ void GroundTruth::index_new_nodes() {
   if (indexed_node_count_ == fleet_.nodes.size()) return;
   for (; indexed_node_count_ < fleet_.nodes.size(); ++indexed_node_count_) {
     NodeMachine& node = fleet_.nodes[indexed_node_count_];
-    for (uint32_t index = 0; index < node.options.replication.position_count; ++index) {
-      entries_.push_back({compute_position_hash(node.identity.id, index).get_prefix(), &node,
-                          uint64_t{1} << index});
+    const NetworkParameters& parameters = fleet_.get_parameters();
+    const BandLayout layout(node.identity.id.get_prefix(), parameters.section_depth,
+                            parameters.slot_count);
+    for (uint32_t band = 0; band < node.options.replication.position_count; ++band) {
+      for (const Position position : layout.list_positions(uint64_t{1} << band)) {
+        entries_.push_back({position, &node, uint64_t{1} << band});
+      }
     }
   }
   std::ranges::sort(entries_, {}, &Entry::position);

@@ -47,7 +47,8 @@ World::World(const WorldOptions& options)
       scheduler_(options.thread_count),
       network_(scheduler_) {
   for (size_t index = 0; index < options.thread_count; ++index) {
-    verifiers_.emplace_back(StatementCodec(get_signatures(), config_), kRecordCacheSize);
+    verifiers_.emplace_back(StatementCodec(get_signatures(), config_), config_.parameters,
+                            kRecordCacheSize);
   }
 }
 

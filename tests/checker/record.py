@@ -10,6 +10,7 @@ from itertools import pairwise, zip_longest
 from pathlib import Path
 from typing import Any
 
+from checker.placement import Layout
 from testbed.plan import is_in_sample
 
 FORMAT_VERSION = 2
@@ -29,6 +30,7 @@ class Parameters:
     group_size: int
     standby_count: int
     position_count: int
+    layout: Layout
     price_floor: int
     price_ceiling: int
     failure_domain: str
@@ -123,5 +125,8 @@ def _read_parameters(path: Path) -> Parameters:
         network_id=bytes.fromhex(network["network_id"]),
         ledger_key=bytes.fromhex(network["ledger"]["public_key"]),
         failure_domain=failure_domain,
+        layout=Layout(
+            network["parameters"].get("section_depth", 0), network["parameters"].get("slot_count")
+        ),
         **{name: network["parameters"][name] for name in names},
     )

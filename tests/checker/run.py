@@ -28,7 +28,9 @@ class Run:
             i for chunk in self.chunks.values() for item in chunk.evidence for i in item.signer_ids
         )
         nodes_by_id = self.truth.nodes_by_id
-        self.placement = Placement({i: node.position_count for i, node in nodes_by_id.items()})
+        self.placement = Placement(
+            {i: node.position_count for i, node in nodes_by_id.items()}, self.parameters.layout
+        )
 
     @cached_property
     def chunks_by_upload(self) -> dict[str, list[Chunk]]:

@@ -22,11 +22,11 @@ StatementCodec get_codec() {
 }
 
 bool verify_and_rank_record(std::string_view encoded) {
-  const Result<RecordPtr> record = RecordVerifier(get_codec(), 1).verify_record(encoded);
+  const Result<RecordPtr> record = RecordVerifier(get_codec(), {}, 1).verify_record(encoded);
   if (!record) return false;
   check_invariant(!get_state_name((*record)->state).empty(), "a record has a known state");
   check_invariant(rank_nodes({&*record, 1}, 0, 1, FailureDomain::kSubnet).empty() ==
-                      (*record)->active_positions.empty(),
+                      !(*record)->has_active_positions(),
                   "a node is ranked exactly if it has an active position");
   return true;
 }

@@ -154,7 +154,8 @@ TEST_F(JoinTest, ViewIsCompleteOnlyOnceItMatchesTheTrueGroups) {
   ASSERT_TRUE(world.run_until([&] { return member.get_router().has_complete_view(); }, 20s, 10ms));
 
   const auto true_records = network.list_true_records();
-  for (const Position position : compute_positions(member.identity.id, 0xffff)) {
+  for (const Position position :
+       BandLayout(member.identity.id.get_prefix(), 0, 16).list_positions(0xffff)) {
     EXPECT_EQ(list_ids(member.get_router().rank_nearest(position, 16, PositionSet::kActive)),
               network.rank_truly(true_records, position, 16));
   }
@@ -163,9 +164,9 @@ TEST_F(JoinTest, ViewIsCompleteOnlyOnceItMatchesTheTrueGroups) {
 TEST_F(JoinTest, NewPositionMakesTheViewIncompleteAndADroppedOneDoesNot) {
   start_network(10);
   Router& router = network.members[3].get_router();
-  router.publish_positions(NodeState::kActive, 0xff, 0);
+  router.publish_positions(NodeState::kActive, {0xff});
   EXPECT_TRUE(router.has_complete_view());
-  router.publish_positions(NodeState::kActive, 0xff, 0x100);
+  router.publish_positions(NodeState::kActive, {0xff, 0x100});
   EXPECT_FALSE(router.has_complete_view());
   EXPECT_TRUE(world.run_until([&] { return router.has_complete_view(); }, 2s));
 }

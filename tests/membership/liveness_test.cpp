@@ -355,7 +355,8 @@ TEST_F(LivenessTest, RevocationSpreadsByGossipAndSurvivesARestart) {
   EXPECT_FALSE(world.run_until([&] { return network.count_holders(revoked) > 0; }, 3min, 1s));
 
   EXPECT_NE(revoked.get_router().get_reachability_reason().find("revoked"), std::string::npos);
-  for (const Position position : compute_positions(revoked.identity.id, 0xffff)) {
+  for (const Position position :
+       BandLayout(revoked.identity.id.get_prefix(), 0, 16).list_positions(0xffff)) {
     const auto group = world.run_task(client.finder.find_nearest(position, 7));
     ASSERT_TRUE(group);
     EXPECT_NE(group->front()->id, revoked.identity.id);

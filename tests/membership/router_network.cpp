@@ -32,9 +32,11 @@ void RouterProcess::handle_change() {
   const uint64_t mask = make_position_mask(process.context.get_parameters().position_count);
   if (record->state == NodeState::kSyncing) {
     if (record->syncing_mask == 0) {
-      router.publish_positions(NodeState::kSyncing, 0, mask);
+      router.publish_positions(NodeState::kSyncing,
+                               {0, mask, 0, process.context.get_parameters().section_depth});
     } else if (activates_positions && router.has_complete_view()) {
-      router.publish_positions(NodeState::kActive, mask, 0);
+      router.publish_positions(NodeState::kActive,
+                               {mask, 0, 0, process.context.get_parameters().section_depth});
     }
   } else if (record->state != NodeState::kProbing && !final_state_time) {
     final_state_time = process.context.loop.get_time();

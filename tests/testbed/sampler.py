@@ -129,7 +129,7 @@ def _read_status(service: Service) -> dict[str, Any]:
         try:
             status = service.fetch_json("/status")
             sample |= {key: status.get(key) for key in STATUS_KEYS}
-            sample["position_count"] = len(status["positions"])
+            sample["position_count"] = status["position_count"]
         except REQUEST_ERRORS as error:
             sample["error"] = str(error)
     return sample

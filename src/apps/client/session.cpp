@@ -51,7 +51,7 @@ Session::Session(AsioLoop& loop, Progress& progress, const SessionOptions& optio
       options_(options),
       network_(std::move(network)),
       start_time_(loop.get_time()),
-      records_({get_ed25519_scheme(), network_}, kRecordCacheSize),
+      records_({get_ed25519_scheme(), network_}, network_.parameters, kRecordCacheSize),
       retry_policy_(loop, random_, options.retry_duration),
       progress_(progress),
       report_(options.is_json, progress_) {}

@@ -59,7 +59,7 @@ Result<> serve_ledger(const LedgerDirectory& directory, const ServeOptions& opti
                                                .limits = TransportLimits::make_for_ledger()}));
   SystemRandom random;
   const SignatureScheme& signatures = get_ed25519_scheme();
-  RecordVerifier records({signatures, network}, kRecordCacheSize);
+  RecordVerifier records({signatures, network}, network.parameters, kRecordCacheSize);
   const Ledger ledger({{loop, random, signatures}, network, *transport, records}, key_pair,
                       std::move(database), {administrator_key, options.audit_interval});
   spdlog::info("serving network {} on {}", network.id.to_hex(), endpoint.to_text());

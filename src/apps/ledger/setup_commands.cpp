@@ -94,7 +94,8 @@ void add_init_command(CommandLine& command_line) {
       ->required();
   command
       .add_option("--param", options.assignments,
-                  "A network parameter: group_size, standby_count, position_count, price_floor, "
+                  "A network parameter: group_size, standby_count, position_count, section_depth, "
+                  "slot_count, price_floor, "
                   "price_ceiling, epoch_s, standby_refill_delay_s or failure_domain")
       ->type_name("NAME=VALUE");
   command.add_flag("--test-network", options.is_test_network,

@@ -130,7 +130,7 @@ Task<Result<>> serve_node(AsioLoop& loop, const NodeConfig& config, NodeHost& ho
   CO_ASSIGN_OR_RETURN(options.routing, co_await make_router_options(config, host.get_transport()));
   options.replication.position_count =
       choose_position_count(config, network.parameters, disk_size, identity.position_limit);
-  RecordVerifier records({get_ed25519_scheme(), network}, kRecordCacheSize);
+  RecordVerifier records({get_ed25519_scheme(), network}, network.parameters, kRecordCacheSize);
   const NetworkContext context{host.get_environment(), network, host.get_transport(), records};
   const auto decorated = decorate_transport ? decorate_transport(context, identity) : nullptr;
   Node node({context, network, decorated ? *decorated : context.transport, records}, identity,

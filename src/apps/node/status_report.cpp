@@ -23,9 +23,11 @@ std::vector<Figure> list_figures(const NodeStatus& status, Duration uptime) {
   const std::optional<Earnings>& earnings = status.earnings;
   return {
       {"uptime_seconds", kGauge, uptime / 1s, "Time since the process started"},
-      {"position_count", kGauge, status.record->active_positions.size(), "Active positions"},
-      {"syncing_position_count", kGauge, status.record->syncing_positions.size(),
-       "Positions that are catching up"},
+      {"position_count", kGauge,
+       std::popcount(status.record->active_mask | status.record->parent_mask),
+       "Active bands of positions"},
+      {"syncing_position_count", kGauge, std::popcount(status.record->syncing_mask),
+       "Bands that are catching up"},
       {"chunk_count", kGauge, status.usage.chunk_count, "Stored chunks"},
       {"stored_bytes", kGauge, status.usage.stored_bytes, "Size of the stored chunks"},
       {"capacity_bytes", kGauge, status.usage.capacity_bytes,
@@ -108,10 +110,9 @@ std::string format_metric_header(std::string_view name, Kind kind, std::string_v
 Json format_status(const NodeStatus& status, Duration uptime, std::string_view port_mapping) {
   const NodeRecord& record = *status.record;
   Json positions = Json::array();
-  for (uint32_t index = 0; index < kMaxPositionCount; ++index) {
-    if (record.active_mask >> index & 1) {
-      positions.push_back(compute_position_hash(record.id, index).to_hex());
-    }
+  // Positions are padded to the length of an address, so that the two can be compared.
+  for (const Position position : list_active_positions(record)) {
+    positions.push_back(fmt::format("{:016x}{:048}", position, 0));
   }
   Json json = {{"node_id", record.id.to_hex()},
                {"state", get_state_name(record.state)},

@@ -8,7 +8,7 @@ from itertools import islice
 from checker.grace import CATCH_UP, STATUS, Graces
 from checker.ground_truth import MIN_HUNG_DISK_DELAY_MS, Node
 from checker.groups import compute_group
-from checker.placement import compute_positions, select_distinct_domains
+from checker.placement import select_distinct_domains
 from checker.record import describe_command, get_end_s
 from checker.run import Run
 from checker.verdict import Verdict
@@ -243,7 +243,7 @@ def _list_co_holders(run: Run) -> Iterator[tuple[Node, str]]:
         if not listed_ids or not node.is_honest or len(node.node_ids.values) > 2:
             continue
         neighbor_ids: set[str] = set()
-        for position in compute_positions(node_id, node.position_count):
+        for position in run.parameters.layout.compute_positions(node_id, node.position_count):
             ranking = run.placement.rank_nodes(position)
             reachable_ids = (i for i in ranking if nodes[i].was_reachable)
             member_ids = select_distinct_domains(reachable_ids, lambda i: nodes[i].get_domain(0))

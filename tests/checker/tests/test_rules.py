@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from checker.checks.payments import compute_price, list_agreed_prices
-from checker.placement import CANDIDATE_COUNT, Placement, compute_positions
+from checker.placement import CANDIDATE_COUNT, Layout, Placement
 from checker.record import Parameters
 from checker.report import expand_check_names
 from checker.series import Series
@@ -17,15 +17,21 @@ from checker.verdict import Verdict
 from testbed.scenario import load_scenario
 
 SCENARIOS = Path(__file__).parents[2] / "scenarios"
-PARAMETERS = Parameters(b"", b"", 5, 2, 16, 100, 1000, "node")
+PARAMETERS = Parameters(b"", b"", 5, 2, 16, Layout(0, 16), 100, 1000, "node")
 
 
 @pytest.mark.parametrize("node_count", [1, 10, 500])
-def test_ranking_equals_brute_force(node_count):
+@pytest.mark.parametrize("layout", [Layout(0, 16), Layout(3, 64)])
+def test_ranking_equals_brute_force(node_count, layout):
     random = Random(node_count)
     counts = {random.randbytes(32).hex(): random.randint(1, 16) for _ in range(node_count)}
-    positions = {i: compute_positions(i, count) for i, count in counts.items()}
-    placement = Placement(counts)
+    positions = {
+        i: [
+            p for b in range(layout.slot_count // 16) for p in layout.compute_positions(i, count, b)
+        ]
+        for i, count in counts.items()
+    }
+    placement = Placement(counts, layout)
     for key in (0, 2**64 - 1, *(random.getrandbits(64) for _ in range(50))):
         distances = sorted((min(p ^ key for p in own), i) for i, own in positions.items())
         assert placement.rank_nodes(key) == [i for _, i in distances[:CANDIDATE_COUNT]]

@@ -25,6 +25,7 @@ class StatusHandler(http.server.BaseHTTPRequestHandler):
                 "node_id": get_word_after("--listen"),
                 "state_reason": str(time.time()),
                 "positions": [],
+                "position_count": 0,
             },
             "/peers": {"peers": [{"node_id": "ab", "endpoint": get_word_after("--advertise")}]},
             "/chunks": {"addresses": ["00" * 32, "ff" * 32]},
