@@ -130,6 +130,7 @@ void Checker::check_receipts(const Outcome<SavedChunk>& upload) {
       signers.insert(statement.signer->id);
     }
     check_signer(statement, upload, Check::kSaved);
+    signers_.emplace(upload.address, fleet_.find_node(statement.signer->key));
   }
   if (signers.size() < fleet_.get_parameters().get_majority()) {
     add_violation(Check::kSaved, fmt::format("chunk {} is reported as saved with {} valid receipts",
@@ -144,6 +145,10 @@ void Checker::check_signer(const NodeStatement& statement, const Outcome<SavedCh
       truth_.is_outranked(signer, upload.address, fleet_.get_parameters().group_size,
                           upload.start_time)) {
     add_violation(check, fmt::format("the client counted {}, which is not in the group of chunk {}",
+                                     signer.get_name(), upload.address.to_hex()));
+  }
+  if (signer.is_honest() && signer.last_reachable_time < upload.start_time - kDetectionDelay) {
+    add_violation(check, fmt::format("the client counted the unreachable {} for chunk {}",
                                      signer.get_name(), upload.address.to_hex()));
   }
 }
@@ -161,11 +166,13 @@ void Checker::check_read(const Outcome<Payload>& read) {
     return add_violation(Check::kCorrectReads,
                          fmt::format("a read denied the saved chunk {}", read.address.to_hex()));
   }
-  if (error.code == ErrorCode::kOverloaded || !truth_.has_stable_holder(read)) {
-    return;
-  }
+  if (error.code == ErrorCode::kOverloaded) return;
+  const auto [first, last] = signers_.equal_range(read.address);
+  const bool has_live_signer = std::any_of(
+      first, last, [&](const auto& entry) { return truth_.is_live_holder(*entry.second, read); });
+  if (!has_live_signer && !truth_.has_stable_holder(read)) return;
   add_violation(Check::kSaved,
-                fmt::format("a stable holder has chunk {}, but a read failed with {}: {}",
+                fmt::format("a live holder has chunk {}, but a read failed with {}: {}",
                             read.address.to_hex(), get_error_name(error.code), error.message));
 }
 
@@ -217,6 +224,24 @@ void Checker::check_payments() {
   }
   if (const Result<> books = sim::check_books(fleet_.cluster.get_database()); !books) {
     add_violation(Check::kPaidOnce, books.error().message);
+  }
+}
+
+void Checker::check_paid_variants(uint64_t content_count) {
+  for (uint64_t content_id = 1; content_id <= content_count; ++content_id) {
+    std::vector<ChunkAddress> addresses;
+    for (int variant = 0; variant < kVariantCount; ++variant) {
+      const auto address = compute_chunk_address(make_chunk(content_id, variant).get_bytes());
+      if (fleet_.payment_observer.get_quoted_prices().contains(address))
+        addresses.push_back(address);
+    }
+    if (addresses.size() < 2) continue;
+    const accounting::PaymentMap payments = read_books(fleet_, addresses).payments;
+    std::set<std::string> payers;
+    for (const auto& [address, payment] : payments) payers.insert(payment.payer.to_text());
+    if (payers.size() == payments.size()) continue;
+    add_violation(Check::kPaidOnce, fmt::format("one account paid several variants of chunk {}",
+                                                addresses.front().to_hex()));
   }
 }
 

@@ -33,6 +33,8 @@ class Checker {
   void check_transfer(const Transfer& transfer);
   // P4, for all payments so far.
   void check_payments();
+  // P4 by content: an account pays at most one variant of each content id up to `content_count`.
+  void check_paid_variants(uint64_t content_count);
   void check_repair_traffic();
 
   // P3: describes the first of the first `chunk_count` saved chunks that a member of its group
@@ -68,6 +70,7 @@ class Checker {
   Violations violations_;
   std::vector<ChunkAddress> saved_addresses_;
   std::map<ChunkAddress, Amount> saved_prices_;
+  std::multimap<ChunkAddress, const NodeMachine*> signers_;
   std::set<ChunkAddress> charged_addresses_;
   Outcome<SavedChunk> latest_upload_;
   CallStatistics uploads_;

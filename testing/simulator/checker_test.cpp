@@ -34,6 +34,9 @@ class CheckerTest : public testing::Test {
   }
 
   NodeMachine& get_member() { return *simulation.get_truth().get_group(upload.address).front(); }
+  NodeMachine& get_signer() {
+    return *simulation.find_node(upload.result->receipts[0].signer->key);
+  }
   NodeMachine& get_outsider() {
     return *simulation.get_truth().rank_responsive(upload.address.get_prefix(), 8).back();
   }
@@ -87,6 +90,34 @@ TEST_F(CheckerTest, P1FailsWithoutAMajorityOfDistinctSigners) {
 TEST_F(CheckerTest, P1FailsForASignerOutsideTheGroup) {
   upload.result->receipts.push_back({.signer = get_outsider().get_record()});
   checker.check_upload(upload);
+  expect_failure(Check::kSaved);
+}
+
+TEST_F(CheckerTest, P1FailsForASignerThatHasBeenUnreachableForTooLong) {
+  get_signer().host.firewall = sim::Firewall::kDrop;
+  upload.result->is_charged = false;
+  upload.start_time = simulation.world.get_time() + kDetectionDelay;
+  checker.check_upload(upload);
+  EXPECT_THAT(list_failed_checks(), testing::IsEmpty());
+  upload.start_time += 1s;
+  checker.check_upload(upload);
+  expect_failure(Check::kSaved);
+}
+
+TEST_F(CheckerTest, P1FailsIfAnUnreachableSignerHasTheOnlyCopyAfterTheHandoffDelay) {
+  get_signer().host.firewall = sim::Firewall::kDrop;
+  for (NodeMachine& node : simulation.nodes) {
+    if (&node != &get_signer()) node.corrupt_replica(upload.address);
+  }
+  checker.check_events();
+  Outcome<Payload> read{.address = upload.address,
+                        .start_time = simulation.world.get_time() + kHandoffDelay - 1s,
+                        .end_time = simulation.world.get_time() + kHandoffDelay,
+                        .result = make_error(ErrorCode::kUnavailable, "no holder")};
+  checker.check_read(read);
+  EXPECT_THAT(list_failed_checks(), testing::IsEmpty());
+  read.start_time += 1s;
+  checker.check_read(read);
   expect_failure(Check::kSaved);
 }
 
@@ -212,6 +243,16 @@ TEST_F(CheckerTest, P4FailsForAPriceThatNoMajorityQuoted) {
 
 TEST_F(CheckerTest, P4FailsIfAChunkIsChargedTwice) {
   checker.check_upload(upload);
+  expect_failure(Check::kPaidOnce);
+}
+
+TEST_F(CheckerTest, P4FailsIfTwoVariantsOfAChunkArePaid) {
+  simulation.clients.front().kill_process();
+  const auto process = simulation.cluster.start_client(simulation.clients.front().user);
+  const Payload variant = make_chunk(1, 1);
+  ASSERT_TRUE(simulation.world.run_task(
+      process->client.save_chunk(compute_chunk_address(variant.get_bytes()), variant)));
+  checker.check_paid_variants(1);
   expect_failure(Check::kPaidOnce);
 }
 

@@ -6,7 +6,6 @@
 namespace larkspur::simulator {
 namespace {
 
-constexpr int kVariantCount = 16;
 constexpr Duration kRerunDelay = 10s;
 
 }  // namespace

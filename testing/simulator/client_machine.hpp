@@ -9,6 +9,8 @@
 
 namespace larkspur::simulator {
 
+inline constexpr int kVariantCount = 16;
+
 // Returns the 1 MiB chunk that `content_id` becomes under the variant key `variant`.
 Payload make_chunk(uint64_t content_id, int variant = 0);
 

@@ -7,6 +7,11 @@ namespace larkspur::simulator {
 void GroundTruth::update_state(std::span<const ChunkAddress> removed_addresses) {
   index_new_nodes();
   update_stability();
+  const size_t alive_count = std::ranges::count_if(fleet_.nodes, &NodeMachine::is_alive);
+  if (std::exchange(alive_count_, alive_count) != alive_count || !removed_addresses.empty() ||
+      fleet_.world.get_network().is_partitioned()) {
+    last_change_time_ = fleet_.world.get_time();
+  }
   lost_addresses_.insert(removed_addresses.begin(), removed_addresses.end());
   std::erase_if(lost_addresses_,
                 [&](const ChunkAddress& address) { return has_running_copy(address); });
@@ -41,6 +46,15 @@ bool GroundTruth::has_stable_holder(const Outcome<Payload>& read) const {
   });
 }
 
+bool GroundTruth::is_live_holder(const NodeMachine& signer, const Outcome<Payload>& read) const {
+  const bool can_hand_off = signer.is_alive() && !signer.host.disk.is_stalled &&
+                            !signer.host.disk.is_failing &&
+                            last_change_time_ <= read.start_time - kHandoffDelay;
+  const bool is_stable =
+      signer.stable_mask != 0 && signer.stable_since <= read.start_time - kViewDelay;
+  return (is_stable || can_hand_off) && signer.could_serve_read(read);
+}
+
 void GroundTruth::index_new_nodes() {
   if (indexed_node_count_ == fleet_.nodes.size()) return;
   for (; indexed_node_count_ < fleet_.nodes.size(); ++indexed_node_count_) {
@@ -68,6 +82,7 @@ void GroundTruth::update_stability() {
       node.stable_since = fleet_.world.get_time();
     }
     node.stable_mask = mask;
+    if (node.is_dialable()) node.last_reachable_time = fleet_.world.get_time();
     if (node.is_running() && !node.host.is_online) node.last_outage_time = fleet_.world.get_time();
   }
 }

@@ -9,6 +9,10 @@ namespace larkspur::simulator {
 
 // How long a node's view of a peer may lag: 60 s of detection and 30 s for a running operation.
 inline constexpr Duration kViewDelay = 90s;
+// How long a signer may count after it became unreachable.
+inline constexpr Duration kDetectionDelay = 60s;
+// How long after the last fault a chunk may be unreadable if its live signers are unreachable.
+inline constexpr Duration kHandoffDelay = 180s;
 
 // What is true in a Fleet, read from its machines and disks and from no node's view. Its ranking
 // shares no code with rank_nodes.
@@ -32,6 +36,9 @@ class GroundTruth {
   // Returns whether a member or standby could serve `read`, and has been stable since kViewDelay
   // before it.
   bool has_stable_holder(const Outcome<Payload>& read) const;
+  // Returns whether `signer` could serve `read`, whatever its rank. It must have been stable since
+  // kViewDelay before it, or be alive in a network without a change since kHandoffDelay before it.
+  bool is_live_holder(const NodeMachine& signer, const Outcome<Payload>& read) const;
 
   // Returns whether a fault removed the last intact copy on a running node, and none has returned.
   // P1 and P3 apply to every other saved chunk.
@@ -57,6 +64,8 @@ class GroundTruth {
   size_t indexed_node_count_ = 0;
   std::vector<Entry> entries_;  // All positions that nodes may take, in ascending order.
   std::set<ChunkAddress> lost_addresses_;
+  size_t alive_count_ = 0;
+  TimePoint last_change_time_;
 };
 
 }  // namespace larkspur::simulator

@@ -73,8 +73,10 @@ bool NodeMachine::is_dialable() const {
              sim::get_endpoint(host);
 }
 
-bool NodeMachine::is_responsive() const {
-  return is_running() && is_dialable() && host.is_online && !host.loop.is_paused() && !is_silent_;
+bool NodeMachine::is_responsive() const { return is_alive() && is_dialable(); }
+
+bool NodeMachine::is_alive() const {
+  return is_running() && host.is_online && !host.loop.is_paused() && !is_silent_;
 }
 
 bool NodeMachine::has_intact_replica(const ChunkAddress& address) const {

@@ -44,6 +44,8 @@ class NodeMachine final : public TransferObserver {
   bool is_dialable() const;
   // Returns whether the node runs, can be dialled and answers.
   bool is_responsive() const;
+  // Returns whether the node can pass its chunks on, if only over its own connections.
+  bool is_alive() const;
   bool has_replica(const ChunkAddress& address) const { return node_host_.has_chunk(address); }
   bool has_intact_replica(const ChunkAddress& address) const;
   // Returns whether an intact replica was written before `read` ended and, unless that was over 20
@@ -66,6 +68,7 @@ class NodeMachine final : public TransferObserver {
   TimePoint stable_since;
   uint64_t stable_mask = 0;
   std::optional<TimePoint> last_outage_time;  // When it last ran without a link.
+  TimePoint last_reachable_time;
 
  private:
   void observe_request(const IncomingRequest& request) override;

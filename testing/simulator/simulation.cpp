@@ -125,6 +125,7 @@ void Simulation::verify_recovery() {
   check_lookups(*this, measure_lookups(*this, 2, 10));
   check_lookups(*this, measure_member_views(*this, 50));
   checker.check_payments();
+  checker.check_paid_variants(content_count_);
 }
 
 void Simulation::expect_that(bool condition, const std::string& expectation) {
