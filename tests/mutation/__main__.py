@@ -5,26 +5,27 @@ import json
 import shutil
 import subprocess
 import sys
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from mutation.catalog import DIRECTORY, REPOSITORY, Edit, load_mutations
+from mutation.catalog import DIRECTORY, REPOSITORY, Edit, Mutation, load_mutations
 
 PROGRAMS = ["larkspur", "larkspur-node", "larkspur-ledger", "larkspur-node-dishonest"]
 BUILD_INPUTS = ["src", "testing", "cmake", "packaging", "CMakeLists.txt", "CMakePresets.json"]
 SOURCE_COPY = REPOSITORY / "build/mutation/source"
+INTACT = "intact"
 
 
 def copy_source() -> None:
     SOURCE_COPY.mkdir(parents=True, exist_ok=True)
+    subprocess.run(["rm", "-rf", *BUILD_INPUTS], cwd=SOURCE_COPY, check=True)
     subprocess.run(["cp", "-r", *BUILD_INPUTS, SOURCE_COPY], cwd=REPOSITORY, check=True)
     subprocess.run(
         ["cmake", "--preset", "release", "--log-level=WARNING"], cwd=SOURCE_COPY, check=True
     )
 
 
-def build_programs(name: str, edits: list[Edit]) -> Path:
-    """Returns a directory with the programs of the edited source."""
+def build_programs(edits: list[Edit], output_directory: Path) -> None:
     for edit in edits:
         path = SOURCE_COPY / edit.file
         path.write_text(edit.apply_to(path.read_text()))
@@ -32,13 +33,19 @@ def build_programs(name: str, edits: list[Edit]) -> Path:
     subprocess.run(command, cwd=SOURCE_COPY, check=True)
     for edit in edits:
         shutil.copy(REPOSITORY / edit.file, SOURCE_COPY / edit.file)
-    programs = SOURCE_COPY.with_name(name)
-    shutil.copytree(SOURCE_COPY / "build/release/bin", programs, dirs_exist_ok=True)
-    return programs
+    shutil.copytree(SOURCE_COPY / "build/release/bin", output_directory, dirs_exist_ok=True)
+
+
+def build_mutations(mutations: list[Mutation], directory: Path) -> int:
+    copy_source()
+    build_programs([], directory / INTACT)
+    for mutation in mutations:
+        build_programs(mutation.edits, directory / mutation.name)
+    return 0
 
 
 def run_scenario(scenario: str, programs: Path, output_directory: Path) -> dict[str, str]:
-    """Returns the status of each check, or nothing if the run is invalid."""
+    """Returns the status of each check that passed or failed the run; none of an invalid run."""
     run_directory = output_directory / f"{scenario}-{programs.name}"
     options = ["--output", str(run_directory), "--programs", str(programs)]
     testbed = [sys.executable, "-m", "testbed", "run", str(DIRECTORY / f"{scenario}.toml")]
@@ -46,37 +53,45 @@ def run_scenario(scenario: str, programs: Path, output_directory: Path) -> dict[
         return {}
     subprocess.run([sys.executable, "-m", "checker", run_directory], stdout=subprocess.DEVNULL)
     shutil.rmtree(run_directory / "work")
-    checks = json.loads((run_directory / "report.json").read_text())["checks"]
-    return {name: check["status"] for name, check in checks.items()}
+    report = json.loads((run_directory / "report.json").read_text())
+    return {
+        name: check["status"]
+        for name, check in report["checks"].items()
+        if check["status"] == "passed" or name in report["failed_checks"]
+    }
+
+
+def run_mutations(mutations: list[Mutation], directory: Path) -> int:
+    cases = [(mutation.name, item) for mutation in mutations for item in mutation.expectations]
+    keys = {(item.scenario, build) for name, item in cases for build in (INTACT, name)}
+    with ThreadPoolExecutor(len(keys)) as executor:
+        runs = {
+            key: executor.submit(run_scenario, key[0], directory / key[1], directory / "runs")
+            for key in keys
+        }
+    missed_count = 0
+    for name, item in cases:
+        intact_status, broken_status = (
+            runs[item.scenario, build].result().get(item.check, "no verdict")
+            for build in (INTACT, name)
+        )
+        statuses = f"intact: {intact_status:12} broken: {broken_status}"
+        print(f"{name:24} {item.scenario:20} {item.check:20} {statuses}")
+        missed_count += (intact_status, broken_status) != ("passed", item.status)
+    return 1 if missed_count else 0
 
 
 def main() -> int:
+    steps = {"build": build_mutations, "run": run_mutations}
     parser = argparse.ArgumentParser(prog="mutation", description=__doc__)
-    parser.add_argument("output_directory", type=Path, help="gets one run directory for each run")
-    parser.add_argument("names", nargs="*", help="the mutations to run; by default all")
+    parser.add_argument("step", choices=steps)
+    parser.add_argument("directory", type=Path, help="for each build's programs, and for runs/")
+    parser.add_argument("names", nargs="*", help="the mutations; by default all")
     options = parser.parse_args()
     mutations = [item for item in load_mutations() if item.name in (options.names or [item.name])]
-
-    copy_source()
-    intact = build_programs("intact", [])
-    builds = {(mutation.scenario, "intact"): intact for mutation in mutations}
-    for mutation in mutations:
-        builds[mutation.scenario, mutation.name] = build_programs(mutation.name, mutation.edits)
-    runs: dict[tuple[str, str], Future[dict[str, str]]] = {}
-    with ThreadPoolExecutor(len(builds)) as executor:
-        for key, programs in builds.items():
-            runs[key] = executor.submit(run_scenario, key[0], programs, options.output_directory)
-
-    missed_count = 0
-    for mutation in mutations:
-        intact_status, broken_status = (
-            runs[mutation.scenario, name].result().get(mutation.check, "invalid run")
-            for name in ("intact", mutation.name)
-        )
-        statuses = f"intact: {intact_status:12} broken: {broken_status}"
-        print(f"{mutation.name:24} {mutation.check:18} {statuses}")
-        missed_count += (intact_status, broken_status) != ("passed", "failed")
-    return 1 if missed_count else 0
+    if unknown_names := set(options.names) - {mutation.name for mutation in mutations}:
+        parser.error(f"mutations.toml has no {sorted(unknown_names)}")
+    return steps[options.step](mutations, options.directory)
 
 
 if __name__ == "__main__":

@@ -21,16 +21,26 @@ class Edit:
 
 
 @dataclass(frozen=True)
-class Mutation:
-    name: str
+class Expectation:
     scenario: str
     check: str
+    status: str = "failed"
+
+
+@dataclass(frozen=True)
+class Mutation:
+    name: str
+    expectations: list[Expectation]
     edits: list[Edit]
 
 
 def load_mutations() -> list[Mutation]:
     tables = tomllib.loads((DIRECTORY / "mutations.toml").read_text())
     return [
-        Mutation(name, table["scenario"], table["check"], [Edit(**edit) for edit in table["edits"]])
+        Mutation(
+            name,
+            [Expectation(**expectation) for expectation in table["expected"]],
+            [Edit(**edit) for edit in table["edits"]],
+        )
         for name, table in tables.items()
     ]
