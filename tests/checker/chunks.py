@@ -41,6 +41,7 @@ class Chunk:
     client: str
     earliest_s: float
     """No receipt can be older: the start of the upload, or the payment if its time is known."""
+    size: int = 0
     evidence: list[Evidence] = field(default_factory=list)
     """One item for each home that saved it, also a lost one, in order of time."""
 
@@ -69,7 +70,9 @@ def collect_chunks(record: Record, books: Books | None) -> dict[str, Chunk]:
     for event in record.get_events("saved"):
         for row in event["chunks"]:
             evidence = _verify_evidence(record, row, event["t"], _STORED_FORMAT)
-            get_chunk(row["address"], event).evidence.append(evidence)
+            chunk = get_chunk(row["address"], event)
+            chunk.size = row["size"]
+            chunk.evidence.append(evidence)
     for command in record.list_commands("receipts"):
         for item in command["stdout"]["chunks"] if command["exit_status"] == 0 else ():
             chunk = get_chunk(item["address"], command)

@@ -128,6 +128,13 @@ class GroundTruth:
             self._host_nodes[node.plan["host"]].append(node)
         kinds = ("action", "unplanned_exit", "host_resumed", "host_lost", "node_started")
         events = [event for kind in kinds for event in record.get_events(kind)]
+        # On a saturated host, a status sample may be the first or only answer of a node.
+        events += [
+            {"kind": "node_started", "t": event["t"], "target": name, "node_id": changes["node_id"]}
+            for event in record.get_events("status")
+            for name, changes in event["changes"].items()
+            if changes.get("node_id")
+        ]
         for event in sorted(events, key=lambda event: float(event["t"])):
             self._apply_event(record, event)
 

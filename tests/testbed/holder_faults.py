@@ -23,7 +23,8 @@ class HolderFaults:
     def kill_holders(self, index: int, signer_class: str) -> dict[str, Any]:
         """Kills every holder of one saved chunk but one signer of the node class `signer_class`.
 
-        It takes the chunk and signer that are farthest apart, which are the hardest to find.
+        It takes the chunk and signer that are farthest apart, which are the hardest to find. Of a
+        signer without positions, it takes the chunk that was saved first.
         """
         running_nodes = [node for node in self._nodes if node.can_answer]
         candidates = [
@@ -35,7 +36,7 @@ class HolderFaults:
         ]
         if not candidates:
             raise RunError(f"faults[{index}]: no running node of {signer_class!r} signed a receipt")
-        _, address, survivor = max(candidates)
+        _, address, survivor = max(candidates, key=lambda candidate: candidate[0])
         for node in [n for n in running_nodes if n.name != survivor and address in n.list_chunks()]:
             self._apply_action(Action(0, node.name, "kill", {}, index), node)
         return {"address": address, "survivor": survivor}

@@ -205,6 +205,10 @@ def drop_quotes(record: Record) -> None:
         row["quotes"] = ""
 
 
+def lower_price_floor(record: Record) -> None:
+    record.parameters = replace(record.parameters, price_floor=50)
+
+
 def report_second_link(record: Record) -> None:
     put = record.list_commands("put")[-1]
     record.get_events("command").append(put | {"stdout": put["stdout"] | {"link": "other"}})
@@ -324,6 +328,8 @@ FALSIFICATIONS: list[tuple[str, Falsification]] = [
     ("P4.debits", debit_unfinished_upload_twice),
     ("P4.content", report_second_link),
     ("P4.content", update_command("receipts", chunk_count=1)),
+    ("P4.surplus_price", lower_price_floor),
+    ("P4.honest_price", lower_price_floor),
     ("P4.agreed_price", drop_quotes),
     ("P4.reported_amounts", update_output("put", paid_amount=10**9)),
     ("P4.repeated_put", repeat_upload),

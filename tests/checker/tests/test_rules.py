@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from checker.checks.payments import compute_price, list_agreed_prices
+from checker.checks.prices import compute_price, list_agreed_prices
 from checker.placement import CANDIDATE_COUNT, Layout, Placement
 from checker.record import Parameters
 from checker.report import expand_check_names

@@ -124,6 +124,13 @@ def test_unknown_action_is_refused(copied_directory, target):
         Run(record)
 
 
+def test_status_samples_identify_nodes_whose_start_was_missed(copied_directory):
+    record = Record(copied_directory)
+    expected_ids = {event["node_id"] for event in record.get_events("node_started")}
+    record.get_events("node_started").clear()
+    assert Run(record).truth.nodes_by_id.keys() == expected_ids
+
+
 def test_destroyed_chunk_excuses_a_read_that_names_it(copied_directory):
     record = Record(copied_directory)
     fail_read_beside_destroyed_chunk(record, chunk_index=0)
