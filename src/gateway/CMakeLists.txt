@@ -1,1 +1,1 @@
-larkspur_add_module(gateway PUBLIC larkspur_archive larkspur_transport)
+larkspur_add_module(gateway PUBLIC larkspur_archive larkspur_http)

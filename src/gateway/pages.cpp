@@ -2,7 +2,8 @@
 
 #include "core/units.hpp"
 #include "core/utf8.hpp"
-#include "gateway/http_syntax.hpp"
+#include "gateway/media_type.hpp"
+#include "http/syntax.hpp"
 
 namespace larkspur::gateway {
 namespace {
@@ -39,7 +40,7 @@ button { background: var(--accent); color: var(--card); cursor: pointer; }
 @media (max-width: 40rem) { .optional { display: none; } }
 )";
 
-std::string render_name(std::string_view name) { return escape_html(escape_text(name)); }
+std::string render_name(std::string_view name) { return http::escape_html(escape_text(name)); }
 
 std::string render_page_start(std::string_view title) {
   return fmt::format(R"(<!doctype html><html lang="en"><meta charset="utf-8">)"
@@ -93,8 +94,8 @@ std::string render_listing_row(const Entry& entry) {
   const std::string_view suffix = metadata.type == EntryType::kDirectory ? "/" : "";
   const std::string name =
       is_link ? render_name(metadata.name) + " &rarr; " + render_name(metadata.link_target)
-              : fmt::format(R"(<a href="{}{}">{}{}</a>)", encode_percent(metadata.name), suffix,
-                            render_name(metadata.name), suffix);
+              : fmt::format(R"(<a href="{}{}">{}{}</a>)", http::encode_percent(metadata.name),
+                            suffix, render_name(metadata.name), suffix);
   const auto& time = metadata.modification_time;
   return fmt::format(R"(<tr class="{0}"><td class="name">{1}<td class="optional">)"
                      R"(<span class="kind">{0}</span><td class="size">{2}<td class="optional">{3})"

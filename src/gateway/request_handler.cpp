@@ -7,8 +7,9 @@
 #include "archive/range_reader.hpp"
 #include "core/hash.hpp"
 #include "core/scope_exit.hpp"
-#include "gateway/http_syntax.hpp"
+#include "gateway/media_type.hpp"
 #include "gateway/pages.hpp"
+#include "http/syntax.hpp"
 
 namespace larkspur::gateway {
 namespace {
@@ -21,7 +22,7 @@ constexpr size_t kListingBufferSize = 64 * kKiB;
 constexpr std::string_view kPagePolicy =
     "default-src 'none'; style-src 'unsafe-inline'; form-action 'self'; frame-ancestors 'none'";
 
-HttpResponse make_response(unsigned status, std::string_view media_type) {
+http::Response make_response(unsigned status, std::string_view media_type) {
   // The address is the key to the footage, so it must not reach other sites or shared caches.
   return {.status = status,
           .headers = {{"Content-Type", std::string(media_type)},
@@ -30,56 +31,47 @@ HttpResponse make_response(unsigned status, std::string_view media_type) {
                       {"Cache-Control", "private, no-cache"}}};
 }
 
-HttpResponse make_page_response(unsigned status) {
-  HttpResponse response = make_response(status, "text/html; charset=utf-8");
+http::Response make_page_response(unsigned status) {
+  http::Response response = make_response(status, "text/html; charset=utf-8");
   response.headers.emplace_back("Content-Security-Policy", kPagePolicy);
   return response;
 }
 
-Task<Result<>> send_page(HttpConnection& connection, HttpResponse response, std::string html) {
-  response.content_length = html.size();
-  CO_RETURN_IF_ERROR(co_await connection.write_header(std::move(response)));
-  co_return co_await connection.write_body(html);
-}
-
-Task<Result<>> send_status(HttpConnection& connection, unsigned status, const std::string& message,
+Task<Result<>> send_status(http::Connection& connection, unsigned status,
+                           const std::string& message,
                            std::optional<std::pair<std::string, std::string>> header = {}) {
-  HttpResponse response = make_page_response(status);
+  http::Response response = make_page_response(status);
   if (header) response.headers.push_back(*header);
-  return send_page(connection, std::move(response),
-                   render_error_page(get_status_text(status), message));
+  return connection.write_response(std::move(response),
+                                   render_error_page(http::get_status_text(status), message));
 }
 
-unsigned get_status(ErrorCode code) {
-  if (code == ErrorCode::kInvalidArgument || code == ErrorCode::kInvalidLink) return 400;
-  if (code == ErrorCode::kPermissionDenied) return 403;
-  if (code == ErrorCode::kNotFound) return 404;
-  return is_temporary(code) ? 503 : 502;
+Task<Result<>> send_error(http::Connection& connection, Error error) {
+  return send_status(connection, http::get_error_status(error.code),
+                     fmt::format("{}: {}", get_error_name(error.code), error.message));
 }
 
 // Serves the form of the home page, and redirects what it submits.
-Task<Result<>> serve_home(HttpConnection& connection, std::string query) {
-  constexpr std::string_view kField = "link=";
-  if (!query.starts_with(kField))
-    return send_page(connection, make_page_response(200), render_home_page());
-  std::ranges::replace(query, '+', ' ');
-  const auto location =
-      LinkPath::from_text(decode_percent(query.substr(kField.size())).value_or(""));
+Task<Result<>> serve_home(http::Connection& connection, std::string query) {
+  const auto link = http::find_parameter(query, "link");
+  if (!link) return connection.write_response(make_page_response(200), render_home_page());
+  const auto location = LinkPath::from_text(*link);
   if (!location) return send_error(connection, location.error());
   std::string target = "/" + location->link.to_text();
-  for (const std::string& name : split_path(location->path)) target += "/" + encode_percent(name);
+  for (const std::string& name : split_path(location->path))
+    target += "/" + http::encode_percent(name);
   return send_status(connection, 303, "", {{"Location", target}});
 }
 
-HttpResponse make_file_response(const Entry& file, const std::string& entity_tag,
-                                const std::optional<std::string>& date) {
+http::Response make_file_response(const Entry& file, const std::string& entity_tag,
+                                  const std::optional<std::string>& date) {
   const std::string_view media_type = get_media_type(file.metadata.name);
-  HttpResponse response = make_response(200, media_type);
+  http::Response response = make_response(200, media_type);
   auto& headers = response.headers;
   headers.emplace_back("Accept-Ranges", "bytes");
   headers.emplace_back("ETag", entity_tag);
   headers.emplace_back("Content-Disposition",
-                       "inline; filename*=UTF-8''" + encode_percent(file.metadata.name));
+                       "inline; filename*=UTF-8''" + http::encode_percent(file.metadata.name));
   if (date) headers.emplace_back("Last-Modified", *date);
   // A browser's own player needs the gateway's origin to fetch ranges; nothing else gets it.
   const bool is_playable = media_type.starts_with("video/") || media_type.starts_with("audio/");
@@ -89,54 +81,46 @@ HttpResponse make_file_response(const Entry& file, const std::string& entity_tag
 }
 
 // Returns 412, 304 or 200, in the order of RFC 9110, section 13.2.2.
-unsigned evaluate_preconditions(const HttpRequest& request, const std::string& entity_tag,
+unsigned evaluate_preconditions(const http::Request& request, const std::string& entity_tag,
                                 std::optional<int64_t> modification_time_s) {
   const auto is_modified_since = [&](const std::string& header) -> std::optional<bool> {
-    const std::optional<int64_t> time_s = parse_http_date(header);
+    const std::optional<int64_t> time_s = http::parse_http_date(header);
     if (!time_s || !modification_time_s) return std::nullopt;
     return *modification_time_s > *time_s;
   };
-  if (request.if_match.empty()
-          ? is_modified_since(request.if_unmodified_since).value_or(false)
-          : !matches_entity_tag(request.if_match, entity_tag, TagComparison::kStrong)) {
+  if (request.get_header("if-match").empty()
+          ? is_modified_since(request.get_header("if-unmodified-since")).value_or(false)
+          : !http::matches_entity_tag(request.get_header("if-match"), entity_tag,
+                                      http::TagComparison::kStrong)) {
     return 412;
   }
   const bool is_modified =
-      request.if_none_match.empty()
-          ? is_modified_since(request.if_modified_since).value_or(true)
-          : !matches_entity_tag(request.if_none_match, entity_tag, TagComparison::kWeak);
+      request.get_header("if-none-match").empty()
+          ? is_modified_since(request.get_header("if-modified-since")).value_or(true)
+          : !http::matches_entity_tag(request.get_header("if-none-match"), entity_tag,
+                                      http::TagComparison::kWeak);
   return is_modified ? 200 : 304;
 }
 
 }  // namespace
 
-Task<Result<>> send_error(HttpConnection& connection, Error error) {
-  return send_status(connection, get_status(error.code),
-                     fmt::format("{}: {}", get_error_name(error.code), error.message));
+Task<Result<>> RequestHandler::send_refusal(http::Connection& connection, Error error) {
+  return send_error(connection, std::move(error));
 }
 
-Task<Result<>> RequestHandler::handle_request(HttpConnection& connection, HttpRequest request) {
-  if (!is_allowed_host(request.host, allowed_hosts_)) {
-    co_return co_await send_error(
-        connection,
-        {ErrorCode::kPermissionDenied,
-         fmt::format("the gateway does not serve host '{}'; see --allow-host", request.host)});
-  }
+Task<Result<>> RequestHandler::handle_request(http::Connection& connection, http::Request request) {
   if (request.method != "GET" && request.method != "HEAD") {
     co_return co_await send_status(connection, 405, "the gateway is read-only",
                                    {{"Allow", "GET, HEAD"}});
   }
-  const std::string& target = request.target;
-  const size_t query_start = std::min(target.find('?'), target.size());
-  const std::string path = target.substr(0, query_start);
-  if (path != "/") co_return co_await serve_link(connection, request, path);
-  co_return co_await serve_home(connection,
-                                target.substr(std::min(query_start + 1, target.size())));
+  if (request.path != "/") co_return co_await serve_link(connection, request, request.path);
+  co_return co_await serve_home(connection, request.query);
 }
 
-Task<Result<>> RequestHandler::serve_link(HttpConnection& connection, const HttpRequest& request,
+Task<Result<>> RequestHandler::serve_link(http::Connection& connection,
+                                          const http::Request& request,
                                           std::string_view encoded_path) {
-  const auto path = decode_percent(encoded_path);
+  const auto path = http::decode_percent(encoded_path);
   if (!path || !encoded_path.starts_with('/')) {
     co_return co_await send_status(connection, 400, "the path is malformed");
   }
@@ -159,7 +143,7 @@ Task<Result<>> RequestHandler::serve_link(HttpConnection& connection, const Http
                                  {{"Location", std::string(encoded_path) + "/"}});
 }
 
-Task<Result<>> RequestHandler::serve_listing(HttpConnection& connection, const LinkPath& location,
+Task<Result<>> RequestHandler::serve_listing(http::Connection& connection, const LinkPath& location,
                                              const Entry& directory) {
   CO_ASSIGN_OR_RETURN(const Entry root, co_await reader_.open_entry({.link = location.link}));
   std::vector<std::string> names = split_path(location.path);
@@ -181,8 +165,8 @@ Task<Result<>> RequestHandler::serve_listing(HttpConnection& connection, const L
   co_return co_await connection.finish_body();
 }
 
-Task<Result<>> RequestHandler::serve_file(HttpConnection& connection, const HttpRequest& request,
-                                          const Entry& file) {
+Task<Result<>> RequestHandler::serve_file(http::Connection& connection,
+                                          const http::Request& request, const Entry& file) {
   const uint64_t size = file.get_totals().size;
   const std::string entity_tag =
       fmt::format("\"{}\"", compute_sha256({Link{file.record}.to_text()}).to_hex().substr(0, 32));
@@ -190,16 +174,18 @@ Task<Result<>> RequestHandler::serve_file(HttpConnection& connection, const Http
   const auto time_s = file.metadata.modification_time.transform([&](const FileTime& time) {
     return std::min(time.seconds, to_unix_seconds(reader_.get_loop().get_unix_time()));
   });
-  const auto date = time_s.and_then(format_http_date);
-  HttpResponse response = make_file_response(file, entity_tag, date);
+  const auto date = time_s.and_then(http::format_http_date);
+  http::Response response = make_file_response(file, entity_tag, date);
   response.content_length = size;
   response.status = evaluate_preconditions(request, entity_tag, time_s);
   if (response.status == 412) return send_status(connection, 412, "the file is another version");
   if (response.status == 304 || request.method == "HEAD") return connection.write_header(response);
 
-  const bool is_current =
-      request.if_range.empty() || request.if_range == entity_tag || request.if_range == date;
-  const auto range = is_current ? parse_range(request.range, size) : std::nullopt;
+  const bool is_current = request.get_header("if-range").empty() ||
+                          request.get_header("if-range") == entity_tag ||
+                          request.get_header("if-range") == date;
+  const auto range =
+      is_current ? http::parse_range(request.get_header("range"), size) : std::nullopt;
   if (!range) return send_range(connection, std::move(response), file, 0);
   if (range->length == 0) {
     return send_status(connection, 416, fmt::format("the file has {} bytes", size),
@@ -213,7 +199,7 @@ Task<Result<>> RequestHandler::serve_file(HttpConnection& connection, const Http
   return send_range(connection, std::move(response), file, range->offset);
 }
 
-Task<Result<>> RequestHandler::send_range(HttpConnection& connection, HttpResponse response,
+Task<Result<>> RequestHandler::send_range(http::Connection& connection, http::Response response,
                                           const Entry& file, uint64_t offset) {
   ++stream_count_;
   const ScopeExit end_stream([this] { --stream_count_; });

@@ -4,35 +4,30 @@
 #include <vector>
 
 #include "archive/reader.hpp"
-#include "gateway/http_connection.hpp"
+#include "http/server.hpp"
 
 namespace larkspur::gateway {
 
 // Answers requests for /LINK[/PATH].
-class RequestHandler {
+class RequestHandler final : public http::Handler {
  public:
-  RequestHandler(ArchiveReader& reader, std::vector<std::string> allowed_hosts)
-      : reader_(reader), allowed_hosts_(std::move(allowed_hosts)) {}
+  explicit RequestHandler(ArchiveReader& reader) : reader_(reader) {}
 
-  // An error means that the response is incomplete, which the peer learns only if the caller
-  // closes the connection.
-  Task<Result<>> handle_request(HttpConnection& connection, HttpRequest request);
+  Task<Result<>> handle_request(http::Connection& connection, http::Request request) override;
+  Task<Result<>> send_refusal(http::Connection& connection, Error error) override;
 
  private:
-  Task<Result<>> serve_link(HttpConnection& connection, const HttpRequest& request,
+  Task<Result<>> serve_link(http::Connection& connection, const http::Request& request,
                             std::string_view encoded_path);
-  Task<Result<>> serve_listing(HttpConnection& connection, const LinkPath& location,
+  Task<Result<>> serve_listing(http::Connection& connection, const LinkPath& location,
                                const Entry& directory);
-  Task<Result<>> serve_file(HttpConnection& connection, const HttpRequest& request,
+  Task<Result<>> serve_file(http::Connection& connection, const http::Request& request,
                             const Entry& file);
-  Task<Result<>> send_range(HttpConnection& connection, HttpResponse response, const Entry& file,
-                            uint64_t offset);
+  Task<Result<>> send_range(http::Connection& connection, http::Response response,
+                            const Entry& file, uint64_t offset);
 
   ArchiveReader& reader_;
-  std::vector<std::string> allowed_hosts_;
   size_t stream_count_ = 0;
 };
-
-Task<Result<>> send_error(HttpConnection& connection, Error error);
 
 }  // namespace larkspur::gateway

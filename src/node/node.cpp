@@ -2,7 +2,6 @@
 
 #include "node/attestation_service.hpp"
 #include "node/chunk_service.hpp"
-#include "node/earnings_cache.hpp"
 #include "node/inspection_service.hpp"
 #include "node/relay_service.hpp"
 #include "protocol/price_curve.hpp"
@@ -18,7 +17,7 @@ struct Node::Components {
         forward_links(network_context.loop),
         context{network_context, identity,   router,       replicator,
                 chunk_store,     statistics, forward_links},
-        inspection_service(chunk_store, network_context.network.ledger_key, server) {}
+        inspection_service(replicator.get_store(), network_context.network.ledger_key, server) {}
 
   NodeIdentity identity;
   RpcServer server;
@@ -32,7 +31,6 @@ struct Node::Components {
   node::ChunkService chunk_service{context, attester, server};
   node::RelayService relay_service{context, server};
   node::InspectionService inspection_service;
-  node::EarningsCache earnings{context};
 };
 
 Node::Node(NetworkContext context, NodeIdentity identity, ChunkStore& chunk_store,
@@ -53,7 +51,6 @@ NodeStatus Node::get_status() {
                                        : components_->router.get_reachability_reason(),
           .price = compute_node_price(usage, components_->context.get_parameters()),
           .usage = usage,
-          .earnings = components_->earnings.get_earnings(),
           .replication = replication,
           .routing = components_->router.get_statistics(),
           .chunk_service = components_->statistics,

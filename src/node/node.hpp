@@ -27,8 +27,6 @@ class Node {
        StateStore& state_store, NodeOptions options);
   ~Node();
 
-  // Never waits. It starts a request for the earnings if the last one is older than an epoch or 15
-  // minutes, so a node that nobody watches never calls the ledger.
   NodeStatus get_status();
   // Returns the routing table.
   std::vector<RecordPtr> list_peers() const;

@@ -11,12 +11,6 @@
 
 namespace larkspur {
 
-struct Earnings {
-  Amount earned_amount;
-  uint64_t passed_audit_count = 0;
-  uint64_t failed_audit_count = 0;
-};
-
 // Counters since the start of the node.
 struct ChunkServiceStatistics {
   uint64_t quote_count = 0;
@@ -32,7 +26,6 @@ struct NodeStatus {
   std::string state_reason;
   Amount price;
   StoreUsage usage;
-  std::optional<Earnings> earnings;  // Absent until the ledger has answered.
   ReplicationStatus replication;
   RoutingStatistics routing;
   ChunkServiceStatistics chunk_service;

@@ -190,11 +190,5 @@ TEST_F(NodeTest, RefusesAShortNonce) {
   EXPECT_EQ(get_outcome_name(call_node(*holders[0], request)), "protocol_error");
 }
 
-TEST_F(NodeTest, ReportsEarningsOnceTheLedgerHasAnswered) {
-  EXPECT_FALSE(holders[0]->get_node()->get_status().earnings);
-  world.run_for(1s);
-  EXPECT_TRUE(holders[0]->get_node()->get_status().earnings);
-}
-
 }  // namespace
 }  // namespace larkspur::sim

@@ -44,6 +44,7 @@ struct Replicator::Components {
                     handoff.offer_changed_cells(previous);
                     sources.remove_idle_sources();
                   }),
+        scrubber(context, store, access, state_store),
         service(context, store, access, reconciler, deferral, anti_entropy, hinted_handoff,
                 server) {
     server.add_method(this, &Components::handle_get_repair_status);
@@ -99,7 +100,7 @@ struct Replicator::Components {
   Handoff handoff{context, store, sender, reconciler, positions};
   retention::SpaceReclaimer reclaimer{context, store, access, sources, reconciler};
   retention::SpaceManager space{context, store, state, reclaimer, reconciler, positions};
-  Scrubber scrubber{context, store, access};
+  Scrubber scrubber;
   RepairService service;
 };
 
@@ -208,6 +209,8 @@ std::shared_ptr<const void> Replicator::try_reserve_transit(const PublicKey& pee
                                                             uint64_t byte_count) {
   return components_->pool.try_acquire(PayloadClass::kTransit, peer, byte_count);
 }
+
+ChunkStore& Replicator::get_store() { return components_->store; }
 
 ReplicationStatus Replicator::get_status() const {
   const Components& parts = *components_;

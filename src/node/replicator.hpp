@@ -78,6 +78,9 @@ class Replicator {
   // Returns a share of the pool for a payload that this node only relays, or null if none is free.
   std::shared_ptr<const void> try_reserve_transit(const PublicKey& peer, uint64_t byte_count);
 
+  // Returns the store with its timeouts and its detection of corruption and disk failure.
+  ChunkStore& get_store();
+
   ReplicationStatus get_status() const;
   // Withdraws all positions and hands the chunks off, until is_safe_to_switch_off. Persisted: a
   // restarted node continues to leave.

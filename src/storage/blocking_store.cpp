@@ -22,7 +22,8 @@ void log_failure(const Result<>& result) {
 
 Result<std::unique_ptr<BlockingStore>> BlockingStore::open(SegmentStoreOptions options) {
   RETURN_IF_ERROR(ensure_directory(options.directory));
-  SegmentDirectory segments(options.directory, options.sync_segment);
+  ASSIGN_OR_RETURN(PinnedDirectory directory, PinnedDirectory::open(options.directory));
+  SegmentDirectory segments(std::move(directory), options.sync_segment);
   // Any other error is left to the first put, so that a full disk still serves reads.
   if (const auto probe = segments.probe_disk();
       !probe && probe.error().code == ErrorCode::kInvalidDataDirectory) {
@@ -119,12 +120,21 @@ Result<T> BlockingStore::read_or_discard(const ChunkAddress& address, ReadMethod
     }
     spdlog::warn("removing corrupt chunk {} of segment {:016x}: {}", address.to_hex(),
                  std::to_underlying(location->segment_id), result.error().message);
+    RETURN_IF_ERROR(map_to_disk_error(forget_if_missing(location->segment_id)));
     RETURN_IF_ERROR(map_to_disk_error(remove_record(*location)));
     return result;
   }
 }
 
+// A missing segment may return, as on a union of disks, and the next start must then scan it.
+Result<> BlockingStore::forget_if_missing(SegmentId id) {
+  if (!segments_.is_missing(id)) return {};
+  if (writer_ && writer_->get_id() == id) writer_.reset();
+  return index_->forget_indexed_size(id);
+}
+
 Result<> BlockingStore::update_capacity() {
+  RETURN_IF_ERROR(segments_.check_attached());
   std::error_code error;
   const uint64_t free_bytes = std::filesystem::space(options_.directory, error).available;
   if (error) {

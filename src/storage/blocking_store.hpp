@@ -58,6 +58,7 @@ class BlockingStore {
   Result<T> read_or_discard(const ChunkAddress& address, ReadMethod<T> read);
 
   // These expect write_mutex_ to be held.
+  Result<> forget_if_missing(SegmentId id);
   Result<> update_capacity();
   Result<bool> admit_chunk(const NewChunk& chunk, uint64_t& admitted_bytes);
   Result<> append_chunks(const std::vector<const NewChunk*>& chunks);

@@ -85,6 +85,11 @@ Result<> ChunkIndex::add_records(SegmentId segment_id, uint64_t indexed_size,
   return {};
 }
 
+Result<> ChunkIndex::forget_indexed_size(SegmentId segment_id) {
+  const std::scoped_lock lock(mutex_);
+  return database_.execute("DELETE FROM segments WHERE id = ?", {std::to_underlying(segment_id)});
+}
+
 Result<> ChunkIndex::remove_record(const RecordLocation& location) {
   const std::scoped_lock lock(mutex_);
   RETURN_IF_ERROR(database_.execute_script("PRAGMA synchronous = FULL"));

@@ -32,6 +32,8 @@ class ChunkIndex {
   // Adds the records of one segment up to `indexed_size`. A record that one replaces is garbage.
   Result<> add_records(SegmentId segment_id, uint64_t indexed_size,
                        const std::vector<RecordLocation>& locations);
+  // Makes the next retain_segments forget the segment.
+  Result<> forget_indexed_size(SegmentId segment_id);
   // Durably makes the current record of a chunk garbage.
   Result<> remove_record(const RecordLocation& location);
 

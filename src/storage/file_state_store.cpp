@@ -29,7 +29,9 @@ Result<std::string> read_value(const std::filesystem::path& path) {
   return bytes.substr(kHeaderSize);
 }
 
-Result<> write_value(const std::filesystem::path& path, const std::string& value) {
+Result<> write_value(const storage::PinnedDirectory& parent, const std::filesystem::path& path,
+                     const std::string& value) {
+  RETURN_IF_ERROR(parent.check_attached());
   RETURN_IF_ERROR(ensure_directory(path.parent_path()));
   const std::string content = encode_big_endian(kFormatVersion) + value;
   return write_file(path, compute_sha256({content}).to_bytes() + content, Overwrite::kYes);
@@ -42,8 +44,9 @@ Task<Result<std::string>> FileStateStore::load_value(std::string name) {
 }
 
 Task<Result<>> FileStateStore::save_value(std::string name, std::string value) {
-  return offloader_.run(
-      [path = directory_ / name, value = std::move(value)] { return write_value(path, value); });
+  return offloader_.run([parent = parent_, path = directory_ / name, value = std::move(value)] {
+    return write_value(parent, path, value);
+  });
 }
 
 }  // namespace larkspur

@@ -4,6 +4,7 @@
 
 #include "protocol/state_store.hpp"
 #include "storage/bounded_offloader.hpp"
+#include "storage/pinned_directory.hpp"
 
 namespace larkspur {
 
@@ -11,14 +12,15 @@ namespace larkspur {
 // value counts as never saved, because a node can derive all of its state again.
 class FileStateStore final : public StateStore {
  public:
-  // The first save creates `directory`.
-  FileStateStore(EventLoop& loop, std::filesystem::path directory)
-      : directory_(std::move(directory)), offloader_(loop, 1) {}
+  // The first save creates the directory `name` in `parent`.
+  FileStateStore(EventLoop& loop, storage::PinnedDirectory parent, std::string_view name)
+      : parent_(std::move(parent)), directory_(parent_.get_path() / name), offloader_(loop, 1) {}
 
   Task<Result<std::string>> load_value(std::string name) override;
   Task<Result<>> save_value(std::string name, std::string value) override;
 
  private:
+  storage::PinnedDirectory parent_;
   std::filesystem::path directory_;
   storage::BoundedOffloader offloader_;
 };

@@ -16,7 +16,7 @@ class FileStateStoreTest : public testing::Test {
 
   TemporaryDirectory directory;
   VirtualLoop loop;
-  FileStateStore store{loop, directory.get_path()};
+  FileStateStore store{loop, storage::PinnedDirectory::open(directory.get_path()).value(), "."};
 };
 
 TEST_F(FileStateStoreTest, AppliesConcurrentSavesInCallOrder) {
@@ -34,6 +34,14 @@ TEST_F(FileStateStoreTest, TreatsDamagedValueAsMissing) {
   const auto path = directory.get_path() / "peers";
   std::filesystem::resize_file(path, std::filesystem::file_size(path) - 1);
   EXPECT_EQ(load_peers().error().code, ErrorCode::kNotFound);
+}
+
+TEST_F(FileStateStoreTest, WritesNothingBelowAnEmptyMountPoint) {
+  const TemporaryDirectory unmounted;
+  std::filesystem::rename(directory.get_path(), unmounted.get_path());
+  std::filesystem::create_directory(directory.get_path());
+  EXPECT_FALSE(loop.run_task(store.save_value("peers", "value")));
+  EXPECT_TRUE(std::filesystem::is_empty(directory.get_path()));
 }
 
 TEST_F(FileStateStoreTest, RefusesNewerFormat) {

@@ -9,38 +9,75 @@ namespace {
 
 constexpr size_t kRecordsPerTransaction = 8192;
 
-// Returns whether the index may take a scanned record, and erases one that is torn. A payload is
-// read only if it may be torn or would replace another copy: the scrubber verifies the others.
-Result<bool> admit_record(ChunkIndex& index, const SegmentDirectory& segments,
-                          const RecordLocation& location, uint64_t file_size) {
-  ASSIGN_OR_RETURN(const auto other_copy, index.find_record(location.address));
-  const bool may_be_torn = location.offset + kMaxBatchSize >= file_size;
-  if (!may_be_torn && !other_copy) return true;
-  const auto chunk = segments.read_chunk(location);
-  if (chunk) return true;
-  spdlog::warn("discarding a copy of chunk {}: {}", location.address.to_hex(),
-               chunk.error().message);
-  if (chunk.error().code == ErrorCode::kCorruptData) {
-    RETURN_IF_ERROR(segments.erase_record(location));
-  }
-  return false;
-}
+// Indexes the rest of one segment. A read error may be transient, so the indexed size stops before
+// the first one, and the next start scans from there again.
+class SegmentIndexer {
+ public:
+  SegmentIndexer(ChunkIndex& index, const SegmentDirectory& segments, SegmentId id,
+                 uint64_t file_size)
+      : index_(index),
+        segments_(segments),
+        id_(id),
+        file_size_(file_size),
+        readable_size_(file_size) {}
 
-Result<> index_segment(ChunkIndex& index, const SegmentDirectory& segments, SegmentId id,
-                       uint64_t indexed_size, uint64_t file_size) {
-  std::vector<RecordLocation> locations;
-  RETURN_IF_ERROR(
-      segments.scan_segment(id, indexed_size, [&](const RecordLocation& location) -> Result<> {
-        if (locations.size() == kRecordsPerTransaction) {
-          RETURN_IF_ERROR(index.add_records(id, location.offset, std::exchange(locations, {})));
-        }
-        ASSIGN_OR_RETURN(const bool is_admitted,
-                         admit_record(index, segments, location, file_size));
-        if (is_admitted) locations.push_back(location);
-        return {};
-      }));
-  return index.add_records(id, file_size, locations);
-}
+  Result<> index_from(uint64_t offset) {
+    ASSIGN_OR_RETURN(garbage_, index_.list_garbage());
+    RETURN_IF_ERROR(segments_.scan_segment(
+        id_, offset, [this](const RecordLocation& location) { return add_record(location); },
+        [this](uint64_t error_offset, const Error& error) {
+          note_read_error(error_offset, error);
+        }));
+    return commit_records(file_size_);
+  }
+
+ private:
+  Result<> add_record(const RecordLocation& location) {
+    if (locations_.size() == kRecordsPerTransaction)
+      RETURN_IF_ERROR(commit_records(location.offset));
+    ASSIGN_OR_RETURN(const bool is_admitted, admit_record(location));
+    if (is_admitted) locations_.push_back(location);
+    return {};
+  }
+
+  // Returns whether the index must add a scanned record, and erases one that is torn. A payload is
+  // read only if it may be torn or would replace another copy: the scrubber verifies the others.
+  Result<bool> admit_record(const RecordLocation& location) {
+    ASSIGN_OR_RETURN(const auto listed_copy, index_.find_record(location.address));
+    if (listed_copy == location || std::ranges::count(garbage_, location) > 0) return false;
+    const bool may_be_torn = location.offset + kMaxBatchSize >= file_size_;
+    if (!may_be_torn && !listed_copy) return true;
+    const auto chunk = segments_.read_chunk(location);
+    if (chunk) return true;
+    if (chunk.error().code != ErrorCode::kCorruptData) {
+      note_read_error(location.offset, chunk.error());
+      // Each later read verifies the record.
+      return !listed_copy;
+    }
+    spdlog::warn("discarding a copy of chunk {}: {}", location.address.to_hex(),
+                 chunk.error().message);
+    RETURN_IF_ERROR(segments_.erase_record(location));
+    return false;
+  }
+
+  void note_read_error(uint64_t offset, const Error& error) {
+    spdlog::warn("offset {}: {}", offset, error.message);
+    readable_size_ = std::min(readable_size_, offset);
+  }
+
+  Result<> commit_records(uint64_t scanned_size) {
+    return index_.add_records(id_, std::min(scanned_size, readable_size_),
+                              std::exchange(locations_, {}));
+  }
+
+  ChunkIndex& index_;
+  const SegmentDirectory& segments_;
+  SegmentId id_;
+  uint64_t file_size_;
+  uint64_t readable_size_;
+  std::vector<RecordLocation> garbage_;
+  std::vector<RecordLocation> locations_;
+};
 
 Result<std::unique_ptr<ChunkIndex>> update_index(const std::filesystem::path& index_path,
                                                  const SegmentDirectory& segments) {
@@ -51,7 +88,7 @@ Result<std::unique_ptr<ChunkIndex>> update_index(const std::filesystem::path& in
     if (indexed_sizes[id] == file_size) continue;
     spdlog::info("indexing {} bytes of segment {:016x}", file_size - indexed_sizes[id],
                  std::to_underlying(id));
-    RETURN_IF_ERROR(index_segment(*index, segments, id, indexed_sizes[id], file_size));
+    RETURN_IF_ERROR(SegmentIndexer(*index, segments, id, file_size).index_from(indexed_sizes[id]));
   }
   return index;
 }

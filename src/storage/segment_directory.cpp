@@ -1,7 +1,6 @@
 #include "storage/segment_directory.hpp"
 
 #include <fcntl.h>
-#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -17,6 +16,10 @@ namespace larkspur::storage {
 namespace {
 
 constexpr std::string_view kSegmentExtension = ".segment";
+
+std::string get_segment_name(SegmentId id) {
+  return fmt::format("{:016x}{}", std::to_underlying(id), kSegmentExtension);
+}
 
 std::optional<SegmentId> parse_segment_name(const std::filesystem::path& path) {
   const auto id_bytes = decode_hex(path.stem().string());
@@ -137,30 +140,35 @@ Result<> SegmentWriter::truncate(uint64_t size) {
 Result<std::map<SegmentId, uint64_t>> SegmentDirectory::list_segments() const {
   std::map<SegmentId, uint64_t> sizes;
   try {
-    for (const auto& entry : std::filesystem::directory_iterator(path_)) {
+    for (const auto& entry : std::filesystem::directory_iterator(directory_.get_path())) {
       if (const auto id = parse_segment_name(entry.path())) sizes[*id] = entry.file_size();
     }
   } catch (const std::filesystem::filesystem_error& error) {
     return make_error(ErrorCode::kIoError, "{}", error.what());
   }
+  RETURN_IF_ERROR(check_attached());
   return sizes;
+}
+
+bool SegmentDirectory::is_missing(SegmentId id) const {
+  const auto file = open_segment(id, O_RDONLY);
+  return !file && file.error().code == ErrorCode::kNotFound;
 }
 
 Result<SegmentWriter> SegmentDirectory::create_segment() const {
   const SegmentId id{SystemRandom()()};
-  ASSIGN_OR_RETURN(File file, File::open(get_segment_path(id), O_WRONLY | O_CREAT | O_EXCL));
+  ASSIGN_OR_RETURN(File file, open_segment(id, O_WRONLY | O_CREAT | O_EXCL));
   file.bypass_page_cache();
-  RETURN_IF_ERROR(sync_directory(path_));
+  RETURN_IF_ERROR(sync_directory(directory_.get_path()));
   return SegmentWriter(id, std::move(file), sync_);
 }
 
 Result<> SegmentDirectory::remove_if_empty(SegmentId id) const {
-  const auto file = File::open(get_segment_path(id), O_RDONLY);
+  const auto file = open_segment(id, O_RDONLY);
   if (!file && file.error().code == ErrorCode::kNotFound) return {};
   if (!file) return std::unexpected(file.error());
   ASSIGN_OR_RETURN(const auto data_offset, find_data_block(*file, 0));
-  if (data_offset || unlink(file->get_path().c_str()) == 0) return {};
-  return make_file_error("delete", file->get_path());
+  return data_offset ? Result<>() : directory_.remove_file(get_segment_name(id));
 }
 
 Result<StoredChunk> SegmentDirectory::read_chunk(const RecordLocation& location) const {
@@ -180,9 +188,9 @@ Result<std::string> SegmentDirectory::read_proof(const RecordLocation& location)
   return std::string(record.get_bytes().substr(kRecordHeaderSize, location.proof_size));
 }
 
-Result<> SegmentDirectory::scan_segment(SegmentId id, uint64_t offset,
-                                        const RecordVisitor& visit) const {
-  ASSIGN_OR_RETURN(const File file, File::open(get_segment_path(id), O_RDONLY));
+Result<> SegmentDirectory::scan_segment(SegmentId id, uint64_t offset, const RecordVisitor& visit,
+                                        const ReadErrorVisitor& visit_error) const {
+  ASSIGN_OR_RETURN(const File file, open_segment(id, O_RDONLY));
   // The previous process may have ended before its sync, or its sync may have failed and left
   // pages in the cache that are not on the disk.
   RETURN_IF_ERROR(sync_(file));
@@ -196,7 +204,7 @@ Result<> SegmentDirectory::scan_segment(SegmentId id, uint64_t offset,
     }
     const Error& error = location.error();
     if (error.code == ErrorCode::kUnsupportedVersion) return std::unexpected(error);
-    if (error.code == ErrorCode::kIoError) spdlog::warn("offset {}: {}", offset, error.message);
+    if (error.code == ErrorCode::kIoError) visit_error(offset, error);
     ASSIGN_OR_RETURN(const auto next_offset, find_data_block(file, offset + kBlockSize));
     if (!next_offset) return {};
     offset = *next_offset;
@@ -208,25 +216,26 @@ Result<> SegmentDirectory::erase_record(const RecordLocation& location) const {
     if (proof.error().code == ErrorCode::kCorruptData) return {};
     return std::unexpected(proof.error());
   }
-  ASSIGN_OR_RETURN(const File file, File::open(get_segment_path(location.segment_id), O_WRONLY));
+  ASSIGN_OR_RETURN(const File file, open_segment(location.segment_id, O_WRONLY));
   RETURN_IF_ERROR(punch_hole(file, location.offset, location.get_record_size()));
   return sync_(file);
 }
 
 Result<> SegmentDirectory::probe_disk() const {
-  ASSIGN_OR_RETURN(const File file, File::open(path_ / "probe", O_WRONLY | O_CREAT));
-  const ScopeExit remove_file([&] { unlink(file.get_path().c_str()); });
+  RETURN_IF_ERROR(check_attached());
+  ASSIGN_OR_RETURN(const File file, directory_.open_file(kProbeFileName, O_WRONLY | O_CREAT));
+  const ScopeExit remove_file([&] { std::ignore = directory_.remove_file(kProbeFileName); });
   RETURN_IF_ERROR(file.write_at(0, std::string(kBlockSize, 'x')));
   RETURN_IF_ERROR(sync_(file));
   return punch_hole(file, 0, kBlockSize);
 }
 
-std::filesystem::path SegmentDirectory::get_segment_path(SegmentId id) const {
-  return path_ / fmt::format("{:016x}{}", std::to_underlying(id), kSegmentExtension);
+Result<File> SegmentDirectory::open_segment(SegmentId id, int flags) const {
+  return directory_.open_file(get_segment_name(id), flags);
 }
 
 Result<Payload> SegmentDirectory::read_record(const RecordLocation& location, size_t size) const {
-  const auto file = File::open(get_segment_path(location.segment_id), O_RDONLY);
+  const auto file = open_segment(location.segment_id, O_RDONLY);
   if (!file) {
     const bool is_missing = file.error().code == ErrorCode::kNotFound;
     return std::unexpected(

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "core/file.hpp"
+#include "storage/pinned_directory.hpp"
 #include "storage/record_format.hpp"
 
 namespace larkspur::storage {
@@ -14,6 +15,9 @@ namespace larkspur::storage {
 inline constexpr size_t kMaxBatchSize = 8 * kMiB;
 static_assert(kBlockSize % kDirectIoAlignment == 0);
 static_assert(kMaxBatchSize >= kMaxRecordSize);
+
+// The temporary file of SegmentDirectory::probe_disk.
+inline constexpr const char* kProbeFileName = "probe";
 
 // Makes the writes to a segment durable. Tests substitute one that injects faults.
 using SyncFunction = std::function<Result<>(const File&)>;
@@ -53,9 +57,13 @@ class SegmentWriter {
 class SegmentDirectory {
  public:
   using RecordVisitor = std::function<Result<>(const RecordLocation&)>;
+  using ReadErrorVisitor = std::function<void(uint64_t offset, const Error&)>;
 
-  SegmentDirectory(std::filesystem::path path, SyncFunction sync)
-      : path_(std::move(path)), sync_(std::move(sync)) {}
+  SegmentDirectory(PinnedDirectory directory, SyncFunction sync)
+      : directory_(std::move(directory)), sync_(std::move(sync)) {}
+
+  Result<> check_attached() const { return directory_.check_attached(); }
+  bool is_missing(SegmentId id) const;
 
   // Returns the size of each segment.
   Result<std::map<SegmentId, uint64_t>> list_segments() const;
@@ -67,8 +75,10 @@ class SegmentDirectory {
   Result<StoredChunk> read_chunk(const RecordLocation& location) const;
   Result<std::string> read_proof(const RecordLocation& location) const;
 
-  // Syncs the segment, then visits each record from `offset` on whose header is intact.
-  Result<> scan_segment(SegmentId id, uint64_t offset, const RecordVisitor& visit) const;
+  // Syncs the segment, then visits each record from `offset` on whose header is intact, and
+  // each block that cannot be read.
+  Result<> scan_segment(SegmentId id, uint64_t offset, const RecordVisitor& visit,
+                        const ReadErrorVisitor& visit_error) const;
 
   // Durably replaces the record by a hole. Does nothing unless its header confirms `location`, so
   // a damaged index cannot destroy another record.
@@ -78,11 +88,11 @@ class SegmentDirectory {
   Result<> probe_disk() const;
 
  private:
-  std::filesystem::path get_segment_path(SegmentId id) const;
+  Result<File> open_segment(SegmentId id, int flags) const;
   // Returns the blocks that hold the first `size` bytes of the record, after verifying its header.
   Result<Payload> read_record(const RecordLocation& location, size_t size) const;
 
-  std::filesystem::path path_;
+  PinnedDirectory directory_;
   SyncFunction sync_;
 };
 

@@ -118,6 +118,8 @@ void AsioLoop::offload_work(WorkKind kind, Callback work, Callback completion) {
 
 void AsioLoop::post(Callback callback) { asio::post(state_->context, std::move(callback)); }
 
+asio::io_context& AsioLoop::get_io_context() { return state_->context; }
+
 Task<int> AsioLoop::wait_for_stop_signal() {
   struct Delivery {
     explicit Delivery(EventLoop& loop) : arrived(loop) {}

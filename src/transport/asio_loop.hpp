@@ -5,6 +5,10 @@
 #include "core/event_loop.hpp"
 #include "core/task.hpp"
 
+namespace boost::asio {
+class io_context;
+}
+
 namespace larkspur {
 
 struct AsioLoopOptions {
@@ -48,6 +52,9 @@ class AsioLoop final : public EventLoop {
   // Returns the number of the next SIGINT or SIGTERM. The two signals have their default action
   // while no such Task is waiting, so a second signal ends a process that is slow to shut down.
   Task<int> wait_for_stop_signal();
+
+  // For Asio objects whose handlers run on this loop.
+  boost::asio::io_context& get_io_context();
 
  private:
   friend class WatchedSocket;

@@ -27,7 +27,7 @@ target_link_libraries(fuzz_cluster PUBLIC larkspur_cluster)
 
 larkspur_add_fuzzer(connection larkspur_transport)
 larkspur_add_fuzzer(frame larkspur_transport)
-larkspur_add_fuzzer(http_syntax larkspur_gateway)
+larkspur_add_fuzzer(http_syntax larkspur_http)
 larkspur_add_fuzzer(link larkspur_archive)
 larkspur_add_fuzzer(manifest larkspur_archive)
 larkspur_add_fuzzer(network_file larkspur_protocol)

@@ -1,11 +1,11 @@
-// The request headers and paths that the gateway parses.
+// The request headers and paths that the HTTP servers parse.
 
 #include "fuzz_target.hpp"
-#include "gateway/http_syntax.hpp"
+#include "http/syntax.hpp"
 
 namespace larkspur::fuzz {
 
-using namespace gateway;
+using namespace http;
 
 std::vector<std::string> generate_seeds() {
   return {"bytes=10-99", "bytes=-5",       "W/\"other\", \"tag\"",
@@ -25,7 +25,7 @@ bool run_input(std::string_view input) {
   const bool is_tag = matches_entity_tag(input, "\"tag\"", TagComparison::kWeak);
   const bool is_date = parse_http_date(std::string(input)).has_value();
   const bool is_host = is_allowed_host(input, {});
-  return range || is_tag || is_date || is_host ||
+  return range || is_tag || is_date || is_host || find_parameter(input, "link") ||
          decode_percent(input).value_or(std::string(input)) != input;
 }
 

@@ -2,6 +2,7 @@
 
 #include "apps/cli/options.hpp"
 #include "apps/client/account_commands.hpp"
+#include "apps/client/gateway_command.hpp"
 #include "apps/client/put.hpp"
 #include "apps/client/read_commands.hpp"
 #include "apps/client/runner.hpp"

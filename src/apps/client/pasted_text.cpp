@@ -3,7 +3,7 @@
 #include <ranges>
 
 #include "core/unicode.hpp"
-#include "gateway/http_syntax.hpp"
+#include "http/syntax.hpp"
 
 namespace larkspur::client_app {
 namespace {
@@ -12,8 +12,7 @@ namespace {
 Result<LinkPath> parse_gateway_url(std::string_view url) {
   url = url.substr(0, url.find_first_of("?#"));
   for (size_t index = url.find('/'); index != url.npos; index = url.find('/', index + 1)) {
-    auto location =
-        LinkPath::from_text(gateway::decode_percent(url.substr(index + 1)).value_or(""));
+    auto location = LinkPath::from_text(http::decode_percent(url.substr(index + 1)).value_or(""));
     if (location || location.error().code != ErrorCode::kInvalidLink) return location;
   }
   return make_error(ErrorCode::kInvalidLink, "no component of the URL is an intact link");

@@ -9,8 +9,6 @@
 #include "archive/range_reader.hpp"
 #include "archive/restore.hpp"
 #include "core/units.hpp"
-#include "gateway/server.hpp"
-#include "transport/socket.hpp"
 
 namespace larkspur::client_app {
 namespace {
@@ -118,20 +116,6 @@ Task<Result<>> run_list_tree(Session& session, std::string link) {
       add_tree_item(report, root.metadata.name, root);
     }
   }
-}
-
-Task<Result<>> run_gateway(Session& session, GatewayOptions options) {
-  session.get_progress().stop();
-  CO_ASSIGN_OR_RETURN(const auto endpoints, transport::look_up_host(options.listen_address));
-  options.allowed_hosts.push_back(options.listen_address.host);
-  CO_ASSIGN_OR_RETURN(const auto server,
-                      gateway::Server::create(session.get_loop(), session.get_reader(),
-                                              endpoints.front(), options.allowed_hosts));
-  const std::string url = fmt::format("http://{}/", server->get_endpoint().to_text());
-  session.get_report().get_output().json = {{"url", url}};
-  spdlog::info("serving {}LINK[/PATH]", url);
-  co_await server->run_accept_loop();
-  co_return {};
 }
 
 }  // namespace larkspur::client_app

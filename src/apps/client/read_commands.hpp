@@ -14,12 +14,4 @@ Task<Result<>> run_cat(Session& session, std::string link, uint64_t offset,
 Task<Result<>> run_share(Session& session, std::string link);
 Task<Result<>> run_list_tree(Session& session, std::string link);
 
-struct GatewayOptions {
-  HostPort listen_address{"127.0.0.1", 8080};
-  std::vector<std::string> allowed_hosts;
-};
-
-// Serves until it is cancelled.
-Task<Result<>> run_gateway(Session& session, GatewayOptions options);
-
 }  // namespace larkspur::client_app

@@ -1,2 +1,1 @@
-pkg_check_modules(devnet_httplib REQUIRED IMPORTED_TARGET cpp-httplib)
-larkspur_add_module(devnet PUBLIC larkspur_cli PRIVATE larkspur_protocol PkgConfig::devnet_httplib)
+larkspur_add_module(devnet PUBLIC larkspur_cli PRIVATE larkspur_http larkspur_protocol)

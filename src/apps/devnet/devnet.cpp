@@ -1,13 +1,13 @@
 #include "apps/devnet/devnet.hpp"
 
 #include <fcntl.h>
-#include <httplib.h>
 #include <spdlog/spdlog.h>
 
 #include <csignal>
 #include <thread>
 
 #include "core/random.hpp"
+#include "http/client.hpp"
 #include "protocol/network_config.hpp"
 
 namespace larkspur::devnet {
@@ -285,11 +285,8 @@ Json Devnet::get_node_status(size_t index) const {
   const std::string status_url = "http://" + get_status_endpoint(index).to_text();
   Json status = Json::object();
   if (pid) {
-    httplib::Client client(status_url);
-    client.set_connection_timeout(2s);
-    client.set_read_timeout(2s);
-    const auto response = client.Get("/status");
-    if (response && Json::accept(response->body)) status = Json::parse(response->body);
+    const auto body = http::fetch_url(status_url + "/status", 3s);
+    if (body && Json::accept(*body)) status = Json::parse(*body);
   }
   // The id is saved so that a node that is down still has one.
   const std::string saved_id = read_file(get_id_path(get_node_directory(index)), kKiB).value_or("");

@@ -1,9 +1,9 @@
 #include "apps/node/data_directory.hpp"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include "core/random.hpp"
+#include "storage/segment_directory.hpp"
 
 namespace larkspur::node_app {
 namespace {
@@ -20,7 +20,8 @@ std::unexpected<Error> make_directory_error(const NodeConfig& config, std::strin
 // These may be in a directory that counts as empty.
 bool is_ignorable(const fs::path& entry, const NodeConfig& config) {
   std::error_code ignored;
-  const bool is_interrupted_write = entry.stem() == kIdentityFileName;
+  const bool is_interrupted_write =
+      entry.stem() == kIdentityFileName || entry.filename() == storage::kProbeFileName;
   return entry.filename() == "lost+found" || is_interrupted_write ||
          fs::equivalent(entry, config.network_file, ignored) ||
          fs::equivalent(entry, config.config_file, ignored);
@@ -107,12 +108,16 @@ Result<DataDirectory> DataDirectory::open(const NodeConfig& config, const Networ
   // under the lock, excludes a concurrent first start.
   RETURN_IF_ERROR(inspect_data_directory(config, network));
   RETURN_IF_ERROR(ensure_directory(config.data_directory));
-  ASSIGN_OR_RETURN(File directory, File::open(config.data_directory, O_RDONLY | O_DIRECTORY));
+  ASSIGN_OR_RETURN(auto directory, storage::PinnedDirectory::open(config.data_directory));
   if (const auto locked = directory.lock(); !locked) {
     if (locked.error().code != ErrorCode::kBusy) return std::unexpected(locked.error());
     return make_directory_error(config, "is in use by another larkspur-node process");
   }
   ASSIGN_OR_RETURN(auto file, inspect_data_directory(config, network));
+  // The chunk store would refuse the file system only after the invitation is used.
+  if (!file || !file->certificate) {
+    RETURN_IF_ERROR(storage::SegmentDirectory(directory, storage::sync_file_data).probe_disk());
+  }
   if (!file) {
     spdlog::warn("creating a new node identity in '{}'", config.data_directory.string());
     file = {.network_id = network.id, .seed = SystemRandom().generate_id<KeySeed>()};

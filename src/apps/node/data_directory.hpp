@@ -5,7 +5,7 @@
 
 #include "apps/node/identity_file.hpp"
 #include "apps/node/settings.hpp"
-#include "core/file.hpp"
+#include "storage/pinned_directory.hpp"
 
 namespace larkspur::node_app {
 
@@ -32,17 +32,18 @@ std::optional<NodeId> read_node_id(const std::filesystem::path& directory);
 // A data directory that this process has locked, and that has a key.
 class DataDirectory {
  public:
-  // Creates the directory and the key on a first start.
+  // Creates the directory and the key on a first start, unless the file system is unsuitable.
   static Result<DataDirectory> open(const NodeConfig& config, const NetworkConfig& network);
 
+  const storage::PinnedDirectory& get_directory() const { return locked_directory_; }
   const IdentityFile& get_identity_file() const { return identity_file_; }
   Result<> save_identity_file(IdentityFile identity_file);
 
  private:
-  DataDirectory(File locked_directory, IdentityFile identity_file)
+  DataDirectory(storage::PinnedDirectory locked_directory, IdentityFile identity_file)
       : locked_directory_(std::move(locked_directory)), identity_file_(std::move(identity_file)) {}
 
-  File locked_directory_;
+  storage::PinnedDirectory locked_directory_;
   IdentityFile identity_file_;
 };
 

@@ -61,4 +61,12 @@ Result<NodeIdentity> IdentityFile::to_identity(const NetworkConfig& network) con
   return NodeIdentity{verified->id, key_pair, verified->position_limit, *certificate};
 }
 
+std::optional<AccountId> IdentityFile::get_payout_account() const {
+  wire::Certificate body;
+  if (!certificate || !body.ParseFromString(certificate->body())) return std::nullopt;
+  return PublicKey::from_bytes(body.payout_account()).transform([](const PublicKey& key) {
+    return AccountId{key};
+  });
+}
+
 }  // namespace larkspur::node_app

@@ -21,6 +21,8 @@ struct IdentityFile {
 
   // Verifies the certificate, which must be present, and that it is for this key.
   Result<NodeIdentity> to_identity(const NetworkConfig& network) const;
+  // Returns the account with which the node was registered, if it was.
+  std::optional<AccountId> get_payout_account() const;
 };
 
 }  // namespace larkspur::node_app

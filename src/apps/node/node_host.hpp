@@ -3,8 +3,10 @@
 #include <memory>
 
 #include "apps/node/data_directory.hpp"
+#include "apps/node/earnings_cache.hpp"
 #include "apps/node/settings.hpp"
 #include "core/environment.hpp"
+#include "rpc/ledger_client.hpp"
 #include "transport/tls_transport.hpp"
 
 namespace larkspur::node_app {
@@ -21,9 +23,13 @@ class NodeHost {
   // Returns the node's identity. Only an unregistered node calls the ledger, and fails with
   // kLedgerUnavailable if that does not answer within 30 s.
   Task<Result<NodeIdentity>> ensure_registered();
+  // Fails if the payout_account setting is not the account of the registered node.
+  Task<Result<>> check_payout_account();
+  Task<Result<Earnings>> fetch_earnings();
 
   Environment get_environment() { return {loop_, random_, get_ed25519_scheme()}; }
   const NetworkConfig& get_network() const { return network_; }
+  const storage::PinnedDirectory& get_directory() const { return directory_.get_directory(); }
   TlsTransport& get_transport() { return *transport_; }
 
  private:
@@ -33,6 +39,7 @@ class NodeHost {
   NetworkConfig network_;
   DataDirectory directory_;
   std::unique_ptr<TlsTransport> transport_;
+  LedgerClient ledger_;
 };
 
 }  // namespace larkspur::node_app

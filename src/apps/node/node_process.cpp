@@ -3,6 +3,8 @@
 #include <malloc.h>
 #include <spdlog/spdlog.h>
 
+#include <csignal>
+
 #include "apps/node/node_host.hpp"
 #include "apps/node/port_mapper.hpp"
 #include "apps/node/position_count.hpp"
@@ -11,9 +13,11 @@
 #include "apps/node/status_server.hpp"
 #include "core/async.hpp"
 #include "core/page_arena.hpp"
+#include "core/units.hpp"
 #include "node/node.hpp"
 #include "storage/file_state_store.hpp"
 #include "storage/segment_store.hpp"
+#include "transport/host_lookup.hpp"
 
 namespace larkspur::node_app {
 namespace {
@@ -23,7 +27,12 @@ constexpr uint64_t kDefaultMinFreeBytes = kGiB;
 constexpr uint64_t kMaxDefaultMinFreePercent = 5;
 constexpr Duration kIntentPollInterval = 2s;
 constexpr Duration kNameRefreshInterval = 5min;
+constexpr Duration kNameRetryInterval = 5s;
 constexpr Duration kMemoryTrimInterval = 20s;
+// A stalled disk must not keep the node from stopping.
+constexpr Duration kFinalSaveTimeout = 3s;
+
+using StopSignal = SharedResult<void>;
 
 // One arena, because each further one keeps its own freed memory. Message bodies stay in the heap
 // between requests, so that they are not faulted in again.
@@ -54,12 +63,39 @@ Task<> follow_intent_file(EventLoop& loop, Node& node, std::filesystem::path pat
   }
 }
 
-// A dynamic DNS name changes its address while the node runs.
-Task<> follow_advertised_name(NetworkContext context, Node& node, HostPort name) {
+bool is_unreachable(Node& node) {
+  return node.get_membership().get_reachability() == Reachability::kUnreachable;
+}
+
+void advertise_endpoint(Node& node, const Endpoint& endpoint) {
+  node.set_advertised_endpoint(endpoint);
+  if (is_unreachable(node)) node.recheck_reachability();
+}
+
+// The minimum address is stable under round-robin DNS, and prefers IPv4.
+Task<std::optional<Endpoint>> resolve_name(EventLoop& loop, HostPort name) {
+  const auto endpoints = co_await transport::resolve_host(loop, std::move(name));
+  if (endpoints) co_return std::ranges::min(*endpoints);
+  spdlog::warn("{}; retrying", endpoints.error().message);
+  co_return std::nullopt;
+}
+
+// A machine often starts its services before its name server answers.
+Task<Endpoint> wait_for_name(EventLoop& loop, HostPort name) {
   while (true) {
-    co_await sleep_for(context.loop, kNameRefreshInterval);
-    const auto endpoints = co_await context.transport.resolve_host(name);
-    if (endpoints) node.set_advertised_endpoint(std::ranges::min(*endpoints));
+    if (const auto endpoint = co_await resolve_name(loop, name)) co_return *endpoint;
+    co_await sleep_for(loop, kNameRetryInterval);
+  }
+}
+
+// A dynamic DNS name changes its address while the node runs.
+Task<> follow_advertised_name(EventLoop& loop, Node& node, HostPort name,
+                              std::optional<Endpoint> advertised_endpoint) {
+  while (true) {
+    if (advertised_endpoint) co_await sleep_for(loop, kNameRefreshInterval);
+    const Endpoint endpoint = co_await wait_for_name(loop, name);
+    if (std::exchange(advertised_endpoint, endpoint) != endpoint)
+      advertise_endpoint(node, endpoint);
   }
 }
 
@@ -86,25 +122,10 @@ SegmentStoreOptions make_store_options(const NodeConfig& config, uint64_t disk_s
               std::min(kDefaultMinFreeBytes, disk_size / 100 * kMaxDefaultMinFreePercent))};
 }
 
-Task<Result<RouterOptions>> make_router_options(const NodeConfig& config, TlsTransport& transport) {
-  RouterOptions options{.listen_endpoint = *transport.get_listen_endpoint()};
-  if (config.advertise) {
-    CO_ASSIGN_OR_RETURN(const auto endpoints, co_await transport.resolve_host(*config.advertise));
-    // The minimum is stable under round-robin DNS, and prefers IPv4.
-    options.advertised_endpoint = std::ranges::min(endpoints);
-  }
-  co_return options;
-}
-
 PortMapperHooks make_port_mapper_hooks(Node& node) {
-  const auto is_unreachable = [&node] {
-    return node.get_membership().get_reachability() == Reachability::kUnreachable;
-  };
-  return {.is_unreachable = is_unreachable,
-          .advertise_port = [&node, is_unreachable](uint16_t port) {
-            node.set_advertised_endpoint(Endpoint{IpAddress::from_v4(0), port});
-            if (is_unreachable()) node.recheck_reachability();
-          }};
+  return {.is_unreachable = [&node] { return is_unreachable(node); },
+          .advertise_port =
+              [&node](uint16_t port) { advertise_endpoint(node, {IpAddress::from_v4(0), port}); }};
 }
 
 void publish_status_url(const NodeConfig& config, const std::string& url) {
@@ -115,19 +136,31 @@ void publish_status_url(const NodeConfig& config, const std::string& url) {
   if (!written) spdlog::warn("{}", written.error().message);
 }
 
-// Returns only if the node cannot start. Cancelling it stops the node.
+// Returns if the node cannot start, or after `stop` once the history is saved.
 Task<Result<>> serve_node(AsioLoop& loop, const NodeConfig& config, NodeHost& host,
-                          const TransportDecorator& decorate_transport) {
-  CO_ASSIGN_OR_RETURN(const NodeIdentity identity, co_await wait_for_registration(host));
+                          const NodeIdentity& identity,
+                          const TransportDecorator& decorate_transport, StopSignal stop) {
+  if (const Result<> checked = co_await host.check_payout_account(); !checked) {
+    spdlog::warn("{}", checked.error().message);
+  }
   const NetworkConfig& network = host.get_network();
-  FileStateStore state(loop, config.data_directory / kStateDirectoryName);
+  FileStateStore state(loop, host.get_directory(), kStateDirectoryName);
   CO_RETURN_IF_ERROR(co_await check_state_versions(state));
+  History history = History::from_json((co_await state.load_value(kHistoryName)).value_or(""));
   CO_ASSIGN_OR_RETURN(const uint64_t disk_size, get_disk_size(config.data_directory));
   CO_ASSIGN_OR_RETURN(const auto chunks,
                       SegmentStore::open(loop, make_store_options(config, disk_size)));
 
+  if (const uint64_t room = chunks->get_usage().capacity_bytes; room < *config.capacity_bytes) {
+    spdlog::warn("the disk has room for {}, which is less than the capacity of {}",
+                 format_size(room), format_size(*config.capacity_bytes));
+  }
+
   NodeOptions options;
-  CO_ASSIGN_OR_RETURN(options.routing, co_await make_router_options(config, host.get_transport()));
+  options.routing.listen_endpoint = *host.get_transport().get_listen_endpoint();
+  if (config.advertise) {
+    options.routing.advertised_endpoint = co_await resolve_name(loop, *config.advertise);
+  }
   options.replication.position_count =
       choose_position_count(config, network.parameters, disk_size, identity.position_limit);
   RecordVerifier records({get_ed25519_scheme(), network}, network.parameters, kRecordCacheSize);
@@ -143,21 +176,44 @@ Task<Result<>> serve_node(AsioLoop& loop, const NodeConfig& config, NodeHost& ho
   PortMapper port_mapper(loop, listen_endpoint,
                          is_port_mapping_enabled(config, network.parameters, listen_endpoint),
                          make_port_mapper_hooks(node));
-  StatusPages pages(context, node, *chunks, state, port_mapper);
-  CO_ASSIGN_OR_RETURN(const auto status_server,
-                      StatusServer::start(loop, config.status_listen, pages));
-  publish_status_url(config, status_server->get_url());
+  EarningsCache earnings(loop, [&host] { return host.fetch_earnings(); });
+  HistoryRecorder recorder(context, std::move(history), *chunks, state, earnings);
+  StatusPages pages(context, {config, node, *chunks, port_mapper, earnings, recorder});
+  StatusServer status_server(loop, pages);
+  CO_RETURN_IF_ERROR(status_server.start_listening(config));
+  publish_status_url(config, status_server.get_url());
 
   TaskScope tasks(loop);
   tasks.spawn(trim_memory_periodically(loop));
   tasks.spawn(follow_intent_file(loop, node, config.data_directory / kIntentFileName));
-  if (config.advertise) tasks.spawn(follow_advertised_name(context, node, *config.advertise));
-  co_await tasks.wait_for_all();
+  if (config.advertise) {
+    tasks.spawn(
+        follow_advertised_name(loop, node, *config.advertise, options.routing.advertised_endpoint));
+  }
+  co_await stop.wait_for_result();
+  const auto saved = co_await run_with_timeout(loop, kFinalSaveTimeout, recorder.save_history());
+  if (!saved) spdlog::warn("cannot save the history: {}", saved.error().message);
   co_return Result<>();
 }
 
-Task<Result<>> wait_for_stop(AsioLoop& loop) {
+Task<> forward_stop_signal(AsioLoop& loop, StopSignal stop) {
   spdlog::info("stopping on signal {}", co_await loop.wait_for_stop_signal());
+  stop.set_result({});
+}
+
+struct RegisteredHost {
+  std::unique_ptr<NodeHost> host;
+  NodeIdentity identity;
+};
+
+// Waits without a timeout for the name server and the ledger.
+Task<Result<>> prepare_host(AsioLoop& loop, const NodeConfig& config,
+                            std::optional<RegisteredHost>& result) {
+  co_await wait_for_name(loop, config.listen);
+  co_await wait_for_name(loop, config.status_listen.value_or(kDefaultStatusListen));
+  CO_ASSIGN_OR_RETURN(auto host, NodeHost::open(loop, config));
+  CO_ASSIGN_OR_RETURN(NodeIdentity identity, co_await wait_for_registration(*host));
+  result = {std::move(host), std::move(identity)};
   co_return Result<>();
 }
 
@@ -165,10 +221,18 @@ Task<Result<>> wait_for_stop(AsioLoop& loop) {
 
 Result<> run_node(const NodeConfig& config, const TransportDecorator& decorate_transport) {
   configure_allocator();
+  // A closed terminal or a log rotation must not take the node's chunks offline.
+  std::signal(SIGHUP, SIG_IGN);
   AsioLoop loop;
-  ASSIGN_OR_RETURN(const auto host, NodeHost::open(loop, config));
+  const StopSignal stop(loop);
+  Task<> signal_handler = forward_stop_signal(loop, stop);
+  signal_handler.start();
+  std::optional<RegisteredHost> registered;
+  RETURN_IF_ERROR(
+      loop.run_task(race(loop, stop.wait_for_result(), prepare_host(loop, config, registered))));
+  if (!registered) return {};
   return loop.run_task(
-      race(loop, wait_for_stop(loop), serve_node(loop, config, *host, decorate_transport)));
+      serve_node(loop, config, *registered->host, registered->identity, decorate_transport, stop));
 }
 
 }  // namespace larkspur::node_app

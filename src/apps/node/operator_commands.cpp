@@ -3,13 +3,13 @@
 #include <spdlog/spdlog.h>
 
 #include "apps/node/data_directory.hpp"
+#include "apps/node/health.hpp"
 #include "apps/node/status_client.hpp"
 #include "core/units.hpp"
 
 namespace larkspur::node_app {
 namespace {
 
-// The first request for the status makes the node ask the ledger.
 constexpr Duration kEarningsTimeout = 2s;
 constexpr Duration kProgressInterval = 10s;
 // The node may run as another user than the command.
@@ -59,6 +59,9 @@ Result<CommandOutput> show_status(const NodeConfig& config) {
   add_row("Repair backlog", describe_backlog(status));
   add_row("Earned", describe_earnings(status));
   add_row("Dashboard", client.get_url() + "/");
+  for (const Finding& finding : assess_health(status)) {
+    if (finding.verdict != Verdict::kOk) add_row("Warning", finding.message);
+  }
   return CommandOutput{status.json, text};
 }
 

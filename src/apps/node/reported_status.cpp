@@ -17,6 +17,7 @@ ReportedStatus read_members(const Json& json, NodeState state) {
                         .is_leaving = json.at("is_leaving"),
                         .is_safe_to_switch_off = json.at("is_safe_to_switch_off"),
                         .uptime = from_seconds(json.at("uptime_seconds")),
+                        .configured_capacity_bytes = json.at("configured_capacity_bytes"),
                         .position_count = json.at("position_count"),
                         .peer_count = json.at("peer_count"),
                         .corrupt_chunk_count = json.at("corrupt_chunk_count"),

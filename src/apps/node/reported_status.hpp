@@ -4,6 +4,7 @@
 #include <string>
 
 #include "apps/cli/command_output.hpp"
+#include "apps/node/earnings_cache.hpp"
 #include "node/node_status.hpp"
 
 namespace larkspur::node_app {
@@ -22,6 +23,7 @@ struct ReportedStatus {
   bool is_safe_to_switch_off = false;
   Duration uptime{};
   StoreUsage usage;
+  uint64_t configured_capacity_bytes = 0;
   uint64_t position_count = 0;
   uint64_t peer_count = 0;
   uint64_t corrupt_chunk_count = 0;

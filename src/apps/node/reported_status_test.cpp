@@ -15,16 +15,17 @@ NodeStatus make_status() {
 
 TEST(ReportedStatusTest, ReadsWhatTheNodeWrites) {
   NodeStatus status = make_status();
-  auto reported = ReportedStatus::from_json(format_status(status, 90s, "off"));
+  ProcessStatus process{.uptime = 90s};
+  auto reported = ReportedStatus::from_json(format_status(status, process));
   ASSERT_TRUE(reported);
   EXPECT_EQ(reported->state, NodeState::kSyncing);
   EXPECT_EQ(reported->state_reason, "catching up");
   EXPECT_EQ(reported->uptime, 90s);
   EXPECT_FALSE(reported->earnings);
 
-  status.earnings = {.earned_amount{7}, .passed_audit_count = 2, .failed_audit_count = 1};
+  process.earnings = {.earned_amount{7}, .passed_audit_count = 2, .failed_audit_count = 1};
   status.replication.backlog_duration = 5s;
-  reported = ReportedStatus::from_json(format_status(status, 90s, "off"));
+  reported = ReportedStatus::from_json(format_status(status, process));
   ASSERT_TRUE(reported && reported->earnings);
   EXPECT_EQ(reported->earnings->earned_amount, Amount{7});
   EXPECT_EQ(reported->earnings->failed_audit_count, 1);
@@ -35,7 +36,7 @@ TEST(ReportedStatusTest, RefusesThePageOfAnotherProgram) {
   EXPECT_FALSE(ReportedStatus::from_json(Json::parse("<html>", nullptr, false)));
   EXPECT_FALSE(ReportedStatus::from_json({{"state", "active"}}));
   for (const char* name : {"state", "peer_count"}) {
-    Json json = format_status(make_status(), 0s, "off");
+    Json json = format_status(make_status(), {});
     json[name] = "many";
     EXPECT_FALSE(ReportedStatus::from_json(json)) << name;
   }

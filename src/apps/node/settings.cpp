@@ -1,14 +1,24 @@
 #include "apps/node/settings.hpp"
 
 #include <algorithm>
+#include <iterator>
+#include <sstream>
 
 #include "apps/cli/options.hpp"
+#include "core/unicode.hpp"
 #include "protocol/network_config.hpp"
 
 namespace larkspur::node_app {
 namespace {
 
-Result<std::string> parse_text(std::string_view text) { return std::string(trim_text(text)); }
+Result<std::string> parse_token(std::string_view text) { return clean_pasted_token(text); }
+
+Result<std::vector<std::string>> parse_names(std::string_view text) {
+  std::string list = clean_pasted_text(text);
+  std::ranges::replace(list, ',', ' ');
+  std::istringstream names(list);
+  return std::vector(std::istream_iterator<std::string>(names), {});
+}
 
 Result<std::filesystem::path> parse_path(std::string_view text) { return text; }
 
@@ -27,7 +37,6 @@ Result<size_t> parse_position_count(std::string_view text) {
 }
 
 Result<PortMappingMode> parse_port_mapping(std::string_view text) {
-  text = trim_text(text);
   if (text == "auto") return PortMappingMode::kAuto;
   if (text == "on") return PortMappingMode::kOn;
   if (text == "off") return PortMappingMode::kOff;
@@ -35,7 +44,7 @@ Result<PortMappingMode> parse_port_mapping(std::string_view text) {
 }
 
 Result<NodeId> parse_node_id(std::string_view text) {
-  if (const auto id = NodeId::from_hex(trim_text(text))) return *id;
+  if (const auto id = NodeId::from_hex(clean_pasted_token(text))) return *id;
   return make_error(ErrorCode::kInvalidArgument, "'{}' is not 64 hexadecimal digits", text);
 }
 
@@ -78,6 +87,10 @@ const std::vector<Setting>& list_settings() {
        "The endpoint of the read-only dashboard and metrics, which have no password (default: "
        "127.0.0.1:7380, or a free port if that is taken)",
        assign_member<&NodeConfig::status_listen, HostPort::from_text>},
+      {"status_hosts", "NAMES", "nas.local, nas",
+       "The host names, besides localhost and IP addresses, by which a browser or Prometheus may "
+       "address the dashboard",
+       assign_member<&NodeConfig::status_hosts, parse_names>},
       {"port_mapping", "auto|on|off", "auto",
        "Whether an unreachable node asks its router for a port by NAT-PMP and UPnP; auto does not "
        "on a test network, a loopback address or with an advertised endpoint (default: auto)",
@@ -95,7 +108,7 @@ const std::vector<Setting>& list_settings() {
       {"node_id", "ID", "", "Refuse to start unless the data directory holds this identity",
        assign_member<&NodeConfig::node_id, parse_node_id>},
       {"invite", "TOKEN", "", "The invitation token, for the first start only",
-       assign_member<&NodeConfig::invitation_token, parse_text>},
+       assign_member<&NodeConfig::invitation_token, parse_token>},
       {"payout_account", "ACCOUNT", "",
        "The account for the earnings, as 'larkspur init' prints it, for the first start only",
        assign_member<&NodeConfig::payout_account, AccountId::from_text>},
@@ -108,7 +121,8 @@ Result<NodeConfig> parse_config(const SettingValues& values) {
   for (const Setting& setting : list_settings()) {
     const auto value = values.find(setting.key);
     if (value == values.end()) continue;
-    if (const auto assigned = setting.assign(config, value->second); !assigned) {
+    const std::string text = setting.is_path() ? value->second : clean_pasted_text(value->second);
+    if (const auto assigned = setting.assign(config, text); !assigned) {
       return make_error(ErrorCode::kInvalidArgument, "{}: {}", setting.key,
                         assigned.error().message);
     }

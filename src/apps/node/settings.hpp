@@ -24,6 +24,7 @@ struct NodeConfig {
   HostPort listen{"0.0.0.0", 7400};
   std::optional<HostPort> advertise;
   std::optional<HostPort> status_listen;
+  std::vector<std::string> status_hosts;
   PortMappingMode port_mapping = PortMappingMode::kAuto;
   std::optional<uint64_t> upload_limit;
   std::optional<uint64_t> download_limit;

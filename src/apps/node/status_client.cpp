@@ -1,12 +1,12 @@
 #include "apps/node/status_client.hpp"
 
-#include <httplib.h>
 #include <unistd.h>
 
 #include <thread>
 
 #include "apps/node/data_directory.hpp"
 #include "apps/node/status_server.hpp"
+#include "http/client.hpp"
 
 namespace larkspur::node_app {
 namespace {
@@ -34,12 +34,8 @@ StatusClient::StatusClient(const NodeConfig& config)
       node_id_(config.node_id ? config.node_id : read_node_id(config.data_directory)) {}
 
 Result<ReportedStatus> StatusClient::fetch_status() const {
-  httplib::Client client(url_);
-  client.set_connection_timeout(kRequestTimeout);
-  client.set_read_timeout(kRequestTimeout);
-  const auto response = client.Get("/status");
-  auto status =
-      ReportedStatus::from_json(Json::parse(response ? response->body : "", nullptr, false));
+  const auto body = http::fetch_url(url_ + "/status?max_age=1", kRequestTimeout);
+  auto status = ReportedStatus::from_json(Json::parse(body.value_or(""), nullptr, false));
   if (status && (!node_id_ || status->node_id == node_id_->to_hex())) return std::move(*status);
   if (is_forbidden(data_directory_)) {
     return make_error(ErrorCode::kPermissionDenied,

@@ -1,42 +1,39 @@
 #pragma once
 
-#include "apps/node/history.hpp"
+#include "apps/node/history_recorder.hpp"
 #include "apps/node/port_mapper.hpp"
+#include "apps/node/status_report.hpp"
 #include "apps/node/status_server.hpp"
-#include "core/task_scope.hpp"
 #include "node/node.hpp"
 
 namespace larkspur::node_app {
 
-// Produces the pages of the status server, and records the history that the dashboard plots.
+// Produces the pages of the status server.
 class StatusPages final : public PageSource {
  public:
-  // The arguments outlive this object.
-  StatusPages(NetworkContext context, Node& node, ChunkStore& chunks, StateStore& state,
-              const PortMapper& port_mapper);
+  // These outlive the StatusPages.
+  struct Sources {
+    const NodeConfig& config;
+    Node& node;
+    ChunkStore& chunks;
+    const PortMapper& port_mapper;
+    EarningsCache& earnings;
+    const HistoryRecorder& history;
+  };
 
-  Task<Result<Page>> get_page(PageRequest request) override;
+  StatusPages(NetworkContext context, Sources sources)
+      : context_(context), sources_(sources), start_time_(context.loop.get_time()) {}
+
+  Task<Result<Page>> get_page(http::Request request) override;
 
  private:
-  NodeStatus get_node_status();
-  Duration get_uptime() const { return context_.loop.get_time() - start_time_; }
-  Json describe_status();
+  Task<Result<ProcessStatus>> get_process_status(const http::Request& request);
   Json describe_peers() const;
   Task<Result<Page>> list_chunks(std::string after_text);
-  Json describe_history() const;
-  HistorySample take_sample() const;
-  Task<> record_history();
 
   NetworkContext context_;
-  Node& node_;
-  ChunkStore& chunks_;
-  StateStore& state_;
-  const PortMapper& port_mapper_;
+  Sources sources_;
   TimePoint start_time_;
-  History history_;
-  HistorySample previous_totals_;  // The last sample of the previous process.
-  std::optional<Amount> earned_amount_;
-  TaskScope tasks_;
 };
 
 }  // namespace larkspur::node_app

@@ -2,6 +2,8 @@
 
 #include <vector>
 
+#include "apps/node/health.hpp"
+
 namespace larkspur::node_app {
 namespace {
 
@@ -16,13 +18,13 @@ struct Figure {
   std::string_view description;
 };
 
-std::vector<Figure> list_figures(const NodeStatus& status, Duration uptime) {
+std::vector<Figure> list_figures(const NodeStatus& status, const ProcessStatus& process) {
   using enum Kind;
   const ReplicationStatus& repair = status.replication;
   const ChunkServiceStatistics& service = status.chunk_service;
-  const std::optional<Earnings>& earnings = status.earnings;
+  const std::optional<Earnings>& earnings = process.earnings;
   return {
-      {"uptime_seconds", kGauge, uptime / 1s, "Time since the process started"},
+      {"uptime_seconds", kGauge, process.uptime / 1s, "Time since the process started"},
       {"position_count", kGauge,
        std::popcount(status.record->active_mask | status.record->parent_mask),
        "Active bands of positions"},
@@ -32,6 +34,8 @@ std::vector<Figure> list_figures(const NodeStatus& status, Duration uptime) {
       {"stored_bytes", kGauge, status.usage.stored_bytes, "Size of the stored chunks"},
       {"capacity_bytes", kGauge, status.usage.capacity_bytes,
        "The configured capacity, or less if the disk has less room"},
+      {"configured_capacity_bytes", kGauge, process.configured_capacity_bytes,
+       "The capacity setting"},
       {"price", kGauge, status.price.value, "The price that the node quotes for a chunk"},
       {"earned_amount", kCounter, earnings ? Json(earnings->earned_amount.value) : Json(),
        "Earnings in all epochs"},
@@ -107,7 +111,7 @@ std::string format_metric_header(std::string_view name, Kind kind, std::string_v
 
 }  // namespace
 
-Json format_status(const NodeStatus& status, Duration uptime, std::string_view port_mapping) {
+Json format_status(const NodeStatus& status, const ProcessStatus& process) {
   const NodeRecord& record = *status.record;
   Json positions = Json::array();
   // Positions are padded to the length of an address, so that the two can be compared.
@@ -115,25 +119,34 @@ Json format_status(const NodeStatus& status, Duration uptime, std::string_view p
     positions.push_back(fmt::format("{:016x}{:048}", position, 0));
   }
   Json json = {{"node_id", record.id.to_hex()},
+               {"version", LARKSPUR_VERSION},
                {"state", get_state_name(record.state)},
                {"state_reason", status.state_reason},
                {"endpoint", record.endpoint.to_text()},
                {"positions", positions},
-               {"port_mapping", port_mapping},
+               {"port_mapping", process.port_mapping},
                {"is_leaving", status.replication.is_leaving},
                {"is_safe_to_switch_off", status.replication.is_safe_to_switch_off}};
-  for (const Figure& figure : list_figures(status, uptime)) json[figure.key] = figure.value;
+  for (const Figure& figure : list_figures(status, process)) json[figure.key] = figure.value;
+  for (const Finding& finding : assess_health(*ReportedStatus::from_json(json))) {
+    json["checks"].push_back(finding.to_json());
+  }
   return json;
 }
 
-std::string format_metrics(const NodeStatus& status, Duration uptime) {
+std::string format_metrics(const NodeStatus& status, const ProcessStatus& process) {
   const std::string state_name = fmt::format("{}state", kMetricPrefix);
   std::string text = format_metric_header(state_name, Kind::kGauge, "1 for the current state");
   for (const NodeState state : kNodeStates) {
     text += fmt::format("{}{{state=\"{}\"}} {:d}\n", state_name, get_state_name(state),
                         state == status.record->state);
   }
-  for (const Figure& figure : list_figures(status, uptime)) {
+  const auto is_problem = [](const Json& check) { return check["verdict"] != "ok"; };
+  const Json checks = format_status(status, process)["checks"];
+  std::vector<Figure> figures = list_figures(status, process);
+  figures.push_back({"problem_count", Kind::kGauge, std::ranges::count_if(checks, is_problem),
+                     "Checks of 'larkspur-node doctor' that warn or fail"});
+  for (const Figure& figure : figures) {
     if (figure.value.is_null()) continue;
     const std::string name = make_metric_name(figure);
     text += format_metric_header(name, figure.kind, figure.description);

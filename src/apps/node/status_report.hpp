@@ -4,6 +4,7 @@
 #include <string>
 
 #include "apps/cli/command_output.hpp"
+#include "apps/node/earnings_cache.hpp"
 #include "node/node_status.hpp"
 
 // One table of figures, as JSON and as Prometheus text.
@@ -13,7 +14,15 @@ inline constexpr std::array kNodeStates = {NodeState::kProbing, NodeState::kUnre
                                            NodeState::kSyncing, NodeState::kActive,
                                            NodeState::kLeaving};
 
-Json format_status(const NodeStatus& status, Duration uptime, std::string_view port_mapping);
-std::string format_metrics(const NodeStatus& status, Duration uptime);
+// What the process knows besides the status of its Node.
+struct ProcessStatus {
+  Duration uptime{};
+  std::string port_mapping;
+  uint64_t configured_capacity_bytes = 0;
+  std::optional<Earnings> earnings;  // Absent unless the ledger has answered recently.
+};
+
+Json format_status(const NodeStatus& status, const ProcessStatus& process);
+std::string format_metrics(const NodeStatus& status, const ProcessStatus& process);
 
 }  // namespace larkspur::node_app

@@ -1,18 +1,12 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 #include <string>
 
-#include "core/endpoint.hpp"
-#include "transport/asio_loop.hpp"
+#include "apps/node/settings.hpp"
+#include "http/server.hpp"
 
 namespace larkspur::node_app {
-
-struct PageRequest {
-  std::string path;
-  std::string after;  // The query parameter, or empty.
-};
 
 struct Page {
   std::string content_type;
@@ -22,22 +16,27 @@ struct Page {
 class PageSource {
  public:
   virtual ~PageSource() = default;
-  // Runs on the loop. kNotFound is status 404, kInvalidArgument 400 and any other error 503.
-  virtual Task<Result<Page>> get_page(PageRequest request) = 0;
+  virtual Task<Result<Page>> get_page(http::Request request) = 0;
 };
 
-// A read-only HTTP server. Its own threads handle the sockets, so a slow browser cannot delay the
-// loop. Create and destroy it on the loop's thread.
-class StatusServer {
+// Serves the pages of a PageSource over HTTP, read-only.
+class StatusServer final : http::Handler {
  public:
-  // Without `endpoint` it listens on kDefaultStatusListen, or on a free port if that is taken.
-  static Result<std::unique_ptr<StatusServer>> start(AsioLoop& loop,
-                                                     const std::optional<HostPort>& endpoint,
-                                                     PageSource& pages);
-  virtual ~StatusServer() = default;
+  StatusServer(AsioLoop& loop, PageSource& pages) : loop_(loop), pages_(pages), tasks_(loop) {}
 
-  // Returns the base URL, without a final slash.
-  virtual std::string get_url() const = 0;
+  // Without status_listen it listens on kDefaultStatusListen, or on a free port if that is taken.
+  Result<> start_listening(const NodeConfig& config);
+  // Returns the base URL, without a final slash. The server must be listening.
+  std::string get_url() const;
+
+ private:
+  Task<Result<>> handle_request(http::Connection& connection, http::Request request) override;
+  Task<Result<>> send_refusal(http::Connection& connection, Error error) override;
+
+  AsioLoop& loop_;
+  PageSource& pages_;
+  std::unique_ptr<http::Server> server_;
+  TaskScope tasks_;
 };
 
 // Returns the base URL at which a program on this machine reaches a server on `endpoint`.

@@ -3,10 +3,8 @@
 const REFRESH_INTERVAL_MS = 3000;
 const BYTE_UNITS = ["B", "KiB", "MiB", "GiB", "TiB", "PiB"];
 const CHART_MARGIN = { left: 72, right: 4, top: 8, bottom: 22 };
-const STATE_SUMMARIES = {
-  active: "The node is reachable, stores footage and earns for holding it.",
-  offline: "The node does not answer. The figures below are the last ones that it reported.",
-};
+const HEALTHY_SUMMARY = "The node is reachable, stores footage and earns for holding it.";
+const OFFLINE_SUMMARY = "The node does not answer. The figures below are the last ones that it reported.";
 
 let rangeSeconds = 3600;
 let samples = [];
@@ -42,16 +40,29 @@ function showTile(id, value, detail) {
   getElement(`${id}-detail`).textContent = detail;
 }
 
-function showState(state, reason) {
-  const warning = state === "unreachable" ? "The node earns nothing until it is reachable: " : "";
-  getElement("banner").dataset.state = state;
+function showBanner(state, verdict, messages) {
+  getElement("banner").dataset.verdict = verdict;
   getElement("state").textContent = state;
-  getElement("state-reason").textContent = warning + (reason || STATE_SUMMARIES[state] || "");
+  getElement("state-reason").replaceChildren(...messages.map(
+    (textContent) => Object.assign(document.createElement("p"), { textContent })));
+}
+
+function showHealth({ state, checks }) {
+  const problems = checks.filter((check) => check.verdict !== "ok");
+  const messages = problems.map((check) => `${check.message}.`);
+  if (problems.some((check) => check.verdict === "failed")) {
+    showBanner(state === "active" ? "isolated" : state, "failed",
+      ["The node earns nothing until it is reachable.", ...messages]);
+  } else if (problems.length > 0) {
+    showBanner(state, "warning", messages);
+  } else {
+    showBanner(state, "ok", [HEALTHY_SUMMARY]);
+  }
 }
 
 function showEarnings(status) {
   if (status.earned_amount === null) {
-    for (const id of ["earned", "audits"]) showTile(id, "–", "The ledger has not answered yet");
+    for (const id of ["earned", "audits"]) showTile(id, "–", "The ledger does not answer");
     return;
   }
   showTile("earned", formatCount(status.earned_amount), "In all epochs, in the smallest unit");
@@ -73,6 +84,7 @@ function showDetails(status) {
     "Port mapping": status.port_mapping,
     "Positions": `${status.position_count} active, ${status.syncing_position_count} syncing`,
     "Peers": `${formatCount(status.peer_count)} verified`,
+    "Version": status.version,
     "Uptime": formatDuration(status.uptime_seconds),
     "Traffic since the start":
       `${formatBytes(status.received_bytes)} in, ${formatBytes(status.sent_bytes)} out`,
@@ -89,7 +101,7 @@ function showDetails(status) {
 
 function showStatus(status) {
   getElement("node-id").textContent = status.node_id;
-  showState(status.state, status.state_reason);
+  showHealth(status);
   showTile("stored", formatBytes(status.stored_bytes),
     `of ${formatBytes(status.capacity_bytes)}, in ${formatCount(status.chunk_count)} chunks`);
   getElement("fullness").value = status.stored_bytes / Math.max(status.capacity_bytes, 1);
@@ -167,12 +179,12 @@ async function fetchJson(path) {
 
 async function refreshPage() {
   try {
-    showStatus(await fetchJson("status"));
+    showStatus(await fetchJson("status?max_age=30"));
     ({ samples } = await fetchJson("history"));
     drawCharts();
   } catch (error) {
     console.error(error);
-    showState("offline", "");
+    showBanner("offline", "failed", [OFFLINE_SUMMARY]);
   }
   setTimeout(refreshPage, REFRESH_INTERVAL_MS);
 }

@@ -6,8 +6,8 @@
 #include <string_view>
 #include <vector>
 
-// The parts of HTTP and HTML syntax that the gateway reads and writes.
-namespace larkspur::gateway {
+// The parts of HTTP and HTML syntax that the servers read and write.
+namespace larkspur::http {
 
 struct ByteRange {
   uint64_t offset = 0;
@@ -29,6 +29,7 @@ bool matches_entity_tag(std::string_view header, std::string_view entity_tag,
 // other name may be a web page's own, rebound to this computer's address.
 bool is_allowed_host(std::string_view header, const std::vector<std::string>& allowed_names);
 
+// Returns nothing for a time outside the years 1970 to 9999.
 std::optional<std::string> format_http_date(int64_t unix_time_s);
 // Returns the Unix time in seconds of a date in any of HTTP's three formats.
 std::optional<int64_t> parse_http_date(const std::string& text);
@@ -37,9 +38,10 @@ std::optional<int64_t> parse_http_date(const std::string& text);
 std::string encode_percent(std::string_view bytes);
 std::optional<std::string> decode_percent(std::string_view text);
 
+// Returns the decoded value of the first parameter of `query` with `name`. A value with a malformed
+// escape is returned as it is.
+std::optional<std::string> find_parameter(std::string_view query, std::string_view name);
+
 std::string escape_html(std::string_view text);
 
-// Returns the media type for the extension of `file_name`. It is never one that can run scripts.
-std::string_view get_media_type(std::string_view file_name);
-
-}  // namespace larkspur::gateway
+}  // namespace larkspur::http

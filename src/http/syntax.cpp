@@ -1,17 +1,21 @@
-#include "gateway/http_syntax.hpp"
+#include "http/syntax.hpp"
+
+#include <fmt/chrono.h>
 
 #include <algorithm>
 #include <array>
 #include <boost/algorithm/string/predicate.hpp>
 #include <charconv>
 #include <ctime>
+#include <iomanip>
 #include <limits>
 #include <ranges>
+#include <sstream>
 
 #include "core/bytes.hpp"
 #include "core/endpoint.hpp"
 
-namespace larkspur::gateway {
+namespace larkspur::http {
 namespace {
 
 // The preferred format of a date, and the two obsolete ones.
@@ -21,7 +25,8 @@ constexpr std::array kDateFormats = {"%a, %d %b %Y %T GMT", "%A, %d-%b-%y %T GMT
 // A number too large for 64 bits is beyond the end of any file, so it saturates.
 std::optional<uint64_t> parse_position(std::string_view text) {
   uint64_t value = std::numeric_limits<uint64_t>::max();
-  if (text.empty() || std::from_chars(text.begin(), text.end(), value).ptr != text.end()) {
+  const char* end = text.data() + text.size();
+  if (text.empty() || std::from_chars(std::to_address(text.begin()), end, value).ptr != end) {
     return std::nullopt;
   }
   return value;
@@ -71,19 +76,22 @@ bool is_allowed_host(std::string_view header, const std::vector<std::string>& al
 }
 
 std::optional<std::string> format_http_date(int64_t unix_time_s) {
-  const std::time_t time = unix_time_s;
-  std::tm fields{};
-  if (gmtime_r(&time, &fields) == nullptr) return std::nullopt;
-  std::array<char, 64> text{};
-  return std::string(text.data(),
-                     std::strftime(text.data(), text.size(), kDateFormats.front(), &fields));
+  constexpr int64_t kMaxUnixTime = 253'402'300'799;
+  if (unix_time_s < 0 || unix_time_s > kMaxUnixTime) return std::nullopt;
+  return fmt::format("{:%a, %d %b %Y %H:%M:%S} GMT", fmt::gmtime(unix_time_s));
 }
 
 std::optional<int64_t> parse_http_date(const std::string& text) {
+  using namespace std::chrono;
   for (const char* format : kDateFormats) {
+    // std::get_time accepts input that ends before the format does, so a character follows.
+    std::istringstream stream(text + "$");
     std::tm fields{};
-    if (strptime(text.c_str(), format, &fields) == text.c_str() + text.size())
-      return timegm(&fields);
+    std::string rest;
+    if (!std::getline(stream >> std::get_time(&fields, format), rest) || rest != "$") continue;
+    const sys_days date = year(1900 + fields.tm_year) / (fields.tm_mon + 1) / fields.tm_mday;
+    return to_unix_seconds(date + hours(fields.tm_hour) + minutes(fields.tm_min) +
+                           seconds(fields.tm_sec));
   }
   return std::nullopt;
 }
@@ -113,6 +121,17 @@ std::optional<std::string> decode_percent(std::string_view text) {
   return bytes;
 }
 
+std::optional<std::string> find_parameter(std::string_view query, std::string_view name) {
+  for (const auto item : std::views::split(query, '&')) {
+    const std::string_view parameter(item.begin(), item.end());
+    if (parameter.substr(0, parameter.find('=')) != name) continue;
+    std::string value(parameter.substr(std::min(name.size() + 1, parameter.size())));
+    std::ranges::replace(value, '+', ' ');
+    return decode_percent(value).value_or(value);
+  }
+  return std::nullopt;
+}
+
 std::string escape_html(std::string_view text) {
   std::string html;
   for (const char character : text) {
@@ -122,30 +141,4 @@ std::string escape_html(std::string_view text) {
   return html;
 }
 
-std::string_view get_media_type(std::string_view file_name) {
-  using Rule = std::pair<std::string_view, std::string_view>;
-  constexpr std::array kRules = {Rule{"video/mp4", ".mp4 .m4v"},
-                                 Rule{"video/quicktime", ".mov"},
-                                 Rule{"video/webm", ".webm"},
-                                 Rule{"video/x-matroska", ".mkv"},
-                                 Rule{"video/mp2t", ".mts .m2ts"},
-                                 Rule{"application/mxf", ".mxf"},
-                                 Rule{"audio/wav", ".wav"},
-                                 Rule{"audio/mpeg", ".mp3"},
-                                 Rule{"audio/flac", ".flac"},
-                                 Rule{"audio/mp4", ".m4a"},
-                                 Rule{"image/jpeg", ".jpg .jpeg .thm"},
-                                 Rule{"image/png", ".png"},
-                                 Rule{"image/webp", ".webp"},
-                                 Rule{"text/plain; charset=utf-8",
-                                      ".txt .xml .xmp .json .csv .srt .edl .ale .mhl .html .svg"}};
-  for (const auto& [type, extensions] : kRules) {
-    for (const auto extension : std::views::split(extensions, ' ')) {
-      if (boost::iends_with(file_name, std::string_view(extension.begin(), extension.end())))
-        return type;
-    }
-  }
-  return "application/octet-stream";
-}
-
-}  // namespace larkspur::gateway
+}  // namespace larkspur::http

@@ -1,10 +1,8 @@
-#include "gateway/http_syntax.hpp"
+#include "http/syntax.hpp"
 
 #include <gmock/gmock.h>
 
-#include "gateway/pages.hpp"
-
-namespace larkspur::gateway {
+namespace larkspur::http {
 namespace {
 
 TEST(HttpSyntaxTest, ParsesSingleRanges) {
@@ -20,7 +18,9 @@ TEST(HttpSyntaxTest, ParsesEachDateFormat) {
                            "Sun Nov  6 08:49:37 1994"}) {
     EXPECT_EQ(parse_http_date(text), 784111777) << text;
   }
+  EXPECT_EQ(format_http_date(784111777), "Sun, 06 Nov 1994 08:49:37 GMT");
   EXPECT_FALSE(parse_http_date(""));
+  EXPECT_FALSE(parse_http_date("Sun, 06 Nov"));
   EXPECT_FALSE(parse_http_date("Sun, 06 Nov 1994 08:49:37 GMT, Sun, 06 Nov 1994 08:49:37 GMT"));
 }
 
@@ -55,17 +55,11 @@ TEST(HttpSyntaxTest, PercentEncodingKeepsEveryByte) {
   for (const char* text : {"%", "%4", "%zz"}) EXPECT_FALSE(decode_percent(text)) << text;
 }
 
-TEST(HttpSyntaxTest, ServesMarkupAsPlainText) {
-  EXPECT_EQ(get_media_type("A001.MOV"), "video/quicktime");
-  EXPECT_THAT(get_media_type("page.html"), testing::StartsWith("text/plain"));
-  EXPECT_EQ(get_media_type("page.xhtml"), "application/octet-stream");
-}
-
-TEST(PagesTest, EscapesNames) {
-  EXPECT_THAT(
-      render_listing_row({.metadata = {.name = "\"><b>\n\xff"}}),
-      testing::HasSubstr(R"(<a href="%22%3E%3Cb%3E%0A%FF">&#34;&#62;&#60;b&#62;\x0a\xff</a>)"));
+TEST(HttpSyntaxTest, FindsQueryParameters) {
+  EXPECT_EQ(find_parameter("links=a&link=b+c%2Fd&link=e", "link"), "b c/d");
+  EXPECT_EQ(find_parameter("a=1&download", "download"), "");
+  EXPECT_FALSE(find_parameter("", "link"));
 }
 
 }  // namespace
-}  // namespace larkspur::gateway
+}  // namespace larkspur::http

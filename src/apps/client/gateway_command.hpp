@@ -1,0 +1,18 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "apps/client/session.hpp"
+
+namespace larkspur::client_app {
+
+struct GatewayOptions {
+  HostPort listen_address{"127.0.0.1", 8080};
+  std::vector<std::string> allowed_hosts;
+};
+
+// Serves until it is cancelled.
+Task<Result<>> run_gateway(Session& session, GatewayOptions options);
+
+}  // namespace larkspur::client_app

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "core/task_scope.hpp"
+#include "protocol/types.hpp"
+
+namespace larkspur::node_app {
+
+struct Earnings {
+  Amount earned_amount;
+  uint64_t passed_audit_count = 0;
+  uint64_t failed_audit_count = 0;
+};
+
+// The ledger's last answer about this node. It asks on demand, so a node that nobody watches never
+// calls the ledger.
+class EarningsCache {
+ public:
+  using FetchFunction = std::function<Task<Result<Earnings>>()>;
+
+  EarningsCache(EventLoop& loop, FetchFunction fetch)
+      : loop_(loop), fetch_(std::move(fetch)), refreshed_(loop), tasks_(loop) {}
+
+  // Returns an answer that is at most `max_age` old, or nothing. If it has none, it asks the
+  // ledger, and waits a moment unless the previous request failed.
+  Task<std::optional<Earnings>> get_earnings(Duration max_age);
+  // Returns the amount in the last answer, of any age.
+  std::optional<Amount> get_last_amount() const { return last_amount_; }
+
+ private:
+  Task<> refresh_earnings();
+
+  EventLoop& loop_;
+  FetchFunction fetch_;
+  // The result and the end of the last request.
+  std::optional<Earnings> earnings_;
+  std::optional<TimePoint> refresh_time_;
+  std::optional<Amount> last_amount_;
+  Condition refreshed_;
+  TaskScope tasks_;
+};
+
+}  // namespace larkspur::node_app

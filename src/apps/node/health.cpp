@@ -1,0 +1,97 @@
+#include "apps/node/health.hpp"
+
+#include "core/units.hpp"
+
+namespace larkspur::node_app {
+namespace {
+
+bool has_passed_self_check(const ReportedStatus& status) {
+  return status.state != NodeState::kProbing && status.state != NodeState::kUnreachable;
+}
+
+Finding check_reachability(const ReportedStatus& status) {
+  if (is_reachable(status)) {
+    return {"reachability", Verdict::kOk,
+            fmt::format("other nodes can dial {} (port mapping: {})", status.endpoint,
+                        status.port_mapping)};
+  }
+  if (has_passed_self_check(status)) {
+    return {"reachability", Verdict::kFailed,
+            "the node has lost contact with all other nodes; check this machine's internet "
+            "connection"};
+  }
+  return {"reachability", Verdict::kFailed,
+          fmt::format("{} (port mapping: {})", status.state_reason, status.port_mapping)};
+}
+
+Finding check_state(const ReportedStatus& status) {
+  const std::string& reason = status.state_reason;
+  const bool is_active =
+      status.state == NodeState::kActive && status.position_count != 0 && reason.empty();
+  return {
+      "state", is_active ? Verdict::kOk : Verdict::kWarning,
+      fmt::format("{} with {} active positions and {} peers{}", get_state_name(status.state),
+                  status.position_count, status.peer_count, reason.empty() ? "" : ": " + reason)};
+}
+
+Finding check_disk(const ReportedStatus& status) {
+  const uint64_t capacity = status.usage.capacity_bytes;
+  const std::string usage =
+      fmt::format("{} of {} used", format_size(status.usage.stored_bytes), format_size(capacity));
+  if (status.corrupt_chunk_count != 0) {
+    return {"disk", Verdict::kWarning,
+            fmt::format("{}; corrupt chunks since the start: {}, so check the disk's health", usage,
+                        status.corrupt_chunk_count)};
+  }
+  if (capacity < status.configured_capacity_bytes) {
+    return {"disk", Verdict::kWarning,
+            fmt::format("{}; the disk has no room for the configured {}, so free some space or "
+                        "lower capacity",
+                        usage, format_size(status.configured_capacity_bytes))};
+  }
+  return {"disk", Verdict::kOk, usage};
+}
+
+Finding check_ledger(const ReportedStatus& status) {
+  if (!status.earnings) {
+    return {"ledger", Verdict::kWarning,
+            "the ledger does not answer; the node serves without it, but audits and earnings "
+            "pause. If this lasts, tell the network's administrator"};
+  }
+  const Earnings& earnings = *status.earnings;
+  const std::string summary =
+      fmt::format("earned {}; audits: {} passed, {} failed", earnings.earned_amount.value,
+                  earnings.passed_audit_count, earnings.failed_audit_count);
+  if (earnings.failed_audit_count <= earnings.passed_audit_count) {
+    return {"ledger", Verdict::kOk, summary};
+  }
+  return {"ledger", Verdict::kWarning,
+          summary + "; most audits fail, so check the disk and raise download_limit"};
+}
+
+}  // namespace
+
+std::string_view Finding::get_verdict_name() const {
+  if (verdict == Verdict::kOk) return "ok";
+  return verdict == Verdict::kWarning ? "warning" : "failed";
+}
+
+Json Finding::to_json() const {
+  return {{"check", check}, {"verdict", get_verdict_name()}, {"message", message}};
+}
+
+bool is_reachable(const ReportedStatus& status) {
+  return has_passed_self_check(status) && status.peer_count != 0;
+}
+
+std::vector<Finding> assess_health(const ReportedStatus& status) {
+  std::vector<Finding> findings = {
+      {"process", Verdict::kOk, "running for " + format_duration(status.uptime)},
+      check_reachability(status)};
+  if (is_reachable(status)) findings.push_back(check_state(status));
+  findings.push_back(check_disk(status));
+  findings.push_back(check_ledger(status));
+  return findings;
+}
+
+}  // namespace larkspur::node_app

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "apps/node/reported_status.hpp"
+
+// The one judgement of a running node, which the dashboard, the metrics and the commands all show.
+namespace larkspur::node_app {
+
+// A node with a failed check earns nothing.
+enum class Verdict { kOk, kWarning, kFailed };
+
+struct Finding {
+  std::string check;
+  Verdict verdict;
+  std::string message;  // With the remedy, unless the verdict is kOk.
+
+  std::string_view get_verdict_name() const;
+  Json to_json() const;
+};
+
+// Returns whether the node has passed its self-check and still has contact with another node.
+bool is_reachable(const ReportedStatus& status);
+
+std::vector<Finding> assess_health(const ReportedStatus& status);
+
+}  // namespace larkspur::node_app

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "apps/node/earnings_cache.hpp"
+#include "apps/node/history.hpp"
+#include "protocol/chunk_store.hpp"
+#include "protocol/state_store.hpp"
+#include "rpc/network_context.hpp"
+
+namespace larkspur::node_app {
+
+// Samples and saves the History, and continues its totals across restarts.
+class HistoryRecorder {
+ public:
+  // The references outlive this object. `history` is the saved one.
+  HistoryRecorder(NetworkContext context, History history, const ChunkStore& chunks,
+                  StateStore& state, EarningsCache& earnings);
+
+  // Both include a sample of the present.
+  Json to_json() const;
+  Task<Result<>> save_history();
+
+ private:
+  HistorySample take_sample() const;
+  Task<> record_samples();
+  Task<> save_periodically();
+
+  NetworkContext context_;
+  History history_;
+  HistorySample previous_totals_;  // The last sample of the previous process.
+  const ChunkStore& chunks_;
+  StateStore& state_;
+  EarningsCache& earnings_;
+  TaskScope tasks_;
+};
+
+}  // namespace larkspur::node_app

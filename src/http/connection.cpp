@@ -1,0 +1,158 @@
+#include "http/connection.hpp"
+
+#include <array>
+#include <boost/algorithm/string/case_conv.hpp>
+#include <boost/beast/http/parser.hpp>
+#include <boost/beast/http/string_body.hpp>
+
+#include "core/async.hpp"
+#include "core/bytes.hpp"
+#include "core/scope_exit.hpp"
+#include "http/syntax.hpp"
+
+namespace larkspur::http {
+namespace {
+
+namespace beast = boost::beast::http;
+using Parser = beast::request_parser<beast::string_body>;
+
+// A path of 4 KiB, percent-encoded, and the other headers.
+constexpr uint32_t kMaxHeaderSize = 32 * kKiB;
+// The property list of a WebDAV request.
+constexpr uint64_t kMaxBodySize = 64 * kKiB;
+constexpr Duration kRequestTimeout = 30s;
+// A paused player stops reading. A Server that needs its slot closes the connection sooner.
+constexpr Duration kSendTimeout = 12h;
+constexpr Duration kLingerTimeout = 2s;
+
+Result<Request> convert_request(const beast::request_header<>& header) {
+  const size_t host_count = header.count(beast::field::host);
+  if (host_count > 1 || (host_count == 0 && header.version() >= 11)) {
+    return make_error(ErrorCode::kInvalidArgument, "the request has {} Host headers, expected 1",
+                      host_count);
+  }
+  Request request{.method = header.method_string(), .host = header[beast::field::host]};
+  for (const auto& line : header) {
+    std::string& value = request.headers[boost::to_lower_copy(std::string(line.name_string()))];
+    value.append(value.empty() ? "" : ", ").append(line.value());
+  }
+  std::string target = header.target();
+  // A target may be a whole URL, whose host then replaces the header.
+  if (constexpr std::string_view kScheme = "http://"; target.starts_with(kScheme)) {
+    const size_t path_start = target.find('/', kScheme.size());
+    request.host = target.substr(kScheme.size(), path_start - kScheme.size());
+    target = path_start == std::string::npos ? "/" : target.substr(path_start);
+  }
+  request.path = target.substr(0, target.find('?'));
+  request.query = target.substr(std::min(request.path.size() + 1, target.size()));
+  return request;
+}
+
+// A client that expects "100 Continue" sends no body before it gets an answer.
+bool is_body_readable(const Parser& parser) {
+  return parser.content_length().value_or(0) <= kMaxBodySize &&
+         parser.get().count(beast::field::expect) == 0;
+}
+
+}  // namespace
+
+template <typename T>
+Task<Result<T>> Connection::wait_for_peer(Duration timeout, Task<Result<T>> operation) {
+  stall_time_ = loop_.get_time();
+  const ScopeExit end_stall([this] { stall_time_.reset(); });
+  co_return co_await run_with_timeout(loop_, timeout, std::move(operation));
+}
+
+Task<Result<Request>> Connection::read_request() {
+  return wait_for_peer(kRequestTimeout, parse_request());
+}
+
+Task<Result<Request>> Connection::parse_request() {
+  is_keep_alive_ = is_head_ = false;
+  Parser parser;
+  parser.header_limit(kMaxHeaderSize);
+  while (!parser.is_header_done() || (!parser.is_done() && is_body_readable(parser))) {
+    parser.body_limit(parser.is_header_done() ? kMaxBodySize - parser.get().body().size()
+                                              : std::numeric_limits<uint64_t>::max());
+    boost::beast::error_code error = beast::error::need_more;
+    if (!input_.empty()) input_.erase(0, parser.put(boost::asio::buffer(input_), error));
+    if (!error) continue;
+    if (error != beast::error::need_more || input_.size() > kMaxHeaderSize) {
+      co_return make_error(ErrorCode::kInvalidArgument, "malformed request: {}", error.message());
+    }
+    CO_RETURN_IF_ERROR(co_await receive_bytes());
+  }
+  const auto& message = parser.get();
+  // An unread body would be taken for the next request.
+  is_keep_alive_ = message.keep_alive() && parser.is_done();
+  is_head_ = message.method() == beast::verb::head;
+  can_chunk_ = message.version() >= 11;
+  co_return convert_request(message);
+}
+
+Task<Result<>> Connection::write_header(Response response) {
+  is_chunked_ = !response.content_length && can_chunk_;
+  is_keep_alive_ = is_keep_alive_ && (response.content_length || is_chunked_);
+  auto& headers = response.headers;
+  if (is_chunked_) headers.emplace_back("Transfer-Encoding", "chunked");
+  if (response.content_length) {
+    headers.emplace_back("Content-Length", std::to_string(*response.content_length));
+  }
+  if (const auto date = format_http_date(to_unix_seconds(loop_.get_unix_time()))) {
+    headers.emplace_back("Date", *date);
+  }
+  headers.emplace_back("Connection", is_keep_alive_ ? "keep-alive" : "close");
+  std::string text =
+      fmt::format("HTTP/1.1 {} {}\r\n", response.status, get_status_text(response.status));
+  for (const auto& [name, value] : headers) text += fmt::format("{}: {}\r\n", name, value);
+  co_return co_await send_bytes(text + "\r\n");
+}
+
+Task<Result<>> Connection::write_body(std::string_view bytes) {
+  if (is_head_ || bytes.empty()) co_return {};
+  if (!is_chunked_) co_return co_await send_bytes(bytes);
+  co_return co_await send_bytes(fmt::format("{:x}\r\n{}\r\n", bytes.size(), bytes));
+}
+
+Task<Result<>> Connection::finish_body() {
+  return send_bytes(is_chunked_ && !is_head_ ? "0\r\n\r\n" : "");
+}
+
+Task<Result<>> Connection::write_response(Response response, std::string body) {
+  response.content_length = body.size();
+  CO_RETURN_IF_ERROR(co_await write_header(std::move(response)));
+  co_return co_await write_body(body);
+}
+
+Task<> Connection::close_gracefully() {
+  socket_->shut_down_sending();
+  co_await wait_for_peer(kLingerTimeout, discard_input());
+}
+
+Task<Result<>> Connection::receive_bytes() {
+  // Each read yields first, because a peer that never stops sending would occupy the loop.
+  co_await sleep_for(loop_, 0s);
+  std::array<char, 4096> buffer{};
+  CO_ASSIGN_OR_RETURN(const size_t count, co_await socket_->receive_some(buffer));
+  input_.append(buffer.data(), count);
+  co_return {};
+}
+
+Task<Result<>> Connection::discard_input() {
+  for (;; input_.clear()) CO_RETURN_IF_ERROR(co_await receive_bytes());
+}
+
+Task<Result<>> Connection::send_bytes(std::string_view bytes) {
+  while (!bytes.empty()) {
+    CO_ASSIGN_OR_RETURN(const size_t count,
+                        co_await wait_for_peer(kSendTimeout, socket_->send_some(bytes)));
+    bytes.remove_prefix(count);
+  }
+  co_return {};
+}
+
+std::string get_status_text(unsigned status) {
+  return beast::obsolete_reason(beast::int_to_status(status));
+}
+
+}  // namespace larkspur::http

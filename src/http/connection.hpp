@@ -1,0 +1,58 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "http/message.hpp"
+#include "http/socket.hpp"
+
+namespace larkspur::http {
+
+// The server side of one HTTP/1.1 connection. Each operation fails with kTimeout if the peer makes
+// no progress.
+class Connection {
+ public:
+  Connection(EventLoop& loop, std::unique_ptr<Socket> socket)
+      : loop_(loop), socket_(std::move(socket)) {}
+
+  // Discards a small body, and leaves a large one unread. Returns kInvalidArgument for a malformed
+  // request or an oversized header.
+  Task<Result<Request>> read_request();
+  Task<Result<>> write_header(Response response);
+  // Both write nothing in the response to a HEAD request.
+  Task<Result<>> write_body(std::string_view bytes);
+  Task<Result<>> finish_body();
+  // Writes the header, with the length of `body`, and the body.
+  Task<Result<>> write_response(Response response, std::string body);
+  // Ends the output and discards the input for a moment. A close with unread input would reset the
+  // connection, and the peer would lose the response.
+  Task<> close_gracefully();
+
+  bool is_keep_alive() const { return is_keep_alive_; }
+  // Returns since when the connection awaits a request or the peer's reading, if it does.
+  std::optional<TimePoint> get_stall_time() const { return stall_time_; }
+  Task<> wait_for_reset() { return socket_->wait_for_reset(); }
+
+ private:
+  template <typename T>
+  Task<Result<T>> wait_for_peer(Duration timeout, Task<Result<T>> operation);
+  Task<Result<Request>> parse_request();
+  Task<Result<>> receive_bytes();
+  Task<Result<>> discard_input();
+  Task<Result<>> send_bytes(std::string_view bytes);
+
+  EventLoop& loop_;
+  std::unique_ptr<Socket> socket_;
+  std::string input_;
+  std::optional<TimePoint> stall_time_;
+  bool is_keep_alive_ = false;
+  bool is_head_ = false;
+  bool can_chunk_ = false;
+  bool is_chunked_ = false;
+};
+
+// Returns the reason phrase, such as "Not Found".
+std::string get_status_text(unsigned status);
+
+}  // namespace larkspur::http

@@ -1,0 +1,86 @@
+// Faults that pass. The store must list every intact chunk afterwards.
+
+#include <fcntl.h>
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include "storage/store_fixture.hpp"
+
+namespace larkspur::storage {
+namespace {
+
+namespace fs = std::filesystem;
+
+class OutageTest : public StoreFixture {
+ protected:
+  void SetUp() override {
+    reopen_store();
+    ASSERT_EQ(put_concurrently(chunks), std::vector<Result<>>(chunks.size()));
+    segment_path = list_segments().at(0);
+  }
+
+  // Rebuilds the index, and calls `inject_fault` before the scan of the segment.
+  void recover_with_fault(const std::function<void(const File&)>& inject_fault) {
+    options.sync_segment = [inject_fault](const File& segment) -> Result<> {
+      if (segment.get_path().extension() == ".segment") inject_fault(segment);
+      return {};
+    };
+    reopen_without_index();
+    options.sync_segment = sync_file_data;
+  }
+
+  const std::vector<NewChunk> chunks = {make_chunk(1), make_chunk(2)};
+  const fs::path other_path = directory.get_path() / "other";
+  fs::path segment_path;
+};
+
+TEST_F(OutageTest, UnmountedDiskServesReadsAndRefusesWritesUntilItReturns) {
+  fs::rename(options.directory, other_path);
+  fs::create_directory(options.directory);
+  expect_exact_content(chunks);
+  EXPECT_FALSE(put_chunk(make_chunk(3)));
+  EXPECT_FALSE(loop.run_task(store->probe_disk()));
+  EXPECT_TRUE(fs::is_empty(options.directory));
+
+  fs::rename(other_path, options.directory);
+  EXPECT_TRUE(loop.run_task(store->probe_disk()));
+  EXPECT_TRUE(put_chunk(make_chunk(3)));
+  reopen_store();
+  expect_exact_content({chunks[0], chunks[1], make_chunk(3)});
+}
+
+TEST_F(OutageTest, SegmentThatReturnsIsListedAfterARestart) {
+  fs::rename(segment_path, other_path);
+  EXPECT_FALSE(get_chunk(chunks[0]));
+  ASSERT_TRUE(put_chunk(make_chunk(3)));
+  fs::rename(other_path, segment_path);
+  reopen_store();
+  expect_exact_content({chunks[0], chunks[1], make_chunk(3)});
+}
+
+TEST_F(OutageTest, PayloadThatRecoveryCannotReadStaysListed) {
+  recover_with_fault([this](const File&) {
+    fs::rename(segment_path, other_path);
+    // The lowest addresses are unmapped, so this file cannot be read.
+    fs::create_symlink("/proc/self/mem", segment_path);
+  });
+  fs::remove(segment_path);
+  fs::rename(other_path, segment_path);
+  expect_exact_content(chunks);
+  reopen_store();
+  expect_exact_content(chunks);
+}
+
+TEST_F(OutageTest, HeaderThatRecoveryCannotReadIsScannedAgain) {
+  recover_with_fault([this](const File& segment) {
+    const int write_only = open(segment_path.c_str(), O_WRONLY);
+    dup2(write_only, static_cast<int>(segment.get_handle().get_native_value()));
+    close(write_only);
+  });
+  ASSERT_THAT(list_chunks(), testing::IsEmpty());
+  reopen_store();
+  expect_exact_content(chunks);
+}
+
+}  // namespace
+}  // namespace larkspur::storage

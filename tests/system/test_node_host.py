@@ -1,0 +1,122 @@
+"""A node on a machine whose disk, name server, terminal or other users get in its way."""
+
+import contextlib
+import http.client
+import signal
+import socket
+import subprocess
+import time
+from urllib.parse import urlsplit
+
+import psutil
+import pytest
+
+from harness.devnet import fetch_node_page, list_stored_addresses
+from harness.footage import MIB, write_random_file
+from harness.programs import wait_until
+from harness.wire import create_tls_context, fetch_chunk, open_connection
+
+
+@pytest.fixture(scope="module")
+def link(devnet, tmp_path_factory):
+    source = write_random_file(tmp_path_factory.mktemp("source") / "clip", 16 * MIB)
+    return devnet.client.run_command("put", source)["link"]
+
+
+@contextlib.contextmanager
+def mount_directory(mount_point, *arguments):
+    mount_point.mkdir(exist_ok=True)
+    if subprocess.run(["mount", *arguments, mount_point]).returncode != 0:
+        pytest.skip("mounting a file system needs root")
+    try:
+        yield
+    finally:
+        subprocess.run(["umount", "--lazy", mount_point], check=True)
+
+
+def test_unmounted_disk_loses_no_chunk(devnet, link, node, tmp_path):
+    disk = tmp_path / "disk"
+    disk.mkdir()
+    with mount_directory(node.data_directory, "--bind", disk):
+        node.start()
+        endpoint = node.wait_for_state("active")["endpoint"]
+        addresses = wait_until(lambda: list_stored_addresses(node.status_url), 60, "chunks")
+    context = create_tls_context(tmp_path / "reader.pem")
+    with open_connection(context, devnet.network_file, endpoint) as connection:
+        assert all(fetch_chunk(connection, *request) for request in enumerate(addresses))
+    assert node.stop() == 0
+    assert not list(node.data_directory.iterdir())
+
+    with mount_directory(node.data_directory, "--bind", disk):
+        node.start()
+        node.wait_for_status(bool, "a status")
+        assert set(list_stored_addresses(node.status_url)) >= set(addresses)
+
+
+def test_unsuitable_file_system_does_not_use_the_invitation(node, tmp_path):
+    init = ("init", "--config", tmp_path / "node.toml")
+    # Like exFAT, ramfs cannot punch holes.
+    with mount_directory(node.data_directory, "-t", "ramfs", "ramfs"):
+        assert "use ext4" in node.try_command(*init).output["error"]["message"]
+    node.try_command(*init).require_success()
+
+
+def test_init_refuses_another_payout_account(client, node, tmp_path):
+    init = ("init", "--config", tmp_path / "node.toml")
+    account = node.settings["payout_account"]
+    node.settings["invite"] = f"<{node.settings['invite']}>.\u00a0"
+    node.try_command(*init).require_success()
+    node.try_command(*init).require_success()
+    node.settings["payout_account"] = client.get_account()
+    outcome = node.try_command(*init)
+    assert outcome.exit_status == 2
+    assert account in outcome.output["error"]["message"]
+
+
+def test_node_survives_sighup_and_keeps_its_history(node):
+    node.start()
+    node.wait_for_state("active")
+    node.process.send_signal(signal.SIGHUP)
+    sent_bytes = node.wait_for_state("active")["sent_bytes"]
+    assert node.stop() == 0
+    stop_time_s = int(time.time())
+    wait_until(lambda: time.time() > stop_time_s + 1, 5, "the next second")
+    node.start()
+    node.wait_for_status(bool, "a status")
+    samples = fetch_node_page(node.status_url, "/history")["samples"]
+    saved_samples = [sample for sample in samples if sample["unix_time_s"] <= stop_time_s]
+    assert saved_samples[-1]["sent_bytes"] >= sent_bytes > 0
+
+
+def test_disk_below_the_capacity_is_reported(node):
+    node.settings["capacity"] = "900T"
+    node.start()
+    node.wait_for_status(bool, "a status")
+    assert "less than the capacity of 900" in node.log_path.read_text()
+    text = subprocess.check_output(node.build_command("status"), text=True)
+    assert "no room for the configured 900" in text
+
+
+def test_dashboard_checks_the_host_and_bounds_the_header(node):
+    node.start()
+    node.wait_for_state("active")
+    url = urlsplit(node.status_url)
+
+    def get_status_code(host):
+        with contextlib.closing(http.client.HTTPConnection(url.netloc, timeout=30)) as connection:
+            connection.request("GET", "/status", headers={"Host": host})
+            return connection.getresponse().status
+
+    assert [get_status_code(host) for host in ("localhost", "nas.example")] == [200, 403]
+    process = psutil.Process(node.process.pid)
+    initial_size = process.memory_info().rss
+    with socket.create_connection((url.hostname, url.port)) as connection:
+        with contextlib.suppress(ConnectionError):
+            connection.sendall(b"GET / HTTP/1.1\r\n" + b"A: value\r\n" * 4 * MIB)
+        assert process.memory_info().rss < initial_size + 30 * MIB
+
+    node.stop()
+    node.settings |= {"status_hosts": "other, nas.example", "status_listen": url.netloc}
+    node.start()
+    node.wait_for_status(bool, "a status")
+    assert get_status_code("nas.example:7380") == 200
