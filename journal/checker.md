@@ -70,3 +70,43 @@ to refute any rank. A falsified record that passed revealed it; such chunks are 
 
 On a machine with other load, `nice -n -10` alone did not help: 18% of the packets were late. With
 `kernel.sched_autogroup_enabled`, a nice value acts only within its session.
+
+## Judging the promises as they are worded
+
+Release 0.1.0 passed this checker and still broke P1, P3 and P4. Each exemption had been added to stop a
+false alarm, and was wider than its reason. They were replaced by narrow rules, and the rest by named grace periods.
+A case is judged first with none, and the report counts a minimal set that makes it pass, so a bound that
+is always needed, or never, shows.
+
+| Exemption | Options | Choice |
+|---|---|---|
+| One chunk without a healthy signer excused a failed read of its whole upload. | Map byte ranges to chunks, which needs a second manifest decoder; or use the address in the error. | The address. An error without one is undecided if any chunk could excuse it. `mass-failure` and `absent-holders` had no such case. |
+| Any corruption or full disk excused all copies of that node. | List the intact records before and after, which races with writes; or find the record at the corrupted offset. | The offset. A full disk excuses only the copies that left its list, and only if 5 others list them. |
+| Evidence came from `receipts`, which needs a link. | A new command, which the released client lacks; or copy each row from the home as it appears. | The rows. That also covers lost homes and second homes. |
+| Payments were counted by address. | Compare the ledger's tags, which trusts the mechanism under test; derive each chunk from the source, which needs a second archive writer; or count. | Count rows against the link's chunks. An unfinished upload has no link, but variant keys are public, so its stored bytes give the other addresses. All 16 variants are 120 hashes of 1 MiB per chunk, so it searches the first 4. |
+| Only nodes that said they were active refuted a rank. | | After 120 s of health a node counts whatever it says. |
+| A lost host made the run invalid. | Treat it as one more fault, which moves the end of churn and so would excuse a repair that was already late; or split the periods. | Repair is judged before and after each loss. |
+
+No scenario could leave one chosen signer alive, because node ids, and so groups, exist only at run time. Killing enough
+random nodes does not work either: it also makes the survivor one of the nearest. `kill-holders` chooses at run time.
+
+### What the released programs then failed
+
+| Scenario | Finding |
+|---|---|
+| `two-homes` | Each of four uploads got two links, and the accounts paid for up to 71 chunks or more instead of 61. |
+| `unreachable-signers` | 9 of 12 nodes behind NAT became active after a restart. 65 of 366 chunks lacked a majority of reachable members, and 66 were not on their groups after 10 minutes. |
+| `once-full-nodes` | 50 quotes of 676 by nodes that owed under half of their capacity. |
+| `absent-holders` | 18 reads repeated an unchanged progress line without a reason, some for over 50 s. |
+| `absent-holders`, `resumed-uploads` | 44 chunks had no quotes: a retry within one `put` discarded those of the payment. |
+
+### Wrong guesses
+
+- `once-full-nodes` was expected to fail its uploads with `price_too_high`. It passed every check, since a client
+  can move a chunk to a cheaper group. `P4.surplus_price` therefore judges the quotes themselves.
+- `distant-signer` first had 100 nodes in 40 subnets. The survivor ranked 24th, yet a read 8 s later succeeded, probably because a reader's
+  20 nearest nodes are of distinct subnets. It now has 170 nodes in 100 subnets.
+- The simulator's first rule allowed one paid variant per content, and failed 1 of 320 seeds. There, different accounts
+  had uploaded the same bytes, which their different keys make impossible in the product. The rule is per account.
+- On a saturated machine, 74 chunks seemed to have signers from outside the run. Ids came only from the
+  event of a node's start, which was missing for those. Status samples now give them too.

@@ -95,3 +95,13 @@ The simulated transport also changed. Each change was compared with `src/transpo
 
 These differences weaken no assertion. They make simulated figures for overloaded nodes optimistic, so those
 need the test bed's confirmation.
+
+## The stricter checker
+
+No existing scenario changed its nodes, workload, faults or seed. These rules were replaced; [checker.md](checker.md) has the reasons.
+
+| Test and change | Was the old test wrong? | Now |
+|---|---|---|
+| A late or lost host of nodes no longer makes a run invalid | Yes: machines fail, and the promises cover that. | What its nodes did after their last event is not judged. A lost host with the ledger or clients still makes the run invalid. |
+| `P1.deletions` allows a node that is over 80% of its own `capacity` to delete | Yes: it knew only the test bed's full disks. No earlier scenario fills a capacity. | Stricter: either kind of deletion needs 5 other holders. |
+| The smoke test's list of optional checks became the scenario's `required_checks` | An optional check could be undecided. | The same checks are required, and none may be undecided. |
