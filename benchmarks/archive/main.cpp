@@ -18,13 +18,11 @@ class MemoryNetwork final : public ChunkSink, public ChunkSource {
   explicit MemoryNetwork(EventLoop& loop) : window_(loop, kWindowChunkCount) {}
 
   Task<Semaphore::Permit> reserve_chunk() override { return window_.acquire(); }
-  Task<Result<>> store_chunk(ChunkAddress address, Payload chunk,
-                             std::function<void()> /*on_paid*/) override {
+  Task<Result<ChunkReference>> store_chunk(ChunkAddress address, Payload chunk,
+                                           ReferenceCallback /*on_paid*/) override {
     chunks_.emplace(address, std::move(chunk));
-    co_return {};
+    co_return ChunkReference{address};
   }
-  Task<Result<>> abandon_address(ChunkAddress /*address*/) override { co_return {}; }
-  bool is_abandoned(const ChunkAddress& /*address*/) const override { return false; }
   Task<Result<Payload>> fetch_chunk(ChunkAddress address) override {
     co_return chunks_.at(address);
   }

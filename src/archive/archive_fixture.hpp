@@ -24,24 +24,28 @@ class MemoryChunks final : public ChunkSink, public ChunkSource {
 
   Task<Semaphore::Permit> reserve_chunk() override { return window_.acquire(); }
 
-  Task<Result<>> store_chunk(ChunkAddress address, Payload chunk,
-                             std::function<void()> on_paid) override {
+  // Takes the first variant for which before_store does not fail with kNoAgreement.
+  Task<Result<ChunkReference>> store_chunk(ChunkAddress address, Payload chunk,
+                                           ReferenceCallback on_paid) override {
     EXPECT_EQ(compute_chunk_address(chunk.get_bytes()), address);
     EXPECT_LE(chunk.get_size(), kMaxChunkSize);
     co_await sleep_for(loop_, random_.add_jitter(1s));
-    CO_RETURN_IF_ERROR(before_store(address));
-    on_paid();
-    CO_RETURN_IF_ERROR(co_await after_payment(address));
-    if (chunks.emplace(address, chunk).second) store_order.push_back(address);
-    co_return {};
-  }
-
-  Task<Result<>> abandon_address(ChunkAddress address) override {
-    abandoned.insert(address);
-    co_return {};
-  }
-  bool is_abandoned(const ChunkAddress& address) const override {
-    return abandoned.contains(address);
+    for (uint8_t variant = 0;; ++variant) {
+      const Payload payload = apply_variant(chunk, variant);
+      if (variant > 0) address = compute_chunk_address(payload.get_bytes());
+      if (abandoned.contains(address)) continue;
+      const Result<> agreement = before_store(address);
+      if (!agreement && agreement.error().code == ErrorCode::kNoAgreement &&
+          variant + 1 < kVariantCount) {
+        abandoned.insert(address);
+        continue;
+      }
+      CO_RETURN_IF_ERROR(agreement);
+      on_paid({address, variant});
+      CO_RETURN_IF_ERROR(co_await after_payment(address));
+      if (chunks.emplace(address, payload).second) store_order.push_back(address);
+      co_return ChunkReference{address, variant};
+    }
   }
 
   Task<Result<Payload>> fetch_chunk(ChunkAddress address) override {

@@ -5,7 +5,7 @@
 #include "core/payload.hpp"
 #include "core/semaphore.hpp"
 #include "core/task.hpp"
-#include "protocol/types.hpp"
+#include "protocol/variant.hpp"
 
 // All that an archive needs from the network.
 namespace larkspur {
@@ -17,15 +17,14 @@ class ChunkSink {
   // Bounds the chunks in memory. The writer holds the permit from reading a chunk to saving it.
   virtual Task<Semaphore::Permit> reserve_chunk() = 0;
 
-  // Returns once the chunk is saved. kNoAgreement means that the chunk is unpaid and needs another
-  // address. May be called again, also concurrently, with the same address. It may call `on_paid`
-  // before it returns, once the chunk is paid and therefore keeps `address`.
-  virtual Task<Result<>> store_chunk(ChunkAddress address, Payload chunk,
-                                     std::function<void()> on_paid) = 0;
+  // Returns once the chunk, which is given as variant 0, is saved as one of its variants. May be
+  // called again, also concurrently, with the same address. It may pass the result to `on_paid`
+  // earlier, also more than once.
+  virtual Task<Result<ChunkReference>> store_chunk(ChunkAddress address, Payload chunk,
+                                                   ReferenceCallback on_paid) = 0;
 
-  // Durably records that every upload under this secret must skip `address`.
-  virtual Task<Result<>> abandon_address(ChunkAddress address) = 0;
-  virtual bool is_abandoned(const ChunkAddress& address) const = 0;
+  // Says that all data chunks have been reserved, so that the last ones get spare capacity.
+  virtual void end_input() {}
 };
 
 class ChunkSource {
@@ -34,6 +33,8 @@ class ChunkSource {
 
   // Returns only bytes that match `address`.
   virtual Task<Result<Payload>> fetch_chunk(ChunkAddress address) = 0;
+  // Returns how many bytes of chunks a reader should keep pending to fill the link.
+  virtual uint64_t get_read_ahead_bytes() const { return 224 * kMiB; }
 };
 
 // Returns whether an error of fetch_chunk concerns that chunk alone, not the whole network.

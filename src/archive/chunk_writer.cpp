@@ -54,8 +54,7 @@ Task<> ChunkWriter::start_data_chunk(PieceReader reader, std::vector<uint32_t> p
 Task<> ChunkWriter::start_manifest_chunk(Payload ciphertext, PendingChunk result) {
   Semaphore::Permit permit = co_await sink_.reserve_chunk();
   const ChunkAddress address = compute_chunk_address(ciphertext.get_bytes());
-  start_chunk(store_any_variant(std::move(ciphertext), address, {}, result), result,
-              std::move(permit));
+  start_chunk(store_chunk(std::move(ciphertext), address, {}, result), result, std::move(permit));
 }
 
 Task<Result<>> ChunkWriter::wait_until_saved() {
@@ -90,36 +89,21 @@ Task<Result<>> ChunkWriter::write_data_chunk(PieceReader reader, std::vector<uin
   };
   SealedChunk chunk = co_await run_offloaded(loop_, WorkKind::kCompute, std::move(encrypt));
   const size_t size = chunk.ciphertext.get_size();
-  CO_RETURN_IF_ERROR(co_await store_any_variant(std::move(chunk.ciphertext), chunk.address,
-                                                std::move(chunk.piece_keys), std::move(result)));
+  CO_RETURN_IF_ERROR(co_await store_chunk(std::move(chunk.ciphertext), chunk.address,
+                                          std::move(chunk.piece_keys), std::move(result)));
   on_progress_(size);
   co_return {};
 }
 
-Task<Result<>> ChunkWriter::store_any_variant(Payload chunk, ChunkAddress address,
-                                              std::vector<CipherKey> piece_keys,
-                                              PendingChunk result) {
-  for (uint8_t variant = 0;; ++variant) {
-    if (variant > 0) {
-      // Undoes the previous variant, so that only one copy of the chunk stays in memory.
-      chunk = apply_variant(apply_variant(chunk, variant - 1), variant);
-      address = compute_chunk_address(chunk.get_bytes());
-    }
-    // The last variant is never abandoned, so a retry always has an address to try.
-    const bool is_last = variant + 1 == kVariantCount;
-    if (!is_last && sink_.is_abandoned(address)) continue;
-    bool is_published = false;
-    const auto publish_address = [&] {
-      if (std::exchange(is_published, true)) return;
-      result.set_result(
-          std::make_shared<WrittenChunk>(ChunkReference{address, variant}, std::move(piece_keys)));
-    };
-    const Result<> stored = co_await sink_.store_chunk(address, chunk, publish_address);
-    if (stored) publish_address();
-    // The manifest may already hold a published address, so the chunk cannot take another one.
-    if (is_published || is_last || stored.error().code != ErrorCode::kNoAgreement) co_return stored;
-    CO_RETURN_IF_ERROR(co_await sink_.abandon_address(address));
-  }
+Task<Result<>> ChunkWriter::store_chunk(Payload chunk, ChunkAddress address,
+                                        std::vector<CipherKey> piece_keys, PendingChunk result) {
+  const auto publish_reference = [&](const ChunkReference& reference) {
+    result.set_result(std::make_shared<WrittenChunk>(reference, std::exchange(piece_keys, {})));
+  };
+  CO_ASSIGN_OR_RETURN(const ChunkReference reference,
+                      co_await sink_.store_chunk(address, std::move(chunk), publish_reference));
+  publish_reference(reference);
+  co_return {};
 }
 
 }  // namespace larkspur

@@ -34,6 +34,8 @@ class ChunkWriter {
   Task<> start_data_chunk(PieceReader reader, std::vector<uint32_t> piece_sizes,
                           PendingChunk result);
   Task<> start_manifest_chunk(Payload ciphertext, PendingChunk result);
+  // See ChunkSink::end_input.
+  void end_input() { sink_.end_input(); }
   // Returns once every started chunk has been read and has set its `result`.
   Task<> wait_for_addresses() { return address_waits_.wait_for_all(); }
   // Succeeds once every started chunk is saved.
@@ -44,9 +46,8 @@ class ChunkWriter {
   Task<> report_error(Task<Result<>> task, PendingChunk result, Semaphore::Permit permit);
   Task<Result<>> write_data_chunk(PieceReader reader, std::vector<uint32_t> piece_sizes,
                                   PendingChunk result);
-  // Stores the first variant of `chunk` whose address is not abandoned.
-  Task<Result<>> store_any_variant(Payload chunk, ChunkAddress address,
-                                   std::vector<CipherKey> piece_keys, PendingChunk result);
+  Task<Result<>> store_chunk(Payload chunk, ChunkAddress address, std::vector<CipherKey> piece_keys,
+                             PendingChunk result);
 
   EventLoop& loop_;
   ChunkSink& sink_;

@@ -17,12 +17,6 @@ inline constexpr size_t kMaxEntryBlockSize = 256 * kKiB;
 inline constexpr size_t kMaxTreeDepth = 256;
 inline constexpr uint64_t kMaxEntryCount = 100'000'000;
 
-struct ChunkReference {
-  ChunkAddress address;
-  uint8_t variant = 0;
-  auto operator<=>(const ChunkReference&) const = default;
-};
-
 // In a record that is being written: the chunk that will hold the record, whose address depends on
 // the record.
 inline constexpr ChunkReference kEnclosingChunk{};

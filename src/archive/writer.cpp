@@ -89,6 +89,7 @@ class ArchiveWriter {
       co_await add_content(std::make_shared<SourceEntry>(std::move(*entry)));
     }
     co_await close_pack();
+    chunks_.end_input();
     co_await wait_for_fewer_steps(1);
     co_await chunks_.wait_for_addresses();
     // The root is stored while the last data chunks are being sent. The first check avoids paying
@@ -120,6 +121,7 @@ class ArchiveWriter {
           [piece = std::move(piece)]() mutable { return std::move(piece); }, {size}, chunk);
       co_await add_step(manifest_.add_piece(chunk, 0, 0, size));
     }
+    chunks_.end_input();
     co_await wait_for_fewer_steps(1);
     co_return co_await manifest_.finish();
   }

@@ -9,7 +9,7 @@
 #include "core/file.hpp"
 
 // Stores a file, tree or stream as encrypted chunks. The chunks depend only on the source, the key
-// and the sink's abandoned addresses, so a retry produces the same ones.
+// and the variants that are paid, so a retry produces the same ones.
 namespace larkspur {
 
 struct WriteContext {

@@ -65,7 +65,7 @@ ChunkReader::ChunkReader(ClientContext context, GroupLocator& locator)
       holders_(context, kMaxTransferCountPerHolder) {}
 
 Task<Result<Payload>> ChunkReader::fetch_chunk(ChunkAddress address) {
-  RetryBudget retry(context_, context_.options.read_retry_budget);
+  RetryBudget retry = context_.make_retry_budget(context_.options.read_retry_budget);
   while (true) {
     const Duration timeout = std::max(kMinRequestTimeout, 6 * window_.get_typical_duration());
     Search search{.address = address,
@@ -78,7 +78,7 @@ Task<Result<Payload>> ChunkReader::fetch_chunk(ChunkAddress address) {
       context_.delays.record_progress();
       co_return *std::move(search.payload);
     }
-    CO_RETURN_IF_ERROR(co_await retry.wait_before_retry(search.describe_failure()));
+    CO_RETURN_IF_ERROR(co_await wait_before_retry(context_, retry, search.describe_failure()));
   }
 }
 

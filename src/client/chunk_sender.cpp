@@ -10,6 +10,7 @@ namespace larkspur::client {
 namespace {
 
 constexpr size_t kMaxTransferCountPerCoordinator = 16;
+constexpr size_t kMinPrepaidCount = 16;
 constexpr Duration kAttestationTimeout = 3s;
 constexpr Duration kMinHedgeDelay = 800ms;
 constexpr Duration kReceiptPollInterval = 12s;
@@ -30,13 +31,28 @@ ChunkSender::ChunkSender(ClientContext context, GroupCaller& caller)
       window_(context.loop),
       coordinators_(context, kMaxTransferCountPerCoordinator),
       forward_duration_(1s, 32),
-      hedge_context_{context, caller, window_} {}
+      hedge_context_{context, caller, window_},
+      payment_turns_(context.loop, kMinPrepaidCount),
+      inputs_(context.loop, std::numeric_limits<uint32_t>::max()) {}
 
-Task<Result<bool>> ChunkSender::send_chunk(GroupView& view, Payload payload) {
-  Transfer transfer{.view = view,
-                    .payload = payload,
-                    .retry = {context_, context_.options.retry_budget},
-                    .hedge = {hedge_context_, view, payload}};
+Task<> ChunkSender::QueueEntry::wait_for_payment_turn() {
+  payment_turn_ = {};
+  payment_turn_ = co_await sender_.payment_turns_.acquire();
+}
+
+void ChunkSender::QueueEntry::leave_queue() {
+  if (std::exchange(is_queued_, false)) --sender_.hedge_context_.unpaid_count;
+  payment_turn_ = {};
+  sender_.payment_turns_.set_capacity(std::max(kMinPrepaidCount, sender_.window_.get_limit()));
+}
+
+Task<Result<bool>> ChunkSender::send_chunk(Job job, bool is_view_stale) {
+  GroupView& view = job.view;
+  Transfer transfer{job, {hedge_context_, view, job.payload}};
+  if (is_view_stale) {
+    job.queue_entry.leave_queue();
+    CO_RETURN_IF_ERROR(co_await refresh_view(transfer));
+  }
   // The cancelled side of the race can have changed the group before this resumes.
   while (!view.is_saved()) {
     CO_RETURN_IF_ERROR(co_await race(context_.loop, send_through_coordinators(transfer),
@@ -54,16 +70,8 @@ Task<> ChunkSender::request_forwarding(GroupView view) {
 }
 
 Task<Result<>> ChunkSender::send_through_coordinators(Transfer& transfer) {
-  Result<> result;
   while (!transfer.view.is_saved()) {
-    if (result) {
-      result = co_await try_next_member(transfer);
-      continue;
-    }
-    CO_RETURN_IF_ERROR(co_await transfer.retry.wait_before_retry(result.error()));
-    // A busy coordinator has not read the payload, so nothing about the group has changed.
-    const bool is_refused = result.error().code == ErrorCode::kBusy && !transfer.tried_ids.empty();
-    result = is_refused ? Result<>() : co_await refresh_view(transfer);
+    CO_RETURN_IF_ERROR(co_await try_next_member(transfer));
   }
   co_return {};
 }
@@ -77,6 +85,7 @@ Task<Result<>> ChunkSender::try_next_member(Transfer& transfer) {
     (transfer.view.has_receipt(member->id) ? holders : others).push_back(member);
   }
   if (holders.empty() && others.empty()) {
+    transfer.tried_ids.clear();
     co_return make_error(ErrorCode::kUnavailable, "chunk {} has {} members",
                          transfer.view.get_address().to_hex(), members.size());
   }
@@ -92,6 +101,7 @@ Task<Result<>> ChunkSender::send_to_coordinator(Transfer& transfer,
                                                 std::vector<RecordPtr> candidates) {
   const bool is_retry = transfer.retry.get_retry_count() > 0;
   Semaphore::Permit slot = co_await window_.acquire_slot(is_retry);
+  transfer.queue_entry.leave_queue();
   if (!is_retry) transfer.hedge.schedule_after(window_.get_typical_duration());
   // On a large network the selector has measured few nodes, but an attestation shows that one is
   // responsive.

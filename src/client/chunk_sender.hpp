@@ -14,24 +14,46 @@ namespace larkspur::client {
 // Brings a paid chunk to a majority of its group, over the client's link as few times as possible.
 class ChunkSender {
  public:
+  // A chunk's position in the queue for the client's link.
+  class QueueEntry {
+   public:
+    explicit QueueEntry(ChunkSender& sender) : sender_(sender) {
+      ++sender.hedge_context_.unpaid_count;
+    }
+    QueueEntry(const QueueEntry&) = delete;
+    ~QueueEntry() { leave_queue(); }
+
+    // Returns once the link will take the chunk within seconds, so that an interrupted upload has
+    // paid for little that is not saved.
+    Task<> wait_for_payment_turn();
+    void leave_queue();
+
+    std::set<NodeId> tried_ids;
+
+   private:
+    ChunkSender& sender_;
+    bool is_queued_ = true;
+    Semaphore::Permit payment_turn_;
+  };
+
+  struct Job {
+    GroupView& view;
+    Payload payload;
+    const RetryBudget& retry;
+    QueueEntry& queue_entry;
+  };
+
   ChunkSender(ClientContext context, GroupCaller& caller);
 
-  // Returns a guard that counts one chunk as due for send_chunk once it is paid.
-  [[nodiscard]] auto announce_unpaid_chunk() {
-    ++hedge_context_.unpaid_count;
-    return ScopeExit([this] { --hedge_context_.unpaid_count; });
-  }
-  // Succeeds once view.is_saved(). Returns whether it had to send `payload`.
-  Task<Result<bool>> send_chunk(GroupView& view, Payload payload);
+  Semaphore::Permit announce_input() { return *inputs_.try_acquire(); }
+  // Makes one attempt, and succeeds once view.is_saved(). Returns whether it sent the payload.
+  Task<Result<bool>> send_chunk(Job job, bool is_view_stale);
   Duration estimate_queue_delay() const { return window_.estimate_queue_delay(); }
 
  private:
-  struct Transfer {
-    GroupView& view;
-    Payload payload;
-    RetryBudget retry;
+  struct Transfer : Job {
     UploadHedge hedge;
-    std::set<NodeId> tried_ids;
+    std::set<NodeId>& tried_ids = queue_entry.tried_ids;
     bool is_sent = false;
   };
 
@@ -50,6 +72,8 @@ class ChunkSender {
   PeerSelector coordinators_;
   MovingAverage forward_duration_;
   UploadHedge::Context hedge_context_;
+  Semaphore payment_turns_;
+  Semaphore inputs_;
 };
 
 }  // namespace larkspur::client

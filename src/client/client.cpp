@@ -31,9 +31,10 @@ struct Client::Components {
   client::GroupCaller caller{context, locator};
   client::Quoter quoter{context, locator, caller, beacons};
   client::CostEstimator costs{context, quoter};
-  client::Uploader uploader{context, beacons, caller, quoter, costs};
+  client::ChunkSender sender{context, caller};
+  client::Uploader uploader{context, beacons, quoter, costs, sender};
   client::ChunkReader reader{context, locator};
-  client::Prober prober{context, locator, reader};
+  client::Prober prober{context, locator, reader, beacons};
 };
 
 Client::Client(NetworkContext context, LedgerClient& ledger, ClientOptions options)
@@ -41,9 +42,9 @@ Client::Client(NetworkContext context, LedgerClient& ledger, ClientOptions optio
 
 Client::~Client() = default;
 
-Task<> Client::connect_to_nodes() {
-  // The first chunk meets any error again, and reports it.
-  std::ignore = co_await components_->finder.find_nearest(components_->context.random(), 1);
+Task<bool> Client::connect_to_nodes() {
+  const auto nodes = co_await components_->finder.find_nearest(components_->context.random(), 1);
+  co_return nodes || nodes.error().code != ErrorCode::kNetworkUnreachable;
 }
 
 Task<Semaphore::Permit> Client::acquire_upload_permit(uint64_t byte_count) {
@@ -52,16 +53,25 @@ Task<Semaphore::Permit> Client::acquire_upload_permit(uint64_t byte_count) {
   return components_->upload_window.acquire(std::max(byte_count, kMinChargedSize));
 }
 
-Task<Result<SavedChunk>> Client::save_chunk(ChunkAddress address, Payload payload) {
-  return components_->uploader.save_chunk(address, std::move(payload));
+Semaphore::Permit Client::announce_input() { return components_->sender.announce_input(); }
+
+Task<Result<SavedChunk>> Client::save_chunk(ChunkAddress address, Payload payload,
+                                            SaveOptions options) {
+  return components_->uploader.save_chunk(address, std::move(payload), std::move(options));
+}
+
+Task<Result<SavedChunk>> Client::save_paid_chunk(ChunkAddress address, Payload payload,
+                                                 std::optional<wire::Signed> proof) {
+  return components_->uploader.save_paid_chunk(address, std::move(payload), std::move(proof));
 }
 
 Task<Result<CostEstimate>> Client::estimate_cost(uint64_t chunk_count) {
   return components_->costs.estimate_cost(chunk_count);
 }
 
-Task<Result<uint64_t>> Client::count_paid_chunks(std::vector<ChunkAddress> addresses) {
-  return components_->costs.count_paid_chunks(std::move(addresses));
+Task<Result<PaymentStatus>> Client::find_payment(ChunkAddress address, Payload payload,
+                                                 VariantPolicy policy) {
+  return components_->uploader.find_payment(address, std::move(payload), std::move(policy));
 }
 
 Task<Result<Payload>> Client::fetch_chunk(ChunkAddress address) {

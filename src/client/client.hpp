@@ -20,26 +20,37 @@ class Client {
   ~Client();
 
   // Optional. Connects to the first nodes, which a caller can overlap with its other preparations.
-  Task<> connect_to_nodes();
+  // Returns whether any node answered.
+  Task<bool> connect_to_nodes();
 
   // Back-pressure for the producer: acquire a permit before producing a chunk of `byte_count`
   // bytes, and keep it until save_chunk has returned.
   Task<Semaphore::Permit> acquire_upload_permit(uint64_t byte_count);
 
-  // Returns once a majority of the group has signed receipts. `address` is the SHA-256 of
-  // `payload`. A chunk that is already paid is not paid again, nor a saved one sent again.
+  // A producer holds this until it has acquired the permit of its last chunk. While nobody does,
+  // the last chunks use the link's spare capacity to finish early.
+  Semaphore::Permit announce_input();
+
+  // Returns once a majority of the group of one of the chunk's variants has signed receipts.
+  // `payload` is variant 0, and `address` its SHA-256. A chunk that is already paid, as any
+  // variant, is not paid again, nor a saved one sent again.
   //
-  // kNoAgreement means that the chunk is certainly unpaid and that its group cannot take it: save
-  // its content under the next variant key. The other errors are kOverloaded, kNetworkFull,
-  // kNetworkUnreachable, kUnavailable, kLedgerUnavailable, kInsufficientFunds, kAccountFrozen,
-  // kPriceTooHigh and kSpendingLimit.
-  Task<Result<SavedChunk>> save_chunk(ChunkAddress address, Payload payload);
+  // kNoAgreement means that the chunk is unpaid, and that no variant's group can take it. The other
+  // errors are kOverloaded, kNetworkFull, kNetworkUnreachable, kUnavailable, kLedgerUnavailable,
+  // kInsufficientFunds, kAccountFrozen, kPriceTooHigh and kSpendingLimit.
+  Task<Result<SavedChunk>> save_chunk(ChunkAddress address, Payload payload,
+                                      SaveOptions options = {});
+  // The same for exactly `address`, under an existing payment of any account. Without `proof` it
+  // asks the group and the ledger for one, and fails with kNotFound if the address is unpaid.
+  Task<Result<SavedChunk>> save_paid_chunk(ChunkAddress address, Payload payload,
+                                           std::optional<wire::Signed> proof = {});
 
   // Estimates the cost of `chunk_count` unpaid chunks from free quotes. Fails with kPriceTooHigh if
   // most sampled groups exceed the price cap.
   Task<Result<CostEstimate>> estimate_cost(uint64_t chunk_count);
-  // Returns how many of `addresses` the ledger has a payment for. It costs nothing.
-  Task<Result<uint64_t>> count_paid_chunks(std::vector<ChunkAddress> addresses);
+  // Asks the ledger whether any variant of a chunk is paid. It costs nothing.
+  Task<Result<PaymentStatus>> find_payment(ChunkAddress address, Payload payload,
+                                           VariantPolicy policy = {});
 
   // Returns bytes that hash to `address`, or kUnavailable, kOverloaded or kNetworkUnreachable.
   // Never kNotFound: only a link or a manifest supplies an address, so the chunk was saved, and no
@@ -50,7 +61,8 @@ class Client {
   Task<Result<Payload>> fetch_chunk(ChunkAddress address);
 
   // Challenges the group and its standbys. Without `payload` it fetches the chunk to check their
-  // answers. A chunk that no node supplies is a result without holders, not an error.
+  // answers. A result has no holders only if every member and standby has answered; if one
+  // could not be asked, that is kUnavailable or kOverloaded.
   Task<Result<ChunkProbe>> probe_chunk(ChunkAddress address, std::optional<Payload> payload = {});
 
   // Returns the latest error of the operation that has been delayed longest, if over 3 s.

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "client/delay_log.hpp"
 #include "client/relaying_transport.hpp"
+#include "client/retry_budget.hpp"
 #include "client/types.hpp"
 #include "rpc/ledger_client.hpp"
 #include "rpc/network_context.hpp"
@@ -15,7 +15,17 @@ struct ClientContext : NetworkContext {
   DelayLog& delays;
   ClientStatistics& statistics;
   RelayingTransport& relaying_transport;  // The same object as `transport`.
+
+  RetryBudget make_retry_budget(Duration budget) const { return {delays, random, budget}; }
 };
+
+// Sleeps for the next delay of `retry`, or fails once its budget is spent.
+inline Task<Result<>> wait_before_retry(ClientContext context, RetryBudget& retry, Error error) {
+  CO_ASSIGN_OR_RETURN(const Duration delay, retry.record_failure(std::move(error)));
+  ++context.statistics.retry_count;
+  co_await sleep_for(context.loop, delay);
+  co_return {};
+}
 
 // The delay reason of an operation that waits for the ledger.
 inline Error make_ledger_delay_reason() {

@@ -32,6 +32,7 @@ Result<> CostEstimator::check_price(Amount price) const {
 
 Task<Result<CostEstimate>> CostEstimator::estimate_cost(uint64_t chunk_count) {
   CO_ASSIGN_OR_RETURN(const Amount balance, co_await fetch_balance());
+  if (chunk_count == 0) co_return CostEstimate{{0}, balance};
   CO_ASSIGN_OR_RETURN(auto prices, co_await quoter_.sample_prices(kEstimateSampleCount));
   CO_RETURN_IF_ERROR(check_price(find_median(prices)));
   // A chunk whose group exceeds the cap moves to another group.
@@ -39,21 +40,6 @@ Task<Result<CostEstimate>> CostEstimator::estimate_cost(uint64_t chunk_count) {
   const Amount sum = std::accumulate(prices.begin(), prices.end(), Amount{0});
   co_return CostEstimate{{sum.value * static_cast<int64_t>(chunk_count) / std::ssize(prices)},
                          balance};
-}
-
-Task<Result<uint64_t>> CostEstimator::count_paid_chunks(std::vector<ChunkAddress> addresses) {
-  uint64_t paid_count = 0;
-  while (!addresses.empty()) {
-    wire::PayRequest request;
-    request.set_batch_id(context_.random.generate_bytes(32));
-    for (size_t count = 0; count < kMaxPaymentBatchSize && !addresses.empty(); ++count) {
-      request.add_chunks()->set_address(addresses.back().to_bytes());
-      addresses.pop_back();
-    }
-    CO_ASSIGN_OR_RETURN(const auto response, co_await call_ledger(context_, std::move(request)));
-    paid_count += std::ranges::count_if(response.results(), &wire::PaymentResult::has_proof);
-  }
-  co_return paid_count;
 }
 
 Task<Result<>> CostEstimator::sample_other_groups() {

@@ -15,9 +15,8 @@ class CostEstimator {
   // chunk's failure to get one is specific to its group.
   Task<Result<>> check_other_groups() { return other_groups_.get_or_load(sample_other_groups()); }
 
-  // These are the methods of Client.
+  // See Client::estimate_cost.
   Task<Result<CostEstimate>> estimate_cost(uint64_t chunk_count);
-  Task<Result<uint64_t>> count_paid_chunks(std::vector<ChunkAddress> addresses);
 
  private:
   Task<Result<>> sample_other_groups();

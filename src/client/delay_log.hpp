@@ -35,15 +35,17 @@ class DelayLog {
 
   explicit DelayLog(EventLoop& loop) : loop_(loop) {}
 
-  // Returns the reason of the oldest delay, unless it is too short to be worth reporting.
+  // Returns the reason of the oldest delay, unless that is short or other operations succeed.
   std::optional<Error> get_reason() const {
     constexpr Duration kMinReportedDelay = 3s;
-    if (delays_.empty() || loop_.get_time() - delays_.front().start_time < kMinReportedDelay) {
-      return std::nullopt;
-    }
+    if (delays_.empty()) return std::nullopt;
+    const TimePoint start_time =
+        std::max(delays_.front().start_time, progress_time_.value_or(TimePoint::min()));
+    if (get_time() - start_time < kMinReportedDelay) return std::nullopt;
     return delays_.front().reason;
   }
 
+  TimePoint get_time() const { return loop_.get_time(); }
   void record_progress() { progress_time_ = loop_.get_time(); }
   std::optional<TimePoint> get_progress_time() const { return progress_time_; }
 

@@ -27,9 +27,11 @@ Result<std::vector<PaymentOutcome>> verify_payment_results(const StatementCodec&
           make_error(decode_error_code(result.error_code()), "{}", result.error_message()));
       continue;
     }
-    const auto address = *ChunkAddress::from_bytes(request.chunks(index).address());
+    const std::string& encoded_address =
+        result.paid_address().empty() ? request.chunks(index).address() : result.paid_address();
+    ASSIGN_OR_RETURN(const auto address, parse_id<ChunkAddress>(encoded_address, "paid_address"));
     ASSIGN_OR_RETURN(const Amount price, codec.verify_payment_proof(result.proof(), address));
-    outcomes.emplace_back(Payment{price, result.proof()}, result.is_charged());
+    outcomes.emplace_back(Payment{price, result.proof()}, result.is_charged(), address);
   }
   return outcomes;
 }
@@ -45,36 +47,31 @@ Payer::Payer(ClientContext context)
   dispatcher_.spawn(dispatch_batches());
 }
 
-Task<Result<PaymentOutcome>> Payer::pay_chunk(ChunkAddress address,
-                                              std::optional<Agreement> agreement,
-                                              Duration max_delay) {
+Task<Result<PaymentOutcome>> Payer::pay_chunk(PaymentOrder request, Duration max_delay) {
   const Duration timeout = max_delay + context_.options.retry_budget;
-  auto outcome = co_await run_with_timeout(context_.loop, timeout,
-                                           place_order(address, std::move(agreement), max_delay));
+  auto outcome =
+      co_await run_with_timeout(context_.loop, timeout, place_order(std::move(request), max_delay));
   if (outcome || outcome.error().code != ErrorCode::kTimeout) co_return outcome;
   co_return make_error(ErrorCode::kLedgerUnavailable,
                        "the ledger did not confirm a payment within {:.0f} s", to_seconds(timeout));
 }
 
-Task<Result<PaymentOutcome>> Payer::place_order(ChunkAddress address,
-                                                std::optional<Agreement> agreement,
-                                                Duration max_delay) {
+Task<Result<PaymentOutcome>> Payer::place_order(PaymentOrder request, Duration max_delay) {
   // A reservation is returned if its chunk turns out to be paid, so the limit is final only once
   // there is none.
-  const Amount price = agreement ? agreement->price : Amount{0};
-  while (pending_addresses_.contains(address) ||
+  const Amount price = request.agreement ? request.agreement->price : Amount{0};
+  while (pending_addresses_.contains(request.address) ||
          (!fits_limit(price) && reserved_amount_ > Amount{0})) {
     dispatch_time_ = context_.loop.get_time();
     queue_changed_.notify_all();
     co_await order_released_.wait();
   }
   const bool is_over_limit = !fits_limit(price);
-  if (is_over_limit) agreement.reset();
-  if (agreement) reserved_amount_ += price;
-  pending_addresses_.insert(address);
+  if (is_over_limit) request.agreement.reset();
+  if (request.agreement) reserved_amount_ += price;
+  pending_addresses_.insert(request.address);
 
-  const auto order =
-      std::make_shared<Order>(address, std::move(agreement), Condition(context_.loop));
+  const auto order = std::make_shared<Order>(std::move(request), Condition(context_.loop));
   queue_.push_back(order);
   const ScopeExit cancel_if_queued([&] {
     if (!order->result && std::erase(queue_, order) > 0) release_order(*order);
@@ -89,6 +86,11 @@ Task<Result<PaymentOutcome>> Payer::place_order(ChunkAddress address,
         context_.statistics.paid_amount.value, price.value, context_.options.max_total->value);
   }
   co_return *order->result;
+}
+
+std::vector<NodeStatement> Payer::take_quotes(const ChunkAddress& address) {
+  auto entry = charged_quotes_.extract(address);
+  return entry ? std::move(entry.mapped()) : std::vector<NodeStatement>();
 }
 
 bool Payer::fits_limit(Amount amount) const {
@@ -126,11 +128,13 @@ Task<> Payer::settle_batch(Batch batch) {
     const PaymentOutcome& outcome = (*outcomes)[index];
     order.result = outcome;
     if (outcome.is_charged) {
+      charged_quotes_[order.address] = std::move(order.quotes);
       ++context_.statistics.paid_chunk_count;
       context_.statistics.paid_amount += outcome.payment->price;
     }
-    if (outcome.payment && context_.options.on_chunk_paid) {
-      context_.options.on_chunk_paid(order.address, outcome.payment->price, outcome.is_charged);
+    if (outcome.payment && order.content && context_.options.on_chunk_paid) {
+      context_.options.on_chunk_paid(outcome.paid_address, outcome.payment->price,
+                                     outcome.is_charged);
     }
   }
 }
@@ -141,6 +145,10 @@ Task<Result<std::vector<PaymentOutcome>>> Payer::send_batch(const Batch& batch) 
   for (const auto& order : batch) {
     wire::ChunkPayment& chunk = *request.add_chunks();
     chunk.set_address(order->address.to_bytes());
+    if (order->content) chunk.set_tag(order->content->tag.to_bytes());
+    if (order->content && !order->content->is_base_abandoned) {
+      chunk.set_base_address(order->content->base_address.to_bytes());
+    }
     if (!order->agreement) continue;
     for (const VerifiedQuote& quote : order->agreement->quotes)
       *chunk.add_quotes() = quote.envelope;

@@ -4,16 +4,16 @@
 #include <memory>
 #include <set>
 
-#include "client/group_view.hpp"
+#include "client/chunk_upload.hpp"
 #include "core/task_scope.hpp"
 
 namespace larkspur::client {
 
-struct PaymentOutcome {
-  // Without a payment, the chunk is certainly unpaid, and the error says why: kNotFound if no
-  // quotes were offered, kSpendingLimit, or the ledger's objection to the quotes.
-  Result<Payment> payment;
-  bool is_charged = false;
+struct PaymentOrder {
+  ChunkAddress address;
+  std::optional<ContentIdentity> content{};  // Without it, only `address` itself counts as paid.
+  std::optional<Agreement> agreement{};      // Without it, only an earlier payment is looked up.
+  std::vector<NodeStatement> quotes{};       // Those of `agreement`.
 };
 
 // Pays for chunks in batches and enforces the spending limit. A batch that has been sent is
@@ -23,23 +23,21 @@ class Payer {
  public:
   explicit Payer(ClientContext context);
 
-  // Without `agreement`, it only asks for the proof of an earlier payment. The request waits at
-  // most `max_delay` for others to share its batch. Fails with kLedgerUnavailable,
-  // kInsufficientFunds or kAccountFrozen.
-  Task<Result<PaymentOutcome>> pay_chunk(ChunkAddress address, std::optional<Agreement> agreement,
-                                         Duration max_delay);
+  // The request waits at most `max_delay` for others to share its batch. Fails with
+  // kLedgerUnavailable, kInsufficientFunds or kAccountFrozen.
+  Task<Result<PaymentOutcome>> pay_chunk(PaymentOrder request, Duration max_delay);
+  // Returns the quotes of this Payer's charge for `address`, once. They are kept until then,
+  // because the call that paid may fail or be cancelled before a later one saves the chunk.
+  std::vector<NodeStatement> take_quotes(const ChunkAddress& address);
 
  private:
-  struct Order {
-    ChunkAddress address;
-    std::optional<Agreement> agreement;
+  struct Order : PaymentOrder {
     Condition finished;
     std::optional<Result<PaymentOutcome>> result;
   };
   using Batch = std::vector<std::shared_ptr<Order>>;
 
-  Task<Result<PaymentOutcome>> place_order(ChunkAddress address, std::optional<Agreement> agreement,
-                                           Duration max_delay);
+  Task<Result<PaymentOutcome>> place_order(PaymentOrder request, Duration max_delay);
   bool fits_limit(Amount amount) const;
   Task<> dispatch_batches();
   Task<> settle_batch(Batch batch);
@@ -53,6 +51,7 @@ class Payer {
   // Of the orders that are queued or sent.
   std::set<ChunkAddress> pending_addresses_;
   Amount reserved_amount_;
+  std::map<ChunkAddress, std::vector<NodeStatement>> charged_quotes_;
   Condition order_released_;
   TaskScope batches_;
   TaskScope dispatcher_;

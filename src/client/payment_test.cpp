@@ -46,13 +46,56 @@ TEST_F(PaymentTest, AChunkThatWasPaidButNotSavedStaysPrepaid) {
     exact_user.host.link.up_bytes_per_second = 1e6;
     auto task = upload_file(exact_user.host.loop, process->client, {"file", 50}, variants);
     task.start();
-    ASSERT_TRUE(world.run_until([&] { return paid_count == 50; }, 20s));
+    ASSERT_TRUE(world.run_until([&] { return paid_count == 50; }, 45s));
     ASSERT_LT(process->client.get_statistics().saved_chunk_count, 50);
   }
   const auto process = cluster.start_client(exact_user, {.max_price = {{1}}, .max_total = {{0}}});
   const Chunks chunks = upload(*process, {"file", 50});
   EXPECT_EQ(process->client.get_statistics().paid_chunk_count, 0);
-  EXPECT_EQ(world.run_task(process->client.count_paid_chunks(list_addresses(chunks))), 50);
+  EXPECT_EQ(chunks.size(), 50);
+}
+
+TEST_F(PaymentTest, ARepeatedCallHasTheQuotesOfTheCallThatPaid) {
+  cluster.add_nodes(8);
+  user.host.link.up_bytes_per_second = 1e6;
+  const auto process = cluster.start_client(user);
+  {
+    auto task = upload_file(user.host.loop, process->client, {"file"}, variants);
+    task.start();
+    ASSERT_TRUE(world.run_until(
+        [&] { return process->client.get_statistics().paid_chunk_count == 1; }, 5s, 10ms));
+  }
+  EXPECT_EQ(upload(*process, {"file"}).at(0).saved.quotes.size(), 5);
+}
+
+TEST_F(PaymentTest, PaymentsRunOnlySecondsAheadOfTheLink) {
+  cluster.add_nodes(8);
+  user.host.link.up_bytes_per_second = 2 * kMiB;
+  const auto process = cluster.start_client(user);
+  auto task = upload_file(user.host.loop, process->client, {"file", 1000}, variants);
+  task.start();
+  world.run_for(10s);
+  const ClientStatistics statistics = process->client.get_statistics();
+  EXPECT_GE(statistics.saved_chunk_count, 10);
+  EXPECT_LE(statistics.paid_chunk_count, statistics.saved_chunk_count + 32);
+}
+
+TEST_F(PaymentTest, AnotherRunAdoptsThePaidVariantsAlthoughVariantZeroHasAPrice) {
+  add_nodes(15, {82, 10, 10, 10});
+  const TestFile file{"file", 100};
+  const Chunks chunks = upload(*cluster.start_client(user), file);
+  ASSERT_FALSE(variants.empty());
+  const auto [index, variant] = *variants.begin();
+  variants.clear();
+
+  const auto process = cluster.start_client(user, {.max_price = {{1000}}});
+  EXPECT_EQ(list_addresses(upload(*process, file)), list_addresses(chunks));
+  EXPECT_EQ(fetch_spent_amount(user), Amount{100 * 100});
+  const Payload payload = file.make_payload(index);
+  const auto status = world.run_task(
+      process->client.find_payment(compute_chunk_address(payload.get_bytes()), payload));
+  EXPECT_TRUE(status.value().is_paid);
+  EXPECT_EQ(status->reference.variant, variant);
 }
 
 TEST_F(PaymentTest, RacingClientsPayOnceInTotal) {

@@ -12,15 +12,29 @@ constexpr Duration kChallengeTimeout = 10s;
 constexpr Duration kBacklogTimeout = 3s;
 constexpr Duration kSilentChallengeTimeout = 1s;
 constexpr Duration kSilenceLifetime = 30s;
+constexpr Duration kBacklogLifetime = 30s;
+constexpr size_t kMaxFailingNodeCount = 4096;
 constexpr uint64_t kMaxBacklogSeconds = uint64_t{100} * 365 * 86400;
 
 }  // namespace
 
-Prober::Prober(ClientContext context, GroupLocator& locator, ChunkReader& reader)
+// One lookup, and the challenges of its nodes.
+struct Prober::Round {
+  ChunkAddress address;
+  std::optional<Payload> payload;  // Absent if no node has supplied the chunk.
+  std::vector<RecordPtr> nodes{};  // The members and standbys.
+  ChunkProbe probe{};
+  std::map<NodeId, Error> errors{};  // Of those members and standbys that could not be asked.
+};
+
+Prober::Prober(ClientContext context, GroupLocator& locator, ChunkReader& reader,
+               BeaconSource& beacons)
     : context_(context),
       locator_(locator),
       reader_(reader),
-      probe_slots_(context.loop, kMaxProbeCount) {}
+      beacons_(beacons),
+      probe_slots_(context.loop, kMaxProbeCount),
+      health_(kMaxFailingNodeCount, PeerHealth({kSilenceLifetime, kSilenceLifetime})) {}
 
 Task<Result<ChunkProbe>> Prober::probe_chunk(ChunkAddress address, std::optional<Payload> payload) {
   if (!payload) {
@@ -32,87 +46,124 @@ Task<Result<ChunkProbe>> Prober::probe_chunk(ChunkAddress address, std::optional
     }
   }
   const Semaphore::Permit slot = co_await probe_slots_.acquire();
-  CO_ASSIGN_OR_RETURN(const auto nodes, co_await find_holders(address));
-  ChunkProbe probe;
-  for (const RecordPtr& node : nodes) {
-    const bool is_member = probe.group.size() < context_.get_parameters().group_size;
-    (is_member ? probe.group : probe.standbys).push_back(node->id);
-  }
-  if (payload) probe.holders = co_await challenge_nodes(address, *payload, nodes);
-  if (payload && probe.holders.empty()) {
-    CO_ASSIGN_OR_RETURN(const auto neighborhood, co_await locator_.find_neighborhood(address));
-    probe.holders = co_await challenge_nodes(address, *payload, neighborhood);
-  }
-  probe.backlogs = co_await list_backlogs(nodes);
-  context_.delays.record_progress();
-  co_return probe;
-}
-
-Task<Result<std::vector<RecordPtr>>> Prober::find_holders(ChunkAddress address) {
-  RetryBudget retry(context_, context_.options.read_retry_budget);
+  RetryBudget retry = context_.make_retry_budget(context_.options.read_retry_budget);
+  std::map<NodeId, Error> previous_errors;
   while (true) {
-    auto nodes = co_await locator_.find_holders(address);
-    if (nodes) co_return nodes;
-    CO_RETURN_IF_ERROR(co_await retry.wait_before_retry(nodes.error()));
+    Round round{address, payload};
+    if (const Result<> result = co_await run_round(round); !result) {
+      if (result.error().code == ErrorCode::kLedgerUnavailable) CO_RETURN_IF_ERROR(result);
+      previous_errors.clear();
+      CO_RETURN_IF_ERROR(co_await wait_before_retry(context_, retry, result.error()));
+      continue;
+    }
+    // An error counts against its node only if it repeats after a successful lookup, because an
+    // outage of the client's own link causes the same errors.
+    bool is_confirmed = true;
+    for (const auto& [id, error] : round.errors) {
+      if (previous_errors.contains(id)) {
+        health_.update_health(id).record_error({ErrorCode::kTimeout, error.message},
+                                               context_.loop.get_time());
+      }
+      is_confirmed &= is_failing(id);
+    }
+    const size_t holder_count = round.probe.holders.size();
+    if (round.errors.empty() || (is_confirmed && holder_count > 0) ||
+        (holder_count >= context_.get_parameters().group_size && retry.get_retry_count() > 0)) {
+      round.probe.backlogs = co_await list_backlogs(round.nodes);
+      context_.delays.record_progress();
+      co_return std::move(round.probe);
+    }
+    Error error = round.errors.begin()->second;
+    error.message =
+        fmt::format("could not ask {} of the {} holders of chunk {}: {}", round.errors.size(),
+                    round.nodes.size(), address.to_hex(), error.message);
+    previous_errors = std::move(round.errors);
+    CO_RETURN_IF_ERROR(co_await wait_before_retry(context_, retry, std::move(error)));
   }
 }
 
-Task<std::vector<NodeId>> Prober::challenge_nodes(ChunkAddress address, Payload payload,
-                                                  std::vector<RecordPtr> nodes) {
-  std::vector<Task<bool>> challenges;
+Task<Result<>> Prober::run_round(Round& round) {
+  CO_ASSIGN_OR_RETURN(const VerifiedBeacon beacon, co_await beacons_.get_beacon());
+  CO_ASSIGN_OR_RETURN(round.nodes, co_await locator_.find_holders(round.address));
+  std::erase_if(round.nodes, [&](const RecordPtr& node) {
+    const auto distance = compute_distance(*node, round.address.get_prefix(), PositionSet::kActive);
+    return !distance || !is_plausible_distance(*distance, beacon.body);
+  });
+  for (const RecordPtr& node : round.nodes) {
+    const bool is_member = round.probe.group.size() < context_.get_parameters().group_size;
+    (is_member ? round.probe.group : round.probe.standbys).push_back(node->id);
+  }
+  co_await challenge_nodes(round, round.nodes);
+  if (round.payload && round.probe.holders.empty()) {
+    CO_ASSIGN_OR_RETURN(auto neighborhood, co_await locator_.find_neighborhood(round.address));
+    co_await challenge_nodes(round, std::move(neighborhood));
+  }
+  co_return {};
+}
+
+Task<> Prober::challenge_nodes(Round& round, std::vector<RecordPtr> nodes) {
+  std::vector<Task<Result<bool>>> challenges;
   challenges.reserve(nodes.size());
-  for (const RecordPtr& node : nodes) challenges.push_back(challenge_node(address, payload, node));
-  const std::vector<bool> results = co_await gather(context_.loop, std::move(challenges));
-  std::vector<NodeId> holders;
+  for (const RecordPtr& node : nodes) challenges.push_back(challenge_node(round, node));
+  const auto results = co_await gather(context_.loop, std::move(challenges));
   for (size_t index = 0; index < nodes.size(); ++index) {
-    if (results[index]) holders.push_back(nodes[index]->id);
+    const NodeId& id = nodes[index]->id;
+    if (results[index].value_or(false)) {
+      round.probe.holders.push_back(id);
+    } else if (!results[index] && std::ranges::count(round.nodes, id, &NodeRecord::id) > 0) {
+      round.errors.emplace(id, results[index].error());
+    }
   }
-  co_return holders;
 }
 
-Task<bool> Prober::challenge_node(ChunkAddress address, Payload payload, RecordPtr node) {
-  const auto request = make_possession_request(address, context_.random);
+Task<Result<bool>> Prober::challenge_node(const Round& round, RecordPtr node) {
+  const auto request = make_possession_request(round.address, context_.random);
   const Result<std::string> digest = co_await request_digest(node, request);
-  if (!digest) co_return false;
-  const Digest expected = co_await offload_possession_digest(context_.loop, request.nonce(),
-                                                             node->id, std::move(payload));
+  if (!digest && classify_error(digest.error()) == ErrorClass::kRejected) co_return false;
+  if (!digest) co_return std::unexpected(digest.error());
+  if (!round.payload) {
+    co_return make_error(ErrorCode::kUnavailable, "node {} claims the chunk, but did not supply it",
+                         node->endpoint.to_text());
+  }
+  const Digest expected =
+      co_await offload_possession_digest(context_.loop, request.nonce(), node->id, *round.payload);
   co_return *digest == expected.get_view();
 }
 
 Task<Result<std::string>> Prober::request_digest(RecordPtr node,
                                                  wire::ProvePossessionRequest request) {
   EventLoop& loop = context_.loop;
-  NodeHistory& history = histories_.try_emplace(node->id, loop).first->second;
-  const TimePoint start_time = loop.get_time();
-  // A node that let the last challenges time out would otherwise delay every probe.
-  const bool is_silent =
-      history.timeout_time && start_time - *history.timeout_time < kSilenceLifetime;
-  const TimePoint deadline = start_time + (is_silent ? kSilentChallengeTimeout : kChallengeTimeout);
-  while (loop.get_time() < deadline) {
+  // A node that failed the last challenges would otherwise delay every probe.
+  const TimePoint deadline =
+      loop.get_time() + (is_failing(node->id) ? kSilentChallengeTimeout : kChallengeTimeout);
+  Backoff backoff(20ms, 500ms);
+  while (true) {
     auto reply =
         co_await call_rpc(context_.transport, get_relayable_destination(node), request,
                           {.timeout = deadline - loop.get_time(), .priority = Priority::kClient});
     if (reply) {
-      history.timeout_time.reset();
+      if (is_failing(node->id)) health_.update_health(node->id).record_success();
       co_return reply->body.digest();
     }
     const Error& error = reply.error();
     locator_.report_call_error(node->id, error);
-    if (error.code == ErrorCode::kTimeout) break;
-    if (error.code != ErrorCode::kBusy) co_return std::unexpected(error);
-    co_await sleep_for(
-        loop, context_.random.add_jitter(std::clamp<Duration>(error.retry_delay, 20ms, 500ms)));
+    const Duration delay = backoff.take_delay(context_.random, error.retry_delay);
+    if (error.code != ErrorCode::kBusy || loop.get_time() + 2 * delay >= deadline) {
+      co_return std::unexpected(error);
+    }
+    co_await sleep_for(loop, delay);
   }
-  if (!is_silent) history.timeout_time = loop.get_time();
-  co_return make_error(ErrorCode::kTimeout, "node {} did not answer the challenge",
-                       node->endpoint.to_text());
+}
+
+bool Prober::is_failing(const NodeId& id) const {
+  return health_.get_health(id).is_backing_off(context_.loop.get_time());
 }
 
 Task<std::vector<RepairBacklog>> Prober::list_backlogs(std::vector<RecordPtr> nodes) {
   std::vector<Task<Result<std::optional<RepairBacklog>>>> requests;
   for (const RecordPtr& node : nodes) {
-    NodeHistory& history = histories_.try_emplace(node->id, context_.loop).first->second;
-    requests.push_back(history.backlog.get_or_load(fetch_backlog(node)));
+    auto& backlog = backlogs_.try_emplace(node->id, context_.loop, kBacklogLifetime).first->second;
+    requests.push_back(backlog.get_or_load(fetch_backlog(node)));
   }
   std::vector<RepairBacklog> backlogs;
   for (const auto& backlog : co_await gather(context_.loop, std::move(requests))) {

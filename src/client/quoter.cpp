@@ -106,14 +106,14 @@ Task<Result<Amount>> Quoter::sample_price() {
   CO_ASSIGN_OR_RETURN(VerifiedBeacon beacon, co_await beacons_.get_beacon());
   GroupView view(context_.random.generate_id<ChunkAddress>(), context_.get_parameters(),
                  std::move(beacon));
-  RetryBudget retry(context_, context_.options.read_retry_budget);
+  RetryBudget retry = context_.make_retry_budget(context_.options.read_retry_budget);
   while (true) {
     const Result<Agreement> agreement = co_await request_agreement(view, retry);
     if (agreement) co_return agreement->price;
     if (retry.get_retry_count() == kMaxSampleRetryCount) {
       co_return std::unexpected(to_client_error(agreement.error()));
     }
-    CO_RETURN_IF_ERROR(co_await retry.wait_before_retry(agreement.error()));
+    CO_RETURN_IF_ERROR(co_await wait_before_retry(context_, retry, agreement.error()));
   }
 }
 

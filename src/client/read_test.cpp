@@ -1,3 +1,4 @@
+#include "rpc/forwarding_transport.hpp"
 #include "testing/cluster/cluster_fixture.hpp"
 
 namespace larkspur::sim {
@@ -108,6 +109,66 @@ TEST_F(ReadTest, ProbeFetchesTheChunkIfItIsNotGiven) {
             list_holder_ids(0));
   const auto probe = world.run_task(process->client.probe_chunk(compute_chunk_address("absent")));
   EXPECT_TRUE(probe.value().holders.empty());
+}
+
+TEST_F(ReadTest, AnOutageOfTheClientsLinkHidesNoHolderFromAProbe) {
+  for (Duration outage_delay = 0ms; outage_delay < 400ms; outage_delay += 20ms) {
+    process = cluster.start_client(user);
+    auto probe = process->client.probe_chunk(address, Payload::copy_from("file/0/0"));
+    probe.start();
+    world.run_for(outage_delay);
+    user.host.is_online = false;
+    world.run_for(15s);
+    user.host.is_online = true;
+    ASSERT_TRUE(world.run_until([&] { return probe.is_done(); }, 2min));
+    const Result<ChunkProbe> result = probe.await_resume();
+    EXPECT_TRUE(result ? result->holders.size() >= 5 : is_temporary(result.error().code));
+  }
+}
+
+TEST_F(ReadTest, AChunkWhoseHoldersCannotBeAskedIsNotMissing) {
+  world.get_network().set_partition([&](const Host& source, const Host& target) {
+    return &source == &user.host &&
+           std::ranges::any_of(holders, [&](NodeHost* node) { return &node->host == &target; });
+  });
+  const auto probe =
+      world.run_task(process->client.probe_chunk(address, Payload::copy_from("file/0/0")));
+  ASSERT_FALSE(probe);
+  EXPECT_TRUE(is_temporary(probe.error().code));
+}
+
+// Makes the ledger's beacon describe a network in which every real node is implausibly far.
+class DenseBeaconTransport final : public ForwardingTransport {
+ public:
+  DenseBeaconTransport(const NetworkContext& context, const KeyPair& ledger_key)
+      : ForwardingTransport(context.transport) {
+    wire::Beacon body;
+    body.set_node_count(1'000'000'000);
+    body.set_position_count(1'000'000'000);
+    beacon_ = context.get_codec().sign(ledger_key, body);
+  }
+
+  Task<Result<CallResult>> call(Destination destination, MethodId method, Message request,
+                                CallOptions options) override {
+    auto result =
+        co_await ForwardingTransport::call(destination, method, std::move(request), options);
+    if (!result || method != Rpc<wire::GetBeaconRequest>::kMethod) co_return result;
+    auto response = parse_message<wire::GetBeaconResponse>(result->message.body).value();
+    *response.mutable_beacon() = beacon_;
+    result->message.body = response.SerializeAsString();
+    co_return result;
+  }
+
+ private:
+  wire::Signed beacon_;
+};
+
+TEST_F(ReadTest, AProbeCountsNoImplausibleNodeAsMemberOrStandby) {
+  process = cluster.start_client(user, {}, [&](NetworkContext context, const NodeIdentity&) {
+    return std::make_unique<DenseBeaconTransport>(context, world.get_ledger_key_pair());
+  });
+  const ChunkProbe probe = world.run_task(process->client.probe_chunk(address)).value();
+  EXPECT_TRUE(probe.group.empty() && probe.standbys.empty());
 }
 
 TEST_F(ReadTest, APeerCacheReplacesDeadBootstrapNodes) {

@@ -5,8 +5,6 @@
 namespace larkspur::client {
 namespace {
 
-constexpr Duration kMinBackoff = 20ms;
-constexpr int kMaxBackoffExponent = 7;
 constexpr int kMaxTimeoutExponent = 2;
 constexpr int kMaxBudgetFactor = 5;
 // A network that has never answered is more likely misconfigured than briefly down.
@@ -35,23 +33,26 @@ Error to_client_error(Error error) {
   return {get_client_error_code(error), std::move(error.message)};
 }
 
-Task<Result<>> RetryBudget::wait_before_retry(Error error) {
+Result<Duration> RetryBudget::record_failure(Error error) {
   error = to_client_error(std::move(error));
-  if (!delay_) delay_.emplace(context_.delays, error);
-  if (context_.loop.get_time() >= compute_deadline(error.code)) {
-    co_return make_error(error.code, "{} (after {} attempts in {:.0f} s)", error.message,
-                         retry_count_ + 1, to_seconds(get_elapsed_time()));
+  if (!delay_) delay_.emplace(delays_, error);
+  if (delays_.get_time() >= compute_deadline(error.code)) {
+    return make_error(error.code, "{} (after {} attempts in {:.0f} s)", error.message,
+                      retry_count_ + 1, to_seconds(get_elapsed_time()));
   }
   delay_->set_reason(std::move(error));
-  const Duration backoff = kMinBackoff * (1 << std::min(retry_count_, kMaxBackoffExponent));
   ++retry_count_;
-  ++context_.statistics.retry_count;
-  co_await sleep_for(context_.loop, context_.random.add_jitter(backoff));
-  co_return {};
+  return backoff_.take_delay(random_);
+}
+
+void RetryBudget::reset() {
+  backoff_.reset();
+  retry_count_ = 0;
+  delay_.reset();
 }
 
 Duration RetryBudget::get_elapsed_time() const {
-  return delay_ ? context_.loop.get_time() - delay_->get_start_time() : 0s;
+  return delay_ ? delays_.get_time() - delay_->get_start_time() : 0s;
 }
 
 Duration RetryBudget::scale_timeout(Duration timeout) const {
@@ -60,7 +61,7 @@ Duration RetryBudget::scale_timeout(Duration timeout) const {
 
 TimePoint RetryBudget::compute_deadline(ErrorCode code) const {
   const TimePoint start_time = delay_->get_start_time();
-  const auto progress_time = context_.delays.get_progress_time();
+  const auto progress_time = delays_.get_progress_time();
   if (!progress_time && code == ErrorCode::kNetworkUnreachable) {
     return start_time + std::min(budget_, kFirstContactBudget);
   }

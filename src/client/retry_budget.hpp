@@ -1,19 +1,23 @@
 #pragma once
 
-#include "client/client_context.hpp"
+#include "client/delay_log.hpp"
+#include "core/backoff.hpp"
 
 namespace larkspur::client {
 
 // Replaces the code of a node's or the transport's error by one that Client documents.
 Error to_client_error(Error error);
 
-// The retries of one stage of one chunk.
+// The backoff and the deadline of one chunk's retries. It does no I/O.
 class RetryBudget {
  public:
-  RetryBudget(const ClientContext& context, Duration budget) : context_(context), budget_(budget) {}
+  RetryBudget(DelayLog& delays, Random& random, Duration budget)
+      : delays_(delays), random_(random), budget_(budget) {}
 
-  // Sleeps with exponential backoff. Once the budget is spent, it returns to_client_error(error).
-  Task<Result<>> wait_before_retry(Error error);
+  // Returns the delay before the next attempt, or to_client_error(error) once the budget is spent.
+  Result<Duration> record_failure(Error error);
+  // Restores the whole budget, after the chunk has made progress.
+  void reset();
 
   int get_retry_count() const { return retry_count_; }
   // Returns the time since the first error.
@@ -24,8 +28,10 @@ class RetryBudget {
  private:
   TimePoint compute_deadline(ErrorCode code) const;
 
-  const ClientContext& context_;
+  DelayLog& delays_;
+  Random& random_;
   Duration budget_;
+  Backoff backoff_{20ms, 2560ms};
   int retry_count_ = 0;
   std::optional<DelayLog::Entry> delay_;
 };

@@ -5,7 +5,9 @@
 #include <string>
 #include <vector>
 
+#include "core/keystream.hpp"
 #include "protocol/node_record.hpp"
+#include "protocol/variant.hpp"
 
 // The options and results of Client.
 namespace larkspur {
@@ -24,9 +26,31 @@ struct ClientOptions {
   // The capacity behind acquire_upload_permit: the 3 s that quote, payment, transfer and
   // forwarding take, at 1,000 Mbit/s.
   uint64_t upload_window_bytes = 384 * kMiB;
-  // Called with the verified payment of a chunk that is not yet saved.
+  // Called with each verified payment from the ledger, even if its save_chunk was cancelled.
   // `is_charged` is false if an earlier run paid for it.
   std::function<void(const ChunkAddress& address, Amount price, bool is_charged)> on_chunk_paid;
+};
+
+// How an account's chunks choose their variants.
+struct VariantPolicy {
+  // The secret of the tags, by which the ledger charges all variants of one content once.
+  CipherKey tag_key{};
+  // Returns whether release 0.1.0, whose payments have no tag, passed over a variant. Optional.
+  std::function<bool(const ChunkAddress&)> is_abandoned{};
+};
+
+// The functions are optional.
+struct SaveOptions {
+  VariantPolicy variants{};
+  // Returns the price of a chunk whose receipts the caller has from an earlier run.
+  std::function<std::optional<Amount>(const ChunkAddress&)> find_saved_chunk{};
+  // Is called once the chunk is paid, which fixes its variant.
+  std::function<void(const ChunkReference&, Amount price)> on_final_address{};
+};
+
+struct PaymentStatus {
+  ChunkReference reference;  // The paid variant, or else the one that an upload would try first.
+  bool is_paid = false;
 };
 
 // A verified wire::Quote or wire::Receipt.
@@ -37,12 +61,14 @@ struct NodeStatement {
 };
 
 struct SavedChunk {
+  ChunkReference reference;
   Amount price;
-  bool is_charged = false;  // Whether this call paid for the chunk.
+  bool is_charged = false;  // Whether this Client paid for the chunk.
   bool is_sent = false;     // False if a majority already had the chunk.
   wire::Signed proof;
-  std::vector<NodeStatement> quotes;    // The quotes that set the price; empty unless `is_charged`.
-  std::vector<NodeStatement> receipts;  // From at least a majority of the group.
+  std::vector<NodeStatement> quotes;  // The quotes that set the price; empty unless `is_charged`.
+  // From at least a majority of the group. Empty if SaveOptions::find_saved_chunk had the chunk.
+  std::vector<NodeStatement> receipts;
 };
 
 struct RepairBacklog {

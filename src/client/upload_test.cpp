@@ -182,10 +182,11 @@ TEST_F(UploadTest, OutsidersSignNothingWhileTheGroupIsHiddenFromTheClient) {
   world.get_network().set_partition([&](const Host& source, const Host& target) {
     return &source == &user.host && members.contains(&target);
   });
-  const Payload payload = TestFile{"file"}.make_payload(0, 0);
-  EXPECT_FALSE(world.run_task(cluster.start_client(user)->client.save_chunk(
-      compute_chunk_address(payload.get_bytes()), payload)));
-  EXPECT_EQ(fetch_spent_amount(user), Amount{0});
+  // Only a variant with a visible group can be paid and saved.
+  const UploadedChunk chunk = upload(*cluster.start_client(user), {"file"}).at(0);
+  EXPECT_GT(chunk.saved.reference.variant, 0);
+  expect_receipts_from_group(chunk);
+  EXPECT_EQ(fetch_spent_amount(user), chunk.saved.price);
 }
 
 TEST_F(UploadTest, ForwardingSurvivesTheClient) {

@@ -12,99 +12,119 @@ constexpr Duration kMaxBatchDelay = 20s;
 
 }  // namespace
 
-Uploader::Uploader(ClientContext context, BeaconSource& beacons, GroupCaller& caller,
-                   Quoter& quoter, CostEstimator& costs)
+Uploader::Uploader(ClientContext context, BeaconSource& beacons, Quoter& quoter,
+                   CostEstimator& costs, ChunkSender& sender)
     : context_(context),
       beacons_(beacons),
       quoter_(quoter),
       costs_(costs),
+      sender_(sender),
       payer_(context),
-      sender_(context, caller),
       save_finished_(context.loop) {}
 
-Task<Result<SavedChunk>> Uploader::save_chunk(ChunkAddress address, Payload payload) {
-  // The second of two equal chunks then finds the receipts of the first, and is not sent.
-  while (!running_addresses_.insert(address).second) co_await save_finished_.wait();
+Task<Result<SavedChunk>> Uploader::save_chunk(ChunkAddress address, Payload payload,
+                                              SaveOptions options) {
+  RetryBudget retry = context_.make_retry_budget(context_.options.retry_budget);
+  const ChunkUpload::Context job{context_.get_parameters(), options, retry};
+  ChunkUpload upload(job, address, std::move(payload));
+  co_return co_await run_upload(upload, job);
+}
+
+Task<Result<SavedChunk>> Uploader::save_paid_chunk(ChunkAddress address, Payload payload,
+                                                   std::optional<wire::Signed> proof) {
+  const SaveOptions options;
+  RetryBudget retry = context_.make_retry_budget(context_.options.retry_budget);
+  const ChunkUpload::Context job{context_.get_parameters(), options, retry, false};
+  ChunkUpload upload(job, address, std::move(payload));
+  if (proof) {
+    CO_ASSIGN_OR_RETURN(const Amount price,
+                        context_.get_codec().verify_payment_proof(*proof, address));
+    upload.get_view().set_payment({price, *std::move(proof)});
+  }
+  co_return co_await run_upload(upload, job);
+}
+
+Task<Result<PaymentStatus>> Uploader::find_payment(ChunkAddress address, Payload payload,
+                                                   VariantPolicy policy) {
+  VariantCursor content(address, std::move(payload), policy);
+  CO_ASSIGN_OR_RETURN(
+      const PaymentOutcome outcome,
+      co_await payer_.pay_chunk({content.get_reference().address, content.get_identity()},
+                                kMinBatchDelay));
+  const bool is_paid = outcome.payment && content.select_address(outcome.paid_address);
+  co_return PaymentStatus{content.get_reference(), is_paid};
+}
+
+Task<Result<SavedChunk>> Uploader::run_upload(ChunkUpload& upload,
+                                              const ChunkUpload::Context& job) {
+  // The second of two equal chunks waits. It then finds the receipts of the first, and is not sent.
+  const ChunkAddress base_address = upload.get_content().get_identity().base_address;
+  while (!running_addresses_.insert(base_address).second) co_await save_finished_.wait();
   const ScopeExit finish([&] {
-    running_addresses_.erase(address);
+    running_addresses_.erase(base_address);
     save_finished_.notify_all();
   });
 
-  CO_ASSIGN_OR_RETURN(VerifiedBeacon beacon, co_await beacons_.get_beacon());
-  GroupView view(address, context_.get_parameters(), std::move(beacon));
-  SavedChunk saved;
-  CO_RETURN_IF_ERROR(co_await obtain_payment(view, saved));
-  CO_ASSIGN_OR_RETURN(saved.is_sent, co_await sender_.send_chunk(view, payload));
-  saved.price = view.get_payment()->price;
-  saved.proof = view.get_payment()->proof;
-  saved.receipts = view.list_receipts();
+  ChunkSender::QueueEntry queue_entry(sender_);
+  const ChunkUpload::State& state = upload.get_state();
+  while (!std::holds_alternative<ChunkUpload::Saved>(state)) {
+    if (const Duration delay = upload.take_retry_delay(); delay > 0s) {
+      ++context_.statistics.retry_count;
+      co_await sleep_for(context_.loop, delay);
+    }
+    if (std::holds_alternative<ChunkUpload::Quoting>(state)) {
+      CO_RETURN_IF_ERROR(co_await request_quotes(upload, job.retry));
+    } else if (const auto* paying = std::get_if<ChunkUpload::Paying>(&state)) {
+      if (paying->agreement) co_await queue_entry.wait_for_payment_turn();
+      co_await request_payment(upload, job.may_pay);
+    } else if (std::holds_alternative<ChunkUpload::ComparingGroups>(state)) {
+      upload.handle_comparison(co_await costs_.check_other_groups());
+    } else if (const auto* delivering = std::get_if<ChunkUpload::Delivering>(&state)) {
+      upload.handle_delivery(co_await sender_.send_chunk(
+          {upload.get_view(), upload.get_content().get_payload(), job.retry, queue_entry},
+          delivering->is_view_stale));
+    } else {
+      co_return std::unexpected(std::get<ChunkUpload::Failed>(state).error);
+    }
+  }
   ++context_.statistics.saved_chunk_count;
-  context_.statistics.saved_bytes += payload.get_size();
+  context_.statistics.saved_bytes += upload.get_content().get_payload().get_size();
   context_.delays.record_progress();
+  SavedChunk saved = std::get<ChunkUpload::Saved>(state).chunk;
+  saved.quotes = payer_.take_quotes(saved.reference.address);
+  saved.is_charged = !saved.quotes.empty();
   co_return saved;
 }
 
-Task<Result<>> Uploader::obtain_payment(GroupView& view, SavedChunk& saved) {
-  const auto announcement = sender_.announce_unpaid_chunk();
-  RetryBudget retry(context_, context_.options.retry_budget);
-  while (true) {
-    CO_ASSIGN_OR_RETURN(const auto round_error, co_await run_payment_round(view, saved, retry));
-    if (!round_error) co_return {};
-    CO_RETURN_IF_ERROR(co_await check_round_error(*round_error, view, retry));
-    CO_RETURN_IF_ERROR(co_await retry.wait_before_retry(*round_error));
-    CO_ASSIGN_OR_RETURN(VerifiedBeacon beacon, co_await beacons_.get_beacon());
-    view.set_beacon(std::move(beacon));
+Task<Result<>> Uploader::request_quotes(ChunkUpload& upload, const RetryBudget& retry) {
+  GroupView& view = upload.get_view();
+  CO_ASSIGN_OR_RETURN(VerifiedBeacon beacon, co_await beacons_.get_beacon());
+  view.set_beacon(std::move(beacon));
+  Result<Agreement> agreement = co_await quoter_.request_agreement(view, retry);
+  if (agreement) {
+    const Result<> acceptance = costs_.check_price(agreement->price);
+    if (!acceptance) agreement = std::unexpected(acceptance.error());
   }
-}
-
-Task<Result<std::optional<Error>>> Uploader::run_payment_round(GroupView& view, SavedChunk& saved,
-                                                               const RetryBudget& retry) {
-  const Result<Agreement> agreement = co_await quoter_.request_agreement(view, retry);
-  if (view.get_payment()) {
-    if (context_.options.on_chunk_paid && !view.is_saved()) {
-      context_.options.on_chunk_paid(view.get_address(), view.get_payment()->price, false);
-    }
-    co_return std::nullopt;
-  }
-  const Result<> acceptance =
-      agreement ? costs_.check_price(agreement->price) : std::unexpected(agreement.error());
-
-  // While chunks queue for the link, waiting costs nothing and makes the batches larger.
-  const Duration max_delay =
-      acceptance ? std::clamp(sender_.estimate_queue_delay() / 4, kMinBatchDelay, kMaxBatchDelay)
-                 : kMinBatchDelay;
-  CO_ASSIGN_OR_RETURN(
-      PaymentOutcome outcome,
-      co_await payer_.pay_chunk(view.get_address(),
-                                acceptance ? std::optional(*agreement) : std::nullopt, max_delay));
-  if (outcome.payment) {
-    view.set_payment(*std::move(outcome.payment));
-    saved.is_charged = outcome.is_charged;
-    if (saved.is_charged) saved.quotes = view.list_quotes(*agreement);
-    co_return std::nullopt;
-  }
-  if (!acceptance) co_return acceptance.error();
-  if (outcome.payment.error().code == ErrorCode::kSpendingLimit) {
-    co_return std::unexpected(outcome.payment.error());
-  }
-  view.clear_quotes();
-  beacons_.invalidate_beacon();
-  co_return outcome.payment.error();
-}
-
-Task<Result<>> Uploader::check_round_error(Error round_error, const GroupView& view,
-                                           const RetryBudget& retry) {
-  const bool is_persistent =
-      round_error.code == ErrorCode::kPriceTooHigh ||
-      retry.get_elapsed_time() >= AttestationHistory::kAttestationDeadline ||
-      (round_error.code == ErrorCode::kUnavailable && quoter_.is_outcome_final(view));
-  if (!is_persistent || round_error.code == ErrorCode::kNetworkUnreachable) co_return {};
-  // Variant keys are few and their use is permanent, so a network-wide fault must not use them up.
-  const Result<> other_groups = co_await costs_.check_other_groups();
-  if (other_groups) co_return make_error(ErrorCode::kNoAgreement, "{}", round_error.message);
-  const ErrorCode code = other_groups.error().code;
-  if (code == ErrorCode::kPriceTooHigh || code == ErrorCode::kNetworkFull) co_return other_groups;
+  const bool is_final = !agreement && quoter_.is_outcome_final(view);
+  upload.handle_quotes(std::move(agreement), is_final);
   co_return {};
+}
+
+Task<> Uploader::request_payment(ChunkUpload& upload, bool may_pay) {
+  const Result<Agreement>& agreement = std::get<ChunkUpload::Paying>(upload.get_state()).agreement;
+  PaymentOrder order{.address = upload.get_view().get_address()};
+  if (may_pay) order.content = upload.get_content().get_identity();
+  Duration max_delay = kMinBatchDelay;
+  if (agreement) {
+    order.agreement = *agreement;
+    order.quotes = upload.get_view().list_quotes(*agreement);
+    // While chunks queue for the link, waiting costs nothing and makes the batches larger.
+    max_delay = std::clamp(sender_.estimate_queue_delay() / 3, kMinBatchDelay, kMaxBatchDelay);
+  }
+  Result<PaymentOutcome> outcome = co_await payer_.pay_chunk(std::move(order), max_delay);
+  // Refused quotes may have expired because the beacon is old.
+  if (agreement && outcome && !outcome->payment) beacons_.invalidate_beacon();
+  upload.handle_payment(std::move(outcome));
 }
 
 }  // namespace larkspur::client

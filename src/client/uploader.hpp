@@ -3,36 +3,36 @@
 #include <set>
 
 #include "client/chunk_sender.hpp"
+#include "client/chunk_upload.hpp"
 #include "client/cost_estimator.hpp"
 #include "client/payer.hpp"
 
 namespace larkspur::client {
 
-// Takes a chunk through quoting, payment and transfer.
+// Performs the I/O of each ChunkUpload.
 class Uploader {
  public:
-  Uploader(ClientContext context, BeaconSource& beacons, GroupCaller& caller, Quoter& quoter,
-           CostEstimator& costs);
+  Uploader(ClientContext context, BeaconSource& beacons, Quoter& quoter, CostEstimator& costs,
+           ChunkSender& sender);
 
-  // See Client::save_chunk.
-  Task<Result<SavedChunk>> save_chunk(ChunkAddress address, Payload payload);
+  // These are the methods of Client.
+  Task<Result<SavedChunk>> save_chunk(ChunkAddress address, Payload payload, SaveOptions options);
+  Task<Result<SavedChunk>> save_paid_chunk(ChunkAddress address, Payload payload,
+                                           std::optional<wire::Signed> proof);
+  Task<Result<PaymentStatus>> find_payment(ChunkAddress address, Payload payload,
+                                           VariantPolicy policy);
 
  private:
-  // Gives `view` a payment, and `saved` the quotes if that was charged.
-  Task<Result<>> obtain_payment(GroupView& view, SavedChunk& saved);
-  // Returns why the chunk is certainly unpaid, or nothing once `view` has a payment.
-  Task<Result<std::optional<Error>>> run_payment_round(GroupView& view, SavedChunk& saved,
-                                                       const RetryBudget& retry);
-  // Fails if `round_error` ends the attempts for an unpaid chunk.
-  Task<Result<>> check_round_error(Error round_error, const GroupView& view,
-                                   const RetryBudget& retry);
+  Task<Result<SavedChunk>> run_upload(ChunkUpload& upload, const ChunkUpload::Context& job);
+  Task<Result<>> request_quotes(ChunkUpload& upload, const RetryBudget& retry);
+  Task<> request_payment(ChunkUpload& upload, bool may_pay);
 
   ClientContext context_;
   BeaconSource& beacons_;
   Quoter& quoter_;
   CostEstimator& costs_;
+  ChunkSender& sender_;
   Payer payer_;
-  ChunkSender sender_;
   std::set<ChunkAddress> running_addresses_;
   Condition save_finished_;
 };

@@ -6,7 +6,6 @@
 namespace larkspur::sim {
 namespace {
 
-constexpr int kVariantCount = 16;
 constexpr size_t kReadAheadCount = 256;
 
 struct Upload {
@@ -18,20 +17,15 @@ struct Upload {
 };
 
 Task<> upload_chunk(Upload& upload, size_t index, Semaphore::Permit /*permit*/) {
-  int variant_index = upload.variants.contains(index) ? upload.variants[index] : 0;
-  while (!upload.error) {
-    const Payload payload = upload.file.make_payload(index, variant_index);
-    const ChunkAddress address = compute_chunk_address(payload.get_bytes());
-    Result<SavedChunk> saved = co_await upload.client.save_chunk(address, payload);
-    if (saved) {
-      upload.chunks[index] = {address, *std::move(saved)};
-      co_return;
-    }
-    if (saved.error().code == ErrorCode::kNoAgreement && ++variant_index < kVariantCount) {
-      upload.variants[index] = variant_index;
-    } else if (!upload.error) {
-      upload.error = saved.error();
-    }
+  if (upload.error) co_return;
+  const Payload payload = upload.file.make_payload(index);
+  Result<SavedChunk> saved =
+      co_await upload.client.save_chunk(compute_chunk_address(payload.get_bytes()), payload);
+  if (saved) {
+    if (saved->reference.variant > 0) upload.variants[index] = saved->reference.variant;
+    upload.chunks[index] = {saved->reference.address, *std::move(saved)};
+  } else if (!upload.error) {
+    upload.error = saved.error();
   }
 }
 
@@ -46,19 +40,21 @@ Task<> fetch_into(Client& client, ChunkAddress address, std::optional<Result<>>&
 
 }  // namespace
 
-Payload TestFile::make_payload(size_t chunk_index, int variant_index) const {
-  return Payload::make_size_only(fmt::format("{}/{}/{}", name, chunk_index, variant_index),
-                                 chunk_size);
+Payload TestFile::make_payload(size_t chunk_index, uint8_t variant) const {
+  return apply_variant(
+      Payload::make_size_only(fmt::format("{}/{}/0", name, chunk_index), chunk_size), variant);
 }
 
 Task<Result<std::vector<UploadedChunk>>> upload_file(EventLoop& loop, Client& client, TestFile file,
                                                      VariantChoices& variants) {
   Upload upload{client, file, variants, std::vector<UploadedChunk>(file.chunk_count), std::nullopt};
   TaskScope saves(loop);
+  Semaphore::Permit input = client.announce_input();
   for (size_t index = 0; index < file.chunk_count && !upload.error; ++index) {
     saves.spawn(
         upload_chunk(upload, index, co_await client.acquire_upload_permit(file.chunk_size)));
   }
+  input = {};
   while (saves.get_task_count() > 0 && !upload.error) {
     co_await saves.wait_until_fewer_than(saves.get_task_count());
   }

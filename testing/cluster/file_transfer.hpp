@@ -9,8 +9,7 @@
 namespace larkspur::sim {
 
 struct TestFile {
-  // Different variants of a chunk have different addresses, as under different variant keys.
-  Payload make_payload(size_t chunk_index, int variant_index) const;
+  Payload make_payload(size_t chunk_index, uint8_t variant = 0) const;
 
   std::string name;
   size_t chunk_count = 1;
@@ -22,8 +21,7 @@ struct UploadedChunk {
   SavedChunk saved;
 };
 
-// The variant index of each chunk that has used one. A rerun passes the same object, which stands
-// for the choices recorded with the account.
+// Receives the variant of each saved chunk that has one above 0, by the index of the chunk.
 using VariantChoices = std::map<size_t, int>;
 
 // Returns the chunks in file order, or the first error.

@@ -10,7 +10,7 @@ constexpr Duration kRerunDelay = 10s;
 
 }  // namespace
 
-Payload make_chunk(uint64_t content_id, int variant) {
+Payload make_chunk(uint64_t content_id, uint8_t variant) {
   return sim::TestFile().make_payload(content_id, variant);
 }
 
@@ -23,7 +23,7 @@ void ClientMachine::start_process() {
   if (is_running()) return;
   process_ = cluster_.start_client(user);
   if (!peer_cache_.empty()) process_->client.import_peer_cache(peer_cache_);
-  for (const auto& [content_id, variant] : variants_by_content_id_) {
+  for (const uint64_t content_id : unfinished_content_ids_) {
     tasks_.spawn(run_upload(content_id, 0s));
   }
 }
@@ -36,7 +36,7 @@ void ClientMachine::kill_process() {
 }
 
 void ClientMachine::start_upload(uint64_t content_id, Duration delay) {
-  const bool is_new = variants_by_content_id_.emplace(content_id, 0).second;
+  const bool is_new = unfinished_content_ids_.insert(content_id).second;
   if (is_new && is_running()) tasks_.spawn(run_upload(content_id, delay));
 }
 
@@ -65,17 +65,14 @@ Task<> ClientMachine::run_upload(uint64_t content_id, Duration delay) {
   while (true) {
     co_await sleep_for(host.loop, delay);
     const auto permit = co_await process_->client.acquire_upload_permit(kMaxChunkSize);
-    const int variant = variants_by_content_id_.at(content_id);
-    const Payload payload = make_chunk(content_id, variant);
+    const Payload payload = make_chunk(content_id);
     const ChunkAddress address = compute_chunk_address(payload.get_bytes());
     auto outcome = co_await record_call(address, process_->client.save_chunk(address, payload));
-    const Result<SavedChunk>& saved = events_.uploads.emplace_back(std::move(outcome)).result;
-    if (saved) break;
-    const bool needs_variant = saved.error().code == ErrorCode::kNoAgreement;
-    if (needs_variant) variants_by_content_id_[content_id] = (variant + 1) % kVariantCount;
-    delay = needs_variant ? 0s : kRerunDelay;
+    if (outcome.result) outcome.address = outcome.result->reference.address;
+    if (events_.uploads.emplace_back(std::move(outcome)).result) break;
+    delay = kRerunDelay;
   }
-  variants_by_content_id_.erase(content_id);
+  unfinished_content_ids_.erase(content_id);
 }
 
 Task<> ClientMachine::run_read(ChunkAddress address, Duration delay) {

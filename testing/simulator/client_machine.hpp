@@ -9,10 +9,8 @@
 
 namespace larkspur::simulator {
 
-inline constexpr int kVariantCount = 16;
-
-// Returns the 1 MiB chunk that `content_id` becomes under the variant key `variant`.
-Payload make_chunk(uint64_t content_id, int variant = 0);
+// Returns the 1 MiB chunk that `content_id` becomes as `variant`.
+Payload make_chunk(uint64_t content_id, uint8_t variant = 0);
 
 // One finished call of Client.
 template <typename T>
@@ -72,7 +70,7 @@ class ClientMachine final : public TransferObserver {
 
   sim::Cluster& cluster_;
   std::string peer_cache_;
-  std::map<uint64_t, int> variants_by_content_id_;  // Of the unfinished uploads.
+  std::set<uint64_t> unfinished_content_ids_;
   std::multiset<TimePoint> call_times_;
   std::map<ChunkAddress, ReadCounts> read_counts_;
   ClientEvents events_;

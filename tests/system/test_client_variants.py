@@ -1,13 +1,14 @@
 """Uploads to groups that cannot agree on a price."""
 
-import sqlite3
+import json
+import shutil
 import subprocess
-from contextlib import ExitStack, closing
+from contextlib import ExitStack
 
 import psutil
 
 from harness.devnet import Client, fetch_node_page, run_devnet
-from harness.footage import MIB, describe_tree, write_random_file
+from harness.footage import MIB, write_random_file
 from harness.programs import build_command, wait_until
 
 
@@ -28,27 +29,47 @@ def restart_refusing_quotes(node, stack):
     wait_until(lambda: is_active(node), 120, "the node is active again")
 
 
-def count_abandoned_addresses(client):
-    with closing(sqlite3.connect(client.home / "state.sqlite")) as database:
-        query = "SELECT count(*) FROM account_entries WHERE collection = 1"
-        return database.execute(query).fetchone()[0]
+def recover_home(network, home):
+    client = Client(home)
+    key = network.client.home / "secret.key"
+    client.run_command("init", "--network", network.network_file, "--recovery-key", key)
+    return client
 
 
-def test_recovered_home_repeats_choice_of_variants(tmp_path):
-    source = write_random_file(tmp_path / "clip", 60 * MIB)
+def test_content_is_paid_once_whichever_variant_a_home_would_choose(tmp_path):
+    content = write_random_file(tmp_path / "clip", 30 * MIB).read_bytes()
     with run_devnet(tmp_path / "network", 7, standby_count=0) as network:
-        with ExitStack() as stack:
-            for node in network.list_nodes()[-3:]:
-                restart_refusing_quotes(node, stack)
-            upload = network.client.run_command("put", source)
-        assert upload["paid_chunk_count"] == upload["chunk_count"] == 61
-        assert count_abandoned_addresses(network.client) > 0
+        network.run_ledger_command("backup", tmp_path / "backup")
+        # This put starts first, and gets its input once every group has a price again.
+        command = recover_home(network, tmp_path / "slow").build_command("put", "-", "--json")
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as slow_put:
+            with ExitStack() as stack:
+                for node in network.list_nodes()[-3:]:
+                    restart_refusing_quotes(node, stack)
+                upload = network.client.run_command("put", "-", stdin=content)
+            assert upload["paid_chunk_count"] == upload["chunk_count"]
+            network.run_command("up", "--nodes", 7)
+            repeated = json.loads(slow_put.communicate(content)[0])
+        assert (repeated["link"], repeated["paid_amount"]) == (upload["link"], 0)
 
+        network.run_command("down")
+        shutil.rmtree(network.directory / "ledger")
+        network.run_ledger_command("restore", tmp_path / "backup")
         network.run_command("up", "--nodes", 7)
-        recovered = Client(tmp_path / "recovered")
-        key = network.client.home / "secret.key"
-        recovered.run_command("init", "--network", network.network_file, "--recovery-key", key)
-        repeated = recovered.run_command("put", source)
+        network.run_ledger_command("reconcile", "--no-payouts")
+        recovered = recover_home(network, tmp_path / "recovered")
+        estimate = recovered.run_command("put", "-", "--dry-run", stdin=content)
+        assert estimate["unpaid_chunk_count"] == 0
+        repeated = recovered.run_command("put", "-", stdin=content)
         assert (repeated["link"], repeated["paid_amount"]) == (upload["link"], 0)
         recovered.run_command("get", upload["link"], tmp_path / "copy")
-    assert describe_tree(tmp_path / "copy") == describe_tree(source)
+    assert (tmp_path / "copy").read_bytes() == content
+
+
+def test_fully_paid_upload_needs_no_acceptable_price(devnet, tmp_path):
+    client = devnet.create_client(tmp_path / "home", balance=1000)
+    source = write_random_file(tmp_path / "clip", 2 * MIB)
+    link = client.run_command("put", source)["link"]
+    assert client.run_command("put", source, "--max-price", 99)["link"] == link
+    other = write_random_file(tmp_path / "other", MIB)
+    assert client.try_command("put", other, "--max-price", 99).get_error_code() == "price_too_high"

@@ -17,9 +17,10 @@ Json format_node_ids(const std::vector<NodeId>& ids) {
   return array;
 }
 
-size_t count_holding_members(const ChunkProbe& probe) {
-  return std::ranges::count_if(probe.group, [&](const NodeId& member) {
-    return std::ranges::find(probe.holders, member) != probe.holders.end();
+// A standby's copy counts as much as a member's, so that one bad node cannot deny a verdict.
+size_t count_ranked_holders(const ChunkProbe& probe) {
+  return std::ranges::count_if(probe.holders, [&](const NodeId& holder) {
+    return std::ranges::count(probe.group, holder) + std::ranges::count(probe.standbys, holder) > 0;
   });
 }
 
@@ -51,7 +52,7 @@ Task<> ChunkProber::run_probe(ChunkAddress address, std::optional<Payload> chunk
         [&] { return session_.get_client().probe_chunk(address, chunk); });
     if (!probe) {
       error_ = probe.error();
-    } else if (has_whole_group(*probe) || loop.get_time() >= settle_deadline_) {
+    } else if (is_replicated(*probe) || loop.get_time() >= settle_deadline_) {
       add_result(address, *probe);
       co_return;
     } else {
@@ -64,14 +65,14 @@ Task<> ChunkProber::wait_for_replication(TimePoint first_probe_time) {
   EventLoop& loop = session_.get_loop();
   ++waiting_count_;
   session_.get_progress().set_delay_reason(
-      Error{ErrorCode::kUnderReplicated, "some chunks are not yet on all members of their group"});
+      Error{ErrorCode::kUnderReplicated, "some chunks have too few proved copies"});
   co_await sleep_for(loop, std::clamp((loop.get_time() - first_probe_time) / kWaitedTimePerInterval,
                                       kMinSettleInterval, kMaxSettleInterval));
   if (--waiting_count_ == 0) session_.get_progress().set_delay_reason(std::nullopt);
 }
 
-bool ChunkProber::has_whole_group(const ChunkProbe& probe) const {
-  return count_holding_members(probe) >= session_.get_network().parameters.group_size;
+bool ChunkProber::is_replicated(const ChunkProbe& probe) const {
+  return count_ranked_holders(probe) >= session_.get_network().parameters.group_size;
 }
 
 void ChunkProber::add_result(const ChunkAddress& address, const ChunkProbe& probe) {
@@ -81,11 +82,11 @@ void ChunkProber::add_result(const ChunkAddress& address, const ChunkProbe& prob
   if (probe.holders.empty()) {
     ++summary_.missing_count;
     line = fmt::format("chunk {}: MISSING", address.to_hex());
-  } else if (!has_whole_group(probe)) {
+  } else if (!is_replicated(probe)) {
     ++summary_.under_replicated_count;
-    line = fmt::format("chunk {}: on {} of {} members, {} copies in all", address.to_hex(),
-                       count_holding_members(probe), session_.get_network().parameters.group_size,
-                       probe.holders.size());
+    line = fmt::format("chunk {}: on {} members and standbys instead of {}, {} copies in all",
+                       address.to_hex(), count_ranked_holders(probe),
+                       session_.get_network().parameters.group_size, probe.holders.size());
   }
   for (const RepairBacklog& backlog : probe.backlogs) {
     summary_.repair_backlog_bytes = std::max(summary_.repair_backlog_bytes, backlog.byte_count);

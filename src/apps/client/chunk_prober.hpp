@@ -33,7 +33,7 @@ class ChunkProber {
   Task<> run_probe(ChunkAddress address, std::optional<Payload> chunk);
   // Sleeps before a repeated probe, and shows the reason in the progress meanwhile.
   Task<> wait_for_replication(TimePoint first_probe_time);
-  bool has_whole_group(const ChunkProbe& probe) const;
+  bool is_replicated(const ChunkProbe& probe) const;
   void add_result(const ChunkAddress& address, const ChunkProbe& probe);
 
   Session& session_;

@@ -40,16 +40,16 @@ Task<Result<Source>> open_source(Session& session, const PutOptions& options) {
 
 class Upload {
  public:
-  Upload(Session& session, Source source, AbandonedAddresses abandoned)
+  Upload(Session& session, Source source, VariantPolicy variants)
       : session_(session),
         output_(session.get_report().get_output()),
         source_(std::move(source)),
-        abandoned_(std::move(abandoned)) {}
+        variants_(std::move(variants)) {}
 
   const Source& get_source() const { return source_; }
 
   Task<Result<>> report_estimate() {
-    CountingSink sink(session_, abandoned_, std::numeric_limits<uint64_t>::max());
+    CountingSink sink(session_, variants_, std::numeric_limits<uint64_t>::max());
     CO_RETURN_IF_ERROR(co_await count_chunks(sink));
     const uint64_t size = session_.get_progress().get_completed();
     CO_ASSIGN_OR_RETURN(const CostEstimate cost, co_await estimate_cost(sink.get_unpaid_count()));
@@ -73,14 +73,15 @@ class Upload {
     const Amount budget = std::min(balance, session_.get_options().max_total.value_or(balance));
     const uint64_t max_count = estimate_max_chunk_count(*source_.snapshot);
     if (std::cmp_less_equal(max_count, budget.value / parameters.price_ceiling.value)) co_return {};
-    CO_ASSIGN_OR_RETURN(const CostEstimate cost, co_await estimate_cost(max_count));
-    if (cost.expected_amount <= budget) co_return {};
+    const Result<CostEstimate> cost = co_await estimate_cost(max_count);
+    if (!cost) co_return co_await check_fully_paid(cost.error());
+    if (cost->expected_amount <= budget) co_return {};
 
-    const int64_t mean_price = cost.expected_amount.value / static_cast<int64_t>(max_count);
+    const int64_t mean_price = cost->expected_amount.value / static_cast<int64_t>(max_count);
     const int64_t low_price =
         std::max(parameters.price_floor.value, mean_price * (100 - kEstimateMarginPercent) / 100);
     const uint64_t affordable_count = std::max<int64_t>(budget.value, 0) / low_price;
-    CountingSink sink(session_, abandoned_, affordable_count);
+    CountingSink sink(session_, variants_, affordable_count);
     const Result<> counted = co_await count_chunks(sink);
     if (sink.get_unpaid_count() <= affordable_count) co_return counted;
     const bool is_limit = budget < balance;
@@ -100,7 +101,7 @@ class Upload {
                                                                 .name = source_.name,
                                                                 .unix_time_s = start_time,
                                                                 .size = source_.get_size()}));
-    SavingSink sink(session_, abandoned_, log);
+    SavingSink sink(session_, variants_, log);
     std::optional<Link> link;
     const ScopeExit report([&] { report_upload(sink, link); });
     CO_ASSIGN_OR_RETURN(link, co_await write_source("saving", sink));
@@ -129,12 +130,24 @@ class Upload {
 
   Task<Result<>> count_chunks(CountingSink& sink) {
     CO_RETURN_IF_ERROR(co_await write_source("counting", sink));
-    co_return co_await sink.count_batch();
+    co_return {};
+  }
+
+  // A fully paid upload needs no price, so `estimate_error` applies only if a chunk is unpaid.
+  Task<Result<>> check_fully_paid(Error estimate_error) {
+    if (estimate_error.code == ErrorCode::kPriceTooHigh ||
+        estimate_error.code == ErrorCode::kNetworkFull) {
+      CountingSink sink(session_, variants_, 0);
+      const Result<> counted = co_await count_chunks(sink);
+      if (sink.get_unpaid_count() == 0) co_return counted;
+    }
+    co_return std::unexpected(std::move(estimate_error));
   }
 
   Task<Result<CostEstimate>> estimate_cost(uint64_t chunk_count) {
     return session_.get_retry_policy().run_with_retries(
-        [this, chunk_count] { return session_.get_client().estimate_cost(chunk_count); });
+        [this, chunk_count] { return session_.get_client().estimate_cost(chunk_count); },
+        ErrorCode::kNetworkFull);
   }
 
   // Also runs for a failed or interrupted upload, which may have spent money.
@@ -165,14 +178,14 @@ class Upload {
   Session& session_;
   CommandOutput& output_;
   Source source_;
-  AbandonedAddresses abandoned_;
+  VariantPolicy variants_;
 };
 
 }  // namespace
 
 Task<Result<>> run_put(Session& session, PutOptions options) {
   CO_ASSIGN_OR_RETURN(Source source, co_await open_source(session, options));
-  Task<> connection = session.get_client().connect_to_nodes();
+  auto connection = session.get_client().connect_to_nodes();
   connection.start();
   session.get_progress().start_phase("connecting");
   // A ledger answers this without its database. That first success makes the other calls wait
@@ -181,8 +194,8 @@ Task<Result<>> run_put(Session& session, PutOptions options) {
   beacon_call.spawn(forward_result(session.call_ledger(wire::GetBeaconRequest()),
                                    SharedResult<wire::GetBeaconResponse>(session.get_loop())));
   CO_ASSIGN_OR_RETURN(const auto account, co_await session.call_ledger(wire::OpenAccountRequest()));
-  CO_ASSIGN_OR_RETURN(auto abandoned, co_await AbandonedAddresses::load(session));
-  Upload upload(session, std::move(source), std::move(abandoned));
+  CO_ASSIGN_OR_RETURN(auto variants, co_await load_variant_policy(session));
+  Upload upload(session, std::move(source), std::move(variants));
   if (options.is_dry_run) co_return co_await upload.report_estimate();
 
   CO_RETURN_IF_ERROR(co_await upload.check_funds({account.balance()}));

@@ -3,10 +3,9 @@
 #include <optional>
 
 #include "apps/client/running_clock.hpp"
-#include "core/event_loop.hpp"
 #include "core/random.hpp"
 #include "core/result.hpp"
-#include "core/task.hpp"
+#include "core/task_scope.hpp"
 
 namespace larkspur::client_app {
 
@@ -14,12 +13,24 @@ namespace larkspur::client_app {
 // in which the computer sleeps or the process is stopped does not count.
 class RetryPolicy {
  public:
-  // Applies without --retry-for, but only after a first success: a command that cannot start, as
-  // with a wrong network file, says so at once.
+  // These apply without --retry-for, but only after a first success: a command that cannot start,
+  // as with a wrong network file, says so at once.
   static constexpr Duration kDefaultDuration = 5min;
+  static constexpr Duration kMaxOfflineDuration = 12h;
+
+  // Returns whether neither the ledger nor any node answers.
+  using OfflineProbe = std::function<Task<bool>()>;
 
   RetryPolicy(EventLoop& loop, Random& random, std::optional<Duration> retry_duration)
-      : loop_(loop), random_(random), clock_(loop), retry_duration_(retry_duration) {}
+      : loop_(loop),
+        random_(random),
+        clock_(loop),
+        retry_duration_(retry_duration),
+        monitor_(loop) {}
+
+  // From now on, kDefaultDuration restarts for as long as `is_offline` holds, within
+  // kMaxOfflineDuration.
+  void enable_offline_wait(OfflineProbe is_offline);
 
   // `start_attempt` returns a Task of a Result. An error with `final_code` is never retried.
   template <typename Attempt>
@@ -28,10 +39,7 @@ class RetryPolicy {
     const Duration start_time = clock_.read_elapsed_time();
     while (true) {
       auto result = co_await start_attempt();
-      if (result) {
-        last_success_time_ = clock_.read_elapsed_time();
-        delay_reason_.reset();
-      }
+      if (result) record_success();
       if (result || result.error().code == final_code ||
           !should_retry(result.error(), start_time)) {
         co_return result;
@@ -43,23 +51,25 @@ class RetryPolicy {
 
   // Returns the error that is being retried, if nothing has succeeded since.
   const std::optional<Error>& get_delay_reason() const { return delay_reason_; }
+  // Returns the announcement of the delay while the computer is offline.
+  std::optional<Error> get_offline_reason() const;
 
  private:
   static constexpr Duration kRetryDelay = 2s;
 
-  bool should_retry(const Error& error, Duration start_time) {
-    if (!is_temporary(error.code) || !(retry_duration_ || last_success_time_)) return false;
-    const Duration since = std::max(start_time, last_success_time_.value_or(start_time));
-    return clock_.read_elapsed_time() + kRetryDelay <
-           since + retry_duration_.value_or(kDefaultDuration);
-  }
+  void record_success();
+  bool should_retry(const Error& error, Duration start_time);
+  Task<> monitor_connectivity(OfflineProbe is_offline);
 
   EventLoop& loop_;
   Random& random_;
   RunningClock clock_;
   std::optional<Duration> retry_duration_;
   std::optional<Duration> last_success_time_;
+  Duration last_offline_time_{};
+  bool is_offline_ = false;
   std::optional<Error> delay_reason_;
+  TaskScope monitor_;
 };
 
 }  // namespace larkspur::client_app

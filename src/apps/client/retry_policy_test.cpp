@@ -14,6 +14,8 @@ class RetryPolicyTest : public testing::Test {
     co_return make_error(code, "outage");
   }
 
+  static Task<bool> return_value(bool value) { co_return value; }
+
   Result<> run_through_outage(RetryPolicy& policy, Duration duration,
                               ErrorCode code = ErrorCode::kNetworkUnreachable) {
     const TimePoint start_time = loop.get_time();
@@ -42,6 +44,19 @@ TEST_F(RetryPolicyTest, RetriesByDefaultOnlyAfterFirstSuccess) {
   EXPECT_FALSE(run_through_outage(policy, 1min));
   EXPECT_TRUE(run_through_outage(policy, 0s));
   EXPECT_TRUE(run_through_outage(policy, 1min));
+  EXPECT_FALSE(run_through_outage(policy, RetryPolicy::kDefaultDuration + 1min));
+}
+
+TEST_F(RetryPolicyTest, WaitsTwelveHoursOnlyWhileOffline) {
+  RetryPolicy policy(loop, random, std::nullopt);
+  bool is_offline = true;
+  policy.enable_offline_wait([&] { return return_value(is_offline); });
+  EXPECT_TRUE(run_through_outage(policy, 0s));
+  EXPECT_TRUE(run_through_outage(policy, 11h + 59min));
+  EXPECT_FALSE(policy.get_offline_reason());
+  EXPECT_FALSE(run_through_outage(policy, 13h));
+  EXPECT_TRUE(policy.get_offline_reason());
+  is_offline = false;
   EXPECT_FALSE(run_through_outage(policy, RetryPolicy::kDefaultDuration + 1min));
 }
 

@@ -100,8 +100,19 @@ Duration Session::limit_to_retry_duration(Duration duration) const {
   return std::clamp(options_.retry_duration.value_or(duration), kMinAttemptDuration, duration);
 }
 
+void Session::enable_offline_wait() {
+  retry_policy_.enable_offline_wait([this] { return probe_offline_state(); });
+}
+
+// Only authenticated answers count, because a captive portal sends bytes too.
+Task<bool> Session::probe_offline_state() {
+  if (co_await ledger_->call(wire::GetBeaconRequest(), kLedgerTimeout)) co_return false;
+  co_return !co_await client_->connect_to_nodes();
+}
+
 ProgressStatus Session::get_status() const {
-  const std::optional<Error> reason = client_->get_delay_reason();
+  std::optional<Error> reason = retry_policy_.get_offline_reason();
+  if (!reason) reason = client_->get_delay_reason();
   return {client_->get_statistics().paid_amount,
           reason ? reason : retry_policy_.get_delay_reason()};
 }

@@ -57,6 +57,9 @@ class Session final : public ChunkSource {
     payment_observer_ = std::move(observer);
   }
 
+  // See RetryPolicy::enable_offline_wait.
+  void enable_offline_wait();
+
   template <typename Request>
   Task<Result<ResponseOf<Request>>> call_ledger(Request request) {
     return retry_policy_.run_with_retries([this, request] {
@@ -77,6 +80,7 @@ class Session final : public ChunkSource {
   TransportOptions make_transport_options(const KeyPair& key_pair,
                                           std::optional<uint64_t> rate_limit) const;
   Duration limit_to_retry_duration(Duration duration) const;
+  Task<bool> probe_offline_state();
   ProgressStatus get_status() const;
 
   AsioLoop& loop_;

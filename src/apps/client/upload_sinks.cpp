@@ -1,6 +1,6 @@
 #include "apps/client/upload_sinks.hpp"
 
-#include "core/scope_exit.hpp"
+#include "apps/client/account_entries.hpp"
 
 namespace larkspur::client_app {
 namespace {
@@ -10,7 +10,7 @@ constexpr uint8_t kFormatVersion = 1;
 
 }  // namespace
 
-Task<Result<AbandonedAddresses>> AbandonedAddresses::load(Session& session) {
+Task<Result<VariantPolicy>> load_variant_policy(Session& session) {
   CO_ASSIGN_OR_RETURN(AccountEntries entries,
                       co_await synchronize_entries(session, wire::COLLECTION_VARIANTS));
   // A newer entry may select another variant, and ignoring it would pay for its chunk again.
@@ -22,65 +22,70 @@ Task<Result<AbandonedAddresses>> AbandonedAddresses::load(Session& session) {
                            version, kFormatVersion);
     }
   }
-  co_return AbandonedAddresses(session, std::move(entries));
+  const CipherKey key = session.get_secret().derive_variant_key();
+  VariantPolicy policy{.tag_key = derive_key(key, "payment tags")};
+  if (entries.empty()) co_return policy;
+  policy.is_abandoned = [key, abandoned = std::make_shared<AccountEntries>(std::move(entries))](
+                            const ChunkAddress& address) {
+    return abandoned->contains(derive_key(key, address.get_view()).to_bytes());
+  };
+  co_return policy;
 }
 
-bool AbandonedAddresses::contains(const ChunkAddress& address) const {
-  return !entries_.empty() && entries_.contains(compute_entry_key(address));
+SavingSink::SavingSink(Session& session, const VariantPolicy& variants, const UploadLog& log)
+    : session_(session),
+      variants_(variants),
+      log_(log),
+      input_(session.get_client().announce_input()) {
+  session.set_payment_observer(std::bind_front(&SavingSink::record_payment, this));
+  session.enable_offline_wait();
 }
 
-Task<Result<>> AbandonedAddresses::add_address(ChunkAddress address) {
-  const std::string key = compute_entry_key(address);
-  const std::string format_version = encode_big_endian(kFormatVersion);
-  CO_RETURN_IF_ERROR(
-      co_await append_entry(*session_, wire::COLLECTION_VARIANTS, key, format_version));
-  entries_.emplace(key, format_version);
-  co_return {};
-}
-
-std::string AbandonedAddresses::compute_entry_key(const ChunkAddress& address) const {
-  return derive_key(session_->get_secret().derive_variant_key(), address.get_view()).to_bytes();
-}
-
-SavingSink::SavingSink(Session& session, AbandonedAddresses& abandoned, const UploadLog& log)
-    : AccountSink(session, abandoned), log_(log) {
-  session.set_payment_observer([this](const ChunkAddress& address, Amount price, bool is_charged) {
-    prepaid_chunks_[address] = price;
-    log_.record_payment(address, price, is_charged);
-    if (const auto entry = payment_callbacks_.extract(address)) entry.mapped()();
-  });
-}
-
-Task<Result<>> SavingSink::store_chunk(ChunkAddress address, Payload chunk,
-                                       std::function<void()> on_paid) {
-  if (saved_addresses_.contains(address)) co_return {};
-  const auto [running, is_first] = running_saves_.try_emplace(address, get_session().get_loop());
-  const SharedResult<void> result = running->second;
-  if (is_first) {
-    payment_callbacks_.emplace(address, std::move(on_paid));
-    const ScopeExit remove_callback([&] { payment_callbacks_.erase(address); });
-    const Result<Amount> price = co_await save_chunk(address, std::move(chunk));
-    if (price) {
-      saved_addresses_.insert(address);
-      prepaid_chunks_.erase(address);
-      running_saves_.erase(address);
-      cost_ += *price;
-    }
-    // A failure stays, so that a repeated chunk cannot be paid under an address being abandoned.
-    result.set_result(price ? Result<>() : std::unexpected(price.error()));
+Task<Result<ChunkReference>> SavingSink::store_chunk(ChunkAddress address, Payload chunk,
+                                                     ReferenceCallback on_paid) {
+  if (const auto saved = saved_references_.find(address); saved != saved_references_.end()) {
+    co_return saved->second;
   }
-  co_return co_await result.wait_for_result();
+  const auto [running, is_first] = running_saves_.try_emplace(address, session_.get_loop());
+  const SharedResult<ChunkReference> result = running->second;
+  if (!is_first) co_return co_await result.wait_for_result();
+  const auto reference = co_await save_chunk(address, std::move(chunk), std::move(on_paid));
+  if (reference) saved_references_.emplace(address, *reference);
+  running_saves_.erase(address);
+  result.set_result(reference);
+  co_return reference;
 }
 
-Task<Result<Amount>> SavingSink::save_chunk(ChunkAddress address, Payload chunk) {
-  if (const auto price = log_.find_saved_chunk(address)) co_return *price;
-  Client& client = get_session().get_client();
-  CO_ASSIGN_OR_RETURN(SavedChunk saved, co_await get_session().get_retry_policy().run_with_retries(
-                                            [&] { return client.save_chunk(address, chunk); },
-                                            ErrorCode::kNoAgreement));
+Task<Result<ChunkReference>> SavingSink::save_chunk(ChunkAddress address, Payload chunk,
+                                                    ReferenceCallback on_paid) {
+  const SaveOptions options{
+      .variants = variants_,
+      .find_saved_chunk = std::bind_front(&UploadLog::find_saved_chunk, &log_),
+      .on_final_address = [&](const ChunkReference& reference, Amount price) {
+        // The payment observer has not seen a proof that came from the nodes.
+        if (!prepaid_chunks_.contains(reference.address))
+          record_payment(reference.address, price, false);
+        on_paid(reference);
+      }};
+  CO_ASSIGN_OR_RETURN(SavedChunk saved,
+                      co_await session_.get_retry_policy().run_with_retries(
+                          [&] { return session_.get_client().save_chunk(address, chunk, options); },
+                          ErrorCode::kNoAgreement));
+  const ChunkReference reference = saved.reference;
   const Amount price = saved.price;
-  CO_RETURN_IF_ERROR(co_await log_.record_saved_chunk(address, chunk.get_size(), std::move(saved)));
-  co_return price;
+  if (!saved.receipts.empty()) {
+    CO_RETURN_IF_ERROR(
+        co_await log_.record_saved_chunk(reference.address, chunk.get_size(), std::move(saved)));
+  }
+  prepaid_chunks_.erase(reference.address);
+  cost_ += price;
+  co_return reference;
+}
+
+void SavingSink::record_payment(const ChunkAddress& address, Amount price, bool is_charged) {
+  if (!is_charged && log_.find_saved_chunk(address)) return;
+  prepaid_chunks_[address] = price;
+  log_.record_payment(address, price, is_charged);
 }
 
 Amount SavingSink::get_prepaid_amount() const {
@@ -89,24 +94,16 @@ Amount SavingSink::get_prepaid_amount() const {
   return sum;
 }
 
-Task<Result<>> CountingSink::store_chunk(ChunkAddress address, Payload /*chunk*/,
-                                         std::function<void()> /*on_paid*/) {
-  if (addresses_.insert(address).second) batch_.push_back(address);
-  if (batch_.size() == kMaxPaymentBatchSize) CO_RETURN_IF_ERROR(co_await count_batch());
-  if (unpaid_count_ <= max_unpaid_count_) co_return {};
+Task<Result<ChunkReference>> CountingSink::store_chunk(ChunkAddress address, Payload chunk,
+                                                       ReferenceCallback /*on_paid*/) {
+  CO_ASSIGN_OR_RETURN(const PaymentStatus status,
+                      co_await session_.get_retry_policy().run_with_retries([&] {
+                        return session_.get_client().find_payment(address, chunk, variants_);
+                      }));
+  if (addresses_.insert(address).second && !status.is_paid) ++unpaid_count_;
+  if (unpaid_count_ <= max_unpaid_count_) co_return status.reference;
   co_return make_error(ErrorCode::kInsufficientFunds, "more than {} chunks are unpaid",
                        max_unpaid_count_);
-}
-
-Task<Result<>> CountingSink::count_batch() {
-  const std::vector<ChunkAddress> batch = std::exchange(batch_, {});
-  if (batch.empty()) co_return {};
-  Client& client = get_session().get_client();
-  CO_ASSIGN_OR_RETURN(const uint64_t paid_count,
-                      co_await get_session().get_retry_policy().run_with_retries(
-                          [&] { return client.count_paid_chunks(batch); }));
-  unpaid_count_ += batch.size() - paid_count;
-  co_return {};
 }
 
 }  // namespace larkspur::client_app

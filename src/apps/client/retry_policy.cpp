@@ -1,0 +1,48 @@
+#include "apps/client/retry_policy.hpp"
+
+#include "core/units.hpp"
+
+namespace larkspur::client_app {
+namespace {
+
+constexpr Duration kProbeInterval = 10s;
+
+}  // namespace
+
+void RetryPolicy::enable_offline_wait(OfflineProbe is_offline) {
+  monitor_.cancel_all();
+  monitor_.spawn(monitor_connectivity(std::move(is_offline)));
+}
+
+std::optional<Error> RetryPolicy::get_offline_reason() const {
+  if (!is_offline_) return std::nullopt;
+  return Error{ErrorCode::kNetworkUnreachable,
+               fmt::format("this computer is offline (neither the ledger nor any node answers); "
+                           "the upload continues if that ends within {}",
+                           format_duration(retry_duration_.value_or(kMaxOfflineDuration)))};
+}
+
+void RetryPolicy::record_success() {
+  last_success_time_ = clock_.read_elapsed_time();
+  delay_reason_.reset();
+  is_offline_ = false;
+}
+
+bool RetryPolicy::should_retry(const Error& error, Duration start_time) {
+  if (!is_temporary(error.code) || !(retry_duration_ || last_success_time_)) return false;
+  Duration since = std::max(start_time, last_success_time_.value_or(start_time));
+  if (!retry_duration_) since = std::clamp(last_offline_time_, since, since + kMaxOfflineDuration);
+  return clock_.read_elapsed_time() + kRetryDelay <
+         since + retry_duration_.value_or(kDefaultDuration);
+}
+
+Task<> RetryPolicy::monitor_connectivity(OfflineProbe is_offline) {
+  while (true) {
+    const std::optional<Duration> previous_success_time = last_success_time_;
+    co_await sleep_for(loop_, kProbeInterval);
+    is_offline_ = last_success_time_ == previous_success_time && co_await is_offline();
+    if (is_offline_) last_offline_time_ = clock_.read_elapsed_time();
+  }
+}
+
+}  // namespace larkspur::client_app
