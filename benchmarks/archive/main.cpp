@@ -26,6 +26,10 @@ class MemoryNetwork final : public ChunkSink, public ChunkSource {
   Task<Result<Payload>> fetch_chunk(ChunkAddress address) override {
     co_return chunks_.at(address);
   }
+  Task<Result<>> restore_chunk(ChunkAddress address, Payload chunk) override {
+    chunks_.emplace(address, std::move(chunk));
+    co_return {};
+  }
 
   size_t get_chunk_count() const { return chunks_.size(); }
 

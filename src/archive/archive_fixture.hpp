@@ -55,6 +55,13 @@ class MemoryChunks final : public ChunkSink, public ChunkSource {
     co_return make_error(ErrorCode::kUnavailable, "chunk {} is unavailable", address.to_hex());
   }
 
+  Task<Result<>> restore_chunk(ChunkAddress address, Payload chunk) override {
+    EXPECT_EQ(compute_chunk_address(chunk.get_bytes()), address);
+    CO_RETURN_IF_ERROR(before_store(address));
+    chunks.emplace(address, chunk);
+    co_return {};
+  }
+
   std::map<ChunkAddress, Payload> chunks;
   std::vector<ChunkAddress> store_order;
   std::set<ChunkAddress> abandoned;
@@ -109,6 +116,17 @@ class ArchiveTest : public testing::Test {
     ASSIGN_OR_RETURN(restored,
                      loop.run_task(restore_tree(reader, root, output, std::move(options))));
     return restored.failures;
+  }
+
+  // Removes the mirror or the parity from which the chunk of `slice` could be rebuilt.
+  void remove_redundancy(const Slice& slice) {
+    if (slice.mirror) network.chunks.erase(slice.mirror->address);
+    if (!slice.stripe) return;
+    ChunkLoader loader(loop, network);
+    const Stripe stripe = loop.run_task(loader.read_stripe(*slice.stripe)).value();
+    for (const StripeMember& member : std::span(stripe.members).subspan(stripe.data_count)) {
+      network.chunks.erase(member.chunk.address);
+    }
   }
 
   Result<std::string> read_range(const Link& link, const std::string& path, uint64_t offset,

@@ -35,6 +35,8 @@ class ChunkSource {
   virtual Task<Result<Payload>> fetch_chunk(ChunkAddress address) = 0;
   // Returns how many bytes of chunks a reader should keep pending to fill the link.
   virtual uint64_t get_read_ahead_bytes() const { return 224 * kMiB; }
+  // Stores a lost chunk again under its existing payment. It never pays.
+  virtual Task<Result<>> restore_chunk(ChunkAddress address, Payload chunk) = 0;
 };
 
 // Returns whether an error of fetch_chunk concerns that chunk alone, not the whole network.

@@ -1,73 +1,108 @@
 #include "archive/chunk_list.hpp"
 
-#include <set>
-
-#include "archive/reader.hpp"
-
 namespace larkspur {
 namespace {
 
-// Serves as the reader's source, to observe which chunks hold the manifest.
-class ChunkLister final : public ChunkSource {
+// Visits the addresses below a location, some of them repeatedly.
+class ChunkWalk {
  public:
-  ChunkLister(EventLoop& loop, ChunkSource& source) : source_(source), reader_(loop, *this) {}
+  using AddressVisitor = std::function<void(const ChunkAddress&, const Slice&)>;
 
-  Task<Result<Payload>> fetch_chunk(ChunkAddress address) override {
-    addresses_.insert(address);
-    Result<Payload> chunk = co_await source_.fetch_chunk(address);
-    if (!chunk && is_missing_chunk(chunk.error().code)) manifest_error_ = chunk.error();
-    co_return chunk;
-  }
+  ChunkWalk(EventLoop& loop, ChunkSource& source, AddressVisitor on_address, FileVisitor on_file)
+      : on_address_(std::move(on_address)),
+        on_file_(std::move(on_file)),
+        reader_(loop, source, [this](const Slice& block) {
+          on_address_(block.chunk.address, block);
+          if (block.mirror) on_address_(block.mirror->address, block);
+        }) {}
 
-  Task<Result<ChunkList>> list_tree(LinkPath location) {
-    if (const auto root = co_await reader_.open_entry(location); root) {
-      CO_RETURN_IF_ERROR(co_await add_tree(*root));
-    } else if (!manifest_error_) {
-      co_return std::unexpected(root.error());
-    }
-    co_return ChunkList{{addresses_.begin(), addresses_.end()}, manifest_error_};
+  // Returns why a part of the manifest is missing, if one is.
+  Task<Result<std::optional<Error>>> visit_location(LinkPath location) {
+    CO_RETURN_IF_ERROR(tolerate_missing_chunk(co_await visit_tree(std::move(location))));
+    co_return manifest_error_;
   }
 
  private:
-  Task<Result<>> add_tree(const Entry& root) {
-    TreeCursor cursor(reader_, root);
+  template <typename T>
+  Result<> tolerate_missing_chunk(const Result<T>& result) {
+    if (result) return {};
+    if (!is_missing_chunk(result.error().code)) return std::unexpected(result.error());
+    manifest_error_ = result.error();
+    return {};
+  }
+
+  Task<Result<>> visit_tree(LinkPath location) {
+    CO_ASSIGN_OR_RETURN(Entry root, co_await reader_.open_entry(std::move(location)));
+    TreeCursor cursor(reader_, std::move(root));
     while (true) {
       const auto item = co_await cursor.read_next();
-      if (!item) {
-        if (!is_missing_chunk(item.error().code)) co_return std::unexpected(item.error());
-      } else if (!*item) {
-        co_return {};
-      } else if ((*item)->entry.metadata.type == EntryType::kFile) {
-        CO_RETURN_IF_ERROR(co_await add_file((*item)->entry));
+      CO_RETURN_IF_ERROR(tolerate_missing_chunk(item));
+      if (!item) continue;
+      if (!*item) co_return {};
+      if ((*item)->entry.metadata.type == EntryType::kFile) {
+        CO_RETURN_IF_ERROR(co_await visit_file(**item));
       }
     }
   }
 
-  Task<Result<>> add_file(const Entry& file) {
-    LeafCursor cursor(reader_, file);
+  Task<Result<>> visit_file(const TreeEntry& file) {
+    LeafCursor cursor(reader_, file.entry);
+    std::vector<Slice> pieces;
     while (true) {
-      const auto piece = co_await cursor.read_next();
-      if (!piece) {
-        if (!is_missing_chunk(piece.error().code)) co_return std::unexpected(piece.error());
-      } else if (!*piece) {
-        co_return {};
-      } else {
-        addresses_.insert((*piece)->span.slice.chunk.address);
+      const auto leaf = co_await cursor.read_next();
+      CO_RETURN_IF_ERROR(tolerate_missing_chunk(leaf));
+      if (!leaf) continue;
+      if (!*leaf) break;
+      const Slice& piece = (*leaf)->span.slice;
+      on_address_(piece.chunk.address, piece);
+      if (on_file_) pieces.push_back(piece);
+      if (piece.stripe && stripe_keys_.insert(piece.stripe->key).second) {
+        CO_RETURN_IF_ERROR(tolerate_missing_chunk(co_await visit_parity(piece)));
       }
     }
+    if (on_file_) on_file_(file, pieces);
+    co_return {};
   }
 
-  ChunkSource& source_;
-  std::set<ChunkAddress> addresses_;
+  Task<Result<>> visit_parity(Slice piece) {
+    CO_ASSIGN_OR_RETURN(const Stripe stripe,
+                        co_await reader_.get_chunk_loader().read_stripe(*piece.stripe));
+    for (const StripeMember& member : std::span(stripe.members).subspan(stripe.data_count)) {
+      on_address_(member.chunk.address, piece);
+    }
+    co_return {};
+  }
+
+  AddressVisitor on_address_;
+  FileVisitor on_file_;
+  std::set<CipherKey> stripe_keys_;
   std::optional<Error> manifest_error_;
   ArchiveReader reader_;
 };
 
 }  // namespace
 
-Task<Result<ChunkList>> list_chunks(EventLoop& loop, ChunkSource& source, LinkPath location) {
-  ChunkLister lister(loop, source);
-  co_return co_await lister.list_tree(std::move(location));
+Task<Result<ChunkList>> list_chunks(EventLoop& loop, ChunkSource& source, LinkPath location,
+                                    FileVisitor on_file) {
+  std::set<ChunkAddress> addresses;
+  const auto add_address = [&](const ChunkAddress& address, const Slice& /*slice*/) {
+    addresses.insert(address);
+  };
+  ChunkWalk walk(loop, source, add_address, std::move(on_file));
+  CO_ASSIGN_OR_RETURN(auto manifest_error, co_await walk.visit_location(std::move(location)));
+  co_return ChunkList{{addresses.begin(), addresses.end()}, std::move(manifest_error)};
+}
+
+Task<Result<std::map<ChunkAddress, Slice>>> find_slices(EventLoop& loop, ChunkSource& source,
+                                                        LinkPath location,
+                                                        std::set<ChunkAddress> addresses) {
+  std::map<ChunkAddress, Slice> slices;
+  const auto add_slice = [&](const ChunkAddress& address, const Slice& slice) {
+    if (addresses.contains(address)) slices.try_emplace(address, slice);
+  };
+  ChunkWalk walk(loop, source, add_slice, {});
+  CO_RETURN_IF_ERROR(co_await walk.visit_location(std::move(location)));
+  co_return slices;
 }
 
 }  // namespace larkspur

@@ -1,10 +1,9 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
-#include "archive/chunk_io.hpp"
-#include "archive/link.hpp"
-#include "core/event_loop.hpp"
+#include "archive/reader.hpp"
 
 namespace larkspur {
 
@@ -14,7 +13,18 @@ struct ChunkList {
   std::optional<Error> manifest_error;
 };
 
-// Lists every manifest and data chunk that reading `location` needs. Fetches only the manifest.
-Task<Result<ChunkList>> list_chunks(EventLoop& loop, ChunkSource& source, LinkPath location);
+// Receives a file and those of its pieces that the manifest still names.
+using FileVisitor = std::function<void(const TreeEntry& file, const std::vector<Slice>& pieces)>;
+
+// Lists every manifest and data chunk that reading `location` needs, with their mirrors and parity.
+// Fetches only the manifest.
+Task<Result<ChunkList>> list_chunks(EventLoop& loop, ChunkSource& source, LinkPath location,
+                                    FileVisitor on_file = {});
+
+// Returns for those of `addresses` that list_chunks lists the slice that ChunkLoader::rebuild_chunk
+// needs.
+Task<Result<std::map<ChunkAddress, Slice>>> find_slices(EventLoop& loop, ChunkSource& source,
+                                                        LinkPath location,
+                                                        std::set<ChunkAddress> addresses);
 
 }  // namespace larkspur

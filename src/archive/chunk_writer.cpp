@@ -5,10 +5,6 @@
 namespace larkspur {
 namespace {
 
-// Few concurrent reads keep a card or hard disk nearly sequential, and leave worker threads for
-// the writes of receipts.
-constexpr uint64_t kConcurrentReadCount = 3;
-
 struct SealedChunk {
   Payload ciphertext;
   ChunkAddress address;
@@ -40,15 +36,16 @@ ChunkWriter::ChunkWriter(EventLoop& loop, ChunkSink& sink, const CipherKey& secr
       piece_key_(derive_key(secret_key, "piece")),
       on_progress_(std::move(on_progress)),
       on_error_(std::move(on_error)),
-      read_slots_(loop, kConcurrentReadCount),
       address_waits_(loop),
       tasks_(loop) {}
 
-Task<> ChunkWriter::start_data_chunk(PieceReader reader, std::vector<uint32_t> piece_sizes,
-                                     PendingChunk result) {
+Task<> ChunkWriter::start_data_chunk(Task<Result<PayloadBuffer>> read,
+                                     std::vector<uint32_t> piece_sizes,
+                                     SharedResult<EncryptedChunk> encrypted, PendingChunk result) {
   Semaphore::Permit permit = co_await sink_.reserve_chunk();
-  start_chunk(write_data_chunk(std::move(reader), std::move(piece_sizes), result), result,
-              std::move(permit));
+  start_chunk(
+      write_data_chunk(std::move(read), std::move(piece_sizes), std::move(encrypted), result),
+      result, std::move(permit));
 }
 
 Task<> ChunkWriter::start_manifest_chunk(Payload ciphertext, PendingChunk result) {
@@ -77,17 +74,17 @@ Task<> ChunkWriter::report_error(Task<Result<>> task, PendingChunk result,
   }
 }
 
-Task<Result<>> ChunkWriter::write_data_chunk(PieceReader reader, std::vector<uint32_t> piece_sizes,
+Task<Result<>> ChunkWriter::write_data_chunk(Task<Result<PayloadBuffer>> read,
+                                             std::vector<uint32_t> piece_sizes,
+                                             SharedResult<EncryptedChunk> encrypted,
                                              PendingChunk result) {
-  Semaphore::Permit read_slot = co_await read_slots_.acquire();
-  CO_ASSIGN_OR_RETURN(PayloadBuffer buffer,
-                      co_await run_offloaded(loop_, WorkKind::kBlockingIo, std::move(reader)));
-  read_slot = {};
+  CO_ASSIGN_OR_RETURN(PayloadBuffer buffer, co_await read);
   auto encrypt = [key = piece_key_, buffer = std::move(buffer),
                   sizes = std::move(piece_sizes)]() mutable {
     return encrypt_pieces(key, std::move(buffer), sizes);
   };
   SealedChunk chunk = co_await run_offloaded(loop_, WorkKind::kCompute, std::move(encrypt));
+  encrypted.set_result(EncryptedChunk{chunk.ciphertext, chunk.address});
   const size_t size = chunk.ciphertext.get_size();
   CO_RETURN_IF_ERROR(co_await store_chunk(std::move(chunk.ciphertext), chunk.address,
                                           std::move(chunk.piece_keys), std::move(result)));

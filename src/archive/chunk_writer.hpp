@@ -5,6 +5,7 @@
 
 #include "archive/chunk_io.hpp"
 #include "archive/manifest.hpp"
+#include "archive/step_queue.hpp"
 #include "core/semaphore.hpp"
 #include "core/shared_result.hpp"
 #include "core/task_scope.hpp"
@@ -16,23 +17,25 @@ struct WrittenChunk {
   std::vector<CipherKey> piece_keys;
 };
 
+// Variant 0 of a data chunk.
+struct EncryptedChunk {
+  Payload ciphertext;
+  ChunkAddress address;
+};
+
 // Shared, because every piece of a pack awaits it.
 using PendingChunk = SharedResult<std::shared_ptr<const WrittenChunk>>;
 
 // Reads, encrypts and stores chunks concurrently.
 class ChunkWriter {
  public:
-  // Returns the concatenated pieces of a chunk. It runs on a worker thread.
-  using PieceReader = absl::AnyInvocable<Result<PayloadBuffer>()>;
-  using ErrorCallback = std::function<void(const Error&)>;
-
   ChunkWriter(EventLoop& loop, ChunkSink& sink, const CipherKey& secret_key,
               ProgressCallback on_progress, ErrorCallback on_error);
 
   // Both return once there is memory for the chunk. They set `result` when its address is final,
-  // which can be before it is saved.
-  Task<> start_data_chunk(PieceReader reader, std::vector<uint32_t> piece_sizes,
-                          PendingChunk result);
+  // which can be before it is saved. `read` returns the concatenated pieces.
+  Task<> start_data_chunk(Task<Result<PayloadBuffer>> read, std::vector<uint32_t> piece_sizes,
+                          SharedResult<EncryptedChunk> encrypted, PendingChunk result);
   Task<> start_manifest_chunk(Payload ciphertext, PendingChunk result);
   // See ChunkSink::end_input.
   void end_input() { sink_.end_input(); }
@@ -44,17 +47,17 @@ class ChunkWriter {
  private:
   void start_chunk(Task<Result<>> task, const PendingChunk& result, Semaphore::Permit permit);
   Task<> report_error(Task<Result<>> task, PendingChunk result, Semaphore::Permit permit);
-  Task<Result<>> write_data_chunk(PieceReader reader, std::vector<uint32_t> piece_sizes,
-                                  PendingChunk result);
   Task<Result<>> store_chunk(Payload chunk, ChunkAddress address, std::vector<CipherKey> piece_keys,
                              PendingChunk result);
+  Task<Result<>> write_data_chunk(Task<Result<PayloadBuffer>> read,
+                                  std::vector<uint32_t> piece_sizes,
+                                  SharedResult<EncryptedChunk> encrypted, PendingChunk result);
 
   EventLoop& loop_;
   ChunkSink& sink_;
   CipherKey piece_key_;
   ProgressCallback on_progress_;
   ErrorCallback on_error_;
-  Semaphore read_slots_;
   Result<> outcome_;  // The first error.
   TaskScope address_waits_;
   TaskScope tasks_;

@@ -33,7 +33,7 @@ TEST_F(HostileManifestTest, AcceptsHonestManifest) {
 TEST_F(HostileManifestTest, RefusesNewerVersion) {
   const Entry root = make_file("a");
   EncryptedBlock block = encrypt_entry_block(secret_key, {&root, 1});
-  block.bytes[0] ^= 1 ^ 2;  // In counter mode this changes the plaintext's version from 1 to 2.
+  block.bytes[0] ^= 1;  // In counter mode this changes the plaintext's version from 2 to 3.
   EXPECT_EQ(get_outcome(restore(Link{get_sole_record(store_block(block))})), "unsupported_version");
 }
 

@@ -10,25 +10,38 @@ namespace {
 constexpr size_t kKeyOffset = ChunkAddress::kSize;
 constexpr size_t kRangeOffset = kKeyOffset + CipherKey::kSize;
 constexpr size_t kVariantOffset = kRangeOffset + sizeof(uint32_t) + sizeof(uint16_t);
-constexpr WordCodec kLinkCodec{"link", "lark", {kVariantOffset + 1}, ErrorCode::kInvalidLink};
+constexpr size_t kMirrorOffset = kVariantOffset + 1;
+// Version 2 appends the mirror.
+constexpr WordCodec kLinkCodec{"link",
+                               "lark",
+                               {kMirrorOffset, kMirrorOffset + ChunkAddress::kSize + 1},
+                               ErrorCode::kInvalidLink};
 
 }  // namespace
 
 Result<Link> Link::from_text(std::string_view text) {
   ASSIGN_OR_RETURN(const std::string bytes, kLinkCodec.decode(text));
-  const Slice record{.chunk = {*ChunkAddress::from_bytes(bytes.substr(0, ChunkAddress::kSize)),
-                               decode_big_endian<uint8_t>(&bytes[kVariantOffset])},
-                     .offset = decode_big_endian<uint32_t>(&bytes[kRangeOffset]),
-                     .length = decode_big_endian<uint16_t>(&bytes[kRangeOffset + sizeof(uint32_t)]),
-                     .key = *CipherKey::from_bytes(bytes.substr(kKeyOffset, CipherKey::kSize))};
+  Slice record{.chunk = {*ChunkAddress::from_bytes(bytes.substr(0, ChunkAddress::kSize)),
+                         decode_big_endian<uint8_t>(&bytes[kVariantOffset])},
+               .offset = decode_big_endian<uint32_t>(&bytes[kRangeOffset]),
+               .length = decode_big_endian<uint16_t>(&bytes[kRangeOffset + sizeof(uint32_t)]),
+               .key = *CipherKey::from_bytes(bytes.substr(kKeyOffset, CipherKey::kSize))};
+  if (const auto address =
+          ChunkAddress::from_bytes(bytes.substr(kMirrorOffset, ChunkAddress::kSize))) {
+    record.mirror = {*address, decode_big_endian<uint8_t>(&bytes.back())};
+  }
   return Link{record};
 }
 
 std::string Link::to_text() const {
-  return kLinkCodec.encode(record.chunk.address.to_bytes() + record.key.to_bytes() +
-                           encode_big_endian(record.offset) +
-                           encode_big_endian(static_cast<uint16_t>(record.length)) +
-                           encode_big_endian(record.chunk.variant));
+  std::string bytes = record.chunk.address.to_bytes() + record.key.to_bytes() +
+                      encode_big_endian(record.offset) +
+                      encode_big_endian(static_cast<uint16_t>(record.length)) +
+                      encode_big_endian(record.chunk.variant);
+  if (record.mirror) {
+    bytes += record.mirror->address.to_bytes() + encode_big_endian(record.mirror->variant);
+  }
+  return kLinkCodec.encode(bytes);
 }
 
 Result<LinkPath> LinkPath::from_text(std::string_view text) {

@@ -35,7 +35,7 @@ TEST(LinkTest, RejectsEveryChangedCharacterAndTruncation) {
 }
 
 TEST(LinkTest, RefusesNewerVersion) {
-  EXPECT_EQ(get_outcome(Link::from_text("lark2anything")), "unsupported_version");
+  EXPECT_EQ(get_outcome(Link::from_text("lark3anything")), "unsupported_version");
 }
 
 }  // namespace

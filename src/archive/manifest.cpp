@@ -2,15 +2,14 @@
 
 #include <array>
 
+#include "archive/erasure_code.hpp"
 #include "wire/manifest.pb.h"
 
 namespace larkspur {
 namespace {
 
 constexpr size_t kMaxNameSize = 255;
-using WireSpans = google::protobuf::RepeatedPtrField<wire::ManifestSpan>;
-
-constexpr uint8_t kFormatVersion = 1;
+constexpr uint8_t kFormatVersion = 2;
 // The version, and the size of the whole record in two bytes.
 constexpr size_t kRecordHeaderSize = 3;
 constexpr size_t kMaxBlockEntryCount = 8192;
@@ -22,20 +21,36 @@ CipherKey derive_record_key(const CipherKey& block_key, size_t entry_index) {
   return derive_key(block_key, encode_big_endian(static_cast<uint32_t>(entry_index)));
 }
 
-void encode_spans(std::span<const Span> spans, WireSpans& messages) {
+// `message` is a ManifestSpan or a ManifestChunk.
+void encode_reference(const ChunkReference& chunk, auto& message) {
+  if (chunk == kEnclosingChunk) return;
+  message.set_address(chunk.address.to_bytes());
+  message.set_variant(chunk.variant);
+}
+
+void encode_slice(const Slice& slice, wire::ManifestSpan& message) {
+  encode_reference(slice.chunk, message);
+  if (slice.mirror) encode_reference(*slice.mirror, *message.mutable_mirror());
+  message.set_offset(slice.offset);
+  message.set_length(slice.length);
+  message.set_key(slice.key.to_bytes());
+}
+
+// `parent` is a ManifestIndex or a ManifestEntry.
+void encode_spans(std::span<const Span> spans, auto& parent) {
+  std::vector<Slice> stripes;
   for (const Span& span : spans) {
-    wire::ManifestSpan& message = *messages.Add();
-    if (span.slice.chunk != kEnclosingChunk) {
-      message.set_address(span.slice.chunk.address.to_bytes());
-      message.set_variant(span.slice.chunk.variant);
-    }
-    message.set_offset(span.slice.offset);
-    message.set_length(span.slice.length);
-    message.set_key(span.slice.key.to_bytes());
+    wire::ManifestSpan& message = *parent.add_spans();
+    encode_slice(span.slice, message);
     message.set_size(span.totals.size);
     message.set_entry_count(span.totals.entry_count);
     message.set_first_name(span.first_name);
+    if (!span.slice.stripe) continue;
+    const size_t index = std::ranges::find(stripes, *span.slice.stripe) - stripes.begin();
+    if (index == stripes.size()) stripes.push_back(*span.slice.stripe);
+    message.set_stripe_index(index);
   }
+  for (const Slice& stripe : stripes) encode_slice(stripe, *parent.add_stripes());
 }
 
 std::string encode_record(const Entry& entry) {
@@ -50,7 +65,7 @@ std::string encode_record(const Entry& entry) {
   }
   message.set_link_target(metadata.link_target);
   message.set_height(entry.height);
-  encode_spans(entry.spans, *message.mutable_spans());
+  encode_spans(entry.spans, message);
   const std::string body = message.SerializeAsString();
   return encode_big_endian(kFormatVersion) +
          encode_big_endian(static_cast<uint16_t>(kRecordHeaderSize + body.size())) + body;
@@ -70,22 +85,47 @@ Result<> add_checked_totals(Totals& sum, const Totals& totals, EntryType type) {
   return {};
 }
 
-Result<std::vector<Span>> decode_spans(const WireSpans& messages, const ChunkReference& enclosing,
-                                       EntryType type) {
+Result<ChunkReference> decode_reference(const auto& message) {
+  const auto address = ChunkAddress::from_bytes(message.address());
+  if (!address || message.variant() >= kVariantCount) {
+    return make_manifest_error("a chunk has a malformed address or variant");
+  }
+  return ChunkReference{*address, static_cast<uint8_t>(message.variant())};
+}
+
+Result<Slice> decode_slice(const wire::ManifestSpan& message, const Slice& enclosing) {
+  const auto key = CipherKey::from_bytes(message.key());
+  if (!key) return make_manifest_error("a span has a malformed key");
+  Slice slice{enclosing.chunk, message.offset(), message.length(), *key, enclosing.mirror};
+  if (message.address().empty() && message.variant() == 0) return slice;
+  ASSIGN_OR_RETURN(slice.chunk, decode_reference(message));
+  slice.mirror.reset();
+  if (message.has_mirror()) {
+    ASSIGN_OR_RETURN(slice.mirror, decode_reference(message.mirror()));
+  }
+  return slice;
+}
+
+Result<std::vector<Span>> decode_spans(const auto& parent, const Slice& enclosing, EntryType type) {
+  std::vector<std::shared_ptr<const Slice>> stripes;
+  for (const wire::ManifestSpan& message : parent.stripes()) {
+    ASSIGN_OR_RETURN(const Slice block, decode_slice(message, enclosing));
+    stripes.push_back(std::make_shared<const Slice>(block));
+  }
   std::vector<Span> spans;
   Totals sum;
-  for (const wire::ManifestSpan& message : messages) {
-    const auto address = ChunkAddress::from_bytes(message.address());
-    const auto key = CipherKey::from_bytes(message.key());
-    if (!key || !(address || message.address().empty()) || message.variant() >= kVariantCount) {
-      return make_manifest_error("a span has a malformed address, variant or key");
+  for (const wire::ManifestSpan& message : parent.spans()) {
+    ASSIGN_OR_RETURN(Slice slice, decode_slice(message, enclosing));
+    if (message.has_stripe_index()) {
+      if (message.stripe_index() >= stripes.size()) {
+        return make_manifest_error("a span names stripe {} of {}", message.stripe_index(),
+                                   stripes.size());
+      }
+      slice.stripe = stripes[message.stripe_index()];
     }
     const Totals totals{message.size(), message.entry_count()};
     RETURN_IF_ERROR(add_checked_totals(sum, totals, type));
-    const ChunkReference chunk =
-        address ? ChunkReference{*address, static_cast<uint8_t>(message.variant())} : enclosing;
-    spans.push_back(
-        {{chunk, message.offset(), message.length(), *key}, totals, message.first_name()});
+    spans.push_back({std::move(slice), totals, message.first_name()});
   }
   return spans;
 }
@@ -120,14 +160,20 @@ Result<uint32_t> decrypt_record_header(const CipherKey& key, std::string_view by
   std::array<char, kRecordHeaderSize> header{};
   apply_keystream(key, bytes.substr(0, header.size()), header.data());
   const auto version = decode_big_endian<uint8_t>(header.data());
-  if (version != kFormatVersion) {
+  if (version == 0 || version > kFormatVersion) {
     return make_error(ErrorCode::kUnsupportedVersion,
-                      "the manifest has version {}, but this program reads version {}", version,
-                      kFormatVersion);
+                      "the manifest has version {}, but this program reads versions 1 to {}",
+                      version, kFormatVersion);
   }
   const auto size = decode_big_endian<uint16_t>(&header[1]);
   if (size >= kRecordHeaderSize && size <= bytes.size()) return size;
   return make_manifest_error("a record of {} bytes declares {} bytes", bytes.size(), size);
+}
+
+EncryptedBlock encrypt_block(const CipherKey& parent_key, std::string bytes) {
+  const CipherKey key = derive_content_key(parent_key, bytes);
+  apply_keystream(key, bytes, bytes.data());
+  return {std::move(bytes), key};
 }
 
 template <typename Message>
@@ -160,11 +206,20 @@ Totals sum_totals(std::span<const Entry> entries) {
 
 EncryptedBlock encrypt_index_block(const CipherKey& secret_key, std::span<const Span> spans) {
   wire::ManifestIndex message;
-  encode_spans(spans, *message.mutable_spans());
-  EncryptedBlock block{.bytes = message.SerializeAsString()};
-  block.key = derive_content_key(derive_key(secret_key, "index block"), block.bytes);
-  apply_keystream(block.key, block.bytes, block.bytes.data());
-  return block;
+  encode_spans(spans, message);
+  return encrypt_block(derive_key(secret_key, "index block"), message.SerializeAsString());
+}
+
+EncryptedBlock encrypt_stripe_block(const CipherKey& secret_key, const Stripe& stripe) {
+  wire::ManifestStripe message;
+  for (const StripeMember& member : stripe.members) {
+    const bool is_data = std::cmp_less(message.data_size(), stripe.data_count);
+    wire::ManifestChunk& chunk = is_data ? *message.add_data() : *message.add_parity();
+    encode_reference(member.chunk, chunk);
+    if (is_data) chunk.set_size(member.size);
+  }
+  message.set_key(stripe.key.to_bytes());
+  return encrypt_block(derive_key(secret_key, "stripe block"), message.SerializeAsString());
 }
 
 EncryptedBlock encrypt_entry_block(const CipherKey& secret_key, std::span<const Entry> entries) {
@@ -184,7 +239,7 @@ EncryptedBlock encrypt_entry_block(const CipherKey& secret_key, std::span<const 
 }
 
 Slice get_sole_record(const Slice& block) {
-  return {block.chunk, block.offset, block.length, derive_record_key(block.key, 0)};
+  return {block.chunk, block.offset, block.length, derive_record_key(block.key, 0), block.mirror};
 }
 
 Result<std::string_view> get_slice_bytes(const Slice& slice, std::string_view chunk) {
@@ -200,7 +255,7 @@ Result<std::vector<Span>> decrypt_index_block(const Slice& block, std::string_vi
   ASSIGN_OR_RETURN(const std::string_view bytes, get_slice_bytes(block, chunk));
   ASSIGN_OR_RETURN(const auto message, parse_plaintext<wire::ManifestIndex>(
                                            apply_keystream(block.key, bytes).get_bytes()));
-  return decode_spans(message.spans(), block.chunk, type);
+  return decode_spans(message, block, type);
 }
 
 Result<std::vector<Entry>> decrypt_entry_block(const Slice& block, std::string_view chunk) {
@@ -214,12 +269,37 @@ Result<std::vector<Entry>> decrypt_entry_block(const Slice& block, std::string_v
     }
     const CipherKey key = derive_record_key(block.key, entries.size());
     ASSIGN_OR_RETURN(const uint32_t size, decrypt_record_header(key, bytes.substr(offset)));
-    ASSIGN_OR_RETURN(entries.emplace_back(),
-                     decrypt_entry({block.chunk, block.offset + offset, size, key}, chunk));
+    ASSIGN_OR_RETURN(
+        entries.emplace_back(),
+        decrypt_entry({block.chunk, block.offset + offset, size, key, block.mirror}, chunk));
     RETURN_IF_ERROR(
         add_checked_totals(sum, sum_totals({&entries.back(), 1}), EntryType::kDirectory));
   }
   return entries;
+}
+
+Result<Stripe> decrypt_stripe_block(const Slice& block, std::string_view chunk) {
+  ASSIGN_OR_RETURN(const std::string_view bytes, get_slice_bytes(block, chunk));
+  ASSIGN_OR_RETURN(const auto message, parse_plaintext<wire::ManifestStripe>(
+                                           apply_keystream(block.key, bytes).get_bytes()));
+  const auto key = CipherKey::from_bytes(message.key());
+  if (!key || message.data().empty() || std::cmp_greater(message.data_size(), kStripeDataCount) ||
+      std::cmp_greater(message.parity_size(), kStripeParityCount)) {
+    return make_manifest_error("a stripe of {} data and {} parity chunks is malformed",
+                               message.data_size(), message.parity_size());
+  }
+  Stripe stripe{.data_count = static_cast<size_t>(message.data_size()), .key = *key};
+  uint32_t parity_size = 0;
+  for (const wire::ManifestChunk& member : message.data()) {
+    ASSIGN_OR_RETURN(const ChunkReference reference, decode_reference(member));
+    stripe.members.push_back({reference, member.size()});
+    parity_size = std::max(parity_size, member.size());
+  }
+  for (const wire::ManifestChunk& member : message.parity()) {
+    ASSIGN_OR_RETURN(const ChunkReference reference, decode_reference(member));
+    stripe.members.push_back({reference, parity_size});
+  }
+  return stripe;
 }
 
 Result<Entry> decrypt_entry(const Slice& record, std::string_view chunk) {
@@ -233,7 +313,7 @@ Result<Entry> decrypt_entry(const Slice& record, std::string_view chunk) {
   }
   Entry entry{.height = message.height(), .record = record};
   ASSIGN_OR_RETURN(entry.metadata, decode_metadata(message));
-  ASSIGN_OR_RETURN(entry.spans, decode_spans(message.spans(), record.chunk, entry.metadata.type));
+  ASSIGN_OR_RETURN(entry.spans, decode_spans(message, record, entry.metadata.type));
   return entry;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -27,7 +28,28 @@ struct Slice {
   uint32_t offset = 0;
   uint32_t length = 0;
   CipherKey key;
-  bool operator==(const Slice&) const = default;
+  // The redundancy of `chunk`, which a manifest of version 1 lacks: the second copy of a manifest
+  // chunk, or the stripe block of a data chunk.
+  std::optional<ChunkReference> mirror{};
+  std::shared_ptr<const Slice> stripe{};
+
+  // Compares the bytes that the slices name, not their redundancy.
+  bool operator==(const Slice& other) const {
+    return chunk == other.chunk && offset == other.offset && length == other.length &&
+           key == other.key;
+  }
+};
+
+struct StripeMember {
+  ChunkReference chunk;
+  uint32_t size = 0;
+};
+
+// Distinct chunks, any `data_count` of which determine the others.
+struct Stripe {
+  std::vector<StripeMember> members;  // The data chunks, then the parity chunks.
+  size_t data_count = 0;
+  CipherKey key;
 };
 
 // The file bytes and the directory entries, at any depth, below a span or an entry.
@@ -92,6 +114,7 @@ struct EncryptedBlock {
 EncryptedBlock encrypt_index_block(const CipherKey& secret_key, std::span<const Span> spans);
 // Encrypts each entry under its own key, so that a link to one reveals no other.
 EncryptedBlock encrypt_entry_block(const CipherKey& secret_key, std::span<const Entry> entries);
+EncryptedBlock encrypt_stripe_block(const CipherKey& secret_key, const Stripe& stripe);
 // Returns the slice of the record of the only entry in `block`.
 Slice get_sole_record(const Slice& block);
 
@@ -102,6 +125,7 @@ Result<std::string_view> get_slice_bytes(const Slice& slice, std::string_view ch
 Result<std::vector<Span>> decrypt_index_block(const Slice& block, std::string_view chunk,
                                               EntryType type);
 Result<std::vector<Entry>> decrypt_entry_block(const Slice& block, std::string_view chunk);
+Result<Stripe> decrypt_stripe_block(const Slice& block, std::string_view chunk);
 Result<Entry> decrypt_entry(const Slice& record, std::string_view chunk);
 
 template <typename... Arguments>

@@ -8,13 +8,26 @@ constexpr size_t kMaxInlineSpanCount = 16;
 constexpr size_t kIndexSpanCount = 1024;
 constexpr size_t kPackSize = 512 * kKiB;
 
-// Upper bounds of the encoded sizes, without names.
-constexpr size_t kSpanOverhead = 104;
+// Upper bounds of the encoded sizes, without names. A span includes the reference to its stripe.
+constexpr size_t kSpanOverhead = 232;
 constexpr size_t kEntryOverhead = 40;
 constexpr size_t kMaxNameSize = 255;
 static_assert(kPackSize + kIndexSpanCount * (kSpanOverhead + kMaxNameSize) <= kMaxChunkSize);
 // A record, with a link target of at most 4 KiB, is below 64 KiB.
 static_assert(kPackSize + kMaxEntryBlockSize + 64 * kKiB <= kMaxChunkSize);
+
+Task<Result<Stripe>> resolve_stripe(const WrittenStripe& written) {
+  Stripe stripe{.data_count = written.data.size(), .key = written.key};
+  for (const auto& [chunk, size] : written.data) {
+    CO_ASSIGN_OR_RETURN(const auto stored, co_await chunk.wait_for_result());
+    stripe.members.push_back({stored->reference, size});
+  }
+  for (const PendingChunk& chunk : written.parity) {
+    CO_ASSIGN_OR_RETURN(const auto stored, co_await chunk.wait_for_result());
+    stripe.members.push_back({stored->reference});
+  }
+  co_return stripe;
+}
 
 }  // namespace
 
@@ -24,10 +37,18 @@ Task<Result<>> ManifestWriter::add_entry(Metadata metadata, size_t depth) {
   co_return {};
 }
 
-Task<Result<>> ManifestWriter::add_piece(PendingChunk chunk, size_t piece_index, uint32_t offset,
-                                         uint32_t length) {
+Task<Result<>> ManifestWriter::add_stored_entry(Entry entry, size_t depth) {
+  CO_RETURN_IF_ERROR(co_await add_entry(std::move(entry.metadata), depth));
+  auto& levels = open_entries_.back().levels;
+  levels.resize(entry.height + 1);
+  for (Span& span : entry.spans) levels.back().push_back({std::move(span)});
+  co_return {};
+}
+
+Task<Result<>> ManifestWriter::add_piece(PendingDataChunk chunk, size_t piece_index,
+                                         uint32_t offset, uint32_t length) {
   const Span span{.slice = {.offset = offset, .length = length}, .totals = {.size = length}};
-  return add_span(0, {span, std::move(chunk), piece_index});
+  return add_span(0, {span, chunk.chunk, std::nullopt, chunk.stripe, piece_index});
 }
 
 Task<Result<Link>> ManifestWriter::finish() {
@@ -84,6 +105,7 @@ Task<Result<>> ManifestWriter::add_span(size_t height, PendingSpan span) {
 Task<Result<>> ManifestWriter::flush_level(size_t height) {
   auto pending_spans = std::exchange(open_entries_.back().levels[height], {});
   if (pending_spans.empty()) co_return {};
+  CO_RETURN_IF_ERROR(co_await write_stripe_blocks(pending_spans));
   if (pack_.size() >= kPackSize) co_await close_pack();
   CO_ASSIGN_OR_RETURN(const auto spans, co_await resolve_spans(std::move(pending_spans)));
   co_return co_await add_span(
@@ -102,6 +124,9 @@ Task<Result<>> ManifestWriter::flush_children() {
 
 Task<Result<ManifestWriter::PendingSpan>> ManifestWriter::write_entry_block(
     std::vector<PendingEntry> pending_entries) {
+  for (const PendingEntry& pending : pending_entries) {
+    CO_RETURN_IF_ERROR(co_await write_stripe_blocks(pending.spans));
+  }
   if (pack_.size() >= kPackSize) co_await close_pack();
   std::vector<Entry> entries;
   for (PendingEntry& pending : pending_entries) {
@@ -112,18 +137,43 @@ Task<Result<ManifestWriter::PendingSpan>> ManifestWriter::write_entry_block(
                          entries.front().metadata.name);
 }
 
+Task<Result<>> ManifestWriter::write_stripe_blocks(const std::vector<PendingSpan>& pending_spans) {
+  for (const PendingSpan& pending : pending_spans) {
+    if (!pending.stripe) continue;
+    CO_ASSIGN_OR_RETURN(const auto written, co_await pending.stripe->wait_for_result());
+    if (stripe_blocks_.contains(written->key)) continue;
+    CO_ASSIGN_OR_RETURN(const Stripe stripe, co_await resolve_stripe(*written));
+    if (pack_.size() >= kPackSize) co_await close_pack();
+    stripe_blocks_.emplace(stripe.key,
+                           append_block(encrypt_stripe_block(secret_key_, stripe), {}, ""));
+  }
+  co_return {};
+}
+
+Task<Result<Slice>> ManifestWriter::resolve_slice(const PendingSpan& pending) {
+  Slice slice = pending.span.slice;
+  if (!pending.chunk) co_return slice;
+  slice.chunk = kEnclosingChunk;
+  if (pending.chunk == pack_chunk_) co_return slice;
+  CO_ASSIGN_OR_RETURN(const auto stored, co_await pending.chunk->wait_for_result());
+  slice.chunk = stored->reference;
+  if (pending.mirror) {
+    CO_ASSIGN_OR_RETURN(const auto mirror, co_await pending.mirror->wait_for_result());
+    slice.mirror = mirror->reference;
+    co_return slice;
+  }
+  slice.key = stored->piece_keys[pending.piece_index];
+  CO_ASSIGN_OR_RETURN(const auto stripe, co_await pending.stripe->wait_for_result());
+  CO_ASSIGN_OR_RETURN(const Slice block, co_await resolve_slice(stripe_blocks_.at(stripe->key)));
+  slice.stripe = std::make_shared<const Slice>(block);
+  co_return slice;
+}
+
 Task<Result<std::vector<Span>>> ManifestWriter::resolve_spans(
     std::vector<PendingSpan> pending_spans) {
   std::vector<Span> spans;
   for (PendingSpan& pending : pending_spans) {
-    Slice& slice = pending.span.slice;
-    if (pending.chunk == pack_chunk_) {
-      slice.chunk = kEnclosingChunk;
-    } else {
-      CO_ASSIGN_OR_RETURN(const auto stored, co_await pending.chunk.wait_for_result());
-      slice.chunk = stored->reference;
-      if (pending.piece_index) slice.key = stored->piece_keys[*pending.piece_index];
-    }
+    CO_ASSIGN_OR_RETURN(pending.span.slice, co_await resolve_slice(pending));
     spans.push_back(std::move(pending.span));
   }
   co_return spans;
@@ -135,13 +185,15 @@ ManifestWriter::PendingSpan ManifestWriter::append_block(const EncryptedBlock& b
                     .length = static_cast<uint32_t>(block.bytes.size()),
                     .key = block.key};
   pack_ += block.bytes;
-  return {{slice, totals, std::move(first_name)}, pack_chunk_, std::nullopt};
+  return {{slice, totals, std::move(first_name)}, pack_chunk_, pack_mirror_, std::nullopt};
 }
 
 Task<> ManifestWriter::close_pack() {
   if (pack_.empty()) co_return;
-  co_await chunks_.start_manifest_chunk(Payload::copy_from(std::exchange(pack_, {})),
-                                        std::exchange(pack_chunk_, PendingChunk(loop_)));
+  const Payload chunk = Payload::copy_from(std::exchange(pack_, {}));
+  co_await chunks_.start_manifest_chunk(chunk, std::exchange(pack_chunk_, PendingChunk(loop_)));
+  co_await chunks_.start_manifest_chunk(apply_mirror(chunk),
+                                        std::exchange(pack_mirror_, PendingChunk(loop_)));
 }
 
 }  // namespace larkspur

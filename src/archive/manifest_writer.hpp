@@ -1,23 +1,31 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
-#include "archive/chunk_writer.hpp"
 #include "archive/link.hpp"
+#include "archive/stripe_writer.hpp"
 
 namespace larkspur {
 
 // Builds the manifest of a tree from its entries in walk order, bottom-up, with memory that grows
-// only with the tree's depth. Small blocks share a chunk. Calls must not overlap.
+// only with the tree's depth and its stripes. Small blocks share a chunk, and each chunk has a
+// mirror. Calls must not overlap.
 class ManifestWriter {
  public:
   ManifestWriter(EventLoop& loop, ChunkWriter& chunks, const CipherKey& secret_key)
-      : loop_(loop), chunks_(chunks), secret_key_(secret_key), pack_chunk_(loop) {}
+      : loop_(loop),
+        chunks_(chunks),
+        secret_key_(secret_key),
+        pack_chunk_(loop),
+        pack_mirror_(loop) {}
 
   // The first entry is the root, at depth 0.
   Task<Result<>> add_entry(Metadata metadata, size_t depth);
+  // Adds an entry of any stored manifest, whose spans stay as they are.
+  Task<Result<>> add_stored_entry(Entry entry, size_t depth);
   // Appends a piece to the most recent entry, which is a file.
-  Task<Result<>> add_piece(PendingChunk chunk, size_t piece_index, uint32_t offset,
+  Task<Result<>> add_piece(PendingDataChunk chunk, size_t piece_index, uint32_t offset,
                            uint32_t length);
   // Stores the root, and returns its link once every chunk is saved.
   Task<Result<Link>> finish();
@@ -26,8 +34,10 @@ class ManifestWriter {
   // A span whose chunk's address, and for a piece its key, are known once that chunk is paid.
   struct PendingSpan {
     Span span;
-    PendingChunk chunk;
-    std::optional<size_t> piece_index;
+    std::optional<PendingChunk> chunk{};    // Absent if `span` is complete.
+    std::optional<PendingChunk> mirror{};   // Of a block.
+    std::optional<PendingStripe> stripe{};  // Of a piece.
+    size_t piece_index = 0;
   };
   struct PendingEntry {
     Metadata metadata;
@@ -48,6 +58,9 @@ class ManifestWriter {
   Task<Result<>> flush_level(size_t height);
   Task<Result<>> flush_children();
   Task<Result<PendingSpan>> write_entry_block(std::vector<PendingEntry> pending_entries);
+  Task<Result<>> write_stripe_blocks(const std::vector<PendingSpan>& pending_spans);
+  Task<Result<Slice>> resolve_slice(const PendingSpan& pending);
+  // Follows write_stripe_blocks. The result is valid only until the pack is closed.
   Task<Result<std::vector<Span>>> resolve_spans(std::vector<PendingSpan> pending_spans);
   PendingSpan append_block(const EncryptedBlock& block, Totals totals, std::string first_name);
   Task<> close_pack();
@@ -58,6 +71,8 @@ class ManifestWriter {
   std::vector<OpenEntry> open_entries_;  // From the root to the most recent entry.
   std::string pack_;
   PendingChunk pack_chunk_;
+  PendingChunk pack_mirror_;
+  std::map<CipherKey, PendingSpan> stripe_blocks_;  // By the key of the stripe.
 };
 
 }  // namespace larkspur

@@ -8,8 +8,6 @@
 namespace larkspur {
 namespace {
 
-constexpr size_t kManifestCacheSize = 32;
-constexpr size_t kDataCacheSize = 64;
 constexpr size_t kRecentBlockCount = 8;
 constexpr size_t kPrefetchBlockCount = 4;
 // Decrypting this takes less time than waking a worker thread.
@@ -43,14 +41,9 @@ std::optional<Payload> rebuild_chunk(const Slice& piece, const Payload& plaintex
 
 }  // namespace
 
-ArchiveReader::ArchiveReader(EventLoop& loop, ChunkSource& source)
-    : loop_(loop),
-      manifest_chunks_(loop, source, kManifestCacheSize),
-      data_chunks_(loop, source, kDataCacheSize) {}
-
 Task<Result<Entry>> ArchiveReader::open_entry(LinkPath location) {
   const Slice& record = location.link.record;
-  CO_ASSIGN_OR_RETURN(const Payload chunk, co_await manifest_chunks_.read_chunk(record.chunk));
+  CO_ASSIGN_OR_RETURN(const Payload chunk, co_await chunks_.read_manifest_chunk(record));
   CO_ASSIGN_OR_RETURN(Entry entry, decrypt_entry(record, chunk.get_bytes()));
   for (const std::string& name : split_path(location.path)) {
     CO_ASSIGN_OR_RETURN(auto child, co_await find_child(entry, name));
@@ -78,7 +71,7 @@ Task<Result<std::optional<Entry>>> ArchiveReader::find_child(const Entry& direct
 }
 
 Task<Result<std::vector<Span>>> ArchiveReader::read_index_block(Span span, EntryType type) {
-  CO_ASSIGN_OR_RETURN(const Payload chunk, co_await manifest_chunks_.read_chunk(span.slice.chunk));
+  CO_ASSIGN_OR_RETURN(const Payload chunk, co_await chunks_.read_manifest_chunk(span.slice));
   CO_ASSIGN_OR_RETURN(auto spans, decrypt_index_block(span.slice, chunk.get_bytes(), type));
   CO_RETURN_IF_ERROR(check_totals(sum_totals(spans), span.totals));
   co_return spans;
@@ -89,8 +82,7 @@ Task<Result<EntryBlock>> ArchiveReader::read_entry_block(Span span) {
       std::ranges::find(recent_blocks_, span.slice, &std::pair<Slice, EntryBlock>::first);
   EntryBlock block = recent == recent_blocks_.end() ? nullptr : recent->second;
   if (!block) {
-    CO_ASSIGN_OR_RETURN(const Payload chunk,
-                        co_await manifest_chunks_.read_chunk(span.slice.chunk));
+    CO_ASSIGN_OR_RETURN(const Payload chunk, co_await chunks_.read_manifest_chunk(span.slice));
     CO_ASSIGN_OR_RETURN(auto entries, decrypt_entry_block(span.slice, chunk.get_bytes()));
     block = std::make_shared<const std::vector<Entry>>(std::move(entries));
     if (recent_blocks_.size() == kRecentBlockCount) recent_blocks_.pop_front();
@@ -101,7 +93,7 @@ Task<Result<EntryBlock>> ArchiveReader::read_entry_block(Span span) {
 }
 
 Task<Result<Payload>> ArchiveReader::read_piece(Slice piece) {
-  CO_ASSIGN_OR_RETURN(const Payload chunk, co_await data_chunks_.read_chunk(piece.chunk));
+  CO_ASSIGN_OR_RETURN(const Payload chunk, co_await chunks_.read_data_chunk(piece));
   const auto decrypt = [piece, chunk]() -> Result<Payload> {
     ASSIGN_OR_RETURN(const std::string_view bytes, get_slice_bytes(piece, chunk.get_bytes()));
     return apply_keystream(piece.key, bytes);

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "archive/chunk_cache.hpp"
+#include "archive/chunk_loader.hpp"
 #include "archive/link.hpp"
 
 // Reading the manifest and the pieces behind a link. The manifest is untrusted: every block is
@@ -16,9 +16,11 @@ using EntryBlock = std::shared_ptr<const std::vector<Entry>>;
 
 class ArchiveReader {
  public:
-  ArchiveReader(EventLoop& loop, ChunkSource& source);
+  ArchiveReader(EventLoop& loop, ChunkSource& source, SliceObserver on_block = {})
+      : loop_(loop), chunks_(loop, source, std::move(on_block)) {}
 
   EventLoop& get_loop() const { return loop_; }
+  ChunkLoader& get_chunk_loader() { return chunks_; }
 
   // Does not follow symbolic links. Returns kNotFound if the tree has no such path.
   Task<Result<Entry>> open_entry(LinkPath location);
@@ -26,7 +28,7 @@ class ArchiveReader {
   // Both check the block against the totals of `span`.
   Task<Result<std::vector<Span>>> read_index_block(Span span, EntryType type);
   Task<Result<EntryBlock>> read_entry_block(Span span);
-  void prefetch_block(const Span& span) { manifest_chunks_.prefetch_chunk(span.slice.chunk); }
+  void prefetch_block(const Span& span) { chunks_.prefetch_manifest_chunk(span.slice); }
 
   // Returns the plaintext of a piece of a file.
   Task<Result<Payload>> read_piece(Slice piece);
@@ -38,8 +40,7 @@ class ArchiveReader {
   Task<Result<std::optional<Entry>>> find_child(const Entry& directory, std::string name);
 
   EventLoop& loop_;
-  ChunkCache manifest_chunks_;
-  ChunkCache data_chunks_;
+  ChunkLoader chunks_;
   // A gateway looks up many names in the same few blocks.
   std::deque<std::pair<Slice, EntryBlock>> recent_blocks_;
 };

@@ -42,7 +42,9 @@ std::vector<std::string> list_paths(const FailureList& failures) {
 class RestoreTest : public ArchiveTest {
  protected:
   auto remove_piece(const Link& link, const std::string& path, size_t index) {
-    return network.chunks.extract(open_entry(link, path)->spans.at(index).slice.chunk.address);
+    const Slice slice = open_entry(link, path)->spans.at(index).slice;
+    remove_redundancy(slice);
+    return network.chunks.extract(slice.chunk.address);
   }
 
   std::vector<std::string> list_differences(const Link& link) {
@@ -83,7 +85,7 @@ TEST_F(RestoreTest, FetchesEachPackOnceAndConcurrently) {
   const Link link = write_source(source).value();
   const TimePoint start_time = loop.get_time();
   ASSERT_TRUE(restore(link));
-  EXPECT_EQ(network.fetch_count, network.chunks.size());
+  EXPECT_EQ(network.fetch_count, network.chunks.size() - 2) << "all but parity and mirror";
   EXPECT_EQ(loop.get_time() - start_time, 2 * MemoryChunks::kFetchDelay);
 }
 

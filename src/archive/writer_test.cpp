@@ -12,16 +12,22 @@ namespace {
 namespace fs = std::filesystem;
 using testing::HasSubstr;
 
+Task<Result<PayloadBuffer>> copy_piece(std::string_view piece) {
+  PayloadBuffer buffer(piece.size());
+  std::ranges::copy(piece, buffer.get_span().begin());
+  co_return buffer;
+}
+
 class WriterTest : public ArchiveTest {
  protected:
   // Writes the manifest of a file that repeats one stored piece.
   Task<Result<Link>> write_repeated_piece(const std::string& piece, uint64_t piece_count) {
     ChunkWriter chunks(loop, network, secret_key, [](uint64_t) {}, [](const Error&) {});
+    StripeWriter stripes(loop, chunks, secret_key, [](const Error&) {});
     ManifestWriter manifest(loop, chunks, secret_key);
-    const PendingChunk chunk(loop);
-    PayloadBuffer buffer(piece.size());
-    std::ranges::copy(piece, buffer.get_span().begin());
-    co_await chunks.start_data_chunk([&buffer] { return std::move(buffer); }, {kPieceSize}, chunk);
+    const PendingDataChunk chunk(loop);
+    co_await stripes.start_data_chunk(copy_piece(piece), {kPieceSize}, chunk);
+    co_await stripes.end_stripe();
     CO_RETURN_IF_ERROR(co_await manifest.add_entry({.name = "clip"}, 0));
     for (uint64_t index = 0; index < piece_count; ++index) {
       CO_RETURN_IF_ERROR(co_await manifest.add_piece(chunk, 0, 0, kPieceSize));
@@ -37,8 +43,9 @@ TEST_F(WriterTest, StoresRootDuringSlowTransferAndReturnsLinkAfterIt) {
     return network.finish_transfer(++payment_count == 1 ? 60s : 1s, {});
   };
   const Link link = write_source(source / "clip").value();
-  ASSERT_EQ(network.store_order.size(), 4);
-  EXPECT_EQ(network.store_order[2], link.record.chunk.address);
+  ASSERT_EQ(network.store_order.size(), 6);
+  EXPECT_NE(network.store_order.back(), link.record.chunk.address);
+  EXPECT_NE(network.store_order.back(), link.record.mirror->address);
 }
 
 TEST_F(WriterTest, ReturnsNoLinkIfPaidChunkFailsAfterRootIsStored) {
@@ -51,7 +58,7 @@ TEST_F(WriterTest, ReturnsNoLinkIfPaidChunkFailsAfterRootIsStored) {
                                   : network.finish_transfer(1s, {});
     };
     EXPECT_EQ(get_outcome(write_source(source / "clip")), get_error_name(code));
-    EXPECT_EQ(network.store_order.size(), 1);
+    EXPECT_EQ(network.store_order.size(), 3);
     EXPECT_TRUE(network.abandoned.empty());
   }
 }
@@ -60,7 +67,7 @@ TEST_F(WriterTest, NamesFileThatChangesAfterRootIsPaid) {
   create_file("clip", 10);
   size_t payment_count = 0;
   network.after_payment = [&](const ChunkAddress&) {
-    if (++payment_count == 2) create_file("clip", 11);
+    if (++payment_count == 3) create_file("clip", 11);
     return network.finish_transfer(1s, {});
   };
   EXPECT_EQ(get_outcome(write_source(source)), "source_changed");
@@ -85,7 +92,7 @@ TEST_F(WriterTest, KeepsItsFormat) {
   const auto input = std::make_shared<File>(File::open(source / "clip", FileAccess::kRead).value());
   const auto link = loop.run_task(write_stream({loop, network, secret_key}, input, "clip"));
   EXPECT_EQ(link.value().record.chunk.address.to_hex(),
-            "409635e66cd3e8b526817abf1bfca5ae20f42bdc0f6131f0e885d56c790c8b2c");
+            "2e51b0f433a8308d483840f8740fed07b9ad2d631b23a862e9d748624117f29a");
 }
 
 TEST_F(WriterTest, StoresNoPlaintextOrName) {
@@ -100,8 +107,9 @@ TEST_F(WriterTest, StoresNoPlaintextOrName) {
 TEST_F(WriterTest, PacksSmallFilesAndDirectories) {
   for (int index = 0; index < 1000; ++index) create_file(fmt::format("{}/file", index), 1000);
   const Link link = write_source(source).value();
-  EXPECT_EQ(network.chunks.size(), 2);
-  EXPECT_EQ(loop.run_task(list_chunks(loop, network, {link, ""}))->addresses.size(), 2);
+  // One pack, its parity, and two manifest chunks with their mirrors.
+  EXPECT_EQ(network.chunks.size(), 6);
+  EXPECT_EQ(loop.run_task(list_chunks(loop, network, {link, ""}))->addresses.size(), 6);
 }
 
 TEST_F(WriterTest, FillsPacksAndKeepsThemWhenFileIsAdded) {
@@ -110,7 +118,7 @@ TEST_F(WriterTest, FillsPacksAndKeepsThemWhenFileIsAdded) {
     last_bytes = create_file(std::to_string(index), 600'000);
   const Link link = write_source(source).value();
   const size_t chunk_count = network.chunks.size();
-  EXPECT_LE(chunk_count, 1.05 * 300 * 600'000 / kMiB);
+  EXPECT_LE(chunk_count, 1.05 * 300 * 600'000 / kMiB + kStripeParityCount + 1);
   EXPECT_EQ(read_range(link, "399", 1, 599'998), last_bytes.substr(1, 599'998));
 
   create_file("0", 1000);
@@ -220,7 +228,7 @@ TEST_F(WriterTest, RepeatsChoiceOfVariants) {
 
   network.before_store = [](const ChunkAddress&) { return Result<>(); };
   EXPECT_EQ(write_source(source / "clip"), link);
-  EXPECT_EQ(network.chunks.size(), 22);
+  EXPECT_EQ(network.chunks.size(), 24);
 }
 
 TEST_F(WriterTest, EndsWhenEveryVariantFails) {
@@ -229,7 +237,9 @@ TEST_F(WriterTest, EndsWhenEveryVariantFails) {
     return make_error(ErrorCode::kNoAgreement, "no agreement");
   };
   EXPECT_EQ(get_outcome(write_source(source)), "no_agreement");
-  EXPECT_EQ(network.abandoned.size(), kVariantCount - 1);
+  // The data chunk and its parity run concurrently.
+  EXPECT_GE(network.abandoned.size(), kVariantCount - 1);
+  EXPECT_LE(network.abandoned.size(), 2 * (kVariantCount - 1));
 }
 
 TEST_F(WriterTest, NamesFileThatChangesAfterItWasRead) {
@@ -243,7 +253,7 @@ TEST_F(WriterTest, NamesFileThatChangesAfterItWasRead) {
   const auto link = write_source(source);
   ASSERT_EQ(get_outcome(link), "source_changed");
   EXPECT_THAT(link.error().message, HasSubstr("source/clip"));
-  EXPECT_EQ(payment_count, 1);
+  EXPECT_EQ(payment_count, 2) << "the data chunk and its parity";
 }
 
 TEST_F(WriterTest, NamesFileThatIsTruncatedWhileItIsRead) {

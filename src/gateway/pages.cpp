@@ -61,7 +61,7 @@ std::string_view get_kind(const Metadata& metadata) {
 std::string render_home_page() {
   return render_page_start("Gateway") +
          "<h1>Open a link</h1><p>Browse, play or download footage straight from the network.</p>"
-         R"(<form action="/"><input name="link" aria-label="Link" placeholder="lark1..." )"
+         R"(<form action="/"><input name="link" aria-label="Link" placeholder="lark2..." )"
          R"(autocomplete="off" required autofocus><button>Open</button></form>)";
 }
 

@@ -7,7 +7,8 @@ namespace larkspur::fuzz {
 
 std::vector<std::string> generate_seeds() {
   const std::string link = Link{{.offset = 5, .length = 100}}.to_text();
-  return {link, link + "/A001/./clip.mov", "\xEF\xBB\xBF " + link + "\r\n"};
+  return {Link{{.mirror = ChunkReference{.variant = 1}}}.to_text(), link, link + "/A001/./clip.mov",
+          "\xEF\xBB\xBF " + link + "\r\n"};
 }
 
 bool run_input(std::string_view input) {

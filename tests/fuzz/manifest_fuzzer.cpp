@@ -10,11 +10,15 @@ namespace {
 struct SeedBlocks {
   EncryptedBlock index;
   EncryptedBlock entries;
+  EncryptedBlock stripe;
 };
 
 const SeedBlocks& get_seed_blocks() {
   static const SeedBlocks kBlocks = [] {
-    const Slice slice{.chunk = {compute_chunk_address("chunk"), 1}, .offset = 3, .length = 10};
+    Slice slice{.chunk = {compute_chunk_address("chunk"), 1}, .offset = 3, .length = 10};
+    slice.mirror = {compute_chunk_address("mirror"), 2};
+    slice.stripe = std::make_shared<const Slice>(slice);
+    const Stripe stripe{.members = {{slice.chunk, 13}, {*slice.mirror, 13}}, .data_count = 1};
     const std::vector<Span> pieces(2, {slice, {.size = 10}, ""});
     const std::vector<Entry> entries = {
         {.metadata{.name = "clip.mov", .mode = 0644, .modification_time = FileTime{1, 2}},
@@ -23,7 +27,8 @@ const SeedBlocks& get_seed_blocks() {
          .height = 1,
          .spans = {{slice, {.size = 10, .entry_count = 2}, "0001.dng"}}},
         {.metadata{.name = "latest", .type = EntryType::kSymbolicLink, .link_target = "clip.mov"}}};
-    return SeedBlocks{encrypt_index_block({}, pieces), encrypt_entry_block({}, entries)};
+    return SeedBlocks{encrypt_index_block({}, pieces), encrypt_entry_block({}, entries),
+                      encrypt_stripe_block({}, stripe)};
   }();
   return kBlocks;
 }
@@ -40,7 +45,8 @@ void check_entry(const Entry& entry) {
 }  // namespace
 
 std::vector<std::string> generate_seeds() {
-  return {get_seed_blocks().index.bytes, get_seed_blocks().entries.bytes};
+  return {get_seed_blocks().index.bytes, get_seed_blocks().entries.bytes,
+          get_seed_blocks().stripe.bytes};
 }
 
 bool run_input(std::string_view input) {
@@ -52,7 +58,10 @@ bool run_input(std::string_view input) {
   block.key = get_seed_blocks().entries.key;
   const Result<std::vector<Entry>> entries = decrypt_entry_block(block, input);
   if (entries) std::ranges::for_each(*entries, check_entry);
-  return is_directory_index || is_file_index || entries;
+
+  block.key = get_seed_blocks().stripe.key;
+  const bool is_stripe = decrypt_stripe_block(block, input).has_value();
+  return is_directory_index || is_file_index || entries || is_stripe;
 }
 
 }  // namespace larkspur::fuzz

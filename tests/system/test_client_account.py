@@ -48,7 +48,7 @@ def test_recovery_key_restores_account_and_catalog(devnet, client, tmp_path):
     assert recovered.try_command("receipts", link).get_error_code() == "not_found"
     result = recovered.run_command("put", source)
     assert (result["link"], result["paid_amount"]) == (link, 0)
-    assert len(recovered.run_command("receipts", link)["chunks"]) == 3
+    assert len(recovered.run_command("receipts", link)["chunks"]) == 5
 
 
 def test_recovery_kit_needs_no_network_file(client, tmp_path):
@@ -139,7 +139,7 @@ def test_funds_check_counts_only_unpaid_chunks(client, tmp_path):
     cost = client.run_command("put", source)["paid_amount"]
     with source.open("ab") as file:
         file.write(os.urandom(MIB))
-    assert client.run_command("put", source, "--max-total", cost // 4)["paid_chunk_count"] == 2
+    assert client.run_command("put", source, "--max-total", cost // 4)["paid_chunk_count"] == 4
 
 
 def test_only_identical_source_is_safe_to_erase(devnet, client, tmp_path):

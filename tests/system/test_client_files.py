@@ -129,7 +129,7 @@ def test_path_matches_in_either_normalization_form(client, tmp_path):
 def test_repeated_chunks_are_paid_and_sent_once(client, tmp_path):
     (tmp_path / "black.raw").write_bytes(bytes(20 * MIB))
     result = client.run_command("put", tmp_path / "black.raw")
-    assert result["chunk_count"] == result["paid_chunk_count"] == 2
+    assert result["chunk_count"] == result["paid_chunk_count"] == 4
     assert result["sent_bytes"] < 3 * MIB
     assert run_cat(client, result["link"]) == bytes(20 * MIB)
 
@@ -182,7 +182,8 @@ def test_interrupted_put_is_listed_and_resumes(client, tmp_path, number, status)
     assert upload["prepaid_amount"] > 0
 
     resumed = client.run_command("put", source)
-    assert resumed["sent_bytes"] < 1.05 * (24 * MIB - upload["saved_bytes"])
+    stored_size = 25 * MIB  # With one parity chunk.
+    assert resumed["sent_bytes"] < 1.05 * (stored_size - upload["saved_bytes"])
     (upload,) = client.run_command("ls")["entries"]
     assert (upload["state"], upload["name"], upload["bytes"]) == ("saved", "clip", 24 * MIB)
     chunks = client.run_command("receipts", resumed["link"])["chunks"]
@@ -194,7 +195,7 @@ def test_two_uploads_share_one_home(client, tmp_path):
     processes = [client.start_command("put", source) for source in sources]
     links = [json.loads(process.communicate()[0])["link"] for process in processes]
     assert {entry["link"] for entry in client.run_command("ls")["entries"]} == set(links)
-    assert all(len(client.run_command("receipts", link)["chunks"]) == 9 for link in links)
+    assert all(len(client.run_command("receipts", link)["chunks"]) == 11 for link in links)
 
 
 def test_bwlimit_holds_and_progress_is_json(client, tmp_path):

@@ -27,7 +27,7 @@ def test_outages_have_named_errors(network, tmp_path):
     os.kill(network.list_nodes()[-1]["pid"], signal.SIGKILL)
     outcome = client.try_command("verify", link, "--source", source, "--retry-for", 0)
     assert (outcome.exit_status, outcome.get_error_code()) == (75, "under_replicated")
-    assert (outcome.output["safe_to_erase"], outcome.output["under_replicated_count"]) == (False, 2)
+    assert (outcome.output["safe_to_erase"], outcome.output["under_replicated_count"]) == (False, 4)
 
     os.kill(network.run_command("status")["ledger"]["pid"], signal.SIGKILL)
     outcome = client.try_command("put", source, "--retry-for", 0)

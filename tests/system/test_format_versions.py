@@ -146,10 +146,11 @@ def check_client(client, expected, directory):
     recovered.run_command("init", "--network", client.home / "network.json", "--recovery-key", kit)
     saved_uploads = [upload for upload in expected["uploads"] if upload["state"] == "saved"]
     assert recovered.run_command("ls")["entries"] == saved_uploads
-    # Equal addresses keep a retry free after an upgrade.
-    for uploader in (client, recovered):
-        repeated = uploader.run_command("put", copy, "--verify")
-        assert (repeated["link"], repeated["paid_amount"]) == (link, 0)
+    # The data chunks keep their addresses. The parity, the manifest and its mirror are new.
+    upgraded = client.run_command("put", copy, "--verify")
+    assert (upgraded["link"][:5], upgraded["paid_chunk_count"]) == ("lark2", 3)
+    repeated = recovered.run_command("put", copy, "--verify")
+    assert (repeated["link"], repeated["paid_amount"]) == (upgraded["link"], 0)
 
 
 @pytest.mark.parametrize("archive_name", ["0.1.0-prepaid.tar.xz", "0.1.0-postgresql.tar.xz"])
@@ -168,8 +169,8 @@ def test_archived_prepaid_chunk_is_saved_without_payment(network, client, tmp_pa
     assert (upload["saved_bytes"], upload["prepaid_amount"]) == (0, 200)
     balance = client.get_balance()
     result = client.run_command("put", source, "--verify")
-    # Only the manifest is new, because it has the modification time.
-    assert (result["chunk_count"], result["paid_chunk_count"]) == (2, 1)
+    # Only the parity, the manifest and its mirror are new.
+    assert (result["chunk_count"], result["paid_chunk_count"]) == (4, 3)
     assert client.get_balance() == balance - result["paid_amount"]
     assert [upload["state"] for upload in list_uploads()] == ["saved"]
 

@@ -135,6 +135,11 @@ Task<Result<Payload>> Session::fetch_chunk(ChunkAddress address) {
                                         final_code);
 }
 
+Task<Result<>> Session::restore_chunk(ChunkAddress address, Payload chunk) {
+  CO_RETURN_IF_ERROR(co_await client_->save_paid_chunk(address, std::move(chunk)));
+  co_return {};
+}
+
 Task<> Session::close() {
   reader_.reset();
   if (state_) co_await state_->wait_for_commits();

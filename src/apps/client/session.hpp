@@ -67,6 +67,7 @@ class Session final : public ChunkSource {
     });
   }
   Task<Result<Payload>> fetch_chunk(ChunkAddress address) override;
+  Task<Result<>> restore_chunk(ChunkAddress address, Payload chunk) override;
 
   // Completes the writes to the home. The command must have ended.
   Task<> close();

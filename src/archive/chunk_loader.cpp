@@ -1,0 +1,97 @@
+#include "archive/chunk_loader.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "core/async.hpp"
+
+namespace larkspur {
+namespace {
+
+constexpr size_t kManifestCacheSize = 32;
+constexpr size_t kDataCacheSize = 64;
+constexpr size_t kConcurrentDecoderCount = 2;
+// A read must not depend on the ledger, which storing a chunk needs.
+constexpr Duration kStoreTimeout = 15s;
+
+}  // namespace
+
+ChunkLoader::ChunkLoader(EventLoop& loop, ChunkSource& source, SliceObserver on_block)
+    : loop_(loop),
+      source_(source),
+      on_block_(std::move(on_block)),
+      decoder_slots_(loop, kConcurrentDecoderCount),
+      manifest_chunks_(loop, kManifestCacheSize),
+      decoded_stripes_(loop, kConcurrentDecoderCount),
+      data_chunks_(loop, kDataCacheSize),
+      prefetches_(loop) {}
+
+Task<Result<Payload>> ChunkLoader::read_manifest_chunk(Slice block) {
+  // A block has no stripe. A forged one could make the load of a chunk wait for itself.
+  block.stripe = nullptr;
+  if (on_block_) on_block_(block);
+  return manifest_chunks_.read_value(block.chunk, load_chunk(block));
+}
+
+Task<Result<Payload>> ChunkLoader::read_data_chunk(const Slice& piece) {
+  return data_chunks_.read_value(piece.chunk, load_chunk(piece));
+}
+
+void ChunkLoader::prefetch_manifest_chunk(const Slice& block) {
+  if (manifest_chunks_.is_loading(block.chunk)) return;
+  prefetches_.spawn(forward_result(read_manifest_chunk(block), SharedResult<Payload>(loop_)));
+}
+
+Task<Result<Stripe>> ChunkLoader::read_stripe(Slice block) {
+  CO_ASSIGN_OR_RETURN(const Payload chunk, co_await read_manifest_chunk(block));
+  co_return decrypt_stripe_block(block, chunk.get_bytes());
+}
+
+Task<Result<Payload>> ChunkLoader::rebuild_chunk(Slice slice, ChunkAddress address) {
+  if (slice.mirror) {
+    if (address != slice.chunk.address) std::swap(slice.chunk, *slice.mirror);
+    co_return co_await rebuild_from_copy(*slice.mirror, slice.chunk);
+  }
+  if (!slice.stripe) {
+    co_return make_error(ErrorCode::kUnavailable, "chunk {} has no parity", address.to_hex());
+  }
+  const Slice& block = *slice.stripe;
+  CO_ASSIGN_OR_RETURN(DecodedChunks chunks, co_await decoded_stripes_.read_value(
+                                                block.key, rebuild_from_stripe(block, address)));
+  // A shared result lacks a chunk that was lost after that decoding had fetched it.
+  if (!chunks.contains(address)) {
+    CO_ASSIGN_OR_RETURN(chunks, co_await rebuild_from_stripe(block, address));
+  }
+  if (chunks.contains(address)) co_return chunks.at(address);
+  co_return make_manifest_error("chunk {} is not a member of its stripe", address.to_hex());
+}
+
+Task<Result<Payload>> ChunkLoader::load_chunk(Slice slice) {
+  const ChunkAddress address = slice.chunk.address;
+  Result<Payload> stored = co_await source_.fetch_chunk(address);
+  if (!stored && is_missing_chunk(stored.error().code) && (slice.mirror || slice.stripe)) {
+    CO_ASSIGN_OR_RETURN(stored, co_await rebuild_chunk(slice, address));
+    const Result<> outcome =
+        co_await run_with_timeout(loop_, kStoreTimeout, source_.restore_chunk(address, *stored));
+    if (!outcome) {
+      spdlog::warn("chunk {} was rebuilt but not stored again, which `larkspur repair` does: {}",
+                   address.to_hex(), outcome.error().message);
+    }
+  }
+  if (!stored) co_return stored;
+  co_return apply_variant(*stored, slice.chunk.variant);
+}
+
+Task<Result<Payload>> ChunkLoader::rebuild_from_copy(ChunkReference copy, ChunkReference missing) {
+  CO_ASSIGN_OR_RETURN(const Payload stored, co_await source_.fetch_chunk(copy.address));
+  Payload chunk = apply_variant(apply_mirror(apply_variant(stored, copy.variant)), missing.variant);
+  if (compute_chunk_address(chunk.get_bytes()) == missing.address) co_return chunk;
+  co_return make_manifest_error("chunk {} does not match its mirror", missing.address.to_hex());
+}
+
+Task<Result<DecodedChunks>> ChunkLoader::rebuild_from_stripe(Slice block, ChunkAddress missing) {
+  CO_ASSIGN_OR_RETURN(Stripe stripe, co_await read_stripe(block));
+  const Semaphore::Permit slot = co_await decoder_slots_.acquire();
+  co_return co_await decode_stripe(loop_, source_, std::move(stripe), missing);
+}
+
+}  // namespace larkspur

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "archive/result_cache.hpp"
+#include "archive/stripe_decoder.hpp"
+#include "core/task_scope.hpp"
+
+namespace larkspur {
+
+using SliceObserver = std::function<void(const Slice&)>;
+
+// Fetches and caches the chunks that slices name. It rebuilds a chunk that no node supplies from
+// its mirror or its stripe, and stores it again.
+class ChunkLoader {
+ public:
+  // `on_block` gets each block of the manifest whose chunk is requested.
+  ChunkLoader(EventLoop& loop, ChunkSource& source, SliceObserver on_block = {});
+
+  // Both return the whole chunk in variant 0.
+  Task<Result<Payload>> read_manifest_chunk(Slice block);
+  Task<Result<Payload>> read_data_chunk(const Slice& piece);
+  void prefetch_manifest_chunk(const Slice& block);
+
+  Task<Result<Stripe>> read_stripe(Slice block);
+
+  // Returns the stored bytes of `address` without fetching it. `address` is the chunk or the mirror
+  // of a `slice` that has a mirror, or else a member of the stripe of `slice`.
+  Task<Result<Payload>> rebuild_chunk(Slice slice, ChunkAddress address);
+
+ private:
+  Task<Result<Payload>> load_chunk(Slice slice);
+  Task<Result<Payload>> rebuild_from_copy(ChunkReference copy, ChunkReference missing);
+  Task<Result<DecodedChunks>> rebuild_from_stripe(Slice block, ChunkAddress missing);
+
+  EventLoop& loop_;
+  ChunkSource& source_;
+  SliceObserver on_block_;
+  Semaphore decoder_slots_;
+  ResultCache<ChunkReference, Payload> manifest_chunks_;
+  ResultCache<CipherKey, DecodedChunks> decoded_stripes_;
+  ResultCache<ChunkReference, Payload> data_chunks_;
+  TaskScope prefetches_;
+};
+
+}  // namespace larkspur

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <set>
+
+#include "archive/reader.hpp"
+#include "archive/writer.hpp"
+
+// Gives a stored upload its full redundancy, without its source.
+namespace larkspur {
+
+// Rebuilds the `missing` data, parity and manifest chunks of `location`, and stores them again.
+// Returns those that too many other chunks are missing for.
+Task<Result<std::vector<ChunkAddress>>> restore_missing_chunks(EventLoop& loop, ChunkSource& source,
+                                                               LinkPath location,
+                                                               std::set<ChunkAddress> missing);
+
+// Stores the tree of `root` as write_tree would store its source. Under the key of the original
+// upload, only parity and manifest chunks can be new.
+Task<Result<Link>> rewrite_tree(WriteContext context, ArchiveReader& reader, Entry root);
+
+}  // namespace larkspur

@@ -1,0 +1,143 @@
+#include "archive/stripe_decoder.hpp"
+
+#include <set>
+
+#include "archive/erasure_code.hpp"
+#include "core/async.hpp"
+#include "core/shared_result.hpp"
+
+namespace larkspur {
+namespace {
+
+constexpr size_t kConcurrentFetchCount = 48;
+
+// An index counts the data chunks of the stripe, and then its parity chunks.
+struct ReceivedChunks {
+  std::set<size_t> indexes;
+  ParityAccumulator data;
+  std::map<size_t, Payload> parity_rows;
+};
+
+Result<> add_received_chunk(const Stripe& stripe, size_t index, const Payload& stored,
+                            ReceivedChunks& received) {
+  const StripeMember& member = stripe.members[index];
+  if (stored.get_size() != member.size) {
+    return make_manifest_error("a stripe declares {} bytes for a chunk of {}", member.size,
+                               stored.get_size());
+  }
+  const Payload chunk = apply_variant(stored, member.chunk.variant);
+  if (index < stripe.data_count) {
+    received.data.add_chunk(index, chunk.get_bytes());
+  } else {
+    const size_t row = index - stripe.data_count;
+    received.parity_rows[row] = apply_parity_key(stripe.key, row, chunk.get_bytes());
+  }
+  received.indexes.insert(index);
+  return {};
+}
+
+Result<DecodedChunks> compute_other_chunks(const Stripe& stripe, ReceivedChunks& received) {
+  std::vector<size_t> data_indexes;
+  for (size_t index = 0; index < stripe.data_count; ++index) {
+    if (!received.indexes.contains(index)) data_indexes.push_back(index);
+  }
+  const auto data = received.data.decode_chunks(data_indexes, received.parity_rows);
+  auto next_data = data.begin();
+  DecodedChunks chunks;
+  for (size_t index = 0; index < stripe.members.size(); ++index) {
+    if (received.indexes.contains(index)) continue;
+    const auto& [reference, size] = stripe.members[index];
+    Payload chunk;
+    if (index < stripe.data_count) {
+      chunk = (next_data++)->get_slice(0, size);
+      received.data.add_chunk(index, chunk.get_bytes());
+    } else {
+      const size_t row = index - stripe.data_count;
+      chunk = apply_parity_key(stripe.key, row, received.data.get_parity(row));
+    }
+    chunk = apply_variant(chunk, reference.variant);
+    if (compute_chunk_address(chunk.get_bytes()) != reference.address) {
+      return make_manifest_error("the parity does not match chunk {}", reference.address.to_hex());
+    }
+    chunks[reference.address] = std::move(chunk);
+  }
+  return chunks;
+}
+
+class StripeDecoder {
+ public:
+  StripeDecoder(EventLoop& loop, ChunkSource& source, Stripe stripe, const ChunkAddress& missing)
+      : loop_(loop),
+        source_(source),
+        stripe_(std::make_shared<const Stripe>(std::move(stripe))),
+        missing_(missing),
+        received_lock_(loop, 1),
+        result_(loop),
+        workers_(loop) {
+    for (size_t count = 0; count < kConcurrentFetchCount; ++count) workers_.spawn(run_worker());
+  }
+
+  Task<Result<DecodedChunks>> wait_for_result() { return result_.wait_for_result(); }
+
+ private:
+  Task<> run_worker() {
+    while (next_index_ < stripe_->members.size()) {
+      const Result<> result = co_await fetch_member(next_index_++);
+      if (!result) co_return result_.set_result(std::unexpected(result.error()));
+    }
+  }
+
+  Task<Result<>> fetch_member(size_t index) {
+    const ChunkAddress address = stripe_->members[index].chunk.address;
+    if (address == missing_) co_return count_missing_chunk();
+    const Result<Payload> stored = co_await source_.fetch_chunk(address);
+    if (stored) co_return co_await add_member(index, *stored);
+    if (is_missing_chunk(stored.error().code)) co_return count_missing_chunk();
+    co_return std::unexpected(stored.error());
+  }
+
+  Result<> count_missing_chunk() {
+    const size_t parity_count = stripe_->members.size() - stripe_->data_count;
+    if (++missing_count_ <= parity_count) return {};
+    return make_error(ErrorCode::kUnavailable,
+                      "no node supplies chunk {}, and its stripe lacks more chunks than the {} "
+                      "that its parity can replace",
+                      missing_.to_hex(), parity_count);
+  }
+
+  Task<Result<>> add_member(size_t index, Payload stored) {
+    const Semaphore::Permit lock = co_await received_lock_.acquire();
+    if (received_->indexes.size() == stripe_->data_count) co_return {};
+    const auto add = [stripe = stripe_, index, stored, received = received_] {
+      return add_received_chunk(*stripe, index, stored, *received);
+    };
+    CO_RETURN_IF_ERROR(co_await run_offloaded(loop_, WorkKind::kCompute, add));
+    if (received_->indexes.size() < stripe_->data_count) co_return {};
+    const auto compute = [stripe = stripe_, received = received_] {
+      return compute_other_chunks(*stripe, *received);
+    };
+    result_.set_result(co_await run_offloaded(loop_, WorkKind::kCompute, compute));
+    co_return {};
+  }
+
+  EventLoop& loop_;
+  ChunkSource& source_;
+  std::shared_ptr<const Stripe> stripe_;
+  ChunkAddress missing_;
+  std::shared_ptr<ReceivedChunks> received_ = std::make_shared<ReceivedChunks>();
+  Semaphore received_lock_;
+  size_t next_index_ = 0;
+  size_t missing_count_ = 0;
+  SharedResult<DecodedChunks> result_;
+  TaskScope workers_;
+};
+
+}  // namespace
+
+Task<Result<DecodedChunks>> decode_stripe(EventLoop& loop, ChunkSource& source, Stripe stripe,
+                                          ChunkAddress missing) {
+  StripeDecoder decoder(loop, source, std::move(stripe), missing);
+  co_return co_await decoder.wait_for_result();
+}
+
+}  // namespace larkspur

@@ -1,0 +1,64 @@
+#include "archive/stripe_writer.hpp"
+
+#include <algorithm>
+
+#include "core/async.hpp"
+
+namespace larkspur {
+namespace {
+
+// Bounds the chunks that stay in memory behind one whose read is slow.
+constexpr size_t kMaxUnencodedChunkCount = 128;
+
+}  // namespace
+
+StripeWriter::StripeWriter(EventLoop& loop, ChunkWriter& chunks, const CipherKey& secret_key,
+                           ErrorCallback on_error)
+    : loop_(loop),
+      chunks_(chunks),
+      stripe_key_(derive_key(secret_key, "stripe")),
+      steps_(loop, kMaxUnencodedChunkCount, std::move(on_error)) {}
+
+Task<> StripeWriter::start_data_chunk(Task<Result<PayloadBuffer>> read,
+                                      std::vector<uint32_t> piece_sizes, PendingDataChunk result) {
+  const SharedResult<EncryptedChunk> encrypted(loop_);
+  co_await steps_.add_step(add_chunk(encrypted, result));
+  co_await chunks_.start_data_chunk(std::move(read), std::move(piece_sizes), encrypted,
+                                    result.chunk);
+}
+
+Task<Result<>> StripeWriter::add_chunk(SharedResult<EncryptedChunk> encrypted,
+                                       PendingDataChunk result) {
+  CO_ASSIGN_OR_RETURN(const EncryptedChunk chunk, co_await encrypted.wait_for_result());
+  open_.results.push_back(result.stripe);
+  // A repeated chunk is one member, so that the loss of its address is one erasure.
+  if (std::ranges::count(open_.addresses, chunk.address) > 0) co_return {};
+  const auto encode = [parity = open_.parity, index = open_.data.size(), chunk] {
+    parity->add_chunk(index, chunk.ciphertext.get_bytes());
+    return true;
+  };
+  co_await run_offloaded(loop_, WorkKind::kCompute, encode);
+  open_.addresses.push_back(chunk.address);
+  open_.data.push_back({result.chunk, static_cast<uint32_t>(chunk.ciphertext.get_size())});
+  if (open_.data.size() < kStripeDataCount) co_return {};
+  co_return co_await write_parity();
+}
+
+Task<Result<>> StripeWriter::write_parity() {
+  if (open_.data.empty()) co_return {};
+  OpenStripe ended = std::exchange(open_, {});
+  std::string addresses;
+  for (const ChunkAddress& address : ended.addresses) addresses += address.get_view();
+  const auto stripe = std::make_shared<WrittenStripe>();
+  stripe->data = std::move(ended.data);
+  stripe->key = derive_content_key(stripe_key_, addresses);
+  for (size_t row = 0; row * kStripeDataCount < stripe->data.size() * kStripeParityCount; ++row) {
+    co_await chunks_.start_manifest_chunk(
+        apply_parity_key(stripe->key, row, ended.parity->get_parity(row)),
+        stripe->parity.emplace_back(loop_));
+  }
+  for (const PendingStripe& result : ended.results) result.set_result(stripe);
+  co_return {};
+}
+
+}  // namespace larkspur

@@ -1,0 +1,61 @@
+#pragma once
+
+#include "archive/chunk_writer.hpp"
+#include "archive/erasure_code.hpp"
+#include "archive/step_queue.hpp"
+
+namespace larkspur {
+
+// A complete stripe, whose chunks have their final addresses once they are paid.
+struct WrittenStripe {
+  struct Member {
+    PendingChunk chunk;
+    uint32_t size = 0;
+  };
+  std::vector<Member> data;
+  std::vector<PendingChunk> parity;
+  CipherKey key;  // Also identifies the stripe.
+};
+
+using PendingStripe = SharedResult<std::shared_ptr<const WrittenStripe>>;
+
+struct PendingDataChunk {
+  explicit PendingDataChunk(EventLoop& loop) : chunk(loop), stripe(loop) {}
+  PendingChunk chunk;
+  PendingStripe stripe;
+};
+
+// Stores data chunks, groups the distinct ones into stripes in the order of their start, and stores
+// the parity of each stripe. Calls must not overlap.
+class StripeWriter {
+ public:
+  StripeWriter(EventLoop& loop, ChunkWriter& chunks, const CipherKey& secret_key,
+               ErrorCallback on_error);
+
+  // Returns once there is memory for the chunk, whose pieces `read` returns concatenated.
+  Task<> start_data_chunk(Task<Result<PayloadBuffer>> read, std::vector<uint32_t> piece_sizes,
+                          PendingDataChunk result);
+  // Ends the stripe of the most recently started chunk, unless it is full.
+  Task<> end_stripe() { return steps_.add_step(write_parity()); }
+  // Returns once the parity chunks of all ended stripes are started.
+  Task<> wait_for_parity() { return steps_.wait_until_empty(); }
+
+ private:
+  struct OpenStripe {
+    std::shared_ptr<ParityAccumulator> parity = std::make_shared<ParityAccumulator>();
+    std::vector<WrittenStripe::Member> data;
+    std::vector<ChunkAddress> addresses;  // Of variant 0 of `data`.
+    std::vector<PendingStripe> results;   // Also of repeated chunks.
+  };
+
+  Task<Result<>> add_chunk(SharedResult<EncryptedChunk> encrypted, PendingDataChunk result);
+  Task<Result<>> write_parity();
+
+  EventLoop& loop_;
+  ChunkWriter& chunks_;
+  CipherKey stripe_key_;
+  OpenStripe open_;
+  StepQueue steps_;
+};
+
+}  // namespace larkspur

@@ -1,0 +1,71 @@
+#pragma once
+
+#include "archive/manifest_writer.hpp"
+#include "archive/writer.hpp"
+
+namespace larkspur {
+
+// A range of the file whose handle was passed to TreeWriter::add_entry.
+struct FilePiece {
+  std::shared_ptr<const void> file;
+  uint64_t file_offset = 0;
+  uint32_t size = 0;
+};
+
+// Cuts the files of a tree into pieces, packs and stripes, and stores them with their manifest. The
+// chunks depend only on the entries, the bytes and the key. Calls must not overlap.
+class TreeWriter {
+ public:
+  // Returns `pieces` concatenated, which are `size` bytes.
+  using PieceReader =
+      std::function<Task<Result<PayloadBuffer>>(std::vector<FilePiece> pieces, uint32_t size)>;
+
+  TreeWriter(const WriteContext& context, PieceReader read_pieces);
+
+  // Runs `task`, which makes the calls below, and ends at the first error of any chunk.
+  Task<Result<Link>> run_task(Task<Result<Link>> task);
+
+  // Adds the next entry in walk order, with its `size` bytes of content.
+  Task<> add_entry(Metadata metadata, size_t depth, uint64_t size,
+                   std::shared_ptr<const void> file);
+  // Appends a chunk of one piece to the most recent entry, whose size was not known.
+  Task<> add_stream_piece(PayloadBuffer piece);
+  // Returns once all content is read and paid.
+  Task<> finish_content();
+  // Follows finish_content. Stores the root, and returns its link once every chunk is saved.
+  Task<Result<Link>> finish_manifest() { return manifest_.finish(); }
+
+ private:
+  // The pieces that one chunk will hold.
+  struct ChunkPlan {
+    PendingDataChunk chunk;
+    std::vector<FilePiece> pieces;
+    uint32_t size = 0;
+    uint64_t first_step_index = 0;
+  };
+
+  Task<> add_tail(FilePiece tail);
+  // Returns the step that adds `piece` to the manifest.
+  Task<Result<>> append_piece(ChunkPlan& plan, FilePiece piece);
+  Task<> start_chunk(ChunkPlan plan);
+  Task<> close_pack();
+  Task<> restart_stripes();
+  Task<> add_step(Task<Result<>> step);
+
+  EventLoop& loop_;
+  PieceReader read_pieces_;
+  SharedResult<Link> result_;
+  ErrorCallback on_error_ = [this](const Error& error) {
+    result_.set_result(std::unexpected(error));
+  };
+  ChunkWriter chunks_;
+  StripeWriter stripes_;
+  ManifestWriter manifest_;
+  ChunkPlan pack_;  // Collects the tails of files.
+  uint64_t step_count_ = 0;
+  uint64_t restart_step_index_ = 0;  // Of the last call of restart_stripes.
+  StepQueue steps_;
+  TaskScope tasks_;
+};
+
+}  // namespace larkspur
