@@ -1,6 +1,7 @@
 #include "apps/ledger/ledger_directory.hpp"
 #include "benchmarks.hpp"
 #include "core/random.hpp"
+#include "ledger/accounting/audits.hpp"
 #include "ledger/accounting/epochs.hpp"
 #include "ledger/accounting/payments.hpp"
 #include "ledger/accounting/status.hpp"
@@ -65,7 +66,8 @@ Result<Json> load_payments(const AdminOptions& options, int64_t payment_count) {
            loaded_count += kMaxPaymentBatchSize) {
         RETURN_IF_ERROR(load_batch(connection, random, range_index));
       }
-      return {};
+      // Stored payments have been confirmed long ago.
+      return connection.execute("DELETE FROM unconfirmed_payments");
     };
     RETURN_IF_ERROR(database->run_transaction(sql::Access::kWrite, load_range, sql::kScanTimeout));
   }

@@ -26,6 +26,9 @@ BeaconSource::BeaconSource(ClientContext context)
 Task<Result<VerifiedBeacon>> BeaconSource::fetch_beacon() {
   CO_ASSIGN_OR_RETURN(const auto response,
                       co_await call_ledger(context_, wire::GetBeaconRequest()));
+  if (context_.options.refresh_network && !check_price_range(response, context_.get_parameters())) {
+    co_await context_.options.refresh_network();
+  }
   CO_RETURN_IF_ERROR(check_price_range(response, context_.get_parameters()));
   CO_ASSIGN_OR_RETURN(auto body,
                       context_.get_codec().verify_from_ledger<wire::Beacon>(response.beacon()));

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "core/keystream.hpp"
+#include "core/task.hpp"
 #include "protocol/node_record.hpp"
 #include "protocol/variant.hpp"
 
@@ -29,6 +30,8 @@ struct ClientOptions {
   // Called with each verified payment from the ledger, even if its save_chunk was cancelled.
   // `is_charged` is false if an earlier run paid for it.
   std::function<void(const ChunkAddress& address, Amount price, bool is_charged)> on_chunk_paid;
+  // Fetches a newer network file. It is called when the ledger states another price range.
+  std::function<Task<>()> refresh_network{};
 };
 
 // How an account's chunks choose their variants.

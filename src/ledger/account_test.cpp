@@ -1,4 +1,5 @@
 #include "ledger/ledger_fixture.hpp"
+#include "protocol/payment_code.hpp"
 
 namespace larkspur::ledger {
 namespace {
@@ -73,7 +74,7 @@ TEST_F(AccountTest, ReversalOfSpentDepositLeavesDebt) {
 
 TEST_F(AccountTest, AdministrativeRequestsNeedAdministratorKey) {
   sim::Process process(world, caller_host, payer, std::nullopt);
-  for (MethodId method = kFirstAdminMethod; method <= Rpc<wire::GetLedgerStatusRequest>::kMethod;
+  for (MethodId method = kFirstAdminMethod; method <= Rpc<wire::PublishNetworkRequest>::kMethod;
        ++method) {
     EXPECT_THAT(world.run_task(
                     process.transport.call({sim::get_endpoint(ledger_host), {}}, method, {}, {})),
@@ -167,6 +168,22 @@ TEST_F(AccountTest, ReversedDepositEarnsNoEntryQuota) {
   request.set_reference(payer.to_hex());
   ASSERT_THAT(call(administrator, request), succeeds());
   EXPECT_THAT(put_entry(payer, 1, "value"), fails_with(ErrorCode::kInsufficientFunds));
+}
+
+TEST_F(AccountTest, TransferCountsOnceAndCannotOverdraw) {
+  const PublicKey recipient = create_payer(0);
+  wire::TransferRequest request;
+  request.set_source_account(AccountId{payer}.to_text());
+  request.set_destination_account(format_payment_code({recipient}));
+  request.set_amount(kBalance + 1);
+  request.set_reference("gift");
+  EXPECT_THAT(call(administrator, request), fails_with(ErrorCode::kInsufficientFunds));
+  request.set_amount(kBalance);
+  EXPECT_TRUE(call(administrator, request).value().is_new());
+  EXPECT_FALSE(call(administrator, request).value().is_new());
+  request.set_amount(1);
+  EXPECT_THAT(call(administrator, request), fails_with(ErrorCode::kAlreadyExists));
+  EXPECT_EQ(get_balance(recipient), kBalance);
 }
 
 }  // namespace

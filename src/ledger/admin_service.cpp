@@ -8,6 +8,7 @@
 #include "ledger/accounting/restore.hpp"
 #include "ledger/accounting/sanctions.hpp"
 #include "ledger/accounting/status.hpp"
+#include "ledger/chunk_health.hpp"
 #include "ledger/payment_recovery.hpp"
 
 namespace larkspur::ledger {
@@ -15,7 +16,11 @@ namespace larkspur::ledger {
 template <typename Request, auto function>
 Task<Result<ResponseOf<Request>>> AdminService::serve_read(const Request& request,
                                                            IncomingRequest& /*incoming*/) {
-  return context_.read_books(function, request);
+  if constexpr (std::invocable<decltype(function), sql::Connection&, Request>) {
+    return context_.read_books(function, request);
+  } else {
+    return context_.read_books(function, request, context_.get_parameters().currency);
+  }
 }
 
 template <typename Request, auto function>
@@ -23,13 +28,17 @@ Task<Result<ResponseOf<Request>>> AdminService::serve_write(const Request& reque
                                                             IncomingRequest& /*incoming*/) {
   if constexpr (std::invocable<decltype(function), sql::Connection&, Request>) {
     return context_.write_books(function, request);
-  } else {
+  } else if constexpr (std::invocable<decltype(function), sql::Connection&, Request, int64_t>) {
     return context_.write_books(function, request, context_.get_unix_seconds());
+  } else {
+    return context_.write_books(function, request, context_.get_parameters().currency,
+                                context_.get_unix_seconds());
   }
 }
 
-AdminService::AdminService(const Context& context, RpcServer& server, NodeRegistry& registry)
-    : context_(context), registry_(registry), census_(context, registry) {
+AdminService::AdminService(const Context& context, RpcServer& server, NodeRegistry& registry,
+                           Census& census)
+    : context_(context), registry_(registry), census_(census) {
   using Self = AdminService;
   const auto add_methods = [&](auto... methods) { (server.add_method(this, methods), ...); };
   add_methods(&Self::serve_read<wire::ListInvitationsRequest, accounting::list_invitations>,
@@ -44,7 +53,13 @@ AdminService::AdminService(const Context& context, RpcServer& server, NodeRegist
               &Self::serve_write<wire::RecordPayoutRequest, accounting::record_payout>,
               &Self::serve_write<wire::ImportPayoutRequest, accounting::import_payout>,
               &Self::serve_write<wire::FinishRestoreRequest, accounting::finish_restore>,
-              &Self::revoke_node, &Self::run_recovery, &Self::check_books, &Self::get_status);
+              &Self::serve_read<wire::PreviewPayoutRequest, accounting::preview_payout>,
+              &Self::serve_write<wire::ImportDepositsRequest, accounting::import_deposits>,
+              &Self::serve_write<wire::TransferRequest, accounting::record_transfer>,
+              &Self::serve_write<wire::LabelAccountRequest, accounting::label_account>,
+              &Self::serve_write<wire::SetPayoutAccountRequest, accounting::set_payout_account>,
+              &Self::list_at_risk, &Self::revoke_node, &Self::run_recovery, &Self::check_books,
+              &Self::get_status);
 }
 
 Task<Result<wire::RevokeNodeResponse>> AdminService::revoke_node(
@@ -77,6 +92,14 @@ Task<Result<wire::GetLedgerStatusResponse>> AdminService::get_status(
       *response.mutable_books(),
       co_await context_.read_books(accounting::get_status, context_.get_unix_seconds()));
   co_return response;
+}
+
+Task<Result<wire::ListAtRiskResponse>> AdminService::list_at_risk(
+    const wire::ListAtRiskRequest& request, IncomingRequest& /*incoming*/) {
+  if (request.awaits_census() || !census_.get_snapshot()) {
+    CO_RETURN_IF_ERROR(co_await census_.get_fresh_result());
+  }
+  co_return co_await list_chunks_at_risk(context_, census_.get_snapshot(), request);
 }
 
 }  // namespace larkspur::ledger

@@ -8,10 +8,11 @@ namespace larkspur::ledger {
 // Serves the requests of wire/admin.proto. Ledger authorizes them.
 class AdminService {
  public:
-  AdminService(const Context& context, RpcServer& server, NodeRegistry& registry);
+  AdminService(const Context& context, RpcServer& server, NodeRegistry& registry, Census& census);
 
  private:
-  // Each passes the request to `function` of the books, with the time if it takes one.
+  // Each passes the request to `function` of the books, with the currency and the time if it
+  // takes them.
   template <typename Request, auto function>
   Task<Result<ResponseOf<Request>>> serve_read(const Request& request, IncomingRequest& incoming);
   template <typename Request, auto function>
@@ -25,10 +26,12 @@ class AdminService {
                                                      IncomingRequest& incoming);
   Task<Result<wire::GetLedgerStatusResponse>> get_status(
       const wire::GetLedgerStatusRequest& request, IncomingRequest& incoming);
+  Task<Result<wire::ListAtRiskResponse>> list_at_risk(const wire::ListAtRiskRequest& request,
+                                                      IncomingRequest& incoming);
 
   const Context& context_;
   NodeRegistry& registry_;
-  Census census_;
+  Census& census_;
 };
 
 }  // namespace larkspur::ledger

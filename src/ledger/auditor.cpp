@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "ledger/accounting/nodes.hpp"
-#include "ledger/challenge.hpp"
+#include "ledger/copy_counter.hpp"
 
 namespace larkspur::ledger {
 namespace {
@@ -11,10 +11,16 @@ namespace {
 // A sample holds 0.5 to 1 chunks with 7 holders, so a node gets 28 to 56 challenges per epoch.
 constexpr int64_t kSamplesPerNode = 8;
 constexpr int64_t kMinSamplesPerEpoch = 1000;
-constexpr Duration kMinInterval = 500ms;
+constexpr Duration kMinInterval = 350ms;
 constexpr size_t kMaxConcurrentSampleCount = 64;
 // A younger payment's upload may still be in progress.
 constexpr Duration kMinPaymentAge = 10min;
+// With the default grace period, a challenge is repeated after 1 minute, and at last every 6 hours.
+constexpr int kFirstDelayDivisor = 2880;
+constexpr int kLastDelayDivisor = 8;
+constexpr int kDelayGrowthFactor = 4;
+// After this many grace periods, the challenge of an absent node is dropped.
+constexpr int kExpiryFactor = 7;
 
 }  // namespace
 
@@ -41,7 +47,7 @@ Task<> Auditor::audit_sample() {
       co_await context_.read_books(accounting::sample_payments, context_.random());
   if (!payments) co_return;
   const Duration min_age = std::min(kMinPaymentAge, context_.get_parameters().epoch_duration);
-  for (const accounting::Payment& payment : *payments) {
+  for (const accounting::StoredPayment& payment : *payments) {
     if (context_.get_unix_seconds() - payment.unix_time_s < min_age / 1s) continue;
     if (const auto result = co_await audit_payment(payment); !result) {
       spdlog::debug("the audit of chunk {} has no result: {}", payment.address.to_hex(),
@@ -50,15 +56,110 @@ Task<> Auditor::audit_sample() {
   }
 }
 
-Task<Result<>> Auditor::audit_payment(accounting::Payment payment) {
+Task<Result<>> Auditor::audit_payment(accounting::StoredPayment payment) {
+  const SanctionList& sanctions = registry_.get_sanctions();
   CO_ASSIGN_OR_RETURN(const auto holders,
-                      co_await context_.finder.find_nearest(
-                          payment.address, context_.get_parameters().get_copy_count()));
-  CO_RETURN_IF_ERROR(co_await registry_.adopt_certificates(holders));
+                      co_await find_holders(context_, sanctions, beacons_, payment.address));
+  std::vector<RecordPtr> records(holders.size());
+  std::ranges::transform(holders, records.begin(), &Holder::record);
+  CO_RETURN_IF_ERROR(co_await registry_.adopt_certificates(std::move(records)));
   CO_ASSIGN_OR_RETURN(accounting::AuditReport report,
                       co_await challenge_holders(context_, payment.address, holders));
+  if (report.health == accounting::ChunkHealth::kMissing && payment.unconfirmed_journal_id != 0) {
+    co_return make_error(ErrorCode::kNotFound, "its payer has not sent it");
+  }
   report.price = payment.price;
-  co_return co_await context_.write_books(accounting::record_audit, std::move(report));
+  report.unix_time_s = context_.get_unix_seconds();
+  report.repeat_unix_time_s = report.unix_time_s + compute_repeat_delay(0s) / 1s;
+  CO_RETURN_IF_ERROR(co_await context_.write_books(accounting::record_audit, report));
+  for (const NodeId& id : report.passed_nodes) {
+    if (!sanctions.has_open_suspension(id)) continue;
+    CO_RETURN_IF_ERROR(co_await context_.write_books(accounting::review_suspension, id));
+  }
+  co_return {};
+}
+
+Duration Auditor::compute_repeat_delay(Duration age) const {
+  return std::max<Duration>(1s,
+                            std::clamp(kDelayGrowthFactor * age, grace_period_ / kFirstDelayDivisor,
+                                       grace_period_ / kLastDelayDivisor));
+}
+
+Task<> Auditor::repeat_challenges() {
+  while (true) {
+    const auto due = co_await context_.read_books(
+        accounting::list_due_challenges, context_.get_unix_seconds(), kMaxConcurrentSampleCount);
+    TaskScope repetitions(context_.loop);
+    for (const auto& challenge : due.value_or(std::vector<accounting::OpenChallenge>())) {
+      repetitions.spawn(repeat_challenge(challenge));
+    }
+    const bool has_more = repetitions.get_task_count() == kMaxConcurrentSampleCount;
+    co_await repetitions.wait_for_all();
+    co_await sleep_for(context_.loop, has_more ? 1s : compute_repeat_delay(0s));
+  }
+}
+
+Task<> Auditor::repeat_challenge(accounting::OpenChallenge challenge) {
+  const NetworkParameters& parameters = context_.get_parameters();
+  const auto holders =
+      co_await find_holders(context_, registry_.get_sanctions(), beacons_, challenge.address);
+  Repetition repetition = Repetition::kInconclusive;
+  if (holders) repetition = co_await judge_repetition(challenge, *holders);
+  const bool is_conclusive = repetition != Repetition::kInconclusive;
+  const int64_t now_s = context_.get_unix_seconds();
+  const Duration age = (now_s - challenge.start_unix_time_s) * 1s;
+  if (repetition == Repetition::kSettled ||
+      (!is_conclusive && age > kExpiryFactor * grace_period_)) {
+    std::ignore = co_await context_.write_books(accounting::close_challenge, challenge);
+    co_return;
+  }
+
+  // Only time in the node's presence counts, so one that returns after days has time to catch up.
+  Duration owed_duration = challenge.owed_duration_s * 1s;
+  accounting::OpenChallenge updated = challenge;
+  if (is_conclusive) {
+    owed_duration += compute_repeat_delay(owed_duration);
+    updated.owed_duration_s = owed_duration / 1s;
+    updated.is_failed |=
+        repetition == Repetition::kUnproved || owed_duration > 2 * parameters.standby_refill_delay;
+    updated.is_overdue =
+        updated.is_failed && age >= grace_period_ && owed_duration >= grace_period_ / 2;
+  }
+  updated.due_unix_time_s = now_s + compute_repeat_delay(is_conclusive ? owed_duration : age) / 1s;
+  const bool may_suspend =
+      is_conclusive && std::ranges::none_of(*holders, [&](const Holder& holder) {
+        return is_splitting(*holder.record, parameters);
+      });
+  std::ignore =
+      co_await context_.write_books(accounting::update_challenge, challenge, updated, may_suspend);
+}
+
+Task<Auditor::Repetition> Auditor::judge_repetition(const accounting::OpenChallenge& challenge,
+                                                    const std::vector<Holder>& holders) {
+  const NodeId& id = challenge.node_id;
+  const SnapshotPtr snapshot = census_.get_snapshot();
+  if (!snapshot) co_return Repetition::kInconclusive;
+  const auto holder =
+      std::ranges::find(holders, id, [](const Holder& item) { return item.record->id; });
+  if (holder == holders.end()) {
+    const RecordPtr record = snapshot->find_record(id);
+    const bool is_displaced = record && record->state == NodeState::kActive;
+    co_return is_displaced ? Repetition::kSettled : Repetition::kInconclusive;
+  }
+  const auto report = co_await challenge_holders(context_, challenge.address, holders);
+  if (!report) co_return Repetition::kInconclusive;
+  if (report->health == accounting::ChunkHealth::kMissing ||
+      std::ranges::count(report->passed_nodes, id) > 0) {
+    co_return Repetition::kSettled;
+  }
+  if (holder->role != Holder::Role::kStandby) co_return Repetition::kUnproved;
+
+  // A standby need not fetch a chunk whose surplus copies make up the full count.
+  const CopySearch search{.sufficient_count = context_.get_parameters().get_copy_count(),
+                          .ignored_node = id};
+  const auto counts = co_await count_copies(context_, snapshot, {challenge.address}, search);
+  co_return counts.front() >= search.sufficient_count ? Repetition::kSettled
+                                                      : Repetition::kAwaitingRefill;
 }
 
 }  // namespace larkspur::ledger

@@ -1,29 +1,75 @@
 #include "ledger/census.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include "core/async.hpp"
+#include "core/utf8.hpp"
+#include "ledger/accounting/nodes.hpp"
+#include "ledger/accounting/payments.hpp"
+#include "ledger/chunk_health.hpp"
 #include "ledger/node_crawl.hpp"
 #include "rpc/inspection_rpc.hpp"
 
 namespace larkspur::ledger {
 namespace {
 
-constexpr size_t kConcurrency = 64;
+constexpr size_t kConcurrency = 128;
 constexpr Duration kMaxWaitDuration = 8s;
-constexpr int kIdleTimeFactor = 9;
+// On demand the census contacts at most 100 nodes a second on average, and otherwise 10.
+constexpr Duration kMaxAgePerNode = 10ms;
+constexpr Duration kIntervalPerNode = 100ms;
+constexpr Duration kMinInterval = 10s;
+constexpr Duration kIdleInterval = 10min;
+constexpr size_t kPeerCacheSize = 256;
+constexpr size_t kMaxVersionSize = 32;
 // Nodes report their own usage. This bound keeps one false report from overflowing the sums.
 constexpr uint64_t kMaxNodeBytes = 256 * kKiB * kGiB;
 
-Task<Result<>> add_usage(Transport& transport, RecordPtr record, wire::Census& census) {
-  CO_ASSIGN_OR_RETURN(const auto reply,
-                      co_await call_rpc(transport, get_destination(*record),
-                                        wire::GetUsageRequest(), {.timeout = 5s}));
-  const auto clamp = [](uint64_t bytes) {
-    return static_cast<int64_t>(std::min(bytes, kMaxNodeBytes));
+struct Answers {
+  wire::Census census;
+  std::vector<RecordPtr> records;
+  std::vector<accounting::NodeContact> contacts;
+  std::map<AddressRange, int64_t> section_node_counts;
+};
+
+Task<Result<>> inspect_node(const Context& context, NetworkFileExchange& network_files,
+                            RecordPtr listed, Answers& answers) {
+  const Destination destination = get_destination(*listed);
+  CO_ASSIGN_OR_RETURN(
+      const auto reply,
+      co_await call_rpc(context.transport, destination, wire::GetUsageRequest(), {.timeout = 5s}));
+  const wire::GetUsageResponse& usage = reply.body;
+  const bool is_current = usage.network_sequence() == context.network.sequence ||
+                          co_await network_files.exchange_with_node(destination);
+  const auto own_record = context.records.verify_record(usage.record());
+  const RecordPtr record = own_record && (*own_record)->id == listed->id ? *own_record : listed;
+  answers.records.push_back(record);
+  answers.contacts.push_back({record->id, std::string(get_state_name(record->state)),
+                              escape_text(usage.version().substr(0, kMaxVersionSize))});
+  const auto clamp = [](uint64_t count) {
+    return static_cast<int64_t>(std::min(count, kMaxNodeBytes));
   };
+  wire::Census& census = answers.census;
   census.set_reachable_node_count(census.reachable_node_count() + 1);
-  census.set_capacity_bytes(census.capacity_bytes() + clamp(reply.body.capacity_bytes()));
-  census.set_stored_bytes(census.stored_bytes() + clamp(reply.body.stored_bytes()));
+  census.set_capacity_bytes(census.capacity_bytes() + clamp(usage.capacity_bytes()));
+  census.set_stored_bytes(census.stored_bytes() + clamp(usage.stored_bytes()));
+  census.set_stored_chunk_count(census.stored_chunk_count() + clamp(usage.chunk_count()));
+  const int64_t section_node_count = ++answers.section_node_counts[AddressRange::from_prefix(
+      record->id.get_prefix(), context.get_parameters().section_depth)];
+  census.set_largest_section_node_count(
+      std::max(census.largest_section_node_count(), section_node_count));
+  if (!is_current) census.set_outdated_node_count(census.outdated_node_count() + 1);
+  if (is_splitting(*record, context.get_parameters())) {
+    census.set_splitting_node_count(census.splitting_node_count() + 1);
+  }
   co_return {};
+}
+
+// Returns a number that changes with every payment and registration.
+Result<int64_t> measure_activity(sql::Connection& connection) {
+  ASSIGN_OR_RETURN(const int64_t node_count, accounting::count_nodes(connection));
+  ASSIGN_OR_RETURN(const int64_t payment_count, accounting::count_payments(connection));
+  return node_count + payment_count;
 }
 
 Task<Result<>> wait_for_tasks(TaskScope& scope) {
@@ -33,28 +79,101 @@ Task<Result<>> wait_for_tasks(TaskScope& scope) {
 
 }  // namespace
 
+Census::Census(const Context& context, NodeRegistry& registry, NetworkFileExchange& network_files,
+               PeerCacheWriter write_peer_cache)
+    : context_(context),
+      registry_(registry),
+      network_files_(network_files),
+      write_peer_cache_(std::move(write_peer_cache)),
+      runs_(context.loop) {}
+
+Task<> Census::run_periodically() {
+  for (int64_t last_activity = 0;;) {
+    const int64_t activity = (co_await context_.read_books(measure_activity)).value_or(0);
+    const bool is_idle = std::exchange(last_activity, activity) == activity && !has_seen_change_;
+    if (activity > 0 && (!is_idle || context_.loop.get_time() >= last_end_time_ + kIdleInterval)) {
+      std::ignore = co_await get_fresh_result();
+    }
+    const int64_t node_count = latest_ ? latest_->reachable_node_count() : 0;
+    co_await sleep_for(context_.loop, std::max(kMinInterval, node_count * kIntervalPerNode));
+  }
+}
+
+void Census::request_run() {
+  is_requested_ = true;
+  if (runs_.get_task_count() == 0) runs_.spawn(run_requested());
+}
+
+Task<Result<wire::Census>> Census::get_fresh_result() {
+  request_run();
+  co_await runs_.wait_for_all();
+  co_return latest_;
+}
+
 Task<Result<wire::Census>> Census::get_latest_result() {
-  if (runs_.get_task_count() == 0 && context_.loop.get_time() >= next_run_time_) {
-    runs_.spawn(count_nodes());
+  const Duration max_age = (latest_ ? latest_->reachable_node_count() : 0) * kMaxAgePerNode;
+  if (runs_.get_task_count() == 0 && context_.loop.get_time() >= last_end_time_ + max_age) {
+    request_run();
   }
   std::ignore = co_await run_with_timeout(context_.loop, kMaxWaitDuration, wait_for_tasks(runs_));
   co_return latest_;
 }
 
-Task<> Census::count_nodes() {
-  const TimePoint start_time = context_.loop.get_time();
-  wire::Census census;
-  const auto counts = co_await crawl_nodes(
-      context_, registry_, kConcurrency,
-      [&](RecordPtr record) { return add_usage(context_.transport, std::move(record), census); });
-  if (!counts) {
-    latest_ = std::unexpected(counts.error());
-    co_return;
+Task<> Census::run_requested() {
+  while (std::exchange(is_requested_, false)) {
+    has_seen_change_ = true;
+    latest_ = co_await run_census();
+    last_end_time_ = context_.loop.get_time();
+    if (!std::exchange(has_warned_, !latest_) && !latest_) {
+      spdlog::warn("cannot reach the nodes, so none is audited: {}", latest_.error().message);
+    }
   }
-  census.set_unix_time_s(context_.get_unix_seconds());
-  latest_ = census;
-  const TimePoint now = context_.loop.get_time();
-  next_run_time_ = now + kIdleTimeFactor * (now - start_time);
+}
+
+Task<Result<wire::Census>> Census::run_census() {
+  Answers answers;
+  const auto inspect = [&](RecordPtr record) {
+    return inspect_node(context_, network_files_, std::move(record), answers);
+  };
+  // Lookups omit a node that is leaving, and can fail in an outage. The last run's nodes do not.
+  NodeMap nodes;
+  const SnapshotPtr previous = snapshot_;
+  if (previous) {
+    for (const RecordPtr& record : previous->get_records()) nodes[record->id] = record;
+  }
+  const Result<> search = co_await find_all_nodes(context_, nodes);
+  std::erase_if(nodes, [&](const auto& entry) { return registry_.is_revoked(entry.first); });
+  co_await visit_nodes(context_, registry_, nodes, kConcurrency, inspect);
+  if (previous || !answers.contacts.empty()) {
+    CO_RETURN_IF_ERROR(co_await context_.write_books(
+        accounting::record_contacts, std::move(answers.contacts), context_.get_unix_seconds()));
+  }
+  if (answers.records.empty()) {
+    snapshot_ = nullptr;
+    CO_RETURN_IF_ERROR(search);
+    co_return make_error(ErrorCode::kNetworkUnreachable, "no node has answered");
+  }
+
+  store_snapshot(std::move(answers.records));
+  CO_ASSIGN_OR_RETURN(const size_t confirmed_count,
+                      co_await confirm_stored_payments(context_, snapshot_));
+  CO_RETURN_IF_ERROR(co_await sample_copy_counts(context_, snapshot_, answers.census));
+  has_seen_change_ = confirmed_count > 0 || !search || !previous ||
+                     previous->get_records().size() != snapshot_->get_records().size();
+  answers.census.set_unix_time_s(context_.get_unix_seconds());
+  co_return answers.census;
+}
+
+void Census::store_snapshot(std::vector<RecordPtr> records) {
+  GroupFinder sample(context_, kPeerCacheSize);
+  for (const RecordPtr& record : records) {
+    if (context_.random.generate_below(records.size()) < kPeerCacheSize) sample.add_record(record);
+  }
+  if (write_peer_cache_) {
+    context_.loop.offload_work(WorkKind::kBlockingIo,
+                               std::bind_front(write_peer_cache_, sample.export_cache()), [] {});
+  }
+  snapshot_ = std::make_shared<const NodeSnapshot>(std::move(records));
 }
 
 }  // namespace larkspur::ledger

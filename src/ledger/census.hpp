@@ -1,27 +1,49 @@
 #pragma once
 
 #include "ledger/node_registry.hpp"
+#include "ledger/node_snapshot.hpp"
+#include "rpc/network_file_exchange.hpp"
 #include "wire/admin.pb.h"
 
 namespace larkspur::ledger {
 
-// Asks every node for its disk usage. It runs only on demand, and for at most a tenth of the time.
+// Contacts every node: records its state and usage, exchanges the network file with it, confirms
+// the new payments and counts the copies of a sample of chunks.
 class Census {
  public:
-  Census(const Context& context, NodeRegistry& registry)
-      : context_(context), registry_(registry), runs_(context.loop) {}
+  using PeerCacheWriter = std::function<void(std::string)>;
 
-  // Starts a new count if the last is old, waits briefly for it, and returns the latest result.
+  Census(const Context& context, NodeRegistry& registry, NetworkFileExchange& network_files,
+         PeerCacheWriter write_peer_cache);
+
+  // Runs forever, at a rate that falls with the number of nodes and while nothing changes.
+  Task<> run_periodically();
+  // Starts a run unless one is in progress, and otherwise one more after it.
+  void request_run();
+  // Returns the result of a run that starts after this call.
+  Task<Result<wire::Census>> get_fresh_result();
+  // Starts a run unless the last is recent, waits briefly for it, and returns the latest result.
   Task<Result<wire::Census>> get_latest_result();
 
+  // Returns null unless the last run has reached a node.
+  SnapshotPtr get_snapshot() const { return snapshot_; }
+
  private:
-  Task<> count_nodes();
+  Task<> run_requested();
+  Task<Result<wire::Census>> run_census();
+  void store_snapshot(std::vector<RecordPtr> records);
 
   const Context& context_;
   NodeRegistry& registry_;
+  NetworkFileExchange& network_files_;
+  PeerCacheWriter write_peer_cache_;
   Result<wire::Census> latest_ =
       make_error(ErrorCode::kUnavailable, "the first count of the nodes is still running");
-  TimePoint next_run_time_;
+  SnapshotPtr snapshot_;
+  bool is_requested_ = false;
+  bool has_warned_ = false;
+  bool has_seen_change_ = true;  // Whether the last run confirmed a payment or found other nodes.
+  TimePoint last_end_time_;
   TaskScope runs_;
 };
 

@@ -10,12 +10,13 @@ constexpr CallOptions kChallengeOptions{.timeout = 10s, .priority = Priority::kC
 constexpr CallOptions kFetchOptions{
     .timeout = 60s, .priority = Priority::kClient, .max_response_payload_size = kMaxPayloadSize};
 
+using Role = Holder::Role;
 using Answer = Result<Reply<wire::ProvePossessionResponse>>;
 
 struct Challenge {
   ChunkAddress address;
   std::string nonce;
-  std::vector<RecordPtr> holders;
+  std::vector<Holder> holders;
   std::vector<Answer> answers{};
   size_t group_size = 0;
 };
@@ -26,18 +27,23 @@ bool is_busy(const Answer& answer) { return !answer && answer.error().code == Er
 std::optional<accounting::AuditReport> grade_answers(const Challenge& challenge,
                                                      const Payload& copy) {
   if (compute_chunk_address(copy.get_bytes()) != challenge.address) return std::nullopt;
-  accounting::AuditReport report;
+  accounting::AuditReport report{.address = challenge.address};
   for (size_t rank = 0; rank < challenge.holders.size(); ++rank) {
-    const NodeId& id = challenge.holders[rank]->id;
+    const auto& [record, role] = challenge.holders[rank];
     const Answer& answer = challenge.answers[rank];
-    const bool is_member = rank < challenge.group_size;
-    if (answer && answer->body.digest() ==
-                      compute_possession_digest(challenge.nonce, id, copy.get_bytes()).get_view()) {
-      report.passed_nodes.push_back(id);
-    } else if (answer || (is_member && !is_busy(answer))) {
-      report.failed_nodes.push_back(id);
-      if (is_member) report.health = accounting::ChunkHealth::kUnderReplicated;
+    if (answer &&
+        answer->body.digest() ==
+            compute_possession_digest(challenge.nonce, record->id, copy.get_bytes()).get_view()) {
+      report.passed_nodes.push_back(record->id);
+    } else if ((role == Role::kStandby && !answer) || (role == Role::kMember && is_busy(answer))) {
+      report.deferred_nodes.push_back(record->id);
+    } else {
+      report.failed_nodes.push_back(record->id);
     }
+  }
+  const size_t busy_count = std::ranges::count_if(challenge.answers, is_busy);
+  if (report.passed_nodes.size() + busy_count < challenge.group_size) {
+    report.health = accounting::ChunkHealth::kUnderReplicated;
   }
   return report;
 }
@@ -52,8 +58,9 @@ Task<Result<accounting::AuditReport>> verify_answers(NetworkContext context,
   for (size_t offset = 0; offset < holder_count; ++offset) {
     const size_t rank = (first_rank + offset) % holder_count;
     if (!challenge->answers[rank]) continue;
-    const auto reply = co_await call_rpc(
-        context.transport, get_destination(*challenge->holders[rank]), request, kFetchOptions);
+    const auto reply =
+        co_await call_rpc(context.transport, get_destination(*challenge->holders[rank].record),
+                          request, kFetchOptions);
     if (!reply) {
       is_conclusive = is_conclusive && !is_temporary(reply.error().code);
       continue;
@@ -69,17 +76,40 @@ Task<Result<accounting::AuditReport>> verify_answers(NetworkContext context,
 
 }  // namespace
 
+Task<Result<std::vector<Holder>>> find_holders(const Context& context,
+                                               const SanctionList& sanctions,
+                                               const BeaconService& beacons, ChunkAddress address) {
+  const NetworkParameters& parameters = context.get_parameters();
+  for (size_t count = parameters.get_copy_count();;) {
+    CO_ASSIGN_OR_RETURN(const auto nearest, co_await context.finder.find_nearest(address, count));
+    std::vector<Holder> holders;
+    size_t ranked_count = 0;
+    for (const RecordPtr& record : nearest) {
+      if (sanctions.is_revoked(record->id)) continue;
+      Role role = Role::kSuspended;
+      if (!sanctions.is_suspended(record->id, parameters.section_depth)) {
+        role = ranked_count++ < parameters.group_size ? Role::kMember : Role::kStandby;
+      }
+      const auto distance = compute_distance(*record, address.get_prefix(), PositionSet::kActive);
+      if (is_plausible_distance(*distance, beacons.get_beacon())) holders.push_back({record, role});
+      if (ranked_count == parameters.get_copy_count()) co_return holders;
+    }
+    if (nearest.size() < count || count == kMaxLookupCount) co_return holders;
+    count = std::min(2 * count, kMaxLookupCount);
+  }
+}
+
 Task<Result<accounting::AuditReport>> challenge_holders(NetworkContext context,
                                                         ChunkAddress address,
-                                                        std::vector<RecordPtr> holders) {
+                                                        std::vector<Holder> holders) {
   if (holders.empty()) co_return make_error(ErrorCode::kUnavailable, "no node is active");
   const auto request = make_possession_request(address, context.random);
   const auto challenge = std::make_shared<Challenge>(address, request.nonce(), std::move(holders));
   challenge->group_size = context.get_parameters().group_size;
   std::vector<Task<Answer>> calls;
-  for (const RecordPtr& holder : challenge->holders) {
+  for (const Holder& holder : challenge->holders) {
     calls.push_back(
-        call_rpc(context.transport, get_destination(*holder), request, kChallengeOptions));
+        call_rpc(context.transport, get_destination(*holder.record), request, kChallengeOptions));
   }
   challenge->answers = co_await gather(context.loop, std::move(calls));
   co_return co_await verify_answers(context, challenge);

@@ -2,18 +2,35 @@
 
 #include <vector>
 
-#include "ledger/accounting/epochs.hpp"
-#include "rpc/network_context.hpp"
+#include "ledger/accounting/audits.hpp"
+#include "ledger/beacon_service.hpp"
+#include "protocol/sanctions.hpp"
 
 namespace larkspur::ledger {
 
-// Challenges `holders`, nearest first, all at once, and then fetches one copy to check the answers.
-// Returns a report without a price, or an error if the audit proves nothing either way.
+struct Holder {
+  enum class Role {
+    kMember,
+    kStandby,
+    kSuspended,  // It would be a member or standby. It is audited so that it can return.
+  };
+  RecordPtr record;
+  Role role = Role::kMember;
+};
+
+// Looks up the holders of `address`, nearest first. It omits nodes at an implausible distance,
+// which a lookup returns only if it was misled.
+Task<Result<std::vector<Holder>>> find_holders(const Context& context,
+                                               const SanctionList& sanctions,
+                                               const BeaconService& beacons, ChunkAddress address);
+
+// Challenges `holders` all at once, and then fetches one copy to check the answers. Returns a
+// report without a price and times, or an error if the audit proves nothing either way.
 //
-// A busy holder, and a standby that awaits its delayed refill, neither pass nor fail. Nobody fails
-// for a chunk of which there is no copy, since its payer may never have sent it.
+// Nobody fails for a chunk of which there is no copy, since nobody could fetch it. A chunk is
+// under-replicated if fewer than group_size holders prove it or are busy.
 Task<Result<accounting::AuditReport>> challenge_holders(NetworkContext context,
                                                         ChunkAddress address,
-                                                        std::vector<RecordPtr> holders);
+                                                        std::vector<Holder> holders);
 
 }  // namespace larkspur::ledger

@@ -8,6 +8,7 @@
 #include "ledger/auditor.hpp"
 #include "ledger/beacon_service.hpp"
 #include "ledger/epoch_timer.hpp"
+#include "ledger/network_publisher.hpp"
 #include "ledger/payment_service.hpp"
 #include "rpc/admin_rpc.hpp"
 
@@ -56,8 +57,16 @@ struct Ledger::Components final : RequestHandler {
         transactions(network.loop, std::move(database), accounting::assign_commit_number),
         finder(network),
         context{network, key_pair, transactions, finder},
-        auditor(context, options.audit_interval, registry),
+        network_files(network, options.on_network_update),
+        census(context, registry, network_files, options.write_peer_cache),
+        auditor(context, options, registry, beacons, census),
         background(network.loop) {
+    if (!options.peer_cache.empty() && !finder.import_cache(options.peer_cache)) {
+      spdlog::warn("ignoring the peer cache, which is damaged or has a newer format");
+    }
+    background.spawn(publisher.follow_books());
+    background.spawn(census.run_periodically());
+    background.spawn(auditor.repeat_challenges());
     background.spawn(registry.follow_revocations());
     background.spawn(beacons.follow_density());
     background.spawn(auditor.run_audits());
@@ -81,9 +90,12 @@ struct Ledger::Components final : RequestHandler {
   RpcServer server;
   ledger::NodeRegistry registry{context, server};
   ledger::BeaconService beacons{context, server};
+  NetworkFileExchange network_files;
+  ledger::Census census;
+  ledger::NetworkPublisher publisher{context, server, network_files, census};
   ledger::AccountService accounts{context, server};
-  ledger::PaymentService payments{context, server, registry, beacons};
-  ledger::AdminService administration{context, server, registry};
+  ledger::PaymentService payments{context, server, registry, beacons, census};
+  ledger::AdminService administration{context, server, registry, census};
   ledger::Auditor auditor;
   TaskScope background;
 };

@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "rpc/network_context.hpp"
+#include "rpc/network_file_exchange.hpp"
 
 namespace larkspur {
 
@@ -26,9 +26,15 @@ Result<> upgrade_books(Database& database);
 
 struct LedgerOptions {
   // The only caller that may send administrative requests.
-  std::optional<PublicKey> administrator_key;
+  std::optional<PublicKey> administrator_key{};
   // The time between two audit samples. By default it follows from the node count and the epoch.
-  std::optional<Duration> audit_interval;
+  std::optional<Duration> audit_interval{};
+  // How long a node may leave chunks unproved before it is suspended.
+  Duration suspension_grace_period = 48h;
+  NetworkUpdateHandler on_network_update{};
+  // Some nodes' records, with which a restarted ledger needs no bootstrap node.
+  std::string peer_cache{};
+  std::function<void(std::string)> write_peer_cache{};  // Runs on a blocking thread.
 };
 
 // One ledger process. All durable state is in `database`, which several instances may share and

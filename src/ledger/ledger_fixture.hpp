@@ -58,16 +58,16 @@ class LedgerTest : public testing::Test {
 
   void start_ledger() {
     ledger.reset();
-    ledger.emplace(ledger_process.context, world.get_ledger_key_pair(), database,
-                   LedgerOptions{.administrator_key = administrator});
+    ledger.emplace(ledger_process.context, world.get_ledger_key_pair(), database, ledger_options);
   }
 
   template <typename Request>
-  Result<ResponseOf<Request>> call(const PublicKey& caller, const Request& request) {
+  Result<ResponseOf<Request>> call(const PublicKey& caller, const Request& request,
+                                   CallOptions options = {}) {
     sim::Process process(world, caller_host, caller, std::nullopt);
     ASSIGN_OR_RETURN(
-        auto reply,
-        world.run_task(call_rpc(process.transport, {sim::get_endpoint(ledger_host), {}}, request)));
+        auto reply, world.run_task(call_rpc(process.transport, {sim::get_endpoint(ledger_host), {}},
+                                            request, options)));
     return std::move(reply.body);
   }
 
@@ -163,6 +163,7 @@ class LedgerTest : public testing::Test {
   PublicKey administrator = world.generate_key_pair().public_key;
   std::shared_ptr<Database> database =
       open_books(sql::create_test_database(), world.get_config().id).value();
+  LedgerOptions ledger_options{.administrator_key = administrator};
   std::optional<Ledger> ledger;
   std::vector<NodeIdentity> nodes;
   PublicKey payer;

@@ -1,68 +1,12 @@
-#include "ledger/ledger_fixture.hpp"
+#include "ledger/network_fixture.hpp"
 #include "rpc/inspection_rpc.hpp"
-#include "testing/cluster/cluster.hpp"
-#include "testing/cluster/file_transfer.hpp"
-#include "testing/dishonest/dishonest_transport.hpp"
 
 namespace larkspur::ledger {
 namespace {
 
-// The ledger among running nodes.
-class NetworkTest : public LedgerTest {
- protected:
-  NetworkTest()
-      : LedgerTest({.parameters = {.position_count = 4,
-                                   .failure_domain = FailureDomain::kNode,
-                                   .epoch_duration = 1min}}) {
-    EXPECT_EQ(get_balance(user.account_key.public_key), 0);
-    EXPECT_THAT(deposit(user.account_key.public_key, kBalance, "user"), succeeds());
-  }
-
-  void start_nodes(int count, const sim::TransportWrapper& wrapper = {}) {
-    const std::string token = create_token(count);
-    for (int index = 0; index < count; ++index) {
-      sim::Host& host = world.add_host();
-      if (hosts.empty()) world.get_config().bootstrap_endpoints = {sim::get_host_port(host)};
-      const NodeIdentity identity = register_node(world.generate_key_pair(), token).value();
-      hosts.emplace_back(world, host, identity, wrapper).start_node();
-    }
-    ASSERT_TRUE(world.run_until(
-        [&] { return std::ranges::all_of(hosts, &sim::NodeHost::is_active); }, 10min));
-    world.run_for(5s);
-  }
-
-  std::vector<sim::UploadedChunk> upload_file(const std::string& name, size_t chunk_count) {
-    sim::ClientProcess process(world, user, {}, {});
-    sim::VariantChoices variants;
-    auto chunks = world.run_task(
-        sim::upload_file(user.host.loop, process.client, {name, chunk_count, kKiB}, variants));
-    EXPECT_THAT(chunks, succeeds());
-    return chunks.value_or(std::vector<sim::UploadedChunk>());
-  }
-
-  wire::GetEarningsResponse get_earnings(const sim::NodeHost& node) {
-    return call(node.identity.key_pair.public_key, wire::GetEarningsRequest()).value();
-  }
-
-  wire::Beacon get_beacon() {
-    const auto response = call(payer, wire::GetBeaconRequest()).value();
-    return codec.verify_from_ledger<wire::Beacon>(response.beacon()).value();
-  }
-
-  wire::GetLedgerStatusResponse get_status() {
-    return call(administrator, wire::GetLedgerStatusRequest()).value();
-  }
-
-  sim::User user{world.add_host(), world.generate_key_pair()};
-  std::deque<sim::NodeHost> hosts;
-};
-
 TEST_F(NetworkTest, OnlyHoldersPassAudits) {
   start_nodes(6);
-  start_nodes(1, [](NetworkContext context, const NodeIdentity& identity) {
-    return dishonest::make_transport(context, identity,
-                                     dishonest::Behavior::kReceiptWithoutStoring);
-  });
+  start_dishonest_node(dishonest::Behavior::kReceiptWithoutStoring);
   upload_file("clip", 100);
   world.run_for(5min);
   for (size_t index = 0; index < 6; ++index) {
@@ -71,18 +15,6 @@ TEST_F(NetworkTest, OnlyHoldersPassAudits) {
   }
   EXPECT_EQ(get_earnings(hosts.back()).earned_amount(), 0);
   EXPECT_GT(get_earnings(hosts.back()).failed_audit_count(), 0);
-  EXPECT_GT(get_status().books().under_replicated_count(), 0);
-}
-
-TEST_F(NetworkTest, ChunkThatWasNeverSentIsMissingAndFailsNobody) {
-  start_nodes(5);
-  ASSERT_THAT(call(payer, make_batch(10)), succeeds());
-  world.run_for(3min);
-  const wire::BooksStatus status = get_status().books();
-  EXPECT_GT(status.missing_count(), 0);
-  EXPECT_EQ(status.missing_count(), status.sampled_chunk_count());
-  EXPECT_EQ(status.totals().escrow(), 3000);
-  EXPECT_EQ(get_earnings(hosts.front()).failed_audit_count(), 0);
 }
 
 TEST_F(NetworkTest, CensusAndBeaconFollowShrinkingNetwork) {
@@ -140,6 +72,53 @@ TEST_F(NetworkTest, OnlyLedgerInspectsNodes) {
   const Destination node{sim::get_endpoint(hosts.front().host), {}};
   EXPECT_THAT(world.run_task(call_rpc(process.transport, node, wire::ListProofsRequest())),
               fails_with(ErrorCode::kPermissionDenied));
+}
+
+TEST_F(NetworkTest, FewNodesCannotPriceAddressesFarFromThem) {
+  start_nodes(60);
+  world.run_for(30s);
+  nodes = {hosts[0].identity, hosts[1].identity, hosts[2].identity};
+  const auto request = make_batch(kMaxPaymentBatchSize, {100, 100, 100});
+  const auto response = call(payer, request).value();
+  for (int index = 0; index < request.chunks_size(); ++index) {
+    auto nearest = rank_hosts(*ChunkAddress::from_bytes(request.chunks(index).address()));
+    nearest.resize(15);
+    const auto is_near = [&](const NodeIdentity& node) {
+      return std::ranges::count(nearest, node.id, &NodeRecord::id) > 0;
+    };
+    EXPECT_EQ(response.results(index).has_proof(), std::ranges::all_of(nodes, is_near));
+  }
+}
+
+TEST_F(NetworkTest, RestartedLedgerAuditsWithoutBootstrapNode) {
+  ledger_options.write_peer_cache = [&](std::string cache) {
+    ledger_options.peer_cache = std::move(cache);
+  };
+  start_ledger();
+  start_nodes(8);
+  upload_file("clip", 20);
+  world.run_for(30s);
+  hosts.front().kill_node();
+  start_ledger();
+  world.run_for(3min);
+  EXPECT_GT(get_earnings(hosts.back()).passed_audit_count(), 0);
+}
+
+TEST_F(NetworkTest, InterruptedRecoveryAsksOnlyRemainingNodes) {
+  const auto backup = copy_database(*database);
+  start_nodes(10);
+  upload_file("clip", 50);
+  database = backup;
+  start_ledger();
+  const auto recover_without = [&](size_t index) {
+    world.get_network().set_partition([&, index](const sim::Host& source, const sim::Host& target) {
+      return &source == &ledger_host &&
+             (&target == &hosts[index].host || &target == &hosts[index + 1].host);
+    });
+    return call(administrator, wire::RecoverPaymentsRequest(), {.timeout = 1h});
+  };
+  EXPECT_THAT(recover_without(1), fails_with(ErrorCode::kUnavailable));
+  EXPECT_EQ(recover_without(3).value().scanned_node_count(), 10);
 }
 
 }  // namespace

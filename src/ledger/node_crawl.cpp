@@ -10,8 +10,6 @@ constexpr int kRangePrefixLength = 4;
 constexpr int kMaxLookupAttemptCount = 3;
 constexpr PositionSet kPositionSet = PositionSet::kActiveAndSyncing;
 
-using NodeMap = std::map<NodeId, RecordPtr>;
-
 Task<Result<std::vector<RecordPtr>>> find_nearest_with_retries(GroupFinder& finder,
                                                                Position target) {
   for (int attempt_count = 1;; ++attempt_count) {
@@ -32,17 +30,15 @@ Task<Result<>> search_range(GroupFinder& finder, AddressRange range, NodeMap& no
 }
 
 Task<> visit_node(NodeRegistry& registry, RecordPtr record, const NodeVisitor& visit,
-                  CrawlCounts& counts) {
+                  int64_t& failed_count) {
   auto result = co_await registry.adopt_certificates({record});
   if (result) result = co_await visit(record);
-  ++(result ? counts.visited_count : counts.failed_count);
+  if (!result) ++failed_count;
 }
 
 }  // namespace
 
-Task<Result<CrawlCounts>> crawl_nodes(const Context& context, NodeRegistry& registry,
-                                      size_t concurrency, NodeVisitor visit) {
-  NodeMap nodes;
+Task<Result<>> find_all_nodes(const Context& context, NodeMap& nodes) {
   std::vector<Task<Result<>>> searches;
   for (Position prefix = 0; prefix < 1 << kRangePrefixLength; ++prefix) {
     const AddressRange range{prefix << (64 - kRangePrefixLength), kRangePrefixLength};
@@ -51,15 +47,19 @@ Task<Result<CrawlCounts>> crawl_nodes(const Context& context, NodeRegistry& regi
   for (const Result<>& result : co_await gather(context.loop, std::move(searches))) {
     CO_RETURN_IF_ERROR(result);
   }
+  co_return {};
+}
 
-  CrawlCounts counts;
+Task<int64_t> visit_nodes(const Context& context, NodeRegistry& registry, const NodeMap& nodes,
+                          size_t concurrency, NodeVisitor visit) {
+  int64_t failed_count = 0;
   TaskScope visits(context.loop);
   for (const auto& [id, record] : nodes) {
     co_await visits.wait_until_fewer_than(concurrency);
-    visits.spawn(visit_node(registry, record, visit, counts));
+    visits.spawn(visit_node(registry, record, visit, failed_count));
   }
   co_await visits.wait_for_all();
-  co_return counts;
+  co_return failed_count;
 }
 
 }  // namespace larkspur::ledger

@@ -6,16 +6,15 @@
 
 namespace larkspur::ledger {
 
-struct CrawlCounts {
-  int64_t visited_count = 0;
-  int64_t failed_count = 0;
-};
-
+using NodeMap = std::map<NodeId, RecordPtr>;
 using NodeVisitor = std::function<Task<Result<>>(RecordPtr)>;
 
-// Finds every node with a position by lookups that cover the key space, about one per node, and
-// visits each of them, `concurrency` at a time. Fails if a lookup keeps failing.
-Task<Result<CrawlCounts>> crawl_nodes(const Context& context, NodeRegistry& registry,
-                                      size_t concurrency, NodeVisitor visit);
+// Adds every node with a position to `nodes`, by lookups that cover the key space. Fails if a
+// lookup keeps failing, after it has added the results of the others.
+Task<Result<>> find_all_nodes(const Context& context, NodeMap& nodes);
+
+// Visits each of `nodes`, `concurrency` at a time, and returns the number of failed visits.
+Task<int64_t> visit_nodes(const Context& context, NodeRegistry& registry, const NodeMap& nodes,
+                          size_t concurrency, NodeVisitor visit);
 
 }  // namespace larkspur::ledger

@@ -35,16 +35,16 @@ Task<Result<SignerMap>> NodeRegistry::find_signers(std::vector<NodeId> ids) {
     CO_ASSIGN_OR_RETURN(
         const auto registrations,
         co_await context_.read_books(accounting::find_registrations, std::move(uncached_ids)));
-    for (const accounting::Registration& node : registrations) signers_[node.id] = node.key;
+    for (const accounting::Registration& node : registrations) signers_[node.id] = node;
   }
   const NetworkParameters& parameters = context_.get_parameters();
   SignerMap signers;
   for (const NodeId& id : ids) {
     const auto signer = signers_.find(id);
-    if (signer == signers_.end() || is_revoked(id)) continue;
+    if (signer == signers_.end() || !may_attest(id)) continue;
     NodeRecord& record =
-        signers[id] = {.id = id, .key = signer->second, .slot_count = parameters.slot_count};
-    record.set_bands({.active_mask = make_position_mask(kMaxPositionCount),
+        signers[id] = {.id = id, .key = signer->second.key, .slot_count = parameters.slot_count};
+    record.set_bands({.active_mask = make_position_mask(signer->second.position_limit),
                       .section_depth = parameters.section_depth});
   }
   co_return signers;
@@ -117,20 +117,22 @@ Task<Result<wire::RegisterNodeResponse>> NodeRegistry::register_node(
   }
   const PublicKey key = incoming.peer_key;
   const std::string salt = derive_salt(key);
-  CO_RETURN_IF_ERROR(co_await context_.write_books(
-      accounting::register_node,
-      accounting::Registration{compute_node_id(key, salt),
-                               key,
-                               {account_key},
-                               kMaxPositionCount,
-                               request.installation_id()},
-      accounting::compute_invitation_id(request.invitation_token()), context_.get_unix_seconds()));
+  CO_ASSIGN_OR_RETURN(
+      const uint32_t position_limit,
+      co_await context_.write_books(accounting::register_node,
+                                    accounting::Registration{compute_node_id(key, salt),
+                                                             key,
+                                                             {account_key},
+                                                             kMaxPositionCount,
+                                                             request.installation_id()},
+                                    accounting::compute_invitation_id(request.invitation_token()),
+                                    context_.get_parameters(), context_.get_unix_seconds()));
 
   wire::Certificate certificate;
   certificate.set_public_key(key.to_bytes());
   certificate.set_salt(salt);
   certificate.set_payout_account(account_key.to_bytes());
-  certificate.set_position_limit(kMaxPositionCount);
+  certificate.set_position_limit(position_limit);
   wire::RegisterNodeResponse response;
   *response.mutable_certificate() = context_.get_codec().sign(context_.key_pair, certificate);
   co_return response;

@@ -5,6 +5,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "ledger/accounting/nodes.hpp"
 #include "ledger/context.hpp"
 #include "ledger/rate_limiter.hpp"
 #include "protocol/sanctions.hpp"
@@ -20,9 +21,12 @@ class NodeRegistry {
  public:
   NodeRegistry(const Context& context, RpcServer& server);
 
-  // Omits the nodes that are unknown or revoked.
+  // Omits the nodes that are unknown or may not attest.
   Task<Result<SignerMap>> find_signers(std::vector<NodeId> ids);
   bool is_revoked(const NodeId& id) const { return sanctions_.is_revoked(id); }
+  bool may_attest(const NodeId& id) const {
+    return !is_revoked(id) && !sanctions_.is_suspended(id, context_.get_parameters().section_depth);
+  }
   const SanctionList& get_sanctions() const { return sanctions_; }
 
   // Registers those of `records` whose certificates the books lack, as they can after a restore.
@@ -48,8 +52,8 @@ class NodeRegistry {
 
   const Context& context_;
   RateLimiter registrations_;
-  // A certificate never changes, so an entry never becomes stale.
-  std::unordered_map<NodeId, PublicKey> signers_;
+  // A node's key and position limit never change, so an entry never becomes stale.
+  std::unordered_map<NodeId, accounting::Registration> signers_;
   std::vector<wire::Signed> revocations_;
   SanctionList sanctions_;
 };

@@ -56,8 +56,10 @@ Task<Result<>> scan_node(const Context& context, NodeRegistry& registry, RecordP
   for (int failure_count = 0;;) {
     const auto last_address = co_await recover_page(context, *node, request, totals);
     if (last_address) {
-      if (*last_address <= request.after_address())
-        co_return co_await registry.adopt_revocations(node);
+      if (*last_address <= request.after_address()) {
+        CO_RETURN_IF_ERROR(co_await registry.adopt_revocations(node));
+        co_return co_await context.write_books(accounting::mark_node_reconciled, node->id);
+      }
       request.set_after_address(*last_address);
       failure_count = 0;
     } else if (++failure_count < kMaxAttemptCount) {
@@ -86,17 +88,22 @@ Task<Result<wire::RecoverPaymentsResponse>> recover_payments(const Context& cont
     return run_with_timeout(context.loop, kNodeTimeout,
                             scan_node(context, registry, std::move(node), request, totals));
   };
-  CO_ASSIGN_OR_RETURN(const CrawlCounts counts,
-                      co_await crawl_nodes(context, registry, kConcurrency, scan));
-  const int64_t node_count = counts.visited_count + counts.failed_count;
-  if (node_count == 0 || 100 * counts.failed_count > kMaxFailedPercent * node_count) {
+  NodeMap nodes;
+  CO_RETURN_IF_ERROR(co_await find_all_nodes(context, nodes));
+  const int64_t node_count = std::ssize(nodes);
+  CO_ASSIGN_OR_RETURN(const auto reconciled_ids,
+                      co_await context.read_books(accounting::list_reconciled_nodes));
+  for (const NodeId& id : reconciled_ids) nodes.erase(id);
+  const int64_t failed_count = co_await visit_nodes(context, registry, nodes, kConcurrency, scan);
+  if (node_count == 0 || 100 * failed_count > kMaxFailedPercent * node_count) {
     co_return make_error(ErrorCode::kUnavailable,
-                         "only {} of {} nodes have listed their proofs; repeat the command later",
-                         counts.visited_count, node_count);
+                         "only {} of {} nodes have listed their proofs; repeat the command later, "
+                         "which asks only the others",
+                         node_count - failed_count, node_count);
   }
   CO_RETURN_IF_ERROR(co_await context.write_books(accounting::mark_payments_recovered));
-  totals.set_scanned_node_count(counts.visited_count);
-  totals.set_failed_node_count(counts.failed_count);
+  totals.set_scanned_node_count(node_count - failed_count);
+  totals.set_failed_node_count(failed_count);
   co_return totals;
 }
 

@@ -12,21 +12,16 @@ namespace {
 // The signatures of a full batch take one core 30 ms or more, so several threads share them.
 constexpr size_t kSliceSize = 16;
 constexpr Duration kAdoptionTimeout = 5s;
-
-struct PricingInput {
-  std::vector<QuotedChunk> chunks;
-  SignerMap signers;
-  StatementCodec codec;
-  NetworkParameters parameters;
-  wire::Beacon beacon;
-};
+constexpr Duration kLookupTimeout = 3s;
 
 std::vector<Result<Amount>> price_slice(const PricingInput& input, size_t first_index) {
   std::vector<Result<Amount>> prices;
   const size_t end_index = std::min(first_index + kSliceSize, input.chunks.size());
   for (size_t index = first_index; index < end_index; ++index) {
-    prices.push_back(compute_price(input.chunks[index], input.signers, input.codec,
-                                   input.parameters, input.beacon));
+    const QuotedChunk& chunk = input.chunks[index];
+    std::span<const RecordPtr> neighbors;
+    if (input.snapshot) neighbors = input.snapshot->get_neighbors(chunk.address.get_prefix());
+    prices.push_back(compute_price(input, chunk, neighbors));
   }
   return prices;
 }
@@ -63,8 +58,8 @@ wire::PayResponse make_response(const ProofCodec& proofs, const accounting::Paym
 }  // namespace
 
 PaymentService::PaymentService(const Context& context, RpcServer& server, NodeRegistry& registry,
-                               const BeaconService& beacons)
-    : context_(context), registry_(registry), beacons_(beacons) {
+                               const BeaconService& beacons, const Census& census)
+    : context_(context), registry_(registry), beacons_(beacons), census_(census) {
   server.add_method(this, &PaymentService::pay_batch);
 }
 
@@ -110,7 +105,7 @@ Task<Result<PaymentService::Prices>> PaymentService::compute_prices(
   CO_ASSIGN_OR_RETURN(SignerMap signers, co_await find_signers(chunks));
   const auto input = std::make_shared<const PricingInput>(
       std::move(chunks), std::move(signers), context_.get_codec(), context_.get_parameters(),
-      beacons_.get_beacon());
+      beacons_.get_beacon(), census_.get_snapshot());
   std::vector<Task<Prices>> slices;
   for (size_t first_index = 0; first_index < input->chunks.size(); first_index += kSliceSize) {
     slices.push_back(run_offloaded(context_.loop, WorkKind::kCompute, [input, first_index] {
@@ -121,7 +116,28 @@ Task<Result<PaymentService::Prices>> PaymentService::compute_prices(
   for (Prices& slice : co_await gather(context_.loop, std::move(slices))) {
     std::ranges::move(slice, std::back_inserter(prices));
   }
+  // The nodes of the last census may have died since, and others have taken their place.
+  std::vector<Task<Result<>>> lookups;
+  for (size_t index = 0; index < prices.size(); ++index) {
+    if (!input->snapshot || prices[index] || prices[index].error().code != ErrorCode::kNoAgreement)
+      continue;
+    lookups.push_back(run_with_timeout(context_.loop, kLookupTimeout,
+                                       reprice_after_lookup(input, index, prices[index])));
+  }
+  co_await gather(context_.loop, std::move(lookups));
   co_return prices;
+}
+
+Task<Result<>> PaymentService::reprice_after_lookup(std::shared_ptr<const PricingInput> input,
+                                                    size_t index, Result<Amount>& price) {
+  CO_ASSIGN_OR_RETURN(auto nearest,
+                      co_await context_.finder.find_nearest(
+                          input->chunks[index].address, get_signer_rank_limit(input->parameters)));
+  auto compute = [input, index, nearest = std::move(nearest)] {
+    return compute_price(*input, input->chunks[index], nearest);
+  };
+  price = co_await run_offloaded(context_.loop, WorkKind::kCompute, std::move(compute));
+  co_return {};
 }
 
 Task<Result<SignerMap>> PaymentService::find_signers(const std::vector<QuotedChunk>& chunks) {
@@ -133,7 +149,7 @@ Task<Result<SignerMap>> PaymentService::find_signers(const std::vector<QuotedChu
 
   // A node that registered after the restored backup is unknown, but has its certificate.
   const auto is_unknown = [&](const ClaimedQuote& quote) {
-    return !signers.contains(quote.signer_id) && !registry_.is_revoked(quote.signer_id);
+    return !signers.contains(quote.signer_id) && registry_.may_attest(quote.signer_id);
   };
   std::vector<Task<Result<>>> adoptions;
   for (const QuotedChunk& chunk : chunks) {

@@ -2,6 +2,7 @@
 
 #include "ledger/accounting/payments.hpp"
 #include "ledger/beacon_service.hpp"
+#include "ledger/census.hpp"
 #include "ledger/payment_admission.hpp"
 #include "ledger/quoted_batch.hpp"
 
@@ -11,7 +12,7 @@ namespace larkspur::ledger {
 class PaymentService {
  public:
   PaymentService(const Context& context, RpcServer& server, NodeRegistry& registry,
-                 const BeaconService& beacons);
+                 const BeaconService& beacons, const Census& census);
 
  private:
   using Prices = std::vector<Result<Amount>>;
@@ -19,12 +20,15 @@ class PaymentService {
   Task<Result<wire::PayResponse>> pay_batch(const wire::PayRequest& request,
                                             IncomingRequest& incoming);
   Task<Result<Prices>> compute_prices(std::vector<QuotedChunk> chunks);
+  Task<Result<>> reprice_after_lookup(std::shared_ptr<const PricingInput> input, size_t index,
+                                      Result<Amount>& price);
   Task<Result<SignerMap>> find_signers(const std::vector<QuotedChunk>& chunks);
   Task<Result<>> adopt_group(ChunkAddress address);
 
   const Context& context_;
   NodeRegistry& registry_;
   const BeaconService& beacons_;
+  const Census& census_;
   PaymentAdmission admission_;
 };
 

@@ -1,4 +1,4 @@
-#include "ledger/accounting/epochs.hpp"
+#include "ledger/accounting/audits.hpp"
 #include "ledger/accounting/payments.hpp"
 #include "ledger/ledger_fixture.hpp"
 
@@ -106,13 +106,37 @@ TEST_F(PayoutTest, PaysOnlyEarningsOfUnfrozenAccounts) {
 }
 
 TEST_F(PayoutTest, RetryExportsSamePayout) {
-  const std::string empty = export_payout("empty").SerializeAsString();
   run_epoch({100, 100});
   const std::string first = export_payout("first").SerializeAsString();
   run_epoch({100, 100});
-  EXPECT_EQ(export_payout("empty").SerializeAsString(), empty);
   EXPECT_EQ(export_payout("first").SerializeAsString(), first);
+  EXPECT_FALSE(record_payout("FIRST").value().is_new());
   EXPECT_EQ(get_totals().payouts(), 1000);
+}
+
+TEST_F(PayoutTest, EmptyPayoutLeavesItsReferenceUnused) {
+  EXPECT_EQ(export_payout("january").items_size(), 0);
+  run_epoch({100, 100});
+  EXPECT_EQ(export_payout("january").payout().total_amount(), 1000);
+}
+
+TEST_F(PayoutTest, PaysWholeCentsAndKeepsRemainder) {
+  world.get_config().parameters.currency = {"EUR", 10'000};
+  run_epoch({100, 200});
+  EXPECT_EQ(export_payout("first").payout().total_amount(), 300 + 600);
+  EXPECT_EQ(get_balance(get_account(0)) + get_balance(get_account(1)), 100);
+}
+
+TEST_F(PayoutTest, LaterEarningsGoToNewPayoutAccount) {
+  run_epoch({100});
+  wire::SetPayoutAccountRequest request;
+  request.set_node_id(nodes[0].id.to_bytes());
+  request.set_account(AccountId{payer}.to_text());
+  ASSERT_THAT(call(administrator, request), succeeds());
+  run_epoch({100});
+  EXPECT_EQ(get_balance(get_account(0)), 1000);
+  EXPECT_EQ(get_balance(payer), 999);
+  EXPECT_EQ(call(get_account(0), wire::GetEarningsRequest())->payout_account(), payer.to_bytes());
 }
 
 TEST_F(PayoutTest, RefusesFormulaAsReferenceAndBooksThatWereRolledBack) {

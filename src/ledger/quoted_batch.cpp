@@ -29,6 +29,19 @@ Result<QuotedChunk> parse_chunk(const wire::ChunkPayment& payment, size_t group_
   return chunk;
 }
 
+// `certified` has all bands that its certificate allows. A census knows those that it really has.
+bool is_within_rank_limit(const PricingInput& input, const NodeRecord& certified, Position target,
+                          std::span<const RecordPtr> nearest) {
+  if (nearest.size() < get_signer_rank_limit(input.parameters) ||
+      std::ranges::count(nearest, certified.id, &NodeRecord::id) > 0) {
+    return true;
+  }
+  const RecordPtr seen = input.snapshot->find_record(certified.id);
+  const NodeRecord& signer = seen && seen->has_positions() ? *seen : certified;
+  return compute_distance(signer, target, PositionSet::kActiveAndSyncing) <=
+         compute_distance(*nearest.back(), target, PositionSet::kActive);
+}
+
 }  // namespace
 
 Result<std::vector<QuotedChunk>> parse_batch(const wire::PayRequest& request, size_t group_size) {
@@ -46,23 +59,27 @@ Result<std::vector<QuotedChunk>> parse_batch(const wire::PayRequest& request, si
   return chunks;
 }
 
-Result<Amount> compute_price(const QuotedChunk& chunk, const SignerMap& signers,
-                             const StatementCodec& codec, const NetworkParameters& parameters,
-                             const wire::Beacon& beacon) {
+Result<Amount> compute_price(const PricingInput& input, const QuotedChunk& chunk,
+                             std::span<const RecordPtr> neighbors) {
   if (chunk.quotes.empty()) return make_error(ErrorCode::kNotFound, "the chunk is unpaid");
+  const Position target = chunk.address.get_prefix();
+  const auto nearest = rank_nodes(neighbors, target, get_signer_rank_limit(input.parameters),
+                                  input.parameters.failure_domain);
   std::vector<VerifiedQuote> verified;
   std::string defects;
   for (const auto& [id, envelope] : chunk.quotes) {
-    const auto signer = signers.find(id);
-    if (signer == signers.end()) {
-      defects += fmt::format("; node {} is unknown or revoked", id.to_hex());
-    } else if (auto quote = verify_quote(codec, envelope, signer->second)) {
+    const auto signer = input.signers.find(id);
+    if (signer == input.signers.end()) {
+      defects += fmt::format("; node {} is unknown, revoked or suspended", id.to_hex());
+    } else if (!is_within_rank_limit(input, signer->second, target, nearest)) {
+      defects += fmt::format("; node {} is not among the {} nearest", id.to_hex(), nearest.size());
+    } else if (auto quote = verify_quote(input.codec, envelope, signer->second)) {
       verified.push_back(std::move(*quote));
     } else {
       defects += "; " + quote.error().message;
     }
   }
-  const auto agreement = compute_agreement(chunk.address, verified, parameters, beacon);
+  const auto agreement = compute_agreement(chunk.address, verified, input.parameters, input.beacon);
   if (agreement) return agreement->price;
   return make_error(agreement.error().code, "{}{}", agreement.error().message, defects);
 }

@@ -4,6 +4,7 @@
 
 #include "ledger/accounting/payments.hpp"
 #include "ledger/node_registry.hpp"
+#include "ledger/node_snapshot.hpp"
 
 namespace larkspur::ledger {
 
@@ -20,10 +21,26 @@ struct QuotedChunk : accounting::PaymentOrder {
 // Checks the limits of `request` and parses it.
 Result<std::vector<QuotedChunk>> parse_batch(const wire::PayRequest& request, size_t group_size);
 
-// Returns the agreed price, or kNotFound without quotes. Quotes that `signers` did not sign count
-// as missing. Thread-safe.
-Result<Amount> compute_price(const QuotedChunk& chunk, const SignerMap& signers,
-                             const StatementCodec& codec, const NetworkParameters& parameters,
-                             const wire::Beacon& beacon);
+// What pricing one batch takes.
+struct PricingInput {
+  std::vector<QuotedChunk> chunks;
+  SignerMap signers;
+  StatementCodec codec;
+  NetworkParameters parameters;
+  wire::Beacon beacon;
+  SnapshotPtr snapshot;  // Null while the ledger reaches no node.
+};
+
+// A signer must be among this many nodes nearest to the address. The slack is for a client whose
+// view of the group differs from the ledger's.
+inline size_t get_signer_rank_limit(const NetworkParameters& parameters) {
+  return 3 * parameters.group_size;
+}
+
+// Returns the agreed price, or kNotFound without quotes. A quote counts as missing if its signature
+// is not that of one of `input.signers`, or if its signer is past the rank limit among `neighbors`.
+// Thread-safe.
+Result<Amount> compute_price(const PricingInput& input, const QuotedChunk& chunk,
+                             std::span<const RecordPtr> neighbors);
 
 }  // namespace larkspur::ledger

@@ -87,5 +87,30 @@ TEST_F(PublicRegistrationTest, LimitsRegistrationsPerSubnetAndMinute) {
   EXPECT_THAT(register_new_node(token), succeeds());
 }
 
+TEST_F(RegistrationTest, PayoutAccountAndInvitationLimitNodesAndPositions) {
+  wire::CreateInvitationsRequest invitation;
+  invitation.add_ids(accounting::compute_invitation_id("token"));
+  invitation.set_use_count(9);
+  invitation.set_lifetime_s(60);
+  invitation.set_position_limit(16);
+  ASSERT_THAT(call(administrator, invitation), succeeds());
+  const auto get_position_limit = [&]() -> Result<uint32_t> {
+    wire::RegisterNodeRequest request;
+    request.set_invitation_token("token");
+    request.set_payout_account(payer.to_bytes());
+    ASSIGN_OR_RETURN(const auto response, call(world.generate_key_pair().public_key, request));
+    return verify_certificate(codec, response.certificate())->position_limit;
+  };
+  NetworkParameters& parameters = world.get_config().parameters;
+  parameters.account_node_limit = 3;
+  parameters.account_position_limit = 20;
+  EXPECT_EQ(get_position_limit(), 16);
+  EXPECT_EQ(get_position_limit(), 4);
+  EXPECT_THAT(get_position_limit(), fails_with(ErrorCode::kPermissionDenied));
+  parameters.account_position_limit = 0;
+  EXPECT_EQ(get_position_limit(), 16);
+  EXPECT_THAT(get_position_limit(), fails_with(ErrorCode::kPermissionDenied));
+}
+
 }  // namespace
 }  // namespace larkspur::ledger

@@ -30,6 +30,7 @@ bool Revocations::extend_list(const google::protobuf::RepeatedPtrField<wire::Sig
     if (!id) break;
     if (revocation->sequence() != list_.size() + 1) continue;
     list_.push_back(envelope);
+    if (revocation->kind() != wire::SANCTION_KIND_REVOKED) continue;
     revoked_ids_.insert(*id);
     if (const RecordPtr peer = view_.find_peer(*id)) view_.evict_peer(peer, "revoked");
   }

@@ -8,9 +8,10 @@ constexpr size_t kPageSize = 256;
 
 }  // namespace
 
-InspectionService::InspectionService(ChunkStore& store, const PublicKey& ledger_key,
-                                     RpcServer& server)
-    : store_(store), ledger_key_(ledger_key) {
+InspectionService::InspectionService(NetworkContext context, const Membership& membership,
+                                     ChunkStore& store, RpcServer& server)
+    : context_(context), membership_(membership), store_(store) {
+  server.add_method(this, &InspectionService::find_stored_chunks);
   server.add_method(this, &InspectionService::get_usage);
   server.add_method(this, &InspectionService::list_proofs);
 }
@@ -22,6 +23,28 @@ Task<Result<wire::GetUsageResponse>> InspectionService::get_usage(
   wire::GetUsageResponse response;
   response.set_stored_bytes(usage.stored_bytes);
   response.set_capacity_bytes(usage.capacity_bytes);
+  response.set_chunk_count(usage.chunk_count);
+  response.set_version(LARKSPUR_VERSION);
+  response.set_record(membership_.get_own_record()->encoded);
+  response.set_network_sequence(context_.network.sequence);
+  co_return response;
+}
+
+Task<Result<wire::FindStoredChunksResponse>> InspectionService::find_stored_chunks(
+    const wire::FindStoredChunksRequest& request, IncomingRequest& incoming) {
+  CO_RETURN_IF_ERROR(check_caller(incoming));
+  if (std::cmp_greater(request.addresses_size(), kMaxInspectionBatchSize)) {
+    co_return make_error(ErrorCode::kInvalidArgument, "{} addresses exceed the limit of {}",
+                         request.addresses_size(), kMaxInspectionBatchSize);
+  }
+  std::vector<AddressRange> ranges;
+  for (const std::string& bytes : request.addresses()) {
+    CO_ASSIGN_OR_RETURN(const auto address, parse_id<ChunkAddress>(bytes, "addresses"));
+    ranges.push_back({address.get_prefix(), std::numeric_limits<Position>::digits});
+  }
+  CO_ASSIGN_OR_RETURN(const auto summaries, co_await store_.summarize_ranges(std::move(ranges)));
+  wire::FindStoredChunksResponse response;
+  for (const RangeSummary& summary : summaries) response.add_is_stored(summary.chunk_count > 0);
   co_return response;
 }
 
@@ -47,7 +70,7 @@ Task<Result<wire::ListProofsResponse>> InspectionService::list_proofs(
 }
 
 Result<> InspectionService::check_caller(const IncomingRequest& incoming) const {
-  if (incoming.peer_key == ledger_key_) return {};
+  if (incoming.peer_key == context_.network.ledger_key) return {};
   return make_error(ErrorCode::kPermissionDenied, "only the ledger may inspect a node");
 }
 

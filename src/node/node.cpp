@@ -3,6 +3,7 @@
 #include "node/attestation_service.hpp"
 #include "node/chunk_service.hpp"
 #include "node/inspection_service.hpp"
+#include "node/network_file_gossip.hpp"
 #include "node/relay_service.hpp"
 #include "protocol/price_curve.hpp"
 
@@ -17,7 +18,8 @@ struct Node::Components {
         forward_links(network_context.loop),
         context{network_context, identity,   router,       replicator,
                 chunk_store,     statistics, forward_links},
-        inspection_service(replicator.get_store(), network_context.network.ledger_key, server) {}
+        inspection_service(network_context, router, replicator.get_store(), server),
+        network_file_gossip(network_context, router, options.on_network_update, server) {}
 
   NodeIdentity identity;
   RpcServer server;
@@ -31,6 +33,7 @@ struct Node::Components {
   node::ChunkService chunk_service{context, attester, server};
   node::RelayService relay_service{context, server};
   node::InspectionService inspection_service;
+  node::NetworkFileGossip network_file_gossip;
 };
 
 Node::Node(NetworkContext context, NodeIdentity identity, ChunkStore& chunk_store,

@@ -9,13 +9,14 @@
 #include "node/replicator.hpp"
 #include "protocol/chunk_store.hpp"
 #include "protocol/state_store.hpp"
-#include "rpc/network_context.hpp"
+#include "rpc/network_file_exchange.hpp"
 
 namespace larkspur {
 
 struct NodeOptions {
   RouterOptions routing;
   ReplicatorOptions replication;
+  NetworkUpdateHandler on_network_update{};
 };
 
 // A storage node. From its construction until its destruction it takes part in the network and is

@@ -1,18 +1,22 @@
 #include "protocol/network_config.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <nlohmann/json.hpp>
 
 #include "core/file.hpp"
 #include "protocol/band_layout.hpp"
+#include "protocol/signing.hpp"
 
 namespace larkspur {
 namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr int kFormatVersion = 1;
+constexpr int kFormatVersion = 2;
 constexpr size_t kMaxFileSize = kMiB;
 constexpr int64_t kMaxPrice = 1'000'000'000;
+constexpr int64_t kMaxAccountLimit = 10'000'000;
 constexpr int64_t kMaxSeconds = 365 * 86400;
 
 template <typename... Arguments>
@@ -30,12 +34,32 @@ std::string describe_value(const Json& value) {
   return value.is_null() ? "missing" : value.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 
+Result<> set_currency_code(Currency& currency, const Json& value) {
+  currency.code = value.is_string() ? value.get<std::string>() : "";
+  for (char& letter : currency.code) letter = static_cast<char>(letter & ~0x20);
+  const auto is_letter = [](char letter) { return letter >= 'A' && letter <= 'Z'; };
+  if (currency.code.size() == 3 && std::ranges::all_of(currency.code, is_letter)) return {};
+  return make_config_error("parameter currency is {}, expected a code such as EUR",
+                           describe_value(value));
+}
+
+Result<> set_currency_units(Currency& currency, const Json& value) {
+  for (currency.unit_count = 1; currency.unit_count <= kMaxPrice; currency.unit_count *= 10) {
+    if (value == currency.unit_count) return {};
+  }
+  return make_config_error("parameter currency_units is {}, expected a power of ten up to {}",
+                           describe_value(value), kMaxPrice);
+}
+
+// Fails with kNotFound if `name` is unknown.
 Result<> set_parameter(NetworkParameters& parameters, std::string_view name, const Json& value) {
   const auto get_integer = [&](int64_t min, int64_t max) -> Result<int64_t> {
     if (value.is_number_integer() && value >= min && value <= max) return value.get<int64_t>();
     return make_config_error("parameter {} is {}, expected an integer from {} to {}", name,
                              describe_value(value), min, max);
   };
+  if (name == "currency") return set_currency_code(parameters.currency, value);
+  if (name == "currency_units") return set_currency_units(parameters.currency, value);
   if (name == "group_size") {
     ASSIGN_OR_RETURN(parameters.group_size, get_integer(3, 9));
   } else if (name == "standby_count") {
@@ -67,8 +91,12 @@ Result<> set_parameter(NetworkParameters& parameters, std::string_view name, con
                                describe_value(value));
     }
     parameters.failure_domain = value == "node" ? FailureDomain::kNode : FailureDomain::kSubnet;
+  } else if (name == "account_node_limit") {
+    ASSIGN_OR_RETURN(parameters.account_node_limit, get_integer(0, kMaxAccountLimit));
+  } else if (name == "account_position_limit") {
+    ASSIGN_OR_RETURN(parameters.account_position_limit, get_integer(0, kMaxAccountLimit));
   } else {
-    return make_config_error("parameter '{}' is unknown", name);
+    return make_error(ErrorCode::kNotFound, "parameter '{}' is unknown", name);
   }
   return {};
 }
@@ -113,6 +141,36 @@ Result<Json> parse_document(std::string_view text) {
   }
 }
 
+// The signature covers the content and not its layout, so it survives an editor or a mail program.
+wire::NetworkFile make_statement(const Json& document) {
+  nlohmann::json sorted = document;
+  sorted.erase("signature");
+  wire::NetworkFile statement;
+  statement.set_json(sorted.dump());
+  return statement;
+}
+
+// Sets the sequence and the signed text of `config`, if `document` is a published file.
+Result<> verify_publication(const Json& document, const SignatureScheme& scheme,
+                            NetworkConfig& config) {
+  const Json sequence = get_member(document, "sequence");
+  const Json signature = get_member(document, "signature");
+  if (sequence.is_null() && signature.is_null()) return {};
+  wire::Signed envelope;
+  envelope.set_body(make_statement(document).SerializeAsString());
+  envelope.set_signature(
+      decode_hex(signature.is_string() ? signature.get<std::string>() : "").value_or(""));
+  if (!sequence.is_number_unsigned() ||
+      !StatementCodec(scheme, config).verify_from_ledger<wire::NetworkFile>(envelope)) {
+    return make_config_error(
+        "its signature is not the ledger's, so it was edited or forged; the administrator changes "
+        "it with `larkspur-ledger publish`");
+  }
+  config.sequence = sequence;
+  config.signed_json = document.dump(2) + "\n";
+  return {};
+}
+
 }  // namespace
 
 std::string_view get_failure_domain_name(FailureDomain failure_domain) {
@@ -138,10 +196,22 @@ Result<> NetworkParameters::validate() const {
                            price_ceiling.value);
 }
 
-Result<NetworkConfig> NetworkConfig::from_json(std::string_view text) {
+Result<> NetworkParameters::check_successor(const NetworkParameters& newer) const {
+  if (newer.group_size != group_size || newer.standby_count != standby_count ||
+      newer.failure_domain != failure_domain || newer.slot_count != slot_count) {
+    return make_config_error(
+        "group_size, standby_count, failure_domain and slot_count cannot change");
+  }
+  if (newer.section_depth >= section_depth) return {};
+  return make_config_error("section_depth cannot fall from {} to {}", section_depth,
+                           newer.section_depth);
+}
+
+Result<NetworkConfig> NetworkConfig::from_json(std::string_view text,
+                                               const SignatureScheme& scheme) {
   ASSIGN_OR_RETURN(const Json document, parse_document(text));
   const Json version = get_member(document, "format_version");
-  if (version != kFormatVersion) {
+  if (version != 1 && version != kFormatVersion) {
     const bool is_newer = version.is_number_integer() && version > kFormatVersion;
     return make_error(is_newer ? ErrorCode::kUnsupportedVersion : ErrorCode::kInvalidNetworkFile,
                       "format_version is {}, but this program reads version {}",
@@ -157,12 +227,16 @@ Result<NetworkConfig> NetworkConfig::from_json(std::string_view text) {
                    parse_endpoints(get_member(ledger, "endpoints"), "ledger.endpoints"));
   ASSIGN_OR_RETURN(config.bootstrap_endpoints,
                    parse_endpoints(get_member(document, "bootstrap"), "bootstrap"));
+  RETURN_IF_ERROR(verify_publication(document, scheme, config));
   const Json parameters = get_member(document, "parameters");
   if (!parameters.is_object()) {
     return make_config_error("parameters is {}, expected an object", describe_value(parameters));
   }
   for (auto item = parameters.begin(); item != parameters.end(); ++item) {
-    RETURN_IF_ERROR(set_parameter(config.parameters, item.key(), item.value()));
+    const Result<> result = set_parameter(config.parameters, item.key(), item.value());
+    if (result) continue;
+    if (result.error().code != ErrorCode::kNotFound) return std::unexpected(result.error());
+    spdlog::warn("network file: {}, and is ignored", result.error().message);
   }
   RETURN_IF_ERROR(config.parameters.validate());
   return config;
@@ -178,7 +252,8 @@ Result<NetworkConfig> NetworkConfig::from_file(const std::filesystem::path& path
 }
 
 std::string NetworkConfig::to_json() const {
-  const Json document = {
+  if (!signed_json.empty()) return signed_json;
+  Json document = {
       {"format_version", kFormatVersion},
       {"network_id", id.to_hex()},
       {"ledger",
@@ -195,7 +270,41 @@ std::string NetworkConfig::to_json() const {
         {"price_ceiling", parameters.price_ceiling.value},
         {"epoch_s", parameters.epoch_duration / 1s},
         {"standby_refill_delay_s", parameters.standby_refill_delay / 1s}}}};
+  Json& members = document["parameters"];
+  if (!parameters.currency.code.empty()) members["currency"] = parameters.currency.code;
+  members["currency_units"] = parameters.currency.unit_count;
+  members["account_node_limit"] = parameters.account_node_limit;
+  members["account_position_limit"] = parameters.account_position_limit;
   return document.dump(2) + "\n";
+}
+
+std::string NetworkConfig::sign_successor(const SignatureScheme& scheme,
+                                          const KeyPair& ledger_key_pair) const {
+  NetworkConfig content = *this;
+  content.signed_json.clear();
+  // Starting from the previous file keeps the members that a newer release has added.
+  Json document = signed_json.empty() ? Json::object() : Json::parse(signed_json);
+  document.update(Json::parse(content.to_json()), true);
+  document["sequence"] = sequence + 1;
+  document["signature"] = encode_hex(
+      StatementCodec(scheme, *this).sign(ledger_key_pair, make_statement(document)).signature());
+  return document.dump(2) + "\n";
+}
+
+Result<> NetworkConfig::check_update(const NetworkConfig& other) const {
+  if (other.id != id || other.ledger_key != ledger_key) {
+    return make_config_error("the network file has another network id or ledger key");
+  }
+  if (other.sequence > sequence) return parameters.check_successor(other.parameters);
+  return make_config_error("network file number {} is not newer than number {}, which is in use",
+                           other.sequence, sequence);
+}
+
+Result<NetworkConfig> NetworkConfig::verify_update(std::string_view text,
+                                                   const SignatureScheme& scheme) const {
+  ASSIGN_OR_RETURN(NetworkConfig update, from_json(text, scheme));
+  RETURN_IF_ERROR(check_update(update));
+  return update;
 }
 
 }  // namespace larkspur

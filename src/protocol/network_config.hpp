@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/endpoint.hpp"
+#include "protocol/currency.hpp"
 #include "protocol/types.hpp"
 
 namespace larkspur {
@@ -32,6 +33,11 @@ struct NetworkParameters {
   Amount price_ceiling{1000};
   Duration epoch_duration = 24h;
   Duration standby_refill_delay = 1h;
+  Currency currency{};
+  // The most nodes, and bands of all of them, that register for one payout account. 0 selects the
+  // ledger's default.
+  int64_t account_node_limit = 0;
+  int64_t account_position_limit = 0;
 
   size_t get_majority() const { return group_size / 2 + 1; }
   size_t get_copy_count() const { return group_size + standby_count; }
@@ -39,6 +45,8 @@ struct NetworkParameters {
   // Applies "name=value", with a name of the network file. Call validate() after the last one.
   Result<> apply_assignment(std::string_view assignment);
   Result<> validate() const;
+  // Fails with kInvalidNetworkFile if `newer` changes a permanent parameter or lowers the depth.
+  Result<> check_successor(const NetworkParameters& newer) const;
   bool operator==(const NetworkParameters&) const = default;
 };
 
@@ -49,11 +57,25 @@ struct NetworkConfig {
   std::vector<HostPort> ledger_endpoints;
   std::vector<HostPort> bootstrap_endpoints;
   NetworkParameters parameters;
+  // A file that the ledger has published has a sequence number from 1, and its signed text. That
+  // text is passed on unchanged, with any parameter that this release does not know.
+  uint64_t sequence = 0;
+  std::string signed_json{};
 
-  // Both return kInvalidNetworkFile, or kUnsupportedVersion for a newer format.
-  static Result<NetworkConfig> from_json(std::string_view text);
+  // Both return kInvalidNetworkFile, or kUnsupportedVersion for a newer format. A published file
+  // must have the signature of the ledger key that it names.
+  static Result<NetworkConfig> from_json(std::string_view text,
+                                         const SignatureScheme& scheme = get_ed25519_scheme());
   static Result<NetworkConfig> from_file(const std::filesystem::path& path);
   std::string to_json() const;
+
+  // Returns the text of this content as the file with the next sequence number.
+  std::string sign_successor(const SignatureScheme& scheme, const KeyPair& ledger_key_pair) const;
+  // Fails with kInvalidNetworkFile unless `other` is a newer file of this network and ledger key.
+  Result<> check_update(const NetworkConfig& other) const;
+  // Parses `text`, and fails as check_update does.
+  Result<NetworkConfig> verify_update(std::string_view text, const SignatureScheme& scheme) const;
+
   bool operator==(const NetworkConfig&) const = default;
 };
 

@@ -27,9 +27,58 @@ TEST(NetworkConfig, NamesTheInvalidField) {
   EXPECT_THAT(parse_edited("size\": 5", "size\": 0").error().message, HasSubstr("group_size is 0"));
   EXPECT_THAT(parse_edited("org:7000", "org").error().message, HasSubstr("ledger.endpoints"));
   EXPECT_THAT(parse_edited("network_id", "id").error().message, HasSubstr("network_id is missing"));
-  EXPECT_EQ(parse_edited("version\": 1", "version\": 2").error().code,
+  EXPECT_EQ(parse_edited("version\": 2", "version\": 3").error().code,
             ErrorCode::kUnsupportedVersion);
   EXPECT_EQ(NetworkConfig::from_json("[1").error().code, ErrorCode::kInvalidNetworkFile);
+}
+
+class PublishedFileTest : public testing::Test {
+ protected:
+  PublishedFileTest() { initial.ledger_key = key_pair.public_key; }
+
+  std::string get_refusal(const NetworkConfig& current, const std::string& text) {
+    const auto update = current.verify_update(text, scheme);
+    return update ? "" : update.error().message;
+  }
+
+  const SignatureScheme& scheme = get_ed25519_scheme();
+  KeyPair key_pair = scheme.derive_key_pair({{3}});
+  NetworkConfig initial = make_config();
+};
+
+TEST_F(PublishedFileTest, OnlyNewerFileOfSameLedgerIsAdopted) {
+  const std::string text = initial.sign_successor(scheme, key_pair);
+  const NetworkConfig first =
+      initial.verify_update(std::regex_replace(text, std::regex("\n *"), "\r\n"), scheme).value();
+  EXPECT_EQ(first.to_json(), text);
+  EXPECT_THAT(get_refusal(first, text), HasSubstr("not newer"));
+  EXPECT_THAT(get_refusal(first, initial.to_json()), HasSubstr("not newer"));
+  EXPECT_THAT(get_refusal(initial, std::regex_replace(text, std::regex(":7000"), ":7009")),
+              HasSubstr("forged"));
+
+  const KeyPair other_key_pair = scheme.derive_key_pair({{4}});
+  NetworkConfig forged = first;
+  EXPECT_THAT(get_refusal(first, forged.sign_successor(scheme, other_key_pair)),
+              HasSubstr("forged"));
+  forged.ledger_key = other_key_pair.public_key;
+  EXPECT_THAT(get_refusal(first, forged.sign_successor(scheme, other_key_pair)),
+              HasSubstr("another"));
+}
+
+TEST_F(PublishedFileTest, LedgerCannotChangeWhatCountsAsSaved) {
+  NetworkConfig changed = initial;
+  changed.parameters.group_size = 3;
+  EXPECT_THAT(get_refusal(initial, changed.sign_successor(scheme, key_pair)),
+              HasSubstr("cannot change"));
+}
+
+TEST_F(PublishedFileTest, UnknownParameterIsToleratedAndPassedOn) {
+  NetworkConfig newer_release = initial;
+  newer_release.signed_json = R"({"parameters": {"future": [1, 2]}})";
+  const auto adopted =
+      initial.verify_update(newer_release.sign_successor(scheme, key_pair), scheme).value();
+  EXPECT_THAT(initial.verify_update(adopted.to_json(), scheme).value().to_json(),
+              HasSubstr("future"));
 }
 
 TEST(NetworkParameters, AppliesAssignments) {

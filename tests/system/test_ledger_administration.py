@@ -7,6 +7,7 @@ from contextlib import ExitStack
 
 import pytest
 
+from harness.formats import execute_sql
 from harness.ledger import create_ledger_network
 from harness.postgresql import run_postgresql
 from harness.programs import build_command, wait_until
@@ -37,12 +38,11 @@ def put_new_file(client):
     return content, client.run_command("put", "-", stdin=content)
 
 
-def record_nonempty_payout(network, reference):
+def wait_for_earnings(network):
     def has_earnings():
         return any(row["unpaid_earnings"] for row in network.run_command("accounts")["accounts"])
 
     wait_until(has_earnings, 60, "a node earns")
-    return network.run_command("payout", "--reference", reference)
 
 
 def test_restore_recovers_payments_nodes_and_payouts(network, create_database, tmp_path):
@@ -55,7 +55,8 @@ def test_restore_recovers_payments_nodes_and_payouts(network, create_database, t
     late_client = network.create_client("late", BALANCE)
     content, upload = put_new_file(client)
     _, late_upload = put_new_file(late_client)
-    payout = record_nonempty_payout(network, "january")
+    wait_for_earnings(network)
+    payout = network.run_command("payout", "--reference", "january")
     export = shutil.copy(payout["file"], tmp_path)
 
     network.stop_ledgers()
@@ -110,7 +111,10 @@ def test_root_creates_no_file_in_directory_of_service_user(network, tmp_path):
 
 def test_failed_export_says_that_payout_is_recorded(network):
     network.start_ledgers()
-    (network.ledger_directory / "payouts/000000_a.csv").mkdir(parents=True)
+    network.add_nodes(3)
+    put_new_file(network.create_client("client", BALANCE))
+    wait_for_earnings(network)
+    (network.ledger_directory / "payouts/000001_a.csv").mkdir(parents=True)
     error = network.try_command("payout", "--reference", "a").output["error"]
     assert "payout 'a' is recorded" in error["message"]
 
@@ -130,6 +134,68 @@ def test_status(network):
     command = build_command("larkspur-ledger", "status", "--metrics")
     metrics = subprocess.check_output(command, cwd=network.ledger_directory, text=True)
     assert f"larkspur_ledger_reachable_node_count {NODE_COUNT}" in metrics.splitlines()
+
+
+def test_at_risk_names_payer_of_footage_that_outage_endangers(network):
+    network.start_ledgers()
+    network.add_nodes(NODE_COUNT)
+    client = network.create_client("client", BALANCE)
+    network.run_command("label", client.get_account(), "Harbour Films")
+    chunk_count = put_new_file(client)[1]["paid_chunk_count"]
+
+    def wait_for_copies(copy_count):
+        def is_reported():
+            histogram = network.run_command("status")["copy_histogram"]
+            return histogram and histogram[copy_count] == chunk_count
+
+        wait_until(is_reported, 120, f"status reports {copy_count} copies")
+
+    wait_for_copies(NODE_COUNT)
+    assert network.run_command("at-risk")["payers"] == []
+    for node in network.nodes[:-2]:
+        node.kill()
+    report = network.run_command("at-risk")
+    assert [chunk["copy_count"] for chunk in report["chunks"]] == [2] * chunk_count
+    assert [payer["label"] for payer in report["payers"]] == ["Harbour Films"]
+    wait_for_copies(2)
+    nodes = {node["node_id"]: node for node in network.run_command("nodes")["nodes"]}
+    assert [nodes[node_id]["state"] for node_id in network.node_ids] == ["offline"] * 5 + [
+        "active"
+    ] * 2
+    version = network.run_command("--version")["version"]
+    assert {node["version"] for node in nodes.values()} == {version}
+
+
+def test_interrupted_backup_and_restore_leave_nothing_usable(network, tmp_path):
+    network.start_ledgers()
+    network.stop_ledgers()
+    books = network.ledger_directory / "ledger.sqlite"
+    execute_sql(
+        books,
+        "WITH RECURSIVE numbers (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers LIMIT 1000000)"
+        "INSERT INTO payments SELECT CAST(printf('%032d', n) AS BLOB), 1, 1 FROM numbers",
+    )
+    size = books.stat().st_size
+
+    def interrupt_halfway(pattern, *arguments):
+        """Returns the size of the database's log at that point."""
+        command = build_command("larkspur-ledger", "--dir", network.ledger_directory, *arguments)
+        with subprocess.Popen(command) as process:
+            while not any(path.stat().st_size > size / 5 for path in tmp_path.glob(pattern)):
+                assert process.poll() is None
+            log_size = next(tmp_path.glob(pattern + "-wal")).stat().st_size
+            process.terminate()
+        assert process.returncode != 0
+        return log_size
+
+    backup = tmp_path / "backup"
+    assert interrupt_halfway("backup*/ledger.sqlite", "backup", backup) < size / 2
+    assert not list(tmp_path.glob("backup*"))
+    network.run_command("backup", backup)
+    books.unlink()
+    interrupt_halfway("ledger/ledger.sqlite", "restore", backup)
+    assert "interrupted" in network.try_command("check", "--offline").output["error"]["message"]
+    network.run_command("restore", backup)
 
 
 def test_invitations_in_bulk(network):

@@ -28,15 +28,22 @@ def test_unit_tests_pass_on_postgresql(url, program):
     assert query_database(url, "SELECT 1 FROM pg_database WHERE datname LIKE 'test_%'")
 
 
-def test_base_backup_confirms_no_commit(url, tmp_path):
-    """Patroni sets the name * while no standby is left, and pg_basebackup matches it."""
+@pytest.mark.parametrize(
+    ("program", "options"),
+    [
+        ("pg_basebackup", ("--checkpoint=fast", "--max-rate=32k", "--status-interval=1")),
+        ("pg_receivewal", ("--synchronous",)),
+    ],
+)
+def test_backup_tool_confirms_no_commit(url, tmp_path, program, options):
+    """Patroni sets the name * while no standby is left, and these programs match it."""
     with create_ledger_network(tmp_path) as network:
         network.start_ledgers("--database", url)
         deposit = ("deposit", network.create_client("client").get_account(), 5, "--reference", "1")
         query_database(url, "ALTER SYSTEM SET synchronous_standby_names = '*'")
         query_database(url, "SELECT pg_reload_conf()")
-        options = ("--checkpoint=fast", "--max-rate=32k", "--status-interval=1")
-        command = [BIN_DIRECTORY / "pg_basebackup", "-d", url, "-D", tmp_path / "copy", *options]
+        (tmp_path / "copy").mkdir()
+        command = [BIN_DIRECTORY / program, "-d", url, "-D", tmp_path / "copy", *options]
         with subprocess.Popen(command) as backup, ThreadPoolExecutor() as executor:
             try:
                 query = "SELECT 1 FROM pg_stat_replication WHERE sync_state = 'sync'"

@@ -70,6 +70,10 @@ Result<> Home::initialize(const NetworkConfig& network,
                         "home '{}' belongs to network {}; use another --home for network {}",
                         directory_.string(), current->id.to_hex(), network.id.to_hex());
     }
+    // A recovery kit holds the file of its day, which the next command updates again.
+    if (current && current->sequence > 0 && *current != network && !recovered_secret) {
+      RETURN_IF_ERROR(current->check_update(network));
+    }
   }
   RETURN_IF_ERROR(ensure_directory(directory_));
   ASSIGN_OR_RETURN(const Secret secret, ensure_secret(recovered_secret));

@@ -27,13 +27,13 @@ class Home {
 
   std::filesystem::path get_recovery_kit_path() const { return directory_ / "recovery-kit.txt"; }
   std::filesystem::path get_state_path() const { return directory_ / "state.sqlite"; }
+  std::filesystem::path get_network_path() const { return directory_ / "network.json"; }
   std::filesystem::path get_peer_cache_path() const { return directory_ / "peers.cache"; }
 
  private:
   explicit Home(std::filesystem::path directory) : directory_(std::move(directory)) {}
 
   std::filesystem::path get_secret_path() const { return directory_ / "secret.key"; }
-  std::filesystem::path get_network_path() const { return directory_ / "network.json"; }
   Result<> check_initialized(const std::filesystem::path& path) const;
   Result<Secret> ensure_secret(std::optional<Secret> recovered_secret) const;
 

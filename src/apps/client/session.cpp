@@ -36,6 +36,7 @@ Result<std::unique_ptr<Session>> Session::open(AsioLoop& loop, Progress& progres
     ASSIGN_OR_RETURN(NetworkConfig network, load_network(options, home));
     session.reset(new Session(loop, progress, options, std::move(network)));
     session->peer_cache_path_ = home.get_peer_cache_path();
+    if (options.network_file.empty()) session->network_path_ = home.get_network_path();
     if (access == Access::kAccount) {
       ASSIGN_OR_RETURN(session->secret_, home.read_secret());
       ASSIGN_OR_RETURN(session->state_, StateDatabase::open(loop, home.get_state_path()));
@@ -67,10 +68,13 @@ Result<> Session::connect() {
   ASSIGN_OR_RETURN(ledger_transport_,
                    TlsTransport::create(loop_, make_transport_options(ledger_key, {})));
   ledger_.emplace(environment, *ledger_transport_, network_);
+  network_follower_.emplace(NetworkContext{environment, network_, *node_transport_, records_},
+                            *ledger_, network_, network_path_, secret_.has_value());
 
   ClientOptions options{.max_price = options_.max_price, .max_total = options_.max_total};
   options.retry_budget = limit_to_retry_duration(options.retry_budget);
   options.read_retry_budget = limit_to_retry_duration(options.read_retry_budget);
+  options.refresh_network = [this] { return network_follower_->fetch_update(); };
   options.on_chunk_paid = [this](const ChunkAddress& address, Amount price, bool is_charged) {
     if (payment_observer_) payment_observer_(address, price, is_charged);
   };

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "apps/client/home.hpp"
+#include "apps/client/network_follower.hpp"
 #include "apps/client/report.hpp"
 #include "apps/client/retry_policy.hpp"
 #include "apps/client/state_database.hpp"
@@ -90,6 +91,7 @@ class Session final : public ChunkSource {
   TimePoint start_time_;
   SystemRandom random_;
   std::optional<std::filesystem::path> peer_cache_path_;
+  std::optional<std::filesystem::path> network_path_;  // Where a published file is stored.
   std::optional<Secret> secret_;
   std::unique_ptr<StateDatabase> state_;
   decltype(ClientOptions::on_chunk_paid) payment_observer_;
@@ -102,6 +104,7 @@ class Session final : public ChunkSource {
   std::optional<ArchiveReader> reader_;
   Progress& progress_;
   Report report_;
+  std::optional<NetworkFollower> network_follower_;
 };
 
 }  // namespace larkspur::client_app

@@ -1,4 +1,5 @@
+find_library(LIBCSV csv REQUIRED)
 larkspur_add_module(ledger_app
   PUBLIC larkspur_cli larkspur_rpc
-  PRIVATE larkspur_accounting larkspur_ledger larkspur_transport)
+  PRIVATE larkspur_accounting larkspur_ledger larkspur_transport ${LIBCSV})
 larkspur_add_program(larkspur-ledger ledger_app)

@@ -1,106 +1,120 @@
 #include "apps/ledger/admin_client.hpp"
 #include "apps/ledger/commands.hpp"
+#include "apps/ledger/csv_table.hpp"
 #include "apps/ledger/formatting.hpp"
 #include "ledger/accounting/text.hpp"
+#include "protocol/payment_code.hpp"
 
 namespace larkspur::ledger_app {
 namespace {
 
 struct AccountOptions {
-  AccountId account;
+  std::string account;
 };
 
-struct ReferenceOptions {
+struct LabelOptions : AccountOptions {
+  std::string label;
+};
+
+struct TransferOptions {
+  std::string source_account;
+  std::string destination_account;
+  std::string amount;
   std::string reference;
 };
 
-struct DepositOptions : AccountOptions, ReferenceOptions {
-  int64_t amount = 0;
+struct ListOptions {
+  bool prints_csv = false;
 };
-
-Result<CommandOutput> run_deposit(const AdminOptions& admin, const DepositOptions& options) {
-  wire::DepositRequest request;
-  request.set_account(options.account.to_text());
-  request.set_amount(options.amount);
-  request.set_reference(options.reference);
-  ASSIGN_OR_RETURN(const auto response, call_ledger(admin, request));
-  return make_record_output({{"account", request.account()},
-                             {"amount", request.amount()},
-                             {"reference", request.reference()},
-                             {"is_new", response.is_new()},
-                             {"balance", response.balance()}});
-}
-
-Result<CommandOutput> run_reverse(const AdminOptions& admin, const ReferenceOptions& options) {
-  wire::ReverseDepositRequest request;
-  request.set_reference(options.reference);
-  ASSIGN_OR_RETURN(const auto response, call_ledger(admin, request));
-  return make_record_output({{"account", response.account()},
-                             {"amount", response.amount()},
-                             {"reference", request.reference()},
-                             {"is_new", response.is_new()},
-                             {"balance", response.balance()}});
-}
 
 template <bool kIsFrozen>
 Result<CommandOutput> run_freeze(const AdminOptions& admin, const AccountOptions& options) {
   wire::FreezeAccountRequest request;
-  request.set_account(options.account.to_text());
+  request.set_account(options.account);
   request.set_is_frozen(kIsFrozen);
-  RETURN_IF_ERROR(call_ledger(admin, request));
-  return make_record_output({{"account", request.account()}, {"is_frozen", kIsFrozen}});
+  ASSIGN_OR_RETURN(const auto response, call_ledger(admin, request));
+  return make_record_output({{"account", response.account()}, {"is_frozen", kIsFrozen}});
 }
 
-Result<CommandOutput> run_accounts(const AdminOptions& admin, const NoOptions& /*options*/) {
+Result<CommandOutput> run_label(const AdminOptions& admin, const LabelOptions& options) {
+  wire::LabelAccountRequest request;
+  request.set_account(options.account);
+  request.set_label(std::string(trim_text(options.label)));
+  RETURN_IF_ERROR(accounting::validate_text(request.label(), "the label"));
+  ASSIGN_OR_RETURN(const auto response, call_ledger(admin, request));
+  return make_record_output({{"account", response.account()}, {"label", request.label()}});
+}
+
+Result<CommandOutput> run_transfer(const AdminOptions& admin, const TransferOptions& options) {
   ASSIGN_OR_RETURN(const auto client, AdminClient::create(admin));
-  const auto advance = [](auto& request, const auto& item) {
-    request.set_after_account(item.account());
-  };
-  ASSIGN_OR_RETURN(const auto items, client->list_items(wire::ListAccountsRequest(), advance));
+  ASSIGN_OR_RETURN(const Amount amount, parse_amount(options.amount, client->get_currency()));
+  wire::TransferRequest request;
+  request.set_source_account(options.source_account);
+  request.set_destination_account(options.destination_account);
+  request.set_amount(amount.value);
+  request.set_reference(options.reference);
+  ASSIGN_OR_RETURN(const auto response, client->call(request));
+  return make_record_output({{"source_account", response.source().account()},
+                             {"destination_account", response.destination().account()},
+                             {"amount", amount.value},
+                             {"reference", options.reference},
+                             {"is_new", response.is_new()},
+                             {"source_balance", response.source().balance()},
+                             {"destination_balance", response.destination().balance()}},
+                            client->get_currency());
+}
+
+Result<CommandOutput> run_accounts(const AdminOptions& admin, const ListOptions& options) {
+  ASSIGN_OR_RETURN(const auto client, AdminClient::create(admin));
+  ASSIGN_OR_RETURN(const auto items, client->list_accounts());
   Json rows = Json::array();
+  std::string csv = "account,balance,unpaid_earnings,is_frozen,payment_code,label\n";
   for (const wire::AccountSummary& item : items) {
+    ASSIGN_OR_RETURN(const AccountId id, AccountId::from_text(item.account()));
     rows.push_back({{"account", item.account()},
                     {"balance", item.balance()},
                     {"unpaid_earnings", item.unpaid_earnings()},
-                    {"is_frozen", item.is_frozen()}});
+                    {"is_frozen", item.is_frozen()},
+                    {"payment_code", format_payment_code(id)},
+                    {"label", item.label()}});
+    csv +=
+        fmt::format("{},{},{},{},{},{}\n", item.account(), item.balance(), item.unpaid_earnings(),
+                    item.is_frozen(), format_payment_code(id), format_text_cell(item.label()));
   }
-  return make_table_output("accounts", rows);
+  CommandOutput output = make_table_output("accounts", rows, client->get_currency());
+  if (options.prints_csv) output.text = csv;
+  return output;
 }
 
-void add_account_argument(AddedCommand<AccountOptions> added) {
-  add_parsed_option(added.command, "ACCOUNT", added.options.account, AccountId::from_text,
-                    "The account, as `larkspur wallet balance` prints it")
-      ->required();
-}
-
-void add_reference_option(AddedCommand<ReferenceOptions> added) {
-  const auto parse_reference = [](std::string_view text) -> Result<std::string> {
-    RETURN_IF_ERROR(accounting::validate_text(trim_text(text), "the reference"));
-    return std::string(trim_text(text));
-  };
-  add_parsed_option(added.command, "--reference", added.options.reference, parse_reference,
-                    "The deposit's unique id, such as that of the bank transfer")
-      ->type_name("ID")
-      ->required();
+void add_transfer_command(CommandLine& command_line) {
+  const auto [command, options] = command_line.add_command(
+      "transfer", "Move money from one account to another, once per reference",
+      "3b6a... 91c0... 'EUR 20' --reference gift-7", run_transfer);
+  add_account_argument(command, "FROM", options.source_account)->required();
+  add_account_argument(command, "TO", options.destination_account)->required();
+  add_amount_argument(command, options.amount)->required();
+  add_reference_option(command, options.reference)->required();
 }
 
 }  // namespace
 
 void add_account_commands(CommandLine& command_line) {
-  const auto [command, options] =
-      command_line.add_command("deposit", "Credit an account, once per reference",
-                               "3b6a... 5000000 --reference bank-1042", run_deposit);
-  add_account_argument({command, options});
-  add_integer_option(command, "AMOUNT", options.amount, "In the smallest unit")->required();
-  add_reference_option({command, options});
-  add_reference_option(command_line.add_command(
-      "reverse", "Take a deposit back; a spent one leaves a negative balance",
-      "--reference bank-1042", run_reverse));
-  add_account_argument(command_line.add_command("freeze", "Stop an account's payments and payouts",
-                                                "3b6a...", run_freeze<true>));
-  add_account_argument(command_line.add_command(
+  const auto require_account = [](auto added) {
+    add_account_argument(added.command, "ACCOUNT", added.options.account)->required();
+    return added;
+  };
+  add_transfer_command(command_line);
+  require_account(command_line.add_command("freeze", "Stop an account's payments and payouts",
+                                           "3b6a...", run_freeze<true>));
+  require_account(command_line.add_command(
       "unfreeze", "Allow an account's payments and payouts again", "3b6a...", run_freeze<false>));
-  command_line.add_command("accounts", "List the accounts", "--json", run_accounts);
+  const auto label = require_account(
+      command_line.add_command("label", "Name an account's owner in lists and payouts",
+                               "3b6a... 'Harbour Films'", run_label));
+  label.command.add_option("LABEL", label.options.label, "Any text; '' removes it")->required();
+  const auto list =
+      command_line.add_command("accounts", "List the accounts", "--json", run_accounts);
+  list.command.add_flag("--csv", list.options.prints_csv, "Print CSV, for a spreadsheet");
 }
 
 }  // namespace larkspur::ledger_app

@@ -20,6 +20,16 @@ Result<std::unique_ptr<AdminClient>> AdminClient::create(const AdminOptions& opt
   client->timeout_ = options.timeout;
   client->ledger_.emplace(Environment{client->loop_, client->random_, get_ed25519_scheme()},
                           *client->transport_, network);
+  wire::ExchangeNetworkFileRequest request;
+  request.set_sequence(network.sequence);
+  ASSIGN_OR_RETURN(const auto response, client->call(request));
+  if (!response.file().empty()) {
+    ASSIGN_OR_RETURN(NetworkConfig update,
+                     network.verify_update(response.file(), get_ed25519_scheme()));
+    // The endpoint that has just answered stays in use.
+    update.ledger_endpoints = network.ledger_endpoints;
+    network = std::move(update);
+  }
   return client;
 }
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "apps/ledger/admin_options.hpp"
+#include "core/async.hpp"
 #include "rpc/admin_rpc.hpp"
 #include "rpc/ledger_client.hpp"
 #include "transport/tls_transport.hpp"
@@ -15,6 +16,10 @@ class AdminClient {
  public:
   static Result<std::unique_ptr<AdminClient>> create(const AdminOptions& options);
 
+  // Returns the ledger's current network file, which may be newer than the one in the directory.
+  const NetworkConfig& get_network() const { return network_; }
+  const Currency& get_currency() const { return network_.parameters.currency; }
+
   template <typename Request>
   Result<ResponseOf<Request>> call(const Request& request) {
     return loop_.run_task(ledger_->call(request, timeout_));
@@ -23,8 +28,16 @@ class AdminClient {
   // For a request that reads all books or all nodes, and may take hours.
   template <typename Request>
   Result<ResponseOf<Request>> call_long_running(const Request& request) {
-    RETURN_IF_ERROR(call(wire::GetBeaconRequest()));
     return loop_.run_task(ledger_->call_once(request, 24h));
+  }
+
+  // Sends long-running requests concurrently.
+  template <typename Request>
+  std::vector<Result<ResponseOf<Request>>> call_concurrently(const std::vector<Request>& requests) {
+    std::vector<Task<Result<ResponseOf<Request>>>> calls;
+    calls.reserve(requests.size());
+    for (const Request& request : requests) calls.push_back(ledger_->call_once(request, 24h));
+    return loop_.run_task(gather(loop_, std::move(calls)));
   }
 
   // Returns the items of all pages. `advance(request, last_item)` selects the next page.
@@ -38,6 +51,12 @@ class AdminClient {
       items.insert(items.end(), page.items().begin(), page.items().end());
       advance(request, items.back());
     }
+  }
+
+  Result<std::vector<wire::AccountSummary>> list_accounts() {
+    return list_items(wire::ListAccountsRequest(), [](auto& request, const auto& item) {
+      request.set_after_account(item.account());
+    });
   }
 
  private:

@@ -2,12 +2,14 @@
 
 #include <cstdio>
 
+#include "core/async.hpp"
 #include "core/file.hpp"
 #include "core/scope_exit.hpp"
 #include "ledger/accounting/check.hpp"
 #include "ledger/accounting/restore.hpp"
 #include "ledger/ledger.hpp"
 #include "ledger/sql/database.hpp"
+#include "transport/asio_loop.hpp"
 
 namespace larkspur::ledger_app {
 namespace {
@@ -21,24 +23,23 @@ Result<std::shared_ptr<Database>> open_existing_books(const LedgerDirectory& dir
   return open_books(url, network.id, CreateBooks::kNo);
 }
 
-Result<> copy_ledger(const LedgerDirectory& source, const std::string& source_url,
-                     const LedgerDirectory& destination, const std::string& destination_url) {
-  ASSIGN_OR_RETURN(const auto source_database, open_existing_books(source, source_url));
-  ASSIGN_OR_RETURN(const std::string url, destination.resolve_database_url(destination_url));
-  ASSIGN_OR_RETURN(const auto destination_database, Database::from_url(url));
-  RETURN_IF_ERROR(source.copy_network(destination));
-  // Without a record, serving after an interrupted restore would create empty books.
-  if (!destination.has_recorded_database()) RETURN_IF_ERROR(destination.record_database_url(url));
-
+Result<> copy_database(Database& source, const std::string& destination_url) {
+  ASSIGN_OR_RETURN(const auto destination, Database::from_url(destination_url));
   const auto copy_from = [&](sql::Connection& reader) {
-    return destination_database->run_transaction(
+    return destination->run_transaction(
         sql::Access::kWrite,
         [&](sql::Connection& writer) { return accounting::copy_books(reader, writer); },
         sql::kScanTimeout);
   };
-  RETURN_IF_ERROR(
-      source_database->run_transaction(sql::Access::kRead, copy_from, sql::kScanTimeout));
-  return destination.record_database_url(url);
+  return source.run_transaction(sql::Access::kRead, copy_from, sql::kScanTimeout);
+}
+
+// A scan cannot be cancelled, so a signal removes `partial_path` and ends the process.
+Task<Result<>> exit_on_stop_signal(AsioLoop& loop, fs::path partial_path) {
+  const int signal_number = co_await loop.wait_for_stop_signal();
+  std::error_code ignored;
+  fs::remove_all(partial_path, ignored);
+  std::_Exit(128 + signal_number);
 }
 
 }  // namespace
@@ -51,17 +52,35 @@ Result<> create_backup(const LedgerDirectory& directory, const std::string& data
     return make_error(ErrorCode::kAlreadyExists, "'{}' exists; a backup needs a new directory",
                       destination.string());
   }
+  ASSIGN_OR_RETURN(const auto database, open_existing_books(directory, database_url));
+  ASSIGN_OR_RETURN(const NetworkConfig network, directory.read_network());
+  RETURN_IF_ERROR(directory.read_ledger_key(network));
   RETURN_IF_ERROR(ensure_directory(destination.parent_path()));
   std::string partial_path = destination.string() + ".partial-XXXXXX";
   if (mkdtemp(partial_path.data()) == nullptr) return make_file_error("create", partial_path);
   const ScopeExit remove_partial([&] { fs::remove_all(partial_path, ignored); });
-  RETURN_IF_ERROR(copy_ledger(directory, database_url, LedgerDirectory(partial_path), ""));
+  const LedgerDirectory partial(partial_path);
+  ASSIGN_OR_RETURN(const std::string url, partial.resolve_database_url(""));
+  AsioLoop loop;
+  RETURN_IF_ERROR(loop.run_task(race(
+      loop, exit_on_stop_signal(loop, partial_path),
+      run_offloaded(loop, WorkKind::kBlockingIo, [=] { return copy_database(*database, url); }))));
+  // The keys are copied last, so that not even a killed process leaves them behind.
+  RETURN_IF_ERROR(partial.record_database_url(url));
+  RETURN_IF_ERROR(directory.copy_network(partial));
   return rename_sibling(fs::path(partial_path).filename(), destination, Overwrite::kNo);
 }
 
 Result<> restore_backup(const LedgerDirectory& backup, const LedgerDirectory& directory,
                         const std::string& database_url) {
-  return copy_ledger(backup, "", directory, database_url);
+  ASSIGN_OR_RETURN(const auto source, open_existing_books(backup, ""));
+  ASSIGN_OR_RETURN(const std::string url, directory.resolve_database_url(database_url));
+  RETURN_IF_ERROR(Database::from_url(url));
+  RETURN_IF_ERROR(backup.copy_network(directory));
+  // Without a record, serving after an interrupted restore would create empty books.
+  if (!directory.has_recorded_database()) RETURN_IF_ERROR(directory.record_database_url(url));
+  RETURN_IF_ERROR(copy_database(*source, url));
+  return directory.record_database_url(url);
 }
 
 Result<wire::CheckBooksResponse> check_database(const LedgerDirectory& directory,

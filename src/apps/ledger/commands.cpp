@@ -1,6 +1,11 @@
 #include "apps/ledger/commands.hpp"
 
+#include <fmt/format.h>
+
 #include <regex>
+
+#include "ledger/accounting/references.hpp"
+#include "protocol/payment_code.hpp"
 
 namespace larkspur::ledger_app {
 
@@ -33,6 +38,36 @@ CLI::Option* add_database_option(CLI::App& command, std::string& url) {
                   "sqlite:PATH or postgresql://... (default: the one that was last served, or "
                   "sqlite:DIR/ledger.sqlite)")
       ->type_name("URL");
+}
+
+CLI::Option* add_account_argument(CLI::App& command, const std::string& name,
+                                  std::string& account) {
+  const auto parse_account = [](std::string_view text) -> Result<std::string> {
+    if (has_payment_code_prefix(text)) {
+      RETURN_IF_ERROR(parse_payment_code(text));
+      return std::string(text);
+    }
+    ASSIGN_OR_RETURN(const AccountId id, AccountId::from_text(text));
+    return id.to_text();
+  };
+  return add_parsed_option(
+      command, name, account, parse_account,
+      "An account or its payment code, as `larkspur wallet balance` prints them");
+}
+
+CLI::Option* add_amount_argument(CLI::App& command, std::string& amount) {
+  // Without quotes, the currency and the number are two arguments.
+  const auto join_words = [&amount](const std::vector<std::string>& words) {
+    amount = fmt::to_string(fmt::join(words, " "));
+  };
+  return command.add_option_function<std::vector<std::string>>(
+      "AMOUNT", join_words, "Such as EUR 4.20; a bare integer counts the smallest unit");
+}
+
+CLI::Option* add_reference_option(CLI::App& command, std::string& reference) {
+  return add_parsed_option(command, "--reference", reference, accounting::parse_reference,
+                           "A unique id, such as that of the bank transfer")
+      ->type_name("ID");
 }
 
 }  // namespace larkspur::ledger_app

@@ -45,11 +45,18 @@ struct NoOptions {};
 
 // Adds --database, which is empty if absent.
 CLI::Option* add_database_option(CLI::App& command, std::string& url);
+// Adds a positional argument for an account or its payment code, and verifies its checksum.
+CLI::Option* add_account_argument(CLI::App& command, const std::string& name, std::string& account);
+// Adds AMOUNT, which parse_amount reads once the network's currency is known.
+CLI::Option* add_amount_argument(CLI::App& command, std::string& amount);
+CLI::Option* add_reference_option(CLI::App& command, std::string& reference);
 
 void add_setup_commands(CommandLine& command_line);
 void add_node_commands(CommandLine& command_line);
+void add_deposit_commands(CommandLine& command_line);
 void add_account_commands(CommandLine& command_line);
 void add_payout_commands(CommandLine& command_line);
 void add_report_commands(CommandLine& command_line);
+void add_at_risk_command(CommandLine& command_line);
 
 }  // namespace larkspur::ledger_app

@@ -4,12 +4,27 @@
 
 #include <vector>
 
+#include "core/units.hpp"
+
 namespace larkspur::ledger_app {
 namespace {
 
 using TextRow = std::vector<std::string>;
 
-std::string format_value(const Json& value) {
+bool is_amount(std::string_view key) {
+  constexpr std::array kSuffixes = {"amount",   "balance", "balances", "earnings",
+                                    "deposits", "escrow",  "payouts"};
+  return std::ranges::any_of(kSuffixes, [&](const char* suffix) { return key.ends_with(suffix); });
+}
+
+std::string format_value(std::string_view key, const Json& value, const Currency& currency) {
+  if (value.is_number_integer() && is_amount(key)) return format_amount({value}, currency);
+  if (value.is_number_integer() && key.ends_with("unix_time_s")) {
+    return fmt::format("{} ({})", value.get<int64_t>(), format_unix_time(value));
+  }
+  if (value.is_number_integer() && key.ends_with("bytes")) {
+    return fmt::format("{} ({})", value.get<int64_t>(), format_size(value));
+  }
   if (value.is_string()) return value;
   if (value.is_boolean()) return value ? "yes" : "no";
   return value.is_null() ? "unknown" : format_json(value);
@@ -38,21 +53,24 @@ std::string format_unix_time(int64_t unix_time_s) {
   return fmt::format("{:%FT%TZ}", fmt::gmtime(unix_time_s));
 }
 
-CommandOutput make_record_output(const Json& object) {
+CommandOutput make_record_output(const Json& object, const Currency& currency) {
   std::vector<TextRow> lines;
   for (const auto& member : object.items()) {
-    lines.push_back({member.key(), format_value(member.value())});
+    lines.push_back({member.key(), format_value(member.key(), member.value(), currency)});
   }
   return {object, align_columns(lines)};
 }
 
-CommandOutput make_table_output(const std::string& name, const Json& rows) {
+CommandOutput make_table_output(const std::string& name, const Json& rows,
+                                const Currency& currency) {
   const Json json = {{name, rows}};
   if (rows.empty()) return {json, fmt::format("There are no {}.", name)};
   std::vector<TextRow> lines(1);
   for (const auto& member : rows.front().items()) lines.front().push_back(member.key());
   for (const Json& row : rows) {
-    std::ranges::transform(row, std::back_inserter(lines.emplace_back()), format_value);
+    TextRow& line = lines.emplace_back();
+    for (const auto& member : row.items())
+      line.push_back(format_value(member.key(), member.value(), currency));
   }
   return {json, align_columns(lines)};
 }

@@ -3,16 +3,19 @@
 #include <string>
 
 #include "apps/cli/command_output.hpp"
+#include "protocol/currency.hpp"
 
 namespace larkspur::ledger_app {
 
 // Returns, for example, "2027-01-07T12:00:00Z".
 std::string format_unix_time(int64_t unix_time_s);
 
-// Prints `object` as one aligned line per member.
-CommandOutput make_record_output(const Json& object);
+// Prints `object` as one aligned line per member. In the text of both functions, the members
+// that are amounts of money are in `currency`.
+CommandOutput make_record_output(const Json& object, const Currency& currency = {});
 
 // Prints `rows`, an array of objects with the same members, as a table or as the member `name`.
-CommandOutput make_table_output(const std::string& name, const Json& rows);
+CommandOutput make_table_output(const std::string& name, const Json& rows,
+                                const Currency& currency = {});
 
 }  // namespace larkspur::ledger_app

@@ -88,6 +88,10 @@ Result<NetworkConfig> LedgerDirectory::read_network() const {
                     get_network_file().string());
 }
 
+Result<> LedgerDirectory::write_network(const NetworkConfig& network) const {
+  return write_file(get_network_file(), network.to_json(), Overwrite::kYes, 0644);
+}
+
 Result<KeyPair> LedgerDirectory::read_ledger_key(const NetworkConfig& network) const {
   ASSIGN_OR_RETURN(const KeyPair key_pair, read_key(path_ / kLedgerKeyName, "ledger"));
   if (key_pair.public_key == network.ledger_key) return key_pair;

@@ -8,8 +8,8 @@
 
 namespace larkspur::ledger_app {
 
-// The files of a ledger besides its books: network.json, ledger.key, admin.key, admin.pub and
-// database.url.
+// The files of a ledger besides its books: network.json, ledger.key, admin.key, admin.pub,
+// database.url and peers.cache.
 // A ledger host needs no admin.key, and an administrator's machine no ledger.key.
 class LedgerDirectory {
  public:
@@ -24,7 +24,9 @@ class LedgerDirectory {
   Result<> copy_network(const LedgerDirectory& destination) const;
 
   std::filesystem::path get_network_file() const { return path_ / "network.json"; }
+  std::filesystem::path get_peer_cache_file() const { return path_ / "peers.cache"; }
   Result<NetworkConfig> read_network() const;
+  Result<> write_network(const NetworkConfig& network) const;
   Result<KeyPair> read_ledger_key(const NetworkConfig& network) const;
   Result<KeyPair> read_admin_key() const;
   Result<PublicKey> read_admin_public_key() const;

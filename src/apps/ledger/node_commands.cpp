@@ -3,6 +3,7 @@
 #include "apps/ledger/admin_client.hpp"
 #include "apps/ledger/commands.hpp"
 #include "apps/ledger/formatting.hpp"
+#include "core/unicode.hpp"
 #include "ledger/accounting/invitations.hpp"
 #include "ledger/accounting/text.hpp"
 
@@ -16,6 +17,12 @@ struct InviteOptions {
   int64_t use_count = 1;
   Duration lifetime = accounting::kDefaultInvitationLifetime;
   std::string note;
+  uint32_t position_limit = kMaxPositionCount;
+};
+
+struct NodeOptions {
+  NodeId id;
+  std::string account;
 };
 
 struct RevokeOptions {
@@ -33,6 +40,7 @@ Result<CommandOutput> run_invite(const AdminOptions& admin, const InviteOptions&
   request.set_use_count(options.use_count);
   request.set_lifetime_s(options.lifetime / 1s);
   request.set_note(options.note);
+  request.set_position_limit(options.position_limit);
   SystemRandom random;
   std::vector<std::string> tokens;
   wire::CreateInvitationsResponse response;
@@ -59,6 +67,7 @@ Result<CommandOutput> run_invitations(const AdminOptions& admin, const NoOptions
                     {"remaining_use_count", item.remaining_use_count()},
                     {"expiry", format_unix_time(item.expiry_unix_time_s())},
                     {"is_revoked", item.is_revoked()},
+                    {"position_limit", item.position_limit()},
                     {"note", item.note()}});
   }
   return make_table_output("invitations", rows);
@@ -66,7 +75,7 @@ Result<CommandOutput> run_invitations(const AdminOptions& admin, const NoOptions
 
 Result<CommandOutput> run_revoke_invitation(const AdminOptions& admin,
                                             const RevokeOptions& options) {
-  const std::string subject(trim_text(options.subject));
+  const std::string subject = clean_pasted_token(options.subject);
   RETURN_IF_ERROR(accounting::validate_text(subject, "INVITATION"));
   wire::RevokeInvitationRequest request;
   request.set_id(subject.starts_with(accounting::kTokenPrefix)
@@ -84,29 +93,50 @@ Result<CommandOutput> run_nodes(const AdminOptions& admin, const NoOptions& /*op
   ASSIGN_OR_RETURN(const auto items, client->list_items(wire::ListNodesRequest(), advance));
   Json rows = Json::array();
   for (const wire::NodeSummary& item : items) {
-    rows.push_back({{"node_id", encode_hex(item.node_id())},
-                    {"earned_amount", item.earned_amount()},
-                    {"passed_audit_count", item.passed_audit_count()},
-                    {"failed_audit_count", item.failed_audit_count()},
-                    {"is_revoked", item.is_revoked()},
-                    {"registered", format_unix_time(item.registration_unix_time_s())},
-                    {"payout_account", item.payout_account()},
-                    {"invitation_id", item.invitation_id()}});
+    const bool has_been_seen = item.last_seen_unix_time_s() != 0;
+    rows.push_back(
+        {{"node_id", encode_hex(item.node_id())},
+         {"state", item.state()},
+         {"version", has_been_seen ? Json(item.version()) : Json()},
+         {"last_seen_unix_time_s", has_been_seen ? Json(item.last_seen_unix_time_s()) : Json()},
+         {"recent_audits", item.recent_audits()},
+         {"earned_amount", item.earned_amount()},
+         {"passed_audit_count", item.passed_audit_count()},
+         {"failed_audit_count", item.failed_audit_count()},
+         {"is_revoked", item.is_revoked()},
+         {"registered", format_unix_time(item.registration_unix_time_s())},
+         {"payout_account", item.payout_account()},
+         {"invitation_id", item.invitation_id()}});
   }
-  return make_table_output("nodes", rows);
+  return make_table_output("nodes", rows, client->get_currency());
 }
 
-Result<CommandOutput> run_revoke_node(const AdminOptions& admin, const RevokeOptions& options) {
-  const auto id = NodeId::from_hex(trim_text(options.subject));
-  if (!id) {
-    return make_error(ErrorCode::kInvalidArgument, "node id '{}' is not 64 hexadecimal digits",
-                      options.subject);
-  }
+Result<CommandOutput> run_revoke_node(const AdminOptions& admin, const NodeOptions& options) {
   wire::RevokeNodeRequest request;
-  request.set_node_id(id->to_bytes());
+  request.set_node_id(options.id.to_bytes());
   ASSIGN_OR_RETURN(const auto response, call_ledger(admin, request));
   return make_record_output(
-      {{"node_id", id->to_hex()}, {"is_revoked", true}, {"sequence", response.sequence()}});
+      {{"node_id", options.id.to_hex()}, {"is_revoked", true}, {"sequence", response.sequence()}});
+}
+
+Result<CommandOutput> run_set_payout_account(const AdminOptions& admin,
+                                             const NodeOptions& options) {
+  wire::SetPayoutAccountRequest request;
+  request.set_node_id(options.id.to_bytes());
+  request.set_account(options.account);
+  ASSIGN_OR_RETURN(const auto response, call_ledger(admin, request));
+  return make_record_output(
+      {{"node_id", options.id.to_hex()}, {"payout_account", response.account()}});
+}
+
+AddedCommand<NodeOptions> add_node_argument(AddedCommand<NodeOptions> added) {
+  const auto parse_node_id = [](std::string_view text) -> Result<NodeId> {
+    if (const auto id = NodeId::from_hex(clean_pasted_token(text))) return *id;
+    return make_error(ErrorCode::kInvalidArgument, "'{}' is not 64 hexadecimal digits", text);
+  };
+  add_parsed_option(added.command, "NODE_ID", added.options.id, parse_node_id, "The node's id")
+      ->required();
+  return added;
 }
 
 void add_invite_command(CommandLine& command_line) {
@@ -118,6 +148,10 @@ void add_invite_command(CommandLine& command_line) {
                      "The number of nodes that each token registers (default: 1)");
   add_duration_option(command, "--expires-in", options.lifetime,
                       "The lifetime of the tokens (default: 30d)");
+  command
+      .add_option("--positions", options.position_limit,
+                  "The most positions of each of these nodes (default: 64)")
+      ->check(CLI::Range(1, kMaxPositionCount));
   command.add_option("--note", options.note, "A text that `invitations` shows");
 }
 
@@ -131,11 +165,15 @@ void add_node_commands(CommandLine& command_line) {
                                "lsi_5f0c...", run_revoke_invitation);
   revoke_invitation.add_option("INVITATION", invitation.subject, "The token or its id")->required();
 
-  command_line.add_command("nodes", "List the registered nodes with their audits and earnings",
+  command_line.add_command("nodes",
+                           "List the registered nodes with their states, audits and earnings",
                            "--json", run_nodes);
-  auto [revoke_node, node] = command_line.add_command(
-      "revoke-node", "Exclude a node from the network, permanently", "9a41...", run_revoke_node);
-  revoke_node.add_option("NODE_ID", node.subject, "The node's id")->required();
+  add_node_argument(command_line.add_command(
+      "revoke-node", "Exclude a node from the network, permanently", "9a41...", run_revoke_node));
+  const auto [command, options] = add_node_argument(command_line.add_command(
+      "set-payout-account", "Credit a node's future earnings to another account", "9a41... 3b6a...",
+      run_set_payout_account));
+  add_account_argument(command, "ACCOUNT", options.account)->required();
 }
 
 }  // namespace larkspur::ledger_app

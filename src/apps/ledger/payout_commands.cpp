@@ -6,6 +6,7 @@
 #include "apps/ledger/ledger_directory.hpp"
 #include "apps/ledger/payout_file.hpp"
 #include "core/file.hpp"
+#include "core/unicode.hpp"
 #include "ledger/accounting/text.hpp"
 
 namespace larkspur::ledger_app {
@@ -19,7 +20,8 @@ constexpr size_t kImportBatchSize = 100;
 
 struct PayoutOptions {
   std::string reference;
-  int64_t min_amount = 1;
+  std::string min_amount = "1";
+  bool is_dry_run = false;
 };
 
 struct ReconcileOptions {
@@ -36,7 +38,8 @@ std::vector<fs::path> list_exports(const AdminOptions& admin) {
   std::vector<fs::path> paths;
   std::error_code ignored;
   for (const auto& entry : fs::directory_iterator(get_export_directory(admin), ignored)) {
-    if (entry.path().extension() == ".csv") paths.push_back(entry.path());
+    if (entry.is_regular_file(ignored) && entry.path().extension() == ".csv")
+      paths.push_back(entry.path());
   }
   std::ranges::sort(paths);
   return paths;
@@ -51,61 +54,119 @@ int64_t find_last_exported_number(const AdminOptions& admin) {
   return number;
 }
 
+template <typename Request>
+Result<std::vector<wire::PayoutItem>> list_payout_items(AdminClient& client,
+                                                        const Request& request) {
+  return client.list_items(
+      request, [](auto& page, const auto& item) { page.set_after_account(item.account()); });
+}
+
+CommandOutput describe_payout(const PayoutFile& file, const Json& path, const Currency& currency) {
+  Json rows = Json::array();
+  for (const wire::PayoutItem& item : file.items) {
+    Json& row = rows.emplace_back(Json{{"account", item.account()}, {"amount", item.amount()}});
+    if (!item.label().empty()) row["label"] = item.label();
+  }
+  return {{{"reference", file.payout.reference()},
+           {"number", file.payout.number()},
+           {"total_amount", file.payout.total_amount()},
+           {"file", path},
+           {"items", rows}},
+          file.to_csv(currency)};
+}
+
+// Prints a table and no CSV, which could be sent to the bank by mistake.
+Result<CommandOutput> preview_payout(AdminClient& client, const std::string& reference,
+                                     Amount min_amount) {
+  wire::PreviewPayoutRequest request;
+  request.set_min_amount(min_amount.value);
+  PayoutFile file;
+  file.payout.set_reference(reference);
+  ASSIGN_OR_RETURN(file.items, list_payout_items(client, request));
+  std::string text;
+  for (const wire::PayoutItem& item : file.items) {
+    file.payout.set_total_amount(file.payout.total_amount() + item.amount());
+    text += fmt::format("{}  {:>14}  {}\n", item.account(),
+                        format_amount({item.amount()}, client.get_currency()), item.label());
+  }
+  CommandOutput output = describe_payout(file, nullptr, client.get_currency());
+  output.json["is_dry_run"] = true;
+  output.text = fmt::format("{}A new payout would pay {} in all. Nothing is recorded.", text,
+                            format_amount({file.payout.total_amount()}, client.get_currency()));
+  return output;
+}
+
 Result<CommandOutput> run_payout(const AdminOptions& admin, const PayoutOptions& options) {
-  RETURN_IF_ERROR(accounting::validate_payout_reference(options.reference));
+  if (options.reference.empty() && !options.is_dry_run) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--reference is required, except with --dry-run");
+  }
+  if (!options.is_dry_run) RETURN_IF_ERROR(LedgerDirectory(admin.directory).check_owner());
   ASSIGN_OR_RETURN(const auto client, AdminClient::create(admin));
-  RETURN_IF_ERROR(LedgerDirectory(admin.directory).check_owner());
+  const Currency& currency = client->get_currency();
+  ASSIGN_OR_RETURN(const Amount min_amount, parse_amount(options.min_amount, currency));
+  if (options.is_dry_run) return preview_payout(*client, options.reference, min_amount);
+
   RETURN_IF_ERROR(ensure_directory(get_export_directory(admin)));
   wire::RecordPayoutRequest request;
   request.set_reference(options.reference);
-  request.set_min_amount(options.min_amount);
+  request.set_min_amount(min_amount.value);
   request.set_last_exported_number(find_last_exported_number(admin));
   ASSIGN_OR_RETURN(const auto response, client->call(request));
+  const wire::Payout& payout = response.payout();
+  PayoutFile file{payout, {}};
+  if (payout.number() == 0) {
+    spdlog::info("no account is owed a payout, so reference '{}' stays unused", options.reference);
+    return describe_payout(file, nullptr, currency);
+  }
 
   wire::ListPayoutItemsRequest list_request;
-  list_request.set_reference(options.reference);
-  const auto advance = [](auto& page, const auto& item) { page.set_after_account(item.account()); };
-  ASSIGN_OR_RETURN(const auto items, client->list_items(list_request, advance));
-  const wire::Payout& payout = response.payout();
-  const std::string csv = PayoutFile{payout, items}.to_csv();
+  list_request.set_reference(payout.reference());
+  ASSIGN_OR_RETURN(file.items, list_payout_items(*client, list_request));
   const fs::path path = get_export_directory(admin) /
                         fmt::format("{:06}_{}.csv", payout.number(), payout.reference());
-  if (const auto written = write_file(path, csv, Overwrite::kYes); !written) {
+  CommandOutput output = describe_payout(file, path.string(), currency);
+  if (const auto written = write_file(path, output.text, Overwrite::kYes); !written) {
     return make_error(written.error().code,
                       "{}; payout '{}' is recorded, so repeat the command with the same "
                       "--reference to export it",
                       written.error().message, payout.reference());
   }
-  spdlog::info("payout '{}' of {} to {} accounts {}; its export is {}", payout.reference(),
-               payout.total_amount(), items.size(),
+  spdlog::info("payout '{}' of {} {}; its export is {}", payout.reference(),
+               format_amount({payout.total_amount()}, currency),
                response.is_new() ? "is recorded" : "was recorded earlier", path.string());
+  return output;
+}
 
-  Json rows = Json::array();
-  for (const wire::PayoutItem& item : items) {
-    rows.push_back({{"account", item.account()}, {"amount", item.amount()}});
+// Reads all files before anything is recorded, so that a damaged one leaves the books unchanged.
+Result<std::vector<PayoutFile>> read_payouts(const std::vector<fs::path>& paths,
+                                             const std::string& last_reference) {
+  const auto read_payout = [&](const fs::path& path) -> Result<PayoutFile> {
+    ASSIGN_OR_RETURN(const std::string text, read_file(path, kMaxCsvSize));
+    ASSIGN_OR_RETURN(PayoutFile file, PayoutFile::from_csv(text));
+    if (file.payout.reference() != last_reference)
+      RETURN_IF_ERROR(file.verify_reference(path.filename().string()));
+    return file;
+  };
+  std::vector<PayoutFile> files;
+  for (const fs::path& path : paths) {
+    auto file = read_payout(path);
+    if (!file)
+      return make_error(file.error().code, "payout file '{}': {}", path.string(),
+                        file.error().message);
+    files.push_back(std::move(*file));
   }
-  return CommandOutput{{{"reference", payout.reference()},
-                        {"number", payout.number()},
-                        {"total_amount", payout.total_amount()},
-                        {"file", path.string()},
-                        {"items", rows}},
-                       csv};
+  return files;
 }
 
 // Returns the amount that the books lacked.
-Result<int64_t> import_payout(AdminClient& client, const fs::path& path) {
-  ASSIGN_OR_RETURN(const std::string text, read_file(path, kMaxCsvSize));
-  const auto file = PayoutFile::from_csv(text);
-  if (!file) {
-    return make_error(file.error().code, "payout file '{}': {}", path.string(),
-                      file.error().message);
-  }
+Result<int64_t> import_payout(AdminClient& client, const PayoutFile& file) {
   int64_t imported_amount = 0;
-  for (std::span items = file->items; !items.empty();) {
+  for (std::span items = file.items; !items.empty();) {
     const auto batch = items.first(std::min(items.size(), kImportBatchSize));
     items = items.subspan(batch.size());
     wire::ImportPayoutRequest request;
-    *request.mutable_payout() = file->payout;
+    *request.mutable_payout() = file.payout;
     request.mutable_items()->Add(batch.begin(), batch.end());
     ASSIGN_OR_RETURN(const auto response, client.call(request));
     imported_amount += response.imported_amount();
@@ -118,20 +179,18 @@ Result<CommandOutput> run_reconcile(const AdminOptions& admin, const ReconcileOp
     return make_error(ErrorCode::kInvalidArgument,
                       "give either --last-payout, from the bank's records, or --no-payouts");
   }
-  if (!options.has_no_payouts) {
-    RETURN_IF_ERROR(accounting::validate_payout_reference(options.last_payout_reference));
-  }
+  std::vector<fs::path> paths = list_exports(admin);
+  paths.insert(paths.end(), options.files.begin(), options.files.end());
+  ASSIGN_OR_RETURN(const auto files, read_payouts(paths, options.last_payout_reference));
   ASSIGN_OR_RETURN(const auto client, AdminClient::create(admin));
   wire::RecoverPaymentsResponse scan;
   if (!options.skips_scan) {
     spdlog::info("collecting the payment proofs from all nodes");
     ASSIGN_OR_RETURN(scan, client->call_long_running(wire::RecoverPaymentsRequest()));
   }
-  std::vector<fs::path> paths = list_exports(admin);
-  paths.insert(paths.end(), options.files.begin(), options.files.end());
   int64_t imported_amount = 0;
-  for (const fs::path& path : paths) {
-    ASSIGN_OR_RETURN(const int64_t amount, import_payout(*client, path));
+  for (const PayoutFile& file : files) {
+    ASSIGN_OR_RETURN(const int64_t amount, import_payout(*client, file));
     imported_amount += amount;
   }
   wire::FinishRestoreRequest request;
@@ -142,7 +201,14 @@ Result<CommandOutput> run_reconcile(const AdminOptions& admin, const ReconcileOp
                              {"recovered_payment_count", scan.recovered_payment_count()},
                              {"recovered_amount", scan.recovered_amount()},
                              {"imported_payout_amount", imported_amount},
-                             {"is_restore_pending", false}});
+                             {"is_restore_pending", false}},
+                            client->get_currency());
+}
+
+Result<std::string> parse_payout_reference(std::string_view text) {
+  std::string reference = clean_pasted_text(text);
+  RETURN_IF_ERROR(accounting::validate_payout_reference(reference));
+  return reference;
 }
 
 void add_reconcile_command(CommandLine& command_line) {
@@ -150,9 +216,8 @@ void add_reconcile_command(CommandLine& command_line) {
       "reconcile", "After a restore: recover the payments and payouts since the backup",
       "--last-payout 2027-02 000014_2027-02.csv", run_reconcile);
   command.add_option("FILE", options.files, "Payouts since the backup, besides DIR/payouts/*.csv");
-  command
-      .add_option("--last-payout", options.last_payout_reference,
-                  "The reference of the last payout that paid anything")
+  add_parsed_option(command, "--last-payout", options.last_payout_reference, parse_payout_reference,
+                    "The reference of the last payout that paid anything")
       ->type_name("ID");
   command.add_flag("--no-payouts", options.has_no_payouts, "No payout has ever paid anything");
   command.add_flag("--skip-scan", options.skips_scan,
@@ -165,11 +230,14 @@ void add_payout_commands(CommandLine& command_line) {
   auto [command, options] = command_line.add_command(
       "payout", "Record a payout of all earnings, once per reference, and print it as CSV",
       "--reference 2027-01 > 2027-01.csv", run_payout);
-  command.add_option("--reference", options.reference, "The payout's unique id")
-      ->type_name("ID")
-      ->required();
-  add_integer_option(command, "--min-amount", options.min_amount,
-                     "Leave smaller amounts for a later payout (default: 1)");
+  add_parsed_option(command, "--reference", options.reference, parse_payout_reference,
+                    "The payout's unique id")
+      ->type_name("ID");
+  command
+      .add_option("--min-amount", options.min_amount,
+                  "Leave smaller amounts than this, such as 'EUR 1', for a later payout")
+      ->type_name("AMOUNT");
+  command.add_flag("--dry-run", options.is_dry_run, "Only show what a new payout would pay");
   add_reconcile_command(command_line);
 }
 

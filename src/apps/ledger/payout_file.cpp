@@ -1,37 +1,36 @@
 #include "apps/ledger/payout_file.hpp"
 
-#include <algorithm>
-#include <boost/algorithm/string/classification.hpp>
-#include <boost/algorithm/string/split.hpp>
+#include <fmt/format.h>
 
-#include "apps/cli/options.hpp"
+#include <regex>
+
+#include "apps/ledger/csv_table.hpp"
+#include "core/unicode.hpp"
 #include "ledger/accounting/text.hpp"
-#include "protocol/types.hpp"
 
 namespace larkspur::ledger_app {
 namespace {
 
-constexpr std::string_view kHeader = "account,amount,reference,payout_number,payout_total";
+constexpr auto kColumns = std::to_array<std::string_view>(
+    {"account", "amount", "reference", "payout_number", "payout_total"});
 
-// No field can contain a separator, a quote or a space.
-std::vector<std::string> split_fields(std::string line) {
-  std::erase_if(line, boost::is_any_of("\" \t"));
-  std::vector<std::string> fields;
-  boost::split(fields, line, boost::is_any_of(",;"));
-  return fields;
+// Accepts a spreadsheet's formats of an integer, such as "1,234" and "1.234,00".
+Result<int64_t> parse_integer(const std::string& cell) {
+  static const std::regex kFormatting(R"([.,]00?$|[.,' ](?=\d{3}(\D|$)))");
+  ASSIGN_OR_RETURN(const Amount amount,
+                   parse_amount(std::regex_replace(cell, kFormatting, ""), {}));
+  return amount.value;
 }
 
-Result<> add_row(PayoutFile& file, const std::vector<std::string>& fields) {
-  if (fields.size() != split_fields(std::string(kHeader)).size()) {
-    return make_error(ErrorCode::kCorruptData, "it has {} fields", fields.size());
-  }
-  ASSIGN_OR_RETURN(const AccountId account, AccountId::from_text(fields[0]));
-  ASSIGN_OR_RETURN(const int64_t amount, parse_decimal(fields[1]));
-  RETURN_IF_ERROR(accounting::validate_payout_reference(fields[2]));
-  ASSIGN_OR_RETURN(const int64_t number, parse_decimal(fields[3]));
-  ASSIGN_OR_RETURN(const int64_t total_amount, parse_decimal(fields[4]));
+// `cells` are in the order of kColumns.
+Result<> add_row(PayoutFile& file, const std::vector<std::string>& cells) {
+  ASSIGN_OR_RETURN(const AccountId account, AccountId::from_text(cells[0]));
+  ASSIGN_OR_RETURN(const int64_t amount, parse_integer(cells[1]));
+  RETURN_IF_ERROR(accounting::validate_payout_reference(cells[2]));
+  ASSIGN_OR_RETURN(const int64_t number, parse_integer(cells[3]));
+  ASSIGN_OR_RETURN(const int64_t total_amount, parse_integer(cells[4]));
   wire::Payout payout;
-  payout.set_reference(fields[2]);
+  payout.set_reference(cells[2]);
   payout.set_number(number);
   payout.set_total_amount(total_amount);
   if (!file.items.empty() && payout.SerializeAsString() != file.payout.SerializeAsString()) {
@@ -44,22 +43,30 @@ Result<> add_row(PayoutFile& file, const std::vector<std::string>& fields) {
   return {};
 }
 
+bool is_header(const CsvRow& row) {
+  return std::ranges::all_of(kColumns,
+                             [&](auto name) { return row.find_column(name).has_value(); });
+}
+
 }  // namespace
 
 Result<PayoutFile> PayoutFile::from_csv(std::string_view text) {
-  std::vector<std::string> lines;
-  boost::split(lines, std::string(trim_text(text)), boost::is_any_of("\r\n"),
-               boost::token_compress_on);
-  if (split_fields(lines.front()) != split_fields(std::string(kHeader))) {
-    return make_error(ErrorCode::kCorruptData, "the first line is not {} in UTF-8", kHeader);
-  }
+  ASSIGN_OR_RETURN(
+      const CsvTable table,
+      CsvTable::parse(text, is_header, fmt::format("the columns {}", fmt::join(kColumns, ", "))));
+  std::array<size_t, kColumns.size()> indexes{};
+  std::ranges::transform(kColumns, indexes.begin(),
+                         [&](auto name) { return *table.header.find_column(name); });
   PayoutFile file;
   __int128 sum = 0;
-  for (size_t index = 1; index < lines.size(); ++index) {
-    const std::vector<std::string> fields = split_fields(lines[index]);
-    if (std::ranges::all_of(fields, &std::string::empty)) continue;
-    if (const auto result = add_row(file, fields); !result) {
-      return make_error(ErrorCode::kCorruptData, "row {}: {}", index, result.error().message);
+  for (const CsvRow& row : table.rows) {
+    std::vector<std::string> cells(indexes.size());
+    std::ranges::transform(indexes, cells.begin(),
+                           [&](size_t index) { return clean_pasted_text(row.get_cell(index)); });
+    // A row without a reference is a total or a note. The sum below detects a damaged item.
+    if (cells[2].empty()) continue;
+    if (const auto result = add_row(file, cells); !result) {
+      return make_error(ErrorCode::kCorruptData, "row {}: {}", row.number, result.error().message);
     }
     sum += file.items.back().amount();
   }
@@ -68,13 +75,43 @@ Result<PayoutFile> PayoutFile::from_csv(std::string_view text) {
                     sum, file.payout.total_amount());
 }
 
-std::string PayoutFile::to_csv() const {
-  std::string text = fmt::format("{}\n", kHeader);
+std::string PayoutFile::to_csv(const Currency& currency) const {
+  const bool has_currency = !currency.code.empty();
+  const bool has_labels =
+      std::ranges::any_of(items, [](const auto& item) { return !item.label().empty(); });
+  std::string text =
+      fmt::format("{}{}{}\n", fmt::join(kColumns, ","),
+                  has_currency ? ",currency,currency_amount" : "", has_labels ? ",label" : "");
   for (const wire::PayoutItem& item : items) {
-    text += fmt::format("{},{},{},{},{}\n", item.account(), item.amount(), payout.reference(),
+    text += fmt::format("{},{},{},{},{}", item.account(), item.amount(), payout.reference(),
                         payout.number(), payout.total_amount());
+    if (has_currency) {
+      text += "," + format_amount({item.amount()}, currency).replace(currency.code.size(), 1, ",");
+    }
+    if (has_labels) text += "," + format_text_cell(item.label());
+    text += "\n";
   }
   return text;
+}
+
+Result<> PayoutFile::verify_reference(std::string_view file_name) const {
+  static const std::regex kDateOrNumber(
+      "([-.0-9e]|(jan|feb|ma[riy]|mrz|apr|ju[nl]|aug|sep|o[ck]t|nov|de[cz])[a-z]*)+",
+      std::regex::icase);
+  const std::string& reference = payout.reference();
+  if (reference.find_first_of("0123456789") == std::string::npos ||
+      !std::regex_match(reference, kDateOrNumber)) {
+    return {};
+  }
+  // A valid reference has no special character but the period.
+  const std::regex whole_reference(
+      fmt::format("(^|[^-.0-9]|[^0-9][-.]){}($|[^-.0-9]|[-.][^0-9])", reference));
+  if (std::regex_search(file_name.begin(), file_name.end(), whole_reference)) return {};
+  return make_error(
+      ErrorCode::kCorruptData,
+      "a spreadsheet may have rewritten its reference '{0}' as a date or number. Use "
+      "the original file, or restore the reference; if it is right, name the file {0}.csv",
+      reference);
 }
 
 }  // namespace larkspur::ledger_app

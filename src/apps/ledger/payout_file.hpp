@@ -4,7 +4,7 @@
 #include <string_view>
 #include <vector>
 
-#include "core/result.hpp"
+#include "protocol/currency.hpp"
 #include "wire/admin.pb.h"
 
 namespace larkspur::ledger_app {
@@ -15,10 +15,15 @@ struct PayoutFile {
   wire::Payout payout;
   std::vector<wire::PayoutItem> items;
 
-  // Also accepts what a spreadsheet saves: a byte-order mark, CRLF, quotes, semicolons and empty
-  // rows. Fails with kCorruptData.
+  // Finds its columns by name, so a spreadsheet may add and reorder some. Fails with kCorruptData.
   static Result<PayoutFile> from_csv(std::string_view text);
-  std::string to_csv() const;
+  // Has the columns currency and currency_amount if `currency` has a code, and label if any item
+  // has one.
+  std::string to_csv(const Currency& currency) const;
+
+  // A spreadsheet rewrites a reference that it takes for a date or a number: 2027-02 as Feb-27.
+  // So a reference of that form fails with kCorruptData unless `file_name` has it too.
+  Result<> verify_reference(std::string_view file_name) const;
 };
 
 }  // namespace larkspur::ledger_app

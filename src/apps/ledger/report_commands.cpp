@@ -1,11 +1,13 @@
 #include <fmt/format.h>
 
-#include <cmath>
+#include <numeric>
 
 #include "apps/ledger/admin_client.hpp"
 #include "apps/ledger/backup.hpp"
+#include "apps/ledger/capacity_forecast.hpp"
 #include "apps/ledger/commands.hpp"
 #include "apps/ledger/formatting.hpp"
+#include "ledger/accounting/registration_limits.hpp"
 
 namespace larkspur::ledger_app {
 namespace {
@@ -33,34 +35,51 @@ Json compute_ratio(int64_t numerator, int64_t denominator) {
   return static_cast<double>(numerator) / static_cast<double>(denominator);
 }
 
-// Assumes that payments continue at the recent rate, and that each occupies the mean space so far.
-Json estimate_days_until_full(const wire::BooksStatus& books, const wire::Census& census) {
-  if (books.payments_per_day() == 0 || census.stored_bytes() == 0) return nullptr;
-  const double bytes_per_day = books.payments_per_day() *
-                               static_cast<double>(census.stored_bytes()) /
-                               static_cast<double>(books.totals().payment_count());
-  const auto free_bytes = static_cast<double>(census.capacity_bytes() - census.stored_bytes());
-  return std::round(10 * std::max(free_bytes, 0.0) / bytes_per_day) / 10;
+// Returns what the administrator should do about section_depth.
+std::string advise_on_depth(const wire::Census& census, int section_depth) {
+  if (census.splitting_node_count() > 0) return "wait: nodes are still moving to this depth";
+  if (census.largest_section_node_count() < accounting::kSplitSectionNodeCount) return "keep";
+  return fmt::format("raise: larkspur-ledger publish --param section_depth={}", section_depth + 1);
 }
 
-Json describe_status(const wire::GetLedgerStatusResponse& response) {
+Json describe_status(const wire::GetLedgerStatusResponse& response, const NetworkConfig& network) {
   const wire::BooksStatus& books = response.books();
   const wire::Census& census = response.census();
-  const auto get_if_counted = [&](int64_t value) {
+  const auto get_if_counted = [&](const auto& value) {
     return response.has_census() ? Json(value) : Json();
+  };
+  const auto forecast = forecast_capacity(books, census, network.parameters);
+  const std::vector histogram(census.copy_histogram().begin(), census.copy_histogram().end());
+  const auto count_below = [&](size_t copy_count) {
+    const auto counts = std::span(histogram).first(std::min(copy_count, histogram.size()));
+    return std::reduce(counts.begin(), counts.end());
   };
   Json status = {
       {"reachable_node_count", get_if_counted(census.reachable_node_count())},
       {"registered_node_count", books.registered_node_count()},
       {"revoked_node_count", books.revoked_node_count()},
+      {"suspended_node_count", books.suspended_node_count()},
       {"capacity_bytes", get_if_counted(census.capacity_bytes())},
       {"stored_bytes", get_if_counted(census.stored_bytes())},
-      {"days_until_full", estimate_days_until_full(books, census)},
+      {"days_until_full", forecast ? Json(forecast->days_until_full) : Json()},
+      {"days_until_price_cap", forecast ? Json(forecast->days_until_price_cap) : Json()},
+      {"missing_capacity_bytes", forecast ? Json(forecast->missing_capacity_bytes) : Json()},
       {"census_unix_time_s", get_if_counted(census.unix_time_s())},
+      {"copy_histogram", get_if_counted(histogram)},
+      {"at_risk_share",
+       compute_ratio(count_below(network.parameters.group_size), count_below(histogram.size()))},
+      {"unsent_chunk_count", get_if_counted(census.unsent_count())},
       {"sampled_chunk_count", books.sampled_chunk_count()},
       {"under_replicated_share",
        compute_ratio(books.under_replicated_count(), books.sampled_chunk_count())},
       {"missing_share", compute_ratio(books.missing_count(), books.sampled_chunk_count())},
+      {"network_sequence", network.sequence},
+      {"outdated_node_count", get_if_counted(census.outdated_node_count())},
+      {"section_depth", network.parameters.section_depth},
+      {"largest_section_node_count", get_if_counted(census.largest_section_node_count())},
+      {"splitting_node_count", get_if_counted(census.splitting_node_count())},
+      {"section_depth_advice",
+       get_if_counted(advise_on_depth(census, network.parameters.section_depth))},
       {"epoch_number", books.epoch_number()},
       {"account_count", books.account_count()}};
   status.update(describe_totals(books.totals()));
@@ -77,25 +96,21 @@ std::string format_metrics(const Json& status) {
     text += fmt::format("# TYPE larkspur_ledger_{0} gauge\nlarkspur_ledger_{0} {1}\n", member.key(),
                         format_json(value.is_boolean() ? Json(value.get<int>()) : value));
   }
+  const Json& histogram = status["copy_histogram"];
+  if (!histogram.empty()) text += "# TYPE larkspur_ledger_copy_histogram gauge\n";
+  for (size_t copy_count = 0; copy_count < histogram.size(); ++copy_count) {
+    text += fmt::format("larkspur_ledger_copy_histogram{{copies=\"{}\"}} {}\n", copy_count,
+                        format_json(histogram[copy_count]));
+  }
   return text;
 }
 
 Result<CommandOutput> run_status(const AdminOptions& admin, const StatusOptions& options) {
-  ASSIGN_OR_RETURN(const auto response, call_ledger(admin, wire::GetLedgerStatusRequest()));
-  const Json status = describe_status(response);
+  ASSIGN_OR_RETURN(const auto client, AdminClient::create(admin));
+  ASSIGN_OR_RETURN(const auto response, client->call(wire::GetLedgerStatusRequest()));
+  const Json status = describe_status(response, client->get_network());
   if (options.prints_metrics) return CommandOutput{status, format_metrics(status)};
-  Json readable = status;
-  if (response.has_census()) {
-    const wire::Census& census = response.census();
-    const auto describe_size = [](int64_t bytes) {
-      return fmt::format("{} ({})", bytes, format_size(bytes));
-    };
-    readable["capacity_bytes"] = describe_size(census.capacity_bytes());
-    readable["stored_bytes"] = describe_size(census.stored_bytes());
-    readable["census_unix_time_s"] =
-        fmt::format("{} ({})", census.unix_time_s(), format_unix_time(census.unix_time_s()));
-  }
-  return CommandOutput{status, make_record_output(readable).text};
+  return make_record_output(status, client->get_currency());
 }
 
 Result<wire::CheckBooksResponse> check_books(const AdminOptions& admin,
@@ -111,7 +126,8 @@ Result<CommandOutput> run_check(const AdminOptions& admin, const CheckOptions& o
   ASSIGN_OR_RETURN(const auto response, check_books(admin, options));
   Json result = describe_totals(response.totals());
   result["is_balanced"] = response.problems().empty();
-  CommandOutput output = make_record_output(result);
+  ASSIGN_OR_RETURN(const NetworkConfig network, LedgerDirectory(admin.directory).read_network());
+  CommandOutput output = make_record_output(result, network.parameters.currency);
   if (!response.problems().empty()) {
     output.error =
         Error{ErrorCode::kCorruptData,

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "core/file.hpp"
 #include "ledger/ledger.hpp"
 #include "ledger/sql/transaction_queue.hpp"
 #include "transport/tls_transport.hpp"
@@ -12,6 +13,7 @@ namespace larkspur::ledger_app {
 namespace {
 
 constexpr size_t kRecordCacheSize = 32768;
+constexpr size_t kMaxPeerCacheSize = kMiB;
 constexpr Duration kMinAuditInterval = 1ms;
 
 Result<Endpoint> get_listen_endpoint(const ServeOptions& options, const NetworkConfig& network) {
@@ -36,32 +38,63 @@ Result<std::shared_ptr<Database>> open_database(const LedgerDirectory& directory
   return database;
 }
 
+LedgerOptions make_ledger_options(const LedgerDirectory& directory, const ServeOptions& options,
+                                  NetworkConfig& network) {
+  // The books have the network file too, and the cache is only a hint, so serving continues.
+  const auto log_failure = [](const Result<>& result) {
+    if (!result) spdlog::warn("{}", result.error().message);
+  };
+  LedgerOptions result{.audit_interval = options.audit_interval};
+  if (options.suspension_grace_period)
+    result.suspension_grace_period = *options.suspension_grace_period;
+  result.on_network_update = [&, log_failure](const NetworkConfig& update) {
+    network = update;
+    log_failure(directory.write_network(update));
+  };
+  result.peer_cache = read_file(directory.get_peer_cache_file(), kMaxPeerCacheSize).value_or("");
+  result.write_peer_cache = [path = directory.get_peer_cache_file(),
+                             log_failure](const std::string& cache) {
+    log_failure(write_file(path, cache, Overwrite::kYes));
+  };
+  return result;
+}
+
 }  // namespace
 
 Result<> serve_ledger(const LedgerDirectory& directory, const ServeOptions& options) {
   if (options.audit_interval && options.audit_interval < kMinAuditInterval) {
     return make_error(ErrorCode::kInvalidArgument, "--audit-interval must be at least 0.001s");
   }
-  ASSIGN_OR_RETURN(const NetworkConfig network, directory.read_network());
+  ASSIGN_OR_RETURN(NetworkConfig network, directory.read_network());
   ASSIGN_OR_RETURN(const KeyPair key_pair, directory.read_ledger_key(network));
   ASSIGN_OR_RETURN(const PublicKey administrator_key, directory.read_admin_public_key());
-  ASSIGN_OR_RETURN(const Endpoint endpoint, get_listen_endpoint(options, network));
+  ASSIGN_OR_RETURN(Endpoint endpoint, get_listen_endpoint(options, network));
   ASSIGN_OR_RETURN(auto database, open_database(directory, options.database_url, network.id));
 
   // One more blocking thread resolves names and writes files.
   AsioLoop loop({.compute_thread_count = std::clamp(std::thread::hardware_concurrency(), 2U, 16U),
                  .blocking_io_thread_count = sql::TransactionQueue::kThreadCount + 1});
-  ASSIGN_OR_RETURN(const auto transport,
-                   TlsTransport::create(loop, {.key_pair = key_pair,
-                                               .network_id = network.id,
-                                               .network_parameters = network.parameters,
-                                               .listen_endpoint = endpoint,
-                                               .limits = TransportLimits::make_for_ledger()}));
+  const auto create_transport = [&] {
+    return TlsTransport::create(loop, {.key_pair = key_pair,
+                                       .network_id = network.id,
+                                       .network_parameters = network.parameters,
+                                       .listen_endpoint = endpoint,
+                                       .limits = TransportLimits::make_for_ledger()});
+  };
+  auto created = create_transport();
+  // The default address is dual-stack, which a kernel without IPv6 refuses.
+  if (!created && !options.listen_endpoint) {
+    endpoint.address = *IpAddress::from_text("0.0.0.0");
+    created = create_transport();
+  }
+  ASSIGN_OR_RETURN(const auto transport, std::move(created));
   SystemRandom random;
   const SignatureScheme& signatures = get_ed25519_scheme();
   RecordVerifier records({signatures, network}, network.parameters, kRecordCacheSize);
+  LedgerOptions ledger_options = make_ledger_options(directory, options, network);
+  ledger_options.administrator_key = administrator_key;
   const Ledger ledger({{loop, random, signatures}, network, *transport, records}, key_pair,
-                      std::move(database), {administrator_key, options.audit_interval});
+                      std::move(database), std::move(ledger_options));
   spdlog::info("serving network {} on {}", network.id.to_hex(), endpoint.to_text());
   spdlog::info("stopping on signal {}", loop.run_task(loop.wait_for_stop_signal()));
   return {};

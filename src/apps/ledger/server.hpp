@@ -11,6 +11,7 @@ struct ServeOptions {
   std::string database_url;
   std::optional<HostPort> listen_endpoint;
   std::optional<Duration> audit_interval;
+  std::optional<Duration> suspension_grace_period;
 };
 
 // Runs a ledger process until SIGINT or SIGTERM.

@@ -1,3 +1,4 @@
+#include "apps/ledger/admin_client.hpp"
 #include "apps/ledger/backup.hpp"
 #include "apps/ledger/commands.hpp"
 #include "apps/ledger/server.hpp"
@@ -5,10 +6,13 @@
 namespace larkspur::ledger_app {
 namespace {
 
-struct InitOptions {
+struct NetworkOptions {
   std::vector<std::string> ledger_endpoints;
   std::vector<std::string> bootstrap_endpoints;
   std::vector<std::string> assignments;
+};
+
+struct InitOptions : NetworkOptions {
   bool is_test_network = false;
 };
 
@@ -54,6 +58,36 @@ Result<CommandOutput> run_init(const AdminOptions& admin, const InitOptions& opt
                   network.id.to_hex(), network_file)};
 }
 
+Result<CommandOutput> run_publish(const AdminOptions& admin, const NetworkOptions& options) {
+  RETURN_IF_ERROR(parse_endpoints(options.ledger_endpoints));
+  RETURN_IF_ERROR(parse_endpoints(options.bootstrap_endpoints));
+  const LedgerDirectory directory(admin.directory);
+  RETURN_IF_ERROR(directory.check_owner());
+  wire::PublishNetworkRequest request;
+  for (const std::string& text : options.assignments) request.add_assignments(text);
+  for (const std::string& text : options.ledger_endpoints) request.add_ledger_endpoints(text);
+  for (const std::string& text : options.bootstrap_endpoints) request.add_bootstrap_endpoints(text);
+  ASSIGN_OR_RETURN(const auto client, AdminClient::create(admin));
+  ASSIGN_OR_RETURN(const auto response, client->call_long_running(request));
+  ASSIGN_OR_RETURN(const NetworkConfig network, NetworkConfig::from_json(response.file()));
+  RETURN_IF_ERROR(directory.write_network(network));
+  const NetworkParameters& parameters = network.parameters;
+  const auto format_terabyte_price = [&](Amount price) {
+    constexpr int64_t kChunksPerTerabyte = 1'000'000'000'000 / kMaxChunkSize;
+    return format_amount({price.value * kChunksPerTerabyte}, parameters.currency);
+  };
+  const std::string network_file = directory.get_network_file();
+  return CommandOutput{{{"sequence", network.sequence},
+                        {"is_new", response.is_new()},
+                        {"network_file", network_file}},
+                       fmt::format("{} network file number {}. A TB costs {} to {}.\nRunning "
+                                   "ledgers, nodes and clients adopt it "
+                                   "within 10 minutes. Give {} to newcomers.",
+                                   response.is_new() ? "Published" : "Nothing differs from",
+                                   network.sequence, format_terabyte_price(parameters.price_floor),
+                                   format_terabyte_price(parameters.price_ceiling), network_file)};
+}
+
 Result<CommandOutput> run_serve(const AdminOptions& admin, const ServeOptions& options) {
   const LedgerDirectory directory(admin.directory);
   RETURN_IF_ERROR(directory.check_owner());
@@ -79,25 +113,30 @@ Result<CommandOutput> run_restore(const AdminOptions& admin, const BackupOptions
                        "deposits since the backup, then `larkspur-ledger reconcile`."};
 }
 
+void add_network_options(CLI::App& command, NetworkOptions& options) {
+  command.add_option("--endpoint", options.ledger_endpoints, "The address of each ledger process")
+      ->type_name("HOST:PORT");
+  command
+      .add_option("--bootstrap", options.bootstrap_endpoints,
+                  "The address of each node that newcomers contact first")
+      ->type_name("HOST:PORT");
+  std::string description =
+      "A network parameter, here with its default:\n  currency (none; for example EUR)";
+  const Json defaults = Json::parse(NetworkConfig().to_json())["parameters"];
+  for (const auto& parameter : defaults.items()) {
+    description += fmt::format("\n  {}={}", parameter.key(), format_json(parameter.value()));
+  }
+  command.add_option("--param", options.assignments, description)->type_name("NAME=VALUE");
+}
+
 void add_init_command(CommandLine& command_line) {
   auto [command, options] = command_line.add_command(
       "init", "Create a network: its network file and its keys",
       "--dir ledger --endpoint ledger.example.org:7300 --bootstrap node1.example.org:7400",
       run_init);
-  command.add_option("--endpoint", options.ledger_endpoints, "The address of each ledger process")
-      ->type_name("HOST:PORT")
-      ->required();
-  command
-      .add_option("--bootstrap", options.bootstrap_endpoints,
-                  "The address of each node that newcomers contact first")
-      ->type_name("HOST:PORT")
-      ->required();
-  command
-      .add_option("--param", options.assignments,
-                  "A network parameter: group_size, standby_count, position_count, section_depth, "
-                  "slot_count, price_floor, "
-                  "price_ceiling, epoch_s, standby_refill_delay_s or failure_domain")
-      ->type_name("NAME=VALUE");
+  add_network_options(command, options);
+  command.get_option("--endpoint")->required();
+  command.get_option("--bootstrap")->required();
   command.add_flag("--test-network", options.is_test_network,
                    "Let nodes of one subnet share a group, and lift the rate limits");
 }
@@ -110,8 +149,10 @@ void add_serve_command(CommandLine& command_line) {
                       "The local address (default: all, on the port of the first endpoint)");
   add_database_option(command, options.database_url);
   add_duration_option(command, "--audit-interval", options.audit_interval,
-                      "The time between audit samples (default: 8 per node and epoch, at most 2 "
+                      "The time between audit samples (default: 8 per node and epoch, at most 3 "
                       "a second)");
+  add_duration_option(command, "--suspend-after", options.suspension_grace_period,
+                      "How long a node may leave chunks unproved (default: 48h)");
 }
 
 void add_backup_options(AddedCommand<BackupOptions> added) {
@@ -127,6 +168,10 @@ void add_backup_options(AddedCommand<BackupOptions> added) {
 void add_setup_commands(CommandLine& command_line) {
   add_init_command(command_line);
   add_serve_command(command_line);
+  const auto publish = command_line.add_command(
+      "publish", "Sign a changed network file, which all running programs adopt",
+      "--param price_floor=200 price_ceiling=2000", run_publish);
+  add_network_options(publish.command, publish.options);
   add_backup_options(command_line.add_command("backup",
                                               "Copy the books and the keys, while the ledger runs",
                                               "/mnt/backups/2027-01-31 --dir ledger", run_backup));

@@ -28,7 +28,7 @@ class NodeHost {
   Task<Result<Earnings>> fetch_earnings();
 
   Environment get_environment() { return {loop_, random_, get_ed25519_scheme()}; }
-  const NetworkConfig& get_network() const { return network_; }
+  NetworkConfig& get_network() { return network_; }
   const storage::PinnedDirectory& get_directory() const { return directory_.get_directory(); }
   TlsTransport& get_transport() { return *transport_; }
 

@@ -5,6 +5,7 @@
 
 #include <csignal>
 
+#include "apps/node/network_store.hpp"
 #include "apps/node/node_host.hpp"
 #include "apps/node/port_mapper.hpp"
 #include "apps/node/position_count.hpp"
@@ -156,7 +157,10 @@ Task<Result<>> serve_node(AsioLoop& loop, const NodeConfig& config, NodeHost& ho
                  format_size(room), format_size(*config.capacity_bytes));
   }
 
+  NetworkStore network_store(loop, state, host.get_network());
+  co_await network_store.load_update();
   NodeOptions options;
+  options.on_network_update = std::bind_front(&NetworkStore::apply_update, &network_store);
   options.routing.listen_endpoint = *host.get_transport().get_listen_endpoint();
   if (config.advertise) {
     options.routing.advertised_endpoint = co_await resolve_name(loop, *config.advertise);

@@ -9,8 +9,8 @@ namespace {
 
 using testing::HasSubstr;
 
-constexpr NetworkParameters kPublicNetwork;
-constexpr NetworkParameters kTestNetwork{.failure_domain = FailureDomain::kNode};
+const NetworkParameters kPublicNetwork;
+const NetworkParameters kTestNetwork{.failure_domain = FailureDomain::kNode};
 
 class PortMapperTest : public testing::Test {
  protected:

@@ -6,8 +6,8 @@ namespace larkspur::node_app {
 namespace {
 
 constexpr uint64_t kTiB = 1024 * kGiB;
-constexpr NetworkParameters kPublicNetwork;
-constexpr NetworkParameters kTestNetwork{.failure_domain = FailureDomain::kNode};
+const NetworkParameters kPublicNetwork;
+const NetworkParameters kTestNetwork{.failure_domain = FailureDomain::kNode};
 
 size_t count_positions(const NodeConfig& config,
                        const NetworkParameters& network = kPublicNetwork) {

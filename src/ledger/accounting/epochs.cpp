@@ -2,13 +2,12 @@
 
 #include <map>
 
+#include "ledger/accounting/audits.hpp"
 #include "ledger/accounting/journal.hpp"
 #include "ledger/accounting/sanctions.hpp"
 
 namespace larkspur::accounting {
 namespace {
-
-constexpr std::string_view kCurrentEpochCondition = "number = (SELECT MAX(number) FROM epochs)";
 
 struct Share {
   sql::Value node_id;
@@ -84,26 +83,6 @@ Result<Amount> release_escrow(Connection& connection, int64_t epoch_number, int6
 
 }  // namespace
 
-Result<> record_audit(Connection& connection, const AuditReport& report) {
-  std::vector<sql::Row> rows;
-  rows.reserve(report.passed_nodes.size() + report.failed_nodes.size());
-  for (const NodeId& id : report.passed_nodes) rows.push_back({id, report.price.value, 1, 0});
-  for (const NodeId& id : report.failed_nodes) rows.push_back({id, 0, 0, 1});
-  RETURN_IF_ERROR(connection.insert_rows(R"(
-    INSERT INTO earnings (node_id, epoch_weight, passed_audit_count, failed_audit_count) VALUES {}
-    ON CONFLICT (node_id) DO UPDATE SET
-      epoch_weight = earnings.epoch_weight + excluded.epoch_weight,
-      passed_audit_count = earnings.passed_audit_count + excluded.passed_audit_count,
-      failed_audit_count = earnings.failed_audit_count + excluded.failed_audit_count)",
-                                         rows));
-  return connection.execute(
-      fmt::format("UPDATE epochs SET sampled_chunk_count = sampled_chunk_count + 1, "
-                  "under_replicated_count = under_replicated_count + $1, "
-                  "missing_count = missing_count + $2 WHERE {}",
-                  kCurrentEpochCondition),
-      {report.health == ChunkHealth::kUnderReplicated, report.health == ChunkHealth::kMissing});
-}
-
 Result<int64_t> get_epoch_start_time(Connection& connection) {
   return connection.query_integer(
       fmt::format("SELECT start_unix_time_s FROM epochs WHERE {}", kCurrentEpochCondition));
@@ -138,6 +117,7 @@ Result<wire::GetEarningsResponse> get_earnings(Connection& connection, const Nod
   response.set_failed_audit_count((*row)[2].get_integer());
   ASSIGN_OR_RETURN(const AccountId account, AccountId::from_text((*row)[3].get_text()));
   response.set_payout_account(account.key.to_bytes());
+  ASSIGN_OR_RETURN(*response.mutable_suspension_reason(), describe_suspension(connection, id));
   return response;
 }
 

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <vector>
-
 #include "ledger/accounting/accounts.hpp"
 
 namespace larkspur::accounting {
@@ -9,18 +7,9 @@ namespace larkspur::accounting {
 // An epoch releases this part of the escrow, rounded up.
 inline constexpr int64_t kEscrowReleaseDivisor = 1000;
 
-enum class ChunkHealth { kHealthy, kUnderReplicated, kMissing };
-
-// The audit of one chunk. No node is listed twice.
-struct AuditReport {
-  Amount price;
-  ChunkHealth health = ChunkHealth::kHealthy;
-  std::vector<NodeId> passed_nodes;
-  std::vector<NodeId> failed_nodes;
-};
-
-// Adds `report` to the current epoch. A pass weighs as much as the chunk's price.
-Result<> record_audit(Connection& connection, const AuditReport& report);
+// Selects the current row of the table epochs.
+inline constexpr std::string_view kCurrentEpochCondition =
+    "number = (SELECT MAX(number) FROM epochs)";
 
 // Returns 0 before the first epoch, which is then due to start.
 Result<int64_t> get_epoch_start_time(Connection& connection);

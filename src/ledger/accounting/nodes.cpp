@@ -1,6 +1,7 @@
 #include "ledger/accounting/nodes.hpp"
 
 #include "ledger/accounting/invitations.hpp"
+#include "ledger/accounting/registration_limits.hpp"
 #include "ledger/accounting/sanctions.hpp"
 
 namespace larkspur::accounting {
@@ -52,8 +53,9 @@ Result<std::vector<Registration>> find_registrations(Connection& connection,
   return registrations;
 }
 
-Result<> register_node(Connection& connection, const Registration& registration,
-                       std::string_view invitation_id, int64_t unix_time_s) {
+Result<uint32_t> register_node(Connection& connection, const Registration& registration,
+                               std::string_view invitation_id, const NetworkParameters& parameters,
+                               int64_t unix_time_s) {
   ASSIGN_OR_RETURN(const auto standing, get_last_sanction(connection, registration.id));
   if (standing == wire::SANCTION_KIND_REVOKED) {
     return make_error(ErrorCode::kPermissionDenied, "node {} is revoked", registration.id.to_hex());
@@ -63,9 +65,16 @@ Result<> register_node(Connection& connection, const Registration& registration,
     RETURN_IF_ERROR(
         check_new_installation(connection, registration.installation_id, invitation_id));
     RETURN_IF_ERROR(redeem_invitation(connection, invitation_id, unix_time_s));
-    return insert_node(connection, registration, invitation_id, unix_time_s);
+    Registration limited = registration;
+    ASSIGN_OR_RETURN(limited.position_limit,
+                     check_registration_limits(connection, registration, invitation_id, parameters,
+                                               unix_time_s));
+    RETURN_IF_ERROR(insert_node(connection, limited, invitation_id, unix_time_s));
+    return limited.position_limit;
   }
-  if (earlier.front().payout_account == registration.payout_account) return {};
+  if (earlier.front().payout_account == registration.payout_account) {
+    return earlier.front().position_limit;
+  }
   return make_error(ErrorCode::kAlreadyExists, "node {} is registered with payout account {}",
                     registration.id.to_hex(), earlier.front().payout_account.to_text());
 }
@@ -94,6 +103,19 @@ Result<NodeId> resolve_node(Connection& connection, std::string_view id_bytes) {
   ASSIGN_OR_RETURN(const auto registrations, find_registrations(connection, {&id, 1}));
   if (!registrations.empty()) return id;
   return make_error(ErrorCode::kNotFound, "node {} is not registered", id.to_hex());
+}
+
+Result<> record_contacts(Connection& connection, std::span<const NodeContact> contacts,
+                         int64_t unix_time_s) {
+  std::vector<sql::Row> rows;
+  for (const auto& [id, state, version] : contacts)
+    rows.push_back({id, state, version, unix_time_s});
+  RETURN_IF_ERROR(
+      connection.execute("UPDATE nodes SET state = 'offline' WHERE state <> 'offline'"));
+  return connection.insert_rows(
+      "UPDATE nodes SET state = column2, version = column3, last_seen_unix_time_s = column4 "
+      "FROM (VALUES {}) AS contacts WHERE node_id = column1",
+      rows);
 }
 
 Result<int64_t> count_nodes(Connection& connection) {

@@ -20,11 +20,13 @@ struct Registration {
 Result<std::vector<Registration>> find_registrations(Connection& connection,
                                                      std::span<const NodeId> ids);
 
-// Records the node and opens its payout account. Only a new node consumes its invitation. Fails
-// with kInvalidInvitation, kAlreadyExists for another payout account, kPermissionDenied if the node
-// is revoked, or kInvalidDataDirectory if the invitation has another node at that installation.
-Result<> register_node(Connection& connection, const Registration& registration,
-                       std::string_view invitation_id, int64_t unix_time_s);
+// Records the node, opens its payout account and returns its position limit. Only a new node
+// consumes its invitation. Fails with kInvalidInvitation, kAlreadyExists for another payout
+// account, kPermissionDenied if the node is revoked or exceeds a limit of its account or section,
+// or kInvalidDataDirectory if the invitation has another node at that installation.
+Result<uint32_t> register_node(Connection& connection, const Registration& registration,
+                               std::string_view invitation_id, const NetworkParameters& parameters,
+                               int64_t unix_time_s);
 
 // Records nodes that hold a valid certificate, unless they are known. A restore can forget some.
 Result<> recover_registrations(Connection& connection, std::span<const Registration> registrations,
@@ -35,6 +37,17 @@ Result<NodeId> resolve_node(Connection& connection, std::string_view id_bytes);
 
 Result<wire::SetPayoutAccountResponse> set_payout_account(
     Connection& connection, const wire::SetPayoutAccountRequest& request);
+
+// What a census has learned about a node.
+struct NodeContact {
+  NodeId id;
+  std::string state;
+  std::string version;
+};
+
+// Records `contacts`, and every other node as offline.
+Result<> record_contacts(Connection& connection, std::span<const NodeContact> contacts,
+                         int64_t unix_time_s);
 
 Result<int64_t> count_nodes(Connection& connection);
 Result<wire::ListNodesResponse> list_nodes(Connection& connection,

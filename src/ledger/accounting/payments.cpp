@@ -9,7 +9,7 @@ namespace {
 constexpr std::string_view kSelectPayments = R"(
   SELECT address, price, debit_account, unix_time_s, reference,
          (SELECT tag FROM payment_tags WHERE payment_tags.address = payments.address),
-         (SELECT COUNT(*) FROM unconfirmed_payments AS unconfirmed
+         (SELECT unconfirmed.journal_id FROM unconfirmed_payments AS unconfirmed
           WHERE unconfirmed.journal_id = payments.journal_id
             AND unconfirmed.address = payments.address)
   FROM payments CROSS JOIN journal WHERE journal.id = journal_id AND )";
@@ -22,7 +22,7 @@ Result<StoredPayment> decode_payment(const sql::Row& row) {
                         row[3].get_integer(),
                         row[5].find_id<PaymentTag>()},
                        row[4].get_text(),
-                       row[6].get_integer() == 0};
+                       row[6].get_integer()};
 }
 
 // The payments and tags that concern a list of orders. It alone decides between variants.
@@ -101,9 +101,9 @@ Amount sum_prices(std::span<const Payment> payments) {
   return total;
 }
 
-// `payments` are at least one, and have one payer and one time.
-Result<> insert_payments(Connection& connection, std::span<const Payment> payments,
-                         const std::string& reference) {
+// `payments` are at least one, and have one payer and one time. Returns their journal id.
+Result<int64_t> insert_payments(Connection& connection, std::span<const Payment> payments,
+                                const std::string& reference) {
   const Transfer transfer{
       payments.front().unix_time_s, TransferKind::kPayment, payments.front().payer.to_text(),
       std::string(kEscrowAccount),  sum_prices(payments),   reference,
@@ -113,7 +113,8 @@ Result<> insert_payments(Connection& connection, std::span<const Payment> paymen
   for (const Payment& payment : payments) {
     rows.push_back({payment.address, payment.price.value, journal_id});
   }
-  return connection.insert_rows("INSERT INTO payments VALUES {}", rows);
+  RETURN_IF_ERROR(connection.insert_rows("INSERT INTO payments VALUES {}", rows));
+  return journal_id;
 }
 
 }  // namespace
@@ -152,7 +153,12 @@ Result<BatchOutcome> charge_batch(Connection& connection, const PaymentBatch& ba
   const Amount total = sum_prices(new_payments);
   if (!new_payments.empty()) {
     RETURN_IF_ERROR(check_spendable(account, total));
-    RETURN_IF_ERROR(insert_payments(connection, new_payments, batch.reference));
+    ASSIGN_OR_RETURN(const int64_t entry_id,
+                     insert_payments(connection, new_payments, batch.reference));
+    std::vector<sql::Row> rows;
+    rows.reserve(new_payments.size());
+    for (const Payment& payment : new_payments) rows.push_back({entry_id, payment.address});
+    RETURN_IF_ERROR(connection.insert_rows("INSERT INTO unconfirmed_payments VALUES {}", rows));
   }
   RETURN_IF_ERROR(insert_tags(connection, new_tags));
   return BatchOutcome{index.list_payments(batch.orders), account.balance - total};
@@ -181,25 +187,35 @@ Result<std::vector<Payment>> recover_payments(Connection& connection,
   return recovered;
 }
 
-Result<std::vector<Payment>> sample_payments(Connection& connection, Position random_position) {
-  // A range holds fewer than one payment on average. More than this are ground addresses.
-  constexpr int kMaxSampleSize = 16;
-  ASSIGN_OR_RETURN(const uint64_t payment_count,
-                   connection.query_integer("SELECT payment_count FROM books"));
-  const auto range =
-      AddressRange::from_prefix(random_position, static_cast<int>(std::bit_width(payment_count)));
+Result<int64_t> count_payments(Connection& connection) {
+  return connection.query_integer("SELECT payment_count FROM books");
+}
+
+Result<std::vector<StoredPayment>> list_payments(Connection& connection, AddressRange range,
+                                                 const std::string& after_address, size_t limit) {
+  // Blobs compare as bytes, so a position sorts before every address that starts with it.
   const std::string suffix(ChunkAddress::kSize - sizeof(Position), '\xff');
   ASSIGN_OR_RETURN(
       const auto rows,
       connection.query_rows(
-          std::string(kSelectPayments) + "address BETWEEN $1 AND $2 ORDER BY address LIMIT $3",
-          {sql::Blob{encode_big_endian(range.first)},
-           sql::Blob{encode_big_endian(range.get_last()) + suffix}, kMaxSampleSize}));
-  std::vector<Payment> payments;
+          std::string(kSelectPayments) + "address > $1 AND address <= $2 ORDER BY address LIMIT $3",
+          {sql::Blob{std::max(encode_big_endian(range.first), after_address)},
+           sql::Blob{encode_big_endian(range.get_last()) + suffix}, limit}));
+  std::vector<StoredPayment> payments;
   for (const sql::Row& row : rows) {
     ASSIGN_OR_RETURN(payments.emplace_back(), decode_payment(row));
   }
   return payments;
+}
+
+Result<std::vector<StoredPayment>> sample_payments(Connection& connection,
+                                                   Position random_position) {
+  // A range holds fewer than one payment on average. More than this are ground addresses.
+  constexpr size_t kMaxSampleSize = 16;
+  ASSIGN_OR_RETURN(const uint64_t payment_count, count_payments(connection));
+  const auto range =
+      AddressRange::from_prefix(random_position, static_cast<int>(std::bit_width(payment_count)));
+  return list_payments(connection, range, "", kMaxSampleSize);
 }
 
 }  // namespace larkspur::accounting

@@ -23,8 +23,9 @@ struct Payment {
 };
 
 struct StoredPayment : Payment {
-  std::string reference;      // Of its journal entry: the batch id in hex, or "recovered".
-  bool is_confirmed = false;  // Whether the ledger has ever seen a copy of the chunk.
+  std::string reference;  // Of its journal entry: the batch id in hex, or "recovered".
+  // Its journal id until the ledger has seen a copy of the chunk, and from then on 0.
+  int64_t unconfirmed_journal_id = 0;
 };
 
 using PaymentMap = std::map<ChunkAddress, StoredPayment>;
@@ -66,8 +67,14 @@ Result<BatchOutcome> charge_batch(Connection& connection, const PaymentBatch& ba
 Result<std::vector<Payment>> recover_payments(Connection& connection,
                                               std::span<const Payment> payments);
 
+Result<int64_t> count_payments(Connection& connection);
+// Returns the first `limit` payments in `range` whose address exceeds `after_address`.
+Result<std::vector<StoredPayment>> list_payments(Connection& connection, AddressRange range,
+                                                 const std::string& after_address, size_t limit);
+
 // Returns the payments in one of about payment_count equal ranges of the address space, which
 // `random_position` selects. Every payment is thus equally likely, at a cost that is constant.
-Result<std::vector<Payment>> sample_payments(Connection& connection, Position random_position);
+Result<std::vector<StoredPayment>> sample_payments(Connection& connection,
+                                                   Position random_position);
 
 }  // namespace larkspur::accounting

@@ -12,11 +12,13 @@ Result<std::optional<wire::Payout>> find_payout(Connection& connection,
   RETURN_IF_ERROR(validate_payout_reference(reference));
   ASSIGN_OR_RETURN(
       const auto row,
-      connection.find_row("SELECT number, total_amount FROM payouts WHERE reference = $1",
-                          {reference}));
+      connection.find_row(
+          "SELECT number, total_amount, reference FROM payouts WHERE lower(reference) = lower($1) "
+          "ORDER BY reference = $1 DESC",
+          {reference}));
   if (!row) return std::nullopt;
   wire::Payout payout;
-  payout.set_reference(reference);
+  payout.set_reference((*row)[2].get_text());
   payout.set_number((*row)[0].get_integer());
   payout.set_total_amount((*row)[1].get_integer());
   return payout;
@@ -50,26 +52,35 @@ Result<int64_t> get_last_number(Connection& connection, int64_t last_exported_nu
                     last_exported_number, number);
 }
 
+wire::PayoutItem make_item(const std::string& account, int64_t amount, const std::string& label) {
+  wire::PayoutItem item;
+  item.set_account(account);
+  item.set_amount(amount);
+  item.set_label(label);
+  return item;
+}
+
 Result<wire::Payout> create_payout(Connection& connection, const wire::RecordPayoutRequest& request,
-                                   int64_t unix_time_s) {
+                                   const Currency& currency, int64_t unix_time_s) {
   ASSIGN_OR_RETURN(const int64_t last_number,
                    get_last_number(connection, request.last_exported_number()));
-  ASSIGN_OR_RETURN(const auto rows,
-                   connection.query_rows("SELECT account, balance, unpaid_earnings FROM accounts "
-                                         "WHERE is_frozen = 0 AND balance >= $1 "
-                                         "AND unpaid_earnings >= $1 ORDER BY account",
-                                         {std::max<int64_t>(request.min_amount(), 1)}));
   wire::Payout payout;
   payout.set_reference(request.reference());
   std::vector<Transfer> transfers;
-  for (const sql::Row& row : rows) {
-    const Amount amount{std::min(row[1].get_integer(), row[2].get_integer())};
-    transfers.push_back(
-        make_payout_transfer(row[0].get_text(), amount, request.reference(), unix_time_s));
-    payout.set_total_amount(payout.total_amount() + amount.value);
+  wire::PreviewPayoutRequest preview;
+  preview.set_min_amount(request.min_amount());
+  while (true) {
+    ASSIGN_OR_RETURN(const auto page, preview_payout(connection, preview, currency));
+    if (page.items().empty()) break;
+    for (const wire::PayoutItem& item : page.items()) {
+      transfers.push_back(
+          make_payout_transfer(item.account(), {item.amount()}, request.reference(), unix_time_s));
+      payout.set_total_amount(payout.total_amount() + item.amount());
+    }
+    preview.set_after_account(transfers.back().debit_account);
   }
-  // An export without rows cannot state a number, which a restore would then miss.
-  payout.set_number(transfers.empty() ? 0 : last_number + 1);
+  if (transfers.empty()) return payout;
+  payout.set_number(last_number + 1);
   RETURN_IF_ERROR(post_transfers(connection, transfers));
   RETURN_IF_ERROR(insert_payout(connection, payout));
   return payout;
@@ -121,14 +132,33 @@ Result<Amount> import_item(Connection& connection, const wire::Payout& payout,
 
 }  // namespace
 
+Result<wire::PreviewPayoutResponse> preview_payout(Connection& connection,
+                                                   const wire::PreviewPayoutRequest& request,
+                                                   const Currency& currency) {
+  const int64_t cent = currency.code.empty() ? 1 : std::max<int64_t>(currency.unit_count / 100, 1);
+  constexpr std::string_view kQuery = R"(
+    SELECT account, balance / $1 * $1, unpaid_earnings / $1 * $1, label FROM accounts
+    WHERE is_frozen = 0 AND balance / $1 * $1 >= $2 AND unpaid_earnings / $1 * $1 >= $2
+      AND account > $3 ORDER BY account LIMIT $4)";
+  ASSIGN_OR_RETURN(const auto rows,
+                   connection.query_rows(kQuery, {cent, std::max<int64_t>(request.min_amount(), 1),
+                                                  request.after_account(), kPageSize}));
+  wire::PreviewPayoutResponse response;
+  for (const sql::Row& row : rows) {
+    const int64_t amount = std::min(row[1].get_integer(), row[2].get_integer());
+    *response.add_items() = make_item(row[0].get_text(), amount, row[3].get_text());
+  }
+  return response;
+}
+
 Result<wire::RecordPayoutResponse> record_payout(Connection& connection,
                                                  const wire::RecordPayoutRequest& request,
-                                                 int64_t unix_time_s) {
+                                                 const Currency& currency, int64_t unix_time_s) {
   ASSIGN_OR_RETURN(auto payout, find_payout(connection, request.reference()));
   wire::RecordPayoutResponse response;
   response.set_is_new(!payout);
   if (!payout) {
-    ASSIGN_OR_RETURN(payout, create_payout(connection, request, unix_time_s));
+    ASSIGN_OR_RETURN(payout, create_payout(connection, request, currency, unix_time_s));
   }
   *response.mutable_payout() = *payout;
   return response;
@@ -136,16 +166,16 @@ Result<wire::RecordPayoutResponse> record_payout(Connection& connection,
 
 Result<wire::ListPayoutItemsResponse> list_payout_items(
     Connection& connection, const wire::ListPayoutItemsRequest& request) {
-  ASSIGN_OR_RETURN(const auto rows, connection.query_rows(
-                                        "SELECT debit_account, amount FROM journal "
-                                        "WHERE kind = 'payout' AND reference = $1 "
-                                        "AND debit_account > $2 ORDER BY debit_account LIMIT $3",
-                                        {request.reference(), request.after_account(), kPageSize}));
+  constexpr std::string_view kQuery = R"(
+    SELECT debit_account, amount, (SELECT label FROM accounts WHERE account = debit_account)
+    FROM journal WHERE kind = 'payout' AND reference = $1 AND debit_account > $2
+    ORDER BY debit_account LIMIT $3)";
+  ASSIGN_OR_RETURN(
+      const auto rows,
+      connection.query_rows(kQuery, {request.reference(), request.after_account(), kPageSize}));
   wire::ListPayoutItemsResponse response;
   for (const sql::Row& row : rows) {
-    wire::PayoutItem& item = *response.add_items();
-    item.set_account(row[0].get_text());
-    item.set_amount(row[1].get_integer());
+    *response.add_items() = make_item(row[0].get_text(), row[1].get_integer(), row[2].get_text());
   }
   return response;
 }

@@ -1,15 +1,22 @@
 #pragma once
 
 #include "ledger/accounting/accounts.hpp"
+#include "protocol/currency.hpp"
 
 namespace larkspur::accounting {
 
-// Pays out the unpaid earnings of every account that is not frozen and is owed at least min_amount,
-// as far as its balance covers them. A known reference only returns its payout. Fails with
-// kPermissionDenied until a restore is finished.
+// Lists the unpaid earnings of every account that is not frozen and is owed at least min_amount, as
+// far as its balance covers them. With a currency they are rounded down to whole cents, which is
+// what a bank can send.
+Result<wire::PreviewPayoutResponse> preview_payout(Connection& connection,
+                                                   const wire::PreviewPayoutRequest& request,
+                                                   const Currency& currency);
+
+// Pays out what preview_payout lists. A known reference only returns its payout, and a payout
+// without items is not recorded. Fails with kPermissionDenied until a restore is finished.
 Result<wire::RecordPayoutResponse> record_payout(Connection& connection,
                                                  const wire::RecordPayoutRequest& request,
-                                                 int64_t unix_time_s);
+                                                 const Currency& currency, int64_t unix_time_s);
 
 Result<wire::ListPayoutItemsResponse> list_payout_items(
     Connection& connection, const wire::ListPayoutItemsRequest& request);

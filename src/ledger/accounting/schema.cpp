@@ -148,7 +148,6 @@ constexpr std::array kVersion2Statements = {
     "DROP INDEX journal_reversals",
     "CREATE INDEX journal_withdrawals ON journal (debit_account, amount) WHERE kind <> 'payment'",
     "CREATE INDEX nodes_payout_accounts ON nodes (payout_account)",
-    "CREATE INDEX nodes_invitations ON nodes (invitation_id)",
     "CREATE INDEX sanctions_nodes ON sanctions (node_id, sequence)",
     "CREATE INDEX open_challenges_due ON open_challenges (due_unix_time_s)",
 };
@@ -217,6 +216,9 @@ Result<> create_books(Connection& connection, const NetworkId& network_id) {
 
 Result<> check_format_version(int64_t version) {
   if (version >= 1 && version <= kFormatVersion) return {};
+  if (version == kIncompleteCopyVersion) {
+    return make_error(ErrorCode::kNotInitialized, "the restore was interrupted; repeat it");
+  }
   return make_error(ErrorCode::kUnsupportedVersion,
                     "the books have format version {}, but this program reads version {}", version,
                     kFormatVersion);

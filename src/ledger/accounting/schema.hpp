@@ -17,6 +17,8 @@ using sql::Connection;
 inline constexpr int kPageSize = 1000;
 
 inline constexpr int64_t kFormatVersion = 2;
+// Marks a copy that is still being written. No release serves it.
+inline constexpr int64_t kIncompleteCopyVersion = -1;
 
 // Returns the names of the tables that the books have in their format version.
 Result<std::vector<std::string_view>> list_tables(Connection& connection);

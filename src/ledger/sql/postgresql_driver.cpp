@@ -24,10 +24,13 @@ constexpr int kBinaryFormat = 1;
 
 // Returns 1 if a failover could lose the WAL before $1. A server without any standby has no
 // failover. An asynchronous standby, or the slot of a disconnected one, could be promoted.
-// pg_basebackup is no standby, but the name * in synchronous_standby_names lets it confirm commits.
+// pg_basebackup, pg_receivewal and logical subscribers cannot be, although the name * in
+// synchronous_standby_names lets them confirm commits. The first two replay nothing.
 constexpr std::string_view kReplicationQuery = R"(
-  WITH standbys AS (SELECT sync_state, flush_lsn FROM pg_stat_replication
-                    WHERE application_name <> 'pg_basebackup')
+  WITH standbys AS (
+    SELECT sync_state, flush_lsn FROM pg_stat_replication
+    WHERE replay_lsn IS NOT NULL AND NOT EXISTS (
+      SELECT FROM pg_replication_slots WHERE slot_type = 'logical' AND active_pid = pid))
   SELECT COUNT(*)
   WHERE NOT EXISTS (SELECT FROM standbys
                     WHERE sync_state IN ('sync', 'quorum') AND flush_lsn >= CAST($1 AS pg_lsn))

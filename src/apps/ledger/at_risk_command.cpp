@@ -1,0 +1,140 @@
+#include <deque>
+#include <map>
+
+#include "apps/ledger/admin_client.hpp"
+#include "apps/ledger/commands.hpp"
+#include "apps/ledger/formatting.hpp"
+
+namespace larkspur::ledger_app {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr size_t kRangeCount = 256;
+constexpr size_t kConcurrency = 16;
+constexpr size_t kMaxListedChunkCount = 100'000;
+
+struct AtRiskOptions {
+  std::optional<uint32_t> min_copy_count;
+  Duration max_duration = 5min;
+};
+
+struct PayerRisk {
+  int64_t chunk_count = 0;
+  int64_t missing_count = 0;
+  int64_t unsent_count = 0;
+  uint32_t fewest_copy_count = std::numeric_limits<uint32_t>::max();
+  // The payment times tell the payer which uploads to verify.
+  int64_t first_unix_time_s = std::numeric_limits<int64_t>::max();
+  int64_t last_unix_time_s = 0;
+
+  void add_chunk(const wire::ChunkAtRisk& chunk) {
+    first_unix_time_s = std::min(first_unix_time_s, chunk.payment_unix_time_s());
+    last_unix_time_s = std::max(last_unix_time_s, chunk.payment_unix_time_s());
+    ++(chunk.is_unsent() ? unsent_count : chunk_count);
+    if (chunk.is_unsent()) return;
+    if (chunk.copy_count() == 0) ++missing_count;
+    fewest_copy_count = std::min(fewest_copy_count, chunk.copy_count());
+  }
+};
+
+struct RiskReport {
+  PayerRisk total;
+  std::map<std::string, PayerRisk> payers;
+  Json chunks = Json::array();
+  int64_t checked_chunk_count = 0;
+  bool is_complete = false;
+
+  void add_page(const wire::ListAtRiskResponse& page) {
+    checked_chunk_count += page.checked_chunk_count();
+    for (const wire::ChunkAtRisk& chunk : page.items()) {
+      total.add_chunk(chunk);
+      payers[chunk.payer()].add_chunk(chunk);
+      if (chunk.is_unsent() || chunks.size() == kMaxListedChunkCount) continue;
+      chunks.push_back({{"address", encode_hex(chunk.address())},
+                        {"payer", chunk.payer()},
+                        {"copy_count", chunk.copy_count()}});
+    }
+  }
+};
+
+// Takes one page from each range in turn, so that a scan that ends early has covered all sections.
+Result<RiskReport> scan_payments(AdminClient& client, uint32_t min_copy_count,
+                                 Duration max_duration) {
+  std::deque<wire::ListAtRiskRequest> queue(kRangeCount);
+  for (uint32_t index = 0; index < kRangeCount; ++index) {
+    queue[index].set_first_byte(index);
+    queue[index].set_min_copy_count(min_copy_count);
+  }
+  queue.front().set_awaits_census(true);
+  RiskReport report;
+  for (const auto deadline = Clock::now() + max_duration;
+       !queue.empty() && Clock::now() < deadline;) {
+    const size_t count = queue.front().awaits_census() ? 1 : std::min(queue.size(), kConcurrency);
+    const std::vector requests(queue.begin(), queue.begin() + static_cast<ptrdiff_t>(count));
+    for (const auto& response : client.call_concurrently(requests)) {
+      ASSIGN_OR_RETURN(const wire::ListAtRiskResponse page, response);
+      report.add_page(page);
+      queue.front().clear_awaits_census();
+      queue.front().set_after_address(page.last_address());
+      if (!page.last_address().empty()) queue.push_back(queue.front());
+      queue.pop_front();
+    }
+  }
+  report.is_complete = queue.empty();
+  return report;
+}
+
+Result<Json> describe_payers(AdminClient& client, const RiskReport& report) {
+  ASSIGN_OR_RETURN(const auto accounts, client.list_accounts());
+  Json rows = Json::array();
+  for (const wire::AccountSummary& account : accounts) {
+    const auto found = report.payers.find(account.account());
+    if (found == report.payers.end()) continue;
+    const PayerRisk& risk = found->second;
+    rows.push_back(
+        {{"account", account.account()},
+         {"at_risk_count", risk.chunk_count},
+         {"missing_count", risk.missing_count},
+         {"unsent_count", risk.unsent_count},
+         {"fewest_copy_count", risk.chunk_count > 0 ? Json(risk.fewest_copy_count) : Json()},
+         {"first_paid", format_unix_time(risk.first_unix_time_s)},
+         {"last_paid", format_unix_time(risk.last_unix_time_s)},
+         {"label", account.label()}});
+  }
+  return rows;
+}
+
+Result<CommandOutput> run_at_risk(const AdminOptions& admin, const AtRiskOptions& options) {
+  ASSIGN_OR_RETURN(const auto client, AdminClient::create(admin));
+  const uint32_t min_copy_count =
+      options.min_copy_count.value_or(client->get_network().parameters.group_size);
+  ASSIGN_OR_RETURN(RiskReport report, scan_payments(*client, min_copy_count, options.max_duration));
+  ASSIGN_OR_RETURN(const Json payers, describe_payers(*client, report));
+  CommandOutput output = make_record_output({{"checked_chunk_count", report.checked_chunk_count},
+                                             {"is_complete", report.is_complete},
+                                             {"min_copy_count", min_copy_count},
+                                             {"at_risk_count", report.total.chunk_count},
+                                             {"missing_count", report.total.missing_count},
+                                             {"unsent_count", report.total.unsent_count}});
+  output.json["payers"] = payers;
+  output.json["chunks"] = std::move(report.chunks);
+  if (!payers.empty()) output.text += "\n" + make_table_output("payers", payers).text;
+  return output;
+}
+
+}  // namespace
+
+void add_at_risk_command(CommandLine& command_line) {
+  const auto [command, options] = command_line.add_command(
+      "at-risk", "Find the chunks that have too few reachable copies now, and their payers",
+      "--min-copies 3", run_at_risk);
+  command
+      .add_option("--min-copies", options.min_copy_count,
+                  "A chunk with fewer copies is at risk (default: group_size)")
+      ->check(CLI::Range(1, 16));
+  add_duration_option(command, "--max-duration", options.max_duration,
+                      "Report the chunks that are checked by then (default: 5m)");
+}
+
+}  // namespace larkspur::ledger_app

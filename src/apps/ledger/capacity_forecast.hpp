@@ -1,0 +1,24 @@
+#pragma once
+
+#include <optional>
+
+#include "protocol/network_config.hpp"
+#include "wire/admin.pb.h"
+
+namespace larkspur::ledger_app {
+
+// Nothing expires, so the disks fill and the price rises unless capacity is added.
+struct CapacityForecast {
+  double days_until_full = 0;
+  double days_until_price_cap = 0;     // Until the price passes the clients' default --max-price.
+  int64_t missing_capacity_bytes = 0;  // To add, so that this does not happen within a year.
+};
+
+// Assumes that payments continue at the recent rate, for chunks of the mean size so far, and that
+// all disks fill evenly. Surplus copies give way, so they do not count. Returns nothing without
+// recent payments or stored chunks.
+std::optional<CapacityForecast> forecast_capacity(const wire::BooksStatus& books,
+                                                  const wire::Census& census,
+                                                  const NetworkParameters& parameters);
+
+}  // namespace larkspur::ledger_app

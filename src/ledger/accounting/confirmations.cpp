@@ -1,0 +1,31 @@
+#include "ledger/accounting/confirmations.hpp"
+
+namespace larkspur::accounting {
+
+Result<std::vector<UnconfirmedPayment>> list_unconfirmed(Connection& connection,
+                                                         const UnconfirmedPayment& after,
+                                                         size_t limit) {
+  ASSIGN_OR_RETURN(
+      const auto rows,
+      connection.query_rows("SELECT journal_id, address FROM unconfirmed_payments "
+                            "WHERE (journal_id, address) > ($1, $2) ORDER BY 1, 2 LIMIT $3",
+                            {after.journal_id, after.address, limit}));
+  std::vector<UnconfirmedPayment> payments;
+  payments.reserve(rows.size());
+  for (const sql::Row& row : rows) {
+    payments.push_back({row[0].get_integer(), row[1].get_id<ChunkAddress>()});
+  }
+  return payments;
+}
+
+Result<> confirm_payments(Connection& connection, std::span<const UnconfirmedPayment> payments) {
+  std::vector<sql::Row> rows;
+  for (const auto& [journal_id, address] : payments) rows.push_back({journal_id, address});
+  // SQLite uses the primary key for a subquery, but not for a bare VALUES list.
+  return connection.insert_rows(
+      "DELETE FROM unconfirmed_payments "
+      "WHERE (journal_id, address) IN (SELECT column1, column2 FROM (VALUES {}) AS confirmed)",
+      rows);
+}
+
+}  // namespace larkspur::accounting

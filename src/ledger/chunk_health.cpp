@@ -1,0 +1,122 @@
+#include "ledger/chunk_health.hpp"
+
+#include "ledger/accounting/confirmations.hpp"
+#include "ledger/accounting/payments.hpp"
+#include "ledger/copy_counter.hpp"
+
+namespace larkspur::ledger {
+namespace {
+
+using accounting::StoredPayment;
+using accounting::UnconfirmedPayment;
+
+// Large, so that one request to a node covers several chunks even among 30,000 nodes.
+constexpr size_t kConfirmationPageSize = 256 * kKiB;
+// Small, so that payments do not wait for the write lock.
+constexpr size_t kConfirmationBatchSize = 2048;
+// The sample consists of runs of consecutive addresses.
+constexpr size_t kRunCount = 512;
+constexpr size_t kRunLength = 4;
+constexpr size_t kAtRiskPageSize = 3072;
+static_assert(kAtRiskPageSize * 160 <= kMaxBodySize);
+
+template <typename Item>
+std::vector<ChunkAddress> list_addresses(const std::vector<Item>& items) {
+  std::vector<ChunkAddress> addresses(items.size());
+  std::ranges::transform(items, addresses.begin(), &Item::address);
+  return addresses;
+}
+
+// Draws one run from each of kRunCount equal ranges, so that the sample covers every section.
+Result<std::vector<StoredPayment>> draw_sample(sql::Connection& connection, uint64_t seed) {
+  ASSIGN_OR_RETURN(const uint64_t payment_count, accounting::count_payments(connection));
+  if (payment_count <= kRunCount * kRunLength) {
+    return accounting::list_payments(connection, {}, "", payment_count);
+  }
+  constexpr int kStratumPrefixLength = std::countr_zero(kRunCount);
+  const int prefix_length = static_cast<int>(std::bit_width(payment_count / kRunLength)) - 1;
+  SeededRandom random(seed);
+  std::vector<StoredPayment> sample;
+  for (Position stratum = 0; stratum < kRunCount; ++stratum) {
+    const Position position =
+        std::rotr(random() << kStratumPrefixLength | stratum, kStratumPrefixLength);
+    ASSIGN_OR_RETURN(
+        const auto run,
+        accounting::list_payments(connection, AddressRange::from_prefix(position, prefix_length),
+                                  "", kRunLength));
+    sample.insert(sample.end(), run.begin(), run.end());
+  }
+  return sample;
+}
+
+bool is_unsent(const StoredPayment& payment, size_t copy_count) {
+  return copy_count == 0 && payment.unconfirmed_journal_id != 0;
+}
+
+}  // namespace
+
+Task<Result<size_t>> confirm_stored_payments(const Context& context, SnapshotPtr snapshot) {
+  const CopySearch search{.max_node_count = context.get_parameters().group_size};
+  size_t confirmed_count = 0;
+  for (UnconfirmedPayment cursor;;) {
+    CO_ASSIGN_OR_RETURN(
+        const auto page,
+        co_await context.read_books(accounting::list_unconfirmed, cursor, kConfirmationPageSize));
+    const auto counts = co_await count_copies(context, snapshot, list_addresses(page), search);
+    std::vector<UnconfirmedPayment> batch;
+    for (size_t index = 0; index < page.size(); ++index) {
+      if (counts[index] > 0) batch.push_back(page[index]);
+      if (batch.size() < (index + 1 < page.size() ? kConfirmationBatchSize : 1)) continue;
+      confirmed_count += batch.size();
+      CO_RETURN_IF_ERROR(
+          co_await context.write_books(accounting::confirm_payments, std::exchange(batch, {})));
+    }
+    if (page.size() < kConfirmationPageSize) co_return confirmed_count;
+    cursor = page.back();
+  }
+}
+
+Task<Result<>> sample_copy_counts(const Context& context, SnapshotPtr snapshot,
+                                  wire::Census& census) {
+  const size_t full_count = context.get_parameters().get_copy_count();
+  CO_ASSIGN_OR_RETURN(const auto sample,
+                      co_await context.read_books(draw_sample, context.random()));
+  const auto counts =
+      co_await count_copies(context, std::move(snapshot), list_addresses(sample), {full_count});
+  std::vector<int64_t> histogram(full_count + 1);
+  for (size_t index = 0; index < sample.size(); ++index) {
+    if (is_unsent(sample[index], counts[index])) {
+      census.set_unsent_count(census.unsent_count() + 1);
+    } else {
+      ++histogram[std::min(counts[index], full_count)];
+    }
+  }
+  census.mutable_copy_histogram()->Assign(histogram.begin(), histogram.end());
+  co_return {};
+}
+
+Task<Result<wire::ListAtRiskResponse>> list_chunks_at_risk(const Context& context,
+                                                           SnapshotPtr snapshot,
+                                                           wire::ListAtRiskRequest request) {
+  const AddressRange range{Position{request.first_byte()} << 56, 8};
+  CO_ASSIGN_OR_RETURN(const auto page,
+                      co_await context.read_books(accounting::list_payments, range,
+                                                  request.after_address(), kAtRiskPageSize));
+  const auto counts = co_await count_copies(context, std::move(snapshot), list_addresses(page),
+                                            {request.min_copy_count()});
+  wire::ListAtRiskResponse response;
+  response.set_checked_chunk_count(std::ssize(page));
+  if (page.size() == kAtRiskPageSize) response.set_last_address(page.back().address.to_bytes());
+  for (size_t index = 0; index < page.size(); ++index) {
+    if (counts[index] >= request.min_copy_count()) continue;
+    wire::ChunkAtRisk& item = *response.add_items();
+    item.set_address(page[index].address.to_bytes());
+    item.set_payer(page[index].payer.to_text());
+    item.set_payment_unix_time_s(page[index].unix_time_s);
+    item.set_copy_count(counts[index]);
+    item.set_is_unsent(is_unsent(page[index], counts[index]));
+  }
+  co_return response;
+}
+
+}  // namespace larkspur::ledger

@@ -1,0 +1,82 @@
+#include "ledger/network_fixture.hpp"
+
+namespace larkspur::ledger {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr int kChunkCount = 40;
+
+class HealthTest : public NetworkTest {
+ protected:
+  HealthTest() {
+    start_nodes(7);
+    upload_file("clip", kChunkCount);
+    world.run_for(30s);
+  }
+
+  std::vector<wire::ChunkAtRisk> list_at_risk() {
+    std::vector<wire::ChunkAtRisk> chunks;
+    wire::ListAtRiskRequest request;
+    request.set_min_copy_count(5);
+    for (int first_byte = 0; first_byte < 256; ++first_byte) {
+      request.set_first_byte(first_byte);
+      request.set_awaits_census(first_byte == 0);
+      const auto page = call(administrator, request, {.timeout = 5min}).value();
+      chunks.insert(chunks.end(), page.items().begin(), page.items().end());
+    }
+    return chunks;
+  }
+};
+
+TEST_F(HealthTest, LastCopyIsUnderReplicated) {
+  EXPECT_THAT(list_at_risk(), testing::IsEmpty());
+  const NodeId departed_id = hosts.back().identity.id;
+  EXPECT_EQ(get_summary(departed_id).state(), "active");
+  while (hosts.size() > 1) hosts.pop_back();
+  world.run_for(4min);
+
+  const auto status = get_status();
+  EXPECT_THAT(status.census().copy_histogram(), ElementsAre(0, kChunkCount, 0, 0, 0, 0, 0, 0));
+  EXPECT_GT(status.books().under_replicated_count(), 0);
+  EXPECT_EQ(status.books().under_replicated_count(), status.books().sampled_chunk_count());
+  const auto chunks = list_at_risk();
+  ASSERT_EQ(chunks.size(), kChunkCount);
+  EXPECT_EQ(chunks.front().copy_count(), 1);
+  EXPECT_EQ(chunks.front().payer(), AccountId{user.account_key.public_key}.to_text());
+  EXPECT_EQ(get_summary(departed_id).state(), "offline");
+  EXPECT_GT(get_summary(departed_id).last_seen_unix_time_s(), 0);
+}
+
+TEST_F(HealthTest, ChunkThatWasNeverSentIsNotMissingAndFailsNobody) {
+  ASSERT_EQ(call(payer, make_batch(100)).value().balance(), kBalance - 100 * 300);
+  world.run_for(3min);
+  const auto status = get_status();
+  EXPECT_GT(status.books().sampled_chunk_count(), 0);
+  EXPECT_EQ(status.books().missing_count(), 0);
+  EXPECT_EQ(status.census().unsent_count(), 100);
+  EXPECT_THAT(status.census().copy_histogram(), ElementsAre(0, 0, 0, 0, 0, 0, 0, kChunkCount));
+  EXPECT_EQ(get_earnings(hosts.front()).failed_audit_count(), 0);
+}
+
+TEST_F(HealthTest, ChunkThatAllHoldersLostIsMissing) {
+  for (sim::NodeHost& host : hosts) host.kill_node();
+  for (sim::NodeHost& host : hosts) {
+    host.host.disk.content = {};
+    host.start_node();
+  }
+  world.run_for(4min);
+  const auto status = get_status();
+  EXPECT_GT(status.books().missing_count(), 0);
+  EXPECT_EQ(status.census().copy_histogram(0), kChunkCount);
+}
+
+TEST_F(HealthTest, BusyNodeFailsAudits) {
+  start_dishonest_node(dishonest::Behavior::kEndlessBusy);
+  world.run_for(4min);
+  EXPECT_GT(get_earnings(hosts.back()).failed_audit_count(), 0);
+  EXPECT_THAT(get_summary(hosts.back().identity.id).recent_audits(), testing::StartsWith("FFF"));
+}
+
+}  // namespace
+}  // namespace larkspur::ledger

@@ -1,0 +1,109 @@
+#include "ledger/network_publisher.hpp"
+
+#include "core/async.hpp"
+#include "ledger/accounting/network_files.hpp"
+
+namespace larkspur::ledger {
+namespace {
+
+constexpr Duration kPollInterval = 5s;
+constexpr Duration kNodeTimeout = 5s;
+
+Result<> replace_endpoints(const google::protobuf::RepeatedPtrField<std::string>& texts,
+                           std::vector<HostPort>& endpoints) {
+  if (!texts.empty()) endpoints.clear();
+  for (const std::string& text : texts) {
+    ASSIGN_OR_RETURN(endpoints.emplace_back(), HostPort::from_text(text));
+  }
+  return {};
+}
+
+Result<NetworkConfig> apply_request(const NetworkConfig& current,
+                                    const wire::PublishNetworkRequest& request) {
+  NetworkConfig changed = current;
+  RETURN_IF_ERROR(replace_endpoints(request.ledger_endpoints(), changed.ledger_endpoints));
+  RETURN_IF_ERROR(replace_endpoints(request.bootstrap_endpoints(), changed.bootstrap_endpoints));
+  for (const std::string& assignment : request.assignments()) {
+    RETURN_IF_ERROR(changed.parameters.apply_assignment(assignment));
+  }
+  RETURN_IF_ERROR(changed.parameters.validate());
+  RETURN_IF_ERROR(current.parameters.check_successor(changed.parameters));
+  return changed;
+}
+
+}  // namespace
+
+NetworkPublisher::NetworkPublisher(const Context& context, RpcServer& server,
+                                   NetworkFileExchange& files, Census& census)
+    : context_(context), files_(files), census_(census) {
+  files.serve_requests(server);
+  server.add_method(this, &NetworkPublisher::publish_network);
+}
+
+Task<> NetworkPublisher::follow_books() {
+  while (true) {
+    std::ignore = co_await synchronize_with_books();
+    co_await sleep_for(context_.loop, kPollInterval);
+  }
+}
+
+Task<Result<wire::PublishNetworkResponse>> NetworkPublisher::publish_network(
+    const wire::PublishNetworkRequest& request, IncomingRequest& /*incoming*/) {
+  // Restored books may lack a file, whose sequence number must not be used again.
+  std::ignore = co_await run_with_timeout(context_.loop, kNodeTimeout, fetch_from_nodes());
+  CO_RETURN_IF_ERROR(co_await synchronize_with_books());
+  const auto changed = apply_request(context_.network, request);
+  if (!changed) co_return make_error(ErrorCode::kInvalidArgument, "{}", changed.error().message);
+
+  wire::PublishNetworkResponse response;
+  response.set_is_new(*changed != context_.network || changed->sequence == 0);
+  response.set_file(changed->signed_json);
+  if (response.is_new()) {
+    CO_RETURN_IF_ERROR(co_await check_split(changed->parameters.section_depth));
+    response.set_file(changed->sign_successor(context_.signatures, context_.key_pair));
+    CO_RETURN_IF_ERROR(co_await context_.write_books(accounting::store_network_file,
+                                                     changed->sequence + 1, response.file()));
+    CO_RETURN_IF_ERROR(co_await synchronize_with_books());
+  }
+  census_.request_run();
+  co_return response;
+}
+
+Task<Result<>> NetworkPublisher::synchronize_with_books() {
+  const NetworkConfig& network = context_.network;
+  CO_ASSIGN_OR_RETURN(const auto stored, co_await context_.read_books(accounting::find_network_file,
+                                                                      network.sequence));
+  if (stored.value_or("") == network.signed_json) co_return {};
+  if (stored) co_return files_.adopt_file(*stored);
+  co_return co_await context_.write_books(accounting::store_network_file, network.sequence,
+                                          network.signed_json);
+}
+
+Task<Result<>> NetworkPublisher::fetch_from_nodes() {
+  CO_ASSIGN_OR_RETURN(const auto nodes,
+                      co_await context_.finder.find_nearest(
+                          context_.random(), context_.get_parameters().get_copy_count()));
+  std::vector<Task<Result<>>> exchanges;
+  exchanges.reserve(nodes.size());
+  for (const RecordPtr& node : nodes)
+    exchanges.push_back(files_.exchange_with_node(get_destination(*node)));
+  co_await gather(context_.loop, std::move(exchanges));
+  co_return {};
+}
+
+Task<Result<>> NetworkPublisher::check_split(int new_depth) {
+  const int depth = context_.get_parameters().section_depth;
+  if (new_depth == depth) co_return {};
+  if (new_depth > depth + 1) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "section_depth is {}, and rises by one step at a time", depth);
+  }
+  CO_ASSIGN_OR_RETURN(const wire::Census census, co_await census_.get_fresh_result());
+  if (census.splitting_node_count() == 0) co_return {};
+  co_return make_error(ErrorCode::kPermissionDenied,
+                       "{} nodes are still moving to section_depth {}; `larkspur-ledger status` "
+                       "shows when all are done",
+                       census.splitting_node_count(), depth);
+}
+
+}  // namespace larkspur::ledger

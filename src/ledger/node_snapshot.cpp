@@ -1,0 +1,39 @@
+#include "ledger/node_snapshot.hpp"
+
+namespace larkspur::ledger {
+namespace {
+
+constexpr size_t kMinNeighborCount = 32;
+
+Position get_id_prefix(const RecordPtr& record) { return record->id.get_prefix(); }
+
+}  // namespace
+
+NodeSnapshot::NodeSnapshot(std::vector<RecordPtr> records) : records_(std::move(records)) {
+  std::ranges::sort(records_, {}, &NodeRecord::id);
+  for (const RecordPtr& record : records_) {
+    if (!record->has_positions()) continue;
+    min_section_depth_ = std::min(min_section_depth_, get_section(*record).prefix_length);
+  }
+}
+
+RecordPtr NodeSnapshot::find_record(const NodeId& id) const {
+  const auto found = std::ranges::lower_bound(records_, id, {}, &NodeRecord::id);
+  return found != records_.end() && (*found)->id == id ? *found : nullptr;
+}
+
+std::span<const RecordPtr> NodeSnapshot::get_neighbors(Position target) const {
+  for (int depth = min_section_depth_;; --depth) {
+    const auto range = AddressRange::from_prefix(target, depth);
+    const std::span<const RecordPtr> neighbors(
+        std::ranges::lower_bound(records_, range.first, {}, get_id_prefix),
+        std::ranges::upper_bound(records_, range.get_last(), {}, get_id_prefix));
+    if (depth == 0 || neighbors.size() >= kMinNeighborCount) return neighbors;
+  }
+}
+
+bool is_splitting(const NodeRecord& record, const NetworkParameters& parameters) {
+  return record.has_positions() && get_section(record).prefix_length < parameters.section_depth;
+}
+
+}  // namespace larkspur::ledger

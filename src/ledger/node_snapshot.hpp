@@ -1,0 +1,32 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "protocol/placement.hpp"
+
+namespace larkspur::ledger {
+
+// The nodes that answered one census. Immutable, so any thread may read it.
+class NodeSnapshot {
+ public:
+  explicit NodeSnapshot(std::vector<RecordPtr> records);
+
+  std::span<const RecordPtr> get_records() const { return records_; }
+  // Returns null unless the node has answered.
+  RecordPtr find_record(const NodeId& id) const;
+  // Returns the nodes among which the holders of `target` are: those of its section, or of a wider
+  // range if the section is sparse or any node is still splitting.
+  std::span<const RecordPtr> get_neighbors(Position target) const;
+
+ private:
+  std::vector<RecordPtr> records_;  // In id order.
+  int min_section_depth_ = kMaxSectionDepth;
+};
+
+using SnapshotPtr = std::shared_ptr<const NodeSnapshot>;
+
+// Returns whether the node has not finished its move to the network's section depth.
+bool is_splitting(const NodeRecord& record, const NetworkParameters& parameters);
+
+}  // namespace larkspur::ledger

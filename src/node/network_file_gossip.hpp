@@ -1,0 +1,25 @@
+#pragma once
+
+#include "core/task_scope.hpp"
+#include "membership/membership.hpp"
+#include "rpc/network_file_exchange.hpp"
+
+namespace larkspur::node {
+
+// Serves the node's network file, and compares it periodically with that of a random peer. The
+// ledger sends a new file to every node that it reaches, so this serves those that it missed.
+class NetworkFileGossip {
+ public:
+  NetworkFileGossip(NetworkContext context, const Membership& membership,
+                    const NetworkUpdateHandler& on_update, RpcServer& server);
+
+ private:
+  Task<> exchange_periodically();
+
+  NetworkContext context_;
+  const Membership& membership_;
+  NetworkFileExchange files_;
+  TaskScope scope_;
+};
+
+}  // namespace larkspur::node

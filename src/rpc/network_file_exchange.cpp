@@ -1,0 +1,67 @@
+#include "rpc/network_file_exchange.hpp"
+
+#include <spdlog/spdlog.h>
+
+namespace larkspur {
+namespace {
+
+constexpr Duration kTimeout = 5s;
+
+}  // namespace
+
+Result<> NetworkFileExchange::adopt_file(std::string_view text) {
+  ASSIGN_OR_RETURN(const NetworkConfig update,
+                   context_.network.verify_update(text, context_.signatures));
+  if (!on_update_) return {};
+  spdlog::info("adopting network file number {}", update.sequence);
+  on_update_(update);
+  return {};
+}
+
+Task<Result<>> NetworkFileExchange::exchange_with_node(Destination destination) {
+  CO_ASSIGN_OR_RETURN(const auto reply, co_await call_rpc(context_.transport, destination,
+                                                          make_request(), {.timeout = kTimeout}));
+  if (reply.body.sequence() >= context_.network.sequence) {
+    co_return adopt_if_newer(reply.body.sequence(), reply.body.file());
+  }
+  auto request = make_request();
+  request.set_file(context_.network.signed_json);
+  CO_RETURN_IF_ERROR(
+      co_await call_rpc(context_.transport, destination, request, {.timeout = kTimeout}));
+  co_return {};
+}
+
+Task<> NetworkFileExchange::fetch_update(LedgerClient& ledger) {
+  const auto response = co_await ledger.call(make_request(), kTimeout);
+  if (response && adopt_if_newer(response->sequence(), response->file())) co_return;
+  std::vector<HostPort> hosts = context_.network.bootstrap_endpoints;
+  std::ranges::shuffle(hosts, context_.random);
+  for (const HostPort& host : hosts) {
+    const auto endpoints = co_await context_.transport.resolve_host(host);
+    for (const Endpoint& endpoint : endpoints.value_or(std::vector<Endpoint>())) {
+      if (co_await exchange_with_node({endpoint, std::nullopt})) co_return;
+    }
+  }
+}
+
+Task<Result<wire::ExchangeNetworkFileResponse>> NetworkFileExchange::answer_exchange(
+    const wire::ExchangeNetworkFileRequest& request, IncomingRequest& /*incoming*/) {
+  if (!request.file().empty())
+    CO_RETURN_IF_ERROR(adopt_if_newer(request.sequence(), request.file()));
+  wire::ExchangeNetworkFileResponse response;
+  response.set_sequence(context_.network.sequence);
+  if (request.sequence() < response.sequence()) response.set_file(context_.network.signed_json);
+  co_return response;
+}
+
+wire::ExchangeNetworkFileRequest NetworkFileExchange::make_request() const {
+  wire::ExchangeNetworkFileRequest request;
+  request.set_sequence(context_.network.sequence);
+  return request;
+}
+
+Result<> NetworkFileExchange::adopt_if_newer(uint64_t sequence, std::string_view text) {
+  return sequence > context_.network.sequence ? adopt_file(text) : Result<>();
+}
+
+}  // namespace larkspur

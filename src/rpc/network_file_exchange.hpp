@@ -1,0 +1,44 @@
+#pragma once
+
+#include <functional>
+
+#include "rpc/ledger_client.hpp"
+#include "rpc/network_context.hpp"
+
+namespace larkspur {
+
+// Receives a verified, newer network file. It must assign it to the object behind
+// NetworkContext::network before it returns, and should store it.
+using NetworkUpdateHandler = std::function<void(const NetworkConfig&)>;
+
+// One participant's part in the push-pull gossip of signed network files. Without a handler it
+// passes its file on, but adopts none.
+class NetworkFileExchange {
+ public:
+  NetworkFileExchange(NetworkContext context, NetworkUpdateHandler on_update)
+      : context_(context), on_update_(std::move(on_update)) {}
+
+  void serve_requests(RpcServer& server) {
+    server.add_method(this, &NetworkFileExchange::answer_exchange);
+  }
+
+  // Fails as NetworkConfig::verify_update does.
+  Result<> adopt_file(std::string_view text);
+
+  // After a success, both sides have the newer of their files.
+  Task<Result<>> exchange_with_node(Destination destination);
+  // Asks the ledger for a newer file, or else the bootstrap nodes, which know where it has moved.
+  Task<> fetch_update(LedgerClient& ledger);
+
+ private:
+  Task<Result<wire::ExchangeNetworkFileResponse>> answer_exchange(
+      const wire::ExchangeNetworkFileRequest& request, IncomingRequest& incoming);
+  wire::ExchangeNetworkFileRequest make_request() const;
+  // A concurrent exchange may have adopted the file since it was requested.
+  Result<> adopt_if_newer(uint64_t sequence, std::string_view text);
+
+  NetworkContext context_;
+  NetworkUpdateHandler on_update_;
+};
+
+}  // namespace larkspur

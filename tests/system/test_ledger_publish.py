@@ -1,0 +1,92 @@
+"""Running ledgers, nodes and clients adopt a published network file."""
+
+import json
+import os
+import shutil
+
+import pytest
+
+from harness.ledger import create_ledger_network
+from harness.programs import wait_until
+
+NODE_COUNT = 5
+
+
+@pytest.fixture
+def network(tmp_path):
+    with create_ledger_network(tmp_path, ledger_count=2) as ledger_network:
+        # Only the ledger's own copy is rewritten by `publish`.
+        ledger_network.network_file = shutil.copy(
+            ledger_network.network_file, tmp_path / "first.json"
+        )
+        ledger_network.start_ledgers()
+        ledger_network.add_nodes(NODE_COUNT)
+        yield ledger_network
+
+
+def wait_for_price(network, price, indexes=range(NODE_COUNT)):
+    def has_price():
+        try:
+            return all(network.fetch_node_status(index)["price"] == price for index in indexes)
+        except OSError:
+            return False
+
+    wait_until(has_price, 60, f"the nodes quote {price}")
+
+
+def test_new_price_applies_to_new_chunks_only(network):
+    client = network.create_client("client", 10**9)
+    old = client.run_command("put", "-", stdin=b"footage")
+    publish = ("publish", "--param", "price_floor=2000", "price_ceiling=9000")
+    assert [network.run_command(*publish)["sequence"] for _ in range(2)] == [1, 1]
+    wait_for_price(network, 2000)
+    status = ("status", "--connect", network.endpoints[1])
+    shutil.copy(network.network_file, network.ledger_directory / "network.json")
+    wait_until(lambda: network.run_command(*status)["network_sequence"], 60, "both ledgers have it")
+
+    new = client.run_command("put", "-", stdin=b"new footage")
+    assert new["paid_amount"] == 2000 * new["paid_chunk_count"] > 0
+    repeated = client.run_command("put", "-", stdin=b"footage")
+    assert (repeated["link"], repeated["paid_amount"]) == (old["link"], 0)
+
+    network.stop_ledgers()
+    for node in network.nodes:
+        node.stop()
+    network.nodes[0].start()
+    wait_for_price(network, 2000, [0])
+
+
+def test_node_that_was_off_learns_from_peers(network):
+    network.nodes[4].stop()
+    network.run_command("publish", "--param", "price_floor=200")
+    wait_for_price(network, 200, range(4))
+    network.stop_ledgers()
+    network.nodes[4].start()
+    wait_for_price(network, 200)
+
+
+def test_client_finds_ledger_that_has_moved(network):
+    client = network.create_client("client", 10**9)
+    network.endpoints = [network.endpoints[0].rpartition(":")[0] + ":7999"]
+    network.start_ledgers()
+    network.run_command(
+        "publish", "--connect", *network.endpoints, "--endpoint", *network.endpoints
+    )
+    assert client.run_command("put", "-", stdin=os.urandom(100))["paid_amount"] > 0
+    stored = json.loads((client.home / "network.json").read_text())
+    assert stored["ledger"]["endpoints"] == network.endpoints
+
+
+def test_older_and_forged_files_are_refused(network, tmp_path):
+    client = network.create_client("client")
+    published = network.run_command("publish", "--param", "price_floor=200")["network_file"]
+    older = shutil.copy(published, tmp_path / "older.json")
+    network.run_command("publish", "--param", "price_floor=300")
+    client.run_command("init", "--network", published)
+    forged = tmp_path / "forged.json"
+    forged.write_text(json.dumps(json.loads(older.read_text()) | {"sequence": 3}))
+    for path in (older, forged, network.network_file):
+        assert (
+            client.try_command("init", "--network", path).get_error_code() == "invalid_network_file"
+        )
+    assert json.loads((client.home / "network.json").read_text())["sequence"] == 2

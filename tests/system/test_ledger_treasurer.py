@@ -1,0 +1,102 @@
+"""Money as a treasurer handles it: currency, bank exports, labels and payout files."""
+
+import csv
+import io
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness.ledger import create_ledger_network
+from harness.programs import build_command, wait_until
+
+EURO = 1000
+ROW_COUNT = 3000
+
+
+@pytest.fixture
+def network(tmp_path):
+    parameters = {"currency": "EUR", "currency_units": EURO}
+    with create_ledger_network(tmp_path, **parameters) as ledger_network:
+        ledger_network.start_ledgers()
+        yield ledger_network
+
+
+def get_text(network, *arguments):
+    command = build_command("larkspur-ledger", "--dir", network.ledger_directory, *arguments)
+    return subprocess.check_output(command, text=True)
+
+
+def test_amounts_are_typed_and_shown_as_currency(network):
+    client, other = network.create_client("client"), network.create_client("other")
+    account = client.get_account()
+    assert "EUR 4.20" in get_text(network, "deposit", account, "EUR", "4,20", "--reference", "a")
+    assert network.run_command("deposit", account, 5, "--reference", "b")["balance"] == 4205
+    transfer = ("transfer", account, other.get_account(), "1.20 €", "--reference", "gift")
+    assert [network.run_command(*transfer)["is_new"] for _ in range(2)] == [True, False]
+    assert other.get_balance() == 1200
+
+
+def test_bank_export_is_credited_once(network, tmp_path):
+    client = network.create_client("client")
+    (account,) = network.run_command("accounts")["accounts"]
+    rows = [f'T{index};Film {account["payment_code"]};"1,50"' for index in range(ROW_COUNT)]
+    export = tmp_path / "bank.csv"
+    lines = ["Transaction ID;Text;Amount", *rows, "X;Rent;-9,00", "Y;no code;2,00"]
+    export.write_text("\r\n".join(lines), encoding="utf-8-sig")
+
+    def import_export(*arguments):
+        outcome = network.try_command("deposit", "--csv", export, *arguments)
+        assert (outcome.exit_status, outcome.output["refused_count"]) == (1, 1)
+        assert outcome.output["deposits"][-1]["row"] == len(lines)
+        return outcome.output["new_count"], client.get_balance()
+
+    assert import_export("--dry-run") == (ROW_COUNT, 0)
+    assert import_export() == (ROW_COUNT, ROW_COUNT * 1500)
+    network.run_command("reverse", "--reference", "t7")
+    assert import_export() == (0, (ROW_COUNT - 1) * 1500)
+
+
+def test_label_stays_text_in_spreadsheet(network):
+    network.run_command("label", network.create_client("client").get_account(), '=A1&"x", Åsa')
+    (row,) = csv.DictReader(io.StringIO(get_text(network, "accounts", "--csv")))
+    assert row["label"] == '\'=A1&"x", Åsa'
+
+
+def test_reference_counts_once_in_any_spelling(tmp_path):
+    with create_ledger_network(tmp_path) as network:
+        network.start_ledgers()
+        client = network.create_client("client")
+        for reference in ("bank-1", "bank-1\u00a0", "BANK-1", "bank\u20131"):
+            network.run_command("deposit", client.get_account(), 5, "--reference", reference)
+        assert client.get_balance() == 5
+
+
+def test_payout_file_with_rewritten_reference_changes_nothing(tmp_path):
+    with create_ledger_network(tmp_path, epoch_s=1, group_size=3) as network:
+        network.start_ledgers()
+        network.add_nodes(3)
+        network.create_client("client", 10**9).run_command("put", "-", stdin=os.urandom(3 << 20))
+        network.run_command("backup", tmp_path / "backup")
+
+        def has_earnings():
+            accounts = network.run_command("accounts")["accounts"]
+            return any(row["unpaid_earnings"] for row in accounts)
+
+        wait_until(has_earnings, 60, "a node earns")
+        payout = network.run_command("payout", "--reference", "2027-02")
+        original = Path(payout["file"]).read_text()
+        network.stop_ledgers()
+        for path in [Path(payout["file"]), *network.ledger_directory.glob("ledger.sqlite*")]:
+            path.unlink()
+        network.run_command("restore", tmp_path / "backup")
+        network.start_ledgers()
+
+        export = tmp_path / "2027-02.csv"
+        reconcile = ("reconcile", "--last-payout", "2027-02", export)
+        export.write_text(original.replace("2027-02", "Feb-27"))
+        assert "Feb-27" in network.try_command(*reconcile).output["error"]["message"]
+        export.write_text(original)
+        network.run_command(*reconcile)
+        assert network.run_command("payout", "--reference", "2027-02") == payout
