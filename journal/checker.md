@@ -94,9 +94,9 @@ random nodes does not work either: it also makes the survivor one of the nearest
 
 | Scenario | Finding |
 |---|---|
-| `two-homes` | Each of four uploads got two links, and the accounts paid for up to 71 chunks or more instead of 61. |
+| `two-homes` | Each of four uploads got two links, and the accounts paid for 63 to 73 chunks instead of 61. |
 | `unreachable-signers` | 9 of 12 nodes behind NAT became active after a restart. 65 of 366 chunks lacked a majority of reachable members, and 66 were not on their groups after 10 minutes. |
-| `once-full-nodes` | 50 quotes of 676 by nodes that owed under half of their capacity. |
+| `once-full-nodes` | 50 quotes were too high, such as 676 by a node that owed under half of its capacity. |
 | `absent-holders` | 18 reads repeated an unchanged progress line without a reason, some for over 50 s. |
 | `absent-holders`, `resumed-uploads` | 44 chunks had no quotes: a retry within one `put` discarded those of the payment. |
 
