@@ -81,6 +81,7 @@ is always needed, or never, shows.
 | Exemption | Options | Choice |
 |---|---|---|
 | One chunk without a healthy signer excused a failed read of its whole upload. | Map byte ranges to chunks, which needs a second manifest decoder; or use the address in the error. | The address. An error without one is undecided if any chunk could excuse it. `mass-failure` and `absent-holders` had no such case. |
+| A successful read proved every chunk, until parity could replace one. | Disable parity in tests, which tests another product; or use the inventories. | `P1.handoff` requires a reachable copy. |
 | Any corruption or full disk excused all copies of that node. | List the intact records before and after, which races with writes; or find the record at the corrupted offset. | The offset. A full disk excuses only the copies that left its list, and only if 5 others list them. |
 | Evidence came from `receipts`, which needs a link. | A new command, which the released client lacks; or copy each row from the home as it appears. | The rows. That also covers lost homes and second homes. |
 | Payments were counted by address. | Compare the ledger's tags, which trusts the mechanism under test; derive each chunk from the source, which needs a second archive writer; or count. | Count rows against the link's chunks. An unfinished upload has no link, but variant keys are public, so its stored bytes give the other addresses. All 16 variants are 120 hashes of 1 MiB per chunk, so it searches the first 4. |

@@ -41,11 +41,14 @@ def has_lost_chunk(run: Run, node: Node, address: str, held_s: float) -> bool:
 def has_live_copy(run: Run, chunk: Chunk, time_s: float) -> bool:
     """Whether a live node has the chunk, or has signed a receipt for it and should have it."""
     return any(_list_live_signers(run, chunk, time_s, time_s)) or any(
-        node.is_alive_throughout(time_s, time_s)
-        and run.observations.nodes[node.name].holds_chunk(chunk.address, time_s)
-        and not node.is_copy_corrupted(chunk.address, 0, time_s)
-        for node in _list_observed_holders(run, chunk.address)
+        not node.is_copy_corrupted(chunk.address, 0, time_s)
+        for node in _list_live_holders(run, chunk.address, time_s)
     )
+
+
+def has_reachable_copy(run: Run, address: str, time_s: float) -> bool:
+    holders = _list_live_holders(run, address, time_s)
+    return any(node.conditions.get_value(time_s).is_reachable for node in holders)
 
 
 def must_be_readable(run: Run, chunk: Chunk, begin_s: float, end_s: float, graces: Graces) -> bool:
@@ -79,6 +82,15 @@ def _list_live_signers(run: Run, chunk: Chunk, begin_s: float, end_s: float) -> 
             is_removed = is_copy_removed(run, node, chunk.address, chunk.earliest_s, end_s)
             if node.is_alive_throughout(begin_s, end_s) and not is_removed:
                 yield node
+
+
+def _list_live_holders(run: Run, address: str, time_s: float) -> Iterator[Node]:
+    return (
+        node
+        for node in _list_observed_holders(run, address)
+        if node.is_alive_throughout(time_s, time_s)
+        and run.observations.nodes[node.name].holds_chunk(address, time_s)
+    )
 
 
 def _list_observed_holders(run: Run, address: str) -> Iterator[Node]:

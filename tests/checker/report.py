@@ -13,6 +13,7 @@ from checker.checks import (
     recovery,
     repair,
     resources,
+    retrieval,
     saved,
 )
 from checker.grace import ALL_GRACES
@@ -30,7 +31,8 @@ CHECKS: dict[str, Callable[[Run, Verdict], None]] = {
     "P1.group": saved.check_receipt_groups,
     "P1.stored": saved.check_receipts_are_stored,
     "P1.power_loss": saved.check_power_loss,
-    "P1.retrievable": saved.check_retrievability,
+    "P1.retrievable": retrieval.check_retrievability,
+    "P1.handoff": retrieval.check_handoffs,
     "P1.deletions": saved.check_deletions,
     "P1.verified_holders": saved.check_verified_holders,
     "P1.repeated_receipts": recovery.check_repeated_receipts,

@@ -1,6 +1,5 @@
-"""P1: a saved chunk has receipts from a majority of its group, and stays retrievable."""
+"""P1: a saved chunk has receipts from a majority of its group, whose copies are real and stay."""
 
-import re
 from collections import defaultdict
 from collections.abc import Iterator
 from functools import partial
@@ -11,20 +10,18 @@ from checker.copies import (
     has_lost_chunk,
     is_copy_removed,
     is_short_of_space,
-    must_be_readable,
 )
 from checker.grace import (
     ALL_GRACES,
     CATCH_UP,
     DETECTION,
-    HANDOFF,
     PROPAGATION,
     REVOCATION,
     Graces,
 )
 from checker.ground_truth import Node
 from checker.groups import CommonView
-from checker.record import Json, describe_command, get_end_s, get_error_code
+from checker.record import Json, describe_command
 from checker.run import Run
 from checker.verdict import Verdict
 
@@ -123,39 +120,6 @@ def check_verified_holders(run: Run, verdict: Verdict) -> None:
                     not has_lost_chunk(run, node, chunk["address"], command["started"]),
                     f"{node.name} lacks {chunk['address']}: {describe_command(command)}",
                 )
-
-
-def check_retrievability(run: Run, verdict: Verdict) -> None:
-    """A read succeeds, or says `overloaded`, unless a chunk that it names has no live signer."""
-    verdict.undecided_count = sum(
-        event["client"] not in run.record.clients and event["reason"] == "run_ended"
-        for event in run.record.get_events("read_skipped")
-    )
-    for read in run.record.list_commands("get", "cat"):
-        is_final = read["client"] not in run.record.clients
-        if read["killed_by"] and not is_final:
-            continue
-        if read["exit_status"] == 0 or (get_error_code(read) == "overloaded" and not is_final):
-            verdict.case_count += 1
-        else:
-            _check_failed_read(run, verdict, read)
-
-
-def _check_failed_read(run: Run, verdict: Verdict, read: Json) -> None:
-    """Only the chunk on which the read failed can excuse it, and no other one of the upload."""
-    message = f"{read.get('stdout')} {read['stderr_tail'][-1:]}"
-    named_addresses = re.findall(r"\b[0-9a-f]{64}\b", message)
-    chunks = run.chunks_by_upload[read["upload"]]
-    suspects = [c for c in chunks if c.address in named_addresses] if named_addresses else chunks
-
-    def is_excused(graces: Graces) -> bool:
-        begin_s, end_s = read["started"], get_end_s(read)
-        return not all(must_be_readable(run, c, begin_s, end_s, graces) for c in suspects)
-
-    if not named_addresses and is_excused(ALL_GRACES):
-        verdict.undecided_count += 1
-    else:
-        verdict.require_with_grace((HANDOFF,), is_excused, describe_command(read))
 
 
 def _has_member_majority(run: Run, chunk: Chunk, evidence: Evidence, graces: Graces) -> bool:

@@ -271,6 +271,11 @@ def fail_read_beside_destroyed_chunk(record: Record, chunk_index: int = 1) -> No
     fail_final_read(record, chunk_index)
 
 
+def close_all_ports(record: Record) -> None:
+    add_fault_to_all_nodes(record, 200, "set_reachability", {"reachability": "drop"})
+    record.get_events("inventory")[-1]["t"] = 400
+
+
 def stop_answering_inventories(record: Record) -> None:
     event = record.get_events("inventory")[-1]
     nodes = {name: {"error": "timed out"} for name in event["nodes"]}
@@ -312,6 +317,7 @@ FALSIFICATIONS: list[tuple[str, Falsification]] = [
     ("P1.retrievable", fail_read_beside_destroyed_chunk),
     ("P1.power_loss", lose_store_with_power),
     ("P1.retrievable", update_command("get", exit_status=75)),
+    ("P1.handoff", close_all_ports),
     ("P1.deletions", lose_copies),
     ("P1.verified_holders", hide_missing_member),
     ("P1.catalog", update_output("catalog", entries=[])),

@@ -1,0 +1,70 @@
+"""P1: a saved chunk stays retrievable while one of its signers is alive."""
+
+import re
+from functools import partial
+
+from checker.chunks import Chunk
+from checker.copies import (
+    has_reachable_copy,
+    must_be_readable,
+)
+from checker.grace import (
+    ALL_GRACES,
+    HANDOFF,
+    Graces,
+)
+from checker.record import Json, describe_command, get_end_s, get_error_code
+from checker.run import Run
+from checker.verdict import Verdict
+
+
+def check_retrievability(run: Run, verdict: Verdict) -> None:
+    """A read succeeds, or says `overloaded`, unless a chunk that it names has no live signer."""
+    verdict.undecided_count = sum(
+        event["client"] not in run.record.clients and event["reason"] == "run_ended"
+        for event in run.record.get_events("read_skipped")
+    )
+    for read in run.record.list_commands("get", "cat"):
+        is_final = read["client"] not in run.record.clients
+        if read["killed_by"] and not is_final:
+            continue
+        if read["exit_status"] == 0 or (get_error_code(read) == "overloaded" and not is_final):
+            verdict.case_count += 1
+        else:
+            _check_failed_read(run, verdict, read)
+
+
+def check_handoffs(run: Run, verdict: Verdict) -> None:
+    """A chunk with a live signer is on a reachable node, also if parity hides it from readers."""
+    for address, chunk in run.chunks.items():
+        # Each node's inventory is read at some time of the interval before the round's end.
+        begin_s = chunk.saved_s + run.record.sampling["inventory_interval_s"]
+        rounds_s = (time_s for time_s in run.observations.round_times_s if time_s > begin_s)
+        times_s = [time_s for time_s in rounds_s if not has_reachable_copy(run, address, time_s)]
+        verdict.require_with_grace(
+            (HANDOFF,),
+            partial(_may_be_unreadable, run, chunk, times_s),
+            f"no reachable node has {chunk} at {[round(time_s) for time_s in times_s]} s",
+        )
+
+
+def _may_be_unreadable(run: Run, chunk: Chunk, times_s: list[float], graces: Graces) -> bool:
+    interval_s = run.record.sampling["inventory_interval_s"]
+    return not any(must_be_readable(run, chunk, t - interval_s, t, graces) for t in times_s)
+
+
+def _check_failed_read(run: Run, verdict: Verdict, read: Json) -> None:
+    """Only the chunk on which the read failed can excuse it, and no other one of the upload."""
+    message = f"{read.get('stdout')} {read['stderr_tail'][-1:]}"
+    named_addresses = re.findall(r"\b[0-9a-f]{64}\b", message)
+    chunks = run.chunks_by_upload[read["upload"]]
+    suspects = [c for c in chunks if c.address in named_addresses] if named_addresses else chunks
+
+    def is_excused(graces: Graces) -> bool:
+        begin_s, end_s = read["started"], get_end_s(read)
+        return not all(must_be_readable(run, c, begin_s, end_s, graces) for c in suspects)
+
+    if not named_addresses and is_excused(ALL_GRACES):
+        verdict.undecided_count += 1
+    else:
+        verdict.require_with_grace((HANDOFF,), is_excused, describe_command(read))
