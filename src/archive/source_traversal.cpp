@@ -52,8 +52,9 @@ Result<> SourceTraversal::visit_root() {
   const SystemResult<fs::path> resolved = platform::resolve_path(root_);
   if (!resolved) return make_unreadable_error(root_.string(), resolved.error());
   canonical_root_ = *resolved;
-  const std::string name = resolved->filename().string();
-  return visit_entry({.path = root_.string(), .metadata = {.name = name.empty() ? "root" : name}});
+  const std::string name = platform::get_entry_name(*resolved);
+  return visit_entry(
+      {.path = root_.string(), .metadata = {.name = is_valid_name(name) ? name : "root"}});
 }
 
 Result<> SourceTraversal::visit_entry(SourceEntry entry) {

@@ -80,6 +80,9 @@ SystemResult<FileStatus> get_status(const FileHandle& file);
 SystemResult<FileStatus> get_status(const std::filesystem::path& path, FollowLink follow_link);
 // Returns the absolute path of an existing file, without symbolic links.
 SystemResult<std::filesystem::path> resolve_path(const std::filesystem::path& path);
+// Returns the last component of a resolved path. The root of a drive has its label as its name, as
+// the drive's mount point does on other systems. May be empty.
+std::string get_entry_name(const std::filesystem::path& resolved_path);
 // Returns the target with '/' as its separator.
 SystemResult<std::string> read_symbolic_link(const std::filesystem::path& path);
 

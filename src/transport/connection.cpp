@@ -33,9 +33,17 @@ void Connection::open(int descriptor, TlsRole role) {
   }
 }
 
+const Proxy* Connection::find_proxy() const {
+  const auto& proxy = context_.proxy;
+  return proxy && proxy->is_used_for(peer_endpoint_.address) ? proxy.get() : nullptr;
+}
+
 Result<> Connection::start_tls() {
   RETURN_IF_ERROR(take_socket_error(socket_->get_descriptor()));
   stream_.emplace(context_.tls, context_.buffers, socket_->get_descriptor(), role_);
+  if (const Proxy* proxy = role_ == TlsRole::kDialler ? find_proxy() : nullptr) {
+    stream_->set_tunnel({proxy->get_settings(), proxy->get_target(peer_endpoint_)});
+  }
   socket_->watch_readable();
   return role_ == TlsRole::kDialler ? continue_handshake() : Result<>();
 }

@@ -19,12 +19,14 @@ struct ConnectionContext {
   ConnectionContext(AsioLoop& event_loop, const TransportOptions& options)
       : loop(event_loop),
         limits(options.limits),
+        proxy(options.proxy),
         tls(options.key_pair, options.network_id, options.network_parameters),
         upload_limiter(event_loop, options.upload_rate_limit),
         download_limiter(event_loop, options.download_rate_limit) {}
 
   AsioLoop& loop;
   TransportLimits limits;
+  std::shared_ptr<Proxy> proxy;
   TlsContext tls;
   TlsBuffers buffers;
   RateLimiter upload_limiter;
@@ -71,6 +73,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Takes ownership of `descriptor`. TLS starts once the TCP connection is established, so a dial
   // that is refused or dropped costs no cryptography.
   void open(int descriptor, TlsRole role);
+  // Returns the proxy through which the peer is dialled, or null.
+  const Proxy* find_proxy() const;
 
   // These send from the loop, so that the frames of one iteration share a system call.
   void send_control_frame(const Frame& frame);
@@ -81,7 +85,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Result<> receive_data(IncomingMessage& message, std::string_view bytes);
 
   ConnectionContext& get_context() const { return context_; }
-  bool has_tcp_connection() const { return socket_ && is_established(socket_->get_descriptor()); }
+  bool has_tcp_connection() const {
+    return socket_ && !(stream_ && stream_->is_awaiting_tunnel()) &&
+           is_established(socket_->get_descriptor());
+  }
   // Returns how many of the sent bytes the peer's kernel has, whatever its process does.
   uint64_t count_acknowledged_bytes() const {
     return counters_.sent_bytes - count_unacknowledged_bytes(socket_->get_descriptor());

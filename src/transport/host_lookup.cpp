@@ -1,7 +1,6 @@
 #include "transport/host_lookup.hpp"
 
 #include "core/async.hpp"
-#include "transport/socket.hpp"
 
 namespace larkspur::transport {
 namespace {
@@ -10,16 +9,39 @@ constexpr Duration kHostLookupTimeout = 10s;
 
 }  // namespace
 
-Task<Result<std::vector<Endpoint>>> resolve_host(EventLoop& loop, HostPort host_port) {
-  if (const auto address = IpAddress::from_text(host_port.host)) {
-    co_return std::vector<Endpoint>{{*address, host_port.port}};
+Task<Result<std::vector<Endpoint>>> HostResolver::resolve_host(HostPort host_port) {
+  std::optional<IpAddress> address = IpAddress::from_text(host_port.host);
+  if (!address && proxy_) address = proxy_->assign_placeholder(host_port.host);
+  if (address) co_return std::vector<Endpoint>{{*address, host_port.port}};
+
+  Entry& entry = entries_[host_port];
+  const Duration age =
+      entry.lookup_time && entry.answer ? loop_.get_time() - *entry.lookup_time : Duration::max();
+  if (age >= kRefreshAge && !std::exchange(entry.is_lookup_running, true)) {
+    lookups_.spawn(refresh_entry(host_port, entry));
   }
-  auto lookup =
-      run_offloaded(loop, WorkKind::kBlockingIo, [host_port] { return look_up_host(host_port); });
-  auto endpoints = co_await run_with_timeout(loop, kHostLookupTimeout, std::move(lookup));
-  if (endpoints || endpoints.error().code != ErrorCode::kTimeout) co_return endpoints;
-  co_return make_error(ErrorCode::kConnectionFailed, "cannot resolve host '{}': {}", host_port.host,
-                       endpoints.error().message);
+  if (age >= kMaxAge) {
+    co_await wait_until(loop_, lookup_finished_, kHostLookupTimeout,
+                        [&] { return !entry.is_lookup_running; });
+  }
+  if (entry.lookup_time) co_return entry.answer;
+  co_return make_error(ErrorCode::kConnectionFailed,
+                       "cannot resolve host '{}': no name server answered within {} s",
+                       host_port.host, kHostLookupTimeout / 1s);
+}
+
+Task<> HostResolver::refresh_entry(HostPort host_port, Entry& entry) {
+  auto answer = co_await run_offloaded(loop_, WorkKind::kBlockingIo,
+                                       [lookup = lookup_, host_port] { return lookup(host_port); });
+  if (answer && proxy_) {
+    for (const Endpoint& endpoint : *answer)
+      proxy_->record_resolution(host_port.host, endpoint.address);
+  }
+  // Peers prove their keys, so an outdated address is harmless and more useful than none.
+  if (answer || !entry.lookup_time || !entry.answer) entry.answer = std::move(answer);
+  entry.lookup_time = loop_.get_time();
+  entry.is_lookup_running = false;
+  lookup_finished_.notify_all();
 }
 
 }  // namespace larkspur::transport

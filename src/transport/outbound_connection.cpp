@@ -53,7 +53,9 @@ void OutboundConnection::start_dial(std::optional<IpAddress> source_address) {
   const Duration timeout = context.limits.handshake_timeout;
   timer_.schedule(timeout, [this, timeout] { close(describe_timeout(timeout)); });
 
-  const Result<int> descriptor = open_dialling_socket(destination_.endpoint, source_address);
+  const Proxy* proxy = find_proxy();
+  const Result<int> descriptor =
+      open_dialling_socket(proxy ? proxy->get_endpoint() : destination_.endpoint, source_address);
   if (descriptor) {
     open(*descriptor, TlsRole::kDialler);
   } else {

@@ -43,12 +43,17 @@ Result<std::optional<AcceptedSocket>> accept_socket(int listening_descriptor) {
   return std::nullopt;
 }
 
-Result<int> open_dialling_socket(const Endpoint& endpoint,
-                                 std::optional<IpAddress> source_address) {
+platform::SystemResult<int> start_dial(const Endpoint& endpoint,
+                                       std::optional<IpAddress> source_address) {
   const bool has_source = source_address && source_address->is_v4() == endpoint.address.is_v4();
-  const auto socket = platform::open_dialling_socket(
+  return platform::open_dialling_socket(
       {endpoint.address.bytes, endpoint.port},
       has_source ? std::optional(source_address->bytes) : std::nullopt);
+}
+
+Result<int> open_dialling_socket(const Endpoint& endpoint,
+                                 std::optional<IpAddress> source_address) {
+  const auto socket = start_dial(endpoint, source_address);
   if (!socket) return make_socket_error(socket.error());
   return *socket;
 }
@@ -65,6 +70,16 @@ Result<> validate_source_address(const IpAddress& address) {
   return {};
 }
 
+bool is_loopback(const IpAddress& address) {
+  return address.is_v4() ? address.bytes[12] == 127 : address == IpAddress::from_text("::1");
+}
+
+bool is_unroutable(std::error_code error) {
+  using enum std::errc;
+  return is_any_of(error, {network_down, network_unreachable, host_unreachable,
+                           address_not_available, address_family_not_supported});
+}
+
 std::unexpected<Error> make_socket_error(std::error_code error) {
   using enum std::errc;
   if (error == connection_refused) {
@@ -72,8 +87,7 @@ std::unexpected<Error> make_socket_error(std::error_code error) {
   }
   if (error == timed_out) return make_error(ErrorCode::kTimeout, "connection timed out");
   const std::string text = error.message();
-  if (is_any_of(error, {network_unreachable, host_unreachable, address_not_available,
-                        address_family_not_supported})) {
+  if (is_unroutable(error)) {
     return make_error(ErrorCode::kConnectionFailed, "address is unroutable ({})", text);
   }
   if (is_any_of(error, {too_many_files_open, too_many_files_open_in_system, no_buffer_space,

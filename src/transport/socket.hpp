@@ -28,11 +28,17 @@ Result<std::optional<AcceptedSocket>> accept_socket(int listening_descriptor);
 
 // Starts to connect. The socket becomes writable when that has succeeded or failed.
 Result<int> open_dialling_socket(const Endpoint& endpoint, std::optional<IpAddress> source_address);
+// As open_dialling_socket, with the system's error.
+platform::SystemResult<int> start_dial(const Endpoint& endpoint,
+                                       std::optional<IpAddress> source_address);
 // Returns and clears the socket's pending error, such as that of a refused dial.
 Result<> take_socket_error(int descriptor);
 // Fails if `address` is not an address of this host.
 Result<> validate_source_address(const IpAddress& address);
 
+bool is_loopback(const IpAddress& address);
+// Returns whether a dial failed for lack of a route or of a local address.
+bool is_unroutable(std::error_code error);
 // Converts the error of a connect, send or receive to one of the errors of Transport::call.
 std::unexpected<Error> make_socket_error(std::error_code error);
 

@@ -4,6 +4,7 @@
 
 #include "core/check.hpp"
 #include "transport/contact_log.hpp"
+#include "transport/descriptor_budget.hpp"
 #include "transport/host_lookup.hpp"
 #include "transport/transport_thread.hpp"
 
@@ -16,8 +17,9 @@ constexpr size_t kThreadCount = 2;
 
 class ThreadedTransport final : public Transport {
  public:
-  ThreadedTransport(AsioLoop& loop, std::vector<std::unique_ptr<TransportThread>> threads)
-      : loop_(loop), threads_(std::move(threads)) {}
+  ThreadedTransport(AsioLoop& loop, std::shared_ptr<Proxy> proxy,
+                    std::vector<std::unique_ptr<TransportThread>> threads)
+      : loop_(loop), resolver_(loop, std::move(proxy)), threads_(std::move(threads)) {}
 
   Task<Result<CallResult>> call(Destination destination, MethodId method, Message request,
                                 CallOptions options) override {
@@ -27,7 +29,7 @@ class ThreadedTransport final : public Transport {
   }
 
   Task<Result<std::vector<Endpoint>>> resolve_host(HostPort host_port) override {
-    return transport::resolve_host(loop_, std::move(host_port));
+    return resolver_.resolve_host(std::move(host_port));
   }
 
   void set_handler(RequestHandler* /*handler*/) override {}
@@ -74,6 +76,7 @@ class ThreadedTransport final : public Transport {
   }
 
   AsioLoop& loop_;
+  transport::HostResolver resolver_;
   std::vector<std::unique_ptr<TransportThread>> threads_;
   // Has an entry for each node that was ever called.
   std::unordered_map<PublicKey, size_t> thread_indexes_;
@@ -95,11 +98,12 @@ Result<std::unique_ptr<Transport>> create_threaded_transport(AsioLoop& loop,
   // A divided rate limit would not be reached while one of the threads is idle.
   const bool is_rate_limited = options.upload_rate_limit || options.download_rate_limit;
   std::vector<std::unique_ptr<TransportThread>> threads(is_rate_limited ? 1 : kThreadCount);
+  transport::fit_to_descriptor_limit(options.limits);
   divide_limits(options.limits, threads.size());
   for (auto& thread : threads) {
     ASSIGN_OR_RETURN(thread, TransportThread::start(loop, options));
   }
-  return std::make_unique<ThreadedTransport>(loop, std::move(threads));
+  return std::make_unique<ThreadedTransport>(loop, options.proxy, std::move(threads));
 }
 
 }  // namespace larkspur

@@ -3,6 +3,8 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
+#include <utility>
+
 #include "core/check.hpp"
 #include "transport/socket.hpp"
 
@@ -37,6 +39,14 @@ Result<size_t> TlsStream::receive() {
 }
 
 Result<std::optional<PublicKey>> TlsStream::continue_handshake() {
+  if (tunnel_) {
+    // A TLS server waits for the client, so no bytes follow the proxy's last answer.
+    ASSIGN_OR_RETURN(const std::string request,
+                     tunnel_->process_input(std::exchange(unread_ciphertext_, {})));
+    buffers_.outgoing_ciphertext += request;
+    if (!tunnel_->is_finished()) return std::nullopt;
+    tunnel_.reset();
+  }
   // SSL_get_error reports an error that another user of OpenSSL left on this thread.
   ERR_clear_error();
   const int status = SSL_do_handshake(session_.get());

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "transport/proxy_handshake.hpp"
 #include "transport/tls_context.hpp"
 
 namespace larkspur::transport {
@@ -35,6 +36,12 @@ class TlsStream {
   TlsStream(const TlsStream&) = delete;
   TlsStream& operator=(const TlsStream&) = delete;
 
+  // Makes continue_handshake open a tunnel first.
+  void set_tunnel(ProxyHandshake handshake) {
+    tunnel_ = std::make_unique<ProxyHandshake>(std::move(handshake));
+  }
+  bool is_awaiting_tunnel() const { return tunnel_ != nullptr; }
+
   // Reads from the socket once, and returns the byte count. The end of the stream is an error.
   Result<size_t> receive();
   // Returns the peer's key once the handshake has finished. Call send() next, also after an error.
@@ -61,6 +68,7 @@ class TlsStream {
   TlsBuffers& buffers_;
   int descriptor_;
   SslPointer session_;
+  std::unique_ptr<ProxyHandshake> tunnel_;
   std::string_view unread_ciphertext_;
   std::string unsent_ciphertext_;
   size_t key_record_count_ = 0;

@@ -1,7 +1,7 @@
 #include "transport/tls_transport.hpp"
 
-#include "platform/process.hpp"
 #include "transport/connection_pool.hpp"
+#include "transport/descriptor_budget.hpp"
 #include "transport/host_lookup.hpp"
 #include "transport/listener.hpp"
 
@@ -12,7 +12,8 @@ class SocketTransport final : public TlsTransport {
  public:
   SocketTransport(AsioLoop& loop, const TransportOptions& options,
                   std::optional<int> listening_descriptor)
-      : context_(loop, options),
+      : resolver_(loop, options.proxy),
+        context_(loop, options),
         pool_(context_, options.source_address, options.on_connection_changed) {
     if (listening_descriptor) listener_.emplace(context_, *listening_descriptor);
   }
@@ -23,7 +24,7 @@ class SocketTransport final : public TlsTransport {
   }
 
   Task<Result<std::vector<Endpoint>>> resolve_host(HostPort host_port) override {
-    return transport::resolve_host(context_.loop, std::move(host_port));
+    return resolver_.resolve_host(std::move(host_port));
   }
 
   void set_handler(RequestHandler* handler) override {
@@ -46,6 +47,7 @@ class SocketTransport final : public TlsTransport {
   }
 
  private:
+  transport::HostResolver resolver_;
   transport::ConnectionContext context_;
   transport::ConnectionPool pool_;
   // Destroyed first, because running handlers have calls in the pool.
@@ -59,7 +61,7 @@ Result<std::unique_ptr<TlsTransport>> TlsTransport::create(AsioLoop& loop,
   if (options.upload_rate_limit == 0 || options.download_rate_limit == 0) {
     return make_error(ErrorCode::kInvalidArgument, "a rate limit must be above 0 bytes per second");
   }
-  platform::prepare_process();
+  transport::fit_to_descriptor_limit(options.limits);
   if (options.source_address) {
     RETURN_IF_ERROR(transport::validate_source_address(*options.source_address));
   }

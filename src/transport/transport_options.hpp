@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <memory>
 #include <optional>
 
 #include "core/endpoint.hpp"
@@ -54,6 +55,8 @@ struct TransportLimits {
 // Receives a key and the new result of Transport::is_connected for it, possibly unchanged.
 using ConnectionObserver = std::function<void(const PublicKey& key, bool is_connected)>;
 
+class Proxy;
+
 struct TransportOptions {
   KeyPair key_pair;
   NetworkId network_id;
@@ -62,6 +65,7 @@ struct TransportOptions {
   std::optional<Endpoint> listen_endpoint;
   // The source of dials to its address family. Defaults to the listen address if that is specific.
   std::optional<IpAddress> source_address;
+  std::shared_ptr<Proxy> proxy;  // Null for direct dials.
   // In bytes per second, over all connections. Control messages count, but are never delayed.
   std::optional<uint64_t> upload_rate_limit;
   std::optional<uint64_t> download_rate_limit;
@@ -74,6 +78,8 @@ inline TransportLimits TransportLimits::make_for_client(size_t nat_entry_count) 
   // those for seconds.
   const size_t connection_count = std::clamp<size_t>(nat_entry_count / 16, 256, 512);
   return {.max_outbound_connection_count = connection_count,
+          .max_inbound_connection_count = 0,
+          .max_inbound_handshake_count = 0,
           .max_concurrent_dial_count = connection_count / 2,
           .max_dial_count_per_window = nat_entry_count};
 }

@@ -1,10 +1,12 @@
-"""Resource limits and OpenSSL settings of the host give a working program or a named error."""
+"""Limits, terminals and OpenSSL settings of the host give a working program or a named error."""
 
 import os
+import subprocess
+import termios
 
 import pytest
 
-from harness.footage import MIB
+from harness.footage import MIB, write_random_file
 from harness.programs import run_json_command
 
 OPENSSL_HEADER = "openssl_conf = main\n[main]\n"
@@ -51,3 +53,34 @@ def test_client_without_room_for_its_threads_says_so(client, limit_mib):
     launcher = ("prlimit", f"--data={limit_mib * MIB}", f"--stack={8 * MIB}")
     outcome = run_json_command([*launcher, *client.build_command("put", "-")], os.urandom(MIB))
     assert (outcome.exit_status, outcome.get_error_code()) == (1, "resource_exhausted")
+
+
+def test_put_and_get_work_with_few_descriptors(client, tmp_path):
+    source = write_random_file(tmp_path / "clip", 100 * MIB)
+    launcher = ("prlimit", "--nofile=40")
+    link = run_json_command([*launcher, *client.build_command("put", source)]).require_success()[
+        "link"
+    ]
+    run_json_command(
+        [*launcher, *client.build_command("get", link, tmp_path / "copy")]
+    ).require_success()
+    assert (tmp_path / "copy").read_bytes() == source.read_bytes()
+
+
+@pytest.fixture
+def stopped_terminal():
+    """The descriptor of a terminal on which the user has typed Ctrl-S."""
+    controller, terminal = os.openpty()
+    termios.tcflow(terminal, termios.TCOOFF)
+    yield terminal
+    os.close(terminal)
+    os.close(controller)
+
+
+def test_put_finishes_while_stderr_is_blocked(client, tmp_path, stopped_terminal):
+    source = write_random_file(tmp_path / "clip", 4 * MIB)
+    command = client.build_command("put", source, "--bwlimit", "2M", "--log-level", "debug")
+    process = subprocess.run(
+        [*command, "--verify"], stdout=subprocess.PIPE, stderr=stopped_terminal, timeout=60
+    )
+    assert process.returncode == 0 and b"SAFE TO ERASE" in process.stdout

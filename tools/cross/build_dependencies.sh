@@ -25,7 +25,7 @@ install_toolchain() {
   # Debian 12's CMake does not identify zig.
   [ -x "$cross_directory/toolchain/bin/zig" ] || micromamba create --yes --quiet \
     --prefix "$cross_directory/toolchain" --channel conda-forge zig=0.15.2 'cmake=3.31'
-  mkdir -p "$prefix"/{bin,include,lib/pkgconfig,built}
+  mkdir -p "$prefix"/{bin,include,lib/pkgconfig,licenses}
   ln -sf "$cross_directory/toolchain/bin/cmake" "$prefix/bin/cmake"
   local tool
   for tool in "cc -target $zig_target -g0" "c++ -target $zig_target -g0" ar ranlib rc; do
@@ -112,6 +112,23 @@ install_package() {
       # FindProtobuf requires the full library, which nothing links.
       ln -sf libprotobuf-lite.a "$prefix/lib/libprotobuf.a"
       ;;
+    libisal)
+      # The portable C code, because the assembly supports neither zig nor Apple's processors.
+      for name in ec_base ec_base_aliases; do
+        "$prefix/bin/cc" -O3 -DGF_LARGE_TABLES -I "$2/include" -c "$2/erasure_code/$name.c" -o $name.o
+      done
+      "$prefix/bin/ar" rcs "$prefix/lib/libisal.a" ec_base*.o
+      install -D -m 644 -t "$prefix/include/isa-l" "$2"/include/{erasure_code,gf_vect_mul}.h
+      printf 'Name: libisal\nDescription:\nVersion: 2\nLibs: -L%s -lisal\n' "$prefix/lib" \
+        > "$prefix/lib/pkgconfig/libisal.pc"
+      ;;
+    zlib)
+      # zlib 1.2 takes TARGET_OS_MAC for a sign of classic Mac OS.
+      env "${tools[@]}" CFLAGS='-O2 -fno-define-target-os-macros' \
+        "$2/configure" --static --prefix="$prefix"
+      make -j "$job_count" install
+      ;;
+    abseil) install_with_cmake "$2" -DABSL_PROPAGATE_CXX_STD=ON ;;
     cli11) install_with_cmake "$2" -DCLI11_BUILD_{TESTS,EXAMPLES,DOCS}=OFF ;;
     fmtlib) install_with_cmake "$2" -DFMT_{TEST,DOC}=OFF ;;
     nlohmann-json3) install_with_cmake "$2" -DJSON_BuildTests=OFF ;;
@@ -122,11 +139,11 @@ install_package() {
 }
 
 install_toolchain
-# Only the headers of these two are used.
-for name in absl boost; do ln -sfn "/usr/include/$name" "$prefix/include/$name"; done
+# Only the headers of Boost are used.
+ln -sfn /usr/include/boost "$prefix/include/boost"
 for package in cli11 fmtlib nlohmann-json3 pugixml spdlog utf8proc xxhash protobuf sqlite3 \
-  libsodium openssl; do
-  [ -e "$prefix/built/$package" ] && continue
+  libsodium openssl libisal zlib abseil; do
+  [ -e "$prefix/licenses/$package.txt" ] && continue
   echo "Building $package for $system; the log is $prefix/$package.log"
   rm -rf "$prefix/build"
   mkdir "$prefix/build"
@@ -135,6 +152,7 @@ for package in cli11 fmtlib nlohmann-json3 pugixml spdlog utf8proc xxhash protob
     [ -d "$cross_directory/sources/$package" ] || fetch_source "$package"
     install_package "$package" "$cross_directory/sources/$package"
   ) > "$prefix/$package.log" 2>&1
-  touch "$prefix/built/$package"
+  # The archive needs the license, which also marks the package as built.
+  cp "$cross_directory/sources/$package/debian/copyright" "$prefix/licenses/$package.txt"
 done
 rm -rf "$prefix/build"

@@ -2,16 +2,30 @@
 
 #include <cstdio>
 
+#include "apps/cli/standard_error.hpp"
+
 namespace larkspur {
 namespace {
 
 constexpr int kUsageExitStatus = 2;
 constexpr int kTemporaryFailureExitStatus = 75;  // EX_TEMPFAIL of sysexits(3).
 
-void print_line(std::FILE* stream, std::string text) {
-  if (text.empty()) return;
-  if (!text.ends_with('\n')) text.push_back('\n');
-  std::fwrite(text.data(), 1, text.size(), stream);
+std::string terminate_line(std::string text) {
+  if (!text.empty() && !text.ends_with('\n')) text.push_back('\n');
+  return text;
+}
+
+void print_line(const std::string& text) {
+  const std::string line = terminate_line(text);
+  std::fwrite(line.data(), 1, line.size(), stdout);
+}
+
+// Waits for a blocked stderr only if the user could not learn of the error otherwise.
+int print_error(const Error& error, bool is_on_stdout) {
+  write_standard_error(terminate_line(format_error_line(error)));
+  const bool is_known = is_on_stdout || error.code == ErrorCode::kInterrupted;
+  flush_standard_error(is_known ? FlushWait::kUnlessBlocked : FlushWait::kUnbounded);
+  return get_exit_status(error.code);
 }
 
 }  // namespace
@@ -39,19 +53,16 @@ int print_result(Result<CommandOutput> result, bool is_json) {
   if (error) {
     output.json["error"] = format_error(*error);
   }
+  flush_standard_error();
   if (!is_json) {
-    print_line(stdout, output.text);
+    print_line(output.text);
   } else if (!output.json.is_null()) {
-    print_line(stdout, format_json(output.json));
+    print_line(format_json(output.json));
   }
   const bool is_written = std::fflush(stdout) == 0 && std::ferror(stdout) == 0;
-  if (error) {
-    print_line(stderr, format_error_line(*error));
-    return get_exit_status(error->code);
-  }
+  if (error) return print_error(*error, is_json && is_written);
   if (is_written) return EXIT_SUCCESS;
-  print_line(stderr, "error (io_error): cannot write to standard output");
-  return EXIT_FAILURE;
+  return print_error({ErrorCode::kIoError, "cannot write to standard output"}, false);
 }
 
 }  // namespace larkspur

@@ -1,13 +1,14 @@
 #include "apps/cli/program.hpp"
 
-#include <spdlog/sinks/stdout_color_sinks.h>
-#include <spdlog/spdlog.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <span>
 
 #include "apps/cli/resource_exhaustion.hpp"
+#include "apps/cli/standard_error.hpp"
 #include "core/hash.hpp"
+#include "platform/process.hpp"
 
 namespace larkspur {
 namespace {
@@ -40,13 +41,6 @@ std::vector<std::string> list_subcommand_names(const CLI::App& command) {
   return names;
 }
 
-void configure_logging(const std::string& level) {
-  spdlog::set_default_logger(std::make_shared<spdlog::logger>(
-      "", std::make_shared<spdlog::sinks::stderr_color_sink_mt>()));
-  spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %^%l%$ %v");
-  spdlog::set_level(spdlog::level::from_str(level));
-}
-
 }  // namespace
 
 Program::Program(const std::string& name, const std::string& description)
@@ -75,6 +69,7 @@ void Program::set_action(CLI::App& command, const std::string& example, Action a
 }
 
 int Program::run(int argument_count, const char* const* arguments) {
+  platform::prepare_process();
   is_json_ = has_json_flag({arguments, static_cast<size_t>(argument_count)});
   exit_on_resource_exhaustion(is_json_);
   return print_result(parse_and_run(argument_count, arguments), is_json_);

@@ -1,4 +1,15 @@
 larkspur_add_module(client_app
-  PUBLIC larkspur_archive larkspur_cli larkspur_client larkspur_devnet larkspur_gateway
+  PUBLIC larkspur_archive larkspur_cli larkspur_client larkspur_gateway
          larkspur_sqlite larkspur_transport)
 larkspur_add_program(larkspur client_app)
+
+if(LINUX)
+  target_sources(larkspur_client_app PRIVATE linux/linux_commands.cpp)
+  target_link_libraries(larkspur_client_app PRIVATE larkspur_devnet)
+else()
+  target_sources(larkspur_client_app PRIVATE other_systems/linux_commands.cpp)
+endif()
+if(WIN32)
+  # zig compiles a resource script as it links.
+  target_link_options(larkspur PRIVATE ${PROJECT_SOURCE_DIR}/src/platform/windows/larkspur.rc)
+endif()

@@ -2,6 +2,7 @@
 
 #include "apps/cli/options.hpp"
 #include "apps/client/account_commands.hpp"
+#include "apps/client/doctor.hpp"
 #include "apps/client/gateway_command.hpp"
 #include "apps/client/put.hpp"
 #include "apps/client/read_commands.hpp"
@@ -37,7 +38,7 @@ class CommandLine : public std::enable_shared_from_this<CommandLine> {
     root_
         .add_option("--home", options_.home,
                     "The directory of the secret, catalog and receipts (default: "
-                    "~/.local/share/larkspur)")
+                    "~/.local/share/larkspur on Linux)")
         ->envname("LARKSPUR_HOME")
         ->type_name("DIR");
     root_
@@ -47,6 +48,12 @@ class CommandLine : public std::enable_shared_from_this<CommandLine> {
     add_parsed_option(root_, "--bind-address", options_.bind_address, parse_ip_address,
                       "The source address of connections")
         ->type_name("IP");
+    const auto set_proxy = [this](const std::string& url) { options_.proxy_url = url; };
+    root_
+        .add_option_function<std::string>(
+            "--proxy", set_proxy,
+            "An http://, socks5:// or socks5h:// proxy; '' for none (default: ALL_PROXY)")
+        ->type_name("URL");
     root_
         .add_option("--nat-entries", options_.nat_entry_count,
                     "The most connections to open in any 2 minutes; beyond that, connected "
@@ -72,6 +79,8 @@ class CommandLine : public std::enable_shared_from_this<CommandLine> {
                     "A recovery kit or exported key of an earlier home; - is standard input")
         ->type_name("FILE");
     add_retry_option(init);
+    add_action(root_, "doctor", "Check the home and the connection, and name what is wrong", "",
+               [this] { return run(Access::kReader, run_doctor); });
 
     CLI::App& key = add_group("key", "Manage the secret", "export");
     add_action(key, "export", "Print the recovery key, which grants access to everything",

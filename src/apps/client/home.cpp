@@ -5,6 +5,7 @@
 #include "apps/client/pasted_text.hpp"
 #include "core/file.hpp"
 #include "core/random.hpp"
+#include "platform/process.hpp"
 
 namespace larkspur::client_app {
 namespace {
@@ -29,11 +30,6 @@ It uses the network file below. If you have a newer one, add --network network.j
 {})";
 constexpr size_t kMaxRecoveryKitSize = 2 * kMiB;
 
-fs::path get_environment_path(const char* name) {
-  const char* value = std::getenv(name);
-  return value == nullptr ? "" : value;
-}
-
 }  // namespace
 
 Result<NetworkConfig> read_recovery_kit_network(const fs::path& path) {
@@ -49,13 +45,11 @@ Result<NetworkConfig> read_recovery_kit_network(const fs::path& path) {
 
 Result<Home> Home::locate(const fs::path& directory) {
   if (!directory.empty()) return Home(directory);
-  if (const fs::path data = get_environment_path("XDG_DATA_HOME"); data.is_absolute()) {
+  if (const fs::path data = platform::get_user_data_directory(); !data.empty()) {
     return Home(data / "larkspur");
   }
-  if (const fs::path user = get_environment_path("HOME"); !user.empty()) {
-    return Home(user / ".local/share/larkspur");
-  }
-  return make_error(ErrorCode::kInvalidArgument, "HOME is not set; pass --home DIR");
+  return make_error(ErrorCode::kInvalidArgument,
+                    "HOME, or LOCALAPPDATA on Windows, is not set; pass --home DIR");
 }
 
 Result<> Home::initialize(const NetworkConfig& network,

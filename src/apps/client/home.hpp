@@ -14,7 +14,7 @@ Result<NetworkConfig> read_recovery_kit_network(const std::filesystem::path& pat
 // The files of a client's home directory. All methods block.
 class Home {
  public:
-  // An empty `directory` selects larkspur in the XDG data directory.
+  // An empty `directory` selects larkspur in the user's data directory.
   static Result<Home> locate(const std::filesystem::path& directory);
 
   // Creates the files that are missing, with `recovered_secret` or a new one, and updates the

@@ -1,13 +1,15 @@
 #include "apps/client/command_line.hpp"
+#include "apps/client/linux_commands.hpp"
 #include "apps/client/pasted_text.hpp"
-#include "apps/devnet/commands.hpp"
+#include "apps/client/proxy_option.hpp"
 
 int main(int argument_count, char** arguments) {
   larkspur::Program program("larkspur", "Saves footage on a Larkspur network and fetches it again");
   program.set_action(program.get_root(), "larkspur put /media/CARD_A --verify", {});
   larkspur::client_app::add_commands(program);
-  larkspur::devnet::add_commands(program);
+  larkspur::client_app::add_linux_commands(program);
   return program.run(argument_count, arguments, [](std::string_view argument) {
-    return larkspur::client_app::parse_pasted_link(argument).has_value();
+    return larkspur::client_app::parse_pasted_link(argument) ||
+           larkspur::client_app::has_proxy_password(argument);
   });
 }

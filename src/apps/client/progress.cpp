@@ -20,7 +20,7 @@ Duration get_interval(ProgressMode mode) {
 Progress::Progress(EventLoop& loop, ProgressMode mode) : loop_(loop), mode_(mode), timer_(loop) {
   start_phase("connecting");
   if (mode == ProgressMode::kNone) return;
-  printer_.emplace(stderr, mode == ProgressMode::kTerminal, kStallTimeout);
+  printer_.emplace(mode == ProgressMode::kTerminal, kStallTimeout);
   prepare_stall_line({});
   schedule_report();
 }
@@ -28,6 +28,7 @@ Progress::Progress(EventLoop& loop, ProgressMode mode) : loop_(loop), mode_(mode
 void Progress::start_phase(std::string phase, uint64_t total, ProgressUnit unit) {
   phase_ = std::move(phase);
   unit_ = unit;
+  record_step();
   total_ = total;
   completed_ = 0;
   samples_ = {{loop_.get_time(), 0}};
@@ -54,6 +55,11 @@ void Progress::print_report() {
   const double rate = update_rate();
   ProgressStatus status = get_status_();
   if (!status.delay_reason) status.delay_reason = delay_reason_;
+  if (delay_cause_) {
+    status.delay_reason = {
+        status.delay_reason ? status.delay_reason->code : ErrorCode::kNetworkUnreachable,
+        *delay_cause_};
+  }
   printer_->print_line(format_line(rate, status));
   prepare_stall_line(std::move(status));
 }

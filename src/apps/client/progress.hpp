@@ -31,13 +31,23 @@ class Progress {
 
   // `phase` is one word, such as "saving". A `total` of zero means unknown.
   void start_phase(std::string phase, uint64_t total = 0, ProgressUnit unit = ProgressUnit::kBytes);
-  void add_completed(uint64_t count) { completed_ += count; }
+  void add_completed(uint64_t count) {
+    completed_ += count;
+    record_step();
+  }
+  // Grows with each phase and each completed unit.
+  uint64_t get_step_count() const { return step_count_; }
   uint64_t get_completed() const { return completed_; }
   ProgressCallback get_callback() {
     return [this](uint64_t count) { add_completed(count); };
   }
   // Is shown unless the status has a reason of its own.
   void set_delay_reason(std::optional<Error> reason) { delay_reason_ = std::move(reason); }
+  bool is_delayed() const {
+    return phase_ == "connecting" || delay_reason_ || get_status_().delay_reason;
+  }
+  // Is shown instead of the message of any other reason, until the next step.
+  void set_delay_cause(std::optional<std::string> cause) { delay_cause_ = std::move(cause); }
 
   // Removes the line from a terminal, so that other output can follow.
   void clear_line();
@@ -49,6 +59,10 @@ class Progress {
     uint64_t completed = 0;
   };
 
+  void record_step() {
+    ++step_count_;
+    delay_cause_.reset();
+  }
   void schedule_report();
   void print_report();
   // Returns the units per second over the last seconds.
@@ -67,8 +81,10 @@ class Progress {
   ProgressUnit unit_ = ProgressUnit::kBytes;
   uint64_t total_ = 0;
   uint64_t completed_ = 0;
+  uint64_t step_count_ = 0;
   std::deque<Sample> samples_;
   std::optional<Error> delay_reason_;
+  std::optional<std::string> delay_cause_;
   std::optional<ProgressPrinter> printer_;
   Timer timer_;
 };

@@ -4,19 +4,19 @@
 
 #include <utility>
 
+#include "apps/cli/standard_error.hpp"
+
 namespace larkspur::client_app {
 namespace {
 
-constexpr const char* kClearLine = "\r\x1b[K";
 // A line that wraps cannot be redrawn, so the terminal is told to cut it at its right margin.
 constexpr const char* kDisableWrap = "\x1b[?7l";
 constexpr const char* kEnableWrap = "\x1b[?7h";
 
 }  // namespace
 
-ProgressPrinter::ProgressPrinter(std::FILE* stream, bool is_terminal, Duration stall_timeout)
-    : stream_(stream),
-      is_terminal_(is_terminal),
+ProgressPrinter::ProgressPrinter(bool is_terminal, Duration stall_timeout)
+    : is_terminal_(is_terminal),
       stall_timeout_(stall_timeout),
       thread_([this](const std::stop_token& stop_token) { report_stalls(stop_token); }) {}
 
@@ -35,14 +35,18 @@ void ProgressPrinter::set_stall_line(std::string line) {
 void ProgressPrinter::clear_line() {
   const std::scoped_lock lock(mutex_);
   if (is_terminal_) stall_line_.clear();
-  if (std::exchange(has_open_line_, false)) std::fputs(kClearLine, stream_);
+  if (!std::exchange(has_open_line_, false)) return;
+  write_standard_error(kClearLine);
+  // The caller is about to write to stdout, which may be the same terminal.
+  flush_standard_error();
 }
 
 void ProgressPrinter::write_line(const std::string& line) {
+  if (is_standard_error_blocked()) return;
   const std::string text =
       is_terminal_ ? fmt::format("{}{}{}{}", kClearLine, kDisableWrap, line, kEnableWrap)
                    : line + "\n";
-  std::fputs(text.c_str(), stream_);
+  write_standard_error(text);
   has_open_line_ = is_terminal_;
 }
 

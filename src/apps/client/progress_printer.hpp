@@ -1,7 +1,6 @@
 #pragma once
 
 #include <condition_variable>
-#include <cstdio>
 #include <mutex>
 #include <string>
 #include <thread>
@@ -15,7 +14,7 @@ namespace larkspur::client_app {
 class ProgressPrinter {
  public:
   // On a terminal each line replaces the previous one.
-  ProgressPrinter(std::FILE* stream, bool is_terminal, Duration stall_timeout);
+  ProgressPrinter(bool is_terminal, Duration stall_timeout);
 
   void print_line(const std::string& line);
   // `line` is printed after each `stall_timeout` that passes without a further call.
@@ -27,7 +26,6 @@ class ProgressPrinter {
   void write_line(const std::string& line);
   void report_stalls(const std::stop_token& stop_token);
 
-  std::FILE* stream_;
   bool is_terminal_;
   Duration stall_timeout_;
 

@@ -4,6 +4,7 @@
 #include <csignal>
 #include <cstdlib>
 
+#include "apps/client/connectivity_monitor.hpp"
 #include "core/async.hpp"
 #include "platform/process.hpp"
 
@@ -36,18 +37,20 @@ Result<CommandOutput> run_command(const SessionOptions& options, Access access,
   // It reports from here on, also while the files of the home are being opened.
   Progress progress(loop, options.progress_mode);
   ASSIGN_OR_RETURN(const auto session, Session::open(loop, progress, options, access));
+  Task<Result<>> task = command(*session);
+  // A server idles until it is stopped, so it neither stalls nor may keep a laptop awake.
+  if (stop_signal != StopSignal::kSucceeds) {
+    platform::prevent_idle_sleep();
+    task = run_with_diagnosis(*session, std::move(task));
+  }
   int signal_number = 0;
   const Result<> result =
-      loop.run_task(race(loop, wait_for_stop(loop, stop_signal, signal_number), command(*session)));
+      loop.run_task(race(loop, wait_for_stop(loop, stop_signal, signal_number), std::move(task)));
   loop.run_task(session->close());
   const int exit_status = session->get_report().finish(result);
-  if (signal_number == SIGINT && !result) {
-    // A shell leaves its loop on Ctrl-C only if the command ends by the signal.
-    std::signal(SIGINT, SIG_DFL);
-    std::raise(SIGINT);
-  }
+  if (signal_number == SIGINT && !result) platform::exit_by_signal(SIGINT);
   // The loop's destructor would wait for a worker that is blocked on a pipe or on a failing card.
-  std::quick_exit(exit_status);
+  std::_Exit(exit_status);
 }
 
 }  // namespace larkspur::client_app

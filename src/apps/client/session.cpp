@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "apps/client/proxy_option.hpp"
 #include "core/file.hpp"
 #include "transport/threaded_transport.hpp"
 
@@ -42,6 +43,7 @@ Result<std::unique_ptr<Session>> Session::open(AsioLoop& loop, Progress& progres
       ASSIGN_OR_RETURN(session->state_, StateDatabase::open(loop, home.get_state_path()));
     }
   }
+  ASSIGN_OR_RETURN(session->proxy_, open_proxy(options.proxy_url));
   RETURN_IF_ERROR(session->connect());
   return session;
 }
@@ -95,9 +97,15 @@ TransportOptions Session::make_transport_options(const KeyPair& key_pair,
           .network_id = network_.id,
           .network_parameters = network_.parameters,
           .source_address = options_.bind_address,
+          .proxy = proxy_,
           .upload_rate_limit = rate_limit,
           .download_rate_limit = rate_limit,
           .limits = TransportLimits::make_for_client(options_.nat_entry_count)};
+}
+
+TransportOptions Session::make_probe_options() {
+  return make_transport_options(
+      get_ed25519_scheme().derive_key_pair(random_.generate_id<KeySeed>()), {});
 }
 
 Duration Session::limit_to_retry_duration(Duration duration) const {

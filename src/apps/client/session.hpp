@@ -19,6 +19,7 @@ struct SessionOptions {
   std::filesystem::path home;
   std::filesystem::path network_file;
   std::optional<IpAddress> bind_address;
+  std::optional<std::string> proxy_url;
   size_t nat_entry_count = kDefaultNatEntryCount;
   std::optional<uint64_t> bandwidth_limit;
   std::optional<Duration> retry_duration;
@@ -46,6 +47,8 @@ class Session final : public ChunkSource {
   Progress& get_progress() { return progress_; }
   Report& get_report() { return report_; }
   double get_elapsed_seconds() const { return to_seconds(loop_.get_time() - start_time_); }
+  // Returns the options for a further, anonymous transport that dials as those of the session do.
+  TransportOptions make_probe_options();
   // Counts the traffic with nodes and with the ledger.
   uint64_t get_sent_bytes() const;
   uint64_t get_received_bytes() const;
@@ -90,6 +93,7 @@ class Session final : public ChunkSource {
   NetworkConfig network_;
   TimePoint start_time_;
   SystemRandom random_;
+  std::shared_ptr<Proxy> proxy_;
   std::optional<std::filesystem::path> peer_cache_path_;
   std::optional<std::filesystem::path> network_path_;  // Where a published file is stored.
   std::optional<Secret> secret_;

@@ -1,6 +1,5 @@
 #include "apps/devnet/devnet.hpp"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include <csignal>
@@ -171,7 +170,7 @@ Result<> Devnet::start_nodes(size_t first_index, size_t node_count, uint64_t cap
     return make_error(ErrorCode::kInvalidArgument, "{} nodes exceed the limit of {}", node_count,
                       kMaxNodeCount);
   }
-  ASSIGN_OR_RETURN(const File lock, File::open(directory_, O_RDONLY | O_DIRECTORY));
+  ASSIGN_OR_RETURN(const File lock, File::open(directory_, FileAccess::kDirectory));
   RETURN_IF_ERROR(lock.lock());
   // Earnings go to an account of their own, so that the client's balance shows only its spending.
   ASSIGN_OR_RETURN(const std::string payout_account, create_client(directory_ / "operator", 0));

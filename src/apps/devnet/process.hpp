@@ -1,19 +1,18 @@
 #pragma once
 
-#include <sys/types.h>
-
 #include <filesystem>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "apps/cli/command_output.hpp"
+#include "platform/server_process.hpp"
 
 // Starts the Larkspur programs that are installed beside the running one.
 namespace larkspur::devnet {
 
 // The program's name, then its arguments.
-using CommandLine = std::vector<std::string>;
+using platform::CommandLine;
 
 // Runs the command with --json and returns its output, or its error message.
 Result<Json> run_command(CommandLine command_line);
@@ -27,7 +26,7 @@ class Daemon {
   // Has no effect if the process is running.
   Result<> start(const CommandLine& command_line) const;
   // Returns nothing unless the process is running or paused.
-  std::optional<pid_t> find_pid() const;
+  std::optional<platform::ProcessId> find_pid() const;
   void send_signal(int signal_number) const;
 
   std::string get_log_path() const { return base_path_.string() + ".log"; }

@@ -1,11 +1,10 @@
 #include "apps/ledger/ledger_directory.hpp"
 
-#include <sys/stat.h>
-#include <unistd.h>
-
 #include "apps/cli/key_file.hpp"
 #include "core/file.hpp"
 #include "core/random.hpp"
+#include "platform/server_file.hpp"
+#include "platform/server_process.hpp"
 
 namespace larkspur::ledger_app {
 namespace {
@@ -30,7 +29,7 @@ Result<KeyPair> read_key(const fs::path& path, std::string_view kind) {
   return get_ed25519_scheme().derive_key_pair(seed);
 }
 
-Result<> copy_file_if_missing(const fs::path& source, const fs::path& destination, mode_t mode) {
+Result<> copy_file_if_missing(const fs::path& source, const fs::path& destination, FileMode mode) {
   if (!is_absent(destination)) return {};
   ASSIGN_OR_RETURN(const std::string bytes, read_file(source, kMaxFileSize));
   return write_file(destination, bytes, Overwrite::kNo, mode);
@@ -39,12 +38,12 @@ Result<> copy_file_if_missing(const fs::path& source, const fs::path& destinatio
 }  // namespace
 
 Result<> LedgerDirectory::check_owner() const {
-  struct stat status{};
-  if (geteuid() != 0 || stat(path_.c_str(), &status) != 0 || status.st_uid == 0) return {};
+  const uint32_t owner_id = platform::get_owner_id(path_).value_or(0);
+  if (!platform::is_superuser() || owner_id == 0) return {};
   return make_error(ErrorCode::kPermissionDenied,
                     "'{0}' belongs to user id {1}, who could not read files that root creates in "
                     "it; run this command with `sudo -u '#{1}'`",
-                    path_.string(), status.st_uid);
+                    path_.string(), owner_id);
 }
 
 Result<NetworkConfig> LedgerDirectory::create_network(NetworkConfig network) const {

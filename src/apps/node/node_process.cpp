@@ -75,7 +75,8 @@ void advertise_endpoint(Node& node, const Endpoint& endpoint) {
 
 // The minimum address is stable under round-robin DNS, and prefers IPv4.
 Task<std::optional<Endpoint>> resolve_name(EventLoop& loop, HostPort name) {
-  const auto endpoints = co_await transport::resolve_host(loop, std::move(name));
+  transport::HostResolver resolver(loop, nullptr);
+  const auto endpoints = co_await resolver.resolve_host(std::move(name));
   if (endpoints) co_return std::ranges::min(*endpoints);
   spdlog::warn("{}; retrying", endpoints.error().message);
   co_return std::nullopt;

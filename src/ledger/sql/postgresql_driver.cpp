@@ -1,5 +1,4 @@
 #include <libpq-fe.h>
-#include <poll.h>
 #include <spdlog/spdlog.h>
 
 #include <array>
@@ -7,6 +6,7 @@
 #include <thread>
 
 #include "ledger/sql/drivers.hpp"
+#include "platform/socket.hpp"
 
 namespace larkspur::sql {
 namespace {
@@ -195,9 +195,10 @@ class PostgresqlConnection final : public Connection {
     while (PQisBusy(connection) != 0) {
       const int flush_status = PQflush(connection);
       if (flush_status < 0) return make_database_error(PQerrorMessage(connection));
-      pollfd socket{PQsocket(connection),
-                    static_cast<short>(flush_status == 0 ? POLLIN : POLLIN | POLLOUT), 0};
-      if (poll(&socket, 1, static_cast<int>(timeout_ / 1ms)) == 0) {
+      const auto readiness = flush_status == 0 ? platform::Readiness::kReadable
+                                               : platform::Readiness::kReadableOrWritable;
+      if (!platform::wait_for_socket(PQsocket(connection), readiness,
+                                     static_cast<int>(timeout_ / 1ms))) {
         return make_database_error(fmt::format("no answer in {:.0f} s", to_seconds(timeout_)));
       }
       if (PQconsumeInput(connection) == 0) return make_database_error(PQerrorMessage(connection));

@@ -56,10 +56,6 @@ Socket accept_non_blocking(Socket listener, void* address, size_t address_size) 
   return accept4(listener, static_cast<sockaddr*>(address), &size, SOCK_NONBLOCK | SOCK_CLOEXEC);
 }
 
-void close_socket(Socket socket) { close(socket); }
-
-void configure_listening_socket(Socket socket) { set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1); }
-
 void configure_dialling_socket(Socket socket, const SocketAddress& peer) {
   // Lets connect() choose the port of a source address, so that one port serves many destinations.
   set_option(socket, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
@@ -68,8 +64,6 @@ void configure_dialling_socket(Socket socket, const SocketAddress& peer) {
 
 // The kernel returns to immediate acknowledgements when a transfer or a pause needs them.
 void delay_acknowledgements(Socket socket) { set_option(socket, IPPROTO_TCP, TCP_QUICKACK, 0); }
-
-bool is_failed_dial_exceptional() { return false; }
 
 size_t count_unacknowledged_bytes(Socket socket) {
   int byte_count = 0;

@@ -106,6 +106,10 @@ SystemResult<std::filesystem::path> resolve_path(const std::filesystem::path& pa
   return resolved;
 }
 
+std::string get_entry_name(const std::filesystem::path& resolved_path) {
+  return resolved_path.filename();
+}
+
 SystemResult<std::string> read_symbolic_link(const std::filesystem::path& path) {
   std::error_code error;
   std::string target = std::filesystem::read_symlink(path, error);

@@ -1,0 +1,76 @@
+#include <sys/mman.h>
+#include <sys/mount.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstdio>
+
+#include "platform/directory.hpp"
+#include "system_call.hpp"
+
+namespace larkspur::platform {
+namespace {
+
+struct statfs describe_file_system(const FileHandle& file) {
+  struct statfs status{};
+  fstatfs(get_descriptor(file), &status);
+  return status;
+}
+
+}  // namespace
+
+// Pages that are already cached are still used, so evict_cached_pages must precede the reads.
+SystemResult<> disable_caching(const FileHandle& file) {
+  if (fcntl(get_descriptor(file), F_NOCACHE, 1) != -1) return {};
+  return make_failure(std::errc::not_supported);
+}
+
+// fsync(2) leaves the data in the drive's cache. It is all that an SMB or NFS share offers.
+SystemResult<> sync_durably(const FileHandle& file) {
+  if (fcntl(get_descriptor(file), F_FULLFSYNC) != -1) return {};
+  if (errno != ENOTSUP && errno != ENOTTY && errno != EINVAL) return get_last_error();
+  return check_call(fsync(get_descriptor(file)));
+}
+
+// macOS starts to write each completed cluster of pages by itself.
+void start_writeback(const FileHandle& /*file*/, uint64_t /*offset*/, uint64_t /*size*/) {}
+
+SystemResult<> evict_cached_pages(const FileHandle& file, uint64_t offset, uint64_t size) {
+  const SystemResult<FileStatus> status = get_status(file);
+  if (!status) return std::unexpected(status.error());
+  const uint64_t start = offset - offset % getpagesize();
+  const uint64_t end = size == 0 ? status->size : std::min(offset + size, status->size);
+  if (start >= end) return {};
+  void* mapping = mmap(nullptr, end - start, PROT_READ, MAP_SHARED, get_descriptor(file),
+                       static_cast<off_t>(start));
+  if (mapping == MAP_FAILED) return get_last_error();
+  const SystemResult<> result = check_call(msync(mapping, end - start, MS_SYNC | MS_INVALIDATE));
+  munmap(mapping, end - start);
+  return result;
+}
+
+// The system's drivers read file content from the raw device.
+std::filesystem::path find_cached_device(const FileHandle& /*file*/) { return {}; }
+
+int rename_exclusively(int old_directory, const char* old_name, int new_directory,
+                       const char* new_name) {
+  return renameatx_np(old_directory, old_name, new_directory, new_name, RENAME_EXCL);
+}
+
+bool decomposes_names(const FileHandle& directory) {
+  const std::string type = describe_file_system(directory).f_fstypename;
+  return type == "exfat" || type == "msdos" || type == "hfs" || type == "smbfs";
+}
+
+FileSystemTraits get_file_system_traits(const FileHandle& directory) {
+  const struct statfs status = describe_file_system(directory);
+  FileSystemTraits traits{.name_rules = NameRules::kUnicode};
+  if (status.f_blocks > 0) traits.free_size = status.f_bavail * status.f_bsize;
+  return traits;
+}
+
+SystemResult<> sync_file_system(const FileHandle& /*directory*/) {
+  return make_failure(std::errc::not_supported);
+}
+
+}  // namespace larkspur::platform

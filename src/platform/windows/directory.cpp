@@ -1,0 +1,140 @@
+#include "platform/directory.hpp"
+
+#include "system_call.hpp"
+
+namespace larkspur::platform {
+namespace {
+
+constexpr size_t kListingBufferSize = 64 * 1024;
+
+SystemResult<FileHandle> open_without_link(const FileHandle& directory, const std::string& name,
+                                           ACCESS_MASK access, ULONG disposition, ULONG options) {
+  access |= FILE_READ_ATTRIBUTES;
+  auto file =
+      open_relative(directory, name, access, disposition, options | FILE_OPEN_REPARSE_POINT);
+  FILE_BASIC_INFO basic{};
+  if (file) GetFileInformationByHandleEx(get_handle(*file), FileBasicInfo, &basic, sizeof(basic));
+  if ((basic.FileAttributes & FILE_ATTRIBUTE_REPARSE_POINT) == 0) return file;
+  if (is_link(*file)) return make_failure(std::errc::too_many_symbolic_link_levels);
+  // The content of any other reparse point comes from its filter driver.
+  return open_relative(*file, ".", access, FILE_OPEN, options);
+}
+
+}  // namespace
+
+SystemResult<FileHandle> open_relative(const FileHandle& directory, const std::string& name,
+                                       ACCESS_MASK access, ULONG disposition, ULONG options) {
+  if (!is_confined_name(name)) return make_failure(std::errc::illegal_byte_sequence);
+  std::wstring wide_name =
+      name == "." ? L"" : std::filesystem::path(name).make_preferred().native();
+  const auto size = static_cast<USHORT>(wide_name.size() * sizeof(wchar_t));
+  UNICODE_STRING object_name{size, size, wide_name.data()};
+  OBJECT_ATTRIBUTES attributes{.Length = sizeof(attributes),
+                               .RootDirectory = get_handle(directory),
+                               .ObjectName = &object_name,
+                               .Attributes = OBJ_CASE_INSENSITIVE};
+  HANDLE handle = nullptr;
+  IO_STATUS_BLOCK outcome{};
+  const NTSTATUS status = NtCreateFile(&handle, access | SYNCHRONIZE, &attributes, &outcome,
+                                       nullptr, FILE_ATTRIBUTE_NORMAL, kShareAll, disposition,
+                                       options | FILE_SYNCHRONOUS_IO_NONALERT, nullptr, 0);
+  if (!NT_SUCCESS(status)) return make_windows_failure(RtlNtStatusToDosError(status));
+  return FileHandle(reinterpret_cast<intptr_t>(handle));
+}
+
+SystemResult<FileHandle> open_child(const FileHandle& directory, const std::string& name,
+                                    FileAccess access) {
+  const auto open = [&](ACCESS_MASK write_access, ULONG disposition, ULONG options) {
+    return open_without_link(directory, name, FILE_GENERIC_READ | write_access, disposition,
+                             options);
+  };
+  switch (access) {
+    case FileAccess::kRead:
+    case FileAccess::kReadRegular:
+      return open(0, FILE_OPEN, FILE_NON_DIRECTORY_FILE);
+    case FileAccess::kReadUncached:
+      return open(0, FILE_OPEN, FILE_NON_DIRECTORY_FILE | FILE_NO_INTERMEDIATE_BUFFERING);
+    case FileAccess::kUpdate:
+      return open(FILE_GENERIC_WRITE, FILE_OPEN, FILE_NON_DIRECTORY_FILE);
+    case FileAccess::kCreate:
+      return open(FILE_GENERIC_WRITE, FILE_OPEN_IF, FILE_NON_DIRECTORY_FILE);
+    case FileAccess::kCreateNew:
+      return open(FILE_GENERIC_WRITE, FILE_CREATE, FILE_NON_DIRECTORY_FILE);
+    case FileAccess::kDirectory:
+      return open(0, FILE_OPEN, FILE_DIRECTORY_FILE);
+  }
+  std::unreachable();
+}
+
+SystemResult<FileHandle> open_for_lookup(const FileHandle& directory, const std::string& name) {
+  return open_without_link(directory, name, FILE_TRAVERSE, FILE_OPEN, FILE_DIRECTORY_FILE);
+}
+
+SystemResult<> create_child_directory(const FileHandle& directory, const std::string& name,
+                                      FileMode /*mode*/) {
+  const auto child =
+      open_relative(directory, name, FILE_LIST_DIRECTORY, FILE_CREATE, FILE_DIRECTORY_FILE);
+  if (!child) return std::unexpected(child.error());
+  return {};
+}
+
+SystemResult<> create_directory(const std::filesystem::path& path, FileMode mode) {
+  const auto permissions = Permissions::create(mode);
+  if (!permissions) return std::unexpected(permissions.error());
+  SECURITY_ATTRIBUTES security = permissions->get_attributes();
+  return check_call(CreateDirectoryW(make_verbatim_path(path).c_str(), &security));
+}
+
+SystemResult<> create_symbolic_link(const FileHandle& /*directory*/, const std::string& /*name*/,
+                                    const std::string& /*target*/) {
+  return make_failure(std::errc::not_supported);
+}
+
+SystemResult<> set_link_time(const FileHandle& /*directory*/, const std::string& /*name*/,
+                             Timestamp /*time*/) {
+  return make_failure(std::errc::not_supported);
+}
+
+SystemResult<> make_writable(const FileHandle& directory, const std::string& name) {
+  const auto file = open_without_link(directory, name, FILE_WRITE_ATTRIBUTES, FILE_OPEN, 0);
+  return file ? set_mode(*file, 0600) : std::unexpected(file.error());
+}
+
+SystemResult<std::vector<std::string>> list_names(const FileHandle& directory) {
+  std::vector<std::string> names;
+  std::vector<char> buffer(kListingBufferSize);
+  for (auto query = FileIdBothDirectoryRestartInfo;
+       GetFileInformationByHandleEx(get_handle(directory), query, buffer.data(), buffer.size());
+       query = FileIdBothDirectoryInfo) {
+    for (const char* position = buffer.data(); position != nullptr;) {
+      const auto& entry = *reinterpret_cast<const FILE_ID_BOTH_DIR_INFO*>(position);
+      const std::wstring_view name(entry.FileName, entry.FileNameLength / sizeof(wchar_t));
+      if (name != L"." && name != L"..") names.push_back(std::filesystem::path(name).string());
+      position = entry.NextEntryOffset == 0 ? nullptr : position + entry.NextEntryOffset;
+    }
+  }
+  // The root of an empty drive has not even the entry ".".
+  if (GetLastError() == ERROR_NO_MORE_FILES || GetLastError() == ERROR_FILE_NOT_FOUND) return names;
+  return get_last_error();
+}
+
+bool decomposes_names(const FileHandle& /*directory*/) { return false; }
+
+FileSystemTraits get_file_system_traits(const FileHandle& directory) {
+  FileSystemTraits traits{.name_rules = NameRules::kWindows};
+  FILE_FS_SIZE_INFORMATION sizes{};
+  IO_STATUS_BLOCK outcome{};
+  NtQueryVolumeInformationFile(get_handle(directory), &outcome, &sizes, sizeof(sizes),
+                               FileFsSizeInformation);
+  if (sizes.TotalAllocationUnits.QuadPart > 0) {
+    traits.free_size = sizes.AvailableAllocationUnits.QuadPart * sizes.SectorsPerAllocationUnit *
+                       sizes.BytesPerSector;
+  }
+  return traits;
+}
+
+SystemResult<> sync_file_system(const FileHandle& /*directory*/) {
+  return make_failure(std::errc::not_supported);
+}
+
+}  // namespace larkspur::platform

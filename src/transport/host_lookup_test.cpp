@@ -1,0 +1,48 @@
+#include "transport/host_lookup.hpp"
+
+#include <gtest/gtest.h>
+
+#include "testing/support/virtual_loop.hpp"
+
+namespace larkspur::transport {
+namespace {
+
+class HostResolverTest : public testing::Test {
+ protected:
+  // Returns the number of the lookup whose answer the resolver gives after `delay`, or 0.
+  int resolve_after(Duration delay) {
+    loop.run_for(delay);
+    const auto endpoints = loop.run_task(resolver.resolve_host({"ledger.test", 1}));
+    return endpoints ? endpoints->front().address.bytes.back() : 0;
+  }
+
+  VirtualLoop loop;
+  bool is_server_down = false;
+  uint32_t lookup_count = 0;
+  HostResolver resolver{loop, nullptr, [this](const HostPort&) -> Result<std::vector<Endpoint>> {
+                          if (is_server_down)
+                            return make_error(ErrorCode::kConnectionFailed, "no name server");
+                          return std::vector<Endpoint>{{IpAddress::from_v4(++lookup_count), 1}};
+                        }};
+};
+
+TEST_F(HostResolverTest, RenewsAnAnswerWithoutDelayingTheCaller) {
+  EXPECT_EQ(resolve_after(0s), 1);
+  EXPECT_EQ(resolve_after(1s), 1);
+  EXPECT_EQ(lookup_count, 1);
+  EXPECT_EQ(resolve_after(HostResolver::kRefreshAge), 1);
+  EXPECT_EQ(resolve_after(1s), 2);
+  EXPECT_EQ(resolve_after(HostResolver::kMaxAge), 3);
+}
+
+TEST_F(HostResolverTest, KeepsAnAnswerButNoFailure) {
+  is_server_down = true;
+  EXPECT_EQ(resolve_after(0s), 0);
+  is_server_down = false;
+  EXPECT_EQ(resolve_after(0s), 1);
+  is_server_down = true;
+  EXPECT_EQ(resolve_after(1h), 1);
+}
+
+}  // namespace
+}  // namespace larkspur::transport

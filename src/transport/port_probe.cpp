@@ -1,0 +1,40 @@
+#include "transport/port_probe.hpp"
+
+#include "core/bytes.hpp"
+#include "core/condition.hpp"
+#include "transport/socket.hpp"
+
+namespace larkspur::transport {
+namespace {
+
+PortProbe classify_failure(std::error_code error) {
+  if (is_unroutable(error)) return {PortState::kNoRoute};
+  return {error == std::errc::connection_refused ? PortState::kRefused : PortState::kSilent};
+}
+
+}  // namespace
+
+Task<PortProbe> probe_port(AsioLoop& loop, Endpoint endpoint,
+                           std::optional<IpAddress> source_address, Duration timeout,
+                           std::string request) {
+  const TimePoint deadline = loop.get_time() + timeout;
+  const auto descriptor = start_dial(endpoint, source_address);
+  if (!descriptor) co_return classify_failure(descriptor.error());
+  Condition is_ready(loop);
+  const auto notify = [&] { is_ready.notify_all(); };
+  WatchedSocket socket(loop, *descriptor, notify, notify);
+  socket.watch_writable();
+  if (!co_await is_ready.wait_for(timeout)) co_return PortProbe{PortState::kSilent};
+  if (const auto result = platform::take_socket_error(*descriptor); !result) {
+    co_return classify_failure(result.error());
+  }
+  PortProbe probe{PortState::kOpen};
+  if (request.empty() || !platform::send_bytes(*descriptor, request)) co_return probe;
+  socket.watch_readable();
+  co_await is_ready.wait_for(deadline - loop.get_time());
+  probe.response.resize(4 * kKiB);
+  probe.response.resize(platform::receive_bytes(*descriptor, probe.response).value_or(0));
+  co_return probe;
+}
+
+}  // namespace larkspur::transport

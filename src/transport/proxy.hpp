@@ -1,0 +1,56 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "core/endpoint.hpp"
+
+namespace larkspur {
+
+enum class ProxyProtocol { kHttpConnect, kSocks5 };
+
+struct ProxySettings {
+  ProxyProtocol protocol = ProxyProtocol::kHttpConnect;
+  HostPort server;
+  std::string user;  // Empty if the proxy needs no authentication.
+  std::string password;
+  // The proxy gets host names instead of addresses, for a network without a name server.
+  bool resolves_names = true;
+  // Destinations to dial directly, as in NO_PROXY: "*", domain names, addresses and CIDR ranges.
+  std::vector<std::string> bypassed_hosts{};
+};
+
+// A server through which all transports of a process dial. TLS runs inside its tunnels, so it sees
+// the destinations but no content. Thread-safe.
+class Proxy {
+ public:
+  // `endpoint` is the address of `settings.server`.
+  Proxy(ProxySettings settings, Endpoint endpoint)
+      : settings_(std::move(settings)), endpoint_(endpoint) {}
+
+  const ProxySettings& get_settings() const { return settings_; }
+  const Endpoint& get_endpoint() const { return endpoint_; }
+  bool is_used_for(const IpAddress& address) const;
+
+  // Returns an unroutable address that stands for `host_name`, or nothing if this process must
+  // resolve the name.
+  std::optional<IpAddress> assign_placeholder(const std::string& host_name);
+  // Tells is_used_for that `address` belongs to `host_name`.
+  void record_resolution(const std::string& host_name, const IpAddress& address);
+  // Returns the destination as the proxy gets it, with a name instead of its placeholder.
+  HostPort get_target(const Endpoint& destination) const;
+
+ private:
+  bool is_bypassed(const std::string& host) const;
+
+  ProxySettings settings_;
+  Endpoint endpoint_;
+  mutable std::mutex mutex_;
+  // Only the network file has names, so this stays small.
+  std::map<IpAddress, std::string> placeholder_names_;
+  std::map<IpAddress, std::string> resolved_names_;
+};
+
+}  // namespace larkspur
