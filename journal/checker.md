@@ -107,6 +107,8 @@ random nodes does not work either: it also makes the survivor one of the nearest
   can move a chunk to a cheaper group. `P4.surplus_price` therefore judges the quotes themselves.
 - `distant-signer` first had 100 nodes in 40 subnets. The survivor ranked 24th, yet a read 8 s later succeeded, probably because a reader's
   20 nearest nodes are of distinct subnets. It now has 170 nodes in 100 subnets.
+- A broken build whose nodes keep signing after their ports close passed `P1.group`. The client had paid for its chunks
+  before the ports closed, and a receipt's earliest time was its payment. It is now also bounded by the signer's last inventory without the chunk.
 - The simulator's first rule allowed one paid variant per content, and failed 1 of 320 seeds. There, different accounts
   had uploaded the same bytes, which their different keys make impossible in the product. The rule is per account.
 - On a saturated machine, 74 chunks seemed to have signers from outside the run. Ids came only from the

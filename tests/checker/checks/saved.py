@@ -137,15 +137,28 @@ def _find_objection(view: CommonView, node_id: str) -> str | None:
     node = view.run.truth.nodes_by_id.get(node_id)
     if node is None:
         return f"{node_id[:12]} is no node of the run"
-    if node.conditions.get_value(view.begin_s - REVOCATION.get_length_s(view.graces)).is_revoked:
+    signed_s = max(view.begin_s, _find_earliest_arrival_s(view.run, node, view.address))
+    if node.conditions.get_value(signed_s - REVOCATION.get_length_s(view.graces)).is_revoked:
         return f"{node.name} is revoked"
-    begin_s = view.begin_s - DETECTION.get_length_s(view.graces)
+    begin_s = signed_s - DETECTION.get_length_s(view.graces)
     conditions = node.conditions.list_values(begin_s, view.end_s)
     if not any(c.is_reachable and (c.is_online or c.is_unobserved) for c in conditions):
         return f"{node.name} is unreachable"
     if (rank := view.compute_min_rank(node_id)) >= view.run.parameters.group_size:
         return f"{node.name} has at least rank {rank} from 0"
     return None
+
+
+def _find_earliest_arrival_s(run: Run, node: Node, address: str) -> float:
+    """A payment may precede the transfer by minutes, so the node's inventories bound it better."""
+    observed = run.observations.nodes[node.name]
+    if address not in observed.chunks:
+        return 0
+    absent_s = observed.find_previous_inventory_s(
+        min(observed.chunks[address].list_times(True), default=0)
+    )
+    # An inventory is read at some time of the interval that precedes its event.
+    return float(absent_s - run.record.sampling["inventory_interval_s"])
 
 
 def _are_deletions_allowed(
