@@ -21,6 +21,7 @@ class ForwardingTransport : public Transport {
   bool is_acknowledged(const PublicKey& key) const override { return inner_.is_acknowledged(key); }
   double get_dial_budget() const override { return inner_.get_dial_budget(); }
   void disconnect(const PublicKey& key) override { inner_.disconnect(key); }
+  void release_connection(const PublicKey& key) override { inner_.release_connection(key); }
   std::optional<TimePoint> get_last_contact_time(const IpAddress& address) const override {
     return inner_.get_last_contact_time(address);
   }

@@ -10,6 +10,7 @@
 #include "core/result.hpp"
 #include "core/signature.hpp"
 #include "core/task.hpp"
+#include "protocol/relay_route.hpp"
 #include "protocol/types.hpp"
 
 namespace larkspur {
@@ -37,6 +38,11 @@ struct Destination {
   std::optional<PublicKey> key;
   // The peer's record, if a client may send the request through a relay.
   std::shared_ptr<const NodeRecord> record{};
+  // Without it, a call fails with kConnectionFailed unless the peer has dialled this side.
+  bool may_dial = true;
+  RelayRoute route{};  // For PeerTransport.
+
+  bool is_relayed() const { return !route.relays.empty(); }
 };
 
 struct CallOptions {
@@ -47,6 +53,8 @@ struct CallOptions {
   size_t max_response_payload_size = 0;
   // Dials a new connection for this call alone, to test reachability.
   bool use_fresh_connection = false;
+  // Keeps that connection for later calls, in place of the current one.
+  bool keeps_connection = false;
   // Calls with different indexes use different connections, because packet loss limits the rate of
   // each one.
   uint8_t flow_index = 0;
@@ -94,8 +102,8 @@ struct TransportStatistics {
   size_t connection_count = 0;
 };
 
-// Authenticated, encrypted and multiplexed requests under one key. Requests flow only from the
-// dialling side of a connection, so an answer proves that the destination was dialable. The
+// Authenticated, encrypted and multiplexed requests under one key. Requests flow in both directions
+// of a connection, so only an answer on a fresh one proves that the destination is dialable. The
 // transport reuses connections, closes idle ones and bounds their number.
 class Transport {
  public:
@@ -123,8 +131,10 @@ class Transport {
   // Returns the share of a burst of dials that could start now: 1 without a limit on the rate of
   // dials, and 0 or less if a dial would wait.
   virtual double get_dial_budget() const = 0;
-  // Closes the outbound connections to `key`. Their calls fail with kConnectionFailed.
+  // Closes the outbound connections to `key`. All calls to it fail with kConnectionFailed.
   virtual void disconnect(const PublicKey& key) = 0;
+  // Closes the connections that `key` has dialled and offered, once their streams have ended.
+  virtual void release_connection(const PublicKey& /*key*/) {}
   // Returns when this transport last dialled or sent to `address`, if within the last 10 minutes.
   virtual std::optional<TimePoint> get_last_contact_time(const IpAddress& address) const = 0;
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -7,12 +8,18 @@
 #include "transport/contact_log.hpp"
 #include "transport/incoming_message.hpp"
 #include "transport/rate_limiter.hpp"
+#include "transport/request_budget.hpp"
 #include "transport/send_queue.hpp"
 #include "transport/socket.hpp"
 #include "transport/tls_stream.hpp"
 #include "transport/transport_options.hpp"
 
 namespace larkspur::transport {
+
+class CallingConnection;
+
+// The inbound connections over which each peer serves requests, oldest first.
+using OfferedConnections = std::multimap<PublicKey, std::weak_ptr<CallingConnection>>;
 
 // What all connections of one transport share.
 struct ConnectionContext {
@@ -22,7 +29,8 @@ struct ConnectionContext {
         proxy(options.proxy),
         tls(options.key_pair, options.network_id, options.network_parameters),
         upload_limiter(event_loop, options.upload_rate_limit),
-        download_limiter(event_loop, options.download_rate_limit) {}
+        download_limiter(event_loop, options.download_rate_limit),
+        budget(options.limits) {}
 
   AsioLoop& loop;
   TransportLimits limits;
@@ -31,6 +39,9 @@ struct ConnectionContext {
   TlsBuffers buffers;
   RateLimiter upload_limiter;
   RateLimiter download_limiter;
+  RequestBudget budget;
+  RequestHandler* handler = nullptr;
+  OfferedConnections offered_connections;
   ContactLog contacts;
   TransportStatistics statistics;
 };
@@ -85,6 +96,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Result<> receive_data(IncomingMessage& message, std::string_view bytes);
 
   ConnectionContext& get_context() const { return context_; }
+  bool has_socket() const { return socket_.has_value(); }
   bool has_tcp_connection() const {
     return socket_ && !(stream_ && stream_->is_awaiting_tunnel()) &&
            is_established(socket_->get_descriptor());

@@ -36,7 +36,7 @@ Task<Result<CallResult>> ConnectionPool::call(Destination destination, MethodId 
   CO_RETURN_IF_ERROR(validate_sizes(request));
   const TimePoint deadline = context_.loop.get_time() + options.timeout;
   for (bool is_first_attempt = true;; is_first_attempt = false) {
-    CO_ASSIGN_OR_RETURN(const ConnectionPointer connection,
+    CO_ASSIGN_OR_RETURN(const CallerPointer connection,
                         find_or_queue_connection(destination, options));
     auto outcome = co_await connection->run_call(method, request, options);
     options.timeout = deadline - context_.loop.get_time();
@@ -46,16 +46,29 @@ Task<Result<CallResult>> ConnectionPool::call(Destination destination, MethodId 
   }
 }
 
-const OutboundConnection* ConnectionPool::find_open_connection(const PublicKey& key) const {
+std::vector<ConnectionPool::CallerPointer> ConnectionPool::list_offered_connections(
+    const PublicKey& key) const {
+  std::vector<CallerPointer> connections;
+  for (auto [first, end] = context_.offered_connections.equal_range(key); end != first;) {
+    if (CallerPointer connection = (--end)->second.lock())
+      connections.push_back(std::move(connection));
+  }
+  return connections;
+}
+
+const CallingConnection* ConnectionPool::find_open_connection(const PublicKey& key) const {
   for (auto entry = current_connections_.lower_bound({key, {}, 0});
        entry != current_connections_.end() && std::get<0>(entry->first) == key; ++entry) {
     if (entry->second->is_reusable() && entry->second->get_peer_key()) return entry->second.get();
+  }
+  for (const CallerPointer& offered : list_offered_connections(key)) {
+    if (offered->is_reusable()) return offered.get();
   }
   return nullptr;
 }
 
 bool ConnectionPool::is_acknowledged(const PublicKey& key) const {
-  const OutboundConnection* connection = find_open_connection(key);
+  const CallingConnection* connection = find_open_connection(key);
   return connection != nullptr && connection->is_acknowledged();
 }
 
@@ -68,38 +81,69 @@ void ConnectionPool::disconnect(const PublicKey& key) {
   const auto has_key = [&](const ConnectionPointer& connection) {
     return connection->get_destination().key == key || connection->get_peer_key() == key;
   };
-  std::vector<ConnectionPointer> connections;
+  std::vector<CallerPointer> connections = list_offered_connections(key);
+  std::erase_if(connections, [](const CallerPointer& offered) { return !offered->has_calls(); });
   std::ranges::copy_if(queued_connections_, std::back_inserter(connections), has_key);
   std::ranges::copy_if(dialled_connections_, std::back_inserter(connections), has_key);
-  for (const ConnectionPointer& connection : connections) {
+  for (const CallerPointer& connection : connections) {
     connection->abort_calls({ErrorCode::kConnectionFailed, "the connection was closed locally"});
   }
 }
 
-Result<ConnectionPool::ConnectionPointer> ConnectionPool::find_or_queue_connection(
+void ConnectionPool::release_connection(const PublicKey& key) {
+  for (const CallerPointer& offered : list_offered_connections(key)) offered->release();
+}
+
+void ConnectionPool::cancel_requests() {
+  for (const ConnectionPointer& connection : std::vector(dialled_connections_))
+    connection->cancel_requests();
+}
+
+Result<ConnectionPool::CallerPointer> ConnectionPool::find_or_queue_connection(
     const Destination& destination, const CallOptions& options) {
   const bool is_fresh = options.use_fresh_connection;
+  const bool is_primary =
+      destination.key && options.flow_index == 0 && (!is_fresh || options.keeps_connection);
   const std::tuple index_key(destination.key, destination.endpoint, options.flow_index);
   const auto entry = current_connections_.find(index_key);
   if (!is_fresh && entry != current_connections_.end() && entry->second->is_reusable()) {
     return entry->second;
   }
+  if (!is_fresh && is_primary) {
+    for (const CallerPointer& offered : list_offered_connections(*destination.key)) {
+      const bool has_address = offered->get_peer_endpoint().address == destination.endpoint.address;
+      if (offered->is_reusable() && (has_address || !destination.may_dial)) return offered;
+    }
+  }
+  if (!destination.may_dial) {
+    return make_error(ErrorCode::kConnectionFailed, "{} has no open connection",
+                      destination.endpoint.address.to_text());
+  }
   if (queued_connections_.size() >= kMaxQueuedDialCount) {
     return make_error(ErrorCode::kBusy, "{} dials are already queued", kMaxQueuedDialCount);
   }
   auto connection = std::make_shared<OutboundConnection>(
-      context_, destination, [this](OutboundConnection& changed) { handle_change(changed); });
-  if (is_fresh) {
-    connection->retire();
-  } else {
-    current_connections_[index_key] = connection;
-  }
+      context_, destination, is_primary,
+      [this](OutboundConnection& changed) { handle_change(changed); });
+  if (!is_fresh) current_connections_[index_key] = connection;
+  if (is_fresh && !is_primary) connection->retire();
   queued_connections_.push_back(connection);
   schedule_dials(0s);
   return connection;
 }
 
+// A fresh connection replaces the current one only once its handshake has succeeded.
+void ConnectionPool::make_current(OutboundConnection& connection) {
+  const Destination& destination = connection.get_destination();
+  const ConnectionPointer replaced =
+      std::exchange(current_connections_[{destination.key, destination.endpoint, 0}],
+                    std::static_pointer_cast<OutboundConnection>(connection.shared_from_this()));
+  if (replaced && replaced.get() != &connection) replaced->release();
+}
+
 void ConnectionPool::handle_change(OutboundConnection& connection) {
+  if (connection.is_primary() && connection.is_reusable() && connection.get_peer_key())
+    make_current(connection);
   if (const auto& key = connection.get_destination().key; key && observer_) {
     observer_(*key, is_connected(*key));
   }

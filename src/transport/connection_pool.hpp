@@ -8,7 +8,8 @@
 
 namespace larkspur::transport {
 
-// The outbound connections of a transport: reuses them, and bounds their number and dial rate.
+// Chooses the connection of each call: an outbound one, one that the peer has offered, or a new
+// one. It bounds the number of outbound connections and the dial rate.
 class ConnectionPool {
  public:
   ConnectionPool(ConnectionContext& context, std::optional<IpAddress> source_address,
@@ -21,14 +22,21 @@ class ConnectionPool {
   bool is_acknowledged(const PublicKey& key) const;
   double get_dial_budget() const;
   void disconnect(const PublicKey& key);
+  void release_connection(const PublicKey& key);
+  // Cancels the requests that the outbound connections serve.
+  void cancel_requests();
 
  private:
   using ConnectionPointer = std::shared_ptr<OutboundConnection>;
+  using CallerPointer = std::shared_ptr<CallingConnection>;
 
-  const OutboundConnection* find_open_connection(const PublicKey& key) const;
-  Result<ConnectionPointer> find_or_queue_connection(const Destination& destination,
-                                                     const CallOptions& options);
+  // Returns the newest first.
+  std::vector<CallerPointer> list_offered_connections(const PublicKey& key) const;
+  const CallingConnection* find_open_connection(const PublicKey& key) const;
+  Result<CallerPointer> find_or_queue_connection(const Destination& destination,
+                                                 const CallOptions& options);
   void handle_change(OutboundConnection& connection);
+  void make_current(OutboundConnection& connection);
   void schedule_dials(Duration delay);
   void start_dials();
   // Closes an idle connection if a bound requires that. Returns whether a dial may start.

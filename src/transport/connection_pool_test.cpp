@@ -15,14 +15,15 @@ class ConnectionPoolTest : public TransportTest {
  protected:
   ~ConnectionPoolTest() override { close(raw_listener); }
 
-  std::unique_ptr<RawPeer> accept_raw_peer(std::string_view protocol_name = kProtocolName) {
+  std::unique_ptr<RawPeer> accept_raw_peer(
+      std::span<const std::string_view> protocol_names = kProtocolNames) {
     std::optional<AcceptedSocket> socket;
     EXPECT_TRUE(wait_until([&] {
       if (!socket) socket = accept_socket(raw_listener).value();
       return socket.has_value();
     }));
     auto peer = std::make_unique<RawPeer>(socket.value().descriptor, TlsRole::kListener,
-                                          raw_key_pair, protocol_name);
+                                          raw_key_pair, protocol_names);
     EXPECT_TRUE(wait_until([&] {
       peer->poll_socket();
       return peer->failure || !peer->received_frames.empty();
@@ -171,8 +172,15 @@ TEST_F(ConnectionPoolTest, TimesOutConnectWhenSynIsDropped) {
 TEST_F(ConnectionPoolTest, ReportsOtherProtocolVersion) {
   const Peer client = start_peer();
   auto task = start_call(client, raw_destination, kEcho);
-  const auto peer = accept_raw_peer("larkspur/2");
-  EXPECT_THAT(finish_call(task), fails_with(ErrorCode::kUnsupportedVersion, "larkspur/1"));
+  const auto peer = accept_raw_peer(std::array<std::string_view, 1>{"larkspur/1"});
+  EXPECT_THAT(finish_call(task), fails_with(ErrorCode::kUnsupportedVersion, "larkspur/2"));
+}
+
+TEST_F(ConnectionPoolTest, AgreesOnACommonProtocolVersionWithANewerPeer) {
+  const Peer client = start_peer();
+  auto task = start_call(client, raw_destination, kEcho);
+  const auto peer = accept_raw_peer(std::array<std::string_view, 2>{"larkspur/3", "larkspur/2"});
+  EXPECT_TRUE(wait_until([&] { return client->is_connected(*raw_destination.key); }));
 }
 
 TEST_F(ConnectionPoolTest, FailsCallOnInvalidFrames) {

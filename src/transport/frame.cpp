@@ -7,12 +7,12 @@
 namespace larkspur::transport {
 namespace {
 
-enum FrameType : uint8_t { kRequest, kResponse, kData, kCredit, kReset };
+enum FrameType : uint8_t { kRequest, kResponse, kData, kCredit, kReset, kOffer };
 
 // The type and the stream id.
 constexpr size_t kHeaderSize = 5;
 // The size of the fields after the header, by type.
-constexpr std::array<size_t, std::variant_size_v<Frame>> kFieldSizes = {15, 14, 4, 4, 1};
+constexpr std::array<size_t, std::variant_size_v<Frame>> kFieldSizes = {15, 14, 4, 4, 1, 0};
 
 template <std::unsigned_integral... Fields>
 void append_integers(std::string& output, Fields... fields) {
@@ -40,6 +40,8 @@ void append_fields(const CreditFrame& frame, std::string& output) {
 void append_fields(const ResetFrame& frame, std::string& output) {
   append_integers(output, std::to_underlying(frame.reason));
 }
+
+void append_fields(const OfferFrame& /*frame*/, std::string& /*output*/) {}
 
 template <std::unsigned_integral T>
 T take_integer(std::string_view& bytes) {
@@ -91,6 +93,7 @@ Result<Frame> decode_response(StreamId stream_id, std::string_view bytes) {
 Result<Frame> decode_fixed_frame(uint8_t type, StreamId stream_id, std::string_view bytes) {
   if (type == kRequest) return decode_request(stream_id, bytes);
   if (type == kResponse) return decode_response(stream_id, bytes);
+  if (type == kOffer) return OfferFrame{stream_id};
   if (type == kCredit) return CreditFrame{stream_id, take_integer<uint32_t>(bytes)};
   ASSIGN_OR_RETURN(const auto reason, take_enum(bytes, "reason", ResetReason::kRequestLimit));
   return ResetFrame{stream_id, reason};
@@ -111,7 +114,7 @@ Result<std::optional<Frame>> FrameParser::parse_frame(std::string_view& input) {
   while (remaining_data_size_ == 0) {
     if (!fill_buffer(input, 1)) return std::nullopt;
     std::string_view bytes = buffer_;
-    ASSIGN_OR_RETURN(const auto type, take_bounded<uint8_t>(bytes, "type", kReset));
+    ASSIGN_OR_RETURN(const auto type, take_bounded<uint8_t>(bytes, "type", kOffer));
     if (!fill_buffer(input, kHeaderSize + kFieldSizes.at(type))) return std::nullopt;
 
     const std::string encoded = std::exchange(buffer_, {});

@@ -11,8 +11,10 @@
 // layout.
 namespace larkspur::transport {
 
-// One request and its response. The dialling side chooses the id.
+// One request and its response. The caller chooses the id.
 using StreamId = uint32_t;
+// Is set in the ids of the streams that the listening side opens.
+inline constexpr StreamId kListenerStreamBit = StreamId{1} << 31;
 
 // A request payload of at most this size is sent without waiting for credit.
 inline constexpr size_t kMaxInlinePayloadSize = 16 * kKiB;
@@ -58,15 +60,22 @@ struct CreditFrame {
 
 enum class ResetReason : uint8_t { kCancelled, kNoHandler, kConnectionLimit, kRequestLimit };
 
-// Ends a stream. From the listening side it means kBusy.
+// Ends a stream. From the serving side it means kBusy.
 struct ResetFrame {
   StreamId stream_id = 0;
   ResetReason reason = ResetReason::kCancelled;
   bool operator==(const ResetFrame&) const = default;
 };
 
+// From the dialling side: it serves requests over this connection too.
+struct OfferFrame {
+  StreamId stream_id = 0;  // Unused.
+  bool operator==(const OfferFrame&) const = default;
+};
+
 // The index of an alternative is its type on the wire.
-using Frame = std::variant<RequestFrame, ResponseFrame, DataFrame, CreditFrame, ResetFrame>;
+using Frame =
+    std::variant<RequestFrame, ResponseFrame, DataFrame, CreditFrame, ResetFrame, OfferFrame>;
 
 StreamId get_stream_id(const Frame& frame);
 

@@ -49,7 +49,7 @@ TEST(FrameTest, ReturnsDataInTheReceivedParts) {
 TEST(FrameTest, NamesFieldAboveItsLimit) {
   const std::string oversized(kMaxPayloadSize + 1, 'x');
   const std::vector<std::pair<std::string, std::string_view>> cases = {
-      {"\x05", "type"},
+      {"\x06", "type"},
       {encode_frame(RequestFrame{.priority = Priority{4}}), "priority"},
       {encode_frame(RequestFrame{.body_size = kMaxBodySize + 1}), "body_size"},
       {encode_frame(ResponseFrame{.payload_size = kMaxPayloadSize + 1}), "payload_size"},

@@ -21,15 +21,13 @@ IpAddress get_subnet(const Connection& connection) {
 
 Listener::Listener(ConnectionContext& context, int descriptor)
     : context_(context),
-      budget_(context.limits),
       socket_(
           context.loop, descriptor, [this] { accept_connection(); }, nullptr),
       resume_timer_(context.loop) {
   socket_.watch_readable();
 }
 
-void Listener::set_handler(RequestHandler* handler) {
-  handler_ = handler;
+void Listener::cancel_requests() {
   for (const auto& connection : admitted_connections_) connection->cancel_requests();
 }
 

@@ -13,7 +13,7 @@ class Listener final : InboundConnection::Owner {
   Listener(ConnectionContext& context, int descriptor);
 
   Endpoint get_endpoint() const { return get_local_endpoint(socket_.get_descriptor()); }
-  void set_handler(RequestHandler* handler);
+  void cancel_requests();
 
  private:
   // Contiguous, because each closed connection is searched for.
@@ -21,8 +21,6 @@ class Listener final : InboundConnection::Owner {
 
   bool admit_connection(InboundConnection& connection) override;
   void remove_connection(InboundConnection& connection) override;
-  RequestHandler* get_handler() const override { return handler_; }
-  RequestBudget& get_budget() override { return budget_; }
 
   // Returns the connection that gives way to `newcomer` at the connection limit, or null.
   InboundConnection* select_eviction(const InboundConnection& newcomer) const;
@@ -30,8 +28,6 @@ class Listener final : InboundConnection::Owner {
   void pause_accepting(Duration duration);
 
   ConnectionContext& context_;
-  RequestHandler* handler_ = nullptr;
-  RequestBudget budget_;
   WatchedSocket socket_;
   Timer resume_timer_;
   // In the handshake or not admitted, oldest first.

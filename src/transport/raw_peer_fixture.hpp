@@ -15,9 +15,9 @@ class RawPeer {
  public:
   // Takes ownership of `descriptor`.
   RawPeer(int descriptor, TlsRole role, const KeyPair& key_pair,
-          std::string_view protocol_name = kProtocolName)
+          std::span<const std::string_view> protocol_names = kProtocolNames)
       : descriptor_(descriptor),
-        context_(key_pair, {}, {}, protocol_name),
+        context_(key_pair, {}, {}, protocol_names),
         stream_(context_, *buffers_, descriptor, role) {}
   ~RawPeer() { close(descriptor_); }
 

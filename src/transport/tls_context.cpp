@@ -1,5 +1,6 @@
 #include "transport/tls_context.hpp"
 
+#include <fmt/format.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
@@ -56,14 +57,17 @@ void configure_context(SSL_CTX* context) {
 }  // namespace
 
 TlsContext::TlsContext(const KeyPair& key_pair, const NetworkId& network_id,
-                       const NetworkParameters& parameters, std::string_view protocol_name)
+                       const NetworkParameters& parameters,
+                       std::span<const std::string_view> protocol_names)
     : parameters_(parameters),
       // A label of a host name has at most 63 characters.
       network_name_(network_id.to_hex().insert(NetworkId::kSize, ".")),
       server_name_(fmt::format("{}-{}-{}.{}", parameters.group_size, parameters.standby_count,
                                get_failure_domain_name(parameters.failure_domain), network_name_)),
-      protocol_list_(static_cast<char>(protocol_name.size()) + std::string(protocol_name)),
+      protocol_names_(protocol_names.begin(), protocol_names.end()),
       context_(SSL_CTX_new_ex(get_tls_library_context(), nullptr, TLS_method()), SSL_CTX_free) {
+  for (const std::string& name : protocol_names_)
+    protocol_list_ += static_cast<char>(name.size()) + name;
   configure_context(context_.get());
   install_key(context_.get(), key_pair);
   SSL_CTX_set_tlsext_servername_callback(context_.get(), check_server_name);
@@ -88,10 +92,8 @@ Result<PublicKey> TlsContext::get_peer_key(const SSL* session) const {
   const unsigned char* protocol = nullptr;
   unsigned int protocol_size = 0;
   SSL_get0_alpn_selected(session, &protocol, &protocol_size);
-  if (std::string_view(reinterpret_cast<const char*>(protocol), protocol_size) !=
-      std::string_view(protocol_list_).substr(1)) {
-    return make_version_error();
-  }
+  const std::string_view selected(reinterpret_cast<const char*>(protocol), protocol_size);
+  if (std::ranges::count(protocol_names_, selected) == 0) return make_version_error();
   const EVP_PKEY* peer_key = X509_get0_pubkey(SSL_get0_peer_certificate(session));
   PublicKey key;
   size_t key_size = PublicKey::kSize;
@@ -149,7 +151,7 @@ int TlsContext::select_protocol(SSL*, const unsigned char** selected, unsigned c
 std::unexpected<Error> TlsContext::make_version_error() const {
   return make_error(ErrorCode::kUnsupportedVersion,
                     "the peer does not support protocol version {}; upgrade the older side",
-                    protocol_list_.substr(1));
+                    fmt::join(protocol_names_, " or "));
 }
 
 }  // namespace larkspur::transport

@@ -2,16 +2,20 @@
 
 #include <openssl/types.h>
 
+#include <array>
 #include <memory>
+#include <span>
 #include <string>
+#include <vector>
 
 #include "core/signature.hpp"
 #include "protocol/network_config.hpp"
 
 namespace larkspur::transport {
 
-// The ALPN name. An incompatible change to the frames needs a new one.
-inline constexpr std::string_view kProtocolName = "larkspur/1";
+// The ALPN names of the supported protocol versions, most preferred first. An incompatible change
+// adds one, and keeps the previous one for a release, so that a network can be upgraded gradually.
+inline constexpr std::array<std::string_view, 1> kProtocolNames = {"larkspur/2"};
 
 enum class TlsRole { kDialler, kListener };
 
@@ -22,7 +26,8 @@ using SslPointer = std::unique_ptr<SSL, void (*)(SSL*)>;
 class TlsContext {
  public:
   TlsContext(const KeyPair& key_pair, const NetworkId& network_id,
-             const NetworkParameters& parameters, std::string_view protocol_name = kProtocolName);
+             const NetworkParameters& parameters,
+             std::span<const std::string_view> protocol_names = kProtocolNames);
   TlsContext(const TlsContext&) = delete;
   TlsContext& operator=(const TlsContext&) = delete;
 
@@ -44,7 +49,8 @@ class TlsContext {
   std::string network_name_;
   // That name below a label with the parameters that must be equal.
   std::string server_name_;
-  // The protocol name after its one-byte length.
+  std::vector<std::string> protocol_names_;
+  // Each protocol name after its one-byte length.
   std::string protocol_list_;
   std::unique_ptr<SSL_CTX, void (*)(SSL_CTX*)> context_;
 };

@@ -18,6 +18,9 @@ class SocketTransport final : public TlsTransport {
     if (listening_descriptor) listener_.emplace(context_, *listening_descriptor);
   }
 
+  // Running handlers have calls on other connections, so they end before any connection does.
+  ~SocketTransport() override { SocketTransport::set_handler(nullptr); }
+
   Task<Result<CallResult>> call(Destination destination, MethodId method, Message request,
                                 CallOptions options) override {
     return pool_.call(destination, method, std::move(request), options);
@@ -28,13 +31,16 @@ class SocketTransport final : public TlsTransport {
   }
 
   void set_handler(RequestHandler* handler) override {
-    if (listener_) listener_->set_handler(handler);
+    context_.handler = handler;
+    pool_.cancel_requests();
+    if (listener_) listener_->cancel_requests();
   }
 
   bool is_connected(const PublicKey& key) const override { return pool_.is_connected(key); }
   bool is_acknowledged(const PublicKey& key) const override { return pool_.is_acknowledged(key); }
   double get_dial_budget() const override { return pool_.get_dial_budget(); }
   void disconnect(const PublicKey& key) override { pool_.disconnect(key); }
+  void release_connection(const PublicKey& key) override { pool_.release_connection(key); }
 
   std::optional<TimePoint> get_last_contact_time(const IpAddress& address) const override {
     return context_.contacts.find_contact(address, context_.loop.get_time());
@@ -50,7 +56,6 @@ class SocketTransport final : public TlsTransport {
   transport::HostResolver resolver_;
   transport::ConnectionContext context_;
   transport::ConnectionPool pool_;
-  // Destroyed first, because running handlers have calls in the pool.
   std::optional<transport::Listener> listener_;
 };
 

@@ -13,21 +13,21 @@
 
 namespace larkspur {
 
-// What a home router can spare for one client.
+// What a home router can spare for one client or node.
 inline constexpr size_t kDefaultNatEntryCount = 4000;
 
 // The bounds of one TlsTransport. The defaults are those of a storage node.
 struct TransportLimits {
   static TransportLimits make_for_client(size_t nat_entry_count = kDefaultNatEntryCount);
+  static TransportLimits make_for_node(size_t nat_entry_count = kDefaultNatEntryCount);
   static TransportLimits make_for_ledger();
 
   // At either bound the least recently used idle connection is closed.
-  // A joining node keeps one outbound connection per peer, over which it announces its activation.
   size_t max_outbound_connection_count = 640;
   size_t max_inbound_connection_count = 512;
   // At this bound new connections wait in the kernel, until a handshake ends or is 2 s old.
   size_t max_inbound_handshake_count = 128;
-  size_t max_concurrent_dial_count = 64;
+  size_t max_concurrent_dial_count = 128;
   // Dials in any 120 s, the time for which a NAT router remembers a closed connection.
   std::optional<size_t> max_dial_count_per_window;
 
@@ -82,6 +82,16 @@ inline TransportLimits TransportLimits::make_for_client(size_t nat_entry_count) 
           .max_inbound_handshake_count = 0,
           .max_concurrent_dial_count = connection_count / 2,
           .max_dial_count_per_window = nat_entry_count};
+}
+
+inline TransportLimits TransportLimits::make_for_node(size_t nat_entry_count) {
+  // Open connections get a quarter of the entries in each direction, and closed ones the rest.
+  TransportLimits limits{.max_dial_count_per_window = nat_entry_count};
+  for (size_t* count : {&limits.max_outbound_connection_count, &limits.max_inbound_connection_count,
+                        &limits.max_concurrent_dial_count}) {
+    *count = std::min(*count, nat_entry_count / 4);
+  }
+  return limits;
 }
 
 inline TransportLimits TransportLimits::make_for_ledger() {

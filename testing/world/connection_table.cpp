@@ -11,6 +11,18 @@ constexpr Duration kContactLifetime = 10min;
 
 }  // namespace
 
+ConnectionTable::~ConnectionTable() {
+  if (host_.firewall != Firewall::kStatefulNat) return;
+  for (const auto& [address, time] : contact_times_) host_.earlier_contact_times[address] = time;
+}
+
+bool ConnectionTable::has_nat_mapping(const IpAddress& address) const {
+  const TimePoint min_time = host_.loop.get_time() - host_.nat_timeout;
+  const auto earlier = host_.earlier_contact_times.find(get_v4_bits(address));
+  return find_contact_time(address) > min_time ||
+         (earlier != host_.earlier_contact_times.end() && earlier->second > min_time);
+}
+
 void ConnectionTable::record_use(const PublicKey& key, const Endpoint& endpoint,
                                  uint32_t peer_instance, uint8_t flow_index) {
   connections_by_key_prefix_[key.get_prefix() + flow_index] = {

@@ -19,6 +19,8 @@ class ConnectionTable {
   };
 
   explicit ConnectionTable(Host& host) : host_(host) {}
+  ConnectionTable(const ConnectionTable&) = delete;
+  ~ConnectionTable();
 
   // Opens the connection to `key`, or restarts its idle timeout.
   void record_use(const PublicKey& key, const Endpoint& endpoint, uint32_t peer_instance,
@@ -33,6 +35,8 @@ class ConnectionTable {
 
   void record_contact(const IpAddress& address);
   std::optional<TimePoint> find_contact_time(const IpAddress& address) const;
+  // Returns whether a kStatefulNat host admits a dial from `address`.
+  bool has_nat_mapping(const IpAddress& address) const;
 
  private:
   bool is_open(const Connection& connection) const;

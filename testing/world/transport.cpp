@@ -7,7 +7,7 @@ namespace larkspur::sim {
 namespace {
 
 constexpr size_t kHandshakeSize = 1500;  // Each way.
-constexpr size_t kMaxDialCount = 64;
+constexpr size_t kMaxDialCount = 128;
 constexpr size_t kMaxClientDialCount = 256;  // As with a large --nat-entries.
 constexpr uint16_t kFirstEphemeralPort = 32768;
 
@@ -62,6 +62,8 @@ struct SimulatedTransport::RequestPacket {
   TimePoint deadline{};
   std::optional<uint8_t> flow_index{};  // See StreamTable::attach_flow.
   bool shares_dial = false;             // An earlier call pays for the handshake.
+  // Set if the caller serves requests over the same connection.
+  std::optional<uint32_t> serving_caller_instance{};
 };
 
 struct SimulatedTransport::ServedRequest final : Stream, IncomingRequest {
@@ -154,9 +156,17 @@ Task<Result<CallResult>> SimulatedTransport::call(Destination destination, Metho
   const auto* connection = destination.key
                                ? connections_.find_connection(*destination.key, options.flow_index)
                                : nullptr;
-  if (connection != nullptr && connection->endpoint == destination.endpoint &&
+  const bool is_pooled =
+      destination.key && (!options.use_fresh_connection || options.keeps_connection);
+  if (is_pooled && options.flow_index == 0 && handler_ != nullptr)
+    packet.serving_caller_instance = instance_;
+  if (connection != nullptr &&
+      (connection->endpoint == destination.endpoint || !destination.may_dial) &&
       !options.use_fresh_connection) {
     packet.connected_instance = connection->peer_instance;
+    call.peer.endpoint = packet.destination.endpoint = destination.endpoint = connection->endpoint;
+  } else if (!destination.may_dial) {
+    co_return make_error(ErrorCode::kConnectionFailed, "the peer has no open connection");
   } else if (call.flow && call.flow->stream_count > 1) {
     packet.shares_dial = true;
   } else if (call.dial_slot = dial_slots_.try_acquire(); !call.dial_slot) {
@@ -175,7 +185,7 @@ Task<Result<CallResult>> SimulatedTransport::call(Destination destination, Metho
   auto result = co_await exchange_messages(
       call, std::move(packet), deadline,
       options.is_idle_timeout ? std::optional(options.timeout) : std::nullopt);
-  if (destination.key && !options.use_fresh_connection) {
+  if (is_pooled && (call.peer_instance || !options.use_fresh_connection)) {
     if (call.peer_instance) {
       connections_.record_use(*destination.key, destination.endpoint, *call.peer_instance,
                               options.flow_index);
@@ -265,11 +275,11 @@ void SimulatedTransport::receive_request(Network& network, Host& host, RequestPa
   };
   // A caller whose connection was to an earlier process has seen it close, and dials again.
   const bool is_dial = server == nullptr || packet.connected_instance != server->instance_;
+  if (is_dial && !packet.destination.may_dial)
+    return refuse(ErrorCode::kConnectionFailed, "connection reset by peer");
   if (is_dial) {
-    const auto contact_time = server != nullptr
-                                  ? server->get_last_contact_time(packet.caller.endpoint.address)
-                                  : std::nullopt;
-    const bool has_mapping = contact_time > host.loop.get_time() - host.nat_timeout;
+    const bool has_mapping =
+        server != nullptr && server->connections_.has_nat_mapping(packet.caller.endpoint.address);
     if (host.firewall == Firewall::kDrop || host.firewall == Firewall::kStall ||
         (host.firewall == Firewall::kStatefulNat && !has_mapping))
       return;
@@ -294,6 +304,10 @@ void SimulatedTransport::accept_request(RequestPacket packet) {
   statistics_.received_bytes += kHeaderSize + packet.message.body.size();
   charge_received_message(host_.loop, packet.message.body.size());
   connections_.record_contact(packet.caller.endpoint.address);
+  if (packet.serving_caller_instance) {
+    connections_.record_use(packet.caller_key, packet.caller.endpoint,
+                            *packet.serving_caller_instance);
+  }
   auto owner = std::make_unique<ServedRequest>(*this);
   ServedRequest& request = *owner;
   served_requests_.emplace(request.id, std::move(owner));

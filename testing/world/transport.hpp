@@ -28,6 +28,7 @@ class SimulatedTransport final : public Transport {
   bool is_acknowledged(const PublicKey& key) const override;
   double get_dial_budget() const override { return 1; }
   void disconnect(const PublicKey& key) override;
+  void release_connection(const PublicKey& key) override { connections_.close_connection(key); }
   std::optional<TimePoint> get_last_contact_time(const IpAddress& address) const override;
   TransportStatistics get_statistics() const override;
 

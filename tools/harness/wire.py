@@ -22,7 +22,7 @@ def create_tls_context(path: Path) -> ssl.SSLContext:
     context.check_hostname = False
     context.verify_mode = ssl.CERT_NONE
     context.load_cert_chain(path)
-    context.set_alpn_protocols(["larkspur/1"])
+    context.set_alpn_protocols(["larkspur/2"])
     return context
 
 

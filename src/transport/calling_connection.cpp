@@ -1,0 +1,214 @@
+#include "transport/calling_connection.hpp"
+
+#include <algorithm>
+#include <array>
+
+#include "core/scope_exit.hpp"
+#include "rpc/peer_error.hpp"
+
+namespace larkspur::transport {
+namespace {
+
+// A caller with a timeout of its own cancels instead of timing out. After this much silence that
+// counts as a timeout.
+constexpr Duration kMaxSilenceBeforeCancel = 5s;
+
+Error describe_reset(ResetReason reason) {
+  constexpr std::array<std::string_view, 4> kCauses = {
+      "cancelled the request", "is not serving requests", "is at its connection limit",
+      "is at its request limit"};
+  return {ErrorCode::kBusy, fmt::format("the peer {}", kCauses.at(std::to_underlying(reason))),
+          kBusyRetryDelay, true};
+}
+
+}  // namespace
+
+struct CallingConnection::Call {
+  RequestFrame request_head;
+  size_t max_response_payload_size;
+  TimePoint start_time;
+  Counters counters_at_start;
+  OutgoingMessage request;
+  Condition finished;
+
+  bool has_peer_reacted = false;
+  ResponseFrame response_head{};
+  std::optional<IncomingMessage> response{};
+  std::optional<Outcome> outcome{};
+};
+
+CallingConnection::CallingConnection(ConnectionContext& context, const Endpoint& peer_endpoint,
+                                     TlsRole role)
+    : ServingConnection(context, peer_endpoint),
+      own_stream_bit_(role == TlsRole::kListener ? kListenerStreamBit : 0) {}
+
+Task<CallingConnection::Outcome> CallingConnection::run_call(MethodId method,
+                                                             const Message& request,
+                                                             CallOptions options) {
+  ConnectionContext& context = get_context();
+  const size_t max_response_size = std::min(options.max_response_payload_size, kMaxPayloadSize);
+  const RequestFrame head{.stream_id = own_stream_bit_ | (call_count_++ & ~kListenerStreamBit),
+                          .method = method,
+                          .priority = options.priority,
+                          .body_size = static_cast<uint32_t>(request.body.size()),
+                          .payload_size = static_cast<uint32_t>(request.payload.get_bytes().size()),
+                          .response_credit = context.download_limiter.is_limited()
+                                                 ? 0
+                                                 : static_cast<uint32_t>(max_response_size)};
+  Call call{.request_head = head,
+            .max_response_payload_size = max_response_size,
+            .start_time = context.loop.get_time(),
+            .counters_at_start = get_counters(),
+            .request{head, request, options.priority, head.get_inline_size()},
+            .finished = Condition(context.loop)};
+  const bool was_established = get_peer_key().has_value();
+  calls_.emplace(head.stream_id, &call);
+  send_message(call.request);
+
+  const ScopeExit cancel_if_running([&] {
+    if (!call.outcome) cancel_call(call, {}, false);
+  });
+  uint64_t payload_bytes = 0;
+  do {
+    payload_bytes = get_counters().payload_bytes;
+    co_await call.finished.wait_for(options.timeout);
+  } while (!call.outcome && options.is_idle_timeout &&
+           get_counters().payload_bytes > payload_bytes &&
+           context.loop.get_time() - call.start_time < kMaxCallDuration);
+  if (!call.outcome) cancel_call(call, describe_timeout(options.timeout), true);
+  call.outcome->was_stale &= was_established;
+  co_return std::move(*call.outcome);
+}
+
+void CallingConnection::abort_calls(const Error& error) {
+  for (const auto& [stream_id, call] : calls_) call->has_peer_reacted = true;
+  close(error);
+}
+
+void CallingConnection::release() {
+  retire();
+  on_stream_ended();
+}
+
+Result<> CallingConnection::on_frame(const Frame& frame) {
+  return is_own_stream(get_stream_id(frame)) ? receive_response_frame(frame)
+                                             : receive_request_frame(frame);
+}
+
+void CallingConnection::on_message_sent(StreamId stream_id) {
+  if (!is_own_stream(stream_id)) remove_request(stream_id);
+}
+
+Result<> CallingConnection::receive_response_frame(const Frame& frame) {
+  if (std::holds_alternative<RequestFrame>(frame)) {
+    return make_error(ErrorCode::kProtocolError,
+                      "the peer sent a request on a stream of this side");
+  }
+  silence_start_time_.reset();
+  // The frames of a cancelled call may still be in transit.
+  const auto entry = calls_.find(get_stream_id(frame));
+  if (entry == calls_.end()) return {};
+  Call& call = *entry->second;
+  call.has_peer_reacted = true;
+
+  if (const auto* credit = std::get_if<CreditFrame>(&frame)) {
+    add_send_credit(call.request, credit->byte_count);
+  } else if (const auto* reset = std::get_if<ResetFrame>(&frame)) {
+    finish_call(call, name_peer(describe_reset(reset->reason)));
+  } else if (const auto* head = std::get_if<ResponseFrame>(&frame)) {
+    RETURN_IF_ERROR(begin_response(call, *head));
+  } else if (call.response) {
+    RETURN_IF_ERROR(receive_data(*call.response, std::get<DataFrame>(frame).bytes));
+  } else {
+    return make_error(ErrorCode::kProtocolError, "the peer sent data before a response");
+  }
+  if (call.response && call.response->is_complete()) complete_response(call);
+  return {};
+}
+
+Result<> CallingConnection::begin_response(Call& call, const ResponseFrame& head) {
+  if (call.response) return make_error(ErrorCode::kProtocolError, "the peer responded twice");
+  if (head.payload_size > call.max_response_payload_size) {
+    cancel_call(call,
+                {ErrorCode::kProtocolError,
+                 fmt::format("the response payload has {} bytes, above the limit of {}",
+                             head.payload_size, call.max_response_payload_size)},
+                false);
+    return {};
+  }
+  // The handler has returned, so it no longer reads the request.
+  call.request.unlink();
+  call.response_head = head;
+  accept_payload(call.response.emplace(head.stream_id, call.request_head.priority, head.body_size,
+                                       head.payload_size, call.request_head.response_credit));
+  return {};
+}
+
+void CallingConnection::complete_response(Call& call) {
+  const ResponseFrame& head = call.response_head;
+  Message message{call.response->take_body(), call.response->take_payload()};
+  if (head.error_code) {
+    finish_call(call, make_peer_error(*head.error_code, message.body, head.retry_delay_ms * 1ms));
+  } else {
+    finish_call(call, CallResult{std::move(message), *get_peer_key()});
+  }
+}
+
+void CallingConnection::cancel_call(Call& call, const Error& error, bool has_timed_out) {
+  const bool was_silent =
+      !get_peer_key() || get_counters().received_bytes == call.counters_at_start.received_bytes;
+  const Duration elapsed = get_context().loop.get_time() - call.start_time;
+  if (has_socket() && was_silent && (has_timed_out || elapsed >= kMaxSilenceBeforeCancel)) {
+    handle_silence(call);
+  }
+  if (call.request.has_started()) send_control_frame(ResetFrame{call.request_head.stream_id});
+  finish_call(call, name_peer(error));
+}
+
+void CallingConnection::handle_silence(const Call& call) {
+  if (!has_tcp_connection()) return retire();
+  // The handshake has its own timeout.
+  if (!get_peer_key()) return;
+  if (!silence_start_time_) silence_start_time_ = call.start_time;
+  const Duration silence_duration = get_context().loop.get_time() - *silence_start_time_;
+  if (count_acknowledged_bytes() <= call.counters_at_start.sent_bytes ||
+      silence_duration >= get_context().limits.max_silence_duration) {
+    retire();
+  }
+}
+
+void CallingConnection::finish_call(Call& call, Result<CallResult> result) {
+  calls_.erase(call.request_head.stream_id);
+  call.request.unlink();
+  call.response.reset();
+  const bool was_stale =
+      !result && result.error().code == ErrorCode::kConnectionFailed && !call.has_peer_reacted;
+  call.outcome.emplace(std::move(result), was_stale);
+  call.finished.notify_all();
+  record_use();
+  on_stream_ended();
+}
+
+void CallingConnection::on_closed(const Error& error) {
+  stop_serving();
+  while (!calls_.empty()) finish_call(*calls_.begin()->second, name_peer(error));
+}
+
+Error CallingConnection::describe_timeout(Duration timeout) const {
+  return make_timeout_error(CallPhase::kRequest, timeout);
+}
+
+Error CallingConnection::make_timeout_error(CallPhase phase, Duration timeout) {
+  constexpr std::array kPhaseNames = {"connection", "TLS handshake", "request"};
+  return {.code = ErrorCode::kTimeout,
+          .message = fmt::format("{} timed out after {:.1f} s",
+                                 kPhaseNames.at(std::to_underlying(phase)), to_seconds(timeout)),
+          .timeout_phase = phase};
+}
+
+std::unexpected<Error> CallingConnection::name_peer(Error error) const {
+  error.message = fmt::format("{}: {}", get_peer_endpoint().to_text(), error.message);
+  return std::unexpected(std::move(error));
+}
+
+}  // namespace larkspur::transport

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <map>
+
+#include "core/condition.hpp"
+#include "transport/serving_connection.hpp"
+
+namespace larkspur::transport {
+
+inline constexpr Duration kBusyRetryDelay = 500ms;
+// A retired connection that serves requests stays open for this long once it is idle, because
+// closing it discards the end of a response that is still in the kernel.
+inline constexpr Duration kLingerDuration = 3s;
+
+// Adds the streams that this side opens: its calls. They may begin before the dial does.
+class CallingConnection : public ServingConnection {
+ public:
+  struct Outcome {
+    Result<CallResult> result;
+    // The connection was open before the call and failed before the peer reacted to it, as when the
+    // peer restarted or closed it as idle. A new connection may succeed.
+    bool was_stale = false;
+  };
+
+  // The caller keeps this connection and `request` alive until the Task ends.
+  Task<Outcome> run_call(MethodId method, const Message& request, CallOptions options);
+  // Takes no further calls, and closes after the running streams.
+  void retire() { is_retired_ = true; }
+  // The same, but also closes an idle connection.
+  void release();
+  // Closes, and fails the calls such that they are not repeated.
+  void abort_calls(const Error& error);
+
+  // Requires an established connection.
+  bool is_acknowledged() const { return count_acknowledged_bytes() == get_counters().sent_bytes; }
+  bool is_reusable() const { return !is_retired_ && !is_closed(); }
+  bool has_calls() const { return !calls_.empty(); }
+  bool is_idle() const { return !has_calls() && !has_requests(); }
+
+ protected:
+  CallingConnection(ConnectionContext& context, const Endpoint& peer_endpoint, TlsRole role);
+
+  virtual Error describe_timeout(Duration timeout) const;
+  static Error make_timeout_error(CallPhase phase, Duration timeout);
+
+  Result<> on_frame(const Frame& frame) override;
+  void on_message_sent(StreamId stream_id) override;
+  void on_closed(const Error& error) override;
+
+ private:
+  struct Call;
+
+  bool is_own_stream(StreamId stream_id) const {
+    return (stream_id & kListenerStreamBit) == own_stream_bit_;
+  }
+  Result<> receive_response_frame(const Frame& frame);
+  Result<> begin_response(Call& call, const ResponseFrame& head);
+  void complete_response(Call& call);
+  // Tells the peer that the caller no longer waits.
+  void cancel_call(Call& call, const Error& error, bool has_timed_out);
+  // Retires the connection after the unanswered `call`, unless its peer is only slow: a new
+  // connection would then be no faster, and cost that peer another handshake.
+  void handle_silence(const Call& call);
+  void finish_call(Call& call, Result<CallResult> result);
+  std::unexpected<Error> name_peer(Error error) const;
+
+  std::map<StreamId, Call*> calls_;
+  StreamId own_stream_bit_;
+  StreamId call_count_ = 0;
+  // The start of the first call that went unanswered since the last received frame.
+  std::optional<TimePoint> silence_start_time_;
+  bool is_retired_ = false;
+};
+
+}  // namespace larkspur::transport

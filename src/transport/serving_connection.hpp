@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+
+#include "transport/connection.hpp"
+
+namespace larkspur::transport {
+
+// The streams of a connection that the peer opens: the requests that this side serves.
+class ServingConnection : public Connection {
+ public:
+  ~ServingConnection() override;
+
+  // Cancels the handlers and drops the unsent responses. The callers get kBusy.
+  void cancel_requests();
+
+ protected:
+  ServingConnection(ConnectionContext& context, const Endpoint& peer_endpoint);
+
+  // Returns whether the connection may serve requests now.
+  virtual bool try_admit() = 0;
+  // Is called when a stream of either direction has ended.
+  virtual void on_stream_ended() = 0;
+  // Is called at each progress check. An error closes the connection.
+  virtual Result<> check_idle_time() const { return {}; }
+
+  Result<> receive_request_frame(const Frame& frame);
+  void remove_request(StreamId stream_id);
+  bool has_requests() const { return !requests_.empty(); }
+  bool has_served() const { return has_served_; }
+  // Starts to enforce the minimum transfer rate.
+  void schedule_check();
+  void stop_serving();
+
+ private:
+  class Request;
+
+  Result<> begin_request(const RequestFrame& head);
+  Result<> check_progress();
+
+  bool has_served_ = false;
+  Counters counters_at_check_;
+  Timer check_timer_;
+  std::map<StreamId, std::unique_ptr<Request>> requests_;
+};
+
+}  // namespace larkspur::transport
