@@ -143,6 +143,10 @@ void drop_members(RouterNetwork& network) {
 
 void run_benchmark(size_t node_count, Duration start_time, const sim::WorldOptions& options) {
   RouterNetwork network(options);
+  constexpr size_t kMaxSectionSize = 500;
+  NetworkParameters& parameters = network.world.get_config().parameters;
+  parameters.section_depth = std::bit_width(node_count / kMaxSectionSize);
+  parameters.allows_relayed_nodes = true;
   network.bootstrap_count = kBootstrapCount;
   start_members(network, node_count, start_time);
   network.world.run_for(kSettleTime);

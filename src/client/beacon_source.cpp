@@ -20,8 +20,8 @@ Result<> check_price_range(const wire::GetBeaconResponse& ledger, const NetworkP
 
 }  // namespace
 
-BeaconSource::BeaconSource(ClientContext context)
-    : context_(context), beacon_(context.loop, kQuoteLifetime / 4) {}
+BeaconSource::BeaconSource(ClientContext context, GroupFinder& finder)
+    : context_(context), finder_(finder), beacon_(context.loop, kQuoteLifetime / 4) {}
 
 Task<Result<VerifiedBeacon>> BeaconSource::fetch_beacon() {
   CO_ASSIGN_OR_RETURN(const auto response,
@@ -32,6 +32,9 @@ Task<Result<VerifiedBeacon>> BeaconSource::fetch_beacon() {
   CO_RETURN_IF_ERROR(check_price_range(response, context_.get_parameters()));
   CO_ASSIGN_OR_RETURN(auto body,
                       context_.get_codec().verify_from_ledger<wire::Beacon>(response.beacon()));
+  const DelayLog::Entry delay(context_.delays, make_ledger_delay_reason());
+  CO_RETURN_IF_ERROR(
+      co_await finder_.refresh_revocations(context_.ledger, context_.options.retry_budget));
   co_return VerifiedBeacon{std::move(body), response.beacon()};
 }
 

@@ -2,6 +2,7 @@
 
 #include "client/cached_result.hpp"
 #include "client/client_context.hpp"
+#include "dht/group_finder.hpp"
 
 namespace larkspur::client {
 
@@ -13,7 +14,8 @@ struct VerifiedBeacon {
 // The ledger's clock and density estimate. Having one also proves that this run reached the ledger.
 class BeaconSource {
  public:
-  explicit BeaconSource(ClientContext context);
+  // Each beacon also brings the revocations of `finder` up to date.
+  BeaconSource(ClientContext context, GroupFinder& finder);
 
   // Fails with kLedgerUnavailable.
   Task<Result<VerifiedBeacon>> get_beacon() { return beacon_.get_or_load(fetch_beacon()); }
@@ -24,6 +26,7 @@ class BeaconSource {
   Task<Result<VerifiedBeacon>> fetch_beacon();
 
   ClientContext context_;
+  GroupFinder& finder_;
   CachedResult<VerifiedBeacon> beacon_;
 };
 

@@ -186,8 +186,7 @@ Task<> ChunkReader::run_request(Search& search, PeerSelector::Lease lease,
                 to_seconds(lease.get_elapsed_time()), window_.get_limit(),
                 payload ? "verified" : payload.error().message);
   if (payload) {
-    window_.record_success(lease.get_elapsed_time(),
-                           kSlowHolderDelay + context_.relaying_transport.get_relay_delay());
+    window_.record_success(lease.get_elapsed_time(), kSlowHolderDelay);
     lease.record_success();
     search.payload = *std::move(payload);
   } else {
@@ -212,7 +211,6 @@ Task<Result<Payload>> ChunkReader::request_chunk(ChunkAddress address, RecordPtr
       context_.loop, WorkKind::kCompute,
       [payload = reply.payload] { return compute_chunk_address(payload.get_bytes()); });
   if (hash == address) co_return std::move(reply.payload);
-  context_.relaying_transport.report_corrupt_payload(node->key);
   co_return make_error(ErrorCode::kHashMismatch, "node {} sent wrong bytes for chunk {}",
                        node->endpoint.to_text(), address.to_hex());
 }

@@ -132,7 +132,7 @@ Task<Result<>> ChunkSender::send_to_coordinator(Transfer& transfer,
   }
   transfer.is_sent = true;
   hedge_context_.credit += kHedgeCreditPerChunk;
-  window_.record_success(lease.get_elapsed_time(), context_.relaying_transport.get_relay_delay());
+  window_.record_success(lease.get_elapsed_time(), 0s);
   slot = {};
   if (transfer.view.is_saved()) co_return {};
   // The transfer mostly measured the client's own link, and says little about the coordinator.

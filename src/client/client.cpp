@@ -4,6 +4,7 @@
 
 #include "client/prober.hpp"
 #include "client/uploader.hpp"
+#include "rpc/peer_transport.hpp"
 
 namespace larkspur {
 
@@ -11,7 +12,8 @@ struct Client::Components {
   Components(NetworkContext network_context, LedgerClient& ledger, ClientOptions client_options)
       : options(std::move(client_options)),
         delays(network_context.loop),
-        transport(network_context, statistics),
+        peer_transport(network_context),
+        transport(peer_transport.make_context(), statistics),
         context{{network_context, network_context.network, transport, network_context.records},
                 options,
                 ledger,
@@ -22,12 +24,13 @@ struct Client::Components {
   ClientOptions options;
   client::DelayLog delays;
   ClientStatistics statistics;
+  PeerTransport peer_transport;
   client::RelayingTransport transport;
   client::ClientContext context;
   Semaphore upload_window{context.loop, options.upload_window_bytes};
   GroupFinder finder{context};
   client::GroupLocator locator{context, finder};
-  client::BeaconSource beacons{context};
+  client::BeaconSource beacons{context, finder};
   client::GroupCaller caller{context, locator};
   client::Quoter quoter{context, locator, caller, beacons};
   client::CostEstimator costs{context, quoter};

@@ -160,7 +160,8 @@ Task<> GroupCaller::add_attestations(GroupView& view, std::vector<wire::Attestat
   attestations.resize(std::min(attestations.size(), context_.get_parameters().get_copy_count()));
   std::vector<UnverifiedAttestation> unverified;
   for (wire::Attestation& attestation : attestations) {
-    if (auto signer = context_.records.verify_record(attestation.record())) {
+    if (auto signer = context_.records.verify_record(attestation.record());
+        signer && !locator_.is_revoked((*signer)->id)) {
       unverified.emplace_back(*std::move(signer), std::move(attestation));
     }
   }

@@ -22,6 +22,7 @@ class GroupLocator {
   Task<Result<std::vector<RecordPtr>>> find_neighborhood(ChunkAddress address);
 
   void add_record(RecordPtr record) { finder_.add_record(std::move(record)); }
+  bool is_revoked(const NodeId& id) const { return finder_.is_revoked(id); }
   void report_call_error(const NodeId& id, const Error& error);
 
  private:

@@ -130,13 +130,13 @@ INSTANTIATE_TEST_SUITE_P(Faults, FaultyRelayTest,
                          testing::Values(Fault::kForgedAnswer, Fault::kReplayedAnswer,
                                          Fault::kCorruptPayload, Fault::kSilence));
 
-TEST_F(RelayTest, OnlyClientMethodsAreDelivered) {
+TEST_F(RelayTest, MethodsThatTrustTheirConnectionAreNotDelivered) {
   cluster.add_nodes(5);
   wire::DeliverRequest request;
   request.set_method(Rpc<wire::GetRepairStatusRequest>::kMethod);
   EXPECT_EQ(call_first_node(request), "success");
   for (const MethodId method :
-       {Rpc<wire::PushChunkRequest>::kMethod, Rpc<wire::RelayRequest>::kMethod}) {
+       {Rpc<wire::ReserveRelayRequest>::kMethod, Rpc<wire::RelayRequest>::kMethod}) {
     request.set_method(method);
     EXPECT_EQ(call_first_node(request), "invalid_argument");
   }

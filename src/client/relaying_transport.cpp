@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "core/async.hpp"
-#include "rpc/peer_error.hpp"
+#include "rpc/rpc.hpp"
 
 namespace larkspur::client {
 namespace {
@@ -16,37 +16,10 @@ constexpr size_t kMinRelayCount = 8;
 constexpr int kMaxAttemptCount = 3;
 constexpr size_t kMaxTransferCountPerRelay = 16;
 constexpr Duration kRouteLifetime = 30s;
-// Bounds what a relay's unsigned claim can do to the transfer window.
-constexpr Duration kMaxRelayDelay = 3s;
-constexpr int kDelayWindowSize = 64;
-
-Result<Result<CallResult>> open_answer(const StatementCodec& codec, const NodeRecord& target,
-                                       const wire::DeliverRequest& request,
-                                       Reply<wire::RelayResponse> reply) {
-  auto answer = codec.verify<wire::RelayedAnswer>(target.key, reply.body.answer());
-  if (!answer || answer->request_digest() != compute_request_digest(request).get_view()) {
-    return make_error(ErrorCode::kProtocolError, "node {} did not sign the relayed answer",
-                      target.endpoint.to_text());
-  }
-  std::string body = std::move(*answer->mutable_body());
-  if (!answer->has_error_code()) {
-    return Result<CallResult>({{std::move(body), std::move(reply.payload)}, target.key});
-  }
-  return Result<CallResult>(make_peer_error(decode_error_code(answer->error_code()), body,
-                                            answer->retry_delay_ms() * 1ms));
-}
 
 }  // namespace
 
-struct RelayingTransport::Call {
-  bool is_transfer() const {
-    return request.payload.get_size() > 0 || options.max_response_payload_size > 0;
-  }
-
-  Destination destination;
-  MethodId method;
-  Message request;
-  CallOptions options;
+struct RelayingTransport::Call : RelayedCall {
   TimePoint deadline;
 };
 
@@ -55,13 +28,12 @@ RelayingTransport::RelayingTransport(const NetworkContext& context, ClientStatis
       context_(context),
       statistics_(statistics),
       relays_(context),
-      transfer_relays_(context, kMaxTransferCountPerRelay),
-      relay_delay_(0s, kDelayWindowSize) {}
+      transfer_relays_(context, kMaxTransferCountPerRelay) {}
 
 Task<Result<CallResult>> RelayingTransport::call(Destination destination, MethodId method,
                                                  Message request, CallOptions options) {
   EventLoop& loop = context_.loop;
-  Call call{std::move(destination), method, std::move(request), options,
+  Call call{{std::move(destination), method, std::move(request), options},
             loop.get_time() + options.timeout};
   for (int attempt = 0; attempt < kMaxAttemptCount && should_relay(call); ++attempt) {
     const RecordPtr& target = call.destination.record;
@@ -70,9 +42,6 @@ Task<Result<CallResult>> RelayingTransport::call(Destination destination, Method
         call.is_transfer() ? relay_transfer(call) : relay_control_call(call));
     if (delivery) {
       ++statistics_.relayed_call_count;
-      if (!*delivery && delivery->error().code == ErrorCode::kHashMismatch) {
-        report_corrupt_payload(target->key);
-      }
       co_return *std::move(delivery);
     }
     if (delivery.error().code == ErrorCode::kBusy) {
@@ -90,13 +59,6 @@ Task<Result<CallResult>> RelayingTransport::call(Destination destination, Method
   co_return co_await send_directly(std::move(call));
 }
 
-void RelayingTransport::report_corrupt_payload(const PublicKey& target) {
-  const Route* route = find_route(target);
-  if (route == nullptr || !route->relay) return;
-  relays_.remove_relay(route->relay->key);
-  set_route(target, nullptr);
-}
-
 bool RelayingTransport::should_relay(const Call& call) {
   const RecordPtr& target = call.destination.record;
   if (!target || is_connected(target->key) ||
@@ -107,7 +69,7 @@ bool RelayingTransport::should_relay(const Call& call) {
   return (route == nullptr || route->relay) && relays_.list_relays().size() >= kMinRelayCount;
 }
 
-Task<RelayingTransport::Delivery> RelayingTransport::relay_transfer(const Call& call) {
+Task<Delivery> RelayingTransport::relay_transfer(const Call& call) {
   PeerSelector::Lease lease = co_await transfer_relays_.acquire_peer(relays_.list_relays());
   Delivery delivery = co_await send_through(lease.get_record(), call);
   if (!delivery) {
@@ -118,44 +80,29 @@ Task<RelayingTransport::Delivery> RelayingTransport::relay_transfer(const Call& 
   co_return delivery;
 }
 
-Task<RelayingTransport::Delivery> RelayingTransport::relay_control_call(const Call& call) {
+Task<Delivery> RelayingTransport::relay_control_call(const Call& call) {
   // The previous relay still has a connection to the target.
   const Route* route = find_route(call.destination.record->key);
   const bool has_relay = route != nullptr && relays_.contains(route->relay->key);
   return send_through(has_relay ? route->relay : relays_.select_next_relay(), call);
 }
 
-Task<RelayingTransport::Delivery> RelayingTransport::send_through(RecordPtr relay,
-                                                                  const Call& call) {
-  const NodeRecord& target = *call.destination.record;
-  CallOptions options = call.options;
-  options.timeout = call.deadline - context_.loop.get_time();
-  wire::RelayRequest request;
-  request.set_target_record(target.encoded);
-  request.mutable_request()->set_method(call.method);
-  request.mutable_request()->set_body(call.request.body);
-  request.mutable_request()->set_nonce(context_.random.generate_bytes(kRelayNonceSize));
-  request.set_timeout_ms(static_cast<uint32_t>(options.timeout / 1ms));
-  request.set_expects_payload(options.max_response_payload_size > 0);
-
+Task<Delivery> RelayingTransport::send_through(RecordPtr relay, const Call& call) {
+  RelayedCall attempt = call;
+  attempt.options.timeout = call.deadline - context_.loop.get_time();
   relays_.record_call(relay->key);
-  CO_ASSIGN_OR_RETURN(auto reply, co_await call_rpc(context_.transport, get_destination(*relay),
-                                                    request, options, call.request.payload));
-  const Duration delay = std::min<Duration>(reply.body.call_duration_ms() * 1ms, kMaxRelayDelay);
   Delivery delivery =
-      open_answer(context_.get_codec(), target, request.request(), std::move(reply));
+      co_await call_through_relay(context_, get_destination(*relay), std::move(attempt));
   if (!delivery) {
-    relays_.remove_relay(relay->key);
+    if (delivery.error().code == ErrorCode::kProtocolError) relays_.remove_relay(relay->key);
     co_return delivery;
   }
-  if (call.is_transfer()) relay_delay_.add_sample(delay);
   relays_.record_delivery(relay->key);
-  set_route(target.key, std::move(relay));
+  set_route(*call.destination.key, std::move(relay));
   co_return delivery;
 }
 
 Task<Result<CallResult>> RelayingTransport::send_directly(Call call) {
-  if (call.is_transfer()) relay_delay_.add_sample(0s);
   call.options.timeout = call.deadline - context_.loop.get_time();
   auto result = co_await context_.transport.call(call.destination, call.method,
                                                  std::move(call.request), call.options);

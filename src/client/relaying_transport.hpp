@@ -6,14 +6,14 @@
 #include "client/relay_set.hpp"
 #include "client/types.hpp"
 #include "rpc/forwarding_transport.hpp"
-#include "rpc/relay_rpc.hpp"
+#include "rpc/relayed_call.hpp"
 
 namespace larkspur::client {
 
 // On a large network nearly every chunk has nodes of its own, and a home router's NAT table cannot
 // hold a connection to each. When the dial budget runs low, this transport sends the calls whose
 // Destination has a record through nodes to which it is connected. The target signs its answer, so
-// a relay can only delay a call or corrupt a payload, and the next call then goes directly.
+// a relay can only delay or drop a call, and the next call then goes directly.
 class RelayingTransport final : public ForwardingTransport {
  public:
   // `context.transport` is the transport that dials.
@@ -22,11 +22,6 @@ class RelayingTransport final : public ForwardingTransport {
   Task<Result<CallResult>> call(Destination destination, MethodId method, Message request,
                                 CallOptions options) override;
 
-  // Stops using the relay, if any, that has just carried a corrupt payload to or from `target`.
-  void report_corrupt_payload(const PublicKey& target);
-  // Returns the mean time that relays add to a transfer, counting a direct one as zero.
-  Duration get_relay_delay() const { return relay_delay_.get_value(); }
-
  private:
   struct Call;
   // How the latest call to a target went.
@@ -34,8 +29,6 @@ class RelayingTransport final : public ForwardingTransport {
     RecordPtr relay;  // Null after a failure: the next call goes directly.
     TimePoint time;
   };
-  // The target's answer, or the reason why the relay did not bring one.
-  using Delivery = Result<Result<CallResult>>;
 
   bool should_relay(const Call& call);
   Task<Delivery> relay_transfer(const Call& call);
@@ -51,7 +44,6 @@ class RelayingTransport final : public ForwardingTransport {
   PeerSelector transfer_relays_;
   std::map<PublicKey, Route> routes_;
   TimePoint prune_time_;
-  MovingAverage relay_delay_;
 };
 
 }  // namespace larkspur::client

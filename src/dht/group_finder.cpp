@@ -21,27 +21,37 @@ class GroupFinder::Cache {
  public:
   Cache(NetworkContext network_context, size_t capacity)
       : context(network_context),
-        runner(network_context),
-        capacity_(std::clamp<size_t>(capacity, 1, dht::RecordIndex::kMaxRecordCount)) {}
+        revocations(context.get_codec()),
+        runner(context, revocations),
+        capacity_(std::max<size_t>(capacity, 1)) {}
 
   dht::Query make_query(Position target, size_t count, PositionSet set) const {
     return {target, count, set, context.get_parameters().failure_domain};
+  }
+
+  dht::LookupStart make_start(const dht::Query& query) {
+    dht::Query seed_query = query;
+    seed_query.count += kSeedSlack;
+    return {
+        .query = query,
+        .seeds = index.rank_records(seed_query, context.get_parameters().section_depth),
+        .list_fallbacks = [this] { return index.sample_dialable(context.random, kFallbackCount); }};
   }
 
   // A record that `is_current` came from its own node, and replaces one with any sequence.
   void store_record(RecordPtr record, bool is_current) {
     const RecordPtr known = index.find_record(record->id);
     if (known && (is_current ? known == record : known->sequence >= record->sequence)) return;
-    if (!dht::has_positions(*record)) return erase_node(record->id);
+    if (!record->has_positions() || revocations.is_revoked(record->id)) {
+      return erase_node(record->id);
+    }
     if (!known && index.get_record_count() >= capacity_) {
-      erase_node(index.sample_records(context.random, 1).front()->id);
+      erase_node(index.get_records()[context.random.generate_below(capacity_)]->id);
     }
     index.insert_record(std::move(record));
   }
 
-  void erase_node(const NodeId& id) {
-    if (const auto slot = index.find_slot(id.get_prefix())) index.erase_record(*slot);
-  }
+  void erase_node(const NodeId& id) { index.erase_record(id.get_prefix()); }
 
   // Caches what a lookup learned, and forgets the nodes that it passed over.
   void apply_lookup(const LookupState& state) {
@@ -56,6 +66,7 @@ class GroupFinder::Cache {
 
   NetworkContext context;
   dht::RecordIndex index;
+  dht::RevocationList revocations;
   dht::LookupRunner runner;
   double correction_rate = 1;
 
@@ -72,22 +83,35 @@ Task<Result<std::vector<RecordPtr>>> GroupFinder::find_nearest(Position target, 
                                                                PositionSet set,
                                                                RankingObserver on_listing) {
   check_invariant(count >= 1 && count <= kMaxLookupCount, "count is 1 to kMaxLookupCount");
-  dht::LookupStart start{
-      .query = cache_->make_query(target, count, set),
-      .seeds = rank_cached(target, count + kSeedSlack, set),
-      .list_fallbacks =
-          [this] { return cache_->index.sample_records(cache_->context.random, kFallbackCount); },
-      .trusts_seeds = cache_->correction_rate < kMaxCorrectionRate,
-      .on_listing = std::move(on_listing)};
+  dht::LookupStart start = cache_->make_start(cache_->make_query(target, count, set));
+  start.trusts_seeds = cache_->correction_rate < kMaxCorrectionRate;
+  start.on_listing = std::move(on_listing);
   CO_ASSIGN_OR_RETURN(const LookupState state,
                       co_await cache_->runner.run_lookup(std::move(start)));
   cache_->apply_lookup(state);
   co_return state.get_ranking();
 }
 
+Task<Result<std::vector<RecordPtr>>> GroupFinder::find_section(Position target,
+                                                               AddressRange* covered_range) {
+  CO_ASSIGN_OR_RETURN(
+      dht::SectionListing listing,
+      co_await cache_->runner.list_section(cache_->make_start(dht::make_member_query(target)),
+                                           list_cached_section(target)));
+  for (const RecordPtr& record : listing.records) add_record(record);
+  if (covered_range != nullptr) *covered_range = listing.range;
+  co_return std::move(listing.records);
+}
+
 std::vector<RecordPtr> GroupFinder::rank_cached(Position target, size_t count,
                                                 PositionSet set) const {
-  return cache_->index.rank_records(cache_->make_query(target, count, set));
+  return cache_->index.rank_records(cache_->make_query(target, count, set),
+                                    cache_->context.get_parameters().section_depth);
+}
+
+std::vector<RecordPtr> GroupFinder::list_cached_section(Position target) const {
+  return dht::copy_records(cache_->index.get_records(
+      AddressRange::from_prefix(target, cache_->context.get_parameters().section_depth)));
 }
 
 RecordPtr GroupFinder::find_cached(const NodeId& id) const { return cache_->index.find_record(id); }
@@ -99,21 +123,31 @@ void GroupFinder::report_failure(const NodeId& id) {
   cache_->erase_node(id);
 }
 
+Task<Result<>> GroupFinder::refresh_revocations(LedgerClient& ledger, Duration timeout) {
+  const Result<> result = co_await cache_->revocations.fetch_from_ledger(ledger, timeout);
+  for (const RecordPtr& record : dht::copy_records(cache_->index.get_records())) {
+    if (is_revoked(record->id)) cache_->erase_node(record->id);
+  }
+  co_return result;
+}
+
+bool GroupFinder::is_revoked(const NodeId& id) const { return cache_->revocations.is_revoked(id); }
+
 std::string GroupFinder::export_cache() const {
-  return dht::make_snapshot(cache_->index.list_records()).SerializeAsString();
+  return dht::make_snapshot(cache_->context, cache_->index.get_records()).SerializeAsString();
 }
 
 Result<> GroupFinder::import_cache(std::string_view exported) {
   ASSIGN_OR_RETURN(const auto snapshot, dht::parse_snapshot(exported));
-  for (RecordPtr& record :
-       dht::verify_records(cache_->context, snapshot.records(), snapshot.records_size())) {
+  for (RecordPtr& record : dht::decode_snapshot_records(cache_->context, snapshot)) {
     add_record(std::move(record));
   }
   return {};
 }
 
 LookupStatistics GroupFinder::get_statistics() const {
-  return {cache_->runner.get_lookup_count(), cache_->runner.get_query_count()};
+  const dht::LookupRunner& runner = cache_->runner;
+  return {runner.get_lookup_count(), runner.get_query_count(), runner.get_call_count()};
 }
 
 }  // namespace larkspur

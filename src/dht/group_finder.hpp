@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/placement.hpp"
+#include "rpc/ledger_client.hpp"
 #include "rpc/network_context.hpp"
 
 namespace larkspur {
@@ -19,6 +20,7 @@ using RankingObserver = std::function<void(std::vector<RecordPtr>)>;
 struct LookupStatistics {
   uint64_t lookup_count = 0;
   uint64_t query_count = 0;
+  uint64_t call_count = 0;  // Concurrent queries to one node share a call.
 };
 
 // Finds the nodes nearest to an address, for a participant that is not a node: a client or the
@@ -39,10 +41,16 @@ class GroupFinder {
                                                     PositionSet set = PositionSet::kActive) {
     return find_nearest(address.get_prefix(), count, set);
   }
+  // Returns every node, syncing ones too, that two members of the target's section list as
+  // siblings, in id order. `covered_range` receives the range around `target` in which no node is
+  // missing. Fails as find_nearest does.
+  Task<Result<std::vector<RecordPtr>>> find_section(Position target,
+                                                    AddressRange* covered_range = nullptr);
 
   // Ranks the cache without a query. The result is a guess: it can lack nodes and hold dead ones.
   std::vector<RecordPtr> rank_cached(Position target, size_t count,
                                      PositionSet set = PositionSet::kActive) const;
+  std::vector<RecordPtr> list_cached_section(Position target) const;
   // Returns null unless the node is cached.
   RecordPtr find_cached(const NodeId& id) const;
   // Caches a record that was learned elsewhere, unless a newer one is known.
@@ -50,6 +58,10 @@ class GroupFinder {
   // Reports that the caller's own call to a node got no answer. The node leaves the cache, and for
   // a while lookups ask it only as a last resort. They still return it while its neighbors list it.
   void report_failure(const NodeId& id);
+
+  // Reads the ledger's new revocations. A revoked node is in no later result, and is never asked.
+  Task<Result<>> refresh_revocations(LedgerClient& ledger, Duration timeout);
+  bool is_revoked(const NodeId& id) const;
 
   std::string export_cache() const;
   // Adds the records of an earlier export_cache. Fails with kCorruptData or kUnsupportedVersion,

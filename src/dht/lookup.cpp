@@ -2,26 +2,51 @@
 
 #include <algorithm>
 
-#include "core/task_scope.hpp"
-#include "dht/staggered.hpp"
+#include "core/async.hpp"
+#include "core/hedge.hpp"
+#include "dht/timers.hpp"
 
 namespace larkspur::dht {
 namespace {
 
-constexpr Duration kLookupTimeout = 30s;
-constexpr Duration kMinQueryTimeout = 5s;
-constexpr Duration kMinStallTimeout = 300ms;
-constexpr Duration kMaxStallTimeout = 3s;
-constexpr Duration kInitialLatency = 300ms;
-constexpr Duration kBusyRetryDelay = 500ms;
-constexpr Duration kFailureLifetime = 60s;
 constexpr size_t kMaxFailureCount = 4096;
 // Bounds the memory of a lookup that liars keep supplying with records.
 constexpr size_t kMaxListingCount = 64;
 constexpr size_t kMinListingCount = 3;
 constexpr size_t kKnownRecordSlack = 4;
-// A connected node is preferred to at most this many nearer ones, which saves a dial.
-constexpr size_t kConnectedPreferenceCount = 4;
+constexpr size_t kSectionResponderCount = 2;
+// This share of the lookups asks the nearest nodes instead of the section's previous responders, so
+// that no two nodes answer for a section for long.
+constexpr double kResponderRenewalFraction = 1.0 / 32;
+
+// The union of the sibling lists that have arrived for one target.
+struct SectionUnion {
+  RecordIndex index;
+  AddressRange range;
+  size_t listing_count = 0;
+
+  void add_record(RecordPtr record) {
+    const RecordPtr known = index.find_record(record->id);
+    if (!known || known->sequence < record->sequence) index.insert_record(std::move(record));
+  }
+};
+
+// Succeeds once `result` has enough lists.
+Task<Result<>> add_sibling_list(NetworkContext context, RecordPtr responder, Position target,
+                                const std::vector<RecordPtr>& known_records, SectionUnion& result) {
+  auto records =
+      result.listing_count > 0 ? copy_records(result.index.get_records()) : known_records;
+  CO_ASSIGN_OR_RETURN(SectionListing listing,
+                      co_await query_section(context, std::move(responder), 0, std::move(records)));
+  for (RecordPtr& record : listing.records) result.add_record(std::move(record));
+  // The smaller range counts, so that one liar cannot hide other sections.
+  if (listing.range.contains(target) &&
+      (result.listing_count == 0 || listing.range.prefix_length > result.range.prefix_length)) {
+    result.range = listing.range;
+  }
+  if (++result.listing_count >= kSectionResponderCount) co_return {};
+  co_return make_error(ErrorCode::kUnavailable, "only one node has listed the section");
+}
 
 }  // namespace
 
@@ -31,14 +56,30 @@ class LookupRunner::Lookup {
       : runner_(runner),
         context_(runner.context_),
         start_(std::move(start)),
-        state_(start_.query, start_.trusts_seeds, runner.failed_),
+        state_(start_.query, start_.trusts_seeds,
+               [&runner](const NodeRecord& record) {
+                 return runner.health_by_fingerprint_.get_health(compute_fingerprint(record))
+                     .is_backing_off(runner.context_.loop.get_time());
+               }),
         changed_(context_.loop),
         queries_(context_.loop) {
     if (start_.own_record) {
       state_.add_record(start_.own_record);
       state_.set_state(start_.own_record->id, QueryState::kAsker);
     }
-    for (const RecordPtr& record : start_.seeds) state_.add_record(record);
+    for (const RecordPtr& record : start_.seeds) {
+      if (!is_revoked(record)) state_.add_record(record);
+    }
+    const auto previous =
+        runner.responders_by_section_.find(runner.get_section(start_.query.target));
+    prefers_connected_nodes_ = context_.random.generate_fraction() >= kResponderRenewalFraction;
+    if (previous == runner.responders_by_section_.end() || start_.seeds.empty() ||
+        !prefers_connected_nodes_)
+      return;
+    for (const RecordPtr& record : previous->second) {
+      if (!is_revoked(record) && context_.transport.is_connected(record->key))
+        state_.add_preferred_record(record);
+    }
   }
 
   Task<Result<LookupState>> run() {
@@ -60,8 +101,12 @@ class LookupRunner::Lookup {
   }
 
  private:
+  bool is_revoked(const RecordPtr& record) const {
+    return runner_.revocations_.is_revoked(record->id);
+  }
+
   Duration get_stall_timeout() const {
-    return std::clamp(3 * runner_.mean_latency_, kMinStallTimeout, kMaxStallTimeout);
+    return runner_.latency_.get_timeout(kMinStallTimeout, kMaxStallTimeout);
   }
 
   void start_queries(LookupState::Plan& plan) {
@@ -74,12 +119,10 @@ class LookupRunner::Lookup {
     if (count > 0 && !has_useful_answer_) count += stall_count_;
     auto& responders = plan.unasked_responders;
     for (; count > 0 && !responders.empty(); --count) {
-      const auto last = responders.begin() +
-                        std::min<ptrdiff_t>(std::ssize(responders), kConnectedPreferenceCount + 1);
-      auto choice = std::find_if(responders.begin(), last, [&](const RecordPtr& record) {
-        return context_.transport.is_connected(record->key);
+      auto choice = std::ranges::find_if(responders, [&](const RecordPtr& record) {
+        return prefers_connected_nodes_ && context_.transport.is_connected(record->key);
       });
-      if (choice == last) choice = responders.begin();
+      if (choice == responders.end()) choice = responders.begin();
       start_query(*choice);
       responders.erase(choice);
     }
@@ -143,8 +186,8 @@ class LookupRunner::Lookup {
     });
     const Result<> result = co_await send_query(get_relayable_destination(record), record);
     if (result) {
-      runner_.failed_.erase_key(compute_fingerprint(*record));
-    } else if (is_busy(result.error())) {
+      runner_.clear_failure(*record);
+    } else if (result.error().code == ErrorCode::kBusy) {
       state_.set_state(record->id, QueryState::kBusy);
     } else {
       state_.set_state(record->id, QueryState::kFailed);
@@ -154,42 +197,51 @@ class LookupRunner::Lookup {
   }
 
   Task<> ask_bootstrap_hosts() {
-    std::vector<Task<bool>> attempts;
+    std::vector<Task<Result<>>> attempts;
     for (HostPort& host : shuffle_bootstrap_hosts(context_)) {
       attempts.push_back(ask_bootstrap_host(std::move(host)));
     }
-    co_await run_staggered(context_.loop, get_stall_timeout(), std::move(attempts));
+    if (!attempts.empty()) {
+      std::ignore = co_await run_hedged(context_.loop, get_stall_timeout(), std::move(attempts));
+    }
     finish_query();
   }
 
-  Task<bool> ask_bootstrap_host(HostPort host) {
+  Task<Result<>> ask_bootstrap_host(HostPort host) {
     const auto endpoints = co_await context_.transport.resolve_host(std::move(host));
     if (!endpoints) last_failure_ = endpoints.error().message;
     for (const Endpoint& endpoint : endpoints.value_or(std::vector<Endpoint>())) {
       if (!needs_bootstrap_host()) break;
-      co_await send_query({endpoint, std::nullopt}, nullptr);
+      Destination destination{endpoint, std::nullopt};
+      std::ignore = co_await send_query(std::move(destination), nullptr);
     }
-    co_return !needs_bootstrap_host();
+    if (needs_bootstrap_host()) co_return get_error();
+    co_return {};
   }
 
   Task<Result<>> send_query(Destination destination, RecordPtr responder) {
     ++runner_.query_count_;
     Query query = start_.query;
     // One node more shows that the nodes after the last ranked one were not omitted.
-    query.count = std::max(query.count, kCoreCount) + 1;
+    query.count = std::max(query.count, context_.get_parameters().get_copy_count()) + 1;
     const TimePoint start_time = context_.loop.get_time();
-    const auto listing = co_await query_node(context_, destination, std::move(responder), query,
-                                             state_.list_nearest(query.count + kKnownRecordSlack),
-                                             std::max(kMinQueryTimeout, 4 * get_stall_timeout()));
+    auto listing = co_await runner_.batcher_.query_node(
+        destination, std::move(responder), query,
+        state_.list_nearest(query.count + kKnownRecordSlack), kQueryTimeout);
+    if (listing && is_revoked(listing->responder)) {
+      listing = make_error(ErrorCode::kPermissionDenied, "node {} is revoked",
+                           destination.endpoint.to_text());
+    }
     if (!listing) {
-      has_busy_answer_ |= is_busy(listing.error());
+      has_busy_answer_ |= listing.error().code == ErrorCode::kBusy;
       last_failure_ = listing.error().message;
       co_return std::unexpected(listing.error());
     }
-    runner_.mean_latency_ += (context_.loop.get_time() - start_time - runner_.mean_latency_) / 8;
+    runner_.latency_.add_sample(context_.loop.get_time() - start_time, context_.loop.get_time());
+    std::erase_if(listing->records, [&](const RecordPtr& record) { return is_revoked(record); });
     if (start_.own_record && listing->responder->id == start_.own_record->id) co_return Result<>();
     ++listing_count_;
-    has_useful_answer_ |= has_positions(*listing->responder) || !listing->records.empty();
+    has_useful_answer_ |= listing->responder->has_positions() || !listing->records.empty();
     state_.add_listing(*listing);
     if (start_.on_listing) start_.on_listing(state_.get_ranking());
     co_return Result<>();
@@ -208,6 +260,7 @@ class LookupRunner::Lookup {
   size_t running_count_ = 0;
   size_t stall_count_ = 0;
   size_t listing_count_ = 0;
+  bool prefers_connected_nodes_ = true;
   bool has_useful_answer_ = false;
   bool has_busy_answer_ = false;
   bool was_busy_ = false;
@@ -217,15 +270,73 @@ class LookupRunner::Lookup {
   TaskScope queries_;
 };
 
-LookupRunner::LookupRunner(NetworkContext context)
+LookupRunner::LookupRunner(NetworkContext context, const RevocationList& revocations)
     : context_(context),
-      failed_(context.loop, kFailureLifetime, kMaxFailureCount),
-      mean_latency_(kInitialLatency) {}
+      revocations_(revocations),
+      health_by_fingerprint_(kMaxFailureCount, PeerHealth(kFailureBackoff)),
+      latency_(kMinStallTimeout),
+      batcher_(context) {}
 
 Task<Result<LookupState>> LookupRunner::run_lookup(LookupStart start) {
   ++lookup_count_;
+  const AddressRange section = get_section(start.query.target);
   Lookup lookup(*this, std::move(start));
-  co_return co_await lookup.run();
+  CO_ASSIGN_OR_RETURN(LookupState state, co_await lookup.run());
+  std::vector<RecordPtr> responders = state.list_responders();
+  std::erase_if(responders,
+                [&](const RecordPtr& node) { return !section.contains(node->id.get_prefix()); });
+  std::vector<RecordPtr>& preferred = responders_by_section_[section];
+  for (RecordPtr& previous : preferred) {
+    if (std::ranges::count(responders, previous->id, &NodeRecord::id) == 0)
+      responders.push_back(std::move(previous));
+  }
+  responders.resize(std::min(responders.size(), kSectionResponderCount));
+  preferred = std::move(responders);
+  co_return state;
+}
+
+Task<Result<SectionListing>> LookupRunner::list_section(LookupStart start,
+                                                        std::vector<RecordPtr> known_records) {
+  const Position target = start.query.target;
+  CO_ASSIGN_OR_RETURN(const LookupState state, co_await run_lookup(std::move(start)));
+  const std::vector<RecordPtr> responders = state.list_responders();
+  // Unless a sibling list covers the target, its subtree up to the nearest responder is empty.
+  int depth = 0;
+  for (const RecordPtr& responder : responders) {
+    depth = std::max(depth, std::countl_zero(responder->id.get_prefix() ^ target) + 1);
+  }
+  SectionUnion result{.range = AddressRange::from_prefix(
+                          target, std::min(depth, context_.get_parameters().section_depth))};
+  std::vector<Task<Result<>>> attempts;
+  attempts.reserve(responders.size());
+  for (const RecordPtr& responder : responders) {
+    attempts.push_back(add_sibling_list(context_, responder, target, known_records, result));
+  }
+  const Result<> listed = co_await run_hedged(context_.loop, kMaxStallTimeout, std::move(attempts));
+  if (result.listing_count == 0) {
+    co_return make_error(ErrorCode::kOverloaded, "no node listed the section of {:016x}: {}",
+                         target, listed.error().message);
+  }
+  for (RecordPtr& record : state.get_ranking()) result.add_record(std::move(record));
+  std::vector<RecordPtr> records = copy_records(result.index.get_records());
+  std::erase_if(records,
+                [&](const RecordPtr& record) { return revocations_.is_revoked(record->id); });
+  co_return SectionListing{result.range, std::move(records)};
+}
+
+void LookupRunner::mark_failed(const NodeRecord& record) {
+  health_by_fingerprint_.update_health(compute_fingerprint(record))
+      .record_error({.code = ErrorCode::kConnectionFailed}, context_.loop.get_time());
+}
+
+void LookupRunner::clear_failure(const NodeRecord& record) {
+  const uint64_t fingerprint = compute_fingerprint(record);
+  if (health_by_fingerprint_.get_health(fingerprint).get_failure_count() == 0) return;
+  health_by_fingerprint_.update_health(fingerprint).record_success();
+}
+
+AddressRange LookupRunner::get_section(Position target) const {
+  return AddressRange::from_prefix(target, context_.get_parameters().section_depth);
 }
 
 }  // namespace larkspur::dht

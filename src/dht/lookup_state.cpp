@@ -7,7 +7,7 @@ namespace {
 
 using Candidate = LookupState::Candidate;
 
-constexpr size_t kFrontCount = kCoreCount + 1;
+constexpr size_t kFrontCount = 8;
 constexpr size_t kResponderCount = 2;
 constexpr size_t kDisputeResponderCount = 3;
 
@@ -30,12 +30,14 @@ struct ListingCounts {
 
 // A node that its neighbors list stays ranked even if it does not answer the asker, because all
 // participants must rank alike. One that answers but that no neighbor admits, as after a
-// revocation, is dropped. Responders can judge only the core of the ranking.
-bool is_excluded(const Candidate& candidate, const ListingCounts& listings, bool is_core) {
+// revocation, is dropped.
+bool is_excluded(const Candidate& candidate, const ListingCounts& listings) {
   if (candidate.state == QueryState::kAsker) return false;
   if (candidate.has_failed()) return listings.omitted_count > listings.listed_count;
-  if (candidate.state == QueryState::kStalled && listings.is_refuted()) return true;
-  return is_core && listings.is_authoritative && listings.listed_count == 0 &&
+  const bool is_silent =
+      candidate.state == QueryState::kStalled || candidate.state == QueryState::kRelayed;
+  if (is_silent && listings.is_refuted()) return true;
+  return listings.is_authoritative && listings.listed_count == 0 &&
          listings.omitted_count >= kDisputeResponderCount;
 }
 
@@ -47,10 +49,8 @@ bool is_alive(const Candidate& candidate) {
   return has_current_record(candidate) || candidate.state == QueryState::kBusy;
 }
 
-bool is_disputed(const Candidate& candidate, const ListingCounts& listings, bool is_core) {
+bool is_disputed(const Candidate& candidate, const ListingCounts& listings) {
   if (candidate.state == QueryState::kAsker || !listings.is_authoritative) return false;
-  if (!is_core)
-    return listings.listed_count == 0 && listings.omitted_count > 0 && !is_alive(candidate);
   if (listings.omitted_count == 0 || listings.is_confirmed()) return false;
   return listings.listed_count == 0 || !is_alive(candidate);
 }
@@ -79,18 +79,20 @@ Candidate& LookupState::store_record(RecordPtr record, bool is_current) {
     const bool is_newer = record->sequence > known->record->sequence && !has_current_record(*known);
     if (record == known->record || (!is_current && !is_newer)) return *known;
     candidate = *known;
-    if (candidate.has_failed()) candidate.state = QueryState::kUnasked;
+    if (candidate.has_failed() || candidate.state == QueryState::kRelayed) {
+      candidate.state = QueryState::kUnasked;
+    }
     candidates_.erase(candidates_.begin() + (known - candidates_.data()));
   }
-  if (candidate.state == QueryState::kUnasked &&
-      failed_fingerprints_->contains(compute_fingerprint(*record))) {
-    candidate.state = QueryState::kSkipped;
+  if (candidate.state == QueryState::kUnasked) {
+    if (has_failed_recently_(*record)) candidate.state = QueryState::kSkipped;
+    if (record->is_relayed()) candidate.state = QueryState::kRelayed;
   }
   auto distance = compute_distance(*record, query_.target, query_.set);
   const bool is_unranked = !distance;
   if (is_unranked)
     distance = compute_distance(*record, query_.target, PositionSet::kActiveAndSyncing);
-  candidate.order = {is_unranked, distance.value_or(kUnboundedRadius)};
+  candidate.order = {is_unranked, distance.value_or(UINT64_MAX)};
   candidate.record = std::move(record);
   const auto next = std::ranges::upper_bound(candidates_, candidate.order, {}, &Candidate::order);
   return *candidates_.insert(next, std::move(candidate));
@@ -128,9 +130,10 @@ size_t LookupState::replace_state(QueryState from, QueryState to) {
 std::vector<const Candidate*> LookupState::select_front() const {
   std::vector<const Candidate*> front;
   for (const Candidate& candidate : candidates_) {
-    if (candidate.has_failed() || candidate.state == QueryState::kStalled) continue;
-    front.push_back(&candidate);
-    if (front.size() == kFrontCount) break;
+    const bool can_answer = !candidate.has_failed() && candidate.state != QueryState::kStalled &&
+                            candidate.state != QueryState::kRelayed;
+    if (can_answer && (front.size() < kFrontCount || candidate.is_preferred))
+      front.push_back(&candidate);
   }
   return front;
 }
@@ -143,7 +146,7 @@ std::vector<const Candidate*> LookupState::select_ranked(const Responders& respo
   std::vector<RecordPtr> records;
   for (const Candidate& candidate : candidates_) {
     if (eligible.size() == limit) break;
-    if (is_excluded(candidate, {candidate, responders}, eligible.size() < kCoreCount)) continue;
+    if (is_excluded(candidate, {candidate, responders})) continue;
     eligible.push_back(&candidate);
     records.push_back(candidate.record);
   }
@@ -163,7 +166,7 @@ LookupState::Plan LookupState::make_plan() const {
   bool has_dispute = false;
   for (size_t rank = 0; rank < ranked.size(); ++rank) {
     const Candidate& candidate = *ranked[rank];
-    if (!is_disputed(candidate, {candidate, responders}, rank < kCoreCount)) continue;
+    if (!is_disputed(candidate, {candidate, responders})) continue;
     has_dispute = true;
     if (candidate.state == QueryState::kUnasked) plan.disputed_nodes.push_back(candidate.record);
   }
@@ -191,14 +194,26 @@ std::vector<RecordPtr> LookupState::get_ranking() const {
   return ranking;
 }
 
+std::vector<RecordPtr> LookupState::list_responders() const {
+  std::vector<RecordPtr> records;
+  for (const bool is_authoritative : {true, false}) {
+    for (const Candidate* candidate : select_front()) {
+      if (candidate->state == QueryState::kAnswered &&
+          candidate->is_authoritative == is_authoritative) {
+        records.push_back(candidate->record);
+      }
+    }
+  }
+  return records;
+}
+
 std::vector<RecordPtr> LookupState::list_excluded() const {
   const Responders responders = find_responders(select_front());
   std::vector<RecordPtr> excluded;
   size_t rank = 0;
   for (const Candidate& candidate : candidates_) {
     const bool is_ranked = !candidate.order.first && rank < query_.count;
-    if (candidate.has_failed() ||
-        (is_ranked && is_excluded(candidate, {candidate, responders}, rank < kCoreCount))) {
+    if (candidate.has_failed() || (is_ranked && is_excluded(candidate, {candidate, responders}))) {
       excluded.push_back(candidate.record);
     } else {
       ++rank;

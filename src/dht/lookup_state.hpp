@@ -1,8 +1,8 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
-#include "dht/expiring_set.hpp"
 #include "dht/find_nodes.hpp"
 
 namespace larkspur::dht {
@@ -14,25 +14,34 @@ enum class QueryState {
   kBusy,
   kFailed,
   kSkipped,  // It failed in a recent lookup, and is asked only as a last resort.
+  kRelayed,  // It is ranked, but never asked.
   kAnswered,
   kAsker,
 };
 
 // The decisions of one iterative lookup, without I/O.
 //
-// A responder is one of the nearest nodes that has answered with an authoritative listing. The
-// lookup is settled when enough responders agree on the nearest nodes. A node on which they
-// disagree is asked directly, and a further responder decides, so one liar can neither add a node
-// nor hide one.
+// A responder is one of the nearest nodes, or a preferred one, that has answered with an
+// authoritative listing. The lookup is settled when enough responders agree on the nearest nodes. A
+// node on which they disagree is asked directly, and a further responder decides, so one liar can
+// neither add a node nor hide one.
 class LookupState {
  public:
-  // With `trusts_seeds`, one responder suffices if it agrees with the seeds. A record whose
-  // fingerprint is in `failed_fingerprints` starts as kSkipped.
-  LookupState(const Query& query, bool trusts_seeds, const ExpiringSet& failed_fingerprints)
-      : query_(query), trusts_seeds_(trusts_seeds), failed_fingerprints_(&failed_fingerprints) {}
+  // With `trusts_seeds`, one responder suffices if it agrees with the seeds. A record for which
+  // `has_failed_recently` holds starts as kSkipped.
+  LookupState(const Query& query, bool trusts_seeds,
+              std::function<bool(const NodeRecord&)> has_failed_recently)
+      : query_(query),
+        trusts_seeds_(trusts_seeds),
+        has_failed_recently_(std::move(has_failed_recently)) {}
 
   // Adds a record, or updates an older one, and returns the node's state.
   QueryState add_record(RecordPtr record) { return store_record(std::move(record), false).state; }
+  // Adds a node of the target's section that can be a responder although it is not among the
+  // nearest.
+  void add_preferred_record(RecordPtr record) {
+    store_record(std::move(record), false).is_preferred = true;
+  }
   void add_listing(const NodeListing& listing);
   void set_state(const NodeId& id, QueryState state);
   // Changes the state of all nodes that are in state `from`, and returns their number.
@@ -50,6 +59,8 @@ class LookupState {
   Plan make_plan() const;
 
   std::vector<RecordPtr> get_ranking() const;
+  // Returns the nearest nodes that have answered, the authoritative ones first.
+  std::vector<RecordPtr> list_responders() const;
   // Returns the nodes that failed or that the responders refuted.
   std::vector<RecordPtr> list_excluded() const;
   // Returns at most `limit` records, nearest first.
@@ -64,6 +75,7 @@ class LookupState {
     std::pair<bool, uint64_t> order;
     QueryState state = QueryState::kUnasked;
     bool is_seed = false;
+    bool is_preferred = false;
     bool is_authoritative = false;
     uint64_t responder_bit = 0;  // Nonzero once it has given a listing.
     uint64_t listed_mask = 0;    // The responder bits of the listings that contain it.
@@ -89,7 +101,7 @@ class LookupState {
 
   Query query_;
   bool trusts_seeds_;
-  const ExpiringSet* failed_fingerprints_;
+  std::function<bool(const NodeRecord&)> has_failed_recently_;
   bool has_listing_ = false;
   uint64_t next_responder_bit_ = 1;
   std::vector<Candidate> candidates_;  // Sorted by `order`.

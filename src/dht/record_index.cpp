@@ -1,167 +1,89 @@
 #include "dht/record_index.hpp"
 
 #include <algorithm>
-#include <boost/container/small_vector.hpp>
-
-#include "core/check.hpp"
 
 namespace larkspur::dht {
-namespace {
 
-constexpr uint64_t kSlotMask = RecordIndex::kMaxRecordCount - 1;
-constexpr uint64_t kActiveBit = RecordIndex::kMaxRecordCount;
-constexpr uint64_t kTagMask = kActiveBit | kSlotMask;
+size_t RecordIndex::find_index(uint64_t id_prefix) const {
+  return std::ranges::lower_bound(id_prefixes_, id_prefix) - id_prefixes_.begin();
+}
 
-template <typename Visit>
-void visit_entries(const NodeRecord& record, RecordIndex::Slot slot, Visit visit) {
-  for (const Position position : record.active_positions) {
-    visit((position & ~kTagMask) | kActiveBit | slot);
+void RecordIndex::insert_record(RecordPtr record) {
+  const uint64_t id_prefix = record->id.get_prefix();
+  const auto index = static_cast<ptrdiff_t>(find_index(id_prefix));
+  ++counts_by_depth_.at(get_section(*record).prefix_length);
+  if (const RecordPtr old_record = find_record(id_prefix)) {
+    --counts_by_depth_.at(get_section(*old_record).prefix_length);
+    records_[index] = std::move(record);
+    return;
   }
-  for (const Position position : record.syncing_positions) visit((position & ~kTagMask) | slot);
+  id_prefixes_.insert(id_prefixes_.begin() + index, id_prefix);
+  records_.insert(records_.begin() + index, std::move(record));
 }
 
-// Returns whether `value` was absent.
-template <typename Container>
-bool append_unique(Container& values, const typename Container::value_type& value) {
-  if (std::ranges::find(values, value) != values.end()) return false;
-  values.push_back(value);
-  return true;
+void RecordIndex::erase_record(uint64_t id_prefix) {
+  const RecordPtr record = find_record(id_prefix);
+  if (!record) return;
+  --counts_by_depth_.at(get_section(*record).prefix_length);
+  const auto index = static_cast<ptrdiff_t>(find_index(id_prefix));
+  id_prefixes_.erase(id_prefixes_.begin() + index);
+  records_.erase(records_.begin() + index);
 }
 
-}  // namespace
-
-RecordIndex::Slot RecordIndex::insert_record(RecordPtr record) {
-  // The erased slot is the next one to be reused, so the node keeps it.
-  if (const auto old_slot = find_slot(record->id.get_prefix())) erase_record(*old_slot);
-  if (free_slots_.empty()) {
-    check_invariant(records_.size() < kMaxRecordCount, "a slot fits in an index entry");
-    free_slots_.push_back(records_.size());
-    records_.emplace_back();
-  }
-  const Slot slot = free_slots_.back();
-  free_slots_.pop_back();
-  visit_entries(*record, slot, [&](uint64_t entry) { entries_.insert(entry); });
-  slots_by_id_prefix_.emplace(record->id.get_prefix(), slot);
-  records_[slot] = std::move(record);
-  return slot;
-}
-
-void RecordIndex::erase_record(Slot slot) {
-  const RecordPtr record = std::move(records_[slot]);
-  visit_entries(*record, slot, [&](uint64_t entry) { entries_.erase(entry); });
-  slots_by_id_prefix_.erase(record->id.get_prefix());
-  free_slots_.push_back(slot);
-}
-
-std::optional<RecordIndex::Slot> RecordIndex::find_slot(uint64_t id_prefix) const {
-  const auto entry = slots_by_id_prefix_.find(id_prefix);
-  if (entry == slots_by_id_prefix_.end()) return std::nullopt;
-  return entry->second;
+RecordPtr RecordIndex::find_record(uint64_t id_prefix) const {
+  const size_t index = find_index(id_prefix);
+  return index < records_.size() && id_prefixes_[index] == id_prefix ? records_[index] : nullptr;
 }
 
 RecordPtr RecordIndex::find_record(const NodeId& id) const {
-  const auto slot = find_slot(id.get_prefix());
-  return slot && records_[*slot]->id == id ? records_[*slot] : nullptr;
+  RecordPtr record = find_record(id.get_prefix());
+  return record && record->id == id ? record : nullptr;
 }
 
-std::vector<RecordPtr> RecordIndex::list_records() const {
-  std::vector<RecordPtr> records;
-  records.reserve(get_record_count());
-  std::ranges::copy_if(records_, std::back_inserter(records), &RecordPtr::operator bool);
-  return records;
+std::span<const uint64_t> RecordIndex::get_id_prefixes(AddressRange id_range) const {
+  return {std::ranges::lower_bound(id_prefixes_, id_range.first),
+          std::ranges::upper_bound(id_prefixes_, id_range.get_last())};
 }
 
-std::vector<RecordPtr> RecordIndex::sample_records(Random& random, size_t count) const {
-  std::vector<RecordPtr> sample;
-  if (get_record_count() <= 4 * count) {
-    std::ranges::sample(list_records(), std::back_inserter(sample), static_cast<int>(count),
-                        random);
-    std::ranges::shuffle(sample, random);
-    return sample;
+std::span<const RecordPtr> RecordIndex::get_records(AddressRange id_range) const {
+  return std::span(records_).subspan(find_index(id_range.first), get_id_prefixes(id_range).size());
+}
+
+// Every node of a subtree around the target is nearer than every node outside it, unless that one
+// still has bands in the parent section.
+std::vector<RecordPtr> RecordIndex::rank_records(const Query& query, int section_depth) const {
+  const bool is_splitting =
+      std::ranges::any_of(std::span(counts_by_depth_).first(section_depth), std::identity());
+  for (int depth = section_depth - (is_splitting ? 1 : 0);; --depth) {
+    auto ranking = rank_nodes(get_records(AddressRange::from_prefix(query.target, depth)),
+                              query.target, query.count, query.failure_domain, query.set);
+    if (depth == 0 || ranking.size() == query.count) return ranking;
   }
-  while (sample.size() < count) {
-    if (const RecordPtr& record = records_[random.generate_below(records_.size())]) {
-      append_unique(sample, record);
-    }
+}
+
+std::vector<RecordPtr> RecordIndex::list_next_hops(Position target, size_t count) const {
+  std::vector<uint64_t> distances = id_prefixes_;
+  for (uint64_t& distance : distances) distance ^= target;
+  std::ranges::make_heap(distances, std::greater());
+  std::vector<RecordPtr> hops;
+  for (; !distances.empty() && hops.size() < count; distances.pop_back()) {
+    std::ranges::pop_heap(distances, std::greater());
+    RecordPtr record = find_record(distances.back() ^ target);
+    if (!record->is_relayed()) hops.push_back(std::move(record));
+  }
+  return hops;
+}
+
+// A Fisher-Yates shuffle that ends early.
+std::vector<RecordPtr> RecordIndex::sample_dialable(Random& random, size_t count) const {
+  std::vector<uint64_t> remaining = id_prefixes_;
+  std::vector<RecordPtr> sample;
+  for (; !remaining.empty() && sample.size() < count; remaining.pop_back()) {
+    std::swap(remaining[random.generate_below(remaining.size())], remaining.back());
+    RecordPtr record = find_record(remaining.back());
+    if (!record->is_relayed()) sample.push_back(std::move(record));
   }
   return sample;
-}
-
-// The entries that share a prefix with `target` are contiguous, and nearer than all others. The
-// visited interval grows by one such subtree at a time.
-template <typename Visit>
-void RecordIndex::visit_nearest(Position target, Visit visit) const {
-  auto first = entries_.lower_bound(target);
-  auto end = first;
-  boost::container::small_vector<uint64_t, 64> distances;
-  const auto get_left = [&] { return *std::prev(first) ^ target; };
-  while (first != entries_.begin() || end != entries_.end()) {
-    uint64_t nearest = kUnboundedRadius;
-    if (first != entries_.begin()) nearest = get_left();
-    if (end != entries_.end()) nearest = std::min(nearest, *end ^ target);
-    const uint64_t radius = kUnboundedRadius >> std::countl_zero(nearest | kTagMask);
-    distances.clear();
-    while (first != entries_.begin() && get_left() <= radius)
-      distances.push_back(*--first ^ target);
-    while (end != entries_.end() && (*end ^ target) <= radius) distances.push_back(*end++ ^ target);
-    std::sort(distances.begin(), distances.end());
-    for (const uint64_t distance : distances) {
-      if (!visit(distance ^ target)) return;
-    }
-  }
-}
-
-uint64_t RecordIndex::collect_nearest(const Query& query, std::vector<Slot>& slots) const {
-  uint64_t radius = kUnboundedRadius;
-  std::vector<IpAddress> subnets;
-  slots.reserve(query.count + 1);
-  visit_nearest(query.target, [&](uint64_t entry) {
-    const uint64_t distance = (entry ^ query.target) | kTagMask;
-    if (distance > radius) return false;
-    const Slot slot = entry & kSlotMask;
-    if (query.set == PositionSet::kActive && (entry & kActiveBit) == 0) return true;
-    if (!append_unique(slots, slot)) return true;
-    const bool uses_subnets = query.failure_domain == FailureDomain::kSubnet;
-    if (uses_subnets) append_unique(subnets, records_[slot]->endpoint.address.get_subnet());
-    if ((uses_subnets ? subnets.size() : slots.size()) >= query.count) radius = distance;
-    return true;
-  });
-  return radius;
-}
-
-std::vector<RecordIndex::Slot> RecordIndex::list_nearest_slots(const Query& query) const {
-  std::vector<Slot> slots;
-  collect_nearest(query, slots);
-  return slots;
-}
-
-std::vector<RecordPtr> RecordIndex::list_nearest_records(const Query& query) const {
-  const std::vector<Slot> slots = list_nearest_slots(query);
-  std::vector<RecordPtr> nearest;
-  nearest.reserve(slots.size() + 1);
-  for (const Slot slot : slots) nearest.push_back(records_[slot]);
-  return nearest;
-}
-
-std::vector<RecordPtr> RecordIndex::rank_records(const Query& query,
-                                                 const RecordPtr& extra_record) const {
-  std::vector<RecordPtr> nearest = list_nearest_records(query);
-  if (extra_record) nearest.push_back(extra_record);
-  return rank_nodes(nearest, query.target, query.count, query.failure_domain, query.set);
-}
-
-uint64_t RecordIndex::compute_radius(const Query& query) const {
-  std::vector<Slot> slots;
-  return get_record_count() < query.count ? kUnboundedRadius : collect_nearest(query, slots);
-}
-
-size_t RecordIndex::count_active_nodes(AddressRange range, size_t limit) const {
-  boost::container::small_vector<Slot, 8> slots;
-  for (auto entry = entries_.lower_bound(range.first);
-       entry != entries_.end() && *entry <= range.get_last() && slots.size() < limit; ++entry) {
-    if ((*entry & kActiveBit) != 0) append_unique(slots, *entry & kSlotMask);
-  }
-  return slots.size();
 }
 
 }  // namespace larkspur::dht

@@ -1,10 +1,6 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
-
-#include <boost/unordered/unordered_flat_map.hpp>
-#include <limits>
-#include <optional>
+#include <array>
 #include <span>
 #include <vector>
 
@@ -12,8 +8,6 @@
 #include "protocol/placement.hpp"
 
 namespace larkspur::dht {
-
-inline constexpr uint64_t kUnboundedRadius = std::numeric_limits<uint64_t>::max();
 
 // The arguments of rank_nodes.
 struct Query {
@@ -23,55 +17,37 @@ struct Query {
   FailureDomain failure_domain = FailureDomain::kNode;
 };
 
-// At most one record per node, with a sorted index of all positions. A query costs time in
-// proportion to its result, not to the number of records.
-//
-// Each record has a slot, which does not change until it is erased. Nodes are keyed by the first 64
-// bits of their id, which a node cannot choose.
+// At most one record per node, in id order, so that a section is a contiguous span. Nodes are keyed
+// by the first 64 bits of their id, which a node cannot choose.
 class RecordIndex {
  public:
-  using Slot = uint32_t;
-  static constexpr size_t kMaxRecordCount = size_t{1} << 19;
-
   // Replaces the record of the same node.
-  Slot insert_record(RecordPtr record);
-  void erase_record(Slot slot);
+  void insert_record(RecordPtr record);
+  // Has no effect unless the node is present.
+  void erase_record(uint64_t id_prefix);
 
-  std::optional<Slot> find_slot(uint64_t id_prefix) const;
-  // Returns null unless the node is present.
+  // Both return null unless the node is present.
+  RecordPtr find_record(uint64_t id_prefix) const;
   RecordPtr find_record(const NodeId& id) const;
-  // Indexed by slot. A free slot is null.
-  std::span<const RecordPtr> get_slots() const { return records_; }
-  size_t get_record_count() const { return slots_by_id_prefix_.size(); }
-  std::vector<RecordPtr> list_records() const;
-  // Returns at most `count` distinct records.
-  std::vector<RecordPtr> sample_records(Random& random, size_t count) const;
 
-  // Returns rank_nodes of the records and `extra_record`, which may be null.
-  std::vector<RecordPtr> rank_records(const Query& query,
-                                      const RecordPtr& extra_record = nullptr) const;
-  // Both return the nodes of the ranking, and those that it skips for their failure domain, nearest
-  // first. They are cheaper than rank_records, because they read no record.
-  std::vector<RecordPtr> list_nearest_records(const Query& query) const;
-  std::vector<Slot> list_nearest_slots(const Query& query) const;
-  // Returns an upper bound of the distance of the last node of the ranking, or kUnboundedRadius if
-  // the ranking is shorter than query.count.
-  uint64_t compute_radius(const Query& query) const;
-  // Returns the number of nodes with an active position in `range`, at most `limit`.
-  size_t count_active_nodes(AddressRange range, size_t limit) const;
+  // The spans are valid until the next change.
+  std::span<const RecordPtr> get_records(AddressRange id_range = {}) const;
+  std::span<const uint64_t> get_id_prefixes(AddressRange id_range) const;
+  size_t get_record_count() const { return records_.size(); }
+
+  // Returns rank_nodes of all records, but reads only those of the nearest sections.
+  std::vector<RecordPtr> rank_records(const Query& query, int section_depth) const;
+  // Both return at most `count` nodes that are not relayed: those with the ids nearest to `target`,
+  // and random ones.
+  std::vector<RecordPtr> list_next_hops(Position target, size_t count) const;
+  std::vector<RecordPtr> sample_dialable(Random& random, size_t count) const;
 
  private:
-  // Calls `visit(entry)` in the order of increasing distance until it returns false.
-  template <typename Visit>
-  void visit_nearest(Position target, Visit visit) const;
-  // Appends the slots that `query` can rank, and returns compute_radius(query).
-  uint64_t collect_nearest(const Query& query, std::vector<Slot>& slots) const;
+  size_t find_index(uint64_t id_prefix) const;
 
+  std::vector<uint64_t> id_prefixes_;  // Sorted, and parallel to `records_`.
   std::vector<RecordPtr> records_;
-  std::vector<Slot> free_slots_;
-  boost::unordered_flat_map<uint64_t, Slot> slots_by_id_prefix_;
-  // Each entry is the high 44 bits of a position, a bit that is set if it is active, and a slot.
-  absl::btree_set<uint64_t> entries_;
+  std::array<uint32_t, kMaxSectionDepth + 2> counts_by_depth_{};
 };
 
 }  // namespace larkspur::dht

@@ -5,7 +5,32 @@
 namespace larkspur::dht {
 namespace {
 
-constexpr uint32_t kSnapshotVersion = 1;
+constexpr uint32_t kSnapshotVersion = 2;
+
+class UncheckedSignatures final : public SignatureScheme {
+ public:
+  explicit UncheckedSignatures(const SignatureScheme& inner) : inner_(inner) {}
+  KeyPair derive_key_pair(const KeySeed& seed) const override {
+    return inner_.derive_key_pair(seed);
+  }
+  std::string sign_message(const KeyPair& key_pair, std::string_view message) const override {
+    return inner_.sign_message(key_pair, message);
+  }
+  bool verify_signature(const PublicKey&, std::string_view, std::string_view) const override {
+    return true;
+  }
+
+ private:
+  const SignatureScheme& inner_;
+};
+
+Digest compute_record_checksum(const NetworkConfig& network,
+                               const wire::RoutingSnapshot& snapshot) {
+  Digest checksum = compute_sha256({network.id.get_view(), network.ledger_key.get_view()});
+  for (const std::string& encoded : snapshot.records())
+    checksum = compute_sha256({checksum.get_view(), encoded});
+  return checksum;
+}
 
 }  // namespace
 
@@ -28,10 +53,12 @@ std::vector<RecordPtr> verify_records(
   return records;
 }
 
-wire::RoutingSnapshot make_snapshot(std::span<const RecordPtr> records) {
+wire::RoutingSnapshot make_snapshot(const NetworkContext& context,
+                                    std::span<const RecordPtr> records) {
   wire::RoutingSnapshot snapshot;
   snapshot.set_version(kSnapshotVersion);
   for (const RecordPtr& record : records) snapshot.add_records(record->encoded);
+  snapshot.set_record_checksum(compute_record_checksum(context.network, snapshot).to_bytes());
   return snapshot;
 }
 
@@ -47,6 +74,17 @@ Result<wire::RoutingSnapshot> parse_snapshot(std::string_view bytes) {
                       snapshot->version(), kSnapshotVersion);
   }
   return snapshot;
+}
+
+std::vector<RecordPtr> decode_snapshot_records(const NetworkContext& context,
+                                               const wire::RoutingSnapshot& snapshot) {
+  const bool is_intact =
+      snapshot.record_checksum() == compute_record_checksum(context.network, snapshot).get_view();
+  const UncheckedSignatures signatures(context.signatures);
+  RecordVerifier decoder({signatures, context.network}, context.get_parameters(), 1);
+  return verify_records(
+      {context, context.network, context.transport, is_intact ? decoder : context.records},
+      snapshot.records(), snapshot.records_size());
 }
 
 std::vector<HostPort> shuffle_bootstrap_hosts(const NetworkContext& context) {

@@ -10,17 +10,18 @@
 // Operations on node records that several parts of routing share.
 namespace larkspur::dht {
 
-inline bool has_positions(const NodeRecord& record) {
-  return (record.active_mask | record.syncing_mask) != 0;
+inline std::vector<RecordPtr> copy_records(std::span<const RecordPtr> records) {
+  return {records.begin(), records.end()};
+}
+
+inline int decode_depth(uint32_t field) {
+  return static_cast<int>(std::min<uint32_t>(field, kMaxSectionDepth));
 }
 
 // Identifies one version of one node's record.
 inline uint64_t compute_fingerprint(const NodeRecord& record) {
   return record.id.get_prefix() + record.sequence;
 }
-
-// Returns whether the peer's handler, or a local bound, refused the call for now.
-inline bool is_busy(const Error& error) { return error.code == ErrorCode::kBusy; }
 
 // Returns the record, or an error unless it is valid and belongs to `key`.
 Result<RecordPtr> verify_record_of(const NetworkContext& context, std::string_view encoded,
@@ -32,9 +33,14 @@ std::vector<RecordPtr> verify_records(
     const google::protobuf::RepeatedPtrField<std::string>& encoded_records, size_t limit);
 
 // Returns a snapshot of the current version.
-wire::RoutingSnapshot make_snapshot(std::span<const RecordPtr> records);
+wire::RoutingSnapshot make_snapshot(const NetworkContext& context,
+                                    std::span<const RecordPtr> records);
 // Fails with kCorruptData or kUnsupportedVersion.
 Result<wire::RoutingSnapshot> parse_snapshot(std::string_view bytes);
+// Returns the valid records. They were verified before they were stored, and whoever can forge the
+// file can replace the network file too, so a matching checksum stands in for their signatures.
+std::vector<RecordPtr> decode_snapshot_records(const NetworkContext& context,
+                                               const wire::RoutingSnapshot& snapshot);
 
 // Returns the network file's bootstrap hosts in random order, which spreads the load over them.
 std::vector<HostPort> shuffle_bootstrap_hosts(const NetworkContext& context);

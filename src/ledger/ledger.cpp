@@ -11,6 +11,7 @@
 #include "ledger/network_publisher.hpp"
 #include "ledger/payment_service.hpp"
 #include "rpc/admin_rpc.hpp"
+#include "rpc/peer_transport.hpp"
 
 namespace larkspur {
 namespace {
@@ -55,8 +56,9 @@ struct Ledger::Components final : RequestHandler {
              const LedgerOptions& options)
       : administrator_key(options.administrator_key),
         transactions(network.loop, std::move(database), accounting::assign_commit_number),
-        finder(network),
-        context{network, key_pair, transactions, finder},
+        transport(network, key_pair),
+        finder(transport.make_context()),
+        context{transport.make_context(), key_pair, transactions, finder},
         network_files(network, options.on_network_update),
         census(context, registry, network_files, options.write_peer_cache),
         auditor(context, options, registry, beacons, census),
@@ -85,6 +87,7 @@ struct Ledger::Components final : RequestHandler {
 
   std::optional<PublicKey> administrator_key;
   sql::TransactionQueue transactions;
+  PeerTransport transport;
   GroupFinder finder;
   ledger::Context context;
   RpcServer server;

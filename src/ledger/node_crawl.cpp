@@ -5,27 +5,21 @@
 namespace larkspur::ledger {
 namespace {
 
-// The key space is divided into 2^4 ranges, which are searched concurrently.
-constexpr int kRangePrefixLength = 4;
+// The key space is divided into at most 2^4 ranges, which are searched concurrently.
+constexpr int kMaxRangePrefixLength = 4;
 constexpr int kMaxLookupAttemptCount = 3;
-constexpr PositionSet kPositionSet = PositionSet::kActiveAndSyncing;
-
-Task<Result<std::vector<RecordPtr>>> find_nearest_with_retries(GroupFinder& finder,
-                                                               Position target) {
-  for (int attempt_count = 1;; ++attempt_count) {
-    auto nearest = co_await finder.find_nearest(target, kMaxLookupCount, kPositionSet);
-    if (nearest || attempt_count == kMaxLookupAttemptCount) co_return nearest;
-  }
-}
 
 Task<Result<>> search_range(GroupFinder& finder, AddressRange range, NodeMap& nodes) {
-  for (Position target = range.first;; ++target) {
-    CO_ASSIGN_OR_RETURN(const auto nearest, co_await find_nearest_with_retries(finder, target));
-    for (const RecordPtr& record : nearest) nodes[record->id] = record;
-    if (nearest.size() < kMaxLookupCount) co_return {};
-    // The lookup has covered the aligned block around `target` that excludes its farthest node.
-    target |= std::bit_floor(*compute_distance(*nearest.back(), target, kPositionSet) | 1) - 1;
-    if (target >= range.get_last()) co_return {};
+  int failure_count = 0;
+  for (Position target = range.first;;) {
+    AddressRange covered_range;
+    const auto section = co_await finder.find_section(target, &covered_range);
+    failure_count = section ? 0 : failure_count + 1;
+    if (failure_count == kMaxLookupAttemptCount) co_return std::unexpected(section.error());
+    if (!section) continue;
+    for (const RecordPtr& record : *section) nodes[record->id] = record;
+    if (covered_range.get_last() >= range.get_last()) co_return {};
+    target = covered_range.get_last() + 1;
   }
 }
 
@@ -40,8 +34,9 @@ Task<> visit_node(NodeRegistry& registry, RecordPtr record, const NodeVisitor& v
 
 Task<Result<>> find_all_nodes(const Context& context, NodeMap& nodes) {
   std::vector<Task<Result<>>> searches;
-  for (Position prefix = 0; prefix < 1 << kRangePrefixLength; ++prefix) {
-    const AddressRange range{prefix << (64 - kRangePrefixLength), kRangePrefixLength};
+  const int depth = std::min(context.get_parameters().section_depth, kMaxRangePrefixLength);
+  for (Position prefix = 0; prefix < Position{1} << depth; ++prefix) {
+    const AddressRange range{std::rotr(prefix, depth), depth};
     searches.push_back(search_range(context.finder, range, nodes));
   }
   for (const Result<>& result : co_await gather(context.loop, std::move(searches))) {

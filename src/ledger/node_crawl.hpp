@@ -9,7 +9,7 @@ namespace larkspur::ledger {
 using NodeMap = std::map<NodeId, RecordPtr>;
 using NodeVisitor = std::function<Task<Result<>>(RecordPtr)>;
 
-// Adds every node with a position to `nodes`, by lookups that cover the key space. Fails if a
+// Adds every node with a position to `nodes`, by listing each section. Fails if a
 // lookup keeps failing, after it has added the results of the others.
 Task<Result<>> find_all_nodes(const Context& context, NodeMap& nodes);
 

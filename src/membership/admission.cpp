@@ -1,103 +1,132 @@
 #include "membership/admission.hpp"
 
+#include "core/hedge.hpp"
+
 namespace larkspur::membership {
 namespace {
 
-constexpr size_t kMaxCandidateCount = 2560;  // All neighbors of a node with the most positions.
-constexpr size_t kWorkerCount = 32;
-constexpr Duration kDialTimeout = 5s;
-constexpr Duration kThirdPartyRetryDelay = 45s;
-constexpr Duration kSelfRetryDelay = 5s;
-constexpr Duration kBusyRetryDelay = 1s;
+constexpr double kDialBurstCount = 64;
+// The rest of the transport's dial budget is left to probes and transfers.
+constexpr double kMinDialBudget = 0.5;
 constexpr int kMaxAttemptCount = 3;
 
 }  // namespace
 
-Admission::Admission(LocalView& view, Pinger& pinger, const Revocations& revocations)
+Admission::Admission(LocalView& view, Pinger& pinger)
     : view_(view),
       pinger_(pinger),
-      revocations_(revocations),
-      failed_fingerprints_(view.context.loop, kThirdPartyRetryDelay, kMaxCandidateCount),
-      just_failed_fingerprints_(view.context.loop, kSelfRetryDelay, kMaxCandidateCount),
-
-      queue_(view.context.loop, kWorkerCount,
-             [this](uint64_t id_prefix) { return dial_candidate(id_prefix); }) {}
+      health_by_fingerprint_(dht::kMaxPeerCount / 4, PeerHealth(kCandidateBackoff)),
+      dial_bucket_(1 / to_seconds(kAdmissionInterval), kDialBurstCount, view.get_time()),
+      queued_(view.context.loop),
+      finished_(view.context.loop),
+      scope_(view.context.loop) {
+  scope_.spawn(dispatch_dials());
+}
 
 bool Admission::nominate_candidate(RecordPtr record, Source source) {
-  if (record->id == view_.get_own_record()->id) {
-    view_.own.exceed_sequence(record->sequence);
+  if (record->id == view_.get_own_record()->id) view_.own.exceed_sequence(record->sequence);
+  view_.apply_record(record);
+  const TimePoint now = view_.get_time();
+  const PeerHealth& health = health_by_fingerprint_.get_health(dht::compute_fingerprint(*record));
+  if (!view_.needs_dial(*record) || candidates_.size() >= dht::kMaxPeerCount ||
+      (source != Source::kSelf && health.is_backing_off(now))) {
     return false;
-  }
-  if (const RecordPtr known = view_.find_peer(record->id)) {
-    if (known->sequence >= record->sequence || view_.apply_record(record)) return false;
   }
   const uint64_t id_prefix = record->id.get_prefix();
-  if (const auto queued = candidates_by_id_prefix_.find(id_prefix);
-      queued != candidates_by_id_prefix_.end()) {
-    if (record->sequence > queued->second->sequence) queued->second = std::move(record);
-    return true;
+  const TimePoint dial_time = now + draw_dial_delay(*record, source);
+  const auto [entry, is_new] = candidates_.try_emplace(id_prefix, record, dial_time);
+  Candidate& candidate = entry->second;
+  // Repeated hearsay must not shorten the random delay.
+  const bool is_newer = record->sequence > candidate.record->sequence;
+  const bool is_sooner =
+      (is_newer || source != Source::kHearsay) && dial_time < candidate.dial_time;
+  if (is_newer) candidate.record = std::move(record);
+  if (is_new || (is_sooner && queue_.erase({candidate.dial_time, id_prefix}) > 0)) {
+    candidate.dial_time = dial_time;
+    queue_.emplace(dial_time, id_prefix);
+    queued_.notify_all();
   }
-  const auto& failures = source == Source::kSelf ? just_failed_fingerprints_ : failed_fingerprints_;
-  if (candidates_by_id_prefix_.size() >= kMaxCandidateCount ||
-      failures.contains(dht::compute_fingerprint(*record)) || !is_needed(*record)) {
-    return false;
-  }
-  candidates_by_id_prefix_.emplace(id_prefix, std::move(record));
-  queue_.push_item(id_prefix);
   return true;
 }
 
+// A listing is dialled in random order, so that concurrent joiners do not all dial the same node.
+Duration Admission::draw_dial_delay(const NodeRecord& record, Source source) const {
+  Duration window = 1ms;
+  if (source == Source::kHearsay) {
+    window = std::ssize(view_.table.get_siblings()) *
+             (record.has_active_positions() ? kActiveHearsayWindow : kSyncingHearsayWindow);
+  }
+  return from_seconds(view_.context.random.generate_fraction() * to_seconds(window));
+}
+
 Task<> Admission::wait_for_dials(std::vector<RecordPtr> records) {
-  // The last one was queued last, so the others are mostly done by then.
-  for (; !records.empty(); records.pop_back()) {
-    const uint64_t id_prefix = records.back()->id.get_prefix();
-    if (!candidates_by_id_prefix_.contains(id_prefix)) continue;
-    co_await waiters_by_id_prefix_.try_emplace(id_prefix, view_.context.loop).first->second.wait();
+  for (const RecordPtr& record : records) {
+    while (candidates_.contains(record->id.get_prefix())) co_await finished_.wait();
   }
 }
 
-bool Admission::is_needed(const NodeRecord& record) const {
-  if (revocations_.is_revoked(record.id) || record.id == view_.get_own_record()->id) return false;
-  if (const RecordPtr known = view_.find_peer(record.id)) return known->sequence < record.sequence;
-  return view_.table.is_neighbor(record) || view_.table.fills_bucket(record);
+Task<> Admission::dispatch_dials() {
+  while (true) {
+    while (queue_.empty()) co_await queued_.wait();
+    Semaphore::Permit slot = co_await view_.health.acquire_dial_slot();
+    const TimePoint now = view_.get_time();
+    const auto [dial_time, id_prefix] = *queue_.begin();
+    const RecordPtr record = candidates_.at(id_prefix).record;
+    const bool has_budget = view_.context.transport.get_dial_budget() >= kMinDialBudget;
+    const Duration delay = std::max({dial_time - now, dial_bucket_.get_delay(1, now),
+                                     has_budget ? Duration() : kAdmissionInterval});
+    if (!view_.needs_dial(*record)) {
+      queue_.erase(queue_.begin());
+      remove_candidate(record);
+    } else if (delay > 0s) {
+      co_await queued_.wait_for(delay);
+    } else {
+      queue_.erase(queue_.begin());
+      dial_bucket_.remove_tokens(1, now);
+      scope_.spawn(dial_candidate(record, std::move(slot)));
+      // The dial must reach the transport before its budget is read again.
+      co_await sleep_for(view_.context.loop, 0s);
+    }
+  }
 }
 
-Task<> Admission::dial_candidate(uint64_t id_prefix) {
-  RecordPtr record;
-  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
-    record = candidates_by_id_prefix_.at(id_prefix);
-    if (!is_needed(*record)) break;
-    // While this node is syncing, it will soon push its next record over the same connection.
-    // A close neighbor will be a co-holder. Any other connection would only linger.
-    const bool is_syncing = view_.get_own_record()->syncing_mask != 0;
-    const bool keeps_connection = is_syncing || view_.table.is_close_neighbor(*record) ||
-                                  view_.context.transport.is_connected(record->key);
-    const bool has_moved = view_.find_peer(record->id) != nullptr;
-    const auto result =
-        co_await pinger_.ping_node(record, has_moved || !keeps_connection, kDialTimeout);
-    if (!result && dht::is_busy(result.error())) {
-      co_await sleep_for(view_.context.loop, view_.context.random.add_jitter(kBusyRetryDelay));
-      continue;
+Task<> Admission::dial_candidate(RecordPtr record, Semaphore::Permit /*slot*/) {
+  for (int attempt = 0; attempt < kMaxAttemptCount && view_.needs_dial(*record); ++attempt) {
+    const TimePoint start_time = view_.get_time();
+    const Result<> result = co_await probe_with_hedge(record);
+    if (result || is_caused_by_load(result.error())) {
+      view_.health.record_dial(record->endpoint.address, view_.get_time() - start_time);
     }
-    // The eviction of the peer's old endpoint closes all connections to its key, so it also aborts
-    // this dial to the new endpoint.
-    if (!result && has_moved && !view_.find_peer(record->id)) continue;
-    // A change of this node's address, or a short outage, loses all running dials. Without a second
-    // one, it would take its table for complete and claim the addresses of the missing neighbors.
-    if (!result && result.error().code == ErrorCode::kTimeout && is_syncing && attempt == 0)
-      continue;
-    if (!view_.find_peer(record->id) || !result) {
-      failed_fingerprints_.insert_key(dht::compute_fingerprint(*record));
-      just_failed_fingerprints_.insert_key(dht::compute_fingerprint(*record));
-    }
-    break;
+    if (result) break;
+    // After its own outage or pause, a node would take its table for complete without the
+    // candidates that it dialled meanwhile.
+    const bool was_offline = result.error().code == ErrorCode::kTimeout && attempt == 0 &&
+                             (view_.health.get_contact_time() < start_time + kProbeHedgeDelay ||
+                              view_.get_time() - start_time > 2 * kProbeTimeout);
+    if (result.error().code != ErrorCode::kBusy && !was_offline) break;
+    co_await sleep_for(view_.context.loop, view_.context.random.add_jitter(kRedialDelay));
   }
-  // A newer record may have arrived during the dial.
-  RecordPtr newest = candidates_by_id_prefix_.at(id_prefix);
-  candidates_by_id_prefix_.erase(id_prefix);
-  if (newest != record) nominate_candidate(std::move(newest));
-  if (candidates_by_id_prefix_.empty()) candidates_by_id_prefix_.rehash(0);
-  if (auto waiters = waiters_by_id_prefix_.extract(id_prefix)) waiters.mapped().notify_all();
+  if (view_.needs_dial(*record)) {
+    health_by_fingerprint_.update_health(dht::compute_fingerprint(*record))
+        .record_error({.code = ErrorCode::kConnectionFailed}, view_.get_time());
+  }
+  remove_candidate(record);
+}
+
+Task<Result<>> Admission::probe_with_hedge(RecordPtr record) {
+  std::vector<Task<Result<>>> attempts;
+  attempts.push_back(pinger_.ping_node(record, PingKind::kProbe));
+  const Duration delay = view_.health.get_hedge_delay();
+  if (!view_.health.is_delayed() && delay < kProbeTimeout / 2) {
+    attempts.push_back(pinger_.ping_node(record, PingKind::kProbe, kProbeTimeout - delay));
+  }
+  return run_hedged(view_.context.loop, delay, std::move(attempts));
+}
+
+void Admission::remove_candidate(const RecordPtr& dialled_record) {
+  RecordPtr newest = candidates_.extract(dialled_record->id.get_prefix()).mapped().record;
+  if (newest != dialled_record) nominate_candidate(std::move(newest), Source::kListing);
+  finished_.notify_all();
 }
 
 }  // namespace larkspur::membership

@@ -1,43 +1,53 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
+#include <set>
 
-#include "dht/expiring_set.hpp"
+#include "core/token_bucket.hpp"
 #include "membership/pinger.hpp"
-#include "membership/work_queue.hpp"
+#include "rpc/peer_health.hpp"
 
 namespace larkspur::membership {
 
-// Decides which candidates are worth a dial, and dials them.
+// Decides which candidates are worth a dial, and dials them at a pace that a home router's NAT
+// table and the node's CPU can take.
 class Admission {
  public:
   enum class Source {
-    kThirdParty,  // A third party listed the record.
-    kSelf,        // The node itself sent it, so an earlier failed dial is repeated sooner.
+    kSelf,     // The node itself sent the record, so an earlier failed dial is repeated at once.
+    kListing,  // This node asked for it, and waits for the result.
+    kHearsay,  // The whole section hears of it, so the dial has a random delay.
   };
 
-  Admission(LocalView& view, Pinger& pinger, const Revocations& revocations);
+  Admission(LocalView& view, Pinger& pinger);
 
   // Applies a peer's newer record, or queues a dial if the table has a use for the node. Returns
   // whether a dial is pending.
-  bool nominate_candidate(RecordPtr record, Source source = Source::kThirdParty);
+  bool nominate_candidate(RecordPtr record, Source source);
   // Returns once no dial to any of `records` is pending.
   Task<> wait_for_dials(std::vector<RecordPtr> records);
-  bool is_needed(const NodeRecord& record) const;
 
  private:
-  Task<> dial_candidate(uint64_t id_prefix);
+  struct Candidate {
+    RecordPtr record;
+    TimePoint dial_time;
+  };
+
+  Duration draw_dial_delay(const NodeRecord& record, Source source) const;
+  Task<> dispatch_dials();
+  Task<> dial_candidate(RecordPtr record, Semaphore::Permit slot);
+  Task<Result<>> probe_with_hedge(RecordPtr record);
+  void remove_candidate(const RecordPtr& dialled_record);
 
   LocalView& view_;
   Pinger& pinger_;
-  const Revocations& revocations_;
-
-  boost::unordered_flat_map<uint64_t, RecordPtr> candidates_by_id_prefix_;
-  dht::ExpiringSet failed_fingerprints_;
-  dht::ExpiringSet just_failed_fingerprints_;
-  std::map<uint64_t, Condition> waiters_by_id_prefix_;
-  WorkQueue<uint64_t> queue_;
+  std::map<uint64_t, Candidate> candidates_;        // By id prefix, queued or being dialled.
+  std::set<std::pair<TimePoint, uint64_t>> queue_;  // Dial times and id prefixes.
+  PeerHealthTable<uint64_t> health_by_fingerprint_;
+  TokenBucket dial_bucket_;
+  Condition queued_;
+  Condition finished_;
+  TaskScope scope_;
 };
 
 }  // namespace larkspur::membership

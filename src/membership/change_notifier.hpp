@@ -1,10 +1,10 @@
 #pragma once
 
-#include <algorithm>
 #include <functional>
 #include <vector>
 
 #include "core/event_loop.hpp"
+#include "membership/timers.hpp"
 
 namespace larkspur::membership {
 
@@ -19,29 +19,26 @@ class ChangeNotifier {
   void report_own_change() { schedule_call(0s); }
   void report_table_change() {
     if (is_scheduled_) return;
-    const bool is_sustained = loop_.get_time() - last_call_time_ < delay_;
-    delay_ = is_sustained ? std::min(2 * delay_, kMaxDelay) : kMinDelay;
-    schedule_call(delay_);
+    if (loop_.get_time() >= burst_end_time_) backoff_.reset();
+    const Duration delay = backoff_.take_delay();
+    burst_end_time_ = loop_.get_time() + 2 * delay;
+    schedule_call(delay);
   }
 
  private:
-  static constexpr Duration kMinDelay = 100ms;
-  static constexpr Duration kMaxDelay = 3200ms;
-
   void schedule_call(Duration delay) {
     is_scheduled_ = true;
     timer_.schedule(delay, [this] {
       is_scheduled_ = false;
-      last_call_time_ = loop_.get_time();
       for (const auto& listener : listeners_) listener();
     });
   }
 
   EventLoop& loop_;
   std::vector<std::function<void()>> listeners_;
-  Duration delay_ = kMinDelay;
+  Backoff backoff_ = kNotificationBackoff;
   bool is_scheduled_ = false;
-  TimePoint last_call_time_;
+  TimePoint burst_end_time_;
   Timer timer_;
 };
 

@@ -1,284 +1,295 @@
 #include "membership/discovery.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include "core/async.hpp"
+#include "core/coverage_probe.hpp"
+#include "core/scope_exit.hpp"
+#include "membership/table_depth.hpp"
 
 namespace larkspur::membership {
 namespace {
 
-constexpr Duration kMinRetryDelay = 100ms;
-constexpr Duration kMaxRetryDelay = 10s;
-constexpr Duration kMinRefreshInterval = 1s;
-constexpr Duration kMaxRefreshInterval = 120s;
-// Neighbors need about this long to evict the same peers, after which they stop listing them.
-constexpr Duration kRefillDelay = 8s;
-// Buckets are filled only once a neighborhood has been stable for a while.
-constexpr Duration kMinBucketFillInterval = 8s;
-constexpr Duration kQueryTimeout = 5s;
-constexpr size_t kSeedSlack = 8;
-constexpr size_t kNearPeerCount = 6;
-// In a stable neighborhood, this share of the refreshes pays for a dial to its edge.
-constexpr double kStableEdgeFraction = 0.2;
-constexpr int kMaxJoinRefreshCount = 3;
-// One or two unknown neighbors are joining nodes that would announce themselves anyway.
+constexpr size_t kSeedCount = 8;
+constexpr int kMaxListingCount = 3;
+// One or two unknown siblings are joining nodes that would announce themselves anyway.
 constexpr size_t kUnstableCandidateCount = 3;
-
-// The listed nodes include the asker.
-dht::Query make_neighbor_query(Position position) {
-  return {position, dht::kNeighborCount + 1, PositionSet::kActiveAndSyncing, FailureDomain::kNode};
-}
-
-void append_records(std::vector<RecordPtr>& records, const std::vector<RecordPtr>& more) {
-  records.insert(records.end(), more.begin(), more.end());
-}
+// Bounds the dials that one peer's false listing can cause.
+constexpr size_t kMaxOmissionCheckCount = 32;
 
 }  // namespace
 
-Discovery::Discovery(LocalView& view, Admission& admission, dht::LookupRunner& lookups,
-                     SeedList& contacts)
+Discovery::Discovery(LocalView& view, Admission& admission, Monitor& monitor,
+                     dht::LookupRunner& lookups, SeedList& seeds)
     : view_(view),
       admission_(admission),
+      monitor_(monitor),
       lookups_(lookups),
-      contacts_(contacts),
+      seeds_(seeds),
       woken_(view.context.loop),
       scope_(view.context.loop) {
   view.changes.add_listener([this] { handle_table_change(); });
-  scope_.spawn(run_maintenance());
 }
 
-void Discovery::set_own_positions(std::span<const Position> positions) {
-  std::map<Position, Progress> progress_by_position;
-  for (const Position position : positions) {
-    progress_by_position[position] = progress_by_position_[position];
+void Discovery::join_section() {
+  if (generation_ == 0) scope_.spawn(run_maintenance());
+  ++generation_;
+  for (RecordPtr& peer :
+       view_.table.get_index().sample_dialable(view_.context.random, SeedList::kCapacity / 2)) {
+    seeds_.add_contact(std::move(peer));
   }
-  progress_by_position_ = std::move(progress_by_position);
-  view_.table.set_own_positions(positions);
-  update_completeness();
+  invalidate_view();
+  view_.dense_depth.reset();
+  view_.reset_table(view_.context.get_parameters().section_depth);
 }
-
-bool Discovery::has_complete_view() const { return is_converged_ && !view_.health.is_cut_off(); }
 
 void Discovery::invalidate_view() {
-  for (auto& [position, progress] : progress_by_position_) progress.is_converged = false;
-  update_completeness();
-}
-
-void Discovery::update_completeness() {
-  const bool is_converged = !progress_by_position_.empty() &&
-                            std::ranges::all_of(progress_by_position_, [](const auto& entry) {
-                              return entry.second.is_converged;
-                            });
-  if (!is_converged) woken_.notify_all();
-
-  if (std::exchange(is_converged_, is_converged) != is_converged) view_.changes.report_own_change();
-}
-
-void Discovery::handle_table_change() {
-  if (view_.table.get_peer_count() == 0 && is_converged_) invalidate_view();
-  for (const dht::Neighborhood& neighborhood : view_.table.get_neighborhoods()) {
-    Progress& progress = progress_by_position_.at(neighborhood.position);
-    const uint64_t radius = neighborhood.get_radius(PositionSet::kActive);
-    if (std::exchange(progress.radius, radius) >= radius) continue;
-    // The replacement for an evicted neighbor is at the edge, which a shorter interval includes.
-    progress.refresh_interval = std::min(progress.refresh_interval, kMaxRefreshInterval / 2);
-    schedule_refresh(progress, kRefillDelay);
-  }
-}
-
-void Discovery::schedule_refresh(Progress& progress, Duration delay) {
-  const TimePoint time =
-      view_.get_time() + view_.context.random.add_jitter(view_.health.scale_interval(delay));
-  if (time >= progress.refresh_time) return;
-  progress.refresh_time = time;
+  if (generation_ == 0) return;
+  ++generation_;
+  if (std::exchange(view_.known_depth, std::nullopt)) view_.changes.report_own_change();
   woken_.notify_all();
 }
 
-Task<Result<dht::LookupState>> Discovery::run_lookup(dht::Query query) {
-  contacts_.stop_tracking_dials();
+bool Discovery::needs_listing() const { return view_.known_depth != view_.table.get_depth(); }
+
+void Discovery::handle_table_change() {
+  if (needs_listing()) return woken_.notify_all();
+  if (view_.table.get_peer_count() == 0) return invalidate_view();
+  update_depth();
+  for (int index = 0; index < view_.table.get_depth(); ++index) {
+    const AddressRange bucket = view_.table.get_bucket_range(index);
+    if (view_.table.get_index().get_records(bucket).size() < dht::kBucketSize / 2) {
+      woken_.notify_all();
+    }
+  }
+}
+
+dht::LookupStart Discovery::make_start(const dht::Query& query) {
+  seeds_.stop_tracking_dials();
   dht::LookupStart start{.query = query, .own_record = view_.get_own_record()};
-  start.seeds = view_.list_nearest_peers(query.target, query.count + kSeedSlack);
-  if (!is_converged_) append_records(start.seeds, contacts_.list_usable_records());
+  start.seeds = view_.table.get_index().list_next_hops(query.target, kSeedCount);
+  if (!view_.known_depth) {
+    std::ranges::move(seeds_.list_usable_records(), std::back_inserter(start.seeds));
+  }
   start.list_fallbacks = [this] {
-    return view_.table.get_index().sample_records(view_.context.random, kSeedSlack);
+    return view_.table.get_index().sample_dialable(view_.context.random, kSeedCount);
   };
-  return lookups_.run_lookup(std::move(start));
+  return start;
+}
+
+Task<Result<dht::LookupState>> Discovery::run_lookup(dht::Query query) {
+  return lookups_.run_lookup(make_start(query));
+}
+
+Task<Result<dht::SectionListing>> Discovery::list_section(Position target,
+                                                          std::vector<RecordPtr> known_records) {
+  return lookups_.list_section(make_start(dht::make_member_query(target)),
+                               std::move(known_records));
 }
 
 Task<> Discovery::merge_with(std::vector<RecordPtr> seeds) {
-  const auto neighborhoods = view_.table.get_neighborhoods();
-  if (neighborhoods.empty()) co_return;
-  const Position position =
-      neighborhoods[view_.context.random.generate_below(neighborhoods.size())].position;
-  const auto state = co_await lookups_.run_lookup({.query = make_neighbor_query(position),
-                                                   .seeds = std::move(seeds),
-                                                   .own_record = view_.get_own_record()});
-  if (!state || nominate_candidates(state->get_ranking()).empty()) co_return;
-  for (auto& [own_position, progress] : progress_by_position_) {
-    progress.refresh_interval = kMinRefreshInterval;
-    schedule_refresh(progress, kMinRefreshInterval);
-  }
+  dht::LookupStart start{.query = dht::make_member_query(view_.get_own_record()->id.get_prefix()),
+                         .seeds = std::move(seeds),
+                         .own_record = view_.get_own_record()};
+  auto listing = co_await lookups_.list_section(
+      std::move(start), view_.list_members(view_.table.get_sibling_range()));
+  if (listing) nominate_candidates(std::move(listing->records), Admission::Source::kHearsay);
 }
 
 Task<> Discovery::run_maintenance() {
-  EventLoop& loop = view_.context.loop;
-  for (Duration retry_delay = kMinRetryDelay;;) {
-    std::vector<Task<bool>> tasks;
-    TimePoint next_time = TimePoint::max();
-    for (const auto& [position, progress] : progress_by_position_) {
-      if (!progress.is_converged) {
-        tasks.push_back(converge_position(position));
-      } else if (progress.refresh_time <= view_.get_time()) {
-        const bool asks_edge = progress.refresh_interval < kMaxRefreshInterval ||
-                               view_.context.random.generate_fraction() < kStableEdgeFraction;
-        tasks.push_back(refresh_and_reschedule(position, asks_edge));
-      }
-      next_time = std::min(next_time, progress.refresh_time);
+  Random& random = view_.context.random;
+  Backoff join_backoff = kJoinBackoff;
+  Backoff refresh_backoff = kRefreshBackoff;
+  while (true) {
+    if (needs_listing()) {
+      refresh_backoff.reset();
+      if (co_await converge_view()) continue;
+      // An initial node's first peer ends the wait.
+      const bool was_alone = view_.table.get_peer_count() == 0;
+      const auto has_first_peer = [&] { return was_alone && view_.table.get_peer_count() > 0; };
+      co_await wait_until(view_.context.loop, woken_, join_backoff.take_delay(random),
+                          has_first_peer);
+      continue;
     }
-    if (progress_by_position_.empty()) {
-      co_await woken_.wait();
-    } else if (tasks.empty()) {
-      co_await woken_.wait_for(next_time - view_.get_time());
-    } else if (std::ranges::all_of(co_await gather(loop, std::move(tasks)), std::identity())) {
-      retry_delay = kMinRetryDelay;
-    } else {
-      co_await sleep_for(loop, view_.context.random.add_jitter(retry_delay));
-      retry_delay = std::min(retry_delay * 3 / 2, kMaxRetryDelay);
+    join_backoff.reset();
+    const Duration delay = refresh_backoff.take_delay(random);
+    co_await woken_.wait_for(delay);
+    if (needs_listing()) continue;
+    // Gossip misses a node until its monitors have admitted it.
+    if (const auto subjects = monitor_.list_subjects();
+        delay < kProbeInterval && !subjects.empty()) {
+      compare_tables(subjects[random.generate_below(subjects.size())]);
     }
+    co_await fill_buckets();
+    if (!needs_listing()) update_depth();
   }
 }
 
-Task<bool> Discovery::converge_position(Position position) {
-  const auto slot = co_await view_.dial_window.acquire_discovery_slot();
-  if (!co_await look_up_neighbors(make_neighbor_query(position))) co_return false;
-  const auto neighborhood = find_neighborhood(position);
-  if (neighborhood && neighborhood->active_radius > neighborhood->radius) {
-    co_await look_up_neighbors(make_active_query(position));
-  }
-  // Nodes that joined at the same time were missing from the lookup.
-  for (int round = 0; round < kMaxJoinRefreshCount; ++round) {
-    auto candidates = co_await refresh_neighborhood(position, true);
-    const bool is_stable = candidates.size() < kUnstableCandidateCount;
-    co_await admission_.wait_for_dials(std::move(candidates));
-    if (is_stable) break;
+Task<bool> Discovery::converge_view() {
+  const uint64_t generation = generation_;
+  co_await fill_buckets();
+  // Nodes that join at the same time are missing from the first listing.
+  for (int listing_count = 1; listing_count <= kMaxListingCount; ++listing_count) {
+    const Result<size_t> candidate_count = co_await admit_siblings();
+    if (!candidate_count) {
+      spdlog::debug("cannot list the section: {}", candidate_count.error().message);
+      co_return false;
+    }
+    if (*candidate_count < kUnstableCandidateCount) break;
   }
   if (view_.table.get_peer_count() == 0) co_return false;
-  if (const auto entry = progress_by_position_.find(position);
-      entry != progress_by_position_.end()) {
-    Progress& progress = entry->second;
-    progress.is_converged = true;
-    // The initial nodes of a small network converge within a round trip of each other.
-    const bool is_small = view_.table.get_peer_count() < dht::kNeighborCount;
-    progress.refresh_interval = is_small ? kMinRefreshInterval / 9 : kMinRefreshInterval;
-    progress.refresh_time =
-        view_.get_time() + view_.context.random.add_jitter(progress.refresh_interval);
-    update_completeness();
+  update_depth();
+  if (generation == generation_) {
+    view_.known_depth = view_.table.get_depth();
+    view_.changes.report_own_change();
   }
   co_return true;
 }
 
-Task<bool> Discovery::look_up_neighbors(dht::Query query) {
-  std::vector<RecordPtr> ranking;
-  if (const auto state = co_await run_lookup(query)) ranking = state->get_ranking();
-  std::erase_if(ranking,
-                [&](const RecordPtr& record) { return record->id == view_.get_own_record()->id; });
-  co_await admission_.wait_for_dials(nominate_candidates(ranking));
-  const size_t missing_count = std::ranges::count_if(
-      ranking, [&](const RecordPtr& record) { return admission_.is_needed(*record); });
-  co_return 2 * missing_count < ranking.size();
-}
-
-Task<bool> Discovery::refresh_and_reschedule(Position position, bool asks_edge) {
-  const auto slot = co_await view_.dial_window.acquire_discovery_slot();
-  const size_t candidate_count = (co_await refresh_neighborhood(position, asks_edge)).size();
-  const auto entry = progress_by_position_.find(position);
-  if (entry == progress_by_position_.end()) co_return true;
-  Duration& interval = entry->second.refresh_interval;
-  if (candidate_count >= kUnstableCandidateCount) {
-    interval = kMinRefreshInterval;
-  } else if (candidate_count == 0) {
-    interval = std::min(3 * interval, kMaxRefreshInterval);
-  }
-  // The jitter spans a whole interval, or nodes that start together would refresh in waves.
-  const double factor = 0.5 + view_.context.random.generate_fraction();
-  entry->second.refresh_time =
-      view_.get_time() + from_seconds(factor * to_seconds(view_.health.scale_interval(interval)));
-  if (interval >= kMinBucketFillInterval) co_await fill_buckets(position);
-  co_return true;
-}
-
-// A near peer knows the core of the neighborhood. Its edge lies in another subtree, which the
-// farthest neighbor knows better.
-Task<std::vector<RecordPtr>> Discovery::refresh_neighborhood(Position position, bool asks_edge) {
-  const auto peers = view_.list_nearest_peers(position, dht::kNeighborCount);
-  const auto neighborhood = find_neighborhood(position);
+Task<Result<size_t>> Discovery::admit_siblings() {
+  std::vector<RecordPtr> listed;
   std::vector<RecordPtr> candidates;
-  if (peers.empty() || !neighborhood) co_return candidates;
-  const RecordPtr near_peer = select_near_peer(peers);
-  candidates = co_await ask_peer(near_peer, make_neighbor_query(position));
-  if (asks_edge && peers.back() != near_peer) {
-    append_records(candidates, co_await ask_peer(peers.back(), make_neighbor_query(position)));
+  for (Position target = 0;; ++target) {
+    target = std::max(target, view_.table.get_sibling_range().first);
+    CO_ASSIGN_OR_RETURN(
+        dht::SectionListing listing,
+        co_await list_section(target, view_.list_members(view_.table.get_sibling_range())));
+    std::erase_if(listing.records, [&](const RecordPtr& record) {
+      return !view_.table.is_sibling(*record) || std::ranges::count(listed, record) > 0;
+    });
+    std::ranges::copy(listing.records, std::back_inserter(listed));
+    std::ranges::move(nominate_candidates(std::move(listing.records), Admission::Source::kListing),
+                      std::back_inserter(candidates));
+    if (!candidates.empty()) update_depth(candidates);
+    target = listing.range.get_last();
+    if (target >= view_.table.get_sibling_range().get_last()) break;
   }
-  if (neighborhood->active_radius > neighborhood->radius) {
-    append_records(candidates, co_await ask_peer(near_peer, make_active_query(position)));
-  }
-  std::ranges::sort(candidates, {}, &NodeRecord::id);
-  const auto duplicates = std::ranges::unique(candidates, {}, &NodeRecord::id);
-  candidates.erase(duplicates.begin(), duplicates.end());
-  co_return candidates;
+  co_await admission_.wait_for_dials(candidates);
+  const size_t missing_count = std::ranges::count_if(
+      listed, [&](const RecordPtr& record) { return view_.needs_dial(*record); });
+  if (2 * missing_count <= listed.size()) co_return candidates.size();
+  co_return make_error(ErrorCode::kNetworkUnreachable, "{} of {} listed nodes did not answer",
+                       missing_count, listed.size());
 }
 
-RecordPtr Discovery::select_near_peer(std::vector<RecordPtr> peers) {
-  peers.resize(std::min(peers.size(), kNearPeerCount));
-  std::ranges::shuffle(peers, view_.context.random);
-  const auto connected = std::ranges::find_if(peers, [&](const RecordPtr& peer) {
-    return view_.context.transport.is_connected(peer->key) &&
-           !view_.table.find_status(peer->id)->is_overloaded;
-  });
-  return connected != peers.end() ? *connected : peers.front();
+Task<> Discovery::fill_buckets() {
+  std::vector<Task<bool>> tasks;
+  tasks.reserve(view_.table.get_depth());
+  for (int index = 0; index < view_.table.get_depth(); ++index) tasks.push_back(fill_bucket(index));
+  co_await gather(view_.context.loop, std::move(tasks));
 }
 
-// A random target spreads the entries over the bucket's nodes.
-Task<> Discovery::fill_buckets(Position position) {
-  const auto neighborhood = find_neighborhood(position);
-  if (!neighborhood) co_return;
-  for (const AddressRange& bucket : view_.table.list_short_buckets(*neighborhood)) {
+// A random target spreads the entries over the bucket's sections.
+Task<bool> Discovery::fill_bucket(int index) {
+  const AddressRange bucket = view_.table.get_bucket_range(index);
+  const size_t old_size = view_.table.get_index().get_records(bucket).size();
+  for (size_t size = old_size; size < dht::kBucketSize; size += 2) {
     const Position target =
         bucket.first | (view_.context.random() & (bucket.get_last() ^ bucket.first));
-    const auto nearest = view_.list_nearest_peers(target, 1);
-    if (nearest.empty()) co_return;
-    co_await ask_peer(nearest.front(), {target, dht::kBucketSize, PositionSet::kActive});
+    const auto state = co_await run_lookup(dht::make_member_query(target));
+    if (!state) co_return false;
+    std::vector<RecordPtr> candidates;
+    empty_buckets_.set(index);
+    for (const dht::LookupState::Candidate& found : state->get_candidates()) {
+      const RecordPtr& record = found.record;
+      if (!bucket.contains(found.id_prefix) || record->is_relayed() || !record->has_positions() ||
+          found.has_failed()) {
+        continue;
+      }
+      empty_buckets_.reset(index);
+      if (candidates.size() < 2 &&
+          admission_.nominate_candidate(record, Admission::Source::kListing)) {
+        candidates.push_back(record);
+      }
+    }
+    if (candidates.empty()) break;
+    co_await admission_.wait_for_dials(std::move(candidates));
   }
+  co_return true;
 }
 
-Task<std::vector<RecordPtr>> Discovery::ask_peer(RecordPtr peer, dht::Query query) {
-  auto known_records = view_.table.get_index().list_nearest_records(query);
-  known_records.push_back(view_.get_own_record());
-  const auto listing =
-      co_await dht::query_node(view_.context, get_destination(*peer), peer, query,
-                               std::move(known_records), view_.health.scale_timeout(kQueryTimeout));
-  if (!listing) {
-    dht::PeerStatus* status = view_.table.find_status(peer->id);
-    if (status != nullptr && !dht::is_busy(listing.error())) status->raise_suspicion();
-    co_return std::vector<RecordPtr>();
-  }
-  admission_.nominate_candidate(listing->responder);
-  co_return nominate_candidates(listing->records);
+void Discovery::compare_tables(RecordPtr peer) {
+  if (needs_listing() || std::exchange(is_comparing_, true)) return;
+  scope_.spawn(run_comparison(std::move(peer)));
 }
 
-std::vector<RecordPtr> Discovery::nominate_candidates(std::vector<RecordPtr> records) {
-  std::erase_if(records,
-                [&](const RecordPtr& record) { return !admission_.nominate_candidate(record); });
+Task<> Discovery::run_comparison(RecordPtr peer) {
+  const ScopeExit end_comparison([this] { is_comparing_ = false; });
+  std::vector<RecordPtr> members = view_.list_members(view_.table.get_sibling_range());
+  auto listing = co_await dht::query_section(view_.context, peer, view_.table.get_depth(), members);
+  if (!listing) co_return;
+  std::ranges::sort(listing->records, {}, &NodeRecord::id);
+  std::erase_if(members, [&](const RecordPtr& member) {
+    const uint64_t id_prefix = member->id.get_prefix();
+    return !listing->range.contains(id_prefix) || view_.was_admitted_recently(id_prefix) ||
+           std::ranges::binary_search(listing->records, member->id, {}, &NodeRecord::id);
+  });
+  std::ranges::shuffle(members, view_.context.random);
+  members.resize(std::min(members.size(), kMaxOmissionCheckCount));
+  for (const RecordPtr& omitted : members) monitor_.raise_suspicion(omitted->id.get_prefix());
+  nominate_candidates(std::move(listing->records), Admission::Source::kHearsay);
+}
+
+std::vector<RecordPtr> Discovery::nominate_candidates(std::vector<RecordPtr> records,
+                                                      Admission::Source source) {
+  std::erase_if(records, [&](const RecordPtr& record) {
+    return !admission_.nominate_candidate(record, source);
+  });
   return records;
 }
 
-std::optional<dht::Neighborhood> Discovery::find_neighborhood(Position position) const {
-  const auto neighborhoods = view_.table.get_neighborhoods();
-  const auto match = std::ranges::find(neighborhoods, position, &dht::Neighborhood::position);
-  return match == neighborhoods.end() ? std::nullopt : std::optional(*match);
+void Discovery::record_dense_depth(const NodeRecord& peer, const wire::NodeCondition& condition) {
+  if (view_.table.is_sibling(peer) || !condition.has_dense_depth()) return;
+  const uint64_t id_prefix = peer.id.get_prefix();
+  const int index = std::countl_zero(id_prefix ^ view_.get_own_record()->id.get_prefix());
+  const int depth = dht::decode_depth(condition.dense_depth());
+  if (view_.find_peer(id_prefix)) dense_depths_[id_prefix] = depth;
+  if (depth > index || needs_listing()) return;
+  // The bucket's other peers must agree, so their answers are needed now.
+  for (const uint64_t other :
+       view_.table.get_index().get_id_prefixes(view_.table.get_bucket_range(index))) {
+    const auto entry = dense_depths_.find(other);
+    if (entry == dense_depths_.end() || entry->second > index) monitor_.raise_suspicion(other);
+  }
+  update_depth();
 }
 
-dht::Query Discovery::make_active_query(Position position) const {
-  return {position, dht::kActiveNeighborCount + 1, PositionSet::kActive,
-          view_.context.get_parameters().failure_domain};
+// One dishonest peer must not make this node dial the whole network.
+bool Discovery::is_sparse_bucket(int index) const {
+  const auto peers = view_.table.get_index().get_id_prefixes(view_.table.get_bucket_range(index));
+  if (peers.empty()) return empty_buckets_.test(index);
+  return std::ranges::all_of(peers, [&](uint64_t id_prefix) {
+    const auto entry = dense_depths_.find(id_prefix);
+    return entry != dense_depths_.end() && entry->second <= index;
+  });
+}
+
+void Discovery::update_depth(const std::vector<RecordPtr>& candidates) {
+  const NetworkParameters& parameters = view_.context.get_parameters();
+  const dht::PeerTable& table = view_.table;
+  if (parameters.section_depth == 0) return;
+  std::erase_if(dense_depths_, [&](const auto& entry) {
+    return !view_.find_peer(entry.first) || table.get_sibling_range().contains(entry.first);
+  });
+  int max_depth = parameters.section_depth;
+  for (int index = table.get_depth() - 1; index >= 0; --index) {
+    if (is_sparse_bucket(index)) max_depth = index;
+  }
+  std::vector<RecordPtr> members = view_.list_members(table.get_sibling_range());
+  std::ranges::copy_if(candidates, std::back_inserter(members),
+                       [&](const RecordPtr& record) { return !view_.find_peer(record->id); });
+  const DepthChoice choice = choose_depth(table, members, parameters, max_depth);
+  const bool is_wider = choice.table_depth < table.get_depth();
+  if (is_wider && !candidates.empty()) return;
+  view_.dense_depth = choice.dense_depth;
+  if (choice.table_depth == table.get_depth()) return;
+  spdlog::info("the sibling list now has depth {}", choice.table_depth);
+  empty_buckets_.reset();
+  view_.set_table_depth(choice.table_depth);
+  if (!is_wider) return;
+  record_coverage<"discovery.table_widened">();
+  ++generation_;
+  woken_.notify_all();
 }
 
 }  // namespace larkspur::membership

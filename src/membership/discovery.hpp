@@ -1,63 +1,67 @@
 #pragma once
 
+#include <bitset>
 #include <map>
 #include <vector>
 
 #include "dht/lookup.hpp"
-#include "membership/admission.hpp"
+#include "membership/monitor.hpp"
 #include "membership/seed_list.hpp"
 
 namespace larkspur::membership {
 
-// Finds the nodes that belong in the table: by lookups when a position is new, and afterwards by
-// comparing each neighborhood with a near and a far neighbor, less often the longer it is stable.
+// Finds the nodes that belong in the table: by listing the section when the node joins, and
+// afterwards by anti-entropy with its subjects. It also fills the buckets and sets the table's
+// depth.
 class Discovery {
  public:
-  Discovery(LocalView& view, Admission& admission, dht::LookupRunner& lookups, SeedList& contacts);
+  Discovery(LocalView& view, Admission& admission, Monitor& monitor, dht::LookupRunner& lookups,
+            SeedList& seeds);
 
-  void set_own_positions(std::span<const Position> positions);
-  bool has_complete_view() const;
-  // Repeats the lookups for all positions.
+  // Empties the table and dials every sibling, which thereby learns of this node.
+  void join_section();
+  // Lists the section again before the view counts as complete.
   void invalidate_view();
-
-  // Looks up `query`, starting from the table and the contacts.
-  Task<Result<dht::LookupState>> run_lookup(dht::Query query);
-  // Looks up one own position from `seeds` alone, or without seeds from a bootstrap node. That
-  // finds neighbors which no peer knows, as after a partition.
+  // Nominates the siblings that only `peer` has, and checks those that only this node has.
+  void compare_tables(RecordPtr peer);
+  void record_dense_depth(const NodeRecord& peer, const wire::NodeCondition& condition);
+  // Nominates the siblings that a lookup from `seeds` alone finds, or without seeds one from a
+  // bootstrap node. No peer may know those, as after a partition.
   Task<> merge_with(std::vector<RecordPtr> seeds);
 
- private:
-  struct Progress {
-    bool is_converged = false;
-    Duration refresh_interval{};
-    TimePoint refresh_time;
-    uint64_t radius = 0;  // As last seen, to notice evictions.
-  };
+  // Both start from the table and the seeds, and work in every state.
+  Task<Result<dht::LookupState>> run_lookup(dht::Query query);
+  Task<Result<dht::SectionListing>> list_section(Position target,
+                                                 std::vector<RecordPtr> known_records);
 
+ private:
+  dht::LookupStart make_start(const dht::Query& query);
   Task<> run_maintenance();
-  // Returns false unless the lookup found other nodes and most of them could be admitted.
-  Task<bool> look_up_neighbors(dht::Query query);
-  Task<bool> converge_position(Position position);
-  Task<bool> refresh_and_reschedule(Position position, bool asks_edge);
-  // Returns the candidates that the neighbors named.
-  Task<std::vector<RecordPtr>> refresh_neighborhood(Position position, bool asks_edge);
-  // Returns one of the first of `peers`, with an open connection if possible.
-  RecordPtr select_near_peer(std::vector<RecordPtr> peers);
-  Task<> fill_buckets(Position position);
-  Task<std::vector<RecordPtr>> ask_peer(RecordPtr peer, dht::Query query);
-  std::vector<RecordPtr> nominate_candidates(std::vector<RecordPtr> records);
-  std::optional<dht::Neighborhood> find_neighborhood(Position position) const;
-  dht::Query make_active_query(Position position) const;
+  // Returns false unless other nodes were found, and most of them could be admitted.
+  Task<bool> converge_view();
+  // Lists the sibling range once, and returns the number of new candidates that it dialled.
+  Task<Result<size_t>> admit_siblings();
+  Task<> fill_buckets();
+  Task<bool> fill_bucket(int index);
+  Task<> run_comparison(RecordPtr peer);
+  // Returns the records for which a dial is pending.
+  std::vector<RecordPtr> nominate_candidates(std::vector<RecordPtr> records,
+                                             Admission::Source source);
+  // With `candidates`, the table can only become narrower, because more nodes may follow.
+  void update_depth(const std::vector<RecordPtr>& candidates = {});
+  bool is_sparse_bucket(int index) const;
+  bool needs_listing() const;
   void handle_table_change();
-  void schedule_refresh(Progress& progress, Duration delay);
-  void update_completeness();
 
   LocalView& view_;
   Admission& admission_;
+  Monitor& monitor_;
   dht::LookupRunner& lookups_;
-  SeedList& contacts_;
-  std::map<Position, Progress> progress_by_position_;
-  bool is_converged_ = false;
+  SeedList& seeds_;
+  uint64_t generation_ = 0;               // Changes when a running listing becomes insufficient.
+  std::map<uint64_t, int> dense_depths_;  // Of the peers in buckets, by id prefix.
+  std::bitset<kMaxSectionDepth> empty_buckets_;  // As the latest lookups found them.
+  bool is_comparing_ = false;
   Condition woken_;
   TaskScope scope_;
 };

@@ -1,82 +1,54 @@
 #pragma once
 
-#include <algorithm>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <functional>
 
-#include "core/event_loop.hpp"
+#include "core/endpoint.hpp"
+#include "core/rtt_estimator.hpp"
+#include "core/semaphore.hpp"
 
 namespace larkspur::membership {
 
-// Tells whether this node is itself slow or cut off, in which case a missing answer says less about
-// the peer.
+// Tells whether this node is itself delayed or cut off, in which case a missing answer says less
+// about the peer, as in Lifeguard (DSN 2018). Load is delay above a path's own minimum, so a long
+// path alone never counts.
 class LocalHealth {
  public:
-  explicit LocalHealth(EventLoop& loop) : loop_(loop), contact_time_(loop.get_time()) {}
+  explicit LocalHealth(EventLoop& loop);
 
-  // Is called when a ping or its answer arrives after the node was cut off or paused.
+  // Is called when a message arrives after the node was cut off, paused or suspended.
   std::function<void()> on_reconnect;
 
-  void record_contact() {
-    const bool was_cut_off = is_cut_off();
-    contact_time_ = loop_.get_time();
-    if (was_cut_off) on_reconnect();
-  }
-  // While other answers are prompt, the late one of an overloaded peer says nothing about this
-  // node.
-  void record_latency(Duration latency, bool is_peer_overloaded) {
-    min_latency_ = std::min(min_latency_, latency);
-    if (latency <= kHealthyLatency) {
-      prompt_answer_time_ = loop_.get_time();
-    } else if (is_peer_overloaded &&
-               loop_.get_time() - prompt_answer_time_ < kPromptAnswerLifetime) {
-      return;
-    }
-    mean_latency_ += (std::min(latency, kMaxLatencySample) - mean_latency_) / 8;
-    if (is_delayed()) overload_end_time_ = loop_.get_time() + kOverloadHoldTime;
-  }
+  void record_contact();
+  // `duration` ends with the first answer. In the first dial to a peer, the node's shortest dial to
+  // any peer stands for the path's minimum.
+  void record_dial(const IpAddress& address, Duration duration);
 
-  bool is_delayed() const { return mean_latency_ > kHealthyLatency; }
-  // Returns whether answers take so long that a dial with a fixed timeout may fail for that reason.
-  // A long path alone does not count, on which a dial takes three times the shortest ping.
-  bool is_slow() const { return mean_latency_ > std::max(2 * kHealthyLatency, 4 * min_latency_); }
-  // Stays true for a while, since the load that this sheds would bring the delay back.
+  TimePoint get_contact_time() const { return contact_time_; }
+  bool is_cut_off() const;
+  // Returns the node's shortest recent dial, or zero before the first.
+  Duration get_path_delay() const;
+  // Returns the time after which a dial is late.
+  Duration get_hedge_delay() const;
+  // Returns whether each of the last few dials was late, which no single slow peer explains.
+  bool is_delayed() const;
   bool is_overloaded() const { return loop_.get_time() < overload_end_time_; }
-  Duration get_silence() const { return loop_.get_time() - contact_time_; }
-  bool is_cut_off() const { return get_silence() > kMaxSilence; }
-  // Returns whether a timer for `due_time` that has just fired shows that this process was paused.
-  bool was_paused(TimePoint due_time) const { return loop_.get_time() - due_time > kMinPause; }
 
-  // Maintenance that can wait becomes rarer, which ends an overload that it would otherwise feed.
-  template <typename Interval>
-  Interval scale_interval(Interval interval) const {
-    return is_overloaded() ? kOverloadIntervalFactor * interval : interval;
-  }
-
-  Duration scale_timeout(Duration timeout) const {
-    const double factor = std::clamp(to_seconds(mean_latency_) / to_seconds(kHealthyLatency),
-                                     is_cut_off() ? 2.0 : 1.0, kMaxFactor);
-    return from_seconds(to_seconds(timeout) * factor);
-  }
+  // Bounds the concurrent admission dials by additive increase and multiplicative decrease.
+  // Otherwise handshakes that queue for a CPU time out, and their repetitions sustain the queue.
+  Task<Semaphore::Permit> acquire_dial_slot() { return dial_slots_.acquire(); }
 
  private:
-  // Longer than the longest heartbeat interval.
-  static constexpr Duration kMaxSilence = 35s;
-  static constexpr Duration kMinPause = 5s;
-  static constexpr Duration kHealthyLatency = 750ms;
-  // One slow peer, or a suspension of this process during a ping, must not lengthen all timeouts
-  // and so delay evictions for minutes.
-  static constexpr Duration kMaxLatencySample = 5s;
-  static constexpr Duration kPromptAnswerLifetime = 10s;
-  static constexpr Duration kOverloadHoldTime = 2min;
-  static constexpr double kMaxFactor = 4;
-  static constexpr int kOverloadIntervalFactor = 4;
-
   EventLoop& loop_;
   TimePoint contact_time_;
-  TimePoint prompt_answer_time_;
+  UnixTime contact_unix_time_;
+  RttEstimator dial_duration_;
+  // The shortest dial on each path, in ms, by a hash of the address. A collision misjudges a dial.
+  boost::unordered_flat_map<uint32_t, uint32_t> path_minimums_ms_;
+  int late_dial_count_ = 0;  // Consecutive.
   TimePoint overload_end_time_;
-  Duration mean_latency_{};
-  Duration min_latency_ = kMaxLatencySample;
+  double dial_window_size_;
+  Semaphore dial_slots_;
 };
 
 }  // namespace larkspur::membership

@@ -2,109 +2,123 @@
 
 #include <spdlog/spdlog.h>
 
+#include <cmath>
+
 namespace larkspur::membership {
-namespace {
-
-// The side that sent the last heartbeat sends the next one; see kPassiveHeartbeatDelay.
-// Heartbeats are most of an idle node's packets, so they are as rare as that delay allows.
-constexpr Duration kMinHeartbeatInterval = 24s;
-constexpr Duration kHeartbeatJitter = 3s;
-// Heartbeats are also the largest load that an overloaded node can shed. With this delay, they
-// still keep their connection from its idle timeout.
-constexpr Duration kOverloadHeartbeatDelay = 20s;
-// With fewer peers they cost little, and longer gaps would make the node seem cut off.
-constexpr size_t kMinSheddingPeerCount = 64;
-// Pruning scans the table, so it is amortized over this many changes.
-constexpr size_t kPruneInterval = 48;
-
-// Admissions and pushes come in bursts, so the first heartbeat after one draws a new phase.
-Duration draw_heartbeat_delay(Random& random, bool follows_heartbeat) {
-  const Duration interval = kMinHeartbeatInterval + random.add_jitter(kHeartbeatJitter);
-  if (follows_heartbeat) return interval;
-  return from_seconds(to_seconds(interval) * (1 + 2 * random.generate_fraction()) / 3);
-}
-
-}  // namespace
 
 LocalView::LocalView(NetworkContext network_context, NodeIdentity identity, Endpoint endpoint)
     : context(network_context),
       changes(context.loop),
       own(context, std::move(identity), endpoint),
-      table(context.get_parameters().failure_domain),
       health(context.loop),
-      dial_window(context.loop) {}
+      revocations(context.get_codec()),
+      table_(own.get_record()->id.get_prefix()),
+      admissions_(context.loop, kReportLifetime, dht::kMaxPeerCount) {}
 
-std::vector<RecordPtr> LocalView::list_nearest_peers(Position target, size_t count) const {
-  return table.get_index().list_nearest_records({target, count, PositionSet::kActiveAndSyncing});
+AddressRange LocalView::get_known_range() const {
+  return table.get_own_subtree(std::max(known_depth.value_or(0), table.get_depth()));
+}
+
+bool LocalView::is_member_of(AddressRange range) const {
+  return get_own_record()->has_positions() && range.contains(get_own_record()->id.get_prefix());
+}
+
+std::vector<RecordPtr> LocalView::list_members(AddressRange range) const {
+  auto members = dht::copy_records(table.get_index().get_records(range));
+  if (is_member_of(range)) members.push_back(get_own_record());
+  return members;
+}
+
+// Outside its known range the table lacks nearer nodes, so this node must not rank there.
+std::vector<RecordPtr> LocalView::rank_members(const dht::Query& query) const {
+  const AddressRange range = get_known_range();
+  if (!range.contains(query.target)) {
+    return table.get_index().rank_records(query, context.get_parameters().section_depth);
+  }
+  const auto rank = [&](std::span<const RecordPtr> records) {
+    return rank_nodes(records, query.target, query.count, query.failure_domain, query.set);
+  };
+  std::vector<RecordPtr> nearest = rank(table.get_index().get_records(range));
+  nearest.push_back(get_own_record());
+  return rank(nearest);
+}
+
+uint64_t LocalView::compute_digest(AddressRange range) const {
+  uint64_t sum = is_member_of(range) ? dht::compute_fingerprint(*get_own_record()) : 0;
+  for (const RecordPtr& peer : table.get_index().get_records(range)) {
+    sum += dht::compute_fingerprint(*peer);
+  }
+  return sum;
 }
 
 double LocalView::estimate_node_count() const {
-  return table.estimate_node_count(context.get_parameters().position_count);
+  return std::ldexp(static_cast<double>(table.get_siblings().size() + 1), table.get_depth());
 }
 
-Duration LocalView::get_extra_heartbeat_delay(bool has_overloaded_side) const {
-  const bool sheds_load = has_overloaded_side && table.get_peer_count() >= kMinSheddingPeerCount;
-  return sheds_load ? kOverloadHeartbeatDelay : 0s;
+Result<RecordPtr> LocalView::identify_node(std::string_view encoded, const PublicKey& key) const {
+  ASSIGN_OR_RETURN(RecordPtr record, dht::verify_record_of(context, encoded, key));
+  if (!revocations.is_revoked(record->id)) return record;
+  return make_error(ErrorCode::kPermissionDenied, "node {} is revoked", record->id.to_hex());
 }
 
-void LocalView::apply_answer(const dht::VerifiedPeer& peer, bool is_new_connection,
-                             bool has_announced_overload) {
+void LocalView::reset_table(int depth) {
+  table_.clear_peers();
+  set_table_depth(depth);
+}
+
+void LocalView::set_table_depth(int depth) {
+  table_.set_depth(depth);
+  if (known_depth) known_depth = std::max(*known_depth, depth);
+  report_table_change();
+}
+
+bool LocalView::needs_dial(const NodeRecord& record) const {
+  const RecordPtr known = find_peer(record.id);
+  return table_version_ > 0 && (!known || known->sequence < record.sequence) &&
+         table.has_room_for(record) && !revocations.is_revoked(record.id);
+}
+
+void LocalView::admit_peer(const dht::VerifiedPeer& peer) {
   const RecordPtr& record = peer.get_record();
+  if (!needs_dial(*record)) return;
+  const bool is_new = !find_peer(record->id);
+  table_.insert_peer(peer);
+  admissions_.insert_key(record->id.get_prefix());
+  if (is_new) ++admission_count;
+  report_table_change();
+  // A joining node announces itself to every sibling. An active one has moved, or was evicted.
+  if (known_depth == table.get_depth() && table.is_sibling(*record) &&
+      (!is_new || record->has_active_positions())) {
+    on_news(record);
+  }
+}
+
+void LocalView::apply_record(const RecordPtr& record) {
   const RecordPtr known = find_peer(record->id);
-  // A push can overtake the answer to a ping.
-  if (known && known->sequence > record->sequence) return;
-  if (!dht::has_positions(*record)) {
-    if (known) remove_peer(record);
+  if (!known || known->sequence >= record->sequence) return;
+  if (!table.has_room_for(*record)) {
+    table_.erase_peer(record->id);
+  } else if (dht::has_same_route(*known, *record)) {
+    table_.update_record(record);
+  } else {
     return;
   }
-  if (!known && table.is_full()) return;
-  const bool is_changed = !known || known->sequence != record->sequence;
-  dht::PeerStatus& status = is_changed ? table.insert_peer(peer) : *table.find_status(record->id);
-  const bool was_due = known && status.heartbeat_time <= get_time();
-  status.heartbeat_time = get_time() + draw_heartbeat_delay(context.random, was_due) +
-                          get_extra_heartbeat_delay(peer.is_overloaded() || has_announced_overload);
-  status.acknowledged_sequence = peer.get_acknowledged_sequence();
-  status.contact_time = get_time();
-  status.is_overloaded = peer.is_overloaded();
-  if (is_new_connection || !known) status.record_successful_dial(get_time());
-  if (is_changed) changes.report_table_change();
-  if (known) return;
-  ++admission_count;
-  evictions.erase_node(record->id);
-  if (++unpruned_change_count_ >= kPruneInterval) prune_peers_if_changed();
+  report_table_change();
+  if (table.is_sibling(*record)) on_news(record);
 }
 
-bool LocalView::apply_record(RecordPtr record) {
-  if (!dht::has_positions(*record)) {
-    remove_peer(record);
-    return true;
-  }
-  if (record->endpoint != find_peer(record->id)->endpoint) return false;
-  table.update_record(std::move(record));
-  changes.report_table_change();
-  return true;
-}
-
-void LocalView::evict_peer(const RecordPtr& record, std::string_view reason,
-                           std::optional<Duration> gossip_delay) {
+void LocalView::evict_peer(RecordPtr record, std::string_view reason) {
   spdlog::info("evicting peer {} at {}: {}", record->id.to_hex(), record->endpoint.to_text(),
                reason);
   ++eviction_count;
-  remove_peer(record, gossip_delay);
-  // An answer on a connection that stayed open must not admit the peer again.
+  table_.erase_peer(record->id);
+  report_table_change();
   context.transport.disconnect(record->key);
+  on_eviction(std::move(record));
 }
 
-void LocalView::prune_peers_if_changed() {
-  if (std::exchange(unpruned_change_count_, 0) > 0 && table.prune_peers() > 0) {
-    changes.report_table_change();
-  }
-}
-
-void LocalView::remove_peer(const RecordPtr& record, std::optional<Duration> gossip_delay) {
-  evictions.add_record(record,
-                       gossip_delay.transform([&](Duration delay) { return get_time() + delay; }));
-  table.erase_peer(record->id);
+void LocalView::report_table_change() {
+  ++table_version_;
   changes.report_table_change();
 }
 

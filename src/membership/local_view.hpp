@@ -2,57 +2,76 @@
 
 #include <string_view>
 
+#include "dht/expiring_set.hpp"
 #include "dht/peer_table.hpp"
+#include "dht/records.hpp"
+#include "dht/revocation_list.hpp"
 #include "membership/change_notifier.hpp"
-#include "membership/dial_window.hpp"
-#include "membership/eviction_log.hpp"
 #include "membership/local_health.hpp"
 #include "membership/own_record.hpp"
 
 namespace larkspur::membership {
 
-// What a node knows of itself and its peers: the state that the routing protocols share, and the
+// What a node knows of itself and its peers: the state that the membership protocols share, and the
 // changes to the table that have side effects.
 class LocalView {
  public:
   LocalView(NetworkContext network_context, NodeIdentity identity, Endpoint endpoint);
 
+  // Is called with a sibling's record that the rest of the section may lack.
+  std::function<void(RecordPtr)> on_news = [](const RecordPtr&) {};
+  std::function<void(RecordPtr)> on_eviction = [](const RecordPtr&) {};
+
   const RecordPtr& get_own_record() const { return own.get_record(); }
   TimePoint get_time() const { return context.loop.get_time(); }
   RecordPtr find_peer(const NodeId& id) const { return table.get_index().find_record(id); }
-  // Returns the peers nearest to `target`, syncing ones too, whatever their failure domain.
-  std::vector<RecordPtr> list_nearest_peers(Position target, size_t count) const;
+  RecordPtr find_peer(uint64_t id_prefix) const { return table.get_index().find_record(id_prefix); }
+  // Changes with each change of the table.
+  uint64_t get_table_version() const { return table_version_; }
+  bool has_complete_view() const { return known_depth && !health.is_cut_off(); }
+  // See Membership::get_known_range.
+  AddressRange get_known_range() const;
+  // Both cover the nodes with an id in `range`: the peers, and this node if it has positions.
+  std::vector<RecordPtr> list_members(AddressRange range) const;
+  uint64_t compute_digest(AddressRange range) const;
+  // See Membership::rank_nearest.
+  std::vector<RecordPtr> rank_members(const dht::Query& query) const;
   double estimate_node_count() const;
-  // Returns by how much the sender of a heartbeat postpones its next one.
-  Duration get_extra_heartbeat_delay(bool has_overloaded_side) const;
+  // Returns the record, or an error unless it is valid, belongs to `key` and is not revoked.
+  Result<RecordPtr> identify_node(std::string_view encoded, const PublicKey& key) const;
 
-  // Adds or refreshes a peer, or removes it if it has no positions. `is_new_connection` tells
-  // whether the answer proves that the peer is still dialable, and `has_announced_overload` what
-  // the ping said about this node.
-  void apply_answer(const dht::VerifiedPeer& peer, bool is_new_connection,
-                    bool has_announced_overload);
-  // Applies a peer's newer record, which is no evidence that it is alive. Returns false if the
-  // record has another endpoint, which needs a dial.
-  bool apply_record(RecordPtr record);
-  // Removes a peer, and gossips that after `gossip_delay`, if there is one.
-  void evict_peer(const RecordPtr& record, std::string_view reason,
-                  std::optional<Duration> gossip_delay = 0s);
-  void prune_peers_if_changed();
+  // Empties the table. Until the first call, the node admits no peer.
+  void reset_table(int depth);
+  void set_table_depth(int depth);
+  // Returns whether the table has a use for `record`, and only a dial can admit it.
+  bool needs_dial(const NodeRecord& record) const;
+  void admit_peer(const dht::VerifiedPeer& peer);
+  bool was_admitted_recently(uint64_t id_prefix) const { return admissions_.contains(id_prefix); }
+  // Applies a peer's newer record, unless it has another route. It is no evidence that the peer is
+  // alive.
+  void apply_record(const RecordPtr& record);
+  void evict_peer(RecordPtr record, std::string_view reason);
 
   NetworkContext context;
   ChangeNotifier changes;
   OwnRecord own;
-  dht::PeerTable table;
   LocalHealth health;
-  DialWindow dial_window;
-  EvictionLog evictions;
+  dht::RevocationList revocations;
+  const dht::PeerTable& table = table_;
+  // Discovery sets both: the depth of the subtree whose nodes it has all dialled, and that of
+  // NodeCondition::dense_depth.
+  std::optional<int> known_depth;
+  std::optional<int> dense_depth;
   uint64_t admission_count = 0;
   uint64_t eviction_count = 0;
 
  private:
-  void remove_peer(const RecordPtr& record, std::optional<Duration> gossip_delay = 0s);
+  bool is_member_of(AddressRange range) const;
+  void report_table_change();
 
-  size_t unpruned_change_count_ = 0;
+  dht::PeerTable table_;
+  uint64_t table_version_ = 0;
+  dht::ExpiringSet admissions_;
 };
 
 }  // namespace larkspur::membership

@@ -1,34 +1,51 @@
 #include "membership/lookup_service.hpp"
 
+#include "dht/section_listing.hpp"
+
 namespace larkspur::membership {
 
-LookupService::LookupService(const LocalView& view, const Discovery& discovery, SeedList& contacts,
-                             RpcServer& server)
-    : view_(view), discovery_(discovery), contacts_(contacts) {
+LookupService::LookupService(const LocalView& view, SeedList& seeds, RpcServer& server)
+    : view_(view), seeds_(seeds) {
   server.add_method(this, &LookupService::find_nodes);
+  server.add_method(this, &LookupService::list_section);
 }
 
 Task<Result<wire::FindNodesResponse>> LookupService::find_nodes(
     const wire::FindNodesRequest& request, IncomingRequest& incoming) {
-  contacts_.record_request(incoming.peer_endpoint.address);
-  CO_ASSIGN_OR_RETURN(dht::Query query, dht::decode_query(request, view_.context.get_parameters()));
-  // Far from the target, the list only leads to the next hop, and each record costs the asker two
-  // signature checks.
-  if (!view_.table.is_near(query.target)) query.count = std::min(query.count, dht::kBucketSize);
-  dht::NodeListing listing{view_.get_own_record(),
-                           view_.table.get_index().rank_records(query, view_.get_own_record())};
-  listing.is_authoritative = is_authoritative(query, listing.records);
-  co_return dht::encode_listing(request, listing);
+  seeds_.record_request(incoming.peer_endpoint.address);
+  CO_ASSIGN_OR_RETURN(const auto queries,
+                      dht::decode_queries(request, view_.context.get_parameters()));
+  std::vector<dht::NodeListing> listings;
+  listings.reserve(queries.size());
+  for (const dht::Query& query : queries) listings.push_back(answer_query(query));
+  co_return dht::encode_listings(request, listings);
 }
 
-bool LookupService::is_authoritative(const dht::Query& query,
-                                     const std::vector<RecordPtr>& ranking) const {
-  if (!discovery_.has_complete_view() || !dht::has_positions(*view_.get_own_record())) return false;
-  const uint64_t distance =
-      ranking.size() < dht::kCoreCount
-          ? dht::kUnboundedRadius
-          : *compute_distance(*ranking[dht::kCoreCount - 1], query.target, query.set);
-  return view_.table.covers_range(query.target, distance, query.set);
+dht::NodeListing LookupService::answer_query(const dht::Query& query) const {
+  const dht::RecordIndex& index = view_.table.get_index();
+  if (!view_.get_known_range().contains(query.target)) {
+    return {view_.get_own_record(), index.list_next_hops(query.target, dht::kBucketSize)};
+  }
+  dht::NodeListing listing{view_.get_own_record(), view_.rank_members(query),
+                           view_.has_complete_view() && view_.get_own_record()->has_positions()};
+  // The asker needs further responders, also if the nearest nodes are relayed.
+  const size_t hop_count = std::ranges::count(listing.records, false, &NodeRecord::is_relayed);
+  if (hop_count >= dht::kMinListedHopCount) return listing;
+  for (RecordPtr& hop : index.list_next_hops(query.target, dht::kMinListedHopCount)) {
+    if (std::ranges::count(listing.records, hop) == 0) listing.records.push_back(std::move(hop));
+  }
+  return listing;
+}
+
+Task<Result<wire::ListSectionResponse>> LookupService::list_section(
+    const wire::ListSectionRequest& request, IncomingRequest& /*incoming*/) {
+  // A node without peers knows no more than its own section.
+  const int own_depth = view_.table.get_peer_count() == 0
+                            ? view_.context.get_parameters().section_depth
+                            : view_.get_known_range().prefix_length;
+  const int depth = std::max(dht::decode_depth(request.min_depth()), own_depth);
+  co_return dht::encode_section(request, depth,
+                                view_.list_members(view_.table.get_own_subtree(depth)));
 }
 
 }  // namespace larkspur::membership

@@ -1,23 +1,24 @@
 #pragma once
 
-#include "membership/discovery.hpp"
+#include "dht/find_nodes.hpp"
+#include "membership/seed_list.hpp"
 
 namespace larkspur::membership {
 
-// Answers FindNodes from the table and the own record, and from nothing else.
+// Answers FindNodes and ListSection from the table and the own record, and from nothing else.
 class LookupService {
  public:
-  LookupService(const LocalView& view, const Discovery& discovery, SeedList& contacts,
-                RpcServer& server);
+  LookupService(const LocalView& view, SeedList& seeds, RpcServer& server);
 
  private:
   Task<Result<wire::FindNodesResponse>> find_nodes(const wire::FindNodesRequest& request,
                                                    IncomingRequest& incoming);
-  bool is_authoritative(const dht::Query& query, const std::vector<RecordPtr>& ranking) const;
+  Task<Result<wire::ListSectionResponse>> list_section(const wire::ListSectionRequest& request,
+                                                       IncomingRequest& incoming);
+  dht::NodeListing answer_query(const dht::Query& query) const;
 
   const LocalView& view_;
-  const Discovery& discovery_;
-  SeedList& contacts_;
+  SeedList& seeds_;
 };
 
 }  // namespace larkspur::membership

@@ -9,6 +9,7 @@
 
 namespace larkspur {
 
+// A kReachable node is dialable, or has relays in its record.
 enum class Reachability { kProbing, kReachable, kUnreachable };
 
 // A node's view of itself and of the peers that it has verified by its own dial. Routing
@@ -19,32 +20,36 @@ class Membership {
 
   virtual RecordPtr get_own_record() const = 0;
   virtual Reachability get_reachability() const = 0;
-  // Returns the cause and the fix, for the operator, unless the node is reachable.
+  // Returns the cause and the fix, for the operator, unless the node is dialable.
   virtual std::string get_reachability_reason() const = 0;
 
-  // Signs a new own record and pushes it to the peers near its positions. `state` is kSyncing,
+  // Signs a new own record and gossips it to the section. `state` is kSyncing,
   // kActive or kLeaving. While the node is not reachable, its record has the state kProbing or
   // kUnreachable and no positions instead, and the caller must publish again afterwards.
   virtual void publish_positions(NodeState state, const Bands& bands) = 0;
 
-  // Returns whether the lookups for all published positions have converged since they were
-  // published or the node was last cut off, so that the table holds their neighbors.
+  // Returns whether the node has dialled every listed node of get_known_range(), since it joined or
+  // was last cut off, paused or suspended. It turns false without a call of the listeners.
   virtual bool has_complete_view() const = 0;
+  // Returns the subtree of which the table has every reachable node: the own section, or an
+  // ancestor while a half of that has too few nodes or a split is under way.
+  virtual AddressRange get_known_range() const = 0;
 
-  // Ranks the table and the own record with rank_nodes.
+  // Ranks the table with rank_nodes, and the own record if `target` is in get_known_range().
   virtual std::vector<RecordPtr> rank_nearest(Position target, size_t count,
                                               PositionSet set) const = 0;
   // Looks up `target` in the network, as GroupFinder::find_nearest does. The result includes this
   // node if it ranks. It works in every state.
   virtual Task<Result<std::vector<RecordPtr>>> find_nearest(Position target, size_t count,
                                                             PositionSet set) = 0;
+  // Lists the section of `target`, as GroupFinder::find_section does. It works in every state, and
+  // a repetition transfers only the changed records.
+  virtual Task<Result<std::vector<RecordPtr>>> find_section(Position target) = 0;
   // Returns null unless the node is in the table.
   virtual RecordPtr find_peer(const NodeId& id) const = 0;
-  // Returns the table, without the own record, in a deterministic order.
+  // Returns the table, without the own record, in id order.
   virtual std::vector<RecordPtr> list_peers() const = 0;
 
-  // Sets the peers that exchange heartbeats with this node, so that a dead one is out within 60 s.
-  virtual void set_co_holders(std::vector<NodeId> ids) = 0;
   // Reports that a call to a peer got no answer. Routing confirms that before it evicts the peer.
   virtual void report_failure(const NodeId& id) = 0;
 

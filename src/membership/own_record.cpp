@@ -16,9 +16,10 @@ OwnRecord::OwnRecord(NetworkContext context, NodeIdentity identity, Endpoint end
       identity_(std::move(identity)),
       record_(sign_announcement({.endpoint = endpoint})) {}
 
-void OwnRecord::set_endpoint(Endpoint endpoint) {
+void OwnRecord::set_route(Endpoint endpoint, RelayRoute route) {
   NodeAnnouncement announcement = *record_;
   announcement.endpoint = endpoint;
+  announcement.route = std::move(route);
   replace_record(announcement);
 }
 
@@ -55,7 +56,6 @@ RecordPtr OwnRecord::sign_announcement(NodeAnnouncement announcement) const {
 void OwnRecord::replace_record(const NodeAnnouncement& announcement) {
   if (announcement == static_cast<const NodeAnnouncement&>(*record_)) return;
   record_ = sign_announcement(announcement);
-  change_time_ = context_.loop.get_time();
   on_change();
 }
 

@@ -15,13 +15,13 @@ class OwnRecord {
   OwnRecord(NetworkContext context, NodeIdentity identity, Endpoint endpoint);
 
   // Is called after each new record.
-  std::function<void()> on_change;
+  std::function<void()> on_change = [] {};
 
   const RecordPtr& get_record() const { return record_; }
-  TimePoint get_change_time() const { return change_time_; }
+  const KeyPair& get_key_pair() const { return identity_.key_pair; }
 
   // Both sign a new record unless nothing changes.
-  void set_endpoint(Endpoint endpoint);
+  void set_route(Endpoint endpoint, RelayRoute route);
   void set_positions(NodeState state, const Bands& bands);
 
   // Signs a new record unless the current sequence is at least `sequence`.
@@ -36,7 +36,6 @@ class OwnRecord {
   NetworkContext context_;
   NodeIdentity identity_;
   RecordPtr record_;
-  TimePoint change_time_;
 };
 
 }  // namespace larkspur::membership

@@ -1,66 +1,68 @@
 #include "membership/partition_recovery.hpp"
 
+#include "core/coverage_probe.hpp"
+
 namespace larkspur::membership {
 namespace {
 
-constexpr Duration kRetryInterval = 8s;
-constexpr int kRetryFanOut = 3;
-constexpr Duration kDialTimeout = 5s;
-constexpr Duration kMinMergeInterval = 20s;
-constexpr Duration kBootstrapInterval = 60s;
+constexpr size_t kMaxEvictedPeerCount = 256;
+// How many nodes of a section dial an evicted peer in each interval.
+constexpr size_t kRetryingNodeCount = 64;
 // How many nodes of the whole network visit a bootstrap node in each interval.
 constexpr double kVisitingNodeCount = 50;
 
 }  // namespace
 
-PartitionRecovery::PartitionRecovery(LocalView& view, Pinger& pinger, SeedList& contacts,
+PartitionRecovery::PartitionRecovery(LocalView& view, Pinger& pinger, SeedList& seeds,
                                      Discovery& discovery)
     : view_(view),
       pinger_(pinger),
-      contacts_(contacts),
+      seeds_(seeds),
       discovery_(discovery),
       scope_(view.context.loop) {
   scope_.spawn(retry_evicted_peers());
   scope_.spawn(visit_bootstrap_nodes());
 }
 
+void PartitionRecovery::record_eviction(RecordPtr record) {
+  std::erase_if(evicted_peers_, [&](const RecordPtr& peer) { return peer->id == record->id; });
+  if (evicted_peers_.size() == kMaxEvictedPeerCount) evicted_peers_.erase(evicted_peers_.begin());
+  if (!view_.revocations.is_revoked(record->id)) evicted_peers_.push_back(std::move(record));
+}
+
 Task<> PartitionRecovery::retry_evicted_peers() {
-  for (;;) {
-    co_await sleep_for(view_.context.loop, view_.context.random.add_jitter(kRetryInterval));
-    RetryWave wave{.dials = TaskScope(view_.context.loop)};
-    start_retry(wave);
-    co_await wave.dials.wait_for_all();
+  Random& random = view_.context.random;
+  while (true) {
+    co_await sleep_for(view_.context.loop, random.add_jitter(kRecoveryInterval));
+    if (random.generate_below(view_.table.get_siblings().size() + 1) >= kRetryingNodeCount)
+      continue;
+    std::erase_if(evicted_peers_, [&](const RecordPtr& peer) { return view_.find_peer(peer->id); });
+    if (evicted_peers_.empty()) continue;
+    scope_.spawn(retry_peer(evicted_peers_[random.generate_below(evicted_peers_.size())]));
   }
 }
 
-void PartitionRecovery::start_retry(RetryWave& wave) {
-  if (RecordPtr record = view_.evictions.sample_record(view_.context.random, wave.dialled_ids)) {
-    wave.dialled_ids.insert(record->id);
-    wave.dials.spawn(retry_peer(wave, std::move(record)));
-  }
-}
-
-Task<> PartitionRecovery::retry_peer(RetryWave& wave, RecordPtr record) {
-  const auto result = co_await pinger_.ping_node(record, true, kDialTimeout);
+Task<> PartitionRecovery::retry_peer(RecordPtr record) {
+  const auto result = co_await pinger_.ping_node(record, PingKind::kProbe);
   if (!result && is_temporary(result.error().code)) co_return;
-  view_.evictions.erase_node(record->id);
-  const RecordPtr peer = view_.find_peer(record->id);
-  // If one peer is back, others probably are. The wave dies out unless over a third of them answer.
-  for (int index = 0; index < (peer ? kRetryFanOut : 1); ++index) start_retry(wave);
-  if (!peer || view_.get_time() < next_merge_time_) co_return;
-  next_merge_time_ = view_.get_time() + kMinMergeInterval;
-  scope_.spawn(discovery_.merge_with({peer}));
+  if (std::erase(evicted_peers_, record) == 0 || !result) co_return;
+  record_coverage<"partition_recovery.peer_returned">();
+  if (view_.table.is_sibling(*record)) {
+    discovery_.compare_tables(std::move(record));
+  } else {
+    co_await discovery_.merge_with(std::vector(1, std::move(record)));
+  }
 }
 
 Task<> PartitionRecovery::visit_bootstrap_nodes() {
   Random& random = view_.context.random;
-  for (;;) {
-    co_await sleep_for(view_.context.loop, random.add_jitter(kBootstrapInterval));
+  while (true) {
+    co_await sleep_for(view_.context.loop, random.add_jitter(kBootstrapVisitInterval));
     if (view_.table.get_peer_count() == 0 ||
         random.generate_fraction() * view_.estimate_node_count() >= kVisitingNodeCount) {
       continue;
     }
-    if (co_await contacts_.visit_bootstrap_node()) co_await discovery_.merge_with({});
+    if (co_await seeds_.visit_bootstrap_node()) co_await discovery_.merge_with({});
   }
 }
 

@@ -1,33 +1,28 @@
 #pragma once
 
-#include <set>
-
 #include "membership/discovery.hpp"
 
 namespace larkspur::membership {
 
-// Reunites parts of a network that have evicted each other. It keeps dialling evicted peers, one at
-// a time until one answers, and occasionally looks up an own position through a bootstrap node.
+// Reunites parts of a network that have evicted each other. It keeps dialling evicted peers, and
+// occasionally looks up the own section through a bootstrap node. Gossip spreads what one node
+// finds.
 class PartitionRecovery {
  public:
-  PartitionRecovery(LocalView& view, Pinger& pinger, SeedList& contacts, Discovery& discovery);
+  PartitionRecovery(LocalView& view, Pinger& pinger, SeedList& seeds, Discovery& discovery);
+
+  void record_eviction(RecordPtr record);
 
  private:
-  struct RetryWave {
-    std::set<NodeId> dialled_ids{};
-    TaskScope dials;
-  };
-
   Task<> retry_evicted_peers();
-  void start_retry(RetryWave& wave);
-  Task<> retry_peer(RetryWave& wave, RecordPtr record);
+  Task<> retry_peer(RecordPtr record);
   Task<> visit_bootstrap_nodes();
 
   LocalView& view_;
   Pinger& pinger_;
-  SeedList& contacts_;
+  SeedList& seeds_;
   Discovery& discovery_;
-  TimePoint next_merge_time_;
+  std::vector<RecordPtr> evicted_peers_;  // Oldest first, without a time limit.
   TaskScope scope_;
 };
 

@@ -2,41 +2,43 @@
 
 #include <functional>
 
+#include "core/task_scope.hpp"
 #include "membership/local_view.hpp"
-#include "membership/revocations.hpp"
 
 namespace larkspur::membership {
 
-// Both ends of the Ping exchange, which serves as admission dial, heartbeat and record push, and
-// carries the gossip.
+enum class PingKind {
+  kProbe,           // On a new connection, so the answer admits the node.
+  kSubjectProbe,    // The same, but it keeps the connection for gossip, and compares the tables.
+  kOpenConnection,  // The answer shows only that the node runs.
+};
+
+// Both ends of the Ping exchange, in which two nodes swap their records and conditions.
 class Pinger {
  public:
-  Pinger(LocalView& view, Revocations& revocations, RpcServer& server);
+  Pinger(LocalView& view, RpcServer& server);
 
-  // Is called with the record of a node that sent a ping and is not a peer at that endpoint.
-  std::function<void(RecordPtr)> on_candidate;
-  // Is called when a peer sees this node at another address than the advertised one.
-  std::function<void()> on_address_change;
+  // Is called with a record that a node sent of itself, and that no dial has verified.
+  std::function<void(RecordPtr)> on_candidate = [](const RecordPtr&) {};
+  // Is called for each ping and each answer.
+  std::function<void(const RecordPtr&, const wire::NodeCondition&)> on_message = [](auto&&...) {};
+  // Is called with the address at which a peer sees this node.
+  std::function<void(const IpAddress&)> on_observed_address = [](const IpAddress&) {};
+  // Is called with a subject whose sibling list differs from this node's.
+  std::function<void(RecordPtr)> on_table_mismatch = [](const RecordPtr&) {};
 
-  // Dials or reuses a connection to the endpoint in `record`, and applies the answer to the table,
-  // which admits the node. Returns kBusy if the call says nothing against the node.
-  Task<Result<>> ping_node(RecordPtr record, bool use_fresh_connection, Duration timeout,
-                           DialPriority priority = DialPriority::kNormal);
+  // Pings the node over the route in `record`, and applies the answer to the table.
+  Task<Result<>> ping_node(RecordPtr record, PingKind kind, Duration timeout = kProbeTimeout);
 
  private:
-  wire::PingRequest make_request(const NodeRecord& record, bool is_new_connection);
-  Task<Result<dht::VerifiedPeer>> send_ping(const RecordPtr& record,
-                                            const wire::PingRequest& request, CallOptions options);
+  // Returns the node's current record.
+  Task<Result<RecordPtr>> send_ping(RecordPtr record, PingKind kind, Duration timeout,
+                                    bool is_record_obsolete);
   Task<Result<wire::PingResponse>> answer_ping(const wire::PingRequest& request,
                                                IncomingRequest& incoming);
-  // Returns the sender's record, or null if the request has none and the sender is not a peer.
-  Result<RecordPtr> identify_sender(const wire::PingRequest& request, const PublicKey& key) const;
-  void accept_sender(const RecordPtr& sender, bool is_overloaded, wire::PingResponse& response);
-  void fill_gossip(wire::Gossip& gossip) const;
-  void apply_gossip(const RecordPtr& sender, const wire::Gossip& gossip);
+  wire::NodeCondition get_own_condition() const;
 
   LocalView& view_;
-  Revocations& revocations_;
 };
 
 }  // namespace larkspur::membership

@@ -1,66 +1,173 @@
 #include "membership/router.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include "dht/group_finder.hpp"
-#include "membership/liveness.hpp"
+#include "membership/delivery_service.hpp"
 #include "membership/lookup_service.hpp"
 #include "membership/partition_recovery.hpp"
-#include "membership/self_check.hpp"
+#include "membership/relay_links.hpp"
+#include "membership/relay_service.hpp"
 #include "membership/snapshot_writer.hpp"
 #include "membership/witness_service.hpp"
 
 namespace larkspur {
 
+using namespace membership;
+
 // Each member uses only those before it, or a later one through a callback that is set below.
 struct Router::Components {
   Components(NetworkContext context, NodeIdentity identity, StateStore& state_store,
              RpcServer& server, const RouterOptions& options)
-      : view(context, std::move(identity),
+      : transport(context, identity.key_pair),
+        view(transport.make_context(), std::move(identity),
              options.advertised_endpoint.value_or(options.listen_endpoint)),
-        lookups(context),
+        lookups(view.context, view.revocations),
         revocations(view, server),
-        contacts(view, server),
-        dial_back(view, contacts, server),
-        self_check(view, contacts, dial_back, options),
+        seeds(view, server),
+        rounds(view, seeds, server),
+        self_check(view, seeds, rounds, options),
         witness(view, self_check, server),
-        pinger(view, revocations, server),
-        admission(view, pinger, revocations),
-        liveness(view, pinger),
-        discovery(view, admission, lookups, contacts),
-        lookup_service(view, discovery, contacts, server),
-        recovery(view, pinger, contacts, discovery),
-        snapshot_writer(view, contacts, revocations, state_store,
-                        [this] { self_check.restart_checks(); }) {
-    view.own.on_change = [this] { view.changes.report_own_change(); };
-    view.changes.add_listener([this] {
-      if (revocations.is_revoked(view.get_own_record()->id)) self_check.withdraw_revoked_node();
-    });
-    view.health.on_reconnect = [this] {
-      discovery.invalidate_view();
-      liveness.reset_acknowledgements();
-      self_check.expedite_check();
-    };
-    pinger.on_candidate = [this](RecordPtr record) {
-      if (view.table.get_peer_count() == 0) contacts.add_caller(record);
-      admission.nominate_candidate(std::move(record), membership::Admission::Source::kSelf);
-    };
-    pinger.on_address_change = [this] { self_check.expedite_check(); };
+        pinger(view, server),
+        admission(view, pinger),
+        gossip(view, admission, server),
+        monitor(view, pinger, gossip),
+        discovery(view, admission, monitor, lookups, seeds),
+        lookup_service(view, seeds, server),
+        recovery(view, pinger, seeds, discovery),
+        relay_links(view, discovery, seeds),
+        relay_service(view, self_check, server),
+        delivery_service(view, transport, server),
+        snapshot_writer(view, seeds, revocations, self_check, state_store) {
+    connect_table();
+    connect_reachability();
   }
 
-  membership::LocalView view;
+  void connect_table();
+  void connect_reachability();
+  // Brings the own record in line with the self-check and the relays.
+  void update_reachability();
+  std::string get_reachability_reason() const;
+  bool is_revoked() const { return view.revocations.is_revoked(view.get_own_record()->id); }
+
+  PeerTransport transport;
+  LocalView view;
   dht::LookupRunner lookups;
-  membership::Revocations revocations;
-  membership::SeedList contacts;
-  membership::DialBack dial_back;
-  membership::SelfCheck self_check;
-  membership::WitnessService witness;
-  membership::Pinger pinger;
-  membership::Admission admission;
-  membership::Liveness liveness;
-  membership::Discovery discovery;
-  membership::LookupService lookup_service;
-  membership::PartitionRecovery recovery;
-  membership::SnapshotWriter snapshot_writer;
+  Revocations revocations;
+  SeedList seeds;
+  WitnessRounds rounds;
+  SelfCheck self_check;
+  WitnessService witness;
+  Pinger pinger;
+  Admission admission;
+  Gossip gossip;
+  Monitor monitor;
+  Discovery discovery;
+  LookupService lookup_service;
+  PartitionRecovery recovery;
+  RelayLinks relay_links;
+  RelayService relay_service;
+  DeliveryService delivery_service;
+  SnapshotWriter snapshot_writer;
+  Reachability reachability = Reachability::kProbing;
+  std::vector<RecordPtr> last_section_listing;
 };
+
+void Router::Components::connect_table() {
+  view.on_news = [this](RecordPtr record) { gossip.spread_record(std::move(record)); };
+  view.on_eviction = [this](RecordPtr record) { recovery.record_eviction(std::move(record)); };
+  view.own.on_change = [this] {
+    gossip.spread_record(view.get_own_record());
+    view.changes.report_own_change();
+  };
+  gossip.list_receivers = [this] { return monitor.list_subjects(); };
+  gossip.on_report = [this](uint64_t id_prefix) {
+    monitor.handle_report(id_prefix);
+    if (id_prefix != view.get_own_record()->id.get_prefix()) return;
+    self_check.expedite_check();
+    relay_links.expedite_renewal();
+  };
+  pinger.on_candidate = [this](RecordPtr record) {
+    if (view.table.get_peer_count() == 0) seeds.add_caller(record);
+    admission.nominate_candidate(std::move(record), Admission::Source::kSelf);
+  };
+  pinger.on_message = [this](const RecordPtr& peer, const wire::NodeCondition& condition) {
+    revocations.observe_count(peer, condition.revocation_count());
+    monitor.record_message(peer->id.get_prefix(), condition.is_overloaded());
+    discovery.record_dense_depth(*peer, condition);
+  };
+  pinger.on_table_mismatch = [this](RecordPtr peer) { discovery.compare_tables(std::move(peer)); };
+}
+
+void Router::Components::connect_reachability() {
+  const auto update_relays = [this] {
+    if (is_revoked()) self_check.stop_checks();
+    relay_links.set_enabled(view.context.get_parameters().allows_relayed_nodes && !is_revoked() &&
+                            self_check.get_state().may_use_relays(view.get_time()));
+    update_reachability();
+  };
+  // A round's own task must not stop the checks, so the listener handles a revocation.
+  self_check.on_round = [this, update_relays] {
+    snapshot_writer.save_changed_filter();
+    if (!is_revoked()) update_relays();
+  };
+  view.changes.add_listener([this, update_relays] {
+    if (is_revoked()) update_relays();
+  });
+  relay_links.on_renewal = [this] { update_reachability(); };
+  view.health.on_reconnect = [this] {
+    discovery.invalidate_view();
+    self_check.expedite_check();
+    relay_links.expedite_renewal();
+  };
+  pinger.on_observed_address = [this](const IpAddress& address) {
+    relay_links.record_observed_address(address);
+    const std::optional<Endpoint> endpoint = self_check.get_endpoint();
+    if (endpoint && endpoint->address != address && endpoint->address.is_v4() == address.is_v4()) {
+      self_check.expedite_check();
+    }
+  };
+}
+
+void Router::Components::update_reachability() {
+  const std::optional<Endpoint> endpoint = is_revoked() ? std::nullopt : self_check.get_endpoint();
+  transport.set_dial_back_port(endpoint ? std::optional(endpoint->port) : std::nullopt);
+  const RelayRoute& route = relay_links.get_route();
+  const RecordPtr old_record = view.get_own_record();
+  if (endpoint || !route.relays.empty()) {
+    view.own.set_route(
+        endpoint.value_or(Endpoint{relay_links.get_address(), old_record->endpoint.port}), route);
+    const bool was_reachable =
+        std::exchange(reachability, Reachability::kReachable) == Reachability::kReachable;
+    if (!was_reachable) view.own.set_positions(NodeState::kSyncing, {});
+    if (was_reachable && view.get_own_record() == old_record) return;
+    if (endpoint) return spdlog::info("other nodes can dial this node at {}", endpoint->to_text());
+    return spdlog::info("other nodes reach this node through {} relays", route.relays.size());
+  }
+  // A joining node stays in the state kProbing until it has also tried relays.
+  const Dialability& state = self_check.get_state();
+  const bool may_find_relays =
+      view.context.get_parameters().allows_relayed_nodes &&
+      (!state.may_use_relays(view.get_time()) || relay_links.is_searching());
+  if (reachability == Reachability::kUnreachable ||
+      (reachability == Reachability::kProbing && !is_revoked() &&
+       (state.is_probing() || may_find_relays))) {
+    return;
+  }
+  reachability = Reachability::kUnreachable;
+  spdlog::warn("this node is unreachable: {}", get_reachability_reason());
+  view.own.set_positions(NodeState::kUnreachable, {});
+  view.own.set_route(old_record->endpoint, {});
+}
+
+std::string Router::Components::get_reachability_reason() const {
+  if (is_revoked()) {
+    return "the ledger has revoked this node's certificate; ask the network's administrator";
+  }
+  const bool lacks_relays = reachability == Reachability::kUnreachable &&
+                            view.context.get_parameters().allows_relayed_nodes;
+  return (lacks_relays ? "no relay works, and " : "") + self_check.get_reason();
+}
 
 Router::Router(NetworkContext context, NodeIdentity identity, StateStore& state_store,
                RpcServer& server, RouterOptions options)
@@ -69,46 +176,63 @@ Router::Router(NetworkContext context, NodeIdentity identity, StateStore& state_
 
 Router::~Router() = default;
 
+NetworkContext Router::get_context() const { return components_->view.context; }
+
 RecordPtr Router::get_own_record() const { return components_->view.get_own_record(); }
 
-Reachability Router::get_reachability() const { return components_->self_check.get_reachability(); }
+Reachability Router::get_reachability() const { return components_->reachability; }
 
-std::string Router::get_reachability_reason() const { return components_->self_check.get_reason(); }
+std::string Router::get_reachability_reason() const {
+  return components_->get_reachability_reason();
+}
 
 void Router::publish_positions(NodeState state, const Bands& bands) {
   if (get_reachability() != Reachability::kReachable) return;
+  const bool was_member = get_own_record()->has_positions();
   components_->view.own.set_positions(state, bands);
   // A node that withdraws all positions keeps its table, which it needs to hand off its chunks.
-  const RecordPtr record = get_own_record();
-  if (!dht::has_positions(*record)) return;
-  std::vector<Position> positions = record->active_positions;
-  positions.insert(positions.end(), record->syncing_positions.begin(),
-                   record->syncing_positions.end());
-  components_->discovery.set_own_positions(positions);
+  if (!was_member && get_own_record()->has_positions()) components_->discovery.join_section();
 }
 
-bool Router::has_complete_view() const { return components_->discovery.has_complete_view(); }
+bool Router::has_complete_view() const { return components_->view.has_complete_view(); }
+
+AddressRange Router::get_known_range() const { return components_->view.get_known_range(); }
 
 std::vector<RecordPtr> Router::rank_nearest(Position target, size_t count, PositionSet set) const {
-  const membership::LocalView& view = components_->view;
-  return view.table.get_index().rank_records(
-      {target, count, set, view.context.get_parameters().failure_domain}, view.get_own_record());
+  return components_->view.rank_members(
+      {target, count, set, get_context().get_parameters().failure_domain});
+}
+
+Task<Result<std::vector<RecordPtr>>> Router::find_nearest(Position target, size_t count,
+                                                          PositionSet set) {
+  check_invariant(count >= 1 && count <= kMaxLookupCount, "count is 1 to kMaxLookupCount");
+  const FailureDomain failure_domain = get_context().get_parameters().failure_domain;
+  CO_ASSIGN_OR_RETURN(const dht::LookupState state, co_await components_->discovery.run_lookup(
+                                                        {target, count, set, failure_domain}));
+  co_return state.get_ranking();
+}
+
+Task<Result<std::vector<RecordPtr>>> Router::find_section(Position target) {
+  std::vector<RecordPtr> known_records = components_->view.list_members(get_known_range());
+  if (known_records.empty()) known_records = components_->last_section_listing;
+  CO_ASSIGN_OR_RETURN(dht::SectionListing listing, co_await components_->discovery.list_section(
+                                                       target, std::move(known_records)));
+  components_->last_section_listing = listing.records;
+  co_return std::move(listing.records);
 }
 
 RecordPtr Router::find_peer(const NodeId& id) const { return components_->view.find_peer(id); }
 
 std::vector<RecordPtr> Router::list_peers() const {
-  return components_->view.table.get_index().list_records();
+  return dht::copy_records(components_->view.table.get_index().get_records());
 }
 
-void Router::set_co_holders(std::vector<NodeId> ids) {
-  components_->liveness.set_co_holders(std::move(ids));
+void Router::report_failure(const NodeId& id) {
+  components_->monitor.raise_suspicion(id.get_prefix());
 }
-
-void Router::report_failure(const NodeId& id) { components_->liveness.report_failure(id); }
 
 void Router::nominate_candidate(RecordPtr record) {
-  components_->admission.nominate_candidate(std::move(record));
+  components_->admission.nominate_candidate(std::move(record), Admission::Source::kHearsay);
 }
 
 void Router::add_change_listener(std::function<void()> listener) {
@@ -121,19 +245,19 @@ void Router::set_advertised_endpoint(std::optional<Endpoint> endpoint) {
 
 void Router::recheck_reachability() { components_->self_check.restart_checks(); }
 
-Task<Result<std::vector<RecordPtr>>> Router::find_nearest(Position target, size_t count,
-                                                          PositionSet set) {
-  check_invariant(count >= 1 && count <= kMaxLookupCount, "count is 1 to kMaxLookupCount");
-  const FailureDomain failure_domain = components_->view.context.get_parameters().failure_domain;
-  CO_ASSIGN_OR_RETURN(const dht::LookupState state, co_await components_->discovery.run_lookup(
-                                                        {target, count, set, failure_domain}));
-  co_return state.get_ranking();
+void Router::set_transit_reserver(TransitReserver reserver) {
+  components_->relay_service.reserve_transit = std::move(reserver);
 }
 
 RoutingStatistics Router::get_statistics() const {
-  const membership::LocalView& view = components_->view;
-  return {view.table.get_peer_count(), view.admission_count, view.eviction_count,
-          components_->lookups.get_lookup_count(), components_->lookups.get_query_count()};
+  const LocalView& view = components_->view;
+  return {view.table.get_peer_count(),
+          view.admission_count,
+          view.eviction_count,
+          components_->lookups.get_lookup_count(),
+          components_->lookups.get_query_count(),
+          components_->relay_service.count_reservations(),
+          components_->relay_service.get_relayed_payload_bytes()};
 }
 
 }  // namespace larkspur

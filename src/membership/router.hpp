@@ -20,11 +20,18 @@ struct RouterOptions {
 struct RoutingStatistics {
   size_t peer_count = 0;
   uint64_t admission_count = 0;
-  // Peers that were removed because they failed, not because a nearer one replaced them.
+  // Peers that were removed because they failed, not because they withdrew.
   uint64_t eviction_count = 0;
   uint64_t lookup_count = 0;
   uint64_t query_count = 0;
+  size_t relayed_node_count = 0;  // The nodes behind NAT whose relay this one is.
+  uint64_t relayed_payload_bytes = 0;
 };
+
+// Returns a permit to buffer `byte_count` relayed payload bytes of `caller`, or null if none is
+// free.
+using TransitReserver =
+    std::function<std::shared_ptr<const void>(const PublicKey& caller, uint64_t byte_count)>;
 
 // The routing part of a node. From its construction until its destruction it joins the network,
 // checks its own reachability, maintains its peer table and answers routing requests on `server`.
@@ -36,18 +43,22 @@ class Router final : public Membership {
          RouterOptions options);
   ~Router() override;
 
+  // Returns the context for the node's other parts, whose transport also reaches relayed nodes.
+  NetworkContext get_context() const;
+
   RecordPtr get_own_record() const override;
   Reachability get_reachability() const override;
   std::string get_reachability_reason() const override;
   void publish_positions(NodeState state, const Bands& bands) override;
   bool has_complete_view() const override;
+  AddressRange get_known_range() const override;
   std::vector<RecordPtr> rank_nearest(Position target, size_t count,
                                       PositionSet set) const override;
   Task<Result<std::vector<RecordPtr>>> find_nearest(Position target, size_t count,
                                                     PositionSet set) override;
+  Task<Result<std::vector<RecordPtr>>> find_section(Position target) override;
   RecordPtr find_peer(const NodeId& id) const override;
   std::vector<RecordPtr> list_peers() const override;
-  void set_co_holders(std::vector<NodeId> ids) override;
   void report_failure(const NodeId& id) override;
   void add_change_listener(std::function<void()> listener) override;
 
@@ -58,6 +69,7 @@ class Router final : public Membership {
   void recheck_reachability();
   // Offers a record as a candidate, as a third party's listing does. Tests inject hearsay with it.
   void nominate_candidate(RecordPtr record);
+  void set_transit_reserver(TransitReserver reserver);
 
   RoutingStatistics get_statistics() const;
 

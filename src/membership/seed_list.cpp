@@ -1,6 +1,6 @@
 #include "membership/seed_list.hpp"
 
-#include "dht/staggered.hpp"
+#include "core/hedge.hpp"
 
 namespace larkspur::membership {
 namespace {
@@ -8,9 +8,10 @@ namespace {
 constexpr size_t kSampleSize = 12;
 constexpr size_t kSourceCount = 6;
 constexpr size_t kMaxDialledCount = 256;
-constexpr Duration kStaggerDelay = 1s;
-constexpr Duration kFetchTimeout = 8s;
-constexpr Duration kFailureLifetime = 3min;
+
+bool is_undialable(const NodeRecord& record) {
+  return record.state == NodeState::kUnreachable || record.is_relayed();
+}
 
 }  // namespace
 
@@ -25,7 +26,7 @@ SeedList::Contact* SeedList::add_contact(RecordPtr record) {
       contacts_, [&](const Contact& contact) { return contact.record->id == record->id; });
   if (known != contacts_.end()) {
     if (record->sequence > known->record->sequence || view_.get_time() >= known->retry_time) {
-      known->has_failed = record->state == NodeState::kUnreachable;
+      known->has_failed = is_undialable(*record);
     }
     if (record->sequence > known->record->sequence) known->record = std::move(record);
     return &*known;
@@ -34,7 +35,7 @@ SeedList::Contact* SeedList::add_contact(RecordPtr record) {
     const auto failed = std::ranges::find_if(contacts_, &Contact::has_failed);
     contacts_.erase(failed != contacts_.end() ? failed : contacts_.begin());
   }
-  const bool is_unreachable = record->state == NodeState::kUnreachable;
+  const bool is_unreachable = is_undialable(*record);
   return &contacts_.emplace_back(std::move(record), false, is_unreachable);
 }
 
@@ -43,6 +44,32 @@ void SeedList::add_caller(RecordPtr record) {
   if (contact == nullptr) return;
   record_request(contact->record->endpoint.address);
   caller_added.notify_all();
+}
+
+std::optional<TimePoint> SeedList::get_contact_time(const IpAddress& address) const {
+  if (const auto time = view_.context.transport.get_last_contact_time(address)) return time;
+  const auto entry = earlier_contact_times_.find(address);
+  const bool is_recent =
+      entry != earlier_contact_times_.end() && view_.get_time() - entry->second < kMaxNatTimeout;
+  return is_recent ? std::optional(entry->second) : std::nullopt;
+}
+
+void SeedList::add_earlier_contact(const IpAddress& address) {
+  earlier_contact_times_[address] = view_.get_time();
+}
+
+void SeedList::plan_contact(const IpAddress& address) {
+  for (Contact& contact : contacts_)
+    contact.is_planned |= contact.record->endpoint.address == address;
+}
+
+std::set<IpAddress> SeedList::list_contacted_addresses() const {
+  std::set<IpAddress> addresses;
+  for (const Contact& contact : contacts_) {
+    const IpAddress& address = contact.record->endpoint.address;
+    if (contact.is_planned || get_contact_time(address)) addresses.insert(address);
+  }
+  return addresses;
 }
 
 void SeedList::record_dial(const IpAddress& address) {
@@ -64,7 +91,7 @@ bool SeedList::is_last_uncontacted(const IpAddress& address) const {
          });
 }
 
-void SeedList::mark_failed(const NodeId& id) { set_failure(id, kFailureLifetime); }
+void SeedList::mark_failed(const NodeId& id) { set_failure(id, kSeedFailureLifetime); }
 
 // A failed contact is kept, because the failure may have been this node's own.
 void SeedList::set_failure(const NodeId& id, Duration retry_delay) {
@@ -87,7 +114,7 @@ Task<Result<wire::ListContactsResponse>> SeedList::list_contacts(
     const wire::ListContactsRequest& request, IncomingRequest& incoming) {
   adopt_first_address(request.dialled_address());
   Random& random = view_.context.random;
-  auto records = view_.table.get_index().sample_records(random, kSampleSize);
+  auto records = view_.table.get_index().sample_dialable(random, kSampleSize);
   // The initial nodes of a network have no peers yet, so they are introduced to each other.
   if (records.size() < kSampleSize) {
     CO_ASSIGN_OR_RETURN(
@@ -109,21 +136,22 @@ Task<Result<wire::ListContactsResponse>> SeedList::list_contacts(
 }
 
 // Nodes that were contacted before come first, so that the others remain usable as witnesses.
-std::vector<RecordPtr> SeedList::select_sources() {
+std::vector<RecordPtr> SeedList::select_sources(bool uses_v4) {
   const Transport& transport = view_.context.transport;
   std::vector<Contact> sources = contacts_;
-  // InitialNodes depend on a bootstrap node's introductions. All other nodes spare it.
+  // Initial nodes depend on a bootstrap node's introductions. All other nodes spare it.
   const bool is_initial_node =
       view_.table.get_peer_count() == 0 && list_usable_records().size() < kSampleSize;
   for (RecordPtr& peer :
-       view_.table.get_index().sample_records(view_.context.random, kSampleSize)) {
+       view_.table.get_index().sample_dialable(view_.context.random, kSampleSize)) {
     sources.push_back({std::move(peer)});
   }
   std::ranges::shuffle(sources, view_.context.random);
   std::ranges::sort(sources, {}, [&](const Contact& contact) {
     // Failed contacts stay in random order, so that repeated fetches try all of them.
-    if (contact.has_failed) return std::tuple(true, true, true, true);
-    return std::tuple(false, contact.is_bootstrap != is_initial_node,
+    if (contact.has_failed) return std::tuple(true, true, true, true, true);
+    return std::tuple(false, contact.record->endpoint.address.is_v4() != uses_v4,
+                      contact.is_bootstrap != is_initial_node,
                       !transport.is_connected(contact.record->key),
                       !transport.get_last_contact_time(contact.record->endpoint.address));
   });
@@ -138,63 +166,95 @@ Task<Result<>> SeedList::fetch_contacts() { return fetch_from_any(select_sources
 
 Task<Result<>> SeedList::visit_bootstrap_node() { return fetch_from_any({}); }
 
+Task<bool> SeedList::confirm_own_address(IpAddress address) {
+  std::vector<RecordPtr> sources = select_sources(address.is_v4());
+  size_t missing_count = std::min<size_t>(sources.size(), 2);
+  std::vector<Task<Result<>>> attempts;
+  attempts.reserve(sources.size());
+  for (RecordPtr& source : sources)
+    attempts.push_back(count_observer(std::move(source), address, missing_count));
+  if (attempts.empty()) co_return false;
+  co_return (co_await run_hedged(view_.context.loop, kSeedHedgeDelay, std::move(attempts)))
+      .has_value();
+}
+
+Task<Result<>> SeedList::count_observer(RecordPtr record, IpAddress address,
+                                        size_t& missing_count) {
+  CO_ASSIGN_OR_RETURN(const IpAddress observed, co_await fetch_from_node(std::move(record)));
+  if (observed == address && --missing_count == 0) co_return {};
+  co_return make_error(ErrorCode::kUnavailable, "too few nodes see this one at {}",
+                       address.to_text());
+}
+
+// IPv4 comes first, because the node advertises the address that it is seen at, and not every peer
+// can dial IPv6.
 Task<Result<>> SeedList::fetch_from_any(std::vector<RecordPtr> sources) {
-  std::vector<Task<bool>> attempts;
-  attempts.reserve(sources.size() + view_.context.network.bootstrap_endpoints.size());
+  std::vector<Task<Result<IpAddress>>> attempts;
+  attempts.reserve(sources.size() + 2 * view_.context.network.bootstrap_endpoints.size());
   for (RecordPtr& record : sources) attempts.push_back(fetch_from_node(std::move(record)));
-  for (HostPort& host : dht::shuffle_bootstrap_hosts(view_.context))
-    attempts.push_back(fetch_from_host(std::move(host)));
+  for (const bool uses_v4 : {true, false}) {
+    for (HostPort& host : dht::shuffle_bootstrap_hosts(view_.context)) {
+      attempts.push_back(fetch_from_host(std::move(host), uses_v4));
+    }
+  }
   last_failure_ = "no other node is known";
-  if (co_await dht::run_staggered(view_.context.loop, kStaggerDelay, std::move(attempts))) {
-    co_return Result<>();
+  if (!attempts.empty()) {
+    if (co_await run_hedged(view_.context.loop, kSeedHedgeDelay, std::move(attempts))) co_return {};
   }
   co_return make_error(ErrorCode::kNetworkUnreachable, "{}", last_failure_);
 }
 
-Task<bool> SeedList::fetch_from_node(RecordPtr record) {
-  if (co_await fetch_from(get_destination(*record))) co_return true;
-  set_failure(record->id, 0s);
-  co_return false;
+Task<Result<IpAddress>> SeedList::fetch_from_node(RecordPtr record) {
+  auto observed = co_await fetch_from(get_destination(*record));
+  if (!observed) set_failure(record->id, 0s);
+  co_return observed;
 }
 
-Task<bool> SeedList::fetch_from_host(HostPort host) {
-  const auto endpoints = co_await view_.context.transport.resolve_host(std::move(host));
+Task<Result<IpAddress>> SeedList::fetch_from_host(HostPort host, bool uses_v4) {
+  const auto endpoints = co_await view_.context.transport.resolve_host(host);
   if (!endpoints) last_failure_ = endpoints.error().message;
   for (const Endpoint& endpoint : endpoints.value_or(std::vector<Endpoint>())) {
-    if (endpoint == view_.get_own_record()->endpoint) continue;
-    if (co_await fetch_from({endpoint, std::nullopt})) co_return true;
+    if (endpoint == view_.get_own_record()->endpoint || endpoint.address.is_v4() != uses_v4)
+      continue;
+    Destination destination{endpoint, std::nullopt};
+    if (auto observed = co_await fetch_from(std::move(destination))) co_return observed;
   }
-  co_return false;
+  co_return make_error(ErrorCode::kNetworkUnreachable, "{} did not answer", host.to_text());
 }
 
-Task<bool> SeedList::fetch_from(Destination destination) {
+Task<Result<IpAddress>> SeedList::fetch_from(Destination destination) {
   record_dial(destination.endpoint.address);
   wire::ListContactsRequest request;
   request.set_sender_record(view_.get_own_record()->encoded);
-
   request.set_dialled_address(destination.endpoint.address.to_bytes());
-  const auto result = co_await view_.context.transport.call(
-      destination, Rpc<wire::ListContactsRequest>::kMethod, {request.SerializeAsString(), {}},
-      {.timeout = kFetchTimeout});
+  Transport& transport = view_.context.transport;
+  const bool is_dial = !transport.get_last_contact_time(destination.endpoint.address);
+  const TimePoint start_time = view_.get_time();
+  Message message{request.SerializeAsString(), {}};
+  const auto result = co_await transport.call(destination, Rpc<wire::ListContactsRequest>::kMethod,
+                                              std::move(message), {.timeout = kProbeTimeout});
   if (!result) {
     last_failure_ = result.error().message;
-    co_return false;
+    co_return std::unexpected(result.error());
   }
-  const auto response = parse_message<wire::ListContactsResponse>(result->message.body);
-  if (!response) co_return false;
-  auto responder =
-      dht::verify_record_of(view_.context, response->responder_record(), result->peer_key);
-  if (!responder) co_return false;
-  for (RecordPtr& record : dht::verify_records(view_.context, response->records(), kSampleSize)) {
+  if (is_dial)
+    view_.health.record_dial(destination.endpoint.address, view_.get_time() - start_time);
+  CO_ASSIGN_OR_RETURN(const auto response,
+                      parse_message<wire::ListContactsResponse>(result->message.body));
+  CO_ASSIGN_OR_RETURN(
+      RecordPtr responder,
+      dht::verify_record_of(view_.context, response.responder_record(), result->peer_key));
+  for (RecordPtr& record : dht::verify_records(view_.context, response.records(), kSampleSize)) {
     add_contact(std::move(record));
   }
-  Contact* contact = add_contact(*std::move(responder));
-  if (contact == nullptr) co_return false;
+  Contact* contact = add_contact(std::move(responder));
+  if (contact == nullptr) co_return make_error(ErrorCode::kWrongPeer, "this node dialled itself");
   contact->is_bootstrap |= !destination.key;
-  contact->has_failed = false;
+  contact->has_failed = contact->record->is_relayed();
   // The responder can introduce this node only by a record that has an address.
-  if (adopt_first_address(response->observed_address())) co_await fetch_from(destination);
-  co_return true;
+  if (adopt_first_address(response.observed_address()))
+    std::ignore = co_await fetch_from(destination);
+  co_return IpAddress::from_bytes(response.observed_address()).value_or(IpAddress());
 }
 
 // The address is only a guess, which lets initial nodes reach each other. The self-check confirms
@@ -203,7 +263,7 @@ bool SeedList::adopt_first_address(std::string_view address_bytes) {
   const Endpoint endpoint = view_.get_own_record()->endpoint;
   const auto address = IpAddress::from_bytes(address_bytes);
   if (!endpoint.address.is_unspecified() || !address || address->is_unspecified()) return false;
-  view_.own.set_endpoint({*address, endpoint.port});
+  view_.own.set_route({*address, endpoint.port}, {});
   return true;
 }
 

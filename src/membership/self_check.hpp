@@ -3,26 +3,33 @@
 #include <string>
 
 #include "core/task_scope.hpp"
-#include "membership/dial_back.hpp"
 #include "membership/router.hpp"
+#include "membership/witness_round.hpp"
 
 namespace larkspur::membership {
 
-// Decides whether other nodes can dial this one, and at which address, and keeps the own record in
-// line with that.
+// Runs the rounds that Dialability asks for, to learn whether other nodes can dial this one, and at
+// which address.
 class SelfCheck {
  public:
-  SelfCheck(LocalView& view, SeedList& contacts, DialBack& dial_back, RouterOptions options);
+  SelfCheck(LocalView& view, SeedList& seeds, WitnessRounds& rounds, RouterOptions options);
 
-  // Checks now and then periodically. Calling it again cancels a running check.
+  // Is called after each round.
+  std::function<void()> on_round;
+
+  // Checks now and then periodically.
+  void start_checks(wire::InboundFilter stored_filter);
+  // Cancels a running check, and checks now.
   void restart_checks();
+  void stop_checks();
   // Checks soon, unless a check ran a moment ago.
   void expedite_check();
   void set_advertised_endpoint(std::optional<Endpoint> endpoint);
-  // Withdraws the node for good, because no peer will admit it.
-  void withdraw_revoked_node();
 
-  Reachability get_reachability() const { return reachability_; }
+  const Dialability& get_state() const { return state_; }
+  // Returns the endpoint at which the node is dialable, if it is.
+  std::optional<Endpoint> get_endpoint() const;
+  // Returns the cause and the fix, for the operator, unless the node is dialable.
   const std::string& get_reason() const { return reason_; }
 
   // Is called when `caller` asks this node to dial `target`. Returns false if that dial would open
@@ -30,43 +37,31 @@ class SelfCheck {
   bool permit_witness_dial(const IpAddress& caller, const IpAddress& target);
 
  private:
-  enum class CheckResult { kPassed, kFailed, kInconclusive };
-
   Task<> run_checks();
-  Task<CheckResult> run_check();
-  Task<DialBackPlan> prepare_plan();
-  // After uncontacted witnesses were dropped, finds out whether contacted ones would pass.
-  Task<CheckResult> detect_stateful_nat(DialBackPlan plan);
-  bool may_use_contacted_witnesses(const DialBackPlan& plan) const;
-  size_t get_failure_limit(const DialBackPlan& plan) const;
-  // Returns whether load can explain the failures of `result`, and they have not lasted too long.
-  bool defer_failure(const DialBackResult& result, bool has_few_reports);
-  void apply_pass(const IpAddress& address);
-  void apply_failure(const DialBackResult& result);
-  void withdraw_node(std::string reason);
+  Task<RoundReport> run_round();
+  Task<RoundPlan> prepare_plan();
+  // Returns whether a joining node should still wait for an uncontacted witness.
+  bool awaits_witness(const RoundPlan& plan) const;
+  size_t get_failure_limit(const RoundPlan& plan) const;
+  // Returns whether a second node, or the configuration, supports the address of a passed round.
+  Task<bool> confirm_address(const RoundResult& result);
   // Returns the endpoint to check. Its address is a wildcard unless the operator named one.
   Endpoint get_checked_endpoint() const;
-  std::string describe_failure(const DialBackResult& result) const;
+  void update_reason();
 
   LocalView& view_;
-  SeedList& contacts_;
-  DialBack& dial_back_;
+  SeedList& seeds_;
+  WitnessRounds& rounds_;
   RouterOptions options_;
-  Reachability reachability_ = Reachability::kProbing;
+  Dialability state_;
+  bool is_running_ = false;
+  std::optional<Endpoint> confirmed_endpoint_;
+  RoundResult last_failure_;
   std::string reason_;
-  bool is_revoked_ = false;
-  int failed_round_count_ = 0;
-  int inconclusive_count_ = 0;
+  int inconclusive_count_ = 0;  // Consecutive.
   TimePoint check_time_;
-  TimePoint reservation_end_time_;
-  // The first failed round since the last pass or the last sign of overload.
-  std::optional<TimePoint> deferral_time_;
   std::optional<TimePoint> first_plan_time_;
-  bool has_tested_for_nat_ = false;
-  // When the node last had a reason to suspect a NAT.
-  std::optional<TimePoint> nat_suspicion_time_;
-  // When the node last found that it admits contacted addresses and no others.
-  std::optional<TimePoint> nat_detection_time_;
+  TimePoint reservation_end_time_;
   Condition expedited_;
   TaskScope scope_;
 };

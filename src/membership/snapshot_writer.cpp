@@ -8,9 +8,6 @@ namespace larkspur::membership {
 namespace {
 
 constexpr const char* kValueName = "routing";
-constexpr Duration kLoadTimeout = 5s;
-constexpr Duration kFirstSaveDelay = 2s;
-constexpr Duration kMaxSaveDelay = 10min;
 
 }  // namespace
 
@@ -19,26 +16,35 @@ Task<Result<wire::RoutingSnapshot>> read_stored_state(StateStore& store) {
   co_return dht::parse_snapshot(bytes);
 }
 
-SnapshotWriter::SnapshotWriter(LocalView& view, SeedList& contacts, Revocations& revocations,
-                               StateStore& store, std::function<void()> on_loaded)
+SnapshotWriter::SnapshotWriter(LocalView& view, SeedList& seeds, Revocations& revocations,
+                               SelfCheck& self_check, StateStore& store)
     : view_(view),
-      contacts_(contacts),
+      seeds_(seeds),
       revocations_(revocations),
+      self_check_(self_check),
       store_(store),
+      woken_(view.context.loop),
       scope_(view.context.loop) {
-  scope_.spawn(run(std::move(on_loaded)));
+  scope_.spawn(run());
 }
 
-Task<> SnapshotWriter::run(std::function<void()> on_loaded) {
+void SnapshotWriter::save_changed_filter() {
+  if (self_check_.get_state().get_filter() != stored_filter_) woken_.notify_all();
+}
+
+Task<> SnapshotWriter::run() {
   EventLoop& loop = view_.context.loop;
-  const auto loaded = co_await run_with_timeout(loop, kLoadTimeout, load_state());
+  const auto loaded = co_await run_with_timeout(loop, kSnapshotLoadTimeout, load_state());
   if (!loaded && loaded.error().code != ErrorCode::kNotFound) {
     spdlog::warn("starting without the stored list of nodes: {}", loaded.error().message);
   }
-  on_loaded();
+  self_check_.start_checks(stored_filter_);
   // The list changes fast after a start and slowly later.
-  for (Duration delay = kFirstSaveDelay;; delay = std::min(2 * delay, kMaxSaveDelay)) {
-    co_await sleep_for(loop, view_.context.random.add_jitter(delay));
+  for (Backoff backoff = kSnapshotBackoff;;) {
+    if (self_check_.get_state().get_filter() == stored_filter_) {
+      co_await woken_.wait_for(backoff.take_delay(view_.context.random));
+    }
+    stored_filter_ = self_check_.get_state().get_filter();
     const wire::RoutingSnapshot state = make_state();
     if (state.records().empty()) continue;
     const auto saved = co_await store_.save_value(kValueName, state.SerializeAsString());
@@ -50,23 +56,32 @@ Task<Result<>> SnapshotWriter::load_state() {
   CO_ASSIGN_OR_RETURN(const auto state, co_await read_stored_state(store_));
   for (RecordPtr& record :
        dht::verify_records(view_.context, state.records(), SeedList::kCapacity)) {
-    contacts_.add_contact(std::move(record));
+    seeds_.add_contact(std::move(record));
+  }
+  for (const std::string& bytes : state.contacted_addresses()) {
+    if (const auto address = IpAddress::from_bytes(bytes)) seeds_.add_earlier_contact(*address);
   }
   view_.own.supersede_record(state.own_record());
   revocations_.extend_list(state.revocations());
+  if (wire::InboundFilter_IsValid(state.inbound_filter())) stored_filter_ = state.inbound_filter();
   co_return Result<>();
 }
 
 wire::RoutingSnapshot SnapshotWriter::make_state() const {
-  auto records = view_.table.get_index().sample_records(view_.context.random, SeedList::kCapacity);
-  for (const SeedList::Contact& contact : contacts_.get_contacts()) {
+  auto records = view_.table.get_index().sample_dialable(view_.context.random, SeedList::kCapacity);
+  for (const SeedList::Contact& contact : seeds_.get_contacts()) {
     if (records.size() < SeedList::kCapacity && !view_.find_peer(contact.record->id)) {
       records.push_back(contact.record);
     }
   }
-  wire::RoutingSnapshot state = dht::make_snapshot(records);
+  wire::RoutingSnapshot state = dht::make_snapshot(view_.context, records);
+  state.set_inbound_filter(stored_filter_);
+  if (self_check_.get_state().is_probing()) {
+    for (const IpAddress& address : seeds_.list_contacted_addresses())
+      state.add_contacted_addresses(address.to_bytes());
+  }
   state.set_own_record(view_.get_own_record()->encoded);
-  for (const wire::Signed& revocation : revocations_.get_list()) {
+  for (const wire::Signed& revocation : view_.revocations.get_envelopes()) {
     *state.add_revocations() = revocation;
   }
   return state;

@@ -6,12 +6,8 @@
 
 namespace larkspur::membership {
 
-// Asks `witness` to dial `target` at `endpoint` on a fresh connection and to deliver `nonce`.
-Task<wire::DialOutcome> request_dial(const LocalView& view, RecordPtr witness, RecordPtr target,
-                                     Endpoint endpoint, uint64_t nonce);
-
-// Dials other nodes for their self-checks and for indirect probes, or delegates that. It works in
-// every state of the node, and only for callers that have a certificate.
+// Dials other nodes for their self-checks, or as a dial-back server delegates that. It works in
+// every state of the node, and only for callers whose certificate is not revoked.
 class WitnessService {
  public:
   WitnessService(const LocalView& view, SelfCheck& self_check, RpcServer& server);
@@ -21,7 +17,10 @@ class WitnessService {
       const wire::CheckReachabilityRequest& request, IncomingRequest& incoming);
   Task<Result<wire::DialNodeResponse>> dial_node(const wire::DialNodeRequest& request,
                                                  IncomingRequest& incoming);
-  Task<wire::DialOutcome> deliver_nonce(Destination destination, uint64_t nonce);
+  Task<wire::DialOutcome> request_dial(RecordPtr witness, wire::DialNodeRequest request);
+  Task<wire::DialOutcome> deliver_nonce(Destination destination, uint64_t nonce,
+                                        uint32_t path_delay_ms);
+  Duration get_dial_timeout(uint32_t path_delay_ms) const;
   // Runs `dial`, which contacts `address`. Reports busy instead if too many dials are running, in
   // all or for the caller, or if it would open a NAT mapping for a witness of this node's
   // self-check.

@@ -4,7 +4,6 @@
 #include "node/chunk_service.hpp"
 #include "node/inspection_service.hpp"
 #include "node/network_file_gossip.hpp"
-#include "node/relay_service.hpp"
 #include "protocol/price_curve.hpp"
 
 namespace larkspur {
@@ -14,12 +13,13 @@ struct Node::Components {
              StateStore& state_store, const NodeOptions& options)
       : identity(std::move(node_identity)),
         router(network_context, identity, state_store, server, options.routing),
-        replicator(network_context, router, chunk_store, state_store, server, options.replication),
+        replicator(router.get_context(), router, chunk_store, state_store, server,
+                   options.replication),
         forward_links(network_context.loop),
-        context{network_context, identity,   router,       replicator,
-                chunk_store,     statistics, forward_links},
-        inspection_service(network_context, router, replicator.get_store(), server),
-        network_file_gossip(network_context, router, options.on_network_update, server) {}
+        context{router.get_context(), identity,   router,       replicator,
+                chunk_store,          statistics, forward_links},
+        inspection_service(router.get_context(), router, replicator.get_store(), server),
+        network_file_gossip(router.get_context(), router, options.on_network_update, server) {}
 
   NodeIdentity identity;
   RpcServer server;
@@ -31,7 +31,6 @@ struct Node::Components {
   node::Attester attester{context};
   node::AttestationService attestation_service{context, attester, server};
   node::ChunkService chunk_service{context, attester, server};
-  node::RelayService relay_service{context, server};
   node::InspectionService inspection_service;
   node::NetworkFileGossip network_file_gossip;
 };
@@ -40,6 +39,8 @@ Node::Node(NetworkContext context, NodeIdentity identity, ChunkStore& chunk_stor
            StateStore& state_store, NodeOptions options)
     : components_(std::make_unique<Components>(context, std::move(identity), chunk_store,
                                                state_store, options)) {
+  components_->router.set_transit_reserver(
+      std::bind_front(&Replicator::try_reserve_transit, &components_->replicator));
   context.transport.set_handler(&components_->server);
 }
 
@@ -52,6 +53,7 @@ NodeStatus Node::get_status() {
   return {.record = components_->router.get_own_record(),
           .state_reason = is_reachable ? replication.state_reason
                                        : components_->router.get_reachability_reason(),
+          .undialable_reason = components_->router.get_reachability_reason(),
           .price = compute_node_price(usage, components_->context.get_parameters()),
           .usage = usage,
           .replication = replication,

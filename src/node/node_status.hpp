@@ -24,6 +24,7 @@ struct ChunkServiceStatistics {
 struct NodeStatus {
   RecordPtr record;  // The node's id, endpoint, state and positions.
   std::string state_reason;
+  std::string undialable_reason;  // Empty if other nodes can dial this one.
   Amount price;
   StoreUsage usage;
   ReplicationStatus replication;

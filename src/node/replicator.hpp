@@ -25,7 +25,7 @@ struct Placement {
 };
 
 // Keeps this node's chunks in agreement with its positions, and is the only user of its
-// ChunkStore. It calls Membership::publish_positions and set_co_holders, and serves the requests
+// ChunkStore. It calls Membership::publish_positions, and serves the requests
 // of wire/replication.proto.
 class Replicator {
  public:

@@ -114,7 +114,7 @@ class CellSplitter {
 
   size_t get_known_range_node_count() const {
     const size_t copy_count = parameters_.get_copy_count();
-    return std::max(dht::kNeighborCount - copy_count, copy_count + 1);
+    return std::max(size_t{32} - copy_count, copy_count + 1);
   }
 
   // A half of `known range` that has enough nodes is the known range of those nodes, or contains

@@ -85,6 +85,12 @@ Result<> set_parameter(NetworkParameters& parameters, std::string_view name, con
   } else if (name == "standby_refill_delay_s") {
     ASSIGN_OR_RETURN(const int64_t seconds, get_integer(0, kMaxSeconds));
     parameters.standby_refill_delay = seconds * 1s;
+  } else if (name == "relayed_nodes") {
+    if (value != "on" && value != "off") {
+      return make_config_error("parameter relayed_nodes is {}, expected on or off",
+                               describe_value(value));
+    }
+    parameters.allows_relayed_nodes = value == "on";
   } else if (name == "failure_domain") {
     if (value != "subnet" && value != "node") {
       return make_config_error("parameter failure_domain is {}, expected subnet or node",
@@ -266,6 +272,7 @@ std::string NetworkConfig::to_json() const {
         {"section_depth", parameters.section_depth},
         {"slot_count", parameters.slot_count},
         {"failure_domain", get_failure_domain_name(parameters.failure_domain)},
+        {"relayed_nodes", parameters.allows_relayed_nodes ? "on" : "off"},
         {"price_floor", parameters.price_floor.value},
         {"price_ceiling", parameters.price_ceiling.value},
         {"epoch_s", parameters.epoch_duration / 1s},

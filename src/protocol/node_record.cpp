@@ -9,7 +9,23 @@
 namespace larkspur {
 namespace {
 
-constexpr size_t kMaxRecordSize = 512;
+constexpr size_t kMaxRecordSize = 768;
+
+Result<RelayRoute> decode_route(const wire::NodeRecord& body) {
+  if (std::cmp_greater(body.relays_size(), kMaxRelayCount) ||
+      (body.uses_address_pool() && body.relays().empty())) {
+    return make_error(ErrorCode::kProtocolError,
+                      "node record has over {} relays, or an address pool without any",
+                      kMaxRelayCount);
+  }
+  RelayRoute route{.has_address_pool = body.uses_address_pool()};
+  for (const wire::RelayAddress& relay : body.relays()) {
+    ASSIGN_OR_RETURN(const Endpoint endpoint, decode_endpoint(relay.ip_address(), relay.port()));
+    ASSIGN_OR_RETURN(const auto key, parse_id<PublicKey>(relay.public_key(), "public_key"));
+    route.relays.push_back({endpoint, key});
+  }
+  return route;
+}
 
 Result<RecordPtr> decode_record(const StatementCodec& codec, const NetworkParameters& parameters,
                                 std::string_view encoded) {
@@ -46,6 +62,7 @@ Result<RecordPtr> decode_record(const StatementCodec& codec, const NetworkParame
   record.endpoint = {*address, static_cast<uint16_t>(body.port())};
   record.state = static_cast<NodeState>(body.state());
   record.sequence = body.sequence();
+  ASSIGN_OR_RETURN(record.route, decode_route(body));
   record.set_bands({body.active_mask(), body.syncing_mask(), body.parent_mask(),
                     static_cast<int>(body.section_depth())});
   const BandLayout layout(record.id.get_prefix(), record.section_depth, record.slot_count);
@@ -103,6 +120,13 @@ std::string sign_record(const StatementCodec& codec, const NodeIdentity& identit
   body.set_sequence(announcement.sequence);
   body.set_section_depth(announcement.section_depth);
   body.set_parent_mask(announcement.parent_mask);
+  body.set_uses_address_pool(announcement.route.has_address_pool);
+  for (const RelayAddress& relay : announcement.route.relays) {
+    wire::RelayAddress& encoded = *body.add_relays();
+    encoded.set_ip_address(relay.endpoint.address.to_bytes());
+    encoded.set_port(relay.endpoint.port);
+    encoded.set_public_key(relay.key.to_bytes());
+  }
   return codec.sign(identity.key_pair, body).SerializeAsString();
 }
 

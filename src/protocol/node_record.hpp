@@ -8,6 +8,7 @@
 
 #include "core/endpoint.hpp"
 #include "core/hash.hpp"
+#include "protocol/relay_route.hpp"
 #include "protocol/signing.hpp"
 #include "protocol/types.hpp"
 
@@ -59,7 +60,9 @@ struct NodeAnnouncement {
   uint64_t sequence = 0;
   uint64_t parent_mask = 0;
   int section_depth = 0;
+  RelayRoute route{};  // With relays, `endpoint` only names the node's public address.
 
+  bool is_relayed() const { return !route.relays.empty(); }
   Bands get_bands() const { return {active_mask, syncing_mask, parent_mask, section_depth}; }
   void set_bands(const Bands& bands);
   bool has_active_positions() const { return (active_mask | parent_mask) != 0; }

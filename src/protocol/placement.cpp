@@ -11,7 +11,7 @@ AddressRange get_section(const NodeRecord& record) {
 }
 
 IpAddress get_failure_domain(const NodeRecord& record) {
-  return record.endpoint.address.get_subnet();
+  return get_failure_domain(record.endpoint.address, record.route);
 }
 
 std::vector<Position> list_active_positions(const NodeRecord& record) {

@@ -186,10 +186,6 @@ void PositionController::update_map() {
   }
   if ((std::exchange(has_table_changed_, false) && mask != 0) || mapped_mask_ != mask) {
     placement::HolderMap map = compute_map();
-    std::vector<NodeId> ids;
-    ids.reserve(map.co_holders.size());
-    for (const RecordPtr& peer : map.co_holders) ids.push_back(peer->id);
-    membership.set_co_holders(std::move(ids));
     if (mask != 0) history_.set_co_holders(map.co_holders);
     mapped_mask_ = mask;
     map_listener_(reconciler_.replace_map(std::move(map), syncing_mask_));

@@ -8,15 +8,23 @@ namespace larkspur {
 
 inline constexpr size_t kRelayNonceSize = 16;
 // Of a RelayResponse, so that a target cannot make a relay hold more.
-inline constexpr size_t kMaxRelayedBodySize = 64 * kKiB;
+inline constexpr size_t kMaxRelayedBodySize = 256 * kKiB;
 
+LARKSPUR_DEFINE_RPC(ReserveRelay, 10);
+LARKSPUR_DEFINE_RPC(RequestDialBack, 11);
+LARKSPUR_DEFINE_RPC(DialBack, 12);
+LARKSPUR_DEFINE_RPC(CompleteDialBack, 13);
 LARKSPUR_DEFINE_RPC(Relay, 26);
 LARKSPUR_DEFINE_RPC(Deliver, 27);
 
 inline Digest compute_request_digest(const wire::DeliverRequest& request) {
-  return compute_sha256({encode_big_endian(request.method()),
-                         encode_big_endian(uint64_t{request.body().size()}), request.body(),
-                         request.nonce()});
+  const auto encode_size = [](const std::string& field) {
+    return encode_big_endian(uint64_t{field.size()});
+  };
+  return compute_sha256({encode_big_endian(request.method()), encode_size(request.body()),
+                         request.body(), encode_size(request.nonce()), request.nonce(),
+                         encode_size(request.payload_digest()), request.payload_digest(),
+                         request.caller_key()});
 }
 
 }  // namespace larkspur

@@ -11,5 +11,7 @@ LARKSPUR_DEFINE_RPC(ListContacts, 3);
 LARKSPUR_DEFINE_RPC(CheckReachability, 4);
 LARKSPUR_DEFINE_RPC(DialNode, 5);
 LARKSPUR_DEFINE_RPC(DeliverNonce, 6);
+LARKSPUR_DEFINE_RPC(ListSection, 7);
+LARKSPUR_DEFINE_RPC(Gossip, 8);
 
 }  // namespace larkspur

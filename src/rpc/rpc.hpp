@@ -33,11 +33,13 @@ struct Reply {
 };
 
 inline Destination get_destination(const NodeRecord& record) {
-  return {record.endpoint, record.key};
+  return {record.endpoint, record.key, nullptr, !record.is_relayed(), record.route};
 }
 
 inline Destination get_relayable_destination(const RecordPtr& record) {
-  return {record->endpoint, record->key, record};
+  Destination destination = get_destination(*record);
+  if (!record->is_relayed()) destination.record = record;
+  return destination;
 }
 
 namespace detail {

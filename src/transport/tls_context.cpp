@@ -62,7 +62,8 @@ TlsContext::TlsContext(const KeyPair& key_pair, const NetworkId& network_id,
     : parameters_(parameters),
       // A label of a host name has at most 63 characters.
       network_name_(network_id.to_hex().insert(NetworkId::kSize, ".")),
-      server_name_(fmt::format("{}-{}-{}.{}", parameters.group_size, parameters.standby_count,
+      server_name_(fmt::format("{}-{}-{}-{}.{}", parameters.group_size, parameters.standby_count,
+                               parameters.slot_count,
                                get_failure_domain_name(parameters.failure_domain), network_name_)),
       protocol_names_(protocol_names.begin(), protocol_names.end()),
       context_(SSL_CTX_new_ex(get_tls_library_context(), nullptr, TLS_method()), SSL_CTX_free) {
@@ -115,12 +116,12 @@ std::unexpected<Error> TlsContext::take_error() const {
     case SSL_R_TLSV1_UNRECOGNIZED_NAME:
       return make_error(ErrorCode::kWrongPeer, "the peer belongs to another network");
     case SSL_R_TLSV1_ALERT_ACCESS_DENIED:
-      return make_error(
-          ErrorCode::kInvalidNetworkFile,
-          "the peer's network file has other parameters than group_size {}, standby_count {} and "
-          "failure_domain {}; get the current file from the network's administrator",
-          parameters_.group_size, parameters_.standby_count,
-          get_failure_domain_name(parameters_.failure_domain));
+      return make_error(ErrorCode::kInvalidNetworkFile,
+                        "the peer's network file has other parameters than group_size {}, "
+                        "standby_count {}, slot_count {} and "
+                        "failure_domain {}; get the current file from the network's administrator",
+                        parameters_.group_size, parameters_.standby_count, parameters_.slot_count,
+                        get_failure_domain_name(parameters_.failure_domain));
     default:
       const char* reason = ERR_reason_error_string(error);
       return make_error(ErrorCode::kProtocolError, "TLS failed ({})",

@@ -15,6 +15,8 @@ namespace larkspur {
 
 // What a home router can spare for one client or node.
 inline constexpr size_t kDefaultNatEntryCount = 4000;
+inline constexpr int kMinNatEntryCount = 200;
+inline constexpr int kMaxNatEntryCount = 1'000'000;
 
 // The bounds of one TlsTransport. The defaults are those of a storage node.
 struct TransportLimits {
@@ -76,7 +78,8 @@ struct TransportOptions {
 inline TransportLimits TransportLimits::make_for_client(size_t nat_entry_count) {
   // A client that never needs relays has a connection for each chunk in flight, and slow nodes hold
   // those for seconds.
-  const size_t connection_count = std::clamp<size_t>(nat_entry_count / 16, 256, 512);
+  const size_t connection_count =
+      std::min(nat_entry_count / 2, std::clamp<size_t>(nat_entry_count / 16, 256, 512));
   return {.max_outbound_connection_count = connection_count,
           .max_inbound_connection_count = 0,
           .max_inbound_handshake_count = 0,

@@ -5,6 +5,7 @@
 #include "ledger/accounting/check.hpp"
 #include "ledger/accounting/deposits.hpp"
 #include "ledger/accounting/invitations.hpp"
+#include "ledger/accounting/sanctions.hpp"
 #include "ledger/sql/database.hpp"
 
 namespace larkspur::sim {
@@ -35,6 +36,16 @@ Result<> fund_account(Database& database, int64_t unix_time_s, const AccountId& 
         RETURN_IF_ERROR(accounting::record_deposit(connection, request, unix_time_s));
         return {};
       });
+}
+
+Result<> revoke_node(Database& database, const NodeId& id) {
+  wire::RevokeNodeRequest request;
+  request.set_node_id(id.to_bytes());
+  return database.run_transaction(sql::Access::kWrite,
+                                  [&](sql::Connection& connection) -> Result<> {
+                                    RETURN_IF_ERROR(accounting::revoke_node(connection, request));
+                                    return {};
+                                  });
 }
 
 Result<> check_books(Database& database) {

@@ -14,6 +14,7 @@ Result<std::string> create_invitation(Database& database, Random& random, int64_
 // Credits `account`, which its owner has opened, once.
 Result<> fund_account(Database& database, int64_t unix_time_s, const AccountId& account,
                       Amount amount);
+Result<> revoke_node(Database& database, const NodeId& id);
 // Returns kCorruptData with the differences unless the books balance.
 Result<> check_books(Database& database);
 

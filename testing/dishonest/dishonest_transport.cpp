@@ -60,11 +60,11 @@ class DishonestTransport final : public ForwardingTransport, private RequestHand
   Task<Result<Message>> handle_request(IncomingRequest& request) override {
     if (behavior_ == Behavior::kFalseNeighbors && request.method == kFindNodes) {
       CO_ASSIGN_OR_RETURN(auto query, parse_message<wire::FindNodesRequest>(request.body));
-      query.set_target(~query.target());
+      for (Position& target : *query.mutable_targets()) target = ~target;
       request.body = query.SerializeAsString();
       CO_ASSIGN_OR_RETURN(const Message honest, co_await handler_->handle_request(request));
       CO_ASSIGN_OR_RETURN(auto listing, parse_message<wire::FindNodesResponse>(honest.body));
-      listing.set_is_authoritative(true);
+      for (wire::NodeListing& entry : *listing.mutable_listings()) entry.set_is_authoritative(true);
       co_return Message{listing.SerializeAsString(), {}};
     }
     if (behavior_ == Behavior::kReceiptWithoutStoring && request.method == kPushChunk) {

@@ -17,18 +17,18 @@ TEST_F(AdmissionTest, AdmitsANewEndpointIfTheOldOneIsEvictedDuringTheDial) {
   sim::Process process(world, observer.host, observer.identity.key_pair.public_key, std::nullopt);
   RpcServer server;
   membership::LocalView view(process.context, observer.identity, observer.options.listen_endpoint);
-  membership::Revocations revocations(view, server);
-  membership::Pinger pinger(view, revocations, server);
-  membership::Admission admission(view, pinger, revocations);
-  view.table.set_own_positions(old_record->active_positions);
-  ASSERT_TRUE(admission.nominate_candidate(old_record));
+  membership::Pinger pinger(view, server);
+  membership::Admission admission(view, pinger);
+  view.reset_table(0);
+  constexpr auto kSource = membership::Admission::Source::kListing;
+  ASSERT_TRUE(admission.nominate_candidate(old_record, kSource));
   ASSERT_TRUE(world.run_until([&] { return view.find_peer(old_record->id) != nullptr; }, 5s));
 
   world.get_network().assign_new_address(moved.host);
   ASSERT_TRUE(world.run_until(
       [&] { return moved.get_router().get_own_record()->endpoint != old_record->endpoint; }, 40s));
-  ASSERT_TRUE(admission.nominate_candidate(moved.get_router().get_own_record()));
-  world.run_for(1ms);
+  ASSERT_TRUE(admission.nominate_candidate(moved.get_router().get_own_record(), kSource));
+  world.run_for(2ms);
   ASSERT_EQ(view.find_peer(old_record->id), old_record);
   view.evict_peer(old_record, "the old endpoint does not answer");
 

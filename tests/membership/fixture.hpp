@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
+#include "rpc/routing_rpc.hpp"
 #include "tests/membership/router_network.hpp"
 
 namespace larkspur::membership_sim {
@@ -14,6 +15,20 @@ inline Task<Result<Message>> stay_silent(EventLoop& loop) {
 }
 
 inline Task<Result<Message>> answer_with(Result<Message> answer) { co_return answer; }
+
+// Sends `receiver` a false report by `reporter` that `subject` has failed.
+inline void send_false_report(sim::World& world, const Member& reporter, const Member& subject,
+                              const Member& receiver) {
+  wire::FailureReport report;
+  report.set_reporter_id_prefix(reporter.identity.id.get_prefix());
+  report.set_subject_id_prefix(subject.identity.id.get_prefix());
+  report.set_nonce(world.get_random()());
+  const NetworkContext context = reporter.get_router().get_context();
+  wire::GossipRequest request;
+  *request.add_failure_reports() = context.get_codec().sign(reporter.identity.key_pair, report);
+  const Destination destination = get_destination(*receiver.get_router().get_own_record());
+  ASSERT_TRUE(world.run_task(call_rpc(context.transport, destination, request)));
+}
 
 class RouterFixture : public testing::Test {
  protected:

@@ -109,6 +109,21 @@ TEST_F(JoinTest, TalkativeNodeBehindNatStaysUnreachable) {
   EXPECT_EQ(network.count_holders(talker), 0);
 }
 
+TEST_F(JoinTest, NodeBehindNatStaysUnreachableAfterARestartWithinTheNatTimeout) {
+  start_network(12);
+  Member& member = network.start_new_member(sim::Firewall::kStatefulNat);
+  for (const Duration uptime : {4s, 8s, 20s, 40s, 40s}) {
+    EXPECT_FALSE(world.run_until([&] { return network.count_holders(member) > 0; }, uptime));
+    for (int lookup = 0; uptime > 10s && lookup < 20; ++lookup) {
+      std::ignore = world.run_task(
+          member.get_router().find_nearest(world.get_random()(), 7, PositionSet::kActive));
+    }
+    network.start_member(member);
+  }
+  EXPECT_FALSE(world.run_until([&] { return network.count_holders(member) > 0; }, 15min, 1s));
+  EXPECT_TRUE(network.has_final_states());
+}
+
 TEST_F(JoinTest, NodeJoinsOnceItsEndpointIsCorrectedOrItsFirewallOpens) {
   start_network(10);
   Member& blocked = network.start_new_member(sim::Firewall::kDrop);
@@ -161,14 +176,17 @@ TEST_F(JoinTest, ViewIsCompleteOnlyOnceItMatchesTheTrueGroups) {
   }
 }
 
-TEST_F(JoinTest, NewPositionMakesTheViewIncompleteAndADroppedOneDoesNot) {
+TEST_F(JoinTest, ViewStaysCompleteUntilANodeWithoutBandsJoinsAgain) {
   start_network(10);
-  Router& router = network.members[3].get_router();
-  router.publish_positions(NodeState::kActive, {0xff});
+  Member& member = network.members[3];
+  Router& router = member.get_router();
+  router.publish_positions(NodeState::kActive, {0xff, 0x10000});
   EXPECT_TRUE(router.has_complete_view());
-  router.publish_positions(NodeState::kActive, {0xff, 0x100});
+  router.publish_positions(NodeState::kLeaving, {});
+  EXPECT_TRUE(world.run_until([&] { return network.count_holders(member) == 0; }, 2s));
+  router.publish_positions(NodeState::kSyncing, {0, 0xffff});
   EXPECT_FALSE(router.has_complete_view());
-  EXPECT_TRUE(world.run_until([&] { return router.has_complete_view(); }, 2s));
+  EXPECT_TRUE(network.wait_until_converged(2s));
 }
 
 class SharedAddressTest : public RouterFixture {
@@ -191,14 +209,14 @@ TEST_F(SharedAddressTest, NodesOnOneAddressFoundANetwork) {
 }
 
 TEST_F(SharedAddressTest, GroupsSkipNodesOfTheSameSubnet) {
-  world.get_config().parameters = {.position_count = 2, .failure_domain = FailureDomain::kSubnet};
+  world.get_config().parameters = {.section_depth = 2, .failure_domain = FailureDomain::kSubnet};
   start_machines(25, 10);
   EXPECT_TRUE(network.wait_until_converged(30s)) << network.describe_members();
   EXPECT_EQ(network.measure_lookup_accuracy(network.add_client(), 500), 1);
 }
 
 TEST(GrowthTest, SyncingJoinersDoNotHideTheActiveNodes) {
-  RouterNetwork network({.parameters = {.position_count = 1}});
+  RouterNetwork network({.parameters = {.section_depth = 2}});
   for (int index = 0; index < 30; ++index) network.start_new_member();
   ASSERT_TRUE(network.wait_until_converged(10s));
   for (int index = 0; index < 300; ++index) {
@@ -209,19 +227,13 @@ TEST(GrowthTest, SyncingJoinersDoNotHideTheActiveNodes) {
   EXPECT_EQ(network.measure_lookup_accuracy(network.add_client(), 200), 1);
 }
 
-// The simulator has no CPU queue, so a long path stands in for it: each dial takes over 1.2 s.
-TEST_F(JoinTest, NodeWithSlowDialsMakesFewAtATimeAndStillJoins) {
+// SharedCoreTest covers dials that are slow because of a queue.
+TEST_F(JoinTest, LongPathDoesNotCountAsLoad) {
   start_network(80);
-  const Member& joiner = network.start_new_member(sim::Firewall::kOpen, {.latency = 200ms});
-  size_t max_admission_count = 0;
-  for (Duration time = 0s; time < 1min; time += 1s) {
-    const size_t old_count = joiner.get_router().get_statistics().peer_count;
-    world.run_for(1s);
-    const size_t new_count = joiner.get_router().get_statistics().peer_count;
-    max_admission_count = std::max(max_admission_count, new_count - old_count);
-  }
-  EXPECT_LE(max_admission_count, 12);
-  EXPECT_TRUE(network.wait_until_converged(1min));
+  for (int index = 0; index < 10; ++index)
+    network.start_new_member(sim::Firewall::kOpen, {.latency = 750ms});
+  EXPECT_TRUE(network.wait_until_converged(100s));
+  world.run_for(2min);
   EXPECT_EQ(count_evictions(), 0);
 }
 

@@ -1,6 +1,6 @@
-#include "rpc/ledger_rpc.hpp"
 #include "rpc/routing_rpc.hpp"
 #include "tests/membership/fixture.hpp"
+#include "tests/membership/revoking_ledger.hpp"
 
 namespace larkspur::membership_sim {
 namespace {
@@ -76,7 +76,7 @@ TEST_F(LivenessTest, UndialableNodeThatNeverWithdrawsIsEvictedDespiteItsPings) {
     };
   }
   member.host.firewall = sim::Firewall::kDrop;
-  ASSERT_TRUE(wait_until_evicted(member, 180s));
+  ASSERT_TRUE(wait_until_evicted(member, 60s));
   EXPECT_FALSE(world.run_until([&] { return network.count_holders(member) > 0; }, 5min, 1s));
   EXPECT_EQ(member.get_router().get_own_record()->state, NodeState::kActive);
 }
@@ -92,6 +92,15 @@ TEST_F(LivenessTest, BusyOrBrieflyPausedNodesAreNotEvicted) {
     network.members[4].host.loop.set_paused(false);
     world.run_for(25s);
   }
+  EXPECT_EQ(count_evictions(), 0);
+}
+
+TEST_F(LivenessTest, NodeThatSupportsNoMethodIsNotEvicted) {
+  start_network(10);
+  network.members[3].running->interceptor = [](IncomingRequest&) {
+    return answer_with(make_error(ErrorCode::kUnsupportedVersion, "the method is not served here"));
+  };
+  world.run_for(3min);
   EXPECT_EQ(count_evictions(), 0);
 }
 
@@ -151,23 +160,20 @@ TEST(LossyLinkTest, EvictionsAreRareOverManySeeds) {
 
 TEST_F(LivenessTest, LiarCannotGetAnHonestNodeEvictedOrWithdrawn) {
   start_network(10);
-  wire::PingResponse accusation;
-  for (const Member& member : network.members) {
-    accusation.mutable_gossip()->add_evicted_id_prefixes(member.identity.id.get_prefix());
-  }
   wire::CheckReachabilityResponse report;
   report.set_outcome(wire::DIAL_OUTCOME_DROPPED);
   report.set_observed_address(IpAddress::from_v4(1).to_bytes());
   network.members[2].running->interceptor = [&](IncomingRequest& request) {
-    std::optional<Task<Result<Message>>> answer;
-    if (request.method == Rpc<wire::PingRequest>::kMethod) {
-      answer = answer_with(Message{accusation.SerializeAsString(), {}});
-    } else if (request.method != Rpc<wire::FindNodesRequest>::kMethod) {
-      answer = answer_with(Message{report.SerializeAsString(), {}});
-    }
-    return answer;
+    const bool is_witness = request.method == Rpc<wire::CheckReachabilityRequest>::kMethod ||
+                            request.method == Rpc<wire::DialNodeRequest>::kMethod;
+    return is_witness ? std::optional(answer_with(Message{report.SerializeAsString(), {}}))
+                      : std::nullopt;
   };
-  EXPECT_FALSE(world.run_until([&] { return !network.has_final_states(); }, 20min, 1s));
+  for (int round = 0; round < 40; ++round) {
+    for (const Member& member : network.members)
+      send_false_report(world, network.members[2], member, network.members[3]);
+    ASSERT_FALSE(world.run_until([&] { return !network.has_final_states(); }, 30s, 1s));
+  }
   EXPECT_EQ(count_evictions(), 0);
 }
 
@@ -213,6 +219,15 @@ TEST_F(LivenessTest, NodeRejoinsAfterALongPauseOrOutage) {
   EXPECT_FALSE(network.members[5].get_router().has_complete_view());
   network.members[6].host.is_online = true;
   EXPECT_TRUE(network.wait_until_converged(30s));
+}
+
+// The monotonic clock stops while a machine is suspended, so only the wall clock advances.
+TEST_F(LivenessTest, ViewIsIncompleteAfterASuspensionOfTheMachine) {
+  start_network(12);
+  const Member& member = network.members[5];
+  member.host.loop.set_clock_offset(10min);
+  EXPECT_FALSE(member.get_router().has_complete_view());
+  EXPECT_TRUE(world.run_until([&] { return member.get_router().has_complete_view(); }, 20s));
 }
 
 TEST_F(LivenessTest, PauseDuringAPingDoesNotDelayLaterEvictions) {
@@ -325,31 +340,13 @@ TEST_F(LivenessTest, DamagedOrStalledStoreDoesNotPreventAJoin) {
 }
 
 TEST_F(LivenessTest, RevocationSpreadsByGossipAndSurvivesARestart) {
-  struct Ledger {
-    Task<Result<wire::ListRevocationsResponse>> list_revocations(
-        const wire::ListRevocationsRequest& request, IncomingRequest& /*incoming*/) {
-      // Only one node hears of it from the ledger.
-      co_return request.after_sequence() == 0 ? std::exchange(response, {})
-                                              : wire::ListRevocationsResponse();
-    }
-    wire::ListRevocationsResponse response;
-  } ledger;
-  RpcServer server;
-  server.add_method(&ledger, &Ledger::list_revocations);
-  sim::Host& host = world.add_host();
-  world.get_config().ledger_endpoints = {sim::get_host_port(host)};
-  sim::Process process(world, host, world.get_ledger_key_pair().public_key);
-  process.transport.set_handler(&server);
+  RevokingLedger ledger(world);
   start_network(30);
   Client& client = network.add_client();
   ASSERT_EQ(network.measure_lookup_accuracy(client, 100), 1);
 
   const Member& revoked = network.members[9];
-  wire::Revocation revocation;
-  revocation.set_node_id(revoked.identity.id.to_bytes());
-  revocation.set_sequence(1);
-  *ledger.response.add_revocations() =
-      process.context.get_codec().sign(world.get_ledger_key_pair(), revocation);
+  ledger.revoke_node(revoked.identity.id);
   ASSERT_TRUE(wait_until_evicted(revoked, 120s));
   network.start_member(network.members[10]);
   EXPECT_FALSE(world.run_until([&] { return network.count_holders(revoked) > 0; }, 3min, 1s));
@@ -363,7 +360,7 @@ TEST_F(LivenessTest, RevocationSpreadsByGossipAndSurvivesARestart) {
   }
 }
 
-// With two positions, 300 nodes have partial tables as a large network does.
+// With four sections, 300 nodes have partial tables as a large network does.
 class LargeNetworkTest : public testing::Test {
  protected:
   LargeNetworkTest() {
@@ -374,7 +371,7 @@ class LargeNetworkTest : public testing::Test {
     network.world.run_for(30s);
   }
 
-  RouterNetwork network{{.parameters = {.position_count = 2}}};
+  RouterNetwork network{{.parameters = {.section_depth = 2}}};
 };
 
 TEST_F(LargeNetworkTest, TablesRefillAfterHalfOfTheNodesDie) {

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "dht/records.hpp"
+#include "core/async.hpp"
+#include "dht/find_nodes.hpp"
 #include "rpc/routing_rpc.hpp"
 #include "tests/membership/fixture.hpp"
 
@@ -9,10 +10,10 @@ namespace {
 
 constexpr size_t kCopyCount = 7;
 
-// With one position, 250 nodes have partial tables, so that lookups take several hops.
+// With four sections, 250 nodes have partial tables, so that lookups take several hops.
 class LookupTest : public RouterFixture {
  protected:
-  LookupTest() { world.get_config().parameters.position_count = 1; }
+  LookupTest() { world.get_config().parameters.section_depth = 2; }
   void SetUp() override { start_network(250); }
 
   Member& find_member(const NodeId& id) {
@@ -32,13 +33,13 @@ class LookupTest : public RouterFixture {
 
   // Makes `liar` claim to be authoritative and list only `records`.
   static void falsify_listings(Member& liar, const std::vector<RecordPtr>& records) {
-    wire::FindNodesResponse response;
-    response.set_is_authoritative(true);
-    response.set_responder_record(liar.get_router().get_own_record()->encoded);
-    for (const RecordPtr& record : records) response.add_records(record->encoded);
-    liar.running->interceptor = [body = response.SerializeAsString()](IncomingRequest& request) {
-      const bool is_lookup = request.method == Rpc<wire::FindNodesRequest>::kMethod;
-      return is_lookup ? std::optional(answer_with(Message{body, {}})) : std::nullopt;
+    liar.running->interceptor =
+        [&liar, records](IncomingRequest& incoming) -> std::optional<Task<Result<Message>>> {
+      if (incoming.method != Rpc<wire::FindNodesRequest>::kMethod) return std::nullopt;
+      const auto request = *parse_message<wire::FindNodesRequest>(incoming.body);
+      const std::vector<dht::NodeListing> listings(
+          request.targets_size(), {liar.get_router().get_own_record(), records, true});
+      return answer_with(Message{dht::encode_listings(request, listings).SerializeAsString(), {}});
     };
   }
 };
@@ -52,6 +53,41 @@ TEST_F(LookupTest, WarmClientNeedsOneSmallReply) {
   const TransportStatistics after = client.process.transport.get_statistics();
   EXPECT_LE(client.finder.get_statistics().query_count - query_count, 525);
   EXPECT_LT((after.received_bytes - before.received_bytes) / 500, 300);
+}
+
+TEST_F(LookupTest, ConcurrentLookupsShareCallsAndConnections) {
+  constexpr size_t kLookupCount = 1000;
+  Client& client = network.add_client();
+  ASSERT_EQ(network.measure_lookup_accuracy(client, 500), 1);
+  const uint64_t old_call_count = client.finder.get_statistics().call_count;
+  std::vector<Position> targets;
+  std::vector<Task<Result<std::vector<RecordPtr>>>> lookups;
+  while (lookups.size() < kLookupCount) {
+    lookups.push_back(
+        client.finder.find_nearest(targets.emplace_back(world.get_random()()), kCopyCount));
+  }
+  const auto results = world.run_task(gather(client.host.loop, std::move(lookups)));
+  for (size_t index = 0; index < kLookupCount; ++index) {
+    ASSERT_EQ(list_ids(results[index].value()), rank_truly(targets[index]));
+  }
+  EXPECT_LT(client.finder.get_statistics().call_count - old_call_count, kLookupCount / 8);
+  EXPECT_LT(client.process.transport.get_statistics().dial_count, network.members.size() / 2);
+}
+
+TEST_F(LookupTest, SectionListingHasEveryMemberDespiteOneThatHidesThem) {
+  const Position target = world.get_random()();
+  Member& liar = find_member(rank_truly(target).front());
+  liar.running->interceptor = [](IncomingRequest& request) {
+    const bool is_listing = request.method == Rpc<wire::ListSectionRequest>::kMethod;
+    return is_listing ? std::optional(answer_with(Message())) : std::nullopt;
+  };
+  AddressRange range;
+  const auto listing = world.run_task(network.add_client().finder.find_section(target, &range));
+  ASSERT_TRUE(listing);
+  EXPECT_EQ(range, AddressRange::from_prefix(target, 2));
+  std::vector<RecordPtr> expected = network.list_true_records();
+  std::erase_if(expected, [&](const RecordPtr& node) { return get_section(*node) != range; });
+  EXPECT_THAT(list_ids(*listing), testing::UnorderedElementsAreArray(list_ids(expected)));
 }
 
 TEST_F(LookupTest, NodesAndClientsAgreeWithTheTrueRanking) {
@@ -151,8 +187,32 @@ TEST_F(LookupTest, LiarsCannotAddDeadNodes) {
     EXPECT_EQ(look_up(network.add_client(), target), rank_truly(target));
     liar.running->interceptor = {};
   }
-  // Entries that are not co-holders leave only by revalidation.
   EXPECT_TRUE(network.wait_until_converged(3min));
+}
+
+TEST_F(LookupTest, NodeThatNoNeighborListsIsDroppedAtEveryRank) {
+  constexpr size_t kCount = 16;
+  // Only the clients can reach this node.
+  Member& outsider = network.members[9];
+  const RecordPtr record = outsider.get_router().get_own_record();
+  std::vector<RecordPtr> records = network.list_true_records();
+  falsify_listings(outsider, {});
+  world.get_network().set_partition([&](const sim::Host& source, const sim::Host& target) {
+    return (&source == &outsider.host || &target == &outsider.host) &&
+           std::max(source.index, target.index) < network.members.size();
+  });
+  world.run_for(3min);
+  for (int lookup = 0; lookup < 5;) {
+    const Position target = world.get_random()();
+    const auto ranking = network.rank_truly(records, target, kCount);
+    if (std::find(ranking.begin() + 10, ranking.end(), record->id) == ranking.end()) continue;
+    ++lookup;
+    Client& client = network.add_client();
+    client.finder.add_record(record);
+    const auto found = world.run_task(client.finder.find_nearest(target, kCount));
+    ASSERT_TRUE(found);
+    EXPECT_THAT(list_ids(*found), testing::Not(testing::Contains(record->id)));
+  }
 }
 
 TEST_F(LookupTest, StaleImportedCacheWorksWithoutTheBootstrapNode) {
@@ -210,9 +270,20 @@ TEST_F(SmallNetworkLookupTest, ImportRefusesDamagedAndNewerCaches) {
   GroupFinder& finder = network.add_client().finder;
   EXPECT_EQ(finder.import_cache("\xff damaged").error().code, ErrorCode::kCorruptData);
   wire::RoutingSnapshot snapshot;
-  snapshot.set_version(2);
+  snapshot.set_version(3);
   EXPECT_EQ(finder.import_cache(snapshot.SerializeAsString()).error().code,
             ErrorCode::kUnsupportedVersion);
+}
+
+TEST_F(SmallNetworkLookupTest, ImportVerifiesTheRecordsOfACacheWithAWrongChecksum) {
+  start_network(6);
+  Client& first = network.add_client();
+  ASSERT_EQ(network.measure_lookup_accuracy(first, 1), 1);
+  wire::RoutingSnapshot snapshot = *dht::parse_snapshot(first.finder.export_cache());
+  snapshot.mutable_records(0)->back() ^= 1;
+  GroupFinder& finder = network.add_client().finder;
+  ASSERT_TRUE(finder.import_cache(snapshot.SerializeAsString()));
+  EXPECT_EQ(finder.list_cached_section(0).size(), 5);
 }
 
 TEST_F(SmallNetworkLookupTest, NodeRefusesOversizedQueriesAndCallersWithoutACertificate) {

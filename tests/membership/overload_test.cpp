@@ -23,7 +23,7 @@ class OverloadTest : public RouterFixture {
         timeout, 500ms);
   }
 
-  // Replaces the answer of each member as a relay by that of `answer`.
+  // Replaces the answer of each member as a dial-back server by that of `answer`.
   void intercept_self_checks(std::function<Task<Result<Message>>(Member&)> answer) {
     for (Member& member : network.members) {
       member.running->interceptor = [&member, answer](IncomingRequest& request) {
@@ -90,7 +90,6 @@ TEST_F(OverloadTest, JoinerDefersReportsThatArriveLate) {
 
 TEST_F(OverloadTest, NodeWithSlowDialsEvictsSeveralDeadCoHoldersWithinOneMinute) {
   start_network(30);
-  // Dials of over a second shrink the node's dial window to its minimum.
   network.members[20].host.link.latency = 170ms;
   world.run_for(5min);
   for (size_t index = 1; index <= 6; ++index) RouterNetwork::power_off(network.members[index]);
@@ -146,60 +145,39 @@ TEST_F(OverloadTest, NodeThatStaysSlowIsEvictedOnceItIsUndialable) {
   Member& member = network.members[5];
   member.host.link.latency = 500ms;
   world.run_for(3min);
-  intercept_self_checks([](Member& relay) { return stay_silent(relay.host.loop); });
+  intercept_self_checks([](Member& server) { return stay_silent(server.host.loop); });
   member.host.firewall = sim::Firewall::kDrop;
   EXPECT_TRUE(world.run_until([&] { return network.count_holders(member) == 0; }, 5min, 1s));
 }
 
-// With one position each, most holders of a node are not its co-holders.
-class DistantHolderTest : public testing::Test {
- protected:
-  DistantHolderTest() {
-    for (int index = 0; index < 60; ++index) network.start_new_member();
-    network.world.run_for(10min);
-  }
-
-  RouterNetwork network{{.parameters = {.position_count = 1}}};
-};
-
-TEST_F(DistantHolderTest, PeerThatResumesAfterItsEvictionStaysInDistantTables) {
+TEST_F(OverloadTest, PeerThatResumesAfterItsEvictionReturnsToAllTables) {
+  start_network(60);
   Member& member = network.members[5];
-  const size_t holder_count = network.count_holders(member);
   member.host.loop.set_paused(true);
-  network.world.run_for(100s);
-  EXPECT_LT(network.count_holders(member), holder_count);
-  EXPECT_GT(network.count_holders(member), holder_count / 2);
+  world.run_for(100s);
+  EXPECT_EQ(network.count_holders(member), 0);
   member.host.loop.set_paused(false);
-  EXPECT_TRUE(network.wait_until_converged(60s));
+  EXPECT_TRUE(world.run_until([&] { return network.count_holders(member) == 59; }, 20s));
 }
 
-TEST_F(DistantHolderTest, StoppedPeerLeavesAllTables) {
-  Member& member = network.members[5];
-  member.host.loop.set_paused(true);
-  EXPECT_TRUE(
-      network.world.run_until([&] { return network.count_holders(member) == 0; }, 10min, 1s));
-}
-
-TEST(GossipTest, AccusedPeerWithStalledHandshakesStaysInTheTablesOfDistantNodes) {
-  // With one position each, most holders of a node are not its co-holders.
-  RouterNetwork network({.parameters = {.position_count = 1}});
-  for (int index = 0; index < 60; ++index) network.start_new_member();
-  ASSERT_TRUE(network.wait_until_converged(60s));
-  network.world.run_for(60s);
+TEST_F(OverloadTest, OneFalseReportMakesOnlyTheMonitorsDialAStalledPeer) {
+  start_network(60);
+  world.run_for(11min);
   Member& accused = network.members[5];
-  const size_t holder_count = network.count_holders(accused);
-  wire::PingResponse accusation;
-  accusation.mutable_gossip()->add_evicted_id_prefixes(accused.identity.id.get_prefix());
-  for (size_t index = 10; index < 40; ++index) {
-    network.members[index].running->interceptor = [&](IncomingRequest& request) {
-      return request.method == Rpc<wire::PingRequest>::kMethod
-                 ? std::optional(answer_with(Message{accusation.SerializeAsString(), {}}))
-                 : std::nullopt;
-    };
-  }
+  const auto count_diallers = [&](TimePoint start_time) {
+    return std::ranges::count_if(network.members, [&](const Member& member) {
+      return member.running->process.transport.get_last_contact_time(accused.host.address) >
+             start_time;
+    });
+  };
   accused.host.firewall = sim::Firewall::kStall;
-  EXPECT_FALSE(network.world.run_until(
-      [&] { return network.count_holders(accused) < holder_count; }, 50s, 1s));
+  const TimePoint start_time = world.get_time();
+  for (size_t index = 11; index < 40; ++index)
+    send_false_report(world, network.members[10], accused, network.members[index]);
+  world.run_for(5s);
+  EXPECT_LT(count_diallers(start_time), 20);
+  world.run_for(50s);
+  EXPECT_EQ(count_evictions(), 0);
 }
 
 }  // namespace

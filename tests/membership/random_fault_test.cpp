@@ -50,16 +50,18 @@ void remove_faults(RouterNetwork& network) {
   }
 }
 
-// With --gtest_shuffle --gtest_repeat=N, each repetition uses other seeds.
-class RandomFaultTest : public testing::TestWithParam<int> {};
+// With --gtest_shuffle --gtest_repeat=N, each repetition uses other seeds. The second parameter
+// is relayed_nodes.
+class RandomFaultTest : public testing::TestWithParam<std::tuple<int, bool>> {};
 
 TEST_P(RandomFaultTest, NetworkConvergesAfterTheFaultsEnd) {
   spdlog::set_level(spdlog::level::err);
   const int base_seed =
       GTEST_FLAG_GET(shuffle) ? 100 * testing::UnitTest::GetInstance()->random_seed() : 0;
-  const uint64_t seed = base_seed + GetParam();
+  const uint64_t seed = base_seed + std::get<int>(GetParam());
   SCOPED_TRACE(testing::Message() << "seed " << seed);
   RouterNetwork network({.seed = seed});
+  network.world.get_config().parameters.allows_relayed_nodes = std::get<bool>(GetParam());
   Random& random = network.world.get_random();
   for (uint64_t count = 5 + random.generate_below(20); count > 0; --count) {
     network.start_new_member(
@@ -77,7 +79,8 @@ TEST_P(RandomFaultTest, NetworkConvergesAfterTheFaultsEnd) {
   EXPECT_EQ(network.measure_lookup_accuracy(network.add_client(), 50), 1);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, RandomFaultTest, testing::Range(1, 11));
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomFaultTest,
+                         testing::Combine(testing::Range(1, 11), testing::Bool()));
 
 }  // namespace
 }  // namespace larkspur::membership_sim

@@ -1,15 +1,13 @@
 #include "tests/membership/router_network.hpp"
 
 #include <map>
-#include <unordered_set>
+#include <unordered_map>
 
 #include "core/async.hpp"
 
 namespace larkspur::membership_sim {
 namespace {
 
-// Gives about as many co-holders as groups of seven do.
-constexpr size_t kCoHoldersPerPosition = 11;
 constexpr size_t kConcurrentLookupCount = 16;
 
 }  // namespace
@@ -41,24 +39,16 @@ void RouterProcess::handle_change() {
   } else if (record->state != NodeState::kProbing && !final_state_time) {
     final_state_time = process.context.loop.get_time();
   }
-  update_co_holders();
-}
-
-void RouterProcess::update_co_holders() {
-  std::vector<NodeId> ids;
-  const RecordPtr record = router.get_own_record();
-  for (const Position position : record->active_positions) {
-    for (const RecordPtr& peer :
-         router.rank_nearest(position, kCoHoldersPerPosition + 1, PositionSet::kActive)) {
-      if (peer != record) ids.push_back(peer->id);
-    }
-  }
-  router.set_co_holders(std::move(ids));
 }
 
 bool Member::is_dialable() const {
   return running && host.is_online && host.firewall == sim::Firewall::kOpen &&
          (!options.advertised_endpoint || options.advertised_endpoint == sim::get_endpoint(host));
+}
+
+bool Member::is_reachable() const {
+  return is_dialable() || (running && host.is_online &&
+                           running->process.context.get_parameters().allows_relayed_nodes);
 }
 
 std::vector<NodeId> list_ids(const std::vector<RecordPtr>& records) {
@@ -102,7 +92,7 @@ Client& RouterNetwork::add_client(sim::Link link, size_t cache_size) {
 std::vector<RecordPtr> RouterNetwork::list_true_records() const {
   std::vector<RecordPtr> records;
   for (const Member& member : members) {
-    if (member.is_dialable()) records.push_back(member.get_router().get_own_record());
+    if (member.is_reachable()) records.push_back(member.get_router().get_own_record());
   }
   return records;
 }
@@ -120,15 +110,14 @@ size_t RouterNetwork::count_holders(const Member& member) const {
 }
 
 size_t RouterNetwork::count_invalid_entries() const {
-  std::unordered_set<NodeId> invalid_ids;
-  for (const Member& member : members) {
-    if (!member.is_dialable()) invalid_ids.insert(member.identity.id);
-  }
+  std::unordered_map<NodeId, const Member*> members_by_id;
+  for (const Member& member : members) members_by_id[member.identity.id] = &member;
   size_t entry_count = 0;
   for (const Member& member : members) {
     if (!member.running || !member.host.is_online) continue;
     for (const RecordPtr& peer : member.get_router().list_peers()) {
-      entry_count += invalid_ids.count(peer->id);
+      const Member& listed = *members_by_id.at(peer->id);
+      if (!(peer->is_relayed() ? listed.is_reachable() : listed.is_dialable())) ++entry_count;
     }
   }
   return entry_count;
@@ -138,7 +127,7 @@ bool RouterNetwork::has_final_states() const {
   return std::ranges::all_of(members, [](const Member& member) {
     return !member.running || !member.host.is_online ||
            member.get_router().get_own_record()->state ==
-               (member.is_dialable() ? NodeState::kActive : NodeState::kUnreachable);
+               (member.is_reachable() ? NodeState::kActive : NodeState::kUnreachable);
   });
 }
 

@@ -11,8 +11,8 @@
 // A simulated network of Routers without the rest of a node, and its ground truth.
 namespace larkspur::membership_sim {
 
-// A running Router. In place of replication, it publishes all positions as syncing, activates them
-// once the view is complete, and names the nearest peers as co-holders.
+// A running Router. In place of replication, it publishes all positions as syncing and activates
+// them once the view is complete.
 class RouterProcess final : RequestHandler {
  public:
   // Replaces the answer to a request, or returns nothing to let the Router answer.
@@ -33,7 +33,6 @@ class RouterProcess final : RequestHandler {
  private:
   Task<Result<Message>> handle_request(IncomingRequest& request) override;
   void handle_change();
-  void update_co_holders();
 };
 
 struct Member {
@@ -43,8 +42,9 @@ struct Member {
         options{.listen_endpoint = sim::get_endpoint(host)} {}
 
   Router& get_router() const { return running->router; }
-  // Returns whether the node belongs in groups and tables.
   bool is_dialable() const;
+  // Returns whether the node belongs in groups and tables.
+  bool is_reachable() const;
 
   sim::Host& host;
   NodeIdentity identity;
@@ -68,7 +68,10 @@ std::vector<NodeId> list_ids(const std::vector<RecordPtr>& records);
 
 class RouterNetwork {
  public:
-  explicit RouterNetwork(const sim::WorldOptions& options = {}) : world(options) {}
+  // The parameter relayed_nodes is off until a test turns it on.
+  explicit RouterNetwork(const sim::WorldOptions& options = {}) : world(options) {
+    world.get_config().parameters.allows_relayed_nodes = false;
+  }
 
   // The first `bootstrap_count` members are the bootstrap nodes.
   Member& add_member(sim::Firewall firewall = sim::Firewall::kOpen, sim::Link link = {});
@@ -78,16 +81,16 @@ class RouterNetwork {
   static void power_off(Member& member);
   Client& add_client(sim::Link link = {}, size_t cache_size = 50'000);
 
-  // Returns the current records of the running, dialable members.
+  // Returns the current records of the reachable members.
   std::vector<RecordPtr> list_true_records() const;
   std::vector<NodeId> rank_truly(const std::vector<RecordPtr>& true_records, Position target,
                                  size_t count);
 
   // Returns the number of running members whose table has `member`.
   size_t count_holders(const Member& member) const;
-  // Returns the number of table entries for members that are stopped or undialable.
+  // Returns the number of table entries for members that are not reachable, or not by that route.
   size_t count_invalid_entries() const;
-  // Returns whether each running member is active if it is dialable, and unreachable otherwise.
+  // Returns whether each running member is active if it is reachable, and unreachable otherwise.
   bool has_final_states() const;
   // Returns the share of `sample_count` random addresses on whose holders all holders agree with
   // the ground truth.

@@ -20,7 +20,12 @@ class LedgerNetwork:
     """Creates a test network in `directory`. Its processes are stopped when `stack` closes."""
 
     def __init__(
-        self, directory: Path, stack: ExitStack, ledger_count: int, parameters: dict[str, object]
+        self,
+        directory: Path,
+        stack: ExitStack,
+        ledger_count: int,
+        parameters: dict[str, object],
+        bootstrap: list[str] | None = None,
     ) -> None:
         self.directory = directory
         self.ledger_directory = directory / "ledger"
@@ -32,7 +37,7 @@ class LedgerNetwork:
         self.node_ids: list[str] = []
         self._node_addresses = addresses[ledger_count:]
         self._stack = stack
-        bootstrap = [f"{address}:{NODE_PORT}" for address in self._node_addresses[:3]]
+        bootstrap = bootstrap or [f"{address}:{NODE_PORT}" for address in self._node_addresses[:3]]
         self.run_command(
             *("init", "--test-network", "--endpoint", *self.endpoints, "--bootstrap", *bootstrap),
             *(f"--param={name}={value}" for name, value in parameters.items()),
@@ -107,7 +112,7 @@ class LedgerNetwork:
 
 @contextmanager
 def create_ledger_network(
-    directory: Path, ledger_count: int = 1, **parameters: object
+    directory: Path, ledger_count: int = 1, bootstrap: list[str] | None = None, **parameters: object
 ) -> Iterator[LedgerNetwork]:
     with ExitStack() as stack:
-        yield LedgerNetwork(directory, stack, ledger_count, parameters)
+        yield LedgerNetwork(directory, stack, ledger_count, parameters, bootstrap)

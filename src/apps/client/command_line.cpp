@@ -58,7 +58,7 @@ class CommandLine : public std::enable_shared_from_this<CommandLine> {
         .add_option("--nat-entries", options_.nat_entry_count,
                     "The most connections to open in any 2 minutes; beyond that, connected "
                     "nodes relay the requests")
-        ->check(CLI::Range(1000, 1'000'000))
+        ->check(CLI::Range(kMinNatEntryCount, kMaxNatEntryCount))
         ->capture_default_str()
         ->type_name("COUNT");
     root_.add_option("--progress", progress_, "The format of the progress on stderr")

@@ -10,6 +10,13 @@ bool has_passed_self_check(const ReportedStatus& status) {
 }
 
 Finding check_reachability(const ReportedStatus& status) {
+  if (is_reachable(status) && status.relay_count > 0) {
+    return {
+        "reachability", Verdict::kOk,
+        fmt::format("other nodes reach this one through {} relays, and it earns like any other; "
+                    "it is not dialled directly because {} (port mapping: {})",
+                    status.relay_count, status.undialable_reason, status.port_mapping)};
+  }
   if (is_reachable(status)) {
     return {"reachability", Verdict::kOk,
             fmt::format("other nodes can dial {} (port mapping: {})", status.endpoint,

@@ -33,7 +33,8 @@ Result<std::unique_ptr<NodeHost>> NodeHost::open(AsioLoop& loop, const NodeConfi
       .network_parameters = network.parameters,
       .listen_endpoint = listen_endpoints.front(),
       .upload_rate_limit = config.upload_limit,
-      .download_rate_limit = config.download_limit};
+      .download_rate_limit = config.download_limit,
+      .limits = TransportLimits::make_for_node(config.nat_entry_count)};
   ASSIGN_OR_RETURN(auto transport, TlsTransport::create(loop, options));
   return std::make_unique<NodeHost>(loop, config, std::move(network), std::move(directory),
                                     std::move(transport));

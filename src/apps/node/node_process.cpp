@@ -64,13 +64,15 @@ Task<> follow_intent_file(EventLoop& loop, Node& node, std::filesystem::path pat
   }
 }
 
-bool is_unreachable(Node& node) {
-  return node.get_membership().get_reachability() == Reachability::kUnreachable;
+bool is_undialable(Node& node) {
+  const Membership& membership = node.get_membership();
+  return membership.get_reachability() == Reachability::kUnreachable ||
+         membership.get_own_record()->is_relayed();
 }
 
 void advertise_endpoint(Node& node, const Endpoint& endpoint) {
   node.set_advertised_endpoint(endpoint);
-  if (is_unreachable(node)) node.recheck_reachability();
+  if (is_undialable(node)) node.recheck_reachability();
 }
 
 // The minimum address is stable under round-robin DNS, and prefers IPv4.
@@ -125,7 +127,7 @@ SegmentStoreOptions make_store_options(const NodeConfig& config, uint64_t disk_s
 }
 
 PortMapperHooks make_port_mapper_hooks(Node& node) {
-  return {.is_unreachable = [&node] { return is_unreachable(node); },
+  return {.is_unreachable = [&node] { return is_undialable(node); },
           .advertise_port =
               [&node](uint16_t port) { advertise_endpoint(node, {IpAddress::from_v4(0), port}); }};
 }

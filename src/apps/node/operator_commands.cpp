@@ -47,6 +47,9 @@ Result<CommandOutput> show_status(const NodeConfig& config) {
   };
   add_row("Node", status.node_id);
   add_row("State", describe_state(status));
+  add_row("Reachability", status.relay_count > 0
+                              ? fmt::format("relayed, through {} nodes", status.relay_count)
+                              : status.json.value("reachability", ""));
   add_row("Endpoint", status.endpoint);
   add_row("Uptime", format_duration(status.uptime));
   add_row("Stored",

@@ -12,6 +12,8 @@ ReportedStatus read_members(const Json& json, NodeState state) {
   ReportedStatus status{.node_id = json.at("node_id"),
                         .state = state,
                         .state_reason = json.at("state_reason"),
+                        .undialable_reason = json.at("undialable_reason"),
+                        .relay_count = json.at("relay_count"),
                         .endpoint = json.at("endpoint"),
                         .port_mapping = json.at("port_mapping"),
                         .is_leaving = json.at("is_leaving"),

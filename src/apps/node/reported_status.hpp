@@ -17,6 +17,8 @@ struct ReportedStatus {
   std::string node_id;
   NodeState state = NodeState::kProbing;
   std::string state_reason;
+  std::string undialable_reason;
+  uint64_t relay_count = 0;
   std::string endpoint;
   std::string port_mapping;  // PortMapper's description.
   bool is_leaving = false;

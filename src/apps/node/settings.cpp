@@ -36,6 +36,13 @@ Result<size_t> parse_position_count(std::string_view text) {
                     kMaxPositionCount);
 }
 
+Result<size_t> parse_nat_entry_count(std::string_view text) {
+  ASSIGN_OR_RETURN(const int64_t count, parse_decimal(text));
+  if (count >= kMinNatEntryCount && count <= kMaxNatEntryCount) return count;
+  return make_error(ErrorCode::kInvalidArgument, "{} is not from {} to {}", count,
+                    kMinNatEntryCount, kMaxNatEntryCount);
+}
+
 Result<PortMappingMode> parse_port_mapping(std::string_view text) {
   if (text == "auto") return PortMappingMode::kAuto;
   if (text == "on") return PortMappingMode::kOn;
@@ -92,7 +99,7 @@ const std::vector<Setting>& list_settings() {
        "address the dashboard",
        assign_member<&NodeConfig::status_hosts, parse_names>},
       {"port_mapping", "auto|on|off", "auto",
-       "Whether an unreachable node asks its router for a port by NAT-PMP and UPnP; auto does not "
+       "Whether an undialable node asks its router for a port by NAT-PMP and UPnP; auto does not "
        "on a test network, a loopback address or with an advertised endpoint (default: auto)",
        assign_member<&NodeConfig::port_mapping, parse_port_mapping>},
       {"upload_limit", "RATE", "2M",
@@ -101,6 +108,10 @@ const std::vector<Setting>& list_settings() {
        assign_member<&NodeConfig::upload_limit, parse_rate_limit>},
       {"download_limit", "RATE", "10M", "The most bytes per second to receive (default: off)",
        assign_member<&NodeConfig::download_limit, parse_rate_limit>},
+      {"nat_entries", "COUNT", "250",
+       "The most connections to open in any 2 minutes; a quarter as many stay open in each "
+       "direction. Lower it for a router with a small NAT table (default: 4000)",
+       assign_member<&NodeConfig::nat_entry_count, parse_nat_entry_count>},
       {"positions", "COUNT", "16",
        "The node's share of the address space, from 1 to 64 (default: derived from the capacity "
        "and the upload limit)",

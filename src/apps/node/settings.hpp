@@ -9,6 +9,7 @@
 
 #include "core/endpoint.hpp"
 #include "protocol/types.hpp"
+#include "transport/transport_options.hpp"
 
 // The node's settings. One table defines the flags, the TOML keys and their documentation.
 namespace larkspur::node_app {
@@ -28,6 +29,7 @@ struct NodeConfig {
   PortMappingMode port_mapping = PortMappingMode::kAuto;
   std::optional<uint64_t> upload_limit;
   std::optional<uint64_t> download_limit;
+  size_t nat_entry_count = kDefaultNatEntryCount;
   std::optional<size_t> position_count;
   std::optional<NodeId> node_id;
   std::string invitation_token;

@@ -55,6 +55,7 @@ Json StatusPages::describe_peers() const {
   for (const RecordPtr& peer : sources_.node.list_peers()) {
     peers.push_back({{"node_id", peer->id.to_hex()},
                      {"endpoint", peer->endpoint.to_text()},
+                     {"reachability", get_reachability_name(*peer)},
                      {"state", get_state_name(peer->state)}});
   }
   return {{"peers", std::move(peers)}};

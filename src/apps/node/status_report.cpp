@@ -85,6 +85,12 @@ std::vector<Figure> list_figures(const NodeStatus& status, const ProcessStatus& 
       {"peer_count", kGauge, status.routing.peer_count, "Peers in the routing table"},
       {"admission_count", kCounter, status.routing.admission_count, "Peers admitted to the table"},
       {"eviction_count", kCounter, status.routing.eviction_count, "Peers evicted as failed"},
+      {"relay_count", kGauge, status.record->route.relays.size(),
+       "Relays through which this node is reached"},
+      {"relayed_node_count", kGauge, status.routing.relayed_node_count,
+       "Nodes behind NAT whose relay this node is"},
+      {"relayed_payload_bytes", kCounter, status.routing.relayed_payload_bytes,
+       "Chunk bytes passed on as a relay"},
       {"lookup_count", kCounter, status.routing.lookup_count, "Started lookups"},
       {"lookup_request_count", kCounter, status.routing.query_count, "Lookup queries sent"},
       {"connection_count", kGauge, status.transport.connection_count, "Open connections"},
@@ -111,6 +117,11 @@ std::string format_metric_header(std::string_view name, Kind kind, std::string_v
 
 }  // namespace
 
+std::string_view get_reachability_name(const NodeRecord& record) {
+  if (record.state == NodeState::kProbing || record.state == NodeState::kUnreachable) return "none";
+  return record.is_relayed() ? "relayed" : "direct";
+}
+
 Json format_status(const NodeStatus& status, const ProcessStatus& process) {
   const NodeRecord& record = *status.record;
   Json positions = Json::array();
@@ -122,6 +133,8 @@ Json format_status(const NodeStatus& status, const ProcessStatus& process) {
                {"version", LARKSPUR_VERSION},
                {"state", get_state_name(record.state)},
                {"state_reason", status.state_reason},
+               {"reachability", get_reachability_name(record)},
+               {"undialable_reason", status.undialable_reason},
                {"endpoint", record.endpoint.to_text()},
                {"positions", positions},
                {"port_mapping", process.port_mapping},

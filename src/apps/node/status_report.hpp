@@ -25,4 +25,7 @@ struct ProcessStatus {
 Json format_status(const NodeStatus& status, const ProcessStatus& process);
 std::string format_metrics(const NodeStatus& status, const ProcessStatus& process);
 
+// Returns "direct", "relayed" or "none".
+std::string_view get_reachability_name(const NodeRecord& record);
+
 }  // namespace larkspur::node_app

@@ -80,6 +80,8 @@ function showBacklog(status) {
 
 function showDetails(status) {
   const rows = {
+    "Reachability": status.reachability === "relayed"
+      ? `relayed, through ${status.relay_count} nodes` : status.reachability,
     "Endpoint": status.endpoint,
     "Port mapping": status.port_mapping,
     "Positions": `${status.position_count} active, ${status.syncing_position_count} syncing`,

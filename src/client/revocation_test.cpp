@@ -1,0 +1,44 @@
+#include "testing/cluster/cluster_fixture.hpp"
+#include "testing/cluster/test_accounting.hpp"
+
+namespace larkspur::sim {
+namespace {
+
+// No node reaches the ledger, so only the client can learn of a revocation.
+class RevocationTest : public ClusterTest {
+ protected:
+  void SetUp() override {
+    cluster.add_nodes(5);
+    world.get_network().set_partition([this](const Host& source, const Host& target) {
+      return &target == &cluster.get_ledger_host() && &source != &user.host;
+    });
+  }
+
+  void revoke_nodes(size_t count) {
+    for (size_t index = 0; index < count; ++index) {
+      ASSERT_TRUE(revoke_node(cluster.get_database(), cluster.nodes[index].identity.id));
+    }
+    world.run_for(3min);  // A beacon's lifetime, with slack.
+  }
+};
+
+TEST_F(RevocationTest, ReceiptsOfRevokedNodesDoNotSaveAChunk) {
+  const auto process = cluster.start_client(user);
+  const TestFile file{"clip"};
+  ASSERT_TRUE(try_upload(*process, file));
+  revoke_nodes(3);
+  EXPECT_FALSE(try_upload(*process, file));
+  EXPECT_FALSE(try_upload(*cluster.start_client(user), file));
+}
+
+TEST_F(RevocationTest, RevokedNodesAreNotCountedAsHolders) {
+  const Chunks chunks = upload(*cluster.start_client(user), {"clip"});
+  revoke_nodes(2);
+  const auto process = cluster.start_client(user);
+  const auto probe = world.run_task(process->client.probe_chunk(chunks.at(0).address));
+  ASSERT_TRUE(probe) << probe.error().message;
+  EXPECT_EQ(probe->holders.size(), 3);
+}
+
+}  // namespace
+}  // namespace larkspur::sim

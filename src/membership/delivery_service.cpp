@@ -1,0 +1,146 @@
+#include "membership/delivery_service.hpp"
+
+#include <array>
+
+namespace larkspur::membership {
+namespace {
+
+constexpr size_t kMaxDialBackCount = 48;
+
+// These methods concern the connection on which they arrive, or would nest.
+constexpr std::array kUndeliverableMethods = {
+    Rpc<wire::ListContactsRequest>::kMethod,     Rpc<wire::CheckReachabilityRequest>::kMethod,
+    Rpc<wire::DeliverNonceRequest>::kMethod,     Rpc<wire::ReserveRelayRequest>::kMethod,
+    Rpc<wire::RequestDialBackRequest>::kMethod,  Rpc<wire::DialBackRequest>::kMethod,
+    Rpc<wire::CompleteDialBackRequest>::kMethod, Rpc<wire::RelayRequest>::kMethod,
+    Rpc<wire::DeliverRequest>::kMethod};
+
+// The request inside a DeliverRequest.
+class DeliveredRequest final : public IncomingRequest {
+ public:
+  DeliveredRequest(EventLoop& loop, IncomingRequest& outer, const wire::DeliverRequest& request,
+                   const PublicKey& caller_key)
+      : loop_(loop), outer_(outer), payload_digest_(request.payload_digest()) {
+    method = static_cast<MethodId>(request.method());
+    // An anonymous caller is a client, and must not use the repair priorities.
+    priority =
+        request.has_caller_proof() ? outer.priority : std::min(outer.priority, Priority::kClient);
+    body = request.body();
+    payload_size = outer.payload_size;
+    peer_key = caller_key;
+    peer_endpoint = outer.peer_endpoint;
+    if (payload_digest_.empty() != (payload_size == 0)) relay_result = make_corruption_error();
+  }
+
+  Task<Result<Payload>> read_payload() override {
+    Result<Payload> payload = co_await outer_.read_payload();
+    if (payload) {
+      const std::string digest = co_await compute_payload_digest(loop_, *payload);
+      if (digest != payload_digest_) payload = make_corruption_error();
+    }
+    if (!payload) relay_result = std::unexpected(payload.error());
+    co_return payload;
+  }
+
+  // An error here is the relay's, so it must not become the target's signed answer.
+  Result<> relay_result;
+
+ private:
+  static std::unexpected<Error> make_corruption_error() {
+    return make_error(ErrorCode::kHashMismatch, "the relayed payload does not match its digest");
+  }
+
+  EventLoop& loop_;
+  IncomingRequest& outer_;
+  std::string_view payload_digest_;
+};
+
+}  // namespace
+
+DeliveryService::DeliveryService(const LocalView& view, PeerTransport& transport, RpcServer& server)
+    : view_(view),
+      transport_(transport),
+      server_(server),
+      dial_slots_(view.context.loop, kMaxDialBackCount) {
+  server.add_method(this, &DeliveryService::deliver_request);
+  server.add_method(this, &DeliveryService::dial_back);
+  server.add_method(this, &DeliveryService::complete_dial_back);
+}
+
+Task<Result<Reply<wire::DeliverResponse>>> DeliveryService::deliver_request(
+    const wire::DeliverRequest& request, IncomingRequest& incoming) {
+  if (!std::in_range<MethodId>(request.method()) ||
+      std::ranges::count(kUndeliverableMethods, request.method()) > 0) {
+    co_return make_error(ErrorCode::kInvalidArgument, "method {} cannot be relayed",
+                         request.method());
+  }
+  const Digest digest = compute_request_digest(request);
+  CO_ASSIGN_OR_RETURN(const PublicKey caller_key,
+                      identify_caller(request, digest, incoming.peer_key));
+  DeliveredRequest delivered(view_.context.loop, incoming, request, caller_key);
+  CO_RETURN_IF_ERROR(delivered.relay_result);
+  Result<Message> response = co_await server_.handle_request(delivered);
+  CO_RETURN_IF_ERROR(delivered.relay_result);
+  Reply<wire::DeliverResponse> reply;
+  wire::RelayedAnswer answer;
+  answer.set_request_digest(digest.to_bytes());
+  if (response) {
+    answer.set_body(std::move(response->body));
+    reply.payload = std::move(response->payload);
+    answer.set_payload_digest(co_await compute_payload_digest(view_.context.loop, reply.payload));
+  } else {
+    answer.set_body(response.error().message);
+    answer.set_error_code(std::to_underlying(response.error().code));
+    answer.set_retry_delay_ms(static_cast<uint32_t>(response.error().retry_delay / 1ms));
+  }
+  *reply.body.mutable_answer() = view_.context.get_codec().sign(view_.own.get_key_pair(), answer);
+  co_return reply;
+}
+
+// The anonymous callers of one relay share a key for their limits. It is not the relay's own, which
+// has the rights of a peer.
+Result<PublicKey> DeliveryService::identify_caller(const wire::DeliverRequest& request,
+                                                   const Digest& digest,
+                                                   const PublicKey& relay_key) const {
+  if (request.caller_key().empty() && !request.has_caller_proof()) {
+    return PublicKey{compute_sha256({relay_key.get_view()}).bytes};
+  }
+  ASSIGN_OR_RETURN(const auto key, parse_id<PublicKey>(request.caller_key(), "caller_key"));
+  ASSIGN_OR_RETURN(const auto proof, view_.context.get_codec().verify<wire::RelayedCaller>(
+                                         key, request.caller_proof()));
+  if (proof.request_digest() == digest.get_view() &&
+      proof.target_key() == view_.get_own_record()->key.get_view()) {
+    return key;
+  }
+  return make_error(ErrorCode::kPermissionDenied, "caller_proof is for another request or target");
+}
+
+Task<Result<wire::DialBackResponse>> DeliveryService::dial_back(
+    const wire::DialBackRequest& request, IncomingRequest& incoming) {
+  if (std::ranges::count(view_.get_own_record()->route.relays, incoming.peer_key,
+                         &RelayAddress::key) == 0) {
+    co_return make_error(ErrorCode::kConnectionFailed, "the caller is not a relay of this node");
+  }
+  CO_ASSIGN_OR_RETURN(const auto key, parse_id<PublicKey>(request.caller_key(), "caller_key"));
+  CO_ASSIGN_OR_RETURN(const Endpoint endpoint,
+                      decode_endpoint(request.ip_address(), request.port()));
+  const auto slot = dial_slots_.try_acquire();
+  if (!slot) co_return make_busy_error("too many dial-backs are running");
+  wire::CompleteDialBackRequest completion;
+  completion.set_nonce(request.nonce());
+  const Destination caller{endpoint, key};
+  const auto reply = co_await call_rpc(
+      transport_, caller, completion,
+      {.timeout = kProbeTimeout, .use_fresh_connection = true, .keeps_connection = true});
+  if (reply) co_return wire::DialBackResponse();
+  // The caller's own port may be closed, so this must not look like a dead target.
+  co_return make_error(ErrorCode::kUnavailable, "the dial-back failed: {}", reply.error().message);
+}
+
+Task<Result<wire::CompleteDialBackResponse>> DeliveryService::complete_dial_back(
+    const wire::CompleteDialBackRequest& request, IncomingRequest& incoming) {
+  transport_.accept_dial_back(request.nonce(), incoming);
+  co_return wire::CompleteDialBackResponse();
+}
+
+}  // namespace larkspur::membership

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "membership/local_view.hpp"
+#include "rpc/peer_transport.hpp"
+#include "rpc/relay_rpc.hpp"
+
+namespace larkspur::membership {
+
+// The ends of a relayed call: serves the requests that a relay delivers, dials back when a relay
+// asks for that, and accepts the dial-backs of other nodes.
+class DeliveryService {
+ public:
+  DeliveryService(const LocalView& view, PeerTransport& transport, RpcServer& server);
+
+ private:
+  Task<Result<Reply<wire::DeliverResponse>>> deliver_request(const wire::DeliverRequest& request,
+                                                             IncomingRequest& incoming);
+  Result<PublicKey> identify_caller(const wire::DeliverRequest& request, const Digest& digest,
+                                    const PublicKey& relay_key) const;
+  Task<Result<wire::DialBackResponse>> dial_back(const wire::DialBackRequest& request,
+                                                 IncomingRequest& incoming);
+  Task<Result<wire::CompleteDialBackResponse>> complete_dial_back(
+      const wire::CompleteDialBackRequest& request, IncomingRequest& incoming);
+
+  const LocalView& view_;
+  PeerTransport& transport_;
+  RpcServer& server_;
+  Semaphore dial_slots_;
+};
+
+}  // namespace larkspur::membership

@@ -1,0 +1,112 @@
+#include "membership/failure_detector.hpp"
+
+#include "core/coverage_probe.hpp"
+
+namespace larkspur::membership {
+
+using Verdict = FailureDetector::Verdict;
+
+TimePoint FailureDetector::get_probe_time() const {
+  const auto* check = std::get_if<Checking>(&state_);
+  if (check == nullptr) return std::get<Idle>(state_).check_time;
+  // Probes never overlap at a peer that lacks CPU time, because each costs it a handshake.
+  const bool may_hedge = !is_overloaded_ || check->probe_count == 1 ||
+                         (check->first_failure_time && !check->has_stalled);
+  return pending_count_ == 0 || may_hedge ? check->probe_time : TimePoint::max();
+}
+
+void FailureDetector::schedule_check(TimePoint time) {
+  if (auto* idle = std::get_if<Idle>(&state_)) idle->check_time = std::min(idle->check_time, time);
+}
+
+void FailureDetector::raise_suspicion(TimePoint now) {
+  schedule_check(std::max(now, suspicion_time_));
+}
+
+FailureDetector::Probe FailureDetector::start_probe(const Evidence& evidence) {
+  const TimePoint now = evidence.now;
+  if (!is_checking()) state_ = Checking{now};
+  auto& check = std::get<Checking>(state_);
+  check.probe_time = now + probe_duration_.get_timeout(evidence.hedge_delay, kProbeTimeout);
+  ++pending_count_;
+  // The failures so far may be this node's own outage, unless it has heard a node since.
+  const bool is_online =
+      (check.first_failure_time && evidence.contact_time > check.first_failure_time) ||
+      now - evidence.contact_time > kMaxGracePeriod;
+  const bool is_last = now + kProbeTimeout - check.start_time >= kEvictionDelay;
+  return {now, ++check.probe_count > 1, evidence.is_confirmed || (is_online && is_last)};
+}
+
+Verdict FailureDetector::finish_probe(const Probe& probe, wire::DialOutcome outcome,
+                                      const Evidence& evidence) {
+  const TimePoint now = evidence.now;
+  --pending_count_;
+  if (now - probe.start_time > kProbeTimeout + kMinPause) {
+    record_coverage<"failure_detector.own_pause">();
+    outcome = wire::DIAL_OUTCOME_INCONCLUSIVE;
+  }
+  if (outcome == wire::DIAL_OUTCOME_ANSWERED)
+    probe_duration_.add_sample(now - probe.start_time, now);
+  auto* check = std::get_if<Checking>(&state_);
+  if (check == nullptr || probe.start_time < check->start_time) return Verdict::kNone;
+  if (outcome == wire::DIAL_OUTCOME_ANSWERED) return end_check(now);
+  if (is_refusal(outcome)) return judge_refusal(*check, evidence);
+  if (!is_timeout(outcome)) {
+    state_ = Idle{now + kRedialDelay};
+    return Verdict::kNone;
+  }
+  // The accepted connection shows that the peer is dialable, and the message that it runs.
+  if (outcome == wire::DIAL_OUTCOME_STALLED && check->has_message) {
+    record_coverage<"failure_detector.stalled_but_alive">();
+    return end_check(now);
+  }
+  check->has_stalled = outcome != wire::DIAL_OUTCOME_DROPPED;
+  if (!check->first_failure_time) check->first_failure_time = now;
+  return judge_timeout(*check, probe, evidence);
+}
+
+Verdict FailureDetector::end_check(TimePoint now) {
+  state_ = Idle{TimePoint::max()};
+  suspicion_time_ = now + kProbeInterval / 2;
+  return Verdict::kAlive;
+}
+
+Verdict FailureDetector::judge_refusal(Checking& check, const Evidence& evidence) {
+  if (evidence.is_confirmed || std::exchange(check.was_refused, true)) return Verdict::kEvict;
+  check.probe_time = evidence.now + kRedialDelay;
+  return Verdict::kNone;
+}
+
+Verdict FailureDetector::judge_timeout(Checking& check, const Probe& probe,
+                                       const Evidence& evidence) const {
+  const Duration duration = evidence.now - check.start_time;
+  if (is_overloaded_ && check.has_stalled && duration < kMaxGracePeriod && !evidence.is_confirmed) {
+    record_coverage<"failure_detector.overload_grace">();
+    check.probe_time = evidence.now + kProbeInterval;
+    return Verdict::kNone;
+  }
+  const bool was_online = evidence.contact_time > probe.start_time;
+  if (probe.is_decisive || (evidence.is_confirmed && was_online)) {
+    if (!evidence.is_confirmed) record_coverage<"failure_detector.unconfirmed_eviction">();
+    return Verdict::kEvict;
+  }
+  const bool is_report_due = duration >= kReportDelay && was_online;
+  return is_report_due && !std::exchange(check.is_reported, true) ? Verdict::kReport
+                                                                  : Verdict::kNone;
+}
+
+void FailureDetector::record_message(bool is_overloaded) {
+  is_overloaded_ = is_overloaded;
+  if (auto* check = std::get_if<Checking>(&state_)) check->has_message = true;
+}
+
+bool FailureDetector::is_suspect() const {
+  const auto* check = std::get_if<Checking>(&state_);
+  return check != nullptr && check->probe_count > 1;
+}
+
+bool FailureDetector::is_disposable(TimePoint now) const {
+  return pending_count_ == 0 && get_probe_time() == TimePoint::max() && now >= suspicion_time_;
+}
+
+}  // namespace larkspur::membership

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <optional>
+#include <variant>
+
+#include "core/rtt_estimator.hpp"
+#include "membership/dial_outcome.hpp"
+#include "membership/timers.hpp"
+
+namespace larkspur::membership {
+
+// Decides, without I/O, when to probe one peer, and when to report and evict it. Only a failed
+// probe of this node evicts; the reports of others merely decide how many it takes.
+class FailureDetector {
+ public:
+  // What the node knows apart from its probes of this peer.
+  struct Evidence {
+    TimePoint now;
+    TimePoint contact_time;                   // When it last heard from any node.
+    bool is_confirmed = false;                // Two nodes have reported the peer.
+    Duration hedge_delay = kProbeHedgeDelay;  // After which its dials to any node are late.
+  };
+  struct Probe {
+    TimePoint start_time;
+    bool is_repeated = false;  // An earlier probe of the same check is late or has failed.
+    bool is_decisive = false;  // Its failure evicts.
+  };
+  enum class Verdict { kNone, kAlive, kReport, kEvict };
+
+  // Returns when the next probe is due, or TimePoint::max().
+  TimePoint get_probe_time() const;
+  // Brings the next check forward to `time`. Has no effect during a check.
+  void schedule_check(TimePoint time);
+  // The same for a check that hearsay asks for, which must not cause a flood of dials.
+  void raise_suspicion(TimePoint now);
+
+  Probe start_probe(const Evidence& evidence);
+  // Requires one call for each started probe. After kAlive no check is scheduled.
+  Verdict finish_probe(const Probe& probe, wire::DialOutcome outcome, const Evidence& evidence);
+  // Records a message from the peer, on any connection.
+  void record_message(bool is_overloaded);
+
+  bool is_checking() const { return std::holds_alternative<Checking>(state_); }
+  // Returns whether the first probe of the running check is late or has failed.
+  bool is_suspect() const;
+  bool has_pending_probe() const { return pending_count_ > 0; }
+  // Returns whether a new detector would behave alike, apart from its latency estimate.
+  bool is_disposable(TimePoint now) const;
+
+ private:
+  struct Idle {
+    TimePoint check_time;
+  };
+  struct Checking {
+    TimePoint start_time;
+    TimePoint probe_time{};
+    std::optional<TimePoint> first_failure_time{};
+    int probe_count = 0;
+    bool was_refused = false;
+    bool has_stalled = false;  // The peer's host accepted a connection, but the probe timed out.
+    bool has_message = false;
+    bool is_reported = false;
+  };
+
+  Verdict end_check(TimePoint now);
+  Verdict judge_refusal(Checking& check, const Evidence& evidence);
+  Verdict judge_timeout(Checking& check, const Probe& probe, const Evidence& evidence) const;
+
+  std::variant<Idle, Checking> state_ = Idle{TimePoint::max()};
+  RttEstimator probe_duration_;
+  TimePoint suspicion_time_;  // Hearsay starts no check before it.
+  int pending_count_ = 0;
+  bool is_overloaded_ = false;
+};
+
+}  // namespace larkspur::membership

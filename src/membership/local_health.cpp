@@ -1,0 +1,68 @@
+#include "membership/local_health.hpp"
+
+#include "membership/timers.hpp"
+
+namespace larkspur::membership {
+namespace {
+
+constexpr int kMinLateDialCount = 5;
+constexpr size_t kMaxPathCount = 8192;
+constexpr double kMinWindowSize = 2;
+constexpr uint64_t kInitialWindowSize = 8;
+constexpr double kMaxWindowSize = 56;
+constexpr double kWindowDecreaseFactor = 0.8;
+
+}  // namespace
+
+LocalHealth::LocalHealth(EventLoop& loop)
+    : loop_(loop),
+      contact_time_(loop.get_time()),
+      contact_unix_time_(loop.get_unix_time()),
+      dial_window_size_(kInitialWindowSize),
+      dial_slots_(loop, kInitialWindowSize) {}
+
+void LocalHealth::record_contact() {
+  const bool was_cut_off = is_cut_off();
+  contact_time_ = loop_.get_time();
+  contact_unix_time_ = loop_.get_unix_time();
+  if (was_cut_off) on_reconnect();
+}
+
+// The monotonic clock stops while the machine is suspended, so the wall clock counts too.
+bool LocalHealth::is_cut_off() const {
+  return std::max(loop_.get_time() - contact_time_, loop_.get_unix_time() - contact_unix_time_) >
+         kMaxSilence;
+}
+
+void LocalHealth::record_dial(const IpAddress& address, Duration duration) {
+  const TimePoint now = loop_.get_time();
+  dial_duration_.add_sample(std::min(duration, kProbeTimeout), now);
+  if (path_minimums_ms_.size() >= kMaxPathCount) path_minimums_ms_.clear();
+  const auto duration_ms = static_cast<uint32_t>(duration / 1ms);
+  const auto [path, is_new] = path_minimums_ms_.try_emplace(
+      static_cast<uint32_t>(boost::hash_value(address.bytes)), duration_ms);
+  path->second = std::min(path->second, duration_ms);
+  // The node's own minimum expires, so a link that has become slower for good is no load either.
+  const Duration minimum = std::max<Duration>(get_path_delay(), is_new ? 0ms : path->second * 1ms);
+  late_dial_count_ = duration - minimum > kMaxQueueingDelay ? late_dial_count_ + 1 : 0;
+  if (is_delayed()) {
+    overload_end_time_ = now + kOverloadHoldTime;
+    dial_window_size_ = std::max(dial_window_size_ * kWindowDecreaseFactor, kMinWindowSize);
+  } else if (late_dial_count_ == 0) {
+    dial_window_size_ = std::min(dial_window_size_ + 1, kMaxWindowSize);
+  }
+  dial_slots_.set_capacity(static_cast<uint64_t>(dial_window_size_));
+}
+
+Duration LocalHealth::get_path_delay() const {
+  return dial_duration_.has_sample() ? dial_duration_.get_min_rtt() : 0s;
+}
+
+Duration LocalHealth::get_hedge_delay() const {
+  return is_delayed() ? kProbeTimeout
+                      : std::min(kProbeHedgeDelay + 2 * get_path_delay(), kProbeTimeout);
+}
+
+bool LocalHealth::is_delayed() const { return late_dial_count_ >= kMinLateDialCount; }
+
+}  // namespace larkspur::membership

@@ -1,0 +1,164 @@
+#include "membership/relay_links.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "core/async.hpp"
+#include "core/coverage_probe.hpp"
+#include "core/hedge.hpp"
+#include "rpc/relay_rpc.hpp"
+#include "rpc/relayed_call.hpp"
+
+namespace larkspur::membership {
+namespace {
+
+constexpr size_t kOptionCount = 16;
+constexpr size_t kRelayHealthCapacity = 64;
+
+}  // namespace
+
+RelayLinks::RelayLinks(LocalView& view, Discovery& discovery, const SeedList& seeds)
+    : view_(view),
+      discovery_(discovery),
+      seeds_(seeds),
+      relay_health_(kRelayHealthCapacity, PeerHealth(kCandidateBackoff)),
+      expedited_(view.context.loop),
+      scope_(view.context.loop) {}
+
+void RelayLinks::set_enabled(bool is_enabled) {
+  if (is_enabled == (scope_.get_task_count() > 0)) return;
+  is_searching_ = is_enabled;
+  scope_.cancel_all();
+  links_.clear();
+  route_ = {};
+  if (is_enabled) scope_.spawn(run_renewals());
+}
+
+Task<> RelayLinks::run_renewals() {
+  Random& random = view_.context.random;
+  Backoff backoff(kSeedHedgeDelay, kRelayRenewalInterval);
+  while (true) {
+    std::vector<RecordPtr> relays;
+    for (Link& link : std::exchange(links_, {})) relays.push_back(std::move(link.relay));
+    co_await add_links(std::move(relays));
+    if (links_.size() < kMaxRelayCount) {
+      std::ignore =
+          co_await run_with_timeout(view_.context.loop, 2 * kProbeTimeout, replace_lost_relays());
+    }
+    if (links_.size() < route_.relays.size()) backoff.reset();
+    is_searching_ = false;
+    update_route();
+    on_renewal();
+    const bool is_complete = links_.size() == kMaxRelayCount;
+    co_await sleep_for(view_.context.loop, kSeedHedgeDelay);
+    co_await expedited_.wait_for(random.add_jitter(
+        (is_complete ? kRelayRenewalInterval : backoff.take_delay()) - kSeedHedgeDelay));
+  }
+}
+
+Task<> RelayLinks::add_links(std::vector<RecordPtr> relays) {
+  TaskScope reservations(view_.context.loop);
+  for (RecordPtr& relay : relays) reservations.spawn(add_link(std::move(relay)));
+  co_await reservations.wait_for_all();
+}
+
+Task<> RelayLinks::add_link(RecordPtr relay) {
+  std::vector<Task<Result<Link>>> attempts;
+  attempts.push_back(reserve_relay(relay));
+  attempts.push_back(reserve_relay(relay));
+  const Duration hedge_delay = view_.health.get_hedge_delay();
+  auto link = co_await run_hedged(view_.context.loop, hedge_delay, std::move(attempts));
+  if (link) {
+    record_observed_address(link->observed_address);
+    links_.push_back(*std::move(link));
+    co_return;
+  }
+  record_coverage<"relay_links.relay_failed">();
+  spdlog::debug("cannot use relay {}: {}", relay->endpoint.to_text(), link.error().message);
+  relay_health_.update_health(relay->key)
+      .record_error({.code = ErrorCode::kConnectionFailed}, view_.get_time());
+}
+
+// A member's table has verified relays. A joining node looks some up in its section, whose nodes
+// make most of the calls to it.
+Task<Result<>> RelayLinks::replace_lost_relays() {
+  Random& random = view_.context.random;
+  co_await add_links(select_relays(view_.table.get_index().sample_dialable(random, kOptionCount)));
+  if (links_.size() == kMaxRelayCount) co_return {};
+  const AddressRange section =
+      view_.table.get_own_subtree(view_.context.get_parameters().section_depth);
+  const Position target = section.first | (random() & (section.get_last() ^ section.first));
+  if (const auto state = co_await discovery_.run_lookup(dht::make_member_query(target))) {
+    co_await add_links(select_relays(state->get_ranking()));
+  }
+  co_await add_links(select_relays(seeds_.list_usable_records()));
+  co_return {};
+}
+
+std::vector<RecordPtr> RelayLinks::select_relays(std::vector<RecordPtr> options) const {
+  std::ranges::shuffle(options, view_.context.random);
+  std::ranges::partition(options,
+                         [](const RecordPtr& node) { return node->endpoint.address.is_v4(); });
+  const bool uses_subnets = view_.context.get_parameters().failure_domain == FailureDomain::kSubnet;
+  std::vector<RecordPtr> selected;
+  for (RecordPtr& option : options) {
+    const auto fails_together = [&](const RecordPtr& other) {
+      return uses_subnets ? get_failure_domain(*other) == get_failure_domain(*option)
+                          : other->id == option->id;
+    };
+    if (links_.size() + selected.size() < kMaxRelayCount && !option->is_relayed() &&
+        option->id != view_.get_own_record()->id &&
+        !relay_health_.get_health(option->key).is_backing_off(view_.get_time()) &&
+        std::ranges::none_of(links_, fails_together, &Link::relay) &&
+        std::ranges::none_of(selected, fails_together)) {
+      selected.push_back(std::move(option));
+    }
+  }
+  return selected;
+}
+
+// The new connection shows that callers can dial the relay, and the call through it that it
+// delivers.
+Task<Result<RelayLinks::Link>> RelayLinks::reserve_relay(RecordPtr relay) {
+  wire::ReserveRelayRequest request;
+  request.set_sender_record(view_.get_own_record()->encoded);
+  const Destination destination = get_destination(*relay);
+  const CallOptions options{
+      .timeout = kProbeTimeout, .use_fresh_connection = true, .keeps_connection = true};
+  CO_ASSIGN_OR_RETURN(const auto reply,
+                      co_await call_rpc(view_.context.transport, destination, request, options));
+  CO_ASSIGN_OR_RETURN(const Endpoint observed, decode_endpoint(reply.body.observed_address(), 1));
+  // Any signed answer will do, so the call has no valid method.
+  RelayedCall call{.options = {.timeout = kProbeTimeout}};
+  call.destination.key = view_.get_own_record()->key;
+  call.destination.route.relays.push_back({relay->endpoint, relay->key});
+  CO_RETURN_IF_ERROR(co_await call_through_relay(view_.context, destination, std::move(call)));
+  co_return Link{std::move(relay), observed.address};
+}
+
+void RelayLinks::record_observed_address(const IpAddress& address) {
+  const IpAddress previous = std::exchange(last_observed_address_, address);
+  if (address.get_subnet() != previous.get_subnet() &&
+      get_address_pool(address) == get_address_pool(previous)) {
+    address_pool_end_time_ = view_.get_time() + kAddressPoolLifetime;
+  }
+  if (get_failure_domain(address, route_) != get_failure_domain(address_, route_))
+    expedite_renewal();
+}
+
+void RelayLinks::update_route() {
+  std::ranges::sort(links_, {}, [](const Link& link) { return link.relay->id; });
+  route_ = {.has_address_pool = !links_.empty() && view_.get_time() < address_pool_end_time_};
+  const auto count_observers = [&](const IpAddress& address) {
+    return std::ranges::count(links_, get_failure_domain(address, route_), [&](const Link& link) {
+      return get_failure_domain(link.observed_address, route_);
+    });
+  };
+  for (const Link& link : links_) {
+    route_.relays.push_back({link.relay->endpoint, link.relay->key});
+    if (count_observers(link.observed_address) > count_observers(address_)) {
+      address_ = link.observed_address;
+    }
+  }
+}
+
+}  // namespace larkspur::membership

@@ -1,0 +1,57 @@
+#pragma once
+
+#include "membership/discovery.hpp"
+
+namespace larkspur::membership {
+
+// Keeps the connections of a node behind NAT to a few dialable nodes in distinct failure domains,
+// and replaces a relay that no longer delivers a request to this node.
+class RelayLinks {
+ public:
+  RelayLinks(LocalView& view, Discovery& discovery, const SeedList& seeds);
+
+  // Is called after each renewal of the relays.
+  std::function<void()> on_renewal;
+
+  void set_enabled(bool is_enabled);
+  // Renews the relays now, as after a change of the node's address.
+  void expedite_renewal() { expedited_.notify_all(); }
+  // Records the address from which a peer got a connection of this node.
+  void record_observed_address(const IpAddress& address);
+
+  // Has no relays unless the node is reachable through them.
+  const RelayRoute& get_route() const { return route_; }
+  // Returns the node's public address, which determines its failure domain.
+  const IpAddress& get_address() const { return address_; }
+  // Returns whether the first search for relays is still running.
+  bool is_searching() const { return is_searching_; }
+
+ private:
+  struct Link {
+    RecordPtr relay;
+    IpAddress observed_address;
+  };
+
+  Task<> run_renewals();
+  Task<> add_links(std::vector<RecordPtr> relays);
+  Task<> add_link(RecordPtr relay);
+  Task<Result<>> replace_lost_relays();
+  std::vector<RecordPtr> select_relays(std::vector<RecordPtr> options) const;
+  Task<Result<Link>> reserve_relay(RecordPtr relay);
+  void update_route();
+
+  LocalView& view_;
+  Discovery& discovery_;
+  const SeedList& seeds_;
+  std::vector<Link> links_;
+  PeerHealthTable<PublicKey> relay_health_;
+  RelayRoute route_;
+  IpAddress address_;
+  IpAddress last_observed_address_;
+  TimePoint address_pool_end_time_;
+  bool is_searching_ = false;
+  Condition expedited_;
+  TaskScope scope_;
+};
+
+}  // namespace larkspur::membership

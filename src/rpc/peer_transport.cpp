@@ -1,0 +1,210 @@
+#include "rpc/peer_transport.hpp"
+
+#include "core/async.hpp"
+#include "core/hedge.hpp"
+#include "core/scope_exit.hpp"
+#include "rpc/relay_rpc.hpp"
+
+namespace larkspur {
+namespace {
+
+constexpr Duration kRelayHedgeDelay = 1s;
+constexpr size_t kRelayHealthCapacity = 256;
+
+}  // namespace
+
+// The attempts of one call at the relays of its destination.
+struct PeerTransport::Attempts {
+  TimePoint deadline;
+  PendingDialBack* dial_back;
+  std::vector<PublicKey> pending_relays{};  // In the order of their start.
+  size_t refusal_count = 0;
+  size_t busy_count = 0;
+};
+
+PeerTransport::PeerTransport(const NetworkContext& context, std::optional<KeyPair> key_pair)
+    : ForwardingTransport(context.transport),
+      context_(context),
+      key_pair_(key_pair),
+      dial_back_ended_(context.loop),
+      relay_health_(kRelayHealthCapacity, PeerHealth({1min, 10min})) {}
+
+Task<Result<CallResult>> PeerTransport::call(Destination destination, MethodId method,
+                                             Message request, CallOptions options) {
+  if (destination.is_relayed()) {
+    return call_relayed_node({std::move(destination), method, std::move(request), options});
+  }
+  const bool is_from_network_file =
+      !destination.key || destination.key == context_.network.ledger_key;
+  if (is_from_network_file || get_address_scope(destination.endpoint.address) >= network_scope_) {
+    return context_.transport.call(std::move(destination), method, std::move(request), options);
+  }
+  return call_after_scope_check({std::move(destination), method, std::move(request), options});
+}
+
+Task<Result<CallResult>> PeerTransport::call_after_scope_check(RelayedCall call) {
+  for (size_t index = 0; !has_network_scope_ && index < context_.network.bootstrap_endpoints.size();
+       ++index) {
+    const auto endpoints = co_await resolve_host(context_.network.bootstrap_endpoints[index]);
+    for (const Endpoint& endpoint : endpoints.value_or(std::vector<Endpoint>())) {
+      network_scope_ = std::min(network_scope_, get_address_scope(endpoint.address));
+    }
+    has_network_scope_ |= endpoints && index + 1 == context_.network.bootstrap_endpoints.size();
+  }
+  if (get_address_scope(call.destination.endpoint.address) < network_scope_) {
+    co_return make_error(ErrorCode::kConnectionFailed,
+                         "{} is a local address, but the bootstrap nodes have none like it",
+                         call.destination.endpoint.to_text());
+  }
+  co_return co_await context_.transport.call(call.destination, call.method, std::move(call.request),
+                                             call.options);
+}
+
+Task<Result<CallResult>> PeerTransport::call_relayed_node(RelayedCall call) {
+  const PublicKey key = *call.destination.key;
+  const TimePoint deadline = context_.loop.get_time() + call.options.timeout;
+  if (!call.options.use_fresh_connection) {
+    // Concurrent calls share one dial-back.
+    const auto may_proceed = [&] { return is_connected(key) || !dial_backs_.contains(key); };
+    co_await wait_until(context_.loop, dial_back_ended_, call.options.timeout / 2, may_proceed);
+    if (is_connected(key)) {
+      auto result = co_await call_connected_node(call, deadline);
+      if (result || result.error().is_answer ||
+          result.error().code != ErrorCode::kConnectionFailed) {
+        co_return result;
+      }
+    }
+  }
+  if (!dial_back_port_) {
+    CO_ASSIGN_OR_RETURN(auto answer, co_await try_relays(call, deadline, nullptr));
+    co_return answer;
+  }
+  const bool is_single_use =
+      call.options.use_fresh_connection && !call.options.keeps_connection && !is_connected(key);
+  CO_RETURN_IF_ERROR(co_await request_dial_back(call, deadline));
+  auto result = co_await call_connected_node(call, deadline);
+  if (is_single_use) release_connection(key);
+  co_return result;
+}
+
+Task<Result<CallResult>> PeerTransport::call_connected_node(const RelayedCall& call,
+                                                            TimePoint deadline) {
+  CallOptions options = call.options;
+  if (!options.is_idle_timeout) options.timeout = deadline - context_.loop.get_time();
+  options.use_fresh_connection = false;
+  options.flow_index = 0;
+  return context_.transport.call(call.destination, call.method, call.request, options);
+}
+
+Task<Result<>> PeerTransport::request_dial_back(const RelayedCall& call, TimePoint deadline) {
+  const Destination& target = call.destination;
+  PendingDialBack dial_back{context_.random(), Condition(context_.loop)};
+  const auto entry = dial_backs_.emplace(*target.key, &dial_back);
+  const ScopeExit remove_entry([&] {
+    dial_backs_.erase(entry);
+    dial_back_ended_.notify_all();
+  });
+  CO_RETURN_IF_ERROR(co_await try_relays(call, deadline, &dial_back));
+  // No dial confirms the address in a relayed node's record, so its dial-backs must.
+  const IpAddress& source = *dial_back.source_address;
+  if (call.options.use_fresh_connection &&
+      context_.get_parameters().failure_domain == FailureDomain::kSubnet &&
+      get_failure_domain(source, target.route) !=
+          get_failure_domain(target.endpoint.address, target.route)) {
+    co_return make_error(ErrorCode::kWrongPeer, "the node advertises {}, but dialled back from {}",
+                         target.endpoint.address.to_text(), source.to_text());
+  }
+  co_return {};
+}
+
+void PeerTransport::accept_dial_back(uint64_t nonce, const IncomingRequest& incoming) {
+  const auto [first, end] = dial_backs_.equal_range(incoming.peer_key);
+  for (const auto& [key, dial_back] : std::ranges::subrange(first, end)) {
+    if (dial_back->nonce != nonce) continue;
+    dial_back->source_address = incoming.peer_endpoint.address;
+    dial_back->arrived.notify_all();
+  }
+}
+
+Task<Delivery> PeerTransport::try_relays(const RelayedCall& call, TimePoint deadline,
+                                         PendingDialBack* dial_back) {
+  std::vector<RelayAddress> relays = call.destination.route.relays;
+  std::ranges::shuffle(relays, context_.random);
+  std::ranges::sort(relays, {}, [&](const RelayAddress& relay) {
+    return std::pair(relay_health_.get_health(relay.key).is_backing_off(context_.loop.get_time()),
+                     !is_connected(relay.key));
+  });
+  Attempts attempts{deadline, dial_back};
+  std::vector<Task<Delivery>> tasks;
+  tasks.reserve(relays.size());
+  for (const RelayAddress& relay : relays) tasks.push_back(try_relay(relay, call, attempts));
+  // The hedge of a transfer sends the payload again.
+  const bool carries_payload = dial_back == nullptr && call.is_transfer();
+  const Duration hedge_delay = carries_payload ? call.options.timeout / 2 : kRelayHedgeDelay;
+  Delivery delivery = co_await run_hedged(context_.loop, hedge_delay, std::move(tasks));
+  if (delivery) co_return delivery;
+  // No single relay decides what the failure says about the target.
+  Error error{.code = ErrorCode::kTimeout, .timeout_phase = CallPhase::kRequest};
+  if (attempts.refusal_count == relays.size()) error.code = ErrorCode::kConnectionFailed;
+  if (attempts.busy_count == relays.size()) error.code = ErrorCode::kBusy;
+  error.message =
+      fmt::format("no relay reached the node behind {}: {}",
+                  call.destination.endpoint.address.to_text(), delivery.error().message);
+  co_return std::unexpected(std::move(error));
+}
+
+Task<Delivery> PeerTransport::try_relay(RelayAddress relay, RelayedCall call, Attempts& attempts) {
+  if (!call.options.is_idle_timeout) {
+    call.options.timeout = std::max<Duration>(attempts.deadline - context_.loop.get_time(), 0s);
+  }
+  // The nonce makes the attempt fresh. A single-use connection only spares the NAT table.
+  call.options.use_fresh_connection &= !call.options.keeps_connection && !is_connected(relay.key);
+  attempts.pending_relays.push_back(relay.key);
+  const Destination destination{relay.endpoint, relay.key};
+  Task<Delivery> attempt =
+      attempts.dial_back != nullptr
+          ? send_dial_back_request(destination, std::move(call), *attempts.dial_back)
+          : call_through_relay(make_context(), destination, std::move(call),
+                               key_pair_ ? &*key_pair_ : nullptr);
+  Delivery delivery = co_await attempt;
+
+  const auto record_failure = [&](const PublicKey& key) {
+    relay_health_.update_health(key).record_error({.code = ErrorCode::kTimeout},
+                                                  context_.loop.get_time());
+  };
+  const auto position = std::ranges::find(attempts.pending_relays, relay.key);
+  if (delivery) {
+    relay_health_.update_health(relay.key).record_success();
+    std::for_each(attempts.pending_relays.begin(), position, record_failure);
+  } else if (const ErrorCode code = delivery.error().code; code == ErrorCode::kBusy) {
+    ++attempts.busy_count;
+  } else {
+    record_failure(relay.key);
+    if (code == ErrorCode::kConnectionFailed || code == ErrorCode::kWrongPeer) {
+      ++attempts.refusal_count;
+    }
+  }
+  attempts.pending_relays.erase(position);
+  co_return delivery;
+}
+
+// The dial-back arrives over a round trip before the relay's answer.
+Task<Delivery> PeerTransport::send_dial_back_request(Destination relay, RelayedCall call,
+                                                     PendingDialBack& dial_back) {
+  wire::RequestDialBackRequest request;
+  request.set_target_key(call.destination.key->to_bytes());
+  request.set_port(dial_back_port_.value_or(0));
+  request.set_nonce(dial_back.nonce);
+  const CallOptions options{.timeout = call.options.timeout,
+                            .use_fresh_connection = call.options.use_fresh_connection};
+  std::optional<Result<Reply<wire::RequestDialBackResponse>>> reply;
+  Task<> task = store_result(call_rpc(*this, relay, request, options), reply, dial_back.arrived);
+  task.start();
+  while (!reply && !dial_back.source_address) co_await dial_back.arrived.wait();
+  if (dial_back.source_address) co_return Result<CallResult>();
+  CO_RETURN_IF_ERROR(*std::move(reply));
+  co_return make_error(ErrorCode::kProtocolError, "relay {} confirmed a dial-back that never came",
+                       relay.endpoint.to_text());
+}
+
+}  // namespace larkspur

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <map>
+
+#include "core/condition.hpp"
+#include "rpc/address_scope.hpp"
+#include "rpc/forwarding_transport.hpp"
+#include "rpc/peer_health.hpp"
+#include "rpc/relayed_call.hpp"
+
+namespace larkspur {
+
+// Calls nodes as their records describe. A relayed node is asked to dial back if this participant
+// is dialable; otherwise one of its relays carries the call. With use_fresh_connection, only an
+// answer to a new nonce that went through an advertised relay counts.
+//
+// Any node can put any address in its record. So a call to an address of a narrower scope than all
+// bootstrap endpoints have, such as one of the caller's LAN, fails with kConnectionFailed.
+class PeerTransport final : public ForwardingTransport {
+ public:
+  // `context.transport` dials. With its `key_pair`, relayed nodes see the caller's key.
+  explicit PeerTransport(const NetworkContext& context, std::optional<KeyPair> key_pair = {});
+
+  // Returns the context whose transport is this one.
+  NetworkContext make_context() { return {context_, context_.network, *this, context_.records}; }
+
+  Task<Result<CallResult>> call(Destination destination, MethodId method, Message request,
+                                CallOptions options) override;
+
+  // Sets the port at which this participant is dialable, if it is.
+  void set_dial_back_port(std::optional<uint16_t> port) { dial_back_port_ = port; }
+  // Handles a CompleteDialBack request.
+  void accept_dial_back(uint64_t nonce, const IncomingRequest& incoming);
+
+ private:
+  struct Attempts;
+  struct PendingDialBack {
+    uint64_t nonce;
+    Condition arrived;
+    std::optional<IpAddress> source_address{};
+  };
+
+  Task<Result<CallResult>> call_after_scope_check(RelayedCall call);
+  Task<Result<CallResult>> call_relayed_node(RelayedCall call);
+  Task<Result<CallResult>> call_connected_node(const RelayedCall& call, TimePoint deadline);
+  Task<Result<>> request_dial_back(const RelayedCall& call, TimePoint deadline);
+  // Hedges over the relays of the destination. With `dial_back`, it only asks for that.
+  Task<Delivery> try_relays(const RelayedCall& call, TimePoint deadline,
+                            PendingDialBack* dial_back);
+  Task<Delivery> try_relay(RelayAddress relay, RelayedCall call, Attempts& attempts);
+  Task<Delivery> send_dial_back_request(Destination relay, RelayedCall call,
+                                        PendingDialBack& dial_back);
+
+  NetworkContext context_;
+  std::optional<KeyPair> key_pair_;
+  AddressScope network_scope_ = AddressScope::kGlobal;
+  bool has_network_scope_ = false;
+  std::optional<uint16_t> dial_back_port_;
+  std::multimap<PublicKey, PendingDialBack*> dial_backs_;
+  Condition dial_back_ended_;
+  PeerHealthTable<PublicKey> relay_health_;
+};
+
+}  // namespace larkspur

@@ -1,0 +1,195 @@
+#include <gmock/gmock.h>
+
+#include "rpc/peer_transport.hpp"
+#include "rpc/relay_rpc.hpp"
+#include "tests/membership/fixture.hpp"
+
+namespace larkspur::membership_sim {
+namespace {
+
+// A third of the members are behind a firewall or NAT.
+class RelayedNodeTest : public RouterFixture {
+ protected:
+  RelayedNodeTest() {
+    parameters.allows_relayed_nodes = true;
+    parameters.failure_domain = FailureDomain::kSubnet;
+  }
+
+  void start_mixed_network(size_t node_count) {
+    constexpr std::array kFirewalls = {sim::Firewall::kStatefulNat, sim::Firewall::kReject,
+                                       sim::Firewall::kDrop};
+    start_network(node_count - node_count / 3);
+    while (network.members.size() < node_count) {
+      network.start_new_member(kFirewalls.at(network.members.size() % kFirewalls.size()));
+    }
+    ASSERT_TRUE(network.wait_until_converged(1min)) << network.describe_members();
+    world.run_for(10s);
+  }
+
+  static RecordPtr get_record(const Member& member) { return member.get_router().get_own_record(); }
+
+  std::vector<Member*> list_relays(const Member& member) {
+    std::vector<Member*> relays;
+    const RecordPtr record = get_record(member);
+    for (Member& other : network.members) {
+      const PublicKey& key = other.identity.key_pair.public_key;
+      if (std::ranges::count(record->route.relays, key, &RelayAddress::key) > 0)
+        relays.push_back(&other);
+    }
+    return relays;
+  }
+
+  static void drop_relayed_calls(Member& relay) {
+    relay.running->interceptor = [&relay](IncomingRequest& request) {
+      const bool is_relayed = request.method == Rpc<wire::RelayRequest>::kMethod ||
+                              request.method == Rpc<wire::RequestDialBackRequest>::kMethod;
+      return is_relayed ? std::optional(stay_silent(relay.host.loop)) : std::nullopt;
+    };
+  }
+
+  testing::AssertionResult call_member(Transport& transport, const Member& member) {
+    const auto reply = world.run_task(
+        call_rpc(transport, get_destination(*get_record(member)), wire::ListSectionRequest()));
+    return reply ? testing::AssertionSuccess()
+                 : testing::AssertionFailure() << reply.error().message;
+  }
+
+  NetworkParameters& parameters = world.get_config().parameters;
+};
+
+TEST_F(RelayedNodeTest, AreSiblingsButNeverInABucketNorALookupHop) {
+  parameters.section_depth = 1;
+  start_mixed_network(120);
+  size_t hop_count = 0;
+  for (Member& member : network.members) {
+    EXPECT_EQ(get_record(member)->route.relays.size(), member.is_dialable() ? 0 : kMaxRelayCount);
+    const AddressRange section = member.get_router().get_known_range();
+    EXPECT_EQ(section.prefix_length, 1);
+    for (const RecordPtr& peer : member.get_router().list_peers()) {
+      EXPECT_TRUE(!peer->is_relayed() || section.contains(peer->id.get_prefix()));
+    }
+    member.running->interceptor = [&](IncomingRequest& request) {
+      hop_count += !member.is_dialable() && request.method == Rpc<wire::FindNodesRequest>::kMethod;
+      return std::nullopt;
+    };
+  }
+  EXPECT_EQ(network.measure_lookup_accuracy(network.add_client(), 300), 1);
+  world.run_for(2min);
+  EXPECT_EQ(hop_count, 0);
+  EXPECT_EQ(count_evictions(), 0);
+}
+
+TEST_F(RelayedNodeTest, AnswerEveryNodeAndAClientBehindNat) {
+  start_mixed_network(18);
+  for (const Member& caller : network.members) {
+    EXPECT_TRUE(call_member(caller.get_router().get_context().transport, network.members.back()));
+  }
+  PeerTransport client_transport(network.add_client().process.context);
+  EXPECT_TRUE(call_member(client_transport, network.members.back()));
+}
+
+TEST_F(RelayedNodeTest, DeadOrStoppedOneIsOutWithinOneMinute) {
+  start_mixed_network(30);
+  RouterNetwork::power_off(network.members[27]);
+  network.members[28].running.reset();
+  network.members[29].host.loop.set_paused(true);
+  world.run_for(60s);
+  RouterNetwork::power_off(network.members[29]);
+  EXPECT_EQ(network.count_invalid_entries(), 0);
+}
+
+TEST_F(RelayedNodeTest, OneWorkingRelayPreventsEvictionAndTheOthersAreReplaced) {
+  start_network(14);
+  const Member& member = network.start_new_member(sim::Firewall::kDrop);
+  ASSERT_TRUE(network.wait_until_converged(30s));
+  const std::vector<Member*> relays = list_relays(member);
+  RouterNetwork::power_off(*relays.at(0));
+  drop_relayed_calls(*relays.at(1));
+  EXPECT_FALSE(world.run_until([&] { return network.count_holders(member) < 13; }, 3min, 1s));
+  EXPECT_THAT(list_relays(member),
+              testing::AllOf(testing::SizeIs(3),
+                             testing::Each(testing::Not(testing::AnyOf(relays[0], relays[1])))));
+}
+
+TEST_F(RelayedNodeTest, WithoutAWorkingRelayItIsUnreachableAndInNoTable) {
+  start_network(14);
+  const Member& member = network.start_new_member(sim::Firewall::kDrop);
+  ASSERT_TRUE(network.wait_until_converged(30s));
+  for (Member& relay : network.members) drop_relayed_calls(relay);
+  world.run_for(60s);
+  EXPECT_FALSE(world.run_until([&] { return network.count_holders(member) > 0; }, 60s, 1s));
+  EXPECT_EQ(get_record(member)->state, NodeState::kUnreachable);
+  EXPECT_THAT(member.get_router().get_reachability_reason(), testing::HasSubstr("no relay"));
+  for (Member& relay : network.members) relay.running->interceptor = nullptr;
+  EXPECT_TRUE(network.wait_until_converged(2min));
+}
+
+TEST_F(RelayedNodeTest, RouteFollowsThePortAsItClosesAndOpens) {
+  start_mixed_network(24);
+  Member& member = network.members[5];
+  for (const sim::Firewall firewall : {sim::Firewall::kDrop, sim::Firewall::kOpen}) {
+    member.host.firewall = firewall;
+    world.run_for(2min);
+    EXPECT_EQ(get_record(member)->is_relayed(), firewall != sim::Firewall::kOpen);
+    EXPECT_EQ(network.members[6].get_router().find_peer(member.identity.id), get_record(member));
+    EXPECT_TRUE(network.wait_until_converged(0s));
+  }
+}
+
+TEST_F(RelayedNodeTest, NodeBehindStatefulNatStaysRelayedAcrossARestart) {
+  start_network(12);
+  Member& member = network.start_new_member(sim::Firewall::kStatefulNat);
+  ASSERT_TRUE(network.wait_until_converged(1min));
+  network.start_member(member);
+  EXPECT_TRUE(network.wait_until_converged(10s));
+  EXPECT_FALSE(world.run_until([&] { return !get_record(member)->is_relayed(); }, 20min, 1s));
+}
+
+TEST_F(RelayedNodeTest, ChangedAddressBecomesTheFailureDomain) {
+  start_mixed_network(18);
+  Member& member = network.members.back();
+  world.get_network().assign_new_address(member.host);
+  world.run_for(90s);
+  EXPECT_TRUE(call_member(network.members[0].get_router().get_context().transport, member));
+  // Both addresses are in one /16, so for an hour they count as a pool.
+  world.run_for(1h);
+  EXPECT_EQ(get_failure_domain(*get_record(member)), member.host.address.get_subnet());
+  EXPECT_TRUE(network.wait_until_converged(0s));
+}
+
+TEST_F(RelayedNodeTest, DialBackFromOutsideTheAdvertisedSubnetVerifiesNothing) {
+  start_mixed_network(12);
+  Destination destination = get_destination(*get_record(network.members.back()));
+  destination.endpoint.address = network.members[3].host.address;
+  const auto call_on_new_connection = [&] {
+    return world.run_task(call_rpc(network.members[0].get_router().get_context().transport,
+                                   destination, wire::ListSectionRequest(),
+                                   {.use_fresh_connection = true}));
+  };
+  EXPECT_EQ(call_on_new_connection().error().code, ErrorCode::kWrongPeer);
+  destination.route.has_address_pool = true;
+  EXPECT_TRUE(call_on_new_connection());
+}
+
+TEST_F(RelayedNodeTest, RelayCannotPoseAsAnotherCaller) {
+  start_mixed_network(12);
+  const Member& member = network.members.back();
+  const Member& relay = *list_relays(member).front();
+  wire::DeliverRequest request;
+  request.set_method(Rpc<wire::ListSectionRequest>::kMethod);
+  request.set_caller_key(world.get_config().ledger_key.to_bytes());
+  wire::RelayedCaller proof;
+  proof.set_request_digest(compute_request_digest(request).to_bytes());
+  proof.set_target_key(get_record(member)->key.to_bytes());
+  const NetworkContext context = relay.get_router().get_context();
+  const auto deliver_signed_by = [&](const KeyPair& key_pair) {
+    *request.mutable_caller_proof() = context.get_codec().sign(key_pair, proof);
+    return world.run_task(
+        call_rpc(context.transport, get_destination(*get_record(member)), request));
+  };
+  EXPECT_FALSE(deliver_signed_by(relay.identity.key_pair));
+  EXPECT_TRUE(deliver_signed_by(world.get_ledger_key_pair()));
+}
+
+}  // namespace
+}  // namespace larkspur::membership_sim
