@@ -21,12 +21,13 @@ int compare_paths(std::string_view left, std::string_view right) {
 class TreeComparison {
  public:
   TreeComparison(ArchiveReader& reader, const SourceSnapshot& source, ProgressCallback on_progress,
-                 ChunkVisitor visit)
+                 ChunkVisitor visit, PieceVisitor visit_piece)
       : loop_(reader.get_loop()),
         reader_(reader),
         source_(source),
         on_progress_(std::move(on_progress)),
         visit_(std::move(visit)),
+        visit_piece_(std::move(visit_piece)),
         window_(loop_) {}
 
   // Merges the two walks, which have the same order.
@@ -116,6 +117,7 @@ class TreeComparison {
     };
     CO_ASSIGN_OR_RETURN(Payload plaintext,
                         co_await run_offloaded(loop_, WorkKind::kBlockingIo, std::move(read)));
+    if (visit_piece_) co_await visit_piece_(local, piece.offset, plaintext);
     co_return co_await reader_.compare_piece(piece.span.slice, std::move(plaintext), visit_);
   }
 
@@ -131,6 +133,7 @@ class TreeComparison {
   const SourceSnapshot& source_;
   ProgressCallback on_progress_;
   ChunkVisitor visit_;
+  PieceVisitor visit_piece_;
   FailureList differences_;
   std::optional<Error> error_;
   PieceWindow window_;
@@ -140,8 +143,9 @@ class TreeComparison {
 
 Task<Result<FailureList>> compare_tree(ArchiveReader& reader, Entry root,
                                        const SourceSnapshot& source, ProgressCallback on_progress,
-                                       ChunkVisitor visit) {
-  TreeComparison comparison(reader, source, std::move(on_progress), std::move(visit));
+                                       ChunkVisitor visit, PieceVisitor visit_piece) {
+  TreeComparison comparison(reader, source, std::move(on_progress), std::move(visit),
+                            std::move(visit_piece));
   co_return co_await comparison.compare_root(std::move(root));
 }
 

@@ -45,6 +45,9 @@ Task<Result<Entry>> ArchiveReader::open_entry(LinkPath location) {
   const Slice& record = location.link.record;
   CO_ASSIGN_OR_RETURN(const Payload chunk, co_await chunks_.read_manifest_chunk(record));
   CO_ASSIGN_OR_RETURN(Entry entry, decrypt_entry(record, chunk.get_bytes()));
+  // Listings show a link to a single file under that file's name.
+  if (entry.metadata.type == EntryType::kFile && location.path == entry.metadata.name)
+    co_return entry;
   for (const std::string& name : split_path(location.path)) {
     CO_ASSIGN_OR_RETURN(auto child, co_await find_child(entry, name));
     if (!child)

@@ -143,6 +143,10 @@ class Restorer {
 
   Task<Result<>> start_file(const TreeEntry& item, bool is_published) {
     const uint64_t size = item.entry.get_totals().size;
+    if (is_published && options_.is_update && options_.kept.matches(item.path)) {
+      options_.on_progress(size);
+      co_return {};
+    }
     if (is_published) {
       CO_RETURN_IF_ERROR(co_await call_output(&OutputTree::check_published_size, item.path, size));
     }

@@ -11,6 +11,7 @@ struct RestoreOptions {
   // Adds to an existing output. An existing file is kept, and is a failure if its content differs.
   bool is_update = false;
   PathPatterns included;
+  PathPatterns kept;  // With `is_update`, the existing files that may have any content.
   ProgressCallback on_progress = [](uint64_t /*byte_count*/) {};
 };
 

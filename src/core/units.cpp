@@ -1,5 +1,7 @@
 #include "core/units.hpp"
 
+#include <fmt/chrono.h>
+
 #include <algorithm>
 #include <array>
 #include <cctype>
@@ -154,6 +156,12 @@ std::string format_local_time(int64_t unix_time_s) {
   std::array<char, 32> text{};
   if (localtime_r(&time, &fields) == nullptr) return std::to_string(unix_time_s);
   return {text.data(), std::strftime(text.data(), text.size(), "%F %R", &fields)};
+}
+
+std::string format_utc_time(int64_t unix_time_s) {
+  constexpr int64_t kMaxUnixTime = 32'503'679'999;
+  return fmt::format("{:%Y-%m-%dT%H:%M:%S}Z",
+                     fmt::gmtime(std::clamp<int64_t>(unix_time_s, 0, kMaxUnixTime)));
 }
 
 }  // namespace larkspur

@@ -24,5 +24,7 @@ std::string format_size(uint64_t byte_count);
 std::string format_duration(Duration duration);
 // Returns "YYYY-MM-DD HH:MM" in the local time zone.
 std::string format_local_time(int64_t unix_time_s);
+// Returns "YYYY-MM-DDTHH:MM:SSZ". A time before 1970 or after 2999 becomes that limit.
+std::string format_utc_time(int64_t unix_time_s);
 
 }  // namespace larkspur

@@ -1,12 +1,16 @@
 #include "ledger/account_service.hpp"
 
+#include "ledger/accounting/account_keys.hpp"
 #include "ledger/accounting/journal.hpp"
 
 namespace larkspur::ledger {
 namespace {
 
-std::string get_account_name(const IncomingRequest& incoming) {
-  return AccountId{incoming.peer_key}.to_text();
+Task<Result<std::string>> read_account_name(const Context& context,
+                                            const IncomingRequest& incoming) {
+  CO_ASSIGN_OR_RETURN(const auto caller,
+                      co_await context.read_books(accounting::resolve_caller, incoming.peer_key));
+  co_return caller.account.to_text();
 }
 
 }  // namespace
@@ -21,7 +25,7 @@ AccountService::AccountService(const Context& context, RpcServer& server)
 
 Task<Result<wire::OpenAccountResponse>> AccountService::open_account(
     const wire::OpenAccountRequest& /*request*/, IncomingRequest& incoming) {
-  const std::string name = get_account_name(incoming);
+  CO_ASSIGN_OR_RETURN(const std::string name, co_await read_account_name(context_, incoming));
   CO_ASSIGN_OR_RETURN(const auto account,
                       co_await context_.read_books(accounting::find_account, name));
   wire::OpenAccountResponse response;
@@ -37,18 +41,21 @@ Task<Result<wire::OpenAccountResponse>> AccountService::open_account(
 
 Task<Result<wire::ListHistoryResponse>> AccountService::list_history(
     const wire::ListHistoryRequest& request, IncomingRequest& incoming) {
-  return context_.read_books(accounting::list_history, get_account_name(incoming), request);
+  CO_ASSIGN_OR_RETURN(const std::string name, co_await read_account_name(context_, incoming));
+  co_return co_await context_.read_books(accounting::list_history, name, request);
 }
 
 Task<Result<wire::PutEntryResponse>> AccountService::put_entry(const wire::PutEntryRequest& request,
                                                                IncomingRequest& incoming) {
-  return context_.write_books(accounting::put_entry, get_account_name(incoming), request,
-                              context_.get_parameters().price_floor);
+  CO_ASSIGN_OR_RETURN(const std::string name, co_await read_account_name(context_, incoming));
+  co_return co_await context_.write_books(accounting::put_entry, name, request,
+                                          context_.get_parameters().price_floor);
 }
 
 Task<Result<wire::ListEntriesResponse>> AccountService::list_entries(
     const wire::ListEntriesRequest& request, IncomingRequest& incoming) {
-  return context_.read_books(accounting::list_entries, get_account_name(incoming), request);
+  CO_ASSIGN_OR_RETURN(const std::string name, co_await read_account_name(context_, incoming));
+  co_return co_await context_.read_books(accounting::list_entries, name, request);
 }
 
 }  // namespace larkspur::ledger

@@ -7,6 +7,7 @@
 #include "ledger/admin_service.hpp"
 #include "ledger/auditor.hpp"
 #include "ledger/beacon_service.hpp"
+#include "ledger/catalog_service.hpp"
 #include "ledger/epoch_timer.hpp"
 #include "ledger/network_publisher.hpp"
 #include "ledger/payment_service.hpp"
@@ -97,6 +98,7 @@ struct Ledger::Components final : RequestHandler {
   ledger::Census census;
   ledger::NetworkPublisher publisher{context, server, network_files, census};
   ledger::AccountService accounts{context, server};
+  ledger::CatalogService catalogs{context, server};
   ledger::PaymentService payments{context, server, registry, beacons, census};
   ledger::AdminService administration{context, server, registry, census};
   ledger::Auditor auditor;

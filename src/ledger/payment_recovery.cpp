@@ -4,6 +4,7 @@
 
 #include "core/async.hpp"
 #include "ledger/accounting/restore.hpp"
+#include "ledger/catalog_service.hpp"
 #include "ledger/node_crawl.hpp"
 #include "ledger/proof_codec.hpp"
 #include "rpc/inspection_rpc.hpp"
@@ -34,8 +35,9 @@ Result<std::vector<accounting::Payment>> verify_proofs(const ProofCodec& codec,
 Task<Result<std::string>> recover_page(const Context& context, const NodeRecord& node,
                                        const wire::ListProofsRequest& request,
                                        wire::RecoverPaymentsResponse& totals) {
-  CO_ASSIGN_OR_RETURN(const auto reply, co_await call_rpc(context.transport, get_destination(node),
-                                                          request, kPageOptions));
+  CO_ASSIGN_OR_RETURN(auto reply, co_await call_rpc(context.transport, get_destination(node),
+                                                    request, kPageOptions));
+  CO_RETURN_IF_ERROR(co_await recover_catalog_records(context, *reply.body.mutable_proofs()));
   if (reply.body.proofs().empty()) co_return reply.body.last_address();
   auto verify = [codec = ProofCodec(context.get_codec(), context.key_pair), page = reply.body] {
     return verify_proofs(codec, page);

@@ -4,6 +4,7 @@
 
 #include "core/async.hpp"
 #include "core/scope_exit.hpp"
+#include "ledger/accounting/account_keys.hpp"
 #include "ledger/proof_codec.hpp"
 
 namespace larkspur::ledger {
@@ -65,7 +66,9 @@ PaymentService::PaymentService(const Context& context, RpcServer& server, NodeRe
 
 Task<Result<wire::PayResponse>> PaymentService::pay_batch(const wire::PayRequest& request,
                                                           IncomingRequest& incoming) {
-  accounting::PaymentBatch batch{.payer = {incoming.peer_key},
+  CO_ASSIGN_OR_RETURN(const auto caller,
+                      co_await context_.read_books(accounting::resolve_caller, incoming.peer_key));
+  accounting::PaymentBatch batch{.payer = caller.account,
                                  .reference = encode_hex(request.batch_id())};
   CO_ASSIGN_OR_RETURN(const auto account, co_await context_.read_books(accounting::find_account,
                                                                        batch.payer.to_text()));

@@ -1,9 +1,12 @@
 """Reads the copy of the ledger's database, as docs/reference/accounting.md defines it."""
 
 import contextlib
+import hashlib
 import sqlite3
 from dataclasses import dataclass
 from pathlib import Path
+
+MAX_CATALOG_RECORD_SIZE = 2048
 
 
 @dataclass(frozen=True)
@@ -27,6 +30,7 @@ class Books:
     balances: dict[str, int]
     journal: dict[int, JournalEntry]
     payments: list[Payment]
+    catalog_addresses: frozenset[str] = frozenset()
 
 
 def read_books(path: Path) -> Books:
@@ -39,4 +43,14 @@ def read_books(path: Path) -> Books:
             balances=dict(db.execute("SELECT account, balance FROM accounts")),
             journal={row[0]: JournalEntry(*row[1:]) for row in journal},
             payments=[Payment(*row) for row in payments],
+            catalog_addresses=_read_catalog_addresses(db),
         )
+
+
+def _read_catalog_addresses(db: sqlite3.Connection) -> frozenset[str]:
+    """Returns the addresses of the small catalog records, which nodes store without a payment."""
+    if not db.execute("SELECT 1 FROM sqlite_master WHERE name = 'catalog_records'").fetchone():
+        return frozenset()
+    query = "SELECT value FROM catalog_records WHERE length(value) <= ?"
+    rows = db.execute(query, (MAX_CATALOG_RECORD_SIZE,))
+    return frozenset(hashlib.sha256(value).hexdigest() for (value,) in rows)

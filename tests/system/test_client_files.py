@@ -242,7 +242,15 @@ def test_link_works_as_pasted_or_is_refused(client, card):
     "command",
     [
         *("init", "put", "get", "cat", "share", "ls", "verify", "receipts", "gateway"),
-        *("key export", "wallet balance", "wallet history"),
+        *(
+            "find",
+            "rename",
+            "forget",
+            "key rotate",
+            "key export",
+            "wallet balance",
+            "wallet history",
+        ),
     ],
 )
 def test_help_has_example(command):

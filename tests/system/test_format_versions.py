@@ -130,10 +130,19 @@ def check_peer_cache(client, link):
     assert not is_cache_ignored()
 
 
+def assert_uploads(client, expected_uploads):
+    """Ignores the order, and the members that release 0.1.0 did not print."""
+    entries = client.run_command("ls")["entries"]
+    uploads = [
+        {key: entry[key] for key in entry if key not in ("id", "verdict")} for entry in entries
+    ]
+    assert sorted(uploads, key=str) == sorted(expected_uploads, key=str)
+
+
 def check_client(client, expected, directory):
     link = expected["link"]
     check_peer_cache(client, link)
-    assert client.run_command("ls")["entries"] == expected["uploads"]
+    assert_uploads(client, expected["uploads"])
     assert client.run_command("wallet", "balance") == expected["wallet"]
     assert client.run_command("wallet", "history")["entries"] == expected["history"]
     assert client.run_command("receipts", link)["chunks"] == expected["receipts"]
@@ -145,11 +154,12 @@ def check_client(client, expected, directory):
     kit = client.home / "recovery-kit.txt"
     recovered.run_command("init", "--network", client.home / "network.json", "--recovery-key", kit)
     saved_uploads = [upload for upload in expected["uploads"] if upload["state"] == "saved"]
-    assert recovered.run_command("ls")["entries"] == saved_uploads
+    assert_uploads(recovered, saved_uploads)
     # The data chunks keep their addresses. The parity, the manifest and its mirror are new.
-    upgraded = client.run_command("put", copy, "--verify")
+    put = ("put", copy, "--verify", "--exclude", "dangling")
+    upgraded = client.run_command(*put)
     assert (upgraded["link"][:5], upgraded["paid_chunk_count"]) == ("lark2", 3)
-    repeated = recovered.run_command("put", copy, "--verify")
+    repeated = recovered.run_command(*put)
     assert (repeated["link"], repeated["paid_amount"]) == (upgraded["link"], 0)
 
 
@@ -244,7 +254,15 @@ def set_catalog_version(path):
     key = derive_home_key(path.parent, b"catalog", b"cipher", tag)
     command = ["openssl", "enc", "-aes-256-ctr", "-K", key.hex(), "-iv", bytes(16).hex()]
     ciphertext = subprocess.check_output(command, input=plaintext)
-    execute_sql(path, "UPDATE account_entries SET value = ?", tag + ciphertext)
+    # Only a home that has been upgraded can receive a newer record.
+    Client(path.parent).run_command("ls", "--retry-for", 0)
+    record = tag + ciphertext
+    execute_sql(
+        path,
+        "INSERT INTO catalog_records VALUES (?, ?, 1)",
+        hashlib.sha256(record).digest(),
+        record,
+    )
 
 
 def run_archived_program(network, directory_name):

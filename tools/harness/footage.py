@@ -17,6 +17,13 @@ def write_random_file(path: Path, byte_count: int) -> Path:
     return path
 
 
+def write_clips(root: Path, *relative_paths: str, size: int = 1000) -> Path:
+    for relative_path in relative_paths:
+        (root / relative_path).parent.mkdir(parents=True, exist_ok=True)
+        write_random_file(root / relative_path, size)
+    return root
+
+
 def write_video(path: Path, duration_s: int) -> Path:
     """Writes a 720p ProRes clip with sound."""
     inputs = ["-f", "lavfi", "-i", "testsrc2=size=1280x720:rate=24", "-f", "lavfi", "-i", "sine"]
@@ -32,7 +39,7 @@ def write_card(root: Path, file_count: int, max_frame_size: int) -> Path:
     for name in (b"caf\xe9 \xff.txt", b"line\nbreak", b"-dash", "夕日.xml".encode(), b"n" * 255):
         (root / "MISC" / os.fsdecode(name)).write_bytes(name)
     (root / "latest").symlink_to("CLIP000")
-    (root / "dangling").symlink_to("/nonexistent/target")
+    (root / "dangling").symlink_to("nonexistent/target")
     for index in range(file_count):
         max_size = (0, 2000, max_frame_size)[generator.choices(range(3), (1, 9, 10))[0]]
         path = root / f"CLIP{index // 500:03}" / f"frame{index:06}.dng"

@@ -1,9 +1,6 @@
 #include "apps/client/account_commands.hpp"
 
-#include <spdlog/spdlog.h>
-
-#include "apps/client/catalog.hpp"
-#include "apps/client/pasted_text.hpp"
+#include "apps/client/location.hpp"
 #include "apps/client/path_output.hpp"
 #include "apps/client/upload_log.hpp"
 #include "archive/chunk_list.hpp"
@@ -12,45 +9,7 @@
 namespace larkspur::client_app {
 namespace {
 
-constexpr Duration kCatalogRefreshTimeout = 5s;
 constexpr size_t kEvidenceBatchSize = 256;
-
-std::string format_upload_line(int64_t unix_time_s, uint64_t size, Amount cost,
-                               std::string_view name, std::string_view detail) {
-  return fmt::format("{}  {:>10}  cost {:<9}  {}\n    {}", format_local_time(unix_time_s),
-                     format_size(size), cost.value, escape_text(name), escape_text(detail));
-}
-
-void add_upload_item(Report& report, const wire::CatalogEntry& entry) {
-  Json item;
-  set_name_member(item, "name", entry.name());
-  item.update({{"state", "saved"},
-               {"link", entry.link()},
-               {"unix_time_s", entry.unix_time_s()},
-               {"bytes", entry.size()},
-               {"chunk_count", entry.chunk_count()},
-               {"cost", entry.cost()}});
-  report.add_item(item, format_upload_line(entry.unix_time_s(), entry.size(), {entry.cost()},
-                                           entry.name(), entry.link()));
-}
-
-void add_upload_item(Report& report, const UnfinishedUpload& upload) {
-  Json item;
-  set_name_member(item, "name", upload.name);
-  set_name_member(item, "source", upload.source);
-  item.update({{"state", "unfinished"},
-               {"link", nullptr},
-               {"unix_time_s", upload.unix_time_s},
-               {"bytes", upload.size},
-               {"saved_bytes", upload.saved_size},
-               {"cost", upload.paid_amount.value},
-               {"prepaid_amount", upload.prepaid_amount.value}});
-  const std::string detail =
-      fmt::format("UNFINISHED: {} saved, {} prepaid; to resume, put '{}'",
-                  format_size(upload.saved_size), upload.prepaid_amount.value, upload.source);
-  report.add_item(item, format_upload_line(upload.unix_time_s, upload.size, upload.paid_amount,
-                                           upload.name, detail));
-}
 
 template <typename Statement>
 Json format_envelope(const StatementCodec& codec, const wire::Signed& envelope) {
@@ -103,21 +62,22 @@ Result<> initialize_home(const SessionOptions& options,
                    options.network_file.empty() ? read_recovery_kit_network(recovery_key_file)
                                                 : NetworkConfig::from_file(options.network_file));
   ASSIGN_OR_RETURN(const Home home, Home::locate(options.home));
-  return home.initialize(network, secret);
+  RETURN_IF_ERROR(home.initialize(network, secret));
+  return StateDatabase::rename_if_corrupt(home.get_state_path());
 }
 
 Task<Result<>> run_open_account(Session& session) {
   CO_ASSIGN_OR_RETURN(const Home home, Home::locate(session.get_options().home));
   CO_RETURN_IF_ERROR(co_await run_balance(session));
-  CO_ASSIGN_OR_RETURN(const AccountEntries catalog,
-                      co_await synchronize_entries(session, wire::COLLECTION_CATALOG));
+  CO_ASSIGN_OR_RETURN(const Catalog catalog, co_await Catalog::open_for_reading(session));
+  const size_t upload_count = catalog.get_index().list_uploads().size();
   CommandOutput& output = session.get_report().get_output();
   const std::string kit_path = home.get_recovery_kit_path();
-  output.json.update({{"upload_count", catalog.size()}, {"recovery_kit", kit_path}});
+  output.json.update({{"upload_count", upload_count}, {"recovery_kit", kit_path}});
   output.text += fmt::format(
       "Uploads: {}\n\nCopy '{}' to a safe place AWAY FROM THIS COMPUTER.\nIt is the only way to "
       "recover your uploads and balance, and anyone who has it can use both.\n",
-      catalog.size(), kit_path);
+      upload_count, kit_path);
   co_return {};
 }
 
@@ -146,7 +106,7 @@ Task<Result<>> run_history(Session& session) {
     if (page.entries().empty()) co_return {};
     for (const wire::HistoryEntry& entry : page.entries()) {
       const std::string detail = entry.chunk_count() > 0
-                                     ? fmt::format("{} chunks", entry.chunk_count())
+                                     ? format_count(entry.chunk_count(), "chunk")
                                      : escape_text(entry.reference());
       report.add_item({{"id", entry.id()},
                        {"unix_time_s", entry.unix_time_s()},
@@ -161,29 +121,8 @@ Task<Result<>> run_history(Session& session) {
   }
 }
 
-Task<Result<>> run_list_uploads(Session& session) {
-  auto entries = co_await run_with_timeout(session.get_loop(), kCatalogRefreshTimeout,
-                                           synchronize_entries(session, wire::COLLECTION_CATALOG));
-  Report& report = session.get_report();
-  report.get_output().json["is_synchronized"] = entries.has_value();
-  if (!entries) {
-    session.get_progress().clear_line();
-    spdlog::warn(
-        "uploads from other computers may be missing: the ledger's catalog was not read: {}",
-        entries.error().message);
-    CO_ASSIGN_OR_RETURN(entries, co_await read_local_entries(session, wire::COLLECTION_CATALOG));
-  }
-  CO_ASSIGN_OR_RETURN(const auto catalog, decrypt_catalog(session.get_secret(), *entries));
-  CO_ASSIGN_OR_RETURN(const auto unfinished, co_await list_unfinished_uploads(session.get_state()));
-  report.begin_list("entries");
-  for (const wire::CatalogEntry& entry : catalog) add_upload_item(report, entry);
-  for (const UnfinishedUpload& upload : unfinished) add_upload_item(report, upload);
-  if (catalog.empty() && unfinished.empty()) report.get_output().text = "No uploads.";
-  co_return {};
-}
-
 Task<Result<>> run_receipts(Session& session, std::string link) {
-  CO_ASSIGN_OR_RETURN(LinkPath location, parse_pasted_link(link));
+  CO_ASSIGN_OR_RETURN(LinkPath location, co_await resolve_location(session, link));
   CO_ASSIGN_OR_RETURN(const ChunkList chunks,
                       co_await list_chunks(session.get_loop(), session, std::move(location)));
   session.get_report().begin_list("chunks");

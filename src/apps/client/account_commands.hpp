@@ -16,7 +16,6 @@ Task<Result<>> run_open_account(Session& session);
 Result<CommandOutput> export_key(const SessionOptions& options);
 Task<Result<>> run_balance(Session& session);
 Task<Result<>> run_history(Session& session);
-Task<Result<>> run_list_uploads(Session& session);
 Task<Result<>> run_receipts(Session& session, std::string link);
 
 }  // namespace larkspur::client_app

@@ -1,67 +1,97 @@
 #include "apps/client/catalog.hpp"
 
-#include <algorithm>
+#include <spdlog/spdlog.h>
+
+#include "core/units.hpp"
 
 namespace larkspur::client_app {
 namespace {
 
-constexpr uint32_t kFormatVersion = 1;
-
-std::string compute_entry_key(const Secret& secret, std::string_view link) {
-  return derive_key(derive_key(secret.derive_catalog_key(), "index"), link).to_bytes();
-}
-
-// The tag authenticates the plaintext and selects its key, as in SIV mode.
-std::string compute_tag(const Secret& secret, std::string_view plaintext) {
-  return derive_key(derive_key(secret.derive_catalog_key(), "tag"), plaintext).to_bytes();
-}
-
-std::string apply_entry_keystream(const Secret& secret, std::string_view tag,
-                                  std::string_view bytes) {
-  const CipherKey key = derive_key(derive_key(secret.derive_catalog_key(), "cipher"), tag);
-  return std::string(apply_keystream(key, bytes).get_bytes());
-}
-
-Result<wire::CatalogEntry> decrypt_catalog_entry(const Secret& secret, std::string_view value) {
-  const std::string_view tag = value.substr(0, CipherKey::kSize);
-  const std::string plaintext = apply_entry_keystream(secret, tag, value.substr(tag.size()));
-  if (compute_tag(secret, plaintext) != tag) {
-    return make_error(ErrorCode::kCorruptData, "a catalog entry fails its authentication");
-  }
-  ASSIGN_OR_RETURN(auto entry, parse_message<wire::CatalogEntry>(plaintext));
-  if (entry.format_version() == kFormatVersion) return entry;
-  return make_error(ErrorCode::kUnsupportedVersion,
-                    "a catalog entry has version {}, but this program reads version {}",
-                    entry.format_version(), kFormatVersion);
-}
+constexpr Duration kReadRequestTimeout = 5s;
+// Each conflict is the success of another writer.
+constexpr int kMaxConflictCount = 100;
 
 }  // namespace
 
-Task<Result<>> add_to_catalog(Session& session, wire::CatalogEntry entry) {
-  const Secret& secret = session.get_secret();
-  entry.set_format_version(kFormatVersion);
-  const std::string plaintext = entry.SerializeAsString();
-  const std::string tag = compute_tag(secret, plaintext);
-  return append_entry(session, wire::COLLECTION_CATALOG, compute_entry_key(secret, entry.link()),
-                      tag + apply_entry_keystream(secret, tag, plaintext));
-}
+Task<Result<Catalog>> Catalog::open_for_writing(Session& session) { return open(session, true); }
 
-Task<Result<bool>> is_in_catalog(Session& session, Link link) {
-  CO_ASSIGN_OR_RETURN(const AccountEntries entries,
-                      co_await synchronize_entries(session, wire::COLLECTION_CATALOG));
-  co_return entries.contains(compute_entry_key(session.get_secret(), link.to_text()));
-}
+Task<Result<Catalog>> Catalog::open_for_reading(Session& session) { return open(session, false); }
 
-Result<std::vector<wire::CatalogEntry>> decrypt_catalog(const Secret& secret,
-                                                        const AccountEntries& entries) {
-  std::vector<wire::CatalogEntry> catalog;
-  for (const auto& [key, value] : entries) {
-    ASSIGN_OR_RETURN(catalog.emplace_back(), decrypt_catalog_entry(secret, value));
+Task<Result<Catalog>> Catalog::open(Session& session, bool needs_ledger) {
+  CO_ASSIGN_OR_RETURN(CatalogLog log, co_await CatalogLog::load(session));
+  Catalog catalog(session, std::move(log));
+  const Result<> synchronized = co_await catalog.log_.synchronize(
+      needs_ledger ? std::nullopt : std::optional(kReadRequestTimeout));
+  CO_RETURN_IF_ERROR(catalog.index_.add_records(catalog.log_.take_new_records()));
+  catalog.is_synchronized_ = synchronized.has_value();
+  session.get_progress().clear_line();
+  if (!synchronized) {
+    if (needs_ledger || synchronized.error().code == ErrorCode::kPermissionDenied) {
+      co_return std::unexpected(synchronized.error());
+    }
+    spdlog::warn(
+        "uploads from other computers may be missing: the ledger's catalog was not read: {}",
+        synchronized.error().message);
   }
-  std::ranges::sort(catalog, {}, [](const wire::CatalogEntry& entry) {
-    return std::pair(entry.unix_time_s(), std::string_view(entry.name()));
+  if (const size_t count = catalog.get_unreadable_count(); count > 0) {
+    spdlog::warn("uploads may be missing: {} of the catalog cannot be read",
+                 format_count(count, "record"));
+  }
+  co_return catalog;
+}
+
+Task<Result<>> Catalog::apply_change(std::function<Task<Change>()> compute_change) {
+  for (int conflict_count = 0; conflict_count < kMaxConflictCount; ++conflict_count) {
+    CO_ASSIGN_OR_RETURN(auto entry, co_await compute_change());
+    if (!entry) co_return {};
+    entry->set_revision(index_.get_last_revision() + 1);
+    CO_ASSIGN_OR_RETURN(const bool is_appended,
+                        co_await log_.append_if_current(encrypt_catalog_entry(
+                            session_->get_secret().derive_catalog_key(), std::move(*entry))));
+    CO_RETURN_IF_ERROR(index_.add_records(log_.take_new_records()));
+    if (is_appended) co_return {};
+  }
+  co_return make_error(ErrorCode::kBusy, "other computers changed the catalog {} times in a row",
+                       kMaxConflictCount);
+}
+
+Task<Result<>> Catalog::modify_upload(std::string link,
+                                      std::function<Result<>(wire::CatalogEntry&)> modify) {
+  co_return co_await apply_change([&]() -> Task<Change> {
+    CO_ASSIGN_OR_RETURN(wire::CatalogEntry entry, get_upload(link));
+    CO_RETURN_IF_ERROR(modify(entry));
+    co_return entry;
   });
-  return catalog;
+}
+
+Task<Result<>> Catalog::replace_link(Link old_link, Link new_link) {
+  CO_RETURN_IF_ERROR(
+      co_await modify_upload(old_link.to_text(), [&](wire::CatalogEntry& entry) -> Result<> {
+        if (entry.link() != old_link.to_text() && entry.link() != new_link.to_text()) {
+          return make_error(ErrorCode::kBusy,
+                            "upload '{}' has a newer link than the one to replace", entry.name());
+        }
+        entry.set_replaced_link(old_link.to_text());
+        entry.set_link(new_link.to_text());
+        return {};
+      }));
+  co_return co_await replicate_link(new_link);
+}
+
+Task<Result<>> Catalog::replicate_link(Link link) {
+  CO_ASSIGN_OR_RETURN(const wire::CatalogEntry entry, get_upload(link.to_text()));
+  CO_RETURN_IF_ERROR(co_await log_.replicate_record(index_.get_record_address(entry.link())));
+  // Another computer may have forgotten the upload since the previous request.
+  CO_RETURN_IF_ERROR(index_.add_records(log_.take_new_records()));
+  CO_RETURN_IF_ERROR(get_upload(link.to_text()));
+  co_return {};
+}
+
+Result<wire::CatalogEntry> Catalog::get_upload(const std::string& link) const {
+  if (auto entry = index_.find_link(link)) return std::move(*entry);
+  return make_error(ErrorCode::kNotFound,
+                    "the link is not in this account's catalog, so the recovery key would not "
+                    "restore it; `larkspur put` of the source adds it");
 }
 
 }  // namespace larkspur::client_app

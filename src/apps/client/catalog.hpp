@@ -1,21 +1,51 @@
 #pragma once
 
-#include <vector>
-
-#include "apps/client/account_entries.hpp"
+#include "apps/client/catalog_index.hpp"
+#include "apps/client/catalog_log.hpp"
 #include "archive/link.hpp"
-#include "wire/home.pb.h"
 
-// The list of an account's finished uploads, encrypted under its secret.
 namespace larkspur::client_app {
 
-Task<Result<>> add_to_catalog(Session& session, wire::CatalogEntry entry);
+// The list of an account's finished uploads. Calls must not overlap.
+class Catalog {
+ public:
+  // The entry to write, or nullopt if the catalog needs no change.
+  using Change = Result<std::optional<wire::CatalogEntry>>;
 
-// Returns whether the ledger has the entry of `link`, after sending it any that it lacks.
-Task<Result<bool>> is_in_catalog(Session& session, Link link);
+  // Fails unless the ledger answers.
+  static Task<Result<Catalog>> open_for_writing(Session& session);
+  // Warns and uses the home's copy if the ledger does not answer promptly.
+  static Task<Result<Catalog>> open_for_reading(Session& session);
 
-// Returns the uploads, oldest first.
-Result<std::vector<wire::CatalogEntry>> decrypt_catalog(const Secret& secret,
-                                                        const AccountEntries& entries);
+  const CatalogIndex& get_index() const { return index_; }
+  bool is_synchronized() const { return is_synchronized_; }
+  size_t get_unreadable_count() const {
+    return log_.get_absent_count() + index_.get_undecrypted_count();
+  }
+
+  // Writes the result of `compute_change` by compare-and-swap: if another computer has changed the
+  // catalog meanwhile, it updates the index and calls `compute_change` again.
+  Task<Result<>> apply_change(std::function<Task<Change>()> compute_change);
+  // Applies `modify` to the listed upload that has `link` or has replaced it.
+  Task<Result<>> modify_upload(std::string link,
+                               std::function<Result<>(wire::CatalogEntry&)> modify);
+  // Gives the listed upload of `old_link` the link `new_link`, which must have all its content.
+  Task<Result<>> replace_link(Link old_link, Link new_link);
+  // Returns once the recovery key leads to the listed `link` even if the home is lost and the
+  // ledger is restored from an older backup.
+  Task<Result<>> replicate_link(Link link);
+
+ private:
+  Catalog(Session& session, CatalogLog log)
+      : session_(&session), log_(std::move(log)), index_(session.get_secret()) {}
+
+  static Task<Result<Catalog>> open(Session& session, bool needs_ledger);
+  Result<wire::CatalogEntry> get_upload(const std::string& link) const;
+
+  Session* session_;
+  CatalogLog log_;
+  CatalogIndex index_;
+  bool is_synchronized_ = false;
+};
 
 }  // namespace larkspur::client_app

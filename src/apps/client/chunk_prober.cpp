@@ -33,7 +33,7 @@ ChunkProber::ChunkProber(Session& session, bool should_list, Duration settle_dur
       probes_(session.get_loop()) {}
 
 Task<> ChunkProber::start_probe(ChunkAddress address, std::optional<Payload> chunk) {
-  if (error_ || !started_addresses_.insert(address).second) co_return;
+  if (error_ || !results_.try_emplace(address).second) co_return;
   co_await probes_.wait_until_fewer_than(kMaxConcurrentProbeCount);
   probes_.spawn(run_probe(address, std::move(chunk)));
 }
@@ -42,6 +42,11 @@ Task<Result<ProbeSummary>> ChunkProber::wait_for_summary() {
   co_await probes_.wait_for_all();
   if (error_) co_return std::unexpected(*error_);
   co_return summary_;
+}
+
+std::optional<ChunkCopies> ChunkProber::find_result(const ChunkAddress& address) const {
+  const auto result = results_.find(address);
+  return result == results_.end() ? std::nullopt : result->second;
 }
 
 Task<> ChunkProber::run_probe(ChunkAddress address, std::optional<Payload> chunk) {
@@ -76,6 +81,7 @@ bool ChunkProber::is_replicated(const ChunkProbe& probe) const {
 }
 
 void ChunkProber::add_result(const ChunkAddress& address, const ChunkProbe& probe) {
+  results_[address] = {probe.holders.size(), is_replicated(probe)};
   ++summary_.chunk_count;
   if (has_progress_) session_.get_progress().add_completed(1);
   std::string line;

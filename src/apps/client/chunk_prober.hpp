@@ -1,6 +1,6 @@
 #pragma once
 
-#include <set>
+#include <map>
 
 #include "apps/client/session.hpp"
 
@@ -15,6 +15,11 @@ struct ProbeSummary {
   Duration repair_duration{};
 };
 
+struct ChunkCopies {
+  size_t count = 0;  // Of the nodes that proved possession.
+  bool is_replicated = false;
+};
+
 // Challenges the holders of each distinct chunk, concurrently.
 class ChunkProber {
  public:
@@ -26,6 +31,8 @@ class ChunkProber {
   Task<> start_probe(ChunkAddress address, std::optional<Payload> chunk);
   Task<Result<ProbeSummary>> wait_for_summary();
   const ProbeSummary& get_summary() const { return summary_; }
+  // Returns nullopt unless a probe of `address` has finished.
+  std::optional<ChunkCopies> find_result(const ChunkAddress& address) const;
   // From now on, each finished probe advances the session's progress.
   void enable_progress() { has_progress_ = true; }
 
@@ -41,7 +48,7 @@ class ChunkProber {
   TimePoint settle_deadline_;
   size_t waiting_count_ = 0;
   bool has_progress_ = false;
-  std::set<ChunkAddress> started_addresses_;
+  std::map<ChunkAddress, std::optional<ChunkCopies>> results_;  // Of the started probes.
   ProbeSummary summary_;
   std::optional<Error> error_;
   TaskScope probes_;

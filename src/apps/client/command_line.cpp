@@ -2,9 +2,14 @@
 
 #include "apps/cli/options.hpp"
 #include "apps/client/account_commands.hpp"
+#include "apps/client/catalog_commands.hpp"
 #include "apps/client/doctor.hpp"
+#include "apps/client/find.hpp"
 #include "apps/client/gateway_command.hpp"
-#include "apps/client/put.hpp"
+#include "apps/client/get.hpp"
+#include "apps/client/key_rotation.hpp"
+#include "apps/client/location.hpp"
+#include "apps/client/put_command.hpp"
 #include "apps/client/read_commands.hpp"
 #include "apps/client/runner.hpp"
 #include "apps/client/verify.hpp"
@@ -12,6 +17,9 @@
 
 namespace larkspur::client_app {
 namespace {
+
+constexpr const char* kLinkDescription =
+    "A link or a name in the catalog, optionally followed by /PATH";
 
 Result<Amount> parse_amount(std::string_view text) {
   ASSIGN_OR_RETURN(const int64_t value, parse_decimal(text));
@@ -27,6 +35,26 @@ Result<std::string> parse_name(std::string_view text) {
   if (is_valid_name(text)) return std::string(text);
   return make_error(ErrorCode::kInvalidArgument,
                     "expected a file name of 1 to 255 bytes without '/'");
+}
+
+Result<std::string> parse_nonempty_text(std::string_view text) {
+  if (!text.empty()) return std::string(text);
+  return make_error(ErrorCode::kInvalidArgument, "the value is empty");
+}
+
+Result<uint64_t> parse_sample_size(std::string_view text) {
+  ASSIGN_OR_RETURN(const int64_t count, parse_decimal(text));
+  if (count > 0) return count;
+  return make_error(ErrorCode::kInvalidArgument, "expected at least 1 chunk");
+}
+
+// Each use takes one value, so that a positional argument can follow it.
+CLI::Option* add_pattern_option(CLI::App& command, const std::string& name,
+                                std::vector<std::string>& patterns,
+                                const std::string& description) {
+  return command.add_option(name, patterns, description + ", as in rsync; may be repeated")
+      ->allow_extra_args(false)
+      ->type_name("PATTERN");
 }
 
 // The values of all options, and the definition of each command.
@@ -85,6 +113,9 @@ class CommandLine : public std::enable_shared_from_this<CommandLine> {
     CLI::App& key = add_group("key", "Manage the secret", "export");
     add_action(key, "export", "Print the recovery key, which grants access to everything",
                "> recovery-key.txt", [this] { return export_key(options_); });
+    add_retry_option(add_action(key, "rotate",
+                                "Replace the secret, as after the theft of a computer", "",
+                                [this] { return run(Access::kAccount, run_rotate_key); }));
 
     CLI::App& wallet = add_group("wallet", "Show the account", "balance");
     add_retry_option(add_action(wallet, "balance", "Show the account id and its balance", "",
@@ -94,13 +125,17 @@ class CommandLine : public std::enable_shared_from_this<CommandLine> {
   }
 
   void add_put_command() {
-    CLI::App& put = add_action(root_, "put", "Save a file, a directory tree or standard input",
-                               "/media/CARD_A --verify --retry-for 12h",
+    CLI::App& put = add_action(root_, "put", "Save files, directory trees or standard input",
+                               "/media/CARD_A /media/CARD_B --into Film/Day02 --verify",
                                [this] { return run(Access::kAccount, run_put, put_); });
-    put.add_option("PATH", put_.path, "What to save; - is standard input")->required();
+    put.add_option("PATH", put_.paths, "What to save; - is standard input")->required();
     add_parsed_option(put, "--name", put_.name, parse_name,
                       "The name in the catalog, and the file name of standard input")
         ->type_name("NAME");
+    add_parsed_option(put, "--into", put_.project_path, parse_nonempty_text,
+                      "Add the sources to this directory of the project NAME, creating either one")
+        ->type_name("NAME/PATH");
+    add_pattern_option(put, "--exclude", put_.excluded, "Skip the matching files and directories");
     add_parsed_option(put, "--max-price", options_.max_price, parse_amount,
                       "The highest price to pay for one chunk")
         ->type_name("AMOUNT");
@@ -116,38 +151,92 @@ class CommandLine : public std::enable_shared_from_this<CommandLine> {
   }
 
   void add_read_commands() {
-    CLI::App& get = add_link_action(
-        "get", "Fetch a file or tree, or a part of one", "LINK/CLIPS/A001.mov A001.mov",
-        [this] { return run(Access::kReader, run_get, link_, output_path_); });
-    get.add_option("OUTPUT_PATH", output_path_, "The file or directory to create")->required();
+    CLI::App& get = add_link_action("get", "Fetch a file or tree, or a part of one",
+                                    "LINK/CLIPS/A001.mov A001.mov",
+                                    [this] { return run_on_link(run_get, get_); });
+    get.add_option("OUTPUT_PATH", get_.output_path, "The file or directory to create")->required();
+    get.add_flag("--update", get_.is_update,
+                 "Add the missing files to an existing directory; overwrite nothing");
+    add_pattern_option(get, "--include", get_.included,
+                       "Fetch only the matching files and directories");
+    get.add_flag("--mhl", get_.writes_mhl,
+                 "Then reread the copy, and add a generation to its ASC MHL history");
 
-    CLI::App& cat = add_link_action(
-        "cat", "Write a file, or a range of it, to stdout", "LINK/A001.mov --offset 1G --length 4M",
-        [this] { return run(Access::kReader, run_cat, link_, offset_, length_); });
+    CLI::App& cat = add_link_action("cat", "Write a file, or a range of it, to stdout",
+                                    "LINK/A001.mov --offset 1G --length 4M",
+                                    [this] { return run_on_link(run_cat, offset_, length_); });
     add_size_option(cat, "--offset", offset_, "The first byte");
     add_size_option(cat, "--length", length_, "The most bytes to write");
 
     add_link_action("share", "Print a link to one file or subdirectory that reveals nothing else",
-                    "LINK/CLIPS/A001.mov",
-                    [this] { return run(Access::kReader, run_share, link_); });
+                    "LINK/CLIPS/A001.mov", [this] { return run_on_link(run_share); });
+  }
+
+  void add_catalog_commands() {
+    CLI::App& find =
+        add_action(root_, "find", "Search all uploads for files by name", "'A001*.mov'",
+                   [this] { return run(Access::kAccount, run_find, pattern_); });
+    find.add_option("PATTERN", pattern_, "A glob with *, ? or [a-z]; letter case is ignored")
+        ->required();
+    add_retry_option(find);
+
+    CLI::App& rename =
+        add_action(root_, "rename", "Change the name of an upload in the catalog", "Untitled A001",
+                   [this] { return run(Access::kAccount, run_rename, link_, new_name_); });
+    CLI::App& forget =
+        add_action(root_, "forget",
+                   "Remove an upload from the catalog only; its footage stays, and its link works",
+                   "CameraTest", [this] { return run(Access::kAccount, run_forget, link_); });
+    for (CLI::App* command : {&rename, &forget}) {
+      command->add_option("UPLOAD", link_, "A name in the catalog, or a link")->required();
+      add_retry_option(*command);
+    }
+    add_parsed_option(rename, "NEW_NAME", new_name_, parse_name, "A name that no other upload has")
+        ->required();
   }
 
   void add_inspection_commands() {
-    CLI::App& list = add_action(root_, "ls", "List the tree of a link, or this account's uploads",
-                                "LINK", [this] {
-                                  if (!listed_link_) return run(Access::kAccount, run_list_uploads);
-                                  return run(Access::kReader, run_list_tree, *listed_link_);
-                                });
-    list.add_option("LINK", listed_link_, "A link, optionally followed by /PATH");
+    CLI::App& list = add_action(
+        root_, "ls", "List the tree of a link, or this account's uploads", "LINK", [this] {
+          if (!listed_link_) return run(Access::kAccount, run_list_uploads, lists_forgotten_);
+          return run(choose_access(options_, *listed_link_), run_list_tree, *listed_link_);
+        });
+    list.add_option("LINK", listed_link_, kLinkDescription);
+    list.add_flag("--forgotten", lists_forgotten_, "List the uploads that `forget` has removed")
+        ->excludes("LINK");
     add_retry_option(list);
 
-    CLI::App& verify = add_link_action("verify", "Challenge the holders of every chunk",
-                                       "LINK --source /media/CARD_A", [this] {
-                                         return run(source_ ? Access::kAccount : Access::kReader,
-                                                    run_verify, VerifyOptions{link_, source_});
-                                       });
-    verify.add_option("--source", source_, "Also reread PATH, and fail unless it is safe to erase")
-        ->type_name("PATH");
+    CLI::App& verify = add_action(
+        root_, "verify", "Challenge the holders of every chunk", "LINK --source /media/CARD_A",
+        [this] {
+          // With a home, `ls` shows the result.
+          const bool uses_home =
+              verify_.source || verify_.checks_all ||
+              choose_access(options_,
+                            options_.network_file.empty() ? "" : verify_.link.value_or("")) ==
+                  Access::kAccount;
+          return run(uses_home ? Access::kAccount : Access::kReader, run_verify, verify_);
+        });
+    verify.add_option("LINK", verify_.link, kLinkDescription);
+    CLI::Option* source = add_parsed_option(verify, "--source", verify_.source, parse_nonempty_text,
+                                            "Also reread PATH, and fail unless it is safe to erase")
+                              ->type_name("PATH");
+    add_pattern_option(verify, "--exclude", verify_.excluded,
+                       "Skip the matching paths of the source")
+        ->needs(source);
+    verify
+        .add_flag("--all", verify_.checks_all,
+                  "Verify every upload of the catalog, in place of LINK")
+        ->excludes(source);
+    add_parsed_option(verify, "--sample", verify_.sample_size, parse_sample_size,
+                      "Download and check only N random chunks of each upload")
+        ->type_name("N")
+        ->excludes(source);
+    add_parsed_option(verify, "--report", verify_.report_path, parse_nonempty_text,
+                      "Write a dated CSV list of files, hashes and copies, without links")
+        ->type_name("FILE")
+        ->excludes(source);
+    add_transfer_options(verify);
 
     add_link_action("receipts", "List the price, signed quotes and signed receipts of every chunk",
                     "LINK --json", [this] { return run(Access::kAccount, run_receipts, link_); });
@@ -195,6 +284,11 @@ class CommandLine : public std::enable_shared_from_this<CommandLine> {
                        [&](Session& session) { return function(session, arguments...); });
   }
 
+  template <typename Function, typename... Arguments>
+  Result<CommandOutput> run_on_link(Function function, const Arguments&... arguments) const {
+    return run(choose_access(options_, link_), function, link_, arguments...);
+  }
+
   CLI::App& add_group(const std::string& name, const std::string& description,
                       const std::string& example_command) {
     return program_.add_command(root_, name, description,
@@ -212,7 +306,7 @@ class CommandLine : public std::enable_shared_from_this<CommandLine> {
   CLI::App& add_link_action(const std::string& name, const std::string& description,
                             const std::string& example_arguments, Program::Action action) {
     CLI::App& command = add_action(root_, name, description, example_arguments, std::move(action));
-    command.add_option("LINK", link_, "A link, optionally followed by /PATH")->required();
+    command.add_option("LINK", link_, kLinkDescription)->required();
     add_transfer_options(command);
     return command;
   }
@@ -238,8 +332,11 @@ class CommandLine : public std::enable_shared_from_this<CommandLine> {
   GatewayOptions gateway_;
   std::string link_;
   std::optional<std::string> listed_link_;
-  std::string output_path_;
-  std::optional<std::string> source_;
+  bool lists_forgotten_ = false;
+  std::string pattern_;
+  std::string new_name_;
+  GetOptions get_;
+  VerifyOptions verify_;
   uint64_t offset_ = 0;
   std::optional<uint64_t> length_;
 };
@@ -252,6 +349,7 @@ void add_commands(Program& program) {
   command_line->add_setup_commands();
   command_line->add_put_command();
   command_line->add_read_commands();
+  command_line->add_catalog_commands();
   command_line->add_inspection_commands();
   command_line->add_gateway_command();
 }

@@ -30,6 +30,10 @@ It uses the network file below. If you have a newer one, add --network network.j
 {})";
 constexpr size_t kMaxRecoveryKitSize = 2 * kMiB;
 
+Result<> write_secret(const fs::path& path, const Secret& secret, Overwrite overwrite) {
+  return write_file(path, secret.to_recovery_key() + "\n", overwrite);
+}
+
 }  // namespace
 
 Result<NetworkConfig> read_recovery_kit_network(const fs::path& path) {
@@ -84,8 +88,7 @@ Result<Secret> Home::ensure_secret(std::optional<Secret> recovered_secret) const
     if (!is_absent(get_recovery_kit_path())) {
       // The kit may be the last copy of this home's secret.
       ASSIGN_OR_RETURN(const Secret kit_secret, Secret::from_file(get_recovery_kit_path()));
-      RETURN_IF_ERROR(
-          write_file(get_secret_path(), kit_secret.to_recovery_key() + "\n", Overwrite::kNo));
+      RETURN_IF_ERROR(write_secret(get_secret_path(), kit_secret, Overwrite::kNo));
     } else if (!recovered_secret && !is_absent(get_state_path())) {
       return make_error(ErrorCode::kNotInitialized,
                         "home '{}' has lost its secret; pass --recovery-key FILE",
@@ -93,16 +96,40 @@ Result<Secret> Home::ensure_secret(std::optional<Secret> recovered_secret) const
     } else {
       const Secret secret =
           recovered_secret.value_or(Secret{SystemRandom().generate_id<CipherKey>()});
-      RETURN_IF_ERROR(
-          write_file(get_secret_path(), secret.to_recovery_key() + "\n", Overwrite::kNo));
+      RETURN_IF_ERROR(write_secret(get_secret_path(), secret, Overwrite::kNo));
     }
   }
   ASSIGN_OR_RETURN(const Secret secret, read_secret());
   if (recovered_secret.value_or(secret) == secret) return secret;
+  if (recovered_secret->key == secret.key && recovered_secret->rotated_key) {
+    RETURN_IF_ERROR(write_secret(get_secret_path("replaced", secret), secret, Overwrite::kYes));
+    RETURN_IF_ERROR(write_secret(get_secret_path(), *recovered_secret, Overwrite::kYes));
+    std::error_code ignored;
+    const fs::path next_path = get_secret_path("next", secret);
+    if (Secret::from_file(next_path) == *recovered_secret) fs::remove(next_path, ignored);
+    return *recovered_secret;
+  }
   return make_error(ErrorCode::kAlreadyExists,
                     "home '{}' has another secret, which is never overwritten; use another --home",
                     directory_.string());
 }
+
+fs::path Home::get_secret_path(std::string_view role, const Secret& secret) const {
+  return directory_ / fmt::format("secret-{}-{:.16}.key", role,
+                                  secret.derive_account_key_pair().public_key.to_hex());
+}
+
+Result<Secret> Home::prepare_next_secret() const {
+  ASSIGN_OR_RETURN(const Secret secret, read_secret());
+  const fs::path path = get_secret_path("next", secret);
+  if (is_absent(path)) {
+    RETURN_IF_ERROR(
+        write_secret(path, {secret.key, SystemRandom().generate_id<CipherKey>()}, Overwrite::kNo));
+  }
+  return Secret::from_file(path);
+}
+
+bool Home::has_secret() const { return !is_absent(get_secret_path()); }
 
 Result<> Home::check_initialized(const fs::path& path) const {
   if (!is_absent(path)) return {};

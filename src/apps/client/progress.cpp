@@ -89,7 +89,8 @@ std::optional<Duration> Progress::estimate_remaining_time(double rate) const {
 
 std::string Progress::format_text(double rate, const ProgressStatus& status) const {
   const auto format_count = [this](uint64_t count) {
-    return unit_ == ProgressUnit::kBytes ? format_size(count) : fmt::format("{} chunks", count);
+    return unit_ == ProgressUnit::kBytes ? format_size(count)
+                                         : larkspur::format_count(count, "chunk");
   };
   std::string text = phase_;
   if (total_ > 0 || completed_ > 0) text += " " + format_count(completed_);

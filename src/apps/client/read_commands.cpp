@@ -4,10 +4,9 @@
 
 #include <array>
 
-#include "apps/client/pasted_text.hpp"
+#include "apps/client/location.hpp"
 #include "apps/client/path_output.hpp"
 #include "archive/range_reader.hpp"
-#include "archive/restore.hpp"
 #include "core/units.hpp"
 
 namespace larkspur::client_app {
@@ -15,11 +14,6 @@ namespace {
 
 // In chunks. It keeps the link in use while the next chunk to be written is seconds late.
 constexpr size_t kMaxReadAhead = 224;
-
-Task<Result<Entry>> open_link(Session& session, const std::string& link) {
-  CO_ASSIGN_OR_RETURN(LinkPath location, parse_pasted_link(link));
-  co_return co_await session.get_reader().open_entry(std::move(location));
-}
 
 void add_tree_item(Report& report, const std::string& path, const Entry& entry) {
   constexpr std::array kTypeNames = {"file", "directory", "symlink"};
@@ -43,34 +37,9 @@ void add_tree_item(Report& report, const std::string& path, const Entry& entry) 
 
 }  // namespace
 
-Task<Result<>> run_get(Session& session, std::string link, std::filesystem::path output_path) {
-  CO_ASSIGN_OR_RETURN(Entry root, co_await open_link(session, link));
-  Progress& progress = session.get_progress();
-  progress.start_phase("fetching", root.get_totals().size);
-  CO_ASSIGN_OR_RETURN(const RestoreResult restored,
-                      co_await restore_tree(session.get_reader(), std::move(root), output_path,
-                                            {.on_progress = progress.get_callback()}));
-  const FailureList& failures = restored.failures;
-  for (const std::string& warning : restored.warnings) spdlog::warn("{}", escape_text(warning));
-  CommandOutput& output = session.get_report().get_output();
-  output.json = {{"bytes", progress.get_completed()},
-                 {"received_bytes", session.get_received_bytes()},
-                 {"elapsed_s", session.get_elapsed_seconds()}};
-  add_failures(output, "failure", failures);
-  if (failures.count > 0) {
-    const Error& first = failures.listed.front().error;
-    co_return make_error(first.code, "{} paths were not restored, the first because: {}",
-                         failures.count, first.message);
-  }
-  output.text = fmt::format("Fetched {} to '{}' in {}.", format_size(progress.get_completed()),
-                            escape_text(output_path.string()),
-                            format_duration(from_seconds(session.get_elapsed_seconds())));
-  co_return {};
-}
-
 Task<Result<>> run_cat(Session& session, std::string link, uint64_t offset,
                        std::optional<uint64_t> length) {
-  CO_ASSIGN_OR_RETURN(const Entry file, co_await open_link(session, link));
+  CO_ASSIGN_OR_RETURN(const Entry file, co_await open_location(session, link));
   if (file.metadata.type != EntryType::kFile) {
     co_return make_error(ErrorCode::kInvalidArgument,
                          "'{}' is not a regular file; see `larkspur ls`", file.metadata.name);
@@ -95,14 +64,14 @@ Task<Result<>> run_cat(Session& session, std::string link, uint64_t offset,
 }
 
 Task<Result<>> run_share(Session& session, std::string link) {
-  CO_ASSIGN_OR_RETURN(const Entry entry, co_await open_link(session, link));
+  CO_ASSIGN_OR_RETURN(const Entry entry, co_await open_location(session, link));
   const std::string shared_link = Link{entry.record}.to_text();
   session.get_report().get_output() = {{{"link", shared_link}}, shared_link};
   co_return {};
 }
 
 Task<Result<>> run_list_tree(Session& session, std::string link) {
-  CO_ASSIGN_OR_RETURN(const Entry root, co_await open_link(session, link));
+  CO_ASSIGN_OR_RETURN(const Entry root, co_await open_location(session, link));
   Report& report = session.get_report();
   session.get_progress().start_phase("listing");
   report.begin_list("entries");

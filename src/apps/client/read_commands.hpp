@@ -5,10 +5,9 @@
 
 #include "apps/client/session.hpp"
 
-// The commands that need only a link. Each `link` is "LINK" or "LINK/PATH".
+// The commands that need only a link. Each `link` is an argument of resolve_location.
 namespace larkspur::client_app {
 
-Task<Result<>> run_get(Session& session, std::string link, std::filesystem::path output_path);
 Task<Result<>> run_cat(Session& session, std::string link, uint64_t offset,
                        std::optional<uint64_t> length);
 Task<Result<>> run_share(Session& session, std::string link);

@@ -53,6 +53,7 @@ class Session final : public ChunkSource {
   uint64_t get_sent_bytes() const;
   uint64_t get_received_bytes() const;
 
+  bool has_account() const { return secret_.has_value(); }
   // With Access::kAccount only.
   const Secret& get_secret() const { return *secret_; }
   StateDatabase& get_state() { return *state_; }

@@ -1,5 +1,10 @@
 #include "apps/client/state_database.hpp"
 
+#include <spdlog/spdlog.h>
+
+#include "core/file.hpp"
+#include "core/random.hpp"
+
 namespace larkspur::client_app {
 namespace {
 
@@ -22,13 +27,58 @@ constexpr std::string_view kVersion1 = R"(
   CREATE INDEX saved_chunks_by_upload ON saved_chunks (upload_id);
 )";
 
+constexpr std::string_view kVersion2 = R"(
+  CREATE TABLE catalog_records (
+    address BLOB NOT NULL UNIQUE, value BLOB NOT NULL, is_at_ledger INTEGER NOT NULL);
+  CREATE TABLE catalog_cursor (
+    sequence INTEGER NOT NULL, digest BLOB, fetch_unix_time_s INTEGER NOT NULL);
+  INSERT INTO catalog_cursor VALUES (0, x'', 0);
+  CREATE TABLE verdicts (link TEXT PRIMARY KEY, verdict BLOB NOT NULL) WITHOUT ROWID;
+  CREATE TABLE file_lists (link TEXT NOT NULL UNIQUE, names BLOB, files BLOB);
+  CREATE TABLE file_hashes (fingerprint BLOB PRIMARY KEY, xxh64 TEXT NOT NULL) WITHOUT ROWID;
+)";
+
+Result<sqlite::Database> open_database(const std::filesystem::path& path) {
+  ASSIGN_OR_RETURN(auto database, sqlite::Database::open(path, {.busy_timeout = 60s}));
+  RETURN_IF_ERROR(database.apply_migrations({kVersion1, kVersion2}));
+  return database;
+}
+
+Result<> check_integrity(const std::filesystem::path& path) {
+  ASSIGN_OR_RETURN(sqlite::Database database, open_database(path));
+  ASSIGN_OR_RETURN(const auto is_intact,
+                   database.query_integer("SELECT quick_check = 'ok' FROM pragma_quick_check(1)"));
+  if (is_intact == 1) return {};
+  return make_error(ErrorCode::kCorruptData, "'{}' fails its integrity check", path.string());
+}
+
 }  // namespace
+
+Result<> StateDatabase::rename_if_corrupt(const std::filesystem::path& path) {
+  Result<> result = check_integrity(path);
+  if (result || result.error().code != ErrorCode::kCorruptData) return result;
+  const std::string name = path.filename().string();
+  const std::string new_name =
+      "corrupt-" + encode_hex(SystemRandom().generate_bytes(4)) + "-" + name;
+  for (const char* suffix : {"-shm", "-wal", ""}) {
+    if (is_absent(path.string() + suffix)) continue;
+    RETURN_IF_ERROR(
+        rename_sibling(name + suffix, path.parent_path() / (new_name + suffix), Overwrite::kNo));
+  }
+  spdlog::warn(
+      "'{}' is corrupt and was renamed to '{}'; the catalog returns from the ledger, and "
+      "a repeated `put` collects its receipts again",
+      path.string(), new_name);
+  return {};
+}
 
 Result<std::unique_ptr<StateDatabase>> StateDatabase::open(EventLoop& loop,
                                                            const std::filesystem::path& path) {
-  ASSIGN_OR_RETURN(auto database, sqlite::Database::open(path, {.busy_timeout = 60s}));
-  RETURN_IF_ERROR(database.apply_migrations({kVersion1}));
-  return std::make_unique<StateDatabase>(loop, std::move(database));
+  auto database = open_database(path);
+  if (database) return std::make_unique<StateDatabase>(loop, std::move(*database));
+  if (database.error().code == ErrorCode::kCorruptData)
+    database.error().message += "; `larkspur init` replaces it";
+  return std::unexpected(database.error());
 }
 
 StateDatabase::StateDatabase(EventLoop& loop, sqlite::Database database)

@@ -19,6 +19,8 @@ class StateDatabase {
 
   static Result<std::unique_ptr<StateDatabase>> open(EventLoop& loop,
                                                      const std::filesystem::path& path);
+  // Reads the whole file, and if it is corrupt makes room for a new one. Blocks.
+  static Result<> rename_if_corrupt(const std::filesystem::path& path);
   StateDatabase(EventLoop& loop, sqlite::Database database);
 
   // Adds `mutation` to the next transaction. The result is set once that is durable; the mutation

@@ -33,6 +33,12 @@ Result<> mark_successor(Database& database, const ChunkAddress& address, int64_t
       {address, upload_id});
 }
 
+Result<> add_paid_amount(Database& database, int64_t upload_id, Amount amount) {
+  return database.execute(
+      "UPDATE unfinished_uploads SET paid_amount = paid_amount + ? WHERE id = ?",
+      {amount.value, upload_id});
+}
+
 }  // namespace
 
 Task<Result<UploadLog>> UploadLog::begin_upload(StateDatabase& state, UnfinishedUpload upload) {
@@ -65,25 +71,36 @@ std::optional<Amount> UploadLog::find_saved_chunk(const ChunkAddress& address) c
 }
 
 void UploadLog::record_payment(const ChunkAddress& address, Amount price, bool is_charged) const {
-  state_->submit_mutation(
-      [id = upload_id_, address, price, is_charged](Database& database) -> Result<> {
-        RETURN_IF_ERROR(mark_successor(database, address, id));
-        RETURN_IF_ERROR(database.execute("INSERT OR REPLACE INTO prepaid_chunks VALUES (?, ?, ?)",
-                                         {address, id, price.value}));
-        if (!is_charged) return {};
-        return database.execute(
-            "UPDATE unfinished_uploads SET paid_amount = paid_amount + ? WHERE id = ?",
-            {price.value, id});
-      });
+  auto insert = [id = upload_id_, unattributed = unattributed_addresses_, address, price,
+                 is_charged](Database& database) -> Result<> {
+    RETURN_IF_ERROR(mark_successor(database, address, id));
+    if (is_charged) {
+      RETURN_IF_ERROR(add_paid_amount(database, id, price));
+    } else {
+      ASSIGN_OR_RETURN(
+          const auto is_known,
+          database.query_integer("SELECT 1 FROM prepaid_chunks WHERE address = ?1"
+                                 " UNION ALL SELECT 1 FROM saved_chunks WHERE address = ?1",
+                                 {address}));
+      if (!is_known) unattributed->insert(address);
+    }
+    return database.execute("INSERT OR REPLACE INTO prepaid_chunks VALUES (?, ?, ?)",
+                            {address, id, price.value});
+  };
+  state_->submit_mutation(std::move(insert));
 }
 
 Task<Result<>> UploadLog::record_saved_chunk(const ChunkAddress& address, size_t size,
                                              SavedChunk chunk) const {
-  auto insert = [id = upload_id_, address, size,
+  auto insert = [id = upload_id_, unattributed = unattributed_addresses_, address, size,
                  chunk = std::move(chunk)](Database& database) -> Result<> {
     ASSIGN_OR_RETURN(const std::string quotes, encode_statements(chunk.quotes));
     ASSIGN_OR_RETURN(const std::string receipts, encode_statements(chunk.receipts));
     RETURN_IF_ERROR(mark_successor(database, address, id));
+    // A chunk that was paid but unsaved was charged to a run that ended before the ledger's answer.
+    if (unattributed->erase(address) > 0 && chunk.is_sent && !chunk.is_charged) {
+      RETURN_IF_ERROR(add_paid_amount(database, id, chunk.price));
+    }
     // Only the run that paid has the quotes, so a later run must not erase them.
     RETURN_IF_ERROR(database.execute(
         "INSERT INTO saved_chunks VALUES (?, ?, ?, ?, ?, ?, ?) ON CONFLICT DO UPDATE SET"
@@ -94,6 +111,16 @@ Task<Result<>> UploadLog::record_saved_chunk(const ChunkAddress& address, size_t
     return database.execute("DELETE FROM prepaid_chunks WHERE address = ?", {address});
   };
   return state_->submit_mutation(std::move(insert)).wait_for_result();
+}
+
+Task<Result<Amount>> UploadLog::read_paid_amount() const {
+  return state_->run_query([id = upload_id_](Database& database) -> Result<Amount> {
+    ASSIGN_OR_RETURN(
+        const auto sum,
+        database.query_integer(
+            "SELECT sum(paid_amount) FROM unfinished_uploads WHERE ? IN (id, successor_id)", {id}));
+    return Amount{sum.value_or(0)};
+  });
 }
 
 Task<Result<>> UploadLog::finish_upload() const {

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -35,6 +36,8 @@ class UploadLog {
   void record_payment(const ChunkAddress& address, Amount price, bool is_charged) const;
   Task<Result<>> record_saved_chunk(const ChunkAddress& address, size_t size,
                                     SavedChunk chunk) const;
+  // Returns what this upload has paid in all its runs, with the uploads that it took over.
+  Task<Result<Amount>> read_paid_amount() const;
   // Also removes the unfinished uploads from which this one took over chunks, such as an attempt
   // from another path or before a file changed.
   Task<Result<>> finish_upload() const;
@@ -45,6 +48,9 @@ class UploadLog {
   StateDatabase* state_;
   int64_t upload_id_ = 0;
   std::map<ChunkAddress, Amount> earlier_chunks_;
+  // The paid chunks for which the home has no charge. Only mutations use the set.
+  std::shared_ptr<std::set<ChunkAddress>> unattributed_addresses_ =
+      std::make_shared<std::set<ChunkAddress>>();
 };
 
 Task<Result<std::vector<UnfinishedUpload>>> list_unfinished_uploads(StateDatabase& state);

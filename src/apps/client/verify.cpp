@@ -1,127 +1,145 @@
 #include "apps/client/verify.hpp"
 
-#include "apps/client/catalog.hpp"
-#include "apps/client/chunk_prober.hpp"
-#include "apps/client/pasted_text.hpp"
+#include "apps/client/erase_verdict.hpp"
+#include "apps/client/location.hpp"
 #include "apps/client/path_output.hpp"
-#include "archive/chunk_list.hpp"
-#include "archive/compare.hpp"
+#include "apps/client/verdict_log.hpp"
+#include "apps/client/verification_report.hpp"
 #include "core/units.hpp"
 
 namespace larkspur::client_app {
 namespace {
 
-// The members that were not needed for a chunk's receipts may still be receiving it.
-constexpr Duration kNewUploadSettleDuration = 60s;
+constexpr size_t kMaxConcurrentUploadCount = 16;
 
-// Probes the chunks that `prober` has not seen yet, and reports the totals.
-Task<Result<ProbeSummary>> probe_tree(Session& session, ChunkProber& prober, LinkPath location) {
-  CO_ASSIGN_OR_RETURN(const ChunkList chunks,
-                      co_await list_chunks(session.get_loop(), session, std::move(location)));
-  session.get_progress().start_phase("probing", chunks.addresses.size(), ProgressUnit::kChunks);
-  session.get_progress().add_completed(prober.get_summary().chunk_count);
-  prober.enable_progress();
-  for (const ChunkAddress& address : chunks.addresses) co_await prober.start_probe(address, {});
-  CO_ASSIGN_OR_RETURN(const ProbeSummary summary, co_await prober.wait_for_summary());
-
-  CommandOutput& output = session.get_report().get_output();
-  output.json.update({{"chunk_count", summary.chunk_count},
-                      {"under_replicated_count", summary.under_replicated_count},
-                      {"missing_count", summary.missing_count},
-                      {"repair_backlog_bytes", summary.repair_backlog_bytes},
-                      {"repair_estimate_s", to_seconds(summary.repair_duration)}});
-  output.text +=
-      fmt::format("Checked {} chunks: {} under-replicated, {} missing.\n", summary.chunk_count,
-                  summary.under_replicated_count, summary.missing_count);
-  if (summary.under_replicated_count > 0 && summary.repair_duration > 0s) {
-    output.text += fmt::format("The busiest holder has {} left to repair, in about {}.\n",
-                               format_size(summary.repair_backlog_bytes),
-                               format_duration(summary.repair_duration));
-  }
-  if (const auto& error = chunks.manifest_error) {
-    co_return make_error(error->code,
-                         "a part of the manifest is missing, so the chunks below it "
-                         "were not checked: {}",
-                         error->message);
-  }
-  if (summary.missing_count == 0) co_return summary;
-  co_return make_error(ErrorCode::kUnavailable, "no node proved possession of {} of {} chunks",
-                       summary.missing_count, summary.chunk_count);
-}
-
-Task<Result<>> compare_source(Session& session, ChunkProber& prober, LinkPath location,
-                              const SourceSnapshot& source) {
-  CO_ASSIGN_OR_RETURN(Entry root, co_await session.get_reader().open_entry(std::move(location)));
-  session.get_progress().start_phase("comparing", source.get_size());
-  // The source reproduces most chunks, so their probes need no download.
-  const auto probe = std::bind_front(&ChunkProber::start_probe, &prober);
-  CO_ASSIGN_OR_RETURN(const FailureList differences,
-                      co_await compare_tree(session.get_reader(), std::move(root), source,
-                                            session.get_progress().get_callback(), probe));
-  add_failures(session.get_report().get_output(), "difference", differences);
-  if (differences.count == 0) co_return {};
-  const PathFailure& first = differences.listed.front();
-  co_return make_error(
-      ErrorCode::kSourceChanged, "{} paths differ from the upload; '{}' {}", differences.count,
-      (first.path.empty() ? source.get_root() : source.get_root() / first.path).string(),
-      first.error.message);
-}
-
-Task<Result<>> check_safe_to_erase(Session& session, ChunkProber& prober, const LinkPath& location,
-                                   const SourceSnapshot& source) {
-  const Result<> comparison = co_await compare_source(session, prober, location, source);
-  const Result<ProbeSummary> summary = co_await probe_tree(session, prober, location);
-  CO_RETURN_IF_ERROR(comparison);
-  if (!summary) co_return std::unexpected(summary.error());
-  if (summary->under_replicated_count > 0) {
-    co_return make_error(ErrorCode::kUnderReplicated,
-                         "{} chunks are not on all {} members of their group; verify again later",
-                         summary->under_replicated_count,
-                         session.get_network().parameters.group_size);
-  }
-  CO_ASSIGN_OR_RETURN(const bool is_cataloged, co_await is_in_catalog(session, location.link));
-  if (!is_cataloged) {
-    co_return make_error(ErrorCode::kNotFound,
-                         "the link is not in this account's catalog, so the recovery key would not "
-                         "restore it; `larkspur put` of the source adds it");
-  }
-  // The probes can take long enough for a camera or another program to write to the source.
-  co_return co_await source.check_unchanged(session.get_loop());
-}
-
-Task<Result<>> report_safe_to_erase(Session& session, ChunkProber& prober, LinkPath location,
-                                    const SourceSnapshot& source) {
+Task<Result<>> verify_source(Session& session, const VerifyOptions& options) {
   CommandOutput& output = session.get_report().get_output();
   output.json["safe_to_erase"] = false;
-  const Result<> result = co_await check_safe_to_erase(session, prober, location, source);
+  CO_ASSIGN_OR_RETURN(Catalog catalog, co_await Catalog::open_for_writing(session));
+  CO_ASSIGN_OR_RETURN(const LinkPath location,
+                      resolve_location(catalog.get_index(), *options.link));
+  session.get_report().begin_list("chunks");
+  CO_ASSIGN_OR_RETURN(const SourceSnapshot source,
+                      co_await SourceSnapshot::scan_tree(session.get_loop(), *options.source,
+                                                         PathPatterns(options.excluded)));
+  report_source(source, output);
+  ChunkProber prober(session, true, session.get_options().retry_duration.value_or(0s));
+  const Result<> result =
+      co_await check_safe_to_erase(session, catalog, prober, location, source, output);
   output.json["safe_to_erase"] = result.has_value();
-  output.text += fmt::format("{}: '{}'\n", result ? "SAFE TO ERASE" : "NOT SAFE TO ERASE",
-                             escape_text(source.get_root().string()));
+  output.text += format_verdict_line(result.has_value(), source);
   co_return result;
 }
+
+Task<Result<>> verify_link(Session& session, const VerifyOptions& options,
+                           VerificationReport& report) {
+  CO_ASSIGN_OR_RETURN(const LinkPath location, co_await resolve_location(session, *options.link));
+  session.get_report().begin_list("chunks");
+  ChunkProber prober(session, true, 0s);
+  CO_ASSIGN_OR_RETURN(const TreeProbe probe,
+                      co_await probe_tree(session, prober, location, {options.sample_size}));
+  CommandOutput& output = session.get_report().get_output();
+  report_probe(probe, output);
+  Json& files = output.json["files"] = Json::array();
+  for (const ProbedFile& file : probe.files) files.push_back(format_file(file));
+  if (session.has_account())
+    record_verdict(session, location.link.to_text(), location.path, probe.chunks.get_result());
+  if (options.report_path) {
+    // The argument may be the link, which the report must not reveal.
+    const auto root = co_await session.get_reader().open_entry(location);
+    CO_RETURN_IF_ERROR(co_await report.add_upload(root ? root->metadata.name : "", probe));
+    CO_RETURN_IF_ERROR(report.write_file());
+  }
+  co_return probe.check_complete();
+}
+
+// Verifies the uploads of the catalog concurrently.
+class CatalogVerification {
+ public:
+  CatalogVerification(Session& session, const VerifyOptions& options, VerificationReport& report)
+      : session_(session), options_(options), report_(report) {}
+
+  Task<Result<>> verify_uploads() {
+    CO_ASSIGN_OR_RETURN(const Catalog catalog, co_await Catalog::open_for_reading(session_));
+    const std::vector<wire::CatalogEntry> uploads = catalog.get_index().list_uploads();
+    const std::vector<std::string> names = list_unique_names(uploads);
+    uint64_t probe_count = 0;
+    for (const wire::CatalogEntry& upload : uploads) {
+      probe_count +=
+          std::min(upload.chunk_count(), options_.sample_size.value_or(upload.chunk_count()));
+    }
+    session_.get_progress().start_phase("probing", probe_count, ProgressUnit::kChunks);
+    session_.get_report().begin_list("uploads");
+
+    TaskScope tasks(session_.get_loop());
+    for (size_t index = 0; index < uploads.size() && outcome_; ++index) {
+      tasks.spawn(keep_first_error(verify_upload(uploads[index].link(), names[index])));
+      co_await tasks.wait_until_fewer_than(kMaxConcurrentUploadCount);
+    }
+    co_await tasks.wait_for_all();
+    CO_RETURN_IF_ERROR(outcome_);
+    CO_RETURN_IF_ERROR(report_.write_file());
+
+    CommandOutput& output = session_.get_report().get_output();
+    output = {format_counts(totals_), describe_counts(totals_)};
+    output.json.update({{"is_synchronized", catalog.is_synchronized()},
+                        {"received_bytes", session_.get_received_bytes()}});
+    if (damaged_count_ == 0) co_return {};
+    co_return make_error(ErrorCode::kUnavailable, "chunks are missing from {} of {}",
+                         damaged_count_, format_count(uploads.size(), "upload"));
+  }
+
+ private:
+  Task<> keep_first_error(Task<Result<>> task) {
+    const Result<> result = co_await task;
+    if (outcome_) outcome_ = result;
+  }
+
+  // Fails only if the upload could not be checked.
+  Task<Result<>> verify_upload(const std::string& link, const std::string& name) {
+    CO_ASSIGN_OR_RETURN(const LinkPath location, LinkPath::from_text(link));
+    ChunkProber prober(session_, false, 0s);
+    prober.enable_progress();
+    CO_ASSIGN_OR_RETURN(const TreeProbe probe, co_await probe_tree(session_, prober, location,
+                                                                   {options_.sample_size, false}));
+    const ChunkCounts& chunks = probe.chunks;
+    record_verdict(session_, link, "", chunks.get_result());
+    totals_ += chunks;
+    if (!probe.check_complete()) ++damaged_count_;
+
+    Json item;
+    set_name_member(item, "name", name);
+    item.update(format_counts(chunks));
+    Json& files = item["files"] = Json::array();
+    for (const ProbedFile& file : probe.files) files.push_back(format_file(file));
+    session_.get_report().add_item(
+        item, describe_damaged_files(probe, name + "/") +
+                  fmt::format("{:16}  {} ({})", chunks.get_result(), escape_text(name),
+                              format_count(files.size(), "file")));
+    co_return co_await report_.add_upload(name, probe);
+  }
+
+  Session& session_;
+  const VerifyOptions& options_;
+  VerificationReport& report_;
+  Result<> outcome_;
+  ChunkCounts totals_;
+  uint64_t damaged_count_ = 0;
+};
 
 }  // namespace
 
 Task<Result<>> run_verify(Session& session, VerifyOptions options) {
-  if (options.source) session.get_report().get_output().json["safe_to_erase"] = false;
-  CO_ASSIGN_OR_RETURN(const LinkPath location, parse_pasted_link(options.link));
-  const Duration settle_duration =
-      options.source ? session.get_options().retry_duration.value_or(0s) : 0s;
-  ChunkProber prober(session, true, settle_duration);
-  session.get_report().begin_list("chunks");
-  if (!options.source) {
-    CO_RETURN_IF_ERROR(co_await probe_tree(session, prober, location));
-    co_return {};
+  if (options.link.has_value() == options.checks_all) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "verify requires either LINK or --all; see --help");
   }
-  CO_ASSIGN_OR_RETURN(const SourceSnapshot source,
-                      co_await SourceSnapshot::scan_tree(session.get_loop(), *options.source));
-  co_return co_await report_safe_to_erase(session, prober, location, source);
-}
-
-Task<Result<>> verify_new_upload(Session& session, Link link, const SourceSnapshot& source) {
-  const Duration retry_duration = session.get_options().retry_duration.value_or(0s);
-  ChunkProber prober(session, false, std::max(kNewUploadSettleDuration, retry_duration));
-  co_return co_await report_safe_to_erase(session, prober, {.link = link}, source);
+  if (options.source) co_return co_await verify_source(session, options);
+  VerificationReport report(session, options.report_path);
+  CO_RETURN_IF_ERROR(report.check_path());
+  if (options.link) co_return co_await verify_link(session, options, report);
+  CatalogVerification verification(session, options, report);
+  co_return co_await verification.verify_uploads();
 }
 
 }  // namespace larkspur::client_app

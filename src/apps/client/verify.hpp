@@ -3,20 +3,19 @@
 #include <string>
 
 #include "apps/client/session.hpp"
-#include "archive/source.hpp"
 
 namespace larkspur::client_app {
 
 struct VerifyOptions {
-  std::string link;
-  std::optional<std::filesystem::path> source;
+  std::optional<std::string> link;  // Absent with `checks_all`.
+  bool checks_all = false;
+  std::optional<std::string> source;
+  std::vector<std::string> excluded;
+  std::optional<uint64_t> sample_size;  // In chunks of each upload.
+  std::optional<std::string> report_path;
 };
 
 // Fails if a chunk is missing. With a source, fails unless the source is safe to erase.
 Task<Result<>> run_verify(Session& session, VerifyOptions options);
-
-// As run_verify with a source, but lists no chunks and waits for the copies that nodes complete in
-// the background.
-Task<Result<>> verify_new_upload(Session& session, Link link, const SourceSnapshot& source);
 
 }  // namespace larkspur::client_app

@@ -29,33 +29,6 @@ Result<> validate_entry(const wire::PutEntryRequest& request) {
                     request.value().size());
 }
 
-// Counts an entry of `value_size` bytes against the quota of the account.
-Result<> charge_entry(Connection& connection, std::string_view name, size_t value_size,
-                      Amount price_floor) {
-  ASSIGN_OR_RETURN(const Account account, get_account(connection, name));
-  if (account.is_frozen) return check_spendable(account, {});
-  // Money that left by a reversal, transfer or payout has bought no chunk and earns no quota.
-  constexpr std::string_view kNetCreditQuery = R"(
-    SELECT CAST(SUM(amount) AS BIGINT) FROM (
-      SELECT amount FROM journal WHERE credit_account = $1 UNION ALL
-      SELECT -amount FROM journal WHERE debit_account = $1 AND kind <> 'payment') AS postings)";
-  ASSIGN_OR_RETURN(const int64_t credited_amount,
-                   connection.query_integer(kNetCreditQuery, {name}));
-  if (credited_amount <= 0) {
-    return make_error(ErrorCode::kInsufficientFunds, "account {} has not had a deposit yet", name);
-  }
-  ASSIGN_OR_RETURN(const int64_t entry_bytes,
-                   connection.query_integer("UPDATE accounts SET entry_bytes = entry_bytes + $1 "
-                                            "WHERE account = $2 RETURNING entry_bytes",
-                                            {kEntryOverhead + value_size, name}));
-  const int64_t excess_bytes = entry_bytes - kBaseEntryQuota;
-  if (excess_bytes / kEntryQuotaPerChunk <= credited_amount / price_floor.value) return {};
-  return make_error(ErrorCode::kInsufficientFunds,
-                    "{} bytes of catalog and variant entries exceed the quota of account {}; a "
-                    "deposit raises it",
-                    entry_bytes, name);
-}
-
 constexpr std::string_view kSelectSummaries =
     "SELECT account, balance, unpaid_earnings, is_frozen, label FROM accounts";
 
@@ -161,6 +134,32 @@ Result<wire::ListAccountsResponse> list_accounts(Connection& connection,
   wire::ListAccountsResponse response;
   for (const sql::Row& row : rows) *response.add_items() = decode_summary(row);
   return response;
+}
+
+Result<> charge_entry(Connection& connection, std::string_view name, size_t value_size,
+                      Amount price_floor) {
+  ASSIGN_OR_RETURN(const Account account, get_account(connection, name));
+  if (account.is_frozen) return check_spendable(account, {});
+  // Money that left by a reversal, transfer or payout has bought no chunk and earns no quota.
+  constexpr std::string_view kNetCreditQuery = R"(
+    SELECT CAST(SUM(amount) AS BIGINT) FROM (
+      SELECT amount FROM journal WHERE credit_account = $1 UNION ALL
+      SELECT -amount FROM journal WHERE debit_account = $1 AND kind <> 'payment') AS postings)";
+  ASSIGN_OR_RETURN(const int64_t credited_amount,
+                   connection.query_integer(kNetCreditQuery, {name}));
+  if (credited_amount <= 0) {
+    return make_error(ErrorCode::kInsufficientFunds, "account {} has not had a deposit yet", name);
+  }
+  ASSIGN_OR_RETURN(const int64_t entry_bytes,
+                   connection.query_integer("UPDATE accounts SET entry_bytes = entry_bytes + $1 "
+                                            "WHERE account = $2 RETURNING entry_bytes",
+                                            {kEntryOverhead + value_size, name}));
+  const int64_t excess_bytes = entry_bytes - kBaseEntryQuota;
+  if (excess_bytes / kEntryQuotaPerChunk <= credited_amount / price_floor.value) return {};
+  return make_error(ErrorCode::kInsufficientFunds,
+                    "{} bytes of catalog and variant entries exceed the quota of account {}; a "
+                    "deposit raises it",
+                    entry_bytes, name);
 }
 
 Result<wire::PutEntryResponse> put_entry(Connection& connection, std::string_view name,

@@ -44,6 +44,9 @@ Result<wire::ListAccountsResponse> list_accounts(Connection& connection,
 
 // Only an account that has ever been credited stores entries, since anyone can open an account.
 // Its quota grows with its credits; past it the error is kInsufficientFunds.
+Result<> charge_entry(Connection& connection, std::string_view name, size_t value_size,
+                      Amount price_floor);
+// Counts a new entry with charge_entry.
 Result<wire::PutEntryResponse> put_entry(Connection& connection, std::string_view name,
                                          const wire::PutEntryRequest& request, Amount price_floor);
 Result<wire::ListEntriesResponse> list_entries(Connection& connection, std::string_view name,

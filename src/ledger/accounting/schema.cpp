@@ -3,6 +3,7 @@
 #include <array>
 
 #include "ledger/accounting/accounts.hpp"
+#include "ledger/accounting/catalog.hpp"
 #include "ledger/accounting/references.hpp"
 
 namespace larkspur::accounting {
@@ -127,6 +128,18 @@ constexpr std::array kVersion2Tables = {
       is_failed BIGINT NOT NULL DEFAULT 0,
       is_overdue BIGINT NOT NULL DEFAULT 0,
       PRIMARY KEY (node_id, address))"},
+    Table{"catalog_records", R"(
+      account TEXT NOT NULL,
+      sequence BIGINT NOT NULL,
+      address BYTEA NOT NULL CHECK (length(address) = 32),
+      value BYTEA NOT NULL,
+      digest BYTEA NOT NULL,
+      PRIMARY KEY (account, sequence),
+      UNIQUE (account, address))"},
+    Table{"account_keys", R"(
+      public_key BYTEA PRIMARY KEY CHECK (length(public_key) = 32),
+      account TEXT NOT NULL,
+      generation BIGINT NOT NULL)"},
     Table{"network_files", R"(
       sequence BIGINT PRIMARY KEY,
       content TEXT NOT NULL)"},
@@ -147,15 +160,21 @@ constexpr std::array kVersion2Statements = {
     "DROP INDEX journal_deposits",
     "DROP INDEX journal_reversals",
     "CREATE INDEX journal_withdrawals ON journal (debit_account, amount) WHERE kind <> 'payment'",
+    "CREATE INDEX account_keys_generations ON account_keys (account, generation)",
     "CREATE INDEX nodes_payout_accounts ON nodes (payout_account)",
     "CREATE INDEX sanctions_nodes ON sanctions (node_id, sequence)",
     "CREATE INDEX open_challenges_due ON open_challenges (due_unix_time_s)",
 };
 
+Result<> convert_version_1_rows(Connection& connection) {
+  RETURN_IF_ERROR(index_deposit_references(connection));
+  return migrate_catalog_entries(connection);
+}
+
 // The element at index i leads to version i + 1.
 constexpr std::array kMigrations = {
     Migration{kVersion1Tables, kVersion1Statements},
-    Migration{kVersion2Tables, kVersion2Statements, index_deposit_references},
+    Migration{kVersion2Tables, kVersion2Statements, convert_version_1_rows},
 };
 static_assert(std::ssize(kMigrations) == kFormatVersion);
 

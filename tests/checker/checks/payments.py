@@ -43,10 +43,11 @@ def check_payment_rows(run: Run, verdict: Verdict) -> None:
 
 
 def check_stored_chunks_are_paid(run: Run, verdict: Verdict) -> None:
-    """Each chunk that an honest node ever listed has a payment row, saved or not."""
+    """Each chunk that an honest node ever listed has a payment row, or is a catalog record."""
     if not run.books:
         return
     paid_addresses = {payment.address for payment in run.books.payments}
+    paid_addresses |= run.books.catalog_addresses
     for node in run.truth.nodes.values():
         for address in run.observations.nodes[node.name].chunks if node.is_honest else ():
             verdict.require(address in paid_addresses, f"{node.name} has the unpaid {address}")

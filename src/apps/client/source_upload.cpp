@@ -1,8 +1,7 @@
-#include "apps/client/put.hpp"
+#include "apps/client/source_upload.hpp"
 
-#include "apps/client/catalog.hpp"
+#include "apps/client/path_output.hpp"
 #include "apps/client/upload_sinks.hpp"
-#include "apps/client/verify.hpp"
 #include "archive/writer.hpp"
 #include "core/scope_exit.hpp"
 #include "core/units.hpp"
@@ -13,54 +12,24 @@ namespace {
 // An estimate comes from a sample of prices, so an upload is refused only if it is clearly over.
 constexpr int64_t kEstimateMarginPercent = 10;
 
-// A tree, or standard input.
-struct Source {
-  std::string path;  // Absolute, or "-".
-  std::string name;
-  std::optional<SourceSnapshot> snapshot;
-
-  uint64_t get_size() const { return snapshot ? snapshot->get_size() : 0; }
-};
-
-Task<Result<Source>> open_source(Session& session, const PutOptions& options) {
-  if (options.path == "-") {
-    if (options.should_verify) {
-      co_return make_error(ErrorCode::kInvalidArgument, "--verify cannot reread standard input");
-    }
-    co_return Source{.path = "-", .name = options.name.empty() ? "stdin" : options.name};
-  }
-  session.get_progress().start_phase("scanning");
-  CO_ASSIGN_OR_RETURN(auto snapshot,
-                      co_await SourceSnapshot::scan_tree(session.get_loop(), options.path));
-  std::error_code ignored;
-  const std::filesystem::path path = std::filesystem::canonical(options.path, ignored);
-  co_return Source{path, options.name.empty() ? path.filename().string() : options.name,
-                   std::move(snapshot)};
-}
-
 class Upload {
  public:
-  Upload(Session& session, Source source, VariantPolicy variants)
-      : session_(session),
-        output_(session.get_report().get_output()),
-        source_(std::move(source)),
-        variants_(std::move(variants)) {}
-
-  const Source& get_source() const { return source_; }
+  Upload(Session& session, const Source& source, VariantPolicy variants, CommandOutput& output)
+      : session_(session), output_(output), source_(source), variants_(std::move(variants)) {}
 
   Task<Result<>> report_estimate() {
     CountingSink sink(session_, variants_, std::numeric_limits<uint64_t>::max());
     CO_RETURN_IF_ERROR(co_await count_chunks(sink));
     const uint64_t size = session_.get_progress().get_completed();
     CO_ASSIGN_OR_RETURN(const CostEstimate cost, co_await estimate_cost(sink.get_unpaid_count()));
-    output_.json = {{"bytes", size},
-                    {"chunk_count", sink.get_chunk_count()},
-                    {"unpaid_chunk_count", sink.get_unpaid_count()},
-                    {"estimated_amount", cost.expected_amount.value},
-                    {"balance", cost.balance.value}};
-    output_.text =
-        fmt::format("{} in {} chunks, of which {} are unpaid. Estimated cost: {}. Balance: {}.",
-                    format_size(size), sink.get_chunk_count(), sink.get_unpaid_count(),
+    output_.json.update({{"bytes", size},
+                         {"chunk_count", sink.get_chunk_count()},
+                         {"unpaid_chunk_count", sink.get_unpaid_count()},
+                         {"estimated_amount", cost.expected_amount.value},
+                         {"balance", cost.balance.value}});
+    output_.text +=
+        fmt::format("{} in {}, {} unpaid. Estimated cost: {}. Balance: {}.\n", format_size(size),
+                    format_count(sink.get_chunk_count(), "chunk"), sink.get_unpaid_count(),
                     cost.expected_amount.value, cost.balance.value);
     co_return {};
   }
@@ -70,7 +39,9 @@ class Upload {
   Task<Result<>> check_funds(Amount balance) {
     if (!source_.snapshot) co_return {};
     const NetworkParameters& parameters = session_.get_network().parameters;
-    const Amount budget = std::min(balance, session_.get_options().max_total.value_or(balance));
+    const std::optional<Amount>& max_total = session_.get_options().max_total;
+    const Amount budget =
+        max_total ? std::min(balance, *max_total - initial_statistics_.paid_amount) : balance;
     const uint64_t max_count = estimate_max_chunk_count(*source_.snapshot);
     if (std::cmp_less_equal(max_count, budget.value / parameters.price_ceiling.value)) co_return {};
     const Result<CostEstimate> cost = co_await estimate_cost(max_count);
@@ -89,11 +60,12 @@ class Upload {
         is_limit ? ErrorCode::kSpendingLimit : ErrorCode::kInsufficientFunds,
         "{} is {}, but at least {} chunks of this upload of {} are unpaid, at about {} each; "
         "nothing was charged, and --dry-run shows the whole cost",
-        is_limit ? "--max-total" : "the balance of account " + session_.get_account().to_text(),
+        is_limit ? "the rest of --max-total"
+                 : "the balance of account " + session_.get_account().to_text(),
         budget.value, sink.get_unpaid_count(), format_size(source_.get_size()), mean_price);
   }
 
-  Task<Result<Link>> save_source() {
+  Task<Result<LinkPath>> save_source(UploadDestination& destination) {
     const int64_t start_time = to_unix_seconds(session_.get_loop().get_unix_time());
     CO_ASSIGN_OR_RETURN(
         const UploadLog log,
@@ -106,24 +78,33 @@ class Upload {
     const ScopeExit report([&] { report_upload(sink, link); });
     CO_ASSIGN_OR_RETURN(link, co_await write_source("saving", sink));
 
-    wire::CatalogEntry entry;
-    entry.set_link(link->to_text());
-    entry.set_name(source_.name);
-    entry.set_unix_time_s(to_unix_seconds(session_.get_loop().get_unix_time()));
-    entry.set_size(session_.get_progress().get_completed());
-    entry.set_chunk_count(sink.get_chunk_count());
-    entry.set_cost(sink.get_cost().value);
-    CO_RETURN_IF_ERROR(co_await add_to_catalog(session_, std::move(entry)));
+    const SavedSource saved{*link,
+                            source_.name,
+                            session_.get_progress().get_completed(),
+                            sink.get_chunk_count(),
+                            sink.get_cost(),
+                            log,
+                            make_write_context(sink)};
+    CO_ASSIGN_OR_RETURN(LinkPath location, co_await destination.add_source(saved));
+    link = location.link;
+    if (!location.path.empty()) {
+      set_name_member(output_.json, "path", location.path);
+      output_.text += fmt::format("Its path in the project is '{}'.\n", escape_text(location.path));
+    }
     CO_RETURN_IF_ERROR(co_await log.finish_upload());
-    co_return *link;
+    CO_RETURN_IF_ERROR(co_await destination.get_catalog().replicate_link(*link));
+    co_return location;
   }
 
  private:
+  WriteContext make_write_context(ChunkSink& sink) {
+    return {session_.get_loop(), sink, session_.get_secret().derive_archive_key(),
+            session_.get_progress().get_callback()};
+  }
+
   Task<Result<Link>> write_source(std::string phase, ChunkSink& sink) {
-    Progress& progress = session_.get_progress();
-    progress.start_phase(std::move(phase), source_.get_size());
-    const WriteContext context{session_.get_loop(), sink,
-                               session_.get_secret().derive_archive_key(), progress.get_callback()};
+    session_.get_progress().start_phase(std::move(phase), source_.get_size());
+    const WriteContext context = make_write_context(sink);
     if (source_.snapshot) return write_tree(context, *source_.snapshot);
     return write_stream(context, std::make_shared<File>(File::open_standard_input()), source_.name);
   }
@@ -152,22 +133,24 @@ class Upload {
 
   // Also runs for a failed or interrupted upload, which may have spent money.
   void report_upload(const SavingSink& sink, const std::optional<Link>& link) {
-    const ClientStatistics statistics = session_.get_client().get_statistics();
+    ClientStatistics statistics = session_.get_client().get_statistics();
+    statistics.paid_chunk_count -= initial_statistics_.paid_chunk_count;
+    statistics.paid_amount = statistics.paid_amount - initial_statistics_.paid_amount;
     const uint64_t size = session_.get_progress().get_completed();
-    const double elapsed_s = session_.get_elapsed_seconds();
+    const double elapsed_s = session_.get_elapsed_seconds() - initial_elapsed_s_;
     if (link) output_.json["link"] = link->to_text();
     output_.json.update({{"bytes", size},
                          {"chunk_count", sink.get_chunk_count()},
                          {"paid_chunk_count", statistics.paid_chunk_count},
                          {"paid_amount", statistics.paid_amount.value},
                          {"prepaid_amount", sink.get_prepaid_amount().value},
-                         {"sent_bytes", session_.get_sent_bytes()},
+                         {"sent_bytes", session_.get_sent_bytes() - initial_sent_bytes_},
                          {"elapsed_s", elapsed_s}});
-    output_.text = fmt::format(
-        "Saved {} in {} chunks in {} ({}/s). Paid {} for {} chunks.\n", format_size(size),
-        sink.get_chunk_count(), format_duration(from_seconds(elapsed_s)),
+    output_.text += fmt::format(
+        "Saved {} in {} in {} ({}/s). Paid {} for {}.\n", format_size(size),
+        format_count(sink.get_chunk_count(), "chunk"), format_duration(from_seconds(elapsed_s)),
         format_size(static_cast<uint64_t>(static_cast<double>(size) / elapsed_s)),
-        statistics.paid_amount.value, statistics.paid_chunk_count);
+        statistics.paid_amount.value, format_count(statistics.paid_chunk_count, "chunk"));
     output_.text += link ? link->to_text() + "\n"
                          : fmt::format(
                                "The upload is UNFINISHED, with {} prepaid. The same command "
@@ -177,31 +160,33 @@ class Upload {
 
   Session& session_;
   CommandOutput& output_;
-  Source source_;
+  const Source& source_;
   VariantPolicy variants_;
+  // The session's counters include its earlier sources.
+  ClientStatistics initial_statistics_ = session_.get_client().get_statistics();
+  uint64_t initial_sent_bytes_ = session_.get_sent_bytes();
+  double initial_elapsed_s_ = session_.get_elapsed_seconds();
 };
 
 }  // namespace
 
-Task<Result<>> run_put(Session& session, PutOptions options) {
-  CO_ASSIGN_OR_RETURN(Source source, co_await open_source(session, options));
-  auto connection = session.get_client().connect_to_nodes();
-  connection.start();
-  session.get_progress().start_phase("connecting");
-  // A ledger answers this without its database. That first success makes the other calls wait
-  // through a database failover instead of failing.
-  TaskScope beacon_call(session.get_loop());
-  beacon_call.spawn(forward_result(session.call_ledger(wire::GetBeaconRequest()),
-                                   SharedResult<wire::GetBeaconResponse>(session.get_loop())));
-  CO_ASSIGN_OR_RETURN(const auto account, co_await session.call_ledger(wire::OpenAccountRequest()));
+Task<Result<>> estimate_upload(Session& session, const Source& source, CommandOutput& output) {
   CO_ASSIGN_OR_RETURN(auto variants, co_await load_variant_policy(session));
-  Upload upload(session, std::move(source), std::move(variants));
-  if (options.is_dry_run) co_return co_await upload.report_estimate();
+  Upload upload(session, source, std::move(variants), output);
+  co_return co_await upload.report_estimate();
+}
 
+Task<Result<LinkPath>> upload_source(Session& session, const Source& source,
+                                     UploadDestination& destination, CommandOutput& output) {
+  const SharedResult<wire::OpenAccountResponse> account_result(session.get_loop());
+  TaskScope account_call(session.get_loop());
+  account_call.spawn(
+      forward_result(session.call_ledger(wire::OpenAccountRequest()), account_result));
+  CO_ASSIGN_OR_RETURN(auto variants, co_await load_variant_policy(session));
+  CO_ASSIGN_OR_RETURN(const auto account, co_await account_result.wait_for_result());
+  Upload upload(session, source, std::move(variants), output);
   CO_RETURN_IF_ERROR(co_await upload.check_funds({account.balance()}));
-  CO_ASSIGN_OR_RETURN(const Link link, co_await upload.save_source());
-  if (!options.should_verify) co_return {};
-  co_return co_await verify_new_upload(session, link, *upload.get_source().snapshot);
+  co_return co_await upload.save_source(destination);
 }
 
 }  // namespace larkspur::client_app

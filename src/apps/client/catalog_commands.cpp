@@ -1,0 +1,151 @@
+#include "apps/client/catalog_commands.hpp"
+
+#include "apps/client/location.hpp"
+#include "apps/client/path_output.hpp"
+#include "apps/client/upload_log.hpp"
+#include "apps/client/verdict_log.hpp"
+#include "core/units.hpp"
+
+namespace larkspur::client_app {
+namespace {
+
+std::string format_upload_line(int64_t unix_time_s, uint64_t size, Amount cost,
+                               std::string_view title, std::string_view detail) {
+  return fmt::format("{}  {:>10}  cost {:<9}  {}\n    {}", format_local_time(unix_time_s),
+                     format_size(size), cost.value, escape_text(title), escape_text(detail));
+}
+
+std::string describe_verdict(const wire::Verdict& verdict) {
+  std::string result = verdict.result();
+  std::ranges::replace(result, '_', ' ');
+  return fmt::format("  [{}{}, {}]", verdict.path().empty() ? "" : verdict.path() + ": ", result,
+                     format_local_time(verdict.unix_time_s()));
+}
+
+void add_saved_item(Session& session, const wire::CatalogEntry& entry, std::string title) {
+  Json item;
+  set_name_member(item, "name", entry.name());
+  item["id"] = compute_upload_id(entry);
+  item["state"] = entry.is_forgotten() ? "forgotten" : "saved";
+  item["link"] = entry.link();
+  item["unix_time_s"] = entry.unix_time_s();
+  item["bytes"] = entry.size();
+  item["chunk_count"] = entry.chunk_count();
+  item["cost"] = entry.cost();
+  Json& verdict = item["verdict"];
+  if (entry.has_verdict()) {
+    verdict["result"] = entry.verdict().result();
+    verdict["unix_time_s"] = entry.verdict().unix_time_s();
+    set_name_member(verdict, "path", entry.verdict().path());
+    title += describe_verdict(entry.verdict());
+  }
+  session.get_report().add_item(item, format_upload_line(entry.unix_time_s(), entry.size(),
+                                                         {entry.cost()}, title, entry.link()));
+}
+
+void add_unfinished_item(Session& session, const UnfinishedUpload& upload) {
+  Json item;
+  set_name_member(item, "name", upload.name);
+  set_name_member(item, "source", upload.source);
+  item.update({{"state", "unfinished"},
+               {"link", nullptr},
+               {"unix_time_s", upload.unix_time_s},
+               {"bytes", upload.size},
+               {"saved_bytes", upload.saved_size},
+               {"cost", upload.paid_amount.value},
+               {"prepaid_amount", upload.prepaid_amount.value}});
+  const std::string detail =
+      fmt::format("UNFINISHED: {} saved, {} prepaid; to resume, put '{}'",
+                  format_size(upload.saved_size), upload.prepaid_amount.value, upload.source);
+  session.get_report().add_item(item, format_upload_line(upload.unix_time_s, upload.size,
+                                                         upload.paid_amount, upload.name, detail));
+}
+
+Result<wire::CatalogEntry> resolve_upload(const CatalogIndex& index, std::string_view text) {
+  ASSIGN_OR_RETURN(const LinkPath location, resolve_location(index, text));
+  if (!split_path(location.path).empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the catalog lists whole uploads, so their path '{}' cannot be changed",
+                      location.path);
+  }
+  if (auto upload = index.find_link(location.link.to_text())) return std::move(*upload);
+  return make_error(ErrorCode::kNotFound, "the link is not in this account's catalog");
+}
+
+void report_upload(Session& session, const std::string& name, const std::string& link,
+                   std::string text) {
+  CommandOutput& output = session.get_report().get_output();
+  set_name_member(output.json, "name", name);
+  output.json["link"] = link;
+  output.text = std::move(text);
+}
+
+}  // namespace
+
+Task<Result<>> run_list_uploads(Session& session, bool is_forgotten) {
+  CO_ASSIGN_OR_RETURN(const Catalog catalog, co_await Catalog::open_for_reading(session));
+  CO_ASSIGN_OR_RETURN(const auto verdicts, co_await read_verdicts(session.get_state()));
+  CO_ASSIGN_OR_RETURN(auto unfinished, co_await list_unfinished_uploads(session.get_state()));
+  if (is_forgotten) unfinished.clear();
+  std::vector<wire::CatalogEntry> uploads = catalog.get_index().list_uploads(is_forgotten);
+  const std::vector<std::string> names = list_unique_names(uploads);
+
+  Report& report = session.get_report();
+  report.get_output().json = {{"is_synchronized", catalog.is_synchronized()},
+                              {"unreadable_record_count", catalog.get_unreadable_count()}};
+  report.begin_list("entries");
+  for (size_t index = 0; index < uploads.size(); ++index) {
+    wire::CatalogEntry& entry = uploads[index];
+    const auto local = verdicts.find(entry.link());
+    if (local != verdicts.end() && local->second.unix_time_s() >= entry.verdict().unix_time_s()) {
+      *entry.mutable_verdict() = local->second;
+    }
+    add_saved_item(session, entry, names[index]);
+  }
+  for (const UnfinishedUpload& upload : unfinished) add_unfinished_item(session, upload);
+  if (uploads.empty() && unfinished.empty()) report.get_output().text = "No uploads.";
+  co_return {};
+}
+
+Task<Result<>> run_rename(Session& session, std::string upload, std::string new_name) {
+  CO_ASSIGN_OR_RETURN(Catalog catalog, co_await Catalog::open_for_writing(session));
+  CO_ASSIGN_OR_RETURN(const wire::CatalogEntry old_entry,
+                      resolve_upload(catalog.get_index(), upload));
+  CO_RETURN_IF_ERROR(
+      co_await catalog.modify_upload(old_entry.link(), [&](wire::CatalogEntry& entry) -> Result<> {
+        const auto other = catalog.get_index().find_name(new_name);
+        if (!other || (*other && (*other)->link() != entry.link())) {
+          return make_error(ErrorCode::kAlreadyExists, "another upload has the name '{}'",
+                            new_name);
+        }
+        entry.set_name(new_name);
+        return {};
+      }));
+  report_upload(session, new_name, old_entry.link(),
+                escape_text(fmt::format("Renamed '{}' to '{}'.", old_entry.name(), new_name)));
+  co_return {};
+}
+
+Task<Result<>> run_forget(Session& session, std::string upload) {
+  CO_ASSIGN_OR_RETURN(Catalog catalog, co_await Catalog::open_for_writing(session));
+  CO_ASSIGN_OR_RETURN(const wire::CatalogEntry old_entry,
+                      resolve_upload(catalog.get_index(), upload));
+  CO_RETURN_IF_ERROR(
+      co_await catalog.modify_upload(old_entry.link(), [&](wire::CatalogEntry& entry) -> Result<> {
+        if (entry.link() != old_entry.link()) {
+          return make_error(ErrorCode::kBusy, "another computer has just added to '{}'",
+                            entry.name());
+        }
+        entry.set_is_forgotten(true);
+        return {};
+      }));
+  report_upload(
+      session, old_entry.name(), old_entry.link(),
+      fmt::format(
+          "Removed only the catalog entry of '{}'. The footage stays on the network, "
+          "nothing is refunded,\nand its link still works. `larkspur ls --forgotten` lists it.",
+          escape_text(old_entry.name())));
+  co_return {};
+}
+
+}  // namespace larkspur::client_app

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <string>
+
+#include "apps/client/session.hpp"
+
+// The commands that list and edit the catalog. Each `upload` is a name or a link.
+namespace larkspur::client_app {
+
+Task<Result<>> run_list_uploads(Session& session, bool is_forgotten);
+Task<Result<>> run_rename(Session& session, std::string upload, std::string new_name);
+Task<Result<>> run_forget(Session& session, std::string upload);
+
+}  // namespace larkspur::client_app

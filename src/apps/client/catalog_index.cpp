@@ -1,0 +1,174 @@
+#include "apps/client/catalog_index.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "core/hash.hpp"
+#include "core/unicode.hpp"
+#include "core/units.hpp"
+#include "protocol/signing.hpp"
+
+namespace larkspur::client_app {
+namespace {
+
+constexpr uint32_t kFormatVersion = 2;
+constexpr size_t kUploadIdLength = 8;
+constexpr size_t kMaxSuggestionCount = 5;
+
+// The tag authenticates the plaintext and selects its key, as in SIV mode.
+class RecordCipher {
+ public:
+  explicit RecordCipher(const CipherKey& catalog_key)
+      : tag_key_(derive_key(catalog_key, "tag")), cipher_key_(derive_key(catalog_key, "cipher")) {}
+
+  std::string encrypt_record(std::string plaintext) const {
+    const std::string tag = derive_key(tag_key_, plaintext).to_bytes();
+    apply_keystream(derive_key(cipher_key_, tag), plaintext, plaintext.data());
+    return tag + plaintext;
+  }
+
+  std::optional<std::string> decrypt_record(std::string_view record) const {
+    const std::string_view tag = record.substr(0, CipherKey::kSize);
+    std::string plaintext(record.substr(tag.size()));
+    apply_keystream(derive_key(cipher_key_, tag), plaintext, plaintext.data());
+    if (derive_key(tag_key_, plaintext).get_view() != tag) return std::nullopt;
+    return plaintext;
+  }
+
+ private:
+  CipherKey tag_key_;
+  CipherKey cipher_key_;
+};
+
+Result<wire::CatalogEntry> parse_entry(std::string_view plaintext) {
+  ASSIGN_OR_RETURN(auto entry, parse_message<wire::CatalogEntry>(plaintext));
+  if (entry.format_version() <= kFormatVersion) return entry;
+  return make_error(ErrorCode::kUnsupportedVersion,
+                    "a catalog entry has version {}, but this program reads version {}",
+                    entry.format_version(), kFormatVersion);
+}
+
+std::unexpected<Error> make_ambiguity_error(std::string_view name,
+                                            std::span<const wire::CatalogEntry> matches) {
+  std::vector<std::string> suggestions;
+  for (const wire::CatalogEntry& entry :
+       matches.last(std::min(matches.size(), kMaxSuggestionCount))) {
+    suggestions.push_back(fmt::format("'{}@{}' ({}, {})", entry.name(), compute_upload_id(entry),
+                                      format_local_time(entry.unix_time_s()),
+                                      format_size(entry.size())));
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the name '{}' is ambiguous: {} uploads have it; use one that `larkspur ls` "
+                    "shows, such as {}",
+                    name, matches.size(), fmt::join(suggestions, ", "));
+}
+
+}  // namespace
+
+std::string encrypt_catalog_entry(const CipherKey& catalog_key, wire::CatalogEntry entry) {
+  entry.set_format_version(kFormatVersion);
+  return RecordCipher(catalog_key).encrypt_record(entry.SerializeAsString());
+}
+
+std::string compute_upload_id(const wire::CatalogEntry& entry) {
+  return compute_sha256({entry.link()}).to_hex().substr(0, kUploadIdLength);
+}
+
+std::vector<std::string> list_unique_names(const std::vector<wire::CatalogEntry>& uploads) {
+  std::map<std::string_view, size_t> name_counts;
+  for (const wire::CatalogEntry& entry : uploads) ++name_counts[entry.name()];
+  std::vector<std::string> names;
+  for (const wire::CatalogEntry& entry : uploads) {
+    names.push_back(entry.name());
+    if (name_counts[entry.name()] > 1) names.back() += "@" + compute_upload_id(entry);
+  }
+  return names;
+}
+
+CatalogIndex::CatalogIndex(const Secret& secret) : catalog_keys_{secret.derive_catalog_key()} {
+  if (secret.rotated_key) catalog_keys_.push_back(Secret{secret.key}.derive_catalog_key());
+}
+
+Result<> CatalogIndex::add_records(std::map<ChunkAddress, std::string> records) {
+  undecrypted_records_.merge(records);
+  // The record of a rotation adds the previous key while the keys are being tried.
+  for (size_t key_index = 0; key_index < catalog_keys_.size(); ++key_index) {
+    const RecordCipher cipher(catalog_keys_[key_index]);
+    for (auto& [address, record] : std::exchange(undecrypted_records_, {})) {
+      const auto plaintext = cipher.decrypt_record(record);
+      if (!plaintext) {
+        undecrypted_records_.emplace(address, std::move(record));
+        continue;
+      }
+      ASSIGN_OR_RETURN(wire::CatalogEntry entry, parse_entry(*plaintext));
+      if (const auto key = CipherKey::from_bytes(entry.previous_catalog_key())) {
+        catalog_keys_.push_back(*key);
+      } else {
+        add_entry(address, std::move(entry));
+      }
+    }
+  }
+  return {};
+}
+
+void CatalogIndex::add_entry(const ChunkAddress& address, wire::CatalogEntry entry) {
+  last_revision_ = std::max(last_revision_, entry.revision());
+  if (!entry.replaced_link().empty()) {
+    auto& successor = successors_[entry.replaced_link()];
+    successor = std::max(successor, {entry.revision(), entry.link()});
+    entry.clear_replaced_link();
+  }
+  Item& item = items_[entry.link()];
+  if (std::pair(entry.revision(), address) > std::pair(item.entry.revision(), item.address)) {
+    item = {address, std::move(entry)};
+  }
+}
+
+const wire::CatalogEntry* CatalogIndex::find_successor(const wire::CatalogEntry& entry) const {
+  const auto found = successors_.find(entry.link());
+  if (found == successors_.end()) return nullptr;
+  const auto& [revision, link] = found->second;
+  return revision > entry.revision() ? &items_.at(link).entry : nullptr;
+}
+
+std::vector<wire::CatalogEntry> CatalogIndex::list_uploads(bool is_forgotten) const {
+  std::vector<wire::CatalogEntry> uploads;
+  for (const auto& [link, item] : items_) {
+    if (item.entry.is_forgotten() == is_forgotten && find_successor(item.entry) == nullptr) {
+      uploads.push_back(item.entry);
+    }
+  }
+  std::ranges::sort(uploads, {}, [](const wire::CatalogEntry& entry) {
+    return std::tuple(entry.unix_time_s(), std::string_view(entry.name()),
+                      std::string_view(entry.link()));
+  });
+  return uploads;
+}
+
+std::optional<wire::CatalogEntry> CatalogIndex::find_link(const std::string& link) const {
+  const auto found = items_.find(link);
+  if (found == items_.end()) return std::nullopt;
+  const wire::CatalogEntry* entry = &found->second.entry;
+  while (const wire::CatalogEntry* successor = find_successor(*entry)) entry = successor;
+  if (entry->is_forgotten()) return std::nullopt;
+  return *entry;
+}
+
+Result<std::optional<wire::CatalogEntry>> CatalogIndex::find_name(std::string_view name) const {
+  const std::string folded_name = fold_case(clean_pasted_text(name));
+  std::vector<wire::CatalogEntry> matches = list_uploads();
+  const bool has_exact_match =
+      std::ranges::find(matches, name, &wire::CatalogEntry::name) != matches.end();
+  std::erase_if(matches, [&](const wire::CatalogEntry& entry) {
+    if (has_exact_match) return entry.name() != name;
+    const std::string candidate = fold_case(clean_pasted_text(entry.name()));
+    return !folded_name.starts_with(candidate) ||
+           (folded_name != candidate && folded_name != candidate + "@" + compute_upload_id(entry));
+  });
+  if (matches.size() > 1) return make_ambiguity_error(name, matches);
+  if (matches.empty()) return std::nullopt;
+  return matches.front();
+}
+
+}  // namespace larkspur::client_app

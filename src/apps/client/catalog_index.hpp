@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "apps/client/secret.hpp"
+#include "wire/home.pb.h"
+
+namespace larkspur::client_app {
+
+// Returns the record of `entry`, which depends only on the arguments.
+std::string encrypt_catalog_entry(const CipherKey& catalog_key, wire::CatalogEntry entry);
+
+// Returns the ID in "NAME@ID", which tells apart uploads of one name and does not reveal the link.
+std::string compute_upload_id(const wire::CatalogEntry& entry);
+// Returns "NAME" for each of `uploads`, or "NAME@ID" if several have that name.
+std::vector<std::string> list_unique_names(const std::vector<wire::CatalogEntry>& uploads);
+
+// The uploads that a set of catalog records describes, whatever the order of their arrival. For
+// each link, the entry with the highest revision counts.
+class CatalogIndex {
+ public:
+  explicit CatalogIndex(const Secret& secret);
+
+  // Skips the records that no known key decrypts. Fails with kUnsupportedVersion.
+  Result<> add_records(std::map<ChunkAddress, std::string> records);
+  size_t get_undecrypted_count() const { return undecrypted_records_.size(); }
+  uint64_t get_last_revision() const { return last_revision_; }
+
+  // Returns the listed, or else the forgotten, uploads, oldest first.
+  std::vector<wire::CatalogEntry> list_uploads(bool is_forgotten = false) const;
+  // Returns the listed upload that has `link` or has replaced it.
+  std::optional<wire::CatalogEntry> find_link(const std::string& link) const;
+  // Finds the listed upload "NAME" or "NAME@ID". Without an exact match, it ignores letter case
+  // and what pasting changes. Fails with kInvalidArgument if several uploads match.
+  Result<std::optional<wire::CatalogEntry>> find_name(std::string_view name) const;
+  // Returns the address of the record that counts for the known `link`.
+  const ChunkAddress& get_record_address(const std::string& link) const {
+    return items_.at(link).address;
+  }
+
+ private:
+  struct Item {
+    ChunkAddress address;
+    wire::CatalogEntry entry;
+  };
+
+  void add_entry(const ChunkAddress& address, wire::CatalogEntry entry);
+  // Returns the entry that has replaced `entry`, or null.
+  const wire::CatalogEntry* find_successor(const wire::CatalogEntry& entry) const;
+
+  std::vector<CipherKey> catalog_keys_;
+  std::map<ChunkAddress, std::string> undecrypted_records_;
+  std::map<std::string, Item> items_;  // By link.
+  // By replaced link: the revision and the link of the replacement.
+  std::map<std::string, std::pair<uint64_t, std::string>> successors_;
+  uint64_t last_revision_ = 0;
+};
+
+}  // namespace larkspur::client_app

@@ -1,0 +1,205 @@
+#include "apps/client/catalog_log.hpp"
+
+namespace larkspur::client_app {
+namespace {
+
+using sqlite::Blob;
+using sqlite::Database;
+using sqlite::Row;
+
+// A record that no node supplies must not stall every command.
+constexpr Duration kFetchRetryInterval = 10min;
+constexpr Duration kRecordFetchTimeout = 8s;
+constexpr size_t kMaxConcurrentFetchCount = 64;
+
+// An empty `value` keeps the stored one.
+Result<> write_record(Database& database, const ChunkAddress& address, std::string_view value,
+                      bool is_at_ledger) {
+  return database.execute(
+      "INSERT INTO catalog_records VALUES (?1, coalesce(?2, x''), ?3) ON CONFLICT DO UPDATE"
+      " SET value = iif(length(?2) > 0, ?2, value), is_at_ledger = ?3",
+      {address, Blob{value}, is_at_ledger});
+}
+
+void submit_record(StateDatabase& state, const std::string& value, bool is_at_ledger) {
+  state.submit_mutation([value, is_at_ledger](Database& database) {
+    return write_record(database, compute_chunk_address(value), value, is_at_ledger);
+  });
+}
+
+// The catalog entries of a home of version 1 are valid records, but SQL cannot compute addresses.
+Result<> migrate_entries(Database& database) {
+  std::vector<std::string> values;
+  RETURN_IF_ERROR(
+      database.for_each_row("SELECT value FROM account_entries WHERE collection = 0", {},
+                            [&](const Row& row) { values.emplace_back(row.get_bytes(0)); }));
+  if (values.empty()) return {};
+  return database.run_transaction([&]() -> Result<> {
+    for (const std::string& value : values) {
+      RETURN_IF_ERROR(write_record(database, compute_chunk_address(value), value, false));
+    }
+    return database.execute("DELETE FROM account_entries WHERE collection = 0");
+  });
+}
+
+}  // namespace
+
+Task<Result<CatalogLog>> CatalogLog::load(Session& session) {
+  return session.get_state().run_query(
+      [log = CatalogLog(session)](Database& database) mutable -> Result<CatalogLog> {
+        RETURN_IF_ERROR(migrate_entries(database));
+        RETURN_IF_ERROR(log.read_home(database));
+        return std::move(log);
+      });
+}
+
+Result<> CatalogLog::read_home(Database& database) {
+  // The cursor is read first, so that it covers no record that another process adds meanwhile.
+  RETURN_IF_ERROR(database.for_each_row(
+      "SELECT sequence, digest, fetch_unix_time_s FROM catalog_cursor", {}, [&](const Row& row) {
+        cursor_.set_sequence(row.get_integer(0));
+        cursor_.set_digest(std::string(row.get_bytes(1)));
+        fetch_unix_time_s_ = row.get_integer(2);
+      }));
+  return database.for_each_row(
+      "SELECT address, value, is_at_ledger FROM catalog_records", {}, [&](const Row& row) {
+        const auto address = ChunkAddress::from_bytes(row.get_bytes(0));
+        const bool is_intact = address && add_record(*address, std::string(row.get_bytes(1)));
+        if (row.get_integer(2) == 0) return;
+        if (is_intact) {
+          addresses_at_ledger_.insert(*address);
+        } else {
+          // Listing the whole log again replaces the home's damaged copy.
+          cursor_.Clear();
+        }
+      });
+}
+
+bool CatalogLog::add_record(const ChunkAddress& address, const std::string& value) {
+  if (compute_chunk_address(value) != address) {
+    if (!records_.contains(address)) absent_addresses_.insert(address);
+    return false;
+  }
+  absent_addresses_.erase(address);
+  if (records_.emplace(address, value).second) new_records_.emplace(address, value);
+  return true;
+}
+
+Task<Result<>> CatalogLog::synchronize(std::optional<Duration> request_timeout) {
+  CO_RETURN_IF_ERROR(co_await exchange_records({}, request_timeout));
+  co_await fetch_absent_records();
+
+  std::vector<wire::SyncCatalogRequest> requests;
+  for (const auto& [address, value] : records_) {
+    if (addresses_at_ledger_.contains(address)) continue;
+    if (requests.empty() || requests.back().values_size() == kMaxCatalogBatchSize)
+      requests.emplace_back();
+    requests.back().add_values(value);
+  }
+  for (const wire::SyncCatalogRequest& request : requests) {
+    CO_RETURN_IF_ERROR(co_await exchange_records(request, request_timeout));
+    // The ledger does not list again a record of which it had the address.
+    for (const std::string& value : request.values()) {
+      addresses_at_ledger_.insert(compute_chunk_address(value));
+      submit_record(session_->get_state(), value, true);
+    }
+  }
+  co_return {};
+}
+
+Task<> CatalogLog::fetch_absent_records() {
+  const int64_t now = to_unix_seconds(session_->get_loop().get_unix_time());
+  if (absent_addresses_.empty() || std::abs(now - fetch_unix_time_s_) < kFetchRetryInterval / 1s)
+    co_return;
+  TaskScope fetches(session_->get_loop());
+  for (const ChunkAddress& address : std::set(absent_addresses_)) {
+    co_await fetches.wait_until_fewer_than(kMaxConcurrentFetchCount);
+    fetches.spawn(fetch_absent_record(address));
+  }
+  co_await fetches.wait_for_all();
+  session_->get_state().submit_mutation([now](Database& database) {
+    return database.execute("UPDATE catalog_cursor SET fetch_unix_time_s = ?", {now});
+  });
+}
+
+Task<> CatalogLog::fetch_absent_record(ChunkAddress address) {
+  const auto chunk = co_await run_with_timeout(session_->get_loop(), kRecordFetchTimeout,
+                                               session_->get_client().fetch_chunk(address));
+  if (!chunk) co_return;
+  const std::string value(chunk->get_bytes());
+  add_record(address, value);
+  submit_record(session_->get_state(), value, false);
+}
+
+Task<Result<bool>> CatalogLog::append_if_current(std::string value) {
+  wire::SyncCatalogRequest request;
+  request.add_values(value);
+  request.set_is_conditional(true);
+  CO_ASSIGN_OR_RETURN(wire::Signed proof, co_await exchange_records(std::move(request)));
+  if (proof.body().empty()) co_return false;
+  unused_proofs_[compute_chunk_address(value)] = std::move(proof);
+  co_return true;
+}
+
+Task<Result<>> CatalogLog::replicate_record(ChunkAddress address) {
+  if (!unused_proofs_.contains(address)) {
+    wire::SyncCatalogRequest request;
+    request.add_values(records_.at(address));
+    CO_ASSIGN_OR_RETURN(unused_proofs_[address], co_await exchange_records(std::move(request)));
+  }
+  wire::Signed proof = std::move(unused_proofs_.extract(address).mapped());
+  co_return co_await store_record_on_nodes(*session_, records_.at(address), std::move(proof));
+}
+
+Task<Result<wire::Signed>> CatalogLog::exchange_records(wire::SyncCatalogRequest request,
+                                                        std::optional<Duration> request_timeout) {
+  wire::Signed proof;
+  for (bool has_more = true; has_more; request.Clear()) {
+    *request.mutable_after() = cursor_;
+    auto call = session_->call_ledger(request);
+    if (request_timeout)
+      call = run_with_timeout(session_->get_loop(), *request_timeout, std::move(call));
+    CO_ASSIGN_OR_RETURN(wire::SyncCatalogResponse page, co_await call);
+    if (page.has_proof()) proof = page.proof();
+    has_more = page.has_more();
+    CO_RETURN_IF_ERROR(co_await apply_page(std::move(page)));
+  }
+  co_return proof;
+}
+
+Task<Result<>> CatalogLog::apply_page(wire::SyncCatalogResponse page) {
+  if (page.is_reset() && !addresses_at_ledger_.empty()) {
+    addresses_at_ledger_.clear();
+  } else if (page.last().digest() == cursor_.digest()) {
+    co_return {};
+  }
+  Records received;
+  for (const wire::CatalogRecord& record : page.records()) {
+    CO_ASSIGN_OR_RETURN(const auto address, parse_id<ChunkAddress>(record.address(), "address"));
+    const bool is_intact = add_record(address, record.value());
+    if (is_intact) addresses_at_ledger_.insert(address);
+    if (!is_intact) fetch_unix_time_s_ = 0;
+    received[address] = is_intact ? record.value() : "";
+  }
+  cursor_ = page.last();
+  auto write = [received = std::move(received), is_reset = page.is_reset(),
+                cursor = cursor_](Database& database) -> Result<> {
+    if (is_reset) RETURN_IF_ERROR(database.execute("UPDATE catalog_records SET is_at_ledger = 0"));
+    for (const auto& [address, value] : received) {
+      RETURN_IF_ERROR(write_record(database, address, value, !value.empty()));
+    }
+    return database.execute("UPDATE catalog_cursor SET sequence = ?, digest = ?",
+                            {cursor.sequence(), Blob{cursor.digest()}});
+  };
+  co_return co_await session_->get_state().submit_mutation(std::move(write)).wait_for_result();
+}
+
+Task<Result<>> store_record_on_nodes(Session& session, std::string value, wire::Signed proof) {
+  const Payload chunk = Payload::copy_from(value);
+  CO_RETURN_IF_ERROR(co_await session.get_retry_policy().run_with_retries([&] {
+    return session.get_client().save_paid_chunk(compute_chunk_address(value), chunk, proof);
+  }));
+  co_return {};
+}
+
+}  // namespace larkspur::client_app

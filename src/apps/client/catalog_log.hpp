@@ -1,0 +1,61 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "apps/client/session.hpp"
+#include "rpc/catalog_rpc.hpp"
+
+namespace larkspur::client_app {
+
+// The encrypted records of an account's catalog, as a set that only grows. The home and the ledger
+// each have all records and nodes those that add a link, so any of them restores the others.
+class CatalogLog {
+ public:
+  using Records = std::map<ChunkAddress, std::string>;
+
+  // Reads the home's copy.
+  static Task<Result<CatalogLog>> load(Session& session);
+
+  // Returns the intact records that no earlier call has returned.
+  Records take_new_records() { return std::exchange(new_records_, {}); }
+  // Returns the number of records of which only the address is known.
+  size_t get_absent_count() const { return absent_addresses_.size(); }
+
+  // Exchanges the records that the home or the ledger lacks, in one request if none does. With
+  // `request_timeout`, it does not wait through an outage of the ledger.
+  Task<Result<>> synchronize(std::optional<Duration> request_timeout = {});
+  // Appends `value`, unless the ledger has records that this object had not seen. Returns whether
+  // it did; otherwise those records are now known.
+  Task<Result<bool>> append_if_current(std::string value);
+  // Returns once the ledger has the known record `address` intact, and a majority of its group has
+  // signed receipts.
+  Task<Result<>> replicate_record(ChunkAddress address);
+
+ private:
+  explicit CatalogLog(Session& session) : session_(&session) {}
+
+  Result<> read_home(sqlite::Database& database);
+  // Returns whether `value` matches `address`.
+  bool add_record(const ChunkAddress& address, const std::string& value);
+  // Sends `request` and reads all pages. Returns the proof in the first response.
+  Task<Result<wire::Signed>> exchange_records(wire::SyncCatalogRequest request,
+                                              std::optional<Duration> request_timeout = {});
+  Task<Result<>> apply_page(wire::SyncCatalogResponse page);
+  Task<> fetch_absent_records();
+  Task<> fetch_absent_record(ChunkAddress address);
+
+  Session* session_;
+  wire::CatalogCursor cursor_;
+  Records records_;
+  Records new_records_;
+  std::set<ChunkAddress> absent_addresses_;
+  int64_t fetch_unix_time_s_ = 0;  // When nodes were last asked for all of `absent_addresses_`.
+  std::set<ChunkAddress> addresses_at_ledger_;  // Of the records that the ledger has intact.
+  std::map<ChunkAddress, wire::Signed> unused_proofs_;
+};
+
+// Stores a record on its group, under the `proof` that the ledger signed for it.
+Task<Result<>> store_record_on_nodes(Session& session, std::string value, wire::Signed proof);
+
+}  // namespace larkspur::client_app

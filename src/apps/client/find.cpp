@@ -1,0 +1,169 @@
+#include "apps/client/find.hpp"
+
+#include <ranges>
+
+#include "apps/client/catalog.hpp"
+#include "apps/client/path_output.hpp"
+#include "archive/path_patterns.hpp"
+#include "core/unicode.hpp"
+#include "core/units.hpp"
+
+namespace larkspur::client_app {
+namespace {
+
+using sqlite::Database;
+
+constexpr size_t kMaxConcurrentManifestCount = 64;
+
+// By link.
+using Matches = std::map<std::string, wire::FileList>;
+
+// `names` has the case-folded name of each of the `encoded_files`, followed by '/'. Most lists have
+// no match, and are never decoded.
+wire::FileList select_files(const std::string& folded_pattern, std::string_view names,
+                            std::string_view encoded_files) {
+  std::vector<int> indexes;
+  for (int index = 0; names.contains('/'); ++index) {
+    const std::string_view name = names.substr(0, names.find('/'));
+    names.remove_prefix(name.size() + 1);
+    if (matches_glob(folded_pattern, name)) indexes.push_back(index);
+  }
+  wire::FileList selected;
+  if (indexes.empty()) return selected;
+  const auto list = parse_message<wire::FileList>(encoded_files).value_or(wire::FileList());
+  for (const int index : indexes) {
+    if (index < list.files_size()) *selected.add_files() = list.files(index);
+  }
+  return selected;
+}
+
+Task<Result<Matches>> search_stored_lists(StateDatabase& state, const std::string& folded_pattern) {
+  return state.run_query([folded_pattern](Database& database) -> Result<Matches> {
+    Matches matches;
+    RETURN_IF_ERROR(database.for_each_row(
+        "SELECT link, names, files FROM file_lists", {}, [&](const sqlite::Row& row) {
+          matches.emplace(row.get_bytes(0),
+                          select_files(folded_pattern, row.get_bytes(1), row.get_bytes(2)));
+        }));
+    return matches;
+  });
+}
+
+// Reads the manifest of `link`, and stores its file list in the home.
+Task<Result<wire::FileList>> search_manifest(Session& session, const std::string& link,
+                                             const std::string& folded_pattern) {
+  // Concurrent searches would evict each other's chunks from the cache of a shared reader.
+  ArchiveReader reader(session.get_loop(), session);
+  CO_ASSIGN_OR_RETURN(LinkPath location, LinkPath::from_text(link));
+  CO_ASSIGN_OR_RETURN(Entry root, co_await reader.open_entry(std::move(location)));
+  std::string names;
+  wire::FileList list;
+  TreeCursor cursor(reader, std::move(root));
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const auto item, co_await cursor.read_next());
+    if (!item) break;
+    const Metadata& metadata = item->entry.metadata;
+    if (metadata.type != EntryType::kFile) continue;
+    names += fold_case(metadata.name) + "/";
+    wire::FileList::File& file = *list.add_files();
+    file.set_path(item->depth == 0 ? metadata.name : item->path);
+    file.set_size(item->entry.get_totals().size);
+  }
+  const std::string files = list.SerializeAsString();
+  session.get_state().submit_mutation([link, names, files](Database& database) {
+    return database.execute("INSERT OR REPLACE INTO file_lists VALUES (?, ?, ?)",
+                            {link, sqlite::Blob{names}, sqlite::Blob{files}});
+  });
+  co_return select_files(folded_pattern, names, files);
+}
+
+// Adds the uploads that `matches` lacks. Returns those whose manifests cannot be read.
+Task<FailureList> search_new_uploads(Session& session,
+                                     const std::vector<wire::CatalogEntry>& uploads,
+                                     const std::string& folded_pattern, Matches& matches) {
+  FailureList failures;
+  const auto search_upload = [&](const wire::CatalogEntry& upload) -> Task<> {
+    if (auto files = co_await search_manifest(session, upload.link(), folded_pattern)) {
+      matches[upload.link()] = std::move(*files);
+    } else {
+      failures.add_failure(upload.name(), files.error());
+    }
+    session.get_progress().add_completed(upload.size());
+  };
+  std::vector<const wire::CatalogEntry*> new_uploads;
+  uint64_t total_size = 0;
+  for (const wire::CatalogEntry& upload : uploads) {
+    if (matches.contains(upload.link())) continue;
+    new_uploads.push_back(&upload);
+    total_size += upload.size();
+  }
+  session.get_progress().start_phase("listing", total_size);
+  TaskScope searches(session.get_loop());
+  for (const wire::CatalogEntry* upload : new_uploads) {
+    co_await searches.wait_until_fewer_than(kMaxConcurrentManifestCount);
+    if (failures.count > 0 && failures.listed.back().error.code == ErrorCode::kNetworkUnreachable) {
+      failures.add_failure(upload->name(), failures.listed.back().error);
+    } else {
+      searches.spawn(search_upload(*upload));
+    }
+  }
+  co_await searches.wait_for_all();
+  co_return failures;
+}
+
+void add_file_item(Report& report, const wire::CatalogEntry& upload, const std::string& unique_name,
+                   const wire::FileList::File& file) {
+  Json item;
+  set_name_member(item, "name", upload.name());
+  item["link"] = upload.link();
+  set_name_member(item, "path", file.path());
+  item["bytes"] = file.size();
+  report.add_item(item, fmt::format("{:>10}  {}", format_size(file.size()),
+                                    escape_text(unique_name + "/" + file.path())));
+}
+
+}  // namespace
+
+Task<Result<>> run_find(Session& session, std::string pattern) {
+  const std::string folded_pattern = fold_case(pattern);
+  // The stored lists are searched during the round trips to the ledger.
+  const SharedResult<Matches> stored_matches(session.get_loop());
+  TaskScope search(session.get_loop());
+  search.spawn(
+      forward_result(search_stored_lists(session.get_state(), folded_pattern), stored_matches));
+  CO_ASSIGN_OR_RETURN(const Catalog catalog, co_await Catalog::open_for_reading(session));
+  const std::vector<wire::CatalogEntry> uploads = catalog.get_index().list_uploads();
+  CO_ASSIGN_OR_RETURN(Matches matches, co_await stored_matches.wait_for_result());
+  const FailureList failures =
+      co_await search_new_uploads(session, uploads, folded_pattern, matches);
+
+  Report& report = session.get_report();
+  report.begin_list("entries");
+  report.get_output().json["is_synchronized"] = catalog.is_synchronized();
+  const std::vector<std::string> unique_names = list_unique_names(uploads);
+  bool has_match = false;
+  for (size_t index = 0; index < uploads.size(); ++index) {
+    const auto selected = matches.extract(uploads[index].link());
+    if (!selected) continue;
+    for (const auto& file : selected.mapped().files())
+      add_file_item(report, uploads[index], unique_names[index], file);
+    has_match = has_match || selected.mapped().files_size() > 0;
+  }
+  for (const std::string& unlisted_link : matches | std::views::keys) {
+    session.get_state().submit_mutation([unlisted_link](Database& database) {
+      return database.execute("DELETE FROM file_lists WHERE link = ?", {unlisted_link});
+    });
+  }
+  if (!has_match) {
+    report.get_output().text =
+        fmt::format("No file name matches '{}'. To find a part of a name, use '*PART*'.\n",
+                    escape_text(pattern));
+  }
+  add_failures(report.get_output(), "failure", failures);
+  if (failures.count == 0) co_return {};
+  const Error& first = failures.listed.front().error;
+  co_return make_error(first.code, "{} could not be searched: {}",
+                       format_count(failures.count, "upload"), first.message);
+}
+
+}  // namespace larkspur::client_app

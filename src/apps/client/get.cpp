@@ -1,0 +1,106 @@
+#include "apps/client/get.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "apps/client/location.hpp"
+#include "apps/client/path_output.hpp"
+#include "archive/restore.hpp"
+#include "core/units.hpp"
+#include "mhl/generation_writer.hpp"
+
+namespace larkspur::client_app {
+namespace {
+
+// Reads the output back from its device, compares it with its histories, and records the result.
+Task<Result<>> write_mhl_generation(Session& session, const std::string& output_path) {
+  EventLoop& loop = session.get_loop();
+  CO_ASSIGN_OR_RETURN(const SourceSnapshot tree,
+                      co_await SourceSnapshot::scan_tree(loop, output_path));
+  session.get_progress().start_phase("hashing", tree.get_size());
+  mhl::TreeHasher hasher(loop, tree);
+  CO_RETURN_IF_ERROR(co_await hasher.read_histories());
+  CO_RETURN_IF_ERROR(co_await hasher.read_files(session.get_progress().get_callback()));
+  CO_ASSIGN_OR_RETURN(
+      const auto written,
+      mhl::write_generations(hasher, output_path, to_unix_seconds(loop.get_unix_time())));
+  if (!written.omitted_paths.empty()) {
+    spdlog::warn("the ASC MHL omits {} that XML cannot name, such as '{}'",
+                 format_count(written.omitted_paths.size(), "file"),
+                 escape_text(written.omitted_paths.front()));
+  }
+
+  CommandOutput& output = session.get_report().get_output();
+  FailureList differences;
+  output.json["mhl_verified_count"] = hasher.compare_files(differences);
+  set_name_member(output.json, "mhl", written.paths.back().string());
+  output.text += fmt::format("Wrote '{}'.\n", escape_text(written.paths.back().string()));
+  add_failures(output, "difference", differences);
+  if (differences.count == 0) co_return {};
+  co_return make_error(ErrorCode::kHashMismatch, "the ASC MHL history contradicts {}, such as '{}'",
+                       format_count(differences.count, "file"), differences.listed.front().path);
+}
+
+Result<> report_restore(Session& session, const RestoreResult& restored,
+                        const std::string& output_path) {
+  const uint64_t size = session.get_progress().get_completed();
+  CommandOutput& output = session.get_report().get_output();
+  output.json = {{"bytes", size},
+                 {"file_count", restored.file_count},
+                 {"existing_file_count", restored.existing_file_count},
+                 {"received_bytes", session.get_received_bytes()},
+                 {"elapsed_s", session.get_elapsed_seconds()},
+                 {"warnings", restored.warnings},
+                 {"renamed", Json::array()}};
+  session.get_progress().clear_line();
+  for (const std::string& warning : restored.warnings) spdlog::warn("{}", escape_text(warning));
+  for (const auto& [path, output_name] : restored.renamed) {
+    Json& item = output.json["renamed"].emplace_back();
+    set_name_member(item, "path", path);
+    set_name_member(item, "name", output_name);
+    output.text +=
+        escape_text(fmt::format("'{}' is named '{}' on this drive.", path, output_name)) + "\n";
+  }
+  add_failures(output, "failure", restored.failures);
+  if (restored.failures.count > 0) {
+    const Error& first = restored.failures.listed.front().error;
+    return make_error(first.code, "{} could not be restored, the first because: {}",
+                      format_count(restored.failures.count, "path"), first.message);
+  }
+  output.text += fmt::format("Fetched {} in {} to '{}' in {}.", format_size(size),
+                             format_count(restored.file_count, "file"), escape_text(output_path),
+                             format_duration(from_seconds(session.get_elapsed_seconds())));
+  if (restored.existing_file_count > 0)
+    output.text += fmt::format(" It already had {} of them.", restored.existing_file_count);
+  output.text += "\n";
+  return {};
+}
+
+}  // namespace
+
+Task<Result<>> run_get(Session& session, std::string link, GetOptions options) {
+  CO_ASSIGN_OR_RETURN(Entry root, co_await open_location(session, link));
+  if ((options.writes_mhl || !options.included.empty()) &&
+      root.metadata.type != EntryType::kDirectory) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "--include and --mhl need a directory, but '{}' is none",
+                         root.metadata.name);
+  }
+  Progress& progress = session.get_progress();
+  RestoreOptions restore_options{
+      .is_update = options.is_update,
+      .included = PathPatterns(options.included),
+      // Each verification of a copy extends its chain file.
+      .kept = PathPatterns({fmt::format("{}/{}", mhl::kHistoryDirectoryName, mhl::kChainFileName)}),
+      .on_progress = progress.get_callback()};
+  CO_ASSIGN_OR_RETURN(const Totals totals,
+                      co_await sum_included(session.get_reader(), root, restore_options.included));
+  progress.start_phase("fetching", totals.size);
+  CO_ASSIGN_OR_RETURN(const RestoreResult restored,
+                      co_await restore_tree(session.get_reader(), std::move(root),
+                                            options.output_path, std::move(restore_options)));
+  CO_RETURN_IF_ERROR(report_restore(session, restored, options.output_path));
+  if (!options.writes_mhl) co_return {};
+  co_return co_await write_mhl_generation(session, options.output_path);
+}
+
+}  // namespace larkspur::client_app

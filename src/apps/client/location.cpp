@@ -1,0 +1,44 @@
+#include "apps/client/location.hpp"
+
+#include "apps/client/pasted_text.hpp"
+
+namespace larkspur::client_app {
+namespace {
+
+// A longer word may be a damaged link, whose key no message may quote.
+constexpr size_t kMaxQuotedWordLength = 40;
+
+}  // namespace
+
+Access choose_access(const SessionOptions& options, std::string_view text) {
+  const auto home = Home::locate(options.home);
+  return !parse_pasted_link(text) && home && home->has_secret() ? Access::kAccount
+                                                                : Access::kReader;
+}
+
+Task<Result<LinkPath>> resolve_location(Session& session, std::string text) {
+  auto location = parse_pasted_link(text);
+  if (location || !session.has_account()) co_return location;
+  CO_ASSIGN_OR_RETURN(const Catalog catalog, co_await Catalog::open_for_reading(session));
+  co_return resolve_location(catalog.get_index(), text);
+}
+
+Result<LinkPath> resolve_location(const CatalogIndex& index, std::string_view text) {
+  auto location = parse_pasted_link(text);
+  if (location) return location;
+  const std::string_view name = text.substr(0, text.find('/'));
+  ASSIGN_OR_RETURN(const auto upload, index.find_name(name));
+  if (upload) return LinkPath::from_text(upload->link() + std::string(text.substr(name.size())));
+  if (text.contains("://") || (name.size() > kMaxQuotedWordLength && name.contains("lark")))
+    return location;
+  return make_error(ErrorCode::kInvalidLink,
+                    "'{}' is neither a link nor a name that `larkspur ls` lists",
+                    name.substr(0, kMaxQuotedWordLength));
+}
+
+Task<Result<Entry>> open_location(Session& session, std::string text) {
+  CO_ASSIGN_OR_RETURN(LinkPath location, co_await resolve_location(session, std::move(text)));
+  co_return co_await session.get_reader().open_entry(std::move(location));
+}
+
+}  // namespace larkspur::client_app

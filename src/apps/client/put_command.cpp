@@ -1,0 +1,151 @@
+#include "apps/client/put_command.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "apps/client/erase_verdict.hpp"
+#include "apps/client/put_report.hpp"
+#include "core/scope_exit.hpp"
+#include "core/utf8.hpp"
+
+namespace larkspur::client_app {
+namespace {
+
+// The members that were not needed for a chunk's receipts may still be receiving it.
+constexpr Duration kNewUploadSettleDuration = 60s;
+
+Result<> check_options(const PutOptions& options) {
+  const bool has_stream = std::ranges::count(options.paths, "-") > 0;
+  if (has_stream && options.should_verify) {
+    return make_error(ErrorCode::kInvalidArgument, "--verify cannot reread standard input");
+  }
+  if (options.paths.size() > 1 && (has_stream || !options.name.empty())) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--name and the PATH - need a single PATH, but there are {}",
+                      options.paths.size());
+  }
+  return {};
+}
+
+// Returns whether every later source would wait for the same error.
+bool is_outage(ErrorCode code) {
+  return code == ErrorCode::kNetworkUnreachable || code == ErrorCode::kLedgerUnavailable;
+}
+
+class PutCommand {
+ public:
+  PutCommand(Session& session, const PutOptions& options) : session_(session), options_(options) {
+    for (const std::string& path : options.paths) jobs_.push_back({.argument = path});
+  }
+
+  Task<Result<>> run_jobs() {
+    // An interrupted command also reports what it has saved and spent.
+    const ScopeExit report([&] { report_jobs(session_, options_, jobs_); });
+    // All sources are scanned first, so that a user sees their faults before leaving for the night.
+    session_.get_progress().start_phase("scanning");
+    for (PutJob& job : jobs_) record_failure(job, co_await scan_source(job));
+    if (!std::ranges::all_of(jobs_, &PutJob::has_failed))
+      CO_RETURN_IF_ERROR(co_await save_sources());
+
+    const auto failed = std::ranges::find_if(jobs_, &PutJob::has_failed);
+    if (failed == jobs_.end()) co_return {};
+    const Error& error = *failed->output.error;
+    if (jobs_.size() == 1) co_return std::unexpected(error);
+    co_return make_error(error.code, "{} of {} sources failed, the first because: {}",
+                         std::ranges::count_if(jobs_, &PutJob::has_failed), jobs_.size(),
+                         error.message);
+  }
+
+ private:
+  void log_warning(const PutJob& job, const Error& error) {
+    session_.get_progress().clear_line();
+    spdlog::warn("{}", escape_text(job.argument + ": " + error.message));
+  }
+
+  void record_failure(PutJob& job, const Result<>& result) {
+    if (result) return;
+    job.output.error = result.error();
+    if (jobs_.size() > 1) log_warning(job, result.error());
+  }
+
+  Task<Result<>> scan_source(PutJob& job) {
+    Source& source = job.source = {.path = job.argument,
+                                   .name = options_.name.empty() ? "stdin" : options_.name};
+    if (job.argument == "-") co_return {};
+    CO_ASSIGN_OR_RETURN(source.snapshot,
+                        co_await SourceSnapshot::scan_tree(session_.get_loop(), job.argument,
+                                                           PathPatterns(options_.excluded)));
+    std::error_code ignored;
+    const std::filesystem::path path = std::filesystem::canonical(job.argument, ignored);
+    source.path = path.string();
+    if (options_.name.empty())
+      source.name = path.has_filename() ? path.filename().string() : "root";
+    report_source(*source.snapshot, job.output);
+
+    const Result<> self_contained = check_self_contained(*source.snapshot);
+    if (self_contained) co_return {};
+    if (source.get_size() == 0) {
+      // A path with an unfinished upload had data before, so its card has been removed.
+      CO_ASSIGN_OR_RETURN(const auto unfinished,
+                          co_await list_unfinished_uploads(session_.get_state()));
+      if (options_.should_verify ||
+          std::ranges::count(unfinished, source.path, &UnfinishedUpload::source) > 0) {
+        co_return self_contained;
+      }
+    }
+    log_warning(job, self_contained.error());
+    co_return {};
+  }
+
+  Task<Result<>> save_sources() {
+    auto connection = session_.get_client().connect_to_nodes();
+    connection.start();
+    session_.get_progress().start_phase("connecting");
+    // A ledger answers this without its database. That first success makes the other calls wait
+    // through a database failover instead of failing.
+    TaskScope beacon_call(session_.get_loop());
+    beacon_call.spawn(forward_result(session_.call_ledger(wire::GetBeaconRequest()),
+                                     SharedResult<wire::GetBeaconResponse>(session_.get_loop())));
+    CO_ASSIGN_OR_RETURN(Catalog catalog, co_await Catalog::open_for_writing(session_));
+    UploadDestination destination(session_, catalog, options_.project_path, !options_.name.empty());
+    CO_RETURN_IF_ERROR(co_await destination.check_project());
+    for (PutJob& job : jobs_) {
+      if (job.has_failed()) continue;
+      if (jobs_.size() > 1) {
+        session_.get_progress().clear_line();
+        spdlog::info("source {} of {}: '{}'", &job - jobs_.data() + 1, jobs_.size(),
+                     escape_text(job.argument));
+      }
+      const Result<> result = co_await run_job(job, destination);
+      job.is_finished = result.has_value();
+      record_failure(job, result);
+      if (!result && is_outage(result.error().code)) co_return result;
+    }
+    co_return {};
+  }
+
+  Task<Result<>> run_job(PutJob& job, UploadDestination& destination) {
+    if (options_.is_dry_run) co_return co_await estimate_upload(session_, job.source, job.output);
+    CO_ASSIGN_OR_RETURN(const LinkPath location,
+                        co_await upload_source(session_, job.source, destination, job.output));
+    job.listed_link = location.link;
+    if (!options_.should_verify) co_return {};
+    const Duration retry_duration = session_.get_options().retry_duration.value_or(0s);
+    ChunkProber prober(session_, false, std::max(kNewUploadSettleDuration, retry_duration));
+    co_return co_await check_safe_to_erase(session_, destination.get_catalog(), prober, location,
+                                           *job.source.snapshot, job.output);
+  }
+
+  Session& session_;
+  const PutOptions& options_;
+  std::vector<PutJob> jobs_;
+};
+
+}  // namespace
+
+Task<Result<>> run_put(Session& session, PutOptions options) {
+  CO_RETURN_IF_ERROR(check_options(options));
+  PutCommand command(session, options);
+  co_return co_await command.run_jobs();
+}
+
+}  // namespace larkspur::client_app

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <string>
+
+#include "apps/client/session.hpp"
+
+namespace larkspur::client_app {
+
+struct PutOptions {
+  std::vector<std::string> paths;  // "-" is standard input.
+  std::string name;                // Defaults to the last component of the path.
+  std::optional<std::string> project_path;
+  std::vector<std::string> excluded;
+  bool is_dry_run = false;
+  bool should_verify = false;
+};
+
+// Saves the sources one after another. The failure of one does not stop the others.
+Task<Result<>> run_put(Session& session, PutOptions options);
+
+}  // namespace larkspur::client_app

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "apps/client/put_command.hpp"
+#include "apps/client/source_upload.hpp"
+
+namespace larkspur::client_app {
+
+// One source of a `put` command. A job that was interrupted or never started is neither finished
+// nor failed.
+struct PutJob {
+  std::string argument;
+  Source source;
+  CommandOutput output;
+  std::optional<Link> listed_link;  // Of the source, or of its project.
+  bool is_finished = false;
+
+  bool has_failed() const { return output.error.has_value(); }
+};
+
+// Sets the command's output: that of a single job, or the totals and a table of the verdicts.
+void report_jobs(Session& session, const PutOptions& options, const std::vector<PutJob>& jobs);
+
+}  // namespace larkspur::client_app

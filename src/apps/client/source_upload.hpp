@@ -1,0 +1,24 @@
+#pragma once
+
+#include "apps/client/upload_destination.hpp"
+
+namespace larkspur::client_app {
+
+// A tree, or standard input.
+struct Source {
+  std::string path;  // Absolute, or "-".
+  std::string name;
+  std::optional<SourceSnapshot> snapshot;
+
+  uint64_t get_size() const { return snapshot ? snapshot->get_size() : 0; }
+};
+
+// Reads `source`, and adds the cost of its unpaid chunks to `output`.
+Task<Result<>> estimate_upload(Session& session, const Source& source, CommandOutput& output);
+
+// Saves `source` and lists it in `destination`. Adds to `output` what it has saved and spent, also
+// if it fails or is cancelled.
+Task<Result<LinkPath>> upload_source(Session& session, const Source& source,
+                                     UploadDestination& destination, CommandOutput& output);
+
+}  // namespace larkspur::client_app

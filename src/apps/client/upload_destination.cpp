@@ -1,0 +1,103 @@
+#include "apps/client/upload_destination.hpp"
+
+#include "archive/graft.hpp"
+
+namespace larkspur::client_app {
+namespace {
+
+Task<Result<GraftPoint>> open_project(Session& session, const wire::CatalogEntry& project,
+                                      std::string path) {
+  std::optional<Link> link;
+  if (!project.link().empty()) {
+    CO_ASSIGN_OR_RETURN(link, Link::from_text(project.link()));
+  }
+  co_return co_await GraftPoint::open(session.get_reader(), link, project.name(), std::move(path));
+}
+
+}  // namespace
+
+UploadDestination::UploadDestination(Session& session, Catalog& catalog,
+                                     const std::optional<std::string>& project_path,
+                                     bool renames_upload)
+    : session_(session), catalog_(catalog), renames_upload_(renames_upload) {
+  if (!project_path) return;
+  project_name_ = project_path->substr(0, project_path->find('/'));
+  directory_path_ = project_path->substr(project_name_->size());
+}
+
+Result<wire::CatalogEntry> UploadDestination::find_project() {
+  const CatalogIndex& index = catalog_.get_index();
+  // Once found, the project is followed by its link: its name or its ID may change during the run.
+  const auto link = Link::from_text(*project_name_);
+  if (link) project_link_ = link->to_text();
+  std::optional<wire::CatalogEntry> project = index.find_link(project_link_);
+  if (!project && link)
+    return make_error(ErrorCode::kNotFound, "the link of --into is not in this account's catalog");
+  if (!project) {
+    ASSIGN_OR_RETURN(project, index.find_name(*project_name_));
+  }
+  if (!project) project.emplace().set_name(*project_name_);
+  project_link_ = project->link();
+  return *project;
+}
+
+Task<Result<>> UploadDestination::check_project() {
+  if (!project_name_) co_return {};
+  CO_ASSIGN_OR_RETURN(const wire::CatalogEntry project, find_project());
+  CO_RETURN_IF_ERROR(co_await open_project(session_, project, directory_path_));
+  co_return {};
+}
+
+Task<Result<LinkPath>> UploadDestination::add_source(const SavedSource& source) {
+  return project_name_ ? add_to_project(source) : add_upload(source);
+}
+
+Task<Result<LinkPath>> UploadDestination::add_upload(const SavedSource& source) {
+  const std::string link = source.link.to_text();
+  CO_ASSIGN_OR_RETURN(const Amount paid_amount, co_await source.log.read_paid_amount());
+  CO_RETURN_IF_ERROR(co_await catalog_.apply_change([&]() -> Task<Catalog::Change> {
+    std::optional<wire::CatalogEntry> entry = catalog_.get_index().find_link(link);
+    const bool needs_name = !entry || (renames_upload_ && entry->name() != source.name);
+    if (!needs_name && (paid_amount == Amount() || entry->link() != link)) co_return std::nullopt;
+    if (!entry || entry->link() != link) {
+      entry.emplace().set_link(link);
+      entry->set_unix_time_s(to_unix_seconds(session_.get_loop().get_unix_time()));
+      entry->set_size(source.size);
+      entry->set_chunk_count(source.chunk_count);
+    }
+    if (needs_name) entry->set_name(source.name);
+    // Two homes that save one source at the same time may both count a chunk that one has paid for.
+    entry->set_cost(std::min(entry->cost() + paid_amount.value, source.total_price.value));
+    co_return entry;
+  }));
+  co_return LinkPath{source.link, ""};
+}
+
+Task<Result<LinkPath>> UploadDestination::add_to_project(const SavedSource& source) {
+  CO_ASSIGN_OR_RETURN(Entry root, co_await session_.get_reader().open_entry({source.link, ""}));
+  root.metadata.name = source.name;
+  LinkPath location;
+  CO_RETURN_IF_ERROR(co_await catalog_.apply_change([&]() -> Task<Catalog::Change> {
+    CO_ASSIGN_OR_RETURN(wire::CatalogEntry project, find_project());
+    CO_ASSIGN_OR_RETURN(const GraftPoint point,
+                        co_await open_project(session_, project, directory_path_));
+    CO_ASSIGN_OR_RETURN(location, co_await point.add_entry(source.context, root));
+    CO_ASSIGN_OR_RETURN(const Amount paid_amount, co_await source.log.read_paid_amount());
+    project.set_cost(project.cost() + paid_amount.value);
+    if (location.link.to_text() == project.link()) {
+      co_return paid_amount == Amount() ? std::nullopt : std::optional(project);
+    }
+    project.set_replaced_link(project.link());
+    project.set_link(location.link.to_text());
+    project.set_unix_time_s(to_unix_seconds(session_.get_loop().get_unix_time()));
+    project.set_size(project.size() + source.size);
+    project.set_chunk_count(project.chunk_count() + source.chunk_count);
+    // A verdict on the whole project does not cover the new source.
+    if (project.verdict().path().empty()) project.clear_verdict();
+    co_return project;
+  }));
+  project_link_ = location.link.to_text();
+  co_return location;
+}
+
+}  // namespace larkspur::client_app

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "apps/client/catalog.hpp"
+#include "apps/client/upload_log.hpp"
+#include "archive/writer.hpp"
+
+namespace larkspur::client_app {
+
+// A source all of whose chunks are saved.
+struct SavedSource {
+  Link link;
+  std::string name;
+  uint64_t size = 0;
+  uint64_t chunk_count = 0;
+  Amount total_price;  // Of its chunks, whichever upload paid for them.
+  const UploadLog& log;
+  WriteContext context;  // Saves further chunks as a part of the same upload.
+};
+
+// Where `put` lists a source: under its own name in the catalog, or in a directory of a project.
+class UploadDestination {
+ public:
+  // `project_path` is "NAME[/PATH]". With `renames_upload`, a listed source gets its new name.
+  UploadDestination(Session& session, Catalog& catalog,
+                    const std::optional<std::string>& project_path, bool renames_upload);
+
+  Catalog& get_catalog() const { return catalog_; }
+  // Fails if add_source would refuse the project's path, so that nothing is paid first.
+  Task<Result<>> check_project();
+  // Returns the listed link and the path of `source` in it.
+  Task<Result<LinkPath>> add_source(const SavedSource& source);
+
+ private:
+  // The entry of a project that does not exist yet has only a name.
+  Result<wire::CatalogEntry> find_project();
+  Task<Result<LinkPath>> add_upload(const SavedSource& source);
+  Task<Result<LinkPath>> add_to_project(const SavedSource& source);
+
+  Session& session_;
+  Catalog& catalog_;
+  std::optional<std::string> project_name_;
+  std::string project_link_;
+  std::string directory_path_;
+  bool renames_upload_;
+};
+
+}  // namespace larkspur::client_app

@@ -1,0 +1,127 @@
+#include "archive/graft.hpp"
+
+#include "archive/manifest_writer.hpp"
+#include "core/unicode.hpp"
+
+namespace larkspur {
+namespace {
+
+constexpr size_t kMaxPathDepth = 16;
+
+// Names that differ only in letter case could not both be restored to a card's file system.
+auto find_child(const std::vector<Entry>& children, std::string_view name) {
+  return std::ranges::find(children, fold_case(name),
+                           [](const Entry& child) { return fold_case(child.metadata.name); });
+}
+
+// Keys derive from the content, whereas a block's address also depends on the root's name and time.
+bool has_same_content(const Entry& left, const Entry& right) {
+  const auto get_key = [](const Span& span) { return span.slice.key; };
+  return left.metadata.type == right.metadata.type &&
+         std::ranges::equal(left.spans, right.spans, {}, get_key, get_key);
+}
+
+// Returns, for example, "A001 (2)" or "clip (2).mov".
+std::string format_numbered_name(const Metadata& metadata, int number) {
+  const std::string& name = metadata.name;
+  const size_t dot = metadata.type == EntryType::kFile ? name.rfind('.') : name.npos;
+  return std::string(name).insert(std::min(dot, name.size()), fmt::format(" ({})", number));
+}
+
+}  // namespace
+
+Task<Result<GraftPoint>> GraftPoint::open(ArchiveReader& reader, std::optional<Link> root,
+                                          std::string root_name, std::string path) {
+  const std::vector<std::string> names = split_path(path);
+  if (names.size() > kMaxPathDepth || !is_valid_name(root_name) ||
+      !std::ranges::all_of(names, is_valid_name)) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "'{}{}' is not a name followed by at most {} names of directories",
+                         root_name, path, kMaxPathDepth);
+  }
+  GraftPoint point;
+  point.root_ = root;
+  std::optional<Entry> existing;
+  if (root) {
+    CO_ASSIGN_OR_RETURN(existing, co_await reader.open_entry({*root, ""}));
+  }
+  CO_RETURN_IF_ERROR(
+      co_await point.enter_directory(reader, std::exchange(existing, {}), root_name));
+  for (const std::string& name : names) {
+    std::vector<Entry>& siblings = point.directories_.back().children;
+    auto child = std::ranges::find(std::as_const(siblings), name,
+                                   [](const Entry& entry) { return entry.metadata.name; });
+    if (child == siblings.end()) child = find_child(siblings, name);
+    if (child != siblings.end()) {
+      existing = *child;
+      siblings.erase(child);
+    }
+    CO_RETURN_IF_ERROR(co_await point.enter_directory(reader, std::exchange(existing, {}), name));
+    point.path_prefix_ += point.directories_.back().metadata.name + "/";
+  }
+  co_return point;
+}
+
+Task<Result<>> GraftPoint::enter_directory(ArchiveReader& reader, std::optional<Entry> existing,
+                                           std::string name) {
+  // A new directory has no time, so that a retry writes the same chunks.
+  const Entry entry = existing.value_or(
+      Entry{.metadata = {.name = name, .type = EntryType::kDirectory, .mode = 0755}});
+  if (entry.metadata.type != EntryType::kDirectory) {
+    co_return make_error(ErrorCode::kAlreadyExists, "'{}' exists and is not a directory", name);
+  }
+  directories_.push_back({entry.metadata});
+  DirectoryCursor cursor(reader, entry);
+  while (true) {
+    CO_ASSIGN_OR_RETURN(auto child, co_await cursor.read_next());
+    if (!child) co_return {};
+    directories_.back().children.push_back(std::move(*child));
+  }
+}
+
+Task<Result<LinkPath>> GraftPoint::add_entry(WriteContext context, Entry entry) const {
+  const std::vector<Entry>& siblings = directories_.back().children;
+  const Metadata original = entry.metadata;
+  for (int number = 2;; ++number) {
+    const auto sibling = find_child(siblings, entry.metadata.name);
+    if (sibling == siblings.end()) break;
+    if (has_same_content(*sibling, entry))
+      co_return LinkPath{*root_, path_prefix_ + sibling->metadata.name};
+    entry.metadata.name = format_numbered_name(original, number);
+  }
+  if (!is_valid_name(entry.metadata.name)) {
+    co_return make_error(ErrorCode::kAlreadyExists,
+                         "'{}' exists, and is too long for a number to be added", original.name);
+  }
+  CO_ASSIGN_OR_RETURN(const Link link, co_await write_directories(context, entry));
+  co_return LinkPath{link, path_prefix_ + entry.metadata.name};
+}
+
+Task<Result<Link>> GraftPoint::write_directories(const WriteContext& context,
+                                                 const Entry& new_entry) const {
+  ChunkWriter chunks(context.loop, context.sink, context.secret_key, context.on_progress,
+                     [](const Error& /*error*/) {});
+  ManifestWriter manifest(context.loop, chunks, context.secret_key);
+  // For each directory, the children that follow the path in walk order.
+  std::vector<std::span<const Entry>> later_children;
+  for (size_t depth = 0; depth < directories_.size(); ++depth) {
+    CO_RETURN_IF_ERROR(co_await manifest.add_entry(directories_[depth].metadata, depth));
+    const Metadata& next =
+        depth + 1 < directories_.size() ? directories_[depth + 1].metadata : new_entry.metadata;
+    std::span<const Entry> children = directories_[depth].children;
+    for (; !children.empty() && children.front().metadata.name < next.name;
+         children = children.subspan(1)) {
+      CO_RETURN_IF_ERROR(co_await manifest.add_stored_entry(children.front(), depth + 1));
+    }
+    later_children.push_back(children);
+  }
+  CO_RETURN_IF_ERROR(co_await manifest.add_stored_entry(new_entry, directories_.size()));
+  for (; !later_children.empty(); later_children.pop_back()) {
+    for (const Entry& child : later_children.back()) {
+      CO_RETURN_IF_ERROR(co_await manifest.add_stored_entry(child, later_children.size()));
+    }
+  }
+  co_return co_await manifest.finish();
+}
+
+}  // namespace larkspur

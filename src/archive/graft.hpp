@@ -1,0 +1,38 @@
+#pragma once
+
+#include "archive/reader.hpp"
+#include "archive/writer.hpp"
+
+namespace larkspur {
+
+// A directory of a stored tree, with the directories above it, to which stored entries can be
+// added. Only those directories are written again, so the cost does not depend on their content.
+class GraftPoint {
+ public:
+  // Without a `root`, the tree is a new directory `root_name`. A name in `path` matches an existing
+  // directory in any letter case, and otherwise creates one. Fails with kAlreadyExists if it names
+  // a file.
+  static Task<Result<GraftPoint>> open(ArchiveReader& reader, std::optional<Link> root,
+                                       std::string root_name, std::string path);
+
+  // Returns the tree's link and the path of `entry` in it. It replaces nothing: if another content
+  // has the entry's name, the entry becomes "NAME (2)". If the directory has the same content under
+  // one of those names, the tree stays as it is.
+  Task<Result<LinkPath>> add_entry(WriteContext context, Entry entry) const;
+
+ private:
+  struct Directory {
+    Metadata metadata;
+    std::vector<Entry> children{};  // Without the next directory of the path.
+  };
+
+  Task<Result<>> enter_directory(ArchiveReader& reader, std::optional<Entry> existing,
+                                 std::string name);
+  Task<Result<Link>> write_directories(const WriteContext& context, const Entry& new_entry) const;
+
+  std::optional<Link> root_;
+  std::vector<Directory> directories_;  // From the root downward.
+  std::string path_prefix_;
+};
+
+}  // namespace larkspur

@@ -1,0 +1,68 @@
+#include "ledger/accounting/account_keys.hpp"
+
+#include "ledger/accounting/accounts.hpp"
+
+namespace larkspur::accounting {
+namespace {
+
+// A rotation is free, so this bounds what an account without funds can store.
+constexpr int64_t kMaxGeneration = 100;
+
+// A key without a row is generation 0 of its own account.
+Result<AccountKey> look_up_key(Connection& connection, const PublicKey& public_key) {
+  ASSIGN_OR_RETURN(
+      const auto row,
+      connection.find_row("SELECT account, generation FROM account_keys WHERE public_key = $1",
+                          {public_key}));
+  if (!row) return AccountKey{{public_key}, public_key};
+  ASSIGN_OR_RETURN(const AccountId account, AccountId::from_text((*row)[0].get_text()));
+  return AccountKey{account, public_key, (*row)[1].get_integer()};
+}
+
+}  // namespace
+
+Result<AccountKey> resolve_caller(Connection& connection, const PublicKey& public_key) {
+  ASSIGN_OR_RETURN(AccountKey key, look_up_key(connection, public_key));
+  ASSIGN_OR_RETURN(
+      const auto newer_key,
+      connection.find_row("SELECT 1 FROM account_keys WHERE account = $1 AND generation > $2",
+                          {key.account.to_text(), key.generation}));
+  if (!newer_key) return key;
+  return make_error(ErrorCode::kPermissionDenied,
+                    "`larkspur key rotate` has replaced this secret; run `larkspur init "
+                    "--recovery-key` with the new recovery kit, or repeat an interrupted rotation");
+}
+
+Result<AccountKey> rotate_key(Connection& connection, const PublicKey& caller,
+                              const AccountId& account, const PublicKey& new_key) {
+  ASSIGN_OR_RETURN(const AccountKey old_key, look_up_key(connection, caller));
+  if (old_key.account != account) {
+    return make_error(ErrorCode::kPermissionDenied, "the caller is no key of account {}",
+                      account.to_text());
+  }
+  const AccountKey next_key{account, new_key, old_key.generation + 1};
+  ASSIGN_OR_RETURN(const AccountKey existing, look_up_key(connection, new_key));
+  if (existing.account == account && existing.generation == next_key.generation) {
+    return resolve_caller(connection, new_key);
+  }
+  RETURN_IF_ERROR(resolve_caller(connection, caller));
+  RETURN_IF_ERROR(get_account(connection, account.to_text()));
+  if (next_key.generation > kMaxGeneration) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "the account has reached the limit of {} key rotations", kMaxGeneration);
+  }
+  ASSIGN_OR_RETURN(const auto other_account, find_account(connection, existing.account.to_text()));
+  if (other_account) {
+    return make_error(ErrorCode::kAlreadyExists, "the new key already belongs to an account");
+  }
+  RETURN_IF_ERROR(record_key(connection, next_key));
+  return next_key;
+}
+
+Result<> record_key(Connection& connection, const AccountKey& key) {
+  if (key.generation == 0) return {};
+  return connection.execute("INSERT INTO account_keys VALUES ($1, $2, $3) ON CONFLICT DO NOTHING",
+                            {key.public_key, key.account.to_text(), key.generation});
+}
+
+}  // namespace larkspur::accounting

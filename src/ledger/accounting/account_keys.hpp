@@ -1,0 +1,24 @@
+#pragma once
+
+#include "ledger/accounting/schema.hpp"
+
+// An account's id is its first public key. A rotation keeps the id and replaces the credential.
+namespace larkspur::accounting {
+
+struct AccountKey {
+  AccountId account;
+  PublicKey public_key;
+  int64_t generation = 0;  // The number of rotations up to `public_key`.
+};
+
+// Returns the account for which `public_key` acts, or kPermissionDenied if the key was replaced.
+Result<AccountKey> resolve_caller(Connection& connection, const PublicKey& public_key);
+
+// Makes `new_key` the credential of `account` instead of `caller`. A repeated call has no effect.
+Result<AccountKey> rotate_key(Connection& connection, const PublicKey& caller,
+                              const AccountId& account, const PublicKey& new_key);
+
+// Has no effect if the books know `key`. The key with the highest generation is the credential.
+Result<> record_key(Connection& connection, const AccountKey& key);
+
+}  // namespace larkspur::accounting

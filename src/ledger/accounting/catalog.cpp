@@ -1,0 +1,150 @@
+#include "ledger/accounting/catalog.hpp"
+
+#include "core/hash.hpp"
+#include "ledger/accounting/accounts.hpp"
+#include "rpc/catalog_rpc.hpp"
+
+namespace larkspur::accounting {
+namespace {
+
+constexpr size_t kMaxRotationValueSize = 128;
+constexpr size_t kRecordFramingSize = 48;
+constexpr size_t kMaxPageValueSize = kMaxBodySize - kPageSize * kRecordFramingSize - 16 * kKiB;
+
+Result<wire::CatalogCursor> get_log_end(Connection& connection, const std::string& account) {
+  ASSIGN_OR_RETURN(const auto row,
+                   connection.find_row("SELECT sequence, digest FROM catalog_records WHERE account "
+                                       "= $1 ORDER BY sequence DESC LIMIT 1",
+                                       {account}));
+  wire::CatalogCursor cursor;
+  if (row) {
+    cursor.set_sequence((*row)[0].get_integer());
+    cursor.set_digest((*row)[1].get_bytes());
+  }
+  return cursor;
+}
+
+// Has no effect if the log has `address`.
+Result<> append_record(Connection& connection, const std::string& account,
+                       const ChunkAddress& address, const std::string& value) {
+  ASSIGN_OR_RETURN(const wire::CatalogCursor end, get_log_end(connection, account));
+  return connection.execute(
+      "INSERT INTO catalog_records VALUES ($1, $2, $3, $4, $5) ON CONFLICT DO NOTHING",
+      {account, end.sequence() + 1, address, sql::Blob{value},
+       compute_sha256({end.digest(), address.get_view()})});
+}
+
+Result<wire::SyncCatalogResponse> list_records(Connection& connection, const std::string& account,
+                                               const wire::CatalogCursor& after) {
+  ASSIGN_OR_RETURN(
+      const auto prefix_end,
+      connection.find_row(
+          "SELECT 1 FROM catalog_records WHERE account = $1 AND sequence = $2 AND digest = $3",
+          {account, after.sequence(), sql::Blob{after.digest()}}));
+  wire::SyncCatalogResponse page;
+  page.set_is_reset(!prefix_end);
+  if (prefix_end) *page.mutable_last() = after;
+  ASSIGN_OR_RETURN(
+      const auto rows,
+      connection.query_rows("SELECT sequence, digest, address, value FROM catalog_records "
+                            "WHERE account = $1 AND sequence > $2 ORDER BY sequence LIMIT $3",
+                            {account, page.last().sequence(), kPageSize}));
+  size_t value_size = 0;
+  for (const sql::Row& row : rows) {
+    if (value_size > kMaxPageValueSize) break;
+    page.mutable_last()->set_sequence(row[0].get_integer());
+    page.mutable_last()->set_digest(row[1].get_bytes());
+    wire::CatalogRecord& record = *page.add_records();
+    record.set_address(row[2].get_bytes());
+    record.set_value(row[3].get_bytes());
+    value_size += record.value().size();
+  }
+  page.set_has_more(rows.size() == kPageSize || page.records_size() < std::ssize(rows));
+  return page;
+}
+
+Result<> check_value_size(const std::string& value, size_t max_size) {
+  if (!value.empty() && value.size() <= max_size) return {};
+  return make_error(ErrorCode::kInvalidArgument, "a catalog record has {} bytes, expected 1 to {}",
+                    value.size(), max_size);
+}
+
+// Restores a stored value that is absent or damaged, and with `may_append` appends a new one.
+// Returns whether the log has the record.
+Result<bool> store_catalog_value(Connection& connection, const AccountId& account,
+                                 const std::string& value, Amount price_floor, bool may_append) {
+  RETURN_IF_ERROR(check_value_size(value, kMaxCatalogValueSize));
+  const ChunkAddress address = compute_chunk_address(value);
+  const std::string name = account.to_text();
+  ASSIGN_OR_RETURN(const auto existing,
+                   connection.find_row("UPDATE catalog_records SET value = $1 WHERE account = $2 "
+                                       "AND address = $3 RETURNING sequence",
+                                       {sql::Blob{value}, name, address}));
+  if (existing || !may_append) return existing.has_value();
+  RETURN_IF_ERROR(charge_entry(connection, name, value.size(), price_floor));
+  RETURN_IF_ERROR(append_record(connection, name, address, value));
+  return true;
+}
+
+}  // namespace
+
+Result<OwnedRecord> rotate_catalog_key(Connection& connection, const PublicKey& caller,
+                                       const AccountId& account, const PublicKey& new_key,
+                                       const std::string& value) {
+  RETURN_IF_ERROR(check_value_size(value, kMaxRotationValueSize));
+  ASSIGN_OR_RETURN(const AccountKey owner, rotate_key(connection, caller, account, new_key));
+  const OwnedRecord record{owner, compute_chunk_address(value)};
+  RETURN_IF_ERROR(append_record(connection, account.to_text(), record.address, value));
+  return record;
+}
+
+Result<CatalogSync> sync_catalog(Connection& connection, const PublicKey& caller,
+                                 const wire::SyncCatalogRequest& request, Amount price_floor) {
+  if (request.values_size() > kMaxCatalogBatchSize) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the request has {} catalog records, more than {}", request.values_size(),
+                      kMaxCatalogBatchSize);
+  }
+  ASSIGN_OR_RETURN(const AccountKey owner, resolve_caller(connection, caller));
+  const std::string account = owner.account.to_text();
+  ASSIGN_OR_RETURN(const wire::CatalogCursor end, get_log_end(connection, account));
+  const bool may_append = !request.is_conditional() || request.after().digest() == end.digest();
+  CatalogSync sync;
+  for (const std::string& value : request.values()) {
+    ASSIGN_OR_RETURN(const bool is_stored, store_catalog_value(connection, owner.account, value,
+                                                               price_floor, may_append));
+    if (is_stored && value == request.values(0))
+      sync.first_record = {owner, compute_chunk_address(value)};
+  }
+  ASSIGN_OR_RETURN(sync.response, list_records(connection, account, request.after()));
+  return sync;
+}
+
+Result<> recover_catalog_records(Connection& connection, const std::vector<OwnedRecord>& records) {
+  for (const auto& [owner, address] : records) {
+    RETURN_IF_ERROR(create_account(connection, owner.account.to_text()));
+    RETURN_IF_ERROR(record_key(connection, owner));
+    RETURN_IF_ERROR(append_record(connection, owner.account.to_text(), address, ""));
+  }
+  return {};
+}
+
+Result<> migrate_catalog_entries(Connection& connection) {
+  ASSIGN_OR_RETURN(
+      const auto accounts,
+      connection.query_rows("SELECT DISTINCT account FROM account_entries WHERE collection = 0"));
+  for (const sql::Row& account : accounts) {
+    ASSIGN_OR_RETURN(const auto rows,
+                     connection.query_rows("DELETE FROM account_entries WHERE account = $1 AND "
+                                           "collection = 0 RETURNING entry_value",
+                                           account));
+    for (const sql::Row& row : rows) {
+      const std::string& value = row[0].get_bytes();
+      RETURN_IF_ERROR(
+          append_record(connection, account[0].get_text(), compute_chunk_address(value), value));
+    }
+  }
+  return {};
+}
+
+}  // namespace larkspur::accounting

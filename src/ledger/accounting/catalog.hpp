@@ -1,0 +1,36 @@
+#pragma once
+
+#include "ledger/accounting/account_keys.hpp"
+#include "wire/catalog.pb.h"
+
+// Each account's append-only log of catalog records, which its clients encrypt.
+namespace larkspur::accounting {
+
+// All that the proof of a catalog record states.
+struct OwnedRecord {
+  AccountKey owner;
+  ChunkAddress address;
+};
+
+struct CatalogSync {
+  wire::SyncCatalogResponse response;       // Without its proof.
+  std::optional<OwnedRecord> first_record;  // Of the request, if the log has it.
+};
+
+// Writes only if `request` has values. A new one counts against the account's quota of entries.
+Result<CatalogSync> sync_catalog(Connection& connection, const PublicKey& caller,
+                                 const wire::SyncCatalogRequest& request, Amount price_floor);
+
+// Calls rotate_key and appends `value`. It works for a frozen account and beyond the quota, so that
+// the holder of a stolen key cannot prevent it.
+Result<OwnedRecord> rotate_catalog_key(Connection& connection, const PublicKey& caller,
+                                       const AccountId& account, const PublicKey& new_key,
+                                       const std::string& value);
+
+// Records the addresses and key rotations that the books lack after a restore.
+Result<> recover_catalog_records(Connection& connection, const std::vector<OwnedRecord>& records);
+
+// Moves the catalog entries of format version 1 into the logs.
+Result<> migrate_catalog_entries(Connection& connection);
+
+}  // namespace larkspur::accounting

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "ledger/context.hpp"
+#include "rpc/catalog_rpc.hpp"
+
+namespace larkspur::ledger {
+
+// Serves the catalogs and key rotations of accounts. For a catalog record it signs a proof of price
+// 0, with which the client stores the record on nodes, where a restored ledger finds it again.
+class CatalogService {
+ public:
+  CatalogService(const Context& context, RpcServer& server);
+
+ private:
+  Task<Result<wire::SyncCatalogResponse>> sync_catalog(const wire::SyncCatalogRequest& request,
+                                                       IncomingRequest& incoming);
+  Task<Result<wire::RotateKeyResponse>> rotate_key(const wire::RotateKeyRequest& request,
+                                                   IncomingRequest& incoming);
+
+  const Context& context_;
+};
+
+// Records in the books the catalog records and key rotations that `proofs` state, and removes those
+// proofs, so that only the proofs of payments remain.
+Task<Result<>> recover_catalog_records(const Context& context,
+                                       google::protobuf::RepeatedPtrField<wire::Signed>& proofs);
+
+}  // namespace larkspur::ledger

@@ -1,0 +1,164 @@
+#include "mhl/generation_writer.hpp"
+
+#include <boost/asio/ip/host_name.hpp>
+#include <pugixml.hpp>
+#include <ranges>
+#include <sstream>
+
+#include "archive/link.hpp"
+#include "core/file.hpp"
+#include "core/units.hpp"
+#include "core/utf8.hpp"
+
+namespace larkspur::mhl {
+namespace {
+
+namespace fs = std::filesystem;
+
+// The standard's default.
+constexpr std::array kIgnoredNames = {".DS_Store", kHistoryDirectoryName};
+
+// What the new generation of one history lists, with paths relative to the root of the tree.
+struct Draft {
+  History history;
+  std::vector<std::string> file_paths{};
+  std::vector<Generation> references{};
+};
+
+// Returns the draft of the nearest history above `path`.
+Draft& find_draft(std::map<std::string, Draft>& drafts, std::string path) {
+  do {
+    path.pop_back();
+    path.erase(path.rfind('/') + 1);
+  } while (!drafts.contains(path));
+  return drafts.at(path);
+}
+
+pugi::xml_node append_text(pugi::xml_node parent, const char* name, const std::string& text) {
+  const pugi::xml_node element = parent.append_child(name);
+  element.text() = text.c_str();
+  return element;
+}
+
+void append_header(pugi::xml_node list, const std::string& date) {
+  list.append_attribute("version") = "2.0";
+  list.append_attribute("xmlns") = "urn:ASC:MHL:v2.0";
+  const pugi::xml_node creator = list.append_child("creatorinfo");
+  append_text(creator, "creationdate", date);
+  boost::system::error_code ignored;
+  append_text(creator, "hostname", escape_text(boost::asio::ip::host_name(ignored)));
+  append_text(creator, "tool", "larkspur").append_attribute("version") = LARKSPUR_VERSION;
+  pugi::xml_node process = list.append_child("processinfo");
+  append_text(process, "process", "transfer");
+  const pugi::xml_node patterns = process.append_child("ignore");
+  for (const char* name : kIgnoredNames) append_text(patterns, "pattern", name);
+}
+
+void append_file(pugi::xml_node element, const std::string& path, const HashedFile& file,
+                 const Hashes& expected, const std::string& date) {
+  pugi::xml_node path_element = append_text(element, "path", path);
+  path_element.append_attribute("size") = std::to_string(file.size).c_str();
+  path_element.append_attribute("lastmodificationdate") =
+      format_utc_time(file.modification_time_s).c_str();
+  const char* action = std::ranges::includes(file.hashes, expected) ? "verified" : "failed";
+  for (const auto& [format, hash] : file.hashes) {
+    pugi::xml_node hash_element = append_text(element, get_format_name(format), hash);
+    hash_element.append_attribute("action") = expected.empty() ? "original" : action;
+    hash_element.append_attribute("hashdate") = date.c_str();
+  }
+}
+
+// Returns the C4 id of the file.
+Result<std::string> write_document(const fs::path& path, const pugi::xml_document& document,
+                                   Overwrite overwrite) {
+  std::ostringstream text;
+  text << "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n";
+  document.save(text, "  ", pugi::format_indent | pugi::format_no_declaration);
+  RETURN_IF_ERROR(write_file(path, text.view(), overwrite, 0644));
+  return compute_hash(HashFormat::kC4, text.view());
+}
+
+Result<> write_chain(const History& history) {
+  pugi::xml_document document;
+  pugi::xml_node chain = document.append_child("ascmhldirectory");
+  chain.append_attribute("xmlns") = "urn:ASC:MHL:DIRECTORY:v2.0";
+  for (const Generation& generation : history.generations) {
+    pugi::xml_node element = chain.append_child("hashlist");
+    element.append_attribute("sequencenr") = std::to_string(generation.sequence).c_str();
+    append_text(element, "path", generation.path);
+    append_text(element, "c4", generation.c4);
+  }
+  RETURN_IF_ERROR(write_document(history.root / kHistoryDirectoryName / kChainFileName, document,
+                                 Overwrite::kYes));
+  return {};
+}
+
+// Returns, for example, "0002_A001_2027-01-08_093000Z.mhl".
+std::string format_generation_name(uint64_t sequence, const fs::path& root, std::string date) {
+  constexpr size_t kMaxRootNameSize = 200;
+  std::error_code ignored;
+  const std::string name = fs::canonical(root, ignored).filename().string();
+  const bool is_usable = escape_text(name) == name && name.size() <= kMaxRootNameSize;
+  std::erase(date, ':');
+  std::ranges::replace(date, 'T', '_');
+  return fmt::format("{:04}_{}_{}.mhl", sequence, is_usable ? name : "root", date);
+}
+
+Result<Generation> write_generation(const TreeHasher& tree, size_t prefix_size, Draft& draft,
+                                    const std::string& date) {
+  pugi::xml_document document;
+  pugi::xml_node list = document.append_child("hashlist");
+  append_header(list, date);
+  if (!draft.file_paths.empty()) list.append_child("hashes");
+  for (const std::string& path : draft.file_paths) {
+    append_file(list.last_child().append_child("hash"), path.substr(prefix_size),
+                tree.get_files().at(path), tree.find_expected_hashes(path), date);
+  }
+  if (!draft.references.empty()) list.append_child("references");
+  for (const Generation& reference : draft.references) {
+    const pugi::xml_node element = list.last_child().append_child("hashlistreference");
+    append_text(element, "path", reference.path.substr(prefix_size));
+    append_text(element, "c4", reference.c4);
+  }
+
+  History& history = draft.history;
+  Generation generation{
+      .sequence = history.generations.empty() ? 1 : history.generations.back().sequence + 1};
+  generation.path = format_generation_name(generation.sequence, history.root, date);
+  const fs::path directory = history.root / kHistoryDirectoryName;
+  RETURN_IF_ERROR(ensure_directory(directory, 0777));
+  ASSIGN_OR_RETURN(generation.c4,
+                   write_document(directory / generation.path, document, Overwrite::kNo));
+  history.generations.push_back(generation);
+  RETURN_IF_ERROR(write_chain(history));
+  return generation;
+}
+
+}  // namespace
+
+Result<WrittenGenerations> write_generations(const TreeHasher& tree, const fs::path& root,
+                                             int64_t unix_time_s) {
+  std::map<std::string, Draft> drafts = {{"", {{root}}}};
+  for (const auto& [prefix, history] : tree.get_histories())
+    drafts[prefix] = {{history.root, history.generations}};
+
+  WrittenGenerations written;
+  for (const auto& [path, file] : tree.get_files()) {
+    const std::vector<std::string> names = split_path(path);
+    if (std::ranges::find_first_of(names, kIgnoredNames) != names.end()) continue;
+    (escape_text(path) == path ? find_draft(drafts, path).file_paths : written.omitted_paths)
+        .push_back(path);
+  }
+  // In reverse order, each history precedes those above it.
+  for (auto& [prefix, draft] : drafts | std::views::reverse) {
+    ASSIGN_OR_RETURN(Generation generation,
+                     write_generation(tree, prefix.size(), draft, format_utc_time(unix_time_s)));
+    generation.path = fmt::format("{}{}/{}", prefix, kHistoryDirectoryName, generation.path);
+    written.paths.push_back(root / generation.path);
+    if (!prefix.empty() && escape_text(prefix) == prefix)
+      find_draft(drafts, prefix).references.push_back(generation);
+  }
+  return written;
+}
+
+}  // namespace larkspur::mhl

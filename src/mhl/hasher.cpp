@@ -1,0 +1,120 @@
+#include "mhl/hasher.hpp"
+
+#include <openssl/evp.h>
+#include <xxhash.h>
+
+#include <memory>
+#include <utility>
+
+#include "core/bytes.hpp"
+#include "core/check.hpp"
+
+namespace larkspur::mhl {
+namespace {
+
+constexpr std::array kFormatNames = {"c4", "md5", "sha1", "xxh128", "xxh3", "xxh64"};
+
+// A C4 id (SMPTE ST 2114) is a SHA-512 digest as 88 digits of base 58.
+std::string encode_c4(std::string digest) {
+  constexpr std::string_view kDigits = "123456789ABCDEFGHJKLMNPQRSTUVWXYZabcdefghijkmnopqrstuvwxyz";
+  std::string text(88, '\0');
+  for (char& digit : text) {
+    size_t remainder = 0;
+    for (char& byte : digest) {
+      const size_t dividend = remainder * 256 + static_cast<unsigned char>(byte);
+      byte = static_cast<char>(dividend / kDigits.size());
+      remainder = dividend % kDigits.size();
+    }
+    digit = kDigits[remainder];
+  }
+  return "c4" + std::string(text.rbegin(), text.rend());
+}
+
+Hasher::Algorithm start_openssl_digest(const EVP_MD* type) {
+  const std::shared_ptr<EVP_MD_CTX> context(EVP_MD_CTX_new(), EVP_MD_CTX_free);
+  check_invariant(EVP_DigestInit(context.get(), type) == 1, "OpenSSL has the digests of ASC MHL");
+  return {[context](std::string_view bytes) {
+            EVP_DigestUpdate(context.get(), bytes.data(), bytes.size());
+          },
+          [context, type] {
+            std::string digest(EVP_MD_get_size(type), '\0');
+            EVP_DigestFinal(context.get(), reinterpret_cast<unsigned char*>(digest.data()),
+                            nullptr);
+            return digest;
+          }};
+}
+
+Hasher::Algorithm start_xxh64() {
+  const std::shared_ptr<XXH64_state_t> state(XXH64_createState(), XXH64_freeState);
+  XXH64_reset(state.get(), 0);
+  return {
+      [state](std::string_view bytes) { XXH64_update(state.get(), bytes.data(), bytes.size()); },
+      [state] { return encode_big_endian(XXH64_digest(state.get())); }};
+}
+
+// Both widths of XXH3 have the same streaming state.
+Hasher::Algorithm start_xxh3(bool has_128_bits) {
+  const std::shared_ptr<XXH3_state_t> state(XXH3_createState(), XXH3_freeState);
+  XXH3_64bits_reset(state.get());
+  return {[state](std::string_view bytes) {
+            XXH3_64bits_update(state.get(), bytes.data(), bytes.size());
+          },
+          [state, has_128_bits] {
+            if (!has_128_bits) return encode_big_endian(XXH3_64bits_digest(state.get()));
+            const XXH128_hash_t hash = XXH3_128bits_digest(state.get());
+            return encode_big_endian(hash.high64) + encode_big_endian(hash.low64);
+          }};
+}
+
+Hasher::Algorithm start_algorithm(HashFormat format) {
+  switch (format) {
+    case HashFormat::kC4:
+      return start_openssl_digest(EVP_sha512());
+    case HashFormat::kMd5:
+      return start_openssl_digest(EVP_md5());
+    case HashFormat::kSha1:
+      return start_openssl_digest(EVP_sha1());
+    case HashFormat::kXxh128:
+    case HashFormat::kXxh3:
+      return start_xxh3(format == HashFormat::kXxh128);
+    case HashFormat::kXxh64:
+      return start_xxh64();
+  }
+  std::unreachable();
+}
+
+}  // namespace
+
+const char* get_format_name(HashFormat format) {
+  return kFormatNames.at(std::to_underlying(format));
+}
+
+std::optional<HashFormat> find_format(std::string_view name) {
+  const auto index = std::ranges::find(kFormatNames, name) - kFormatNames.begin();
+  if (index == std::ssize(kFormatNames)) return std::nullopt;
+  return static_cast<HashFormat>(index);
+}
+
+void Hasher::add_format(HashFormat format) { algorithms_.emplace(format, start_algorithm(format)); }
+
+void Hasher::add_bytes(std::string_view bytes) {
+  for (const auto& [format, algorithm] : algorithms_) algorithm.add_bytes(bytes);
+}
+
+Hashes Hasher::finish_hashes() {
+  Hashes hashes;
+  for (const auto& [format, algorithm] : std::exchange(algorithms_, {})) {
+    const std::string digest = algorithm.finish_digest();
+    hashes[format] = format == HashFormat::kC4 ? encode_c4(digest) : encode_hex(digest);
+  }
+  return hashes;
+}
+
+std::string compute_hash(HashFormat format, std::string_view bytes) {
+  Hasher hasher;
+  hasher.add_format(format);
+  hasher.add_bytes(bytes);
+  return hasher.finish_hashes().at(format);
+}
+
+}  // namespace larkspur::mhl

@@ -1,0 +1,116 @@
+#include "mhl/history.hpp"
+
+#include <fmt/format.h>
+
+#include <charconv>
+#include <pugixml.hpp>
+
+#include "archive/link.hpp"
+#include "core/file.hpp"
+#include "core/unicode.hpp"
+
+namespace larkspur::mhl {
+namespace {
+
+namespace fs = std::filesystem;
+
+// About three million files.
+constexpr size_t kMaxDocumentSize = kGiB;
+
+std::unexpected<Error> make_history_error(const fs::path& path, std::string_view problem) {
+  return make_error(ErrorCode::kCorruptData, "the ASC MHL file '{}' {}", path.string(), problem);
+}
+
+// Omits the prefix of the namespace.
+std::string_view get_local_name(const pugi::xml_node& element) {
+  const std::string_view name = element.name();
+  return name.substr(name.find(':') + 1);
+}
+
+pugi::xml_node find_child(const pugi::xml_node& parent, std::string_view name) {
+  return parent.find_child(
+      [&](const pugi::xml_node& child) { return get_local_name(child) == name; });
+}
+
+std::string read_path(const pugi::xml_node& element) {
+  return normalize_unicode(fmt::to_string(fmt::join(split_path(element.text().get()), "/")));
+}
+
+Result<pugi::xml_document> parse_document(const fs::path& path, std::string_view text,
+                                          std::string_view root_name) {
+  pugi::xml_document document;
+  const pugi::xml_parse_result result = document.load_buffer(text.data(), text.size());
+  if (!result)
+    return make_history_error(path,
+                              fmt::format("is not well-formed XML: {}", result.description()));
+  if (find_child(document, root_name).empty()) {
+    return make_history_error(path, fmt::format("has no element <{}>", root_name));
+  }
+  return document;
+}
+
+void add_file(History& history, const pugi::xml_node& element) {
+  auto renamed = history.files.extract(read_path(find_child(element, "previousPath")));
+  Hashes& hashes = history.files[read_path(find_child(element, "path"))];
+  if (renamed) hashes.merge(renamed.mapped());
+  for (const pugi::xml_node& child : element) {
+    const auto format = find_format(get_local_name(child));
+    if (!format || std::string_view(child.attribute("action").value()) == "failed") continue;
+    const std::string_view text = trim_text(child.text().get());
+    hashes.emplace(*format, *format == HashFormat::kC4 ? std::string(text) : fold_case(text));
+  }
+}
+
+Result<> add_generation(History& history, const fs::path& path) {
+  ASSIGN_OR_RETURN(const std::string text, read_file(path, kMaxDocumentSize));
+  ASSIGN_OR_RETURN(const pugi::xml_document document, parse_document(path, text, "hashlist"));
+  for (const pugi::xml_node& element : find_child(document.document_element(), "hashes")) {
+    if (get_local_name(element) == "hash") add_file(history, element);
+  }
+  const std::string name = path.filename().string();
+  uint64_t sequence = history.generations.size() + 1;
+  std::from_chars(name.data(), name.data() + name.size(), sequence);
+  history.generations.push_back({sequence, name, compute_hash(HashFormat::kC4, text)});
+  return {};
+}
+
+Result<> check_chain(const History& history, const fs::path& path) {
+  ASSIGN_OR_RETURN(const std::string text, read_file(path, kMaxDocumentSize));
+  ASSIGN_OR_RETURN(const pugi::xml_document document,
+                   parse_document(path, text, "ascmhldirectory"));
+  for (const pugi::xml_node& element : document.document_element()) {
+    const std::string name = read_path(find_child(element, "path"));
+    const std::string_view c4 = trim_text(find_child(element, "c4").text().get());
+    if (std::ranges::find(history.generations, c4, &Generation::c4) == history.generations.end()) {
+      return make_history_error(path,
+                                fmt::format("names '{}', which is absent or was changed", name));
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<History> read_history(const fs::path& root) {
+  const fs::path directory = root / kHistoryDirectoryName;
+  std::vector<fs::path> paths;
+  std::error_code error;
+  for (fs::directory_iterator item(directory, error); !error && item != end(item);
+       item.increment(error)) {
+    // On exFAT, macOS adds a file "._NAME" for the attributes of each file.
+    const fs::path& path = item->path();
+    if (path.extension() == ".mhl" && !path.filename().string().starts_with('.'))
+      paths.push_back(path);
+  }
+  if (error) return make_file_error(error, "list", directory);
+  std::ranges::sort(paths);
+
+  History history{root};
+  for (const fs::path& path : paths) RETURN_IF_ERROR(add_generation(history, path));
+  if (const fs::path chain = directory / kChainFileName; !is_absent(chain)) {
+    RETURN_IF_ERROR(check_chain(history, chain));
+  }
+  return history;
+}
+
+}  // namespace larkspur::mhl

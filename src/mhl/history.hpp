@@ -1,0 +1,33 @@
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "core/result.hpp"
+#include "mhl/hasher.hpp"
+
+namespace larkspur::mhl {
+
+inline constexpr const char* kHistoryDirectoryName = "ascmhl";
+inline constexpr const char* kChainFileName = "ascmhl_chain.xml";
+
+// A manifest file of a history.
+struct Generation {
+  uint64_t sequence = 0;
+  std::string path;
+  std::string c4;  // Of the file.
+};
+
+// What the subdirectory "ascmhl" of `root` records about the files below `root`.
+struct History {
+  std::filesystem::path root;
+  std::vector<Generation> generations{};
+  // The earliest hash in each format that did not fail, by path in Normalization Form C.
+  std::map<std::string, Hashes> files{};
+};
+
+// Returns kCorruptData if a generation is malformed, or is not the one that the chain file names.
+// Blocks.
+Result<History> read_history(const std::filesystem::path& root);
+
+}  // namespace larkspur::mhl

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "archive/failure_list.hpp"
+#include "archive/source.hpp"
+#include "core/condition.hpp"
+#include "mhl/history.hpp"
+
+namespace larkspur::mhl {
+
+struct HashedFile {
+  uint64_t size = 0;
+  int64_t modification_time_s = 0;
+  Hashes hashes{};
+};
+
+// Hashes the files of a local tree with XXH64 and in the formats of the tree's histories. Paths are
+// relative to the root of the tree.
+class TreeHasher {
+ public:
+  TreeHasher(EventLoop& loop, const SourceSnapshot& source) : loop_(loop), source_(source) {}
+
+  // Reads the histories at any depth of the tree. It precedes the other calls.
+  Task<Result<>> read_histories();
+  // Calls may overlap in any order. Each returns once the file is hashed up to the end of `bytes`.
+  Task<> add_piece(const SourceEntry& file, uint64_t offset, Payload bytes);
+  // Reads every file from its device, in place of calls of add_piece.
+  Task<Result<>> read_files(std::function<void(uint64_t byte_count)> on_progress);
+
+  // By the prefix that the paths of a history's files have in the tree, such as "" or "A001/".
+  const std::map<std::string, History>& get_histories() const { return histories_; }
+  const std::map<std::string, HashedFile>& get_files() const { return files_; }
+  // Returns the hashes in the histories above `path`. For one format, the nearest history counts.
+  Hashes find_expected_hashes(const std::string& path) const;
+
+  // Adds the hashed files that differ from a history, and returns the number of those that match.
+  uint64_t compare_files(FailureList& differences) const;
+  // Adds the files of the histories that the tree neither has nor excludes.
+  void add_absent_files(FailureList& differences) const;
+
+ private:
+  struct OpenFile {
+    explicit OpenFile(EventLoop& loop) : advanced(loop) {}
+    std::shared_ptr<Hasher> hasher = std::make_shared<Hasher>();
+    uint64_t offset = 0;
+    Condition advanced;
+  };
+
+  EventLoop& loop_;
+  const SourceSnapshot& source_;
+  std::map<std::string, History> histories_;
+  std::vector<std::string> absent_paths_;
+  std::map<std::string, OpenFile> open_files_;
+  std::map<std::string, HashedFile> files_;
+};
+
+}  // namespace larkspur::mhl
