@@ -43,13 +43,26 @@ std::vector<unsigned char*> get_pointers(std::vector<std::string>& buffers) {
 
 }  // namespace
 
-void ParityAccumulator::add_chunk(size_t index, std::string_view chunk) {
+void ParityAccumulator::add_chunks(size_t first_index, std::span<const Payload> chunks) {
   static Matrix tables = make_multiplication_tables(get_parity_matrix(), kStripeParityCount);
-  check_invariant(index < kStripeDataCount, "a data chunk's index lies within its stripe");
-  for (std::string& row : rows_) row.resize(std::max(row.size(), chunk.size()));
-  ec_encode_data_update(static_cast<int>(chunk.size()), kStripeDataCount, kStripeParityCount,
-                        static_cast<int>(index), tables.data(), get_pointer(chunk),
-                        get_pointers(rows_).data());
+  check_invariant(first_index + chunks.size() <= kStripeDataCount,
+                  "data chunks lie within their stripe");
+  for (const Payload& chunk : chunks) {
+    for (std::string& row : rows_) row.resize(std::max(row.size(), chunk.get_size()));
+  }
+  // This much of each row stays in the processor's cache while the chunks are added.
+  constexpr size_t kBlockSize = size_t{32} * 1024;
+  for (size_t offset = 0; offset < rows_[0].size(); offset += kBlockSize) {
+    std::vector<unsigned char*> blocks = get_pointers(rows_);
+    for (unsigned char*& block : blocks) block += offset;
+    for (size_t index = 0; index < chunks.size(); ++index) {
+      if (offset >= chunks[index].get_size()) continue;
+      const std::string_view bytes = chunks[index].get_bytes().substr(offset, kBlockSize);
+      ec_encode_data_update(static_cast<int>(bytes.size()), kStripeDataCount, kStripeParityCount,
+                            static_cast<int>(first_index + index), tables.data(),
+                            get_pointer(bytes), blocks.data());
+    }
+  }
 }
 
 std::vector<Payload> ParityAccumulator::decode_chunks(

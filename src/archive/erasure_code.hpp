@@ -17,8 +17,8 @@ inline constexpr size_t kStripeParityCount = 4;
 // their number. Calls take milliseconds and must not overlap.
 class ParityAccumulator {
  public:
-  // Adds each `index` below kStripeDataCount at most once.
-  void add_chunk(size_t index, std::string_view chunk);
+  // Adds consecutive data chunks, each index at most once. A batch is faster than single chunks.
+  void add_chunks(size_t first_index, std::span<const Payload> chunks);
   // Has the size of the largest chunk.
   std::string_view get_parity(size_t row) const { return rows_[row]; }
   // Returns the chunks at `indexes`, padded to the size of the parity. All other chunks were added,

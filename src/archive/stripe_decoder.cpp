@@ -27,7 +27,7 @@ Result<> add_received_chunk(const Stripe& stripe, size_t index, const Payload& s
   }
   const Payload chunk = apply_variant(stored, member.chunk.variant);
   if (index < stripe.data_count) {
-    received.data.add_chunk(index, chunk.get_bytes());
+    received.data.add_chunks(index, {&chunk, 1});
   } else {
     const size_t row = index - stripe.data_count;
     received.parity_rows[row] = apply_parity_key(stripe.key, row, chunk.get_bytes());
@@ -50,7 +50,7 @@ Result<DecodedChunks> compute_other_chunks(const Stripe& stripe, ReceivedChunks&
     Payload chunk;
     if (index < stripe.data_count) {
       chunk = (next_data++)->get_slice(0, size);
-      received.data.add_chunk(index, chunk.get_bytes());
+      received.data.add_chunks(index, {&chunk, 1});
     } else {
       const size_t row = index - stripe.data_count;
       chunk = apply_parity_key(stripe.key, row, received.data.get_parity(row));

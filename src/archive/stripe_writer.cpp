@@ -9,6 +9,7 @@ namespace {
 
 // Bounds the chunks that stay in memory behind one whose read is slow.
 constexpr size_t kMaxUnencodedChunkCount = 128;
+constexpr size_t kEncodingBatchSize = 20;
 
 }  // namespace
 
@@ -33,19 +34,26 @@ Task<Result<>> StripeWriter::add_chunk(SharedResult<EncryptedChunk> encrypted,
   open_.results.push_back(result.stripe);
   // A repeated chunk is one member, so that the loss of its address is one erasure.
   if (std::ranges::count(open_.addresses, chunk.address) > 0) co_return {};
-  const auto encode = [parity = open_.parity, index = open_.data.size(), chunk] {
-    parity->add_chunk(index, chunk.ciphertext.get_bytes());
-    return true;
-  };
-  co_await run_offloaded(loop_, WorkKind::kCompute, encode);
+  open_.unencoded.push_back(chunk.ciphertext);
   open_.addresses.push_back(chunk.address);
   open_.data.push_back({result.chunk, static_cast<uint32_t>(chunk.ciphertext.get_size())});
+  if (open_.unencoded.size() == kEncodingBatchSize) co_await encode_chunks();
   if (open_.data.size() < kStripeDataCount) co_return {};
   co_return co_await write_parity();
 }
 
+Task<> StripeWriter::encode_chunks() {
+  const size_t first_index = open_.data.size() - open_.unencoded.size();
+  auto encode = [parity = open_.parity, first_index, chunks = std::exchange(open_.unencoded, {})] {
+    parity->add_chunks(first_index, chunks);
+    return true;
+  };
+  co_await run_offloaded(loop_, WorkKind::kCompute, std::move(encode));
+}
+
 Task<Result<>> StripeWriter::write_parity() {
   if (open_.data.empty()) co_return {};
+  if (!open_.unencoded.empty()) co_await encode_chunks();
   OpenStripe ended = std::exchange(open_, {});
   std::string addresses;
   for (const ChunkAddress& address : ended.addresses) addresses += address.get_view();

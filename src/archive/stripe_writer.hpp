@@ -45,10 +45,12 @@ class StripeWriter {
     std::shared_ptr<ParityAccumulator> parity = std::make_shared<ParityAccumulator>();
     std::vector<WrittenStripe::Member> data;
     std::vector<ChunkAddress> addresses;  // Of variant 0 of `data`.
+    std::vector<Payload> unencoded;       // The last of `data`, which `parity` lacks.
     std::vector<PendingStripe> results;   // Also of repeated chunks.
   };
 
   Task<Result<>> add_chunk(SharedResult<EncryptedChunk> encrypted, PendingDataChunk result);
+  Task<> encode_chunks();
   Task<Result<>> write_parity();
 
   EventLoop& loop_;
