@@ -105,3 +105,15 @@ No existing scenario changed its nodes, workload, faults or seed. These rules we
 | A late or lost host of nodes no longer makes a run invalid | Yes: machines fail, and the promises cover that. | What its nodes did after their last event is not judged. A lost host with the ledger or clients still makes the run invalid. |
 | `P1.deletions` allows a node that is over 80% of its own `capacity` to delete | Yes: it knew only the test bed's full disks. No earlier scenario fills a capacity. | Stricter: either kind of deletion needs 5 other holders. |
 | The smoke test's list of optional checks became the scenario's `required_checks` | An optional check could be undecided. | The same checks are required, and none may be undecided. |
+
+## The catalog on the nodes
+
+No workload, timing or seed changed; [catalog.md](catalog.md) and [erase-verdict.md](erase-verdict.md) have the reasons.
+
+| Test and change | Was the old test wrong? | Now |
+|---|---|---|
+| The checker's rule that every stored chunk has a payment row also accepts a catalog record | No. Nodes now store those records without a payment. | **Looser by exactly those addresses:** the checker hashes each value of at most 2 KiB in the books itself. |
+| `test_interrupted_put_is_listed_and_resumes` expects death by SIGINT, and status 75 for SIGTERM | Yes: status 75 lets a shell loop start the next card. | As strict, for two signals. |
+| The tests of standard input use one byte instead of none | Yes: an empty stream is a failed producer. | A new test requires the refusal. |
+| The test card's dangling link points into the card, and the archived cards exclude theirs | Yes: a link that leaves the source must deny the verdict. | A new test requires the denial. |
+| The archived `ls` and `wallet balance` are compared without their new members, and `ls` in any order | Two archived uploads have the same name and second, so their order was accidental. | Every archived member is still equal. |

@@ -63,26 +63,28 @@ Task<> TreeHasher::add_piece(const SourceEntry& file, uint64_t offset, Payload b
   open_files_.erase(position);
 }
 
-Task<Result<>> TreeHasher::read_files(std::function<void(uint64_t)> on_progress) {
+Task<> TreeHasher::read_piece(SourceEntry file, uint64_t offset,
+                              const ProgressCallback& on_progress, Result<>& outcome) {
+  const auto bytes = co_await run_offloaded(loop_, WorkKind::kBlockingIo, [file, offset] {
+    return read_source_uncached(file, offset, std::min(kPieceSize, file.size - offset));
+  });
+  if (!bytes) {
+    outcome = std::unexpected(bytes.error());
+    co_return;
+  }
+  co_await add_piece(file, offset, *bytes);
+  on_progress(bytes->get_size());
+}
+
+Task<Result<>> TreeHasher::read_files(ProgressCallback on_progress) {
   Result<> outcome;
-  const auto hash_piece = [&](SourceEntry file, uint64_t offset) -> Task<> {
-    const auto bytes = co_await run_offloaded(loop_, WorkKind::kBlockingIo, [file, offset] {
-      return read_source_uncached(file, offset, std::min(kPieceSize, file.size - offset));
-    });
-    if (!bytes) {
-      outcome = std::unexpected(bytes.error());
-      co_return;
-    }
-    co_await add_piece(file, offset, *bytes);
-    on_progress(bytes->get_size());
-  };
   TaskScope reads(loop_);
   SourceWalker walker(loop_, source_, WalkMode::kEvictCaches);
   while (outcome) {
     CO_ASSIGN_OR_RETURN(const auto file, co_await walker.read_next());
     if (!file) break;
     for (uint64_t offset = 0; offset < file->size && outcome; offset += kPieceSize) {
-      reads.spawn(hash_piece(*file, offset));
+      reads.spawn(read_piece(*file, offset, on_progress, outcome));
       co_await reads.wait_until_fewer_than(kConcurrentReadCount);
     }
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "archive/chunk_io.hpp"
 #include "archive/failure_list.hpp"
 #include "archive/source.hpp"
 #include "core/condition.hpp"
@@ -24,7 +25,7 @@ class TreeHasher {
   // Calls may overlap in any order. Each returns once the file is hashed up to the end of `bytes`.
   Task<> add_piece(const SourceEntry& file, uint64_t offset, Payload bytes);
   // Reads every file from its device, in place of calls of add_piece.
-  Task<Result<>> read_files(std::function<void(uint64_t byte_count)> on_progress);
+  Task<Result<>> read_files(ProgressCallback on_progress);
 
   // By the prefix that the paths of a history's files have in the tree, such as "" or "A001/".
   const std::map<std::string, History>& get_histories() const { return histories_; }
@@ -44,6 +45,10 @@ class TreeHasher {
     uint64_t offset = 0;
     Condition advanced;
   };
+
+  // Sets `outcome` only if it fails.
+  Task<> read_piece(SourceEntry file, uint64_t offset, const ProgressCallback& on_progress,
+                    Result<>& outcome);
 
   EventLoop& loop_;
   const SourceSnapshot& source_;

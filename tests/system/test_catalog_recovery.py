@@ -1,6 +1,7 @@
 """The recovery kit leads to every link, whatever happens to the home and to the ledger."""
 
 import shutil
+import subprocess
 
 import pytest
 
@@ -14,7 +15,9 @@ BALANCE = 10**9
 
 @pytest.fixture(scope="module")
 def network(tmp_path_factory):
-    with create_ledger_network(tmp_path_factory.mktemp("network")) as ledger_network:
+    with create_ledger_network(
+        tmp_path_factory.mktemp("network"), currency="EUR"
+    ) as ledger_network:
         ledger_network.start_ledgers()
         ledger_network.add_nodes(7)
         yield ledger_network
@@ -49,6 +52,15 @@ def restore_ledger(network, backup):
 def damage_catalog(network, client):
     statement = "UPDATE catalog_records SET value = zeroblob(80) WHERE account = ? RETURNING 1"
     assert execute_sql(network.ledger_directory / "ledger.sqlite", statement, client.get_account())
+
+
+def test_amounts_are_typed_and_shown_in_currency(client, tmp_path):
+    clip = write_random_file(tmp_path / "clip", 1000)
+    assert client.try_command("put", clip, "--max-total", "USD 1").exit_status == 2
+    outcome = client.try_command("put", clip, "--max-total", "EUR 0.00001")
+    assert outcome.get_error_code() == "spending_limit"
+    client.run_command("put", clip, "--max-total", "EUR 1")
+    assert b"cost EUR 0.00004" in subprocess.check_output(client.build_command("ls"))
 
 
 def test_catalog_returns_from_nodes(network, client, tmp_path):

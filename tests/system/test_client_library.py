@@ -9,8 +9,9 @@ import time
 import pytest
 import xxhash
 
-from harness.devnet import Client
+from harness.devnet import Client, run_devnet
 from harness.footage import MIB, describe_tree, write_clips, write_random_file
+from harness.formats import execute_sql
 from harness.programs import wait_until
 
 
@@ -280,3 +281,29 @@ def test_report_lists_files_without_download_or_link(client, tmp_path):
     assert ",\"'=1+1," in report.read_text()
     outcome = client.try_command("verify", "--all", "--report", tmp_path / "unverified.wav")
     assert outcome.get_error_code() == "already_exists"
+
+
+@pytest.fixture
+def five_nodes(tmp_path):
+    with run_devnet(tmp_path / "network", 5) as network:
+        yield network
+
+
+def test_verify_names_clip_whose_chunk_is_lost(five_nodes, tmp_path):
+    client = five_nodes.client
+    card = write_clips(write_clips(tmp_path / "CARD", "notes.txt"), "clip.mov", size=MIB)
+    client.run_command("put", card, "--verify")
+    # These are the clip and the parity. The payload follows the block that has the address.
+    query = "SELECT address FROM saved_chunks WHERE size = ?"
+    for (address,) in execute_sql(client.home / "state.sqlite", query, MIB):
+        for path in five_nodes.directory.rglob("*.segment"):
+            if (offset := path.read_bytes().find(address)) >= 0:
+                with path.open("r+b") as segment:
+                    segment.seek(offset + 8192)
+                    segment.write(b"damaged block")
+    outcome = client.try_command("verify", "--all", "--retry-for", 0)
+    assert outcome.get_error_code() == "unavailable"
+    assert "larkspur repair" in outcome.output["error"]["message"]
+    results = {file["path"]: file["result"] for file in outcome.output["uploads"][0]["files"]}
+    assert results == {"clip.mov": "damaged", "notes.txt": "intact"}
+    assert "[damaged, " in run_for_text(client, "ls")

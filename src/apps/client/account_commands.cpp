@@ -5,6 +5,7 @@
 #include "apps/client/upload_log.hpp"
 #include "archive/chunk_list.hpp"
 #include "core/units.hpp"
+#include "protocol/payment_code.hpp"
 
 namespace larkspur::client_app {
 namespace {
@@ -90,10 +91,16 @@ Result<CommandOutput> export_key(const SessionOptions& options) {
 Task<Result<>> run_balance(Session& session) {
   CO_ASSIGN_OR_RETURN(const auto state, co_await session.call_ledger(wire::OpenAccountRequest()));
   const std::string account = session.get_account().to_text();
+  const std::string payment_code = format_payment_code(session.get_account());
   session.get_report().get_output() = {
-      {{"account", account}, {"balance", state.balance()}, {"is_frozen", state.is_frozen()}},
-      fmt::format("Account: {}\nBalance: {}{}\n", account, state.balance(),
-                  state.is_frozen() ? " (frozen)" : "")};
+      {{"account", account},
+       {"payment_code", payment_code},
+       {"balance", state.balance()},
+       {"is_frozen", state.is_frozen()}},
+      fmt::format(
+          "Account: {}\nPayment code: {} (the reference for a bank transfer)\nBalance: {}{}\n",
+          account, payment_code, session.format_amount({state.balance()}),
+          state.is_frozen() ? " (frozen)" : "")};
   co_return {};
 }
 
@@ -114,8 +121,8 @@ Task<Result<>> run_history(Session& session) {
                        {"amount", entry.amount()},
                        {"reference", entry.reference()},
                        {"chunk_count", entry.chunk_count()}},
-                      fmt::format("{}  {:8}  {:+12}  {}", format_local_time(entry.unix_time_s()),
-                                  entry.kind(), entry.amount(), detail));
+                      fmt::format("{}  {:8}  {:>16}  {}", format_local_time(entry.unix_time_s()),
+                                  entry.kind(), session.format_amount({entry.amount()}), detail));
       request.set_after_id(entry.id());
     }
   }

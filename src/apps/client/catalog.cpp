@@ -55,27 +55,15 @@ Task<Result<>> Catalog::apply_change(std::function<Task<Change>()> compute_chang
                        kMaxConflictCount);
 }
 
-Task<Result<>> Catalog::modify_upload(std::string link,
-                                      std::function<Result<>(wire::CatalogEntry&)> modify) {
-  co_return co_await apply_change([&]() -> Task<Change> {
-    CO_ASSIGN_OR_RETURN(wire::CatalogEntry entry, get_upload(link));
-    CO_RETURN_IF_ERROR(modify(entry));
-    co_return entry;
-  });
+Task<Result<>> Catalog::modify_upload(std::string link, Modifier modify) {
+  co_return co_await apply_change([&] { return compute_modification(link, modify); });
 }
 
-Task<Result<>> Catalog::replace_link(Link old_link, Link new_link) {
-  CO_RETURN_IF_ERROR(
-      co_await modify_upload(old_link.to_text(), [&](wire::CatalogEntry& entry) -> Result<> {
-        if (entry.link() != old_link.to_text() && entry.link() != new_link.to_text()) {
-          return make_error(ErrorCode::kBusy,
-                            "upload '{}' has a newer link than the one to replace", entry.name());
-        }
-        entry.set_replaced_link(old_link.to_text());
-        entry.set_link(new_link.to_text());
-        return {};
-      }));
-  co_return co_await replicate_link(new_link);
+Task<Catalog::Change> Catalog::compute_modification(const std::string& link,
+                                                    const Modifier& modify) const {
+  CO_ASSIGN_OR_RETURN(wire::CatalogEntry entry, get_upload(link));
+  CO_RETURN_IF_ERROR(modify(entry));
+  co_return entry;
 }
 
 Task<Result<>> Catalog::replicate_link(Link link) {

@@ -11,6 +11,7 @@ class Catalog {
  public:
   // The entry to write, or nullopt if the catalog needs no change.
   using Change = Result<std::optional<wire::CatalogEntry>>;
+  using Modifier = std::function<Result<>(wire::CatalogEntry&)>;
 
   // Fails unless the ledger answers.
   static Task<Result<Catalog>> open_for_writing(Session& session);
@@ -27,10 +28,7 @@ class Catalog {
   // catalog meanwhile, it updates the index and calls `compute_change` again.
   Task<Result<>> apply_change(std::function<Task<Change>()> compute_change);
   // Applies `modify` to the listed upload that has `link` or has replaced it.
-  Task<Result<>> modify_upload(std::string link,
-                               std::function<Result<>(wire::CatalogEntry&)> modify);
-  // Gives the listed upload of `old_link` the link `new_link`, which must have all its content.
-  Task<Result<>> replace_link(Link old_link, Link new_link);
+  Task<Result<>> modify_upload(std::string link, Modifier modify);
   // Returns once the recovery key leads to the listed `link` even if the home is lost and the
   // ledger is restored from an older backup.
   Task<Result<>> replicate_link(Link link);
@@ -40,6 +38,7 @@ class Catalog {
       : session_(&session), log_(std::move(log)), index_(session.get_secret()) {}
 
   static Task<Result<Catalog>> open(Session& session, bool needs_ledger);
+  Task<Change> compute_modification(const std::string& link, const Modifier& modify) const;
   Result<wire::CatalogEntry> get_upload(const std::string& link) const;
 
   Session* session_;

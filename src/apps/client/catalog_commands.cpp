@@ -9,10 +9,10 @@
 namespace larkspur::client_app {
 namespace {
 
-std::string format_upload_line(int64_t unix_time_s, uint64_t size, Amount cost,
+std::string format_upload_line(int64_t unix_time_s, uint64_t size, std::string_view cost,
                                std::string_view title, std::string_view detail) {
   return fmt::format("{}  {:>10}  cost {:<9}  {}\n    {}", format_local_time(unix_time_s),
-                     format_size(size), cost.value, escape_text(title), escape_text(detail));
+                     format_size(size), cost, escape_text(title), escape_text(detail));
 }
 
 std::string describe_verdict(const wire::Verdict& verdict) {
@@ -39,8 +39,9 @@ void add_saved_item(Session& session, const wire::CatalogEntry& entry, std::stri
     set_name_member(verdict, "path", entry.verdict().path());
     title += describe_verdict(entry.verdict());
   }
-  session.get_report().add_item(item, format_upload_line(entry.unix_time_s(), entry.size(),
-                                                         {entry.cost()}, title, entry.link()));
+  session.get_report().add_item(
+      item, format_upload_line(entry.unix_time_s(), entry.size(),
+                               session.format_amount({entry.cost()}), title, entry.link()));
 }
 
 void add_unfinished_item(Session& session, const UnfinishedUpload& upload) {
@@ -55,10 +56,13 @@ void add_unfinished_item(Session& session, const UnfinishedUpload& upload) {
                {"cost", upload.paid_amount.value},
                {"prepaid_amount", upload.prepaid_amount.value}});
   const std::string detail =
-      fmt::format("UNFINISHED: {} saved, {} prepaid; to resume, put '{}'",
-                  format_size(upload.saved_size), upload.prepaid_amount.value, upload.source);
-  session.get_report().add_item(item, format_upload_line(upload.unix_time_s, upload.size,
-                                                         upload.paid_amount, upload.name, detail));
+      fmt::format("UNFINISHED: {} saved, {} prepaid; to resume, {}", format_size(upload.saved_size),
+                  session.format_amount(upload.prepaid_amount),
+                  upload.source.starts_with(kRepairSourcePrefix) ? upload.source
+                                                                 : "put '" + upload.source + "'");
+  session.get_report().add_item(
+      item, format_upload_line(upload.unix_time_s, upload.size,
+                               session.format_amount(upload.paid_amount), upload.name, detail));
 }
 
 Result<wire::CatalogEntry> resolve_upload(const CatalogIndex& index, std::string_view text) {

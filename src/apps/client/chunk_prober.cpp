@@ -49,6 +49,16 @@ std::optional<ChunkCopies> ChunkProber::find_result(const ChunkAddress& address)
   return result == results_.end() ? std::nullopt : result->second;
 }
 
+std::set<ChunkAddress> ChunkProber::take_missing_addresses() {
+  std::set<ChunkAddress> missing;
+  for (const auto& [address, copies] : results_) {
+    if (copies && copies->count == 0) missing.insert(address);
+  }
+  for (const ChunkAddress& address : missing) results_.erase(address);
+  summary_.chunk_count -= std::exchange(summary_.missing_count, 0);
+  return missing;
+}
+
 Task<> ChunkProber::run_probe(ChunkAddress address, std::optional<Payload> chunk) {
   EventLoop& loop = session_.get_loop();
   const TimePoint start_time = loop.get_time();

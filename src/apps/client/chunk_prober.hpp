@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "apps/client/session.hpp"
 
@@ -33,6 +34,8 @@ class ChunkProber {
   const ProbeSummary& get_summary() const { return summary_; }
   // Returns nullopt unless a probe of `address` has finished.
   std::optional<ChunkCopies> find_result(const ChunkAddress& address) const;
+  // Returns the addresses without a holder, which start_probe then probes again.
+  std::set<ChunkAddress> take_missing_addresses();
   // From now on, each finished probe advances the session's progress.
   void enable_progress() { has_progress_ = true; }
 

@@ -11,6 +11,7 @@
 #include "apps/client/location.hpp"
 #include "apps/client/put_command.hpp"
 #include "apps/client/read_commands.hpp"
+#include "apps/client/repair_command.hpp"
 #include "apps/client/runner.hpp"
 #include "apps/client/verify.hpp"
 #include "platform/process.hpp"
@@ -20,11 +21,6 @@ namespace {
 
 constexpr const char* kLinkDescription =
     "A link or a name in the catalog, optionally followed by /PATH";
-
-Result<Amount> parse_amount(std::string_view text) {
-  ASSIGN_OR_RETURN(const int64_t value, parse_decimal(text));
-  return Amount{value};
-}
 
 Result<IpAddress> parse_ip_address(std::string_view text) {
   if (const auto address = IpAddress::from_text(trim_text(text))) return *address;
@@ -136,12 +132,7 @@ class CommandLine : public std::enable_shared_from_this<CommandLine> {
                       "Add the sources to this directory of the project NAME, creating either one")
         ->type_name("NAME/PATH");
     add_pattern_option(put, "--exclude", put_.excluded, "Skip the matching files and directories");
-    add_parsed_option(put, "--max-price", options_.max_price, parse_amount,
-                      "The highest price to pay for one chunk")
-        ->type_name("AMOUNT");
-    add_parsed_option(put, "--max-total", options_.max_total, parse_amount,
-                      "The highest amount that this run may spend")
-        ->type_name("AMOUNT");
+    add_spending_options(put);
     CLI::Option* dry_run = put.add_flag("--dry-run", put_.is_dry_run,
                                         "Read the source and show the cost; pay nothing");
     put.add_flag("--verify", put_.should_verify,
@@ -208,15 +199,7 @@ class CommandLine : public std::enable_shared_from_this<CommandLine> {
 
     CLI::App& verify = add_action(
         root_, "verify", "Challenge the holders of every chunk", "LINK --source /media/CARD_A",
-        [this] {
-          // With a home, `ls` shows the result.
-          const bool uses_home =
-              verify_.source || verify_.checks_all ||
-              choose_access(options_,
-                            options_.network_file.empty() ? "" : verify_.link.value_or("")) ==
-                  Access::kAccount;
-          return run(uses_home ? Access::kAccount : Access::kReader, run_verify, verify_);
-        });
+        [this] { return run(choose_check_access(), run_verify, verify_); });
     verify.add_option("LINK", verify_.link, kLinkDescription);
     CLI::Option* source = add_parsed_option(verify, "--source", verify_.source, parse_nonempty_text,
                                             "Also reread PATH, and fail unless it is safe to erase")
@@ -237,6 +220,17 @@ class CommandLine : public std::enable_shared_from_this<CommandLine> {
         ->type_name("FILE")
         ->excludes(source);
     add_transfer_options(verify);
+
+    CLI::App& repair = add_action(
+        root_, "repair", "Store lost chunks again, and add parity to an upload that has none",
+        "LINK", [this] {
+          return run(choose_check_access(), run_repair, verify_.link, verify_.checks_all);
+        });
+    repair.add_option("LINK", verify_.link, kLinkDescription);
+    repair.add_flag("--all", verify_.checks_all,
+                    "Repair every upload of the catalog, in place of LINK");
+    add_spending_options(repair);
+    add_transfer_options(repair);
 
     add_link_action("receipts", "List the price, signed quotes and signed receipts of every chunk",
                     "LINK --json", [this] { return run(Access::kAccount, run_receipts, link_); });
@@ -309,6 +303,21 @@ class CommandLine : public std::enable_shared_from_this<CommandLine> {
     command.add_option("LINK", link_, kLinkDescription)->required();
     add_transfer_options(command);
     return command;
+  }
+
+  void add_spending_options(CLI::App& command) {
+    add_parsed_option(command, "--max-price", options_.max_price, parse_nonempty_text,
+                      "The highest price to pay for one chunk")
+        ->type_name("AMOUNT");
+    add_parsed_option(command, "--max-total", options_.max_total, parse_nonempty_text,
+                      "The highest amount that this run may spend, in units or such as 'EUR 4.20'")
+        ->type_name("AMOUNT");
+  }
+
+  // Uses the home if there is one, so that `ls` shows the result, unless --network replaces it.
+  Access choose_check_access() const {
+    if (verify_.source || verify_.checks_all) return Access::kAccount;
+    return choose_access(options_, options_.network_file.empty() ? "" : verify_.link.value_or(""));
   }
 
   void add_retry_option(CLI::App& command) {

@@ -77,19 +77,21 @@ Task<Result<wire::FileList>> search_manifest(Session& session, const std::string
   co_return select_files(folded_pattern, names, files);
 }
 
+Task<> search_upload(Session& session, const wire::CatalogEntry& upload,
+                     const std::string& folded_pattern, Matches& matches, FailureList& failures) {
+  if (auto files = co_await search_manifest(session, upload.link(), folded_pattern)) {
+    matches[upload.link()] = std::move(*files);
+  } else {
+    failures.add_failure(upload.name(), files.error());
+  }
+  session.get_progress().add_completed(upload.size());
+}
+
 // Adds the uploads that `matches` lacks. Returns those whose manifests cannot be read.
 Task<FailureList> search_new_uploads(Session& session,
                                      const std::vector<wire::CatalogEntry>& uploads,
                                      const std::string& folded_pattern, Matches& matches) {
   FailureList failures;
-  const auto search_upload = [&](const wire::CatalogEntry& upload) -> Task<> {
-    if (auto files = co_await search_manifest(session, upload.link(), folded_pattern)) {
-      matches[upload.link()] = std::move(*files);
-    } else {
-      failures.add_failure(upload.name(), files.error());
-    }
-    session.get_progress().add_completed(upload.size());
-  };
   std::vector<const wire::CatalogEntry*> new_uploads;
   uint64_t total_size = 0;
   for (const wire::CatalogEntry& upload : uploads) {
@@ -104,7 +106,7 @@ Task<FailureList> search_new_uploads(Session& session,
     if (failures.count > 0 && failures.listed.back().error.code == ErrorCode::kNetworkUnreachable) {
       failures.add_failure(upload->name(), failures.listed.back().error);
     } else {
-      searches.spawn(search_upload(*upload));
+      searches.spawn(search_upload(session, *upload, folded_pattern, matches, failures));
     }
   }
   co_await searches.wait_for_all();
@@ -160,10 +162,7 @@ Task<Result<>> run_find(Session& session, std::string pattern) {
                     escape_text(pattern));
   }
   add_failures(report.get_output(), "failure", failures);
-  if (failures.count == 0) co_return {};
-  const Error& first = failures.listed.front().error;
-  co_return make_error(first.code, "{} could not be searched: {}",
-                       format_count(failures.count, "upload"), first.message);
+  co_return check_no_failures(failures, "upload", "searched");
 }
 
 }  // namespace larkspur::client_app

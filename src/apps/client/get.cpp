@@ -61,11 +61,7 @@ Result<> report_restore(Session& session, const RestoreResult& restored,
         escape_text(fmt::format("'{}' is named '{}' on this drive.", path, output_name)) + "\n";
   }
   add_failures(output, "failure", restored.failures);
-  if (restored.failures.count > 0) {
-    const Error& first = restored.failures.listed.front().error;
-    return make_error(first.code, "{} could not be restored, the first because: {}",
-                      format_count(restored.failures.count, "path"), first.message);
-  }
+  RETURN_IF_ERROR(check_no_failures(restored.failures, "path", "restored"));
   output.text += fmt::format("Fetched {} in {} to '{}' in {}.", format_size(size),
                              format_count(restored.file_count, "file"), escape_text(output_path),
                              format_duration(from_seconds(session.get_elapsed_seconds())));

@@ -99,7 +99,8 @@ std::string Progress::format_text(double rate, const ProgressStatus& status) con
   if (rate >= 1) text += fmt::format(", {}/s", format_count(static_cast<uint64_t>(rate)));
   if (const auto time = estimate_remaining_time(rate))
     text += ", " + format_duration(*time) + " left";
-  if (status.paid_amount.value > 0) text += fmt::format(", paid {}", status.paid_amount.value);
+  if (status.paid_amount.value > 0)
+    text += ", paid " + format_amount(status.paid_amount, currency_);
   if (status.delay_reason) text += "; waiting: " + escape_text(status.delay_reason->message);
   return text;
 }

@@ -8,6 +8,7 @@
 #include "apps/client/progress_printer.hpp"
 #include "archive/chunk_io.hpp"
 #include "core/event_loop.hpp"
+#include "protocol/currency.hpp"
 
 namespace larkspur::client_app {
 
@@ -28,6 +29,8 @@ class Progress {
   void set_status_source(std::function<ProgressStatus()> get_status) {
     get_status_ = std::move(get_status);
   }
+
+  void set_currency(Currency currency) { currency_ = std::move(currency); }
 
   // `phase` is one word, such as "saving". A `total` of zero means unknown.
   void start_phase(std::string phase, uint64_t total = 0, ProgressUnit unit = ProgressUnit::kBytes);
@@ -77,6 +80,7 @@ class Progress {
   EventLoop& loop_;
   ProgressMode mode_;
   std::function<ProgressStatus()> get_status_ = [] { return ProgressStatus(); };
+  Currency currency_;
   std::string phase_;
   ProgressUnit unit_ = ProgressUnit::kBytes;
   uint64_t total_ = 0;

@@ -20,7 +20,8 @@ std::string format_table_row(const PutOptions& options, const PutJob& job) {
   return escape_text(row) + "\n";
 }
 
-CommandOutput summarize_jobs(const PutOptions& options, const std::vector<PutJob>& jobs) {
+CommandOutput summarize_jobs(const Session& session, const PutOptions& options,
+                             const std::vector<PutJob>& jobs) {
   CommandOutput summary;
   std::string table;
   for (const PutJob& job : jobs) {
@@ -36,8 +37,9 @@ CommandOutput summarize_jobs(const PutOptions& options, const std::vector<PutJob
   }
   const Amount total{
       summary.json.value(options.is_dry_run ? "estimated_amount" : "paid_amount", int64_t{0})};
-  summary.text += fmt::format("{} in all: {}.\n\n{}",
-                              options.is_dry_run ? "Estimated cost" : "Paid", total.value, table);
+  summary.text +=
+      fmt::format("{} in all: {}.\n\n{}", options.is_dry_run ? "Estimated cost" : "Paid",
+                  session.format_amount(total), table);
   return summary;
 }
 
@@ -45,7 +47,7 @@ CommandOutput summarize_jobs(const PutOptions& options, const std::vector<PutJob
 
 void report_jobs(Session& session, const PutOptions& options, const std::vector<PutJob>& jobs) {
   CommandOutput& output = session.get_report().get_output();
-  output = jobs.size() > 1 ? summarize_jobs(options, jobs)
+  output = jobs.size() > 1 ? summarize_jobs(session, options, jobs)
                            : CommandOutput{jobs[0].output.json, jobs[0].output.text};
   output.json["sent_bytes"] = session.get_sent_bytes();
   output.json["elapsed_s"] = session.get_elapsed_seconds();

@@ -24,6 +24,15 @@ Result<NetworkConfig> load_network(const SessionOptions& options, const Home& ho
                     options.network_file.string(), given.id.to_hex(), network.id.to_hex());
 }
 
+Result<std::optional<Amount>> parse_limit(std::string_view option,
+                                          const std::optional<std::string>& text,
+                                          const Currency& currency) {
+  if (!text) return std::nullopt;
+  const Result<Amount> amount = parse_amount(*text, currency);
+  if (amount) return *amount;
+  return make_error(ErrorCode::kInvalidArgument, "{}: {}", option, amount.error().message);
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Session>> Session::open(AsioLoop& loop, Progress& progress,
@@ -73,7 +82,10 @@ Result<> Session::connect() {
   network_follower_.emplace(NetworkContext{environment, network_, *node_transport_, records_},
                             *ledger_, network_, network_path_, secret_.has_value());
 
-  ClientOptions options{.max_price = options_.max_price, .max_total = options_.max_total};
+  const Currency& currency = network_.parameters.currency;
+  ASSIGN_OR_RETURN(const auto max_price, parse_limit("--max-price", options_.max_price, currency));
+  ASSIGN_OR_RETURN(max_total_, parse_limit("--max-total", options_.max_total, currency));
+  ClientOptions options{.max_price = max_price, .max_total = max_total_};
   options.retry_budget = limit_to_retry_duration(options.retry_budget);
   options.read_retry_budget = limit_to_retry_duration(options.read_retry_budget);
   options.refresh_network = [this] { return network_follower_->fetch_update(); };
@@ -87,6 +99,7 @@ Result<> Session::connect() {
     if (cache) client_->import_peer_cache(*cache);
   }
   reader_.emplace(loop_, *this);
+  progress_.set_currency(currency);
   progress_.set_status_source([this] { return get_status(); });
   return {};
 }

@@ -23,8 +23,9 @@ struct SessionOptions {
   size_t nat_entry_count = kDefaultNatEntryCount;
   std::optional<uint64_t> bandwidth_limit;
   std::optional<Duration> retry_duration;
-  std::optional<Amount> max_price;
-  std::optional<Amount> max_total;
+  // As typed, because only the network file names the currency.
+  std::optional<std::string> max_price;
+  std::optional<std::string> max_total;
   ProgressMode progress_mode = ProgressMode::kNone;
   bool is_json = false;
 };
@@ -41,6 +42,10 @@ class Session final : public ChunkSource {
   AsioLoop& get_loop() const { return loop_; }
   const SessionOptions& get_options() const { return options_; }
   const NetworkConfig& get_network() const { return network_; }
+  std::string format_amount(Amount amount) const {
+    return larkspur::format_amount(amount, network_.parameters.currency);
+  }
+  std::optional<Amount> get_max_total() const { return max_total_; }
   Client& get_client() { return *client_; }
   ArchiveReader& get_reader() { return *reader_; }
   RetryPolicy& get_retry_policy() { return retry_policy_; }
@@ -92,6 +97,7 @@ class Session final : public ChunkSource {
   AsioLoop& loop_;
   SessionOptions options_;
   NetworkConfig network_;
+  std::optional<Amount> max_total_;
   TimePoint start_time_;
   SystemRandom random_;
   std::shared_ptr<Proxy> proxy_;

@@ -2,7 +2,7 @@
 
 #include "apps/client/path_output.hpp"
 #include "apps/client/upload_sinks.hpp"
-#include "archive/writer.hpp"
+#include "archive/repair.hpp"
 #include "core/scope_exit.hpp"
 #include "core/units.hpp"
 
@@ -11,6 +11,9 @@ namespace {
 
 // An estimate comes from a sample of prices, so an upload is refused only if it is clearly over.
 constexpr int64_t kEstimateMarginPercent = 10;
+
+// Of a stored tree, only the parity and the manifest are unpaid.
+constexpr uint64_t kStoredBytesPerNewChunk = 40 * kMiB;
 
 class Upload {
  public:
@@ -27,22 +30,23 @@ class Upload {
                          {"unpaid_chunk_count", sink.get_unpaid_count()},
                          {"estimated_amount", cost.expected_amount.value},
                          {"balance", cost.balance.value}});
-    output_.text +=
-        fmt::format("{} in {}, {} unpaid. Estimated cost: {}. Balance: {}.\n", format_size(size),
-                    format_count(sink.get_chunk_count(), "chunk"), sink.get_unpaid_count(),
-                    cost.expected_amount.value, cost.balance.value);
+    output_.text += fmt::format(
+        "{} in {}, {} unpaid. Estimated cost: {}. Balance: {}.\n", format_size(size),
+        format_count(sink.get_chunk_count(), "chunk"), sink.get_unpaid_count(),
+        session_.format_amount(cost.expected_amount), session_.format_amount(cost.balance));
     co_return {};
   }
 
   // Refuses an upload that cannot be paid in full. Only if the funds might not suffice does it read
   // the source, to learn which chunks are already paid.
   Task<Result<>> check_funds(Amount balance) {
-    if (!source_.snapshot) co_return {};
+    if (!source_.snapshot && !source_.stored_root) co_return {};
     const NetworkParameters& parameters = session_.get_network().parameters;
-    const std::optional<Amount>& max_total = session_.get_options().max_total;
+    const std::optional<Amount> max_total = session_.get_max_total();
     const Amount budget =
         max_total ? std::min(balance, *max_total - initial_statistics_.paid_amount) : balance;
-    const uint64_t max_count = estimate_max_chunk_count(*source_.snapshot);
+    const uint64_t max_count = source_.snapshot ? estimate_max_chunk_count(*source_.snapshot)
+                                                : source_.get_size() / kStoredBytesPerNewChunk + 3;
     if (std::cmp_less_equal(max_count, budget.value / parameters.price_ceiling.value)) co_return {};
     const Result<CostEstimate> cost = co_await estimate_cost(max_count);
     if (!cost) co_return co_await check_fully_paid(cost.error());
@@ -62,7 +66,8 @@ class Upload {
         "nothing was charged, and --dry-run shows the whole cost",
         is_limit ? "the rest of --max-total"
                  : "the balance of account " + session_.get_account().to_text(),
-        budget.value, sink.get_unpaid_count(), format_size(source_.get_size()), mean_price);
+        session_.format_amount(budget), sink.get_unpaid_count(), format_size(source_.get_size()),
+        session_.format_amount({mean_price}));
   }
 
   Task<Result<LinkPath>> save_source(UploadDestination& destination) {
@@ -78,13 +83,15 @@ class Upload {
     const ScopeExit report([&] { report_upload(sink, link); });
     CO_ASSIGN_OR_RETURN(link, co_await write_source("saving", sink));
 
-    const SavedSource saved{*link,
-                            source_.name,
-                            session_.get_progress().get_completed(),
-                            sink.get_chunk_count(),
-                            sink.get_cost(),
-                            log,
-                            make_write_context(sink)};
+    const SavedSource saved{
+        *link,
+        source_.name,
+        session_.get_progress().get_completed(),
+        sink.get_chunk_count(),
+        sink.get_cost(),
+        log,
+        make_write_context(sink),
+        source_.stored_root ? std::optional(Link{source_.stored_root->record}) : std::nullopt};
     CO_ASSIGN_OR_RETURN(LinkPath location, co_await destination.add_source(saved));
     link = location.link;
     if (!location.path.empty()) {
@@ -106,6 +113,8 @@ class Upload {
     session_.get_progress().start_phase(std::move(phase), source_.get_size());
     const WriteContext context = make_write_context(sink);
     if (source_.snapshot) return write_tree(context, *source_.snapshot);
+    if (source_.stored_root)
+      return rewrite_tree(context, session_.get_reader(), *source_.stored_root);
     return write_stream(context, std::make_shared<File>(File::open_standard_input()), source_.name);
   }
 
@@ -150,12 +159,13 @@ class Upload {
         "Saved {} in {} in {} ({}/s). Paid {} for {}.\n", format_size(size),
         format_count(sink.get_chunk_count(), "chunk"), format_duration(from_seconds(elapsed_s)),
         format_size(static_cast<uint64_t>(static_cast<double>(size) / elapsed_s)),
-        statistics.paid_amount.value, format_count(statistics.paid_chunk_count, "chunk"));
+        session_.format_amount(statistics.paid_amount),
+        format_count(statistics.paid_chunk_count, "chunk"));
     output_.text += link ? link->to_text() + "\n"
                          : fmt::format(
                                "The upload is UNFINISHED, with {} prepaid. The same command "
                                "resumes it and pays for no chunk twice.\n",
-                               sink.get_prepaid_amount().value);
+                               session_.format_amount(sink.get_prepaid_amount()));
   }
 
   Session& session_;

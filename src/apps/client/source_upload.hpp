@@ -4,13 +4,17 @@
 
 namespace larkspur::client_app {
 
-// A tree, or standard input.
+// A local tree, a stored tree, or standard input.
 struct Source {
-  std::string path;  // Absolute, or "-".
+  std::string path;  // See UnfinishedUpload::source.
   std::string name;
   std::optional<SourceSnapshot> snapshot;
+  std::optional<Entry> stored_root;
 
-  uint64_t get_size() const { return snapshot ? snapshot->get_size() : 0; }
+  uint64_t get_size() const {
+    if (stored_root) return stored_root->get_totals().size;
+    return snapshot ? snapshot->get_size() : 0;
+  }
 };
 
 // Reads `source`, and adds the cost of its unpaid chunks to `output`.

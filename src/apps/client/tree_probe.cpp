@@ -44,7 +44,7 @@ ChunkCounts& ChunkCounts::operator+=(const ChunkCounts& other) {
 }
 
 std::string_view ChunkCounts::get_result() const {
-  if (missing_count > 0 || !is_complete) return "damaged";
+  if (is_damaged()) return "damaged";
   if (under_replicated_count > 0) return "under_replicated";
   return checked_count > 0 || chunk_count == 0 ? "intact" : "not_checked";
 }
@@ -57,13 +57,15 @@ Result<> TreeProbe::check_complete() const {
         manifest_error->message);
   }
   if (chunks.missing_count == 0) return {};
-  return make_error(ErrorCode::kUnavailable, "no node proved possession of {} of {}",
-                    chunks.missing_count, format_count(chunks.checked_count, "chunk"));
+  return make_error(
+      ErrorCode::kUnavailable,
+      "no node proved possession of {} of {}; `larkspur repair` rebuilds lost chunks from parity",
+      chunks.missing_count, format_count(chunks.checked_count, "chunk"));
 }
 
 Task<Result<TreeProbe>> probe_tree(Session& session, ChunkProber& prober, LinkPath location,
                                    TreeProbeOptions options) {
-  TreeProbe probe;
+  TreeProbe probe{.has_parity = location.link.record.mirror.has_value()};
   std::vector<std::vector<ChunkAddress>> file_addresses;
   const auto add_file = [&](const TreeEntry& item, const std::vector<Slice>& pieces) {
     std::set<ChunkAddress> addresses;
@@ -71,6 +73,7 @@ Task<Result<TreeProbe>> probe_tree(Session& session, ChunkProber& prober, LinkPa
     for (const Slice& piece : pieces) {
       addresses.insert(piece.chunk.address);
       listed_size += piece.length;
+      if (!piece.stripe) probe.has_parity = false;
     }
     const uint64_t size = item.entry.get_totals().size;
     probe.files.push_back({item.path,
@@ -124,7 +127,7 @@ Json format_file(const ProbedFile& file) {
 std::string describe_damaged_files(const TreeProbe& probe, const std::string& path_prefix) {
   std::string text;
   for (const ProbedFile& file : probe.files) {
-    if (file.chunks.get_result() != "damaged") continue;
+    if (!file.chunks.is_damaged()) continue;
     text +=
         fmt::format("DAMAGED: '{}' lacks {}\n", escape_text(path_prefix + file.get_shown_path()),
                     file.chunks.is_complete ? format_count(file.chunks.missing_count, "chunk")

@@ -15,6 +15,7 @@ struct ChunkCounts {
   bool is_complete = true;               // Whether the manifest that names the chunks was readable.
 
   ChunkCounts& operator+=(const ChunkCounts& other);
+  bool is_damaged() const { return missing_count > 0 || !is_complete; }
   // Returns "damaged", "under_replicated", "intact" or "not_checked".
   std::string_view get_result() const;
 };
@@ -34,6 +35,7 @@ struct TreeProbe {
   ChunkCounts chunks;
   std::vector<ProbedFile> files;
   std::optional<Error> manifest_error;
+  bool has_parity = true;  // False if release 0.1.0 has saved any part of the tree.
 
   // Fails if a chunk is missing.
   Result<> check_complete() const;

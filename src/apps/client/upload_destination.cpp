@@ -49,53 +49,81 @@ Task<Result<>> UploadDestination::check_project() {
 }
 
 Task<Result<LinkPath>> UploadDestination::add_source(const SavedSource& source) {
+  if (source.replaced_link) return replace_upload(source);
   return project_name_ ? add_to_project(source) : add_upload(source);
 }
 
-Task<Result<LinkPath>> UploadDestination::add_upload(const SavedSource& source) {
+Task<Catalog::Change> UploadDestination::compute_upload_entry(const SavedSource& source,
+                                                              Amount paid_amount) {
   const std::string link = source.link.to_text();
+  std::optional<wire::CatalogEntry> entry = catalog_.get_index().find_link(link);
+  const bool needs_name = !entry || (renames_upload_ && entry->name() != source.name);
+  if (!needs_name && (paid_amount == Amount() || entry->link() != link)) co_return std::nullopt;
+  if (!entry || entry->link() != link) {
+    entry.emplace().set_link(link);
+    entry->set_unix_time_s(to_unix_seconds(session_.get_loop().get_unix_time()));
+    entry->set_size(source.size);
+    entry->set_chunk_count(source.chunk_count);
+  }
+  if (needs_name) entry->set_name(source.name);
+  // Two homes that save one source at the same time may both count a chunk that one has paid for.
+  entry->set_cost(std::min(entry->cost() + paid_amount.value, source.total_price.value));
+  co_return entry;
+}
+
+Task<Result<LinkPath>> UploadDestination::add_upload(const SavedSource& source) {
   CO_ASSIGN_OR_RETURN(const Amount paid_amount, co_await source.log.read_paid_amount());
-  CO_RETURN_IF_ERROR(co_await catalog_.apply_change([&]() -> Task<Catalog::Change> {
-    std::optional<wire::CatalogEntry> entry = catalog_.get_index().find_link(link);
-    const bool needs_name = !entry || (renames_upload_ && entry->name() != source.name);
-    if (!needs_name && (paid_amount == Amount() || entry->link() != link)) co_return std::nullopt;
-    if (!entry || entry->link() != link) {
-      entry.emplace().set_link(link);
-      entry->set_unix_time_s(to_unix_seconds(session_.get_loop().get_unix_time()));
-      entry->set_size(source.size);
-      entry->set_chunk_count(source.chunk_count);
-    }
-    if (needs_name) entry->set_name(source.name);
-    // Two homes that save one source at the same time may both count a chunk that one has paid for.
-    entry->set_cost(std::min(entry->cost() + paid_amount.value, source.total_price.value));
-    co_return entry;
-  }));
+  CO_RETURN_IF_ERROR(
+      co_await catalog_.apply_change([&] { return compute_upload_entry(source, paid_amount); }));
   co_return LinkPath{source.link, ""};
+}
+
+Task<Result<LinkPath>> UploadDestination::replace_upload(const SavedSource& source) {
+  const std::string old_link = source.replaced_link->to_text();
+  CO_ASSIGN_OR_RETURN(const Amount paid_amount, co_await source.log.read_paid_amount());
+  const auto replace_link = [&](wire::CatalogEntry& entry) -> Result<> {
+    if (entry.link() != old_link) {
+      return make_error(ErrorCode::kBusy, "another command has just given '{}' a new link",
+                        entry.name());
+    }
+    entry.set_replaced_link(old_link);
+    entry.set_link(source.link.to_text());
+    entry.set_chunk_count(source.chunk_count);
+    entry.set_cost(entry.cost() + paid_amount.value);
+    return {};
+  };
+  CO_RETURN_IF_ERROR(co_await catalog_.modify_upload(old_link, replace_link));
+  co_return LinkPath{source.link, ""};
+}
+
+Task<Catalog::Change> UploadDestination::compute_project_entry(const SavedSource& source,
+                                                               const Entry& root,
+                                                               LinkPath& location) {
+  CO_ASSIGN_OR_RETURN(wire::CatalogEntry project, find_project());
+  CO_ASSIGN_OR_RETURN(const GraftPoint point,
+                      co_await open_project(session_, project, directory_path_));
+  CO_ASSIGN_OR_RETURN(location, co_await point.add_entry(source.context, root));
+  CO_ASSIGN_OR_RETURN(const Amount paid_amount, co_await source.log.read_paid_amount());
+  project.set_cost(project.cost() + paid_amount.value);
+  if (location.link.to_text() == project.link()) {
+    co_return paid_amount == Amount() ? std::nullopt : std::optional(project);
+  }
+  project.set_replaced_link(project.link());
+  project.set_link(location.link.to_text());
+  project.set_unix_time_s(to_unix_seconds(session_.get_loop().get_unix_time()));
+  project.set_size(project.size() + source.size);
+  project.set_chunk_count(project.chunk_count() + source.chunk_count);
+  // A verdict on the whole project does not cover the new source.
+  if (project.verdict().path().empty()) project.clear_verdict();
+  co_return project;
 }
 
 Task<Result<LinkPath>> UploadDestination::add_to_project(const SavedSource& source) {
   CO_ASSIGN_OR_RETURN(Entry root, co_await session_.get_reader().open_entry({source.link, ""}));
   root.metadata.name = source.name;
   LinkPath location;
-  CO_RETURN_IF_ERROR(co_await catalog_.apply_change([&]() -> Task<Catalog::Change> {
-    CO_ASSIGN_OR_RETURN(wire::CatalogEntry project, find_project());
-    CO_ASSIGN_OR_RETURN(const GraftPoint point,
-                        co_await open_project(session_, project, directory_path_));
-    CO_ASSIGN_OR_RETURN(location, co_await point.add_entry(source.context, root));
-    CO_ASSIGN_OR_RETURN(const Amount paid_amount, co_await source.log.read_paid_amount());
-    project.set_cost(project.cost() + paid_amount.value);
-    if (location.link.to_text() == project.link()) {
-      co_return paid_amount == Amount() ? std::nullopt : std::optional(project);
-    }
-    project.set_replaced_link(project.link());
-    project.set_link(location.link.to_text());
-    project.set_unix_time_s(to_unix_seconds(session_.get_loop().get_unix_time()));
-    project.set_size(project.size() + source.size);
-    project.set_chunk_count(project.chunk_count() + source.chunk_count);
-    // A verdict on the whole project does not cover the new source.
-    if (project.verdict().path().empty()) project.clear_verdict();
-    co_return project;
-  }));
+  CO_RETURN_IF_ERROR(co_await catalog_.apply_change(
+      [&] { return compute_project_entry(source, root, location); }));
   project_link_ = location.link.to_text();
   co_return location;
 }

@@ -14,7 +14,8 @@ struct SavedSource {
   uint64_t chunk_count = 0;
   Amount total_price;  // Of its chunks, whichever upload paid for them.
   const UploadLog& log;
-  WriteContext context;  // Saves further chunks as a part of the same upload.
+  WriteContext context;               // Saves further chunks as a part of the same upload.
+  std::optional<Link> replaced_link;  // Of the listed upload from which the source was read.
 };
 
 // Where `put` lists a source: under its own name in the catalog, or in a directory of a project.
@@ -34,7 +35,12 @@ class UploadDestination {
   // The entry of a project that does not exist yet has only a name.
   Result<wire::CatalogEntry> find_project();
   Task<Result<LinkPath>> add_upload(const SavedSource& source);
+  Task<Result<LinkPath>> replace_upload(const SavedSource& source);
   Task<Result<LinkPath>> add_to_project(const SavedSource& source);
+  Task<Catalog::Change> compute_upload_entry(const SavedSource& source, Amount paid_amount);
+  // Stores the project with `root` in it, and sets `location` to that of `root`.
+  Task<Catalog::Change> compute_project_entry(const SavedSource& source, const Entry& root,
+                                              LinkPath& location);
 
   Session& session_;
   Catalog& catalog_;

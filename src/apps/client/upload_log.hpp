@@ -13,8 +13,10 @@
 // The home's record of unfinished uploads, payments and receipts.
 namespace larkspur::client_app {
 
+inline constexpr std::string_view kRepairSourcePrefix = "repair ";
+
 struct UnfinishedUpload {
-  std::string source;  // An absolute path, or "-".
+  std::string source;  // An absolute path, "-", or kRepairSourcePrefix and a quoted name.
   std::string name;
   int64_t unix_time_s = 0;
   uint64_t size = 0;

@@ -73,7 +73,7 @@ class CatalogVerification {
 
     TaskScope tasks(session_.get_loop());
     for (size_t index = 0; index < uploads.size() && outcome_; ++index) {
-      tasks.spawn(keep_first_error(verify_upload(uploads[index].link(), names[index])));
+      tasks.spawn(keep_first_error(verify_upload(uploads[index], names[index])));
       co_await tasks.wait_until_fewer_than(kMaxConcurrentUploadCount);
     }
     co_await tasks.wait_for_all();
@@ -84,9 +84,8 @@ class CatalogVerification {
     output = {format_counts(totals_), describe_counts(totals_)};
     output.json.update({{"is_synchronized", catalog.is_synchronized()},
                         {"received_bytes", session_.get_received_bytes()}});
-    if (damaged_count_ == 0) co_return {};
-    co_return make_error(ErrorCode::kUnavailable, "chunks are missing from {} of {}",
-                         damaged_count_, format_count(uploads.size(), "upload"));
+    add_failures(output, "failure", failures_);
+    co_return check_no_failures(failures_, "upload", "verified");
   }
 
  private:
@@ -95,17 +94,21 @@ class CatalogVerification {
     if (outcome_) outcome_ = result;
   }
 
-  // Fails only if the upload could not be checked.
-  Task<Result<>> verify_upload(const std::string& link, const std::string& name) {
-    CO_ASSIGN_OR_RETURN(const LinkPath location, LinkPath::from_text(link));
+  // An upload whose holders cannot be asked is "not_checked", and does not stop the others.
+  Task<Result<>> verify_upload(const wire::CatalogEntry& upload, const std::string& name) {
+    CO_ASSIGN_OR_RETURN(const LinkPath location, LinkPath::from_text(upload.link()));
     ChunkProber prober(session_, false, 0s);
     prober.enable_progress();
-    CO_ASSIGN_OR_RETURN(const TreeProbe probe, co_await probe_tree(session_, prober, location,
-                                                                   {options_.sample_size, false}));
+    const auto probed =
+        co_await probe_tree(session_, prober, location, {options_.sample_size, false});
+    const Result<> result = probed ? probed->check_complete() : std::unexpected(probed.error());
+    if (!probed && probed.error().code == ErrorCode::kNetworkUnreachable) co_return result;
+    if (!result) failures_.add_failure(name, result.error());
+    const TreeProbe probe =
+        probed.value_or(TreeProbe{.chunks = {.chunk_count = upload.chunk_count()}});
     const ChunkCounts& chunks = probe.chunks;
-    record_verdict(session_, link, "", chunks.get_result());
+    if (probed) record_verdict(session_, upload.link(), "", chunks.get_result());
     totals_ += chunks;
-    if (!probe.check_complete()) ++damaged_count_;
 
     Json item;
     set_name_member(item, "name", name);
@@ -124,7 +127,7 @@ class CatalogVerification {
   VerificationReport& report_;
   Result<> outcome_;
   ChunkCounts totals_;
-  uint64_t damaged_count_ = 0;
+  FailureList failures_;
 };
 
 }  // namespace
