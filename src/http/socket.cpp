@@ -5,6 +5,7 @@
 #include <boost/asio/ip/v6_only.hpp>
 
 #include "core/condition.hpp"
+#include "platform/socket_options.hpp"
 
 namespace larkspur::http {
 namespace {
@@ -77,10 +78,7 @@ class TcpListener final : public Listener {
   // Throws boost::system::system_error.
   TcpListener(AsioLoop& loop, const tcp::endpoint& endpoint)
       : loop_(loop), acceptor_(loop.get_io_context(), endpoint.protocol()) {
-#ifndef _WIN32
-    // Windows needs no option to rebind a port, and with this one lets two servers share it.
-    acceptor_.set_option(tcp::acceptor::reuse_address(true));
-#endif
+    platform::configure_listening_socket(acceptor_.native_handle());
     if (endpoint.address().is_v6()) acceptor_.set_option(asio::ip::v6_only(false));
     acceptor_.bind(endpoint);
     acceptor_.listen();

@@ -20,6 +20,10 @@ SystemResult<> punch_hole(const FileHandle& file, uint64_t offset, uint64_t size
 // Returns the first offset at or after `offset` that is not in a hole.
 SystemResult<std::optional<uint64_t>> find_data(const FileHandle& file, uint64_t offset);
 
+// Returns whether `path` leads to the open `file`.
+bool is_same_file(const FileHandle& file, const std::filesystem::path& path);
+SystemResult<> remove_child(const FileHandle& directory, const std::string& name);
+
 SystemResult<uint32_t> get_owner_id(const std::filesystem::path& path);
 // Returns whether this user lacks the permission to enter `directory`.
 bool is_entry_denied(const std::filesystem::path& directory);

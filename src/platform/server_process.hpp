@@ -12,6 +12,8 @@
 namespace larkspur::platform {
 
 bool is_superuser();
+uint32_t get_user_id();
+uint32_t get_group_id();
 std::filesystem::path get_executable_path();
 
 // Makes all threads share one heap, which keeps freed blocks of up to `retained_size` for reuse.

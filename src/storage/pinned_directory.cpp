@@ -1,45 +1,33 @@
 #include "storage/pinned_directory.hpp"
 
-#include <fcntl.h>
-#include <sys/stat.h>
-#include <unistd.h>
+#include "platform/server_file.hpp"
 
 namespace larkspur::storage {
 
 Result<PinnedDirectory> PinnedDirectory::open(const std::filesystem::path& path) {
-  ASSIGN_OR_RETURN(File directory, File::open(path, O_RDONLY | O_DIRECTORY));
+  ASSIGN_OR_RETURN(File directory, File::open(path, FileAccess::kDirectory));
   return PinnedDirectory(std::move(directory));
 }
 
 Result<> PinnedDirectory::check_attached() const {
-  struct stat pinned{};
-  struct stat current{};
-  if (fstat(directory_->get_descriptor(), &pinned) == 0 &&
-      stat(get_path().c_str(), &current) == 0 && pinned.st_dev == current.st_dev &&
-      pinned.st_ino == current.st_ino) {
-    return {};
-  }
+  if (platform::is_same_file(directory_->get_handle(), get_path())) return {};
   return make_error(ErrorCode::kIoError,
                     "'{}' was unmounted, moved or deleted; mount its disk again, and restart the "
                     "node if this error remains",
                     get_path().string());
 }
 
-Result<File> PinnedDirectory::open_file(const std::string& name, int flags) const {
-  std::filesystem::path path = get_path() / name;
-  const int descriptor =
-      openat(directory_->get_descriptor(), name.c_str(), flags | O_CLOEXEC, 0600);
-  if (descriptor >= 0) return File(descriptor, std::move(path));
-  const auto error = make_file_error("open", path);
+Result<File> PinnedDirectory::open_file(const std::string& name, FileAccess access) const {
+  auto handle = platform::open_child(directory_->get_handle(), name, access);
+  if (handle) return File(std::move(*handle), get_path() / name);
   // Only the attached directory proves that a file is missing.
   RETURN_IF_ERROR(check_attached());
-  return error;
+  return make_file_error(handle.error(), "open", get_path() / name);
 }
 
 Result<> PinnedDirectory::remove_file(const std::string& name) const {
-  const std::filesystem::path path = get_path() / name;
-  if (unlinkat(directory_->get_descriptor(), name.c_str(), 0) == 0) return {};
-  return make_file_error("delete", path);
+  return describe_failure(platform::remove_child(directory_->get_handle(), name), "delete",
+                          get_path() / name);
 }
 
 }  // namespace larkspur::storage

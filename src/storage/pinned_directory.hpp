@@ -21,8 +21,7 @@ class PinnedDirectory {
   // As File::lock.
   Result<> lock() const { return directory_->lock(); }
 
-  // `flags` are those of open(2).
-  Result<File> open_file(const std::string& name, int flags) const;
+  Result<File> open_file(const std::string& name, FileAccess access) const;
   Result<> remove_file(const std::string& name) const;
 
  private:

@@ -1,16 +1,11 @@
 #include "storage/segment_directory.hpp"
 
-#include <fcntl.h>
-#include <sys/stat.h>
-#include <sys/uio.h>
-#include <unistd.h>
-
 #include <array>
-#include <cerrno>
 #include <memory>
 
 #include "core/random.hpp"
 #include "core/scope_exit.hpp"
+#include "platform/server_file.hpp"
 
 namespace larkspur::storage {
 namespace {
@@ -30,11 +25,10 @@ std::optional<SegmentId> parse_segment_name(const std::filesystem::path& path) {
 }
 
 Result<> punch_hole(const File& file, uint64_t offset, uint64_t size) {
-  if (fallocate(file.get_descriptor(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
-                static_cast<off_t>(offset), static_cast<off_t>(size)) == 0) {
-    return {};
+  const auto punched = platform::punch_hole(file.get_handle(), offset, size);
+  if (punched || punched.error() != std::errc::not_supported) {
+    return describe_failure(punched, "punch a hole in", file.get_path());
   }
-  if (errno != EOPNOTSUPP) return make_file_error("punch a hole in", file.get_path());
   return make_error(ErrorCode::kInvalidDataDirectory,
                     "the file system of '{}' does not support hole punching; use ext4, XFS, Btrfs "
                     "or ZFS",
@@ -43,10 +37,10 @@ Result<> punch_hole(const File& file, uint64_t offset, uint64_t size) {
 
 // Returns the offset of the first block at or after `offset` that is not a hole.
 Result<std::optional<uint64_t>> find_data_block(const File& file, uint64_t offset) {
-  const off_t data_offset = lseek(file.get_descriptor(), static_cast<off_t>(offset), SEEK_DATA);
-  if (data_offset >= 0) return data_offset / kBlockSize * kBlockSize;
-  if (errno == ENXIO) return std::nullopt;
-  return make_file_error("seek in", file.get_path());
+  ASSIGN_OR_RETURN(
+      const auto data_offset,
+      describe_failure(platform::find_data(file.get_handle(), offset), "seek in", file.get_path()));
+  return data_offset.transform([](uint64_t value) { return value / kBlockSize * kBlockSize; });
 }
 
 Result<RecordLocation> read_header(const File& file, SegmentId id, uint64_t offset) {
@@ -63,11 +57,9 @@ bool can_write_without_copy(std::string_view payload) {
 // Writes `head` and then `tail` with one request to the disk.
 Result<> write_gathered(const File& file, uint64_t offset, std::string_view head,
                         std::string_view tail) {
-  const std::array<iovec, 2> parts{{{const_cast<char*>(head.data()), head.size()},
-                                    {const_cast<char*>(tail.data()), tail.size()}}};
-  const ssize_t count = TEMP_FAILURE_RETRY(
-      pwritev(file.get_descriptor(), parts.data(), parts.size(), static_cast<off_t>(offset)));
-  if (count < 0) return make_file_error("write", file.get_path());
+  ASSIGN_OR_RETURN(const size_t count,
+                   describe_failure(platform::write_gathered(file.get_handle(), offset, head, tail),
+                                    "write", file.get_path()));
   // After a short write, these write the rest or report the cause.
   const size_t head_count = std::min<size_t>(count, head.size());
   const size_t tail_count = count - head_count;
@@ -77,17 +69,15 @@ Result<> write_gathered(const File& file, uint64_t offset, std::string_view head
 
 // Writes to a file that was deleted while it was open succeed, but do not survive the process.
 Result<> check_is_linked(const File& file) {
-  struct stat status{};
-  if (fstat(file.get_descriptor(), &status) != 0) return make_file_error("stat", file.get_path());
-  if (status.st_nlink > 0) return {};
+  ASSIGN_OR_RETURN(const platform::FileStatus status, file.get_status());
+  if (status.link_count > 0) return {};
   return make_error(ErrorCode::kIoError, "'{}' was deleted", file.get_path().string());
 }
 
 }  // namespace
 
 Result<> sync_file_data(const File& file) {
-  if (fdatasync(file.get_descriptor()) != 0) return make_file_error("sync", file.get_path());
-  return {};
+  return describe_failure(platform::sync_data(file.get_handle()), "sync", file.get_path());
 }
 
 RecordLocation NewChunk::get_location(SegmentId segment_id, uint64_t offset) const {
@@ -130,9 +120,7 @@ Result<std::vector<RecordLocation>> SegmentWriter::append_chunks(
 }
 
 Result<> SegmentWriter::truncate(uint64_t size) {
-  if (ftruncate(file_.get_descriptor(), static_cast<off_t>(size)) != 0) {
-    return make_file_error("truncate", file_.get_path());
-  }
+  RETURN_IF_ERROR(file_.set_size(size));
   size_ = size;
   return {};
 }
@@ -151,20 +139,20 @@ Result<std::map<SegmentId, uint64_t>> SegmentDirectory::list_segments() const {
 }
 
 bool SegmentDirectory::is_missing(SegmentId id) const {
-  const auto file = open_segment(id, O_RDONLY);
+  const auto file = open_segment(id, FileAccess::kRead);
   return !file && file.error().code == ErrorCode::kNotFound;
 }
 
 Result<SegmentWriter> SegmentDirectory::create_segment() const {
   const SegmentId id{SystemRandom()()};
-  ASSIGN_OR_RETURN(File file, open_segment(id, O_WRONLY | O_CREAT | O_EXCL));
-  file.bypass_page_cache();
+  ASSIGN_OR_RETURN(File file, open_segment(id, FileAccess::kCreateNew));
+  platform::bypass_page_cache(file.get_handle());
   RETURN_IF_ERROR(sync_directory(directory_.get_path()));
   return SegmentWriter(id, std::move(file), sync_);
 }
 
 Result<> SegmentDirectory::remove_if_empty(SegmentId id) const {
-  const auto file = open_segment(id, O_RDONLY);
+  const auto file = open_segment(id, FileAccess::kRead);
   if (!file && file.error().code == ErrorCode::kNotFound) return {};
   if (!file) return std::unexpected(file.error());
   ASSIGN_OR_RETURN(const auto data_offset, find_data_block(*file, 0));
@@ -190,11 +178,11 @@ Result<std::string> SegmentDirectory::read_proof(const RecordLocation& location)
 
 Result<> SegmentDirectory::scan_segment(SegmentId id, uint64_t offset, const RecordVisitor& visit,
                                         const ReadErrorVisitor& visit_error) const {
-  ASSIGN_OR_RETURN(const File file, open_segment(id, O_RDONLY));
+  ASSIGN_OR_RETURN(const File file, open_segment(id, FileAccess::kRead));
   // The previous process may have ended before its sync, or its sync may have failed and left
   // pages in the cache that are not on the disk.
   RETURN_IF_ERROR(sync_(file));
-  posix_fadvise(file.get_descriptor(), static_cast<off_t>(offset), 0, POSIX_FADV_DONTNEED);
+  std::ignore = platform::evict_cached_pages(file.get_handle(), offset);
   while (true) {
     const auto location = read_header(file, id, offset);
     if (location) {
@@ -216,35 +204,34 @@ Result<> SegmentDirectory::erase_record(const RecordLocation& location) const {
     if (proof.error().code == ErrorCode::kCorruptData) return {};
     return std::unexpected(proof.error());
   }
-  ASSIGN_OR_RETURN(const File file, open_segment(location.segment_id, O_WRONLY));
+  ASSIGN_OR_RETURN(const File file, open_segment(location.segment_id, FileAccess::kUpdate));
   RETURN_IF_ERROR(punch_hole(file, location.offset, location.get_record_size()));
   return sync_(file);
 }
 
 Result<> SegmentDirectory::probe_disk() const {
   RETURN_IF_ERROR(check_attached());
-  ASSIGN_OR_RETURN(const File file, directory_.open_file(kProbeFileName, O_WRONLY | O_CREAT));
+  ASSIGN_OR_RETURN(const File file, directory_.open_file(kProbeFileName, FileAccess::kCreate));
   const ScopeExit remove_file([&] { std::ignore = directory_.remove_file(kProbeFileName); });
   RETURN_IF_ERROR(file.write_at(0, std::string(kBlockSize, 'x')));
   RETURN_IF_ERROR(sync_(file));
   return punch_hole(file, 0, kBlockSize);
 }
 
-Result<File> SegmentDirectory::open_segment(SegmentId id, int flags) const {
-  return directory_.open_file(get_segment_name(id), flags);
+Result<File> SegmentDirectory::open_segment(SegmentId id, FileAccess access) const {
+  return directory_.open_file(get_segment_name(id), access);
 }
 
 Result<Payload> SegmentDirectory::read_record(const RecordLocation& location, size_t size) const {
-  const auto file = open_segment(location.segment_id, O_RDONLY);
+  const auto file = open_segment(location.segment_id, FileAccess::kRead);
   if (!file) {
     const bool is_missing = file.error().code == ErrorCode::kNotFound;
     return std::unexpected(
         Error{is_missing ? ErrorCode::kCorruptData : ErrorCode::kIoError, file.error().message});
   }
   // A disk outruns the uplink even for a popular chunk, filling the cache costs CPU, and the
-  // scrubber must test the disk. Without O_DIRECT, read-ahead would fetch unrelated records.
-  file->bypass_page_cache();
-  posix_fadvise(file->get_descriptor(), 0, 0, POSIX_FADV_RANDOM);
+  // scrubber must test the disk.
+  platform::bypass_page_cache(file->get_handle());
   PayloadBuffer buffer(round_up_to_block(std::min(size, kMaxRecordSize)), kBlockSize);
   ASSIGN_OR_RETURN(const size_t read_size, file->read_at(location.offset, buffer.get_span()));
   Payload record = std::move(buffer).to_payload();

@@ -88,7 +88,7 @@ class SegmentDirectory {
   Result<> probe_disk() const;
 
  private:
-  Result<File> open_segment(SegmentId id, int flags) const;
+  Result<File> open_segment(SegmentId id, FileAccess access) const;
   // Returns the blocks that hold the first `size` bytes of the record, after verifying its header.
   Result<Payload> read_record(const RecordLocation& location, size_t size) const;
 

@@ -37,6 +37,17 @@ SystemResult<std::optional<uint64_t>> find_data(const FileHandle& file, uint64_t
   return get_last_error();
 }
 
+bool is_same_file(const FileHandle& file, const std::filesystem::path& path) {
+  struct stat opened{};
+  struct stat named{};
+  return fstat(get_descriptor(file), &opened) == 0 && stat(path.c_str(), &named) == 0 &&
+         opened.st_dev == named.st_dev && opened.st_ino == named.st_ino;
+}
+
+SystemResult<> remove_child(const FileHandle& directory, const std::string& name) {
+  return check_call(unlinkat(get_descriptor(directory), name.c_str(), 0));
+}
+
 SystemResult<uint32_t> get_owner_id(const std::filesystem::path& path) {
   struct stat status{};
   if (stat(path.c_str(), &status) != 0) return get_last_error();

@@ -26,6 +26,10 @@ std::string read_from_start(const FileHandle& file) {
 
 }  // namespace
 
+uint32_t get_user_id() { return getuid(); }
+
+uint32_t get_group_id() { return getgid(); }
+
 bool is_superuser() { return geteuid() == 0; }
 
 std::filesystem::path get_executable_path() {
