@@ -50,6 +50,20 @@ function(larkspur_add_module name)
   endif()
 endfunction()
 
+# Adds <directory>/assets.cpp.in to module <name>, with each @STEM_EXTENSION@ replaced by the content
+# of that file, so that the program needs no installed files.
+#
+#   larkspur_embed_assets(<name> <directory> files...)
+function(larkspur_embed_assets name directory)
+  foreach(asset IN LISTS ARGN)
+    string(MAKE_C_IDENTIFIER ${asset} variable)
+    file(READ ${directory}/${asset} ${variable})
+    set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${directory}/${asset})
+  endforeach()
+  configure_file(${directory}/assets.cpp.in assets.cpp @ONLY)
+  target_sources(larkspur_${name} PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/assets.cpp)
+endfunction()
+
 # Defines the installed program <program> from main.cpp of the current directory and module <name>.
 function(larkspur_add_program program name)
   add_executable(${program} main.cpp)

@@ -32,4 +32,9 @@ std::string_view get_media_type(std::string_view file_name) {
   return "application/octet-stream";
 }
 
+bool has_player(std::string_view file_name) {
+  const std::string_view type = get_media_type(file_name);
+  return type.starts_with("video/") || type.starts_with("audio/") || type == "application/mxf";
+}
+
 }  // namespace larkspur::gateway

@@ -2,51 +2,25 @@
 
 #include "core/units.hpp"
 #include "core/utf8.hpp"
+#include "gateway/assets.hpp"
 #include "gateway/media_type.hpp"
 #include "http/syntax.hpp"
 
 namespace larkspur::gateway {
 namespace {
 
-constexpr std::string_view kStyle = R"(
-:root { color-scheme: light dark; --page: #f6f5fa; --card: #fff; --text: #1e1b2e; --dim: #6b6783;
-  --line: #e6e3f0; --accent: #5b3fd4; --tint: #efebff; }
-@media (prefers-color-scheme: dark) { :root { --page: #14121d; --card: #1d1a2a; --text: #eceaf6;
-  --dim: #9c98b4; --line: #2e2a42; --accent: #ab98ff; --tint: #2a2447; } }
-* { box-sizing: border-box; }
-body { margin: 0 auto; max-width: 62rem; padding: 2rem 1.25rem; background: var(--page);
-  color: var(--text); font: 15px/1.5 system-ui, sans-serif; }
-header { color: var(--accent); font-size: .8rem; font-weight: 700; letter-spacing: .14em; }
-h1 { margin: .4rem 0 0; font-size: 1.6rem; overflow-wrap: anywhere; }
-h1 span, p { color: var(--dim); font-weight: 400; }
-p { margin: .3rem 0 1.4rem; overflow-wrap: anywhere; }
-a { color: var(--accent); text-decoration: none; }
-a:hover { text-decoration: underline; }
-table { width: 100%; border: 1px solid var(--line); border-radius: 10px; border-spacing: 0;
-  background: var(--card); overflow: hidden; }
-th, td { padding: .55rem 1rem; color: var(--dim); text-align: left; white-space: nowrap; }
-th { font-size: .78rem; font-weight: 600; }
-td { border-top: 1px solid var(--line); font-variant-numeric: tabular-nums; }
-tbody tr:hover { background: var(--tint); }
-.name { width: 100%; white-space: pre-wrap; overflow-wrap: anywhere; }
-.size { text-align: right; }
-.directory a { font-weight: 600; }
-.kind { padding: .15rem .5rem; border-radius: 1rem; background: var(--tint); font-size: .75rem; }
-footer { margin-top: 1rem; color: var(--dim); font-size: .8rem; }
-form { display: flex; gap: .6rem; }
-input, button { padding: .6rem 1rem; border: 1px solid var(--line); border-radius: 8px; font: inherit; }
-input { flex: 1; min-width: 0; }
-button { background: var(--accent); color: var(--card); cursor: pointer; }
-@media (max-width: 40rem) { .optional { display: none; } }
-)";
+constexpr std::string_view kPageEnd =
+    "</main><footer>Every byte is checked against the link before it is sent. Anyone who has the "
+    "link in this page's address can read all that it holds.</footer>\n";
 
 std::string render_name(std::string_view name) { return http::escape_html(escape_text(name)); }
 
 std::string render_page_start(std::string_view title) {
   return fmt::format(R"(<!doctype html><html lang="en"><meta charset="utf-8">)"
                      R"(<meta name="viewport" content="width=device-width, initial-scale=1">)"
+                     R"(<link rel="icon" href="data:,">)"
                      "<title>{} - Larkspur</title><style>{}</style><header>LARKSPUR</header>\n",
-                     render_name(title), kStyle);
+                     render_name(title), kStyleSheet);
 }
 
 std::string_view get_kind(const Metadata& metadata) {
@@ -54,6 +28,43 @@ std::string_view get_kind(const Metadata& metadata) {
   if (metadata.type == EntryType::kSymbolicLink) return "symlink";
   const std::string_view type = get_media_type(metadata.name);
   return type.starts_with("application/") ? "file" : type.substr(0, type.find('/'));
+}
+
+// Returns the heading, with a link to each parent, and a download button.
+std::string render_entry_start(const std::vector<std::string>& path, bool is_directory) {
+  std::string heading = render_name(path.back());
+  std::string parent_url = is_directory ? "../" : "./";
+  for (size_t index = path.size() - 1; index-- > 0; parent_url += "../") {
+    heading = fmt::format(R"(<a href="{}">{}</a> <span>/</span> {})", parent_url,
+                          render_name(path[index]), heading);
+  }
+  return render_page_start(path.back()) +
+         fmt::format(R"(<main><div class="title"><h1>{}</h1>)"
+                     R"(<a class="button" href="?format={}">{}</a></div>)",
+                     heading, is_directory ? "zip" : "download",
+                     is_directory ? "Download as ZIP" : "Download");
+}
+
+// Returns a title and the remedy.
+std::pair<std::string, std::string> explain_status(unsigned status) {
+  switch (status) {
+    case 400:
+      return {"This address cannot be opened",
+              "Copy the whole link again: mail programs often cut a long one."};
+    case 404:
+      return {"No such file",
+              "The link is intact. Check the path after it, including its letter case."};
+    case 502:
+      return {"The footage cannot be read",
+              "Ask its owner to run <code>larkspur verify</code> on the link."};
+    case 503:
+      return {
+          "The footage is unavailable at the moment",
+          "Reload this page in a minute. If that does not help, check the internet connection of "
+          "the computer that runs the gateway."};
+    default:
+      return {http::get_status_text(status), ""};
+  }
 }
 
 }  // namespace
@@ -65,48 +76,68 @@ std::string render_home_page() {
          R"(autocomplete="off" required autofocus><button>Open</button></form>)";
 }
 
-std::string render_error_page(const std::string& title, const std::string& message) {
-  return render_page_start(title) +
-         fmt::format("<h1>{}</h1><p>{}</p>\n", render_name(title), render_name(message));
+std::string render_error_page(unsigned status, const std::string& message,
+                              std::string_view parent_url) {
+  const auto [title, remedy] = explain_status(status);
+  const std::string parent_link =
+      parent_url.empty()
+          ? ""
+          : fmt::format(R"(<a class="button" href="{}">Back to the link</a>)", parent_url);
+  return render_page_start(title) + fmt::format(R"(<h1>{}</h1><p class="message">{}.</p><p>{}</p>)"
+                                                R"(<nav>{}<a href="/">Open another link</a></nav>)",
+                                                title, render_name(message), remedy, parent_link);
 }
 
-std::string render_listing_start(const std::vector<std::string>& path, const Entry& directory) {
-  std::string heading = render_name(path.back());
-  std::string parent_reference;
-  for (size_t index = path.size() - 1; index-- > 0;) {
-    parent_reference += "../";
-    heading = fmt::format(R"(<a href="{}">{}</a> <span>/</span> {})", parent_reference,
-                          render_name(path[index]), heading);
-  }
-  const Totals totals = directory.get_totals();
-  return render_page_start(path.back()) +
-         fmt::format(R"(<h1>{}</h1><p>{} {}, {}</p><table><thead><tr><th>Name)"
-                     R"(<th class="optional">Type<th class="size">Size)"
-                     R"(<th class="optional">Modified<tbody>)"
-                     "\n",
-                     heading, totals.entry_count, totals.entry_count == 1 ? "entry" : "entries",
-                     format_size(totals.size));
+std::string render_player_page(const std::vector<std::string>& path, const Entry& file) {
+  const auto& time = file.metadata.modification_time;
+  return render_entry_start(path, false) +
+         fmt::format(
+             R"(<p>{0}{1}</p><{2} id="player" src="?format=raw" preload="metadata" controls>)"
+             R"(</{2}><section id="unplayable" hidden><h2>This browser cannot play the clip</h2>)"
+             "<p>Most browsers cannot decode camera formats such as ProRes. Download the clip, "
+             "or open this address as a network stream in VLC, mpv or ffplay:</p>"
+             R"(<input id="address" aria-label="Address of the clip" readonly></section>)"
+             R"(<section id="interrupted" hidden><h2>Playback was interrupted</h2>)"
+             R"(<a href="">Reload the page</a> to try again.</section>)"
+             R"(<script type="module" src="/player.js"></script>{3})",
+             format_size(file.get_totals().size),
+             time ? ", " + format_local_time(time->seconds) : "",
+             get_kind(file.metadata) == "audio" ? "audio" : "video", kPageEnd);
 }
 
-std::string render_listing_row(const Entry& entry) {
+std::string DirectoryPageRenderer::render_start() {
+  return render_entry_start(path_, true) +
+         R"(<table><thead><tr><th>Name<th class="optional">Type<th class="size">Size)"
+         R"(<th class="optional">Modified<th><tbody>)";
+}
+
+std::string DirectoryPageRenderer::render_item(const Entry& entry) {
+  ++row_count_;
   const Metadata& metadata = entry.metadata;
   const bool is_link = metadata.type == EntryType::kSymbolicLink;
-  const std::string_view suffix = metadata.type == EntryType::kDirectory ? "/" : "";
-  const std::string name =
-      is_link ? render_name(metadata.name) + " &rarr; " + render_name(metadata.link_target)
-              : fmt::format(R"(<a href="{}{}">{}{}</a>)", http::encode_percent(metadata.name),
-                            suffix, render_name(metadata.name), suffix);
+  const bool is_directory = metadata.type == EntryType::kDirectory;
+  const std::string url = http::encode_percent(metadata.name) + (is_directory ? "/" : "");
+  std::string name = render_name(metadata.name);
+  std::string download_link;
+  if (is_link) {
+    name += " &rarr; " + render_name(metadata.link_target);
+  } else {
+    name = fmt::format(R"(<a href="{}">{}{}</a>)", url, name, is_directory ? "/" : "");
+    download_link =
+        fmt::format(R"(<a href="{}?format={}">{}</a>)", url, is_directory ? "zip" : "download",
+                    is_directory ? "ZIP" : "Download");
+  }
   const auto& time = metadata.modification_time;
   return fmt::format(R"(<tr class="{0}"><td class="name">{1}<td class="optional">)"
                      R"(<span class="kind">{0}</span><td class="size">{2}<td class="optional">{3})"
-                     "</tr>\n",
+                     "<td class=\"optional\">{4}</tr>\n",
                      get_kind(metadata), name, is_link ? "" : format_size(entry.get_totals().size),
-                     time ? format_local_time(time->seconds) : "");
+                     time ? format_local_time(time->seconds) : "", download_link);
 }
 
-std::string render_listing_end() {
-  return "</table><footer>Every byte is checked against the link before it is sent. Anyone who "
-         "has the link in this page's address can read all that it holds.</footer>\n";
+std::string DirectoryPageRenderer::render_end() {
+  return fmt::format(R"(</table><p class="summary">{} {}, {} in all</p>{})", row_count_,
+                     row_count_ == 1 ? "entry" : "entries", format_size(total_size_), kPageEnd);
 }
 
 }  // namespace larkspur::gateway

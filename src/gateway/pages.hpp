@@ -3,18 +3,30 @@
 #include <string>
 #include <vector>
 
-#include "archive/manifest.hpp"
+#include "gateway/listing.hpp"
 
-// The gateway's HTML. It has no scripts and loads nothing else.
+// The gateway's HTML. Each `path` has the names from the link's root to the entry of the page.
 namespace larkspur::gateway {
 
 std::string render_home_page();
-std::string render_error_page(const std::string& title, const std::string& message);
+std::string render_error_page(unsigned status, const std::string& message,
+                              std::string_view parent_url);
 
-// A listing is its start, one row per entry, and its end. `path` has the names from the link's
-// root to `directory`.
-std::string render_listing_start(const std::vector<std::string>& path, const Entry& directory);
-std::string render_listing_row(const Entry& entry);
-std::string render_listing_end();
+std::string render_player_page(const std::vector<std::string>& path, const Entry& file);
+
+class DirectoryPageRenderer final : public ListingRenderer {
+ public:
+  DirectoryPageRenderer(std::vector<std::string> path, const Entry& directory)
+      : path_(std::move(path)), total_size_(directory.get_totals().size) {}
+
+  std::string render_start() override;
+  std::string render_item(const Entry& entry) override;
+  std::string render_end() override;
+
+ private:
+  std::vector<std::string> path_;
+  uint64_t total_size_;
+  uint64_t row_count_ = 0;
+};
 
 }  // namespace larkspur::gateway

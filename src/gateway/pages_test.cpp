@@ -15,7 +15,7 @@ TEST(MediaTypeTest, ServesMarkupAsPlainText) {
 
 TEST(PagesTest, EscapesNames) {
   EXPECT_THAT(
-      render_listing_row({.metadata = {.name = "\"><b>\n\xff"}}),
+      DirectoryPageRenderer({"card"}, {}).render_item({.metadata = {.name = "\"><b>\n\xff"}}),
       testing::HasSubstr(R"(<a href="%22%3E%3Cb%3E%0A%FF">&#34;&#62;&#60;b&#62;\x0a\xff</a>)"));
 }
 

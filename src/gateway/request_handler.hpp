@@ -1,33 +1,36 @@
 #pragma once
 
-#include <string>
-#include <vector>
-
-#include "archive/reader.hpp"
+#include "gateway/file_sender.hpp"
+#include "gateway/zip_sender.hpp"
 #include "http/server.hpp"
 
 namespace larkspur::gateway {
 
-// Answers requests for /LINK[/PATH].
+// Routes the requests for /LINK[/PATH].
 class RequestHandler final : public http::Handler {
  public:
-  explicit RequestHandler(ArchiveReader& reader) : reader_(reader) {}
+  // Parses what a user pastes into the home page.
+  using LinkParser = Result<LinkPath> (*)(std::string_view text);
+
+  RequestHandler(ArchiveReader& reader, LinkParser parse_link)
+      : reader_(reader), parse_link_(parse_link), files_(reader), archives_(reader) {}
 
   Task<Result<>> handle_request(http::Connection& connection, http::Request request) override;
   Task<Result<>> send_refusal(http::Connection& connection, Error error) override;
 
  private:
-  Task<Result<>> serve_link(http::Connection& connection, const http::Request& request,
-                            std::string_view encoded_path);
-  Task<Result<>> serve_listing(http::Connection& connection, const LinkPath& location,
-                               const Entry& directory);
-  Task<Result<>> serve_file(http::Connection& connection, const http::Request& request,
-                            const Entry& file);
-  Task<Result<>> send_range(http::Connection& connection, http::Response response,
-                            const Entry& file, uint64_t offset);
+  Task<Result<>> serve_home(http::Connection& connection, const http::Request& request);
+  Task<Result<>> serve_link(http::Connection& connection, const http::Request& request);
+  Task<Result<>> serve_directory(http::Connection& connection, const http::Request& request,
+                                 const LinkPath& location, const Entry& directory);
+  // Sends the listing of a directory, or the player of a file.
+  Task<Result<>> serve_page(http::Connection& connection, const LinkPath& location,
+                            const Entry& entry);
 
   ArchiveReader& reader_;
-  size_t stream_count_ = 0;
+  LinkParser parse_link_;
+  FileSender files_;
+  ZipSender archives_;
 };
 
 }  // namespace larkspur::gateway

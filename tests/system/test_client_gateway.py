@@ -2,13 +2,10 @@
 
 import http.client
 import os
-import re
-import subprocess
+import socket
 import time
-from contextlib import closing, contextmanager
-from dataclasses import dataclass
+from contextlib import closing
 from email.utils import parsedate_to_datetime
-from pathlib import Path
 
 import pytest
 from selenium.webdriver.common.by import By
@@ -16,38 +13,10 @@ from selenium.webdriver.support.wait import WebDriverWait
 
 from harness.devnet import run_devnet
 from harness.footage import MIB, write_random_file, write_video
+from harness.gateway import run_tool, serve_source
 
 UNUSUAL_NAME = "take 1+2 #3?%41 <i>夕日&.txt"
 SCRIPT = "<script>document.title = 'executed'</script>"
-
-
-@dataclass(frozen=True)
-class Site:
-    root: Path
-    address: str
-    link: str
-
-    def get_url(self, path=""):
-        return f"http://{self.address}/{self.link}/{path}"
-
-    def send_request(self, path, method="GET", **headers):
-        with closing(http.client.HTTPConnection(self.address, timeout=60)) as connection:
-            names = {name.replace("_", "-"): value for name, value in headers.items()}
-            connection.request(method, f"/{self.link}{path}", headers=names)
-            response = connection.getresponse()
-            return response.status, response.headers, response.read()
-
-
-@contextmanager
-def serve_source(client, source, *options):
-    link = client.run_command("put", source)["link"]
-    command = client.build_command("gateway", "--listen", "127.0.0.1:0", *options)
-    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
-        try:
-            yield Site(source, re.search("http://([^/]+)/", process.stderr.readline())[1], link)
-        finally:
-            process.terminate()
-    assert process.returncode == 0
 
 
 @pytest.fixture(scope="module")
@@ -56,6 +25,7 @@ def site(devnet, tmp_path_factory):
     (root / "notes").mkdir(parents=True)
     write_video(root / "clip.mov", 4)
     run_tool("ffmpeg", "-i", root / "clip.mov", "-s", "320x180", "-an", root / "proxy.mp4")
+    run_tool("ffmpeg", "-i", root / "proxy.mp4", "-c", "copy", root / "notes/H264.MOV")
     (root / "notes" / UNUSUAL_NAME).write_text("good take")
     (root / "notes/page.html").write_text(SCRIPT)
     (root / "notes/empty").touch()
@@ -64,11 +34,12 @@ def site(devnet, tmp_path_factory):
         yield served
 
 
-def run_tool(*command):
-    environment = os.environ | {"no_proxy": "127.0.0.1", "NO_PROXY": "127.0.0.1"}
-    return subprocess.run(
-        command, stdin=subprocess.DEVNULL, capture_output=True, check=True, env=environment
-    ).stdout
+@pytest.fixture(scope="module", autouse=True)
+def paused_response(site):
+    """A response that nobody reads while the other tests run, and the start of that pause."""
+    with closing(http.client.HTTPConnection(site.address, timeout=60)) as connection:
+        connection.request("GET", f"/{site.link}/clip.mov")
+        yield connection.getresponse(), time.monotonic()
 
 
 def test_ranges_and_validators(site):
@@ -155,7 +126,7 @@ def test_rclone_copies_tree(site, tmp_path):
 
 def test_browser_opens_link_and_follows_names(site, browser):
     browser.get(f"http://{site.address}/")
-    browser.find_element(By.NAME, "link").send_keys(f" {site.link} \n")
+    browser.find_element(By.NAME, "link").send_keys(f" <{site.get_url()}> \n")
     wait = WebDriverWait(browser, 30)
     wait.until(lambda page: page.find_element(By.LINK_TEXT, "notes/")).click()
     wait.until(lambda page: page.find_element(By.LINK_TEXT, UNUSUAL_NAME)).click()
@@ -168,14 +139,54 @@ def test_browser_runs_no_stored_script(site, browser):
     assert browser.title != "executed"
 
 
-def test_browser_seeks_in_video(site, browser):
-    browser.get(site.get_url("proxy.mp4"))
+@pytest.mark.parametrize("path", ["proxy.mp4", "notes/H264.MOV"])
+def test_browser_seeks_in_video(site, browser, path):
+    # A download would leave the previous page in place.
+    browser.get("about:blank")
+    browser.get(site.get_url(path))
     video = browser.find_element(By.TAG_NAME, "video")
     wait = WebDriverWait(browser, 30)
     wait.until(lambda _: video.get_property("readyState") >= 2)
     browser.execute_script("arguments[0].pause(); arguments[0].currentTime = 3", video)
     wait.until(lambda _: not video.get_property("seeking"))
     assert video.get_property("currentTime") == 3
+
+
+def test_browser_explains_and_downloads_a_clip_that_it_cannot_decode(site, browser, tmp_path):
+    browser.get(site.get_url("clip.mov"))
+    wait = WebDriverWait(browser, 30)
+    wait.until(lambda page: "cannot play" in page.find_element(By.TAG_NAME, "main").text)
+    assert not browser.find_elements(By.TAG_NAME, "video")
+    assert browser.find_element(By.ID, "address").get_property("value") == site.get_url("clip.mov")
+    behavior = {"behavior": "allow", "downloadPath": str(tmp_path)}
+    browser.execute_cdp_cmd("Browser.setDownloadBehavior", behavior)
+    browser.find_element(By.LINK_TEXT, "Download").click()
+    wait.until(lambda _: (tmp_path / "clip.mov").exists())
+    run_tool("cmp", site.root / "clip.mov", tmp_path / "clip.mov")
+
+
+def test_browser_returns_from_an_error_page_to_a_listing_that_counts_its_rows(site, browser):
+    browser.get(site.get_url("notes/absent"))
+    text = browser.find_element(By.TAG_NAME, "body").text
+    assert "Check the path" in text
+    assert "not_found" not in text
+    browser.find_element(By.LINK_TEXT, "Back to the link").click()
+    summary = WebDriverWait(browser, 30).until(
+        lambda page: page.find_element(By.CLASS_NAME, "summary")
+    )
+    assert summary.text.startswith("3 entries")
+    assert len(browser.find_elements(By.CSS_SELECTOR, "tbody tr")) == 3
+
+
+def test_request_that_is_followed_by_a_half_close_is_answered(site):
+    for _ in range(20):
+        with socket.create_connection(site.address.split(":")) as connection:
+            # The end of the input then arrives in the packet of the request.
+            connection.send(
+                f"GET /{site.link}/notes/page.html HTTP/1.0\r\n\r\n".encode(), socket.MSG_MORE
+            )
+            connection.shutdown(socket.SHUT_WR)
+            assert connection.makefile().read().endswith(SCRIPT)
 
 
 def test_failed_chunk_aborts_response(tmp_path):
@@ -190,3 +201,9 @@ def test_failed_chunk_aborts_response(tmp_path):
             site.send_request("")
         assert failure.value.partial == source.read_bytes()[:MIB]
         assert site.send_request("", Range="bytes=-1")[0] == 503
+
+
+def test_player_resumes_after_a_pause(site, paused_response):
+    response, pause_time = paused_response
+    time.sleep(max(0, pause_time + 45 - time.monotonic()))
+    assert response.read() == (site.root / "clip.mov").read_bytes()

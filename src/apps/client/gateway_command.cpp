@@ -2,13 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
+#include "apps/client/pasted_text.hpp"
 #include "gateway/request_handler.hpp"
 
 namespace larkspur::client_app {
 
 Task<Result<>> run_gateway(Session& session, GatewayOptions options) {
   session.get_progress().stop();
-  gateway::RequestHandler handler(session.get_reader());
+  gateway::RequestHandler handler(session.get_reader(), parse_pasted_link);
   CO_ASSIGN_OR_RETURN(const auto server,
                       http::Server::create(session.get_loop(), handler,
                                            {.endpoint = options.listen_address,

@@ -6,11 +6,4 @@ larkspur_add_module(node_app
   TEST PkgConfig::node_app_libraries)
 target_compile_definitions(larkspur_node_app PRIVATE LARKSPUR_VERSION="${PROJECT_VERSION}")
 larkspur_add_program(larkspur-node node_app)
-
-# The program embeds the dashboard, so that it needs no installed files.
-foreach(extension html css js)
-  file(READ dashboard/dashboard.${extension} dashboard_${extension})
-  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS dashboard/dashboard.${extension})
-endforeach()
-configure_file(dashboard/assets.cpp.in dashboard_assets.cpp @ONLY)
-target_sources(larkspur_node_app PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/dashboard_assets.cpp)
+larkspur_embed_assets(node_app dashboard dashboard.css dashboard.html dashboard.js)

@@ -1,0 +1,64 @@
+#include "gateway/responses.hpp"
+
+#include "archive/link.hpp"
+#include "core/hash.hpp"
+#include "gateway/pages.hpp"
+#include "http/syntax.hpp"
+
+namespace larkspur::gateway {
+namespace {
+
+// No stored file has the media type of a script, so 'self' admits only the gateway's own.
+constexpr std::string_view kPagePolicy =
+    "default-src 'none'; style-src 'unsafe-inline'; script-src 'self'; media-src 'self'; "
+    "img-src data:; form-action 'self'; frame-ancestors 'none'";
+
+}  // namespace
+
+http::Response make_response(unsigned status, std::string_view media_type) {
+  // The address is the key to the footage, so it must not reach other sites or shared caches.
+  return {.status = status,
+          .headers = {{"Content-Type", std::string(media_type)},
+                      {"X-Content-Type-Options", "nosniff"},
+                      {"X-Robots-Tag", "noindex, nofollow"},
+                      {"Referrer-Policy", "no-referrer"},
+                      {"Cache-Control", "private, no-cache"}}};
+}
+
+http::Response make_page_response(unsigned status) {
+  http::Response response = make_response(status, "text/html; charset=utf-8");
+  response.headers.emplace_back("Content-Security-Policy", kPagePolicy);
+  return response;
+}
+
+http::Header make_disposition_header(std::string_view disposition, std::string_view file_name) {
+  return {"Content-Disposition",
+          fmt::format("{}; filename*=UTF-8''{}", disposition, http::encode_percent(file_name))};
+}
+
+Task<Result<>> send_status(http::Connection& connection, unsigned status,
+                           const std::string& message, std::optional<http::Header> header,
+                           std::string_view parent_url) {
+  http::Response response = make_page_response(status);
+  if (header) response.headers.push_back(*header);
+  return connection.write_response(std::move(response),
+                                   render_error_page(status, message, parent_url));
+}
+
+Task<Result<>> send_error(http::Connection& connection, const Error& error,
+                          std::string_view parent_url) {
+  return send_status(connection, http::get_error_status(error.code), error.message, {}, parent_url);
+}
+
+std::string compute_entity_tag(const Entry& file) {
+  return fmt::format("\"{}\"",
+                     compute_sha256({Link{file.record}.to_text()}).to_hex().substr(0, 32));
+}
+
+// A camera's clock may be ahead, and Last-Modified must not be later than Date.
+std::optional<int64_t> get_modification_time(const Entry& file, UnixTime now) {
+  return file.metadata.modification_time.transform(
+      [&](const FileTime& time) { return std::min(time.seconds, to_unix_seconds(now)); });
+}
+
+}  // namespace larkspur::gateway

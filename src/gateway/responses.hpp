@@ -1,0 +1,28 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "archive/manifest.hpp"
+#include "http/server.hpp"
+
+// What all responses of the gateway share.
+namespace larkspur::gateway {
+
+http::Response make_response(unsigned status, std::string_view media_type);
+http::Response make_page_response(unsigned status);
+// `disposition` is "inline" or "attachment".
+http::Header make_disposition_header(std::string_view disposition, std::string_view file_name);
+
+// Both send a page with advice and a way back, which is `parent_url` unless that is empty.
+Task<Result<>> send_status(http::Connection& connection, unsigned status,
+                           const std::string& message, std::optional<http::Header> header = {},
+                           std::string_view parent_url = "");
+Task<Result<>> send_error(http::Connection& connection, const Error& error,
+                          std::string_view parent_url = "");
+
+// The validators of a file. The time is in Unix seconds.
+std::string compute_entity_tag(const Entry& file);
+std::optional<int64_t> get_modification_time(const Entry& file, UnixTime now);
+
+}  // namespace larkspur::gateway

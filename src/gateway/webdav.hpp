@@ -1,0 +1,18 @@
+#pragma once
+
+#include "archive/reader.hpp"
+#include "http/connection.hpp"
+
+// Read-only WebDAV of class 1 (RFC 4918). Without locks, macOS mounts it read-only by itself.
+namespace larkspur::gateway {
+
+inline constexpr const char* kAllowedMethods = "GET, HEAD, OPTIONS, PROPFIND";
+
+Task<Result<>> send_options(http::Connection& connection);
+
+// Answers PROPFIND of `entry`, whose percent-encoded `url` has no final slash, with all properties.
+// Symbolic links are omitted, because WebDAV has none.
+Task<Result<>> send_properties(http::Connection& connection, const http::Request& request,
+                               ArchiveReader& reader, std::string url, Entry entry);
+
+}  // namespace larkspur::gateway
