@@ -6,3 +6,9 @@ bench: programs packages-test
 
 bench-library: programs packages-test
 	$(PYTHON) tools/bench_library.py $(BENCH_OPTIONS)
+
+.PHONY: bench-playback
+
+# Needs root. Example: make bench-playback BENCH_OPTIONS='--link-mbit 500 --size-mib 2048'
+bench-playback: release packages-test
+	$(PYTHON) tools/bench_playback.py $(BENCH_OPTIONS)

@@ -24,6 +24,7 @@ class ArchiveReader {
 
   // Does not follow symbolic links. Returns kNotFound if the tree has no such path.
   Task<Result<Entry>> open_entry(LinkPath location);
+  Task<Result<std::optional<Entry>>> find_child(const Entry& directory, std::string name);
 
   // Both check the block against the totals of `span`.
   Task<Result<std::vector<Span>>> read_index_block(Span span, EntryType type);
@@ -37,8 +38,6 @@ class ArchiveReader {
   Task<Result<bool>> compare_piece(Slice piece, Payload plaintext, ChunkVisitor visit = {});
 
  private:
-  Task<Result<std::optional<Entry>>> find_child(const Entry& directory, std::string name);
-
   EventLoop& loop_;
   ChunkLoader chunks_;
   // A gateway looks up many names in the same few blocks.

@@ -26,11 +26,12 @@ class LedgerNetwork:
         ledger_count: int,
         parameters: dict[str, object],
         bootstrap: list[str] | None = None,
+        addresses: list[str] | None = None,
     ) -> None:
         self.directory = directory
         self.ledger_directory = directory / "ledger"
         self.network_file = self.ledger_directory / "network.json"
-        addresses = choose_loopback_addresses(ledger_count + MAX_NODE_COUNT)
+        addresses = addresses or choose_loopback_addresses(ledger_count + MAX_NODE_COUNT)
         self.endpoints = [f"{address}:{LEDGER_PORT}" for address in addresses[:ledger_count]]
         self.ledgers: list[Daemon] = []
         self.nodes: list[Daemon] = []

@@ -9,6 +9,7 @@
 #include "apps/client/get.hpp"
 #include "apps/client/key_rotation.hpp"
 #include "apps/client/location.hpp"
+#include "apps/client/mount_command.hpp"
 #include "apps/client/put_command.hpp"
 #include "apps/client/read_commands.hpp"
 #include "apps/client/repair_command.hpp"
@@ -240,13 +241,8 @@ class CommandLine : public std::enable_shared_from_this<CommandLine> {
     CLI::App& gateway = add_action(
         root_, "gateway", "Serve /LINK[/PATH] over HTTP to players, editors and browsers",
         "--listen 127.0.0.1:8080", [this] {
-          SessionOptions options = get_session_options();
-          // A player is better served by an error than by a response that stalls for minutes.
-          options.retry_duration = options.retry_duration.value_or(20s);
-          return run_command(
-              options, Access::kReader,
-              [&](Session& session) { return run_gateway(session, gateway_); },
-              StopSignal::kSucceeds);
+          return run_server(Access::kReader, 20s,
+                            [&](Session& session) { return run_gateway(session, gateway_); });
         });
     add_endpoint_option(gateway, "--listen", gateway_.listen_address, "The address to listen on")
         ->default_str(gateway_.listen_address.to_text());
@@ -259,7 +255,29 @@ class CommandLine : public std::enable_shared_from_this<CommandLine> {
         ->description("How long a request keeps trying without progress (default: 20s)");
   }
 
+  void add_mount_command() {
+    CLI::App& mount = add_link_action(
+        "mount", "Show a link as a read-only file system, until Ctrl-C (Linux only)",
+        "LINK ~/footage", [this] {
+          return run_server(Access::kReader, 2min,
+                            [&](Session& session) { return run_mount(session, link_, mount_); });
+        });
+    mount.add_option("DIR", mount_.directory, "An empty or new directory")->required();
+    mount.add_flag("--allow-other", mount_.allows_other_users,
+                   "Let all users of this computer read the files");
+    mount.get_option("--retry-for")
+        ->description("How long a read keeps trying without progress (default: 2m)");
+  }
+
  private:
+  // A player is better served by an error than by a read that stalls for long.
+  Result<CommandOutput> run_server(Access access, Duration default_retry_duration,
+                                   const Command& command) const {
+    SessionOptions options = get_session_options();
+    options.retry_duration = options.retry_duration.value_or(default_retry_duration);
+    return run_command(options, access, command, StopSignal::kSucceeds);
+  }
+
   SessionOptions get_session_options() const {
     SessionOptions options = options_;
     options.is_json = program_.is_json();
@@ -339,6 +357,7 @@ class CommandLine : public std::enable_shared_from_this<CommandLine> {
   std::string recovery_key_file_;
   PutOptions put_;
   GatewayOptions gateway_;
+  MountArguments mount_;
   std::string link_;
   std::optional<std::string> listed_link_;
   bool lists_forgotten_ = false;
@@ -361,6 +380,7 @@ void add_commands(Program& program) {
   command_line->add_catalog_commands();
   command_line->add_inspection_commands();
   command_line->add_gateway_command();
+  command_line->add_mount_command();
 }
 
 }  // namespace larkspur::client_app

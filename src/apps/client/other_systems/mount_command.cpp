@@ -1,0 +1,10 @@
+#include "apps/client/mount_command.hpp"
+
+namespace larkspur::client_app {
+
+Task<Result<>> run_mount(Session& /*session*/, std::string /*link*/, MountArguments /*arguments*/) {
+  co_return make_error(ErrorCode::kInvalidArgument,
+                       "mount needs Linux; run `larkspur gateway` and mount its address as WebDAV");
+}
+
+}  // namespace larkspur::client_app

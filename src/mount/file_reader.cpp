@@ -1,0 +1,77 @@
+#include "mount/file_reader.hpp"
+
+#include <algorithm>
+
+#include "core/check.hpp"
+
+namespace larkspur::mount {
+namespace {
+
+// It keeps the link in use while the next piece is seconds late. The active streams share it.
+constexpr uint64_t kTotalWindow = 224 * kMiB;
+// An active stream has read this much, and has read within this time.
+constexpr uint64_t kMinActiveBytes = 16 * kMiB;
+constexpr Duration kMaxActiveAge = 5s;
+constexpr uint64_t kMaxHeldBytes = 2 * kTotalWindow;
+constexpr size_t kMaxReaderCount = 32;
+
+}  // namespace
+
+Task<Result<std::vector<Payload>>> FileReader::read_range(InodePtr file, uint64_t handle,
+                                                          uint64_t offset, uint64_t size) {
+  const uint64_t end_offset = std::min(offset + size, file->entry.get_totals().size);
+  std::vector<Payload> parts;
+  while (offset < end_offset) {
+    CO_ASSIGN_OR_RETURN(const PiecePtr piece, co_await request_piece(file, handle, offset));
+    record_read(piece, handle);
+    CO_ASSIGN_OR_RETURN(const Payload bytes, co_await piece->bytes.wait_for_result());
+    parts.push_back(bytes.get_slice(offset - piece->offset, end_offset - offset));
+    offset += parts.back().get_size();
+  }
+  co_return parts;
+}
+
+Task<Result<PiecePtr>> FileReader::request_piece(InodePtr file, uint64_t handle, uint64_t offset) {
+  if (PiecePtr piece = cache_.find_piece(*file, offset)) co_return piece;
+  // The piece must not queue behind a read-ahead that a seek has made useless, or that can wait.
+  for (const Reader& reader : readers_) {
+    if (reader.handle == handle || !reader.stream->is_starved()) reader.stream->cancel_prefetch();
+  }
+  CO_ASSIGN_OR_RETURN(const auto leaf,
+                      co_await LeafCursor(reader_, file->entry, offset).read_next());
+  check_invariant(leaf.has_value(), "the pieces of a file cover its size");
+  co_return cache_.request_piece(file, *leaf);
+}
+
+void FileReader::record_read(const PiecePtr& piece, uint64_t handle) {
+  // Of overlapping streams, the one that has read most has the largest window.
+  const auto get_rank = [&](const Reader& reader) {
+    return reader.stream->is_continued_by(*piece) ? 1 + reader.stream->get_read_bytes() : 0;
+  };
+  const auto best = std::ranges::max_element(readers_, {}, get_rank);
+  if (best != readers_.end() && get_rank(*best) > 0) {
+    readers_.splice(readers_.begin(), readers_, best);
+  } else {
+    readers_.push_front({.stream = std::make_unique<ReadStream>(reader_, cache_, piece)});
+  }
+  Reader& current = readers_.front();
+  current.handle = handle;
+  current.read_time = reader_.get_loop().get_time();
+  const uint64_t active_count = std::ranges::count_if(readers_, [&](const Reader& reader) {
+    return reader.stream->get_read_bytes() >= kMinActiveBytes &&
+           current.read_time - reader.read_time <= kMaxActiveAge;
+  });
+  current.stream->record_read(piece, kTotalWindow / std::max<uint64_t>(active_count, 1));
+  evict_readers();
+}
+
+void FileReader::evict_readers() {
+  uint64_t held_bytes = 0;
+  size_t reader_count = 0;
+  readers_.remove_if([&](const Reader& reader) {
+    held_bytes += reader.stream->get_held_bytes();
+    return ++reader_count > kMaxReaderCount || held_bytes > kMaxHeldBytes;
+  });
+}
+
+}  // namespace larkspur::mount

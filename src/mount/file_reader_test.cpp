@@ -1,0 +1,107 @@
+#include "mount/file_reader.hpp"
+
+#include "archive/archive_fixture.hpp"
+
+namespace larkspur::mount {
+namespace {
+
+// Carries 10 MiB/s, and adds one second to each fetch. Requests wait in first-in first-out order.
+class SlowLink final : public ChunkSource {
+ public:
+  static constexpr Duration kChunkDuration = 100ms;
+
+  SlowLink(EventLoop& loop, MemoryChunks& network)
+      : loop_(loop), network_(network), link_(loop, 1) {}
+
+  Task<Result<Payload>> fetch_chunk(ChunkAddress address) override {
+    CO_ASSIGN_OR_RETURN(const Payload chunk, co_await network_.fetch_chunk(address));
+    {
+      const Semaphore::Permit permit = co_await link_.acquire();
+      co_await sleep_for(loop_, kChunkDuration * chunk.get_size() / kMiB);
+      byte_count += chunk.get_size();
+    }
+    co_await sleep_for(loop_, 1s - MemoryChunks::kFetchDelay);
+    co_return chunk;
+  }
+
+  Task<Result<>> restore_chunk(ChunkAddress address, Payload chunk) override {
+    return network_.restore_chunk(address, std::move(chunk));
+  }
+
+  uint64_t byte_count = 0;
+
+ private:
+  EventLoop& loop_;
+  MemoryChunks& network_;
+  Semaphore link_;
+};
+
+class FileReaderTest : public ArchiveTest {
+ protected:
+  // The names are "100.raw", "101.raw" and so on.
+  void save_files(size_t file_count, size_t size) {
+    for (size_t index = 0; index < file_count; ++index) {
+      contents.push_back(create_file(fmt::format("{}.raw", 100 + index), size));
+    }
+    const Link link = write_source(source).value();
+    const auto root = std::make_shared<Inode>(1, open_entry(link).value());
+    for (size_t index = 0; index < file_count; ++index) {
+      files.push_back(make_child_inode(
+          root,
+          loop.run_task(archive.open_entry({link, fmt::format("{}.raw", 100 + index)})).value()));
+    }
+  }
+
+  // Reads as the kernel does, checks the bytes and returns the elapsed time.
+  Duration read_file(size_t index, uint64_t offset = 0, uint64_t size = kGiB) {
+    constexpr uint64_t kReadSize = 128 * kKiB;
+    const TimePoint start_time = loop.get_time();
+    const uint64_t end_offset = std::min<uint64_t>(offset + size, contents[index].size());
+    for (; offset < end_offset; offset += kReadSize) {
+      const auto parts = loop.run_task(reader.read_range(files[index], index, offset, kReadSize));
+      std::string bytes;
+      for (const Payload& part : parts.value()) bytes += part.get_bytes();
+      EXPECT_TRUE(bytes == contents[index].substr(offset, kReadSize));
+    }
+    return loop.get_time() - start_time;
+  }
+
+  SlowLink slow_link{loop, network};
+  ArchiveReader archive{loop, slow_link};
+  FileReader reader{archive};
+  std::vector<std::string> contents;
+  std::vector<InodePtr> files;
+};
+
+TEST_F(FileReaderTest, AnImageSequenceFillsTheLinkAfterThreeFetches) {
+  save_files(40, 3 * kMiB / 2);
+  Duration duration{};
+  for (size_t index = 0; index < files.size(); ++index) duration += read_file(index);
+  EXPECT_LT(duration, 60 * SlowLink::kChunkDuration + 4s);
+  EXPECT_LT(slow_link.byte_count, 62 * kMiB);
+}
+
+TEST_F(FileReaderTest, ASplitClipWithIndexesAtItsEndsDoesNotDrainThePipeline) {
+  constexpr uint64_t kPartSize = 24 * kMiB;
+  save_files(3, kPartSize);
+  for (size_t index = 0; index < files.size(); ++index) {
+    Duration duration = read_file(index, 0, 1);
+    duration += read_file(index, kPartSize - 100);
+    if (index == 0) EXPECT_LT(duration, 2s);
+    duration += read_file(index);
+    if (index > 0) EXPECT_LE(duration, 25 * SlowLink::kChunkDuration);
+  }
+  EXPECT_LT(slow_link.byte_count, 3 * kPartSize + kMiB);
+}
+
+TEST_F(FileReaderTest, AProbeFetchesLittleAndASeekDoesNotWaitForTheReadAhead) {
+  save_files(1, 64 * kMiB);
+  read_file(0, 0, 1);
+  loop.run_for(1min);
+  EXPECT_LT(slow_link.byte_count, 5 * kMiB);
+  read_file(0, 0, 6 * kMiB);
+  EXPECT_LT(read_file(0, 60 * kMiB - 5, 1), 1500ms);
+}
+
+}  // namespace
+}  // namespace larkspur::mount

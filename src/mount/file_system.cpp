@@ -1,0 +1,194 @@
+#include "mount/file_system.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "core/utf8.hpp"
+#include "platform/server_process.hpp"
+
+namespace larkspur::mount {
+namespace {
+
+// Nothing behind a link ever changes.
+constexpr double kCacheTimeoutSeconds = 1e9;
+constexpr uint64_t kSectorSize = 512;
+// More than one reply holds, of which the kernel may use only a part.
+constexpr size_t kMaxRetainedEntryCount = 256;
+// The entries "." and "..".
+constexpr off_t kDotEntryCount = 2;
+
+FileSystem& get_file_system(fuse_req_t request) {
+  return *static_cast<FileSystem*>(fuse_req_userdata(request));
+}
+
+struct stat make_attributes(const Inode& inode) {
+  const Metadata& metadata = inode.entry.metadata;
+  struct stat status{};
+  status.st_ino = inode.number;
+  status.st_nlink = 1;
+  status.st_uid = platform::get_user_id();
+  status.st_gid = platform::get_group_id();
+  status.st_mode = (metadata.mode & 0555) | S_IRUSR;
+  if (metadata.type == EntryType::kFile) {
+    status.st_mode |= S_IFREG;
+    status.st_size = static_cast<off_t>(inode.entry.get_totals().size);
+  } else if (metadata.type == EntryType::kDirectory) {
+    status.st_mode |= S_IFDIR | S_IXUSR;
+  } else {
+    status.st_mode = S_IFLNK | 0777;
+    status.st_size = std::ssize(metadata.link_target);
+  }
+  status.st_blocks = static_cast<blkcnt_t>((status.st_size + kSectorSize - 1) / kSectorSize);
+  const FileTime time = metadata.modification_time.value_or(FileTime{});
+  status.st_atim = status.st_ctim = status.st_mtim = {time.seconds, time.nanoseconds};
+  return status;
+}
+
+void reply_usage(fuse_req_t request, const Totals& totals) {
+  struct statvfs usage{};
+  usage.f_bsize = usage.f_frsize = kSectorSize;
+  usage.f_blocks = (totals.size + kSectorSize - 1) / kSectorSize;
+  usage.f_files = totals.entry_count + 1;
+  usage.f_namemax = NAME_MAX;
+  fuse_reply_statfs(request, &usage);
+}
+
+}  // namespace
+
+FileSystem::FileSystem(ArchiveReader& reader, Entry root)
+    : reader_(reader), files_(reader), tasks_(reader.get_loop()) {
+  if (root.metadata.type != EntryType::kDirectory) {
+    only_entry_ = std::exchange(root, {.metadata = {.type = EntryType::kDirectory, .mode = 0555}});
+  }
+  inodes_[FUSE_ROOT_ID] = {std::make_shared<Inode>(FUSE_ROOT_ID, std::move(root)), 1};
+}
+
+fuse_lowlevel_ops FileSystem::get_operations() {
+  fuse_lowlevel_ops operations{};
+  operations.lookup = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
+    FileSystem& self = get_file_system(request);
+    self.tasks_.spawn(self.look_up_name(Request(request), self.get_inode(parent), name));
+  };
+  operations.forget = [](fuse_req_t request, fuse_ino_t number, uint64_t lookup_count) {
+    get_file_system(request).forget_inode(number, lookup_count);
+    fuse_reply_none(request);
+  };
+  operations.getattr = [](fuse_req_t request, fuse_ino_t number, fuse_file_info*) {
+    const struct stat status = make_attributes(*get_file_system(request).get_inode(number));
+    fuse_reply_attr(request, &status, kCacheTimeoutSeconds);
+  };
+  operations.readlink = [](fuse_req_t request, fuse_ino_t number) {
+    const Inode& inode = *get_file_system(request).get_inode(number);
+    fuse_reply_readlink(request, inode.entry.metadata.link_target.c_str());
+  };
+  operations.open = operations.opendir = [](fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
+    file->fh = ++get_file_system(request).handle_count_;
+    file->keep_cache = 1;
+    fuse_reply_open(request, file);
+  };
+  operations.read = [](fuse_req_t request, fuse_ino_t number, size_t size, off_t offset,
+                       fuse_file_info* file) {
+    FileSystem& self = get_file_system(request);
+    self.tasks_.spawn(
+        self.read_file(Request(request), self.get_inode(number), file->fh, offset, size));
+  };
+  operations.readdir = [](fuse_req_t request, fuse_ino_t number, size_t size, off_t offset,
+                          fuse_file_info* file) {
+    FileSystem& self = get_file_system(request);
+    self.tasks_.spawn(
+        self.read_directory(Request(request), self.get_inode(number), file->fh, offset, size));
+  };
+  operations.releasedir = [](fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
+    get_file_system(request).directories_.erase(file->fh);
+    fuse_reply_err(request, 0);
+  };
+  operations.statfs = [](fuse_req_t request, fuse_ino_t) {
+    const FileSystem& self = get_file_system(request);
+    reply_usage(request,
+                self.only_entry_.value_or(self.get_inode(FUSE_ROOT_ID)->entry).get_totals());
+  };
+  return operations;
+}
+
+void FileSystem::reply_error(Request request, const Inode& inode, const Error& error) {
+  spdlog::warn("cannot read '{}': {}", escape_text(inode.entry.metadata.name), error.message);
+  fuse_reply_err(request.release(), EIO);
+}
+
+Task<> FileSystem::look_up_name(Request request, InodePtr parent, std::string name) {
+  auto child = co_await reader_.find_child(parent->entry, name);
+  if (!child) co_return reply_error(std::move(request), *parent, child.error());
+  if (only_entry_ && only_entry_->metadata.name == name) *child = only_entry_;
+  // The inode number 0 lets the kernel remember that the name does not exist.
+  fuse_entry_param reply{.attr_timeout = kCacheTimeoutSeconds,
+                         .entry_timeout = kCacheTimeoutSeconds};
+  if (*child) {
+    const InodePtr inode = make_child_inode(parent, std::move(**child));
+    ++inodes_.try_emplace(inode->number, inode).first->second.lookup_count;
+    reply.ino = inode->number;
+    reply.attr = make_attributes(*inode);
+  }
+  fuse_reply_entry(request.release(), &reply);
+}
+
+void FileSystem::forget_inode(fuse_ino_t number, uint64_t lookup_count) {
+  if (number != FUSE_ROOT_ID && (inodes_.at(number).lookup_count -= lookup_count) == 0)
+    inodes_.erase(number);
+}
+
+Task<> FileSystem::read_file(Request request, InodePtr file, uint64_t handle, off_t offset,
+                             size_t size) {
+  const auto parts = co_await files_.read_range(file, handle, offset, size);
+  if (!parts) co_return reply_error(std::move(request), *file, parts.error());
+  std::vector<iovec> vectors;
+  for (const Payload& part : *parts) {
+    vectors.push_back({const_cast<char*>(part.get_bytes().data()), part.get_bytes().size()});
+  }
+  fuse_reply_iov(request.release(), vectors.data(), static_cast<int>(vectors.size()));
+}
+
+Task<> FileSystem::read_directory(Request request, InodePtr directory, uint64_t handle,
+                                  off_t offset, size_t size) {
+  // An entry takes at least 32 bytes.
+  std::string buffer(std::min(size, 16 * kMaxRetainedEntryCount), '\0');
+  size_t used_size = 0;
+  for (;; ++offset) {
+    Result<InodePtr> child = offset == 1 && directory->parent ? directory->parent : directory;
+    if (offset >= kDotEntryCount) {
+      child = co_await get_child(directory, directories_[handle], offset - kDotEntryCount);
+    }
+    if (!child) {
+      // The cursor would continue behind the unreadable entries.
+      directories_.erase(handle);
+      co_return reply_error(std::move(request), *directory, child.error());
+    }
+    if (!*child) break;
+    const std::string name =
+        offset < kDotEntryCount ? std::string(offset + 1, '.') : (*child)->entry.metadata.name;
+    const struct stat status = make_attributes(**child);
+    const size_t free_size = buffer.size() - used_size;
+    const size_t entry_size = fuse_add_direntry(request.get(), &buffer[used_size], free_size,
+                                                name.c_str(), &status, offset + 1);
+    if (entry_size > free_size) break;
+    used_size += entry_size;
+  }
+  fuse_reply_buf(request.release(), buffer.data(), used_size);
+}
+
+Task<Result<InodePtr>> FileSystem::get_child(InodePtr directory, OpenDirectory& state,
+                                             off_t index) {
+  if (only_entry_) co_return index == 0 ? make_child_inode(directory, *only_entry_) : nullptr;
+  if (!state.cursor || index < state.end_offset - std::ssize(state.entries)) {
+    state.cursor.emplace(reader_, directory->entry);
+    state.entries.clear();
+    state.end_offset = 0;
+  }
+  for (; state.end_offset <= index; ++state.end_offset) {
+    CO_ASSIGN_OR_RETURN(auto entry, co_await state.cursor->read_next());
+    if (!entry) co_return nullptr;
+    if (state.entries.size() == kMaxRetainedEntryCount) state.entries.pop_front();
+    state.entries.push_back(make_child_inode(directory, std::move(*entry)));
+  }
+  co_return state.entries.end()[index - state.end_offset];
+}
+
+}  // namespace larkspur::mount

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include <map>
+#include <unordered_map>
+
+#include "mount/file_reader.hpp"
+
+namespace larkspur::mount {
+
+// Answers libfuse's low-level requests from an event loop. A root that is no directory appears as
+// the only entry of one.
+class FileSystem {
+ public:
+  FileSystem(ArchiveReader& reader, Entry root);
+
+  // The session's user data must be a FileSystem.
+  static fuse_lowlevel_ops get_operations();
+  // Fails the unanswered requests. It must precede the destruction of the session.
+  void cancel_requests() { tasks_.cancel_all(); }
+
+ private:
+  // Fails the request unless it is released, which each reply does.
+  struct RequestCanceller {
+    void operator()(fuse_req_t request) const { fuse_reply_err(request, EIO); }
+  };
+  using Request = std::unique_ptr<fuse_req, RequestCanceller>;
+
+  struct KnownInode {
+    InodePtr inode;
+    uint64_t lookup_count = 0;
+  };
+  struct OpenDirectory {
+    std::optional<DirectoryCursor> cursor;
+    // The entries before `end_offset` that the kernel may not have received.
+    std::deque<InodePtr> entries;
+    off_t end_offset = 0;
+  };
+
+  static void reply_error(Request request, const Inode& inode, const Error& error);
+  const InodePtr& get_inode(fuse_ino_t number) const { return inodes_.at(number).inode; }
+
+  Task<> look_up_name(Request request, InodePtr parent, std::string name);
+  void forget_inode(fuse_ino_t number, uint64_t lookup_count);
+  Task<> read_file(Request request, InodePtr file, uint64_t handle, off_t offset, size_t size);
+  Task<> read_directory(Request request, InodePtr directory, uint64_t handle, off_t offset,
+                        size_t size);
+  // Returns null after the last entry.
+  Task<Result<InodePtr>> get_child(InodePtr directory, OpenDirectory& state, off_t index);
+
+  ArchiveReader& reader_;
+  FileReader files_;
+  std::optional<Entry> only_entry_;
+  std::unordered_map<fuse_ino_t, KnownInode> inodes_;
+  std::map<uint64_t, OpenDirectory> directories_;
+  uint64_t handle_count_ = 0;
+  TaskScope tasks_;
+};
+
+}  // namespace larkspur::mount

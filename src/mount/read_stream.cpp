@@ -1,0 +1,117 @@
+#include "mount/read_stream.hpp"
+
+#include <algorithm>
+#include <filesystem>
+
+namespace larkspur::mount {
+namespace {
+
+constexpr uint64_t kInitialWindow = 2 * kMiB;
+// A fetch takes seconds on a long path, so the window must fill the link after two of them.
+constexpr uint64_t kWindowGrowthFactor = 8;
+// The kernel and a demuxer reorder their reads by less than this.
+constexpr uint64_t kMaxReorderDistance = 6 * kMiB;
+// Bounds the number of small files in a window.
+constexpr uint64_t kMinWeight = 128 * kKiB;
+// A demuxer opens a clip by reading the index at its end.
+constexpr uint64_t kMinClipSize = 16 * kMiB;
+constexpr uint64_t kTailSize = kMiB;
+constexpr size_t kMaxTailPieceCount = 6;
+
+uint64_t get_weight(const Piece& piece) { return std::max(piece.size, kMinWeight); }
+
+std::filesystem::path get_extension(const Entry& entry) {
+  return std::filesystem::path(entry.metadata.name).extension();
+}
+
+}  // namespace
+
+ReadStream::ReadStream(ArchiveReader& reader, PieceCache& cache, PiecePtr first_piece)
+    : reader_(reader),
+      cache_(cache),
+      items_{{.piece = std::move(first_piece), .is_read = true}},
+      moved_(reader.get_loop()),
+      prefetcher_(reader.get_loop()),
+      tail_prefetchers_(reader.get_loop()) {}
+
+// A read far ahead continues the stream only at the start of a file: a player skips frames, or
+// reads several at once. Any other, as of a clip's index at its end, must not discard the pieces
+// between.
+std::optional<size_t> ReadStream::find_index(const Piece& piece) const {
+  const auto item = std::ranges::find_if(items_, [&](const Item& candidate) {
+    return candidate.piece->offset == piece.offset &&
+           candidate.piece->file->number == piece.file->number;
+  });
+  if (item == items_.end()) return std::nullopt;
+  const size_t index = item - items_.begin();
+  const bool is_far_ahead =
+      index > position_ && get_distance(position_, index) > kMaxReorderDistance;
+  return is_far_ahead && piece.offset != 0 ? std::nullopt : std::optional(index);
+}
+
+void ReadStream::record_read(const PiecePtr& piece, uint64_t max_window) {
+  const size_t index = *find_index(*piece);
+  // It differs if the prefetch failed.
+  items_[index].piece = piece;
+  if (!std::exchange(items_[index].is_read, true)) read_bytes_ += get_weight(*piece);
+  position_ = std::max(position_, index);
+  window_ = std::min(kInitialWindow + kWindowGrowthFactor * read_bytes_, max_window);
+  // A piece that was skipped stays longer, because another thread of the reader may still need it.
+  while (get_distance(0, position_) >
+         (items_.front().is_read ? kMaxReorderDistance : window_ / 2)) {
+    items_.pop_front();
+    --position_;
+  }
+  if (!is_at_end_ && prefetcher_.get_task_count() == 0) prefetcher_.spawn(prefetch_files());
+  moved_.notify_all();
+}
+
+void ReadStream::cancel_prefetch() {
+  size_t count = position_ + 1;
+  while (count < items_.size() && items_[count].piece->is_fetched) ++count;
+  prefetcher_.cancel_all();
+  items_.resize(count);
+  is_at_end_ = false;
+}
+
+// An error only ends the read-ahead: the read that needs the piece reports it.
+Task<> ReadStream::prefetch_files() {
+  const InodePtr file = items_.back().piece->file;
+  Result<> result =
+      co_await prefetch_file(file, items_.back().piece->offset + items_.back().piece->size);
+  // No name lies between a name and its extension by the byte 1.
+  DirectoryCursor siblings(reader_, file->parent->entry, file->entry.metadata.name + '\1');
+  while (result) {
+    auto sibling = (co_await siblings.read_next()).value_or(std::nullopt);
+    if (!sibling) break;
+    if (sibling->metadata.type == EntryType::kFile &&
+        get_extension(*sibling) == get_extension(file->entry)) {
+      result = co_await prefetch_file(make_child_inode(file->parent, std::move(*sibling)), 0);
+    }
+  }
+  is_at_end_ = true;
+}
+
+Task<Result<>> ReadStream::prefetch_file(InodePtr file, uint64_t offset) {
+  LeafCursor leaves(reader_, file->entry, offset);
+  while (true) {
+    while (get_distance(position_, items_.size() - 1) >= window_) co_await moved_.wait();
+    CO_ASSIGN_OR_RETURN(const auto leaf, co_await leaves.read_next());
+    if (!leaf) co_return {};
+    if (leaf->offset == kPieceSize && file->entry.get_totals().size >= kMinClipSize) {
+      tail_prefetchers_.spawn(prefetch_tail(file));
+    }
+    const PiecePtr piece = cache_.request_piece(file, *leaf);
+    items_.push_back({piece, items_.back().end_weight + get_weight(*piece)});
+  }
+}
+
+Task<> ReadStream::prefetch_tail(InodePtr file) {
+  LeafCursor leaves(reader_, file->entry, file->entry.get_totals().size - kTailSize);
+  while (const auto leaf = (co_await leaves.read_next()).value_or(std::nullopt)) {
+    if (tail_pieces_.size() == kMaxTailPieceCount) tail_pieces_.pop_front();
+    tail_pieces_.push_back(cache_.request_piece(file, *leaf));
+  }
+}
+
+}  // namespace larkspur::mount
