@@ -11,6 +11,7 @@ foreach(program IN LISTS programs)
   add_custom_command(
     OUTPUT ${directory}/man/man1/${program}.1.gz
     COMMAND ${python} -B -m manuals $<TARGET_FILE:${program}> ${directory}
+            ${CMAKE_CROSSCOMPILING_EMULATOR}
     WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR}
     DEPENDS ${program} ${generator_sources}
     COMMENT "Generating the man page and shell completion of ${program}")
@@ -29,7 +30,17 @@ add_custom_target(node-configuration ALL DEPENDS node.toml)
 add_dependencies(programs node-configuration)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/node.toml
         DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/larkspur-node/examples COMPONENT larkspur-node)
-install(FILES node/larkspur-node.service DESTINATION lib/systemd/system COMPONENT larkspur-node)
+# The service of the first disk, and the template for further ones.
+set(units larkspur-node.service larkspur-node@.service)
+set(config_names node node-%i)
+foreach(unit config_name IN ZIP_LISTS units config_names)
+  configure_file(node/larkspur-node.service.in ${unit} @ONLY)
+  install(FILES ${CMAKE_CURRENT_BINARY_DIR}/${unit} DESTINATION lib/systemd/system
+          COMPONENT larkspur-node)
+endforeach()
+install(FILES ${PROJECT_SOURCE_DIR}/deploy/gateway.nginx.conf
+              ${PROJECT_SOURCE_DIR}/deploy/larkspur-gateway.service
+        DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/larkspur/examples COMPONENT larkspur)
 install(PROGRAMS node/larkspur-node-setup TYPE SBIN COMPONENT larkspur-node)
 
 set(CPACK_GENERATOR DEB)
@@ -49,7 +60,10 @@ set(CPACK_DEBIAN_LARKSPUR_DESCRIPTION "The filmmaker's client: saves, verifies a
 set(CPACK_DEBIAN_LARKSPUR-LEDGER_DESCRIPTION "The collective's ledger: accounts, payments and audits.")
 set(CPACK_DEBIAN_LARKSPUR-NODE_DESCRIPTION "The volunteer's node: stores footage and earns for it.")
 set(CPACK_DEBIAN_LARKSPUR-NODE_PACKAGE_DEPENDS systemd)
-set(CPACK_DEBIAN_LARKSPUR-NODE_PACKAGE_CONTROL_EXTRA
-    ${CMAKE_CURRENT_SOURCE_DIR}/node/postinst ${CMAKE_CURRENT_SOURCE_DIR}/node/prerm)
+set(CPACK_DEBIAN_LARKSPUR_PACKAGE_RECOMMENDS fuse3)
+include(debian/scripts.cmake)
+larkspur_add_maintainer_scripts(larkspur "")
+larkspur_add_maintainer_scripts(larkspur-ledger ledger)
+larkspur_add_maintainer_scripts(larkspur-node node)
 include(ledger/install.cmake)
 include(CPack)

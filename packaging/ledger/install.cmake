@@ -2,5 +2,3 @@ install(FILES ledger/larkspur-ledger.service DESTINATION lib/systemd/system COMP
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/deploy/ USE_SOURCE_PERMISSIONS
         DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/larkspur-ledger/examples COMPONENT larkspur-ledger)
 set(CPACK_DEBIAN_LARKSPUR-LEDGER_PACKAGE_DEPENDS passwd)
-set(CPACK_DEBIAN_LARKSPUR-LEDGER_PACKAGE_CONTROL_EXTRA
-    ${CMAKE_CURRENT_SOURCE_DIR}/ledger/postinst ${CMAKE_CURRENT_SOURCE_DIR}/ledger/prerm)

@@ -1,4 +1,4 @@
-"""Usage: python3 -m manuals PROGRAM_PATH SHARE_DIRECTORY"""
+"""Usage: python3 -m manuals PROGRAM_PATH SHARE_DIRECTORY [EMULATOR [ARGUMENT...]]"""
 
 import gzip
 import subprocess
@@ -10,9 +10,9 @@ from .help_parser import read_commands
 from .man_page import format_man_page
 
 
-def write_manuals(program: Path, share_directory: Path) -> None:
-    commands = read_commands(program)
-    version = subprocess.check_output([program, "--version"], text=True).strip()
+def write_manuals(program: Path, share_directory: Path, emulator: list[str]) -> None:
+    commands = read_commands([*emulator, str(program)])
+    version = subprocess.check_output([*emulator, program, "--version"], text=True).strip()
     man_page = gzip.compress(format_man_page(commands, version).encode(), mtime=0)
     name = program.name
     for relative_path, content in {
@@ -27,4 +27,4 @@ def write_manuals(program: Path, share_directory: Path) -> None:
 
 
 if __name__ == "__main__":
-    write_manuals(Path(sys.argv[1]), Path(sys.argv[2]))
+    write_manuals(Path(sys.argv[1]), Path(sys.argv[2]), sys.argv[3:])

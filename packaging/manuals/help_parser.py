@@ -35,13 +35,18 @@ class Command:
         return " ".join(self.words)
 
 
-def read_commands(program: Path) -> list[Command]:
-    """Returns the root command and all subcommands, each parent before its children."""
-    return _read_command_tree(program, [], [])
+def read_commands(launcher: list[str]) -> list[Command]:
+    """Returns the root command and all subcommands, each parent before its children.
+
+    The last word of `launcher` is the path of the program.
+    """
+    return _read_command_tree(launcher, [], [])
 
 
-def _read_command_tree(program: Path, path: list[str], inherited: list[Entry]) -> list[Command]:
-    text = subprocess.check_output([program, *path, "--help"], text=True)
+def _read_command_tree(
+    launcher: list[str], path: list[str], inherited: list[Entry]
+) -> list[Command]:
+    text = subprocess.check_output([*launcher, *path, "--help"], text=True)
     description, _, remainder = text.partition("\nUsage: ")
     usage, _, remainder = remainder.partition("\n")
     parts = re.split(r"^(\w[\w ]*):\n", remainder, flags=re.MULTILINE)
@@ -50,12 +55,12 @@ def _read_command_tree(program: Path, path: list[str], inherited: list[Entry]) -
     positionals = _parse_entries(sections.pop("Positionals", ""))
     subcommands = _parse_entries(sections.pop("Subcommands", ""))
     options = [item for item in _parse_entries("".join(sections.values())) if item not in inherited]
-    words = [program.name, *path]
+    words = [Path(launcher[-1]).name, *path]
     commands = [
         Command(words, description, usage, positionals, options, inherited, subcommands, example)
     ]
     for subcommand in subcommands:
-        commands += _read_command_tree(program, [*path, subcommand.names[0]], inherited + options)
+        commands += _read_command_tree(launcher, [*path, subcommand.names[0]], inherited + options)
     return commands
 
 

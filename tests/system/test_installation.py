@@ -118,5 +118,9 @@ def test_packages_hold_their_programs(tmp_path):
         assert "libssl3" in run_text_command("dpkg-deb", "--field", package, "Depends")
         run_text_command("dpkg-deb", "--extract", package, tmp_path / program)
         assert program in run_text_command(tmp_path / program / "usr/bin" / program, "--version")
-    for path in ("sbin/larkspur-node-setup", "lib/systemd/system/larkspur-node.service"):
-        assert (tmp_path / "larkspur-node/usr" / path).is_file()
+        modules = tmp_path / program / f"usr/lib/modules-load.d/{program}.conf"
+        assert "tcp_bbr" in modules.read_text().splitlines()
+    assert (tmp_path / "larkspur-node/usr/sbin/larkspur-node-setup").is_file()
+    units = tmp_path / "larkspur-node/usr/lib/systemd/system"
+    assert "--config /etc/larkspur/node.toml" in (units / "larkspur-node.service").read_text()
+    assert "--config /etc/larkspur/node-%i.toml" in (units / "larkspur-node@.service").read_text()

@@ -1,9 +1,3 @@
-#!/bin/sh
-set -e
 getent passwd larkspur-ledger >/dev/null ||
   useradd --system --user-group --home-dir /var/lib/larkspur-ledger --shell /usr/sbin/nologin larkspur-ledger
 install -d -m 700 -o larkspur-ledger -g larkspur-ledger /var/lib/larkspur-ledger
-if [ -d /run/systemd/system ]; then
-  systemctl daemon-reload
-  systemctl try-restart larkspur-ledger
-fi

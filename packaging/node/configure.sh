@@ -1,0 +1,1 @@
+[ -d /etc/larkspur ] || echo "To start a node, see: sudo larkspur-node-setup --help"
