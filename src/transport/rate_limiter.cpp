@@ -17,10 +17,17 @@ constexpr double kBurstSeconds = 0.1;
 
 RateLimiter::RateLimiter(EventLoop& loop, std::optional<uint64_t> bytes_per_second)
     : loop_(loop), timer_(loop) {
-  if (!bytes_per_second) return;
-  turn_size_ = std::clamp(*bytes_per_second / kTurnsPerSecond, kMinTurnSize, kMaxTurnSize);
-  const auto rate = static_cast<double>(*bytes_per_second);
-  bucket_.emplace(rate, rate * kBurstSeconds + static_cast<double>(turn_size_), loop.get_time());
+  if (bytes_per_second) set_rate(*bytes_per_second);
+}
+
+void RateLimiter::set_rate(uint64_t bytes_per_second) {
+  turn_size_ = std::clamp(bytes_per_second / kTurnsPerSecond, kMinTurnSize, kMaxTurnSize);
+  const auto rate = static_cast<double>(bytes_per_second);
+  const double capacity = rate * kBurstSeconds + static_cast<double>(turn_size_);
+  const TimePoint time = loop_.get_time();
+  const double token_count = bucket_ ? std::min(bucket_->count_tokens(time), capacity) : capacity;
+  bucket_.emplace(rate, capacity, time).remove_tokens(capacity - token_count, time);
+  if (has_waiter()) timer_.schedule(get_delay(), [this] { serve_waiters(); });
 }
 
 size_t RateLimiter::request_allowance(Waiter& waiter, bool is_background) {

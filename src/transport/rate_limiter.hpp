@@ -20,6 +20,8 @@ class RateLimiter {
 
   RateLimiter(EventLoop& loop, std::optional<uint64_t> bytes_per_second);
 
+  // Keeps the tokens or the debt. `bytes_per_second` must be above zero.
+  void set_rate(uint64_t bytes_per_second);
   bool is_limited() const { return bucket_.has_value(); }
   // Returns how many payload bytes may move now. If that is zero, `waiter` is called once at its
   // turn, and asks again. Background waiters have a turn only when no other is queued.

@@ -46,6 +46,11 @@ class SocketTransport final : public TlsTransport {
     return context_.contacts.find_contact(address, context_.loop.get_time());
   }
 
+  void set_rate_limits(uint64_t upload_rate, uint64_t download_rate) override {
+    context_.upload_limiter.set_rate(upload_rate);
+    context_.download_limiter.set_rate(download_rate);
+  }
+
   TransportStatistics get_statistics() const override { return context_.statistics; }
 
   std::optional<Endpoint> get_listen_endpoint() const override {

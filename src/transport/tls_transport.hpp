@@ -18,6 +18,8 @@ class TlsTransport : public Transport {
 
   // Returns the endpoint with the port that was bound, or nothing if it does not listen.
   virtual std::optional<Endpoint> get_listen_endpoint() const = 0;
+  // Replaces the limits of TransportOptions. Both are bytes per second, above zero.
+  virtual void set_rate_limits(uint64_t upload_rate, uint64_t download_rate) = 0;
 };
 
 }  // namespace larkspur

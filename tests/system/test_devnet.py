@@ -4,7 +4,7 @@ import signal
 
 from harness.devnet import run_devnet
 from harness.footage import MIB, write_random_file
-from harness.programs import build_command, run_json_command, wait_until
+from harness.programs import build_command, run_json_command, run_program, wait_until
 
 
 def kill_node(devnet, index):
@@ -31,6 +31,14 @@ def test_up_restarts_what_is_down_and_keeps_the_data(tmp_path):
         devnet.client.run_command("get", link, tmp_path / "copy")
         assert (tmp_path / "copy").read_bytes() == source.read_bytes()
         assert devnet.client.get_balance() == balance
+
+
+def test_up_accepts_a_node_that_has_left(tmp_path):
+    with run_devnet(tmp_path / "net", 6) as devnet:
+        run_program("larkspur-node", "leave", "--data-dir", devnet.list_nodes()[5]["data_dir"])
+        devnet.run_command("down")
+        states = [node["state"] for node in devnet.run_command("up", "--timeout", 60)["nodes"]]
+        assert states == ["active"] * 5 + ["leaving"]
 
 
 def test_up_never_gives_a_node_another_identity(tmp_path):

@@ -13,6 +13,8 @@ import pytest
 
 from harness.devnet import fetch_node_page, list_stored_addresses
 from harness.footage import MIB, write_random_file
+from harness.ledger import create_ledger_network
+from harness.node_process import NodeProcess
 from harness.programs import wait_until
 from harness.wire import create_tls_context, fetch_chunk, open_connection
 
@@ -120,3 +122,55 @@ def test_dashboard_checks_the_host_and_bounds_the_header(node):
     node.start()
     node.wait_for_status(bool, "a status")
     assert get_status_code("nas.example:7380") == 200
+
+
+def test_invitation_leaves_the_process_list(node):
+    node.start()
+    node.wait_for_status(bool, "a status")
+    assert node.settings["invite"] not in " ".join(psutil.Process(node.process.pid).cmdline())
+
+
+def test_node_starts_before_its_advertised_name_resolves(node, tmp_path):
+    if subprocess.run(["unshare", "--mount", "true"]).returncode != 0:
+        pytest.skip("a mount namespace needs root")
+    address = node.settings["listen"].split(":")[0]
+    node.settings |= {"listen": f"{address}:7400", "advertise": "node.example:7400"}
+    (tmp_path / "nsswitch.conf").write_text("hosts: files\n")
+    (tmp_path / "hosts").touch()
+    script = (
+        'for name in nsswitch.conf hosts; do mount --bind "$0/$name" /etc/$name; done; exec "$@"'
+    )
+    node.launcher = ("unshare", "--mount", "sh", "-ec", script, str(tmp_path))
+    node.start()
+    node.wait_for_state("active")
+    assert "cannot resolve host 'node.example'" in node.log_path.read_text()
+    (tmp_path / "hosts").write_text(f"{address}0 node.example\n")
+    node.wait_for_status(lambda status: f"{address}0:7400" in str(status), "the name applies")
+
+
+def test_monthly_traffic_survives_a_restart_and_limits_the_positions(link, node):
+    node.settings["monthly_traffic_limit"] = "512G"
+    node.start()
+    status = node.wait_for_state("active")
+    assert status["position_count"] + status["syncing_position_count"] == 8
+    node.stop()
+    node.start()
+    monthly_bytes = node.wait_for_status(bool, "a status")["monthly_traffic_bytes"]
+    assert monthly_bytes > status["received_bytes"] > MIB
+
+
+def test_registration_measures_the_uplink(tmp_path):
+    with create_ledger_network(tmp_path, failure_domain="subnet") as network:
+        network.start_ledgers()
+        settings = {
+            "data_dir": tmp_path / "data",
+            "network": network.network_file,
+            "capacity": "1G",
+            "listen": "127.0.0.1:0",
+            "status_listen": "127.0.0.1:0",
+            "invite": network.run_command("invite")["tokens"][0],
+            "payout_account": network.create_client("operator").get_account(),
+        }
+        with NodeProcess(settings, tmp_path / "node.log") as node:
+            node.start()
+            assert node.wait_for_status(bool, "a status")["uplink_bytes_per_second"] > 0

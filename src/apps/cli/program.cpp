@@ -75,7 +75,8 @@ int Program::run(int argument_count, const char* const* arguments) {
   return print_result(parse_and_run(argument_count, arguments), is_json_);
 }
 
-int Program::run(int argument_count, char** arguments, bool (*is_secret)(std::string_view)) {
+int Program::run(int argument_count, char** arguments,
+                 const std::function<bool(std::string_view)>& is_secret) {
   const std::vector<std::string> copies(arguments, arguments + argument_count);
   std::vector<const char*> pointers;
   for (const std::string& copy : copies) {

@@ -32,7 +32,8 @@ class Program {
   int run(int argument_count, const char* const* arguments);
   // The same, but first overwrites each argument that `is_secret`, because every user of the
   // computer can read the command line of a process.
-  int run(int argument_count, char** arguments, bool (*is_secret)(std::string_view));
+  int run(int argument_count, char** arguments,
+          const std::function<bool(std::string_view)>& is_secret);
 
  private:
   Result<CommandOutput> parse_and_run(int argument_count, const char* const* arguments);

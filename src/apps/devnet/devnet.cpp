@@ -212,7 +212,7 @@ Result<> Devnet::wait_until_active(size_t first_index, Duration timeout) const {
   // Nodes that start together become active a moment before the last of them are admitted. A
   // table holds at least the 32 nearest nodes, if that many run.
   constexpr size_t kNeighborCount = 32;
-  const size_t min_peer_count = std::min(get_node_count() - first_index - 1, kNeighborCount);
+  size_t min_peer_count = std::min(get_node_count() - first_index - 1, kNeighborCount);
   size_t index = first_index;
   Json status;
   wait_until(timeout, [&] {
@@ -225,7 +225,12 @@ Result<> Devnet::wait_until_active(size_t first_index, Duration timeout) const {
     }
     for (; index < get_node_count(); ++index) {
       status = get_node_status(index);
-      if (status["state"] != "active" || status["peer_count"] < min_peer_count) return false;
+      if (status["state"] == "leaving") continue;
+      if (status["state"] != "active") return false;
+      if (status["peer_count"] >= min_peer_count) continue;
+      // Nodes that have left are in no table.
+      min_peer_count = count_staying_nodes(first_index, min_peer_count + 1) - 1;
+      return false;
     }
     return true;
   });
@@ -235,6 +240,14 @@ Result<> Devnet::wait_until_active(size_t first_index, Duration timeout) const {
                     "node {} is {} with {} peers, expected active with {}; '{}' ends with: {}",
                     index, status["state"].get<std::string>(), status["peer_count"].dump(),
                     min_peer_count, daemon.get_log_path(), daemon.read_last_log_line());
+}
+
+size_t Devnet::count_staying_nodes(size_t first_index, size_t max_count) const {
+  size_t count = 0;
+  for (size_t index = first_index; index < get_node_count() && count < max_count; ++index) {
+    if (get_node_status(index)["state"] != "leaving") ++count;
+  }
+  return count;
 }
 
 Result<> Devnet::stop_processes() const {

@@ -50,6 +50,7 @@ class Devnet {
   Result<> start_nodes(size_t first_index, size_t node_count, uint64_t capacity_bytes,
                        Duration timeout);
   Result<> wait_until_active(size_t first_index, Duration timeout) const;
+  size_t count_staying_nodes(size_t first_index, size_t max_count) const;
   Json get_node_status(size_t index) const;
 
   Endpoint get_endpoint(uint32_t host_number) const;

@@ -57,17 +57,18 @@ Result<CommandOutput> diagnose_node(const NodeConfig& config) {
   CommandOutput output{.json = {{"is_reachable", is_node_reachable}}};
   for (const Finding& finding :
        status ? assess_health(*status) : diagnose_stopped_node(config, status.error())) {
+    if (finding.verdict == Verdict::kFailed)
+      output.error = {ErrorCode::kUnavailable, finding.message};
     output.json["checks"].push_back(finding.to_json());
     output.text +=
         fmt::format("{:<9}{:<15}{}\n", finding.get_verdict_name(), finding.check, finding.message);
   }
-  if (is_node_reachable) {
-    output.text += "The node is reachable.";
-  } else {
+  if (!is_node_reachable) {
     output.error = {ErrorCode::kUnavailable,
                     fmt::format("the node is not {}, and earns nothing until it is",
                                 status ? "reachable" : "running")};
   }
+  if (!output.error) output.text += "The node is reachable.";
   return output;
 }
 

@@ -12,6 +12,8 @@ struct Earnings {
   Amount earned_amount;
   uint64_t passed_audit_count = 0;
   uint64_t failed_audit_count = 0;
+  AccountId payout_account;
+  std::string suspension_reason;  // Empty unless the ledger has suspended the node.
 };
 
 // The ledger's last answer about this node. It asks on demand, so a node that nobody watches never

@@ -59,6 +59,15 @@ Finding check_disk(const ReportedStatus& status) {
   return {"disk", Verdict::kOk, usage};
 }
 
+Finding check_traffic(const ReportedStatus& status) {
+  const std::string usage = format_size(status.monthly_traffic_bytes) + " of traffic this month";
+  if (!status.is_paced) return {"traffic", Verdict::kOk, usage};
+  return {"traffic", Verdict::kWarning,
+          usage +
+              "; downloads are slowed so that monthly_traffic_limit lasts. If this recurs, lower "
+              "positions"};
+}
+
 Finding check_ledger(const ReportedStatus& status) {
   if (!status.earnings) {
     return {"ledger", Verdict::kWarning,
@@ -66,6 +75,13 @@ Finding check_ledger(const ReportedStatus& status) {
             "pause. If this lasts, tell the network's administrator"};
   }
   const Earnings& earnings = *status.earnings;
+  if (!earnings.suspension_reason.empty()) {
+    return {"ledger", Verdict::kFailed,
+            fmt::format(
+                "the ledger has suspended the node ({}); keep it running, and check its disk and "
+                "its limits",
+                earnings.suspension_reason)};
+  }
   const std::string summary =
       fmt::format("earned {}; audits: {} passed, {} failed", earnings.earned_amount.value,
                   earnings.passed_audit_count, earnings.failed_audit_count);
@@ -97,6 +113,7 @@ std::vector<Finding> assess_health(const ReportedStatus& status) {
       check_reachability(status)};
   if (is_reachable(status)) findings.push_back(check_state(status));
   findings.push_back(check_disk(status));
+  findings.push_back(check_traffic(status));
   findings.push_back(check_ledger(status));
   return findings;
 }

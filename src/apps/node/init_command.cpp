@@ -35,6 +35,7 @@ Result<CommandOutput> initialize_node(const SettingSources& sources) {
   ASSIGN_OR_RETURN(const auto host, NodeHost::open(loop, config));
   ASSIGN_OR_RETURN(const NodeIdentity identity, loop.run_task(host->ensure_registered()));
   RETURN_IF_ERROR(loop.run_task(host->check_payout_account()));
+  loop.run_task(host->ensure_uplink_known());
 
   RETURN_IF_ERROR(ensure_directory(config_file.parent_path(), kPublicDirectoryMode));
   ASSIGN_OR_RETURN(values["network"], copy_network_file(host->get_network(), config_file));

@@ -1,5 +1,6 @@
 #include <natpmp.h>
-#include <poll.h>
+
+#include <thread>
 
 #include "apps/node/port_mapping.hpp"
 #include "core/scope_exit.hpp"
@@ -9,7 +10,7 @@ namespace {
 
 // The library alone would repeat a request for two minutes.
 constexpr Duration kResponseTimeout = 2s;
-constexpr int kPollIntervalMs = 100;
+constexpr Duration kPollInterval = 10ms;
 
 // `send_request` takes the session and returns a negative value on failure.
 template <typename Send>
@@ -24,8 +25,7 @@ Result<natpmpresp_t> call_gateway(Send send_request) {
   natpmpresp_t response{};
   int code = NATPMP_TRYAGAIN;
   while (code == NATPMP_TRYAGAIN && std::chrono::steady_clock::now() < deadline) {
-    pollfd socket{.fd = session.s, .events = POLLIN};
-    poll(&socket, 1, kPollIntervalMs);
+    std::this_thread::sleep_for(kPollInterval);
     code = readnatpmpresponseorretry(&session, &response);
   }
   if (code == 0) return response;

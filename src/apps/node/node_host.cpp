@@ -2,7 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "apps/node/uplink.hpp"
 #include "core/hash.hpp"
+#include "core/units.hpp"
 #include "transport/socket.hpp"
 
 namespace larkspur::node_app {
@@ -10,6 +12,7 @@ namespace {
 
 constexpr Duration kRegistrationTimeout = 30s;
 constexpr Duration kEarningsTimeout = 5s;
+constexpr Duration kPaddingTimeout = 60s;
 
 // Stays the same if the content of `data_directory` is lost. Containers can share a machine id or
 // have none, so the host name counts too.
@@ -62,12 +65,19 @@ Task<Result<NodeIdentity>> NodeHost::ensure_registered() {
   CO_RETURN_IF_ERROR(directory_.save_identity_file(std::move(file)));
   spdlog::info("registered as node {}; back up '{}'", identity.id.to_hex(),
                (config_.data_directory / kIdentityFileName).string());
+  // A registered node never measures at a start: all nodes that restart together would share the
+  // ledger's downlink, and release their positions.
+  co_await ensure_uplink_known();
   co_return identity;
 }
 
 Task<Result<>> NodeHost::check_payout_account() {
-  const std::optional<AccountId> account = directory_.get_identity_file().get_payout_account();
-  if (!config_.payout_account || !account || config_.payout_account == account) co_return {};
+  if (!config_.payout_account) co_return {};
+  const Result<Earnings> earnings = co_await fetch_earnings();
+  // The certificate does not show a change by the administrator.
+  const std::optional<AccountId> account =
+      earnings ? earnings->payout_account : directory_.get_identity_file().get_payout_account();
+  if (!account || config_.payout_account == account) co_return {};
   co_return make_error(ErrorCode::kInvalidArgument,
                        "this node's earnings go to account {}, not to payout_account {}; only the "
                        "network's administrator can change the account of a registered node",
@@ -77,8 +87,46 @@ Task<Result<>> NodeHost::check_payout_account() {
 Task<Result<Earnings>> NodeHost::fetch_earnings() {
   CO_ASSIGN_OR_RETURN(const auto response,
                       co_await ledger_.call(wire::GetEarningsRequest(), kEarningsTimeout));
-  co_return Earnings{
-      {response.earned_amount()}, response.passed_audit_count(), response.failed_audit_count()};
+  CO_ASSIGN_OR_RETURN(const auto key,
+                      parse_id<PublicKey>(response.payout_account(), "payout_account"));
+  co_return Earnings{.earned_amount{response.earned_amount()},
+                     .passed_audit_count = response.passed_audit_count(),
+                     .failed_audit_count = response.failed_audit_count(),
+                     .payout_account{key},
+                     .suspension_reason = response.suspension_reason()};
+}
+
+Task<> NodeHost::ensure_uplink_known() {
+  const bool is_test_network = network_.parameters.failure_domain == FailureDomain::kNode;
+  if (is_test_network || config_.position_count || config_.upload_limit || find_uplink()) co_return;
+  for (const HostPort& name : std::vector(network_.ledger_endpoints)) {
+    const auto endpoints = co_await transport_->resolve_host(name);
+    if (!endpoints) continue;
+    const Endpoint endpoint = std::ranges::min(*endpoints);
+    const auto rate =
+        co_await measure_uplink(loop_, [&](size_t size) { return send_padding(endpoint, size); });
+    if (rate && write_file(config_.data_directory / kUplinkFileName, std::to_string(*rate),
+                           Overwrite::kYes)) {
+      spdlog::info("the uplink carries at least {} Mbit/s; the setting uplink overrides this",
+                   *rate * 8 / 1'000'000);
+      co_return;
+    }
+  }
+  spdlog::warn("cannot measure the uplink; set uplink if it is below 64Mbit");
+}
+
+std::optional<uint64_t> NodeHost::find_uplink() const {
+  const auto saved = read_file(config_.data_directory / kUplinkFileName, kKiB);
+  const Result<uint64_t> rate = parse_size(saved.value_or(""));
+  return config_.uplink || !rate ? config_.uplink : *rate;
+}
+
+Task<Result<>> NodeHost::send_padding(Endpoint ledger_endpoint, size_t byte_count) {
+  wire::GetEarningsRequest request;
+  request.mutable_padding()->resize(byte_count);
+  CO_RETURN_IF_ERROR(co_await call_rpc(*transport_, {ledger_endpoint, network_.ledger_key}, request,
+                                       {.timeout = kPaddingTimeout, .use_fresh_connection = true}));
+  co_return {};
 }
 
 }  // namespace larkspur::node_app

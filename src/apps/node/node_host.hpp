@@ -27,12 +27,19 @@ class NodeHost {
   Task<Result<>> check_payout_account();
   Task<Result<Earnings>> fetch_earnings();
 
+  // Measures and saves the uplink, unless it is known or has no effect on the node's positions.
+  Task<> ensure_uplink_known();
+  // Returns the uplink setting, or else the saved measurement.
+  std::optional<uint64_t> find_uplink() const;
+
   Environment get_environment() { return {loop_, random_, get_ed25519_scheme()}; }
   NetworkConfig& get_network() { return network_; }
   const storage::PinnedDirectory& get_directory() const { return directory_.get_directory(); }
   TlsTransport& get_transport() { return *transport_; }
 
  private:
+  Task<Result<>> send_padding(Endpoint ledger_endpoint, size_t byte_count);
+
   AsioLoop& loop_;
   const NodeConfig& config_;
   SystemRandom random_;

@@ -1,10 +1,10 @@
 #include "apps/node/node_process.hpp"
 
-#include <malloc.h>
 #include <spdlog/spdlog.h>
 
 #include <csignal>
 
+#include "apps/node/advertised_endpoint.hpp"
 #include "apps/node/network_store.hpp"
 #include "apps/node/node_host.hpp"
 #include "apps/node/port_mapper.hpp"
@@ -16,9 +16,9 @@
 #include "core/page_arena.hpp"
 #include "core/units.hpp"
 #include "node/node.hpp"
+#include "platform/server_process.hpp"
 #include "storage/file_state_store.hpp"
 #include "storage/segment_store.hpp"
-#include "transport/host_lookup.hpp"
 
 namespace larkspur::node_app {
 namespace {
@@ -27,26 +27,16 @@ constexpr size_t kRecordCacheSize = 1024;
 constexpr uint64_t kDefaultMinFreeBytes = kGiB;
 constexpr uint64_t kMaxDefaultMinFreePercent = 5;
 constexpr Duration kIntentPollInterval = 2s;
-constexpr Duration kNameRefreshInterval = 5min;
-constexpr Duration kNameRetryInterval = 5s;
 constexpr Duration kMemoryTrimInterval = 20s;
 // A stalled disk must not keep the node from stopping.
 constexpr Duration kFinalSaveTimeout = 3s;
 
 using StopSignal = SharedResult<void>;
 
-// One arena, because each further one keeps its own freed memory. Message bodies stay in the heap
-// between requests, so that they are not faulted in again.
-void configure_allocator() {
-  mallopt(M_ARENA_MAX, 1);
-  mallopt(M_MMAP_THRESHOLD, 4 * kMiB);
-  mallopt(M_TRIM_THRESHOLD, 4 * kMiB);
-}
-
 Task<> trim_memory_periodically(EventLoop& loop) {
   while (true) {
     co_await sleep_for(loop, kMemoryTrimInterval);
-    malloc_trim(0);
+    platform::trim_heap();
     get_payload_arena().release_free_memory();
   }
 }
@@ -61,45 +51,6 @@ Task<> follow_intent_file(EventLoop& loop, Node& node, std::filesystem::path pat
     applied_intent = *intent;
     if (applied_intent == kLeaveIntent) node.start_leaving();
     if (applied_intent == kStayIntent) node.cancel_leaving();
-  }
-}
-
-bool is_undialable(Node& node) {
-  const Membership& membership = node.get_membership();
-  return membership.get_reachability() == Reachability::kUnreachable ||
-         membership.get_own_record()->is_relayed();
-}
-
-void advertise_endpoint(Node& node, const Endpoint& endpoint) {
-  node.set_advertised_endpoint(endpoint);
-  if (is_undialable(node)) node.recheck_reachability();
-}
-
-// The minimum address is stable under round-robin DNS, and prefers IPv4.
-Task<std::optional<Endpoint>> resolve_name(EventLoop& loop, HostPort name) {
-  transport::HostResolver resolver(loop, nullptr);
-  const auto endpoints = co_await resolver.resolve_host(std::move(name));
-  if (endpoints) co_return std::ranges::min(*endpoints);
-  spdlog::warn("{}; retrying", endpoints.error().message);
-  co_return std::nullopt;
-}
-
-// A machine often starts its services before its name server answers.
-Task<Endpoint> wait_for_name(EventLoop& loop, HostPort name) {
-  while (true) {
-    if (const auto endpoint = co_await resolve_name(loop, name)) co_return *endpoint;
-    co_await sleep_for(loop, kNameRetryInterval);
-  }
-}
-
-// A dynamic DNS name changes its address while the node runs.
-Task<> follow_advertised_name(EventLoop& loop, Node& node, HostPort name,
-                              std::optional<Endpoint> advertised_endpoint) {
-  while (true) {
-    if (advertised_endpoint) co_await sleep_for(loop, kNameRefreshInterval);
-    const Endpoint endpoint = co_await wait_for_name(loop, name);
-    if (std::exchange(advertised_endpoint, endpoint) != endpoint)
-      advertise_endpoint(node, endpoint);
   }
 }
 
@@ -126,10 +77,16 @@ SegmentStoreOptions make_store_options(const NodeConfig& config, uint64_t disk_s
               std::min(kDefaultMinFreeBytes, disk_size / 100 * kMaxDefaultMinFreePercent))};
 }
 
-PortMapperHooks make_port_mapper_hooks(Node& node) {
-  return {.is_unreachable = [&node] { return is_undialable(node); },
-          .advertise_port =
-              [&node](uint16_t port) { advertise_endpoint(node, {IpAddress::from_v4(0), port}); }};
+TrafficMeter::Hooks make_traffic_hooks(TlsTransport& transport) {
+  return {.count_bytes =
+              [&transport] {
+                const TransportStatistics statistics = transport.get_statistics();
+                return statistics.sent_bytes + statistics.received_bytes;
+              },
+          .set_rates =
+              [&transport](TrafficRates rates) {
+                transport.set_rate_limits(rates.upload, rates.download);
+              }};
 }
 
 void publish_status_url(const NodeConfig& config, const std::string& url) {
@@ -140,16 +97,27 @@ void publish_status_url(const NodeConfig& config, const std::string& url) {
   if (!written) spdlog::warn("{}", written.error().message);
 }
 
-// Returns if the node cannot start, or after `stop` once the history is saved.
-Task<Result<>> serve_node(AsioLoop& loop, const NodeConfig& config, NodeHost& host,
-                          const NodeIdentity& identity,
-                          const TransportDecorator& decorate_transport, StopSignal stop) {
+Task<> warn_of_other_account(NodeHost& host) {
   if (const Result<> checked = co_await host.check_payout_account(); !checked) {
     spdlog::warn("{}", checked.error().message);
   }
+}
+
+Task<Result<>> save_counters(TrafficMeter& traffic, HistoryRecorder& recorder) {
+  CO_RETURN_IF_ERROR(co_await traffic.save_count());
+  co_return co_await recorder.save_history();
+}
+
+// Returns if the node cannot start, or after `stop` once the history is saved.
+Task<Result<>> serve_node(AsioLoop& loop, NodeConfig config, NodeHost& host,
+                          const NodeIdentity& identity,
+                          const TransportDecorator& decorate_transport, StopSignal stop) {
+  config.uplink = host.find_uplink();
   const NetworkConfig& network = host.get_network();
   FileStateStore state(loop, host.get_directory(), kStateDirectoryName);
   CO_RETURN_IF_ERROR(co_await check_state_versions(state));
+  TrafficMeter traffic(loop, config, state, make_traffic_hooks(host.get_transport()));
+  co_await traffic.start_metering();
   History history = History::from_json((co_await state.load_value(kHistoryName)).value_or(""));
   CO_ASSIGN_OR_RETURN(const uint64_t disk_size, get_disk_size(config.data_directory));
   CO_ASSIGN_OR_RETURN(const auto chunks,
@@ -185,12 +153,13 @@ Task<Result<>> serve_node(AsioLoop& loop, const NodeConfig& config, NodeHost& ho
                          make_port_mapper_hooks(node));
   EarningsCache earnings(loop, [&host] { return host.fetch_earnings(); });
   HistoryRecorder recorder(context, std::move(history), *chunks, state, earnings);
-  StatusPages pages(context, {config, node, *chunks, port_mapper, earnings, recorder});
+  StatusPages pages(context, {config, node, *chunks, port_mapper, earnings, recorder, traffic});
   StatusServer status_server(loop, pages);
   CO_RETURN_IF_ERROR(status_server.start_listening(config));
   publish_status_url(config, status_server.get_url());
 
   TaskScope tasks(loop);
+  tasks.spawn(warn_of_other_account(host));
   tasks.spawn(trim_memory_periodically(loop));
   tasks.spawn(follow_intent_file(loop, node, config.data_directory / kIntentFileName));
   if (config.advertise) {
@@ -198,7 +167,8 @@ Task<Result<>> serve_node(AsioLoop& loop, const NodeConfig& config, NodeHost& ho
         follow_advertised_name(loop, node, *config.advertise, options.routing.advertised_endpoint));
   }
   co_await stop.wait_for_result();
-  const auto saved = co_await run_with_timeout(loop, kFinalSaveTimeout, recorder.save_history());
+  const auto saved =
+      co_await run_with_timeout(loop, kFinalSaveTimeout, save_counters(traffic, recorder));
   if (!saved) spdlog::warn("cannot save the history: {}", saved.error().message);
   co_return Result<>();
 }
@@ -227,7 +197,8 @@ Task<Result<>> prepare_host(AsioLoop& loop, const NodeConfig& config,
 }  // namespace
 
 Result<> run_node(const NodeConfig& config, const TransportDecorator& decorate_transport) {
-  configure_allocator();
+  // Message bodies stay in the heap between requests, so that they are not faulted in again.
+  platform::configure_heap(4 * kMiB);
   // A closed terminal or a log rotation must not take the node's chunks offline.
   std::signal(SIGHUP, SIG_IGN);
   AsioLoop loop;

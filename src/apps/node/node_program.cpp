@@ -35,8 +35,7 @@ void add_setting_options(CLI::App& root, SettingSources& sources) {
 
 }  // namespace
 
-int run_node_program(int argument_count, const char* const* arguments,
-                     const ProgramExtension& extension) {
+int run_node_program(int argument_count, char** arguments, const ProgramExtension& extension) {
   Program program("larkspur-node",
                   "Stores footage for a Larkspur network and earns for holding it");
   CLI::App& root = program.get_root();
@@ -78,7 +77,11 @@ int run_node_program(int argument_count, const char* const* arguments,
   leave.add_flag("--cancel", leave_options.is_cancellation, "Stop leaving and take part again");
   add_duration_option(leave, "--timeout", leave_options.timeout,
                       "Stop waiting after this time; the node continues to leave");
-  return program.run(argument_count, arguments);
+  bool is_token_next = false;
+  return program.run(argument_count, arguments, [&](std::string_view argument) {
+    return std::exchange(is_token_next, argument == "--invite") ||
+           argument.starts_with("--invite=");
+  });
 }
 
 }  // namespace larkspur::node_app

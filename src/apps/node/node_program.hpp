@@ -17,7 +17,6 @@ struct ProgramExtension {
 };
 
 // The body of larkspur-node. Returns the exit status.
-int run_node_program(int argument_count, const char* const* arguments,
-                     const ProgramExtension& extension = {});
+int run_node_program(int argument_count, char** arguments, const ProgramExtension& extension = {});
 
 }  // namespace larkspur::node_app

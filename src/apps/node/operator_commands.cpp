@@ -57,10 +57,12 @@ Result<CommandOutput> show_status(const NodeConfig& config) {
                       format_size(status.usage.capacity_bytes), status.usage.chunk_count));
   add_row("Positions", std::to_string(status.position_count));
   add_row("Peers", std::to_string(status.peer_count));
-  add_row("Traffic", fmt::format("{} sent, {} received", format_size(status.sent_bytes),
-                                 format_size(status.received_bytes)));
+  add_row("Traffic", fmt::format("{} sent, {} received; {} this month",
+                                 format_size(status.sent_bytes), format_size(status.received_bytes),
+                                 format_size(status.monthly_traffic_bytes)));
   add_row("Repair backlog", describe_backlog(status));
   add_row("Earned", describe_earnings(status));
+  if (status.earnings) add_row("Payout account", status.earnings->payout_account.to_text());
   add_row("Dashboard", client.get_url() + "/");
   for (const Finding& finding : assess_health(status)) {
     if (finding.verdict != Verdict::kOk) add_row("Warning", finding.message);

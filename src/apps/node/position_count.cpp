@@ -10,7 +10,11 @@ size_t choose_position_count(const NodeConfig& config, const NetworkParameters& 
   if (parameters.failure_domain != FailureDomain::kNode) {
     count = std::min(*config.capacity_bytes, disk_size) / (kReferenceCapacity / count);
   }
-  if (config.upload_limit) count = std::min(count, *config.upload_limit / kUploadRatePerPosition);
+  for (const auto& [limit, unit] : {std::pair{config.upload_limit, kUploadRatePerPosition},
+                                    {config.uplink, kUploadRatePerPosition},
+                                    {config.monthly_traffic_limit, kMonthlyTrafficPerPosition}}) {
+    if (limit) count = std::min(count, *limit / unit);
+  }
   return std::max<size_t>(1, std::min(config.position_count.value_or(count), position_limit));
 }
 

@@ -30,6 +30,11 @@ TEST(PositionCountTest, IsLowerOnSlowUplinkUnlessConfigured) {
   EXPECT_EQ(count_positions(config), 20);
 }
 
+TEST(PositionCountTest, FollowsTheUplinkAndTheMonthlyLimit) {
+  EXPECT_EQ(count_positions({.capacity_bytes = 4 * kTiB, .uplink = 20'000'000 / 8}), 20);
+  EXPECT_EQ(count_positions({.capacity_bytes = 4 * kTiB, .monthly_traffic_limit = kTiB / 2}), 8);
+}
+
 TEST(PositionCountTest, IgnoresCapacityOnTestNetwork) {
   EXPECT_EQ(count_positions({.capacity_bytes = kGiB}, kTestNetwork), 16);
 }

@@ -18,6 +18,7 @@ ReportedStatus read_members(const Json& json, NodeState state) {
                         .port_mapping = json.at("port_mapping"),
                         .is_leaving = json.at("is_leaving"),
                         .is_safe_to_switch_off = json.at("is_safe_to_switch_off"),
+                        .is_paced = json.at("is_paced"),
                         .uptime = from_seconds(json.at("uptime_seconds")),
                         .configured_capacity_bytes = json.at("configured_capacity_bytes"),
                         .position_count = json.at("position_count"),
@@ -25,6 +26,7 @@ ReportedStatus read_members(const Json& json, NodeState state) {
                         .corrupt_chunk_count = json.at("corrupt_chunk_count"),
                         .sent_bytes = json.at("sent_bytes"),
                         .received_bytes = json.at("received_bytes"),
+                        .monthly_traffic_bytes = json.at("monthly_traffic_bytes"),
                         .repair_backlog_bytes = json.at("repair_backlog_bytes")};
   status.usage.chunk_count = json.at("chunk_count");
   status.usage.stored_bytes = json.at("stored_bytes");
@@ -33,9 +35,12 @@ ReportedStatus read_members(const Json& json, NodeState state) {
     status.repair_backlog_duration = from_seconds(seconds);
   }
   if (const Json& amount = json.at("earned_amount"); !amount.is_null()) {
+    const std::string account = json.at("payout_account");
     status.earnings = {.earned_amount = Amount{amount.get<int64_t>()},
                        .passed_audit_count = json.at("passed_audit_count"),
-                       .failed_audit_count = json.at("failed_audit_count")};
+                       .failed_audit_count = json.at("failed_audit_count"),
+                       .payout_account = AccountId::from_text(account).value_or(AccountId{}),
+                       .suspension_reason = json.at("suspension_reason")};
   }
   return status;
 }

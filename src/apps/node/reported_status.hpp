@@ -23,6 +23,7 @@ struct ReportedStatus {
   std::string port_mapping;  // PortMapper's description.
   bool is_leaving = false;
   bool is_safe_to_switch_off = false;
+  bool is_paced = false;
   Duration uptime{};
   StoreUsage usage;
   uint64_t configured_capacity_bytes = 0;
@@ -31,6 +32,7 @@ struct ReportedStatus {
   uint64_t corrupt_chunk_count = 0;
   uint64_t sent_bytes = 0;
   uint64_t received_bytes = 0;
+  uint64_t monthly_traffic_bytes = 0;
   uint64_t repair_backlog_bytes = 0;
   std::optional<Duration> repair_backlog_duration;
   std::optional<Earnings> earnings;

@@ -29,11 +29,21 @@ Result<uint64_t> parse_capacity(std::string_view text) {
                     "{} bytes is less than one chunk of 1M; add a suffix, as in 500G", size);
 }
 
-Result<size_t> parse_position_count(std::string_view text) {
-  ASSIGN_OR_RETURN(const int64_t count, parse_decimal(text));
-  if (count >= 1 && count <= kMaxPositionCount) return count;
-  return make_error(ErrorCode::kInvalidArgument, "{} is not from 1 to {}", count,
-                    kMaxPositionCount);
+template <int64_t kMaximum>
+Result<unsigned> parse_ordinal(std::string_view text) {
+  ASSIGN_OR_RETURN(const int64_t value, parse_decimal(text));
+  if (value >= 1 && value <= kMaximum) return value;
+  return make_error(ErrorCode::kInvalidArgument, "{} is not from 1 to {}", value, kMaximum);
+}
+
+Result<std::optional<uint64_t>> parse_traffic_limit(std::string_view text) {
+  // A lower limit would pace a transfer below the transport's minimum rate.
+  constexpr uint64_t kMinLimit = 100 * kGiB;
+  if (fold_case(text) == "off") return std::nullopt;
+  ASSIGN_OR_RETURN(const uint64_t limit, parse_size(text));
+  if (limit >= kMinLimit) return limit;
+  return make_error(ErrorCode::kInvalidArgument, "{} is below the minimum of {} per month",
+                    format_size(limit), format_size(kMinLimit));
 }
 
 Result<size_t> parse_nat_entry_count(std::string_view text) {
@@ -103,8 +113,7 @@ const std::vector<Setting>& list_settings() {
        "on a test network, a loopback address or with an advertised endpoint (default: auto)",
        assign_member<&NodeConfig::port_mapping, parse_port_mapping>},
       {"upload_limit", "RATE", "2M",
-       "The most bytes per second to send; set it below a slow uplink's rate, so that the node "
-       "takes fewer positions (default: off)",
+       "The most bytes per second to send; a low rate also limits the positions (default: off)",
        assign_member<&NodeConfig::upload_limit, parse_rate_limit>},
       {"download_limit", "RATE", "10M", "The most bytes per second to receive (default: off)",
        assign_member<&NodeConfig::download_limit, parse_rate_limit>},
@@ -112,10 +121,21 @@ const std::vector<Setting>& list_settings() {
        "The most connections to open in any 2 minutes; a quarter as many stay open in each "
        "direction. Lower it for a router with a small NAT table (default: 4000)",
        assign_member<&NodeConfig::nat_entry_count, parse_nat_entry_count>},
+      {"monthly_traffic_limit", "SIZE", "1T",
+       "The most bytes to send and receive in a month; the node takes fewer positions and paces "
+       "itself, so that it serves until the month ends (default: off)",
+       assign_member<&NodeConfig::monthly_traffic_limit, parse_traffic_limit>},
+      {"traffic_reset_day", "DAY", "1",
+       "The day, from 1 to 28, on which that month starts, at midnight UTC (default: 1)",
+       assign_member<&NodeConfig::traffic_reset_day, parse_ordinal<28>>},
+      {"uplink", "RATE", "20Mbit",
+       "The upload rate of the internet connection, which limits the positions but no transfer "
+       "(default: measured at the registration)",
+       assign_member<&NodeConfig::uplink, parse_rate_limit>},
       {"positions", "COUNT", "16",
-       "The node's share of the address space, from 1 to 64 (default: derived from the capacity "
-       "and the upload limit)",
-       assign_member<&NodeConfig::position_count, parse_position_count>},
+       "The node's share of the address space, from 1 to 64 (default: derived from the capacity, "
+       "the uplink and the limits)",
+       assign_member<&NodeConfig::position_count, parse_ordinal<kMaxPositionCount>>},
       {"node_id", "ID", "", "Refuse to start unless the data directory holds this identity",
        assign_member<&NodeConfig::node_id, parse_node_id>},
       {"invite", "TOKEN", "", "The invitation token, for the first start only",

@@ -1,12 +1,11 @@
 #include "apps/node/status_client.hpp"
 
-#include <unistd.h>
-
 #include <thread>
 
 #include "apps/node/data_directory.hpp"
 #include "apps/node/status_server.hpp"
 #include "http/client.hpp"
+#include "platform/server_file.hpp"
 
 namespace larkspur::node_app {
 namespace {
@@ -22,10 +21,6 @@ std::string find_status_url(const NodeConfig& config) {
   return make_local_url(config.status_listen.value_or(kDefaultStatusListen));
 }
 
-bool is_forbidden(const std::filesystem::path& directory) {
-  return access(directory.c_str(), X_OK) != 0 && errno == EACCES;
-}
-
 }  // namespace
 
 StatusClient::StatusClient(const NodeConfig& config)
@@ -37,7 +32,7 @@ Result<ReportedStatus> StatusClient::fetch_status() const {
   const auto body = http::fetch_url(url_ + "/status?max_age=1", kRequestTimeout);
   auto status = ReportedStatus::from_json(Json::parse(body.value_or(""), nullptr, false));
   if (status && (!node_id_ || status->node_id == node_id_->to_hex())) return std::move(*status);
-  if (is_forbidden(data_directory_)) {
+  if (platform::is_entry_denied(data_directory_)) {
     return make_error(ErrorCode::kPermissionDenied,
                       "the node does not answer at {}, and this user cannot read its actual "
                       "address in '{}'; repeat the command with sudo",

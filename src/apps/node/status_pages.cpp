@@ -47,6 +47,10 @@ Task<Result<ProcessStatus>> StatusPages::get_process_status(const http::Request&
   co_return ProcessStatus{.uptime = context_.loop.get_time() - start_time_,
                           .port_mapping = sources_.port_mapper.get_description(),
                           .configured_capacity_bytes = *sources_.config.capacity_bytes,
+                          .uplink = sources_.config.uplink,
+                          .monthly_traffic_bytes = sources_.traffic.get_used_bytes(),
+                          .monthly_traffic_limit = sources_.config.monthly_traffic_limit,
+                          .is_paced = sources_.traffic.is_pacing(),
                           .earnings = earnings};
 }
 

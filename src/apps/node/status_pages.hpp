@@ -4,6 +4,7 @@
 #include "apps/node/port_mapper.hpp"
 #include "apps/node/status_report.hpp"
 #include "apps/node/status_server.hpp"
+#include "apps/node/traffic_meter.hpp"
 #include "node/node.hpp"
 
 namespace larkspur::node_app {
@@ -19,6 +20,7 @@ class StatusPages final : public PageSource {
     const PortMapper& port_mapper;
     EarningsCache& earnings;
     const HistoryRecorder& history;
+    const TrafficMeter& traffic;
   };
 
   StatusPages(NetworkContext context, Sources sources)

@@ -18,6 +18,8 @@ struct Figure {
   std::string_view description;
 };
 
+Json convert_to_json(std::optional<uint64_t> value) { return value ? Json(*value) : Json(); }
+
 std::vector<Figure> list_figures(const NodeStatus& status, const ProcessStatus& process) {
   using enum Kind;
   const ReplicationStatus& repair = status.replication;
@@ -97,6 +99,12 @@ std::vector<Figure> list_figures(const NodeStatus& status, const ProcessStatus& 
       {"dial_count", kCounter, status.transport.dial_count, "Dialled connections"},
       {"sent_bytes", kCounter, status.transport.sent_bytes, "Bytes sent"},
       {"received_bytes", kCounter, status.transport.received_bytes, "Bytes received"},
+      {"monthly_traffic_bytes", kGauge, process.monthly_traffic_bytes,
+       "Traffic in the current billing month"},
+      {"monthly_traffic_limit_bytes", kGauge, convert_to_json(process.monthly_traffic_limit),
+       "The limit of that traffic"},
+      {"uplink_bytes_per_second", kGauge, convert_to_json(process.uplink),
+       "The configured or measured uplink"},
       {"sent_payload_bytes", kCounter, status.transport.sent_payload_bytes, "Chunk bytes sent"},
       {"received_payload_bytes", kCounter, status.transport.received_payload_bytes,
        "Chunk bytes received"},
@@ -124,6 +132,7 @@ std::string_view get_reachability_name(const NodeRecord& record) {
 
 Json format_status(const NodeStatus& status, const ProcessStatus& process) {
   const NodeRecord& record = *status.record;
+  const std::optional<Earnings>& earnings = process.earnings;
   Json positions = Json::array();
   // Positions are padded to the length of an address, so that the two can be compared.
   for (const Position position : list_active_positions(record)) {
@@ -138,6 +147,9 @@ Json format_status(const NodeStatus& status, const ProcessStatus& process) {
                {"endpoint", record.endpoint.to_text()},
                {"positions", positions},
                {"port_mapping", process.port_mapping},
+               {"payout_account", earnings ? Json(earnings->payout_account.to_text()) : Json()},
+               {"suspension_reason", earnings ? earnings->suspension_reason : ""},
+               {"is_paced", process.is_paced},
                {"is_leaving", status.replication.is_leaving},
                {"is_safe_to_switch_off", status.replication.is_safe_to_switch_off}};
   for (const Figure& figure : list_figures(status, process)) json[figure.key] = figure.value;

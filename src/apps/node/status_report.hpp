@@ -19,6 +19,10 @@ struct ProcessStatus {
   Duration uptime{};
   std::string port_mapping;
   uint64_t configured_capacity_bytes = 0;
+  std::optional<uint64_t> uplink;
+  uint64_t monthly_traffic_bytes = 0;
+  std::optional<uint64_t> monthly_traffic_limit;
+  bool is_paced = false;
   std::optional<Earnings> earnings;  // Absent unless the ledger has answered recently.
 };
 

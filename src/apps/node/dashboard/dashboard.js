@@ -47,12 +47,13 @@ function showBanner(state, verdict, messages) {
     (textContent) => Object.assign(document.createElement("p"), { textContent })));
 }
 
-function showHealth({ state, checks }) {
+function showHealth({ state, checks, suspension_reason }) {
   const problems = checks.filter((check) => check.verdict !== "ok");
   const messages = problems.map((check) => `${check.message}.`);
   if (problems.some((check) => check.verdict === "failed")) {
-    showBanner(state === "active" ? "isolated" : state, "failed",
-      ["The node earns nothing until it is reachable.", ...messages]);
+    const cause = suspension_reason ? "suspended" : "isolated";
+    showBanner(state === "active" ? cause : state, "failed",
+      ["The node earns nothing at the moment.", ...messages]);
   } else if (problems.length > 0) {
     showBanner(state, "warning", messages);
   } else {
@@ -79,6 +80,7 @@ function showBacklog(status) {
 }
 
 function showDetails(status) {
+  const limit = status.monthly_traffic_limit_bytes;
   const rows = {
     "Reachability": status.reachability === "relayed"
       ? `relayed, through ${status.relay_count} nodes` : status.reachability,
@@ -90,8 +92,11 @@ function showDetails(status) {
     "Uptime": formatDuration(status.uptime_seconds),
     "Traffic since the start":
       `${formatBytes(status.received_bytes)} in, ${formatBytes(status.sent_bytes)} out`,
+    "Traffic this month":
+      formatBytes(status.monthly_traffic_bytes) + (limit ? ` of ${formatBytes(limit)}` : ""),
     "Chunks served": formatCount(status.served_chunk_count),
     "Price per chunk": formatCount(status.price),
+    "Payout account": status.payout_account ?? "–",
   };
   getElement("details").replaceChildren(...Object.entries(rows).map(([label, value]) => {
     const row = document.createElement("div");

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <functional>
+
+#include "apps/node/settings.hpp"
+#include "core/task_scope.hpp"
+#include "protocol/state_store.hpp"
+
+namespace larkspur::node_app {
+
+// In bytes per second.
+struct TrafficRates {
+  uint64_t upload = 0;
+  uint64_t download = 0;
+};
+
+// Counts the node's traffic per billing month, across restarts. With monthly_traffic_limit it paces
+// the transport, so that the rest of the limit always lasts for the rest of the month: downloads
+// leave half of the limit's share of the remaining time, and uploads, which serve readers, a
+// quarter.
+class TrafficMeter {
+ public:
+  struct Hooks {
+    // Returns the bytes that this process has sent and received.
+    std::function<uint64_t()> count_bytes;
+    std::function<void(TrafficRates)> set_rates;
+  };
+
+  // The references outlive this object.
+  TrafficMeter(EventLoop& loop, const NodeConfig& config, StateStore& state, Hooks hooks)
+      : loop_(loop), config_(config), state_(state), hooks_(std::move(hooks)), tasks_(loop) {}
+
+  // Returns once the saved count applies.
+  Task<> start_metering();
+  Task<Result<>> save_count();
+
+  // Includes an allowance for packet headers.
+  uint64_t get_used_bytes() const { return used_bytes_; }
+  // Returns whether the monthly limit is delaying downloads.
+  bool is_pacing() const;
+
+ private:
+  void update_count();
+  void apply_rates() const;
+  // Returns the bytes above `reserve_share` of the limit's share of the remaining time.
+  double get_surplus(double reserve_share) const;
+  Task<> run_updates();
+  Task<> run_saves();
+
+  EventLoop& loop_;
+  const NodeConfig& config_;
+  StateStore& state_;
+  Hooks hooks_;
+  TimePoint start_time_ = loop_.get_time();
+  // The latest time at which `used_bytes_` was updated.
+  UnixTime count_time_;
+  uint64_t used_bytes_ = 0;
+  uint64_t process_bytes_ = 0;
+  uint64_t unsaved_bytes_ = 0;
+  TaskScope tasks_;
+};
+
+}  // namespace larkspur::node_app
