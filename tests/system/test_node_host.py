@@ -63,16 +63,17 @@ def test_unsuitable_file_system_does_not_use_the_invitation(node, tmp_path):
     node.try_command(*init).require_success()
 
 
-def test_init_refuses_another_payout_account(client, node, tmp_path):
+def test_init_refuses_another_payout_account(devnet, client, node, tmp_path):
     init = ("init", "--config", tmp_path / "node.toml")
     account = node.settings["payout_account"]
-    node.settings["invite"] = f"<{node.settings['invite']}>.\u00a0"
-    node.try_command(*init).require_success()
+    node_id = node.try_command(*init).require_success()["node_id"]
     node.try_command(*init).require_success()
     node.settings["payout_account"] = client.get_account()
     outcome = node.try_command(*init)
     assert outcome.exit_status == 2
     assert account in outcome.output["error"]["message"]
+    devnet.run_ledger_command("set-payout-account", node_id, client.get_account())
+    node.try_command(*init).require_success()
 
 
 def test_node_survives_sighup_and_keeps_its_history(node):
@@ -124,10 +125,12 @@ def test_dashboard_checks_the_host_and_bounds_the_header(node):
     assert get_status_code("nas.example:7380") == 200
 
 
-def test_invitation_leaves_the_process_list(node):
+def test_pasted_invitation_works_and_leaves_the_process_list(node):
+    token = node.settings["invite"]
+    node.settings["invite"] = f"<{token}>.\u00a0"
     node.start()
     node.wait_for_status(bool, "a status")
-    assert node.settings["invite"] not in " ".join(psutil.Process(node.process.pid).cmdline())
+    assert token not in " ".join(psutil.Process(node.process.pid).cmdline())
 
 
 def test_node_starts_before_its_advertised_name_resolves(node, tmp_path):

@@ -83,7 +83,7 @@ Finding check_ledger(const ReportedStatus& status) {
                 earnings.suspension_reason)};
   }
   const std::string summary =
-      fmt::format("earned {}; audits: {} passed, {} failed", earnings.earned_amount.value,
+      fmt::format("earned {}; audits: {} passed, {} failed", status.earned_text,
                   earnings.passed_audit_count, earnings.failed_audit_count);
   if (earnings.failed_audit_count <= earnings.passed_audit_count) {
     return {"ledger", Verdict::kOk, summary};

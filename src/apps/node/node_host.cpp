@@ -78,10 +78,11 @@ Task<Result<>> NodeHost::check_payout_account() {
   const std::optional<AccountId> account =
       earnings ? earnings->payout_account : directory_.get_identity_file().get_payout_account();
   if (!account || config_.payout_account == account) co_return {};
-  co_return make_error(ErrorCode::kInvalidArgument,
-                       "this node's earnings go to account {}, not to payout_account {}; only the "
-                       "network's administrator can change the account of a registered node",
-                       account->to_text(), config_.payout_account->to_text());
+  co_return make_error(
+      ErrorCode::kInvalidArgument,
+      "this node's earnings go to account {}, not to payout_account {}; only the "
+      "network's administrator can change that, with 'larkspur-ledger set-payout-account'",
+      account->to_text(), config_.payout_account->to_text());
 }
 
 Task<Result<Earnings>> NodeHost::fetch_earnings() {

@@ -22,7 +22,7 @@ std::string describe_state(const ReportedStatus& status) {
 
 std::string describe_earnings(const ReportedStatus& status) {
   if (!status.earnings) return "unknown: the ledger has not answered";
-  return fmt::format("{} (audits: {} passed, {} failed)", status.earnings->earned_amount.value,
+  return fmt::format("{} (audits: {} passed, {} failed)", status.earned_text,
                      status.earnings->passed_audit_count, status.earnings->failed_audit_count);
 }
 

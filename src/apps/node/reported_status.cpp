@@ -16,6 +16,7 @@ ReportedStatus read_members(const Json& json, NodeState state) {
                         .relay_count = json.at("relay_count"),
                         .endpoint = json.at("endpoint"),
                         .port_mapping = json.at("port_mapping"),
+                        .earned_text = json.at("earned_text"),
                         .is_leaving = json.at("is_leaving"),
                         .is_safe_to_switch_off = json.at("is_safe_to_switch_off"),
                         .is_paced = json.at("is_paced"),

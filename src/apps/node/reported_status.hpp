@@ -21,6 +21,7 @@ struct ReportedStatus {
   uint64_t relay_count = 0;
   std::string endpoint;
   std::string port_mapping;  // PortMapper's description.
+  std::string earned_text;   // In the network's currency.
   bool is_leaving = false;
   bool is_safe_to_switch_off = false;
   bool is_paced = false;

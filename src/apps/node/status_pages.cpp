@@ -51,6 +51,7 @@ Task<Result<ProcessStatus>> StatusPages::get_process_status(const http::Request&
                           .monthly_traffic_bytes = sources_.traffic.get_used_bytes(),
                           .monthly_traffic_limit = sources_.config.monthly_traffic_limit,
                           .is_paced = sources_.traffic.is_pacing(),
+                          .currency = context_.get_parameters().currency,
                           .earnings = earnings};
 }
 

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "apps/node/health.hpp"
+#include "core/check.hpp"
 
 namespace larkspur::node_app {
 namespace {
@@ -138,22 +139,27 @@ Json format_status(const NodeStatus& status, const ProcessStatus& process) {
   for (const Position position : list_active_positions(record)) {
     positions.push_back(fmt::format("{:016x}{:048}", position, 0));
   }
-  Json json = {{"node_id", record.id.to_hex()},
-               {"version", LARKSPUR_VERSION},
-               {"state", get_state_name(record.state)},
-               {"state_reason", status.state_reason},
-               {"reachability", get_reachability_name(record)},
-               {"undialable_reason", status.undialable_reason},
-               {"endpoint", record.endpoint.to_text()},
-               {"positions", positions},
-               {"port_mapping", process.port_mapping},
-               {"payout_account", earnings ? Json(earnings->payout_account.to_text()) : Json()},
-               {"suspension_reason", earnings ? earnings->suspension_reason : ""},
-               {"is_paced", process.is_paced},
-               {"is_leaving", status.replication.is_leaving},
-               {"is_safe_to_switch_off", status.replication.is_safe_to_switch_off}};
+  Json json = {
+      {"node_id", record.id.to_hex()},
+      {"version", LARKSPUR_VERSION},
+      {"state", get_state_name(record.state)},
+      {"state_reason", status.state_reason},
+      {"reachability", get_reachability_name(record)},
+      {"undialable_reason", status.undialable_reason},
+      {"endpoint", record.endpoint.to_text()},
+      {"positions", positions},
+      {"port_mapping", process.port_mapping},
+      {"earned_text", earnings ? format_amount(earnings->earned_amount, process.currency) : ""},
+      {"price_text", format_amount(status.price, process.currency)},
+      {"payout_account", earnings ? Json(earnings->payout_account.to_text()) : Json()},
+      {"suspension_reason", earnings ? earnings->suspension_reason : ""},
+      {"is_paced", process.is_paced},
+      {"is_leaving", status.replication.is_leaving},
+      {"is_safe_to_switch_off", status.replication.is_safe_to_switch_off}};
   for (const Figure& figure : list_figures(status, process)) json[figure.key] = figure.value;
-  for (const Finding& finding : assess_health(*ReportedStatus::from_json(json))) {
+  const auto reported = ReportedStatus::from_json(json);
+  check_invariant(reported.has_value(), "the status has every member that the commands read");
+  for (const Finding& finding : assess_health(*reported)) {
     json["checks"].push_back(finding.to_json());
   }
   return json;

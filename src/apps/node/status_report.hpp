@@ -6,6 +6,7 @@
 #include "apps/cli/command_output.hpp"
 #include "apps/node/earnings_cache.hpp"
 #include "node/node_status.hpp"
+#include "protocol/currency.hpp"
 
 // One table of figures, as JSON and as Prometheus text.
 namespace larkspur::node_app {
@@ -23,6 +24,7 @@ struct ProcessStatus {
   uint64_t monthly_traffic_bytes = 0;
   std::optional<uint64_t> monthly_traffic_limit;
   bool is_paced = false;
+  Currency currency;
   std::optional<Earnings> earnings;  // Absent unless the ledger has answered recently.
 };
 

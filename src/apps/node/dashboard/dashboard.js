@@ -66,7 +66,7 @@ function showEarnings(status) {
     for (const id of ["earned", "audits"]) showTile(id, "–", "The ledger does not answer");
     return;
   }
-  showTile("earned", formatCount(status.earned_amount), "In all epochs, in the smallest unit");
+  showTile("earned", status.earned_text, "In all epochs");
   showTile("audits", formatCount(status.passed_audit_count),
     `${formatCount(status.failed_audit_count)} failed`);
 }
@@ -95,7 +95,7 @@ function showDetails(status) {
     "Traffic this month":
       formatBytes(status.monthly_traffic_bytes) + (limit ? ` of ${formatBytes(limit)}` : ""),
     "Chunks served": formatCount(status.served_chunk_count),
-    "Price per chunk": formatCount(status.price),
+    "Price per chunk": status.price_text,
     "Payout account": status.payout_account ?? "–",
   };
   getElement("details").replaceChildren(...Object.entries(rows).map(([label, value]) => {

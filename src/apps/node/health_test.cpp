@@ -1,0 +1,41 @@
+#include "apps/node/health.hpp"
+
+#include <gmock/gmock.h>
+
+namespace larkspur::node_app {
+namespace {
+
+using testing::ElementsAre;
+
+class HealthTest : public testing::Test {
+ protected:
+  std::vector<std::string> list_problems() const {
+    std::vector<std::string> problems;
+    for (const Finding& finding : assess_health(status)) {
+      if (finding.verdict == Verdict::kOk) continue;
+      problems.push_back(fmt::format("{} {}", finding.check, finding.get_verdict_name()));
+    }
+    return problems;
+  }
+
+  ReportedStatus status{
+      .state = NodeState::kActive, .position_count = 16, .peer_count = 9, .earnings = Earnings{}};
+};
+
+TEST_F(HealthTest, AnActiveNodeWithoutPeersOrLedgerIsNotHealthy) {
+  EXPECT_THAT(list_problems(), testing::IsEmpty());
+  status.peer_count = 0;
+  status.earnings.reset();
+  EXPECT_THAT(list_problems(), ElementsAre("reachability failed", "ledger warning"));
+}
+
+TEST_F(HealthTest, ReportsPacingFailedAuditsAndASuspension) {
+  status.is_paced = true;
+  status.earnings->failed_audit_count = 5;
+  EXPECT_THAT(list_problems(), ElementsAre("traffic warning", "ledger warning"));
+  status.earnings->suspension_reason = "failed audits";
+  EXPECT_THAT(list_problems(), ElementsAre("traffic warning", "ledger failed"));
+}
+
+}  // namespace
+}  // namespace larkspur::node_app
