@@ -71,6 +71,15 @@ def time_mount(footage: Footage, output: Path) -> float:
         return time.monotonic() - start_time
 
 
+def time_http(footage: Footage, output: Path) -> float:
+    expected = compute_frame_checksums(footage.source.name, footage.source)
+    output.mkdir()
+    with serve_link(footage.client, footage.source, footage.link, *READER_OPTIONS) as site:
+        start_time = time.monotonic()
+        assert compute_frame_checksums(footage.source.name, site.get_url().rstrip("/")) == expected
+        return time.monotonic() - start_time
+
+
 def time_command(*command: str | Path) -> float:
     start_time = time.monotonic()
     run_tool(*command)
@@ -107,6 +116,7 @@ def time_webdav(footage: Footage, output: Path) -> float:
 
 READERS: dict[str, Callable[[Footage, Path], float]] = {
     "mount": time_mount,
+    "http": time_http,
     "get": time_get,
     "zip": time_zip,
     "webdav": time_webdav,
@@ -117,6 +127,7 @@ def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--link-mbit", type=int, default=100)
     parser.add_argument("--size-mib", type=int, default=768, help="of each of the two inputs")
+    parser.add_argument("--mtu", type=int, default=1500)
     parser.add_argument("--nodes", type=int, default=60)
     parser.add_argument("--readers", nargs="+", choices=READERS, default=list(READERS))
     parser.add_argument("--congestion-control", default="bbr", help="of the nodes, which send")
@@ -125,7 +136,7 @@ def parse_options() -> argparse.Namespace:
 
 
 def run_benchmark(options: argparse.Namespace, directory: Path, stack: ExitStack) -> None:
-    settings = NetworkSettings(mtu=1500, congestion_control=options.congestion_control)
+    settings = NetworkSettings(mtu=options.mtu, congestion_control=options.congestion_control)
     shaper = stack.enter_context(closing(Shaper(options.tools, settings, 1)))
     addresses = [f"127.1.0.{index + 1}" for index in range(MAX_NODE_COUNT + 1)]
     for address in addresses:

@@ -1,8 +1,8 @@
 #include "gateway/file_sender.hpp"
 
-#include <algorithm>
+#include <boost/algorithm/string/join.hpp>
 
-#include "archive/range_reader.hpp"
+#include "core/hash.hpp"
 #include "core/scope_exit.hpp"
 #include "gateway/media_type.hpp"
 #include "gateway/responses.hpp"
@@ -11,9 +11,8 @@
 namespace larkspur::gateway {
 namespace {
 
-// In pieces: of one response, and shared by all.
-constexpr size_t kMaxReadAhead = 96;
-constexpr size_t kTotalReadAhead = 128;
+// A range of at most this size is a probe of a file's header or index.
+constexpr uint64_t kMaxProbeSize = 16 * kKiB;
 
 http::Response make_file_response(const Entry& file, const std::string& entity_tag,
                                   const std::optional<std::string>& date) {
@@ -55,7 +54,7 @@ unsigned evaluate_preconditions(const http::Request& request, const std::string&
 }  // namespace
 
 Task<Result<>> FileSender::send_file(http::Connection& connection, const http::Request& request,
-                                     const Entry& file) {
+                                     const LinkPath& location, const Entry& file) {
   const uint64_t size = file.get_totals().size;
   const std::string entity_tag = compute_entity_tag(file);
   const auto time_s = get_modification_time(file, reader_.get_loop().get_unix_time());
@@ -74,7 +73,7 @@ Task<Result<>> FileSender::send_file(http::Connection& connection, const http::R
                           request.get_header("if-range") == date;
   const auto range =
       is_current ? http::parse_range(request.get_header("range"), size) : std::nullopt;
-  if (!range) return send_range(connection, std::move(response), file, 0);
+  if (!range) return send_range(connection, std::move(response), location, file, 0);
   if (range->length == 0) {
     return send_status(connection, 416, fmt::format("the file has {} bytes", size),
                        {{"Content-Range", fmt::format("bytes */{}", size)}});
@@ -84,24 +83,43 @@ Task<Result<>> FileSender::send_file(http::Connection& connection, const http::R
   response.headers.emplace_back(
       "Content-Range",
       fmt::format("bytes {}-{}/{}", range->offset, range->offset + range->length - 1, size));
-  return send_range(connection, std::move(response), file, range->offset);
+  return send_range(connection, std::move(response), location, file, range->offset);
+}
+
+Task<Result<playback::InodePtr>> FileSender::make_inode(LinkPath location, const Entry& file) {
+  // A link to a single file reveals no directory.
+  Entry directory{.metadata = {.type = EntryType::kDirectory}, .record = file.record};
+  if (std::vector<std::string> names = split_path(location.path); !names.empty()) {
+    names.pop_back();
+    location.path = boost::join(names, "/");
+    CO_ASSIGN_OR_RETURN(directory, co_await reader_.open_entry(location));
+  }
+  const uint64_t number = compute_sha256({Link{directory.record}.to_text()}).get_prefix();
+  co_return make_child_inode(std::make_shared<playback::Inode>(number, std::move(directory)), file);
 }
 
 Task<Result<>> FileSender::send_range(http::Connection& connection, http::Response response,
-                                      const Entry& file, uint64_t offset) {
-  ++stream_count_;
-  const ScopeExit end_stream([this] { --stream_count_; });
-  RangeReader range(reader_, file, offset, *response.content_length);
-  // Reading the first piece before the header lets its failure have a status code.
-  Result<Payload> bytes = co_await range.read_next(2);
-  if (!bytes) co_return co_await send_error(connection, bytes.error());
-  CO_RETURN_IF_ERROR(co_await connection.write_header(std::move(response)));
-  while (bytes && bytes->get_size() > 0) {
+                                      const LinkPath& location, const Entry& file,
+                                      uint64_t offset) {
+  const uint64_t size = *response.content_length;
+  if (size == 0) co_return co_await connection.write_header(std::move(response));
+  const auto inode = co_await make_inode(location, file);
+  if (!inode) co_return co_await send_error(connection, inode.error());
+  const bool is_probe = response.status == 206 && size <= kMaxProbeSize;
+  const uint64_t handle = is_probe ? playback::FileReader::kProbeHandle : files_.open_handle();
+  const ScopeExit close_handle([&] { files_.close_handle(handle); });
+  for (uint64_t sent_size = 0; sent_size < size;) {
+    const auto bytes =
+        co_await files_.read_some(*inode, handle, offset + sent_size, size - sent_size);
+    if (sent_size == 0) {
+      // Reading the first piece before the header lets its failure have a status code.
+      if (!bytes) co_return co_await send_error(connection, bytes.error());
+      CO_RETURN_IF_ERROR(co_await connection.write_header(response));
+    }
+    CO_RETURN_IF_ERROR(bytes);
     CO_RETURN_IF_ERROR(co_await connection.write_body(bytes->get_bytes()));
-    bytes = co_await range.read_next(
-        std::clamp<size_t>(kTotalReadAhead / stream_count_, 1, kMaxReadAhead));
+    sent_size += bytes->get_size();
   }
-  CO_RETURN_IF_ERROR(bytes);
   co_return {};
 }
 

@@ -1,24 +1,26 @@
 #pragma once
 
-#include "archive/reader.hpp"
 #include "http/connection.hpp"
+#include "playback/file_reader.hpp"
 
 namespace larkspur::gateway {
 
 // Answers GET and HEAD of files, with ranges and preconditions. Its responses share a read-ahead.
 class FileSender {
  public:
-  explicit FileSender(ArchiveReader& reader) : reader_(reader) {}
+  explicit FileSender(ArchiveReader& reader) : reader_(reader), files_(reader) {}
 
+  // `file` is the entry at `location`.
   Task<Result<>> send_file(http::Connection& connection, const http::Request& request,
-                           const Entry& file);
+                           const LinkPath& location, const Entry& file);
 
  private:
+  Task<Result<playback::InodePtr>> make_inode(LinkPath location, const Entry& file);
   Task<Result<>> send_range(http::Connection& connection, http::Response response,
-                            const Entry& file, uint64_t offset);
+                            const LinkPath& location, const Entry& file, uint64_t offset);
 
   ArchiveReader& reader_;
-  size_t stream_count_ = 0;
+  playback::FileReader files_;
 };
 
 }  // namespace larkspur::gateway

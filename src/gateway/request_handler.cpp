@@ -95,7 +95,7 @@ Task<Result<>> RequestHandler::serve_link(http::Connection& connection,
   if (!format && has_player(entry->metadata.name) && is_browser_navigation(request)) {
     co_return co_await serve_page(connection, *location, *entry);
   }
-  co_return co_await files_.send_file(connection, request, *entry);
+  co_return co_await files_.send_file(connection, request, *location, *entry);
 }
 
 Task<Result<>> RequestHandler::serve_directory(http::Connection& connection,

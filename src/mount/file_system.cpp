@@ -81,7 +81,7 @@ fuse_lowlevel_ops FileSystem::get_operations() {
     fuse_reply_readlink(request, inode.entry.metadata.link_target.c_str());
   };
   operations.open = operations.opendir = [](fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
-    file->fh = ++get_file_system(request).handle_count_;
+    file->fh = get_file_system(request).files_.open_handle();
     file->keep_cache = 1;
     fuse_reply_open(request, file);
   };
@@ -96,6 +96,10 @@ fuse_lowlevel_ops FileSystem::get_operations() {
     FileSystem& self = get_file_system(request);
     self.tasks_.spawn(
         self.read_directory(Request(request), self.get_inode(number), file->fh, offset, size));
+  };
+  operations.release = [](fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
+    get_file_system(request).files_.close_handle(file->fh);
+    fuse_reply_err(request, 0);
   };
   operations.releasedir = [](fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
     get_file_system(request).directories_.erase(file->fh);

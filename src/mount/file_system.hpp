@@ -5,9 +5,12 @@
 #include <map>
 #include <unordered_map>
 
-#include "mount/file_reader.hpp"
+#include "playback/file_reader.hpp"
 
 namespace larkspur::mount {
+
+using playback::Inode;
+using playback::InodePtr;
 
 // Answers libfuse's low-level requests from an event loop. A root that is no directory appears as
 // the only entry of one.
@@ -50,11 +53,10 @@ class FileSystem {
   Task<Result<InodePtr>> get_child(InodePtr directory, OpenDirectory& state, off_t index);
 
   ArchiveReader& reader_;
-  FileReader files_;
+  playback::FileReader files_;
   std::optional<Entry> only_entry_;
   std::unordered_map<fuse_ino_t, KnownInode> inodes_;
   std::map<uint64_t, OpenDirectory> directories_;
-  uint64_t handle_count_ = 0;
   TaskScope tasks_;
 };
 

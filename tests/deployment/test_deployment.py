@@ -87,11 +87,11 @@ def test_arm64_ledger_node_and_client_work_with_native_nodes(devnet, tmp_path):
         words = ("qemu-aarch64", "-L", BUILD / "arm64-sysroot", tmp_path / "usr/bin" / program)
         return [*map(str, (*words, *arguments))]
 
+    node = prepare_extra_node(devnet, tmp_path)
     ledger = devnet.run_command("status")["ledger"]
     os.kill(ledger["pid"], signal.SIGTERM)
     wait_until(lambda: not devnet.run_command("status")["ledger"]["pid"], 30, "the ledger stops")
     serve = ("serve", "--dir", ledger["directory"], "--listen", ledger["endpoint"])
-    node = prepare_extra_node(devnet, tmp_path)
     with ExitStack() as stack:
         for command in (("larkspur-ledger", *serve), ("larkspur-node", *list_flags(node))):
             stack.callback(Daemon(build_command(*command), tmp_path / f"{command[0]}.log").stop)

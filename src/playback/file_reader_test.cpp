@@ -1,8 +1,8 @@
-#include "mount/file_reader.hpp"
+#include "playback/file_reader.hpp"
 
 #include "archive/archive_fixture.hpp"
 
-namespace larkspur::mount {
+namespace larkspur::playback {
 namespace {
 
 // Carries 10 MiB/s, and adds one second to each fetch. Requests wait in first-in first-out order.
@@ -58,7 +58,8 @@ class FileReaderTest : public ArchiveTest {
     const TimePoint start_time = loop.get_time();
     const uint64_t end_offset = std::min<uint64_t>(offset + size, contents[index].size());
     for (; offset < end_offset; offset += kReadSize) {
-      const auto parts = loop.run_task(reader.read_range(files[index], index, offset, kReadSize));
+      const auto parts =
+          loop.run_task(reader.read_range(files[index], index + 1, offset, kReadSize));
       std::string bytes;
       for (const Payload& part : parts.value()) bytes += part.get_bytes();
       EXPECT_TRUE(bytes == contents[index].substr(offset, kReadSize));
@@ -103,5 +104,14 @@ TEST_F(FileReaderTest, AProbeFetchesLittleAndASeekDoesNotWaitForTheReadAhead) {
   EXPECT_LT(read_file(0, 60 * kMiB - 5, 1), 1500ms);
 }
 
+TEST_F(FileReaderTest, ClosingAFileEndsItsReadAhead) {
+  save_files(4, 12 * kMiB);
+  read_file(0, 0, 6 * kMiB);
+  const uint64_t byte_count = slow_link.byte_count;
+  reader.close_handle(1);
+  loop.run_for(1min);
+  EXPECT_LE(slow_link.byte_count, byte_count + 11 * kMiB);
+}
+
 }  // namespace
-}  // namespace larkspur::mount
+}  // namespace larkspur::playback

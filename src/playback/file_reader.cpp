@@ -1,10 +1,11 @@
-#include "mount/file_reader.hpp"
+#include "playback/file_reader.hpp"
 
 #include <algorithm>
 
 #include "core/check.hpp"
+#include "core/scope_exit.hpp"
 
-namespace larkspur::mount {
+namespace larkspur::playback {
 namespace {
 
 // It keeps the link in use while the next piece is seconds late. The active streams share it.
@@ -14,18 +15,37 @@ constexpr uint64_t kMinActiveBytes = 16 * kMiB;
 constexpr Duration kMaxActiveAge = 5s;
 constexpr uint64_t kMaxHeldBytes = 2 * kTotalWindow;
 constexpr size_t kMaxReaderCount = 32;
+// A reader of a sequence opens the next file sooner than this.
+constexpr Duration kCloseDelay = 1s;
 
 }  // namespace
+
+void FileReader::close_handle(uint64_t handle) {
+  for (Reader& reader : readers_) {
+    if (reader.handle != handle) continue;
+    reader.close_timer.schedule(kCloseDelay, [&stream = reader.stream] {
+      if (!stream.is_starved()) stream.cancel_prefetch();
+    });
+  }
+}
+
+Task<Result<Payload>> FileReader::read_some(InodePtr file, uint64_t handle, uint64_t offset,
+                                            uint64_t max_size) {
+  CO_ASSIGN_OR_RETURN(const PiecePtr piece, co_await request_piece(file, handle, offset));
+  if (handle != kProbeHandle) record_read(piece, handle);
+  ++piece->waiter_count;
+  const ScopeExit end_wait([&] { --piece->waiter_count; });
+  CO_ASSIGN_OR_RETURN(const Payload bytes, co_await piece->bytes.wait_for_result());
+  co_return bytes.get_slice(offset - piece->offset, max_size);
+}
 
 Task<Result<std::vector<Payload>>> FileReader::read_range(InodePtr file, uint64_t handle,
                                                           uint64_t offset, uint64_t size) {
   const uint64_t end_offset = std::min(offset + size, file->entry.get_totals().size);
   std::vector<Payload> parts;
   while (offset < end_offset) {
-    CO_ASSIGN_OR_RETURN(const PiecePtr piece, co_await request_piece(file, handle, offset));
-    record_read(piece, handle);
-    CO_ASSIGN_OR_RETURN(const Payload bytes, co_await piece->bytes.wait_for_result());
-    parts.push_back(bytes.get_slice(offset - piece->offset, end_offset - offset));
+    CO_ASSIGN_OR_RETURN(parts.emplace_back(),
+                        co_await read_some(file, handle, offset, end_offset - offset));
     offset += parts.back().get_size();
   }
   co_return parts;
@@ -34,8 +54,11 @@ Task<Result<std::vector<Payload>>> FileReader::read_range(InodePtr file, uint64_
 Task<Result<PiecePtr>> FileReader::request_piece(InodePtr file, uint64_t handle, uint64_t offset) {
   if (PiecePtr piece = cache_.find_piece(*file, offset)) co_return piece;
   // The piece must not queue behind a read-ahead that a seek has made useless, or that can wait.
-  for (const Reader& reader : readers_) {
-    if (reader.handle == handle || !reader.stream->is_starved()) reader.stream->cancel_prefetch();
+  const bool is_seek = std::ranges::none_of(
+      readers_, [&](const Reader& reader) { return reader.stream.is_continued_at(*file, offset); });
+  for (Reader& reader : readers_) {
+    if (is_seek && (reader.handle == handle || !reader.stream.is_starved()))
+      reader.stream.cancel_prefetch();
   }
   CO_ASSIGN_OR_RETURN(const auto leaf,
                       co_await LeafCursor(reader_, file->entry, offset).read_next());
@@ -46,22 +69,25 @@ Task<Result<PiecePtr>> FileReader::request_piece(InodePtr file, uint64_t handle,
 void FileReader::record_read(const PiecePtr& piece, uint64_t handle) {
   // Of overlapping streams, the one that has read most has the largest window.
   const auto get_rank = [&](const Reader& reader) {
-    return reader.stream->is_continued_by(*piece) ? 1 + reader.stream->get_read_bytes() : 0;
+    return reader.stream.is_continued_at(*piece->file, piece->offset)
+               ? 1 + reader.stream.get_read_bytes()
+               : 0;
   };
   const auto best = std::ranges::max_element(readers_, {}, get_rank);
   if (best != readers_.end() && get_rank(*best) > 0) {
     readers_.splice(readers_.begin(), readers_, best);
   } else {
-    readers_.push_front({.stream = std::make_unique<ReadStream>(reader_, cache_, piece)});
+    readers_.emplace_front(reader_, cache_, piece);
   }
   Reader& current = readers_.front();
+  current.close_timer.cancel();
   current.handle = handle;
   current.read_time = reader_.get_loop().get_time();
   const uint64_t active_count = std::ranges::count_if(readers_, [&](const Reader& reader) {
-    return reader.stream->get_read_bytes() >= kMinActiveBytes &&
+    return reader.stream.get_read_bytes() >= kMinActiveBytes &&
            current.read_time - reader.read_time <= kMaxActiveAge;
   });
-  current.stream->record_read(piece, kTotalWindow / std::max<uint64_t>(active_count, 1));
+  current.stream.record_read(piece, kTotalWindow / std::max<uint64_t>(active_count, 1));
   evict_readers();
 }
 
@@ -69,9 +95,9 @@ void FileReader::evict_readers() {
   uint64_t held_bytes = 0;
   size_t reader_count = 0;
   readers_.remove_if([&](const Reader& reader) {
-    held_bytes += reader.stream->get_held_bytes();
+    held_bytes += reader.stream.get_held_bytes();
     return ++reader_count > kMaxReaderCount || held_bytes > kMaxHeldBytes;
   });
 }
 
-}  // namespace larkspur::mount
+}  // namespace larkspur::playback

@@ -1,6 +1,6 @@
-#include "mount/piece_cache.hpp"
+#include "playback/piece_cache.hpp"
 
-namespace larkspur::mount {
+namespace larkspur::playback {
 namespace {
 
 Task<> fetch_piece(ArchiveReader& reader, Leaf leaf, Piece& piece) {
@@ -16,8 +16,7 @@ PiecePtr PieceCache::find_piece(const Inode& file, uint64_t offset) const {
   if (item == pieces_.end()) return nullptr;
   PiecePtr piece = item->second.lock();
   const bool has_failed = piece->fetch.is_done() && !piece->is_fetched;
-  if (piece->file->number != file.number || piece->offset > offset || has_failed) return nullptr;
-  return piece;
+  return piece->contains(file, offset) && !has_failed ? piece : nullptr;
 }
 
 PiecePtr PieceCache::request_piece(const InodePtr& file, const Leaf& leaf) {
@@ -38,4 +37,4 @@ PiecePtr PieceCache::request_piece(const InodePtr& file, const Leaf& leaf) {
   return piece;
 }
 
-}  // namespace larkspur::mount
+}  // namespace larkspur::playback

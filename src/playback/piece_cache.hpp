@@ -3,9 +3,9 @@
 #include <map>
 #include <memory>
 
-#include "mount/inode.hpp"
+#include "playback/inode.hpp"
 
-namespace larkspur::mount {
+namespace larkspur::playback {
 
 // The plaintext of one piece of a file. Its last owner cancels the fetch.
 struct Piece {
@@ -14,7 +14,12 @@ struct Piece {
   uint64_t size = 0;
   SharedResult<Payload> bytes;
   bool is_fetched = false;
+  mutable size_t waiter_count = 0;
   Task<> fetch{};
+
+  bool contains(const Inode& inode, uint64_t byte_offset) const {
+    return file->number == inode.number && offset <= byte_offset && byte_offset < offset + size;
+  }
 };
 
 using PiecePtr = std::shared_ptr<const Piece>;
@@ -35,4 +40,4 @@ class PieceCache {
   std::map<std::pair<uint64_t, uint64_t>, std::weak_ptr<const Piece>> pieces_;
 };
 
-}  // namespace larkspur::mount
+}  // namespace larkspur::playback

@@ -4,13 +4,14 @@
 
 #include "archive/reader.hpp"
 
-namespace larkspur::mount {
+namespace larkspur::playback {
 
 struct Inode;
 using InodePtr = std::shared_ptr<const Inode>;
 
+// An entry with the path by which a reader has reached it.
 struct Inode {
-  // A hash of the path, so it stays the same after the kernel has forgotten the inode.
+  // A hash of the path, so each lookup gives the same number.
   uint64_t number = 0;
   Entry entry;
   InodePtr parent;  // Null for the root.
@@ -18,4 +19,4 @@ struct Inode {
 
 InodePtr make_child_inode(const InodePtr& parent, Entry entry);
 
-}  // namespace larkspur::mount
+}  // namespace larkspur::playback

@@ -1,9 +1,9 @@
-#include "mount/read_stream.hpp"
+#include "playback/read_stream.hpp"
 
 #include <algorithm>
 #include <filesystem>
 
-namespace larkspur::mount {
+namespace larkspur::playback {
 namespace {
 
 constexpr uint64_t kInitialWindow = 2 * kMiB;
@@ -37,20 +37,25 @@ ReadStream::ReadStream(ArchiveReader& reader, PieceCache& cache, PiecePtr first_
 // A read far ahead continues the stream only at the start of a file: a player skips frames, or
 // reads several at once. Any other, as of a clip's index at its end, must not discard the pieces
 // between.
-std::optional<size_t> ReadStream::find_index(const Piece& piece) const {
-  const auto item = std::ranges::find_if(items_, [&](const Item& candidate) {
-    return candidate.piece->offset == piece.offset &&
-           candidate.piece->file->number == piece.file->number;
-  });
+std::optional<size_t> ReadStream::find_index(const Inode& file, uint64_t offset) const {
+  const Piece& last = *items_.back().piece;
+  if (last.file->number == file.number && last.offset + last.size == offset) return items_.size();
+  const auto item = std::ranges::find_if(
+      items_, [&](const Item& candidate) { return candidate.piece->contains(file, offset); });
   if (item == items_.end()) return std::nullopt;
   const size_t index = item - items_.begin();
   const bool is_far_ahead =
       index > position_ && get_distance(position_, index) > kMaxReorderDistance;
-  return is_far_ahead && piece.offset != 0 ? std::nullopt : std::optional(index);
+  return is_far_ahead && item->piece->offset != 0 ? std::nullopt : std::optional(index);
 }
 
 void ReadStream::record_read(const PiecePtr& piece, uint64_t max_window) {
-  const size_t index = *find_index(*piece);
+  const size_t index = *find_index(*piece->file, piece->offset);
+  if (index == items_.size()) {
+    prefetcher_.cancel_all();
+    append_piece(piece);
+    is_at_end_ = false;
+  }
   // It differs if the prefetch failed.
   items_[index].piece = piece;
   if (!std::exchange(items_[index].is_read, true)) read_bytes_ += get_weight(*piece);
@@ -64,6 +69,14 @@ void ReadStream::record_read(const PiecePtr& piece, uint64_t max_window) {
   }
   if (!is_at_end_ && prefetcher_.get_task_count() == 0) prefetcher_.spawn(prefetch_files());
   moved_.notify_all();
+}
+
+void ReadStream::append_piece(const PiecePtr& piece) {
+  items_.push_back({piece, items_.back().end_weight + get_weight(*piece)});
+}
+
+bool ReadStream::is_starved() const {
+  return std::ranges::any_of(items_, [](const Item& item) { return item.piece->waiter_count > 0; });
 }
 
 void ReadStream::cancel_prefetch() {
@@ -101,8 +114,7 @@ Task<Result<>> ReadStream::prefetch_file(InodePtr file, uint64_t offset) {
     if (leaf->offset == kPieceSize && file->entry.get_totals().size >= kMinClipSize) {
       tail_prefetchers_.spawn(prefetch_tail(file));
     }
-    const PiecePtr piece = cache_.request_piece(file, *leaf);
-    items_.push_back({piece, items_.back().end_weight + get_weight(*piece)});
+    append_piece(cache_.request_piece(file, *leaf));
   }
 }
 
@@ -114,4 +126,4 @@ Task<> ReadStream::prefetch_tail(InodePtr file) {
   }
 }
 
-}  // namespace larkspur::mount
+}  // namespace larkspur::playback

@@ -2,9 +2,9 @@
 
 #include <deque>
 
-#include "mount/piece_cache.hpp"
+#include "playback/piece_cache.hpp"
 
-namespace larkspur::mount {
+namespace larkspur::playback {
 
 // The pieces around the position of one sequential reader. After the end of a file they continue
 // in the directory's next file with the same extension, as a split clip or an image sequence does.
@@ -13,8 +13,10 @@ class ReadStream {
  public:
   ReadStream(ArchiveReader& reader, PieceCache& cache, PiecePtr first_piece);
 
-  // Returns whether reading `piece` continues this stream.
-  bool is_continued_by(const Piece& piece) const { return find_index(piece).has_value(); }
+  // Returns whether a read at `offset` continues this stream.
+  bool is_continued_at(const Inode& file, uint64_t offset) const {
+    return find_index(file, offset).has_value();
+  }
   // Moves the window, of at most `max_window` bytes, after a read that continues the stream.
   void record_read(const PiecePtr& piece, uint64_t max_window);
   // Cancels the fetches after the position, until the next record_read.
@@ -22,8 +24,8 @@ class ReadStream {
 
   uint64_t get_read_bytes() const { return read_bytes_; }
   uint64_t get_held_bytes() const { return get_distance(0, items_.size() - 1); }
-  // Returns whether the reader is waiting for the network.
-  bool is_starved() const { return !items_[position_].piece->fetch.is_done(); }
+  // Returns whether a read of this stream is waiting for the network.
+  bool is_starved() const;
 
  private:
   struct Item {
@@ -32,7 +34,9 @@ class ReadStream {
     bool is_read = false;
   };
 
-  std::optional<size_t> find_index(const Piece& piece) const;
+  // Returns the number of items for the piece that follows the last one.
+  std::optional<size_t> find_index(const Inode& file, uint64_t offset) const;
+  void append_piece(const PiecePtr& piece);
   uint64_t get_distance(size_t first_index, size_t last_index) const {
     return items_[last_index].end_weight - items_[first_index].end_weight;
   }
@@ -53,4 +57,4 @@ class ReadStream {
   TaskScope tail_prefetchers_;
 };
 
-}  // namespace larkspur::mount
+}  // namespace larkspur::playback

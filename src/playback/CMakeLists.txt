@@ -1,0 +1,1 @@
+larkspur_add_module(playback PUBLIC larkspur_archive)

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <list>
+#include <vector>
+
+#include "playback/read_stream.hpp"
+
+namespace larkspur::playback {
+
+// Serves reads at any offset, and gives each sequential reader a ReadStream, within bounded memory.
+class FileReader {
+ public:
+  explicit FileReader(ArchiveReader& reader) : reader_(reader), cache_(reader) {}
+
+  // A read with this handle starts no read-ahead.
+  static constexpr uint64_t kProbeHandle = 0;
+
+  // A handle identifies an open file or a response. Shortly after it is closed its read-ahead ends,
+  // unless another handle has continued the stream.
+  uint64_t open_handle() { return ++handle_count_; }
+  void close_handle(uint64_t handle);
+
+  // Returns from 1 to `max_size` bytes at `offset`, which must lie within the file.
+  Task<Result<Payload>> read_some(InodePtr file, uint64_t handle, uint64_t offset,
+                                  uint64_t max_size);
+  // Returns consecutive parts, which total less than `size` only at the end of the file.
+  Task<Result<std::vector<Payload>>> read_range(InodePtr file, uint64_t handle, uint64_t offset,
+                                                uint64_t size);
+
+ private:
+  struct Reader {
+    Reader(ArchiveReader& archive, PieceCache& cache, const PiecePtr& piece)
+        : stream(archive, cache, piece), close_timer(archive.get_loop()) {}
+
+    ReadStream stream;
+    Timer close_timer;
+    // Of the last read.
+    uint64_t handle = 0;
+    TimePoint read_time;
+  };
+
+  Task<Result<PiecePtr>> request_piece(InodePtr file, uint64_t handle, uint64_t offset);
+  void record_read(const PiecePtr& piece, uint64_t handle);
+  void evict_readers();
+
+  ArchiveReader& reader_;
+  PieceCache cache_;
+  uint64_t handle_count_ = 0;
+  std::list<Reader> readers_;  // The most recently used first.
+};
+
+}  // namespace larkspur::playback
