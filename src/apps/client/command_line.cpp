@@ -259,7 +259,7 @@ class CommandLine : public std::enable_shared_from_this<CommandLine> {
     CLI::App& mount = add_link_action(
         "mount", "Show a link as a read-only file system, until Ctrl-C (Linux only)",
         "LINK ~/footage", [this] {
-          return run_server(Access::kReader, 2min,
+          return run_server(choose_access(options_, link_), 2min,
                             [&](Session& session) { return run_mount(session, link_, mount_); });
         });
     mount.add_option("DIR", mount_.directory, "An empty or new directory")->required();
