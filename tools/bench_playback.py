@@ -157,6 +157,7 @@ def run_benchmark(options: argparse.Namespace, directory: Path, stack: ExitStack
         latency_ms, loss_percent = generator.uniform(5, 50), generator.uniform(0.05, 0.5)
         shaper.set_link(address, Link(up_mbit, 100, latency_ms, 1, loss_percent, 100))
     shaper.set_link(READER_ADDRESS, Link(50, options.link_mbit, 10, 0, 0.05, 100))
+    upload_counters = shaper.read_counters()
     for reader in options.readers:
         for footage in uploads:
             size = sum(path.stat().st_size for path in footage.source.iterdir())
@@ -167,7 +168,11 @@ def run_benchmark(options: argparse.Namespace, directory: Path, stack: ExitStack
                 f"{reader:7}{footage.source.name:7}{elapsed_s:6.1f} s {share:6.1%} of the link",
                 flush=True,
             )
-    shaper.check_saturation()
+    counters = shaper.read_counters()
+    late_count, packet_count = (
+        counters[name] - upload_counters[name] for name in ("late_packet_count", "packet_count")
+    )
+    print(f"the shaper delivered {late_count / packet_count:.1%} of these packets late")
 
 
 if __name__ == "__main__":

@@ -1,9 +1,9 @@
 #include "gateway/zip_sender.hpp"
 
-#include <boost/crc.hpp>
+#include <zlib.h>
+
 #include <deque>
 
-#include "core/async.hpp"
 #include "gateway/responses.hpp"
 #include "gateway/zip_encoder.hpp"
 
@@ -17,6 +17,10 @@ constexpr size_t kTotalReadAhead = 224;
 constexpr uint64_t kMaxHeaderBytes = 256 * kMiB;
 // A third of the format's limit, because a backslash becomes three bytes.
 constexpr size_t kMaxPathSize = 21'000;
+
+uint32_t update_crc32(uint32_t crc, std::string_view bytes) {
+  return static_cast<uint32_t>(crc32_z(crc, get_unsigned_data(bytes), bytes.size()));
+}
 
 std::string start_member(ZipEncoder& encoder, const Entry& root, const TreeEntry& item) {
   const Metadata& metadata = item.entry.metadata;
@@ -98,20 +102,16 @@ Task<Result<>> send_members(http::Connection& connection, ArchiveReader& reader,
     const std::string target =
         metadata.type == EntryType::kSymbolicLink ? metadata.link_target : "";
     CO_RETURN_IF_ERROR(co_await connection.write_body(start_member(encoder, root, *item) + target));
-    boost::crc_32_type crc;
-    crc.process_bytes(target.data(), target.size());
+    uint32_t crc = update_crc32(0, target);
     const uint64_t size = metadata.type == EntryType::kFile ? item->entry.get_totals().size : 0;
     for (uint64_t offset = 0; offset < size;) {
       CO_ASSIGN_OR_RETURN(const Payload piece,
                           co_await pieces.read_next(kTotalReadAhead / slots.get_used_count()));
       CO_RETURN_IF_ERROR(co_await connection.write_body(piece.get_bytes()));
-      crc = co_await run_offloaded(reader.get_loop(), WorkKind::kCompute, [crc, piece]() mutable {
-        crc.process_bytes(piece.get_bytes().data(), piece.get_bytes().size());
-        return crc;
-      });
+      crc = update_crc32(crc, piece.get_bytes());
       offset += piece.get_size();
     }
-    CO_RETURN_IF_ERROR(co_await connection.write_body(encoder.finish_member(crc.checksum())));
+    CO_RETURN_IF_ERROR(co_await connection.write_body(encoder.finish_member(crc)));
   }
 }
 

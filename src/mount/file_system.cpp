@@ -43,6 +43,17 @@ struct stat make_attributes(const Inode& inode) {
   return status;
 }
 
+// Without an inode, the entry lets the kernel remember that a name does not exist.
+fuse_entry_param make_entry(const InodePtr& inode) {
+  fuse_entry_param entry{.attr_timeout = kCacheTimeoutSeconds,
+                         .entry_timeout = kCacheTimeoutSeconds};
+  if (inode) {
+    entry.ino = inode->number;
+    entry.attr = make_attributes(*inode);
+  }
+  return entry;
+}
+
 void reply_usage(fuse_req_t request, const Totals& totals) {
   struct statvfs usage{};
   usage.f_bsize = usage.f_frsize = kSectorSize;
@@ -91,8 +102,9 @@ fuse_lowlevel_ops FileSystem::get_operations() {
     self.tasks_.spawn(
         self.read_file(Request(request), self.get_inode(number), file->fh, offset, size));
   };
-  operations.readdir = [](fuse_req_t request, fuse_ino_t number, size_t size, off_t offset,
-                          fuse_file_info* file) {
+  // With the attributes in the listing, `ls -l` needs no request per file.
+  operations.readdirplus = [](fuse_req_t request, fuse_ino_t number, size_t size, off_t offset,
+                              fuse_file_info* file) {
     FileSystem& self = get_file_system(request);
     self.tasks_.spawn(
         self.read_directory(Request(request), self.get_inode(number), file->fh, offset, size));
@@ -122,16 +134,14 @@ Task<> FileSystem::look_up_name(Request request, InodePtr parent, std::string na
   auto child = co_await reader_.find_child(parent->entry, name);
   if (!child) co_return reply_error(std::move(request), *parent, child.error());
   if (only_entry_ && only_entry_->metadata.name == name) *child = only_entry_;
-  // The inode number 0 lets the kernel remember that the name does not exist.
-  fuse_entry_param reply{.attr_timeout = kCacheTimeoutSeconds,
-                         .entry_timeout = kCacheTimeoutSeconds};
-  if (*child) {
-    const InodePtr inode = make_child_inode(parent, std::move(**child));
-    ++inodes_.try_emplace(inode->number, inode).first->second.lookup_count;
-    reply.ino = inode->number;
-    reply.attr = make_attributes(*inode);
-  }
+  const InodePtr inode = *child ? make_child_inode(parent, std::move(**child)) : nullptr;
+  if (inode) count_lookup(inode);
+  const fuse_entry_param reply = make_entry(inode);
   fuse_reply_entry(request.release(), &reply);
+}
+
+void FileSystem::count_lookup(const InodePtr& inode) {
+  ++inodes_.try_emplace(inode->number, inode).first->second.lookup_count;
 }
 
 void FileSystem::forget_inode(fuse_ino_t number, uint64_t lookup_count) {
@@ -152,9 +162,10 @@ Task<> FileSystem::read_file(Request request, InodePtr file, uint64_t handle, of
 
 Task<> FileSystem::read_directory(Request request, InodePtr directory, uint64_t handle,
                                   off_t offset, size_t size) {
-  // An entry takes at least 32 bytes.
-  std::string buffer(std::min(size, 16 * kMaxRetainedEntryCount), '\0');
+  // An entry takes more than 128 bytes.
+  std::string buffer(std::min(size, 128 * kMaxRetainedEntryCount), '\0');
   size_t used_size = 0;
+  std::vector<InodePtr> children;
   for (;; ++offset) {
     Result<InodePtr> child = offset == 1 && directory->parent ? directory->parent : directory;
     if (offset >= kDotEntryCount) {
@@ -168,13 +179,15 @@ Task<> FileSystem::read_directory(Request request, InodePtr directory, uint64_t 
     if (!*child) break;
     const std::string name =
         offset < kDotEntryCount ? std::string(offset + 1, '.') : (*child)->entry.metadata.name;
-    const struct stat status = make_attributes(**child);
+    const fuse_entry_param entry = make_entry(*child);
     const size_t free_size = buffer.size() - used_size;
-    const size_t entry_size = fuse_add_direntry(request.get(), &buffer[used_size], free_size,
-                                                name.c_str(), &status, offset + 1);
+    const size_t entry_size = fuse_add_direntry_plus(request.get(), &buffer[used_size], free_size,
+                                                     name.c_str(), &entry, offset + 1);
     if (entry_size > free_size) break;
     used_size += entry_size;
+    if (offset >= kDotEntryCount) children.push_back(*child);
   }
+  for (const InodePtr& child : children) count_lookup(child);
   fuse_reply_buf(request.release(), buffer.data(), used_size);
 }
 

@@ -45,6 +45,7 @@ class FileSystem {
   const InodePtr& get_inode(fuse_ino_t number) const { return inodes_.at(number).inode; }
 
   Task<> look_up_name(Request request, InodePtr parent, std::string name);
+  void count_lookup(const InodePtr& inode);
   void forget_inode(fuse_ino_t number, uint64_t lookup_count);
   Task<> read_file(Request request, InodePtr file, uint64_t handle, off_t offset, size_t size);
   Task<> read_directory(Request request, InodePtr directory, uint64_t handle, off_t offset,
