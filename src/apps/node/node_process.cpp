@@ -41,16 +41,15 @@ Task<> trim_memory_periodically(EventLoop& loop) {
   }
 }
 
+// The file also applies at the start, because the node may have stopped before it saved its state.
 Task<> follow_intent_file(EventLoop& loop, Node& node, std::filesystem::path path) {
-  std::string applied_intent;
   while (true) {
-    co_await sleep_for(loop, kIntentPollInterval);
     const auto intent = co_await run_offloaded(loop, WorkKind::kBlockingIo,
                                                [path] { return read_file(path, kKiB); });
-    if (!intent || *intent == applied_intent) continue;
-    applied_intent = *intent;
-    if (applied_intent == kLeaveIntent) node.start_leaving();
-    if (applied_intent == kStayIntent) node.cancel_leaving();
+    const bool is_leaving = intent && node.get_status().replication.is_leaving;
+    if (intent == kLeaveIntent && !is_leaving) node.start_leaving();
+    if (intent == kStayIntent && is_leaving) node.cancel_leaving();
+    co_await sleep_for(loop, kIntentPollInterval);
   }
 }
 
