@@ -141,7 +141,7 @@ def run_benchmark(options: argparse.Namespace, directory: Path, stack: ExitStack
     addresses = [f"127.1.0.{index + 1}" for index in range(MAX_NODE_COUNT + 1)]
     for address in addresses:
         shaper.set_link(address, Link(10_000, 10_000, 0, 0, 0, 100))
-    network = LedgerNetwork(directory, stack, 1, {}, addresses)
+    network = LedgerNetwork(directory, stack, 1, {}, addresses=addresses)
     network.start_ledgers()
     network.add_nodes(options.nodes)
     client = network.create_client("client", 10**9)

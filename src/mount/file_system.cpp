@@ -145,8 +145,9 @@ void FileSystem::count_lookup(const InodePtr& inode) {
 }
 
 void FileSystem::forget_inode(fuse_ino_t number, uint64_t lookup_count) {
-  if (number != FUSE_ROOT_ID && (inodes_.at(number).lookup_count -= lookup_count) == 0)
-    inodes_.erase(number);
+  KnownInode& known = inodes_.at(number);
+  known.lookup_count -= lookup_count;
+  if (known.lookup_count == 0 && number != FUSE_ROOT_ID) inodes_.erase(number);
 }
 
 Task<> FileSystem::read_file(Request request, InodePtr file, uint64_t handle, off_t offset,
