@@ -117,3 +117,14 @@ No workload, timing or seed changed; [catalog.md](catalog.md) and [erase-verdict
 | The tests of standard input use one byte instead of none | Yes: an empty stream is a failed producer. | A new test requires the refusal. |
 | The test card's dangling link points into the card, and the archived cards exclude theirs | Yes: a link that leaves the source must deny the verdict. | A new test requires the denial. |
 | The archived `ls` and `wallet balance` are compared without their new members, and `ls` in any order | Two archived uploads have the same name and second, so their order was accidental. | Every archived member is still equal. |
+## Slots in place of cells
+
+| Test and change | Was the old test wrong? | Now |
+|---|---|---|
+| The replication tests run on `sim::Cluster` | No. Their hand-made node duplicated the chunk service. | The same faults and limits, on whole nodes. Node ids differ, because the ledger issues them. The false lists and proofs are those of the new requests. |
+| `TenfoldGrowthNeverDisplacesTheOnlyCopy` became `…NeverHides…` | It required a mechanism: joiners fetched for their intermediate groups. That makes a large join or an upgrade copy the network many times ([slots.md](slots.md)). | Whenever no active holder has a chunk, a real client must still read it. The mass join's limit fell from 18 transfers per chunk to 10. |
+| `SparseRange` uses two sections | Known ranges around positions are gone. | The same node counts, failures and limit. |
+| `MostRoutineComparisonsNeedNoDial` became `AnIdleNodeComparesOnceAMinute` | No heartbeat keeps a connection open any more. | The same bound of one dial a minute. |
+| The `bandwidth` scenarios allow 1.3 times the bound plus 60 s, not 1.5 times | With even placement the bound of `bandwidth-short-mixed` is 32 s, less than the detection of a failure. | Stricter for a bound above 300 s, and looser in ratio below. |
+| The simulator judges a quote's signer from an upload's first call, not its last | Yes: the quotes belong to the call that paid. 8 of 640 seeds blamed a signer that was displaced afterwards. | Receipts are still judged from the last call. |
+| `AQuoteListsTheGroupAndExpiresOnTheLedgersClock` waits after it steps the clock | A step now counts as a suspension. | It also requires that the node refuses to attest at first. |

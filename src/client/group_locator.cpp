@@ -5,7 +5,6 @@
 namespace larkspur::client {
 namespace {
 
-constexpr size_t kNeighborhoodSize = 20;
 constexpr double kMinPredictionRate = 0.6;
 constexpr double kSampleWeight = 0.1;
 
@@ -33,7 +32,10 @@ std::vector<RecordPtr> GroupLocator::guess_holders(const ChunkAddress& address) 
 }
 
 Task<Result<std::vector<RecordPtr>>> GroupLocator::find_neighborhood(ChunkAddress address) {
-  return finder_.find_nearest(address, kNeighborhoodSize, PositionSet::kActiveAndSyncing);
+  CO_ASSIGN_OR_RETURN(const auto nodes, co_await finder_.find_section(address.get_prefix()));
+  // A node that another one of its subnet has displaced can still have the chunk.
+  co_return rank_nodes(nodes, address.get_prefix(), nodes.size(), FailureDomain::kNode,
+                       PositionSet::kActiveAndSyncing);
 }
 
 void GroupLocator::report_call_error(const NodeId& id, const Error& error) {

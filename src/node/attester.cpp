@@ -1,7 +1,6 @@
 #include "node/attester.hpp"
 
 #include "protocol/agreement.hpp"
-#include "protocol/price_curve.hpp"
 
 namespace larkspur::node {
 
@@ -47,7 +46,7 @@ Result<wire::Attestation> Attester::sign_quote(const ChunkAddress& address,
   wire::Quote quote;
   quote.set_address(address.to_bytes());
   quote.set_node_id(context_.identity.id.to_bytes());
-  quote.set_price(compute_node_price(context_.store.get_usage(), context_.get_parameters()).value);
+  quote.set_price(context_.replicator.get_price().value);
   quote.set_expiry_unix_time_s(inputs.ledger_unix_time_s + kQuoteLifetime / 1s);
   for (const RecordPtr& member : inputs.members) quote.add_group(member->id.to_bytes());
 

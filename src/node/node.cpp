@@ -4,7 +4,6 @@
 #include "node/chunk_service.hpp"
 #include "node/inspection_service.hpp"
 #include "node/network_file_gossip.hpp"
-#include "protocol/price_curve.hpp"
 
 namespace larkspur {
 
@@ -54,7 +53,7 @@ NodeStatus Node::get_status() {
           .state_reason = is_reachable ? replication.state_reason
                                        : components_->router.get_reachability_reason(),
           .undialable_reason = components_->router.get_reachability_reason(),
-          .price = compute_node_price(usage, components_->context.get_parameters()),
+          .price = components_->replicator.get_price(),
           .usage = usage,
           .replication = replication,
           .routing = components_->router.get_statistics(),
@@ -65,6 +64,8 @@ NodeStatus Node::get_status() {
 std::vector<RecordPtr> Node::list_peers() const { return components_->router.list_peers(); }
 
 Membership& Node::get_membership() { return components_->router; }
+
+Replicator& Node::get_replicator() { return components_->replicator; }
 
 void Node::set_advertised_endpoint(std::optional<Endpoint> endpoint) {
   components_->router.set_advertised_endpoint(endpoint);

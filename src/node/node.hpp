@@ -32,6 +32,7 @@ class Node {
   // Returns the routing table.
   std::vector<RecordPtr> list_peers() const;
   Membership& get_membership();
+  Replicator& get_replicator();
 
   // These forward to the Router.
   void set_advertised_endpoint(std::optional<Endpoint> endpoint);

@@ -123,6 +123,9 @@ TEST_F(NodeTest, ARestartedNodeDoesNotAttestBeforeItHasCaughtUp) {
 
 TEST_F(NodeTest, AQuoteListsTheGroupAndExpiresOnTheLedgersClock) {
   holders[0]->host.loop.set_clock_offset(5h);
+  // The step looks like a suspension, after which the node catches up before it attests.
+  EXPECT_EQ(get_outcome_name(call_node(*holders[0], wire::GetAttestationRequest())), "syncing");
+  world.run_for(1min);
   const wire::Attestation attestation =
       call_node(*holders[0], wire::GetAttestationRequest()).value().body.attestation();
   const wire::Quote quote =

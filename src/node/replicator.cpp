@@ -4,23 +4,16 @@
 
 #include <algorithm>
 
-#include "placement/pattern_queries.hpp"
+#include "protocol/price_curve.hpp"
 #include "replication/handoff.hpp"
 #include "replication/repair_service.hpp"
-#include "replication/replica_rewriter.hpp"
 #include "replication/scrubber.hpp"
+#include "retention/departure.hpp"
 #include "retention/space_manager.hpp"
 
 namespace larkspur {
 
 using namespace replication;
-
-namespace {
-
-// A transfer of the chunk that is already running has usually ended by then.
-constexpr Duration kInvalidationDelay = 5s;
-
-}  // namespace
 
 // Each member uses only those before it, except through listeners, which run from the loop.
 struct Replicator::Components {
@@ -31,45 +24,48 @@ struct Replicator::Components {
         store(context.loop, chunk_store,
               {.on_corruption = [this](const ChunkAddress& address) { refetch_chunk(address); },
                .on_read_error =
-                   [this](const ChunkAddress& address) { rewriter.start_rewrite(address); },
-               .on_write = [this] { space.notify_usage_change(); },
-               .on_health_change = [this] { positions.request_update(); }}),
-        reconciler({context, store, remote_index, fetcher, deferral},
-                   {.list_catch_up_peers =
-                        [this](uint64_t mask) { return positions.list_catch_up_peers(mask); },
-                    .on_caught_up = [this] { positions.request_update(); }}),
-        positions(context, state, store, reconciler, deferral, options.position_count,
-                  [this](const placement::HolderMap& previous) {
-                    anti_entropy.check_new_holders(previous);
-                    handoff.offer_changed_cells(previous);
-                    sources.remove_idle_sources();
-                  }),
+                   [this](const ChunkAddress& address) { reconciler.replace_chunk(address); },
+               .on_write =
+                   [this] {
+                     space.notify_usage_change();
+                     if (departure) departure->restart_checks();
+                   },
+               .on_health_change = [this] { bands.request_update(); }}),
+        bands(context, state, store, section, reconciler, options.position_count),
+        verifier(context, access, sources, server),
         scrubber(context, store, access, state_store),
-        service(context, store, access, reconciler, deferral, anti_entropy, hinted_handoff,
-                server) {
+        service(context, store, access, section, reconciler, hinted_handoff, server) {
     server.add_method(this, &Components::handle_get_repair_status);
+    membership.add_change_listener([this] { update_departure(); });
   }
 
-  const placement::Cell* find_cell(const ChunkAddress& address) const {
-    return reconciler.get_map().find_cell(address.get_prefix());
+  // The proofs count only from the withdrawal of the positions, after which this node proves
+  // nothing.
+  void update_departure() {
+    if (!state.get_values().is_leaving || context.membership.get_own_record()->has_positions()) {
+      departure.reset();
+    } else if (!departure) {
+      departure.emplace(context, store, verifier, sender);
+    }
   }
 
-  void invalidate_address(const ChunkAddress& address) {
-    if (const placement::Cell* cell = find_cell(address))
-      reconciler.invalidate_cell(*cell, kInvalidationDelay);
+  void set_leaving(bool is_leaving) {
+    state.change_values().is_leaving = is_leaving;
+    bands.request_update();
+    update_departure();
   }
 
   void refetch_chunk(const ChunkAddress& address) {
     spdlog::warn("chunk {} was corrupt and is removed", address.to_hex());
     ++counters.corrupt_chunk_count;
-    // The rewrite does not wait for a standby refill, and the comparison repeats one that fails.
-    rewriter.start_rewrite(address);
-    invalidate_address(address);
+    reconciler.replace_chunk(address);
+    // The comparison finds the chunk again if that fetch fails.
+    reconciler.expect_chunk(address);
   }
 
   Task<Result<wire::GetRepairStatusResponse>> handle_get_repair_status(
       const wire::GetRepairStatusRequest& /*request*/, IncomingRequest& /*incoming*/) {
-    const FetchProgress backlog = reconciler.get_backlog();
+    const Backlog backlog = fetcher.get_backlog();
     wire::GetRepairStatusResponse response;
     response.set_backlog_chunk_count(backlog.chunk_count);
     response.set_backlog_bytes(backlog.byte_count);
@@ -77,6 +73,7 @@ struct Replicator::Components {
       response.set_backlog_duration_s(std::chrono::ceil<std::chrono::seconds>(*duration).count());
     }
     response.set_has_spare_space(space.has_spare_space());
+    response.set_is_handing_off(!handoff.is_complete());
     co_return response;
   }
 
@@ -87,19 +84,17 @@ struct Replicator::Components {
   MonitoredStore store;
   ChunkAccess access{context, store, pool};
   SourceTracker sources{context};
-  RemoteIndexClient remote_index{context, sources};
-  Fetcher fetcher{context, store,   pool,
-                  access,  sources, [this] { return reconciler.get_backlog().byte_count; }};
-  JoinDeferral deferral{context};
-  Reconciler reconciler;
-  ReplicaRewriter rewriter{context.loop, reconciler, fetcher};
-  AntiEntropy anti_entropy{{context, store, remote_index, fetcher, deferral}, reconciler};
-  PositionController positions;
+  SectionTracker section{context, store, state};
+  Fetcher fetcher{context, store, pool, access, sources, section};
+  Reconciler reconciler{context, store, section, sources, fetcher};
+  BandController bands;
   OfferSender sender{context, access, sources};
   HintedHandoff hinted_handoff{context, sender};
-  Handoff handoff{context, store, sender, reconciler, positions};
-  retention::SpaceReclaimer reclaimer{context, store, access, sources, reconciler};
-  retention::SpaceManager space{context, store, state, reclaimer, reconciler, positions};
+  Handoff handoff{context, store, sender};
+  retention::HoldingVerifier verifier;
+  retention::SpaceReclaimer reclaimer{context, store, section, reconciler, verifier};
+  retention::SpaceManager space{context, store, state, section, reclaimer, reconciler, bands};
+  std::optional<retention::Departure> departure;
   Scrubber scrubber;
   RepairService service;
 };
@@ -112,15 +107,14 @@ Replicator::Replicator(NetworkContext context, Membership& membership, ChunkStor
 Replicator::~Replicator() = default;
 
 Result<Placement> Replicator::check_attestation(const ChunkAddress& address) const {
-  RETURN_IF_ERROR(components_->positions.check_ready());
+  RETURN_IF_ERROR(components_->bands.check_ready());
   Placement placement = get_placement(address);
   if (std::ranges::find(placement.members, components_->context.get_own_id(), &NodeRecord::id) ==
       placement.members.end()) {
     return make_error(ErrorCode::kWrongGroup, "the node is not in the group of address {}",
                       address.to_hex());
   }
-  const placement::Cell* cell = components_->find_cell(address);
-  if (cell == nullptr || components_->reconciler.is_catching_up(*cell)) {
+  if (!components_->bands.has_caught_up(address.get_prefix())) {
     return make_error(ErrorCode::kSyncing, "the node has not caught up at address {}",
                       address.to_hex());
   }
@@ -146,15 +140,12 @@ Placement Replicator::get_placement(const ChunkAddress& address) const {
 }
 
 bool Replicator::should_hold(const ChunkAddress& address) const {
-  const placement::Cell* cell = components_->find_cell(address);
-  if (cell != nullptr && components_->reconciler.is_enabled(*cell)) return true;
-  // The map follows the table with a short delay.
-  const Placement placement = get_placement(address);
-  const auto is_own = [id = components_->context.get_own_id()](const RecordPtr& holder) {
-    return holder->id == id;
-  };
-  return std::ranges::any_of(placement.members, is_own) ||
-         (cell == nullptr && std::ranges::any_of(placement.standbys, is_own));
+  return components_->service.check_holder(address).has_value();
+}
+
+Amount Replicator::get_price() const {
+  return compute_node_price(components_->space.get_owed_usage(),
+                            components_->context.get_parameters());
 }
 
 Task<Result<Amount>> Replicator::write_chunk(ChunkAddress address, wire::Signed proof,
@@ -181,13 +172,16 @@ bool Replicator::has_waiting_upload() const {
 Task<> Replicator::complete_forwarding(ChunkAddress address, std::vector<NodeId> receiver_ids) {
   components_->hinted_handoff.add_forwarded_chunk(address, std::move(receiver_ids));
   // No holder offers the chunk to its coordinator, whose own write ends if the client cancels it.
-  if (!(co_await placement::contains_chunk(components_->store, address)).value_or(false)) {
-    components_->invalidate_address(address);
+  if (!(co_await contains_chunk(components_->store, address)).value_or(false)) {
+    components_->reconciler.expect_chunk(address);
   }
 }
 
 Task<Result<StoredChunk>> Replicator::read_chunk(ChunkAddress address, PublicKey peer,
                                                  Priority priority, size_t repair_rank) {
+  // Anyone can claim a priority, so only the peers of the section get those of repair.
+  if (priority > Priority::kClient && components_->section.get_view()->find_peer(peer) == nullptr)
+    priority = Priority::kClient;
   Result<StoredChunk> chunk =
       co_await components_->access.read_chunk(address, peer, priority, repair_rank);
   if (!chunk) {
@@ -214,38 +208,30 @@ ChunkStore& Replicator::get_store() { return components_->store; }
 
 ReplicationStatus Replicator::get_status() const {
   const Components& parts = *components_;
-  const FetchProgress backlog = parts.reconciler.get_backlog();
+  const Backlog backlog = parts.fetcher.get_backlog();
   const bool is_leaving = parts.state.get_values().is_leaving;
   ReplicationStatus status{
-      .state_reason = parts.positions.get_state_reason(),
+      .state_reason = parts.bands.get_state_reason(),
       .backlog_chunk_count = backlog.chunk_count,
       .backlog_bytes = backlog.byte_count,
       .backlog_duration = parts.fetcher.estimate_backlog_duration(),
       .pool_used_bytes = parts.pool.get_used_bytes(),
       .is_leaving = is_leaving,
-      .is_safe_to_switch_off = is_leaving && parts.positions.has_current_map() &&
-                               parts.reconciler.get_map().cells.empty() &&
-                               parts.handoff.is_complete(),
+      .is_safe_to_switch_off = parts.departure && parts.departure->is_complete(),
+      .is_handing_off = !parts.handoff.is_complete(),
+      .owed_bytes = parts.space.get_owed_usage().stored_bytes,
       .counters = parts.counters,
   };
-  if (is_leaving) {
-    status.state_reason = status.is_safe_to_switch_off
-                              ? "all chunks are handed off: it is safe to switch off"
-                              : "handing chunks off to their groups: keep the node running";
+  if (parts.departure) {
+    status.state_reason = parts.departure->describe_progress();
   } else if (const Result<> space = check_free_space(); !space && status.state_reason.empty()) {
     status.state_reason = "too full to quote: " + space.error().message;
   }
   return status;
 }
 
-void Replicator::start_leaving() {
-  components_->state.change_values().is_leaving = true;
-  components_->positions.request_update();
-}
+void Replicator::start_leaving() { components_->set_leaving(true); }
 
-void Replicator::cancel_leaving() {
-  components_->state.change_values().is_leaving = false;
-  components_->positions.request_update();
-}
+void Replicator::cancel_leaving() { components_->set_leaving(false); }
 
 }  // namespace larkspur

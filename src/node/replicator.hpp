@@ -44,6 +44,8 @@ class Replicator {
   // Succeeds if this node may quote for a chunk that it does not have. Fails with kNetworkFull or
   // kIoError. Paid chunks may still be written: they use the reserve.
   Result<> check_free_space() const;
+  // Returns the price per chunk, which surplus copies do not raise.
+  Amount get_price() const;
   // Ranks the active positions, whatever this node's state.
   Placement get_placement(const ChunkAddress& address) const;
   // Returns whether this node is a member or a standby of `address`, or will be after its catch-up.

@@ -1,1 +1,1 @@
-larkspur_add_module(placement PUBLIC larkspur_dht TEST larkspur_world)
+larkspur_add_module(placement PUBLIC larkspur_protocol TEST larkspur_world)

@@ -24,9 +24,9 @@ std::string_view get_failure_domain_name(FailureDomain failure_domain);
 struct NetworkParameters {
   size_t group_size = 5;
   size_t standby_count = 2;
-  size_t position_count = 16;  // The default weight of a node, in bands.
-  int section_depth = 0;       // A newer network file can raise it by one.
-  size_t slot_count = 16;      // Per section. It never changes.
+  size_t position_count = 16;         // The default weight of a node, in bands.
+  int section_depth = 0;              // A newer network file can raise it by one.
+  size_t slot_count = kMaxSlotCount;  // Per section. It never changes.
   // kNode marks a test network, which also keys no limit by IP address.
   FailureDomain failure_domain = FailureDomain::kSubnet;
   Amount price_floor{100};

@@ -4,8 +4,6 @@
 #include <limits>
 #include <utility>
 
-#include "protocol/band_layout.hpp"
-
 namespace larkspur {
 namespace {
 
@@ -65,9 +63,6 @@ Result<RecordPtr> decode_record(const StatementCodec& codec, const NetworkParame
   ASSIGN_OR_RETURN(record.route, decode_route(body));
   record.set_bands({body.active_mask(), body.syncing_mask(), body.parent_mask(),
                     static_cast<int>(body.section_depth())});
-  const BandLayout layout(record.id.get_prefix(), record.section_depth, record.slot_count);
-  record.active_positions = layout.list_positions(record.active_mask);
-  record.syncing_positions = layout.list_positions(record.syncing_mask);
   return std::make_shared<const NodeRecord>(std::move(record));
 }
 

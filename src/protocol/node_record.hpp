@@ -75,8 +75,6 @@ struct NodeRecord : NodeAnnouncement {
   NodeId id;
   PublicKey key;
   size_t slot_count = kMaxSlotCount;  // That of the network.
-  std::vector<Position> active_positions;
-  std::vector<Position> syncing_positions;
   std::string encoded;  // The serialized wire::Signed, which messages carry as a bytes field.
 };
 

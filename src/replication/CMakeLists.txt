@@ -1,2 +1,2 @@
 larkspur_add_module(replication PUBLIC larkspur_membership larkspur_placement
-                    TEST larkspur_node larkspur_world)
+                    TEST larkspur_cluster)

@@ -1,7 +1,6 @@
 #include "replication/chunk_access.hpp"
 
 #include "core/async.hpp"
-#include "placement/pattern_queries.hpp"
 
 namespace larkspur::replication {
 namespace {
@@ -16,6 +15,14 @@ PayloadClass get_read_class(Priority priority) {
 }
 
 }  // namespace
+
+Task<Result<bool>> contains_chunk(ChunkStore& store, ChunkAddress address) {
+  constexpr size_t kMaxCollisionCount = 16;
+  CO_ASSIGN_OR_RETURN(
+      const auto entries,
+      co_await store.list_chunks({address.get_prefix(), 64}, std::nullopt, kMaxCollisionCount));
+  co_return std::ranges::find(entries, address, &ChunkEntry::address) != entries.end();
+}
 
 ChunkAccess::Arrival::Arrival(ChunkAccess& access, const ChunkAddress& address)
     : access_(access), entry_(access.arriving_addresses_.try_emplace(address).first) {
@@ -103,7 +110,7 @@ Task<Result<StoredChunk>> ChunkAccess::read_chunk(ChunkAddress address, PublicKe
   const PayloadClass payload_class = get_read_class(priority);
   PayloadPool::PermitPtr permit = pool_.try_acquire(payload_class, peer, kMaxChunkSize);
   if (!permit) {
-    CO_ASSIGN_OR_RETURN(const bool is_stored, co_await placement::contains_chunk(store_, address));
+    CO_ASSIGN_OR_RETURN(const bool is_stored, co_await contains_chunk(store_, address));
     if (!is_stored) co_return make_error(ErrorCode::kNotFound, "the chunk is not stored");
     CO_ASSIGN_OR_RETURN(permit,
                         co_await admit_payload(payload_class, peer, kMaxChunkSize, repair_rank));

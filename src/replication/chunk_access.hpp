@@ -11,6 +11,9 @@
 
 namespace larkspur::replication {
 
+// Queries only the index.
+Task<Result<bool>> contains_chunk(ChunkStore& store, ChunkAddress address);
+
 // The one write path and the one read path of a node's payloads: admission to the pool,
 // verification, and merging of concurrent transfers of an address.
 class ChunkAccess {

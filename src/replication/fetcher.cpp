@@ -2,8 +2,7 @@
 
 #include <algorithm>
 
-#include "core/scope_exit.hpp"
-#include "placement/pattern_queries.hpp"
+#include "core/coverage_probe.hpp"
 #include "rpc/chunk_rpc.hpp"
 
 namespace larkspur::replication {
@@ -13,55 +12,47 @@ namespace {
 constexpr Duration kMinTimeout = 12s;
 constexpr int kTimeoutFactor = 4;
 constexpr Duration kMaxMeanDuration = 30s;
-// While all sources are occupied, the interval at which their retry delays are checked.
-constexpr Duration kPollInterval = 250ms;
+// A source gets as many requests as it serves in this time, from 1 to kMaxRequestsPerSource.
+constexpr Duration kSourceWindow = 6s;
+constexpr int64_t kMaxRequestsPerSource = 4;
+// A transfer between two relayed nodes also loads a relay, which only a long backlog justifies.
+constexpr Duration kMinRelayedBacklogDuration = 2min;
 constexpr Duration kRateWindow = 20s;
 constexpr double kMinBytesPerSecond = 1024;
 
 }  // namespace
 
-struct Fetcher::ActiveBatch : FetchBatch {
-  ActiveBatch(EventLoop& loop, FetchBatch batch) : FetchBatch(std::move(batch)), changed(loop) {}
-
-  size_t transfer_count = 0;
-  size_t stored_count = 0;
-  Condition changed;
-};
-
 Fetcher::Fetcher(ReplicationContext context, ChunkStore& store, PayloadPool& pool,
-                 ChunkAccess& access, SourceTracker& sources,
-                 std::function<uint64_t()> get_backlog_bytes)
+                 ChunkAccess& access, SourceTracker& sources, SectionTracker& section)
     : context_(context),
       store_(store),
       pool_(pool),
       access_(access),
       sources_(sources),
-      get_backlog_bytes_(std::move(get_backlog_bytes)),
+      section_(section),
       recent_bytes_(kRateWindow),
       changed_(context.loop),
       tasks_(context.loop) {
   tasks_.spawn(dispatch_transfers());
 }
 
-Task<bool> Fetcher::fetch_batch(FetchBatch batch) {
-  const size_t chunk_count = batch.addresses.size();
-  // In a random order, a chunk that no source can read does not block the same others each time.
-  std::ranges::shuffle(batch.addresses, context_.random);
-  const auto active = std::make_shared<ActiveBatch>(context_.loop, std::move(batch));
-  if (batches_.empty() && context_.get_time() - last_progress_time_ > kRateWindow) {
+NeedQueue& Fetcher::change_queue() {
+  if (queue_.get_needs().empty() && context_.get_time() - last_progress_time_ > kRateWindow) {
     activity_start_ = context_.get_time();
     recent_bytes_ = DecayingSum(kRateWindow);
   }
-  const auto entry = batches_.insert(
-      std::ranges::upper_bound(batches_, active->get_rank(), {}, &FetchBatch::get_rank), active);
-  const ScopeExit dequeue([&] { batches_.erase(entry); });
   changed_.notify_all();
-  while (!active->addresses.empty() || active->transfer_count > 0) co_await active->changed.wait();
-  co_return active->stored_count == chunk_count;
+  return queue_;
+}
+
+Backlog Fetcher::get_backlog() const {
+  const Backlog queued = queue_.get_backlog();
+  return {queued.chunk_count + unlisted_backlog_.chunk_count,
+          queued.byte_count + unlisted_backlog_.byte_count};
 }
 
 std::optional<Duration> Fetcher::estimate_backlog_duration() const {
-  const uint64_t backlog_bytes = get_backlog_bytes_();
+  const uint64_t backlog_bytes = get_backlog().byte_count;
   if (backlog_bytes == 0) return 0s;
   const TimePoint now = context_.get_time();
   if (last_progress_time_ <= activity_start_ || now - last_progress_time_ > 3 * kRateWindow) {
@@ -76,137 +67,167 @@ std::optional<Duration> Fetcher::estimate_backlog_duration() const {
 
 Task<> Fetcher::dispatch_transfers() {
   while (true) {
-    while (batches_.empty()) co_await changed_.wait();
-    if (!select_assignment()) {
-      co_await changed_.wait_for(kPollInterval);
-      continue;
-    }
+    while (queue_.get_needs().empty()) co_await changed_.wait();
     // A listed size could be false, so every transfer reserves the largest one.
     auto permit = co_await pool_.acquire(PayloadClass::kRepairWrite,
                                          context_.membership.get_own_record()->key, kMaxChunkSize);
-    if (!permit) {
-      co_await sleep_for(context_.loop, kPollInterval);
-    } else if (const auto assignment = select_assignment()) {
-      const ChunkAddress address = assignment->batch->addresses.back();
-      assignment->batch->addresses.pop_back();
-      ++assignment->batch->transfer_count;
-      sources_.start_transfer(assignment->source->id);
-      tasks_.spawn(run_transfer(*assignment, address, *std::move(permit)));
+    std::optional<Transfer> transfer;
+    if (permit && access_.check_capacity()) transfer = select_transfer();
+    if (!transfer) {
+      if (permit) pool_.shrink_permit(*std::exchange(*permit, nullptr), 0);
+      co_await changed_.wait_for(kPollInterval / 4);
+      continue;
     }
+    running_addresses_.insert(transfer->need.entry.address);
+    running_sources_.insert(transfer->source->id.get_prefix());
+    tasks_.spawn(run_transfer(*std::move(transfer), *std::move(permit)));
   }
 }
 
-std::optional<Fetcher::Assignment> Fetcher::select_assignment() {
-  for (const BatchPtr& batch : batches_) {
-    if (batch->addresses.empty()) continue;
-    RecordPtr best_source;
-    Duration best_cost = Duration::max();
-    for (const RecordPtr& source : batch->sources) {
-      if (const auto cost = sources_.get_transfer_cost(source->id); cost && *cost < best_cost) {
-        best_source = source;
-        best_cost = *cost;
-      }
-    }
-    if (best_source) return Assignment{batch, best_source};
-    if (count_usable_sources(*batch) == 0) {
-      batch->addresses.clear();
-      batch->changed.notify_all();
-    }
+std::optional<Fetcher::Transfer> Fetcher::select_transfer() const {
+  const bool avoids_relays =
+      context_.membership.get_own_record()->is_relayed() &&
+      estimate_backlog_duration().value_or(context_.get_time() - activity_start_) <
+          kMinRelayedBacklogDuration;
+  const Need* waiting = nullptr;  // Neighboring addresses mostly have the same sources.
+  for (const Need* need : queue_.get_needs()) {
+    if ((waiting != nullptr && waiting->sources == need->sources) ||
+        running_addresses_.contains(need->entry.address))
+      continue;
+    if (const auto source = select_source(*need, avoids_relays))
+      return Transfer{*need, section_.get_view()->find_peer(*source)->record};
+    waiting = need;
   }
   return std::nullopt;
 }
 
-size_t Fetcher::count_usable_sources(const FetchBatch& batch) const {
-  return std::ranges::count_if(batch.sources, [this](const RecordPtr& source) {
-    return !sources_.is_suspended(source->id);
-  });
+std::optional<uint64_t> Fetcher::select_source(const Need& need, bool avoids_relays) const {
+  std::optional<uint64_t> best_source;
+  std::pair best_key{Duration::max(), uint64_t{0}};
+  const auto needs_relay = [&](uint64_t peer) {
+    return section_.get_view()->find_peer(peer)->record->is_relayed();
+  };
+  const auto is_direct = [&](uint64_t peer) {
+    return !needs_relay(peer) && !sources_.is_suspended(peer);
+  };
+  const bool skips_relays = avoids_relays && std::ranges::any_of(need.sources, is_direct);
+  for (const uint64_t peer : need.sources) {
+    if (sources_.is_backing_off(peer) || (skips_relays && needs_relay(peer))) continue;
+    const SourceTracker::Source& source = sources_.get_source(peer);
+    const bool is_proven =
+        source.get_rtt().has_sample() && source.get_failure_count() == 0 && !source.busy_start;
+    const auto request_count = static_cast<int64_t>(running_sources_.count(peer));
+    if (!is_proven && request_count > 0) continue;
+    const Duration duration =
+        source.get_rtt().has_sample() ? source.get_rtt().get_smoothed_rtt() : mean_duration_;
+    // The second element makes nodes choose differently among untried sources.
+    const std::pair key{duration * (request_count + 1),
+                        peer * (section_.get_view()->own_id_prefix | 1)};
+    if (key >= best_key) continue;
+    best_key = key;
+    const bool has_room =
+        request_count == 0 || (request_count < kMaxRequestsPerSource && key.first <= kSourceWindow);
+    best_source = has_room ? std::optional(peer) : std::nullopt;
+  }
+  return best_source;
 }
 
-Task<> Fetcher::run_transfer(Assignment assignment, ChunkAddress address,
-                             PayloadPool::PermitPtr permit) {
-  ActiveBatch& batch = *assignment.batch;
-  if (co_await transfer_chunk(assignment, address, std::move(permit))) {
-    batch.addresses.push_back(address);
+Task<> Fetcher::run_transfer(Transfer transfer, PayloadPool::PermitPtr permit) {
+  const ChunkAddress& address = transfer.need.entry.address;
+  const Result<> stored = co_await transfer_chunk(transfer, std::move(permit));
+  if (stored) {
+    queue_.update_need(address, [](Need&) { return false; });
+    listeners_.on_progress();
+  } else if (classify_error(stored.error()) == ErrorClass::kLocal) {
+    co_await sleep_for(context_.loop, kPollInterval);
+  } else {
+    record_error(transfer, stored.error());
   }
-  --batch.transfer_count;
-  sources_.end_transfer(assignment.source->id);
-  batch.changed.notify_all();
+  running_addresses_.erase(address);
+  running_sources_.erase(running_sources_.find(transfer.source->id.get_prefix()));
   changed_.notify_all();
 }
 
-Task<bool> Fetcher::transfer_chunk(Assignment assignment, ChunkAddress address,
-                                   PayloadPool::PermitPtr permit) {
-  ActiveBatch& batch = *assignment.batch;
-  if (access_.is_arriving(address) || !access_.check_capacity()) co_return false;
+Task<Result<>> Fetcher::transfer_chunk(const Transfer& transfer, PayloadPool::PermitPtr permit) {
+  const ChunkAddress& address = transfer.need.entry.address;
+  const bool is_arriving = access_.is_arriving(address);
   const ChunkAccess::Arrival arrival(access_, address);
-  const Result<bool> is_stored = co_await placement::contains_chunk(store_, address);
-  if (!is_stored) co_return false;
-  if (!*is_stored || batch.replaces_stored_copies) {
-    Result<StoredChunk> chunk = co_await download_chunk(assignment, address);
-    if (!chunk) {
-      pool_.shrink_permit(*permit, 0);
-      record_error(assignment, chunk.error());
-      co_return chunk.error().code == ErrorCode::kBusy || batch.sources.size() > 1;
-    }
-    const uint64_t byte_count = chunk->payload.get_size();
-    chunk->payload = chunk->payload.attach_resource(std::move(permit));
-    if (!co_await arrival.store_chunk(*std::move(chunk), PayloadClass::kRepairWrite))
-      co_return false;
-    record_progress(batch, byte_count);
-  }
-  ++batch.stored_count;
-  co_return false;
+  Result<StoredChunk> chunk = make_error(ErrorCode::kBusy, "the chunk is arriving");
+  CO_ASSIGN_OR_RETURN(const bool is_listed, co_await contains_chunk(store_, address));
+  const bool is_stored = is_listed && !transfer.need.replaces_stored_copy;
+  if (!is_stored && !is_arriving) chunk = co_await download_chunk(transfer);
+  if (!chunk) pool_.shrink_permit(*permit, 0);
+  if (is_stored) co_return {};
+  CO_RETURN_IF_ERROR(chunk);
+
+  const uint64_t byte_count = chunk->payload.get_size();
+  chunk->payload = chunk->payload.attach_resource(std::move(permit));
+  CO_RETURN_IF_ERROR(co_await arrival.store_chunk(*std::move(chunk), PayloadClass::kRepairWrite));
+  ++context_.counters.fetched_chunk_count;
+  last_progress_time_ = context_.get_time();
+  recent_bytes_.add_value(last_progress_time_, static_cast<double>(byte_count));
+  // The other sources could all fail before the remaining holders have heard from them.
+  if (transfer.need.is_endangered()) section_.announce_address(address);
+  co_return {};
 }
 
-Task<Result<StoredChunk>> Fetcher::download_chunk(Assignment assignment, ChunkAddress address) {
+Task<Result<StoredChunk>> Fetcher::download_chunk(const Transfer& transfer) {
+  const Need& need = transfer.need;
   wire::FetchChunkRequest request;
-  request.set_address(address.to_bytes());
-  request.set_repair_rank(compute_request_rank(*assignment.batch));
+  request.set_address(need.entry.address.to_bytes());
+  request.set_repair_rank(compute_request_rank(need));
+  const bool is_urgent = need.is_endangered() || need.get_urgency() == Urgency::kRepair;
   const TimePoint start = context_.get_time();
   CO_ASSIGN_OR_RETURN(
       auto reply,
-      co_await call_rpc(context_.transport, get_destination(*assignment.source), request,
+      co_await call_rpc(context_.transport, get_destination(*transfer.source), request,
                         {.timeout = kMinTimeout + kTimeoutFactor * mean_duration_,
-                         .priority = assignment.batch->priority,
+                         .priority = is_urgent ? Priority::kUrgentRepair : Priority::kBackground,
                          .max_response_payload_size = kMaxChunkSize}));
   const Duration duration = context_.get_time() - start;
   context_.counters.fetched_bytes += reply.payload.get_size();
-  CO_RETURN_IF_ERROR(co_await access_.verify_chunk(address, reply.body.proof(), reply.payload));
-  sources_.record_success(assignment.source->id, duration);
+  CO_RETURN_IF_ERROR(
+      co_await access_.verify_chunk(need.entry.address, reply.body.proof(), reply.payload));
+  sources_.record_transfer(transfer.source->id, duration);
   mean_duration_ = std::min((7 * mean_duration_ + duration) / 8, kMaxMeanDuration);
   co_return StoredChunk{std::move(reply.payload), reply.body.proof().SerializeAsString()};
 }
 
 // Orders by the number of copies, and then puts the node that would finish last first. With equal
 // shares of the sources, the node that lacks the most would be left to fetch alone at the end.
-uint32_t Fetcher::compute_request_rank(const FetchBatch& batch) const {
+uint32_t Fetcher::compute_request_rank(const Need& need) const {
   constexpr uint32_t kMaxDurationS = (1 << 24) - 1;
   const double duration_s = to_seconds(estimate_backlog_duration().value_or(Duration::max()));
-  return static_cast<uint32_t>(batch.sources.size()) * (kMaxDurationS + 1) + kMaxDurationS -
+  const size_t copy_count = std::min(need.sources.size(), context_.get_parameters().group_size);
+  return static_cast<uint32_t>(copy_count) * (kMaxDurationS + 1) + kMaxDurationS -
          static_cast<uint32_t>(std::min<double>(duration_s, kMaxDurationS));
 }
 
-void Fetcher::record_error(const Assignment& assignment, const Error& error) {
-  const NodeId& id = assignment.source->id;
+void Fetcher::record_error(const Transfer& transfer, const Error& error) {
+  const uint64_t peer = transfer.source->id.get_prefix();
+  const auto keep_unless_only_source = [&](const Need& need) {
+    if (need.sources.size() > 1 || need.sources.front() != peer) return true;
+    record_coverage<"replication.need_given_up">();
+    listeners_.on_give_up(need.entry.address, peer);
+    return false;
+  };
+  if (classify_error(error) == ErrorClass::kRejected) {
+    queue_.update_need(transfer.need.entry.address, [&](Need& need) {
+      if (!keep_unless_only_source(need)) return false;
+      need.sources.erase(std::ranges::remove(need.sources, peer).begin(), need.sources.end());
+      return true;
+    });
+    return;
+  }
   if (error.code == ErrorCode::kBusy) {
-    sources_.record_busy(id, error.retry_delay, count_usable_sources(*assignment.batch) > 1);
-  } else if (error.is_answer) {
-    sources_.record_refusal(id);
+    sources_.record_busy(transfer.source->id, error, transfer.need.sources.size() == 1);
   } else {
-    sources_.record_failure(id, error);
+    sources_.record_failure(transfer.source->id, error);
   }
+  if (sources_.is_suspended(peer)) queue_.update_needs(keep_unless_only_source);
   // The own link may be the slow one, and then no success would ever lengthen the timeout.
-  if (error.code == ErrorCode::kTimeout) {
+  if (error.code == ErrorCode::kTimeout)
     mean_duration_ = std::min(mean_duration_ + 1s, kMaxMeanDuration);
-  }
-}
-
-void Fetcher::record_progress(FetchBatch& batch, uint64_t byte_count) {
-  ++batch.progress->chunk_count;
-  batch.progress->byte_count += byte_count;
-  ++context_.counters.fetched_chunk_count;
-  last_progress_time_ = context_.get_time();
-  recent_bytes_.add_value(last_progress_time_, static_cast<double>(byte_count));
 }
 
 }  // namespace larkspur::replication

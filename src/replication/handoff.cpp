@@ -2,148 +2,130 @@
 
 #include <algorithm>
 
-#include "placement/pattern_queries.hpp"
+#include "core/backoff.hpp"
+#include "core/coverage_probe.hpp"
 
 namespace larkspur::replication {
 namespace {
 
-// The new holders learn of a change, and writes in progress end, before a pass starts.
-constexpr Duration kMinDelay = 3s;
-constexpr Duration kMaxDelay = 30s;
-// All surplus chunks are offered again periodically, in case their groups have lost them since. The
-// interval grows with the work, which keeps the traffic at a few hundred bytes a second.
-constexpr Duration kMinRepeatInterval = 4min;
-constexpr Duration kRepeatIntervalPerChunk = 500ms;
-constexpr Duration kRepeatIntervalPerLookup = 1min;
-constexpr size_t kMaxPendingPatternCount = 2048;
+using placement::SlotRanking;
+
+// With more sections, each is listed less often, but at least once in kMaxListingInterval.
+constexpr size_t kSectionsPerInterval = 4;
+constexpr Duration kMaxListingInterval = 4 * kHandoffInterval;
+static_assert(kMaxDetectionDelay + kMaxListingInterval + kMaxPeerBackoff < kRepairDeadline);
+
+// A node with another record may have restarted with an empty disk.
+std::pair<uint64_t, uint64_t> get_version(const placement::SectionNode& node) {
+  return {node.id_prefix, node.record->sequence};
+}
 
 }  // namespace
 
-Handoff::Handoff(ReplicationContext context, ChunkStore& store, OfferSender& sender,
-                 const Reconciler& reconciler, const PositionController& positions)
-    : context_(context),
-      store_(store),
-      sender_(sender),
-      reconciler_(reconciler),
-      positions_(positions),
-      patterns_added_(context.loop),
-      tasks_(context.loop) {
+Handoff::Handoff(ReplicationContext context, ChunkStore& store, OfferSender& sender)
+    : context_(context), store_(store), sender_(sender), tasks_(context.loop) {
   tasks_.spawn(run_passes());
 }
 
-void Handoff::offer_changed_cells(const placement::HolderMap& previous) {
-  if (store_.get_usage().chunk_count == 0) return;
-  const placement::HolderMap& map = reconciler_.get_map();
-  for (const placement::Cell& cell : previous.cells) {
-    if (placement::find_origin(map, cell.pattern).has_new_addresses) add_pattern(cell.pattern);
-  }
-  for (const placement::Cell& cell : map.cells) {
-    if (cell.is_sparse && !placement::is_unchanged(previous, map, cell)) add_pattern(cell.pattern);
-  }
-}
-
-void Handoff::add_pattern(placement::KeyPattern pattern) {
-  pending_patterns_.insert(pattern);
-  if (pending_patterns_.contains({}) || pending_patterns_.size() > kMaxPendingPatternCount) {
-    pending_patterns_ = {placement::KeyPattern{}};
-  }
-  patterns_added_.notify_all();
-}
-
 Task<> Handoff::run_passes() {
-  Duration delay = kMinDelay;
-  TimePoint repeat_time;
-  while (true) {
-    if (pending_patterns_.empty()) {
-      co_await patterns_added_.wait_for(std::max(repeat_time - context_.get_time(), Duration{}));
+  for (Backoff delay(kForwardingDelay, kHandoffInterval);;) {
+    co_await sleep_for(context_.loop, delay.take_delay(context_.random));
+    if (context_.membership.get_reachability() == Reachability::kProbing) continue;
+    const auto ranges = co_await list_sections();
+    if (!ranges) continue;
+    std::erase_if(sections_, [&](const auto& entry) {
+      return !std::ranges::binary_search(*ranges, entry.first);
+    });
+    const Duration interval = std::min<Duration>(
+        kHandoffInterval * (ranges->size() / kSectionsPerInterval), kMaxListingInterval);
+    bool is_complete = true;
+    for (const AddressRange range : *ranges) {
+      Section& section = sections_[range];
+      const auto is_confirmed = [&] {
+        return !section.confirmed_view.nodes.empty() && section.failed_ids.empty();
+      };
+      if (is_confirmed() && context_.get_time() - section.listing_time < interval) continue;
+      is_complete_ &= is_confirmed();
+      section.listing_time = context_.get_time();
+      is_complete &= co_await offer_section(range, section) && is_confirmed();
     }
-    do {
-      co_await sleep_for(context_.loop, context_.random.add_jitter(delay));
-    } while (!positions_.has_current_map());
-
-    if (context_.get_time() >= repeat_time) add_pattern({});
-    const bool is_full_pass = pending_patterns_.contains({});
-    const std::set<placement::KeyPattern> patterns = std::exchange(pending_patterns_, {});
-    is_offering_ = true;
-    const bool is_confirmed = co_await run_pass({patterns.begin(), patterns.end()});
-    is_offering_ = false;
-    delay = is_confirmed ? kMinDelay : std::min(2 * delay, kMaxDelay);
-    if (is_full_pass) {
-      const Duration interval = kMinRepeatInterval + pass_cost_;
-      repeat_time = context_.get_time() + context_.random.add_jitter(interval);
-    }
+    is_complete_ = is_complete;
   }
 }
 
-Task<bool> Handoff::run_pass(std::vector<placement::KeyPattern> patterns) {
-  pass_cost_ = {};
-  if (store_.get_usage().chunk_count == 0) co_return true;
-  std::vector<placement::KeyPattern> surplus;
-  const std::vector<placement::KeyPattern> compared =
-      reconciler_.get_map().list_compared_patterns();
-  for (const placement::KeyPattern pattern : patterns) {
-    std::ranges::copy(placement::subtract_patterns(pattern, compared), std::back_inserter(surplus));
+Task<Result<std::vector<AddressRange>>> Handoff::list_sections() {
+  std::optional<AddressRange> served_range;
+  if (context_.membership.get_own_record()->has_positions())
+    served_range = context_.membership.get_known_range();
+  std::vector<AddressRange> ranges;
+  for (std::optional<ChunkAddress> after; store_.get_usage().chunk_count > 0;) {
+    CO_ASSIGN_OR_RETURN(const auto entries, co_await store_.list_chunks({}, after, 1));
+    if (entries.empty()) break;
+    const Position position = entries.front().address.get_prefix();
+    const bool is_served = served_range && served_range->contains(position);
+    if (!is_served)
+      ranges.push_back(
+          AddressRange::from_prefix(position, context_.get_parameters().section_depth));
+    after = ChunkAddress::from_bytes(
+        encode_big_endian((is_served ? *served_range : ranges.back()).get_last()) +
+        std::string(ChunkAddress::kSize - sizeof(Position), '\xff'));
   }
-  std::ranges::sort(surplus, {}, &placement::KeyPattern::value);
-  const auto summaries = co_await placement::summarize_patterns(store_, surplus);
-
-  HolderFinder finder(context_);
-  bool is_confirmed = true;
-  for (size_t index = 0; index < surplus.size(); ++index) {
-    if (summaries && (*summaries)[index].chunk_count == 0) continue;
-    if (summaries && co_await offer_pattern(surplus[index], finder)) continue;
-    add_pattern(surplus[index]);
-    is_confirmed = false;
-  }
-  pass_cost_ += kRepeatIntervalPerLookup * finder.get_lookup_count();
-  co_return is_confirmed;
+  co_return ranges;
 }
 
-Task<bool> Handoff::offer_pattern(placement::KeyPattern pattern, HolderFinder& finder) {
-  bool is_confirmed = true;
-  for (std::optional<ChunkAddress> after; positions_.has_current_map();) {
-    const auto entries =
-        co_await placement::list_pattern(store_, pattern, after, kMaxOfferedAddressCount);
-    if (!entries) break;
+Task<Result<>> Handoff::offer_section(AddressRange range, Section& section) {
+  CO_ASSIGN_OR_RETURN(auto records, co_await context_.membership.find_section(range.first));
+  std::erase_if(records, [&](const RecordPtr& record) {
+    return record->id == context_.get_own_id() || !record->has_active_positions();
+  });
+  placement::SectionView view =
+      placement::make_listed_view(std::move(records), context_.get_parameters());
+  if (section.failed_ids.empty() &&
+      std::ranges::equal(view.nodes, section.confirmed_view.nodes, {}, get_version, get_version))
+    co_return {};
+
+  SlotRanking ranking(view);
+  SlotRanking confirmed_ranking(section.confirmed_view);
+  const auto list_new_members = [&](const ChunkAddress& address) {
+    const auto rank_members = [&](SlotRanking& source) {
+      return source.rank_holders(address.get_prefix(), placement::Scope::kExpected,
+                                 view.parameters.group_size);
+    };
+    const SlotRanking::Holders confirmed = rank_members(confirmed_ranking);
+    std::vector<RecordPtr> members;
+    for (const auto& [position, node] : rank_members(ranking)) {
+      const auto is_same = [&](const auto& other) {
+        return get_version(*other.node) == get_version(*node);
+      };
+      if (section.failed_ids.contains(node->record->id) || std::ranges::none_of(confirmed, is_same))
+        members.push_back(node->record);
+    }
+    return members;
+  };
+
+  std::set<NodeId> failed_ids;
+  for (std::optional<ChunkAddress> after;;) {
+    CO_ASSIGN_OR_RETURN(const auto entries,
+                        co_await store_.list_chunks(range, after, kMaxOfferedAddressCount));
+    if (entries.empty()) break;
+    after = entries.back().address;
     std::vector<Offer> offers;
-    for (const ChunkEntry& entry : *entries) {
-      const placement::Cell* cell = reconciler_.get_map().find_cell(entry.address.get_prefix());
-      if (cell != nullptr && !cell->is_sparse) continue;
-      auto holders = co_await finder.find_other_holders(entry.address);
-      if (!holders) co_return false;
-      offers.push_back({entry.address, *std::move(holders)});
-    }
-    pass_cost_ += kRepeatIntervalPerChunk * offers.size();
-    is_confirmed &= co_await offer_to_groups(std::move(offers));
-    if (entries->size() < kMaxOfferedAddressCount) co_return is_confirmed;
-    after = entries->back().address;
-  }
-  co_return false;
-}
-
-// A standby stands in for a member that fails, so that one such member cannot prevent leaving.
-Task<bool> Handoff::offer_to_groups(std::vector<Offer> offers) {
-  const NetworkParameters& parameters = context_.get_parameters();
-  std::vector<Offer> standby_offers = offers;
-  for (Offer& offer : offers) {
-    offer.targets.resize(std::min(offer.targets.size(), parameters.group_size));
-  }
-  const auto member_results = co_await sender_.send_offers(offers, OfferKind::kHandoff);
-  for (size_t index = 0; index < offers.size(); ++index) {
-    std::vector<RecordPtr>& standbys = standby_offers[index].targets;
-    standbys.erase(standbys.begin(), standbys.begin() + std::ssize(offers[index].targets));
-    if (member_results[index].stored_count == parameters.group_size) standbys.clear();
-  }
-  const auto standby_results =
-      co_await sender_.send_offers(std::move(standby_offers), OfferKind::kHandoff);
-  for (size_t index = 0; index < offers.size(); ++index) {
-    const size_t stored_count =
-        member_results[index].stored_count + standby_results[index].stored_count;
-    if (stored_count < std::max(offers[index].targets.size(), parameters.get_majority())) {
-      co_return false;
+    offers.reserve(entries.size());
+    for (const ChunkEntry& entry : entries)
+      offers.push_back({entry.address, list_new_members(entry.address)});
+    const std::vector<OfferResult> results =
+        co_await sender_.send_offers(offers, OfferKind::kHandoff);
+    for (size_t index = 0; index < offers.size(); ++index) {
+      for (const RecordPtr& target : offers[index].targets) {
+        record_coverage<"replication.handoff_offered">();
+        if (std::ranges::count(results[index].answered_ids, target->id) == 0)
+          failed_ids.insert(target->id);
+      }
     }
   }
-  co_return true;
+  section.confirmed_view = std::move(view);
+  section.failed_ids = std::move(failed_ids);
+  co_return {};
 }
 
 }  // namespace larkspur::replication

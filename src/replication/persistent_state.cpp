@@ -9,14 +9,21 @@ namespace larkspur::replication {
 namespace {
 
 constexpr const char* kValueName = "replication";
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kFormatVersion = 2;
 constexpr Duration kMinSaveInterval = 2s;
 constexpr Duration kRetryInterval = 30s;
 
 std::string encode_values(const PersistentState::Values& values) {
   wire::ReplicationState state;
   state.set_version(kFormatVersion);
-  for (const NodeId& id : values.co_holders) state.add_co_holders(id.to_bytes());
+  for (const placement::RememberedNode& node : values.nodes) {
+    wire::RememberedNode& encoded = *state.add_nodes();
+    encoded.set_id_prefix(node.id_prefix);
+    encoded.set_failure_domain(node.failure_domain);
+    encoded.set_held_mask(node.held_mask);
+    encoded.set_section_depth(node.section_depth);
+    encoded.set_absence_duration_s(node.absence_duration / 1s);
+  }
   state.set_is_leaving(values.is_leaving);
   state.set_released_position_count(static_cast<uint32_t>(values.released_position_count));
   state.set_declines_standby_copies(values.declines_standby_copies);
@@ -34,14 +41,24 @@ Result<PersistentState::Values> decode_values(const Result<std::string>& encoded
   }
   PersistentState::Values values{
       {}, state.is_leaving(), state.released_position_count(), state.declines_standby_copies()};
-  for (const std::string& bytes : state.co_holders()) {
-    ASSIGN_OR_RETURN(const NodeId id, parse_id<NodeId>(bytes, "co_holders"));
-    values.co_holders.push_back(id);
+  for (const wire::RememberedNode& node : state.nodes()) {
+    const auto depth = static_cast<int>(std::min<uint32_t>(node.section_depth(), kMaxSectionDepth));
+    values.nodes.push_back({node.id_prefix(), node.failure_domain(), node.held_mask(), depth,
+                            node.absence_duration_s() * 1s});
   }
   return values;
 }
 
 }  // namespace
+
+PersistentState::PersistentState(EventLoop& loop, StateStore& store)
+    : loop_(loop), store_(store), loaded_(loop), tasks_(loop) {
+  tasks_.spawn(load_values());
+}
+
+Task<> PersistentState::wait_until_loaded() {
+  while (!is_loaded_) co_await loaded_.wait();
+}
 
 Task<Result<PersistentState::Values>> PersistentState::read_values(StateStore& store) {
   co_return decode_values(co_await store.load_value(kValueName));
@@ -55,6 +72,8 @@ Task<> PersistentState::load_values() {
   } else if (loaded.error().code != ErrorCode::kNotFound) {
     spdlog::error("ignoring the saved replication state: {}", loaded.error().message);
   }
+  is_loaded_ = true;
+  loaded_.notify_all();
   tasks_.spawn(save_changes());
 }
 

@@ -3,8 +3,8 @@
 #include <vector>
 
 #include "core/task_scope.hpp"
+#include "placement/section_history.hpp"
 #include "protocol/state_store.hpp"
-#include "protocol/types.hpp"
 
 namespace larkspur::replication {
 
@@ -12,24 +12,25 @@ namespace larkspur::replication {
 class PersistentState {
  public:
   struct Values {
-    std::vector<NodeId> co_holders;
+    std::vector<placement::RememberedNode> nodes;
     bool is_leaving = false;
     size_t released_position_count = 0;
     bool declines_standby_copies = false;
   };
 
-  PersistentState(EventLoop& loop, StateStore& store) : loop_(loop), store_(store), tasks_(loop) {}
+  // Loads the values from the loop. Changes are saved only afterwards.
+  PersistentState(EventLoop& loop, StateStore& store);
 
   // Fails with kNotFound or kUnsupportedVersion, or if the value is unreadable.
   static Task<Result<Values>> read_values(StateStore& store);
 
-  // Call once. Changes are saved only afterwards.
-  Task<> load_values();
+  Task<> wait_until_loaded();
   const Values& get_values() const { return values_; }
   // Returns the values for a change that is saved soon.
   Values& change_values();
 
  private:
+  Task<> load_values();
   Task<> save_changes();
 
   EventLoop& loop_;
@@ -37,6 +38,8 @@ class PersistentState {
   Values values_;
   bool is_changed_ = false;
   bool can_start_save_ = false;
+  bool is_loaded_ = false;
+  Condition loaded_;
   TaskScope tasks_;
 };
 

@@ -2,346 +2,298 @@
 
 #include <algorithm>
 
+#include "core/async.hpp"
+#include "core/coverage_probe.hpp"
+
 namespace larkspur::replication {
 namespace {
 
-// A cell starts its repair while fewer than kRepairsPerRank cells of at least its urgency run.
-constexpr size_t kRepairsPerRank = 8;
-constexpr size_t kMaxRepairCount = 24;
-constexpr size_t kMaxIsolatedCopyCount = 2;
-// Cells that become due within this time share their requests.
-constexpr Duration kExchangeWindow = 1s;
-constexpr Duration kMinRetryDelay = 2s;
-constexpr Duration kMaxRetryDelay = 30s;
+using placement::Effect;
+using placement::Reason;
+using placement::SectionNode;
+using placement::SectionView;
 
-// Returns how long a cell without progress delays the activation of its position. One peer alone
-// can cause kUnverified, while kIncomplete needs an honest witness.
-Duration get_catch_up_timeout(RepairOutcome outcome) {
-  return outcome == RepairOutcome::kUnverified ? Duration(20s) : Duration(5min);
+constexpr size_t kMaxRoundCount = 4;
+// The sources of a refill announce it at different times, so its lists wait for this share of the
+// standby refill delay.
+constexpr int kRefillWaitDivisor = 10;
+
+void add_range(std::set<AddressRange>& ranges, AddressRange range) {
+  constexpr size_t kMaxRangeCount = 4096;
+  ranges.insert(range);
+  if (ranges.size() > kMaxRangeCount || ranges.contains({})) ranges = {AddressRange{}};
 }
 
 }  // namespace
 
-FetchProgress Reconciler::Work::get_backlog() const {
-  const FetchProgress done = repair ? repair->get_progress() : FetchProgress{};
-  return {deficit.chunk_count - std::min(deficit.chunk_count, done.chunk_count),
-          deficit.byte_count - std::min(deficit.byte_count, done.byte_count)};
+Reconciler::Reconciler(ReplicationContext context, ChunkStore& store, SectionTracker& section,
+                       SourceTracker& sources, Fetcher& fetcher)
+    : context_(context),
+      section_(section),
+      sources_(sources),
+      fetcher_(fetcher),
+      client_(context, store, sources),
+      lists_(section.get_index()),
+      comparer_(context, section, sources, client_, lists_,
+                [this](uint64_t peer) {
+                  lists_changed_.notify_all();
+                  if (!catch_up_ || !catch_up_->is_awaited(peer)) return;
+                  catch_up_->record_answer(peer, context_.get_time());
+                  lists_.add_to_catch_up(peer);
+                }),
+      lists_changed_(context.loop),
+      rounds_(context.loop),
+      tasks_(context.loop) {
+  section.set_listener(std::bind_front(&Reconciler::apply_change, this));
+  fetcher.set_listeners({.on_progress =
+                             [this] {
+                               if (catch_up_) catch_up_->record_progress(context_.get_time());
+                             },
+                         .on_give_up =
+                             [this](const ChunkAddress& address, uint64_t source) {
+                               const SectionView& view = *section_.get_view();
+                               add_range(failed_ranges_,
+                                         view.get_slot_range(view.get_slot(address.get_prefix())));
+                               if (catch_up_) catch_up_->record_failure(source);
+                             }});
+  tasks_.spawn(dispatch_rounds());
+  tasks_.spawn(run_anti_entropy());
 }
 
-Reconciler::Reconciler(RepairServices services, Listeners listeners)
-    : services_(services),
-      listeners_(std::move(listeners)),
-      exchange_needed_(services.context.loop),
-      repairs_changed_(services.context.loop),
-      tasks_(services.context.loop) {
-  tasks_.spawn(run_exchanges());
-  tasks_.spawn(run_repairs());
+void Reconciler::start_catch_up() {
+  catch_up_.emplace(context_.get_time());
+  awaits_new_peers_ = !section_.has_complete_view() || section_.get_view()->is_isolated;
+  for (const SectionNode& node : section_.get_view()->nodes) await_peer(node.id_prefix);
 }
 
-placement::HolderMap Reconciler::replace_map(placement::HolderMap map, uint64_t syncing_mask) {
-  placement::HolderMap previous = std::exchange(map_, std::move(map));
-  WorkMap previous_work = std::exchange(work_, {});
-  for (const placement::Cell& cell : map_.cells) {
-    if (!is_enabled(cell)) continue;
-    if (placement::is_unchanged(previous, map_, cell)) {
-      work_.insert(previous_work.extract(cell.pattern));
-      continue;
-    }
-    services_.deferral.record_group_change();
-    const bool is_syncing = (cell.position_mask & syncing_mask) != 0;
-    if (auto work = inherit_work(cell, previous, previous_work, is_syncing)) {
-      work_.emplace(cell.pattern, *std::move(work));
-    }
-  }
-  exchange_needed_.notify_all();
-  repairs_changed_.notify_all();
-  return previous;
+uint64_t Reconciler::compute_pending_mask() const {
+  if (!catch_up_) return 0;
+  if (awaits_new_peers_) return ~uint64_t{0};
+  CatchUp::Remainder remainder{lists_.list_catch_up_masks()};
+  fetcher_.get_queue().add_to_remainder(remainder);
+  const size_t node_count = std::ranges::count_if(section_.get_view()->nodes,
+                                                  &RecordPtr::operator bool, &SectionNode::record);
+  return catch_up_->compute_pending_mask(context_.get_time(), remainder, node_count - 1,
+                                         context_.get_parameters().get_majority());
 }
 
-std::optional<Reconciler::Work> Reconciler::inherit_work(const placement::Cell& cell,
-                                                         const placement::HolderMap& previous,
-                                                         const WorkMap& previous_work,
-                                                         bool is_syncing) const {
-  const TimePoint now = services_.context.get_time();
-  const placement::CellOrigin origin = placement::find_origin(previous, cell.pattern);
-  Work work{.is_catching_up = is_syncing && origin.has_new_addresses, .due_time = now};
-  bool is_due = false;
-  TimePoint refill_time = origin.has_new_addresses ? draw_refill_time() : TimePoint::max();
-  for (const placement::Cell* predecessor : origin.predecessors) {
-    is_due |= cell.is_member && !predecessor->is_member;
-    const auto entry = previous_work.find(predecessor->pattern);
-    if (entry == previous_work.end()) continue;
-    const Work& inherited = entry->second;
-    is_due = true;
-    if (inherited.phase == Phase::kAwaitingRefill)
-      refill_time = std::min(refill_time, inherited.due_time);
-    work.is_catching_up |= inherited.is_catching_up;
-    if (predecessor->pattern == cell.pattern) work.deficit = inherited.get_backlog();
-  }
-  if (refill_time == TimePoint::max())
-    return is_due ? std::optional(std::move(work)) : std::nullopt;
-  if (cell.is_member || work.is_catching_up) return work;
-  return Work{.phase = Phase::kAwaitingRefill, .due_time = refill_time};
-}
-
-// Most nodes that fail return with their disks, so a standby waits before it replaces one.
-TimePoint Reconciler::draw_refill_time() const {
-  constexpr double kJitterFraction = 0.1;
-  const ReplicationContext& context = services_.context;
-  const double delay_s = to_seconds(context.get_parameters().standby_refill_delay);
-  return context.get_time() +
-         from_seconds(delay_s * (1 + kJitterFraction * context.random.generate_fraction()));
-}
-
-void Reconciler::set_mode(RepairMode mode) {
-  if (mode == std::exchange(mode_, mode)) return;
-  for (auto& [pattern, work] : work_) {
-    if (work.phase == Phase::kAwaitingRefill) continue;
-    work = {.is_catching_up = work.is_catching_up, .deficit = work.get_backlog()};
-  }
-  exchange_needed_.notify_all();
+void Reconciler::end_catch_up() {
+  catch_up_.reset();
+  lists_.end_catch_up();
 }
 
 void Reconciler::set_standby_enabled(bool is_enabled) {
   if (is_enabled == std::exchange(is_standby_enabled_, is_enabled)) return;
-  for (const placement::Cell& cell : map_.cells) {
-    if (cell.is_member) continue;
-    work_.erase(cell.pattern);
-    invalidate_cell(cell);
-  }
-  repairs_changed_.notify_all();
-  listeners_.on_caught_up();
+  placement::SlotRanking ranking(*section_.get_view());
+  fetcher_.change_queue().update_needs(
+      [&](Need& need) { return assess_need(need, ranking).has_value(); });
+  if (!is_enabled) return;
+  lists_.reopen_lists({});
+  compare_peers_in({});
 }
 
-void Reconciler::invalidate_cell(const placement::Cell& cell, Duration delay,
-                                 std::vector<NodeId> peer_ids) {
-  if (!is_enabled(cell)) return;
-  const TimePoint due_time = services_.context.get_time() + delay;
-  const auto [entry, is_new] = work_.try_emplace(cell.pattern, Work{.due_time = due_time});
-  Work& work = entry->second;
-  if (work.phase == Phase::kAwaitingRefill) return;
-  work.peer_ids = is_new ? std::move(peer_ids) : std::vector<NodeId>();
-  work.due_time = std::min(work.due_time, due_time);
-  work.is_invalidated = true;
-  exchange_needed_.notify_all();
+void Reconciler::handle_comparison(uint64_t peer, uint64_t peer_fingerprint,
+                                   uint64_t own_fingerprint) {
+  comparer_.record_announcement(peer, own_fingerprint);
+  if (peer_fingerprint != 0 && peer_fingerprint != lists_.compute_known_fingerprint(peer))
+    comparer_.request_comparison(peer);
 }
 
-void Reconciler::invalidate_positions(uint64_t position_mask) {
-  for (const placement::Cell& cell : map_.cells) {
-    if ((cell.position_mask & position_mask) != 0) invalidate_cell(cell);
+void Reconciler::expect_chunk(const ChunkAddress& address) {
+  placement::SlotRanking ranking(*section_.get_view());
+  if (Need need{.entry = {address}}; !assess_need(need, ranking)) return;
+  for (const placement::Duty& duty : ranking.assign_address(address.get_prefix()).duties) {
+    comparer_.request_comparison(duty.node->id_prefix);
   }
 }
 
-void Reconciler::restart_catch_up() {
-  for (const placement::Cell& cell : map_.cells) {
-    if (is_enabled(cell)) work_[cell.pattern] = {.is_catching_up = true};
+void Reconciler::replace_chunk(const ChunkAddress& address) {
+  const SectionView& view = *section_.get_view();
+  placement::SlotRanking ranking(view);
+  Need need{.entry = {address, kMaxChunkSize}, .replaces_stored_copy = true};
+  if (!assess_need(need, ranking)) return;
+  for (const placement::Duty& duty : ranking.assign_address(address.get_prefix()).duties) {
+    if (view.find_peer(duty.node->id_prefix) != nullptr)
+      need.sources.push_back(duty.node->id_prefix);
   }
-  exchange_needed_.notify_all();
+  std::ranges::sort(need.sources);
+  if (!need.sources.empty()) fetcher_.change_queue().add_need(std::move(need));
 }
 
-bool Reconciler::is_catching_up(const placement::Cell& cell) const {
-  const auto entry = work_.find(cell.pattern);
-  return entry != work_.end() && entry->second.is_catching_up;
+void Reconciler::apply_change(const placement::ViewChange& change,
+                              const std::set<uint64_t>& gaining_peers) {
+  const SectionView& view = *section_.get_view();
+  if (change.is_reset()) {
+    rounds_.cancel_all();
+    lists_.remove_all_peers();
+  }
+  update_peers(change);
+  awaits_new_peers_ &= !section_.has_complete_view() || view.is_isolated;
+  for (const uint64_t peer : gaining_peers) comparer_.announce_lists(peer);
+  if (change.is_empty()) return;
+
+  reconsider_declined_ranges(change);
+  placement::SlotRanking ranking(view);
+  fetcher_.change_queue().update_needs([&](Need& need) {
+    const auto is_absent = [&](uint64_t peer) { return view.find_peer(peer) == nullptr; };
+    need.sources.erase(std::ranges::remove_if(need.sources, is_absent).begin(), need.sources.end());
+    return !need.sources.empty() &&
+           (change.get_effect(need.reach) == Effect::kNone || assess_need(need, ranking));
+  });
+  lists_changed_.notify_all();
 }
 
-bool Reconciler::awaits_refill(placement::KeyPattern pattern) const {
-  return std::ranges::any_of(work_, [pattern](const auto& entry) {
-    return entry.second.phase == Phase::kAwaitingRefill && entry.first.intersects(pattern);
+void Reconciler::update_peers(const placement::ViewChange& change) {
+  for (const uint64_t peer : change.list_changed_nodes()) {
+    if (section_.get_view()->find_peer(peer) == nullptr) {
+      lists_.remove_peer(peer);
+      comparer_.remove_peer(peer);
+      if (catch_up_) catch_up_->record_answer(peer, context_.get_time());
+    } else if (const SectionNode* known = change.get_previous_view().find_node(peer);
+               known == nullptr || !known->record) {
+      if (catch_up_ && awaits_new_peers_) await_peer(peer);
+      // A peer that this node had evicted may not have noticed, and then announces nothing.
+      if (known != nullptr) comparer_.request_comparison(peer);
+    }
+  }
+}
+
+void Reconciler::reconsider_declined_ranges(const placement::ViewChange& change) {
+  std::erase_if(declined_ranges_, [&](AddressRange range) {
+    if (change.get_effect(range) != Effect::kVacancy) return false;
+    record_coverage<"replication.declined_range_reopened">();
+    lists_.reopen_lists(range);
+    // The peers count on a standby to have its share, and announce nothing when it is promoted.
+    if (!is_standby_enabled_) compare_peers_in(range);
+    return true;
   });
 }
 
-uint64_t Reconciler::get_catch_up_mask() const {
-  uint64_t mask = 0;
-  for (const auto& [pattern, work] : work_) {
-    if (work.is_catching_up) mask |= map_.find_cell(pattern)->position_mask;
-  }
-  return mask;
+void Reconciler::await_peer(uint64_t peer) {
+  if (section_.get_view()->find_peer(peer) == nullptr) return;
+  catch_up_->await_peer(peer, context_.get_time());
+  comparer_.restart_comparison(peer);
 }
 
-FetchProgress Reconciler::get_backlog() const {
-  FetchProgress total;
-  for (const auto& [pattern, work] : work_) {
-    const FetchProgress backlog = work.get_backlog();
-    total.chunk_count += backlog.chunk_count;
-    total.byte_count += backlog.byte_count;
+void Reconciler::compare_peers_in(AddressRange range) {
+  const SectionView& view = *section_.get_view();
+  for (const SectionNode& node : view.nodes) {
+    if (node.record && view.has_position_in(node, range))
+      comparer_.request_comparison(node.id_prefix);
   }
-  return total;
 }
 
-Task<> Reconciler::run_exchanges() {
-  const ReplicationContext& context = services_.context;
-  while (true) {
-    const std::optional<TimePoint> exchange_time = find_next_exchange_time();
-    if (!exchange_time) {
-      co_await exchange_needed_.wait();
-    } else if (*exchange_time > context.get_time()) {
-      co_await exchange_needed_.wait_for(*exchange_time - context.get_time());
-    } else {
-      auto comparisons = co_await exchange_summaries(context.loop, services_.store,
-                                                     services_.remote_index, start_due_exchanges());
-      for (Comparison& comparison : comparisons) apply_comparison(std::move(comparison));
-      repairs_changed_.notify_all();
+Task<> Reconciler::run_anti_entropy() {
+  for (int64_t round = 1;; ++round) {
+    co_await sleep_for(context_.loop, context_.random.add_jitter(kAntiEntropyInterval));
+    const bool is_retry_due = round % (kRetryInterval / kAntiEntropyInterval) == 0;
+    if (co_await section_.update_index()) comparer_.compare_next_peer(is_retry_due);
+    if (!is_retry_due) continue;
+    for (const AddressRange range : std::exchange(failed_ranges_, {})) {
+      lists_.reopen_lists(range);
+      lists_changed_.notify_all();
     }
   }
 }
 
-std::optional<TimePoint> Reconciler::find_next_exchange_time() const {
-  std::optional<TimePoint> time;
-  if (mode_ == RepairMode::kPaused) return time;
-  for (const auto& [pattern, work] : work_) {
-    if (work.phase > Phase::kWaiting) continue;
-    time = std::min(time.value_or(TimePoint::max()), work.due_time);
-  }
-  return time;
-}
-
-std::vector<SummaryQuery> Reconciler::start_due_exchanges() {
-  const TimePoint now = services_.context.get_time();
-  std::vector<SummaryQuery> items;
-  std::map<uint64_t, std::vector<RecordPtr>> catch_up_peers;
-  for (auto& [pattern, work] : work_) {
-    if (work.phase > Phase::kWaiting || work.due_time > now + kExchangeWindow) continue;
-    const TimePoint deferral_end_time = services_.deferral.get_end_time();
-    if (work.awaits_joiners && !work.is_invalidated && deferral_end_time > now + kExchangeWindow) {
-      work.due_time = deferral_end_time;
+Task<> Reconciler::dispatch_rounds() {
+  const auto is_usable = [this](uint64_t peer) {
+    return !sources_.is_backing_off(peer) && fetcher_.get_queue().has_room(peer);
+  };
+  while (true) {
+    fetcher_.set_unlisted_backlog(lists_.estimate_backlog());
+    const TimePoint now = context_.get_time();
+    const std::optional<Urgency> urgency = lists_.find_urgency(is_usable);
+    if (!urgency) refill_time_.reset();
+    if (urgency == Urgency::kRefill && !refill_time_) {
+      refill_time_ = now + context_.get_parameters().standby_refill_delay / kRefillWaitDivisor;
+    }
+    const Duration delay = urgency == Urgency::kRefill ? *refill_time_ - now : 0s;
+    if (urgency && delay <= 0s && rounds_.get_task_count() < kMaxRoundCount &&
+        fetcher_.get_queue().has_room(*urgency)) {
+      rounds_.spawn(run_round(lists_.start_round(*urgency, is_usable)));
       continue;
     }
-    work.phase = Phase::kExchanging;
-    work.is_invalidated = false;
-    if (work.failure_count == 0) work.progress_time = now;
-
-    const placement::Cell& cell = *map_.find_cell(pattern);
-    std::vector<RecordPtr> peers = map_.list_holders(cell);
-    if (work.is_catching_up) {
-      const auto [entry, is_new] = catch_up_peers.try_emplace(cell.position_mask);
-      if (is_new) entry->second = listeners_.list_catch_up_peers(cell.position_mask);
-      for (const RecordPtr& peer : entry->second) {
-        if (std::ranges::find(peers, peer->id, &NodeRecord::id) == peers.end()) {
-          peers.push_back(peer);
-        }
-      }
-    }
-    if (const std::vector<NodeId> ids = std::exchange(work.peer_ids, {}); !ids.empty()) {
-      std::erase_if(peers,
-                    [&](const RecordPtr& peer) { return std::ranges::count(ids, peer->id) == 0; });
-    }
-    items.push_back({pattern, std::move(peers)});
-  }
-  return items;
-}
-
-void Reconciler::apply_comparison(Comparison comparison) {
-  // Exchanges run one at a time, so a cell that changed meanwhile is in another phase.
-  const auto entry = work_.find(comparison.pattern);
-  if (entry == work_.end() || entry->second.phase != Phase::kExchanging) return;
-  Work& work = entry->second;
-  work.deficit = comparison.estimate_deficit();
-  if (comparison.differing.empty()) {
-    // One slow holder must not make this node ask all the others again and again.
-    if (!work.is_invalidated) work.peer_ids = comparison.unanswered_ids;
-    finish_attempt(entry, comparison.unanswered_ids.empty() ? RepairOutcome::kComplete
-                                                            : RepairOutcome::kUnverified);
-    return;
-  }
-  work.phase = Phase::kQueued;
-  work.rank = {std::max(comparison.estimate_copy_count(), work.min_copy_count),
-               !map_.find_cell(entry->first)->is_member};
-  work.comparison = std::make_unique<Comparison>(std::move(comparison));
-}
-
-Task<> Reconciler::run_repairs() {
-  while (true) {
-    co_await repairs_changed_.wait();
-    finish_repairs();
-    start_repairs();
-  }
-}
-
-void Reconciler::finish_repairs() {
-  for (auto next = work_.begin(); next != work_.end();) {
-    const auto entry = next++;
-    Work& work = entry->second;
-    if (!work.repair || !work.repair->get_outcome()) continue;
-    if (work.repair->get_progress().chunk_count > 0) {
-      work.progress_time = services_.context.get_time();
-      work.failure_count = 0;
-    }
-    const RepairOutcome outcome = *work.repair->get_outcome();
-    const std::optional<size_t> skipped_copy_count = work.repair->get_skipped_copy_count();
-    work.min_copy_count = skipped_copy_count.value_or(0);
-    work.deficit = work.get_backlog();
-    if (!work.is_invalidated) work.peer_ids = work.repair->get_retry_peer_ids();
-    work.repair.reset();
-    if (!skipped_copy_count) {
-      finish_attempt(entry, outcome);
-    } else if (*skipped_copy_count > get_max_copy_count()) {
-      work.min_copy_count = 0;
-      finish_attempt(entry, RepairOutcome::kIncomplete);
+    if (const auto waiting = lists_.find_urgency([](uint64_t) { return true; })) {
+      co_await lists_changed_.wait_for(waiting == Urgency::kRefill ? std::max(delay, kPollInterval)
+                                                                   : kPollInterval);
     } else {
-      work.phase = Phase::kWaiting;
-      exchange_needed_.notify_all();
+      co_await lists_changed_.wait();
+    }
+    co_await sleep_for(context_.loop, kPollInterval / 4);
+  }
+}
+
+Task<> Reconciler::run_round(ListingRound round) {
+  std::erase_if(round.keys_by_peer, [&](const auto& entry) {
+    return section_.get_view()->find_peer(entry.first) == nullptr;
+  });
+  std::vector<Task<Result<ListClient::Listing>>> calls;
+  for (const auto& [peer, keys] : round.keys_by_peer) {
+    calls.push_back(client_.list_missing_chunks(section_.get_view()->find_peer(peer)->record, keys,
+                                                section_.get_view()));
+  }
+  const auto listings = co_await gather(context_.loop, std::move(calls));
+  const bool lacks_chunks = std::ranges::any_of(
+      listings, [](const auto& listing) { return listing && !listing->missing_entries.empty(); });
+  if (lacks_chunks && round.has_only_shared_lists && round.catch_up_slots.empty()) {
+    co_await sleep_for(context_.loop, kForwardingDelay);
+  }
+
+  const SectionView& view = *section_.get_view();
+  std::map<ChunkAddress, Need> needs;
+  for (auto listing = listings.begin(); const auto& [peer, keys] : round.keys_by_peer) {
+    const Result<ListClient::Listing>& result = *listing++;
+    if (!result || view.find_peer(peer) == nullptr) continue;
+    for (const ChunkEntry& entry : result->missing_entries) {
+      needs.try_emplace(entry.address, entry).first->second.sources.push_back(peer);
     }
   }
+  bool are_all_queued = true;
+  placement::SlotRanking ranking(view);
+  for (auto& [address, need] : needs) {
+    const std::optional<Reason> reason = assess_need(need, ranking);
+    if (!reason) continue;
+    if (reason == Reason::kRefill && need.sources.size() >= view.parameters.get_copy_count()) {
+      record_coverage<"replication.refill_counted_surplus">();
+      continue;
+    }
+    // A band waits only for the own share, never for what the node inherits from others.
+    const uint32_t slot = view.get_slot(address.get_prefix());
+    if (reason == Reason::kShare && round.catch_up_slots.contains(slot))
+      need.catch_up_mask = view.get_own_band_mask(slot);
+    are_all_queued &= fetcher_.change_queue().add_need(std::move(need));
+  }
+
+  // A local failure suspends no peer, so only this delay keeps the next round from following at
+  // once.
+  if (!std::ranges::all_of(listings, &Result<ListClient::Listing>::has_value))
+    co_await sleep_for(context_.loop, kPollInterval / 4);
+  for (auto listing = listings.begin(); const auto& [peer, keys] : round.keys_by_peer) {
+    const Result<ListClient::Listing>& result = *listing++;
+    using enum RemoteLists::State;
+    RemoteLists::State state = result && result->is_complete && are_all_queued ? kRead : kUnread;
+    if (state == kRead && result->fingerprint != round.fingerprints_by_peer[peer]) {
+      record_coverage<"replication.list_changed_while_read">();
+      state = kObsolete;
+      comparer_.request_comparison(peer);
+    }
+    lists_.finish_listing(peer, keys, state);
+    if (!result && catch_up_) catch_up_->record_failure(peer);
+  }
+  lists_changed_.notify_all();
 }
 
-void Reconciler::start_repairs() {
-  std::vector<Work*> queue;
-  std::vector<RepairRank> running_ranks;
-  for (auto& [pattern, work] : work_) {
-    if (work.phase == Phase::kQueued) queue.push_back(&work);
-    if (work.phase == Phase::kRepairing) running_ranks.push_back(work.rank);
+std::optional<Reason> Reconciler::assess_need(Need& need, placement::SlotRanking& ranking) {
+  const placement::Assignment& assignment = ranking.assign_address(need.entry.address.get_prefix());
+  const placement::Duty* duty = assignment.find_duty(section_.get_view()->own_id_prefix);
+  if (duty == nullptr || (!duty->is_member && !is_standby_enabled_)) {
+    if (!assignment.duties.empty()) add_range(declined_ranges_, assignment.reach);
+    return std::nullopt;
   }
-  // Neighboring cells share their sources, so a random order among equals spreads the load.
-  std::ranges::shuffle(queue, services_.context.random);
-  std::ranges::sort(queue, {}, &Work::rank);
-  for (Work* work : queue) {
-    const size_t running_count = std::ranges::count_if(
-        running_ranks, [work](RepairRank rank) { return rank <= work->rank; });
-    if (running_count >= kRepairsPerRank || running_ranks.size() >= kMaxRepairCount) return;
-    // Chunks with more copies wait until other cells have had their turn, unless none is urgent.
-    const bool is_urgent = work->rank.copy_count < services_.context.get_parameters().group_size;
-    const RepairOptions options{
-        work->rank.is_standby, work->is_catching_up,
-        std::min(is_urgent ? work->rank.copy_count : SIZE_MAX, get_max_copy_count())};
-    work->repair = std::make_unique<CellRepair>(services_, std::move(*work->comparison), options,
-                                                repairs_changed_);
-    work->comparison.reset();
-    work->phase = Phase::kRepairing;
-    running_ranks.push_back(work->rank);
-  }
-}
-
-size_t Reconciler::get_max_copy_count() const {
-  return mode_ == RepairMode::kIsolated ? kMaxIsolatedCopyCount : SIZE_MAX;
-}
-
-void Reconciler::finish_attempt(WorkMap::iterator entry, RepairOutcome outcome) {
-  const TimePoint now = services_.context.get_time();
-  Work& work = entry->second;
-  const bool is_complete = outcome == RepairOutcome::kComplete;
-  const bool has_timed_out =
-      mode_ == RepairMode::kNormal && now - work.progress_time >= get_catch_up_timeout(outcome);
-  work.awaits_joiners = outcome == RepairOutcome::kDeferred;
-  if (work.is_catching_up && (is_complete || work.awaits_joiners || has_timed_out)) {
-    work.is_catching_up = false;
-    listeners_.on_caught_up();
-  }
-  if (is_complete && !work.is_invalidated) {
-    work_.erase(entry);
-    return;
-  }
-  if (is_complete) {
-    work = {.due_time = now};
-  } else if (work.awaits_joiners) {
-    work = {.is_invalidated = work.is_invalidated,
-            .awaits_joiners = true,
-            .due_time = now + kMinRetryDelay};
-  } else {
-    const Duration delay = kMinRetryDelay * (1 << std::min(work.failure_count++, 8));
-    work.phase = Phase::kWaiting;
-    work.due_time = now + services_.context.random.add_jitter(std::min(delay, kMaxRetryDelay));
-  }
-  exchange_needed_.notify_all();
+  need.reach = assignment.reach;
+  need.is_member = duty->is_member;
+  return duty->reason;
 }
 
 }  // namespace larkspur::replication

@@ -1,7 +1,6 @@
 #include "replication/repair_service.hpp"
 
 #include "core/async.hpp"
-#include "placement/pattern_queries.hpp"
 
 namespace larkspur::replication {
 namespace {
@@ -24,19 +23,17 @@ Task<Result<T>> run_with_permit(Semaphore& semaphore, Task<Result<T>> task) {
 }  // namespace
 
 RepairService::RepairService(ReplicationContext context, ChunkStore& store, ChunkAccess& access,
-                             const Reconciler& reconciler, const JoinDeferral& deferral,
-                             AntiEntropy& anti_entropy, HintedHandoff& hinted_handoff,
-                             RpcServer& server)
+                             SectionTracker& section, Reconciler& reconciler,
+                             HintedHandoff& hinted_handoff, RpcServer& server)
     : context_(context),
       store_(store),
       access_(access),
+      section_(section),
       reconciler_(reconciler),
-      deferral_(deferral),
-      anti_entropy_(anti_entropy),
       hinted_handoff_(hinted_handoff),
       query_slots_(context.loop, kMaxRunningQueryCount) {
-  server.add_method(this, &RepairService::handle_summarize_patterns);
-  server.add_method(this, &RepairService::handle_list_pattern);
+  server.add_method(this, &RepairService::handle_compare_lists);
+  server.add_method(this, &RepairService::handle_list_chunks);
   server.add_method(this, &RepairService::handle_offer_chunks);
   server.add_method(this, &RepairService::handle_push_chunk);
 }
@@ -46,41 +43,86 @@ Task<Result<T>> RepairService::admit_query(Task<Result<T>> query) {
   if (query_slots_.get_waiter_count() >= kMaxWaitingQueryCount) {
     co_return make_busy_error("too many index queries wait", 1s);
   }
-  co_return co_await run_with_timeout(context_.loop, RemoteIndexClient::kTimeout,
+  co_return co_await run_with_timeout(context_.loop, kQueryTimeout,
                                       run_with_permit(query_slots_, std::move(query)));
 }
 
-Task<Result<wire::SummarizePatternsResponse>> RepairService::handle_summarize_patterns(
-    const wire::SummarizePatternsRequest& request, IncomingRequest& incoming) {
-  CO_RETURN_IF_ERROR(check_count(request.patterns_size(), kMaxPatternCount, "patterns"));
-  std::vector<placement::KeyPattern> patterns;
-  for (const wire::KeyPattern& encoded : request.patterns()) {
-    CO_ASSIGN_OR_RETURN(patterns.emplace_back(), decode_pattern(encoded));
+Result<uint64_t> RepairService::identify_peer(const PublicKey& key, uint32_t section_depth,
+                                              uint64_t band_mask) const {
+  const placement::SectionView& view = *section_.get_view();
+  const placement::SectionNode* peer = view.find_peer(key);
+  if (peer == nullptr || (band_mask & ~peer->get_band_mask()) != 0 ||
+      std::cmp_not_equal(section_depth, view.parameters.section_depth)) {
+    return make_busy_error("the caller is not a peer with this band_mask and section_depth",
+                           kPollInterval / 4);
   }
-  CO_ASSIGN_OR_RETURN(const auto summaries,
-                      co_await admit_query(placement::summarize_patterns(store_, patterns)));
-  wire::SummarizePatternsResponse response;
-  bool lacks_chunks = false;
-  for (int index = 0; index < request.patterns_size(); ++index) {
-    *response.add_summaries() = encode_summary(summaries[index]);
-    if (index < request.chunk_counts_size() &&
-        request.chunk_counts(index) > summaries[index].chunk_count &&
-        !reconciler_.awaits_refill(patterns[index])) {
-      lacks_chunks = true;
-    }
+  return peer->id_prefix;
+}
+
+Task<Result<wire::CompareListsResponse>> RepairService::handle_compare_lists(
+    const wire::CompareListsRequest& request, IncomingRequest& incoming) {
+  wire::CompareListsResponse response;
+  if (store_.get_usage().chunk_count == 0 && request.own_fingerprint() == 0) co_return response;
+  CO_RETURN_IF_ERROR(
+      identify_peer(incoming.peer_key, request.section_depth(), request.band_mask()));
+  CO_RETURN_IF_ERROR(
+      co_await run_with_timeout(context_.loop, kQueryTimeout, section_.update_index()));
+  CO_ASSIGN_OR_RETURN(const uint64_t peer, identify_peer(incoming.peer_key, request.section_depth(),
+                                                         request.band_mask()));
+  const uint64_t fingerprint = section_.get_index().get_fingerprint(peer);
+  reconciler_.handle_comparison(peer, request.own_fingerprint(), fingerprint);
+  response.set_is_unchanged(fingerprint == request.known_fingerprint());
+  if (response.is_unchanged()) co_return response;
+  for (const placement::ListSummary& summary : section_.get_index().summarize_lists(peer)) {
+    if (summary.key.value < request.first_key()) continue;
+    wire::ListSummary& encoded = *response.add_summaries();
+    encoded.set_key(summary.key.value);
+    encoded.set_chunk_count(summary.chunk_count);
+    encoded.set_byte_count(summary.byte_count);
+    encoded.set_fingerprint(summary.fingerprint);
+    if (std::cmp_equal(response.summaries_size(), kMaxListCount)) break;
   }
-  if (lacks_chunks) anti_entropy_.check_peer(incoming.peer_key);
   co_return response;
 }
 
-Task<Result<wire::ListPatternResponse>> RepairService::handle_list_pattern(
-    const wire::ListPatternRequest& request, IncomingRequest& /*incoming*/) {
-  CO_ASSIGN_OR_RETURN(const placement::KeyPattern pattern, decode_pattern(request.pattern()));
-  CO_ASSIGN_OR_RETURN(const auto entries,
-                      co_await admit_query(placement::list_pattern(store_, pattern, std::nullopt,
-                                                                   kMaxListedAddressCount)));
-  wire::ListPatternResponse response;
-  for (const ChunkEntry& entry : entries) response.add_addresses(entry.address.to_bytes());
+Task<Result<wire::ListChunksResponse>> RepairService::handle_list_chunks(
+    const wire::ListChunksRequest& request, IncomingRequest& incoming) {
+  CO_ASSIGN_OR_RETURN(const uint64_t peer,
+                      identify_peer(incoming.peer_key, request.section_depth(), 0));
+  CO_RETURN_IF_ERROR(check_count(request.keys_size(), kMaxListCount, "keys"));
+  std::set<placement::ListKey> keys;
+  for (const uint32_t key : request.keys()) keys.insert({key});
+  co_return co_await admit_query(
+      list_chunks(peer, std::move(keys), ChunkAddress::from_bytes(request.after_address())));
+}
+
+Task<Result<wire::ListChunksResponse>> RepairService::list_chunks(
+    uint64_t peer, std::set<placement::ListKey> keys, std::optional<ChunkAddress> after) {
+  const placement::ViewPtr view = section_.get_view();
+  placement::SlotRanking ranking(*view);
+  wire::ListChunksResponse response;
+  std::optional<uint32_t> listed_slot;
+  for (const placement::ListKey key : keys) {
+    const uint32_t slot = key.get_slot();
+    if (std::exchange(listed_slot, slot) == slot) continue;
+    CO_ASSIGN_OR_RETURN(const auto entries,
+                        co_await store_.list_chunks(view->get_slot_range(slot), after, SIZE_MAX));
+    for (const ChunkEntry& entry : entries) {
+      const placement::Assignment& assignment = ranking.assign_address(entry.address.get_prefix());
+      const placement::Duty* duty = assignment.find_duty(peer);
+      if (duty == nullptr ||
+          !keys.contains(placement::ListKey::from_slot(
+              slot, get_list_kind(*duty, assignment.find_duty(view->own_id_prefix)))))
+        continue;
+      response.add_addresses(entry.address.to_bytes());
+      response.add_sizes(entry.size);
+      if (std::cmp_equal(response.sizes_size(), kMaxListedAddressCount)) co_return response;
+    }
+  }
+  for (const placement::ListKey key : keys) {
+    response.set_fingerprint(response.fingerprint() +
+                             section_.get_index().summarize_list(peer, key).fingerprint);
+  }
   co_return response;
 }
 
@@ -98,28 +140,29 @@ Task<Result<wire::OfferChunksResponse>> RepairService::answer_offers(
     std::vector<ChunkAddress> addresses) {
   wire::OfferChunksResponse response;
   for (const ChunkAddress& address : addresses) {
-    CO_ASSIGN_OR_RETURN(const bool is_stored, co_await placement::contains_chunk(store_, address));
+    CO_ASSIGN_OR_RETURN(const bool is_stored, co_await contains_chunk(store_, address));
     response.add_answers(select_answer(address, is_stored));
   }
   co_return response;
 }
 
-wire::OfferAnswer RepairService::select_answer(const ChunkAddress& address, bool is_stored) const {
-  const Result<> accepted = check_push(address);
-  // A surplus copy does not count, or two leaving nodes could each rely on the other.
+wire::OfferAnswer RepairService::select_answer(const ChunkAddress& address, bool is_stored) {
+  const Result<> accepted = check_holder(address);
   if (!accepted && accepted.error().code == ErrorCode::kWrongGroup)
     return wire::OFFER_ANSWER_NOT_NOW;
   if (is_stored) return wire::OFFER_ANSWER_STORED;
-  if (!accepted) return wire::OFFER_ANSWER_NO_SPACE;
-  return access_.is_arriving(address) || deferral_.is_deferred(address)
-             ? wire::OFFER_ANSWER_NOT_NOW
-             : wire::OFFER_ANSWER_MISSING;
+  if (!accepted || !access_.check_capacity()) {
+    reconciler_.expect_chunk(address);
+    return wire::OFFER_ANSWER_NO_SPACE;
+  }
+  return access_.is_arriving(address) ? wire::OFFER_ANSWER_NOT_NOW : wire::OFFER_ANSWER_MISSING;
 }
 
 Task<Result<wire::PushChunkResponse>> RepairService::handle_push_chunk(
     const wire::PushChunkRequest& request, IncomingRequest& incoming) {
   CO_ASSIGN_OR_RETURN(const auto address, parse_id<ChunkAddress>(request.address(), "address"));
-  CO_RETURN_IF_ERROR(check_push(address));
+  CO_RETURN_IF_ERROR(check_holder(address));
+  CO_RETURN_IF_ERROR(access_.check_capacity());
   const auto on_verified = [&](const Payload& payload) {
     ++context_.counters.fetched_chunk_count;
     context_.counters.fetched_bytes += payload.get_size();
@@ -130,27 +173,20 @@ Task<Result<wire::PushChunkResponse>> RepairService::handle_push_chunk(
   co_return wire::PushChunkResponse();
 }
 
-Result<> RepairService::check_push(const ChunkAddress& address) const {
-  const std::optional<placement::Cell> cell = find_own_cell(address.get_prefix());
-  if (!cell) return make_error(ErrorCode::kWrongGroup, "the node is not a holder of the address");
-  if (!reconciler_.is_enabled(*cell)) {
+// The table is used because the view follows it with a short delay.
+Result<> RepairService::check_holder(const ChunkAddress& address) const {
+  const NetworkParameters& parameters = context_.get_parameters();
+  for (const PositionSet set : {PositionSet::kActive, PositionSet::kActiveAndSyncing}) {
+    const std::vector<RecordPtr> holders =
+        context_.membership.rank_nearest(address.get_prefix(), parameters.get_copy_count(), set);
+    const size_t rank =
+        std::ranges::find(holders, context_.get_own_id(), &NodeRecord::id) - holders.begin();
+    if (rank == holders.size()) continue;
+    if (rank < parameters.group_size || reconciler_.is_standby_enabled()) return {};
     return make_error(ErrorCode::kDiskFull, "the node is too full for standby copies");
   }
-  return access_.check_capacity();
-}
-
-// Beyond the known ranges the table can rank this node too high, but the sender has looked it up.
-std::optional<placement::Cell> RepairService::find_own_cell(Position position) const {
-  const placement::HolderMap& map = reconciler_.get_map();
-  if (const placement::Cell* cell = map.find_cell(position)) return *cell;
-  if (map.is_within_known_range(position)) return std::nullopt;
-  const NetworkParameters& parameters = context_.get_parameters();
-  const std::vector<RecordPtr> holders =
-      context_.membership.rank_nearest(position, parameters.get_copy_count(), PositionSet::kActive);
-  const size_t rank =
-      std::ranges::find(holders, context_.get_own_id(), &NodeRecord::id) - holders.begin();
-  if (rank == holders.size()) return std::nullopt;
-  return placement::Cell{.is_member = rank < parameters.group_size};
+  return make_error(ErrorCode::kWrongGroup, "the node is not a holder of address {}",
+                    address.to_hex());
 }
 
 }  // namespace larkspur::replication

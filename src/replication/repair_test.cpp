@@ -9,11 +9,11 @@ using Machine = TestNetwork::Machine;
 
 ErrorCode read_error(TestNetwork& network, Machine& machine, const ChunkAddress& address) {
   const auto chunk =
-      network.world.run_task(machine.node->replicator.read_chunk(address, {}, Priority::kClient));
+      network.world.run_task(machine.get_replicator().read_chunk(address, {}, Priority::kClient));
   return chunk ? ErrorCode::kAlreadyExists : chunk.error().code;
 }
 
-// Runs until `predicate` holds, and returns how often a node could attestation on a chunk that it
+// Runs until `predicate` holds, and returns how often a node could attest on a chunk that it
 // lacked.
 size_t count_premature_attestations(TestNetwork& network, const std::function<bool()>& predicate,
                                     Duration timeout) {
@@ -24,9 +24,9 @@ size_t count_premature_attestations(TestNetwork& network, const std::function<bo
     for (size_t sample = 0; sample < 10; ++sample) {
       const ChunkAddress& address =
           network.addresses[network.world.get_random().generate_below(network.addresses.size())];
-      for (Machine* holder : network.rank_machines(address)) {
+      for (Machine* holder : network.rank_holders(address)) {
         if (holder->get_replicas().contains(address)) continue;
-        attestation_count += holder->node->replicator.check_attestation(address) ? 1 : 0;
+        attestation_count += holder->get_replicator().check_attestation(address) ? 1 : 0;
       }
     }
   }
@@ -38,13 +38,13 @@ TEST(Positions, ANewNetworkIsActiveWithinSeconds) {
   TestNetwork network(50, {}, {.latency = 100us});
   EXPECT_LE(network.startup_duration, 5s);
   const ChunkAddress address = network.make_chunk().address;
-  const std::vector<Machine*> holders = network.rank_machines(address);
-  for (Machine& machine : network.machines) {
+  const std::vector<Machine*> holders = network.rank_holders(address);
+  for (Machine& machine : network.nodes) {
     const size_t rank = std::ranges::find(holders, &machine) - holders.begin();
-    EXPECT_EQ(machine.node->replicator.check_attestation(address).has_value(), rank < 5);
-    EXPECT_EQ(machine.node->replicator.should_hold(address), rank < 7);
+    EXPECT_EQ(machine.get_replicator().check_attestation(address).has_value(), rank < 5);
+    EXPECT_EQ(machine.get_replicator().should_hold(address), rank < 7);
     EXPECT_EQ(read_error(network, machine, address), ErrorCode::kUnavailable);
-    EXPECT_EQ(machine.node->replicator.get_status().state_reason, "");
+    EXPECT_EQ(machine.get_replicator().get_status().state_reason, "");
   }
 }
 
@@ -52,7 +52,7 @@ TEST(Repair, OneFailureCostsNoTransferUntilTheStandbyRefill) {
   TestNetwork network(
       20, {.parameters = {.failure_domain = FailureDomain::kNode, .standby_refill_delay = 10min}});
   network.seed_chunks(500);
-  TestNetwork::kill_node(network.machines[7]);
+  TestNetwork::kill_node(network.nodes[7]);
   const size_t missing_count = network.count_missing_replicas(7);
   network.world.run_for(9min);
   EXPECT_EQ(network.count_missing_member_replicas(), 0);
@@ -65,7 +65,7 @@ TEST(Repair, OneFailureCostsNoTransferUntilTheStandbyRefill) {
 TEST(Repair, EachMissingReplicaIsTransferredOnceAndOnlyToHolders) {
   TestNetwork network(40);
   network.seed_chunks(2000);
-  for (size_t index = 5; index < 17; ++index) TestNetwork::kill_node(network.machines[index]);
+  for (size_t index = 5; index < 17; ++index) TestNetwork::kill_node(network.nodes[index]);
   const size_t missing_count = network.count_missing_member_replicas();
   ASSERT_GT(missing_count, 500);
   EXPECT_TRUE(network.wait_until_repaired());
@@ -77,12 +77,12 @@ TEST(Repair, EachMissingReplicaIsTransferredOnceAndOnlyToHolders) {
 TEST(Repair, ChunksWithFewerCopiesGoFirst) {
   TestNetwork network(12, {}, {.down_bytes_per_second = 2e6});
   network.seed_chunks(600);
-  Machine& machine = network.machines[5];
+  Machine& machine = network.nodes[5];
   TestNetwork::kill_node(machine);
   machine.host.disk.content = {};
   network.seed_chunks(150, 1);
   const auto rare_addresses = std::span(network.addresses).last(150);
-  network.start_node(machine);
+  TestNetwork::start_node(machine);
   ASSERT_TRUE(network.wait_until([&] { return machine.get_replicas().size() >= 50; }, 100s));
   const auto rare_count = std::ranges::count_if(rare_addresses, [&](const auto& address) {
     return machine.get_replicas().contains(address);
@@ -93,10 +93,10 @@ TEST(Repair, ChunksWithFewerCopiesGoFirst) {
 TEST(Repair, AJoinerReportsItsBacklogAndItsDuration) {
   TestNetwork network(10, {}, {.down_bytes_per_second = 2e6});
   network.seed_chunks(600);
-  network.add_nodes(1);
+  network.start_new_nodes(1);
   network.world.run_for(30s);
-  const Machine& joiner = network.machines.back();
-  const ReplicationStatus status = joiner.node->replicator.get_status();
+  const Machine& joiner = network.nodes.back();
+  const ReplicationStatus status = joiner.get_replicator().get_status();
   const size_t stored_count = joiner.get_replicas().size();
   const TimePoint start = network.world.get_time();
   ASSERT_TRUE(network.wait_until_active(600s));
@@ -104,19 +104,19 @@ TEST(Repair, AJoinerReportsItsBacklogAndItsDuration) {
   EXPECT_EQ(status.backlog_bytes, status.backlog_chunk_count * kMiB);
   EXPECT_NEAR(to_seconds(status.backlog_duration.value()),
               to_seconds(network.world.get_time() - start), 25);
-  EXPECT_EQ(joiner.node->replicator.get_status().backlog_bytes, 0);
+  EXPECT_EQ(joiner.get_replicator().get_status().backlog_bytes, 0);
 }
 
 TEST(Repair, CorruptReplicasAreFoundByReadsAndByTheScrubber) {
   TestNetwork network(8);
   network.seed_chunks(20);
-  Machine& machine = network.machines[4];
+  Machine& machine = network.nodes[4];
   for (auto& [address, replica] : machine.get_replicas()) replica.is_corrupt = true;
   const size_t replica_count = machine.get_replicas().size();
   EXPECT_EQ(read_error(network, machine, machine.get_replicas().begin()->first),
             ErrorCode::kUnavailable);
   network.world.run_for(5min);
-  EXPECT_EQ(machine.node->replicator.get_status().counters.corrupt_chunk_count, replica_count);
+  EXPECT_EQ(machine.get_replicator().get_status().counters.corrupt_chunk_count, replica_count);
   EXPECT_EQ(network.count_missing_replicas(7), 0);
 }
 
@@ -124,9 +124,9 @@ TEST(Repair, CorruptReplicasAreFoundByReadsAndByTheScrubber) {
 TEST(Repair, CorruptReplicasDoNotWaitForTheStandbyRefill) {
   TestNetwork network(20);
   network.seed_chunks(500);
-  for (size_t index = 7; index < 10; ++index) TestNetwork::kill_node(network.machines[index]);
+  for (size_t index = 7; index < 10; ++index) TestNetwork::kill_node(network.nodes[index]);
   network.world.run_for(3min);
-  Machine& machine = network.machines[4];
+  Machine& machine = network.nodes[4];
   const size_t replica_count = machine.get_replicas().size();
   const uint64_t transfer_count = network.count_transfers();
   for (const ChunkAddress& address : network.addresses) {
@@ -144,11 +144,11 @@ TEST(Repair, CorruptReplicasDoNotWaitForTheStandbyRefill) {
 TEST(Repair, UnreadableReplicasAreReplacedAndNeverRemoved) {
   TestNetwork network(8);
   network.seed_chunks(20);
-  auto& replicas = network.machines[4].get_replicas();
+  auto& replicas = network.nodes[4].get_replicas();
   for (auto& [address, replica] : replicas) replica.is_unreadable = true;
   const size_t replica_count = replicas.size();
   const ChunkAddress last_copy = replicas.begin()->first;
-  for (Machine& machine : network.machines) {
+  for (Machine& machine : network.nodes) {
     const auto replica = machine.get_replicas().find(last_copy);
     if (replica != machine.get_replicas().end()) replica->second.is_unreadable = true;
   }
@@ -163,7 +163,7 @@ TEST(Repair, AnIdleNodeCostsLittleTraffic) {
   TestNetwork network(30);
   network.seed_chunks(20'000);
   network.world.run_for(60s);
-  const Replicator& replicator = network.machines[9].node->replicator;
+  const Replicator& replicator = network.nodes[9].get_replicator();
   const ReplicationCounters before = replicator.get_status().counters;
   network.world.run_for(10min);
   const ReplicationCounters after = replicator.get_status().counters;
@@ -179,12 +179,12 @@ TEST(CatchUp, AnIdenticalNeighborCostsAFewKilobytes) {
 TEST(CatchUp, ARestartTransfersOnlyWhatTheNodeMissed) {
   TestNetwork network(20);
   network.seed_chunks(3000);
-  Machine& machine = network.machines[6];
+  Machine& machine = network.nodes[6];
   TestNetwork::kill_node(machine);
   network.world.run_for(90s);
   network.seed_chunks(100);
   const size_t old_count = machine.get_replicas().size();
-  network.start_node(machine);
+  TestNetwork::start_node(machine);
   EXPECT_EQ(count_premature_attestations(network, [&] { return machine.is_active(); }, 30s), 0);
   EXPECT_EQ(network.count_missing_replicas(7), 0);
   network.world.run_for(120s);
@@ -195,41 +195,47 @@ TEST(CatchUp, ARestartTransfersOnlyWhatTheNodeMissed) {
 TEST(CatchUp, ANodeWithAnEmptyDiskAttestsOnlyAfterItIsRefilled) {
   TestNetwork network(15, {}, {.down_bytes_per_second = 10e6});
   network.seed_chunks(1000);
-  Machine& machine = network.machines[6];
+  Machine& machine = network.nodes[6];
   const size_t replica_count = machine.get_replicas().size();
-  machine.node.reset();
+  machine.kill_node();
   machine.host.disk.content = {};
-  network.start_node(machine);
+  TestNetwork::start_node(machine);
   EXPECT_EQ(count_premature_attestations(network, [&] { return machine.is_active(); }, 120s), 0);
   EXPECT_EQ(machine.get_replicas().size(), replica_count);
   EXPECT_EQ(network.count_transfers(), replica_count);
 }
 
-TEST(CatchUp, TenfoldGrowthNeverDisplacesTheOnlyCopy) {
+TEST(CatchUp, TenfoldGrowthNeverHidesTheOnlyCopy) {
   TestNetwork network(6);
   network.seed_chunks(300, 1);
-  network.add_nodes(54);
+  const auto reader = network.start_client(network.add_user());
+  network.start_new_nodes(54);
+  std::deque<Task<Result<Payload>>> reads;
   const auto is_finished = [&] {
     for (const ChunkAddress& address : network.addresses) {
-      EXPECT_TRUE(std::ranges::any_of(network.rank_machines(address), [&](const Machine* holder) {
-        return holder->get_replicas().contains(address);
-      }));
+      const auto has_chunk = [&](const Machine* holder) { return holder->has_chunk(address); };
+      if (std::ranges::none_of(network.rank_holders(address), has_chunk)) {
+        reads.emplace_back(reader->client.fetch_chunk(address)).start();
+      }
     }
-    return std::ranges::all_of(network.machines, &Machine::is_active) &&
+    return std::ranges::all_of(network.nodes, &Machine::is_active) &&
            network.count_missing_replicas(7) == 0;
   };
   EXPECT_TRUE(network.wait_until(is_finished, 120s));
+  ASSERT_TRUE(network.wait_until(
+      [&] { return std::ranges::all_of(reads, &Task<Result<Payload>>::is_done); }, 60s));
+  for (Task<Result<Payload>>& read : reads) EXPECT_TRUE(read.await_resume());
 }
 
 TEST(CatchUp, AMassJoinMakesFewCopiesForItsIntermediateGroups) {
   constexpr size_t kChunkCount = 200;
   TestNetwork network(8, {}, {.up_bytes_per_second = 5e6});
   network.seed_chunks(kChunkCount);
-  network.add_nodes(72);
+  network.start_new_nodes(72);
   ASSERT_TRUE(network.wait_until_active(600s));
   EXPECT_TRUE(network.wait_until([&] { return network.count_missing_replicas(7) == 0; }, 120s));
-  // The final holders alone need 6.3 transfers per chunk. Without JoinDeferral there are 36.
-  EXPECT_LE(network.count_transfers(), 18 * kChunkCount);
+  // The final holders alone need 6.3 transfers per chunk.
+  EXPECT_LE(network.count_transfers(), 10 * kChunkCount);
 }
 
 // 12 active nodes, and 36 joiners whose disks are so slow that their catch-up takes many minutes.
@@ -238,9 +244,9 @@ class SlowJoiners : public ::testing::Test {
   SlowJoiners() {
     network.seed_chunks(2000);
     network.world.run_for(60s);
-    network.add_nodes(36);
-    for (size_t index = 12; index < network.machines.size(); ++index) {
-      network.machines[index].host.disk.sync_latency = 25s;
+    network.start_new_nodes(36);
+    for (size_t index = 12; index < network.nodes.size(); ++index) {
+      network.nodes[index].host.disk.sync_latency = 25s;
     }
     network.world.run_for(10s);
   }
@@ -250,23 +256,14 @@ class SlowJoiners : public ::testing::Test {
 };
 
 TEST_F(SlowJoiners, DoNotDelayTheRepairOfFailures) {
-  for (size_t index = 8; index < 12; ++index) TestNetwork::kill_node(network.machines[index]);
+  for (size_t index = 8; index < 12; ++index) TestNetwork::kill_node(network.nodes[index]);
   ASSERT_GT(network.count_missing_member_replicas(), 0);
   EXPECT_TRUE(network.wait_until_repaired(55s));
 }
 
 TEST_F(SlowJoiners, DelayTheLastCopiesOfAFastJoinerByAMinute) {
-  // Beside two active nodes, the joiner is outranked for some of its chunks.
-  std::vector<Position> positions;
-  for (size_t index = 0; index < 12; ++index) {
-    positions.push_back(list_active_positions(*network.machines[index].node->get_record()).front());
-  }
-  const Position crowded = std::ranges::max(positions, {}, [&](Position center) {
-    return std::ranges::count_if(positions,
-                                 [&](Position other) { return (other ^ center) >> 62 == 0; });
-  });
-  network.add_nodes(1, AddressRange::from_prefix(crowded, 2));
-  ASSERT_TRUE(network.wait_until([&] { return network.machines.back().is_active(); }, 30s));
+  network.start_new_nodes(1);
+  ASSERT_TRUE(network.wait_until([&] { return network.nodes.back().is_active(); }, 30s));
   network.world.run_for(50s);
   ASSERT_GT(network.count_missing_member_replicas(), 0);
   EXPECT_TRUE(network.wait_until_repaired(30s));
@@ -275,12 +272,12 @@ TEST_F(SlowJoiners, DelayTheLastCopiesOfAFastJoinerByAMinute) {
 TEST(CatchUp, RestartingAllNodesTransfersNothing) {
   TestNetwork network(30);
   network.seed_chunks(1000);
-  for (Machine& machine : network.machines) machine.node.reset();
-  for (Machine& machine : network.machines) {
-    network.start_node(machine);
+  for (Machine& machine : network.nodes) machine.kill_node();
+  for (Machine& machine : network.nodes) {
+    TestNetwork::start_node(machine);
     network.world.run_for(300ms);
   }
-  const auto is_active = [&] { return std::ranges::all_of(network.machines, &Machine::is_active); };
+  const auto is_active = [&] { return std::ranges::all_of(network.nodes, &Machine::is_active); };
   EXPECT_EQ(count_premature_attestations(network, is_active, 60s), 0);
   network.world.run_for(120s);
   EXPECT_EQ(network.count_transfers(), 0);
@@ -289,8 +286,8 @@ TEST(CatchUp, RestartingAllNodesTransfersNothing) {
 TEST(CatchUp, AFewNodesThatRestartTogetherAreActiveWithinSeconds) {
   for (uint64_t seed = 1; seed <= 20; ++seed) {
     TestNetwork network(5, {.seed = seed}, {.latency = 100us});
-    for (Machine& machine : network.machines) machine.node.reset();
-    for (Machine& machine : network.machines) network.start_node(machine);
+    for (Machine& machine : network.nodes) machine.kill_node();
+    for (Machine& machine : network.nodes) TestNetwork::start_node(machine);
     EXPECT_TRUE(network.wait_until_active(10s)) << "seed " << seed;
   }
 }
@@ -299,10 +296,10 @@ TEST(Isolation, AMinorityStopsAttestingAndTheHealedNetworkAgrees) {
   TestNetwork network(24);
   network.seed_chunks(500);
   network.world.get_network().set_partition([](const sim::Host& source, const sim::Host& target) {
-    return (source.index < 8) != (target.index < 8);
+    return (source.index <= 8) != (target.index <= 8);
   });
   network.world.run_for(100s);
-  const Replicator& isolated = network.machines[4].node->replicator;
+  const Replicator& isolated = network.nodes[4].get_replicator();
   EXPECT_TRUE(isolated.get_status().state_reason.starts_with("isolated"));
   for (const ChunkAddress& address : network.addresses)
     EXPECT_FALSE(isolated.check_attestation(address));
@@ -314,13 +311,13 @@ TEST(Isolation, AMinorityStopsAttestingAndTheHealedNetworkAgrees) {
   EXPECT_EQ(network.count_missing_member_replicas(), 0);
   for (const ChunkAddress& address : network.addresses) {
     EXPECT_EQ(isolated.get_placement(address).members.front()->id,
-              network.rank_machines(address).front()->identity.id);
+              network.rank_holders(address).front()->identity.id);
   }
 }
 
 TEST(Handoff, AnUnreachableNodePushesTheOnlyCopy) {
   TestNetwork network(15);
-  Machine& machine = network.machines[8];
+  Machine& machine = network.nodes[8];
   TestNetwork::kill_node(machine);
   network.world.run_for(90s);
   for (int index = 0; index < 50; ++index) {
@@ -329,9 +326,9 @@ TEST(Handoff, AnUnreachableNodePushesTheOnlyCopy) {
     machine.get_replicas()[chunk.address] = {{chunk.payload, chunk.proof.SerializeAsString()}};
   }
   machine.host.firewall = sim::Firewall::kDrop;
-  network.start_node(machine);
+  TestNetwork::start_node(machine);
   EXPECT_TRUE(network.wait_until_repaired());
-  EXPECT_EQ(machine.node->get_record()->state, NodeState::kUnreachable);
+  EXPECT_EQ(machine.get_record()->state, NodeState::kUnreachable);
 }
 
 TEST(Handoff, ALeavingNodeIsSafeOnlyWhenEveryGroupHasItsChunks) {
@@ -339,43 +336,40 @@ TEST(Handoff, ALeavingNodeIsSafeOnlyWhenEveryGroupHasItsChunks) {
                       {.parameters = {.standby_count = 0, .failure_domain = FailureDomain::kNode}},
                       {.up_bytes_per_second = 2e6});
   network.seed_chunks(300);
-  Machine& machine = network.machines[8];
-  machine.node->replicator.start_leaving();
+  Machine& machine = network.nodes[8];
+  machine.get_replicator().start_leaving();
   network.world.run_for(1s);
-  machine.node.reset();
-  network.start_node(machine);
-  const auto is_safe = [&] { return machine.node->replicator.get_status().is_safe_to_switch_off; };
+  machine.kill_node();
+  TestNetwork::start_node(machine);
+  const auto is_safe = [&] { return machine.get_replicator().get_status().is_safe_to_switch_off; };
   ASSERT_TRUE(network.world.run_until(is_safe, 180s));
-  EXPECT_EQ(machine.node->get_record()->state, NodeState::kLeaving);
+  EXPECT_EQ(machine.get_record()->state, NodeState::kLeaving);
   EXPECT_EQ(network.count_missing_member_replicas(), 0);
 
-  machine.node->replicator.cancel_leaving();
+  machine.get_replicator().cancel_leaving();
   EXPECT_TRUE(network.wait_until_active(60s));
 }
 
 TEST(Handoff, ALeaveIsSavedOnceTheDiskWorksAgain) {
   TestNetwork network(8);
-  Machine& machine = network.machines[6];
+  Machine& machine = network.nodes[6];
   machine.host.disk.is_failing = true;
-  machine.node->replicator.start_leaving();
+  machine.get_replicator().start_leaving();
   network.world.run_for(1min);
   machine.host.disk.is_failing = false;
   network.world.run_for(1min);
-  machine.node.reset();
-  network.start_node(machine);
+  machine.kill_node();
+  TestNetwork::start_node(machine);
   network.world.run_for(1min);
-  EXPECT_EQ(machine.node->get_record()->state, NodeState::kLeaving);
+  EXPECT_EQ(machine.get_record()->state, NodeState::kLeaving);
 }
 
 TEST(Handoff, LeavingNodesDoNotRelyOnEachOther) {
   TestNetwork network(7);
   network.seed_chunks(50);
-  for (Machine& machine : network.machines) machine.node->replicator.start_leaving();
-  const auto is_safe = [](const Machine& machine) {
-    return machine.node->replicator.get_status().is_safe_to_switch_off;
-  };
-  EXPECT_FALSE(
-      network.wait_until([&] { return std::ranges::any_of(network.machines, is_safe); }, 120s));
+  for (Machine& machine : network.nodes) machine.get_replicator().start_leaving();
+  EXPECT_FALSE(network.wait_until(
+      [&] { return std::ranges::any_of(network.nodes, is_safe_to_switch_off); }, 120s));
 }
 
 class DishonestHolder : public ::testing::TestWithParam<Misbehavior> {};
@@ -383,13 +377,13 @@ class DishonestHolder : public ::testing::TestWithParam<Misbehavior> {};
 TEST_P(DishonestHolder, StallsNeitherRepairNorActivation) {
   TestNetwork network(14);
   network.seed_chunks(1500);
-  network.machines[4].node->misbehavior = GetParam();
-  for (size_t index = 8; index < 11; ++index) TestNetwork::kill_node(network.machines[index]);
+  network.controls[4].misbehavior = GetParam();
+  for (size_t index = 8; index < 11; ++index) TestNetwork::kill_node(network.nodes[index]);
   EXPECT_TRUE(network.wait_until_repaired());
-  network.add_nodes(1);
+  network.start_new_nodes(1);
   EXPECT_TRUE(network.wait_until_active(90s));
   EXPECT_EQ(network.count_missing_member_replicas(), 0);
-  for (const Machine& machine : network.machines) {
+  for (const Machine& machine : network.nodes) {
     for (const auto& [address, replica] : machine.get_replicas()) {
       ASSERT_EQ(compute_chunk_address(replica.chunk.payload.get_bytes()), address);
     }

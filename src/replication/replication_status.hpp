@@ -36,8 +36,11 @@ struct ReplicationStatus {
   std::optional<Duration> backlog_duration;
   uint64_t pool_used_bytes = 0;
   bool is_leaving = false;
-  // The node is leaving, and the group of each of its chunks has that chunk.
+  // The node is leaving, and the other holders have proved each of its chunks.
   bool is_safe_to_switch_off = false;
+  // It has chunks that no peer can fetch from it and that their members have not confirmed.
+  bool is_handing_off = false;
+  uint64_t owed_bytes = 0;  // The stored bytes of its own share, which set its price.
   ReplicationCounters counters;
 };
 

@@ -1,9 +1,8 @@
 #pragma once
 
-#include <map>
-#include <optional>
-
 #include "replication/replication_context.hpp"
+#include "replication/timing.hpp"
+#include "rpc/peer_health.hpp"
 
 namespace larkspur::replication {
 
@@ -12,42 +11,35 @@ namespace larkspur::replication {
 // the routing table.
 class SourceTracker {
  public:
-  explicit SourceTracker(ReplicationContext context) : context_(context) {}
-
-  bool is_suspended(const NodeId& id) const;
-  // Returns the expected wait for one more chunk from the peer, or nothing if it takes no further
-  // request now. An untried peer costs nothing, so every source is tried.
-  std::optional<Duration> get_transfer_cost(const NodeId& id) const;
-
-  void start_transfer(const NodeId& id) { ++get_source(id).transfer_count; }
-  void end_transfer(const NodeId& id) { --get_source(id).transfer_count; }
-  void record_success(const NodeId& id, Duration duration);
-  // A peer that stays busy is suspended only when the caller has no alternative to wait for.
-  void record_busy(const NodeId& id, Duration retry_delay, bool has_alternative);
-  // Records that the peer did not supply a chunk that it had listed. Disks cause that too.
-  void record_refusal(const NodeId& id);
-  // Suspends the peer, and reports it to routing if `error` shows that it cannot be dialled.
-  void record_failure(const NodeId& id, const Error& error);
-
-  void remove_idle_sources();
-
- private:
-  struct Source {
-    TimePoint update_time;
-    TimePoint suspension_end;
-    TimePoint retry_time;
-    std::optional<TimePoint> busy_start;
-    std::optional<Duration> mean_duration;
-    int transfer_count = 0;
-    int refusal_count = 0;
-    int suspension_count = 0;
+  struct Source : PeerHealth {
+    Source() : PeerHealth({kMinPeerBackoff, kMaxPeerBackoff}) {}
+    std::optional<TimePoint> busy_start;  // Since when it has refused all fetches.
   };
 
-  Source& get_source(const NodeId& id);
-  void suspend_source(const NodeId& id);
+  explicit SourceTracker(ReplicationContext context) : context_(context) {}
+
+  const Source& get_source(uint64_t id_prefix) const { return sources_.get_health(id_prefix); }
+  // Returns whether the peer has failed or was busy, and should get no request now.
+  bool is_backing_off(uint64_t id_prefix) const {
+    return get_source(id_prefix).is_backing_off(context_.get_time());
+  }
+  // The same, but only after a failure.
+  bool is_suspended(uint64_t id_prefix) const {
+    return get_source(id_prefix).get_failure_count() > 0 && is_backing_off(id_prefix);
+  }
+  bool is_suspended(const NodeId& id) const { return is_suspended(id.get_prefix()); }
+
+  void record_transfer(const NodeId& id, Duration duration);
+  // A peer that stays busy fails only if it is the only source of a chunk.
+  void record_busy(const NodeId& id, const Error& error, bool is_only_source);
+  // Also reports the peer to routing if `error` shows that it cannot be dialled.
+  void record_failure(const NodeId& id, const Error& error);
+
+ private:
+  static constexpr size_t kCapacity = 1024;
 
   ReplicationContext context_;
-  std::map<NodeId, Source> sources_;
+  PeerHealthTable<uint64_t, Source> sources_{kCapacity};
 };
 
 }  // namespace larkspur::replication

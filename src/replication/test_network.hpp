@@ -5,76 +5,52 @@
 
 #include <deque>
 
-#include "replication/test_node.hpp"
+#include "replication/faulty_holder.hpp"
+#include "testing/cluster/cluster.hpp"
 
 namespace larkspur::replication {
 
-// Nodes with real routing and replication in a simulated world, and the ground truth about them.
-class TestNetwork {
+// A Cluster whose stores a test fills directly, and the ground truth about their replicas.
+class TestNetwork : public sim::Cluster {
  public:
-  struct Machine {
-    sim::Host& host;
-    NodeIdentity identity;
-    std::unique_ptr<TestNode> node;  // Null while it is down.
-
-    auto& get_replicas() const { return host.disk.content.replicas; }
-    bool is_active() const {
-      return node && host.is_online && node->get_record()->state == NodeState::kActive &&
-             node->get_record()->syncing_mask == 0;
-    }
-  };
+  using Machine = sim::NodeHost;
 
   // Returns when all nodes are active.
   explicit TestNetwork(size_t node_count, sim::WorldOptions options = {}, sim::Link link = {})
-      : world(options), link_(link) {
+      : Cluster(options), link_(link) {
     spdlog::set_level(spdlog::level::off);
-    add_nodes(node_count);
+    start_new_nodes(node_count);
+    const TimePoint start_time = world.get_time();
     EXPECT_TRUE(wait_until_active(60s));
-    startup_duration = world.get_time().time_since_epoch();
+    startup_duration = world.get_time() - start_time;
     world.run_for(30s);
   }
 
-  // The first position of each node lies in `range`.
-  void add_nodes(size_t node_count, AddressRange range = {}) {
-    constexpr size_t kBootstrapCount = 3;
-    for (size_t index = 0; index < node_count; ++index) {
-      machines.push_back({world.add_host(link_), issue_identity(range), nullptr});
-      if (machines.size() <= kBootstrapCount) {
-        world.get_config().bootstrap_endpoints.push_back(sim::get_host_port(machines.back().host));
-      }
-    }
-    for (size_t index = machines.size() - node_count; index < machines.size(); ++index) {
-      start_node(machines[index]);
+  Machine& register_machine() {
+    HolderControl& control = controls.emplace_back();
+    Machine& machine =
+        register_node(link_, [&control](NetworkContext context, const NodeIdentity&) {
+          return std::make_unique<FaultyHolderTransport>(context, control);
+        });
+    machine.options.routing.listen_endpoint = sim::get_endpoint(machine.host);
+    return machine;
+  }
+  // Starts the nodes at the same instant, and does not wait for them.
+  void start_new_nodes(size_t node_count) {
+    for (size_t index = 0; index < node_count; ++index) register_machine();
+    for (size_t index = nodes.size() - node_count; index < nodes.size(); ++index) {
+      start_node(nodes[index]);
     }
   }
 
-  void start_node(Machine& machine) {
+  static void start_node(Machine& machine) {
     machine.host.is_online = true;
-    machine.node = std::make_unique<TestNode>(world, machine.host, machine.identity);
+    machine.start_node();
   }
   // The host goes silent, which takes longer to detect than a refused connection.
   static void kill_node(Machine& machine) {
     machine.host.is_online = false;
-    machine.node.reset();
-  }
-
-  // Returns the members and then the standbys among the running nodes, by brute force.
-  std::vector<Machine*> rank_machines(const ChunkAddress& address) {
-    std::vector<std::pair<uint64_t, size_t>> distances;
-    for (size_t index = 0; index < machines.size(); ++index) {
-      if (!machines[index].node || !machines[index].host.is_online) continue;
-      const RecordPtr record = machines[index].node->get_record();
-      if (const auto distance =
-              compute_distance(*record, address.get_prefix(), PositionSet::kActive)) {
-        distances.emplace_back(*distance, index);
-      }
-    }
-    std::ranges::sort(distances);
-    std::vector<Machine*> ranking;
-    for (const auto& [distance, index] : distances) {
-      if (ranking.size() < get_parameters().get_copy_count()) ranking.push_back(&machines[index]);
-    }
-    return ranking;
+    machine.kill_node();
   }
 
   struct Chunk {
@@ -95,10 +71,10 @@ class TestNetwork {
     for (size_t index = 0; index < chunk_count; ++index) {
       const Chunk chunk = make_chunk();
       addresses.push_back(chunk.address);
-      std::vector<Machine*> holders = rank_machines(chunk.address);
+      std::vector<Machine*> holders = rank_holders(chunk.address);
       holders.resize(std::min(holders.size(), copy_count));
       for (Machine* holder : holders) {
-        puts.push_back(holder->node->process.store.put_chunk(
+        puts.push_back(holder->get_process().store.put_chunk(
             chunk.address, {chunk.payload, chunk.proof.SerializeAsString()}));
         puts.back().start();
       }
@@ -111,7 +87,7 @@ class TestNetwork {
   size_t count_missing_replicas(size_t copy_count) {
     size_t missing_count = 0;
     for (const ChunkAddress& address : addresses) {
-      const std::vector<Machine*> holders = rank_machines(address);
+      const std::vector<Machine*> holders = rank_holders(address);
       for (size_t rank = 0; rank < std::min(holders.size(), copy_count); ++rank) {
         missing_count += holders[rank]->get_replicas().contains(address) ? 0 : 1;
       }
@@ -125,11 +101,11 @@ class TestNetwork {
   // Returns how many replicas are on running nodes that are not among their holders.
   size_t count_surplus_replicas() {
     size_t replica_count = 0;
-    for (const Machine& machine : machines) {
-      if (machine.node) replica_count += machine.get_replicas().size();
+    for (const Machine& machine : nodes) {
+      if (machine.get_node() != nullptr) replica_count += machine.get_replicas().size();
     }
     for (const ChunkAddress& address : addresses) {
-      for (const Machine* holder : rank_machines(address)) {
+      for (const Machine* holder : rank_holders(address)) {
         replica_count -= holder->get_replicas().count(address);
       }
     }
@@ -139,20 +115,20 @@ class TestNetwork {
   // Returns the payloads that the running processes have received, in chunks.
   uint64_t count_transfers() const {
     uint64_t byte_count = 0;
-    for (const Machine& machine : machines) {
-      if (machine.node) {
-        byte_count += machine.node->process.transport.get_statistics().received_payload_bytes;
+    for (const Machine& machine : nodes) {
+      if (machine.get_node() != nullptr) {
+        byte_count += machine.get_process().transport.get_statistics().received_payload_bytes;
       }
     }
     return byte_count / kMiB;
   }
 
-  // Returns how many requests of this type the running processes have received.
+  // Returns how many requests of this type the nodes have received.
   template <typename Request>
-  size_t count_requests() const {
+  size_t count_requests() {
     size_t request_count = 0;
-    for (const Machine& machine : machines) {
-      if (machine.node) request_count += machine.node->request_counts[Rpc<Request>::kMethod];
+    for (HolderControl& control : controls) {
+      request_count += control.request_counts[Rpc<Request>::kMethod];
     }
     return request_count;
   }
@@ -162,30 +138,35 @@ class TestNetwork {
   }
   bool wait_until_active(Duration timeout) {
     const auto is_ready = [](const Machine& machine) {
-      return !machine.node || machine.is_active();
+      return machine.get_node() == nullptr || machine.is_active();
     };
-    return wait_until([&] { return std::ranges::all_of(machines, is_ready); }, timeout);
+    return wait_until([&] { return std::ranges::all_of(nodes, is_ready); }, timeout);
   }
   bool wait_until_repaired(Duration timeout = 120s) {
     return wait_until([&] { return count_missing_member_replicas() == 0; }, timeout);
   }
   const NetworkParameters& get_parameters() { return world.get_config().parameters; }
 
-  sim::World world;
-  std::deque<Machine> machines;
+  std::deque<HolderControl> controls;  // One per node.
   std::vector<ChunkAddress> addresses;
   Duration startup_duration{};
 
  private:
-  NodeIdentity issue_identity(AddressRange range) {
-    while (true) {
-      NodeIdentity identity = world.issue_identity();
-      if (range.contains(BandLayout(identity.id.get_prefix(), 0, 16).list_positions(1).front()))
-        return identity;
-    }
-  }
-
   sim::Link link_;
 };
+
+// Sets the capacity so that the stored chunks take the share `fullness` of it.
+inline void set_fullness(const sim::NodeHost& machine, double fullness) {
+  machine.host.disk.capacity_bytes =
+      static_cast<uint64_t>(static_cast<double>(machine.get_replicas().size() * kMiB) / fullness);
+}
+
+inline ReplicationCounters get_counters(const sim::NodeHost& machine) {
+  return machine.get_replicator().get_status().counters;
+}
+
+inline bool is_safe_to_switch_off(const sim::NodeHost& machine) {
+  return machine.get_replicator().get_status().is_safe_to_switch_off;
+}
 
 }  // namespace larkspur::replication

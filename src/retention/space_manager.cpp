@@ -10,115 +10,135 @@
 namespace larkspur::retention {
 namespace {
 
+using enum placement::Role;
+
 // Thresholds of fullness. The gaps keep a node from fetching what it has just deleted.
-constexpr double kRetakePositionBelow = 0.50;
+constexpr double kRetakeBandBelow = 0.50;
 constexpr double kRetakeStandbyBelow = 0.70;
 constexpr double kSpareSpaceBelow = 0.80;
 constexpr double kReclaimDownTo = 0.85;
 constexpr double kReclaimFrom = 0.90;
 constexpr double kRefuseQuotesFrom = 0.96;
-static_assert(kRetakePositionBelow < kRetakeStandbyBelow && kRetakeStandbyBelow < kReclaimDownTo &&
+static_assert(kRetakeBandBelow < kRetakeStandbyBelow && kRetakeStandbyBelow < kReclaimDownTo &&
               kSpareSpaceBelow < kReclaimDownTo && kReclaimDownTo < kReclaimFrom &&
               kReclaimFrom < kRefuseQuotesFrom);
 
-constexpr Duration kCheckInterval = 15s;
-// Lets a released position reach the map and the neighbors before the next step.
-constexpr Duration kStepInterval = 3s;
-// The wait for the group to take over a released position before another one is released anyway.
-constexpr Duration kReleaseTimeout = 10min;
 constexpr size_t kNeighborSampleSize = 9;
+
+// One more chunk is included, so that a disk with no room for it counts as full even when empty.
+double get_fullness(const StoreUsage& usage) {
+  return static_cast<double>(usage.stored_bytes + kMaxChunkSize) /
+         static_cast<double>(usage.capacity_bytes + 1);
+}
 
 }  // namespace
 
 SpaceManager::SpaceManager(replication::ReplicationContext context, ChunkStore& store,
-                           replication::PersistentState& state, SpaceReclaimer& reclaimer,
-                           replication::Reconciler& reconciler,
-                           replication::PositionController& positions)
+                           replication::PersistentState& state,
+                           replication::SectionTracker& section, SpaceReclaimer& reclaimer,
+                           replication::Reconciler& reconciler, replication::BandController& bands)
     : context_(context),
       store_(store),
       state_(state),
+      section_(section),
       reclaimer_(reclaimer),
       reconciler_(reconciler),
-      positions_(positions),
+      bands_(bands),
       nearly_full_(context.loop),
       tasks_(context.loop) {
   tasks_.spawn(run_checks());
 }
 
 void SpaceManager::notify_usage_change() {
-  if (get_fullness() >= kReclaimFrom) nearly_full_.notify_all();
+  if (is_nearly_full()) nearly_full_.notify_all();
 }
 
 Result<> SpaceManager::check_free_space() const {
-  if (get_fullness() < kRefuseQuotesFrom) return {};
   const StoreUsage usage = store_.get_usage();
+  if (get_fullness(usage) < kRefuseQuotesFrom) return {};
   return make_error(ErrorCode::kNetworkFull, "the node stores {} of at most {} bytes",
                     usage.stored_bytes, usage.capacity_bytes);
 }
 
-bool SpaceManager::has_spare_space() const { return get_fullness() < kSpareSpaceBelow; }
+bool SpaceManager::has_spare_space() const {
+  return get_fullness(get_owed_usage()) < kSpareSpaceBelow;
+}
 
-// One more chunk is included, so that a disk with no room for it counts as full even when empty.
-double SpaceManager::get_fullness() const {
-  const StoreUsage usage = store_.get_usage();
-  return static_cast<double>(usage.stored_bytes + kMaxChunkSize) /
-         static_cast<double>(usage.capacity_bytes + 1);
+StoreUsage SpaceManager::get_owed_usage() const {
+  return get_usage_without({kDistant, kSurplus, kRefilledStandby, kSubstituteMember});
+}
+
+StoreUsage SpaceManager::get_usage_without(std::initializer_list<placement::Role> roles) const {
+  StoreUsage usage = store_.get_usage();
+  // A node without positions has no share, but will have these chunks as its share again.
+  if (section_.get_view()->nodes.empty()) return usage;
+  for (const placement::Role role : roles) {
+    usage.stored_bytes -= std::min(usage.stored_bytes, section_.get_index().get_byte_count(role));
+  }
+  return usage;
+}
+
+bool SpaceManager::is_nearly_full() const {
+  return get_fullness(store_.get_usage()) >= kReclaimFrom;
 }
 
 Task<> SpaceManager::run_checks() {
   while (true) {
-    if (get_fullness() < kReclaimFrom) {
-      co_await nearly_full_.wait_for(context_.random.add_jitter(kCheckInterval));
-    }
-    if (get_fullness() < kReclaimFrom) {
+    if (!is_nearly_full())
+      co_await nearly_full_.wait_for(context_.random.add_jitter(replication::kAntiEntropyInterval));
+    if (!is_nearly_full()) {
       retake_released_ranges();
       continue;
     }
-    if (positions_.has_current_map() && !state_.get_values().is_leaving) co_await reduce_usage();
-    if (get_fullness() >= kReclaimFrom) {
-      co_await sleep_for(context_.loop, context_.random.add_jitter(kStepInterval));
-    }
+    const bool has_usable_view =
+        !context_.membership.get_own_record()->has_positions() ||
+        (context_.membership.has_complete_view() && !section_.get_view()->is_isolated);
+    const bool has_released = has_usable_view && !state_.get_values().is_leaving &&
+                              context_.membership.get_reachability() == Reachability::kReachable &&
+                              co_await reduce_usage();
+    if (!is_nearly_full()) continue;
+    // The neighbors learn of a released band within seconds, and then prove its chunks.
+    co_await sleep_for(context_.loop, context_.random.add_jitter(
+                                          has_released ? replication::kForwardingDelay
+                                                       : replication::kAntiEntropyInterval));
   }
 }
 
-Task<> SpaceManager::reduce_usage() {
+Task<bool> SpaceManager::reduce_usage() {
   const auto limit_bytes = static_cast<uint64_t>(
       kReclaimDownTo * static_cast<double>(store_.get_usage().capacity_bytes));
   const uint64_t target_bytes = limit_bytes - std::min<uint64_t>(limit_bytes, kMaxChunkSize);
-  const placement::HolderMap& map = reconciler_.get_map();
-  const bool is_surplus_gone =
-      co_await reclaimer_.delete_chunks(map.list_surplus_patterns(), target_bytes);
-  if (get_fullness() < kReclaimFrom) co_return;
-
-  set_standby_enabled(false);
-  std::vector<placement::KeyPattern> standby_patterns;
-  for (const placement::Cell& cell : map.cells) {
-    if (!cell.is_member) standby_patterns.push_back(cell.pattern);
+  for (const placement::Role role : {kDistant, kSurplus, kRefilledStandby, kStandby}) {
+    if (!co_await section_.update_index()) co_return false;
+    if (role == kRefilledStandby) {
+      // Surplus copies that cannot be proved yet are no reason to give up needed ones.
+      if (!is_nearly_full() ||
+          get_fullness(get_usage_without({kDistant, kSurplus})) < kReclaimDownTo)
+        co_return false;
+      set_standby_enabled(false);
+    }
+    co_await reclaimer_.delete_chunks(role, target_bytes);
   }
-  co_await reclaimer_.delete_chunks(std::move(standby_patterns), target_bytes);
-  if (get_fullness() < kReclaimFrom) co_return;
-
-  const bool is_release_pending =
-      !is_surplus_gone && release_time_ && context_.get_time() - *release_time_ < kReleaseTimeout;
-  if (is_release_pending || !co_await have_neighbors_spare_space()) {
-    co_await sleep_for(context_.loop, context_.random.add_jitter(kCheckInterval));
-    co_return;
-  }
-  const StoreUsage usage = store_.get_usage();
-  spdlog::warn("releasing a position: {} are stored and the capacity is {}",
+  if (!is_nearly_full() || !co_await section_.update_index()) co_return false;
+  const StoreUsage usage =
+      get_usage_without({kDistant, kSurplus, kRefilledStandby, kStandby, kSubstituteMember});
+  if (get_fullness(usage) < kReclaimDownTo || !co_await have_neighbors_spare_space())
+    co_return false;
+  spdlog::warn("releasing a position: {} are owed and the capacity is {}",
                format_size(usage.stored_bytes), format_size(usage.capacity_bytes));
   ++state_.change_values().released_position_count;
-  release_time_ = context_.get_time();
-  positions_.request_update();
+  bands_.request_update();
+  co_return true;
 }
 
 void SpaceManager::retake_released_ranges() {
-  if (get_fullness() < kRetakeStandbyBelow) set_standby_enabled(true);
+  if (get_fullness(get_usage_without({kDistant, kSurplus})) < kRetakeStandbyBelow)
+    set_standby_enabled(true);
   const bool is_catching_up = context_.membership.get_own_record()->syncing_mask != 0;
-  if (get_fullness() < kRetakePositionBelow && !is_catching_up &&
+  if (get_fullness(get_owed_usage()) < kRetakeBandBelow && !is_catching_up &&
       state_.get_values().released_position_count > 0) {
     --state_.change_values().released_position_count;
-    positions_.request_update();
+    bands_.request_update();
   }
 }
 
@@ -129,10 +149,14 @@ void SpaceManager::set_standby_enabled(bool is_enabled) {
 }
 
 Task<bool> SpaceManager::have_neighbors_spare_space() {
-  const std::vector<RecordPtr>& co_holders = reconciler_.get_map().co_holders;
-  if (co_holders.size() < context_.get_parameters().group_size) co_return false;
+  const placement::SectionView& view = *section_.get_view();
+  std::vector<RecordPtr> peers;
+  for (const placement::SectionNode& node : view.nodes) {
+    if (node.record && node.id_prefix != view.own_id_prefix) peers.push_back(node.record);
+  }
+  if (peers.size() < context_.get_parameters().group_size) co_return false;
   std::vector<RecordPtr> sample;
-  std::ranges::sample(co_holders, std::back_inserter(sample), kNeighborSampleSize, context_.random);
+  std::ranges::sample(peers, std::back_inserter(sample), kNeighborSampleSize, context_.random);
   std::vector<Task<Result<Reply<wire::GetRepairStatusResponse>>>> calls;
   calls.reserve(sample.size());
   for (const RecordPtr& peer : sample) {

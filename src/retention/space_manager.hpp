@@ -1,28 +1,34 @@
 #pragma once
 
-#include "replication/position_controller.hpp"
+#include "replication/band_controller.hpp"
 #include "retention/space_reclaimer.hpp"
 
 namespace larkspur::retention {
 
 // Decides what a nearly full node gives up, in this order: surplus copies, standby copies, and then
-// one position at a time. It takes them back only at a much lower fullness.
+// one band at a time. It takes them back only at a much lower fullness.
 class SpaceManager {
  public:
   SpaceManager(replication::ReplicationContext context, ChunkStore& store,
-               replication::PersistentState& state, SpaceReclaimer& reclaimer,
-               replication::Reconciler& reconciler, replication::PositionController& positions);
+               replication::PersistentState& state, replication::SectionTracker& section,
+               SpaceReclaimer& reclaimer, replication::Reconciler& reconciler,
+               replication::BandController& bands);
 
   // Call after the usage or the capacity changed.
   void notify_usage_change();
   // Fails with kNetworkFull if only the reserve for paid chunks and repair is left.
   Result<> check_free_space() const;
   bool has_spare_space() const;
+  // Returns the usage with only the owed bytes: those of the own share.
+  StoreUsage get_owed_usage() const;
 
  private:
-  double get_fullness() const;
+  // Returns the usage without the copies in `roles`.
+  StoreUsage get_usage_without(std::initializer_list<placement::Role> roles) const;
+  bool is_nearly_full() const;
   Task<> run_checks();
-  Task<> reduce_usage();
+  // Returns whether it has released a band.
+  Task<bool> reduce_usage();
   void retake_released_ranges();
   void set_standby_enabled(bool is_enabled);
   Task<bool> have_neighbors_spare_space();
@@ -30,10 +36,10 @@ class SpaceManager {
   replication::ReplicationContext context_;
   ChunkStore& store_;
   replication::PersistentState& state_;
+  replication::SectionTracker& section_;
   SpaceReclaimer& reclaimer_;
   replication::Reconciler& reconciler_;
-  replication::PositionController& positions_;
-  std::optional<TimePoint> release_time_;
+  replication::BandController& bands_;
   Condition nearly_full_;
   TaskScope tasks_;
 };

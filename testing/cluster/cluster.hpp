@@ -48,9 +48,12 @@ class NodeHost {
   void kill_node();
   // Returns null while the node is not running.
   Node* get_node() const { return node_.get(); }
-  // Requires a running node.
+  // These three require a running node.
+  RecordPtr get_record() const { return node_->get_membership().get_own_record(); }
+  Replicator& get_replicator() const { return node_->get_replicator(); }
   Process& get_process() const { return process_->process; }
   bool is_active() const;
+  auto& get_replicas() const { return host.disk.content.replicas; }
   bool has_chunk(const ChunkAddress& address) const {
     return host.disk.content.replicas.contains(address);
   }

@@ -1,6 +1,6 @@
 larkspur_add_module(simulator
   PUBLIC larkspur_cli larkspur_cluster
-  PRIVATE larkspur_accounting larkspur_dishonest
+  PRIVATE larkspur_accounting larkspur_dishonest larkspur_placement
   TEST larkspur_accounting)
 
 add_executable(larkspur-sim main.cpp)
@@ -15,6 +15,9 @@ else()
   set(shard_count 32)
   set(shard_size 10)
   add_test(NAME simulator.SharedCoreStorm COMMAND larkspur-sim run shared-core-storm --nodes 500)
+  foreach(scenario IN ITEMS restart-all restart-half split)
+    add_test(NAME simulator.${scenario} COMMAND larkspur-sim run ${scenario} --nodes 60)
+  endforeach()
 endif()
 math(EXPR last_seed "${shard_count} * ${shard_size} - 1")
 foreach(first_seed RANGE 0 ${last_seed} ${shard_size})

@@ -5,6 +5,7 @@
 
 #include "testing/simulator/figures.hpp"
 #include "testing/simulator/links.hpp"
+#include "testing/simulator/repair_bound.hpp"
 #include "testing/simulator/scenario.hpp"
 
 namespace larkspur::simulator {
@@ -14,16 +15,8 @@ constexpr size_t kDialableCount = 160;
 constexpr size_t kShortDialableCount = 200;
 constexpr size_t kChunkCountPerNode = 1000;  // Before replication.
 constexpr double kCallsPerSecondPerNode = 0.005;
-constexpr double kMaxBoundRatio = 1.5;
 constexpr Duration kSampleInterval = 5s;
 constexpr Duration kTimeout = 24h;
-
-// A replica that a member of the chunk's new group lacks.
-struct MissingReplica {
-  ChunkAddress address;
-  const NodeMachine* receiver;
-  NodeList sources;  // The surviving holders.
-};
 
 std::vector<MissingReplica> list_missing_replicas(const Simulation& simulation,
                                                   std::span<const ChunkAddress> addresses) {
@@ -38,39 +31,6 @@ std::vector<MissingReplica> list_missing_replicas(const Simulation& simulation,
     }
   }
   return missing;
-}
-
-double get_transfer_s(const NodeMachine* sender) {
-  return kMaxChunkSize / sender->host.link.up_bytes_per_second;
-}
-
-// Returns the seconds that the busiest link needs when every replica comes from the best surviving
-// holder. It moves transfers to less loaded senders until no move helps.
-double compute_bound_s(const std::vector<MissingReplica>& missing, size_t host_count) {
-  std::vector<double> receive_s(host_count);
-  std::vector<double> send_s(host_count);
-  for (const MissingReplica& replica : missing) {
-    const sim::Host& host = replica.receiver->host;
-    receive_s[host.index] += kMaxChunkSize / host.link.down_bytes_per_second;
-  }
-  const auto get_finish_s = [&](const NodeMachine* node) {
-    return send_s[node->host.index] + get_transfer_s(node);
-  };
-  std::vector<const NodeMachine*> senders(missing.size());
-  for (bool has_moved = true; std::exchange(has_moved, false);) {
-    for (size_t index = 0; index < missing.size(); ++index) {
-      const NodeMachine*& sender = senders[index];
-      if (sender != nullptr) send_s[sender->host.index] -= get_transfer_s(sender);
-      const NodeMachine* best = std::ranges::min(missing[index].sources, {}, get_finish_s);
-      constexpr double kMinGainS = 1e-6;
-      if (sender == nullptr || get_finish_s(best) + kMinGainS < get_finish_s(sender)) {
-        sender = best;
-        has_moved = true;
-      }
-      send_s[sender->host.index] += get_transfer_s(sender);
-    }
-  }
-  return std::max(std::ranges::max(receive_s), std::ranges::max(send_s));
 }
 
 // The seconds at which each chunk gets its first new copy, by the number of its surviving copies.
@@ -177,8 +137,7 @@ void measure_repair(Simulation& simulation, double dropped_fraction) {
   figures["lost_chunk_count"] = simulation.get_truth().get_lost_count();
   figures["bound_s"] = bound_s;
   figures["repair_s"] = repair_s;
-  simulation.expect_that(repair_s <= kMaxBoundRatio * bound_s,
-                         "repair takes at most 1.5 times the bandwidth bound");
+  check_repair_time(simulation, repair_s, bound_s);
   simulation.checker.check_repair_traffic();
   simulation.workload = {};
   simulation.wait_for_clients();
@@ -186,7 +145,6 @@ void measure_repair(Simulation& simulation, double dropped_fraction) {
 
 void run_bandwidth_bound(Simulation& simulation) { measure_repair(simulation, 0.25); }
 
-// Failure detection takes a fifth of the allowed time.
 void run_short_repair(Simulation& simulation) {
   measure_repair(simulation, 0.15);
   // A median does not show that a minority of the rarest chunks comes last.

@@ -110,7 +110,11 @@ void Checker::check_upload(const Outcome<SavedChunk>& upload) {
   const SavedChunk& saved = *upload.result;
   check_receipts(upload);
   latest_upload_ = upload;
-  for (const NodeStatement& quote : saved.quotes) check_signer(quote, upload, Check::kPaidOnce);
+  for (const NodeStatement& quote : saved.quotes) {
+    // An earlier call may have paid, and then the quotes are those of that call.
+    check_signer(quote, upload.address, upload.first_start_time.value_or(upload.start_time),
+                 Check::kPaidOnce);
+  }
 
   const auto [entry, is_new] = saved_prices_.emplace(upload.address, saved.price);
   if (is_new) saved_addresses_.push_back(upload.address);
@@ -129,7 +133,7 @@ void Checker::check_receipts(const Outcome<SavedChunk>& upload) {
     if (receipt && receipt->address() == upload.address.get_view()) {
       signers.insert(statement.signer->id);
     }
-    check_signer(statement, upload, Check::kSaved);
+    check_signer(statement, upload.address, upload.start_time, Check::kSaved);
     signers_.emplace(upload.address, fleet_.find_node(statement.signer->key));
   }
   if (signers.size() < fleet_.get_parameters().get_majority()) {
@@ -138,18 +142,17 @@ void Checker::check_receipts(const Outcome<SavedChunk>& upload) {
   }
 }
 
-void Checker::check_signer(const NodeStatement& statement, const Outcome<SavedChunk>& upload,
-                           Check check) {
+void Checker::check_signer(const NodeStatement& statement, const ChunkAddress& address,
+                           TimePoint start_time, Check check) {
   const NodeMachine& signer = *fleet_.find_node(statement.signer->key);
   if (signer.is_honest() &&
-      truth_.is_outranked(signer, upload.address, fleet_.get_parameters().group_size,
-                          upload.start_time)) {
+      truth_.is_outranked(signer, address, fleet_.get_parameters().group_size, start_time)) {
     add_violation(check, fmt::format("the client counted {}, which is not in the group of chunk {}",
-                                     signer.get_name(), upload.address.to_hex()));
+                                     signer.get_name(), address.to_hex()));
   }
-  if (signer.is_honest() && signer.last_reachable_time < upload.start_time - kDetectionDelay) {
+  if (signer.is_honest() && signer.last_reachable_time < start_time - kDetectionDelay) {
     add_violation(check, fmt::format("the client counted the unreachable {} for chunk {}",
-                                     signer.get_name(), upload.address.to_hex()));
+                                     signer.get_name(), address.to_hex()));
   }
 }
 

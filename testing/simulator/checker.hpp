@@ -63,7 +63,8 @@ class Checker {
   template <typename T>
   void check_completion(const Outcome<T>& outcome, CallStatistics& statistics);
   void check_receipts(const Outcome<SavedChunk>& upload);
-  void check_signer(const NodeStatement& statement, const Outcome<SavedChunk>& upload, Check check);
+  void check_signer(const NodeStatement& statement, const ChunkAddress& address,
+                    TimePoint start_time, Check check);
 
   Fleet& fleet_;
   GroundTruth truth_;

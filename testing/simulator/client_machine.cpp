@@ -62,13 +62,14 @@ Task<Outcome<T>> ClientMachine::record_call(ChunkAddress address, Task<Result<T>
 }
 
 Task<> ClientMachine::run_upload(uint64_t content_id, Duration delay) {
-  while (true) {
+  for (std::optional<TimePoint> first_start_time;;) {
     co_await sleep_for(host.loop, delay);
     const auto permit = co_await process_->client.acquire_upload_permit(kMaxChunkSize);
     const Payload payload = make_chunk(content_id);
     const ChunkAddress address = compute_chunk_address(payload.get_bytes());
     auto outcome = co_await record_call(address, process_->client.save_chunk(address, payload));
     if (outcome.result) outcome.address = outcome.result->reference.address;
+    outcome.first_start_time = first_start_time = first_start_time.value_or(outcome.start_time);
     if (events_.uploads.emplace_back(std::move(outcome)).result) break;
     delay = kRerunDelay;
   }

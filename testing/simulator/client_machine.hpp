@@ -20,6 +20,7 @@ struct Outcome {
   TimePoint start_time;
   TimePoint end_time;
   Result<T> result;
+  std::optional<TimePoint> first_start_time{};  // Of an upload's first call in the same process.
   // The client's other reads of the address that succeeded during this read, or are still running.
   size_t concurrent_read_count = 0;
 };

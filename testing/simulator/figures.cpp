@@ -28,6 +28,8 @@ Json sum_transfer_counters(Simulation& simulation) {
     const NodeStatus status = node->get_node().get_status();
     sums["repair_served_bytes"] += status.replication.counters.served_bytes;
     sums["repair_stored_bytes"] += status.replication.counters.repaired_bytes;
+    sums["reconciliation_count"] += status.replication.counters.reconciliation_count;
+    sums["reconciliation_bytes"] += status.replication.counters.reconciliation_bytes;
     sums["duplicate_bytes"] += status.replication.counters.duplicate_bytes;
     sums["late_upload_bytes"] += status.replication.counters.late_upload_bytes;
     sums["failed_forward_count"] += status.chunk_service.failed_forward_count;

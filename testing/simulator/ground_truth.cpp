@@ -3,9 +3,13 @@
 #include <algorithm>
 
 namespace larkspur::simulator {
+namespace {
+
+uint64_t get_id_prefix(const NodeMachine* node) { return node->identity.id.get_prefix(); }
+
+}  // namespace
 
 void GroundTruth::update_state(std::span<const ChunkAddress> removed_addresses) {
-  index_new_nodes();
   update_stability();
   const size_t alive_count = std::ranges::count_if(fleet_.nodes, &NodeMachine::is_alive);
   if (std::exchange(alive_count_, alive_count) != alive_count || !removed_addresses.empty() ||
@@ -18,9 +22,10 @@ void GroundTruth::update_state(std::span<const ChunkAddress> removed_addresses) 
 }
 
 NodeList GroundTruth::rank_responsive(Position target, size_t count) const {
-  return rank_entries(target, count, [](const Entry& entry) {
-    return (entry.node->stable_mask & entry.mask_bit) != 0 && entry.node->is_responsive();
-  });
+  NodeList nodes;
+  for (const auto& [distance, node] : rank_active(target, count, &NodeMachine::is_responsive))
+    nodes.push_back(node);
+  return nodes;
 }
 
 NodeList GroundTruth::get_group(const ChunkAddress& address) const {
@@ -33,11 +38,17 @@ NodeList GroundTruth::get_holders(const ChunkAddress& address) const {
 
 bool GroundTruth::is_outranked(const NodeMachine& node, const ChunkAddress& address, size_t count,
                                TimePoint time) const {
-  const NodeList nearest = rank_entries(address.get_prefix(), count, [&](const Entry& entry) {
-    return entry.node == &node || ((entry.node->stable_mask & entry.mask_bit) != 0 &&
-                                   entry.node->stable_since <= time - kViewDelay);
+  const NetworkParameters& parameters = fleet_.get_parameters();
+  const uint64_t mask = make_position_mask(node.options.replication.position_count);
+  const Bands bands{mask, 0, node.last_parent_time > time - kViewDelay ? mask : 0,
+                    parameters.section_depth};
+  const Ranking nearest = rank_active(address.get_prefix(), count, [&](const NodeMachine& other) {
+    return &other != &node && other.stable_since <= time - kViewDelay;
   });
-  return std::ranges::count(nearest, &node) == 0;
+  return nearest.size() == count &&
+         nearest.back().first < compute_distance(node.identity.id.get_prefix(), bands,
+                                                 parameters.slot_count, address.get_prefix(),
+                                                 PositionSet::kActive);
 }
 
 bool GroundTruth::has_stable_holder(const Outcome<Payload>& read) const {
@@ -51,39 +62,39 @@ bool GroundTruth::is_live_holder(const NodeMachine& signer, const Outcome<Payloa
                             !signer.host.disk.is_failing &&
                             last_change_time_ <= read.start_time - kHandoffDelay;
   const bool is_stable =
-      signer.stable_mask != 0 && signer.stable_since <= read.start_time - kViewDelay;
+      signer.stable_bands != Bands{} && signer.stable_since <= read.start_time - kViewDelay;
   return (is_stable || can_hand_off) && signer.could_serve_read(read);
-}
-
-void GroundTruth::index_new_nodes() {
-  if (indexed_node_count_ == fleet_.nodes.size()) return;
-  for (; indexed_node_count_ < fleet_.nodes.size(); ++indexed_node_count_) {
-    NodeMachine& node = fleet_.nodes[indexed_node_count_];
-    const NetworkParameters& parameters = fleet_.get_parameters();
-    const BandLayout layout(node.identity.id.get_prefix(), parameters.section_depth,
-                            parameters.slot_count);
-    for (uint32_t band = 0; band < node.options.replication.position_count; ++band) {
-      for (const Position position : layout.list_positions(uint64_t{1} << band)) {
-        entries_.push_back({position, &node, uint64_t{1} << band});
-      }
-    }
-  }
-  std::ranges::sort(entries_, {}, &Entry::position);
 }
 
 void GroundTruth::update_stability() {
   const bool is_partitioned = fleet_.world.get_network().is_partitioned();
+  bool has_changed = false;
   for (NodeMachine& node : fleet_.nodes) {
     const RecordPtr record = node.is_responsive() ? node.get_record() : nullptr;
     const bool is_in_service = record && record->endpoint == sim::get_endpoint(node.host);
-    const uint64_t mask = is_in_service ? record->active_mask : 0;
-    if (mask == 0 || mask != node.stable_mask || is_partitioned || node.host.disk.is_stalled ||
-        node.host.disk.is_failing) {
+    Bands bands = is_in_service && record->has_active_positions() ? record->get_bands() : Bands{};
+    bands.syncing_mask = 0;
+    if (record && (record->parent_mask != 0 ||
+                   record->section_depth < fleet_.get_parameters().section_depth)) {
+      node.last_parent_time = fleet_.world.get_time();
+    }
+    if (bands == Bands{} || bands != node.stable_bands || is_partitioned ||
+        node.host.disk.is_stalled || node.host.disk.is_failing) {
       node.stable_since = fleet_.world.get_time();
     }
-    node.stable_mask = mask;
+    has_changed |= std::exchange(node.stable_bands, bands) != bands;
     if (node.is_dialable()) node.last_reachable_time = fleet_.world.get_time();
     if (node.is_running() && !node.host.is_online) node.last_outage_time = fleet_.world.get_time();
+  }
+  if (!has_changed) return;
+  active_nodes_ =
+      fleet_.list_nodes([](const NodeMachine& node) { return node.stable_bands != Bands{}; });
+  std::ranges::sort(active_nodes_, {}, get_id_prefix);
+  min_section_depth_ = kMaxSectionDepth;
+  for (const NodeMachine* node : active_nodes_) {
+    const Bands& bands = node->stable_bands;
+    min_section_depth_ =
+        std::min(min_section_depth_, bands.section_depth - (bands.parent_mask != 0 ? 1 : 0));
   }
 }
 
@@ -96,32 +107,28 @@ bool GroundTruth::has_running_copy(const ChunkAddress& address) const {
          std::ranges::any_of(fleet_.nodes, has_copy);
 }
 
-NodeList GroundTruth::rank_entries(Position target, size_t count, const Filter& filter) const {
-  NodeList nearest;
-  if (!entries_.empty()) collect_nearest(entries_, target, count, filter, nearest);
-  return nearest;
-}
-
-// Splits the entries at the first bit in which they differ. All entries of the half that has the
-// target's value of that bit are nearer than any of the other half.
-void GroundTruth::collect_nearest(std::span<const Entry> entries, Position target, size_t count,
-                                  const Filter& filter, NodeList& nearest) {
-  if (nearest.size() == count) return;
-  const uint64_t bit = std::bit_floor(entries.front().position ^ entries.back().position);
-  if (bit == 0) {
-    const Entry& entry = entries.front();
-    if (filter(entry) && std::ranges::count(nearest, entry.node) == 0) {
-      nearest.push_back(entry.node);
+// All nodes whose ids are in a subtree above the sections are nearer to its addresses than others.
+GroundTruth::Ranking GroundTruth::rank_active(Position target, size_t count,
+                                              const Filter& filter) const {
+  Ranking ranking;
+  for (int depth = min_section_depth_; depth >= 0 && ranking.size() < count; --depth) {
+    const auto range = AddressRange::from_prefix(target, depth);
+    Ranking candidates;
+    for (auto node = std::ranges::lower_bound(active_nodes_, range.first, {}, get_id_prefix);
+         node != active_nodes_.end() && range.contains(get_id_prefix(*node)); ++node) {
+      candidates.emplace_back(
+          *compute_distance(get_id_prefix(*node), (*node)->stable_bands,
+                            fleet_.get_parameters().slot_count, target, PositionSet::kActive),
+          *node);
     }
-    return;
+    ranking.clear();
+    std::ranges::make_heap(candidates, std::greater());
+    for (; !candidates.empty() && ranking.size() < count; candidates.pop_back()) {
+      std::ranges::pop_heap(candidates, std::greater());
+      if (filter(*candidates.back().second)) ranking.push_back(candidates.back());
+    }
   }
-  const auto middle = std::ranges::partition_point(
-      entries, [&](const Entry& entry) { return (entry.position & bit) == 0; });
-  std::span<const Entry> near_half(entries.begin(), middle);
-  std::span<const Entry> far_half(middle, entries.end());
-  if ((target & bit) != 0) std::swap(near_half, far_half);
-  collect_nearest(near_half, target, count, filter, nearest);
-  collect_nearest(far_half, target, count, filter, nearest);
+  return ranking;
 }
 
 }  // namespace larkspur::simulator

@@ -15,7 +15,7 @@ inline constexpr Duration kDetectionDelay = 60s;
 inline constexpr Duration kHandoffDelay = 180s;
 
 // What is true in a Fleet, read from its machines and disks and from no node's view. Its ranking
-// shares no code with rank_nodes.
+// shares only the distance of one node with rank_nodes.
 class GroundTruth {
  public:
   explicit GroundTruth(Fleet& fleet) : fleet_(fleet) {}
@@ -46,23 +46,16 @@ class GroundTruth {
   size_t get_lost_count() const { return lost_addresses_.size(); }
 
  private:
-  struct Entry {
-    Position position;
-    NodeMachine* node;
-    uint64_t mask_bit;
-  };
-  using Filter = std::function<bool(const Entry&)>;
+  using Filter = std::function<bool(const NodeMachine&)>;
+  using Ranking = std::vector<std::pair<uint64_t, NodeMachine*>>;  // With the distances.
 
-  void index_new_nodes();
   void update_stability();
   bool has_running_copy(const ChunkAddress& address) const;
-  NodeList rank_entries(Position target, size_t count, const Filter& filter) const;
-  static void collect_nearest(std::span<const Entry> entries, Position target, size_t count,
-                              const Filter& filter, NodeList& nearest);
+  Ranking rank_active(Position target, size_t count, const Filter& filter) const;
 
   Fleet& fleet_;
-  size_t indexed_node_count_ = 0;
-  std::vector<Entry> entries_;  // All positions that nodes may take, in ascending order.
+  NodeList active_nodes_;      // In id order.
+  int min_section_depth_ = 0;  // Of their active bands.
   std::set<ChunkAddress> lost_addresses_;
   size_t alive_count_ = 0;
   TimePoint last_change_time_;

@@ -37,6 +37,16 @@ sim::Link draw_home_link(Random& random) {
   return add_path_conditions(random, make_link(up_rate, up_rate * drawn.down_to_up_ratio));
 }
 
+sim::Link draw_test_bed_link(Random& random) {
+  // The least and the greatest uplink, and then downlink, in Mbit/s.
+  constexpr std::array<std::array<double, 4>, 3> kClasses = {
+      {{5, 20, 30, 100}, {20, 50, 100, 500}, {100, 500, 500, 1000}}};
+  const auto& [min_up, max_up, min_down, max_down] =
+      kClasses.at(random.generate_below(kClasses.size()));
+  const double up_rate = draw_between(random, min_up, max_up);
+  return add_path_conditions(random, make_link(up_rate, draw_between(random, min_down, max_down)));
+}
+
 sim::Link draw_client_link(Random& random) {
   constexpr std::array kRates = {20.0, 100.0, 1000.0};
   const double rate = kRates.at(random.generate_below(kRates.size()));

@@ -11,6 +11,9 @@ sim::Link make_link(double up_mbit_per_second, double down_mbit_per_second);
 // round trip is 20 to 200 ms and the loss 0.1 to 1%.
 sim::Link draw_home_link(Random& random);
 
+// The same with the rates of the test bed's dsl, cable and fiber links.
+sim::Link draw_test_bed_link(Random& random);
+
 // Returns a symmetric link of 20, 100 or 1,000 Mbit/s with the latency and loss of a home link.
 sim::Link draw_client_link(Random& random);
 

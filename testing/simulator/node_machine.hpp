@@ -64,9 +64,10 @@ class NodeMachine final : public TransferObserver {
   const NodeIdentity& identity;
   NodeOptions& options;  // Read by start_process.
   // Maintained by GroundTruth: since when the node is responsive, with a working disk and the
-  // positions of `stable_mask`.
+  // positions of `stable_bands`.
   TimePoint stable_since;
-  uint64_t stable_mask = 0;
+  Bands stable_bands;
+  std::optional<TimePoint> last_parent_time;  // When it last had bands of an earlier depth.
   std::optional<TimePoint> last_outage_time;  // When it last ran without a link.
   TimePoint last_reachable_time;
 

@@ -23,6 +23,8 @@ std::span<const Scenario> list_routing_scenarios();
 std::span<const Scenario> list_repair_scenarios();
 std::span<const Scenario> list_large_scenarios();
 std::span<const Scenario> list_bandwidth_scenarios();
+std::span<const Scenario> list_year_one_scenarios();
+std::span<const Scenario> list_section_scenarios();
 std::span<const Scenario> list_cpu_scenarios();
 std::span<const Scenario> list_slow_node_scenarios();
 

@@ -87,17 +87,19 @@ void Simulation::save_chunks(size_t chunk_count) {
 
 void Simulation::preload_chunks(size_t chunk_count) {
   checker.check_events();
-  for (size_t index = 0; index < chunk_count; ++index) {
-    const Payload payload = make_chunk(create_content_id());
-    const ChunkAddress address = compute_chunk_address(payload.get_bytes());
-    const std::string proof =
-        world.issue_payment_proof(address, get_parameters().price_floor).SerializeAsString();
-    for (NodeMachine* holder : get_truth().get_holders(address)) {
-      holder->get_process().store.put_chunk(address, {payload, proof}).start();
-    }
-    checker.add_saved_chunk(address);
-  }
+  for (size_t index = 0; index < chunk_count; ++index) preload_chunk(create_content_id());
   world.run_for(kStepDuration);
+}
+
+void Simulation::preload_chunk(uint64_t content_id) {
+  const Payload payload = make_chunk(content_id);
+  const ChunkAddress address = compute_chunk_address(payload.get_bytes());
+  const std::string proof =
+      world.issue_payment_proof(address, get_parameters().price_floor).SerializeAsString();
+  for (NodeMachine* holder : get_truth().get_holders(address)) {
+    holder->get_process().store.put_chunk(address, {payload, proof}).start();
+  }
+  checker.add_saved_chunk(address);
 }
 
 Duration Simulation::wait_for_repair(Duration timeout) {

@@ -46,6 +46,8 @@ class Simulation : public Fleet {
   void wait_for_clients();
   // Writes new chunks directly to their groups and standbys, without traffic or payment.
   void preload_chunks(size_t chunk_count);
+  // The same for one chunk, which is stored once the world has run.
+  void preload_chunk(uint64_t content_id);
 
   // P3: waits until the chunks that are saved by now are on their whole groups. Returns the time.
   Duration wait_for_repair(Duration timeout = kRepairTimeout);

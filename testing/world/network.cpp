@@ -19,10 +19,18 @@ void Network::assign_new_address(Host& host) {
   hosts_by_subnet_.push_back(&host);
 }
 
+void Network::assign_address_in_subnet(Host& host, const Host& neighbor) {
+  uint32_t bits = get_v4_bits(neighbor.address) + 1;
+  while (!hosts_in_shared_subnets_.emplace(bits, &host).second) ++bits;
+  host.address = IpAddress::from_v4(bits);
+}
+
 Host* Network::find_route(const Host& source, const IpAddress& address) const {
   const uint32_t subnet_index = (get_v4_bits(address) >> 8) - kFirstSubnet;
   if (!source.is_online || subnet_index >= hosts_by_subnet_.size()) return nullptr;
-  Host* target = hosts_by_subnet_[subnet_index];
+  const auto shared = hosts_in_shared_subnets_.find(get_v4_bits(address));
+  Host* target =
+      shared == hosts_in_shared_subnets_.end() ? hosts_by_subnet_[subnet_index] : shared->second;
   return target->address != address || (partition_ && partition_(source, *target)) ? nullptr
                                                                                    : target;
 }

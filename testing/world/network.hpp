@@ -89,6 +89,8 @@ class Network {
   std::deque<Host>& get_hosts() { return hosts_; }
   // Gives `host` an unused IPv4 address in a /24 of its own. Packets to the old address are lost.
   void assign_new_address(Host& host);
+  // The same, but in the /24 of `neighbor`.
+  void assign_address_in_subnet(Host& host, const Host& neighbor);
   bool is_partitioned() const { return partition_ != nullptr; }
   // An empty function heals the partition.
   void set_partition(Partition partition) { partition_ = std::move(partition); }
@@ -140,6 +142,7 @@ class Network {
 
   Scheduler& scheduler_;
   std::deque<Host> hosts_;
+  std::map<uint32_t, Host*> hosts_in_shared_subnets_;  // All but the first of each, by address.
   std::vector<Host*> hosts_by_subnet_;
   Partition partition_;
 };

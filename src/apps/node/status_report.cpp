@@ -35,6 +35,7 @@ std::vector<Figure> list_figures(const NodeStatus& status, const ProcessStatus& 
        "Bands that are catching up"},
       {"chunk_count", kGauge, status.usage.chunk_count, "Stored chunks"},
       {"stored_bytes", kGauge, status.usage.stored_bytes, "Size of the stored chunks"},
+      {"owed_bytes", kGauge, repair.owed_bytes, "Size of those of its share, which sets its price"},
       {"capacity_bytes", kGauge, status.usage.capacity_bytes,
        "The configured capacity, or less if the disk has less room"},
       {"configured_capacity_bytes", kGauge, process.configured_capacity_bytes,
@@ -154,6 +155,7 @@ Json format_status(const NodeStatus& status, const ProcessStatus& process) {
       {"payout_account", earnings ? Json(earnings->payout_account.to_text()) : Json()},
       {"suspension_reason", earnings ? earnings->suspension_reason : ""},
       {"is_paced", process.is_paced},
+      {"is_handing_off", status.replication.is_handing_off},
       {"is_leaving", status.replication.is_leaving},
       {"is_safe_to_switch_off", status.replication.is_safe_to_switch_off}};
   for (const Figure& figure : list_figures(status, process)) json[figure.key] = figure.value;

@@ -1,0 +1,157 @@
+#include "placement/slot_ranking.hpp"
+
+#include <algorithm>
+
+namespace larkspur::placement {
+namespace {
+
+// This many of the nearest serving nodes wait for no absent one, so that a chunk survives one more
+// failure.
+constexpr size_t kMinServedCopyCount = 2;
+
+// Calls `visit` in the order of increasing distance until it returns false. The candidates that
+// share a prefix with `target` are contiguous, so the visited interval grows by a subtree at a
+// time.
+// It adds the bits of `target` on which the order depends to `deciding_bits`.
+template <typename Visit>
+void visit_nearest(std::span<const SlotRanking::Holder> candidates, Position target,
+                   uint64_t& deciding_bits, Visit visit) {
+  auto first = std::ranges::lower_bound(candidates, target, {}, &SlotRanking::Holder::position);
+  auto end = first;
+  const auto get_distance = [target](const SlotRanking::Holder& holder) {
+    return holder.position ^ target;
+  };
+  boost::container::small_vector<SlotRanking::Holder, 64> subtree;
+  while (first != candidates.begin() || end != candidates.end()) {
+    uint64_t nearest = first == candidates.begin() ? UINT64_MAX : get_distance(first[-1]);
+    if (end != candidates.end()) nearest = std::min(nearest, get_distance(*end));
+    const uint64_t radius = UINT64_MAX >> std::countl_zero(nearest | 1);
+    subtree.clear();
+    while (first != candidates.begin() && get_distance(first[-1]) <= radius)
+      subtree.push_back(*--first);
+    while (end != candidates.end() && get_distance(*end) <= radius) subtree.push_back(*end++);
+    std::ranges::sort(std::span(subtree.data(), subtree.size()), {}, get_distance);
+    deciding_bits |= std::bit_floor(radius);
+    for (size_t index = 1; index < subtree.size(); ++index) {
+      deciding_bits |= std::bit_floor(subtree[index - 1].position ^ subtree[index].position);
+    }
+    if (!std::ranges::all_of(subtree, visit)) {
+      deciding_bits |= ~radius;
+      return;
+    }
+  }
+}
+
+}  // namespace
+
+const Duty* Assignment::find_duty(uint64_t id_prefix) const {
+  const auto duty = std::ranges::find_if(
+      duties, [&](const Duty& other) { return other.node->id_prefix == id_prefix; });
+  return duty == duties.end() ? nullptr : &*duty;
+}
+
+SlotRanking::Holders SlotRanking::rank_holders(Position target, Scope scope, size_t count) {
+  Holders holders;
+  visit_nearest(list_candidates(target, scope), target, deciding_bits_,
+                [&](const Holder& candidate) {
+                  const auto shares_domain = [&](const Holder& nearer) {
+                    return nearer.node->failure_domain == candidate.node->failure_domain;
+                  };
+                  if (std::ranges::none_of(holders, shares_domain)) holders.push_back(candidate);
+                  return holders.size() < count;
+                });
+  return holders;
+}
+
+const Assignment& SlotRanking::assign_address(Position target) {
+  if (!assigned_target_ || ((*assigned_target_ ^ target) & deciding_bits_) != 0) {
+    assigned_target_ = target;
+    deciding_bits_ = ~(UINT64_MAX >> view_.get_slot_prefix_length());
+    assignment_ = compute_assignment(target);
+  }
+  return assignment_;
+}
+
+Assignment SlotRanking::compute_assignment(Position target) {
+  Assignment assignment{.reach = {target, 64}};
+  if (!view_.known_range.contains(target)) return assignment;
+  const size_t group_size = view_.parameters.group_size;
+  const size_t copy_count = view_.parameters.get_copy_count();
+  const auto rank_scope = [&](Scope scope, size_t count) {
+    Holders holders = rank_holders(target, scope, count);
+    const int length =
+        holders.size() < count ? 0 : std::countl_zero(holders.back().position ^ target);
+    assignment.reach =
+        AddressRange::from_prefix(target, std::min(length, assignment.reach.prefix_length));
+    return holders;
+  };
+  const auto add_duty = [&](const SectionNode* node, Reason reason) {
+    auto duty = std::ranges::find(assignment.duties, node, &Duty::node);
+    if (duty == assignment.duties.end()) duty = assignment.duties.insert(duty, {node, reason});
+    duty->is_member |= reason == Reason::kMember;
+  };
+
+  if (!is_splitting_) {
+    is_splitting_ = std::ranges::any_of(view_.nodes, [&](const SectionNode& node) {
+      return node.record && (node.bands.parent_mask != 0 ||
+                             node.bands.section_depth < view_.parameters.section_depth);
+    });
+  }
+  bool are_scopes_equal = !*is_splitting_;
+  for (const Holder& holder : rank_scope(Scope::kRemembered, copy_count)) {
+    assignment.duties.push_back(
+        {holder.node, Reason::kShare, assignment.duties.size() < group_size});
+    are_scopes_equal &= holder.node->record && holder.node->bands.syncing_mask == 0;
+  }
+  if (are_scopes_equal) return assignment;
+
+  bool awaits_absent_node = false;
+  for (const Holder& holder : rank_scope(Scope::kExpected, group_size)) {
+    add_duty(holder.node, Reason::kMember);
+    awaits_absent_node |= !holder.node->record;
+  }
+  if (!awaits_absent_node) {
+    for (const Holder& holder : rank_scope(Scope::kPresent, group_size))
+      add_duty(holder.node, Reason::kMember);
+  } else if (!view_.has_restarted) {
+    for (const Holder& holder : rank_scope(Scope::kServing, kMinServedCopyCount)) {
+      if (holder.node->presence != Presence::kReturning) add_duty(holder.node, Reason::kMember);
+    }
+  }
+  for (const Holder& holder : rank_scope(Scope::kRecent, copy_count))
+    add_duty(holder.node, Reason::kRefill);
+  return assignment;
+}
+
+std::span<const SlotRanking::Holder> SlotRanking::list_candidates(Position target, Scope scope) {
+  if (const uint32_t slot = view_.get_slot(target); std::exchange(slot_, slot) != slot)
+    candidates_ = {};
+  auto& candidates = candidates_.at(std::to_underlying(scope));
+  if (candidates) return *candidates;
+
+  candidates.emplace().reserve(view_.nodes.size());
+  const AddressRange range = view_.get_slot_range(slot_);
+  const auto add_bands = [&](const SectionNode& node, int depth, uint64_t mask) {
+    if (mask == 0) return;
+    const BandLayout layout(node.id_prefix, depth, view_.parameters.slot_count);
+    // The first 16 bands differ by slot, and all bands by the quarter of a slot. A node with a
+    // newer network file has smaller slots.
+    const int bit_count =
+        (mask >> kSlotsPerBlock == 0 ? 0 : 2) + (depth > view_.parameters.section_depth ? 1 : 0);
+    for (Position part = 0; part >> bit_count == 0; ++part) {
+      const Position part_target = range.first | part << (64 - bit_count - range.prefix_length);
+      const Position position = layout.find_nearest(part_target, mask).position;
+      if (part == 0 || position != candidates->back().position)
+        candidates->push_back({position, &node});
+    }
+  };
+  for (const SectionNode& node : view_.nodes) {
+    const Bands bands = view_.get_bands(node, scope);
+    add_bands(node, bands.section_depth, bands.active_mask);
+    add_bands(node, bands.section_depth - 1, bands.parent_mask);
+  }
+  std::ranges::sort(*candidates, {}, &Holder::position);
+  return *candidates;
+}
+
+}  // namespace larkspur::placement

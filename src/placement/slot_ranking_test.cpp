@@ -1,0 +1,110 @@
+#include "placement/slot_ranking.hpp"
+
+#include <gtest/gtest.h>
+
+#include "placement/section_fixture.hpp"
+#include "placement/slot_index.hpp"
+#include "testing/world/world.hpp"
+
+namespace larkspur::placement {
+namespace {
+
+// Lets a random node join, fail, restart, activate or change its weight.
+void change_section(TestSection& section) {
+  Random& random = section.random;
+  const size_t index = 1 + random.generate_below(section.records.size() - 1);
+  const uint64_t mask = make_position_mask(1 + random.generate_below(64));
+  const uint64_t active_mask = random.generate_below(2) == 0 ? mask : mask & random();
+  const Bands bands{active_mask, mask & ~active_mask};
+  const uint64_t choice = random.generate_below(4);
+  if (choice == 0) {
+    section.add_node(bands);
+  } else if (choice == 1) {
+    section.records.erase(section.records.begin() + static_cast<ptrdiff_t>(index));
+  } else {
+    section.set_bands(index, bands);
+  }
+  section.update_view(random.generate_below(8) == 0 ? 30min : 20s);
+}
+
+TEST(SlotRanking, EqualsRankNodesForAnyWeightsAndDepths) {
+  TestSection section(60);
+  for (size_t step = 0; step < 300; ++step) {
+    change_section(section);
+    section.set_bands(1 + step % 20, {0x00ff, 0xff00, 0xf'ffff, 1});
+    SlotRanking ranking(*section.update_view());
+    for (const Position target : {section.random(), section.random()}) {
+      std::vector<RecordPtr> records;
+      for (const auto& holder : ranking.rank_holders(target, Scope::kPresent, 9))
+        records.push_back(holder.node->record);
+      ASSERT_EQ(records, rank_nodes(section.records, target, 9, FailureDomain::kSubnet,
+                                    PositionSet::kActiveAndSyncing));
+    }
+  }
+}
+
+TEST(SlotRanking, AssignsAnAddressAlikeWhateverItAssignedBefore) {
+  TestSection section(40);
+  const auto describe_duty = [](const Duty& duty) {
+    return std::tuple(duty.node, duty.reason, duty.is_member);
+  };
+  for (int step = 0; step < 100; ++step) {
+    change_section(section);
+    const SectionView& view = *section.history.get_view();
+    SlotRanking ranking(view);
+    Position target = section.random();
+    for (int index = 0; index < 100; ++index) {
+      target ^= section.random() >> (9 + section.random.generate_below(12));
+      const Assignment expected = SlotRanking(view).assign_address(target);
+      const Assignment& assignment = ranking.assign_address(target);
+      ASSERT_EQ(assignment.reach, expected.reach);
+      ASSERT_TRUE(
+          std::ranges::equal(assignment.duties, expected.duties, {}, describe_duty, describe_duty));
+    }
+  }
+}
+
+TEST(SlotIndex, EqualsANewIndexAfterEachChangeAndReportsEveryPeerThatGains) {
+  sim::World world({});
+  sim::Host& host = world.add_host();
+  sim::SimulatedStore store(host.loop, host.random, host.disk);
+  TestSection section(60);
+  SlotIndex index(store);
+  const auto update_index = [&](SlotIndex& updated) {
+    std::set<uint64_t> gaining_peers;
+    EXPECT_TRUE(world.run_task(updated.update_slots(section.history.get_view(), gaining_peers)));
+    return gaining_peers;
+  };
+  const auto count_chunks = [&](uint64_t peer) {
+    size_t count = 0;
+    for (const ListSummary& summary : index.summarize_lists(peer)) count += summary.chunk_count;
+    return count;
+  };
+  section.update_view();
+  for (int step = 0; step < 60; ++step) {
+    for (int count = 0; count < 8; ++count) {
+      ASSERT_TRUE(world.run_task(store.put_chunk(section.random.generate_id<ChunkAddress>(),
+                                                 {Payload::make_size_only("", kMiB), ""})));
+    }
+    EXPECT_TRUE(update_index(index).empty() || step == 0);
+    std::map<uint64_t, size_t> previous_counts;
+    for (const auto& [peer, fingerprint] : index.get_fingerprints())
+      previous_counts[peer] = count_chunks(peer);
+
+    change_section(section);
+    const std::set<uint64_t> gaining_peers = update_index(index);
+    SlotIndex new_index(store);
+    update_index(new_index);
+    ASSERT_EQ(index.get_fingerprints(), new_index.get_fingerprints());
+    for (size_t role = 0; role < kRoleCount; ++role) {
+      ASSERT_EQ(index.get_byte_count(static_cast<Role>(role)),
+                new_index.get_byte_count(static_cast<Role>(role)));
+    }
+    for (const auto& [peer, fingerprint] : index.get_fingerprints()) {
+      ASSERT_TRUE(count_chunks(peer) <= previous_counts[peer] || gaining_peers.contains(peer));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace larkspur::placement

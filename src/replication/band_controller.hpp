@@ -1,0 +1,50 @@
+#pragma once
+
+#include <string>
+
+#include "replication/monitored_store.hpp"
+#include "replication/reconciler.hpp"
+
+namespace larkspur::replication {
+
+// The life cycle of a node's bands. It publishes them as syncing, and activates each one that has
+// caught up. In a split it does so at the new depth, and then withdraws those of the old one.
+class BandController {
+ public:
+  BandController(ReplicationContext context, PersistentState& state, const MonitoredStore& store,
+                 const SectionTracker& section, Reconciler& reconciler, size_t band_count);
+
+  // Call after a change of the persistent state or of the disk's health.
+  void request_update() { update_requested_.notify_all(); }
+
+  // Fails with kSyncing, and a message for the operator, if the node may not attest at all.
+  Result<> check_ready() const;
+  // Returns false if the node may lack chunks near `target` because it has not asked for them yet.
+  bool has_caught_up(Position target) const;
+  // Returns why the node is not simply active, or an empty string.
+  std::string get_state_reason() const;
+
+ private:
+  Task<> run_updates();
+  void update_bands();
+  uint64_t get_target_mask() const;
+  void advance_catch_up();
+  bool can_leave_parent_section() const;
+  void publish_bands();
+
+  ReplicationContext context_;
+  PersistentState& state_;
+  const MonitoredStore& store_;
+  const SectionTracker& section_;
+  Reconciler& reconciler_;
+  size_t band_count_;
+  Bands bands_;
+  // The syncing bands, and after a pause or an outage the active ones, until they have caught up.
+  uint64_t pending_mask_ = 0;
+  bool is_catch_up_running_ = false;
+  TimePoint activation_time_;
+  Condition update_requested_;
+  TaskScope tasks_;
+};
+
+}  // namespace larkspur::replication

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "placement/chunk_list.hpp"
+#include "replication/source_tracker.hpp"
+#include "rpc/replication_rpc.hpp"
+
+namespace larkspur::replication {
+
+// Asks peers for the lists that they keep for this node. A failure or a malformed answer suspends
+// the peer.
+class ListClient {
+ public:
+  struct Listing {
+    std::vector<ChunkEntry> missing_entries;
+    bool is_complete = false;
+    uint64_t fingerprint = 0;  // The sum over the lists, if the listing is complete.
+  };
+
+  ListClient(ReplicationContext context, ChunkStore& store, SourceTracker& sources)
+      : context_(context), store_(store), sources_(sources) {}
+
+  // Returns the summaries in the known range of `view`, in key order, or nothing if the request's
+  // known_fingerprint is current.
+  Task<Result<std::optional<std::vector<placement::ListSummary>>>> compare_lists(
+      RecordPtr peer, wire::CompareListsRequest request, placement::ViewPtr view);
+  // Returns the first chunks of the lists of `keys` that the own store lacks.
+  Task<Result<Listing>> list_missing_chunks(RecordPtr peer, std::vector<placement::ListKey> keys,
+                                            placement::ViewPtr view);
+
+ private:
+  template <typename Request>
+  Task<Result<ResponseOf<Request>>> query_peer(RecordPtr peer, Request request);
+  // Appends those of `entries`, which are ascending, that the own store lacks.
+  Task<Result<>> append_missing_entries(std::vector<ChunkEntry> entries,
+                                        const placement::SectionView& view,
+                                        std::vector<ChunkEntry>& missing_entries);
+  std::unexpected<Error> reject_answer(const NodeId& id, std::string_view reason);
+
+  ReplicationContext context_;
+  ChunkStore& store_;
+  SourceTracker& sources_;
+};
+
+}  // namespace larkspur::replication

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <functional>
+#include <map>
+#include <set>
+
+#include "replication/catch_up.hpp"
+#include "replication/remote_lists.hpp"
+
+namespace larkspur::replication {
+
+// A chunk that this node lacks and should fetch.
+struct Need {
+  ChunkEntry entry;
+  boost::container::small_vector<uint64_t, 7> sources;  // Ascending id prefixes.
+  AddressRange reach;                                   // Of its Assignment.
+  uint64_t catch_up_mask = 0;                           // The own band that waits for it, if any.
+  bool is_member = false;
+  bool replaces_stored_copy = false;
+
+  bool is_endangered() const { return sources.size() <= 2; }
+  Urgency get_urgency() const;
+};
+
+// The needs in the order of their fetching: endangered chunks, then members before standbys, then
+// fewest copies first, then band by band. It does no I/O.
+class NeedQueue {
+  struct Order {
+    bool operator()(const Need* left, const Need* right) const;
+  };
+
+ public:
+  // Merges `need` with one of the same address. Returns false if the queue is full.
+  bool add_need(Need need);
+  // Calls `update` for a need if it exists, or for all, and removes those for which it returns
+  // false.
+  void update_need(const ChunkAddress& address, const std::function<bool(Need&)>& update);
+  void update_needs(const std::function<bool(Need&)>& update);
+
+  const std::set<const Need*, Order>& get_needs() const { return order_; }
+  Backlog get_backlog() const { return {needs_.size(), byte_count_}; }
+  // Returns whether further lists of `urgency` should be read. Needs with one source count only for
+  // that peer, so that its false lists cannot fill the window.
+  bool has_room(Urgency urgency) const;
+  bool has_room(uint64_t peer) const;
+  void add_to_remainder(CatchUp::Remainder& remainder) const;
+
+ private:
+  using NeedMap = std::map<ChunkAddress, Need>;
+
+  void update_entry(NeedMap::iterator entry, const std::function<bool(Need&)>& update);
+  // `factor` is 1 or -1.
+  void add_to_totals(const Need& need, int64_t factor);
+
+  NeedMap needs_;
+  std::set<const Need*, Order> order_;
+  uint64_t byte_count_ = 0;
+  std::array<size_t, 3> counts_by_urgency_{};
+  std::map<uint64_t, size_t> counts_by_only_source_;
+};
+
+}  // namespace larkspur::replication

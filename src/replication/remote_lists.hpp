@@ -1,0 +1,85 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "placement/slot_index.hpp"
+
+namespace larkspur::replication {
+
+// The order in which lists are read.
+enum class Urgency : uint8_t { kRepair, kCatchUp, kRefill };
+
+struct Backlog {
+  uint64_t chunk_count = 0;
+  uint64_t byte_count = 0;
+};
+
+// The lists of some slots, to be read from all their peers at once.
+struct ListingRound {
+  std::map<uint64_t, std::vector<placement::ListKey>> keys_by_peer;
+  std::map<uint64_t, uint64_t> fingerprints_by_peer;  // The sums over those lists.
+  std::set<uint32_t> catch_up_slots;
+  bool has_only_shared_lists = true;
+};
+
+// What the peers have said that they store for this node, and which of those lists it still has to
+// read. Peers are named by their id prefix. It does no I/O.
+class RemoteLists {
+ public:
+  enum class State : uint8_t {
+    kUnread,
+    kReading,
+    kRead,
+    kObsolete,  // It had changed when it was read, so chunks may have moved to another list.
+  };
+  using PeerFilter = std::function<bool(uint64_t)>;
+
+  explicit RemoteLists(const placement::SlotIndex& index) : index_(index) {}
+
+  // Returns the sum of the fingerprints of the peer's lists, if they are as this node assumes.
+  uint64_t compute_known_fingerprint(uint64_t peer) const;
+  // Replaces a peer's lists by `summaries`, in key order. Those that have changed must be read,
+  // unless the own list for the peer is equal.
+  void replace_lists(uint64_t peer, std::span<const placement::ListSummary> summaries);
+  // Makes the unread lists of `peer`, except those of a refill, part of the catch-up.
+  void add_to_catch_up(uint64_t peer);
+  void end_catch_up();
+  void remove_peer(uint64_t peer);
+  void remove_all_peers() { lists_by_peer_.clear(); }
+  // Has the lists of the slots that overlap `range` read again.
+  void reopen_lists(AddressRange range);
+
+  // Returns the urgency of the most urgent unread list of the peers that pass `is_usable`.
+  std::optional<Urgency> find_urgency(const PeerFilter& is_usable) const;
+  // Takes the next slots, by own band, in which those peers have an unread list of `urgency`.
+  ListingRound start_round(Urgency urgency, const PeerFilter& is_usable);
+  // Ends the part of `peer` in a round.
+  void finish_listing(uint64_t peer, std::span<const placement::ListKey> keys, State state);
+
+  // Maps each peer to the own bands for which it has an unread list of the catch-up.
+  std::map<uint64_t, uint64_t> list_catch_up_masks() const;
+  // Estimates what the node lacks of the unread lists, except those of a refill.
+  Backlog estimate_backlog() const;
+
+ private:
+  struct List {
+    placement::ListSummary summary;
+    State state = State::kUnread;
+    // How many more versions of the list the catch-up waits for. Uploads can change it endlessly.
+    uint8_t catch_up_count = 0;
+
+    placement::ListKey get_key() const { return summary.key; }
+    uint32_t get_slot() const { return summary.key.get_slot(); }
+    Urgency get_urgency() const;
+  };
+
+  std::set<uint32_t> select_slots(Urgency urgency, const PeerFilter& is_usable);
+
+  const placement::SlotIndex& index_;
+  std::map<uint64_t, std::vector<List>> lists_by_peer_;  // Each in key order.
+  // For each Urgency, the own bands and the number of the slot that was taken last.
+  std::array<std::pair<uint64_t, uint32_t>, 3> cursors_{};
+};
+
+}  // namespace larkspur::replication

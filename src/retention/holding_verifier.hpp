@@ -1,0 +1,63 @@
+#pragma once
+
+#include <set>
+
+#include "replication/chunk_access.hpp"
+#include "replication/source_tracker.hpp"
+#include "rpc/replication_rpc.hpp"
+
+namespace larkspur::retention {
+
+// The one rule for when a copy may go: a group's worth of its other holders have just proved that
+// they have its bytes. A node proves only chunks of which it is an active holder, and none that it
+// is about to give up itself. So the last node that gives up a chunk leaves group_size copies.
+class HoldingVerifier {
+ public:
+  // Keeps this node from proving some chunks for as long as it exists.
+  class Lock {
+   public:
+    Lock(HoldingVerifier& verifier, std::vector<ChunkAddress> locked_addresses);
+    Lock(const Lock&) = delete;
+    Lock& operator=(const Lock&) = delete;
+    ~Lock();
+
+    const std::vector<ChunkAddress> addresses;  // At most kMaxProvedAddressCount.
+
+   private:
+    HoldingVerifier& verifier_;
+  };
+
+  HoldingVerifier(replication::ReplicationContext context, replication::ChunkAccess& access,
+                  replication::SourceTracker& peers, RpcServer& server);
+
+  // Returns the members and then the standbys of `address` as they are without this node.
+  Task<Result<std::vector<RecordPtr>>> find_other_holders(ChunkAddress address);
+  // Returns the addresses of `lock` whose copies may go while it is held.
+  Task<std::vector<ChunkAddress>> verify_holdings(const Lock& lock);
+
+ private:
+  struct Proof {
+    RecordPtr holder;
+    std::string digest;
+  };
+  using ProofMap = std::map<ChunkAddress, std::vector<Proof>>;
+
+  Task<Result<wire::ProveHoldingsResponse>> handle_prove_holdings(
+      const wire::ProveHoldingsRequest& request, IncomingRequest& incoming);
+  bool can_prove(const ChunkAddress& address) const;
+  Task<> request_proofs(RecordPtr holder, wire::ProveHoldingsRequest request, ProofMap& proofs);
+  // Reads the own copy, or fetches one from the holders of `proofs` if it is unreadable.
+  Task<Result<Payload>> load_payload(ChunkAddress address, std::span<const Proof> proofs);
+  Task<Digest> compute_content_digest(std::string nonce, Payload payload);
+
+  replication::ReplicationContext context_;
+  replication::ChunkAccess& access_;
+  replication::SourceTracker& peers_;
+  std::multiset<ChunkAddress> locked_addresses_;
+  // The last listing of a section that the table does not have.
+  std::optional<AddressRange> listed_section_;
+  std::vector<RecordPtr> listed_records_;
+  TimePoint listing_time_;
+};
+
+}  // namespace larkspur::retention
