@@ -1,7 +1,7 @@
 """Measures the ledger's payments, registrations and epochs with many payments stored.
 
-The databases are under TMPDIR, which needs 2 GB for SQLite and 15 GB for PostgreSQL at the default
-size.
+The databases are under TMPDIR, which needs 3 GB for SQLite and 15 GB for PostgreSQL at the default
+size. To measure books that exceed the memory, run it in a cgroup with a memory limit.
 """
 
 import argparse
@@ -62,8 +62,11 @@ def main() -> None:
         run_benchmark(network, "epoch")
         for rate in options.rates:
             run_benchmark(network, "pay", rate, options.duration)
-        start_time = time.monotonic()
-        print(network.run_command("check"), f"in {time.monotonic() - start_time:.0f} s")
+        run_benchmark(network, "audit")
+        for command in (("status",), ("check",), ("backup", Path(name) / "backup")):
+            start_time = time.monotonic()
+            network.run_command(*command)
+            print(f"{command[0]}_s  {time.monotonic() - start_time:.1f}")
 
 
 if __name__ == "__main__":

@@ -28,5 +28,7 @@ Result<Json> measure_payments(const AdminOptions& options, int64_t rate, Duratio
 Result<Json> load_payments(const AdminOptions& options, int64_t payment_count);
 // Closes an epoch in which every node has passed an audit.
 Result<Json> measure_epoch(const AdminOptions& options);
+// Times the database's part of an audit sample: drawing it, and recording seven passes per chunk.
+Result<Json> measure_audits(const AdminOptions& options);
 
 }  // namespace larkspur::benchmark

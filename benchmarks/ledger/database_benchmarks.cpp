@@ -88,4 +88,28 @@ Result<Json> measure_epoch(const AdminOptions& options) {
               {"payment_count", totals.payment_count()}};
 }
 
+Result<Json> measure_audits(const AdminOptions& options) {
+  constexpr int kSampleCount = 1000;
+  ASSIGN_OR_RETURN(const auto database, open_database(options));
+  SystemRandom random;
+  const auto audit_sample = [&](sql::Connection& connection) -> Result<> {
+    ASSIGN_OR_RETURN(const auto payments, accounting::sample_payments(connection, random()));
+    for (const accounting::Payment& payment : payments) {
+      ASSIGN_OR_RETURN(
+          const auto rows,
+          connection.query_rows("SELECT node_id FROM nodes WHERE node_id > $1 ORDER BY 1 LIMIT 7",
+                                {payment.address}));
+      accounting::AuditReport report{.price = payment.price};
+      for (const sql::Row& row : rows) report.passed_nodes.push_back(row[0].get_id<NodeId>());
+      RETURN_IF_ERROR(accounting::record_audit(connection, report));
+    }
+    return {};
+  };
+  const auto start_time = Clock::now();
+  for (int index = 0; index < kSampleCount; ++index) {
+    RETURN_IF_ERROR(database->run_transaction(sql::Access::kWrite, audit_sample));
+  }
+  return Json{{"audit_sample_us", (Clock::now() - start_time) / 1us / kSampleCount}};
+}
+
 }  // namespace larkspur::benchmark

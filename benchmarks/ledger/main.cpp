@@ -18,6 +18,8 @@ int main(int argument_count, char** arguments) {
   add_command("register", "Register nodes and payers",
               [&] { return benchmark::register_participants(options); });
   add_command("epoch", "Close an epoch", [&] { return benchmark::measure_epoch(options); });
+  add_command("audit", "Draw and record audits, without challenging nodes",
+              [&] { return benchmark::measure_audits(options); });
   int64_t payment_count = 0;
   add_command("load", "Store payments",
               [&] { return benchmark::load_payments(options, payment_count); })

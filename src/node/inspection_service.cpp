@@ -5,6 +5,8 @@ namespace {
 
 // Each chunk costs a disk seek.
 constexpr size_t kPageSize = 256;
+// One page scans at most a sixteenth of the index, so that other requests do not wait long for it.
+constexpr int kPagePrefixLength = 4;
 
 }  // namespace
 
@@ -51,20 +53,23 @@ Task<Result<wire::FindStoredChunksResponse>> InspectionService::find_stored_chun
 Task<Result<wire::ListProofsResponse>> InspectionService::list_proofs(
     const wire::ListProofsRequest& request, IncomingRequest& incoming) {
   CO_RETURN_IF_ERROR(check_caller(incoming));
-  CO_ASSIGN_OR_RETURN(const auto entries,
-                      co_await store_.list_chunks(
-                          {}, ChunkAddress::from_bytes(request.after_address()), kPageSize));
+  const auto after = ChunkAddress::from_bytes(request.after_address());
+  const auto range = AddressRange::from_prefix(after ? after->get_prefix() : 0, kPagePrefixLength);
+  CO_ASSIGN_OR_RETURN(const auto entries, co_await store_.list_paid_since(request.min_unix_time_s(),
+                                                                          range, after, kPageSize));
   wire::ListProofsResponse response;
+  if (entries.size() == kPageSize) {
+    response.set_last_address(entries.back().address.to_bytes());
+  } else if (const Position next = range.get_last() + 1; next != 0) {
+    // The cursor ends with 24 zero bytes, so it is no chunk's address.
+    response.set_last_address(encode_big_endian(next));
+    response.mutable_last_address()->resize(ChunkAddress::kSize);
+  }
   for (const ChunkEntry& entry : entries) {
-    response.set_last_address(entry.address.to_bytes());
     // The other holders supply the proof of a chunk that was just removed or is damaged.
     const auto encoded = co_await store_.get_proof(entry.address);
-    if (!encoded) continue;
-    CO_ASSIGN_OR_RETURN(auto envelope, parse_message<wire::Signed>(*encoded));
-    CO_ASSIGN_OR_RETURN(const auto proof, parse_message<wire::PaymentProof>(envelope.body()));
-    if (proof.unix_time_s() >= request.min_unix_time_s()) {
-      *response.add_proofs() = std::move(envelope);
-    }
+    if (!encoded || get_payment_time(*encoded) < request.min_unix_time_s()) continue;
+    CO_ASSIGN_OR_RETURN(*response.add_proofs(), parse_message<wire::Signed>(*encoded));
   }
   co_return response;
 }

@@ -17,6 +17,9 @@ struct StoredChunk {
   std::string proof;  // The serialized wire::Signed payment proof.
 };
 
+// Returns the unix_time_s of a StoredChunk::proof without verifying it, or 0 if it is malformed.
+int64_t get_payment_time(std::string_view proof);
+
 struct ChunkEntry {
   ChunkAddress address;
   uint32_t size = 0;
@@ -79,6 +82,13 @@ class ChunkStore {
   virtual Task<Result<std::vector<ChunkEntry>>> list_chunks(AddressRange range,
                                                             std::optional<ChunkAddress> after,
                                                             size_t limit) = 0;
+
+  // As list_chunks, but omits chunks whose proof is known to be older than `min_unix_time_s`. It
+  // reads no proof.
+  virtual Task<Result<std::vector<ChunkEntry>>> list_paid_since(int64_t min_unix_time_s,
+                                                                AddressRange range,
+                                                                std::optional<ChunkAddress> after,
+                                                                size_t limit) = 0;
 
   // Returns one summary per range. The cost does not grow with the number of chunks in a range.
   virtual Task<Result<std::vector<RangeSummary>>> summarize_ranges(

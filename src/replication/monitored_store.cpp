@@ -73,6 +73,11 @@ Task<Result<std::vector<ChunkEntry>>> MonitoredStore::list_chunks(AddressRange r
   return run_operation(store_.list_chunks(range, after, limit));
 }
 
+Task<Result<std::vector<ChunkEntry>>> MonitoredStore::list_paid_since(
+    int64_t min_unix_time_s, AddressRange range, std::optional<ChunkAddress> after, size_t limit) {
+  return run_operation(store_.list_paid_since(min_unix_time_s, range, after, limit));
+}
+
 Task<Result<std::vector<RangeSummary>>> MonitoredStore::summarize_ranges(
     std::vector<AddressRange> ranges) {
   return run_operation(store_.summarize_ranges(std::move(ranges)));

@@ -31,6 +31,9 @@ class MonitoredStore final : public ChunkStore {
   Task<Result<std::vector<ChunkEntry>>> list_chunks(AddressRange range,
                                                     std::optional<ChunkAddress> after,
                                                     size_t limit) override;
+  Task<Result<std::vector<ChunkEntry>>> list_paid_since(int64_t min_unix_time_s, AddressRange range,
+                                                        std::optional<ChunkAddress> after,
+                                                        size_t limit) override;
   Task<Result<std::vector<RangeSummary>>> summarize_ranges(
       std::vector<AddressRange> ranges) override;
   // Fails with kTimeout after kTimeout in which the process had CPU time and no write finished.

@@ -18,6 +18,10 @@ constexpr std::string_view kSchema = R"(
     address BLOB NOT NULL, segment_id INTEGER, offset INTEGER, proof_size INTEGER NOT NULL,
     payload_size INTEGER NOT NULL, PRIMARY KEY (segment_id, offset)) WITHOUT ROWID)";
 
+// The time is 0, which stands for unknown, in the rows of version 1.
+constexpr std::string_view kAddPaymentTime =
+    "ALTER TABLE chunks ADD COLUMN payment_unix_time_s INTEGER NOT NULL DEFAULT 0";
+
 ChunkAddress get_address(const sqlite::Row& row) {
   return ChunkAddress::from_bytes(row.get_bytes(0)).value_or(ChunkAddress{});
 }
@@ -28,7 +32,7 @@ Result<std::unique_ptr<ChunkIndex>> ChunkIndex::open(const std::filesystem::path
   ASSIGN_OR_RETURN(auto database, sqlite::Database::open(path, {.is_commit_durable = false,
                                                                 .is_exclusive = true,
                                                                 .cache_size = kCacheSize}));
-  RETURN_IF_ERROR(database.apply_migrations({kSchema}));
+  RETURN_IF_ERROR(database.apply_migrations({kSchema, kAddPaymentTime}));
   ASSIGN_OR_RETURN(const auto is_intact,
                    database.query_integer("SELECT quick_check = 'ok' FROM pragma_quick_check(1)"));
   if (is_intact != 1) {
@@ -39,7 +43,7 @@ Result<std::unique_ptr<ChunkIndex>> ChunkIndex::open(const std::filesystem::path
 
 ChunkIndex::ChunkIndex(sqlite::Database database)
     : database_(std::move(database)), summaries_([this](AddressRange range, size_t limit) {
-        return select_entries(range, std::nullopt, limit);
+        return select_entries(range, std::nullopt, limit, 0);
       }) {}
 
 Result<std::optional<RecordLocation>> ChunkIndex::find_record(const ChunkAddress& address) {
@@ -52,9 +56,9 @@ Result<std::optional<RecordLocation>> ChunkIndex::find_record(const ChunkAddress
 
 Result<std::vector<ChunkEntry>> ChunkIndex::list_chunks(AddressRange range,
                                                         const std::optional<ChunkAddress>& after,
-                                                        size_t limit) {
+                                                        size_t limit, int64_t min_unix_time_s) {
   const std::scoped_lock lock(mutex_);
-  return select_entries(range, after, limit);
+  return select_entries(range, after, limit, min_unix_time_s);
 }
 
 Result<RangeSummary> ChunkIndex::summarize_range(AddressRange range) {
@@ -69,10 +73,10 @@ Result<> ChunkIndex::add_records(SegmentId segment_id, uint64_t indexed_size,
   RETURN_IF_ERROR(database_.run_transaction([&]() -> Result<> {
     for (const RecordLocation& location : locations) {
       ASSIGN_OR_RETURN(const bool is_replacement, move_to_garbage(location.address));
-      RETURN_IF_ERROR(
-          database_.execute("INSERT INTO chunks VALUES (?, ?, ?, ?, ?)",
-                            {location.address, std::to_underlying(segment_id), location.offset,
-                             location.proof_size, location.payload_size}));
+      RETURN_IF_ERROR(database_.execute(
+          "INSERT INTO chunks VALUES (?, ?, ?, ?, ?, ?)",
+          {location.address, std::to_underlying(segment_id), location.offset, location.proof_size,
+           location.payload_size, location.payment_unix_time_s}));
       summaries_.invalidate_address(location.address);
       prefixes_.add_prefix(location.address.get_prefix());
       if (!is_replacement) added += RangeSummary{1, location.payload_size};
@@ -163,7 +167,7 @@ Result<std::vector<RecordLocation>> ChunkIndex::select_locations(
 
 Result<std::vector<ChunkEntry>> ChunkIndex::select_entries(AddressRange range,
                                                            const std::optional<ChunkAddress>& after,
-                                                           size_t limit) {
+                                                           size_t limit, int64_t min_unix_time_s) {
   // BLOBs compare as bytes, so an 8-byte prefix sorts before every address that starts with it.
   const std::string lower_bound =
       std::max(encode_big_endian(range.first), after ? after->to_bytes() : "");
@@ -173,8 +177,8 @@ Result<std::vector<ChunkEntry>> ChunkIndex::select_entries(AddressRange range,
   std::vector<ChunkEntry> entries;
   RETURN_IF_ERROR(database_.for_each_row(
       "SELECT address, payload_size FROM chunks WHERE address > ? AND address <= ? "
-      "ORDER BY address LIMIT ?",
-      {sqlite::Blob{lower_bound}, sqlite::Blob{upper_bound},
+      "AND (payment_unix_time_s = 0 OR payment_unix_time_s >= ?) ORDER BY address LIMIT ?",
+      {sqlite::Blob{lower_bound}, sqlite::Blob{upper_bound}, min_unix_time_s,
        std::min<size_t>(limit, std::numeric_limits<int64_t>::max())},
       [&](const sqlite::Row& row) {
         entries.push_back({get_address(row), static_cast<uint32_t>(row.get_integer(1))});
@@ -185,7 +189,9 @@ Result<std::vector<ChunkEntry>> ChunkIndex::select_entries(AddressRange range,
 // Returns whether the address had a record.
 Result<bool> ChunkIndex::move_to_garbage(const ChunkAddress& address) {
   RETURN_IF_ERROR(
-      database_.execute("REPLACE INTO garbage SELECT * FROM chunks WHERE address = ?", {address}));
+      database_.execute("REPLACE INTO garbage SELECT address, segment_id, offset, proof_size, "
+                        "payload_size FROM chunks WHERE address = ?",
+                        {address}));
   if (database_.get_changed_row_count() == 0) return false;
   RETURN_IF_ERROR(database_.execute("DELETE FROM chunks WHERE address = ?", {address}));
   return true;

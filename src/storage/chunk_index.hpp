@@ -26,7 +26,7 @@ class ChunkIndex {
   Result<std::optional<RecordLocation>> find_record(const ChunkAddress& address);
   Result<std::vector<ChunkEntry>> list_chunks(AddressRange range,
                                               const std::optional<ChunkAddress>& after,
-                                              size_t limit);
+                                              size_t limit, int64_t min_unix_time_s = 0);
   Result<RangeSummary> summarize_range(AddressRange range);
 
   // Adds the records of one segment up to `indexed_size`. A record that one replaces is garbage.
@@ -60,7 +60,7 @@ class ChunkIndex {
                                                        const sqlite::Parameters& parameters);
   Result<std::vector<ChunkEntry>> select_entries(AddressRange range,
                                                  const std::optional<ChunkAddress>& after,
-                                                 size_t limit);
+                                                 size_t limit, int64_t min_unix_time_s);
   Result<bool> move_to_garbage(const ChunkAddress& address);
 
   std::mutex mutex_;

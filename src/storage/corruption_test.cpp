@@ -149,7 +149,8 @@ TEST_F(CorruptionTest, WrongIndexEntryDestroysNoOtherRecord) {
 
 TEST_F(CorruptionTest, InterruptedRemovalIsCompleted) {
   execute_on_index(
-      "INSERT INTO garbage SELECT * FROM chunks WHERE offset = 0; "
+      "INSERT INTO garbage SELECT address, segment_id, offset, proof_size, payload_size "
+      "FROM chunks WHERE offset = 0; "
       "DELETE FROM chunks WHERE offset = 0");
   reopen_store();
   reopen_without_index();

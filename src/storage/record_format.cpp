@@ -65,7 +65,7 @@ Result<RecordLocation> decode_record_header(SegmentId segment_id, uint64_t offse
   if (bytes.size() < kRecordHeaderSize || !bytes.starts_with(kMagic)) {
     return make_error(ErrorCode::kCorruptData, "no record starts at offset {}", offset);
   }
-  const RecordLocation location{
+  RecordLocation location{
       .address = *ChunkAddress::from_bytes(bytes.substr(kAddressOffset, ChunkAddress::kSize)),
       .segment_id = segment_id,
       .offset = offset,
@@ -88,6 +88,8 @@ Result<RecordLocation> decode_record_header(SegmentId segment_id, uint64_t offse
     return make_error(ErrorCode::kCorruptData, "the record at offset {} exceeds {} bytes", offset,
                       kMaxRecordSize);
   }
+  location.payment_unix_time_s =
+      get_payment_time(bytes.substr(kRecordHeaderSize, location.proof_size));
   return location;
 }
 

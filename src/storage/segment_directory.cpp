@@ -81,8 +81,12 @@ Result<> sync_file_data(const File& file) {
 }
 
 RecordLocation NewChunk::get_location(SegmentId segment_id, uint64_t offset) const {
-  return {address, segment_id, offset, static_cast<uint32_t>(chunk.proof.size()),
-          static_cast<uint32_t>(chunk.payload.get_bytes().size())};
+  return {address,
+          segment_id,
+          offset,
+          static_cast<uint32_t>(chunk.proof.size()),
+          static_cast<uint32_t>(chunk.payload.get_bytes().size()),
+          get_payment_time(chunk.proof)};
 }
 
 Result<std::vector<RecordLocation>> SegmentWriter::append_chunks(

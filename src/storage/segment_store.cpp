@@ -83,6 +83,13 @@ Task<Result<std::vector<ChunkEntry>>> SegmentStore::list_chunks(AddressRange ran
   });
 }
 
+Task<Result<std::vector<ChunkEntry>>> SegmentStore::list_paid_since(
+    int64_t min_unix_time_s, AddressRange range, std::optional<ChunkAddress> after, size_t limit) {
+  return readers_.run([store = store_, min_unix_time_s, range, after, limit] {
+    return map_to_disk_error(store->get_index().list_chunks(range, after, limit, min_unix_time_s));
+  });
+}
+
 Task<Result<std::vector<RangeSummary>>> SegmentStore::summarize_ranges(
     std::vector<AddressRange> ranges) {
   return readers_.run(

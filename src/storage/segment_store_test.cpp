@@ -4,6 +4,7 @@
 
 #include "storage/store_fixture.hpp"
 #include "storage/summary_tree.hpp"
+#include "wire/signed.pb.h"
 
 namespace larkspur::storage {
 namespace {
@@ -206,6 +207,23 @@ TEST(SummaryTreeTest, ListsOneLeafPerChange) {
   EXPECT_EQ(tree.summarize_range(range), summarize_model(model, range));
   EXPECT_EQ(tree.summarize_range({}), summarize_model(model, {}));
   EXPECT_LE(listed_count, SummaryTree::kMaxLeafSize);
+}
+
+TEST_F(SegmentStoreTest, ListsRecentPaymentsAlsoAfterIndexIsRebuilt) {
+  for (int64_t unix_time_s = 1; unix_time_s <= 10; ++unix_time_s) {
+    wire::PaymentProof body;
+    body.set_unix_time_s(unix_time_s);
+    wire::Signed proof;
+    proof.set_body(body.SerializeAsString());
+    NewChunk chunk = make_chunk(unix_time_s);
+    chunk.chunk.proof = proof.SerializeAsString();
+    ASSERT_TRUE(put_chunk(chunk));
+  }
+  // A chunk without a known payment time is always listed.
+  ASSERT_TRUE(put_chunk(make_chunk(0)));
+  EXPECT_EQ(loop.run_task(store->list_paid_since(8, {}, {}, 100)).value().size(), 4);
+  reopen_without_index();
+  EXPECT_EQ(loop.run_task(store->list_paid_since(8, {}, {}, 100)).value().size(), 4);
 }
 
 }  // namespace

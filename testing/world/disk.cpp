@@ -70,6 +70,17 @@ Task<Result<std::vector<ChunkEntry>>> SimulatedStore::list_chunks(AddressRange r
   co_return list_entries(range, after, limit);
 }
 
+Task<Result<std::vector<ChunkEntry>>> SimulatedStore::list_paid_since(
+    int64_t min_unix_time_s, AddressRange range, std::optional<ChunkAddress> after, size_t limit) {
+  co_await wait_while_stalled();
+  auto entries = list_entries(range, after, std::numeric_limits<size_t>::max());
+  std::erase_if(entries, [&](const ChunkEntry& entry) {
+    return get_payment_time(disk_.content.replicas.at(entry.address).chunk.proof) < min_unix_time_s;
+  });
+  entries.resize(std::min(entries.size(), limit));
+  co_return entries;
+}
+
 Task<Result<std::vector<RangeSummary>>> SimulatedStore::summarize_ranges(
     std::vector<AddressRange> ranges) {
   co_await wait_while_stalled();

@@ -51,6 +51,9 @@ class SimulatedStore final : public ChunkStore, public StateStore {
   Task<Result<std::vector<ChunkEntry>>> list_chunks(AddressRange range,
                                                     std::optional<ChunkAddress> after,
                                                     size_t limit) override;
+  Task<Result<std::vector<ChunkEntry>>> list_paid_since(int64_t min_unix_time_s, AddressRange range,
+                                                        std::optional<ChunkAddress> after,
+                                                        size_t limit) override;
   Task<Result<std::vector<RangeSummary>>> summarize_ranges(
       std::vector<AddressRange> ranges) override;
   Task<Result<>> probe_disk() override;

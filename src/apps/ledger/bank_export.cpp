@@ -24,6 +24,8 @@ constexpr auto kCurrencyColumns =
 constexpr auto kDirectionColumns =
     std::to_array<std::string_view>({"debit/credit", "credit/debit", "CdtDbtInd", "d/c",
                                      "direction", "soll/haben", "af bij", "type"});
+constexpr auto kDebitColumns =
+    std::to_array<std::string_view>({"debit", "debit amount", "paid out", "money out"});
 constexpr auto kDebitMarks =
     std::to_array<std::string_view>({"debit", "dbit", "d", "dr", "out", "soll", "s", "af"});
 constexpr std::string_view kHexDigits = "0123456789abcdef";
@@ -33,14 +35,18 @@ struct Columns {
   std::vector<size_t> references{};
   std::optional<size_t> currency{};
   std::optional<size_t> direction{};
+  std::optional<size_t> debit_amount{};
 };
 
 std::optional<Columns> find_columns(const CsvRow& header, const BankExportFormat& format) {
   const auto amount = format.amount_column.empty() ? header.find_column(kAmountColumns)
                                                    : header.find_column(format.amount_column);
   if (!amount) return std::nullopt;
-  Columns columns{
-      *amount, {}, header.find_column(kCurrencyColumns), header.find_column(kDirectionColumns)};
+  Columns columns{*amount,
+                  {},
+                  header.find_column(kCurrencyColumns),
+                  header.find_column(kDirectionColumns),
+                  header.find_column(kDebitColumns)};
   for (const std::string& name : format.reference_columns) {
     const auto index = header.find_column(name);
     if (!index) return std::nullopt;
@@ -76,7 +82,10 @@ bool is_incoming(const CsvRow& row, const Columns& columns) {
   const std::string amount = clean_pasted_text(row.get_cell(columns.amount));
   const std::string direction =
       columns.direction ? fold_case(row.get_cell(*columns.direction)) : "";
-  return !amount.empty() && amount.find_first_of("-(") == std::string::npos &&
+  if (columns.debit_amount &&
+      row.get_cell(*columns.debit_amount).find_first_of("123456789") != std::string::npos)
+    return false;
+  return amount.find_first_of("-(") == std::string::npos &&
          std::ranges::count(kDebitMarks, direction) == 0;
 }
 

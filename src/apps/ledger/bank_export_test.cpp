@@ -38,6 +38,8 @@ TEST(BankExportTest, ReadsIncomingTransfersOfGermanExport) {
 TEST(BankExportTest, SkipsDebitWithPositiveAmount) {
   EXPECT_THAT(describe_rows("id,text,Debit/credit,amount\nA1,@,Debit,5.00\nA2,@,Credit,6.00\n"),
               ElementsAre("3 A2 600"));
+  EXPECT_THAT(describe_rows("id,text,Paid out,Paid in\nA1,@,5.00,\nA2,@,,6.00\nA3,@,,\n"),
+              ElementsAre("3 A2 600", HasSubstr("amount ''")));
 }
 
 TEST(BankExportTest, AsksWhatWholeNumbersCount) {
