@@ -41,3 +41,11 @@ reconciliation equal those before the loss, to the unit.
 - Revocations are numbered, and nodes accept only the next number. A restored ledger would have
   reused a number, and no node would ever have learned that revocation. The scan now collects the
   nodes' revocations, and revoking is refused before it.
+
+## The cost of the scan
+
+Reading every proof costs a node one seek per stored chunk: by calculation 47 hours for the network at year one. The
+chunk index now has each proof's time, so a node scans its index, about 40 MB, and reads only the proofs from a day
+before the backup on. A second index on the time would avoid that scan, but double the index for a command
+that runs once in years. The segments' modification times were no option, since repair appends old chunks to new segments and a
+node's clock is not trusted. Chunks that 0.1.0 indexed have no time, and are still read.

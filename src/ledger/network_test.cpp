@@ -121,5 +121,20 @@ TEST_F(NetworkTest, InterruptedRecoveryAsksOnlyRemainingNodes) {
   EXPECT_EQ(recover_without(3).value().scanned_node_count(), 10);
 }
 
+TEST_F(NetworkTest, RecoveryReadsOnlyProofsSinceBackup) {
+  start_nodes(5);
+  upload_file("old", 300);
+  ledger_host.loop.set_clock_offset(72h);
+  ASSERT_THAT(deposit(payer, 1, "last entry of the backup"), succeeds());
+  const auto backup = copy_database(*database);
+  upload_file("new", 10);
+  world.run_for(10s);
+  database = backup;
+  start_ledger();
+  uint64_t& read_count = hosts.front().host.disk.proof_read_count = 0;
+  EXPECT_EQ(call(administrator, wire::RecoverPaymentsRequest())->recovered_payment_count(), 10);
+  EXPECT_EQ(read_count, 10);
+}
+
 }  // namespace
 }  // namespace larkspur::ledger

@@ -47,6 +47,7 @@ Task<Result<StoredChunk>> SimulatedStore::get_chunk(ChunkAddress address) {
 }
 
 Task<Result<std::string>> SimulatedStore::get_proof(ChunkAddress address) {
+  ++disk_.proof_read_count;
   co_await wait_while_stalled();
   const auto entry = disk_.content.replicas.find(address);
   if (entry == disk_.content.replicas.end()) co_return make_not_found("the chunk");

@@ -35,6 +35,7 @@ struct Disk {
 
   uint64_t put_count = 0;  // Completed writes, duplicates included.
   uint64_t put_bytes = 0;
+  uint64_t proof_read_count = 0;
 };
 
 // Both stores of one process. A write becomes durable when its sync completes; destroying this

@@ -1,0 +1,31 @@
+# Suspending nodes that do not store, and measuring health
+
+In 0.1.0 a busy holder and a standby without a copy neither passed nor failed, because honest nodes are both at
+times. So a node that was always busy, or that dropped its standby copies, never failed, and no failure had any
+effect but on income. The options were compared by reasoning, and the chosen one on virtual time.
+
+| Option | Problem |
+|---|---|
+| A threshold on the failed share of recent audits | A standby dropper fails 2 of 7. An honest node on a slow link fails as many for hours after each evening's departures, and 40 audits a day cannot tell them apart. |
+| Judge only chunks that the node has owed for 48 hours | The ledger would need every node's presence over those hours, and the node's own view of it. |
+| **Repeat each challenge that was not passed** | One more row and a few more challenges per miss, for at most 16 per node. |
+
+An honest node closes a challenge with one proof at any time in two days, so no rate has to be tuned. A dropper opens 8 to
+16 a day, and the third is overdue on the third day.
+
+Counting only the age was a wrong first guess: a node that returns after three days would be overdue before
+its first refill. So presence is counted too. Twenty passes in a row alone would reinstate a dropper by chance, with
+(5/7)^20 per attempt about once in ten weeks at 40 audits a day, and much sooner in a small network. So its overdue
+challenges must close as well.
+
+The cap must be equal for all parties, so it cannot follow a node count, which clients do not know and which a
+faulty ledger would state. It follows the section depth: 4 at depth 0, and 28 of about 470 at depth 6.
+
+## Cancelled or lost
+
+One cancelled upload made `missing_share` 0.69. A report from the client would cost no audit, but a killed client sends none. So the
+ledger looks itself: new payments wait in a small table, keyed by journal id so that inserts are sequential, until a census finds a
+copy. A chunk that is lost before that counts as unsent, which `at-risk` lists per payer and does not hide.
+
+Audits give a few samples a second, averaged over two days, so they cannot say what is at risk now. The histogram
+therefore asks the nodes' indexes, which costs no disk read, and believes them.
