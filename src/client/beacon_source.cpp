@@ -23,13 +23,19 @@ Result<> check_price_range(const wire::GetBeaconResponse& ledger, const NetworkP
 BeaconSource::BeaconSource(ClientContext context, GroupFinder& finder)
     : context_(context), finder_(finder), beacon_(context.loop, kQuoteLifetime / 4) {}
 
+Task<Result<VerifiedBeacon>> BeaconSource::get_beacon_for_quotes() {
+  CO_ASSIGN_OR_RETURN(VerifiedBeacon beacon, co_await get_beacon());
+  CO_RETURN_IF_ERROR(price_range_check_);
+  co_return beacon;
+}
+
 Task<Result<VerifiedBeacon>> BeaconSource::fetch_beacon() {
   CO_ASSIGN_OR_RETURN(const auto response,
                       co_await call_ledger(context_, wire::GetBeaconRequest()));
   if (context_.options.refresh_network && !check_price_range(response, context_.get_parameters())) {
     co_await context_.options.refresh_network();
   }
-  CO_RETURN_IF_ERROR(check_price_range(response, context_.get_parameters()));
+  price_range_check_ = check_price_range(response, context_.get_parameters());
   CO_ASSIGN_OR_RETURN(auto body,
                       context_.get_codec().verify_from_ledger<wire::Beacon>(response.beacon()));
   const DelayLog::Entry delay(context_.delays, make_ledger_delay_reason());

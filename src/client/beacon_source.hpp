@@ -19,6 +19,8 @@ class BeaconSource {
 
   // Fails with kLedgerUnavailable.
   Task<Result<VerifiedBeacon>> get_beacon() { return beacon_.get_or_load(fetch_beacon()); }
+  // Also fails, with kInvalidNetworkFile, if the ledger has another price range.
+  Task<Result<VerifiedBeacon>> get_beacon_for_quotes();
   // The monotonic clock stops while a laptop sleeps, so a beacon can be older than it seems.
   void invalidate_beacon() { beacon_.invalidate(); }
 
@@ -28,6 +30,7 @@ class BeaconSource {
   ClientContext context_;
   GroupFinder& finder_;
   CachedResult<VerifiedBeacon> beacon_;
+  Result<> price_range_check_;
 };
 
 }  // namespace larkspur::client

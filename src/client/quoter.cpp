@@ -103,7 +103,7 @@ Task<Result<std::vector<Amount>>> Quoter::sample_prices(size_t count, PricePredi
 }
 
 Task<Result<Amount>> Quoter::sample_price() {
-  CO_ASSIGN_OR_RETURN(VerifiedBeacon beacon, co_await beacons_.get_beacon());
+  CO_ASSIGN_OR_RETURN(VerifiedBeacon beacon, co_await beacons_.get_beacon_for_quotes());
   GroupView view(context_.random.generate_id<ChunkAddress>(), context_.get_parameters(),
                  std::move(beacon));
   RetryBudget retry = context_.make_retry_budget(context_.options.read_retry_budget);

@@ -98,7 +98,7 @@ Task<Result<SavedChunk>> Uploader::run_upload(ChunkUpload& upload,
 
 Task<Result<>> Uploader::request_quotes(ChunkUpload& upload, const RetryBudget& retry) {
   GroupView& view = upload.get_view();
-  CO_ASSIGN_OR_RETURN(VerifiedBeacon beacon, co_await beacons_.get_beacon());
+  CO_ASSIGN_OR_RETURN(VerifiedBeacon beacon, co_await beacons_.get_beacon_for_quotes());
   view.set_beacon(std::move(beacon));
   Result<Agreement> agreement = co_await quoter_.request_agreement(view, retry);
   if (agreement) {

@@ -26,7 +26,9 @@ class GroupFinder::Cache {
         capacity_(std::max<size_t>(capacity, 1)) {}
 
   dht::Query make_query(Position target, size_t count, PositionSet set) const {
-    return {target, count, set, context.get_parameters().failure_domain};
+    const NetworkParameters& parameters = context.get_parameters();
+    return dht::Query{target, count, set, parameters.failure_domain}.with_sanctions(
+        revocations.get_sanctions(), parameters);
   }
 
   dht::LookupStart make_start(const dht::Query& query) {

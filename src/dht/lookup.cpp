@@ -56,7 +56,9 @@ class LookupRunner::Lookup {
       : runner_(runner),
         context_(runner.context_),
         start_(std::move(start)),
-        state_(start_.query, start_.trusts_seeds,
+        state_(start_.query.with_sanctions(runner.revocations_.get_sanctions(),
+                                           context_.get_parameters()),
+               start_.trusts_seeds,
                [&runner](const NodeRecord& record) {
                  return runner.health_by_fingerprint_.get_health(compute_fingerprint(record))
                      .is_backing_off(runner.context_.loop.get_time());

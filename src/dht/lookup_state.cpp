@@ -146,13 +146,13 @@ std::vector<const Candidate*> LookupState::select_ranked(const Responders& respo
   std::vector<RecordPtr> records;
   for (const Candidate& candidate : candidates_) {
     if (eligible.size() == limit) break;
-    if (is_excluded(candidate, {candidate, responders})) continue;
+    if (is_excluded(candidate, {candidate, responders}) || query_.omits_node(*candidate.record))
+      continue;
     eligible.push_back(&candidate);
     records.push_back(candidate.record);
   }
   std::vector<const Candidate*> ranked;
-  for (const RecordPtr& record :
-       rank_nodes(records, query_.target, query_.count, query_.failure_domain, query_.set)) {
+  for (const RecordPtr& record : query_.rank_candidates(records)) {
     ranked.push_back(*std::ranges::find(eligible, record, &Candidate::record));
   }
   return ranked;

@@ -55,8 +55,8 @@ std::vector<RecordPtr> RecordIndex::rank_records(const Query& query, int section
   const bool is_splitting =
       std::ranges::any_of(std::span(counts_by_depth_).first(section_depth), std::identity());
   for (int depth = section_depth - (is_splitting ? 1 : 0);; --depth) {
-    auto ranking = rank_nodes(get_records(AddressRange::from_prefix(query.target, depth)),
-                              query.target, query.count, query.failure_domain, query.set);
+    auto ranking =
+        query.rank_candidates(get_records(AddressRange::from_prefix(query.target, depth)));
     if (depth == 0 || ranking.size() == query.count) return ranking;
   }
 }
@@ -84,6 +84,16 @@ std::vector<RecordPtr> RecordIndex::sample_dialable(Random& random, size_t count
     if (!record->is_relayed()) sample.push_back(std::move(record));
   }
   return sample;
+}
+
+std::vector<RecordPtr> Query::rank_candidates(std::span<const RecordPtr> candidates) const {
+  const auto is_omitted = [this](const RecordPtr& record) { return omits_node(*record); };
+  std::vector<RecordPtr> eligible;
+  if (std::ranges::any_of(candidates, is_omitted)) {
+    std::ranges::remove_copy_if(candidates, std::back_inserter(eligible), is_omitted);
+    candidates = eligible;
+  }
+  return rank_nodes(candidates, target, count, failure_domain, set);
 }
 
 }  // namespace larkspur::dht

@@ -6,6 +6,7 @@
 
 #include "core/random.hpp"
 #include "protocol/placement.hpp"
+#include "protocol/sanctions.hpp"
 
 namespace larkspur::dht {
 
@@ -15,6 +16,20 @@ struct Query {
   size_t count = 0;
   PositionSet set = PositionSet::kActive;
   FailureDomain failure_domain = FailureDomain::kNode;
+  // The asker's own knowledge of suspensions, which is not sent. It outlives the query.
+  const SanctionList* sanctions = nullptr;
+  int section_depth = 0;
+
+  Query with_sanctions(const SanctionList& list, const NetworkParameters& parameters) const {
+    return {target, count, set, failure_domain, &list, parameters.section_depth};
+  }
+  // The positions of a suspended node count as syncing: it is in no group, but remains a source.
+  bool omits_node(const NodeRecord& record) const {
+    return set == PositionSet::kActive && sanctions != nullptr &&
+           sanctions->is_suspended(record.id, section_depth);
+  }
+  // Calls rank_nodes without the omitted nodes.
+  std::vector<RecordPtr> rank_candidates(std::span<const RecordPtr> candidates) const;
 };
 
 // At most one record per node, in id order, so that a section is a contiguous span. Nodes are keyed

@@ -59,7 +59,8 @@ Task<> Auditor::audit_sample() {
 Task<Result<>> Auditor::audit_payment(accounting::StoredPayment payment) {
   const SanctionList& sanctions = registry_.get_sanctions();
   CO_ASSIGN_OR_RETURN(const auto holders,
-                      co_await find_holders(context_, sanctions, beacons_, payment.address));
+                      co_await find_holders(context_, sanctions, beacons_.get_beacon(),
+                                            census_.get_snapshot(), payment.address));
   std::vector<RecordPtr> records(holders.size());
   std::ranges::transform(holders, records.begin(), &Holder::record);
   CO_RETURN_IF_ERROR(co_await registry_.adopt_certificates(std::move(records)));
@@ -102,7 +103,8 @@ Task<> Auditor::repeat_challenges() {
 Task<> Auditor::repeat_challenge(accounting::OpenChallenge challenge) {
   const NetworkParameters& parameters = context_.get_parameters();
   const auto holders =
-      co_await find_holders(context_, registry_.get_sanctions(), beacons_, challenge.address);
+      co_await find_holders(context_, registry_.get_sanctions(), beacons_.get_beacon(),
+                            census_.get_snapshot(), challenge.address);
   Repetition repetition = Repetition::kInconclusive;
   if (holders) repetition = co_await judge_repetition(challenge, *holders);
   const bool is_conclusive = repetition != Repetition::kInconclusive;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "ledger/accounting/payments.hpp"
+#include "ledger/beacon_service.hpp"
 #include "ledger/census.hpp"
 #include "ledger/challenge.hpp"
 #include "ledger/ledger.hpp"

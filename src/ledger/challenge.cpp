@@ -1,5 +1,7 @@
 #include "ledger/challenge.hpp"
 
+#include <numeric>
+
 #include "core/async.hpp"
 #include "rpc/possession.hpp"
 
@@ -52,11 +54,14 @@ Task<Result<accounting::AuditReport>> verify_answers(NetworkContext context,
                                                      std::shared_ptr<const Challenge> challenge) {
   wire::FetchChunkRequest request;
   request.set_address(challenge->address.to_bytes());
-  const size_t holder_count = challenge->holders.size();
-  const size_t first_rank = context.random.generate_below(holder_count);
+  std::vector<size_t> ranks(challenge->holders.size());
+  std::iota(ranks.begin(), ranks.end(), 0);
+  std::ranges::shuffle(ranks, context.random);
+  // A relay would have to carry the bytes of a relayed holder.
+  std::ranges::partition(
+      ranks, [&](size_t rank) { return !challenge->holders[rank].record->is_relayed(); });
   bool is_conclusive = std::ranges::none_of(challenge->answers, is_busy);
-  for (size_t offset = 0; offset < holder_count; ++offset) {
-    const size_t rank = (first_rank + offset) % holder_count;
+  for (const size_t rank : ranks) {
     if (!challenge->answers[rank]) continue;
     const auto reply =
         co_await call_rpc(context.transport, get_destination(*challenge->holders[rank].record),
@@ -77,26 +82,34 @@ Task<Result<accounting::AuditReport>> verify_answers(NetworkContext context,
 }  // namespace
 
 Task<Result<std::vector<Holder>>> find_holders(const Context& context,
-                                               const SanctionList& sanctions,
-                                               const BeaconService& beacons, ChunkAddress address) {
+                                               const SanctionList& sanctions, wire::Beacon beacon,
+                                               SnapshotPtr snapshot, ChunkAddress address) {
   const NetworkParameters& parameters = context.get_parameters();
-  for (size_t count = parameters.get_copy_count();;) {
-    CO_ASSIGN_OR_RETURN(const auto nearest, co_await context.finder.find_nearest(address, count));
-    std::vector<Holder> holders;
-    size_t ranked_count = 0;
-    for (const RecordPtr& record : nearest) {
-      if (sanctions.is_revoked(record->id)) continue;
-      Role role = Role::kSuspended;
-      if (!sanctions.is_suspended(record->id, parameters.section_depth)) {
-        role = ranked_count++ < parameters.group_size ? Role::kMember : Role::kStandby;
-      }
-      const auto distance = compute_distance(*record, address.get_prefix(), PositionSet::kActive);
-      if (is_plausible_distance(*distance, beacons.get_beacon())) holders.push_back({record, role});
-      if (ranked_count == parameters.get_copy_count()) co_return holders;
+  CO_ASSIGN_OR_RETURN(const auto nearest,
+                      co_await context.finder.find_nearest(address, parameters.get_copy_count()));
+  const auto get_distance = [&](const RecordPtr& record) {
+    return compute_distance(*record, address.get_prefix(), PositionSet::kActive);
+  };
+  std::vector<Holder> holders;
+  for (const RecordPtr& record : nearest) {
+    if (sanctions.is_revoked(record->id) ||
+        sanctions.is_suspended(record->id, parameters.section_depth) ||
+        !is_plausible_distance(*get_distance(record), beacon)) {
+      continue;
     }
-    if (nearest.size() < count || count == kMaxLookupCount) co_return holders;
-    count = std::min(2 * count, kMaxLookupCount);
+    holders.push_back(
+        {record, holders.size() < parameters.group_size ? Role::kMember : Role::kStandby});
   }
+  if (!snapshot) co_return holders;
+  const uint64_t radius =
+      nearest.size() < parameters.get_copy_count() ? UINT64_MAX : *get_distance(nearest.back());
+  for (const RecordPtr& record : snapshot->get_neighbors(address.get_prefix())) {
+    if (sanctions.is_suspended(record->id, parameters.section_depth) &&
+        record->has_active_positions() && get_distance(record) <= radius) {
+      holders.push_back({record, Role::kSuspended});
+    }
+  }
+  co_return holders;
 }
 
 Task<Result<accounting::AuditReport>> challenge_holders(NetworkContext context,

@@ -3,7 +3,8 @@
 #include <vector>
 
 #include "ledger/accounting/audits.hpp"
-#include "ledger/beacon_service.hpp"
+#include "ledger/context.hpp"
+#include "ledger/node_snapshot.hpp"
 #include "protocol/sanctions.hpp"
 
 namespace larkspur::ledger {
@@ -18,11 +19,11 @@ struct Holder {
   Role role = Role::kMember;
 };
 
-// Looks up the holders of `address`, nearest first. It omits nodes at an implausible distance,
-// which a lookup returns only if it was misled.
+// Looks up the holders of `address`. It omits nodes at an implausible distance, which a lookup
+// returns only if it was misled. Lookups omit suspended nodes, so those come from `snapshot`.
 Task<Result<std::vector<Holder>>> find_holders(const Context& context,
-                                               const SanctionList& sanctions,
-                                               const BeaconService& beacons, ChunkAddress address);
+                                               const SanctionList& sanctions, wire::Beacon beacon,
+                                               SnapshotPtr snapshot, ChunkAddress address);
 
 // Challenges `holders` all at once, and then fetches one copy to check the answers. Returns a
 // report without a price and times, or an error if the audit proves nothing either way.

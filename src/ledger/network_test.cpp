@@ -1,3 +1,4 @@
+#include "ledger/challenge.hpp"
 #include "ledger/network_fixture.hpp"
 #include "rpc/inspection_rpc.hpp"
 
@@ -134,6 +135,19 @@ TEST_F(NetworkTest, RecoveryReadsOnlyProofsSinceBackup) {
   uint64_t& read_count = hosts.front().host.disk.proof_read_count = 0;
   EXPECT_EQ(call(administrator, wire::RecoverPaymentsRequest())->recovered_payment_count(), 10);
   EXPECT_EQ(read_count, 10);
+}
+
+TEST_F(NetworkTest, AuditsOmitNodesAtImplausibleDistance) {
+  start_nodes(8);
+  ledger.reset();
+  sql::TransactionQueue transactions(ledger_host.loop, database, {});
+  GroupFinder finder(ledger_process.context);
+  const Context context{ledger_process.context, world.get_ledger_key_pair(), transactions, finder};
+  wire::Beacon beacon;
+  EXPECT_EQ(world.run_task(find_holders(context, {}, beacon, nullptr, {})).value().size(), 7);
+  beacon.set_node_count(30'000);
+  beacon.set_position_count(30'000'000);
+  EXPECT_EQ(world.run_task(find_holders(context, {}, beacon, nullptr, {})).value().size(), 0);
 }
 
 }  // namespace

@@ -31,6 +31,27 @@ Result<std::vector<accounting::Payment>> verify_proofs(const ProofCodec& codec,
   return payments;
 }
 
+// Every holder lists a proof, so this saves six of seven verifications and write transactions.
+Result<wire::ListProofsResponse> remove_known_proofs(sql::Connection& connection,
+                                                     const wire::ListProofsResponse& page) {
+  std::vector<ChunkAddress> addresses;
+  std::vector<bool> has_tag;
+  for (const wire::Signed& proof : page.proofs()) {
+    ASSIGN_OR_RETURN(const auto body, parse_message<wire::PaymentProof>(proof.body()));
+    ASSIGN_OR_RETURN(addresses.emplace_back(), parse_id<ChunkAddress>(body.address(), "address"));
+    has_tag.push_back(!body.sealed_tag().empty());
+  }
+  ASSIGN_OR_RETURN(const auto known, accounting::find_payments(connection, addresses));
+  wire::ListProofsResponse unknown;
+  for (int index = 0; index < page.proofs_size(); ++index) {
+    // A tag can be younger than its payment.
+    if (has_tag[index] || !known.contains(addresses[index])) {
+      *unknown.add_proofs() = page.proofs(index);
+    }
+  }
+  return unknown;
+}
+
 // Returns the last address of the page.
 Task<Result<std::string>> recover_page(const Context& context, const NodeRecord& node,
                                        const wire::ListProofsRequest& request,
@@ -38,8 +59,10 @@ Task<Result<std::string>> recover_page(const Context& context, const NodeRecord&
   CO_ASSIGN_OR_RETURN(auto reply, co_await call_rpc(context.transport, get_destination(node),
                                                     request, kPageOptions));
   CO_RETURN_IF_ERROR(co_await recover_catalog_records(context, *reply.body.mutable_proofs()));
-  if (reply.body.proofs().empty()) co_return reply.body.last_address();
-  auto verify = [codec = ProofCodec(context.get_codec(), context.key_pair), page = reply.body] {
+  CO_ASSIGN_OR_RETURN(const auto page,
+                      co_await context.read_books(remove_known_proofs, reply.body));
+  if (page.proofs().empty()) co_return reply.body.last_address();
+  auto verify = [codec = ProofCodec(context.get_codec(), context.key_pair), page] {
     return verify_proofs(codec, page);
   };
   CO_ASSIGN_OR_RETURN(auto payments,

@@ -30,17 +30,16 @@ std::vector<RecordPtr> LocalView::list_members(AddressRange range) const {
 }
 
 // Outside its known range the table lacks nearer nodes, so this node must not rank there.
-std::vector<RecordPtr> LocalView::rank_members(const dht::Query& query) const {
+std::vector<RecordPtr> LocalView::rank_members(const dht::Query& request) const {
+  const dht::Query query =
+      request.with_sanctions(revocations.get_sanctions(), context.get_parameters());
   const AddressRange range = get_known_range();
   if (!range.contains(query.target)) {
     return table.get_index().rank_records(query, context.get_parameters().section_depth);
   }
-  const auto rank = [&](std::span<const RecordPtr> records) {
-    return rank_nodes(records, query.target, query.count, query.failure_domain, query.set);
-  };
-  std::vector<RecordPtr> nearest = rank(table.get_index().get_records(range));
+  std::vector<RecordPtr> nearest = query.rank_candidates(table.get_index().get_records(range));
   nearest.push_back(get_own_record());
-  return rank(nearest);
+  return query.rank_candidates(nearest);
 }
 
 uint64_t LocalView::compute_digest(AddressRange range) const {

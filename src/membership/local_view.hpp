@@ -35,7 +35,7 @@ class LocalView {
   std::vector<RecordPtr> list_members(AddressRange range) const;
   uint64_t compute_digest(AddressRange range) const;
   // See Membership::rank_nearest.
-  std::vector<RecordPtr> rank_members(const dht::Query& query) const;
+  std::vector<RecordPtr> rank_members(const dht::Query& request) const;
   double estimate_node_count() const;
   // Returns the record, or an error unless it is valid, belongs to `key` and is not revoked.
   Result<RecordPtr> identify_node(std::string_view encoded, const PublicKey& key) const;

@@ -49,6 +49,8 @@ class Membership {
   virtual RecordPtr find_peer(const NodeId& id) const = 0;
   // Returns the table, without the own record, in id order.
   virtual std::vector<RecordPtr> list_peers() const = 0;
+  // Returns the nodes that a suspension has removed from all groups, which can include this one.
+  virtual std::vector<NodeId> list_suspended() const = 0;
 
   // Reports that a call to a peer got no answer. Routing confirms that before it evicts the peer.
   virtual void report_failure(const NodeId& id) = 0;

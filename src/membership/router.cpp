@@ -227,6 +227,11 @@ std::vector<RecordPtr> Router::list_peers() const {
   return dht::copy_records(components_->view.table.get_index().get_records());
 }
 
+std::vector<NodeId> Router::list_suspended() const {
+  return components_->view.revocations.get_sanctions().list_suspended(
+      get_context().get_parameters().section_depth);
+}
+
 void Router::report_failure(const NodeId& id) {
   components_->monitor.raise_suspicion(id.get_prefix());
 }

@@ -59,6 +59,7 @@ class Router final : public Membership {
   Task<Result<std::vector<RecordPtr>>> find_section(Position target) override;
   RecordPtr find_peer(const NodeId& id) const override;
   std::vector<RecordPtr> list_peers() const override;
+  std::vector<NodeId> list_suspended() const override;
   void report_failure(const NodeId& id) override;
   void add_change_listener(std::function<void()> listener) override;
 

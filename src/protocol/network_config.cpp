@@ -53,58 +53,49 @@ Result<> set_currency_units(Currency& currency, const Json& value) {
 
 // Fails with kNotFound if `name` is unknown.
 Result<> set_parameter(NetworkParameters& parameters, std::string_view name, const Json& value) {
-  const auto get_integer = [&](int64_t min, int64_t max) -> Result<int64_t> {
-    if (value.is_number_integer() && value >= min && value <= max) return value.get<int64_t>();
-    return make_config_error("parameter {} is {}, expected an integer from {} to {}", name,
-                             describe_value(value), min, max);
+  // `unit` converts the integer to the type of `target`.
+  const auto set_integer = [&](auto& target, int64_t min, int64_t max, auto... unit) -> Result<> {
+    if (!value.is_number_integer() || value < min || value > max) {
+      return make_config_error("parameter {} is {}, expected an integer from {} to {}", name,
+                               describe_value(value), min, max);
+    }
+    target = (value.get<int>() * ... * unit);
+    return {};
+  };
+  const auto check_choice = [&](const char* first, const char* second) -> Result<> {
+    if (value == first || value == second) return {};
+    return make_config_error("parameter {} is {}, expected {} or {}", name, describe_value(value),
+                             first, second);
   };
   if (name == "currency") return set_currency_code(parameters.currency, value);
   if (name == "currency_units") return set_currency_units(parameters.currency, value);
-  if (name == "group_size") {
-    ASSIGN_OR_RETURN(parameters.group_size, get_integer(3, 9));
-  } else if (name == "standby_count") {
-    ASSIGN_OR_RETURN(parameters.standby_count, get_integer(0, 7));
-  } else if (name == "position_count") {
-    ASSIGN_OR_RETURN(parameters.position_count, get_integer(1, kMaxPositionCount));
-  } else if (name == "section_depth") {
-    ASSIGN_OR_RETURN(const int64_t depth, get_integer(0, kMaxSectionDepth));
-    parameters.section_depth = static_cast<int>(depth);
-  } else if (name == "slot_count") {
-    ASSIGN_OR_RETURN(parameters.slot_count, get_integer(kSlotsPerBlock, kMaxSlotCount));
-    if (!std::has_single_bit(parameters.slot_count)) {
-      return make_config_error("parameter slot_count is {}, expected a power of two",
-                               parameters.slot_count);
-    }
-  } else if (name == "price_floor") {
-    ASSIGN_OR_RETURN(parameters.price_floor.value, get_integer(1, kMaxPrice));
-  } else if (name == "price_ceiling") {
-    ASSIGN_OR_RETURN(parameters.price_ceiling.value, get_integer(1, kMaxPrice));
-  } else if (name == "epoch_s") {
-    ASSIGN_OR_RETURN(const int64_t seconds, get_integer(1, kMaxSeconds));
-    parameters.epoch_duration = seconds * 1s;
-  } else if (name == "standby_refill_delay_s") {
-    ASSIGN_OR_RETURN(const int64_t seconds, get_integer(0, kMaxSeconds));
-    parameters.standby_refill_delay = seconds * 1s;
-  } else if (name == "relayed_nodes") {
-    if (value != "on" && value != "off") {
-      return make_config_error("parameter relayed_nodes is {}, expected on or off",
-                               describe_value(value));
-    }
-    parameters.allows_relayed_nodes = value == "on";
-  } else if (name == "failure_domain") {
-    if (value != "subnet" && value != "node") {
-      return make_config_error("parameter failure_domain is {}, expected subnet or node",
-                               describe_value(value));
-    }
-    parameters.failure_domain = value == "node" ? FailureDomain::kNode : FailureDomain::kSubnet;
-  } else if (name == "account_node_limit") {
-    ASSIGN_OR_RETURN(parameters.account_node_limit, get_integer(0, kMaxAccountLimit));
-  } else if (name == "account_position_limit") {
-    ASSIGN_OR_RETURN(parameters.account_position_limit, get_integer(0, kMaxAccountLimit));
-  } else {
-    return make_error(ErrorCode::kNotFound, "parameter '{}' is unknown", name);
+  if (name == "group_size") return set_integer(parameters.group_size, 3, 9);
+  if (name == "standby_count") return set_integer(parameters.standby_count, 0, 7);
+  if (name == "position_count") return set_integer(parameters.position_count, 1, kMaxPositionCount);
+  if (name == "section_depth") return set_integer(parameters.section_depth, 0, kMaxSectionDepth);
+  if (name == "slot_count")
+    return set_integer(parameters.slot_count, kSlotsPerBlock, kMaxSlotCount);
+  if (name == "price_floor") return set_integer(parameters.price_floor.value, 1, kMaxPrice);
+  if (name == "price_ceiling") return set_integer(parameters.price_ceiling.value, 1, kMaxPrice);
+  if (name == "epoch_s") return set_integer(parameters.epoch_duration, 1, kMaxSeconds, 1s);
+  if (name == "standby_refill_delay_s") {
+    return set_integer(parameters.standby_refill_delay, 0, kMaxSeconds, 1s);
   }
-  return {};
+  if (name == "account_node_limit") {
+    return set_integer(parameters.account_node_limit, 0, kMaxAccountLimit);
+  }
+  if (name == "account_position_limit") {
+    return set_integer(parameters.account_position_limit, 0, kMaxAccountLimit);
+  }
+  if (name == "relayed_nodes") {
+    parameters.allows_relayed_nodes = value == "on";
+    return check_choice("on", "off");
+  }
+  if (name == "failure_domain") {
+    parameters.failure_domain = value == "node" ? FailureDomain::kNode : FailureDomain::kSubnet;
+    return check_choice("subnet", "node");
+  }
+  return make_error(ErrorCode::kNotFound, "parameter '{}' is unknown", name);
 }
 
 template <typename Id>
@@ -197,6 +188,9 @@ Result<> NetworkParameters::apply_assignment(std::string_view assignment) {
 }
 
 Result<> NetworkParameters::validate() const {
+  if (!std::has_single_bit(slot_count)) {
+    return make_config_error("parameter slot_count is {}, expected a power of two", slot_count);
+  }
   if (price_floor <= price_ceiling) return {};
   return make_config_error("price_floor {} exceeds price_ceiling {}", price_floor.value,
                            price_ceiling.value);

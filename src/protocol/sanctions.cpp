@@ -21,9 +21,13 @@ bool SanctionList::is_suspended(const NodeId& id, int section_depth) const {
   const auto own = open_suspensions_.find(id);
   if (own == open_suspensions_.end()) return false;
   const auto section = AddressRange::from_prefix(id.get_prefix(), section_depth);
-  const auto earlier_count = std::ranges::count_if(open_suspensions_, [&](const auto& other) {
-    return other.second < own->second && section.contains(other.first.get_prefix());
-  });
+  const auto is_in_section = [&](const auto& entry) {
+    return section.contains(entry.first.get_prefix());
+  };
+  const auto earlier_count = std::count_if(
+      std::find_if_not(std::reverse_iterator(own), open_suspensions_.rend(), is_in_section).base(),
+      std::find_if_not(own, open_suspensions_.end(), is_in_section),
+      [&](const auto& entry) { return entry.second < own->second; });
   return std::cmp_less(earlier_count, get_suspension_limit(section_depth));
 }
 

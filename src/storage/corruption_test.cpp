@@ -158,7 +158,7 @@ TEST_F(CorruptionTest, InterruptedRemovalIsCompleted) {
 }
 
 TEST_F(CorruptionTest, NewerIndexFormatIsRefused) {
-  execute_on_index("PRAGMA user_version = 2");
+  execute_on_index("PRAGMA user_version = 3");
   EXPECT_EQ(SegmentStore::open(loop, options).error().code, ErrorCode::kUnsupportedVersion);
 }
 

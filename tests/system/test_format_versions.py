@@ -86,7 +86,8 @@ def test_archived_network_opens_whole(network, client, expected, tmp_path):
     # A node that has lost its index reads the segments alone.
     (network.get_data_directory(0) / "chunks/index.sqlite").unlink()
     network.start_ledgers()
-    assert network.run_command("invitations") == expected["invitations"]
+    invitations = [row | {"position_limit": 64} for row in expected["invitations"]["invitations"]]
+    assert network.run_command("invitations")["invitations"] == invitations
     network.add_nodes(len(expected["node_ids"]))
     check_nodes(network, expected)
     check_books(network, expected)

@@ -6,7 +6,7 @@ import pytest
 
 from harness.ledger import create_ledger_network
 from harness.placement import fetch_holders, fetch_positions, rank_nodes
-from harness.programs import wait_until
+from harness.programs import build_command, wait_until
 
 FILE_COUNT = 24
 DISCARDING_INDEX = 9
@@ -84,6 +84,25 @@ def assert_incomes_follow_holdings(network, running_indexes):
     assert earned_shares == pytest.approx(held_shares, abs=TOLERANCE)
     assert max(held_shares) - min(share for share in held_shares if share) > 2 * TOLERANCE
     return incomes
+
+
+def test_node_that_stores_nothing_is_suspended_and_returns(tmp_path):
+    with create_ledger_network(tmp_path, epoch_s=1) as network:
+        network.start_ledgers("--audit-interval", "0.02s", "--suspend-after", "4s")
+        network.add_nodes(4)
+        behavior = ("--behavior", "receipt-without-storing")
+        network.add_nodes(1, *behavior, program="larkspur-node-dishonest")
+        network.create_client("client", 10**9).run_command("put", "-", stdin=os.urandom(100))
+
+        def list_states():
+            return [node["state"] for node in list_nodes(network)]
+
+        wait_until(lambda: list_states() == ["active"] * 4 + ["suspended"], 90, "a suspension")
+        network.nodes[4].stop()
+        command = network.nodes[4].command
+        command[:] = build_command("larkspur-node", *command[1 : -len(behavior)])
+        network.nodes[4].start()
+        wait_until(lambda: list_states() == ["active"] * 5, 90, "the node is reinstated")
 
 
 def test_income_follows_data(network):

@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import subprocess
 
 import pytest
 
@@ -54,6 +55,20 @@ def test_new_price_applies_to_new_chunks_only(network):
         node.stop()
     network.nodes[0].start()
     wait_for_price(network, 2000, [0])
+
+
+def test_running_upload_continues_at_new_price(network, tmp_path):
+    client = network.create_client("client", 10**9)
+    command = client.build_command("put", "-", "--json")
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        process.stdin.write(os.urandom(8 << 20))
+        wait_until(lambda: client.get_balance() < 10**9, 60, "a chunk is paid")
+        network.run_command("publish", "--param", "price_floor=2000", "price_ceiling=9000")
+        wait_for_price(network, 2000)
+        result = json.loads(process.communicate(os.urandom(8 << 20))[0])
+    assert process.returncode == 0, result
+    assert 8 * 2000 < result["paid_amount"] < 2000 * result["chunk_count"]
+    assert result["paid_chunk_count"] == result["chunk_count"]
 
 
 def test_node_that_was_off_learns_from_peers(network):

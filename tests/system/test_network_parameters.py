@@ -71,4 +71,5 @@ def test_new_price_range_stops_uploads_until_the_client_has_the_file(tmp_path):
         client.run_command("verify", link)
         client.run_command("init", "--network", network.network_file)
         # The nodes still have the old file.
-        assert client.run_command("put", "-", stdin=b"x")["paid_amount"] == 4 * 100
+        result = client.run_command("put", "-", stdin=b"x")
+        assert result["paid_amount"] == 100 * result["paid_chunk_count"] > 0

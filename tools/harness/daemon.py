@@ -22,7 +22,7 @@ class Daemon:
         environment: Mapping[str, str] | None = None,
         **options: Any,
     ) -> None:
-        self._command = command
+        self.command = command
         self._log_file = log_file
         self._options: dict[str, Any] = {"env": os.environ | dict(environment or {}), **options}
         self.start()
@@ -30,7 +30,7 @@ class Daemon:
     def start(self) -> None:
         with self._log_file.open("ab") as log:
             self._process = subprocess.Popen(
-                self._command, stdout=log, stderr=log, start_new_session=True, **self._options
+                self.command, stdout=log, stderr=log, start_new_session=True, **self._options
             )
 
     @property

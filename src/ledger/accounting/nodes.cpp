@@ -66,9 +66,8 @@ Result<uint32_t> register_node(Connection& connection, const Registration& regis
         check_new_installation(connection, registration.installation_id, invitation_id));
     RETURN_IF_ERROR(redeem_invitation(connection, invitation_id, unix_time_s));
     Registration limited = registration;
-    ASSIGN_OR_RETURN(limited.position_limit,
-                     check_registration_limits(connection, registration, invitation_id, parameters,
-                                               unix_time_s));
+    ASSIGN_OR_RETURN(limited.position_limit, check_registration_limits(connection, registration,
+                                                                       invitation_id, parameters));
     RETURN_IF_ERROR(insert_node(connection, limited, invitation_id, unix_time_s));
     return limited.position_limit;
   }

@@ -4,8 +4,6 @@ namespace larkspur::accounting {
 namespace {
 
 constexpr int64_t kDefaultAccountNodeLimit = 32;
-// A node counts toward its section for this long after the last contact.
-constexpr int64_t kPresenceSeconds = int64_t{7} * 86400;
 constexpr std::string_view kNotRevokedCondition =
     "node_id NOT IN (SELECT node_id FROM sanctions WHERE kind = 0)";
 
@@ -25,18 +23,16 @@ Result<int64_t> get_account_node_limit(Connection& connection, const std::string
   return kDefaultAccountNodeLimit + std::max<int64_t>(use_count - 1, 0);
 }
 
-Result<> check_section_size(Connection& connection, const NodeId& id, int section_depth,
-                            int64_t unix_time_s) {
+Result<> check_section_size(Connection& connection, const NodeId& id, int section_depth) {
   const auto section = AddressRange::from_prefix(id.get_prefix(), section_depth);
   const std::string query = fmt::format(
-      "SELECT COUNT(*) FROM nodes WHERE node_id BETWEEN $1 AND $2 AND last_seen_unix_time_s > $3 "
+      "SELECT COUNT(*) FROM nodes WHERE node_id BETWEEN $1 AND $2 AND state <> 'offline' "
       "AND {}",
       kNotRevokedCondition);
   ASSIGN_OR_RETURN(
       const int64_t node_count,
       connection.query_integer(query, {sql::Blob{encode_big_endian(section.first)},
-                                       sql::Blob{encode_big_endian(section.get_last())},
-                                       unix_time_s - kPresenceSeconds}));
+                                       sql::Blob{encode_big_endian(section.get_last())}}));
   if (node_count < kMaxSectionNodeCount) return {};
   return make_error(ErrorCode::kPermissionDenied,
                     "this node's section has {} nodes; the administrator must first run "
@@ -48,10 +44,8 @@ Result<> check_section_size(Connection& connection, const NodeId& id, int sectio
 
 Result<uint32_t> check_registration_limits(Connection& connection, const Registration& registration,
                                            std::string_view invitation_id,
-                                           const NetworkParameters& parameters,
-                                           int64_t unix_time_s) {
-  RETURN_IF_ERROR(
-      check_section_size(connection, registration.id, parameters.section_depth, unix_time_s));
+                                           const NetworkParameters& parameters) {
+  RETURN_IF_ERROR(check_section_size(connection, registration.id, parameters.section_depth));
   const std::string account = registration.payout_account.to_text();
   ASSIGN_OR_RETURN(
       const auto totals,

@@ -14,7 +14,6 @@ inline constexpr int64_t kSplitSectionNodeCount = 700;
 // section is full.
 Result<uint32_t> check_registration_limits(Connection& connection, const Registration& registration,
                                            std::string_view invitation_id,
-                                           const NetworkParameters& parameters,
-                                           int64_t unix_time_s);
+                                           const NetworkParameters& parameters);
 
 }  // namespace larkspur::accounting

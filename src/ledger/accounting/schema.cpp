@@ -161,6 +161,7 @@ constexpr std::array kVersion2Statements = {
     "DROP INDEX journal_reversals",
     "CREATE INDEX journal_withdrawals ON journal (debit_account, amount) WHERE kind <> 'payment'",
     "CREATE INDEX account_keys_generations ON account_keys (account, generation)",
+    "CREATE INDEX nodes_online ON nodes (node_id, state) WHERE state <> 'offline'",
     "CREATE INDEX nodes_payout_accounts ON nodes (payout_account)",
     "CREATE INDEX sanctions_nodes ON sanctions (node_id, sequence)",
     "CREATE INDEX open_challenges_due ON open_challenges (due_unix_time_s)",
