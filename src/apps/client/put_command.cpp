@@ -108,31 +108,49 @@ class PutCommand {
     CO_ASSIGN_OR_RETURN(Catalog catalog, co_await Catalog::open_for_writing(session_));
     UploadDestination destination(session_, catalog, options_.project_path, !options_.name.empty());
     CO_RETURN_IF_ERROR(co_await destination.check_project());
+    // All sources are saved before any is verified, so that a wait for copies delays no upload.
+    CO_RETURN_IF_ERROR(co_await run_step("reading", &PutCommand::save_job, destination));
+    if (!options_.should_verify) co_return {};
+    co_return co_await run_step("verifying", &PutCommand::verify_job, destination);
+  }
+
+  // Runs `step` for each job that has not failed. Fails only in an outage.
+  Task<Result<>> run_step(std::string_view verb,
+                          Task<Result<>> (PutCommand::*step)(PutJob&, UploadDestination&),
+                          UploadDestination& destination) {
     for (PutJob& job : jobs_) {
       if (job.has_failed()) continue;
       if (jobs_.size() > 1) {
         session_.get_progress().clear_line();
-        spdlog::info("source {} of {}: '{}'", &job - jobs_.data() + 1, jobs_.size(),
+        spdlog::info("{} source {} of {}: '{}'", verb, &job - jobs_.data() + 1, jobs_.size(),
                      escape_text(job.argument));
       }
-      const Result<> result = co_await run_job(job, destination);
-      job.is_finished = result.has_value();
+      const Result<> result = co_await (this->*step)(job, destination);
       record_failure(job, result);
       if (!result && is_outage(result.error().code)) co_return result;
     }
     co_return {};
   }
 
-  Task<Result<>> run_job(PutJob& job, UploadDestination& destination) {
-    if (options_.is_dry_run) co_return co_await estimate_upload(session_, job.source, job.output);
-    CO_ASSIGN_OR_RETURN(const LinkPath location,
-                        co_await upload_source(session_, job.source, destination, job.output));
-    job.listed_link = location.link;
-    if (!options_.should_verify) co_return {};
+  Task<Result<>> save_job(PutJob& job, UploadDestination& destination) {
+    if (options_.is_dry_run) {
+      CO_RETURN_IF_ERROR(co_await estimate_upload(session_, job.source, job.output));
+    } else {
+      CO_ASSIGN_OR_RETURN(job.location,
+                          co_await upload_source(session_, job.source, destination, job.output));
+    }
+    job.is_finished = !options_.should_verify;
+    co_return {};
+  }
+
+  Task<Result<>> verify_job(PutJob& job, UploadDestination& destination) {
     const Duration retry_duration = session_.get_options().retry_duration.value_or(0s);
     ChunkProber prober(session_, false, std::max(kNewUploadSettleDuration, retry_duration));
-    co_return co_await check_safe_to_erase(session_, destination.get_catalog(), prober, location,
-                                           *job.source.snapshot, job.output);
+    const Result<> result =
+        co_await check_safe_to_erase(session_, destination.get_catalog(), prober, *job.location,
+                                     *job.source.snapshot, job.output);
+    job.is_finished = result.has_value();
+    co_return result;
   }
 
   Session& session_;

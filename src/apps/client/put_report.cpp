@@ -62,7 +62,7 @@ void report_jobs(Session& session, const PutOptions& options, const std::vector<
     item.update(job.output.json);
     if (options.should_verify) item["safe_to_erase"] = job.is_finished;
     if (job.has_failed()) item["error"] = format_error(*job.output.error);
-    if (options.project_path && job.listed_link) output.json["link"] = job.listed_link->to_text();
+    if (options.project_path && job.location) output.json["link"] = job.location->link.to_text();
     output.json["sources"].push_back(std::move(item));
   }
 }

@@ -11,7 +11,7 @@ struct PutJob {
   std::string argument;
   Source source;
   CommandOutput output;
-  std::optional<Link> listed_link;  // Of the source, or of its project.
+  std::optional<LinkPath> location;  // Of the saved source, below a link of the catalog.
   bool is_finished = false;
 
   bool has_failed() const { return output.error.has_value(); }

@@ -62,12 +62,12 @@ class Upload {
     const bool is_limit = budget < balance;
     co_return make_error(
         is_limit ? ErrorCode::kSpendingLimit : ErrorCode::kInsufficientFunds,
-        "{} is {}, but at least {} chunks of this upload of {} are unpaid, at about {} each; "
+        "{0} is {1}, but this upload of {3} still needs at least {2}, at about {4} each; "
         "nothing was charged, and --dry-run shows the whole cost",
         is_limit ? "the rest of --max-total"
                  : "the balance of account " + session_.get_account().to_text(),
-        session_.format_amount(budget), sink.get_unpaid_count(), format_size(source_.get_size()),
-        session_.format_amount({mean_price}));
+        session_.format_amount(budget), format_count(sink.get_unpaid_count(), "chunk"),
+        format_size(source_.get_size()), session_.format_amount({mean_price}));
   }
 
   Task<Result<LinkPath>> save_source(UploadDestination& destination) {
