@@ -3,6 +3,7 @@
 #include "apps/cli/options.hpp"
 #include "apps/client/account_commands.hpp"
 #include "apps/client/catalog_commands.hpp"
+#include "apps/client/command_builder.hpp"
 #include "apps/client/doctor.hpp"
 #include "apps/client/find.hpp"
 #include "apps/client/gateway_command.hpp"
@@ -13,9 +14,7 @@
 #include "apps/client/put_command.hpp"
 #include "apps/client/read_commands.hpp"
 #include "apps/client/repair_command.hpp"
-#include "apps/client/runner.hpp"
 #include "apps/client/verify.hpp"
-#include "platform/process.hpp"
 
 namespace larkspur::client_app {
 namespace {
@@ -23,20 +22,10 @@ namespace {
 constexpr const char* kLinkDescription =
     "A link or a name in the catalog, optionally followed by /PATH";
 
-Result<IpAddress> parse_ip_address(std::string_view text) {
-  if (const auto address = IpAddress::from_text(trim_text(text))) return *address;
-  return make_error(ErrorCode::kInvalidArgument, "'{}' is not an IP address", text);
-}
-
 Result<std::string> parse_name(std::string_view text) {
   if (is_valid_name(text)) return std::string(text);
   return make_error(ErrorCode::kInvalidArgument,
                     "expected a file name of 1 to 255 bytes without '/'");
-}
-
-Result<std::string> parse_nonempty_text(std::string_view text) {
-  if (!text.empty()) return std::string(text);
-  return make_error(ErrorCode::kInvalidArgument, "the value is empty");
 }
 
 Result<uint64_t> parse_sample_size(std::string_view text) {
@@ -54,62 +43,31 @@ CLI::Option* add_pattern_option(CLI::App& command, const std::string& name,
       ->type_name("PATTERN");
 }
 
-// The values of all options, and the definition of each command.
-class CommandLine : public std::enable_shared_from_this<CommandLine> {
+// The definition of each command, and the values of its own options.
+class CommandLine : public CommandBuilder {
  public:
-  explicit CommandLine(Program& program) : program_(program), root_(program.get_root()) {}
-
-  void add_global_options() {
-    root_
-        .add_option("--home", options_.home,
-                    "The directory of the secret, catalog and receipts (default: "
-                    "~/.local/share/larkspur on Linux)")
-        ->envname("LARKSPUR_HOME")
-        ->type_name("DIR");
-    root_
-        .add_option("--network", options_.network_file,
-                    "The network file; with it, reading a link needs no home")
-        ->type_name("FILE");
-    add_parsed_option(root_, "--bind-address", options_.bind_address, parse_ip_address,
-                      "The source address of connections")
-        ->type_name("IP");
-    const auto set_proxy = [this](const std::string& url) { options_.proxy_url = url; };
-    root_
-        .add_option_function<std::string>(
-            "--proxy", set_proxy,
-            "An http://, socks5:// or socks5h:// proxy; '' for none (default: ALL_PROXY)")
-        ->type_name("URL");
-    root_
-        .add_option("--nat-entries", options_.nat_entry_count,
-                    "The most connections to open in any 2 minutes; beyond that, connected "
-                    "nodes relay the requests")
-        ->check(CLI::Range(kMinNatEntryCount, kMaxNatEntryCount))
-        ->capture_default_str()
-        ->type_name("COUNT");
-    root_.add_option("--progress", progress_, "The format of the progress on stderr")
-        ->check(CLI::IsMember({"text", "json", "none"}))
-        ->capture_default_str();
-  }
+  using CommandBuilder::CommandBuilder;
 
   void add_setup_commands() {
-    CLI::App& init = add_action(root_, "init", "Create a home and its account, or recover them",
-                                "--network network.json", [this]() -> Result<CommandOutput> {
-                                  RETURN_IF_ERROR(initialize_home(options_, recovery_key_file_));
-                                  return run(Access::kAccount, run_open_account);
-                                });
-    init.add_option("--network", options_.network_file,
+    CLI::App& init =
+        add_action(get_root(), "init", "Create a home and its account, or recover them",
+                   "--network network.json", [this]() -> Result<CommandOutput> {
+                     RETURN_IF_ERROR(initialize_home(get_options(), recovery_key_file_));
+                     return run(Access::kAccount, run_open_account);
+                   });
+    init.add_option("--network", get_options().network_file,
                     "The network file (default: the one in the recovery kit)")
         ->type_name("FILE");
     init.add_option("--recovery-key", recovery_key_file_,
                     "A recovery kit or exported key of an earlier home; - is standard input")
         ->type_name("FILE");
     add_retry_option(init);
-    add_action(root_, "doctor", "Check the home and the connection, and name what is wrong", "",
-               [this] { return run(Access::kReader, run_doctor); });
+    add_action(get_root(), "doctor", "Check the home and the connection, and name what is wrong",
+               "", [this] { return run(Access::kReader, run_doctor); });
 
     CLI::App& key = add_group("key", "Manage the secret", "export");
     add_action(key, "export", "Print the recovery key, which grants access to everything",
-               "> recovery-key.txt", [this] { return export_key(options_); });
+               "> recovery-key.txt", [this] { return export_key(get_options()); });
     add_retry_option(add_action(key, "rotate",
                                 "Replace the secret, as after the theft of a computer", "",
                                 [this] { return run(Access::kAccount, run_rotate_key); }));
@@ -122,7 +80,7 @@ class CommandLine : public std::enable_shared_from_this<CommandLine> {
   }
 
   void add_put_command() {
-    CLI::App& put = add_action(root_, "put", "Save files, directory trees or standard input",
+    CLI::App& put = add_action(get_root(), "put", "Save files, directory trees or standard input",
                                "/media/CARD_A /media/CARD_B --into Film/Day02 --verify",
                                [this] { return run(Access::kAccount, run_put, put_); });
     put.add_option("PATH", put_.paths, "What to save; - is standard input")->required();
@@ -166,17 +124,17 @@ class CommandLine : public std::enable_shared_from_this<CommandLine> {
 
   void add_catalog_commands() {
     CLI::App& find =
-        add_action(root_, "find", "Search all uploads for files by name", "'A001*.mov'",
+        add_action(get_root(), "find", "Search all uploads for files by name", "'A001*.mov'",
                    [this] { return run(Access::kAccount, run_find, pattern_); });
     find.add_option("PATTERN", pattern_, "A glob with *, ? or [a-z]; letter case is ignored")
         ->required();
     add_retry_option(find);
 
-    CLI::App& rename =
-        add_action(root_, "rename", "Change the name of an upload in the catalog", "Untitled A001",
-                   [this] { return run(Access::kAccount, run_rename, link_, new_name_); });
+    CLI::App& rename = add_action(
+        get_root(), "rename", "Change the name of an upload in the catalog", "Untitled A001",
+        [this] { return run(Access::kAccount, run_rename, link_, new_name_); });
     CLI::App& forget =
-        add_action(root_, "forget",
+        add_action(get_root(), "forget",
                    "Remove an upload from the catalog only; its footage stays, and its link works",
                    "CameraTest", [this] { return run(Access::kAccount, run_forget, link_); });
     for (CLI::App* command : {&rename, &forget}) {
@@ -189,9 +147,9 @@ class CommandLine : public std::enable_shared_from_this<CommandLine> {
 
   void add_inspection_commands() {
     CLI::App& list = add_action(
-        root_, "ls", "List the tree of a link, or this account's uploads", "LINK", [this] {
+        get_root(), "ls", "List the tree of a link, or this account's uploads", "LINK", [this] {
           if (!listed_link_) return run(Access::kAccount, run_list_uploads, lists_forgotten_);
-          return run(choose_access(options_, *listed_link_), run_list_tree, *listed_link_);
+          return run(choose_access(get_options(), *listed_link_), run_list_tree, *listed_link_);
         });
     list.add_option("LINK", listed_link_, kLinkDescription);
     list.add_flag("--forgotten", lists_forgotten_, "List the uploads that `forget` has removed")
@@ -199,7 +157,7 @@ class CommandLine : public std::enable_shared_from_this<CommandLine> {
     add_retry_option(list);
 
     CLI::App& verify = add_action(
-        root_, "verify", "Challenge the holders of every chunk", "LINK --source /media/CARD_A",
+        get_root(), "verify", "Challenge the holders of every chunk", "LINK --source /media/CARD_A",
         [this] { return run(choose_check_access(), run_verify, verify_); });
     verify.add_option("LINK", verify_.link, kLinkDescription);
     CLI::Option* source = add_parsed_option(verify, "--source", verify_.source, parse_nonempty_text,
@@ -223,7 +181,7 @@ class CommandLine : public std::enable_shared_from_this<CommandLine> {
     add_transfer_options(verify);
 
     CLI::App& repair = add_action(
-        root_, "repair", "Store lost chunks again, and add parity to an upload that has none",
+        get_root(), "repair", "Store lost chunks again, and add parity to an upload that has none",
         "LINK", [this] {
           return run(choose_check_access(), run_repair, verify_.link, verify_.checks_all);
         });
@@ -239,7 +197,7 @@ class CommandLine : public std::enable_shared_from_this<CommandLine> {
 
   void add_gateway_command() {
     CLI::App& gateway = add_action(
-        root_, "gateway", "Serve /LINK[/PATH] over HTTP to players, editors and browsers",
+        get_root(), "gateway", "Serve /LINK[/PATH] over HTTP to players, editors and browsers",
         "--listen 127.0.0.1:8080", [this] {
           return run_server(Access::kReader, 20s,
                             [&](Session& session) { return run_gateway(session, gateway_); });
@@ -259,7 +217,7 @@ class CommandLine : public std::enable_shared_from_this<CommandLine> {
     CLI::App& mount = add_link_action(
         "mount", "Show a link as a read-only file system, until Ctrl-C (Linux only)",
         "LINK ~/footage", [this] {
-          return run_server(choose_access(options_, link_), 2min,
+          return run_server(choose_access(get_options(), link_), 2min,
                             [&](Session& session) { return run_mount(session, link_, mount_); });
         });
     mount.add_option("DIR", mount_.directory, "An empty or new directory")->required();
@@ -270,90 +228,27 @@ class CommandLine : public std::enable_shared_from_this<CommandLine> {
   }
 
  private:
-  // A player is better served by an error than by a read that stalls for long.
-  Result<CommandOutput> run_server(Access access, Duration default_retry_duration,
-                                   const Command& command) const {
-    SessionOptions options = get_session_options();
-    options.retry_duration = options.retry_duration.value_or(default_retry_duration);
-    return run_command(options, access, command, StopSignal::kSucceeds);
-  }
-
-  SessionOptions get_session_options() const {
-    SessionOptions options = options_;
-    options.is_json = program_.is_json();
-    if (progress_ == "json") options.progress_mode = ProgressMode::kJson;
-    if (progress_ == "text") {
-      options.progress_mode = platform::is_terminal(platform::StandardStream::kError)
-                                  ? ProgressMode::kTerminal
-                                  : ProgressMode::kLines;
-    }
-    return options;
-  }
-
   template <typename Function, typename... Arguments>
-  Result<CommandOutput> run(Access access, Function function, const Arguments&... arguments) const {
-    return run_command(get_session_options(), access,
-                       [&](Session& session) { return function(session, arguments...); });
-  }
-
-  template <typename Function, typename... Arguments>
-  Result<CommandOutput> run_on_link(Function function, const Arguments&... arguments) const {
-    return run(choose_access(options_, link_), function, link_, arguments...);
-  }
-
-  CLI::App& add_group(const std::string& name, const std::string& description,
-                      const std::string& example_command) {
-    return program_.add_command(root_, name, description,
-                                fmt::format("larkspur {} {}", name, example_command), {});
-  }
-
-  CLI::App& add_action(CLI::App& parent, const std::string& name, const std::string& description,
-                       const std::string& example_arguments, Program::Action action) {
-    const std::string prefix = &parent == &root_ ? "larkspur" : "larkspur " + parent.get_name();
-    const std::string example = fmt::format("{} {} {}", prefix, name, example_arguments);
-    return program_.add_command(parent, name, description, std::string(trim_text(example)),
-                                [owner = shared_from_this(), action] { return action(); });
+  Result<CommandOutput> run_on_link(Function function, const Arguments&... arguments) {
+    return run(choose_access(get_options(), link_), function, link_, arguments...);
   }
 
   CLI::App& add_link_action(const std::string& name, const std::string& description,
                             const std::string& example_arguments, Program::Action action) {
-    CLI::App& command = add_action(root_, name, description, example_arguments, std::move(action));
+    CLI::App& command =
+        add_action(get_root(), name, description, example_arguments, std::move(action));
     command.add_option("LINK", link_, kLinkDescription)->required();
     add_transfer_options(command);
     return command;
   }
 
-  void add_spending_options(CLI::App& command) {
-    add_parsed_option(command, "--max-price", options_.max_price, parse_nonempty_text,
-                      "The highest price to pay for one chunk")
-        ->type_name("AMOUNT");
-    add_parsed_option(command, "--max-total", options_.max_total, parse_nonempty_text,
-                      "The highest amount that this run may spend, in units or such as 'EUR 4.20'")
-        ->type_name("AMOUNT");
-  }
-
   // Uses the home if there is one, so that `ls` shows the result, unless --network replaces it.
-  Access choose_check_access() const {
+  Access choose_check_access() {
     if (verify_.source || verify_.checks_all) return Access::kAccount;
-    return choose_access(options_, options_.network_file.empty() ? "" : verify_.link.value_or(""));
+    return choose_access(get_options(),
+                         get_options().network_file.empty() ? "" : verify_.link.value_or(""));
   }
 
-  void add_retry_option(CLI::App& command) {
-    add_duration_option(command, "--retry-for", options_.retry_duration,
-                        "How long to keep trying without progress (default: 5m once connected)");
-  }
-
-  void add_transfer_options(CLI::App& command) {
-    add_parsed_option(command, "--bwlimit", options_.bandwidth_limit, parse_rate_limit,
-                      "The highest rate in each direction; 30M is 30 MiB/s")
-        ->type_name("RATE");
-    add_retry_option(command);
-  }
-
-  Program& program_;
-  CLI::App& root_;
-  SessionOptions options_;
-  std::string progress_ = "text";
   std::string recovery_key_file_;
   PutOptions put_;
   GatewayOptions gateway_;

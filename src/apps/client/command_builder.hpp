@@ -1,0 +1,46 @@
+#pragma once
+
+#include "apps/cli/program.hpp"
+#include "apps/client/runner.hpp"
+
+namespace larkspur::client_app {
+
+Result<std::string> parse_nonempty_text(std::string_view text);
+
+// The options that the client's commands share, and how a command is registered and run with them.
+// Each registered action keeps the builder alive.
+class CommandBuilder : public std::enable_shared_from_this<CommandBuilder> {
+ public:
+  explicit CommandBuilder(Program& program) : program_(program), root_(program.get_root()) {}
+
+  void add_global_options();
+
+ protected:
+  CLI::App& get_root() { return root_; }
+  SessionOptions& get_options() { return options_; }
+
+  template <typename Function, typename... Arguments>
+  Result<CommandOutput> run(Access access, Function function, const Arguments&... arguments) const {
+    return run_command(get_session_options(), access,
+                       [&](Session& session) { return function(session, arguments...); });
+  }
+  // A player is better served by an error than by a read that stalls for long.
+  Result<CommandOutput> run_server(Access access, Duration default_retry_duration,
+                                   const Command& command) const;
+  SessionOptions get_session_options() const;
+  CLI::App& add_group(const std::string& name, const std::string& description,
+                      const std::string& example_command);
+  CLI::App& add_action(CLI::App& parent, const std::string& name, const std::string& description,
+                       const std::string& example_arguments, Program::Action action);
+  void add_spending_options(CLI::App& command);
+  void add_retry_option(CLI::App& command);
+  void add_transfer_options(CLI::App& command);
+
+ private:
+  Program& program_;
+  CLI::App& root_;
+  SessionOptions options_;
+  std::string progress_ = "text";
+};
+
+}  // namespace larkspur::client_app
