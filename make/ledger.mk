@@ -1,5 +1,5 @@
 # The ledger; see docs/design/payments.md and docs/guide/ledger-replication.md.
-.PHONY: ledger-cluster bench-ledger test-ledger-failover
+.PHONY: ledger-cluster bench-ledger suspension-campaign test-ledger-failover
 
 ledger-cluster: release packages-test
 	$(PYTHON) tools/ledger_cluster.py
@@ -11,3 +11,7 @@ bench-ledger: release packages-test
 # Needs root, for a network namespace with a firewall.
 test-ledger-failover: release packages-test
 	unshare --net sh -c 'ip link set lo up && $(PYTHON) -m pytest -rA -n 3 tests/failover/campaign.py'
+
+# Thirty simulated days with three nodes that cheat and three that are off at night.
+suspension-campaign: release
+	build/release/test/ledger_campaign

@@ -9,11 +9,13 @@
 #include "ledger/chunk_health.hpp"
 #include "ledger/node_crawl.hpp"
 #include "rpc/inspection_rpc.hpp"
+#include "rpc/replication_rpc.hpp"
 
 namespace larkspur::ledger {
 namespace {
 
 constexpr size_t kConcurrency = 128;
+constexpr CallOptions kCallOptions{.timeout = 5s};
 constexpr Duration kMaxWaitDuration = 8s;
 // On demand the census contacts at most 100 nodes a second on average, and otherwise 10.
 constexpr Duration kMaxAgePerNode = 10ms;
@@ -35,12 +37,13 @@ struct Answers {
 Task<Result<>> inspect_node(const Context& context, NetworkFileExchange& network_files,
                             RecordPtr listed, Answers& answers) {
   const Destination destination = get_destination(*listed);
-  CO_ASSIGN_OR_RETURN(
-      const auto reply,
-      co_await call_rpc(context.transport, destination, wire::GetUsageRequest(), {.timeout = 5s}));
+  CO_ASSIGN_OR_RETURN(const auto reply, co_await call_rpc(context.transport, destination,
+                                                          wire::GetUsageRequest(), kCallOptions));
   const wire::GetUsageResponse& usage = reply.body;
   const bool is_current = usage.network_sequence() == context.network.sequence ||
                           co_await network_files.exchange_with_node(destination);
+  const auto repair = co_await call_rpc(context.transport, destination,
+                                        wire::GetRepairStatusRequest(), kCallOptions);
   const auto own_record = context.records.verify_record(usage.record());
   const RecordPtr record = own_record && (*own_record)->id == listed->id ? *own_record : listed;
   answers.records.push_back(record);
@@ -59,6 +62,9 @@ Task<Result<>> inspect_node(const Context& context, NetworkFileExchange& network
   census.set_largest_section_node_count(
       std::max(census.largest_section_node_count(), section_node_count));
   if (!is_current) census.set_outdated_node_count(census.outdated_node_count() + 1);
+  if (!repair || repair->body.is_handing_off()) {
+    census.set_handing_off_node_count(census.handing_off_node_count() + 1);
+  }
   if (is_splitting(*record, context.get_parameters())) {
     census.set_splitting_node_count(census.splitting_node_count() + 1);
   }

@@ -1,81 +1,20 @@
-#include "ledger/network_fixture.hpp"
-#include "rpc/chunk_rpc.hpp"
-#include "rpc/forwarding_transport.hpp"
+#include "ledger/accounting/sanctions.hpp"
+#include "ledger/suspension_fixture.hpp"
+#include "protocol/sanctions.hpp"
 
 namespace larkspur::ledger {
 namespace {
 
-// The tests compress one day into this time.
 constexpr Duration kDay = 6min;
 
-// Makes a node fail the challenges for the addresses that `is_dropped` selects.
-class DroppingTransport final : public ForwardingTransport, RequestHandler {
- public:
-  using Selector = std::function<bool(const ChunkAddress&)>;
-
-  DroppingTransport(Transport& inner, Selector is_dropped)
-      : ForwardingTransport(inner), is_dropped_(std::move(is_dropped)) {}
-
-  void set_handler(RequestHandler* handler) override {
-    node_ = handler;
-    ForwardingTransport::set_handler(handler == nullptr ? nullptr : this);
-  }
-
-  Task<Result<Message>> handle_request(IncomingRequest& request) override {
-    if (request.method == Rpc<wire::ProvePossessionRequest>::kMethod) {
-      const auto challenge = parse_message<wire::ProvePossessionRequest>(request.body).value();
-      if (is_dropped_(*ChunkAddress::from_bytes(challenge.address()))) {
-        co_return make_error(ErrorCode::kUnavailable, "the node has no copy");
-      }
-    }
-    co_return co_await node_->handle_request(request);
-  }
-
- private:
-  Selector is_dropped_;
-  RequestHandler* node_ = nullptr;
-};
-
-class SuspensionTest : public NetworkTest {
+class SuspensionTest : public SuspensionFixture {
  protected:
-  SuspensionTest() : NetworkTest(kDay) {
-    NetworkParameters& parameters = world.get_config().parameters;
-    parameters.standby_refill_delay = kDay / 24;
-    parameters.price_floor = parameters.price_ceiling = {5000};
-    // About 50 challenges per node and day, as in a large network.
-    ledger_options.audit_interval = kDay / 100;
-    ledger_options.suspension_grace_period = 2 * kDay;
-    start_ledger();
-    start_nodes(10);
-  }
-
-  void start_standby_dropper() {
-    start_nodes(1, [&](NetworkContext context, const NodeIdentity& identity) {
-      return std::make_unique<DroppingTransport>(
-          context.transport, [&](const ChunkAddress& address) {
-            const auto ranking = rank_hosts(address);
-            return is_dropping &&
-                   std::ranges::find(ranking, identity.id, &NodeRecord::id) >= ranking.begin() + 5;
-          });
-    });
-  }
-
-  std::vector<size_t> list_suspended_indexes() {
-    std::vector<size_t> indexes;
-    for (size_t index = 0; index < hosts.size(); ++index) {
-      if (!get_earnings(hosts[index]).suspension_reason().empty()) indexes.push_back(index);
-    }
-    return indexes;
-  }
-
-  int count_sanctions() { return call(payer, wire::ListRevocationsRequest())->revocations_size(); }
-
-  bool is_dropping = true;
+  SuspensionTest() : SuspensionFixture(kDay) {}
 };
 
 TEST_F(SuspensionTest, CheatersAreSuspendedWithinThreeDaysAndEarnNoMore) {
   start_standby_dropper();
-  upload_file("clip", 120);
+  const auto chunks = upload_file("clip", 120);
   start_dishonest_node(dishonest::Behavior::kReceiptWithoutStoring);
   start_dishonest_node(dishonest::Behavior::kEndlessBusy);
   world.run_for(2 * kDay);
@@ -91,6 +30,7 @@ TEST_F(SuspensionTest, CheatersAreSuspendedWithinThreeDaysAndEarnNoMore) {
   EXPECT_EQ(get_earnings(hosts[10]).earned_amount(), earned_amount);
   EXPECT_GT(get_earnings(hosts[0]).earned_amount(), honest_amount);
   EXPECT_EQ(count_sanctions(), 3);
+  EXPECT_EQ(count_fewest_copies(chunks), 7);
 
   is_dropping = false;
   world.run_for(3 * kDay);
@@ -112,6 +52,35 @@ TEST_F(SuspensionTest, NightsOffLongAbsenceAndLostDiskSuspendNobody) {
   }
   EXPECT_GT(get_earnings(hosts[1]).passed_audit_count(), 0);
   EXPECT_EQ(count_sanctions(), 0);
+}
+
+TEST_F(SuspensionTest, LedgerThatSuspendsAllNodesEndangersNoChunk) {
+  const auto chunks = upload_file("clip", 60);
+  ledger_options.audit_interval = 100 * kDay;
+  start_ledger();
+  for (const sim::NodeHost& host : hosts) {
+    change_books(accounting::append_sanction, host.identity.id, wire::SANCTION_KIND_SUSPENDED);
+  }
+  world.run_for(5min);
+  const int suspended_count = get_suspension_limit(0);
+  EXPECT_EQ(count_fewest_copies(chunks, suspended_count), 10 - suspended_count);
+  for (const sim::UploadedChunk& chunk : upload_file("later", 20)) {
+    for (int index = 0; index < suspended_count; ++index) {
+      const auto is_signer = [&](const NodeStatement& receipt) {
+        return receipt.signer->id == hosts[index].identity.id;
+      };
+      EXPECT_TRUE(std::ranges::none_of(chunk.saved.receipts, is_signer));
+    }
+  }
+
+  // The suspended nodes are now the only sources.
+  for (int index = suspended_count; index < 10; ++index) hosts[index].kill_node();
+  for (int index = suspended_count; index < 10; ++index) {
+    hosts[index].host.disk.content.replicas.clear();
+    hosts[index].start_node();
+  }
+  world.run_for(10min);
+  EXPECT_EQ(count_fewest_copies(chunks, suspended_count), 10 - suspended_count);
 }
 
 }  // namespace

@@ -50,7 +50,8 @@ std::vector<RememberedNode> SectionHistory::list_remembered_nodes(TimePoint now)
 
 void SectionHistory::update_view(TimePoint now, const RecordPtr& own_record,
                                  std::vector<RecordPtr> peers, AddressRange known_range,
-                                 const NetworkParameters& parameters) {
+                                 const NetworkParameters& parameters,
+                                 std::span<const NodeId> suspended_ids) {
   SectionView view{.parameters = parameters,
                    .known_range = known_range,
                    .own_id_prefix = own_record->id.get_prefix()};
@@ -93,6 +94,12 @@ void SectionHistory::update_view(TimePoint now, const RecordPtr& own_record,
   }
   view.nodes.insert(view.nodes.end(), absent_nodes.begin(), absent_nodes.end());
   std::ranges::sort(view.nodes, {}, &SectionNode::id_prefix);
+  for (const NodeId& id : suspended_ids) {
+    for (SectionNode& node :
+         std::ranges::equal_range(view.nodes, id.get_prefix(), {}, &SectionNode::id_prefix)) {
+      node.is_suspended = true;
+    }
+  }
   classify_nodes(now, view);
   view_ = std::make_shared<const SectionView>(std::move(view));
 }

@@ -36,7 +36,8 @@ class SectionHistory {
   const ViewPtr& get_view() const { return view_; }
   // `peers` may include nodes outside `known_range`.
   void update_view(TimePoint now, const RecordPtr& own_record, std::vector<RecordPtr> peers,
-                   AddressRange known_range, const NetworkParameters& parameters);
+                   AddressRange known_range, const NetworkParameters& parameters,
+                   std::span<const NodeId> suspended_ids = {});
   // Returns when the view changes even if the table does not.
   TimePoint get_expiry_time() const { return expiry_time_; }
 

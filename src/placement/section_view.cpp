@@ -89,7 +89,8 @@ void ViewChange::add_node(const SectionNode* previous, const SectionNode* curren
         {previous, current, current == nullptr ? Effect::kVacancy : Effect::kDisplacement});
     return;
   }
-  const bool has_moved = previous->failure_domain != current->failure_domain;
+  const bool has_moved = previous->failure_domain != current->failure_domain ||
+                         previous->is_suspended != current->is_suspended;
   const bool has_ended_restart = current->presence == Presence::kAwaited &&
                                  previous_->has_restarted != current_->has_restarted;
   if (!has_moved && previous->bands == current->bands && previous->presence == current->presence &&

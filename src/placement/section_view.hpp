@@ -34,6 +34,8 @@ struct SectionNode {
   TimePoint change_time;   // When it last left or returned.
   Presence presence = Presence::kPresent;
   RecordPtr record;  // Null unless the node is in the table.
+  // It takes no rank, but holds the chunks that it would have, so that it can pass audits.
+  bool is_suspended = false;
 
   uint64_t get_band_mask() const {
     return bands.active_mask | bands.syncing_mask | bands.parent_mask;

@@ -54,6 +54,10 @@ SlotRanking::Holders SlotRanking::rank_holders(Position target, Scope scope, siz
   Holders holders;
   visit_nearest(list_candidates(target, scope), target, deciding_bits_,
                 [&](const Holder& candidate) {
+                  if (candidate.node->is_suspended) {
+                    skipped_nodes_.push_back(candidate.node);
+                    return true;
+                  }
                   const auto shares_domain = [&](const Holder& nearer) {
                     return nearer.node->failure_domain == candidate.node->failure_domain;
                   };
@@ -67,7 +71,11 @@ const Assignment& SlotRanking::assign_address(Position target) {
   if (!assigned_target_ || ((*assigned_target_ ^ target) & deciding_bits_) != 0) {
     assigned_target_ = target;
     deciding_bits_ = ~(UINT64_MAX >> view_.get_slot_prefix_length());
+    skipped_nodes_.clear();
     assignment_ = compute_assignment(target);
+    for (const SectionNode* node : skipped_nodes_) {
+      if (assignment_.find_duty(node->id_prefix) == nullptr) assignment_.duties.push_back({node});
+    }
   }
   return assignment_;
 }

@@ -57,6 +57,7 @@ class SlotRanking {
   // For each scope, the ascending positions that are their node's nearest to an address of slot_.
   std::array<std::optional<std::vector<Holder>>, kScopeCount> candidates_;
   std::optional<bool> is_splitting_;
+  std::vector<const SectionNode*> skipped_nodes_;  // The suspended ones that would have ranked.
   // The last result holds for every address that has the deciding_bits_ of its target.
   std::optional<Position> assigned_target_;
   Assignment assignment_;

@@ -87,7 +87,8 @@ void SectionTracker::update_view() {
   view_time_ = context_.get_time();
   own_sequence_ = membership.get_own_record()->sequence;
   history_.update_view(view_time_, membership.get_own_record(), membership.list_peers(),
-                       membership.get_known_range(), context_.get_parameters());
+                       membership.get_known_range(), context_.get_parameters(),
+                       membership.list_suspended());
   std::vector<placement::RememberedNode> nodes = history_.list_remembered_nodes(view_time_);
   if (!std::ranges::equal(nodes, state_.get_values().nodes, is_same_presence)) {
     state_.change_values().nodes = std::move(nodes);

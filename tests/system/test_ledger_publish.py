@@ -71,6 +71,23 @@ def test_running_upload_continues_at_new_price(network, tmp_path):
     assert result["paid_chunk_count"] == result["chunk_count"]
 
 
+def test_section_depth_rises_by_one_step_and_never_falls(network):
+    client = network.create_client("client", 10**9)
+    link = client.run_command("put", "-", stdin=b"footage")["link"]
+    for assignment in ("section_depth=2", "group_size=3", "slot_count=16", "prise_floor=5"):
+        assert network.try_command("publish", "--param", assignment).exit_status == 2
+    network.run_command("publish", "--param", "section_depth=1")
+
+    def is_move_complete():
+        status = network.run_command("status")
+        keys = ("outdated_node_count", "splitting_node_count", "handing_off_node_count")
+        return all(status[key] == 0 for key in keys)
+
+    wait_until(is_move_complete, 120, "all nodes have moved")
+    client.run_command("verify", link)
+    assert network.try_command("publish", "--param", "section_depth=0").exit_status == 2
+
+
 def test_node_that_was_off_learns_from_peers(network):
     network.nodes[4].stop()
     network.run_command("publish", "--param", "price_floor=200")

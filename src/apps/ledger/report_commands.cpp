@@ -78,6 +78,7 @@ Json describe_status(const wire::GetLedgerStatusResponse& response, const Networ
       {"section_depth", network.parameters.section_depth},
       {"largest_section_node_count", get_if_counted(census.largest_section_node_count())},
       {"splitting_node_count", get_if_counted(census.splitting_node_count())},
+      {"handing_off_node_count", get_if_counted(census.handing_off_node_count())},
       {"section_depth_advice",
        get_if_counted(advise_on_depth(census, network.parameters.section_depth))},
       {"epoch_number", books.epoch_number()},

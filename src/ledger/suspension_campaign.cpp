@@ -1,0 +1,54 @@
+#include "ledger/suspension_fixture.hpp"
+
+namespace larkspur::ledger {
+namespace {
+
+constexpr size_t kHonestCount = 10;
+
+class SuspensionCampaign : public SuspensionFixture {
+ protected:
+  SuspensionCampaign() : SuspensionFixture(24h) {}
+
+  // Nodes 1 to 3 are off for 10 hours a day, in three time zones.
+  void run_hour(size_t hour) {
+    for (size_t index = 1; index <= 3; ++index) {
+      const bool is_night = (hour + 8 * index) % 24 < 10;
+      if (is_night && hosts[index].get_node() != nullptr) hosts[index].kill_node();
+      if (!is_night && hosts[index].get_node() == nullptr) hosts[index].start_node();
+    }
+    world.run_for(1h);
+  }
+};
+
+TEST_F(SuspensionCampaign, OnlyStoringEarnsOverThirtyDays) {
+  start_standby_dropper();
+  upload_file("clip", 120);
+  start_dishonest_node(dishonest::Behavior::kReceiptWithoutStoring);
+  start_dishonest_node(dishonest::Behavior::kEndlessBusy);
+  std::map<size_t, size_t> suspension_hours;
+  for (size_t hour = 1; hour <= size_t{30} * 24; ++hour) {
+    run_hour(hour);
+    for (const size_t index : list_suspended_indexes()) {
+      if (!suspension_hours.emplace(index, hour).second) continue;
+      fmt::print(stderr, "node {} is suspended in hour {}\n", index, hour);
+      EXPECT_GE(index, kHonestCount);
+      EXPECT_LE(hour, 72);
+    }
+  }
+  EXPECT_EQ(count_sanctions(), 3);
+  int64_t honest_total = 0;
+  for (size_t index = 0; index < hosts.size(); ++index) {
+    const auto earnings = get_earnings(hosts[index]);
+    fmt::print(stderr, "node {} earned {}, passed {} audits and failed {}\n", index,
+               earnings.earned_amount(), earnings.passed_audit_count(),
+               earnings.failed_audit_count());
+    if (index < kHonestCount) {
+      honest_total += earnings.earned_amount();
+    } else {
+      EXPECT_LT(earnings.earned_amount(), honest_total / kHonestCount / 10);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace larkspur::ledger

@@ -1,0 +1,88 @@
+#pragma once
+
+#include "ledger/network_fixture.hpp"
+#include "rpc/chunk_rpc.hpp"
+#include "rpc/forwarding_transport.hpp"
+
+namespace larkspur::ledger {
+
+// Makes a node fail the challenges for the addresses that `is_dropped` selects.
+class DroppingTransport final : public ForwardingTransport, RequestHandler {
+ public:
+  using Selector = std::function<bool(const ChunkAddress&)>;
+
+  DroppingTransport(Transport& inner, Selector is_dropped)
+      : ForwardingTransport(inner), is_dropped_(std::move(is_dropped)) {}
+
+  void set_handler(RequestHandler* handler) override {
+    node_ = handler;
+    ForwardingTransport::set_handler(handler == nullptr ? nullptr : this);
+  }
+
+  Task<Result<Message>> handle_request(IncomingRequest& request) override {
+    if (request.method == Rpc<wire::ProvePossessionRequest>::kMethod) {
+      const auto challenge = parse_message<wire::ProvePossessionRequest>(request.body).value();
+      if (is_dropped_(*ChunkAddress::from_bytes(challenge.address()))) {
+        co_return make_error(ErrorCode::kUnavailable, "the node has no copy");
+      }
+    }
+    co_return co_await node_->handle_request(request);
+  }
+
+ private:
+  Selector is_dropped_;
+  RequestHandler* node_ = nullptr;
+};
+
+class SuspensionFixture : public NetworkTest {
+ protected:
+  // All of the ledger's periods are scaled to a day of `day`.
+  explicit SuspensionFixture(Duration day) : NetworkTest(day) {
+    NetworkParameters& parameters = world.get_config().parameters;
+    parameters.standby_refill_delay = day / 24;
+    parameters.price_floor = parameters.price_ceiling = {5000};
+    // About 50 challenges per node and day, as in a large network.
+    ledger_options.audit_interval = day / 100;
+    ledger_options.suspension_grace_period = 2 * day;
+    start_ledger();
+    start_nodes(10);
+  }
+
+  void start_standby_dropper() {
+    start_nodes(1, [&](NetworkContext context, const NodeIdentity& identity) {
+      return std::make_unique<DroppingTransport>(
+          context.transport, [&](const ChunkAddress& address) {
+            const auto ranking = rank_hosts(address);
+            return is_dropping &&
+                   std::ranges::find(ranking, identity.id, &NodeRecord::id) >= ranking.begin() + 5;
+          });
+    });
+  }
+
+  std::vector<size_t> list_suspended_indexes() {
+    std::vector<size_t> indexes;
+    for (size_t index = 0; index < hosts.size(); ++index) {
+      if (!get_earnings(hosts[index]).suspension_reason().empty()) indexes.push_back(index);
+    }
+    return indexes;
+  }
+
+  // Returns the fewest copies that any of `chunks` has on the nodes from `first_index` to 9.
+  int64_t count_fewest_copies(const std::vector<sim::UploadedChunk>& chunks, int first_index = 0) {
+    int64_t fewest_count = std::ssize(hosts);
+    for (const sim::UploadedChunk& chunk : chunks) {
+      const auto has_copy = [&](const sim::NodeHost& host) {
+        return host.has_chunk(chunk.address);
+      };
+      fewest_count = std::min(
+          fewest_count, std::count_if(hosts.begin() + first_index, hosts.begin() + 10, has_copy));
+    }
+    return fewest_count;
+  }
+
+  int count_sanctions() { return call(payer, wire::ListRevocationsRequest())->revocations_size(); }
+
+  bool is_dropping = true;
+};
+
+}  // namespace larkspur::ledger
