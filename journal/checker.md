@@ -95,6 +95,7 @@ random nodes does not work either: it also makes the survivor one of the nearest
 
 | Scenario | Finding |
 |---|---|
+| `distant-signer` | A read 8 s after the kills failed: none of the 20 nearest nodes had the chunk. |
 | `two-homes` | Each of four uploads got two links, and the accounts paid for 63 to 73 chunks instead of 61. |
 | `unreachable-signers` | 9 of 12 nodes behind NAT became active after a restart. 65 of 366 chunks lacked a majority of reachable members, and 66 were not on their groups after 10 minutes. |
 | `once-full-nodes` | 50 quotes were too high, such as 676 by a node that owed under half of its capacity. |
