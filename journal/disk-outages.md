@@ -1,4 +1,4 @@
-# Faults of a disk that pass
+# Transient faults of a disk
 
 ## Problem
 

@@ -9,6 +9,6 @@ bench-library: programs packages-test
 
 .PHONY: bench-playback
 
-# Needs root. Example: make bench-playback BENCH_OPTIONS='--link-mbit 500 --size-mib 2048'
+# Needs root. Example: make bench-playback BENCH_OPTIONS='--link-mbit 400 --readers mount'
 bench-playback: release packages-test
 	$(PYTHON) tools/bench_playback.py $(BENCH_OPTIONS)

@@ -1,6 +1,7 @@
 """Measures the share of a shaped downlink that the mount and the gateway deliver."""
 
 import argparse
+import itertools
 import random
 import shutil
 import tempfile
@@ -25,6 +26,7 @@ READER_ADDRESS = "127.1.1.1"
 READER_OPTIONS = ("--bind-address", READER_ADDRESS)
 FRAME_WIDTH, FRAME_HEIGHT = 2048, 1080
 PART_COUNT = 4
+INPUTS = ("clip", "frames")
 
 
 @dataclass(frozen=True)
@@ -125,8 +127,9 @@ READERS: dict[str, Callable[[Footage, Path], float]] = {
 
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--link-mbit", type=int, default=100)
-    parser.add_argument("--size-mib", type=int, default=768, help="of each of the two inputs")
+    parser.add_argument("--link-mbit", type=int, nargs="+", default=[100])
+    parser.add_argument("--inputs", nargs="+", choices=INPUTS, default=INPUTS)
+    parser.add_argument("--size-mib", type=int, default=2048, help="of each input")
     parser.add_argument("--mtu", type=int, default=1500)
     parser.add_argument("--nodes", type=int, default=60)
     parser.add_argument("--readers", nargs="+", choices=READERS, default=list(READERS))
@@ -146,7 +149,7 @@ def run_benchmark(options: argparse.Namespace, directory: Path, stack: ExitStack
     network.add_nodes(options.nodes)
     client = network.create_client("client", 10**9)
     uploads = []
-    for source in (directory / "clip", directory / "frames"):
+    for source in (directory / name for name in options.inputs):
         write_footage(source, options.size_mib * MIB)
         link = client.run_command("put", source, "--bind-address", "127.0.0.1")["link"]
         uploads.append(Footage(client, source, link))
@@ -156,16 +159,16 @@ def run_benchmark(options: argparse.Namespace, directory: Path, stack: ExitStack
         up_mbit = generator.uniform(*generator.choice([(5, 20), (20, 50), (100, 500)]))
         latency_ms, loss_percent = generator.uniform(5, 50), generator.uniform(0.05, 0.5)
         shaper.set_link(address, Link(up_mbit, 100, latency_ms, 1, loss_percent, 100))
-    shaper.set_link(READER_ADDRESS, Link(50, options.link_mbit, 10, 0, 0.05, 100))
     upload_counters = shaper.read_counters()
-    for reader in options.readers:
+    for link_mbit, reader in itertools.product(options.link_mbit, options.readers):
+        shaper.set_link(READER_ADDRESS, Link(50, link_mbit, 10, 0, 0.05, 100))
         for footage in uploads:
             size = sum(path.stat().st_size for path in footage.source.iterdir())
             elapsed_s = READERS[reader](footage, directory / "output")
             shutil.rmtree(directory / "output")
-            share = size * 8e-6 / elapsed_s / options.link_mbit
+            share = size * 8e-6 / elapsed_s / link_mbit
             print(
-                f"{reader:7}{footage.source.name:7}{elapsed_s:6.1f} s {share:6.1%} of the link",
+                f"{reader:7}{footage.source.name:7}{elapsed_s:6.1f} s {share:6.1%} of {link_mbit}",
                 flush=True,
             )
     counters = shaper.read_counters()
