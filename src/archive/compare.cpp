@@ -28,7 +28,7 @@ class TreeComparison {
         on_progress_(std::move(on_progress)),
         visit_(std::move(visit)),
         visit_piece_(std::move(visit_piece)),
-        window_(loop_) {}
+        window_(loop_, reader.get_source()) {}
 
   // Merges the two walks, which have the same order.
   Task<Result<FailureList>> compare_root(Entry root) {

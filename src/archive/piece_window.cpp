@@ -3,15 +3,14 @@
 namespace larkspur {
 namespace {
 
-// With the caches and the buffers of the transport, this stays below 512 MiB.
-constexpr uint64_t kWindowSize = 224 * kMiB;
 constexpr uint64_t kMinTaskSize = 16 * kKiB;
 
 Task<> run_with_permit(Task<> task, Semaphore::Permit /*permit*/) { co_await task; }
 
 }  // namespace
 
-PieceWindow::PieceWindow(EventLoop& loop) : memory_(loop, kWindowSize), tasks_(loop) {}
+PieceWindow::PieceWindow(EventLoop& loop, const ChunkSource& source)
+    : source_(source), memory_(loop, source.get_read_ahead_bytes()), tasks_(loop) {}
 
 Task<> PieceWindow::start_task(Slice piece, Task<> task) {
   // Consecutive short pieces of one pack share its fetch, so only the first counts the chunk.
@@ -20,6 +19,7 @@ Task<> PieceWindow::start_task(Slice piece, Task<> task) {
       is_packed && std::exchange(last_pack_address_, piece.chunk.address) != piece.chunk.address;
   const uint64_t size =
       is_new_pack ? kMaxChunkSize : std::max<uint64_t>(piece.length, kMinTaskSize);
+  memory_.set_capacity(source_.get_read_ahead_bytes());
   tasks_.spawn(run_with_permit(std::move(task), co_await memory_.acquire(size)));
 }
 

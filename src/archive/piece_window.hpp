@@ -1,5 +1,6 @@
 #pragma once
 
+#include "archive/chunk_io.hpp"
 #include "archive/manifest.hpp"
 #include "core/semaphore.hpp"
 #include "core/task_scope.hpp"
@@ -9,13 +10,14 @@ namespace larkspur {
 // Runs one task per piece, as many at once as the memory for their chunks allows.
 class PieceWindow {
  public:
-  explicit PieceWindow(EventLoop& loop);
+  PieceWindow(EventLoop& loop, const ChunkSource& source);
 
   // Returns once `task` is started. An empty `piece` stands for a task that reads no chunk.
   Task<> start_task(Slice piece, Task<> task);
   Task<> wait_for_all() { return tasks_.wait_for_all(); }
 
  private:
+  const ChunkSource& source_;
   Semaphore memory_;
   ChunkAddress last_pack_address_;
   TaskScope tasks_;

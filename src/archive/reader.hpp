@@ -17,9 +17,10 @@ using EntryBlock = std::shared_ptr<const std::vector<Entry>>;
 class ArchiveReader {
  public:
   ArchiveReader(EventLoop& loop, ChunkSource& source, SliceObserver on_block = {})
-      : loop_(loop), chunks_(loop, source, std::move(on_block)) {}
+      : loop_(loop), source_(source), chunks_(loop, source, std::move(on_block)) {}
 
   EventLoop& get_loop() const { return loop_; }
+  const ChunkSource& get_source() const { return source_; }
   ChunkLoader& get_chunk_loader() { return chunks_; }
 
   // Does not follow symbolic links. Returns kNotFound if the tree has no such path.
@@ -39,6 +40,7 @@ class ArchiveReader {
 
  private:
   EventLoop& loop_;
+  const ChunkSource& source_;
   ChunkLoader chunks_;
   // A gateway looks up many names in the same few blocks.
   std::deque<std::pair<Slice, EntryBlock>> recent_blocks_;

@@ -38,7 +38,7 @@ class Restorer {
         options_(std::move(options)),
         result_(loop_),
         publish_due_(loop_),
-        window_(loop_),
+        window_(loop_, reader.get_source()),
         tasks_(loop_) {}
 
   Task<Result<RestoreResult>> restore_root(Entry root) {

@@ -3,216 +3,247 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <map>
 
-#include "client/retry_budget.hpp"
+#include "client/holder_search.hpp"
 #include "core/async.hpp"
+#include "core/scope_exit.hpp"
 #include "rpc/chunk_rpc.hpp"
+#include "transfer/partial_chunk.hpp"
+#include "transfer/range_transfer.hpp"
 
 namespace larkspur::client {
 namespace {
 
+using transfer::kBlockSize;
+
 constexpr size_t kMaxTransferCountPerHolder = 16;
-constexpr size_t kMaxGuessedRequestCount = 2;
-// A node that is far from the address lists only this many others.
-constexpr size_t kEarlyCandidateCount = 4;
+// With the caches and the buffers of the transport, this stays below 512 MiB.
+constexpr uint64_t kGigabitReadAheadBytes = 224 * kMiB;
+// The chunks of this much link time, and at least kMinEndCount, are the end of a download.
+const Duration kEndDuration = from_seconds(TUNE(READEND, 8));
+constexpr size_t kMinEndCount = 40;
+constexpr Duration kMinRangedDuration = 150ms;
+constexpr Duration kMaxWholeDuration = 10s;
+// Ranges are not relayed, so they use the reserve of the dial budget down to this share.
+constexpr double kMinRangedDialBudget = 0.1;
+const size_t kMaxSourceCount = TUNE(SOURCES, 4);
+constexpr size_t kSectionRequestCount = 16;
 constexpr Duration kMinHedgeDelay = 200ms;
-constexpr Duration kFirstHedgeDelay = 1s;
+constexpr Duration kSilentLinkHedgeDelay = 1s;
 // Hedges may add this fraction to the transfers, which bounds the bytes that they waste.
 constexpr size_t kTransferCountPerHedge = 8;
-constexpr Duration kMinRequestTimeout = 10s;
-// A holder with a 5 Mbit/s uplink needs about the window's whole target duration for a chunk, which
-// must not be taken for a full downlink.
-constexpr Duration kSlowHolderDelay = 1s;
 
 }  // namespace
 
-// One pass over the nodes that may have a chunk.
-struct ChunkReader::Search {
-  Error describe_failure() const;
+// One attempt of fetch_chunk.
+class ChunkReader::Fetch {
+ public:
+  Fetch(ChunkReader& reader, const ChunkAddress& address)
+      : reader_(reader),
+        context_(reader.context_),
+        window_(reader.window_),
+        address_(address),
+        changed_(context_.loop),
+        search_(context_, reader.locator_, address, changed_),
+        start_time_(context_.loop.get_time()) {}
 
-  ChunkAddress address;
-  Duration request_timeout;
-  Condition changed;
-  // The nodes that were asked. A request that is still running has no error.
-  std::map<NodeId, std::optional<Error>> errors;
-  std::optional<NodeId> latest_id;
-  std::vector<RecordPtr> members;
-  std::optional<Error> lookup_error;
-  std::optional<Payload> payload;
-  bool is_finished = false;
+  Task<Result<Payload>> run(Semaphore::Permit lead, bool is_retry) {
+    while (list_candidates().empty()) {
+      if (!search_.widen_search()) co_return std::unexpected(search_.describe_failure());
+      co_await changed_.wait_for(kSilentLinkHedgeDelay);
+    }
+    const Semaphore::Permit slot = co_await window_.acquire_slot(is_retry);
+    lead = {};
+    // Wrong bytes from several sources blame none, so the next transfer takes whole payloads.
+    for (bool uses_ranges = should_use_ranges();; uses_ranges = false) {
+      CO_RETURN_IF_ERROR(co_await transfer_blocks(uses_ranges));
+      auto [payload, hash] =
+          co_await run_offloaded(context_.loop, WorkKind::kCompute, [blocks = std::move(blocks_)] {
+            const Payload joined = transfer::join_payloads(blocks);
+            return std::pair(joined, compute_chunk_address(joined.get_bytes()));
+          });
+      if (hash == address_) {
+        if (suppliers_.size() == 1) suppliers_.front()->lease.record_success();
+        co_return std::move(payload);
+      }
+      if (suppliers_.size() == 1) report_wrong_bytes(*suppliers_.front());
+      search_.forget_requests();
+    }
+  }
+
+ private:
+  struct Source {
+    PeerSelector::Lease lease;
+    transfer::FlowTable::Lease flow;
+    std::shared_ptr<const void> permit;
+  };
+  using SourcePtr = std::shared_ptr<Source>;
+
+  std::vector<RecordPtr> list_candidates() const {
+    return search_.list_candidates(window_.has_spare_capacity() ||
+                                   context_.loop.get_time() - start_time_ >= kSilentLinkHedgeDelay);
+  }
+
+  bool should_use_ranges() const {
+    if (context_.transport.get_dial_budget() < kMinRangedDialBudget || !TUNE(RANGED, 1))
+      return false;
+    return (window_.has_steady_rate() &&
+            window_.estimate_transfer_duration() > kMaxWholeDuration) ||
+           (reader_.is_latency_bound() &&
+            reader_.holders_.get_typical_duration() >= kMinRangedDuration);
+  }
+
+  Task<Result<>> transfer_blocks(bool uses_ranges) {
+    blocks_.assign(uses_ranges ? transfer::count_blocks(kMaxChunkSize) : 1, {});
+    suppliers_.clear();
+    transfer::RangeTransfer transfer(context_.loop, changed_);
+    for (size_t index = 0; index < blocks_.size(); ++index) transfer.add_block(index);
+    while (true) {
+      transfer.schedule_blocks();
+      if (transfer.get_finished_count() == blocks_.size()) co_return {};
+      if (transfer.get_flow_count() > 0) {
+        if (try_add_source(transfer)) continue;
+      } else if (std::vector<RecordPtr> candidates = list_candidates(); !candidates.empty()) {
+        add_source(transfer, co_await reader_.holders_.acquire_peer(std::move(candidates)),
+                   nullptr);
+        continue;
+      } else if (!search_.widen_search()) {
+        co_return std::unexpected(search_.describe_failure());
+      }
+      co_await changed_.wait_for(uses_ranges ? transfer::kCheckInterval : kMinHedgeDelay);
+    }
+  }
+
+  bool try_add_source(transfer::RangeTransfer& transfer) {
+    const bool is_late =
+        context_.loop.get_time() - transfer.get_progress_time() >= compute_hedge_delay();
+    const bool is_scanning = search_.is_searching_section() &&
+                             transfer.get_flow_count() < kSectionRequestCount &&
+                             transfer.get_finished_count() == 0;
+    std::shared_ptr<const void> permit;
+    if (is_late || (blocks_.size() > 1 && transfer.get_flow_count() < kMaxSourceCount &&
+                    (transfer.needs_another_flow() ||
+                     (transfer.get_flow_count() < TUNE(EAGER, 2) &&
+                      transfer.get_finished_count() == 0 && window_.has_spare_capacity())))) {
+      permit = window_.try_acquire_extra_flow();
+    }
+    if (is_late && !permit) {
+      reader_.hedge_slots_.set_capacity(1 + window_.get_limit() / kTransferCountPerHedge);
+      if (auto slot = reader_.hedge_slots_.try_acquire())
+        permit = std::make_shared<Semaphore::Permit>(*std::move(slot));
+    }
+    if (!permit && !is_scanning) return false;
+    if (is_late) search_.widen_search();
+    auto lease = reader_.holders_.try_acquire_peer(list_candidates());
+    if (!lease) return false;
+    ++context_.statistics.hedge_count;
+    add_source(transfer, *std::move(lease), std::move(permit));
+    return true;
+  }
+
+  Duration compute_hedge_delay() const {
+    const std::optional<Duration> duration = window_.estimate_transfer_duration();
+    if (!duration) return kSilentLinkHedgeDelay;
+    // While the link has room, a hedge delays no other chunk, and the rate says little.
+    const Duration typical_duration = reader_.holders_.get_typical_duration();
+    return std::max(kMinHedgeDelay,
+                    window_.has_spare_capacity() ? typical_duration * 3 / 2 : 3 * *duration);
+  }
+
+  void add_source(transfer::RangeTransfer& transfer, PeerSelector::Lease lease,
+                  std::shared_ptr<const void> permit) {
+    const RecordPtr node = lease.get_record();
+    search_.record_request(node->id);
+    transfer.add_flow(std::bind_front(
+        &Fetch::request_block, this,
+        std::make_shared<Source>(std::move(lease), reader_.flows_.acquire_flow(node->key),
+                                 std::move(permit))));
+  }
+
+  Task<Result<>> request_block(SourcePtr source, size_t index) {
+    const RecordPtr node = source->lease.get_record();
+    const bool is_range = blocks_.size() > 1;
+    wire::FetchChunkRequest request;
+    request.set_address(address_.to_bytes());
+    if (is_range) {
+      request.set_offset(static_cast<uint32_t>(index * kBlockSize));
+      request.set_length(kBlockSize);
+    }
+    auto reply = co_await call_rpc(
+        context_.transport, is_range ? get_destination(*node) : get_relayable_destination(node),
+        request,
+        {.priority = Priority::kClient,
+         .max_response_payload_size = is_range ? kBlockSize : kMaxChunkSize,
+         .flow_index = *source->flow,
+         .is_idle_timeout = true});
+    if (!reply) {
+      reader_.locator_.report_call_error(node->id, reply.error());
+      record_error(*source, reply.error());
+      co_return std::unexpected(std::move(reply).error());
+    }
+    blocks_[index] = std::move(reply->payload);
+    if (std::ranges::count(suppliers_, source) == 0) suppliers_.push_back(source);
+    co_return {};
+  }
+
+  void record_error(Source& source, const Error& error) {
+    spdlog::debug("fetch of {:016x} failed after {:.3f} s: {}", address_.get_prefix(),
+                  to_seconds(source.lease.get_elapsed_time()), error.message);
+    source.lease.record_error(error);
+    search_.record_error(source.lease.get_record()->id, error);
+  }
+
+  void report_wrong_bytes(Source& source) {
+    const NodeRecord& node = *source.lease.get_record();
+    context_.relaying_transport.report_corrupt_payload(node.key);
+    record_error(source, {ErrorCode::kHashMismatch,
+                          fmt::format("node {} sent wrong bytes for chunk {}",
+                                      node.endpoint.to_text(), address_.to_hex())});
+  }
+
+  ChunkReader& reader_;
+  const ClientContext& context_;
+  TransferWindow& window_;
+  ChunkAddress address_;
+  Condition changed_;
+  HolderSearch search_;
+  TimePoint start_time_;
+  std::vector<Payload> blocks_;  // One, unless the transfer uses ranges.
+  std::vector<SourcePtr> suppliers_;
 };
 
-Error ChunkReader::Search::describe_failure() const {
-  if (lookup_error) return *lookup_error;
-  Error failure{ErrorCode::kUnavailable,
-                fmt::format("none of the {} nearest nodes supplied chunk {}", errors.size(),
-                            address.to_hex())};
-  for (const RecordPtr& member : members) {
-    const Error& error = *errors.at(member->id);
-    if (error.code == ErrorCode::kBusy) failure.code = ErrorCode::kOverloaded;
-    failure.message +=
-        fmt::format("; {}: {}", member->endpoint.to_text(), get_error_name(error.code));
-  }
-  return failure;
-}
-
-ChunkReader::ChunkReader(ClientContext context, GroupLocator& locator)
+ChunkReader::ChunkReader(ClientContext context, GroupLocator& locator, TransferWindow& window)
     : context_(context),
       locator_(locator),
-      window_(context.loop),
+      window_(window),
       hedge_slots_(context.loop, 1),
       holders_(context, kMaxTransferCountPerHolder) {}
 
 Task<Result<Payload>> ChunkReader::fetch_chunk(ChunkAddress address) {
+  ++pending_count_;
+  const ScopeExit finish([this] { --pending_count_; });
   RetryBudget retry = context_.make_retry_budget(context_.options.read_retry_budget);
+  Semaphore::Permit lead = co_await window_.acquire_lead();
   while (true) {
-    const Duration timeout = std::max(kMinRequestTimeout, 6 * window_.get_typical_duration());
-    Search search{.address = address,
-                  .request_timeout = retry.scale_timeout(timeout),
-                  .changed = Condition(context_.loop)};
-    co_await run_search(search, retry.get_retry_count() > 0);
-    if (search.payload) {
+    Result<Payload> payload =
+        co_await Fetch(*this, address).run(std::exchange(lead, {}), retry.get_retry_count() > 0);
+    if (payload) {
       ++context_.statistics.fetched_chunk_count;
-      context_.statistics.fetched_bytes += search.payload->get_size();
+      context_.statistics.fetched_bytes += payload->get_size();
       context_.delays.record_progress();
-      co_return *std::move(search.payload);
+      co_return payload;
     }
-    CO_RETURN_IF_ERROR(co_await wait_before_retry(context_, retry, search.describe_failure()));
+    CO_RETURN_IF_ERROR(co_await wait_before_retry(context_, retry, std::move(payload).error()));
   }
 }
 
-Task<> ChunkReader::run_search(Search& search, bool is_retry) {
-  const Semaphore::Permit slot = co_await window_.acquire_slot(is_retry);
-  Task<> widening = widen_search(search);
-  widening.start();
-  while (!search.payload && !search.is_finished) co_await search.changed.wait();
+uint64_t ChunkReader::get_read_ahead_bytes() const {
+  return window_.compute_memory_limit(kGigabitReadAheadBytes);
 }
 
-Task<> ChunkReader::widen_search(Search& search) {
-  TaskScope requests(context_.loop);
-  co_await query_nodes(search, requests, locator_.guess_holders(search.address),
-                       kMaxGuessedRequestCount);
-  auto nodes = co_await query_during_lookup(search, requests);
-  if (nodes) {
-    search.members = *nodes;
-    search.members.resize(std::min(nodes->size(), context_.get_parameters().group_size));
-    co_await query_nodes(search, requests, *nodes, nodes->size());
-    nodes = co_await locator_.find_neighborhood(search.address);
-  }
-  if (nodes) {
-    co_await query_nodes(search, requests, *nodes, nodes->size());
-  } else {
-    search.lookup_error = nodes.error();
-  }
-  co_await requests.wait_for_all();
-  search.is_finished = true;
-  search.changed.notify_all();
-}
-
-Task<Result<std::vector<RecordPtr>>> ChunkReader::query_during_lookup(Search& search,
-                                                                      TaskScope& requests) {
-  std::vector<RecordPtr> ranking = locator_.guess_holders(search.address);
-  bool has_new_listing = false;
-  const auto on_listing = [&](std::vector<RecordPtr> new_ranking) {
-    // The chunk's arrival cancels the lookup before it has cached anything.
-    for (const RecordPtr& record : new_ranking) locator_.add_record(record);
-    ranking = std::move(new_ranking);
-    has_new_listing = true;
-    search.changed.notify_all();
-  };
-  std::optional<Result<std::vector<RecordPtr>>> holders;
-  Task<> lookup =
-      store_result(locator_.find_holders(search.address, on_listing), holders, search.changed);
-  lookup.start();
-  // A request before the lookup has ended saves round trips, but may cost a dial in vain. It is
-  // made if the link is idle or the lookup has stalled.
-  const auto is_due = [&] { return holders || (has_new_listing && window_.is_draining()); };
-  while (true) {
-    const bool is_stalled = !co_await wait_until(
-        context_.loop, search.changed, std::max(kMinHedgeDelay, get_hedge_delay()), is_due);
-    if (holders) break;
-    has_new_listing = false;
-    std::vector<RecordPtr> nodes = ranking;
-    if (!is_stalled) nodes.resize(std::min(nodes.size(), kEarlyCandidateCount));
-    co_await query_nodes(search, requests, std::move(nodes), 1);
-  }
-  co_return *std::move(holders);
-}
-
-Task<> ChunkReader::query_nodes(Search& search, TaskScope& requests, std::vector<RecordPtr> nodes,
-                                size_t max_request_count) {
-  Semaphore::Permit hedge_slot;
-  for (size_t request_count = 0; request_count < max_request_count; ++request_count) {
-    std::erase_if(nodes, [&](const RecordPtr& node) { return search.errors.contains(node->id); });
-    if (nodes.empty()) break;
-    PeerSelector::Lease lease = co_await holders_.acquire_peer(nodes);
-    search.latest_id = lease.get_record()->id;
-    search.errors[*search.latest_id] = std::nullopt;
-    requests.spawn(run_request(search, std::move(lease), std::move(hedge_slot)));
-    hedge_slot = co_await wait_for_turn(search);
-  }
-}
-
-Task<Semaphore::Permit> ChunkReader::wait_for_turn(Search& search) {
-  const auto has_failed = [&] { return !search.payload && search.errors.at(*search.latest_id); };
-  const TimePoint start_time = context_.loop.get_time();
-  // The delay is read again after each wait, because it follows the transfers that finish
-  // meanwhile.
-  while (!co_await wait_until(context_.loop, search.changed, kMinHedgeDelay, has_failed)) {
-    if (search.payload || context_.loop.get_time() - start_time < get_hedge_delay()) continue;
-    hedge_slots_.set_capacity(1 + window_.get_limit() / kTransferCountPerHedge);
-    if (auto slot = hedge_slots_.try_acquire()) {
-      ++context_.statistics.hedge_count;
-      co_return *std::move(slot);
-    }
-  }
-  co_return {};
-}
-
-Duration ChunkReader::get_hedge_delay() const {
-  if (context_.statistics.fetched_chunk_count == 0) return kFirstHedgeDelay;
-  // While the link has room, a hedge delays no other chunk.
-  const Duration delay = 3 * window_.get_typical_duration();
-  return window_.is_underused() ? delay / 2 : delay;
-}
-
-Task<> ChunkReader::run_request(Search& search, PeerSelector::Lease lease,
-                                Semaphore::Permit /*hedge_slot*/) {
-  const RecordPtr node = lease.get_record();
-  Result<Payload> payload = co_await request_chunk(search.address, node, search.request_timeout);
-  spdlog::debug("fetch of {:016x} from {} took {:.3f} s at a window of {}: {}",
-                search.address.get_prefix(), node->endpoint.to_text(),
-                to_seconds(lease.get_elapsed_time()), window_.get_limit(),
-                payload ? "verified" : payload.error().message);
-  if (payload) {
-    window_.record_success(lease.get_elapsed_time(), kSlowHolderDelay);
-    lease.record_success();
-    search.payload = *std::move(payload);
-  } else {
-    if (payload.error().code == ErrorCode::kTimeout) window_.record_timeout();
-    locator_.report_call_error(node->id, payload.error());
-    lease.record_error(payload.error());
-    search.errors[node->id] = std::move(payload).error();
-  }
-  search.changed.notify_all();
-}
-
-Task<Result<Payload>> ChunkReader::request_chunk(ChunkAddress address, RecordPtr node,
-                                                 Duration timeout) {
-  wire::FetchChunkRequest request;
-  request.set_address(address.to_bytes());
-  CO_ASSIGN_OR_RETURN(
-      auto reply, co_await call_rpc(context_.transport, get_relayable_destination(node), request,
-                                    {.timeout = timeout,
-                                     .priority = Priority::kClient,
-                                     .max_response_payload_size = kMaxChunkSize}));
-  const ChunkAddress hash = co_await run_offloaded(
-      context_.loop, WorkKind::kCompute,
-      [payload = reply.payload] { return compute_chunk_address(payload.get_bytes()); });
-  if (hash == address) co_return std::move(reply.payload);
-  co_return make_error(ErrorCode::kHashMismatch, "node {} sent wrong bytes for chunk {}",
-                       node->endpoint.to_text(), address.to_hex());
+bool ChunkReader::is_latency_bound() const {
+  return pending_count_ <= std::clamp<size_t>(window_.count_chunks(kEndDuration), kMinEndCount,
+                                              get_read_ahead_bytes() / kMaxChunkSize * 2 / 3);
 }
 
 }  // namespace larkspur::client

@@ -3,204 +3,310 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 
-#include "core/async.hpp"
+#include "client/route_schedule.hpp"
+#include "core/coverage_probe.hpp"
+#include "transfer/range_transfer.hpp"
 
 namespace larkspur::client {
 namespace {
 
 constexpr size_t kMaxTransferCountPerCoordinator = 16;
-constexpr size_t kMinPrepaidCount = 16;
-constexpr Duration kAttestationTimeout = 3s;
-constexpr Duration kMinHedgeDelay = 800ms;
-constexpr Duration kReceiptPollInterval = 12s;
-// Hedges may add this fraction to the bytes sent.
-constexpr double kHedgeCreditPerChunk = 0.03;
-
-// A step that takes four times as long as usual is abandoned. The lower bound lets a coordinator
-// with 5 Mbit/s finish, because trying another one costs the client's link a second copy.
-Duration compute_timeout(Duration typical_duration) {
-  return std::clamp<Duration>(4 * typical_duration, 6s, 60s);
-}
+constexpr Duration kPollTimeout = 2s;
+// The chunks that start within this time of the end are urgent.
+const Duration kEndDuration = from_seconds(TUNE(END, 8));
+// A faster transfer gains nothing from ranges, and a slower one should be able to resume.
+constexpr Duration kMinRangedDuration = 250ms;
+constexpr Duration kMaxWholeDuration = 10s;
+constexpr Duration kMinHedgeDelay = 6s;
+constexpr Duration kMinUrgentHedgeDelay = 1s;
+// A dial, the admission, and the slow start of one block.
+constexpr int kFirstBlockRoundTripCount = 10;
+constexpr Duration kReceiptWaitDuration = 10s;
 
 }  // namespace
 
-ChunkSender::ChunkSender(ClientContext context, GroupCaller& caller)
-    : context_(context),
-      caller_(caller),
-      window_(context.loop),
-      coordinators_(context, kMaxTransferCountPerCoordinator),
-      forward_duration_(1s, 32),
-      hedge_context_{context, caller, window_},
-      payment_turns_(context.loop, kMinPrepaidCount),
-      inputs_(context.loop, std::numeric_limits<uint32_t>::max()) {}
+// One attempt of send_chunk.
+class ChunkSender::Delivery {
+ public:
+  Delivery(ChunkSender& sender, const Job& job)
+      : sender_(sender),
+        loop_(sender.context_.loop),
+        window_(sender.window_),
+        job_(job),
+        view_(job.view),
+        chunk_(loop_, job.payload),
+        changed_(loop_),
+        routes_(loop_) {}
+
+  Task<Result<bool>> run() {
+    const TimePoint deadline = loop_.get_time() + 2 * kMaxCallDuration;
+    while (!view_.is_saved()) {
+      const RouteSchedule::Step step = schedule_.choose_step(get_conditions());
+      if (step == RouteSchedule::Step::kFail || loop_.get_time() > deadline)
+        co_return std::unexpected(error_);
+      if (step == RouteSchedule::Step::kStartCoordinator) {
+        start_coordinator_route();
+      } else if (step == RouteSchedule::Step::kWait || !try_start_copy()) {
+        co_await changed_.wait_for(sender_.is_upload_ending() ? transfer::kCheckInterval : 1s);
+      }
+    }
+    co_return has_sent_;
+  }
+
+ private:
+  RouteSchedule::Conditions get_conditions() const {
+    const Duration transfer_duration = window_.estimate_transfer_duration().value_or(0s);
+    RouteSchedule::Conditions conditions{
+        .now = loop_.get_time(),
+        .has_spare_capacity = sender_.is_upload_ending() && window_.has_spare_capacity(),
+        .transfer_timeout = std::max(4 * transfer_duration, kMinHedgeDelay),
+        .forward_timeout = kMinHedgeDelay + sender_.forward_durations_.get_timeout(0s, 1min)};
+    if (!conditions.has_spare_capacity) return conditions;
+    conditions.missing_receipt_count =
+        sender_.context_.get_parameters().get_majority() - view_.list_receipts().size();
+    if (sender_.has_copy_budget()) conditions.unused_member_count = list_copy_receivers().size();
+    conditions.transfer_timeout =
+        std::max(kMinUrgentHedgeDelay, kFirstBlockRoundTripCount * window_.estimate_path_rtt());
+    return conditions;
+  }
+
+  std::vector<RecordPtr> list_copy_receivers() const {
+    std::vector<RecordPtr> members = view_.list_members();
+    std::erase_if(members, [&](const RecordPtr& member) {
+      return view_.has_receipt(member->id) || used_ids_.contains(member->id);
+    });
+    return members;
+  }
+
+  void start_coordinator_route() {
+    const bool is_hedge = schedule_.started_coordinator_count++ > 0;
+    if (is_hedge) ++sender_.context_.statistics.hedge_count;
+    ++schedule_.coordinator_count;
+    schedule_.is_waiting = true;
+    routes_.spawn(finish_route(run_coordinator_route(is_hedge), schedule_.coordinator_count));
+  }
+
+  bool try_start_copy() {
+    auto permit = window_.try_acquire_extra_flow();
+    if (!permit) return false;
+    const RecordPtr member =
+        std::ranges::min(list_copy_receivers(), {}, [&](const RecordPtr& node) {
+          return std::tuple(!view_.is_responsive(node->id), node->is_relayed(),
+                            sender_.coordinators_.estimate_duration(node->id));
+        });
+    used_ids_.insert(member->id);
+    ++sender_.context_.statistics.hedge_count;
+    ++schedule_.copy_count;
+    schedule_.copy_time = loop_.get_time();
+    routes_.spawn(finish_route(send_copy(member, std::move(permit)), schedule_.copy_count));
+    return true;
+  }
+
+  Task<> finish_route(Task<Result<>> route, size_t& running_count) {
+    if (const Result<> result = co_await route; !result) error_ = result.error();
+    --running_count;
+    schedule_.has_ended_route = true;
+    changed_.notify_all();
+  }
+
+  void record_progress(bool is_handed_over) {
+    schedule_.progress_time = loop_.get_time();
+    schedule_.is_handed_over = is_handed_over;
+  }
+
+  // A member that has the chunk forwards it from its disk, which costs the client's link nothing.
+  std::vector<PeerSelector::Choice> list_coordinator_choices() {
+    std::vector<PeerSelector::Choice> choices = sender_.pool_.list_choices(view_);
+    std::erase_if(choices,
+                  [&](const auto& choice) { return used_ids_.contains(choice.record->id); });
+    const auto get_preference = [&](const PeerSelector::Choice& choice) {
+      const NodeId& id = choice.record->id;
+      return view_.has_receipt(id) ? (view_.has_failed(id) ? 0 : 2) : 1;
+    };
+    if (choices.empty()) return choices;
+    const int best_preference = get_preference(std::ranges::max(choices, {}, get_preference));
+    std::erase_if(choices,
+                  [&](const auto& choice) { return get_preference(choice) < best_preference; });
+    for (const auto& [node, cost_factor] : choices) {
+      if (const auto duration = view_.find_forward_duration(node->id)) {
+        sender_.coordinators_.set_claimed_duration(node->id, *duration);
+      }
+    }
+    return choices;
+  }
+
+  Task<Result<>> run_coordinator_route(bool is_hedge) {
+    // After heavy loss, TCP's backoff can hold a coordinator's answer although the group has the
+    // chunk.
+    if (is_hedge && schedule_.is_handed_over) co_await sender_.poll_members(view_);
+    std::vector<PeerSelector::Choice> choices = list_coordinator_choices();
+    Semaphore::Permit slot;
+    if (!choices.empty() && !view_.is_saved() && !view_.has_receipt(choices.front().record->id)) {
+      slot = co_await window_.acquire_slot(is_hedge || job_.retry.get_retry_count() > 0);
+      choices = list_coordinator_choices();
+    }
+    job_.queue_entry.leave_queue();
+    if (choices.empty() || view_.is_saved()) {
+      schedule_.is_waiting = false;
+      co_return {};
+    }
+    PeerSelector::Lease lease =
+        co_await sender_.coordinators_.acquire_weighted_peer(std::move(choices));
+    const RecordPtr coordinator = lease.get_record();
+    used_ids_.insert(coordinator->id);
+    schedule_.is_waiting = false;
+    Result<> result;
+    if (!view_.has_receipt(coordinator->id)) result = co_await send_to_coordinator(coordinator);
+    const Duration transfer_duration = lease.get_elapsed_time();
+    slot = {};
+    if (!TUNE(BYPATH, 0)) lease.restart_timer();
+    if (result) result = co_await wait_for_majority(coordinator);
+    spdlog::debug("chunk {:016x} through {}: transfer {:.3f} s, in all {:.3f} s: {}",
+                  view_.get_address().get_prefix(), coordinator->endpoint.to_text(),
+                  to_seconds(transfer_duration), to_seconds(lease.get_elapsed_time()),
+                  result ? "saved" : result.error().message);
+    if (result) {
+      lease.record_success();
+      sender_.pool_.add_node(coordinator);
+    } else {
+      lease.record_error(result.error());
+      view_.add_error(coordinator->id, result.error());
+    }
+    co_return result;
+  }
+
+  transfer::PushOptions make_push_options(RecordPtr receiver, bool is_urgent) {
+    transfer::PushOptions options{
+        .receiver = std::move(receiver), .request = {}, .uses_ranges = is_urgent};
+    options.request.set_is_urgent(is_urgent);
+    if (is_urgent && !options.receiver->is_relayed())
+      options.try_acquire_flow = [this] { return window_.try_acquire_extra_flow(); };
+    has_sent_ = true;
+    return options;
+  }
+
+  Task<Result<>> send_to_coordinator(RecordPtr coordinator) {
+    record_progress(false);
+    if (!has_sent_) sender_.offered_bytes_ += chunk_.get_size();
+    const std::optional<Duration> duration = window_.estimate_transfer_duration();
+    const bool is_fast = sender_.coordinators_.get_typical_duration() < kMinRangedDuration;
+    auto options = make_push_options(
+        std::move(coordinator),
+        (sender_.is_upload_ending() || TUNE(ALLRANGED, 0)) && !is_fast && TUNE(RANGED, 1));
+    // If two coordinators have not admitted an urgent chunk, a member gets it as a plain copy, and
+    // then forwards it from its disk.
+    const bool is_plain_copy = options.uses_ranges && schedule_.coordinator_count > 2 &&
+                               std::ranges::count(view_.list_members(), options.receiver) > 0;
+    options.request.set_should_forward(!is_plain_copy);
+    options.uses_ranges |= duration > kMaxWholeDuration;
+    options.on_progress = [this] {
+      if (!schedule_.is_handed_over) record_progress(false);
+    };
+    return sender_.caller_.store_chunk(view_, chunk_, std::move(options));
+  }
+
+  Task<Result<>> send_copy(RecordPtr member, std::shared_ptr<const void> /*permit*/) {
+    record_coverage<"upload.direct_copy">();
+    auto options = make_push_options(std::move(member), true);
+    options.is_reversed = true;
+    options.uses_ranges = TUNE(RANGED, 1);
+    co_return co_await sender_.caller_.store_chunk(view_, chunk_, std::move(options));
+  }
+
+  Task<Result<>> wait_for_majority(RecordPtr coordinator) {
+    record_progress(true);
+    const TimePoint start_time = loop_.get_time();
+    for (bool is_pending = true; !view_.is_saved();) {
+      if (!is_pending || loop_.get_time() - start_time > sender_.context_.options.retry_budget) {
+        co_return std::unexpected(describe_missing_receipts());
+      }
+      CO_ASSIGN_OR_RETURN(is_pending, co_await sender_.caller_.collect_receipts(
+                                          view_, coordinator, kReceiptWaitDuration));
+    }
+    sender_.forward_durations_.add_sample(loop_.get_time() - start_time, loop_.get_time());
+    co_return {};
+  }
+
+  Error describe_missing_receipts() const {
+    return {.code = ErrorCode::kTimeout,
+            .message = fmt::format("chunk {} has {} of the {} receipts that it needs",
+                                   view_.get_address().to_hex(), view_.list_receipts().size(),
+                                   sender_.context_.get_parameters().get_majority()),
+            .timeout_phase = CallPhase::kRequest};
+  }
+
+  ChunkSender& sender_;
+  EventLoop& loop_;
+  TransferWindow& window_;
+  const Job& job_;
+  GroupView& view_;
+  transfer::PartialChunk chunk_;
+  RouteSchedule schedule_;
+  std::set<NodeId> used_ids_;
+  bool has_sent_ = false;
+  Error error_ = describe_missing_receipts();
+  Condition changed_;
+  TaskScope routes_;
+};
 
 Task<> ChunkSender::QueueEntry::wait_for_payment_turn() {
-  payment_turn_ = {};
-  payment_turn_ = co_await sender_.payment_turns_.acquire();
+  lead_ = {};
+  lead_ = co_await sender_.window_.acquire_lead();
 }
 
 void ChunkSender::QueueEntry::leave_queue() {
-  if (std::exchange(is_queued_, false)) --sender_.hedge_context_.unpaid_count;
-  payment_turn_ = {};
-  sender_.payment_turns_.set_capacity(std::max(kMinPrepaidCount, sender_.window_.get_limit()));
+  count_ = {};
+  lead_ = {};
 }
+
+ChunkSender::ChunkSender(ClientContext context, GroupCaller& caller, CoordinatorPool& pool,
+                         TransferWindow& window)
+    : context_(context),
+      caller_(caller),
+      pool_(pool),
+      window_(window),
+      coordinators_(context, kMaxTransferCountPerCoordinator),
+      inputs_(context.loop, std::numeric_limits<uint32_t>::max()),
+      queued_chunks_(context.loop, std::numeric_limits<uint32_t>::max()) {}
 
 Task<Result<bool>> ChunkSender::send_chunk(Job job, bool is_view_stale) {
-  GroupView& view = job.view;
-  Transfer transfer{job, {hedge_context_, view, job.payload}};
   if (is_view_stale) {
     job.queue_entry.leave_queue();
-    CO_RETURN_IF_ERROR(co_await refresh_view(transfer));
+    CO_RETURN_IF_ERROR(co_await refresh_view(job.view, job.retry));
   }
-  // The cancelled side of the race can have changed the group before this resumes.
-  while (!view.is_saved()) {
-    CO_RETURN_IF_ERROR(co_await race(context_.loop, send_through_coordinators(transfer),
-                                     transfer.hedge.send_copies()));
-  }
-  if (transfer.is_sent || !transfer.hedge.has_sent_copy()) co_return transfer.is_sent;
-  co_await request_forwarding(view);
-  co_return true;
+  Delivery delivery(*this, job);
+  co_return co_await delivery.run();
 }
 
-// Has a holder make the remaining copies of a chunk that only hedges have saved. If that fails,
-// repair makes them. `view` is a copy, so that no answer can change the caller's receipts.
-Task<> ChunkSender::request_forwarding(GroupView view) {
-  std::ignore = co_await caller_.collect_receipts(view, view.list_receipts().front().signer, 0s);
+bool ChunkSender::is_upload_ending() const {
+  return inputs_.get_used_count() == 0 &&
+         queued_chunks_.get_used_count() <=
+             std::max<size_t>(window_.count_chunks(kEndDuration),
+                              window_.has_steady_rate() ? 2 : TUNE(SHORT, 40));
 }
 
-Task<Result<>> ChunkSender::send_through_coordinators(Transfer& transfer) {
-  while (!transfer.view.is_saved()) {
-    CO_RETURN_IF_ERROR(co_await try_next_member(transfer));
-  }
+bool ChunkSender::has_copy_budget() const {
+  return context_.transport.get_statistics().sent_payload_bytes <
+         offered_bytes_ + offered_bytes_ / 4 + 4 * kMaxChunkSize;
+}
+
+Task<Result<>> ChunkSender::refresh_view(GroupView& view, const RetryBudget& retry) {
+  CO_RETURN_IF_ERROR(co_await caller_.look_up_group(view, retry));
+  co_await poll_members(view);
   co_return {};
 }
 
-Task<Result<>> ChunkSender::try_next_member(Transfer& transfer) {
-  std::vector<RecordPtr> holders;
-  std::vector<RecordPtr> others;
-  const std::vector<RecordPtr> members = transfer.view.list_members();
-  for (const RecordPtr& member : members) {
-    if (transfer.tried_ids.contains(member->id)) continue;
-    (transfer.view.has_receipt(member->id) ? holders : others).push_back(member);
-  }
-  if (holders.empty() && others.empty()) {
-    transfer.tried_ids.clear();
-    co_return make_error(ErrorCode::kUnavailable, "chunk {} has {} members",
-                         transfer.view.get_address().to_hex(), members.size());
-  }
-  const bool is_last = holders.size() + others.size() == 1;
-  const Result<> result = holders.empty()
-                              ? co_await send_to_coordinator(transfer, std::move(others))
-                              : co_await forward_from_holder(transfer, std::move(holders));
-  if (is_last) transfer.tried_ids.clear();
-  co_return result;
-}
-
-Task<Result<>> ChunkSender::send_to_coordinator(Transfer& transfer,
-                                                std::vector<RecordPtr> candidates) {
-  const bool is_retry = transfer.retry.get_retry_count() > 0;
-  Semaphore::Permit slot = co_await window_.acquire_slot(is_retry);
-  transfer.queue_entry.leave_queue();
-  if (!is_retry) transfer.hedge.schedule_after(window_.get_typical_duration());
-  // On a large network the selector has measured few nodes, but an attestation shows that one is
-  // responsive.
-  const auto is_silent = [&](const RecordPtr& node) {
-    return !transfer.view.has_attestation(node->id);
-  };
-  if (!std::ranges::all_of(candidates, is_silent)) std::erase_if(candidates, is_silent);
-  for (const RecordPtr& candidate : candidates) {
-    if (const auto duration = transfer.view.find_forward_duration(candidate->id)) {
-      coordinators_.set_claimed_duration(candidate->id, *duration);
-    }
-  }
-  PeerSelector::Lease lease = co_await coordinators_.acquire_peer(std::move(candidates));
-  transfer.tried_ids.insert(lease.get_record()->id);
-  const Result<> stored = co_await race(
-      context_.loop, poll_receipts(transfer.view),
-      caller_.store_chunk(
-          transfer.view, lease.get_record(), transfer.payload,
-          transfer.retry.scale_timeout(compute_timeout(window_.get_typical_duration())),
-          StoreKind::kToCoordinator));
-  spdlog::debug("transfer to {} took {:.3f} s at a window of {}: {}",
-                lease.get_record()->endpoint.to_text(), to_seconds(lease.get_elapsed_time()),
-                window_.get_limit(), stored ? "stored" : stored.error().message);
-  if (!stored) {
-    if (stored.error().code == ErrorCode::kTimeout) window_.record_timeout();
-    lease.record_error(stored.error());
-    co_return stored;
-  }
-  transfer.is_sent = true;
-  hedge_context_.credit += kHedgeCreditPerChunk;
-  window_.record_success(lease.get_elapsed_time(), 0s);
-  slot = {};
-  if (transfer.view.is_saved()) co_return {};
-  // The transfer mostly measured the client's own link, and says little about the coordinator.
-  lease.restart_timer();
-  co_return co_await wait_for_majority(transfer, lease);
-}
-
-Task<Result<>> ChunkSender::forward_from_holder(Transfer& transfer,
-                                                std::vector<RecordPtr> holders) {
-  PeerSelector::Lease lease = co_await coordinators_.acquire_peer(std::move(holders));
-  transfer.tried_ids.insert(lease.get_record()->id);
-  co_return co_await wait_for_majority(transfer, lease);
-}
-
-Task<Result<>> ChunkSender::wait_for_majority(Transfer& transfer, PeerSelector::Lease& lease) {
-  transfer.hedge.schedule_after(std::max(kMinHedgeDelay, forward_duration_.get_value()));
-  Result<> result = co_await race(
-      context_.loop,
-      caller_.collect_receipts(
-          transfer.view, lease.get_record(),
-          transfer.retry.scale_timeout(compute_timeout(forward_duration_.get_value()))),
-      poll_receipts(transfer.view));
-  spdlog::debug("forwarding by {} took {:.3f} s: {} receipts",
-                lease.get_record()->endpoint.to_text(), to_seconds(lease.get_elapsed_time()),
-                transfer.view.list_receipts().size());
-  if (transfer.view.is_saved()) {
-    forward_duration_.add_sample(lease.get_elapsed_time());
-    lease.record_success();
-    co_return {};
-  }
-  if (result) {
-    result = make_error(ErrorCode::kTimeout, "chunk {} has {} of the {} receipts that it needs",
-                        transfer.view.get_address().to_hex(), transfer.view.list_receipts().size(),
-                        context_.get_parameters().get_majority());
-  }
-  lease.record_error(result.error());
-  co_return result;
-}
-
-// After heavy loss, TCP's backoff can hold the coordinator's answer for minutes although the group
-// has the chunk. Returns once the members' own receipts make a majority.
-Task<Result<>> ChunkSender::poll_receipts(GroupView& view) {
-  while (!view.is_saved()) {
-    co_await sleep_for(context_.loop, context_.random.add_jitter(kReceiptPollInterval));
-    std::vector<RecordPtr> members = view.list_members();
-    std::erase_if(members, [&](const RecordPtr& member) { return view.has_receipt(member->id); });
-    co_await caller_.request_attestations(view, std::move(members), kAttestationTimeout,
-                                          [&] { return view.is_saved(); });
-  }
-  co_return {};
-}
-
-Task<Result<>> ChunkSender::refresh_view(Transfer& transfer) {
-  GroupView& view = transfer.view;
-  CO_RETURN_IF_ERROR(co_await caller_.look_up_group(view, transfer.retry));
+Task<> ChunkSender::poll_members(GroupView& view) {
   std::vector<RecordPtr> members = view.list_members();
-  const auto is_tried = [&](const RecordPtr& node) {
-    return transfer.tried_ids.contains(node->id);
-  };
-  if (std::ranges::all_of(members, is_tried)) transfer.tried_ids.clear();
   // A node that has just failed would only make this wait for another timeout.
   std::erase_if(members, [&](const RecordPtr& member) {
-    return view.has_receipt(member->id) || is_tried(member);
+    return view.has_receipt(member->id) || view.has_failed(member->id);
   });
   std::ranges::copy(view.list_unconfirmed_nodes(), std::back_inserter(members));
-  co_await caller_.request_attestations(view, std::move(members), kAttestationTimeout,
+  co_await caller_.request_attestations(view, std::move(members), kPollTimeout,
                                         [&] { return view.is_saved(); });
-  co_return {};
 }
 
 }  // namespace larkspur::client

@@ -1,27 +1,19 @@
 #pragma once
 
-#include <set>
-
+#include "client/coordinator_pool.hpp"
 #include "client/group_caller.hpp"
-#include "client/peer_selector.hpp"
-#include "client/retry_budget.hpp"
 #include "client/transfer_window.hpp"
-#include "client/upload_hedge.hpp"
-#include "core/scope_exit.hpp"
 
 namespace larkspur::client {
 
 // Brings a paid chunk to a majority of its group, over the client's link as few times as possible.
 class ChunkSender {
  public:
-  // A chunk's position in the queue for the client's link.
+  // A chunk's position in the queue for the client's link, from before its quotes.
   class QueueEntry {
    public:
-    explicit QueueEntry(ChunkSender& sender) : sender_(sender) {
-      ++sender.hedge_context_.unpaid_count;
-    }
-    QueueEntry(const QueueEntry&) = delete;
-    ~QueueEntry() { leave_queue(); }
+    explicit QueueEntry(ChunkSender& sender)
+        : sender_(sender), count_(*sender.queued_chunks_.try_acquire()) {}
 
     // Returns once the link will take the chunk within seconds, so that an interrupted upload has
     // paid for little that is not saved.
@@ -32,8 +24,8 @@ class ChunkSender {
 
    private:
     ChunkSender& sender_;
-    bool is_queued_ = true;
-    Semaphore::Permit payment_turn_;
+    Semaphore::Permit count_;
+    Semaphore::Permit lead_;
   };
 
   struct Job {
@@ -43,37 +35,36 @@ class ChunkSender {
     QueueEntry& queue_entry;
   };
 
-  ChunkSender(ClientContext context, GroupCaller& caller);
+  ChunkSender(ClientContext context, GroupCaller& caller, CoordinatorPool& pool,
+              TransferWindow& window);
 
+  // See Client::announce_input.
   Semaphore::Permit announce_input() { return *inputs_.try_acquire(); }
   // Makes one attempt, and succeeds once view.is_saved(). Returns whether it sent the payload.
   Task<Result<bool>> send_chunk(Job job, bool is_view_stale);
   Duration estimate_queue_delay() const { return window_.estimate_queue_delay(); }
 
  private:
-  struct Transfer : Job {
-    UploadHedge hedge;
-    std::set<NodeId>& tried_ids = queue_entry.tried_ids;
-    bool is_sent = false;
-  };
+  class Delivery;
 
-  Task<> request_forwarding(GroupView view);
-  Task<Result<>> send_through_coordinators(Transfer& transfer);
-  Task<Result<>> try_next_member(Transfer& transfer);
-  Task<Result<>> send_to_coordinator(Transfer& transfer, std::vector<RecordPtr> candidates);
-  Task<Result<>> forward_from_holder(Transfer& transfer, std::vector<RecordPtr> holders);
-  Task<Result<>> wait_for_majority(Transfer& transfer, PeerSelector::Lease& lease);
-  Task<Result<>> poll_receipts(GroupView& view);
-  Task<Result<>> refresh_view(Transfer& transfer);
+  // Returns whether the link will have taken the last chunk within seconds.
+  bool is_upload_ending() const;
+  // Returns whether hedges have added less than a quarter to the bytes sent.
+  bool has_copy_budget() const;
+  Task<Result<>> refresh_view(GroupView& view, const RetryBudget& retry);
+  // Asks the members without a receipt whether they have the chunk by now.
+  Task<> poll_members(GroupView& view);
 
   ClientContext context_;
   GroupCaller& caller_;
-  TransferWindow window_;
+  CoordinatorPool& pool_;
+  TransferWindow& window_;
   PeerSelector coordinators_;
-  MovingAverage forward_duration_;
-  UploadHedge::Context hedge_context_;
-  Semaphore payment_turns_;
+  RttEstimator forward_durations_{3s};
+  uint64_t offered_bytes_ = 0;  // One payload for each attempt.
+  // These two only count.
   Semaphore inputs_;
+  Semaphore queued_chunks_;
 };
 
 }  // namespace larkspur::client

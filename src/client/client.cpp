@@ -4,6 +4,7 @@
 
 #include "client/prober.hpp"
 #include "client/uploader.hpp"
+#include "core/units.hpp"
 #include "rpc/peer_transport.hpp"
 
 namespace larkspur {
@@ -27,16 +28,21 @@ struct Client::Components {
   PeerTransport peer_transport;
   client::RelayingTransport transport;
   client::ClientContext context;
-  Semaphore upload_window{context.loop, options.upload_window_bytes};
+  client::QueueProbe queue_probe{context};
+  client::TransferWindow upload_window{context, options, queue_probe,
+                                       &TransportStatistics::sent_payload_bytes};
+  client::TransferWindow download_window{context, options, queue_probe,
+                                         &TransportStatistics::received_payload_bytes};
   GroupFinder finder{context};
-  client::GroupLocator locator{context, finder};
+  client::GroupLocator locator{context, finder, queue_probe};
   client::BeaconSource beacons{context, finder};
   client::GroupCaller caller{context, locator};
-  client::Quoter quoter{context, locator, caller, beacons};
+  client::CoordinatorPool coordinators{context};
+  client::Quoter quoter{context, locator, caller, beacons, coordinators};
   client::CostEstimator costs{context, quoter};
-  client::ChunkSender sender{context, caller};
+  client::ChunkSender sender{context, caller, coordinators, upload_window};
   client::Uploader uploader{context, beacons, quoter, costs, sender};
-  client::ChunkReader reader{context, locator};
+  client::ChunkReader reader{context, locator, download_window};
   client::Prober prober{context, locator, reader, beacons};
 };
 
@@ -53,7 +59,7 @@ Task<bool> Client::connect_to_nodes() {
 Task<Semaphore::Permit> Client::acquire_upload_permit(uint64_t byte_count) {
   // Bounds the number of small chunks too, each of which has its attestations and coroutines.
   constexpr uint64_t kMinChargedSize = 256 * kKiB;
-  return components_->upload_window.acquire(std::max(byte_count, kMinChargedSize));
+  return components_->upload_window.acquire_memory(std::max(byte_count, kMinChargedSize));
 }
 
 Semaphore::Permit Client::announce_input() { return components_->sender.announce_input(); }
@@ -81,11 +87,24 @@ Task<Result<Payload>> Client::fetch_chunk(ChunkAddress address) {
   return components_->reader.fetch_chunk(address);
 }
 
+uint64_t Client::get_read_ahead_bytes() const { return components_->reader.get_read_ahead_bytes(); }
+
 Task<Result<ChunkProbe>> Client::probe_chunk(ChunkAddress address, std::optional<Payload> payload) {
   return components_->prober.probe_chunk(address, std::move(payload));
 }
 
-std::optional<Error> Client::get_delay_reason() const { return components_->delays.get_reason(); }
+std::optional<Error> Client::get_delay_reason() const {
+  const client::DelayLog& delays = components_->delays;
+  if (auto reason = delays.get_reason(); reason || delays.has_recent_progress()) return reason;
+  for (const auto* window : {&components_->upload_window, &components_->download_window}) {
+    if (!window->has_pending_chunk()) continue;
+    return Error{ErrorCode::kBusy,
+                 fmt::format("the link or the nodes are slow: {} transfers run at {}/s",
+                             window->get_transfer_count(),
+                             format_size(static_cast<uint64_t>(window->get_rate())))};
+  }
+  return std::nullopt;
+}
 
 ClientStatistics Client::get_statistics() const { return components_->statistics; }
 

@@ -56,16 +56,18 @@ class Client {
   // Never kNotFound: only a link or a manifest supplies an address, so the chunk was saved, and no
   // node can know that its absent holders will not return.
   //
-  // Transfers start in call order as the link allows, so a caller keeps many calls pending (about
-  // 128 fill any link) and bounds its memory by their number.
+  // Transfers start in call order as the link allows, so a caller keeps calls for
+  // get_read_ahead_bytes() pending.
   Task<Result<Payload>> fetch_chunk(ChunkAddress address);
+  uint64_t get_read_ahead_bytes() const;
 
   // Challenges the group and its standbys. Without `payload` it fetches the chunk to check their
   // answers. A result has no holders only if every member and standby has answered; if one
   // could not be asked, that is kUnavailable or kOverloaded.
   Task<Result<ChunkProbe>> probe_chunk(ChunkAddress address, std::optional<Payload> payload = {});
 
-  // Returns the latest error of the operation that has been delayed longest, if over 3 s.
+  // Once no operation has finished for seconds, returns the latest error of the one that has been
+  // delayed longest, or else the low rate of the running transfers.
   std::optional<Error> get_delay_reason() const;
   ClientStatistics get_statistics() const;
 

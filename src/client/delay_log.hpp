@@ -47,10 +47,14 @@ class DelayLog {
 
   TimePoint get_time() const { return loop_.get_time(); }
   void record_progress() { progress_time_ = loop_.get_time(); }
+  bool has_recent_progress() const {
+    return get_time() - progress_time_.value_or(start_time_) < 7s;
+  }
   std::optional<TimePoint> get_progress_time() const { return progress_time_; }
 
  private:
   EventLoop& loop_;
+  TimePoint start_time_ = loop_.get_time();
   std::list<Delay> delays_;
   std::optional<TimePoint> progress_time_;
 };

@@ -17,10 +17,10 @@ struct UnverifiedAttestation {
 };
 
 std::optional<NodeStatement> verify_receipt(const StatementCodec& codec,
-                                            const ChunkAddress& address, const RecordPtr& signer,
-                                            const wire::Signed& envelope) {
+                                            const ChunkAddress& address, std::string_view nonce,
+                                            const RecordPtr& signer, const wire::Signed& envelope) {
   const auto receipt = codec.verify<wire::Receipt>(signer->key, envelope);
-  if (!receipt || receipt->address() != address.get_view() ||
+  if (!receipt || receipt->address() != address.get_view() || receipt->nonce() != nonce ||
       receipt->node_id() != signer->id.get_view()) {
     return std::nullopt;
   }
@@ -30,7 +30,7 @@ std::optional<NodeStatement> verify_receipt(const StatementCodec& codec,
 // Omits an attestation that has no valid quote or receipt. Verifies proofs until it has found a
 // valid one.
 std::vector<VerifiedAttestation> verify_attestations(
-    const StatementCodec& codec, const ChunkAddress& address,
+    const StatementCodec& codec, const ChunkAddress& address, std::string_view nonce,
     const std::vector<UnverifiedAttestation>& attestations, bool has_payment) {
   std::vector<VerifiedAttestation> verified_attestations;
   for (const auto& [signer, attestation] : attestations) {
@@ -38,7 +38,7 @@ std::vector<VerifiedAttestation> verify_attestations(
     if (attestation.forward_duration_ms() > 0)
       verified.forward_duration = attestation.forward_duration_ms() * 1ms;
     if (attestation.has_receipt()) {
-      verified.receipt = verify_receipt(codec, address, signer, attestation.receipt());
+      verified.receipt = verify_receipt(codec, address, nonce, signer, attestation.receipt());
     } else if (auto quote = verify_quote(codec, attestation.quote(), *signer);
                quote && quote->address == address) {
       verified.quote = *std::move(quote);
@@ -52,6 +52,13 @@ std::vector<VerifiedAttestation> verify_attestations(
     if (verified.quote || verified.receipt) verified_attestations.push_back(std::move(verified));
   }
   return verified_attestations;
+}
+
+template <typename Request>
+void complete_request(Request& request, const GroupView& view) {
+  request.set_address(view.get_address().to_bytes());
+  *request.mutable_beacon() = view.get_beacon().envelope;
+  request.set_nonce(view.get_nonce());
 }
 
 template <typename Response>
@@ -88,8 +95,9 @@ Task<Result<>> GroupCaller::look_up_group(GroupView& view, const RetryBudget& re
 
 Task<Result<>> GroupCaller::collect_attestations(GroupView& view, RecordPtr coordinator,
                                                  Duration timeout) {
-  return call_node(view, std::move(coordinator), wire::CollectAttestationsRequest(),
-                   {.timeout = timeout});
+  CO_RETURN_IF_ERROR(co_await call_node(view, std::move(coordinator),
+                                        wire::CollectAttestationsRequest(), timeout));
+  co_return {};
 }
 
 Task<> GroupCaller::request_attestations(GroupView& view, std::vector<RecordPtr> members,
@@ -103,55 +111,50 @@ Task<> GroupCaller::request_attestations(GroupView& view, std::vector<RecordPtr>
   while (pending_count > 0 && !is_enough()) co_await changed.wait();
 }
 
-Task<Result<>> GroupCaller::store_chunk(GroupView& view, RecordPtr member, Payload payload,
-                                        Duration timeout, StoreKind kind) {
-  wire::StoreChunkRequest request;
-  *request.mutable_proof() = view.get_payment()->proof;
-  request.set_should_forward(kind == StoreKind::kToCoordinator);
-  request.set_is_hedge(kind == StoreKind::kHedge);
-  for (const RecordPtr& silent_member : view.list_silent_members()) {
-    request.add_slow_member_ids(silent_member->id.to_bytes());
-  }
-  return call_node(view, std::move(member), std::move(request),
-                   {.timeout = timeout, .priority = Priority::kClient}, std::move(payload));
+Task<Result<>> GroupCaller::store_chunk(GroupView& view, transfer::PartialChunk& chunk,
+                                        transfer::PushOptions options) {
+  const RecordPtr node = options.receiver;
+  complete_request(options.request, view);
+  *options.request.mutable_proof() = view.get_payment()->proof;
+  const auto response = co_await transfer::push_chunk(context_, flows_, chunk, std::move(options));
+  if (!response) co_return record_error(view, *node, response.error());
+  co_await add_attestations(view, list_attestations(*response));
+  co_return {};
 }
 
-Task<Result<>> GroupCaller::collect_receipts(GroupView& view, RecordPtr holder,
-                                             Duration wait_duration) {
+Task<Result<bool>> GroupCaller::collect_receipts(GroupView& view, RecordPtr coordinator,
+                                                 Duration wait_duration) {
   wire::CollectReceiptsRequest request;
   request.set_wait_ms(static_cast<uint32_t>(wait_duration / 1ms));
-  return call_node(view, std::move(holder), std::move(request),
-                   {.timeout = wait_duration + kResponseTimeout});
+  CO_ASSIGN_OR_RETURN(const auto response,
+                      co_await call_node(view, std::move(coordinator), std::move(request),
+                                         wait_duration + kResponseTimeout));
+  co_return response.is_pending();
 }
 
 template <typename Request>
-Task<Result<>> GroupCaller::call_node(GroupView& view, RecordPtr node, Request request,
-                                      CallOptions options, Payload payload) {
-  request.set_address(view.get_address().to_bytes());
-  *request.mutable_beacon() = view.get_beacon().envelope;
-  Destination destination = get_relayable_destination(node);
-  if constexpr (requires { request.is_hedge(); }) {
-    // A hedge must not wait for another volunteer's uplink.
-    if (request.is_hedge()) destination = get_destination(*node);
-  }
-  const auto reply =
-      co_await call_rpc(context_.transport, destination, request, options, std::move(payload));
-  if (!reply) {
-    Error error = reply.error();
-    if (error.is_answer)
-      error.message = fmt::format("node {}: {}", node->endpoint.to_text(), error.message);
-    locator_.report_call_error(node->id, error);
-    view.add_error(node->id, error);
-    co_return std::unexpected(std::move(error));
-  }
+Task<Result<ResponseOf<Request>>> GroupCaller::call_node(GroupView& view, RecordPtr node,
+                                                         Request request, Duration timeout) {
+  complete_request(request, view);
+  auto reply = co_await call_rpc(context_.transport, get_relayable_destination(node), request,
+                                 {.timeout = timeout});
+  if (!reply) co_return record_error(view, *node, reply.error());
   co_await add_attestations(view, list_attestations(reply->body));
-  co_return {};
+  co_return std::move(reply->body);
+}
+
+std::unexpected<Error> GroupCaller::record_error(GroupView& view, const NodeRecord& node,
+                                                 Error error) {
+  if (error.is_answer)
+    error.message = fmt::format("node {}: {}", node.endpoint.to_text(), error.message);
+  locator_.report_call_error(node.id, error);
+  view.add_error(node.id, error);
+  return std::unexpected(std::move(error));
 }
 
 Task<> GroupCaller::request_attestation(GroupView& view, RecordPtr member, Duration timeout,
                                         size_t& pending_count, Condition& changed) {
-  std::ignore = co_await call_node(view, std::move(member), wire::GetAttestationRequest(),
-                                   {.timeout = timeout});
+  std::ignore = co_await call_node(view, std::move(member), wire::GetAttestationRequest(), timeout);
   --pending_count;
   changed.notify_all();
 }
@@ -168,9 +171,9 @@ Task<> GroupCaller::add_attestations(GroupView& view, std::vector<wire::Attestat
   // Eight signatures per chunk would limit the loop to about 2,000 chunks a second.
   std::vector<VerifiedAttestation> verified = co_await run_offloaded(
       context_.loop, WorkKind::kCompute,
-      [codec = context_.get_codec(), address = view.get_address(),
+      [codec = context_.get_codec(), address = view.get_address(), nonce = view.get_nonce(),
        unverified = std::move(unverified), has_payment = view.get_payment().has_value()] {
-        return verify_attestations(codec, address, unverified, has_payment);
+        return verify_attestations(codec, address, nonce, unverified, has_payment);
       });
   for (VerifiedAttestation& attestation : verified) {
     locator_.add_record(attestation.signer);

@@ -5,11 +5,9 @@
 #include "client/group_locator.hpp"
 #include "client/group_view.hpp"
 #include "client/retry_budget.hpp"
-#include "rpc/chunk_rpc.hpp"
+#include "transfer/chunk_push.hpp"
 
 namespace larkspur::client {
-
-enum class StoreKind { kToCoordinator, kHedge };
 
 // Sends the requests that return attestations, verifies the attestations and records the outcome in
 // the view.
@@ -25,21 +23,25 @@ class GroupCaller {
   // Asks `members` concurrently, until all have answered or failed, or `is_enough` returns true.
   Task<> request_attestations(GroupView& view, std::vector<RecordPtr> members, Duration timeout,
                               std::function<bool()> is_enough);
-  // The view must have a payment.
-  Task<Result<>> store_chunk(GroupView& view, RecordPtr member, Payload payload, Duration timeout,
-                             StoreKind kind);
-  Task<Result<>> collect_receipts(GroupView& view, RecordPtr holder, Duration wait_duration);
+  // Completes `options.request` from the view, which must have a payment.
+  Task<Result<>> store_chunk(GroupView& view, transfer::PartialChunk& chunk,
+                             transfer::PushOptions options);
+  // Returns whether `coordinator` is still forwarding after `wait_duration`.
+  Task<Result<bool>> collect_receipts(GroupView& view, RecordPtr coordinator,
+                                      Duration wait_duration);
 
  private:
   template <typename Request>
-  Task<Result<>> call_node(GroupView& view, RecordPtr node, Request request, CallOptions options,
-                           Payload payload = {});
+  Task<Result<ResponseOf<Request>>> call_node(GroupView& view, RecordPtr node, Request request,
+                                              Duration timeout);
+  std::unexpected<Error> record_error(GroupView& view, const NodeRecord& node, Error error);
   Task<> request_attestation(GroupView& view, RecordPtr member, Duration timeout,
                              size_t& pending_count, Condition& changed);
   Task<> add_attestations(GroupView& view, std::vector<wire::Attestation> attestations);
 
   ClientContext context_;
   GroupLocator& locator_;
+  transfer::FlowTable flows_{context_.transport};
 };
 
 }  // namespace larkspur::client

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "rpc/error_class.hpp"
+
 namespace larkspur::client {
 namespace {
 
@@ -38,8 +40,13 @@ Task<Result<std::vector<RecordPtr>>> GroupLocator::find_neighborhood(ChunkAddres
                        PositionSet::kActiveAndSyncing);
 }
 
+void GroupLocator::add_record(RecordPtr record) {
+  queue_probe_.offer_node(record);
+  finder_.add_record(std::move(record));
+}
+
 void GroupLocator::report_call_error(const NodeId& id, const Error& error) {
-  if (!error.is_answer && error.code != ErrorCode::kBusy) finder_.report_failure(id);
+  if (!error.is_answer && classify_error(error) != ErrorClass::kLocal) finder_.report_failure(id);
 }
 
 }  // namespace larkspur::client

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/client_context.hpp"
+#include "client/queue_probe.hpp"
 #include "dht/group_finder.hpp"
 
 namespace larkspur::client {
@@ -8,8 +9,10 @@ namespace larkspur::client {
 // Finds the members and standbys of an address, and learns when the cache alone is good enough.
 class GroupLocator {
  public:
-  GroupLocator(const ClientContext& context, GroupFinder& finder)
-      : finder_(finder), copy_count_(context.get_parameters().get_copy_count()) {}
+  GroupLocator(const ClientContext& context, GroupFinder& finder, QueueProbe& queue_probe)
+      : finder_(finder),
+        queue_probe_(queue_probe),
+        copy_count_(context.get_parameters().get_copy_count()) {}
 
   Task<Result<std::vector<RecordPtr>>> find_holders(ChunkAddress address,
                                                     RankingObserver on_listing = {});
@@ -18,15 +21,16 @@ class GroupLocator {
   std::vector<RecordPtr> guess_holders(const ChunkAddress& address) const;
   // Counts a guess that was judged without a lookup.
   void record_prediction(bool is_correct);
-  // Returns the nodes that may have a copy during churn, syncing ones included.
+  // Returns every node that may have a copy: the address's whole section, nearest first.
   Task<Result<std::vector<RecordPtr>>> find_neighborhood(ChunkAddress address);
 
-  void add_record(RecordPtr record) { finder_.add_record(std::move(record)); }
+  void add_record(RecordPtr record);
   bool is_revoked(const NodeId& id) const { return finder_.is_revoked(id); }
   void report_call_error(const NodeId& id, const Error& error);
 
  private:
   GroupFinder& finder_;
+  QueueProbe& queue_probe_;
   size_t copy_count_;
   double prediction_rate_ = 0;
 };

@@ -3,18 +3,9 @@
 #include <algorithm>
 
 #include "protocol/placement.hpp"
+#include "rpc/error_class.hpp"
 
 namespace larkspur::client {
-namespace {
-
-// Returns whether `error` is one that an overloaded member would cause.
-bool is_caused_by_delay(const Error& error) {
-  return error.code == ErrorCode::kBusy ||
-         (error.code == ErrorCode::kTimeout &&
-          (error.is_answer || error.timeout_phase != CallPhase::kConnect));
-}
-
-}  // namespace
 
 void GroupView::set_candidates(const std::vector<RecordPtr>& records) {
   for (auto& [id, candidate] : candidates_) candidate.is_unconfirmed = true;
@@ -34,6 +25,7 @@ void GroupView::remove_unconfirmed_nodes() {
 void GroupView::add_attestation(VerifiedAttestation attestation) {
   Candidate& candidate = add_candidate(attestation.signer);
   candidate.error.reset();
+  if (!candidate.receipt) failed_ids_.erase(attestation.signer->id);
   candidate.forward_duration = attestation.forward_duration;
   if (attestation.quote) candidate.quote = std::move(attestation.quote);
   if (attestation.receipt) candidate.receipt = std::move(attestation.receipt);
@@ -41,6 +33,7 @@ void GroupView::add_attestation(VerifiedAttestation attestation) {
 }
 
 void GroupView::add_error(const NodeId& id, Error error) {
+  failed_ids_.insert(id);
   if (const auto entry = candidates_.find(id); entry != candidates_.end()) {
     entry->second.error = std::move(error);
   }
@@ -149,7 +142,7 @@ GroupView::Candidate& GroupView::add_candidate(const RecordPtr& record) {
 }
 
 bool GroupView::is_dropped(const Candidate& candidate) const {
-  return candidate.error && !is_caused_by_delay(*candidate.error) &&
+  return candidate.error && !is_caused_by_load(*candidate.error) &&
          (candidate.is_unconfirmed || is_omitted_by_majority(candidate.record->id));
 }
 

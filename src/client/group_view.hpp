@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "client/beacon_source.hpp"
 #include "protocol/agreement.hpp"
@@ -31,6 +32,9 @@ class GroupView {
   const ChunkAddress& get_address() const { return address_; }
   const VerifiedBeacon& get_beacon() const { return beacon_; }
   void set_beacon(VerifiedBeacon beacon) { beacon_ = std::move(beacon); }
+  // Only receipts with this nonce are accepted.
+  const std::string& get_nonce() const { return nonce_; }
+  void set_nonce(std::string nonce) { nonce_ = std::move(nonce); }
   const std::optional<Payment>& get_payment() const { return payment_; }
   void set_payment(Payment payment) { payment_ = std::move(payment); }
 
@@ -60,9 +64,14 @@ class GroupView {
     return candidates_.at(id).quote || candidates_.at(id).receipt;
   }
   bool has_receipt(const NodeId& id) const;
+  // Returns whether a call to the node, which need not be a candidate, has failed since it last
+  // sent a quote or its first receipt.
+  bool has_failed(const NodeId& id) const { return failed_ids_.contains(id); }
+  bool is_responsive(const NodeId& id) const { return has_attestation(id) && !has_failed(id); }
   // Returns what a member claims that its forwards take.
   std::optional<Duration> find_forward_duration(const NodeId& id) const {
-    return candidates_.at(id).forward_duration;
+    const auto entry = candidates_.find(id);
+    return entry == candidates_.end() ? std::nullopt : entry->second.forward_duration;
   }
 
   // Returns whether a majority has quoted, and each member's quote lists exactly list_members().
@@ -91,7 +100,9 @@ class GroupView {
   ChunkAddress address_;
   const NetworkParameters& parameters_;
   VerifiedBeacon beacon_;
+  std::string nonce_;
   std::optional<Payment> payment_;
+  std::set<NodeId> failed_ids_;
   std::map<NodeId, Candidate> candidates_;
 };
 

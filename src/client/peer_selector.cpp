@@ -1,26 +1,28 @@
 #include "client/peer_selector.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 #include "core/check.hpp"
 #include "core/scope_exit.hpp"
+#include "core/tune.hpp"
 
 namespace larkspur::client {
 namespace {
 
 constexpr double kInitialLimitFraction = 0.25;
 constexpr double kBusyLimitFactor = 0.7;
-constexpr Duration kMinBusyDelay = 20ms;
-constexpr Duration kMaxBusyDelay = 2s;
-constexpr int kMaxBusyExponent = 6;
+constexpr Duration kBusyCheckInterval = 40ms;
 constexpr Duration kFailurePenalty = 20s;
 // After this time a slow or failed node is tried again like an unknown one.
 constexpr Duration kSampleLifetime = 5min;
-constexpr int kPeerWindowSize = 3;
-constexpr int kOverallWindowSize = 64;
 // A dial costs round trips and an entry in the router's NAT table.
-constexpr double kDialCostFactor = 2;
-constexpr double kCostPerRunningRequest = 0.5;
+const double kDialCostFactor = TUNE(DIAL, 1.5);
+// Below this share of the dial budget, that factor rises.
+constexpr double kAmpleDialBudget = 0.75;
+const double kCostPerRunningRequest = TUNE(RUNCOST, 0.5);
+// The client's bytes to a node behind NAT cross a relay.
+constexpr double kRelayedCostFactor = 8;
 constexpr int64_t kRiskPerUnmeasuredRequest = 3;
 // A request rather waits for a node at its limit than uses one that is this much slower.
 constexpr double kMaxCostRatio = 4;
@@ -45,7 +47,7 @@ PeerSelector::Lease::Lease(Lease&& other) noexcept
 PeerSelector::Lease::~Lease() {
   if (peer_ == nullptr) return;
   // A cancelled request, such as one that lost to a hedge, would have taken at least this long.
-  if (!has_outcome_ && get_elapsed_time() > selector_.duration_.get_value()) {
+  if (!has_outcome_ && get_elapsed_time() > selector_.get_typical_duration()) {
     selector_.add_sample(*peer_, 2 * get_elapsed_time());
   }
   --peer_->request_count;
@@ -58,34 +60,32 @@ Duration PeerSelector::Lease::get_elapsed_time() const {
 
 void PeerSelector::Lease::record_success() {
   has_outcome_ = true;
-  peer_->consecutive_busy_count = 0;
+  peer_->health.record_success();
   peer_->request_limit =
       std::min(peer_->request_limit + 1 / peer_->request_limit, selector_.max_request_limit_);
   selector_.add_sample(*peer_, get_elapsed_time());
-  selector_.duration_.add_sample(get_elapsed_time());
+  selector_.durations_.add_sample(get_elapsed_time(), selector_.loop_.get_time());
 }
 
 void PeerSelector::Lease::record_error(const Error& error) {
   has_outcome_ = true;
   const TimePoint now = selector_.loop_.get_time();
-  switch (error.code) {
-    case ErrorCode::kBusy:
-      // The refusals of one burst count once.
-      if (now < peer_->busy_end_time) return;
-      peer_->request_limit = std::max(peer_->request_limit * kBusyLimitFactor, 1.0);
-      peer_->busy_end_time =
-          now + std::min(std::max(error.retry_delay,
-                                  kMinBusyDelay * (1 << peer_->consecutive_busy_count)),
-                         kMaxBusyDelay);
-      peer_->consecutive_busy_count = std::min(peer_->consecutive_busy_count + 1, kMaxBusyExponent);
+  switch (classify_error(error)) {
+    case ErrorClass::kLocal:
       return;
-    case ErrorCode::kUnavailable:
-    case ErrorCode::kWrongGroup:
-      // These are about one chunk, unless the node took long to say so.
-      if (get_elapsed_time() < 2 * selector_.duration_.get_value()) return;
-      selector_.add_sample(*peer_, get_elapsed_time());
+    case ErrorClass::kBusy:
+      // The refusals of one burst count once.
+      if (peer_->health.is_backing_off(now)) return;
+      peer_->request_limit = std::max(peer_->request_limit * kBusyLimitFactor, 1.0);
+      peer_->health.record_error(error, now);
+      return;
+    case ErrorClass::kRejected:
+      // That is about one chunk, unless the node took long to say so.
+      selector_.add_sample(*peer_,
+                           std::max(get_elapsed_time(), 2 * selector_.get_typical_duration()));
       return;
     default:
+      peer_->durations = RttEstimator();
       selector_.add_sample(*peer_, std::max(get_elapsed_time(), kFailurePenalty));
   }
 }
@@ -94,17 +94,42 @@ PeerSelector::PeerSelector(const NetworkContext& context, size_t max_request_cou
     : loop_(context.loop),
       transport_(context.transport),
       max_request_limit_(static_cast<double>(max_request_count_per_peer)),
-      duration_(1s, kOverallWindowSize),
       busy_timer_(context.loop) {}
 
+void PeerSelector::set_claimed_duration(const NodeId& id, Duration duration) {
+  duration = std::min(duration, kFailurePenalty);
+  if (TUNE(CLAIMS, 1)) get_peer(id).claimed_duration = duration;
+  claims_.add_sample(duration, loop_.get_time());
+}
+
 Task<PeerSelector::Lease> PeerSelector::acquire_peer(std::vector<RecordPtr> candidates) {
-  check_invariant(!candidates.empty(), "a request has a candidate");
-  Waiter waiter{.assigned = Condition(loop_)};
-  for (RecordPtr& record : candidates) {
+  return acquire_weighted_peer({candidates.begin(), candidates.end()});
+}
+
+std::optional<PeerSelector::Lease> PeerSelector::try_acquire_peer(
+    const std::vector<RecordPtr>& candidates) {
+  Waiter waiter = make_waiter({candidates.begin(), candidates.end()});
+  assign_peer(waiter);
+  return std::move(waiter.lease);
+}
+
+PeerSelector::Waiter PeerSelector::make_waiter(std::vector<Choice> choices) {
+  const double scarcity =
+      kAmpleDialBudget / std::clamp(transport_.get_dial_budget(), 0.1, kAmpleDialBudget);
+  const double dial_cost_factor = kDialCostFactor * std::pow(scarcity, TUNE(SCARCE, 2));
+  std::vector<Candidate> candidates;
+  for (auto& [record, cost_factor] : choices) {
     Peer& peer = get_peer(record->id);
-    const bool is_connected = transport_.is_connected(record->key);
-    waiter.candidates.emplace_back(std::move(record), &peer, is_connected);
+    if (!transport_.is_connected(record->key)) cost_factor *= dial_cost_factor;
+    if (record->is_relayed()) cost_factor *= kRelayedCostFactor;
+    candidates.emplace_back(std::move(record), &peer, cost_factor);
   }
+  return {std::move(candidates), Condition(loop_), std::nullopt};
+}
+
+Task<PeerSelector::Lease> PeerSelector::acquire_weighted_peer(std::vector<Choice> choices) {
+  check_invariant(!choices.empty(), "a request has a candidate");
+  Waiter waiter = make_waiter(std::move(choices));
   assign_peer(waiter);
   if (!waiter.lease) {
     const auto entry = waiters_.insert(waiters_.end(), &waiter);
@@ -121,28 +146,32 @@ PeerSelector::Peer& PeerSelector::get_peer(const NodeId& id) {
 }
 
 bool PeerSelector::has_recent_sample(const Peer& peer) const {
-  return peer.duration && loop_.get_time() - peer.sample_time < kSampleLifetime;
+  return peer.durations.has_sample() && loop_.get_time() - peer.sample_time < kSampleLifetime;
 }
 
 void PeerSelector::add_sample(Peer& peer, Duration duration) {
-  if (!has_recent_sample(peer)) peer.duration.emplace(duration, kPeerWindowSize);
-  peer.duration->add_sample(duration);
+  if (!has_recent_sample(peer)) peer.durations = RttEstimator();
+  peer.durations.add_sample(duration, loop_.get_time());
   peer.sample_time = loop_.get_time();
 }
 
 Duration PeerSelector::estimate_duration(const Peer& peer) const {
-  if (has_recent_sample(peer)) return peer.duration->get_value();
+  if (has_recent_sample(peer)) return peer.durations.get_smoothed_rtt();
   // A claim cannot make a node seem more than twice as fast as the mean.
-  if (peer.claimed_duration) return std::max(*peer.claimed_duration, duration_.get_value() / 2);
+  if (peer.claimed_duration) {
+    const double ratio =
+        to_seconds(*peer.claimed_duration) / to_seconds(claims_.get_smoothed_rtt());
+    return from_seconds(std::max(ratio, 0.5) * to_seconds(get_typical_duration()));
+  }
   // An unknown node may be much slower than the mean, and only a little faster. If it is slow,
   // every further request waits long, so it rather gets one until that has measured it.
   const auto risk_factor = 1 + kRiskPerUnmeasuredRequest * static_cast<int64_t>(peer.request_count);
-  return duration_.get_value() * 3 / 2 * risk_factor;
+  return get_typical_duration() * 3 / 2 * risk_factor;
 }
 
 double PeerSelector::estimate_cost(const Candidate& candidate) const {
   const Peer& peer = *candidate.peer;
-  return to_seconds(estimate_duration(peer)) * (candidate.is_connected ? 1 : kDialCostFactor) *
+  return to_seconds(estimate_duration(peer)) * candidate.cost_factor *
          (1 + kCostPerRunningRequest * static_cast<double>(peer.request_count));
 }
 
@@ -153,7 +182,7 @@ void PeerSelector::assign_peer(Waiter& waiter) {
   double lowest_cost = best_cost;
   for (const Candidate& candidate : waiter.candidates) {
     const Peer& peer = *candidate.peer;
-    if (now < peer.busy_end_time) continue;
+    if (peer.health.is_backing_off(now)) continue;
     const double cost = estimate_cost(candidate);
     lowest_cost = std::min(lowest_cost, cost);
     if (static_cast<double>(peer.request_count + 1) <= peer.request_limit && cost < best_cost) {
@@ -172,7 +201,7 @@ void PeerSelector::assign_waiters() {
     if (!waiter->lease) assign_peer(*waiter);
   }
   // The end of a node's busy delay is not an event of its own.
-  busy_timer_.schedule(2 * kMinBusyDelay, [this] { assign_waiters(); });
+  busy_timer_.schedule(kBusyCheckInterval, [this] { assign_waiters(); });
 }
 
 }  // namespace larkspur::client

@@ -4,9 +4,9 @@
 #include <unordered_map>
 
 #include "core/condition.hpp"
-#include "core/moving_average.hpp"
 #include "core/task.hpp"
 #include "rpc/network_context.hpp"
+#include "rpc/peer_health.hpp"
 
 namespace larkspur::client {
 
@@ -37,33 +37,39 @@ class PeerSelector {
     bool has_outcome_ = false;
   };
 
+  struct Choice {
+    RecordPtr record;
+    double cost_factor = 1;
+  };
+
   PeerSelector(const NetworkContext& context, size_t max_request_count_per_peer);
 
-  // Sets the estimate for a node that this selector has not measured recently.
-  void set_claimed_duration(const NodeId& id, Duration duration) {
-    get_peer(id).claimed_duration = duration;
-  }
+  // Ranks a node that this selector has not measured recently. Only the ratios of claims matter.
+  void set_claimed_duration(const NodeId& id, Duration duration);
+  Duration estimate_duration(const NodeId& id) { return estimate_duration(get_peer(id)); }
 
   // Returns the mean duration of the recent successful requests to all nodes.
-  Duration get_typical_duration() const { return duration_.get_value(); }
+  Duration get_typical_duration() const { return durations_.get_smoothed_rtt(); }
 
   // Waits until one of `candidates`, which must not be empty, can take a request.
   Task<Lease> acquire_peer(std::vector<RecordPtr> candidates);
+  Task<Lease> acquire_weighted_peer(std::vector<Choice> choices);
+  // Returns nothing if the request would have to wait.
+  std::optional<Lease> try_acquire_peer(const std::vector<RecordPtr>& candidates);
 
  private:
   struct Peer {
     double request_limit = 0;
     size_t request_count = 0;
-    std::optional<MovingAverage> duration;
+    PeerHealth health{};  // Only for its backoff.
+    RttEstimator durations{};
     TimePoint sample_time;
     std::optional<Duration> claimed_duration;
-    int consecutive_busy_count = 0;
-    TimePoint busy_end_time;
   };
   struct Candidate {
     RecordPtr record;
     Peer* peer;
-    bool is_connected;
+    double cost_factor;
   };
   struct Waiter {
     std::vector<Candidate> candidates;
@@ -71,6 +77,7 @@ class PeerSelector {
     std::optional<Lease> lease;
   };
 
+  Waiter make_waiter(std::vector<Choice> choices);
   Peer& get_peer(const NodeId& id);
   Duration estimate_duration(const Peer& peer) const;
   bool has_recent_sample(const Peer& peer) const;
@@ -82,7 +89,9 @@ class PeerSelector {
   EventLoop& loop_;
   Transport& transport_;
   double max_request_limit_;
-  MovingAverage duration_;  // Over all peers: the estimate for an unknown one.
+  // Both are over all peers.
+  RttEstimator durations_;
+  RttEstimator claims_;
   std::unordered_map<NodeId, Peer> peers_;
   std::list<Waiter*> waiters_;
   Timer busy_timer_;

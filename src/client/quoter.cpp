@@ -1,14 +1,11 @@
 #include "client/quoter.hpp"
 
 #include "core/async.hpp"
-#include "dht/staggered.hpp"
+#include "core/hedge.hpp"
 
 namespace larkspur::client {
 namespace {
 
-// Each agreement raises this limit, so it only bounds the burst at the start of an upload.
-constexpr size_t kInitialRoundLimit = 128;
-constexpr size_t kMaxRoundLimit = 512;
 constexpr size_t kMaxCoordinatorCount = 3;
 constexpr Duration kMinHedgeDelay = 800ms;
 constexpr size_t kMaxRequestCountPerCoordinator = 128;
@@ -19,17 +16,16 @@ constexpr int kMaxSampleRetryCount = 2;
 }  // namespace
 
 Quoter::Quoter(ClientContext context, GroupLocator& locator, GroupCaller& caller,
-               BeaconSource& beacons)
+               BeaconSource& beacons, CoordinatorPool& pool)
     : context_(context),
       locator_(locator),
       caller_(caller),
       beacons_(beacons),
+      pool_(pool),
       coordinators_(context, kMaxRequestCountPerCoordinator),
-      round_slots_(context.loop, kInitialRoundLimit),
       history_(context.loop) {}
 
 Task<Result<Agreement>> Quoter::request_agreement(GroupView& view, const RetryBudget& retry) {
-  const Semaphore::Permit slot = co_await round_slots_.acquire();
   if (retry.get_retry_count() == 0) view.set_candidates(locator_.guess_holders(view.get_address()));
   const bool is_guess = retry.get_retry_count() == 0 && !view.list_members().empty();
   if (!is_guess) CO_RETURN_IF_ERROR(co_await caller_.look_up_group(view, retry));
@@ -43,7 +39,6 @@ Task<Result<Agreement>> Quoter::request_agreement(GroupView& view, const RetryBu
   history_.record_attestations(view);
   if (Result<Agreement> agreement = view.compute_agreement();
       agreement || view.get_payment() || is_outcome_final(view)) {
-    round_slots_.set_capacity(std::min(round_slots_.get_capacity() + 1, kMaxRoundLimit));
     co_return agreement;
   }
 
@@ -62,17 +57,18 @@ Task<Result<Agreement>> Quoter::request_agreement(GroupView& view, const RetryBu
 }
 
 Task<> Quoter::ask_coordinators(GroupView& view, Duration timeout) {
-  std::vector<RecordPtr> unasked_members = view.list_members();
-  std::vector<Task<bool>> attempts(std::min(unasked_members.size(), kMaxCoordinatorCount));
-  for (Task<bool>& attempt : attempts) attempt = ask_coordinator(view, unasked_members, timeout);
+  std::vector<PeerSelector::Choice> choices = pool_.list_choices(view);
+  std::vector<Task<Result<>>> attempts(std::min(choices.size(), kMaxCoordinatorCount));
+  for (Task<Result<>>& attempt : attempts) attempt = ask_coordinator(view, choices, timeout);
   const Duration hedge_delay = std::max(kMinHedgeDelay, 2 * coordinators_.get_typical_duration());
-  co_await dht::run_staggered(context_.loop, hedge_delay, std::move(attempts));
+  // The view has the outcome.
+  std::ignore = co_await run_hedged(context_.loop, hedge_delay, std::move(attempts));
 }
 
-Task<bool> Quoter::ask_coordinator(GroupView& view, std::vector<RecordPtr>& unasked_members,
-                                   Duration timeout) {
-  PeerSelector::Lease lease = co_await coordinators_.acquire_peer(unasked_members);
-  std::erase(unasked_members, lease.get_record());
+Task<Result<>> Quoter::ask_coordinator(GroupView& view, std::vector<PeerSelector::Choice>& choices,
+                                       Duration timeout) {
+  PeerSelector::Lease lease = co_await coordinators_.acquire_weighted_peer(choices);
+  std::erase_if(choices, [&](const auto& choice) { return choice.record == lease.get_record(); });
   const Result<> result = co_await caller_.collect_attestations(view, lease.get_record(), timeout);
   if (!result) {
     lease.record_error(result.error());
@@ -80,8 +76,12 @@ Task<bool> Quoter::ask_coordinator(GroupView& view, std::vector<RecordPtr>& unas
     lease.record_error({ErrorCode::kNoAgreement, "the coordinator relayed too few quotes"});
   } else {
     lease.record_success();
+    pool_.add_node(lease.get_record());
   }
-  co_return result || result.error().is_answer;
+  // After a member's refusal, the client asks the other members directly.
+  const bool is_member =
+      std::ranges::count(view.list_members(), lease.get_record()->id, &NodeRecord::id) > 0;
+  co_return !result && result.error().is_answer && is_member ? Result<>() : result;
 }
 
 Task<Result<std::vector<Amount>>> Quoter::sample_prices(size_t count, PricePredicate is_enough) {

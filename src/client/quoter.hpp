@@ -1,8 +1,8 @@
 #pragma once
 
 #include "client/attestation_history.hpp"
+#include "client/coordinator_pool.hpp"
 #include "client/group_caller.hpp"
-#include "client/peer_selector.hpp"
 #include "client/retry_budget.hpp"
 
 namespace larkspur::client {
@@ -12,7 +12,8 @@ class Quoter {
  public:
   using PricePredicate = std::function<bool(const std::vector<Amount>&)>;
 
-  Quoter(ClientContext context, GroupLocator& locator, GroupCaller& caller, BeaconSource& beacons);
+  Quoter(ClientContext context, GroupLocator& locator, GroupCaller& caller, BeaconSource& beacons,
+         CoordinatorPool& pool);
 
   // Runs one round: a coordinator collects the attestations, and the client asks the members whose
   // missing attestations matter. Attestations of earlier rounds are kept. If a member has the
@@ -31,17 +32,17 @@ class Quoter {
   // Asks one member to collect the attestations, and a further one whenever no answer comes in
   // time.
   Task<> ask_coordinators(GroupView& view, Duration timeout);
-  // Removes the coordinator from `unasked_members`, and returns whether it has answered.
-  Task<bool> ask_coordinator(GroupView& view, std::vector<RecordPtr>& unasked_members,
-                             Duration timeout);
+  // Removes the coordinator from `choices`, and succeeds if asking another one would not help.
+  Task<Result<>> ask_coordinator(GroupView& view, std::vector<PeerSelector::Choice>& choices,
+                                 Duration timeout);
   Task<Result<Amount>> sample_price();
 
   ClientContext context_;
   GroupLocator& locator_;
   GroupCaller& caller_;
   BeaconSource& beacons_;
+  CoordinatorPool& pool_;
   PeerSelector coordinators_;
-  Semaphore round_slots_;
   AttestationHistory history_;
 };
 

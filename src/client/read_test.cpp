@@ -51,6 +51,20 @@ TEST_F(ReadTest, WidensToNodesOutsideTheGroup) {
   EXPECT_EQ(fetch(address).value().get_bytes(), "file/0/0");
 }
 
+TEST_F(ReadTest, FindsTheLastCopyAtTheFarEndOfTheSection) {
+  cluster.add_nodes(25);
+  world.run_for(2min);
+  const auto replica = cluster.rank_holders(address)[0]->host.disk.content.replicas.at(address);
+  for (NodeHost& node : cluster.nodes) {
+    if (node.has_chunk(address)) node.host.disk.content.replicas.at(address).is_corrupt = true;
+  }
+  std::ranges::max_element(cluster.nodes, {}, [&](const NodeHost& node) {
+    return compute_distance(*node.get_node()->get_status().record, address.get_prefix(),
+                            PositionSet::kActive);
+  })->host.disk.content.replicas[address] = replica;
+  EXPECT_TRUE(fetch(address));
+}
+
 TEST_F(ReadTest, AColdReadNeedsOnlyTheBootstrapNodeAndOneHolder) {
   for (NodeHost& node : cluster.nodes) node.host.link.latency = 5ms;
   user.host.link.latency = 245ms;

@@ -1,115 +1,147 @@
 #include "client/transfer_window.hpp"
 
-#include <algorithm>
-#include <cmath>
+#include <spdlog/spdlog.h>
+
+#include "core/tune.hpp"
 
 namespace larkspur::client {
 namespace {
 
-constexpr double kMinLimit = 4;
-constexpr double kInitialLimit = 12;
-constexpr double kMaxLimit = 256;
-// Covers the round trips of a dial and of TCP's slow start at 200 ms. A longer path raises the
-// target to a multiple of the base duration.
-constexpr Duration kDefaultTargetDuration = 2s;
-// For a fast link and short paths. The end of a file waits for a full window to drain.
-constexpr Duration kMinTargetDuration = 1200ms;
-constexpr Duration kMaxTargetDuration = 20s;
-constexpr Duration kInitialDuration = 4s;
-// The bounds of the change per transfer.
-constexpr double kMinStep = -1;
-constexpr double kMaxStep = 3;
-constexpr double kStepGain = 1.5;
-constexpr int kDurationWindowSize = 16;
-constexpr int kShortSeriesLength = 6;
-// A rate is measured over at least this many transfers and this long.
-constexpr size_t kRateTransferCount = 256;
-constexpr Duration kRateInterval = 4s;
-// Per measurement, so that the peak of a link that has become slower is forgotten.
-constexpr double kPeakRateDecay = 0.998;
-// Rates above this share of the peak are normal variation.
-constexpr double kNormalRateShare = 0.9;
-constexpr double kMaxTargetFactor = 2.5;
+constexpr Duration kSampleInterval = 50ms;
+// The sampling stops this long after the last transfer.
+constexpr Duration kIdleTimeout = 3s;
+constexpr size_t kMinLeadCount = 16;
+constexpr size_t kInitialLeadCount = 32;  // Until the rate is known.
+constexpr Duration kLeadDuration = 3s;
+const uint64_t kMinMemoryBytes = TUNE(MEM, 96) * kMiB;
+// Quote, payment, transfer and forwarding take about 3 s, which at 1 Gbit/s is this much.
+constexpr uint64_t kGigabitMemoryBytes = 384 * kMiB;
+constexpr double kGigabitRate = 130e6 / kMaxChunkSize;
+// A slower link keeps more seconds in memory, so that a few stalled groups cannot idle it.
+constexpr Duration kMemoryDuration = 20s;
+constexpr Duration kFastMemoryDuration = 6s;
+constexpr size_t kMinFlowLimit = 4;
+// An echo per 128 KiB keeps the probes below 0.5% of a slow link.
+constexpr double kProbeCountPerChunk = 8;
 
 }  // namespace
 
-TransferWindow::TransferWindow(EventLoop& loop)
-    : loop_(loop),
-      limit_(kInitialLimit),
-      slots_(loop, static_cast<uint64_t>(kInitialLimit)),
-      first_attempt_gate_(loop, 1),
-      duration_(kInitialDuration, kDurationWindowSize),
-      lowest_typical_duration_(kInitialDuration),
-      base_duration_(0s),
-      rate_start_time_(loop.get_time()) {}
+TransferWindow::TransferWindow(const NetworkContext& context, const ClientOptions& options,
+                               QueueProbe& probe, ByteCounter payload_bytes)
+    : loop_(context.loop),
+      transport_(context.transport),
+      probe_(probe),
+      payload_bytes_(payload_bytes),
+      max_memory_bytes_(options.max_memory_bytes),
+      controller_(options.max_transfer_count),
+      memory_(loop_, kMinMemoryBytes),
+      lead_(loop_, kInitialLeadCount),
+      slots_(loop_, controller_.get_limit()),
+      first_attempt_gate_(loop_, 1),
+      extra_flows_(loop_, options.max_transfer_count),
+      slot_acquired_(loop_),
+      sampler_(loop_) {
+  sampler_.spawn(sample_link());
+}
+
+Task<Semaphore::Permit> TransferWindow::acquire_memory(uint64_t byte_count) {
+  // The paths' minimum round trips must be known before the transfers build a queue.
+  if (memory_.get_used_count() > get_limit() * kMaxChunkSize) request_probes();
+  return memory_.acquire(byte_count);
+}
+
+Task<Semaphore::Permit> TransferWindow::acquire_lead() {
+  if (lead_.get_used_count() > get_limit()) request_probes();
+  return lead_.acquire();
+}
 
 Task<Semaphore::Permit> TransferWindow::acquire_slot(bool is_retry) {
   Semaphore::Permit gate;
   if (!is_retry) gate = co_await first_attempt_gate_.acquire();
-  co_return co_await slots_.acquire();
+  Semaphore::Permit slot = co_await slots_.acquire();
+  slot_acquired_.notify_all();
+  co_return slot;
 }
 
-void TransferWindow::record_success(Duration duration, Duration relay_delay) {
-  duration_.add_sample(duration);
-  // The first transfers to finish are not typical.
-  if (duration_.is_full())
-    lowest_typical_duration_ = std::min(lowest_typical_duration_, duration_.get_value());
-  update_base_duration(duration);
-  update_peak_rate();
-  const Duration short_path_target = from_seconds(
-      compute_target_factor() * to_seconds(std::clamp(2 * lowest_typical_duration_,
-                                                      kMinTargetDuration, kDefaultTargetDuration)));
-  const Duration target = std::clamp(base_duration_.get_value() * 3 / 2,
-                                     short_path_target + relay_delay, kMaxTargetDuration);
-  const double speedup = to_seconds(target) / to_seconds(std::max(duration, Duration(1)));
-  const double step = std::clamp(kStepGain * std::log(speedup), kMinStep, kMaxStep);
-  // A limit that is not reached has not been tested.
-  if (step < 0 || get_waiter_count() > 0) set_limit(limit_ + step);
+std::shared_ptr<const void> TransferWindow::try_acquire_extra_flow() {
+  const size_t flow_limit = std::max(get_limit(), kMinFlowLimit) *
+                            (controller_.is_link_full() ? TUNE(BUSYX, 0) : TUNE(SPAREX, 2));
+  if (get_waiter_count() > 0 ||
+      get_transfer_count() + extra_flows_.get_used_count() >= flow_limit ||
+      transport_.get_dial_budget() <= 0) {
+    return nullptr;
+  }
+  auto permit = extra_flows_.try_acquire();
+  if (!permit) return nullptr;
+  slot_acquired_.notify_all();
+  return std::make_shared<Semaphore::Permit>(*std::move(permit));
 }
 
-void TransferWindow::record_timeout() { set_limit(limit_ + kMinStep); }
+size_t TransferWindow::count_chunks(Duration duration) const {
+  return static_cast<size_t>(controller_.get_peak_rate() * to_seconds(duration));
+}
+
+uint64_t TransferWindow::compute_memory_limit(uint64_t base_bytes) const {
+  const double excess_rate = std::max(controller_.get_peak_rate() - kGigabitRate, 0.0);
+  const auto excess_bytes =
+      static_cast<uint64_t>(excess_rate * to_seconds(kFastMemoryDuration)) * kMaxChunkSize;
+  return std::max(base_bytes, std::min(base_bytes + excess_bytes, max_memory_bytes_));
+}
+
+std::optional<Duration> TransferWindow::estimate_transfer_duration() const {
+  if (get_rate() < kKiB) return std::nullopt;
+  return from_seconds(static_cast<double>(std::max<size_t>(get_transfer_count(), 1)) /
+                      controller_.get_rate());
+}
 
 Duration TransferWindow::estimate_queue_delay() const {
-  return get_typical_duration() * static_cast<int64_t>(get_waiter_count()) /
-         static_cast<int64_t>(get_limit());
-}
-
-void TransferWindow::update_base_duration(Duration duration) {
-  if (lowest_limit_time_ && *lowest_limit_time_ + duration <= loop_.get_time()) {
-    base_duration_.add_sample(duration);
-  }
-  // A series of far shorter transfers shows that the base was measured during a passing stall.
-  // Single ones do not: under loss-based congestion control, durations vary tenfold.
-  short_transfer_count_ = duration < base_duration_.get_value() / 2 ? short_transfer_count_ + 1 : 0;
-  if (short_transfer_count_ == kShortSeriesLength) base_duration_ = MovingAverage(0s);
-}
-
-void TransferWindow::update_peak_rate() {
-  const Duration interval = loop_.get_time() - rate_start_time_;
-  if (++rate_transfer_count_ < kRateTransferCount || interval < kRateInterval) return;
-  const auto transfer_count = static_cast<double>(std::exchange(rate_transfer_count_, 0));
-  peak_rate_ = std::max(transfer_count / to_seconds(interval), peak_rate_ * kPeakRateDecay);
-  rate_start_time_ = loop_.get_time();
-}
-
-// A queue on the link lengthens transfers but keeps their rate. If the window cannot carry the peak
-// rate, slow nodes are the likelier cause, and a smaller window would only lower the rate further.
-double TransferWindow::compute_target_factor() const {
-  const double needed_limit = kNormalRateShare * peak_rate_ * to_seconds(duration_.get_value());
-  return std::clamp(std::pow(needed_limit / limit_, 2), 1.0, kMaxTargetFactor);
+  // The rate of the first seconds is too low, and a delayed payment would then idle the link.
+  if (!controller_.has_steady_rate()) return 0s;
+  return from_seconds(static_cast<double>(get_waiter_count()) /
+                      std::max(controller_.get_peak_rate(), 0.01));
 }
 
 size_t TransferWindow::get_waiter_count() const {
   return slots_.get_waiter_count() + first_attempt_gate_.get_waiter_count();
 }
 
-void TransferWindow::set_limit(double limit) {
-  limit_ = std::clamp(limit, kMinLimit, kMaxLimit);
-  slots_.set_capacity(static_cast<uint64_t>(limit_));
-  if (limit_ >= kMinLimit + 1) {
-    lowest_limit_time_.reset();
-  } else if (!lowest_limit_time_) {
-    lowest_limit_time_ = loop_.get_time();
+void TransferWindow::request_probes() {
+  const double probe_rate =
+      controller_.has_steady_rate() ? controller_.get_peak_rate() * kProbeCountPerChunk : 10;
+  probe_.request_samples(from_seconds(1 / std::clamp(probe_rate, 0.5, 10.0)));
+}
+
+Task<> TransferWindow::sample_link() {
+  uint64_t total_bytes = 0;
+  TimePoint end_time;
+  while (true) {
+    if (get_transfer_count() + extra_flows_.get_used_count() > 0)
+      end_time = loop_.get_time() + kIdleTimeout;
+    if (loop_.get_time() >= end_time) co_await slot_acquired_.wait();
+    const TimePoint start_time = loop_.get_time();
+    co_await sleep_for(loop_, kSampleInterval);
+    const uint64_t previous_bytes =
+        std::exchange(total_bytes, transport_.get_statistics().*payload_bytes_);
+    const ConcurrencyController::Sample sample{.interval = loop_.get_time() - start_time,
+                                               .byte_count = total_bytes - previous_bytes,
+                                               .has_waiter = get_waiter_count() > 0,
+                                               .queueing_delay = probe_.estimate_queueing_delay(),
+                                               .path_rtt = estimate_path_rtt()};
+    controller_.add_sample(sample);
+    if (sample.has_waiter || (sample.queueing_delay && get_transfer_count() > 0)) request_probes();
+    slots_.set_capacity(controller_.get_limit());
+    lead_.set_capacity(std::max(has_steady_rate() ? kMinLeadCount : kInitialLeadCount,
+                                count_chunks(kLeadDuration)));
+    memory_.set_capacity(std::clamp<uint64_t>(count_chunks(kMemoryDuration) * kMaxChunkSize,
+                                              kMinMemoryBytes,
+                                              compute_memory_limit(kGigabitMemoryBytes)));
+    spdlog::debug(
+        "link at {:.2f} s: {:.1f} Mbit/s, queue {} ms, {}+{} of {} flows, {} waiting, {} MiB held",
+        to_seconds(loop_.get_time().time_since_epoch()),
+        static_cast<double>(sample.byte_count) / to_seconds(sample.interval) / 125e3,
+        sample.queueing_delay.value_or(0s) / 1ms, get_transfer_count(),
+        extra_flows_.get_used_count(), get_limit(), get_waiter_count(),
+        memory_.get_used_count() / kMiB);
   }
 }
 

@@ -1,55 +1,72 @@
 #pragma once
 
-#include "core/moving_average.hpp"
+#include "client/concurrency_controller.hpp"
+#include "client/queue_probe.hpp"
+#include "client/types.hpp"
 #include "core/semaphore.hpp"
 
 namespace larkspur::client {
 
-// Limits the concurrent transfers in one direction of the client's link. The limit grows while
-// transfers take less than a target duration and shrinks while they take more, so it settles at
-// the link's rate times that duration. More transfers would only overflow the link's queue, and
-// the losses stall single connections for many seconds.
+// Admits chunks to one direction of the client's link, as its ConcurrencyController allows. A chunk
+// passes three bounds, all of which follow the link's rate: memory, the lead, and a transfer slot.
 class TransferWindow {
  public:
-  explicit TransferWindow(EventLoop& loop);
+  using ByteCounter = uint64_t TransportStatistics::*;
 
+  TransferWindow(const NetworkContext& context, const ClientOptions& options, QueueProbe& probe,
+                 ByteCounter payload_bytes);
+
+  Task<Semaphore::Permit> acquire_memory(uint64_t byte_count);
+  // The lead is the chunks that the link will take within seconds. A chunk is paid or looked up
+  // under this permit, and releases it once it has a slot.
+  Task<Semaphore::Permit> acquire_lead();
   // A retry passes the queued first attempts, so that an outage ends within one retry budget.
   Task<Semaphore::Permit> acquire_slot(bool is_retry);
-  // `relay_delay` is the part of a typical transfer that does not use the client's link.
-  void record_success(Duration duration, Duration relay_delay = 0s);
-  void record_timeout();
+  // Returns a permit for a further flow of a running transfer, or null if other chunks need the
+  // link.
+  std::shared_ptr<const void> try_acquire_extra_flow();
 
   size_t get_limit() const { return slots_.get_capacity(); }
-  // Returns whether over a quarter of the slots are free, as behind the late chunk of a reader.
-  bool is_underused() const { return 4 * slots_.get_used_count() < 3 * get_limit(); }
-  // Returns whether the link has room for more than the running transfers and `upcoming_count`.
-  bool is_draining(size_t upcoming_count = 0) const {
-    return 4 * (slots_.get_used_count() + upcoming_count) <= get_limit();
+  size_t get_transfer_count() const { return slots_.get_used_count(); }
+  bool has_pending_chunk() const {
+    return get_transfer_count() + lead_.get_used_count() + memory_.get_used_count() > 0;
   }
-  Duration get_typical_duration() const { return duration_.get_value(); }
+  bool has_steady_rate() const { return controller_.has_steady_rate(); }
+  // In bytes per second.
+  double get_rate() const { return controller_.get_rate() * kMaxChunkSize; }
+  // Returns whether no chunk waits, and the link could carry more.
+  bool has_spare_capacity() const {
+    return get_waiter_count() == 0 && controller_.is_link_underused();
+  }
+  // Returns how many chunks the link moves in `duration`.
+  size_t count_chunks(Duration duration) const;
+  // Returns `base_bytes` up to 1 Gbit/s, and more for a faster link.
+  uint64_t compute_memory_limit(uint64_t base_bytes) const;
+  // Estimates how long a transfer takes at an equal share of the rate. Returns nothing if the link
+  // has been silent for seconds.
+  std::optional<Duration> estimate_transfer_duration() const;
   // Estimates how long acquire_slot would wait now.
   Duration estimate_queue_delay() const;
+  Duration estimate_path_rtt() const { return probe_.estimate_path_rtt(); }
 
  private:
   size_t get_waiter_count() const;
-  void update_base_duration(Duration duration);
-  void update_peak_rate();
-  double compute_target_factor() const;
-  void set_limit(double limit);
+  void request_probes();
+  Task<> sample_link();
 
   EventLoop& loop_;
-  double limit_;
+  Transport& transport_;
+  QueueProbe& probe_;
+  ByteCounter payload_bytes_;
+  uint64_t max_memory_bytes_;
+  ConcurrencyController controller_;
+  Semaphore memory_;
+  Semaphore lead_;
   Semaphore slots_;
   Semaphore first_attempt_gate_;  // Lets one first attempt at a time wait for a slot.
-  MovingAverage duration_;
-  Duration lowest_typical_duration_;
-  // Of the transfers that ran entirely at the lowest limit, which fewer transfers cannot shorten.
-  MovingAverage base_duration_;
-  std::optional<TimePoint> lowest_limit_time_;
-  int short_transfer_count_ = 0;  // Consecutive transfers of under half the base duration.
-  TimePoint rate_start_time_;
-  size_t rate_transfer_count_ = 0;
-  double peak_rate_ = 0;  // In transfers per second.
+  Semaphore extra_flows_;
+  Condition slot_acquired_;
+  TaskScope sampler_;
 };
 
 }  // namespace larkspur::client

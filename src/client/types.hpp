@@ -24,9 +24,10 @@ struct ClientOptions {
   Duration retry_budget = 90s;
   // The same for fetch_chunk and probe_chunk.
   Duration read_retry_budget = 20s;
-  // The capacity behind acquire_upload_permit: the 3 s that quote, payment, transfer and
-  // forwarding take, at 1,000 Mbit/s.
-  uint64_t upload_window_bytes = 384 * kMiB;
+  // Above 1 Gbit/s, the chunks in flight in each direction may take up to this much memory.
+  uint64_t max_memory_bytes = 8 * kGiB;
+  // In each direction. It must leave the transport some connections for other calls.
+  size_t max_transfer_count = 224;
   // Called with each verified payment from the ledger, even if its save_chunk was cancelled.
   // `is_charged` is false if an earlier run paid for it.
   std::function<void(const ChunkAddress& address, Amount price, bool is_charged)> on_chunk_paid;

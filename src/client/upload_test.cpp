@@ -249,7 +249,8 @@ TEST_F(UploadTest, AnOutageEndsTransfersWithinTheirRetryBudgets) {
   get.start();
   world.run_for(20s);
   for (NodeHost& node : cluster.nodes) node.host.is_online = false;
-  ASSERT_TRUE(world.run_until([&] { return put.is_done() && get.is_done(); }, 3min));
+  ASSERT_TRUE(world.run_until([&] { return put.is_done() && get.is_done(); }, 3min))
+      << "put.is_done() is " << put.is_done();
   EXPECT_EQ(get_outcome_name(put.await_resume()), "network_unreachable");
   EXPECT_EQ(get_outcome_name(get.await_resume()), "network_unreachable");
 }

@@ -7,6 +7,7 @@
 namespace larkspur::client {
 namespace {
 
+constexpr size_t kNonceSize = 12;
 constexpr Duration kMinBatchDelay = 10ms;
 constexpr Duration kMaxBatchDelay = 20s;
 
@@ -65,6 +66,7 @@ Task<Result<SavedChunk>> Uploader::run_upload(ChunkUpload& upload,
     save_finished_.notify_all();
   });
 
+  const std::string nonce = context_.random.generate_bytes(kNonceSize);
   ChunkSender::QueueEntry queue_entry(sender_);
   const ChunkUpload::State& state = upload.get_state();
   while (!std::holds_alternative<ChunkUpload::Saved>(state)) {
@@ -72,6 +74,7 @@ Task<Result<SavedChunk>> Uploader::run_upload(ChunkUpload& upload,
       ++context_.statistics.retry_count;
       co_await sleep_for(context_.loop, delay);
     }
+    upload.get_view().set_nonce(nonce);
     if (std::holds_alternative<ChunkUpload::Quoting>(state)) {
       CO_RETURN_IF_ERROR(co_await request_quotes(upload, job.retry));
     } else if (const auto* paying = std::get_if<ChunkUpload::Paying>(&state)) {

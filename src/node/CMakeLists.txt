@@ -1,3 +1,4 @@
-larkspur_add_module(node PUBLIC larkspur_replication PRIVATE larkspur_retention TEST larkspur_cluster)
+larkspur_add_module(node PUBLIC larkspur_replication PRIVATE larkspur_retention larkspur_transfer
+                    TEST larkspur_cluster larkspur_transfer)
 set_property(SOURCE inspection_service.cpp PROPERTY
              COMPILE_DEFINITIONS LARKSPUR_VERSION="${PROJECT_VERSION}")

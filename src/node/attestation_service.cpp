@@ -14,8 +14,7 @@ constexpr Duration kMinorityTimeout = 500ms;
 }  // namespace
 
 struct AttestationService::Collection {
-  ChunkAddress address;
-  wire::Signed beacon;
+  const AttestationQuery& query;
   size_t pending_count = 0;
   Condition changed;
   wire::CollectAttestationsResponse response;
@@ -30,30 +29,32 @@ AttestationService::AttestationService(ServiceContext context, Attester& atteste
 
 Task<Result<wire::GetAttestationResponse>> AttestationService::get_attestation(
     const wire::GetAttestationRequest& request, IncomingRequest& /*incoming*/) {
-  CO_ASSIGN_OR_RETURN(const auto address, parse_id<ChunkAddress>(request.address(), "address"));
+  CO_ASSIGN_OR_RETURN(const AttestationQuery query, attester_.parse_query(request));
   wire::GetAttestationResponse response;
   CO_ASSIGN_OR_RETURN(*response.mutable_attestation(),
-                      co_await attester_.create_attestation(address, request.beacon()));
+                      co_await attester_.create_attestation(query));
   co_return response;
 }
 
 Task<Result<wire::CollectAttestationsResponse>> AttestationService::collect_attestations(
     const wire::CollectAttestationsRequest& request, IncomingRequest& /*incoming*/) {
-  CO_ASSIGN_OR_RETURN(const auto address, parse_id<ChunkAddress>(request.address(), "address"));
-  CO_RETURN_IF_ERROR(attester_.verify_beacon(request.beacon()));
-  CO_ASSIGN_OR_RETURN(const Placement placement, context_.replicator.check_attestation(address));
+  CO_ASSIGN_OR_RETURN(const AttestationQuery query, attester_.parse_query(request));
+  Result<Placement> placement = context_.replicator.check_attestation(query.address);
+  if (!placement && placement.error().code == ErrorCode::kWrongGroup) {
+    CO_RETURN_IF_ERROR(context_.check_section_coordination(query.address));
+    placement = context_.replicator.get_placement(query.address);
+  }
+  if (!placement) co_return std::unexpected(placement.error());
   const auto slot = collection_slots_.try_acquire();
   if (!slot) {
     co_return make_busy_error("too many attestation collections are running");
   }
 
   EventLoop& loop = context_.loop;
-  Collection collection{.address = address,
-                        .beacon = request.beacon(),
-                        .pending_count = placement.members.size(),
-                        .changed = Condition(loop)};
+  Collection collection{
+      .query = query, .pending_count = placement->members.size(), .changed = Condition(loop)};
   TaskScope requests(loop);
-  for (const RecordPtr& member : placement.members) {
+  for (const RecordPtr& member : placement->members) {
     requests.spawn(add_member_attestation(collection, member));
   }
   const auto is_complete = [&] { return collection.pending_count == 0; };
@@ -79,11 +80,9 @@ Task<> AttestationService::add_member_attestation(Collection& collection, Record
 Task<Result<wire::Attestation>> AttestationService::request_attestation(
     const Collection& collection, RecordPtr member) {
   if (member->id == context_.identity.id) {
-    co_return co_await attester_.create_attestation(collection.address, collection.beacon);
+    co_return co_await attester_.create_attestation(collection.query);
   }
-  wire::GetAttestationRequest request;
-  request.set_address(collection.address.to_bytes());
-  *request.mutable_beacon() = collection.beacon;
+  const auto request = collection.query.make_request<wire::GetAttestationRequest>();
   CO_ASSIGN_OR_RETURN(auto reply,
                       co_await call_rpc(context_.transport, get_destination(*member), request));
   co_return std::move(*reply.body.mutable_attestation());

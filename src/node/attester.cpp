@@ -4,31 +4,29 @@
 
 namespace larkspur::node {
 
-Task<Result<wire::Attestation>> Attester::create_attestation(ChunkAddress address,
-                                                             wire::Signed beacon) {
+Task<Result<wire::Attestation>> Attester::create_attestation(AttestationQuery query) {
   const Result<std::string> encoded_proof =
-      co_await context_.replicator.verify_stored_chunk(address);
+      co_await context_.replicator.verify_stored_chunk(query.address);
   if (!encoded_proof) {
     // A disk that cannot answer now could not store the chunk either.
     const ErrorCode code = encoded_proof.error().code;
     if (code == ErrorCode::kBusy || code == ErrorCode::kTimeout) {
       co_return std::unexpected(encoded_proof.error());
     }
-    co_return sign_quote(address, beacon);
+    co_return sign_quote(query.address, query.beacon);
   }
   CO_ASSIGN_OR_RETURN(auto proof, parse_message<wire::Signed>(*encoded_proof));
   CO_ASSIGN_OR_RETURN(const auto payment, parse_message<wire::PaymentProof>(proof.body()));
-  CO_ASSIGN_OR_RETURN(wire::Attestation attestation,
-                      sign_receipt(address, beacon, {payment.price()}));
+  CO_ASSIGN_OR_RETURN(wire::Attestation attestation, sign_receipt(query, {payment.price()}));
   *attestation.mutable_proof() = std::move(proof);
   co_return attestation;
 }
 
-Result<wire::Attestation> Attester::sign_receipt(const ChunkAddress& address,
-                                                 const wire::Signed& beacon, Amount price) {
-  RETURN_IF_ERROR(check_attestation(address, beacon));
+Result<wire::Attestation> Attester::sign_receipt(const AttestationQuery& query, Amount price) {
+  RETURN_IF_ERROR(check_attestation(query.address, query.beacon));
   wire::Receipt receipt;
-  receipt.set_address(address.to_bytes());
+  receipt.set_address(query.address.to_bytes());
+  receipt.set_nonce(query.nonce);
   receipt.set_node_id(context_.identity.id.to_bytes());
   receipt.set_price(price.value);
 

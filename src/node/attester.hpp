@@ -1,21 +1,46 @@
 #pragma once
 
 #include "node/service_context.hpp"
-#include "wire/chunk.pb.h"
+#include "rpc/chunk_rpc.hpp"
 
 namespace larkspur::node {
+
+// What all requests that return attestations have in common.
+struct AttestationQuery {
+  template <typename Request>
+  Request make_request() const {
+    Request request;
+    request.set_address(address.to_bytes());
+    *request.mutable_beacon() = beacon;
+    request.set_nonce(nonce);
+    return request;
+  }
+
+  ChunkAddress address;
+  wire::Signed beacon;
+  std::string nonce;
+};
 
 // The only signer of a node's quotes and receipts.
 class Attester {
  public:
   explicit Attester(ServiceContext context) : context_(context) {}
 
+  template <typename Request>
+  Result<AttestationQuery> parse_query(const Request& request) {
+    ASSIGN_OR_RETURN(const auto address, parse_id<ChunkAddress>(request.address(), "address"));
+    RETURN_IF_ERROR(verify_beacon(request.beacon()));
+    if (request.nonce().size() > kMaxReceiptNonceSize) {
+      return make_error(ErrorCode::kProtocolError, "nonce has {} bytes, the limit is {}",
+                        request.nonce().size(), kMaxReceiptNonceSize);
+    }
+    return AttestationQuery{address, request.beacon(), request.nonce()};
+  }
+
   // Returns a receipt and the proof if the chunk is stored, and otherwise a quote.
-  Task<Result<wire::Attestation>> create_attestation(ChunkAddress address, wire::Signed beacon);
+  Task<Result<wire::Attestation>> create_attestation(AttestationQuery query);
   // The chunk and its proof of `price` must be durable.
-  Result<wire::Attestation> sign_receipt(const ChunkAddress& address, const wire::Signed& beacon,
-                                         Amount price);
-  Result<wire::Beacon> verify_beacon(const wire::Signed& envelope);
+  Result<wire::Attestation> sign_receipt(const AttestationQuery& query, Amount price);
 
  private:
   // The inputs of an attestation that this node may cast.
@@ -24,6 +49,7 @@ class Attester {
     int64_t ledger_unix_time_s = 0;
   };
 
+  Result<wire::Beacon> verify_beacon(const wire::Signed& envelope);
   Result<AttestationInputs> check_attestation(const ChunkAddress& address,
                                               const wire::Signed& envelope);
   Result<wire::Attestation> sign_quote(const ChunkAddress& address, const wire::Signed& beacon);

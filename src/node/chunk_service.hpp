@@ -1,28 +1,30 @@
 #pragma once
 
 #include "node/attester.hpp"
-#include "node/distributor.hpp"
+#include "node/upload_service.hpp"
 
 namespace larkspur::node {
 
-// Serves the requests that write or read a chunk's bytes.
+// Serves the requests that read a chunk's bytes, and owns the service for those that write them.
 class ChunkService {
  public:
   ChunkService(ServiceContext context, Attester& attester, RpcServer& server);
 
  private:
-  Task<Result<wire::StoreChunkResponse>> store_chunk(const wire::StoreChunkRequest& request,
-                                                     IncomingRequest& incoming);
-  Task<Result<wire::CollectReceiptsResponse>> collect_receipts(
-      const wire::CollectReceiptsRequest& request, IncomingRequest& incoming);
+  struct SharedRead;
+
   Task<Result<Reply<wire::FetchChunkResponse>>> fetch_chunk(const wire::FetchChunkRequest& request,
                                                             IncomingRequest& incoming);
+  // The concurrent ranges of one chunk and reader share one disk read and one share of the pool.
+  Task<Result<Payload>> read_for_range(ChunkAddress address, const IncomingRequest& incoming);
   Task<Result<wire::ProvePossessionResponse>> prove_possession(
       const wire::ProvePossessionRequest& request, IncomingRequest& incoming);
+  Task<Result<wire::EchoResponse>> answer_echo(const wire::EchoRequest& request,
+                                               IncomingRequest& incoming);
 
   ServiceContext context_;
-  Attester& attester_;
-  Distributor distributor_;
+  UploadService uploads_;
+  std::map<std::pair<ChunkAddress, PublicKey>, std::weak_ptr<SharedRead>> shared_reads_;
 };
 
 }  // namespace larkspur::node

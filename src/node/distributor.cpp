@@ -1,21 +1,19 @@
 #include "node/distributor.hpp"
 
 #include <algorithm>
-#include <set>
 
 #include "core/async.hpp"
-#include "core/scope_exit.hpp"
 
 namespace larkspur::node {
 namespace {
 
 constexpr size_t kMaxDistributionCount = 1024;
-constexpr Duration kForwardTimeout = 30s;
-constexpr Duration kStallCheckInterval = 500ms;
+const size_t kMaxExtraFlowCount = TUNE(NODEFLOWS, 16);
+constexpr Duration kMaxCollectionDuration = 30s;
+constexpr Duration kOverdueCheckInterval = 500ms;
+constexpr Duration kMaxBusyDuration = 30s;
 // How long receipts are kept for a CollectReceipts that has not arrived yet.
 constexpr Duration kReceiptLifetime = 10s;
-// Forwards that take longer are limited by this node's uplink, not by round trips.
-constexpr Duration kSlowForwardDuration = 1200ms;
 
 }  // namespace
 
@@ -23,152 +21,167 @@ struct Distributor::Distribution {
   bool has_majority() const { return attestations.size() >= required_attestation_count; }
 
   wire::StoreChunkRequest request;
+  std::shared_ptr<transfer::PartialChunk> chunk;  // Null once all forwards have ended.
   Condition changed;
-  std::set<NodeId> slow_ids;
-  std::vector<wire::Attestation> attestations;
-  std::vector<NodeId> receiver_ids;  // Of the forwards that have succeeded.
+  std::vector<wire::Attestation> attestations{};
+  std::vector<NodeId> receiver_ids{};  // Of the forwards that have succeeded.
+  std::vector<RecordPtr> confirmation_receivers{};
   size_t required_attestation_count = 1;
   size_t started_count = 0;
   size_t finished_count = 0;
-  bool is_finished = false;
   bool is_collected = false;
 };
 
-Distributor::Distributor(ServiceContext context) : context_(context), scope_(context.loop) {}
+Distributor::Distributor(ServiceContext context)
+    : context_(context),
+      extra_flow_slots_(context.loop, kMaxExtraFlowCount),
+      scope_(context.loop) {}
 
-void Distributor::start_forwarding(const ChunkAddress& address, const wire::Signed& beacon,
-                                   const wire::Signed& proof, Payload payload,
-                                   const EncodedIds& slow_member_ids) {
-  if (has_distribution(address) || distributions_.size() >= kMaxDistributionCount) return;
-  wire::StoreChunkRequest request;
-  request.set_address(address.to_bytes());
-  *request.mutable_beacon() = beacon;
-  *request.mutable_proof() = proof;
-  const auto distribution =
-      std::make_shared<Distribution>(std::move(request), Condition(context_.loop));
-  for (const std::string& bytes : slow_member_ids) {
-    if (distribution->slow_ids.size() == context_.get_parameters().group_size) break;
-    if (const auto id = NodeId::from_bytes(bytes)) distribution->slow_ids.insert(*id);
-  }
-  distributions_.emplace(address, distribution);
-  scope_.spawn(run_distribution(address, distribution, std::move(payload)));
+void Distributor::start_forwarding(const Key& key, wire::StoreChunkRequest request,
+                                   std::shared_ptr<transfer::PartialChunk> chunk) {
+  if (scope_.get_task_count() >= kMaxDistributionCount) return;
+  request.clear_should_forward();
+  request.clear_chunk_size();
+  request.clear_offset();
+  distributions_[key] = std::make_shared<Distribution>(std::move(request), std::move(chunk),
+                                                       Condition(context_.loop));
+  scope_.spawn(run_distribution(key, distributions_[key]));
 }
 
-bool Distributor::has_distribution(const ChunkAddress& address) const {
-  return distributions_.contains(address);
-}
-
-Task<Result<std::vector<wire::Attestation>>> Distributor::collect_receipts(ChunkAddress address,
-                                                                           Duration timeout) {
-  if (!has_distribution(address)) {
-    co_return make_busy_error("too many chunks are being forwarded");
-  }
-  const DistributionPtr distribution = distributions_.at(address);
-  co_await wait_until(context_.loop, distribution->changed, std::min(timeout, kForwardTimeout),
-                      [&] { return distribution->has_majority() || distribution->is_finished; });
-  distribution->is_collected = true;
+Task<Result<wire::CollectReceiptsResponse>> Distributor::collect_receipts(Key key,
+                                                                          Duration timeout) {
+  if (!has_distribution(key)) co_return make_busy_error("too many chunks are being forwarded");
+  const DistributionPtr distribution = distributions_.at(key);
+  distribution->is_collected = co_await wait_until(
+      context_.loop, distribution->changed, std::min(timeout, kMaxCollectionDuration),
+      [&] { return distribution->has_majority() || !distribution->chunk; });
   distribution->changed.notify_all();
-  co_return distribution->attestations;
+  wire::CollectReceiptsResponse response;
+  response.mutable_attestations()->Add(distribution->attestations.begin(),
+                                       distribution->attestations.end());
+  response.set_is_pending(!distribution->is_collected);
+  co_return response;
 }
 
-Task<> Distributor::run_distribution(ChunkAddress address, DistributionPtr distribution,
-                                     Payload payload) {
-  co_await forward_to_group(address, *distribution, std::move(payload));
-  distribution->is_finished = true;
+Task<> Distributor::run_distribution(Key key, DistributionPtr distribution) {
+  const ChunkAddress& address = key.first;
+  co_await forward_to_holders(address, *distribution);
+  const bool is_verified =
+      std::exchange(distribution->chunk, nullptr)->get_verified_payload().has_value();
   distribution->changed.notify_all();
-  co_await context_.replicator.complete_forwarding(address, distribution->receiver_ids);
-  co_await wait_until(context_.loop, distribution->changed, kReceiptLifetime,
-                      [&] { return distribution->is_collected; });
-  distributions_.erase(address);
+  if (is_verified) {
+    if (context_.replicator.should_hold(address)) {
+      co_await context_.replicator.complete_forwarding(address, distribution->receiver_ids);
+    }
+    if (distribution->receiver_ids.size() == distribution->started_count)
+      co_await confirm_chunk(*distribution);
+    co_await wait_until(context_.loop, distribution->changed, kReceiptLifetime,
+                        [&] { return distribution->is_collected; });
+  }
+  if (const auto entry = distributions_.find(key);
+      entry != distributions_.end() && entry->second == distribution) {
+    distributions_.erase(entry);
+  }
 }
 
-Task<> Distributor::forward_to_group(ChunkAddress address, Distribution& distribution,
-                                     Payload payload) {
+Task<> Distributor::forward_to_holders(ChunkAddress address, Distribution& distribution) {
   const Placement placement = context_.replicator.get_placement(address);
-  const std::vector<RecordPtr> members = order_receivers(placement.members, distribution);
-  const size_t own_attestation_count = placement.members.size() - members.size();
-  distribution.required_attestation_count =
-      context_.get_parameters().get_majority() - own_attestation_count;
-
-  // On a slow uplink, the copies that a majority needs get the whole link first.
-  const Duration typical_duration = context_.forward_links.get_typical_duration();
-  const Duration stage_timeout =
-      typical_duration > kSlowForwardDuration ? 3 * typical_duration : 0s;
   TaskScope forwards(context_.loop);
   const auto start_forward = [&](const RecordPtr& receiver) {
+    if (receiver->id == context_.identity.id) return;
     ++distribution.started_count;
-    forwards.spawn(run_forward(distribution, receiver, payload));
+    forwards.spawn(run_forward(distribution, receiver));
   };
-  for (const RecordPtr& member : members) {
-    if (distribution.started_count == distribution.required_attestation_count) {
-      co_await wait_until(context_.loop, distribution.changed, stage_timeout, [&] {
-        return distribution.has_majority() ||
-               distribution.finished_count > distribution.attestations.size();
-      });
-    }
-    start_forward(member);
-  }
-  while (!distribution.has_majority() && distribution.finished_count < members.size()) {
+  while (!TUNE(CUT, 1) && !distribution.chunk->get_verified_payload() &&
+         !distribution.chunk->is_aborted())
+    co_await distribution.chunk->get_change_condition().wait();
+  std::ranges::for_each(placement.members, start_forward);
+  const size_t own_attestation_count = placement.members.size() - distribution.started_count;
+  distribution.required_attestation_count =
+      context_.get_parameters().get_majority() - own_attestation_count;
+  // The copies that a majority needs get the uplink first.
+  while (!distribution.has_majority() && distribution.finished_count < distribution.started_count) {
     co_await distribution.changed.wait();
   }
-  std::ranges::for_each(order_receivers(placement.standbys, distribution), start_forward);
+  std::ranges::for_each(placement.standbys, start_forward);
   co_await forwards.wait_for_all();
 }
 
-Task<> Distributor::run_forward(Distribution& distribution, RecordPtr receiver, Payload payload) {
-  const TimePoint deadline = context_.loop.get_time() + kForwardTimeout;
-  ForwardLinks::Forward forward(context_.forward_links, receiver->id);
-  Task<> transfer = send_copy(distribution, forward, receiver, std::move(payload));
+Task<> Distributor::run_forward(Distribution& distribution, RecordPtr receiver) {
+  ForwardLinks& links = context_.forward_links;
+  const TimePoint start_time = context_.loop.get_time();
+  // A forward of an arriving chunk would measure the client's link.
+  const bool is_sample =
+      distribution.chunk->get_verified_payload() && distribution.chunk->get_size() == kMaxChunkSize;
+  std::optional<Result<wire::StoreChunkResponse>> response;
+  Task<> transfer = store_result(send_copy(distribution, receiver), response, distribution.changed);
   transfer.start();
-  while (!transfer.is_done() && context_.loop.get_time() < deadline) {
-    if (distribution.has_majority() && forward.is_stuck()) {
-      // Repair costs a slow receiver more than the rest of this transfer does.
-      if (!forward.has_slot() || context_.replicator.has_waiting_upload()) break;
-      forward.exclude_from_typical_duration();
-    }
-    co_await distribution.changed.wait_for(kStallCheckInterval);
+  // Repair costs a slow receiver more than the rest of its transfer does, so a forward is abandoned
+  // only to free the pool for another upload.
+  while (!response && !(distribution.has_majority() && context_.replicator.has_waiting_upload() &&
+                        links.is_overdue(receiver->id, start_time))) {
+    co_await distribution.changed.wait_for(kOverdueCheckInterval);
   }
   ++distribution.finished_count;
   distribution.changed.notify_all();
-}
-
-Task<> Distributor::send_copy(Distribution& distribution, ForwardLinks::Forward& forward,
-                              RecordPtr receiver, Payload payload) {
-  bool is_stored = false;
-  const ScopeExit finish([&] {
-    ++(is_stored ? context_.statistics.forwarded_chunk_count
-                 : context_.statistics.failed_forward_count);
-    distribution.changed.notify_all();
-  });
-  co_await forward.acquire_slot();
-  while (true) {
-    auto reply =
-        co_await call_rpc(context_.transport, get_destination(*receiver), distribution.request,
-                          {.timeout = kForwardTimeout, .priority = Priority::kClient}, payload);
-    if (reply) {
-      is_stored = true;
-      forward.record_success();
-      distribution.receiver_ids.push_back(receiver->id);
-      const wire::Attestation& attestation = reply->body.attestation();
-      if (attestation.has_receipt() && attestation.ByteSizeLong() <= kMaxAttestationSize)
-        distribution.attestations.push_back(attestation);
-      co_return;
-    }
-    context_.report_call_error(receiver->id, reply.error());
-    if (reply.error().code != ErrorCode::kBusy) co_return;
-    const Duration delay = std::clamp<Duration>(reply.error().retry_delay, 20ms, 1s);
-    co_await sleep_for(context_.loop, context_.random.add_jitter(delay));
+  if (!response) links.record_abandonment(receiver->id);
+  if (!response || !*response) {
+    ++context_.statistics.failed_forward_count;
+    co_return;
+  }
+  ++context_.statistics.forwarded_chunk_count;
+  links.record_success(receiver->id);
+  if (is_sample) links.record_duration(context_.loop.get_time() - start_time);
+  distribution.receiver_ids.push_back(receiver->id);
+  if ((*response)->needs_confirmation()) distribution.confirmation_receivers.push_back(receiver);
+  const wire::Attestation& attestation = (*response)->attestation();
+  if (attestation.has_receipt() && attestation.ByteSizeLong() <= kMaxAttestationSize) {
+    distribution.attestations.push_back(attestation);
   }
 }
 
-std::vector<RecordPtr> Distributor::order_receivers(std::vector<RecordPtr> nodes,
-                                                    const Distribution& distribution) const {
-  std::erase_if(nodes, [&](const RecordPtr& node) { return node->id == context_.identity.id; });
-  std::ranges::partition(nodes, [&](const RecordPtr& node) {
-    return !context_.forward_links.is_stalled(node->id) &&
-           !distribution.slow_ids.contains(node->id);
-  });
-  return nodes;
+Task<Result<wire::StoreChunkResponse>> Distributor::send_copy(Distribution& distribution,
+                                                              RecordPtr receiver) {
+  transfer::PushOptions options{
+      .receiver = receiver, .request = distribution.request, .idle_timeout = 30s};
+  if (distribution.request.is_urgent() && !distribution.has_majority()) {
+    options.uses_ranges = true;
+  }
+  // A node behind NAT has one connection, whatever the flow index.
+  if (options.uses_ranges && !receiver->is_relayed()) {
+    options.try_acquire_flow = [&] {
+      auto permit = distribution.has_majority() || kMaxExtraFlowCount == 0
+                        ? std::nullopt
+                        : extra_flow_slots_.try_acquire();
+      return permit ? std::make_shared<Semaphore::Permit>(*std::move(permit)) : nullptr;
+    };
+  }
+  const TimePoint busy_deadline = context_.loop.get_time() + kMaxBusyDuration;
+  Backoff backoff(20ms, 1s);
+  while (true) {
+    auto response = co_await transfer::push_chunk(context_, flows_, *distribution.chunk, options);
+    if (response) co_return response;
+    const Error& error = response.error();
+    context_.report_call_error(receiver->id, error);
+    if (error.code != ErrorCode::kBusy || context_.loop.get_time() >= busy_deadline)
+      co_return response;
+    co_await sleep_for(context_.loop, backoff.take_delay(context_.random, error.retry_delay));
+  }
+}
+
+Task<> Distributor::confirm_chunk(const Distribution& distribution) {
+  wire::ConfirmChunkRequest request;
+  request.set_address(distribution.request.address());
+  for (const wire::Attestation& attestation : distribution.attestations) {
+    *request.add_receipts() = attestation.receipt();
+  }
+  std::vector<Task<Result<Reply<wire::ConfirmChunkResponse>>>> calls;
+  calls.reserve(distribution.confirmation_receivers.size());
+  for (const RecordPtr& receiver : distribution.confirmation_receivers) {
+    if (TUNE(CONFIRM, 1))
+      calls.push_back(call_rpc(context_.transport, get_destination(*receiver), request));
+  }
+  co_await gather(context_.loop, std::move(calls));
 }
 
 }  // namespace larkspur::node

@@ -1,69 +1,48 @@
 #pragma once
 
-#include <map>
-
-#include "core/moving_average.hpp"
-#include "core/semaphore.hpp"
+#include "core/event_loop.hpp"
 #include "protocol/types.hpp"
+#include "rpc/peer_health.hpp"
 
 namespace larkspur::node {
 
-// A coordinator's forwards by receiver. A forward holds a payload from the node's pool, so this
-// bounds how many payloads one slow or silent receiver can hold, and for how long.
+// What a coordinator's forwards have shown about its own link and about its receivers.
 class ForwardLinks {
-  struct Link;
-
  public:
-  // One forward to one receiver, over all its attempts.
-  class Forward {
-   public:
-    Forward(ForwardLinks& links, const NodeId& receiver_id);
-    Forward(const Forward&) = delete;
-    ~Forward();
+  explicit ForwardLinks(EventLoop& loop) : loop_(loop) {}
 
-    // Waits for one of the receiver's transfer slots, and keeps it.
-    Task<> acquire_slot();
-    bool has_slot() const { return slot_time_.has_value(); }
-    // Call it if the duration of this forward shows the receiver's speed, and not this node's.
-    void exclude_from_typical_duration() { is_typical_ = false; }
-    void record_success();
-    // Returns whether the receiver is stalled, and this forward has no slot or has had it too long.
-    bool is_stuck() const;
+  void record_success(const NodeId& receiver_id) {
+    if (is_failing(receiver_id)) receivers_.update_health(receiver_id).record_success();
+  }
+  void record_abandonment(const NodeId& receiver_id) {
+    receivers_.update_health(receiver_id).record_error({ErrorCode::kTimeout, ""}, loop_.get_time());
+  }
+  // `duration` is that of one copy of a chunk of the maximum size.
+  void record_duration(Duration duration) {
+    sample_time_ = loop_.get_time();
+    durations_.add_sample(duration, sample_time_);
+  }
 
-   private:
-    ForwardLinks& links_;
-    NodeId receiver_id_;
-    Link& link_;
-    Semaphore::Permit slot_;
-    std::optional<TimePoint> slot_time_;
-    bool is_successful_ = false;
-    bool is_typical_ = true;
-  };
-
-  // Until a forward has been measured, the uplink counts as slow.
-  explicit ForwardLinks(EventLoop& loop) : loop_(loop), duration_(1500ms) {}
-
-  // Returns whether no forward to the receiver has succeeded for unusually long.
-  bool is_stalled(const NodeId& receiver_id) const;
-  Duration get_typical_duration() const { return duration_.get_value(); }
-  // Returns nothing after an hour without a success, so that clients try a once slow node again.
-  std::optional<Duration> find_recent_duration() const;
+  // Returns whether a forward takes unusually long, or a recent one to its receiver was abandoned.
+  bool is_overdue(const NodeId& receiver_id, TimePoint start_time) const {
+    return is_failing(receiver_id) ||
+           loop_.get_time() - start_time > durations_.get_timeout(3s, 1min);
+  }
+  // Returns nothing after an hour without a sample, so that clients try a once slow node again.
+  std::optional<Duration> find_recent_duration() const {
+    if (!durations_.has_sample() || loop_.get_time() - sample_time_ > 1h) return std::nullopt;
+    return durations_.get_smoothed_rtt();
+  }
 
  private:
-  // Exists while a forward is pending, and for a while after a failed one.
-  struct Link {
-    Semaphore slots;
-    TimePoint progress_time;
-    size_t forward_count = 0;
-  };
-
-  Link& open_link(const NodeId& receiver_id);
-  bool is_overdue(TimePoint start_time) const;
+  bool is_failing(const NodeId& receiver_id) const {
+    return receivers_.get_health(receiver_id).is_backing_off(loop_.get_time());
+  }
 
   EventLoop& loop_;
-  MovingAverage duration_;
-  std::optional<TimePoint> success_time_;
-  std::map<NodeId, Link> links_;
+  RttEstimator durations_{4s};
+  TimePoint sample_time_;
+  PeerHealthTable<NodeId> receivers_{64, PeerHealth({10s, 5min})};
 };
 
 }  // namespace larkspur::node

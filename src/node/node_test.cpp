@@ -1,5 +1,7 @@
 #include "rpc/chunk_rpc.hpp"
+#include "rpc/possession.hpp"
 #include "testing/cluster/cluster_fixture.hpp"
+#include "transfer/chunk_push.hpp"
 
 namespace larkspur::sim {
 namespace {
@@ -34,6 +36,27 @@ class NodeTest : public ClusterTest {
     *request.mutable_proof() = chunk_proof;
     request.set_should_forward(true);
     return call_node(node, request, chunk_payload);
+  }
+
+  auto store_block(const NodeHost& node, size_t index, const Payload& source) {
+    wire::StoreChunkRequest request;
+    *request.mutable_proof() = proof;
+    request.set_chunk_size(kMaxChunkSize);
+    request.set_offset(index * transfer::kBlockSize);
+    return call_node(node, request,
+                     transfer::slice_payload(source, request.offset(), transfer::kBlockSize));
+  }
+
+  Result<wire::StoreChunkResponse> push_ranges(const NodeHost& node) {
+    transfer::PushOptions options{.receiver = node.get_node()->get_membership().get_own_record(),
+                                  .request = {},
+                                  .uses_ranges = true};
+    options.request.set_address(address.to_bytes());
+    *options.request.mutable_beacon() = beacon;
+    *options.request.mutable_proof() = proof;
+    transfer::FlowTable flows(process.transport);
+    transfer::PartialChunk chunk(user.host.loop, payload);
+    return world.run_task(transfer::push_chunk(process.context, flows, chunk, options));
   }
 
   void expect_no_copy() {
@@ -111,7 +134,12 @@ TEST_F(NodeTest, OnlyMembersAttest) {
   EXPECT_FALSE(store(*holders[5], proof, payload).value().body.attestation().has_receipt());
   for (NodeHost& node : cluster.nodes) {
     if (std::ranges::count(holders, &node) > 0) continue;
-    EXPECT_EQ(get_outcome_name(store(node, proof, payload)), "wrong_group");
+    wire::StoreChunkRequest request;
+    *request.mutable_proof() = proof;
+    EXPECT_EQ(get_outcome_name(call_node(node, request, payload)), "wrong_group");
+    // As a coordinator it forwards the chunk, but neither keeps it nor signs for it.
+    EXPECT_FALSE(store(node, proof, payload).value().body.has_attestation());
+    EXPECT_FALSE(node.has_chunk(address));
   }
 }
 
@@ -185,6 +213,65 @@ TEST_F(NodeTest, TheCoordinatorSendsACopyAgainAfterAFailedForward) {
   world.run_for(20s);
   EXPECT_EQ(holders[0]->get_node()->get_status().replication.counters.served_bytes, kMaxChunkSize);
   EXPECT_TRUE(holders[6]->has_chunk(address));
+}
+
+TEST_F(NodeTest, AResumedTransferSendsOnlyTheMissingBlocks) {
+  for (const size_t index : {0, 7, 15}) {
+    EXPECT_FALSE(store_block(*holders[0], index, payload).value().body.is_complete());
+  }
+  world.run_for(10s);
+  EXPECT_TRUE(push_ranges(*holders[0]).value().attestation().has_receipt());
+  EXPECT_EQ(process.transport.get_statistics().sent_payload_bytes, kMaxChunkSize);
+}
+
+TEST_F(NodeTest, AWrongBlockOfAnotherRequestCostsOneMoreTransfer) {
+  ASSERT_TRUE(store_block(*holders[0], 0, Payload::make_size_only("other", kMaxChunkSize)));
+  EXPECT_TRUE(push_ranges(*holders[0]).value().attestation().has_receipt());
+  EXPECT_EQ(process.transport.get_statistics().sent_payload_bytes, 2 * kMaxChunkSize);
+}
+
+TEST_F(NodeTest, AnAbandonedTransferReturnsItsShareOfThePool) {
+  ASSERT_TRUE(store_block(*holders[0], 0, payload));
+  EXPECT_EQ(holders[0]->get_node()->get_status().replication.pool_used_bytes, kMaxChunkSize);
+  world.run_for(20s);
+  EXPECT_EQ(holders[0]->get_node()->get_status().replication.pool_used_bytes, 0);
+}
+
+TEST_F(NodeTest, RefusesARangeThatIsNoBlockOfTheChunk) {
+  EXPECT_EQ(get_outcome_name(store_block(*holders[0], 16, payload)), "protocol_error");
+  EXPECT_EQ(get_outcome_name(store_block(*holders[0], 0, Payload::copy_from("short"))),
+            "protocol_error");
+}
+
+TEST_F(NodeTest, ServesThePartOfARangeThatLiesWithinTheChunk) {
+  ASSERT_TRUE(store(*holders[0], proof, payload));
+  wire::FetchChunkRequest request;
+  request.set_offset(1);
+  request.set_length(3);
+  EXPECT_EQ(call_node(*holders[0], request).value().payload.get_bytes(), "hun");
+  request.set_offset(kMaxChunkSize - 2);
+  EXPECT_EQ(call_node(*holders[0], request).value().payload.get_size(), 2);
+  request.set_offset(UINT32_MAX);
+  EXPECT_EQ(call_node(*holders[0], request).value().payload.get_size(), 0);
+}
+
+TEST_F(NodeTest, SlowReadersDoNotDelayAProofOfPossession) {
+  ASSERT_TRUE(store(*holders[0], proof, payload));
+  wire::FetchChunkRequest fetch;
+  fetch.set_address(address.to_bytes());
+  std::deque<Process> readers;
+  std::vector<Task<Result<Reply<wire::FetchChunkResponse>>>> fetches;
+  for (int index = 0; index < 16; ++index) {
+    Process& reader =
+        readers.emplace_back(world, world.add_host({.down_bytes_per_second = 64 * kKiB}),
+                             world.generate_key_pair().public_key, std::nullopt);
+    fetches.push_back(call_rpc(reader.transport,
+                               get_destination(*holders[0]->get_node()->get_status().record), fetch,
+                               {.timeout = 1min, .max_response_payload_size = kMaxChunkSize}));
+    fetches.back().start();
+  }
+  world.run_for(1s);
+  EXPECT_TRUE(call_node(*holders[0], make_possession_request(address, world.get_random())));
 }
 
 TEST_F(NodeTest, RefusesAShortNonce) {

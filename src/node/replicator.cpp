@@ -165,6 +165,22 @@ Task<Result<Amount>> Replicator::write_chunk(ChunkAddress address, wire::Signed 
       is_hedge);
 }
 
+Task<Result<Payload>> Replicator::receive_transit_chunk(ChunkAddress address, wire::Signed proof,
+                                                        IncomingRequest& request) {
+  return components_->access.receive_transit_chunk(address, std::move(proof), request);
+}
+
+Task<Result<StoredChunk>> Replicator::read_for_proof(ChunkAddress address, PublicKey peer) {
+  Result<StoredChunk> chunk = co_await components_->access.read_for_proof(address, peer);
+  if (!chunk && chunk.error().code != ErrorCode::kBusy)
+    chunk.error().code = ErrorCode::kUnavailable;
+  co_return chunk;
+}
+
+void Replicator::cancel_offer(const ChunkAddress& address, const PublicKey& sender_key) {
+  components_->hinted_handoff.confirm_received_chunk(address, sender_key);
+}
+
 bool Replicator::has_waiting_upload() const {
   return components_->pool.has_waiter(PayloadClass::kCoordinatorWrite);
 }

@@ -62,6 +62,15 @@ class Replicator {
                                    IncomingRequest& request, PayloadListener listener = {},
                                    bool is_hedge = false);
 
+  // The same for a coordinator that is no holder: returns the verified payload, and stores nothing.
+  Task<Result<Payload>> receive_transit_chunk(ChunkAddress address, wire::Signed proof,
+                                              IncomingRequest& request);
+  // See ChunkAccess::read_for_proof.
+  Task<Result<StoredChunk>> read_for_proof(ChunkAddress address, PublicKey peer);
+  // Cancels the offer that follows the write_chunk of `sender_key`, because all holders have the
+  // chunk.
+  void cancel_offer(const ChunkAddress& address, const PublicKey& sender_key);
+
   // Returns whether a write_chunk with a listener waits for a share of the pool.
   bool has_waiting_upload() const;
   // Leaves a chunk that this node has forwarded to repair, which sends it to the holders that are

@@ -17,6 +17,19 @@ struct ServiceContext : NetworkContext {
   ChunkServiceStatistics& statistics;
   ForwardLinks& forward_links;
 
+  // Succeeds if this node may coordinate a chunk of whose group it is no member.
+  Result<> check_section_coordination(const ChunkAddress& address) const {
+    if (!membership.has_complete_view() ||
+        !get_section(*membership.get_own_record()).contains(address.get_prefix())) {
+      return make_error(ErrorCode::kWrongGroup, "the node does not know the group of address {}",
+                        address.to_hex());
+    }
+    // Half of the dials that the volunteer's router allows are kept for the node's own chunks.
+    if (transport.get_dial_budget() < 0.5)
+      return make_busy_error("the node has no dials to spare", 2s);
+    return {};
+  }
+
   // A timeout is not reported, because this node's own uplink may have caused it.
   void report_call_error(const NodeId& peer_id, const Error& error) const {
     if (!error.is_answer && error.code == ErrorCode::kConnectionFailed) {

@@ -80,15 +80,29 @@ Task<Result<Amount>> ChunkAccess::receive_chunk(ChunkAddress address, wire::Sign
   if (usage.stored_bytes + request.payload_size > usage.capacity_bytes) {
     co_return make_error(ErrorCode::kDiskFull, "no space for {} bytes", request.payload_size);
   }
+  CO_ASSIGN_OR_RETURN(Payload payload,
+                      co_await read_verified_payload(address, request, payload_class));
+  on_verified(payload);
+  CO_RETURN_IF_ERROR(
+      co_await arrival.store_chunk({std::move(payload), proof.SerializeAsString()}, payload_class));
+  co_return price;
+}
+
+Task<Result<Payload>> ChunkAccess::receive_transit_chunk(ChunkAddress address, wire::Signed proof,
+                                                         IncomingRequest& request) {
+  CO_RETURN_IF_ERROR(co_await verify_proof(address, std::move(proof)));
+  co_return co_await read_verified_payload(address, request, PayloadClass::kCoordinatorWrite);
+}
+
+Task<Result<Payload>> ChunkAccess::read_verified_payload(ChunkAddress address,
+                                                         IncomingRequest& request,
+                                                         PayloadClass payload_class) {
   CO_ASSIGN_OR_RETURN(auto permit, co_await admit_payload(payload_class, request.peer_key,
                                                           request.payload_size, 0));
   CO_ASSIGN_OR_RETURN(Payload payload, co_await request.read_payload());
   payload = payload.attach_resource(std::move(permit));
   CO_RETURN_IF_ERROR(co_await verify_payload(address, payload));
-  on_verified(payload);
-  CO_RETURN_IF_ERROR(
-      co_await arrival.store_chunk({std::move(payload), proof.SerializeAsString()}, payload_class));
-  co_return price;
+  co_return payload;
 }
 
 Task<Result<>> ChunkAccess::verify_chunk(ChunkAddress address, wire::Signed proof,
@@ -107,13 +121,21 @@ Task<Result<std::string>> ChunkAccess::verify_stored_chunk(ChunkAddress address)
 
 Task<Result<StoredChunk>> ChunkAccess::read_chunk(ChunkAddress address, PublicKey peer,
                                                   Priority priority, size_t repair_rank) {
-  const PayloadClass payload_class = get_read_class(priority);
+  return read_in_class(address, peer, get_read_class(priority), repair_rank);
+}
+
+Task<Result<StoredChunk>> ChunkAccess::read_for_proof(ChunkAddress address, PublicKey peer) {
+  return read_in_class(address, peer, PayloadClass::kPossession,
+                       peer == context_.network.ledger_key ? 0 : 1);
+}
+
+Task<Result<StoredChunk>> ChunkAccess::read_in_class(ChunkAddress address, PublicKey peer,
+                                                     PayloadClass payload_class, size_t rank) {
   PayloadPool::PermitPtr permit = pool_.try_acquire(payload_class, peer, kMaxChunkSize);
   if (!permit) {
     CO_ASSIGN_OR_RETURN(const bool is_stored, co_await contains_chunk(store_, address));
     if (!is_stored) co_return make_error(ErrorCode::kNotFound, "the chunk is not stored");
-    CO_ASSIGN_OR_RETURN(permit,
-                        co_await admit_payload(payload_class, peer, kMaxChunkSize, repair_rank));
+    CO_ASSIGN_OR_RETURN(permit, co_await admit_payload(payload_class, peer, kMaxChunkSize, rank));
   }
   Result<StoredChunk> chunk = co_await store_.get_chunk(address);
   pool_.shrink_permit(*permit, chunk ? chunk->payload.get_size() : 0);

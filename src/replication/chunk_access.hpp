@@ -61,6 +61,10 @@ class ChunkAccess {
                                      std::function<void(Payload)> on_verified,
                                      bool is_hedge = false);
 
+  // Returns the verified payload of `request` without storing it.
+  Task<Result<Payload>> receive_transit_chunk(ChunkAddress address, wire::Signed proof,
+                                              IncomingRequest& request);
+
   // Fails with kInvalidProof or kHashMismatch unless the chunk is the paid one at `address`.
   Task<Result<>> verify_chunk(ChunkAddress address, wire::Signed proof, Payload payload);
 
@@ -70,8 +74,14 @@ class ChunkAccess {
   // Fails as ChunkStore::get_chunk does, or with kBusy.
   Task<Result<StoredChunk>> read_chunk(ChunkAddress address, PublicKey peer, Priority priority,
                                        size_t repair_rank = 0);
+  // The same for a proof of possession. Readers cannot delay it, and the ledger's audits go first.
+  Task<Result<StoredChunk>> read_for_proof(ChunkAddress address, PublicKey peer);
 
  private:
+  Task<Result<StoredChunk>> read_in_class(ChunkAddress address, PublicKey peer,
+                                          PayloadClass payload_class, size_t rank);
+  Task<Result<Payload>> read_verified_payload(ChunkAddress address, IncomingRequest& request,
+                                              PayloadClass payload_class);
   Task<Result<Amount>> verify_proof(ChunkAddress address, wire::Signed proof);
   Task<Result<>> verify_payload(ChunkAddress address, Payload payload);
   Task<Result<PayloadPool::PermitPtr>> admit_payload(PayloadClass payload_class, PublicKey peer,

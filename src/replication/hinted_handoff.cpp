@@ -37,6 +37,14 @@ void HintedHandoff::add_received_chunk(const ChunkAddress& address, const Public
   enqueue_chunk({.address = address, .sender_key = sender_key}, kOfferDelay);
 }
 
+void HintedHandoff::confirm_received_chunk(const ChunkAddress& address,
+                                           const PublicKey& sender_key) {
+  const auto entry = std::find_if(queue_.rbegin(), queue_.rend(), [&](const auto& queued) {
+    return queued.second.address == address && queued.second.sender_key == sender_key;
+  });
+  if (entry != queue_.rend()) entry->second.is_confirmed = true;
+}
+
 void HintedHandoff::add_pushed_chunk(const ChunkAddress& address) {
   enqueue_chunk({.address = address}, kPushedOfferDelay);
 }
@@ -81,6 +89,7 @@ Task<> HintedHandoff::offer_chunks(std::vector<Entry> entries) {
 }
 
 std::vector<RecordPtr> HintedHandoff::select_targets(const Entry& entry) const {
+  if (entry.is_confirmed) return {};
   std::vector<RecordPtr> holders = context_.membership.rank_nearest(
       entry.address.get_prefix(), context_.get_parameters().get_copy_count(), PositionSet::kActive);
   const auto own = std::ranges::find(holders, context_.get_own_id(), &NodeRecord::id);

@@ -22,6 +22,8 @@ class HintedHandoff {
   // Adds an upload that this node has received. Unless `sender_key` is that of a holder, there is
   // no coordinator to rely on, and the chunk is offered to the next two holders.
   void add_received_chunk(const ChunkAddress& address, const PublicKey& sender_key);
+  // Records that all holders have the chunk of an earlier add_received_chunk.
+  void confirm_received_chunk(const ChunkAddress& address, const PublicKey& sender_key);
   // Adds a chunk that this node has received after an offer, for the next two holders.
   void add_pushed_chunk(const ChunkAddress& address);
 
@@ -32,6 +34,7 @@ class HintedHandoff {
     std::optional<PublicKey> sender_key;  // Until the first attempt has failed.
     std::vector<NodeId> answered_ids;     // The holders that have the chunk, or no space for it.
     int attempt_count = 0;
+    bool is_confirmed = false;
   };
 
   void enqueue_chunk(Entry entry, Duration delay);

@@ -20,17 +20,21 @@ struct ClassLimits {
   // A stopped client keeps its permits until the transport's minimum rate ends its transfers.
   // While one client is alone in such a class, a second one is therefore always admitted.
   bool serves_clients = false;
+  // Is added to the released bytes, so that the limit also grows if lossy paths, and not the node's
+  // link, hold each payload for about `window`.
+  uint64_t headroom_bytes = 0;
 };
 
 // In the order of PayloadClass. The senders of replicas limit their own rate.
-constexpr std::array<ClassLimits, 7> kClassLimits{{
-    {2 * kMiB, 2 * kMiB, 8s, true},
+constexpr std::array<ClassLimits, 8> kClassLimits{{
+    {2 * kMiB, 3 * kMiB, 12s, true, 2 * kMiB},
     {3 * kMiB, PayloadPool::kCapacity, 8s},
     {3 * kMiB, 7 * kMiB, 6s},
     {2 * kMiB, 4 * kMiB, 4s, true},
     {2 * kMiB, 2 * kMiB, 2s},
     {1 * kMiB, 1 * kMiB, 1s},
     {0, 3 * kMiB, 2s, true},
+    {1 * kMiB, 2 * kMiB, 100ms},
 }};
 
 constexpr uint64_t kCommonBytes = [] {
@@ -157,7 +161,8 @@ class PayloadPool::State : public std::enable_shared_from_this<State> {
     const uint64_t used_bytes = usage.used_bytes + demand.byte_count;
     const auto recent_bytes =
         static_cast<uint64_t>(usage.released_bytes.get_value(loop_.get_time()));
-    if (used_bytes > std::max(recent_bytes, limits.initial_bytes)) return false;
+    const uint64_t limit = std::max(recent_bytes + limits.headroom_bytes, limits.initial_bytes);
+    if (used_bytes > limit) return false;
     if (used_bytes <= limits.guaranteed_bytes) return true;
     uint64_t common_bytes = 0;
     for (size_t index = 0; index < classes_.size(); ++index) {

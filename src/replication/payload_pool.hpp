@@ -16,7 +16,8 @@ enum class PayloadClass : uint8_t {
   kClientRead,
   kUrgentRead,
   kBackgroundRead,
-  kTransit,  // Carried between a client and another node.
+  kTransit,     // Carried between a client and another node.
+  kPossession,  // Hashed for a proof of possession, so held for no peer's link.
 };
 
 // Bounds the memory of all chunk payloads of a node. Each class has a guaranteed share, and the

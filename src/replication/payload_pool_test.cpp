@@ -11,7 +11,8 @@ namespace {
 
 constexpr std::array kClasses{PayloadClass::kCoordinatorWrite, PayloadClass::kReplicaWrite,
                               PayloadClass::kRepairWrite,      PayloadClass::kClientRead,
-                              PayloadClass::kUrgentRead,       PayloadClass::kBackgroundRead};
+                              PayloadClass::kUrgentRead,       PayloadClass::kBackgroundRead,
+                              PayloadClass::kPossession};
 
 class PayloadPoolTest : public ::testing::Test {
  protected:

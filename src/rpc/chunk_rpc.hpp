@@ -7,6 +7,7 @@ namespace larkspur {
 
 // A coordinator drops a larger wire::Attestation, so that no member can inflate its response.
 inline constexpr size_t kMaxAttestationSize = 2 * kKiB;
+inline constexpr size_t kMaxReceiptNonceSize = 32;
 
 LARKSPUR_DEFINE_RPC(FetchChunk, 20);
 LARKSPUR_DEFINE_RPC(ProvePossession, 21);
@@ -14,5 +15,7 @@ LARKSPUR_DEFINE_RPC(GetAttestation, 22);
 LARKSPUR_DEFINE_RPC(CollectAttestations, 23);
 LARKSPUR_DEFINE_RPC(StoreChunk, 24);
 LARKSPUR_DEFINE_RPC(CollectReceipts, 25);
+LARKSPUR_DEFINE_RPC(ConfirmChunk, 36);
+LARKSPUR_DEFINE_RPC(Echo, 37);
 
 }  // namespace larkspur

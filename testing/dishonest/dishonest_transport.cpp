@@ -111,7 +111,9 @@ class DishonestTransport final : public ForwardingTransport, private RequestHand
     receipt.set_address(store.address());
     receipt.set_node_id(identity_.id.to_bytes());
     receipt.set_price(proof.price());
+    receipt.set_nonce(store.nonce());
     wire::StoreChunkResponse response;
+    response.set_is_complete(true);
     response.mutable_attestation()->set_record(answer.attestation().record());
     *response.mutable_attestation()->mutable_receipt() =
         context_.get_codec().sign(identity_.key_pair, receipt);

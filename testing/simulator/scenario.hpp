@@ -27,6 +27,7 @@ std::span<const Scenario> list_year_one_scenarios();
 std::span<const Scenario> list_section_scenarios();
 std::span<const Scenario> list_cpu_scenarios();
 std::span<const Scenario> list_slow_node_scenarios();
+std::span<const Scenario> list_link_scenarios();
 
 std::vector<Scenario> list_scenarios();
 // Returns a random-fault scenario for an even seed, and the other short ones in turn for odd seeds.

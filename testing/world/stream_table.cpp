@@ -75,6 +75,9 @@ Task<> StreamTable::send_blocks(Stream& stream, size_t size) {
     }
     Block block{std::min(flow.window.get_burst_size(), size), host_.loop.get_time()};
     draw_loss(block, host_.uplink_free_time - block.send_time);
+    while (!queued_blocks_.empty() && queued_blocks_.front().first <= block.send_time)
+      queued_blocks_.pop_front();
+    if (!has_segments) queued_blocks_.emplace_back(host_.uplink_free_time, block.size);
     size -= block.size;
     stream.unacknowledged_size += block.size;
     flow.unacknowledged_size += block.size;
@@ -85,6 +88,13 @@ Task<> StreamTable::send_blocks(Stream& stream, size_t size) {
                    receiver.table.receive_block(receiver, block, downlink_delay);
                  });
   }
+}
+
+size_t StreamTable::count_queued_payload_bytes() const {
+  size_t byte_count = 0;
+  for (const auto& [start_time, size] : queued_blocks_)
+    byte_count += start_time > host_.loop.get_time() ? size : 0;
+  return byte_count;
 }
 
 void StreamTable::draw_loss(Block& block, Duration queue_delay) {

@@ -90,6 +90,8 @@ class StreamTable {
     };
     network_.send_packet(host_, sender.peer.endpoint.address, size, is_bulk, 0, std::move(deliver));
   }
+  // A fixed window puts more bytes into the uplink's queue than a real socket would take.
+  size_t count_queued_payload_bytes() const;
   // Without `flow_index`, the stream gets a flow of its own.
   void attach_flow(Stream& stream, std::optional<uint8_t> flow_index);
   Task<> send_blocks(Stream& stream, size_t size);
@@ -118,6 +120,8 @@ class StreamTable {
   // By peer, flow index, and whether this side listens.
   std::map<std::tuple<Endpoint, uint8_t, bool>, std::shared_ptr<Flow>> flows_;
   TimePoint next_prune_time_;
+  // When the uplink starts to transmit each recent block of a fixed window, and its size.
+  std::deque<std::pair<TimePoint, size_t>> queued_blocks_;
 };
 
 }  // namespace larkspur::sim

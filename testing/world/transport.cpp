@@ -8,7 +8,7 @@ namespace {
 
 constexpr size_t kHandshakeSize = 1500;  // Each way.
 constexpr size_t kMaxDialCount = 128;
-constexpr size_t kMaxClientDialCount = 256;  // As with a large --nat-entries.
+constexpr size_t kMaxClientDialCount = 2048;  // As with a large --nat-entries.
 constexpr uint16_t kFirstEphemeralPort = 32768;
 
 SimulatedTransport* find_transport(Host& host, uint16_t port) {
@@ -401,6 +401,7 @@ std::optional<TimePoint> SimulatedTransport::get_last_contact_time(const IpAddre
 
 TransportStatistics SimulatedTransport::get_statistics() const {
   TransportStatistics statistics = statistics_;
+  statistics.sent_payload_bytes -= streams_.count_queued_payload_bytes();
   statistics.connection_count = connections_.count_connections();
   return statistics;
 }

@@ -11,6 +11,7 @@ import pytest
 
 from harness.devnet import run_devnet
 from harness.footage import MIB, describe_tree, write_random_file
+from harness.programs import wait_until
 
 
 @pytest.fixture
@@ -40,6 +41,21 @@ def test_outages_have_named_errors(network, tmp_path):
     network.run_command("down")
     outcome = client.try_command("get", link, tmp_path / "other", "--retry-for", 0)
     assert (outcome.exit_status, outcome.get_error_code()) == (75, "network_unreachable")
+
+
+def test_any_five_of_seven_holders_make_a_source_safe_to_erase(network, tmp_path):
+    network.run_command("add", "--nodes", 2)
+    source = write_random_file(tmp_path / "clip", 12 * MIB)
+    link = network.client.run_command("put", source)["link"]
+
+    def has_all_copies():
+        chunks = network.client.run_command("verify", link)["chunks"]
+        return all(len(chunk["holders"]) == 7 for chunk in chunks)
+
+    wait_until(has_all_copies, 60, "the standbys have every chunk")
+    os.kill(network.list_nodes()[-1]["pid"], signal.SIGKILL)
+    verdict = network.client.run_command("verify", link, "--source", source, "--retry-for", 0)
+    assert verdict["safe_to_erase"]
 
 
 def test_verify_waits_for_replication_and_says_why(network, tmp_path):

@@ -86,6 +86,9 @@ Result<> Session::connect() {
   ASSIGN_OR_RETURN(const auto max_price, parse_limit("--max-price", options_.max_price, currency));
   ASSIGN_OR_RETURN(max_total_, parse_limit("--max-total", options_.max_total, currency));
   ClientOptions options{.max_price = max_price, .max_total = max_total_};
+  options.max_transfer_count =
+      TransportLimits::make_for_client(options_.nat_entry_count).max_outbound_connection_count * 7 /
+      8;
   options.retry_budget = limit_to_retry_duration(options.retry_budget);
   options.read_retry_budget = limit_to_retry_duration(options.read_retry_budget);
   options.refresh_network = [this] { return network_follower_->fetch_update(); };

@@ -78,6 +78,7 @@ class Session final : public ChunkSource {
   }
   Task<Result<Payload>> fetch_chunk(ChunkAddress address) override;
   Task<Result<>> restore_chunk(ChunkAddress address, Payload chunk) override;
+  uint64_t get_read_ahead_bytes() const override { return client_->get_read_ahead_bytes(); }
 
   // Completes the writes to the home. The command must have ended.
   Task<> close();

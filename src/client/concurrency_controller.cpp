@@ -1,0 +1,91 @@
+#include "client/concurrency_controller.hpp"
+
+#include <cmath>
+
+#include "core/tune.hpp"
+#include "protocol/types.hpp"
+
+namespace larkspur::client {
+namespace {
+
+// One transfer sends while the other waits for a round trip.
+constexpr double kMinLimit = 2;
+const double kInitialLimit = TUNE(INITIAL, 8);
+const Duration kTargetDelay = from_seconds(TUNE(TARGET, 0.03));
+// The bounds of the limit's change per chunk moved.
+const double kIncreaseGain = TUNE(UP, 1);
+const double kDecreaseGain = TUNE(DOWN, 0.5);
+// Until the first queue appears, the limit follows this much of the rate.
+const Duration kStartDuration = from_seconds(TUNE(START, 3));
+const double kMinFlowWindowBytes = TUNE(MINWIN, 8) * 1448;
+constexpr Duration kMinPathRtt = 60ms;
+
+constexpr Duration kInstantTimeConstant = 300ms;
+constexpr Duration kSmoothedTimeConstant = 1s;
+constexpr Duration kPeakTimeConstant = 15s;
+const double kUnderusedShare = TUNE(IDLE, 0.7);
+constexpr double kFullShare = 0.85;
+// Sockets take bytes in bursts, so the instant rate of a slow link varies by this much.
+constexpr double kRateNoise = 1.0 / 16;
+constexpr double kNegligibleRate = 1.0 / 512;
+
+double compute_decay(Duration interval, Duration time_constant) {
+  return std::exp(-to_seconds(interval) / to_seconds(time_constant));
+}
+
+}  // namespace
+
+ConcurrencyController::ConcurrencyController(size_t max_limit)
+    : max_limit_(std::max(static_cast<double>(max_limit), kInitialLimit)),
+      delay_limit_(kInitialLimit),
+      rate_limit_(kInitialLimit) {}
+
+void ConcurrencyController::add_sample(const Sample& sample) {
+  const double chunk_count = static_cast<double>(sample.byte_count) / kMaxChunkSize;
+  const double rate = chunk_count / to_seconds(sample.interval);
+  total_chunk_count_ += chunk_count;
+  if (total_chunk_count_ > 0) active_duration_ += sample.interval;
+  instant_rate_ =
+      std::lerp(rate, instant_rate_, compute_decay(sample.interval, kInstantTimeConstant));
+  smoothed_rate_ =
+      std::lerp(rate, smoothed_rate_, compute_decay(sample.interval, kSmoothedTimeConstant));
+  peak_rate_ =
+      std::max(smoothed_rate_, peak_rate_ * compute_decay(sample.interval, kPeakTimeConstant));
+
+  const double bytes_in_flight =
+      get_peak_rate() * kMaxChunkSize * to_seconds(std::max(sample.path_rtt, kMinPathRtt));
+  rate_limit_ = std::clamp(kMinLimit + bytes_in_flight / kMinFlowWindowBytes,
+                           total_chunk_count_ < 1 ? kInitialLimit : kMinLimit, max_limit_);
+
+  // From 1 for an empty queue, through 0 at kTargetDelay, to -1.
+  const double headroom =
+      std::max(1 - to_seconds(sample.queueing_delay.value_or(0s)) / to_seconds(kTargetDelay),
+               -TUNE(CLAMP, 1));
+  // The lookups and quotes before the first transfers cause a transient queue.
+  if (headroom < TUNE(EXIT, 0.5) && total_chunk_count_ > 2) is_starting_ = false;
+  has_queue_ = headroom < TUNE(EMPTY, 0.75);
+  if (headroom < 0) {
+    delay_limit_ = std::max(
+        std::min(delay_limit_, rate_limit_) + kDecreaseGain * headroom * chunk_count, kMinLimit);
+  } else if (sample.has_waiter && delay_limit_ < rate_limit_) {
+    delay_limit_ += kIncreaseGain * headroom * chunk_count;
+  }
+  if (is_starting_)
+    delay_limit_ = std::max(delay_limit_, instant_rate_ * to_seconds(kStartDuration));
+}
+
+size_t ConcurrencyController::get_limit() const {
+  return static_cast<size_t>(std::lround(std::min(delay_limit_, rate_limit_)));
+}
+
+bool ConcurrencyController::is_link_full() const {
+  if (is_link_underused()) return false;
+  return is_starting_ ? has_steady_rate() && instant_rate_ >= kFullShare * peak_rate_ - kRateNoise
+                      : has_queue_;
+}
+
+bool ConcurrencyController::is_link_underused() const {
+  return instant_rate_ < std::max(kUnderusedShare * peak_rate_ - kRateNoise, kNegligibleRate);
+}
+
+}  // namespace larkspur::client

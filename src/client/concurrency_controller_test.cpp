@@ -1,0 +1,74 @@
+#include "client/concurrency_controller.hpp"
+
+#include <gtest/gtest.h>
+
+namespace larkspur::client {
+namespace {
+
+// A fluid model: each flow keeps a fixed window in flight, and the excess over the link's
+// bandwidth-delay product waits in its queue.
+class ConcurrencyControllerTest : public testing::Test {
+ protected:
+  void run_for(Duration duration) {
+    constexpr Duration kInterval = 50ms;
+    constexpr double kFlowWindowBytes = 30'000;
+    for (; duration > 0s; duration -= kInterval) {
+      const double drain_seconds = static_cast<double>(controller.get_limit()) * kFlowWindowBytes /
+                                   (link_mbit_per_second * 125e3);
+      link_share = std::min(drain_seconds / to_seconds(rtt), 1.0);
+      queueing_delay = std::max<Duration>(from_seconds(drain_seconds) - rtt, 0s);
+      const double byte_count =
+          is_online ? link_share * link_mbit_per_second * 125e3 * to_seconds(kInterval) : 0;
+      controller.add_sample({.interval = kInterval,
+                             .byte_count = static_cast<uint64_t>(byte_count),
+                             .has_waiter = true,
+                             .queueing_delay = has_fair_queueing ? 0s : queueing_delay,
+                             .path_rtt = rtt});
+    }
+  }
+
+  ConcurrencyController controller{4000};
+  double link_mbit_per_second = 100;
+  Duration rtt = 75ms;
+  bool has_fair_queueing = false;
+  bool is_online = true;
+  double link_share = 0;
+  Duration queueing_delay{};
+};
+
+TEST_F(ConcurrencyControllerTest, FillsAChangingLinkWithAShortQueue) {
+  for (const double rate : {100, 20, 5000}) {
+    link_mbit_per_second = rate;
+    run_for(1min);
+    EXPECT_EQ(link_share, 1);
+    EXPECT_LT(queueing_delay, 60ms);
+  }
+}
+
+TEST_F(ConcurrencyControllerTest, TheRateBoundsTheLimitIfNoQueueIsVisible) {
+  has_fair_queueing = true;
+  run_for(1min);
+  EXPECT_EQ(link_share, 1);
+  EXPECT_LT(controller.get_limit(), 100);
+  link_mbit_per_second = 0.5;
+  run_for(2min);
+  EXPECT_EQ(controller.get_limit(), 2);
+}
+
+TEST_F(ConcurrencyControllerTest, ALongPathIsNotTakenForASlowLink) {
+  rtt = 600ms;
+  run_for(3min);
+  EXPECT_EQ(link_share, 1);
+}
+
+TEST_F(ConcurrencyControllerTest, RecoversFromAnOutageWithinSeconds) {
+  run_for(1min);
+  is_online = false;
+  run_for(10min);
+  is_online = true;
+  run_for(2s);
+  EXPECT_EQ(link_share, 1);
+}
+
+}  // namespace
+}  // namespace larkspur::client

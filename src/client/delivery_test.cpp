@@ -1,0 +1,99 @@
+#include "rpc/chunk_rpc.hpp"
+#include "rpc/forwarding_transport.hpp"
+#include "testing/cluster/cluster_fixture.hpp"
+
+namespace larkspur::sim {
+namespace {
+
+class DeliveryTest : public ClusterTest {
+ protected:
+  Duration measure_upload(const TestFile& file) {
+    const TimePoint start_time = world.get_time();
+    chunks = upload(*cluster.start_client(user), file);
+    return world.get_time() - start_time;
+  }
+
+  Chunks chunks;
+};
+
+TEST_F(DeliveryTest, AVerySlowLinkCarriesEachByteOnce) {
+  cluster.add_nodes(8);
+  user.host.link = {.up_bytes_per_second = 16 * kKiB, .down_bytes_per_second = 16 * kKiB};
+  constexpr Duration kLinkDuration = 16 * 64s;
+  EXPECT_LT(measure_upload({"file", 16}), kLinkDuration * 110 / 100);
+  const TimePoint start_time = world.get_time();
+  EXPECT_TRUE(download(chunks, user.host.link));
+  EXPECT_LT(world.get_time() - start_time, kLinkDuration * 110 / 100);
+}
+
+TEST_F(DeliveryTest, LossyPathsAddOnlySecondsToAShortUpload) {
+  const Link link{25ms, 0.0025, 12.5e6, 12.5e6, CongestionControl::kReno};
+  for (int index = 0; index < 20; ++index) cluster.register_node(link);
+  cluster.start_nodes();
+  user.host.link = link;
+  // One flow needs about 4 s for a chunk, and a chunk crosses two paths.
+  EXPECT_LT(measure_upload({"file", 8}), 5500ms);
+}
+
+TEST_F(DeliveryTest, AMemberThatHangsDuringTheLastChunkCostsAtMostFiveSeconds) {
+  for (int index = 0; index < 8; ++index) cluster.register_node({.up_bytes_per_second = 2.5e6});
+  cluster.start_nodes();
+  user.host.link.up_bytes_per_second = 2.5e6;
+  const Duration usual_duration = measure_upload({"usual"});
+  for (size_t rank = 0; rank < 5; ++rank) {
+    for (const Duration fault_delay : {100ms, 400ms, 800ms}) {
+      const TestFile file{fmt::format("{}/{}", rank, fault_delay / 1ms)};
+      HostLoop& member =
+          cluster.rank_holders(compute_chunk_address(file.make_payload(0).get_bytes()))[rank]
+              ->host.loop;
+      const auto process = cluster.start_client(user);
+      auto task = upload_file(user.host.loop, process->client, file, variants);
+      task.start();
+      world.run_for(fault_delay);
+      member.set_paused(true);
+      ASSERT_TRUE(
+          world.run_until([&] { return task.is_done(); }, usual_duration + 5s - fault_delay))
+          << file.name;
+      EXPECT_TRUE(task.await_resume());
+      member.set_paused(false);
+      world.run_for(20s);
+    }
+  }
+}
+
+// Sends another nonce than the client chose, so that every receipt is like a replayed one.
+class StaleNonceTransport final : public ForwardingTransport {
+ public:
+  using ForwardingTransport::ForwardingTransport;
+
+  Task<Result<CallResult>> call(Destination destination, MethodId method, Message request,
+                                CallOptions options) override {
+    replace_nonce<wire::GetAttestationRequest>(method, request.body);
+    replace_nonce<wire::CollectAttestationsRequest>(method, request.body);
+    replace_nonce<wire::StoreChunkRequest>(method, request.body);
+    replace_nonce<wire::CollectReceiptsRequest>(method, request.body);
+    return ForwardingTransport::call(destination, method, std::move(request), options);
+  }
+
+ private:
+  template <typename Request>
+  static void replace_nonce(MethodId method, std::string& body) {
+    if (method != Rpc<Request>::kMethod) return;
+    Request request = parse_message<Request>(body).value();
+    request.set_nonce("earlier");
+    body = request.SerializeAsString();
+  }
+};
+
+TEST_F(DeliveryTest, ReceiptsForAnotherNonceDoNotSaveAChunk) {
+  cluster.add_nodes(5);
+  measure_upload({"file"});
+  const auto process =
+      cluster.start_client(user, {}, [](NetworkContext context, const NodeIdentity&) {
+        return std::make_unique<StaleNonceTransport>(context.transport);
+      });
+  EXPECT_EQ(get_outcome_name(try_upload(*process, {"file"})), "unavailable");
+}
+
+}  // namespace
+}  // namespace larkspur::sim

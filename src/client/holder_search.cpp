@@ -1,0 +1,104 @@
+#include "client/holder_search.hpp"
+
+#include "core/coverage_probe.hpp"
+
+namespace larkspur::client {
+namespace {
+
+constexpr size_t kMaxGuessedFailureCount = 2;
+// A node that is far from the address lists only this many others.
+constexpr size_t kUnconfirmedCandidateCount = 4;
+constexpr size_t kSectionCandidateCount = 16;
+
+}  // namespace
+
+HolderSearch::HolderSearch(const ClientContext& context, GroupLocator& locator,
+                           const ChunkAddress& address, Condition& changed)
+    : context_(context),
+      locator_(locator),
+      address_(address),
+      changed_(changed),
+      nodes_(locator.guess_holders(address)),
+      lookups_(context.loop) {}
+
+std::vector<RecordPtr> HolderSearch::list_candidates(bool accepts_unconfirmed) const {
+  const size_t failure_count =
+      std::ranges::count_if(errors_, [](const auto& entry) { return entry.second.has_value(); });
+  if (stage_ == Stage::kCache ? failure_count >= kMaxGuessedFailureCount
+                              : is_lookup_running_ && !accepts_unconfirmed) {
+    return {};
+  }
+  const size_t max_count = is_lookup_running_ ? kUnconfirmedCandidateCount : kSectionCandidateCount;
+  std::vector<RecordPtr> candidates;
+  for (const RecordPtr& node : nodes_) {
+    if (candidates.size() < max_count && !errors_.contains(node->id)) candidates.push_back(node);
+  }
+  return candidates;
+}
+
+bool HolderSearch::widen_search() {
+  if (is_lookup_running_ || !list_candidates(false).empty()) return true;
+  if (stage_ == Stage::kCache) {
+    stage_ = Stage::kLookup;
+    lookups_.spawn(
+        run_lookup(locator_.find_holders(address_, [this](std::vector<RecordPtr> ranking) {
+          // The chunk's arrival cancels the lookup before it has cached anything.
+          for (const RecordPtr& record : ranking) locator_.add_record(record);
+          nodes_ = std::move(ranking);
+          changed_.notify_all();
+        })));
+  } else if (stage_ == Stage::kLookup && !lookup_error_ &&
+             count_busy_members() < context_.get_parameters().get_majority()) {
+    // A busy group has the chunk, and asking its section would only add to the load.
+    record_coverage<"read.section_search">();
+    stage_ = Stage::kSection;
+    lookups_.spawn(run_lookup(locator_.find_neighborhood(address_)));
+  } else {
+    return false;
+  }
+  is_lookup_running_ = true;
+  return true;
+}
+
+void HolderSearch::forget_requests() {
+  std::erase_if(errors_, [](const auto& entry) { return !entry.second; });
+}
+
+Error HolderSearch::describe_failure() const {
+  if (lookup_error_) {
+    return {lookup_error_->code, fmt::format("cannot find the holders of chunk {}: {}",
+                                             address_.to_hex(), lookup_error_->message)};
+  }
+  Error failure{count_busy_members() > 0 ? ErrorCode::kOverloaded : ErrorCode::kUnavailable,
+                fmt::format("none of the {} nearest nodes supplied chunk {}", errors_.size(),
+                            address_.to_hex())};
+  for (const RecordPtr& member : members_) {
+    const std::optional<Error>& error = errors_.at(member->id);
+    failure.message +=
+        fmt::format("; {}: {}", member->endpoint.to_text(), get_error_name(error->code));
+  }
+  return failure;
+}
+
+Task<> HolderSearch::run_lookup(Task<Result<std::vector<RecordPtr>>> lookup) {
+  auto nodes = co_await lookup;
+  is_lookup_running_ = false;
+  changed_.notify_all();
+  if (!nodes) {
+    lookup_error_ = nodes.error();
+    co_return;
+  }
+  nodes_ = *std::move(nodes);
+  if (stage_ != Stage::kLookup) co_return;
+  members_ = nodes_;
+  members_.resize(std::min(nodes_.size(), context_.get_parameters().group_size));
+}
+
+size_t HolderSearch::count_busy_members() const {
+  return std::ranges::count_if(members_, [&](const RecordPtr& member) {
+    const auto entry = errors_.find(member->id);
+    return entry != errors_.end() && entry->second && entry->second->code == ErrorCode::kBusy;
+  });
+}
+
+}  // namespace larkspur::client

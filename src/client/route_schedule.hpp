@@ -1,0 +1,62 @@
+#pragma once
+
+#include "core/time.hpp"
+#include "core/tune.hpp"
+
+namespace larkspur::client {
+
+// Decides when a paid chunk takes a further route to its group. A late route is never cancelled, so
+// whichever is faster completes the majority. It does no I/O.
+struct RouteSchedule {
+  enum class Step {
+    kWait,
+    kStartCoordinator,  // Have one more node forward the chunk.
+    kSendCopy,          // Send one member the blocks that it lacks.
+    kFail,
+  };
+
+  struct Conditions {
+    TimePoint now;
+    bool has_spare_capacity = false;  // The upload is ending, and the client's link has room.
+    size_t missing_receipt_count = 0;
+    size_t unused_member_count = 0;  // The members without a receipt and without a route.
+    // After these, a transfer to a coordinator or its forwarding is late.
+    Duration transfer_timeout{};
+    Duration forward_timeout{};
+  };
+
+  static constexpr size_t kMaxCoordinatorCount = 4;
+  // A coordinator that forwards while it receives needs this long after the last byte.
+  static inline const Duration kCopyDelay = from_seconds(TUNE(COPY, 0.4));
+  static inline const Duration kSurplusCopyDelay = from_seconds(TUNE(COPY2, 0.8));
+
+  Step choose_step(const Conditions& conditions) const {
+    if (started_coordinator_count == 0) return Step::kStartCoordinator;
+    if (has_ended_route && coordinator_count + copy_count == (is_waiting ? 1 : 0))
+      return Step::kFail;
+    const Duration elapsed = conditions.now - progress_time;
+    if (is_handed_over && conditions.has_spare_capacity && conditions.unused_member_count > 0 &&
+        elapsed >= kCopyDelay &&
+        (copy_count < conditions.missing_receipt_count ||
+         conditions.now - copy_time >= kSurplusCopyDelay)) {
+      return Step::kSendCopy;
+    }
+    const bool is_late =
+        elapsed >= (is_handed_over ? conditions.forward_timeout : conditions.transfer_timeout);
+    return is_late && !is_waiting && started_coordinator_count < kMaxCoordinatorCount
+               ? Step::kStartCoordinator
+               : Step::kWait;
+  }
+
+  size_t started_coordinator_count = 0;
+  bool is_handed_over = false;  // The latest coordinator has the whole chunk.
+  // The running routes.
+  size_t coordinator_count = 0;
+  size_t copy_count = 0;
+  bool is_waiting = false;  // The latest coordinator route waits for the client's own limits.
+  bool has_ended_route = false;
+  TimePoint progress_time;
+  TimePoint copy_time;
+};
+
+}  // namespace larkspur::client

@@ -1,0 +1,1 @@
+larkspur_add_module(transfer PUBLIC larkspur_rpc)

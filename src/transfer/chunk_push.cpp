@@ -1,0 +1,121 @@
+#include "transfer/chunk_push.hpp"
+
+#include <numeric>
+
+#include "core/coverage_probe.hpp"
+#include "transfer/range_transfer.hpp"
+
+namespace larkspur::transfer {
+namespace {
+
+const size_t kMaxFlowCount = TUNE(FLOWS, 4);
+
+class Push {
+ public:
+  Push(const NetworkContext& context, FlowTable& flows, PartialChunk& chunk, PushOptions options)
+      : context_(context), flows_(flows), chunk_(chunk), options_(std::move(options)) {}
+
+  Task<Result<wire::StoreChunkResponse>> run() {
+    if (options_.uses_ranges && chunk_.get_block_count() > 1) {
+      // Any node that knows the nonce can add a wrong range, but none can affect a whole payload.
+      const Result<> result = co_await send_ranges();
+      if (!result && result.error().code != ErrorCode::kHashMismatch) CO_RETURN_IF_ERROR(result);
+      if (!response_) record_coverage<"push.whole_after_ranges">();
+    }
+    if (!response_) CO_RETURN_IF_ERROR(co_await send_whole_payload());
+    if (response_) co_return *std::move(response_);
+    co_return make_error(ErrorCode::kProtocolError, "node {} did not confirm a whole chunk",
+                         options_.receiver->endpoint.to_text());
+  }
+
+ private:
+  Result<> check_source() const {
+    if (!chunk_.is_aborted()) return {};
+    return make_error(ErrorCode::kInterrupted, "the chunk that was being forwarded did not arrive");
+  }
+
+  Task<Result<>> send_whole_payload() {
+    while (!chunk_.get_verified_payload()) {
+      CO_RETURN_IF_ERROR(check_source());
+      co_await chunk_.get_change_condition().wait();
+    }
+    const FlowTable::Lease flow = flows_.acquire_flow(options_.receiver->key);
+    co_return co_await send_request(*flow, options_.request, *chunk_.get_verified_payload());
+  }
+
+  // Succeeds without a response if the receiver has lost a range.
+  Task<Result<>> send_ranges() {
+    Condition& changed = chunk_.get_change_condition();
+    RangeTransfer transfer(context_.loop, changed);
+    std::vector<size_t> awaited_blocks(chunk_.get_block_count());
+    std::iota(awaited_blocks.begin(), awaited_blocks.end(), 0);
+    if (options_.is_reversed) std::ranges::reverse(awaited_blocks);
+    add_flow(transfer, nullptr);
+    while (true) {
+      CO_RETURN_IF_ERROR(check_source());
+      std::erase_if(awaited_blocks, [&](size_t index) {
+        if (chunk_.has_block(index)) transfer.add_block(index);
+        return chunk_.has_block(index);
+      });
+      transfer.schedule_blocks();
+      if (response_ || transfer.get_finished_count() == chunk_.get_block_count()) co_return {};
+      if (transfer.get_flow_count() == 0 || transfer.get_last_error().is_answer) {
+        co_return std::unexpected(transfer.get_last_error());
+      }
+      if (!options_.try_acquire_flow) {
+        co_await changed.wait();
+      } else if (!try_add_flow(transfer)) {
+        co_await changed.wait_for(kCheckInterval);
+      }
+    }
+  }
+
+  bool try_add_flow(RangeTransfer& transfer) {
+    if (started_flow_count_ == kMaxFlowCount || !transfer.needs_another_flow()) return false;
+    const auto permit = options_.try_acquire_flow();
+    if (permit) add_flow(transfer, permit);
+    return permit != nullptr;
+  }
+
+  void add_flow(RangeTransfer& transfer, const std::shared_ptr<const void>& permit) {
+    ++started_flow_count_;
+    transfer.add_flow(
+        [this, permit, flow = flows_.acquire_flow(options_.receiver->key)](size_t index) {
+          wire::StoreChunkRequest request = options_.request;
+          request.set_chunk_size(static_cast<uint32_t>(chunk_.get_size()));
+          request.set_offset(static_cast<uint32_t>(index * kBlockSize));
+          return send_request(*flow, std::move(request), chunk_.get_block(index));
+        });
+  }
+
+  Task<Result<>> send_request(uint8_t flow_index, wire::StoreChunkRequest request,
+                              Payload payload) {
+    CO_ASSIGN_OR_RETURN(auto reply, co_await call_rpc(context_.transport,
+                                                      get_destination(*options_.receiver), request,
+                                                      {.timeout = options_.idle_timeout,
+                                                       .priority = Priority::kClient,
+                                                       .flow_index = flow_index,
+                                                       .is_idle_timeout = true},
+                                                      std::move(payload)));
+    if (reply.body.is_complete()) response_ = std::move(reply.body);
+    if (options_.on_progress) options_.on_progress();
+    co_return {};
+  }
+
+  NetworkContext context_;
+  FlowTable& flows_;
+  PartialChunk& chunk_;
+  PushOptions options_;
+  size_t started_flow_count_ = 0;
+  std::optional<wire::StoreChunkResponse> response_;
+};
+
+}  // namespace
+
+Task<Result<wire::StoreChunkResponse>> push_chunk(NetworkContext context, FlowTable& flows,
+                                                  PartialChunk& chunk, PushOptions options) {
+  Push push(context, flows, chunk, std::move(options));
+  co_return co_await push.run();
+}
+
+}  // namespace larkspur::transfer

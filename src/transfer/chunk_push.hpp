@@ -1,0 +1,30 @@
+#pragma once
+
+#include "rpc/chunk_rpc.hpp"
+#include "rpc/network_context.hpp"
+#include "transfer/flow_table.hpp"
+#include "transfer/partial_chunk.hpp"
+
+namespace larkspur::transfer {
+
+struct PushOptions {
+  RecordPtr receiver;
+  wire::StoreChunkRequest request;  // Without a range.
+  Duration idle_timeout = 20s;
+  // Ranges cost the receiver more CPU. They let it forward while it receives, resume after a lost
+  // connection, and combine the blocks of several flows and senders.
+  bool uses_ranges = false;
+  // Sends the last block first, to complement another sender.
+  bool is_reversed = false;
+  // Optional. Returns a permit for one more flow, or null.
+  std::function<std::shared_ptr<const void>()> try_acquire_flow{};
+  // Optional. Is called when a range has arrived.
+  std::function<void()> on_progress{};
+};
+
+// Sends `chunk` to one node, and returns the response that says that the node has all of it. With
+// ranges, each block is sent as soon as `chunk` has it.
+Task<Result<wire::StoreChunkResponse>> push_chunk(NetworkContext context, FlowTable& flows,
+                                                  PartialChunk& chunk, PushOptions options);
+
+}  // namespace larkspur::transfer

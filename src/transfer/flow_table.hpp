@@ -1,0 +1,49 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <map>
+#include <memory>
+
+#include "rpc/transport.hpp"
+
+namespace larkspur::transfer {
+
+// Gives concurrent transfers to one peer different connections, because packet loss limits each
+// connection's rate. It must outlive its leases.
+class FlowTable {
+ public:
+  static constexpr size_t kMaxFlowCountPerPeer = 8;
+
+  // Holds a CallOptions::flow_index.
+  using Lease = std::shared_ptr<const uint8_t>;
+
+  explicit FlowTable(const Transport& transport) : transport_(transport) {}
+
+  // Takes the lowest of the least used indexes, so that open connections are reused. While dials
+  // are scarce, all transfers share the first connection.
+  Lease acquire_flow(const PublicKey& peer) {
+    const auto entry = transfer_counts_.try_emplace(peer).first;
+    Counts& counts = entry->second;
+    const auto index =
+        static_cast<uint8_t>(transport_.get_dial_budget() < kMinDialBudget
+                                 ? 0
+                                 : std::ranges::min_element(counts) - counts.begin());
+    ++counts[index];
+    return {new uint8_t(index), [this, entry](const uint8_t* released_index) {
+              --entry->second[*released_index];
+              if (entry->second == Counts{}) transfer_counts_.erase(entry);
+              delete released_index;
+            }};
+  }
+
+ private:
+  using Counts = std::array<size_t, kMaxFlowCountPerPeer>;
+
+  static constexpr double kMinDialBudget = 0.2;
+
+  const Transport& transport_;
+  std::map<PublicKey, Counts> transfer_counts_;
+};
+
+}  // namespace larkspur::transfer

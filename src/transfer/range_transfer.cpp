@@ -1,0 +1,132 @@
+#include "transfer/range_transfer.hpp"
+
+#include <algorithm>
+
+#include "core/async.hpp"
+#include "core/tune.hpp"
+
+namespace larkspur::transfer {
+namespace {
+
+// About the time that a new connection needs for its dial and first block.
+const Duration kFlowStartDuration = from_seconds(TUNE(FLOWSTART, 0.7));
+const Duration kMinFlowInterval = from_seconds(TUNE(FLOWGAP, 0.3));
+
+}  // namespace
+
+void RangeTransfer::add_flow(BlockRequest request) {
+  progress_time_ = loop_.get_time();
+  if (!start_time_) start_time_ = progress_time_;
+  flows_.emplace_back(std::move(request), progress_time_, progress_time_);
+}
+
+void RangeTransfer::schedule_blocks() {
+  // A request can end before it suspends, which notifies nobody.
+  do {
+    while (take_result()) {
+    }
+    if (flows_.empty()) return;
+    for (const size_t block_index : std::exchange(unassigned_blocks_, {})) {
+      start_request(*std::ranges::min_element(
+                        flows_, {}, [](const Flow& flow) { return flow.requests.size(); }),
+                    block_index);
+    }
+    for (Flow& flow : flows_) find_work(flow);
+  } while (take_result());
+}
+
+bool RangeTransfer::needs_another_flow() const {
+  const TimePoint now = loop_.get_time();
+  if (flows_.empty() || now - flows_.back().start_time < kMinFlowInterval) return false;
+  size_t request_count = 0;
+  for (const Flow& flow : flows_) {
+    if (flow.requests.empty()) return false;
+    request_count += flow.requests.size();
+  }
+  const Duration block_interval = (now - *start_time_) / static_cast<int64_t>(finished_count_ + 1);
+  if (request_count == flows_.size())
+    return now - progress_time_ > kFlowStartDuration + 2 * block_interval;
+  return block_interval * static_cast<int64_t>(request_count) > kFlowStartDuration;
+}
+
+bool RangeTransfer::take_result() {
+  for (auto flow = flows_.begin(); flow != flows_.end(); ++flow) {
+    const auto ended = std::ranges::find_if(
+        flow->requests, [](const Request& request) { return request.result.has_value(); });
+    if (ended == flow->requests.end()) continue;
+    if (*ended->result) {
+      ++finished_count_;
+      ++flow->finished_count;
+      progress_time_ = flow->progress_time = loop_.get_time();
+      min_latency_ =
+          std::min(progress_time_ - ended->start_time, min_latency_.value_or(Duration::max()));
+      const auto has_block = [block_index = ended->block_index](const Request& request) {
+        return request.block_index == block_index;
+      };
+      for (Flow& other : flows_) other.requests.remove_if(has_block);
+    } else {
+      last_error_ = ended->result->error();
+      for (const Request& request : flow->requests) {
+        if (count_requests(request.block_index) == 1) add_block(request.block_index);
+      }
+      flows_.erase(flow);
+    }
+    return true;
+  }
+  return false;
+}
+
+void RangeTransfer::start_request(Flow& flow, size_t block_index) {
+  if (flow.requests.empty()) flow.progress_time = loop_.get_time();
+  Request& request = flow.requests.emplace_back(block_index, loop_.get_time());
+  request.task = store_result(flow.send_request(block_index), request.result, changed_);
+  request.task.start();
+}
+
+// Payloads are sent in order, so the last request of a flow has most likely moved no bytes yet.
+void RangeTransfer::move_last_request(Flow& source, Flow& target) {
+  const size_t block_index = source.requests.back().block_index;
+  source.requests.pop_back();
+  start_request(target, block_index);
+}
+
+void RangeTransfer::find_work(Flow& flow) {
+  if (flow.requests.size() > (flow.finished_count > 0 ? 1 : 0)) return;
+  Flow& busiest = *std::ranges::max_element(
+      flows_, {}, [](const Flow& other) { return other.requests.size(); });
+  // A request that is younger than the fastest one so far may only be in transit. On an open
+  // connection, that is half as long as with a dial.
+  const Duration min_age = min_latency_.value_or(0s) / (busiest.finished_count > 0 ? 2 : 1);
+  while (busiest.requests.size() >= flow.requests.size() + 2 &&
+         loop_.get_time() - busiest.requests.back().start_time >= min_age) {
+    move_last_request(busiest, flow);
+  }
+  if (!flow.requests.empty()) return;
+
+  // A block is overdue if this flow would have transferred it by now. A new flow was added because
+  // the transfer is late.
+  const Duration block_duration =
+      flow.finished_count == 0
+          ? 0s
+          : std::max(kMinFlowInterval, (flow.progress_time - flow.start_time) * 3 /
+                                           static_cast<int64_t>(2 * flow.finished_count));
+  const Request* overdue = nullptr;
+  for (const Flow& other : flows_) {
+    if (other.requests.empty() || loop_.get_time() - other.progress_time < block_duration) continue;
+    const Request& request = other.requests.front();
+    if (overdue == nullptr ||
+        count_requests(request.block_index) < count_requests(overdue->block_index)) {
+      overdue = &request;
+    }
+  }
+  if (overdue != nullptr) start_request(flow, overdue->block_index);
+}
+
+size_t RangeTransfer::count_requests(size_t block_index) const {
+  size_t count = 0;
+  for (const Flow& flow : flows_)
+    count += std::ranges::count(flow.requests, block_index, &Request::block_index);
+  return count;
+}
+
+}  // namespace larkspur::transfer

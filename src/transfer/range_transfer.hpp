@@ -1,0 +1,76 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <optional>
+#include <vector>
+
+#include "core/condition.hpp"
+#include "core/result.hpp"
+#include "core/task.hpp"
+
+namespace larkspur::transfer {
+
+// How often the owner of a RangeTransfer that may get further flows calls its methods.
+inline constexpr Duration kCheckInterval = 100ms;
+
+// Spreads the blocks of one chunk over flows by work stealing, in either direction. A flow requests
+// all its blocks at once, so that no round trip idles it. A flow that runs out takes the later half
+// of another one's blocks, and finally duplicates an overdue block, as in BitTorrent's endgame.
+class RangeTransfer {
+ public:
+  // Transfers one block over one flow. The function is destroyed when its flow ends.
+  using BlockRequest = std::function<Task<Result<>>(size_t block_index)>;
+
+  // Notifies `changed` when a request has ended, after which the owner calls schedule_blocks.
+  RangeTransfer(EventLoop& loop, Condition& changed) : loop_(loop), changed_(changed) {}
+
+  void add_block(size_t block_index) { unassigned_blocks_.push_back(block_index); }
+  // The first error of `request` ends the flow.
+  void add_flow(BlockRequest request);
+  // Takes the results of the ended requests, and starts new ones.
+  void schedule_blocks();
+
+  size_t get_flow_count() const { return flows_.size(); }
+  size_t get_finished_count() const { return finished_count_; }
+  // Returns when a block last finished or a flow was added.
+  TimePoint get_progress_time() const { return progress_time_; }
+  // Returns the error that ended a flow last.
+  const Error& get_last_error() const { return last_error_; }
+  // Returns whether a further flow would gain more time than its dial takes.
+  bool needs_another_flow() const;
+
+ private:
+  struct Request {
+    size_t block_index;
+    TimePoint start_time;
+    std::optional<Result<>> result{};
+    Task<> task{};
+  };
+  struct Flow {
+    BlockRequest send_request;
+    TimePoint start_time;
+    TimePoint progress_time;
+    size_t finished_count = 0;
+    std::list<Request> requests{};
+  };
+
+  // Returns false if no request has ended.
+  bool take_result();
+  void start_request(Flow& flow, size_t block_index);
+  void move_last_request(Flow& source, Flow& target);
+  void find_work(Flow& flow);
+  size_t count_requests(size_t block_index) const;
+
+  EventLoop& loop_;
+  Condition& changed_;
+  std::vector<size_t> unassigned_blocks_;
+  size_t finished_count_ = 0;
+  std::optional<TimePoint> start_time_;
+  TimePoint progress_time_;
+  std::optional<Duration> min_latency_;
+  Error last_error_;
+  std::list<Flow> flows_;
+};
+
+}  // namespace larkspur::transfer

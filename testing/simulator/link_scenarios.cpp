@@ -1,0 +1,166 @@
+// The share of one client's link that an upload and a download reach, under modeled TCP.
+#include <spdlog/spdlog.h>
+
+#include "core/tune.hpp"
+#include "testing/cluster/file_transfer.hpp"
+#include "testing/cluster/nat_limited_transport.hpp"
+#include "testing/simulator/links.hpp"
+#include "testing/simulator/scenario.hpp"
+
+namespace larkspur::simulator {
+namespace {
+
+using sim::CongestionControl;
+
+struct Job {
+  double mbit_per_second;
+  Duration link_duration = 86s;
+  bool has_fair_queueing = false;
+  Duration queue_limit = 100ms;
+  size_t nat_entry_count = 4000;
+};
+
+// The links are those of the test bed: tail-drop queues of 100 ms, without fair queueing.
+void start_network(Simulation& simulation, CongestionControl algorithm) {
+  for (NodeMachine& node : simulation.nodes) {
+    node.host.observer = nullptr;  // The checker cannot follow relayed payloads.
+    node.host.link.congestion_control = algorithm;
+    node.host.link.has_fair_queueing = false;
+  }
+  simulation.start_network(1min);
+}
+
+// A client with a cold peer cache.
+std::unique_ptr<sim::ClientProcess> start_client(Simulation& simulation, const Job& job) {
+  sim::Link link = make_link(job.mbit_per_second, job.mbit_per_second);
+  link.latency = 10ms;
+  link.loss_fraction = 0.0005;
+  link.congestion_control = simulation.nodes.front().host.link.congestion_control;
+  link.queue_limit = job.queue_limit;
+  link.has_fair_queueing = job.has_fair_queueing;
+  const sim::NatLimits limits{std::clamp<size_t>(job.nat_entry_count / 16, 256, 4096),
+                              job.nat_entry_count};
+  return simulation.cluster.start_client(
+      simulation.cluster.add_user(link), {.max_transfer_count = limits.connection_count * 7 / 8},
+      [&](NetworkContext context, const NodeIdentity&) {
+        return std::make_unique<sim::NatLimitedTransport>(context.loop, context.transport, limits);
+      });
+}
+
+// Runs `task`, and adds its figures to the list `name`.
+template <typename T>
+Result<T> measure_transfer(Simulation& simulation, const char* name, const Job& job,
+                           const sim::ClientProcess& process, Task<Result<T>> task) {
+  const sim::Host& host = simulation.world.get_network().get_hosts().back();
+  const TimePoint start_time = simulation.world.get_time();
+  std::vector<Duration> queue_delays;
+  task.start();
+  while (!task.is_done()) {
+    simulation.world.run_for(20ms);
+    queue_delays.push_back(std::clamp<Duration>(
+        std::max(host.uplink_free_time, host.downlink_free_time) - simulation.world.get_time(), 0s,
+        job.queue_limit));
+  }
+  Result<T> result = task.await_resume();
+  simulation.expect_that(result.has_value(), fmt::format("{} succeeds: {}", name,
+                                                         result ? "" : result.error().message));
+  std::ranges::sort(queue_delays);
+  const double seconds = to_seconds(simulation.world.get_time() - start_time);
+  const ClientStatistics client = process.client.get_statistics();
+  const TransportStatistics transport = process.context.transport.get_statistics();
+  const auto byte_count = static_cast<double>(client.saved_bytes + client.fetched_bytes);
+  simulation.figures[name].push_back(
+      {{"mbit_per_s", job.mbit_per_second},
+       {"has_fair_queueing", job.has_fair_queueing},
+       {"duration_s", seconds},
+       {"link_share", byte_count / seconds / host.link.up_bytes_per_second},
+       {"payload_ratio",
+        static_cast<double>(transport.sent_payload_bytes + transport.received_payload_bytes) /
+            byte_count},
+       {"queue_p95_ms", queue_delays.at(queue_delays.size() * 95 / 100) / 1ms},
+       {"dial_count", transport.dial_count},
+       {"hedge_count", client.hedge_count},
+       {"retry_count", client.retry_count}});
+  return result;
+}
+
+void run_job(Simulation& simulation, const Job& job) {
+  const double byte_count =
+      make_link(job.mbit_per_second, 0).up_bytes_per_second * to_seconds(job.link_duration);
+  const sim::TestFile file{std::to_string(simulation.create_content_id()),
+                           static_cast<size_t>(byte_count / kMaxChunkSize)};
+  auto process = start_client(simulation, job);
+  sim::VariantChoices variants;
+  const auto chunks =
+      measure_transfer(simulation, "put", job, *process,
+                       sim::upload_file(process->context.loop, process->client, file, variants));
+  if (!chunks) return;
+  simulation.world.run_for(30s);
+  process = start_client(simulation, job);
+  std::ignore = measure_transfer(
+      simulation, "get", job, *process,
+      sim::download_file(process->context.loop, process->client, sim::list_addresses(*chunks)));
+}
+
+template <CongestionControl Algorithm>
+void run_main_job(Simulation& simulation) {
+  start_network(simulation, Algorithm);
+  for (const bool has_fair_queueing : {false, true}) {
+    for (const double rate : {100.0, 20.0, 300.0, 5.0, 1.0, 0.5}) {
+      run_job(simulation, {.mbit_per_second = rate, .has_fair_queueing = has_fair_queueing});
+    }
+  }
+  run_job(simulation, {.mbit_per_second = 100, .queue_limit = 500ms});
+  run_job(simulation, {.mbit_per_second = 100, .link_duration = 2700ms});
+}
+
+void run_fast_client(Simulation& simulation, CongestionControl algorithm, size_t nat_entry_count) {
+  start_network(simulation, algorithm);
+  run_job(simulation,
+          {.mbit_per_second = 10'000, .link_duration = 64s, .nat_entry_count = nat_entry_count});
+}
+
+void run_tune(Simulation& simulation) {
+  const auto level = spdlog::get_level();
+  spdlog::set_level(spdlog::level::off);
+  start_network(simulation, static_cast<CongestionControl>(static_cast<int>(TUNE(TCP, 1))));
+  spdlog::set_level(level);
+  for (int index = 0; index < TUNE(REPS, 1); ++index) {
+    run_job(simulation, {TUNE(RATE, 100), from_seconds(TUNE(SECS, 86)), TUNE(FQ, 0) > 0,
+                         from_seconds(TUNE(QUEUE, 0.1)), static_cast<size_t>(TUNE(NAT, 4000))});
+  }
+}
+
+void adjust_options(FleetOptions& options, Random& /*random*/) {
+  options.undialable_count = 0;
+  while (options.dialable_count >> options.world.parameters.section_depth > 300) {
+    ++options.world.parameters.section_depth;
+  }
+}
+
+constexpr auto kScenarios = std::to_array<Scenario>({
+    {"tune", "", run_tune, 200, 200, adjust_options},
+    {"link-reno", "put and get at 0.5 to 300 Mbit/s, with and without fair queueing, under Reno",
+     run_main_job<CongestionControl::kReno>, 200, 200, adjust_options},
+    {"link-cubic", "the same under CUBIC", run_main_job<CongestionControl::kCubic>, 200, 200,
+     adjust_options},
+    {"link-bbr", "the same under BBR", run_main_job<CongestionControl::kBbr>, 200, 200,
+     adjust_options},
+    {"ten-gigabit", "80 GB at 10 Gbit/s under BBR, with 1,000,000 NAT entries",
+     [](Simulation& simulation) {
+       run_fast_client(simulation, CongestionControl::kBbr, 1'000'000);
+     },
+     4000, 4000, adjust_options},
+    {"ten-gigabit-nat", "the same with the default NAT entries",
+     [](Simulation& simulation) { run_fast_client(simulation, CongestionControl::kBbr, 4000); },
+     4000, 4000, adjust_options},
+    {"ten-gigabit-cubic", "the same with the default NAT entries, under CUBIC",
+     [](Simulation& simulation) { run_fast_client(simulation, CongestionControl::kCubic, 4000); },
+     4000, 4000, adjust_options},
+});
+
+}  // namespace
+
+std::span<const Scenario> list_link_scenarios() { return kScenarios; }
+
+}  // namespace larkspur::simulator
