@@ -20,13 +20,13 @@ constexpr size_t kMaxTransferCountPerHolder = 16;
 // With the caches and the buffers of the transport, this stays below 512 MiB.
 constexpr uint64_t kGigabitReadAheadBytes = 224 * kMiB;
 // The chunks of this much link time, and at least kMinEndCount, are the end of a download.
-const Duration kEndDuration = from_seconds(TUNE(READEND, 8));
+constexpr Duration kEndDuration = 8s;
 constexpr size_t kMinEndCount = 40;
 constexpr Duration kMinRangedDuration = 150ms;
 constexpr Duration kMaxWholeDuration = 10s;
 // Ranges are not relayed, so they use the reserve of the dial budget down to this share.
 constexpr double kMinRangedDialBudget = 0.1;
-const size_t kMaxSourceCount = TUNE(SOURCES, 4);
+constexpr size_t kMaxSourceCount = 4;
 constexpr size_t kSectionRequestCount = 16;
 constexpr Duration kMinHedgeDelay = 200ms;
 constexpr Duration kSilentLinkHedgeDelay = 1s;
@@ -85,8 +85,7 @@ class ChunkReader::Fetch {
   }
 
   bool should_use_ranges() const {
-    if (context_.transport.get_dial_budget() < kMinRangedDialBudget || !TUNE(RANGED, 1))
-      return false;
+    if (context_.transport.get_dial_budget() < kMinRangedDialBudget) return false;
     return (window_.has_steady_rate() &&
             window_.estimate_transfer_duration() > kMaxWholeDuration) ||
            (reader_.is_latency_bound() &&
@@ -123,8 +122,8 @@ class ChunkReader::Fetch {
     std::shared_ptr<const void> permit;
     if (is_late || (blocks_.size() > 1 && transfer.get_flow_count() < kMaxSourceCount &&
                     (transfer.needs_another_flow() ||
-                     (transfer.get_flow_count() < TUNE(EAGER, 2) &&
-                      transfer.get_finished_count() == 0 && window_.has_spare_capacity())))) {
+                     (transfer.get_flow_count() < 2 && transfer.get_finished_count() == 0 &&
+                      window_.has_spare_capacity())))) {
       permit = window_.try_acquire_extra_flow();
     }
     if (is_late && !permit) {
@@ -195,7 +194,6 @@ class ChunkReader::Fetch {
 
   void report_wrong_bytes(Source& source) {
     const NodeRecord& node = *source.lease.get_record();
-    context_.relaying_transport.report_corrupt_payload(node.key);
     record_error(source, {ErrorCode::kHashMismatch,
                           fmt::format("node {} sent wrong bytes for chunk {}",
                                       node.endpoint.to_text(), address_.to_hex())});

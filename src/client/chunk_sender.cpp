@@ -15,7 +15,7 @@ namespace {
 constexpr size_t kMaxTransferCountPerCoordinator = 16;
 constexpr Duration kPollTimeout = 2s;
 // The chunks that start within this time of the end are urgent.
-const Duration kEndDuration = from_seconds(TUNE(END, 8));
+constexpr Duration kEndDuration = 8s;
 // A faster transfer gains nothing from ranges, and a slower one should be able to resume.
 constexpr Duration kMinRangedDuration = 250ms;
 constexpr Duration kMaxWholeDuration = 10s;
@@ -161,9 +161,10 @@ class ChunkSender::Delivery {
     if (!view_.has_receipt(coordinator->id)) result = co_await send_to_coordinator(coordinator);
     const Duration transfer_duration = lease.get_elapsed_time();
     slot = {};
-    if (!TUNE(BYPATH, 0)) lease.restart_timer();
+    // The transfer mostly measured the client's own link, and says little about the coordinator.
+    lease.restart_timer();
     if (result) result = co_await wait_for_majority(coordinator);
-    spdlog::debug("chunk {:016x} through {}: transfer {:.3f} s, in all {:.3f} s: {}",
+    spdlog::debug("chunk {:016x} through {}: transfer {:.3f} s, forwarding {:.3f} s: {}",
                   view_.get_address().get_prefix(), coordinator->endpoint.to_text(),
                   to_seconds(transfer_duration), to_seconds(lease.get_elapsed_time()),
                   result ? "saved" : result.error().message);
@@ -192,9 +193,8 @@ class ChunkSender::Delivery {
     if (!has_sent_) sender_.offered_bytes_ += chunk_.get_size();
     const std::optional<Duration> duration = window_.estimate_transfer_duration();
     const bool is_fast = sender_.coordinators_.get_typical_duration() < kMinRangedDuration;
-    auto options = make_push_options(
-        std::move(coordinator),
-        (sender_.is_upload_ending() || TUNE(ALLRANGED, 0)) && !is_fast && TUNE(RANGED, 1));
+    auto options =
+        make_push_options(std::move(coordinator), sender_.is_upload_ending() && !is_fast);
     // If two coordinators have not admitted an urgent chunk, a member gets it as a plain copy, and
     // then forwards it from its disk.
     const bool is_plain_copy = options.uses_ranges && schedule_.coordinator_count > 2 &&
@@ -211,7 +211,6 @@ class ChunkSender::Delivery {
     record_coverage<"upload.direct_copy">();
     auto options = make_push_options(std::move(member), true);
     options.is_reversed = true;
-    options.uses_ranges = TUNE(RANGED, 1);
     co_return co_await sender_.caller_.store_chunk(view_, chunk_, std::move(options));
   }
 
@@ -282,9 +281,8 @@ Task<Result<bool>> ChunkSender::send_chunk(Job job, bool is_view_stale) {
 
 bool ChunkSender::is_upload_ending() const {
   return inputs_.get_used_count() == 0 &&
-         queued_chunks_.get_used_count() <=
-             std::max<size_t>(window_.count_chunks(kEndDuration),
-                              window_.has_steady_rate() ? 2 : TUNE(SHORT, 40));
+         queued_chunks_.get_used_count() <= std::max<size_t>(window_.count_chunks(kEndDuration),
+                                                             window_.has_steady_rate() ? 2 : 40);
 }
 
 bool ChunkSender::has_copy_budget() const {

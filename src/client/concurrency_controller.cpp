@@ -2,7 +2,6 @@
 
 #include <cmath>
 
-#include "core/tune.hpp"
 #include "protocol/types.hpp"
 
 namespace larkspur::client {
@@ -10,20 +9,20 @@ namespace {
 
 // One transfer sends while the other waits for a round trip.
 constexpr double kMinLimit = 2;
-const double kInitialLimit = TUNE(INITIAL, 8);
-const Duration kTargetDelay = from_seconds(TUNE(TARGET, 0.03));
+constexpr double kInitialLimit = 8;
+constexpr Duration kTargetDelay = 30ms;
 // The bounds of the limit's change per chunk moved.
-const double kIncreaseGain = TUNE(UP, 1);
-const double kDecreaseGain = TUNE(DOWN, 0.5);
+constexpr double kIncreaseGain = 1;
+constexpr double kDecreaseGain = 0.5;
 // Until the first queue appears, the limit follows this much of the rate.
-const Duration kStartDuration = from_seconds(TUNE(START, 3));
-const double kMinFlowWindowBytes = TUNE(MINWIN, 8) * 1448;
+constexpr Duration kStartDuration = 3s;
+constexpr double kMinFlowWindowBytes = 8 * 1448;
 constexpr Duration kMinPathRtt = 60ms;
 
 constexpr Duration kInstantTimeConstant = 300ms;
 constexpr Duration kSmoothedTimeConstant = 1s;
 constexpr Duration kPeakTimeConstant = 15s;
-const double kUnderusedShare = TUNE(IDLE, 0.7);
+constexpr double kUnderusedShare = 0.7;
 constexpr double kFullShare = 0.85;
 // Sockets take bytes in bursts, so the instant rate of a slow link varies by this much.
 constexpr double kRateNoise = 1.0 / 16;
@@ -59,11 +58,10 @@ void ConcurrencyController::add_sample(const Sample& sample) {
 
   // From 1 for an empty queue, through 0 at kTargetDelay, to -1.
   const double headroom =
-      std::max(1 - to_seconds(sample.queueing_delay.value_or(0s)) / to_seconds(kTargetDelay),
-               -TUNE(CLAMP, 1));
+      std::max(1 - to_seconds(sample.queueing_delay.value_or(0s)) / to_seconds(kTargetDelay), -1.0);
   // The lookups and quotes before the first transfers cause a transient queue.
-  if (headroom < TUNE(EXIT, 0.5) && total_chunk_count_ > 2) is_starting_ = false;
-  has_queue_ = headroom < TUNE(EMPTY, 0.75);
+  if (headroom < 0.5 && total_chunk_count_ > 2) is_starting_ = false;
+  has_queue_ = headroom < 0.75;
   if (headroom < 0) {
     delay_limit_ = std::max(
         std::min(delay_limit_, rate_limit_) + kDecreaseGain * headroom * chunk_count, kMinLimit);

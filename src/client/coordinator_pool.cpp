@@ -1,14 +1,12 @@
 #include "client/coordinator_pool.hpp"
 
-#include "core/tune.hpp"
-
 namespace larkspur::client {
 namespace {
 
-const size_t kOutsiderSampleCount = TUNE(OUTN, 8);
-const double kOutsiderCostFactor = TUNE(OUTCOST, 2);
+constexpr size_t kOutsiderSampleCount = 8;
+constexpr double kOutsiderCostFactor = 2;
 // With a larger dial budget, the client dials a member.
-const double kMaxOutsiderDialBudget = TUNE(OUTBUDGET, 0.75);
+constexpr double kMaxOutsiderDialBudget = 0.75;
 constexpr double kUnresponsiveCostFactor = 16;
 
 }  // namespace

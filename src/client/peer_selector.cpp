@@ -5,7 +5,6 @@
 
 #include "core/check.hpp"
 #include "core/scope_exit.hpp"
-#include "core/tune.hpp"
 
 namespace larkspur::client {
 namespace {
@@ -17,10 +16,10 @@ constexpr Duration kFailurePenalty = 20s;
 // After this time a slow or failed node is tried again like an unknown one.
 constexpr Duration kSampleLifetime = 5min;
 // A dial costs round trips and an entry in the router's NAT table.
-const double kDialCostFactor = TUNE(DIAL, 1.5);
+constexpr double kDialCostFactor = 1.5;
 // Below this share of the dial budget, that factor rises.
 constexpr double kAmpleDialBudget = 0.75;
-const double kCostPerRunningRequest = TUNE(RUNCOST, 0.5);
+constexpr double kCostPerRunningRequest = 0.5;
 // The client's bytes to a node behind NAT cross a relay.
 constexpr double kRelayedCostFactor = 8;
 constexpr int64_t kRiskPerUnmeasuredRequest = 3;
@@ -98,7 +97,7 @@ PeerSelector::PeerSelector(const NetworkContext& context, size_t max_request_cou
 
 void PeerSelector::set_claimed_duration(const NodeId& id, Duration duration) {
   duration = std::min(duration, kFailurePenalty);
-  if (TUNE(CLAIMS, 1)) get_peer(id).claimed_duration = duration;
+  get_peer(id).claimed_duration = duration;
   claims_.add_sample(duration, loop_.get_time());
 }
 
@@ -116,7 +115,7 @@ std::optional<PeerSelector::Lease> PeerSelector::try_acquire_peer(
 PeerSelector::Waiter PeerSelector::make_waiter(std::vector<Choice> choices) {
   const double scarcity =
       kAmpleDialBudget / std::clamp(transport_.get_dial_budget(), 0.1, kAmpleDialBudget);
-  const double dial_cost_factor = kDialCostFactor * std::pow(scarcity, TUNE(SCARCE, 2));
+  const double dial_cost_factor = kDialCostFactor * std::pow(scarcity, 2);
   std::vector<Candidate> candidates;
   for (auto& [record, cost_factor] : choices) {
     Peer& peer = get_peer(record->id);

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "core/time.hpp"
-#include "core/tune.hpp"
 
 namespace larkspur::client {
 
@@ -27,8 +26,8 @@ struct RouteSchedule {
 
   static constexpr size_t kMaxCoordinatorCount = 4;
   // A coordinator that forwards while it receives needs this long after the last byte.
-  static inline const Duration kCopyDelay = from_seconds(TUNE(COPY, 0.4));
-  static inline const Duration kSurplusCopyDelay = from_seconds(TUNE(COPY2, 0.8));
+  static constexpr Duration kCopyDelay = 400ms;
+  static constexpr Duration kSurplusCopyDelay = 800ms;
 
   Step choose_step(const Conditions& conditions) const {
     if (started_coordinator_count == 0) return Step::kStartCoordinator;

@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "core/tune.hpp"
-
 namespace larkspur::client {
 namespace {
 
@@ -13,7 +11,7 @@ constexpr Duration kIdleTimeout = 3s;
 constexpr size_t kMinLeadCount = 16;
 constexpr size_t kInitialLeadCount = 32;  // Until the rate is known.
 constexpr Duration kLeadDuration = 3s;
-const uint64_t kMinMemoryBytes = TUNE(MEM, 96) * kMiB;
+constexpr uint64_t kMinMemoryBytes = 96 * kMiB;
 // Quote, payment, transfer and forwarding take about 3 s, which at 1 Gbit/s is this much.
 constexpr uint64_t kGigabitMemoryBytes = 384 * kMiB;
 constexpr double kGigabitRate = 130e6 / kMaxChunkSize;
@@ -64,9 +62,8 @@ Task<Semaphore::Permit> TransferWindow::acquire_slot(bool is_retry) {
 }
 
 std::shared_ptr<const void> TransferWindow::try_acquire_extra_flow() {
-  const size_t flow_limit = std::max(get_limit(), kMinFlowLimit) *
-                            (controller_.is_link_full() ? TUNE(BUSYX, 0) : TUNE(SPAREX, 2));
-  if (get_waiter_count() > 0 ||
+  const size_t flow_limit = 2 * std::max(get_limit(), kMinFlowLimit);
+  if (controller_.is_link_full() || get_waiter_count() > 0 ||
       get_transfer_count() + extra_flows_.get_used_count() >= flow_limit ||
       transport_.get_dial_budget() <= 0) {
     return nullptr;

@@ -8,7 +8,7 @@ namespace larkspur::node {
 namespace {
 
 constexpr size_t kMaxDistributionCount = 1024;
-const size_t kMaxExtraFlowCount = TUNE(NODEFLOWS, 16);
+constexpr size_t kMaxExtraFlowCount = 16;
 constexpr Duration kMaxCollectionDuration = 30s;
 constexpr Duration kOverdueCheckInterval = 500ms;
 constexpr Duration kMaxBusyDuration = 30s;
@@ -92,9 +92,6 @@ Task<> Distributor::forward_to_holders(ChunkAddress address, Distribution& distr
     ++distribution.started_count;
     forwards.spawn(run_forward(distribution, receiver));
   };
-  while (!TUNE(CUT, 1) && !distribution.chunk->get_verified_payload() &&
-         !distribution.chunk->is_aborted())
-    co_await distribution.chunk->get_change_condition().wait();
   std::ranges::for_each(placement.members, start_forward);
   const size_t own_attestation_count = placement.members.size() - distribution.started_count;
   distribution.required_attestation_count =
@@ -150,9 +147,7 @@ Task<Result<wire::StoreChunkResponse>> Distributor::send_copy(Distribution& dist
   // A node behind NAT has one connection, whatever the flow index.
   if (options.uses_ranges && !receiver->is_relayed()) {
     options.try_acquire_flow = [&] {
-      auto permit = distribution.has_majority() || kMaxExtraFlowCount == 0
-                        ? std::nullopt
-                        : extra_flow_slots_.try_acquire();
+      auto permit = distribution.has_majority() ? std::nullopt : extra_flow_slots_.try_acquire();
       return permit ? std::make_shared<Semaphore::Permit>(*std::move(permit)) : nullptr;
     };
   }
@@ -178,8 +173,7 @@ Task<> Distributor::confirm_chunk(const Distribution& distribution) {
   std::vector<Task<Result<Reply<wire::ConfirmChunkResponse>>>> calls;
   calls.reserve(distribution.confirmation_receivers.size());
   for (const RecordPtr& receiver : distribution.confirmation_receivers) {
-    if (TUNE(CONFIRM, 1))
-      calls.push_back(call_rpc(context_.transport, get_destination(*receiver), request));
+    calls.push_back(call_rpc(context_.transport, get_destination(*receiver), request));
   }
   co_await gather(context_.loop, std::move(calls));
 }

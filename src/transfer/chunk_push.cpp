@@ -8,7 +8,7 @@
 namespace larkspur::transfer {
 namespace {
 
-const size_t kMaxFlowCount = TUNE(FLOWS, 4);
+constexpr size_t kMaxFlowCount = 4;
 
 class Push {
  public:

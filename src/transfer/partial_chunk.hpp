@@ -6,12 +6,11 @@
 #include "core/bytes.hpp"
 #include "core/condition.hpp"
 #include "core/payload.hpp"
-#include "core/tune.hpp"
 
 namespace larkspur::transfer {
 
 // The range of a StoreChunk request is one block. Only a chunk's last block is shorter.
-inline const size_t kBlockSize = TUNE(BLOCK, 64) * kKiB;
+inline constexpr size_t kBlockSize = 64 * kKiB;
 
 inline size_t count_blocks(size_t chunk_size) { return (chunk_size + kBlockSize - 1) / kBlockSize; }
 

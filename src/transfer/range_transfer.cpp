@@ -3,14 +3,13 @@
 #include <algorithm>
 
 #include "core/async.hpp"
-#include "core/tune.hpp"
 
 namespace larkspur::transfer {
 namespace {
 
 // About the time that a new connection needs for its dial and first block.
-const Duration kFlowStartDuration = from_seconds(TUNE(FLOWSTART, 0.7));
-const Duration kMinFlowInterval = from_seconds(TUNE(FLOWGAP, 0.3));
+constexpr Duration kFlowStartDuration = 700ms;
+constexpr Duration kMinFlowInterval = 300ms;
 
 }  // namespace
 

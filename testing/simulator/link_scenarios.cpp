@@ -1,7 +1,5 @@
 // The share of one client's link that an upload and a download reach, under modeled TCP.
-#include <spdlog/spdlog.h>
 
-#include "core/tune.hpp"
 #include "testing/cluster/file_transfer.hpp"
 #include "testing/cluster/nat_limited_transport.hpp"
 #include "testing/simulator/links.hpp"
@@ -120,17 +118,6 @@ void run_fast_client(Simulation& simulation, CongestionControl algorithm, size_t
           {.mbit_per_second = 10'000, .link_duration = 64s, .nat_entry_count = nat_entry_count});
 }
 
-void run_tune(Simulation& simulation) {
-  const auto level = spdlog::get_level();
-  spdlog::set_level(spdlog::level::off);
-  start_network(simulation, static_cast<CongestionControl>(static_cast<int>(TUNE(TCP, 1))));
-  spdlog::set_level(level);
-  for (int index = 0; index < TUNE(REPS, 1); ++index) {
-    run_job(simulation, {TUNE(RATE, 100), from_seconds(TUNE(SECS, 86)), TUNE(FQ, 0) > 0,
-                         from_seconds(TUNE(QUEUE, 0.1)), static_cast<size_t>(TUNE(NAT, 4000))});
-  }
-}
-
 void adjust_options(FleetOptions& options, Random& /*random*/) {
   options.undialable_count = 0;
   while (options.dialable_count >> options.world.parameters.section_depth > 300) {
@@ -139,7 +126,7 @@ void adjust_options(FleetOptions& options, Random& /*random*/) {
 }
 
 constexpr auto kScenarios = std::to_array<Scenario>({
-    {"tune", "", run_tune, 200, 200, adjust_options},
+
     {"link-reno", "put and get at 0.5 to 300 Mbit/s, with and without fair queueing, under Reno",
      run_main_job<CongestionControl::kReno>, 200, 200, adjust_options},
     {"link-cubic", "the same under CUBIC", run_main_job<CongestionControl::kCubic>, 200, 200,
