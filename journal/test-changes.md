@@ -138,3 +138,4 @@ No workload, timing or seed changed; [catalog.md](catalog.md) and [erase-verdict
 | `OnlyMembersAttest` expects `wrong_group` only for a store without forwarding | No. An outsider may now coordinate. | It also requires that such a coordinator signs and keeps nothing. |
 | The simulator judges a quote's signer from the process's first attempt at the chunk, not its last | A repeated call used to lose its quotes, so they were not judged at all. | Stricter: those quotes are judged too. Receipts are judged as before. |
 | The tests of `TransferWindow` were replaced | They tested a target duration, which is gone. | `concurrency_controller_test` covers changing rates, a hidden queue, a long path and an outage. |
+| The relay tests bound the uploader's dials instead of requiring 50 relayed calls of it | No. Stores are no longer relayed: a connected node coordinates. | The reader must still relay, every faulty relay must be used, and the time limits are the same. |

@@ -19,6 +19,7 @@ constexpr Duration kEndDuration = 8s;
 // A faster transfer gains nothing from ranges, and a slower one should be able to resume.
 constexpr Duration kMinRangedDuration = 250ms;
 constexpr Duration kMaxWholeDuration = 10s;
+constexpr size_t kMaxSmallChunkSize = 8 * kKiB;
 constexpr Duration kMinHedgeDelay = 6s;
 constexpr Duration kMinUrgentHedgeDelay = 1s;
 // A dial, the admission, and the slow start of one block.
@@ -61,6 +62,7 @@ class ChunkSender::Delivery {
     RouteSchedule::Conditions conditions{
         .now = loop_.get_time(),
         .has_spare_capacity = sender_.is_upload_ending() && window_.has_spare_capacity(),
+        .is_small = chunk_.get_size() <= kMaxSmallChunkSize,
         .transfer_timeout = std::max(4 * transfer_duration, kMinHedgeDelay),
         .forward_timeout = kMinHedgeDelay + sender_.forward_durations_.get_timeout(0s, 1min)};
     if (!conditions.has_spare_capacity) return conditions;
@@ -157,9 +159,13 @@ class ChunkSender::Delivery {
     const RecordPtr coordinator = lease.get_record();
     used_ids_.insert(coordinator->id);
     schedule_.is_waiting = false;
+    changed_.notify_all();
     Result<> result;
     if (!view_.has_receipt(coordinator->id)) result = co_await send_to_coordinator(coordinator);
     const Duration transfer_duration = lease.get_elapsed_time();
+    if (result && !is_hedge && has_sent_ && chunk_.get_size() == kMaxChunkSize) {
+      sender_.transfer_durations_.add_sample(transfer_duration, loop_.get_time());
+    }
     slot = {};
     // The transfer mostly measured the client's own link, and says little about the coordinator.
     lease.restart_timer();
@@ -192,12 +198,12 @@ class ChunkSender::Delivery {
     record_progress(false);
     if (!has_sent_) sender_.offered_bytes_ += chunk_.get_size();
     const std::optional<Duration> duration = window_.estimate_transfer_duration();
-    const bool is_fast = sender_.coordinators_.get_typical_duration() < kMinRangedDuration;
+    const bool is_fast = sender_.transfer_durations_.get_smoothed_rtt() < kMinRangedDuration;
     auto options =
         make_push_options(std::move(coordinator), sender_.is_upload_ending() && !is_fast);
     // If two coordinators have not admitted an urgent chunk, a member gets it as a plain copy, and
     // then forwards it from its disk.
-    const bool is_plain_copy = options.uses_ranges && schedule_.coordinator_count > 2 &&
+    const bool is_plain_copy = sender_.is_upload_ending() && schedule_.coordinator_count > 2 &&
                                std::ranges::count(view_.list_members(), options.receiver) > 0;
     options.request.set_should_forward(!is_plain_copy);
     options.uses_ranges |= duration > kMaxWholeDuration;
@@ -273,7 +279,9 @@ ChunkSender::ChunkSender(ClientContext context, GroupCaller& caller, Coordinator
 Task<Result<bool>> ChunkSender::send_chunk(Job job, bool is_view_stale) {
   if (is_view_stale) {
     job.queue_entry.leave_queue();
-    CO_RETURN_IF_ERROR(co_await refresh_view(job.view, job.retry));
+    CO_RETURN_IF_ERROR(co_await caller_.look_up_group(job.view, job.retry));
+    if (job.payload.get_size() > kMaxSmallChunkSize || job.retry.get_retry_count() > 0)
+      co_await poll_members(job.view);
   }
   Delivery delivery(*this, job);
   co_return co_await delivery.run();
@@ -288,12 +296,6 @@ bool ChunkSender::is_upload_ending() const {
 bool ChunkSender::has_copy_budget() const {
   return context_.transport.get_statistics().sent_payload_bytes <
          offered_bytes_ + offered_bytes_ / 4 + 4 * kMaxChunkSize;
-}
-
-Task<Result<>> ChunkSender::refresh_view(GroupView& view, const RetryBudget& retry) {
-  CO_RETURN_IF_ERROR(co_await caller_.look_up_group(view, retry));
-  co_await poll_members(view);
-  co_return {};
 }
 
 Task<> ChunkSender::poll_members(GroupView& view) {

@@ -51,7 +51,6 @@ class ChunkSender {
   bool is_upload_ending() const;
   // Returns whether hedges have added less than a quarter to the bytes sent.
   bool has_copy_budget() const;
-  Task<Result<>> refresh_view(GroupView& view, const RetryBudget& retry);
   // Asks the members without a receipt whether they have the chunk by now.
   Task<> poll_members(GroupView& view);
 
@@ -60,6 +59,7 @@ class ChunkSender {
   CoordinatorPool& pool_;
   TransferWindow& window_;
   PeerSelector coordinators_;
+  RttEstimator transfer_durations_;
   RttEstimator forward_durations_{3s};
   uint64_t offered_bytes_ = 0;  // One payload for each attempt.
   // These two only count.

@@ -67,6 +67,8 @@ class ChunkUpload {
   // `agreement` is an error if the group has no price, or one above the cap.
   void handle_quotes(Result<Agreement> agreement, bool is_final);
   void handle_payment(Result<PaymentOutcome> outcome);
+  // Also skips Quoting and Paying for a chunk whose proof the caller has.
+  void accept_payment(PaymentOutcome outcome);
   void handle_comparison(const Result<>& other_groups);
   // `is_sent` says whether the payload had to be sent.
   void handle_delivery(const Result<bool>& is_sent);
@@ -74,7 +76,6 @@ class ChunkUpload {
  private:
   // Returns false if an earlier run has saved the current variant, which ends the upload.
   bool start_variant();
-  void accept_payment(PaymentOutcome outcome);
   void handle_unpaid_chunk(const Paying& paying, const Error& ledger_error);
   void start_delivery();
   void finish_upload(Amount price);

@@ -89,8 +89,13 @@ Task<Result<Payload>> Client::fetch_chunk(ChunkAddress address) {
 
 uint64_t Client::get_read_ahead_bytes() const { return components_->reader.get_read_ahead_bytes(); }
 
-Task<Result<ChunkProbe>> Client::probe_chunk(ChunkAddress address, std::optional<Payload> payload) {
-  return components_->prober.probe_chunk(address, std::move(payload));
+Task<ChunkChallenge> Client::prepare_challenge(Payload payload) {
+  return components_->prober.prepare_challenge(std::move(payload));
+}
+
+Task<Result<ChunkProbe>> Client::probe_chunk(ChunkAddress address,
+                                             std::optional<ChunkChallenge> challenge) {
+  return components_->prober.probe_chunk(address, challenge);
 }
 
 std::optional<Error> Client::get_delay_reason() const {

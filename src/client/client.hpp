@@ -61,10 +61,14 @@ class Client {
   Task<Result<Payload>> fetch_chunk(ChunkAddress address);
   uint64_t get_read_ahead_bytes() const;
 
-  // Challenges the group and its standbys. Without `payload` it fetches the chunk to check their
-  // answers. A result has no holders only if every member and standby has answered; if one
-  // could not be asked, that is kUnavailable or kOverloaded.
-  Task<Result<ChunkProbe>> probe_chunk(ChunkAddress address, std::optional<Payload> payload = {});
+  // Hashes `payload`, so that a probe need not keep it in memory.
+  Task<ChunkChallenge> prepare_challenge(Payload payload);
+  // Challenges the group and its standbys. Without `challenge` it fetches the chunk to check their
+  // answers. A result has no holders only if every member and standby has answered; if one could
+  // not be asked, that is kUnavailable or kOverloaded. Thousands of concurrent probes share their
+  // calls.
+  Task<Result<ChunkProbe>> probe_chunk(ChunkAddress address,
+                                       std::optional<ChunkChallenge> challenge = {});
 
   // Once no operation has finished for seconds, returns the latest error of the one that has been
   // delayed longest, or else the low rate of the running transfers.

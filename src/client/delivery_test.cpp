@@ -17,8 +17,10 @@ class DeliveryTest : public ClusterTest {
 };
 
 TEST_F(DeliveryTest, AVerySlowLinkCarriesEachByteOnce) {
-  cluster.add_nodes(8);
-  user.host.link = {.up_bytes_per_second = 16 * kKiB, .down_bytes_per_second = 16 * kKiB};
+  for (int index = 0; index < 8; ++index)
+    cluster.register_node({.congestion_control = CongestionControl::kCubic});
+  cluster.start_nodes();
+  user.host.link = {5ms, 0, 16 * kKiB, 16 * kKiB, CongestionControl::kCubic};
   constexpr Duration kLinkDuration = 16 * 64s;
   EXPECT_LT(measure_upload({"file", 16}), kLinkDuration * 110 / 100);
   const TimePoint start_time = world.get_time();

@@ -7,10 +7,8 @@
 namespace larkspur::client {
 namespace {
 
-constexpr size_t kMaxProbeCount = 64;
-constexpr Duration kChallengeTimeout = 10s;
+constexpr size_t kMaxConcurrentLookupCount = 512;
 constexpr Duration kBacklogTimeout = 3s;
-constexpr Duration kSilentChallengeTimeout = 1s;
 constexpr Duration kSilenceLifetime = 30s;
 constexpr Duration kBacklogLifetime = 30s;
 constexpr size_t kMaxFailingNodeCount = 4096;
@@ -21,8 +19,8 @@ constexpr uint64_t kMaxBacklogSeconds = uint64_t{100} * 365 * 86400;
 // One lookup, and the challenges of its nodes.
 struct Prober::Round {
   ChunkAddress address;
-  std::optional<Payload> payload;  // Absent if no node has supplied the chunk.
-  std::vector<RecordPtr> nodes{};  // The members and standbys.
+  std::optional<ChunkChallenge> challenge;  // Absent if no node has supplied the chunk.
+  std::vector<RecordPtr> nodes{};           // The members and standbys.
   ChunkProbe probe{};
   std::map<NodeId, Error> errors{};  // Of those members and standbys that could not be asked.
 };
@@ -33,23 +31,35 @@ Prober::Prober(ClientContext context, GroupLocator& locator, ChunkReader& reader
       locator_(locator),
       reader_(reader),
       beacons_(beacons),
-      probe_slots_(context.loop, kMaxProbeCount),
+      fetch_slots_(context.loop, 1),
+      lookup_slots_(context.loop, kMaxConcurrentLookupCount),
+      challenges_(context, locator),
       health_(kMaxFailingNodeCount, PeerHealth({kSilenceLifetime, kSilenceLifetime})) {}
 
-Task<Result<ChunkProbe>> Prober::probe_chunk(ChunkAddress address, std::optional<Payload> payload) {
-  if (!payload) {
+Task<ChunkChallenge> Prober::prepare_challenge(Payload payload) {
+  return run_offloaded(
+      context_.loop, WorkKind::kCompute,
+      [nonce = context_.random.generate_id<Digest>(), payload = std::move(payload)] {
+        return ChunkChallenge{nonce, compute_sha256({nonce.get_view(), payload.get_bytes()})};
+      });
+}
+
+Task<Result<ChunkProbe>> Prober::probe_chunk(ChunkAddress address,
+                                             std::optional<ChunkChallenge> challenge) {
+  if (!challenge) {
+    fetch_slots_.set_capacity(reader_.get_read_ahead_bytes() / kMaxChunkSize);
+    const Semaphore::Permit slot = co_await fetch_slots_.acquire();
     Result<Payload> fetched = co_await reader_.fetch_chunk(address);
     if (fetched) {
-      payload = *std::move(fetched);
+      challenge = co_await prepare_challenge(*std::move(fetched));
     } else if (fetched.error().code != ErrorCode::kUnavailable) {
       co_return std::unexpected(std::move(fetched).error());
     }
   }
-  const Semaphore::Permit slot = co_await probe_slots_.acquire();
   RetryBudget retry = context_.make_retry_budget(context_.options.read_retry_budget);
   std::map<NodeId, Error> previous_errors;
   while (true) {
-    Round round{address, payload};
+    Round round{address, challenge};
     if (const Result<> result = co_await run_round(round); !result) {
       if (result.error().code == ErrorCode::kLedgerUnavailable) CO_RETURN_IF_ERROR(result);
       previous_errors.clear();
@@ -68,8 +78,9 @@ Task<Result<ChunkProbe>> Prober::probe_chunk(ChunkAddress address, std::optional
     }
     const size_t holder_count = round.probe.holders.size();
     if (round.errors.empty() || (is_confirmed && holder_count > 0) ||
-        (holder_count >= context_.get_parameters().group_size && retry.get_retry_count() > 0)) {
-      round.probe.backlogs = co_await list_backlogs(round.nodes);
+        holder_count >= context_.get_parameters().group_size) {
+      if (holder_count + round.errors.size() < round.nodes.size())
+        round.probe.backlogs = co_await list_backlogs(round.nodes);
       context_.delays.record_progress();
       co_return std::move(round.probe);
     }
@@ -84,7 +95,9 @@ Task<Result<ChunkProbe>> Prober::probe_chunk(ChunkAddress address, std::optional
 
 Task<Result<>> Prober::run_round(Round& round) {
   CO_ASSIGN_OR_RETURN(const VerifiedBeacon beacon, co_await beacons_.get_beacon());
+  Semaphore::Permit slot = co_await lookup_slots_.acquire();
   CO_ASSIGN_OR_RETURN(round.nodes, co_await locator_.find_holders(round.address));
+  slot = {};
   std::erase_if(round.nodes, [&](const RecordPtr& node) {
     const auto distance = compute_distance(*node, round.address.get_prefix(), PositionSet::kActive);
     return !distance || !is_plausible_distance(*distance, beacon.body);
@@ -94,7 +107,7 @@ Task<Result<>> Prober::run_round(Round& round) {
     (is_member ? round.probe.group : round.probe.standbys).push_back(node->id);
   }
   co_await challenge_nodes(round, round.nodes);
-  if (round.payload && round.probe.holders.empty()) {
+  if (round.challenge && round.probe.holders.empty()) {
     CO_ASSIGN_OR_RETURN(auto neighborhood, co_await locator_.find_neighborhood(round.address));
     co_await challenge_nodes(round, std::move(neighborhood));
   }
@@ -102,56 +115,25 @@ Task<Result<>> Prober::run_round(Round& round) {
 }
 
 Task<> Prober::challenge_nodes(Round& round, std::vector<RecordPtr> nodes) {
-  std::vector<Task<Result<bool>>> challenges;
-  challenges.reserve(nodes.size());
-  for (const RecordPtr& node : nodes) challenges.push_back(challenge_node(round, node));
-  const auto results = co_await gather(context_.loop, std::move(challenges));
+  const ChunkChallenge challenge = round.challenge.value_or(ChunkChallenge());
+  std::vector<SharedResult<std::string>> digests;
+  digests.reserve(nodes.size());
+  for (const RecordPtr& node : nodes)
+    digests.push_back(challenges_.add_challenge(node, round.address, challenge.nonce));
   for (size_t index = 0; index < nodes.size(); ++index) {
     const NodeId& id = nodes[index]->id;
-    if (results[index].value_or(false)) {
+    Result<std::string> digest = co_await digests[index].wait_for_result();
+    if (digest && is_failing(id)) health_.update_health(id).record_success();
+    if (digest && !digest->empty() && !round.challenge) {
+      digest =
+          make_error(ErrorCode::kUnavailable, "node {} claims the chunk, but did not supply it",
+                     nodes[index]->endpoint.to_text());
+    }
+    if (digest && *digest == compute_possession_digest(challenge.content_digest, id).get_view()) {
       round.probe.holders.push_back(id);
-    } else if (!results[index] && std::ranges::count(round.nodes, id, &NodeRecord::id) > 0) {
-      round.errors.emplace(id, results[index].error());
+    } else if (!digest && std::ranges::count(round.nodes, id, &NodeRecord::id) > 0) {
+      round.errors.emplace(id, digest.error());
     }
-  }
-}
-
-Task<Result<bool>> Prober::challenge_node(const Round& round, RecordPtr node) {
-  const auto request = make_possession_request(round.address, context_.random);
-  const Result<std::string> digest = co_await request_digest(node, request);
-  if (!digest && classify_error(digest.error()) == ErrorClass::kRejected) co_return false;
-  if (!digest) co_return std::unexpected(digest.error());
-  if (!round.payload) {
-    co_return make_error(ErrorCode::kUnavailable, "node {} claims the chunk, but did not supply it",
-                         node->endpoint.to_text());
-  }
-  const Digest expected =
-      co_await offload_possession_digest(context_.loop, request.nonce(), node->id, *round.payload);
-  co_return *digest == expected.get_view();
-}
-
-Task<Result<std::string>> Prober::request_digest(RecordPtr node,
-                                                 wire::ProvePossessionRequest request) {
-  EventLoop& loop = context_.loop;
-  // A node that failed the last challenges would otherwise delay every probe.
-  const TimePoint deadline =
-      loop.get_time() + (is_failing(node->id) ? kSilentChallengeTimeout : kChallengeTimeout);
-  Backoff backoff(20ms, 500ms);
-  while (true) {
-    auto reply =
-        co_await call_rpc(context_.transport, get_relayable_destination(node), request,
-                          {.timeout = deadline - loop.get_time(), .priority = Priority::kClient});
-    if (reply) {
-      if (is_failing(node->id)) health_.update_health(node->id).record_success();
-      co_return reply->body.digest();
-    }
-    const Error& error = reply.error();
-    locator_.report_call_error(node->id, error);
-    const Duration delay = backoff.take_delay(context_.random, error.retry_delay);
-    if (error.code != ErrorCode::kBusy || loop.get_time() + 2 * delay >= deadline) {
-      co_return std::unexpected(error);
-    }
-    co_await sleep_for(loop, delay);
   }
 }
 

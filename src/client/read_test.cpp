@@ -12,6 +12,7 @@ class ReadTest : public ClusterTest {
     world.run_for(5s);
     holders = cluster.rank_holders(address);
     process = cluster.start_client(user);
+    challenge = world.run_task(process->client.prepare_challenge(Payload::copy_from("file/0/0")));
   }
 
   Result<Payload> fetch(const ChunkAddress& chunk_address) {
@@ -27,6 +28,7 @@ class ReadTest : public ClusterTest {
   }
 
   ChunkAddress address;
+  ChunkChallenge challenge;
   std::vector<NodeHost*> holders;
   std::unique_ptr<ClientProcess> process;
 };
@@ -110,8 +112,7 @@ TEST_F(ReadTest, ReadsAndRepairContinueWithoutTheLedger) {
 
 TEST_F(ReadTest, ProbeListsOnlyNodesThatProvePossession) {
   holders[0]->host.disk.content.replicas.at(address).is_corrupt = true;
-  const ChunkProbe probe =
-      world.run_task(process->client.probe_chunk(address, Payload::copy_from("file/0/0"))).value();
+  const ChunkProbe probe = world.run_task(process->client.probe_chunk(address, challenge)).value();
   EXPECT_EQ(probe.group.size(), 5);
   EXPECT_EQ(probe.standbys, list_holder_ids(5));
   EXPECT_EQ(probe.holders, list_holder_ids(1));
@@ -128,7 +129,7 @@ TEST_F(ReadTest, ProbeFetchesTheChunkIfItIsNotGiven) {
 TEST_F(ReadTest, AnOutageOfTheClientsLinkHidesNoHolderFromAProbe) {
   for (Duration outage_delay = 0ms; outage_delay < 400ms; outage_delay += 20ms) {
     process = cluster.start_client(user);
-    auto probe = process->client.probe_chunk(address, Payload::copy_from("file/0/0"));
+    auto probe = process->client.probe_chunk(address, challenge);
     probe.start();
     world.run_for(outage_delay);
     user.host.is_online = false;
@@ -145,8 +146,7 @@ TEST_F(ReadTest, AChunkWhoseHoldersCannotBeAskedIsNotMissing) {
     return &source == &user.host &&
            std::ranges::any_of(holders, [&](NodeHost* node) { return &node->host == &target; });
   });
-  const auto probe =
-      world.run_task(process->client.probe_chunk(address, Payload::copy_from("file/0/0")));
+  const auto probe = world.run_task(process->client.probe_chunk(address, challenge));
   ASSERT_FALSE(probe);
   EXPECT_TRUE(is_temporary(probe.error().code));
 }

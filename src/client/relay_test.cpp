@@ -86,7 +86,8 @@ class RelayTest : public ClusterTest {
     const auto uploader = start_limited_client();
     const Chunks chunks = upload(*uploader, {"file", kChunkCount});
     EXPECT_EQ(fetch_spent_amount(user), sum_prices(chunks));
-    EXPECT_GT(uploader->client.get_statistics().relayed_call_count, kChunkCount / 10);
+    // Connected nodes coordinate for the uploader, so only its lookups and retries need relays.
+    EXPECT_LT(uploader->context.transport.get_statistics().dial_count, kChunkCount / 5);
     const auto reader = start_limited_client();
     EXPECT_EQ(get_outcome_name(world.run_task(
                   download_file(user.host.loop, reader->client, list_addresses(chunks)))),

@@ -17,6 +17,7 @@ struct RouteSchedule {
   struct Conditions {
     TimePoint now;
     bool has_spare_capacity = false;  // The upload is ending, and the client's link has room.
+    bool is_small = false;            // A copy costs less than the round trips of a forward.
     size_t missing_receipt_count = 0;
     size_t unused_member_count = 0;  // The members without a receipt and without a route.
     // After these, a transfer to a coordinator or its forwarding is late.
@@ -33,6 +34,8 @@ struct RouteSchedule {
     if (started_coordinator_count == 0) return Step::kStartCoordinator;
     if (has_ended_route && coordinator_count + copy_count == (is_waiting ? 1 : 0))
       return Step::kFail;
+    if (conditions.is_small && !is_waiting && conditions.unused_member_count > 0)
+      return Step::kSendCopy;
     const Duration elapsed = conditions.now - progress_time;
     if (is_handed_over && conditions.has_spare_capacity && conditions.unused_member_count > 0 &&
         elapsed >= kCopyDelay &&

@@ -81,13 +81,19 @@ struct RepairBacklog {
   std::optional<Duration> estimated_duration;  // Absent while the node's rate is unknown.
 };
 
+// What a probe needs of a chunk's bytes.
+struct ChunkChallenge {
+  Digest nonce;
+  Digest content_digest;  // SHA-256(nonce, chunk).
+};
+
 struct ChunkProbe {
   std::vector<NodeId> group;
   std::vector<NodeId> standbys;
   // The nodes that proved possession just now, nearest first: members, standbys, and others if no
   // member or standby has the chunk.
   std::vector<NodeId> holders;
-  std::vector<RepairBacklog> backlogs;  // Of each member and standby that answered.
+  std::vector<RepairBacklog> backlogs;  // Of the members and standbys, if one lacks the chunk.
 };
 
 struct CostEstimate {

@@ -40,7 +40,9 @@ Task<Result<SavedChunk>> Uploader::save_paid_chunk(ChunkAddress address, Payload
   if (proof) {
     CO_ASSIGN_OR_RETURN(const Amount price,
                         context_.get_codec().verify_payment_proof(*proof, address));
-    upload.get_view().set_payment({price, *std::move(proof)});
+    CO_ASSIGN_OR_RETURN(VerifiedBeacon beacon, co_await beacons_.get_beacon());
+    upload.get_view().set_beacon(std::move(beacon));
+    upload.accept_payment({Payment{price, *std::move(proof)}, false, address});
   }
   co_return co_await run_upload(upload, job);
 }

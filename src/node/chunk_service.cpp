@@ -15,6 +15,7 @@ ChunkService::ChunkService(ServiceContext context, Attester& attester, RpcServer
     : context_(context), uploads_(context, attester, server) {
   server.add_method(this, &ChunkService::fetch_chunk);
   server.add_method(this, &ChunkService::prove_possession);
+  server.add_method(this, &ChunkService::prove_chunks);
   server.add_method(this, &ChunkService::answer_echo);
 }
 
@@ -72,6 +73,23 @@ Task<Result<wire::ProvePossessionResponse>> ChunkService::prove_possession(
   ++context_.statistics.possession_proof_count;
   wire::ProvePossessionResponse response;
   response.set_digest(digest.to_bytes());
+  co_return response;
+}
+
+Task<Result<wire::ProveChunksResponse>> ChunkService::prove_chunks(
+    const wire::ProveChunksRequest& request, IncomingRequest& incoming) {
+  if (std::cmp_greater(request.challenges_size(), kMaxChallengeCount)) {
+    co_return make_error(ErrorCode::kProtocolError,
+                         "the request has {} challenges, the limit is {}",
+                         request.challenges_size(), kMaxChallengeCount);
+  }
+  wire::ProveChunksResponse response;
+  for (const wire::ProvePossessionRequest& challenge : request.challenges()) {
+    const auto proof = co_await prove_possession(challenge, incoming);
+    if (!proof && proof.error().code != ErrorCode::kUnavailable)
+      co_return std::unexpected(proof.error());
+    response.add_digests(proof ? proof->digest() : "");
+  }
   co_return response;
 }
 

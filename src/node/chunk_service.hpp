@@ -19,6 +19,8 @@ class ChunkService {
   Task<Result<Payload>> read_for_range(ChunkAddress address, const IncomingRequest& incoming);
   Task<Result<wire::ProvePossessionResponse>> prove_possession(
       const wire::ProvePossessionRequest& request, IncomingRequest& incoming);
+  Task<Result<wire::ProveChunksResponse>> prove_chunks(const wire::ProveChunksRequest& request,
+                                                       IncomingRequest& incoming);
   Task<Result<wire::EchoResponse>> answer_echo(const wire::EchoRequest& request,
                                                IncomingRequest& incoming);
 

@@ -26,9 +26,9 @@ class NodeTest : public ClusterTest {
   auto call_node(const NodeHost& node, Request request, Payload request_payload = {}) {
     request.set_address(address.to_bytes());
     if constexpr (requires { request.beacon(); }) *request.mutable_beacon() = beacon;
-    return world.run_task(call_rpc(process.transport,
-                                   {get_endpoint(node.host), node.identity.key_pair.public_key},
-                                   request, {}, std::move(request_payload)));
+    return world.run_task(call_rpc(
+        process.transport, {get_endpoint(node.host), node.identity.key_pair.public_key}, request,
+        {.max_response_payload_size = kMaxChunkSize}, std::move(request_payload)));
   }
 
   auto store(const NodeHost& node, const wire::Signed& chunk_proof, const Payload& chunk_payload) {

@@ -16,6 +16,7 @@ void prepare_process();
 size_t get_descriptor_limit();
 // Unlike std::thread::hardware_concurrency, omits the cores that this process may not use.
 size_t count_usable_cores();
+uint64_t get_physical_memory_bytes();
 // Returns the directory for the data of this user's applications, or an empty path if the
 // environment names none.
 std::filesystem::path get_user_data_directory();

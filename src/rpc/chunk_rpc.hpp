@@ -8,6 +8,7 @@ namespace larkspur {
 // A coordinator drops a larger wire::Attestation, so that no member can inflate its response.
 inline constexpr size_t kMaxAttestationSize = 2 * kKiB;
 inline constexpr size_t kMaxReceiptNonceSize = 32;
+inline constexpr size_t kMaxChallengeCount = 16;
 
 LARKSPUR_DEFINE_RPC(FetchChunk, 20);
 LARKSPUR_DEFINE_RPC(ProvePossession, 21);
@@ -15,6 +16,7 @@ LARKSPUR_DEFINE_RPC(GetAttestation, 22);
 LARKSPUR_DEFINE_RPC(CollectAttestations, 23);
 LARKSPUR_DEFINE_RPC(StoreChunk, 24);
 LARKSPUR_DEFINE_RPC(CollectReceipts, 25);
+LARKSPUR_DEFINE_RPC(ProveChunks, 35);
 LARKSPUR_DEFINE_RPC(ConfirmChunk, 36);
 LARKSPUR_DEFINE_RPC(Echo, 37);
 

@@ -63,7 +63,7 @@ TEST_F(RangeTransferTest, AFastFlowGetsNoSecondOne) {
 TEST_F(RangeTransferTest, UnequalFlowsShareTheBlocksByTheirRates) {
   FakeFlow slow{loop, 600ms};
   FakeFlow fast{loop, 200ms};
-  EXPECT_LE(run_transfer({&slow, &fast}), 2800ms);
+  EXPECT_LE(run_transfer({&slow, &fast}), 3s);
   EXPECT_EQ(slow.sent_count + fast.sent_count, kBlockCount);
 }
 

@@ -18,7 +18,8 @@ constexpr MethodId kFindNodes = Rpc<wire::FindNodesRequest>::kMethod;
 constexpr Duration kForever = 24h;
 
 bool is_chunk_method(MethodId method) {
-  return kFetchChunk <= method && method <= kCollectReceipts;
+  return (kFetchChunk <= method && method <= kCollectReceipts) ||
+         method == Rpc<wire::ProveChunksRequest>::kMethod;
 }
 
 Duration compute_trickle_duration(size_t byte_count) {

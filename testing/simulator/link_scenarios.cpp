@@ -118,6 +118,40 @@ void run_fast_client(Simulation& simulation, CongestionControl algorithm, size_t
           {.mbit_per_second = 10'000, .link_duration = 64s, .nat_entry_count = nat_entry_count});
 }
 
+Task<> probe_chunk(Client& client, uint64_t content_id, size_t& replicated_count) {
+  const Payload payload = make_chunk(content_id);
+  const auto probe = co_await client.probe_chunk(compute_chunk_address(payload.get_bytes()),
+                                                 co_await client.prepare_challenge(payload));
+  if (probe && probe->holders.size() >= probe->group.size()) ++replicated_count;
+}
+
+// Starts a probe for each chunk as `verify --source` does, while it reads the card.
+Task<size_t> probe_card(sim::ClientProcess& process, size_t chunk_count, Duration read_interval) {
+  size_t replicated_count = 0;
+  TaskScope probes(process.context.loop);
+  for (uint64_t content_id = 1; content_id <= chunk_count; ++content_id) {
+    co_await sleep_for(process.context.loop, read_interval);
+    co_await probes.wait_until_fewer_than(8192);
+    probes.spawn(probe_chunk(process.client, content_id, replicated_count));
+  }
+  co_await probes.wait_for_all();
+  co_return replicated_count;
+}
+
+void run_verification(Simulation& simulation) {
+  constexpr int kChunkCount = 76'000;
+  constexpr Duration kReadInterval = 2ms;
+  start_network(simulation, CongestionControl::kCubic);
+  simulation.preload_chunks(kChunkCount);
+  const auto process = start_client(simulation, {.mbit_per_second = 100});
+  const TimePoint start_time = simulation.world.get_time();
+  const size_t replicated_count =
+      simulation.world.run_task(probe_card(*process, kChunkCount, kReadInterval));
+  simulation.expect_that(replicated_count == kChunkCount, "every chunk has five proofs");
+  simulation.figures["time_beyond_reading_s"] =
+      to_seconds(simulation.world.get_time() - start_time - kChunkCount * kReadInterval);
+}
+
 void adjust_options(FleetOptions& options, Random& /*random*/) {
   options.undialable_count = 0;
   while (options.dialable_count >> options.world.parameters.section_depth > 300) {
@@ -133,6 +167,8 @@ constexpr auto kScenarios = std::to_array<Scenario>({
      adjust_options},
     {"link-bbr", "the same under BBR", run_main_job<CongestionControl::kBbr>, 200, 200,
      adjust_options},
+    {"verify-card", "the probes of an 80 GB card that is read at 500 MiB/s", run_verification, 4000,
+     4000, adjust_options},
     {"ten-gigabit", "80 GB at 10 Gbit/s under BBR, with 1,000,000 NAT entries",
      [](Simulation& simulation) {
        run_fast_client(simulation, CongestionControl::kBbr, 1'000'000);

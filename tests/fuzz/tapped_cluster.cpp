@@ -99,7 +99,7 @@ void TappedCluster::run_client_workload() {
   const Result<Payload> fetched = world.run_task(client.fetch_chunk(address));
   check_invariant(!fetched || fetched->get_bytes() == payload.get_bytes(),
                   "a read returns the chunk's bytes or an error");
-  std::ignore = world.run_task(client.probe_chunk(address, payload));
+  std::ignore = world.run_task(client.probe_chunk(address));
 }
 
 void TappedCluster::run_restart_workload() {

@@ -5,7 +5,8 @@
 namespace larkspur::client_app {
 namespace {
 
-constexpr size_t kMaxConcurrentProbeCount = 96;
+// On 20,000 nodes, each call to a node then carries three challenges.
+constexpr size_t kMaxConcurrentProbeCount = 8192;
 // Each probe makes the holders read the chunk, so a long wait probes less often.
 constexpr Duration kMinSettleInterval = 1s;
 constexpr Duration kMaxSettleInterval = 30s;
@@ -34,8 +35,10 @@ ChunkProber::ChunkProber(Session& session, bool should_list, Duration settle_dur
 
 Task<> ChunkProber::start_probe(ChunkAddress address, std::optional<Payload> chunk) {
   if (error_ || !results_.try_emplace(address).second) co_return;
+  std::optional<ChunkChallenge> challenge;
+  if (chunk) challenge = co_await session_.get_client().prepare_challenge(*std::move(chunk));
   co_await probes_.wait_until_fewer_than(kMaxConcurrentProbeCount);
-  probes_.spawn(run_probe(address, std::move(chunk)));
+  probes_.spawn(run_probe(address, challenge));
 }
 
 Task<Result<ProbeSummary>> ChunkProber::wait_for_summary() {
@@ -59,12 +62,12 @@ std::set<ChunkAddress> ChunkProber::take_missing_addresses() {
   return missing;
 }
 
-Task<> ChunkProber::run_probe(ChunkAddress address, std::optional<Payload> chunk) {
+Task<> ChunkProber::run_probe(ChunkAddress address, std::optional<ChunkChallenge> challenge) {
   EventLoop& loop = session_.get_loop();
   const TimePoint start_time = loop.get_time();
   while (!error_) {
     const auto probe = co_await session_.get_retry_policy().run_with_retries(
-        [&] { return session_.get_client().probe_chunk(address, chunk); });
+        [&] { return session_.get_client().probe_chunk(address, challenge); });
     if (!probe) {
       error_ = probe.error();
     } else if (is_replicated(*probe) || loop.get_time() >= settle_deadline_) {

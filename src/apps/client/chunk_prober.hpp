@@ -40,7 +40,7 @@ class ChunkProber {
   void enable_progress() { has_progress_ = true; }
 
  private:
-  Task<> run_probe(ChunkAddress address, std::optional<Payload> chunk);
+  Task<> run_probe(ChunkAddress address, std::optional<ChunkChallenge> challenge);
   // Sleeps before a repeated probe, and shows the reason in the progress meanwhile.
   Task<> wait_for_replication(TimePoint first_probe_time);
   bool is_replicated(const ChunkProbe& probe) const;

@@ -22,6 +22,11 @@ void prepare_process() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+uint64_t get_physical_memory_bytes() {
+  return static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) *
+         static_cast<uint64_t>(sysconf(_SC_PAGESIZE));
+}
+
 size_t get_descriptor_limit() {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);

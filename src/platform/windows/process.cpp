@@ -40,6 +40,13 @@ void prepare_process() {
   });
 }
 
+uint64_t get_physical_memory_bytes() {
+  MEMORYSTATUSEX status{};
+  status.dwLength = sizeof(status);
+  GlobalMemoryStatusEx(&status);
+  return status.ullTotalPhys;
+}
+
 size_t get_descriptor_limit() { return kMaxHandleCount; }
 
 size_t count_usable_cores() {
