@@ -24,7 +24,10 @@ constexpr Duration kMinHedgeDelay = 6s;
 constexpr Duration kMinUrgentHedgeDelay = 1s;
 // A dial, the admission, and the slow start of one block.
 constexpr int kFirstBlockRoundTripCount = 10;
-constexpr Duration kReceiptWaitDuration = 10s;
+constexpr Duration kMinForwardTimeout = 6s;
+constexpr Duration kMaxForwardTimeout = 1min;
+// A dead coordinator is noticed after this long.
+constexpr Duration kReceiptWaitDuration = 5s;
 
 }  // namespace
 
@@ -63,8 +66,7 @@ class ChunkSender::Delivery {
         .now = loop_.get_time(),
         .has_spare_capacity = sender_.is_upload_ending() && window_.has_spare_capacity(),
         .is_small = chunk_.get_size() <= kMaxSmallChunkSize,
-        .transfer_timeout = std::max(4 * transfer_duration, kMinHedgeDelay),
-        .forward_timeout = kMinHedgeDelay + sender_.forward_durations_.get_timeout(0s, 1min)};
+        .transfer_timeout = std::max(4 * transfer_duration, kMinHedgeDelay)};
     if (!conditions.has_spare_capacity) return conditions;
     conditions.missing_receipt_count =
         sender_.context_.get_parameters().get_majority() - view_.list_receipts().size();
@@ -115,7 +117,7 @@ class ChunkSender::Delivery {
 
   void record_progress(bool is_handed_over) {
     schedule_.progress_time = loop_.get_time();
-    schedule_.is_handed_over = is_handed_over;
+    schedule_.is_handed_over |= is_handed_over;
   }
 
   // A member that has the chunk forwards it from its disk, which costs the client's link nothing.
@@ -140,9 +142,6 @@ class ChunkSender::Delivery {
   }
 
   Task<Result<>> run_coordinator_route(bool is_hedge) {
-    // After heavy loss, TCP's backoff can hold a coordinator's answer although the group has the
-    // chunk.
-    if (is_hedge && schedule_.is_handed_over) co_await sender_.poll_members(view_);
     std::vector<PeerSelector::Choice> choices = list_coordinator_choices();
     Semaphore::Permit slot;
     if (!choices.empty() && !view_.is_saved() && !view_.has_receipt(choices.front().record->id)) {
@@ -223,13 +222,17 @@ class ChunkSender::Delivery {
   Task<Result<>> wait_for_majority(RecordPtr coordinator) {
     record_progress(true);
     const TimePoint start_time = loop_.get_time();
-    for (bool is_pending = true; !view_.is_saved();) {
-      if (!is_pending || loop_.get_time() - start_time > sender_.context_.options.retry_budget) {
-        co_return std::unexpected(describe_missing_receipts());
-      }
-      CO_ASSIGN_OR_RETURN(is_pending, co_await sender_.caller_.collect_receipts(
-                                          view_, coordinator, kReceiptWaitDuration));
+    const TimePoint deadline = start_time +
+                               sender_.forward_durations_.get_timeout(0s, kMaxForwardTimeout) +
+                               kMinForwardTimeout;
+    for (bool is_pending = true; is_pending && !view_.is_saved() && loop_.get_time() < deadline;) {
+      CO_ASSIGN_OR_RETURN(
+          is_pending,
+          co_await sender_.caller_.collect_receipts(
+              view_, coordinator, std::min(kReceiptWaitDuration, deadline - loop_.get_time())));
     }
+    // The coordinator keeps forwarding, and the next attempt asks the members what they have.
+    if (!view_.is_saved()) co_return std::unexpected(describe_missing_receipts());
     sender_.forward_durations_.add_sample(loop_.get_time() - start_time, loop_.get_time());
     co_return {};
   }
@@ -281,7 +284,7 @@ Task<Result<bool>> ChunkSender::send_chunk(Job job, bool is_view_stale) {
     job.queue_entry.leave_queue();
     CO_RETURN_IF_ERROR(co_await caller_.look_up_group(job.view, job.retry));
     if (job.payload.get_size() > kMaxSmallChunkSize || job.retry.get_retry_count() > 0)
-      co_await poll_members(job.view);
+      co_await poll_members(job.view, job.retry);
   }
   Delivery delivery(*this, job);
   co_return co_await delivery.run();
@@ -298,11 +301,12 @@ bool ChunkSender::has_copy_budget() const {
          offered_bytes_ + offered_bytes_ / 4 + 4 * kMaxChunkSize;
 }
 
-Task<> ChunkSender::poll_members(GroupView& view) {
+Task<> ChunkSender::poll_members(GroupView& view, const RetryBudget& retry) {
   std::vector<RecordPtr> members = view.list_members();
   // A node that has just failed would only make this wait for another timeout.
   std::erase_if(members, [&](const RecordPtr& member) {
-    return view.has_receipt(member->id) || view.has_failed(member->id);
+    return view.has_receipt(member->id) ||
+           (view.has_failed(member->id) && retry.get_retry_count() <= 1);
   });
   std::ranges::copy(view.list_unconfirmed_nodes(), std::back_inserter(members));
   co_await caller_.request_attestations(view, std::move(members), kPollTimeout,

@@ -52,7 +52,7 @@ class ChunkSender {
   // Returns whether hedges have added less than a quarter to the bytes sent.
   bool has_copy_budget() const;
   // Asks the members without a receipt whether they have the chunk by now.
-  Task<> poll_members(GroupView& view);
+  Task<> poll_members(GroupView& view, const RetryBudget& retry);
 
   ClientContext context_;
   GroupCaller& caller_;

@@ -20,9 +20,7 @@ struct RouteSchedule {
     bool is_small = false;            // A copy costs less than the round trips of a forward.
     size_t missing_receipt_count = 0;
     size_t unused_member_count = 0;  // The members without a receipt and without a route.
-    // After these, a transfer to a coordinator or its forwarding is late.
-    Duration transfer_timeout{};
-    Duration forward_timeout{};
+    Duration transfer_timeout{};     // After this long without progress, a transfer is late.
   };
 
   static constexpr size_t kMaxCoordinatorCount = 4;
@@ -32,8 +30,7 @@ struct RouteSchedule {
 
   Step choose_step(const Conditions& conditions) const {
     if (started_coordinator_count == 0) return Step::kStartCoordinator;
-    if (has_ended_route && coordinator_count + copy_count == (is_waiting ? 1 : 0))
-      return Step::kFail;
+    if (has_ended_route && coordinator_count == (is_waiting ? 1 : 0)) return Step::kFail;
     if (conditions.is_small && !is_waiting && conditions.unused_member_count > 0)
       return Step::kSendCopy;
     const Duration elapsed = conditions.now - progress_time;
@@ -43,15 +40,14 @@ struct RouteSchedule {
          conditions.now - copy_time >= kSurplusCopyDelay)) {
       return Step::kSendCopy;
     }
-    const bool is_late =
-        elapsed >= (is_handed_over ? conditions.forward_timeout : conditions.transfer_timeout);
+    const bool is_late = !is_handed_over && elapsed >= conditions.transfer_timeout;
     return is_late && !is_waiting && started_coordinator_count < kMaxCoordinatorCount
                ? Step::kStartCoordinator
                : Step::kWait;
   }
 
   size_t started_coordinator_count = 0;
-  bool is_handed_over = false;  // The latest coordinator has the whole chunk.
+  bool is_handed_over = false;  // A coordinator has the whole chunk.
   // The running routes.
   size_t coordinator_count = 0;
   size_t copy_count = 0;

@@ -1,6 +1,7 @@
 #include "node/distributor.hpp"
 
 #include <algorithm>
+#include <set>
 
 #include "core/async.hpp"
 
@@ -85,21 +86,24 @@ Task<> Distributor::run_distribution(Key key, DistributionPtr distribution) {
 }
 
 Task<> Distributor::forward_to_holders(ChunkAddress address, Distribution& distribution) {
-  const Placement placement = context_.replicator.get_placement(address);
   TaskScope forwards(context_.loop);
+  std::set<NodeId> started_ids{context_.identity.id};
   const auto start_forward = [&](const RecordPtr& receiver) {
-    if (receiver->id == context_.identity.id) return;
+    if (!started_ids.insert(receiver->id).second) return;
     ++distribution.started_count;
     forwards.spawn(run_forward(distribution, receiver));
   };
-  std::ranges::for_each(placement.members, start_forward);
-  const size_t own_attestation_count = placement.members.size() - distribution.started_count;
-  distribution.required_attestation_count =
-      context_.get_parameters().get_majority() - own_attestation_count;
-  // The copies that a majority needs get the uplink first.
-  while (!distribution.has_majority() && distribution.finished_count < distribution.started_count) {
-    co_await distribution.changed.wait();
-  }
+  // The copies that a majority needs get the uplink first. The group can change meanwhile.
+  Placement placement;
+  do {
+    placement = context_.replicator.get_placement(address);
+    std::ranges::for_each(placement.members, start_forward);
+    distribution.required_attestation_count =
+        context_.get_parameters().get_majority() -
+        std::ranges::count(placement.members, context_.identity.id, &NodeRecord::id);
+    co_await distribution.changed.wait_for(kOverdueCheckInterval);
+  } while (!distribution.has_majority() &&
+           distribution.finished_count < distribution.started_count);
   std::ranges::for_each(placement.standbys, start_forward);
   co_await forwards.wait_for_all();
 }

@@ -55,7 +55,7 @@ bool RangeTransfer::take_result() {
     if (ended == flow->requests.end()) continue;
     if (*ended->result) {
       ++finished_count_;
-      ++flow->finished_count;
+      if (flow->finished_count++ == 0) flow->first_block_time = loop_.get_time();
       progress_time_ = flow->progress_time = loop_.get_time();
       min_latency_ =
           std::min(progress_time_ - ended->start_time, min_latency_.value_or(Duration::max()));
@@ -93,11 +93,13 @@ void RangeTransfer::find_work(Flow& flow) {
   if (flow.requests.size() > (flow.finished_count > 0 ? 1 : 0)) return;
   Flow& busiest = *std::ranges::max_element(
       flows_, {}, [](const Flow& other) { return other.requests.size(); });
-  // A request that is younger than the fastest one so far may only be in transit. On an open
-  // connection, that is half as long as with a dial.
-  const Duration min_age = min_latency_.value_or(0s) / (busiest.finished_count > 0 ? 2 : 1);
+  // A request may only be in transit, until it is older than the fastest one so far. Once its flow
+  // is connected, half of that time counts.
+  const Duration min_age = min_latency_.value_or(0s) * (busiest.finished_count > 0 ? 2 : 5) / 4;
   while (busiest.requests.size() >= flow.requests.size() + 2 &&
-         loop_.get_time() - busiest.requests.back().start_time >= min_age) {
+         loop_.get_time() -
+                 std::max(busiest.requests.back().start_time, busiest.first_block_time) >=
+             min_age) {
     move_last_request(busiest, flow);
   }
   if (!flow.requests.empty()) return;

@@ -51,6 +51,7 @@ class RangeTransfer {
     BlockRequest send_request;
     TimePoint start_time;
     TimePoint progress_time;
+    TimePoint first_block_time{};
     size_t finished_count = 0;
     std::list<Request> requests{};
   };
