@@ -128,6 +128,7 @@ No workload, timing or seed changed; [catalog.md](catalog.md) and [erase-verdict
 | The `bandwidth` scenarios allow 1.3 times the bound plus 60 s, not 1.5 times | With even placement the bound of `bandwidth-short-mixed` is 32 s, less than the detection of a failure. | Stricter for a bound above 300 s, and looser in ratio below. |
 | The simulator judges a quote's signer from an upload's first call, not its last | Yes: the quotes belong to the call that paid. 8 of 640 seeds blamed a signer that was displaced afterwards. | Receipts are still judged from the last call. |
 | `AQuoteListsTheGroupAndExpiresOnTheLedgersClock` waits after it steps the clock | A step now counts as a suspension. | It also requires that the node refuses to attest at first. |
+
 ## The new upload path
 
 | Test and change | Was the old test wrong? | Now |
@@ -136,6 +137,5 @@ No workload, timing or seed changed; [catalog.md](catalog.md) and [erase-verdict
 | `AChunkThatWasPaidButNotSavedStaysPrepaid` waits 45 s instead of 20 for its 50 payments | Yes: it required payments to run 30 s ahead of the link. | It still kills the client with unsaved chunks, and resumes with nothing to spend. |
 | `test_recovered_home_repeats_choice_of_variants` was replaced | It counted entries that are no longer written. | Stricter: a concurrent home, and one after a restored ledger, must pay nothing. It fails on 0.1.0. |
 | `OnlyMembersAttest` expects `wrong_group` only for a store without forwarding | No. An outsider may now coordinate. | It also requires that such a coordinator signs and keeps nothing. |
-| The simulator judges a quote's signer from the process's first attempt at the chunk, not its last | A repeated call used to lose its quotes, so they were not judged at all. | Stricter: those quotes are judged too. Receipts are judged as before. |
 | The tests of `TransferWindow` were replaced | They tested a target duration, which is gone. | `concurrency_controller_test` covers changing rates, a hidden queue, a long path and an outage. |
 | The relay tests bound the uploader's dials instead of requiring 50 relayed calls of it | No. Stores are no longer relayed: a connected node coordinates. | The reader must still relay, every faulty relay must be used, and the time limits are the same. |

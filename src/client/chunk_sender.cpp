@@ -19,6 +19,8 @@ constexpr Duration kEndDuration = 8s;
 // A faster transfer gains nothing from ranges, and a slower one should be able to resume.
 constexpr Duration kMinRangedDuration = 250ms;
 constexpr Duration kMaxWholeDuration = 10s;
+// In a LAN, a late chunk waits for a disk or a CPU, and further routes would only add load.
+constexpr Duration kMaxLanRtt = 10ms;
 constexpr size_t kMaxSmallChunkSize = 8 * kKiB;
 constexpr Duration kMinHedgeDelay = 6s;
 constexpr Duration kMinUrgentHedgeDelay = 1s;
@@ -53,7 +55,7 @@ class ChunkSender::Delivery {
       if (step == RouteSchedule::Step::kStartCoordinator) {
         start_coordinator_route();
       } else if (step == RouteSchedule::Step::kWait || !try_start_copy()) {
-        co_await changed_.wait_for(sender_.is_upload_ending() ? transfer::kCheckInterval : 1s);
+        co_await changed_.wait_for(sender_.has_urgent_tail() ? transfer::kCheckInterval : 1s);
       }
     }
     co_return has_sent_;
@@ -64,7 +66,7 @@ class ChunkSender::Delivery {
     const Duration transfer_duration = window_.estimate_transfer_duration().value_or(0s);
     RouteSchedule::Conditions conditions{
         .now = loop_.get_time(),
-        .has_spare_capacity = sender_.is_upload_ending() && window_.has_spare_capacity(),
+        .has_spare_capacity = sender_.has_urgent_tail() && window_.has_spare_capacity(),
         .is_small = chunk_.get_size() <= kMaxSmallChunkSize,
         .transfer_timeout = std::max(4 * transfer_duration, kMinHedgeDelay)};
     if (!conditions.has_spare_capacity) return conditions;
@@ -198,11 +200,10 @@ class ChunkSender::Delivery {
     if (!has_sent_) sender_.offered_bytes_ += chunk_.get_size();
     const std::optional<Duration> duration = window_.estimate_transfer_duration();
     const bool is_fast = sender_.transfer_durations_.get_smoothed_rtt() < kMinRangedDuration;
-    auto options =
-        make_push_options(std::move(coordinator), sender_.is_upload_ending() && !is_fast);
+    auto options = make_push_options(std::move(coordinator), sender_.has_urgent_tail() && !is_fast);
     // If two coordinators have not admitted an urgent chunk, a member gets it as a plain copy, and
     // then forwards it from its disk.
-    const bool is_plain_copy = sender_.is_upload_ending() && schedule_.coordinator_count > 2 &&
+    const bool is_plain_copy = sender_.has_urgent_tail() && schedule_.coordinator_count > 2 &&
                                std::ranges::count(view_.list_members(), options.receiver) > 0;
     options.request.set_should_forward(!is_plain_copy);
     options.uses_ranges |= duration > kMaxWholeDuration;
@@ -290,7 +291,8 @@ Task<Result<bool>> ChunkSender::send_chunk(Job job, bool is_view_stale) {
   co_return co_await delivery.run();
 }
 
-bool ChunkSender::is_upload_ending() const {
+bool ChunkSender::has_urgent_tail() const {
+  if (const Duration rtt = window_.estimate_path_rtt(); rtt > 0s && rtt < kMaxLanRtt) return false;
   return inputs_.get_used_count() == 0 &&
          queued_chunks_.get_used_count() <= std::max<size_t>(window_.count_chunks(kEndDuration),
                                                              window_.has_steady_rate() ? 2 : 40);

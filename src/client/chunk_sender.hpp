@@ -48,7 +48,7 @@ class ChunkSender {
   class Delivery;
 
   // Returns whether the link will have taken the last chunk within seconds.
-  bool is_upload_ending() const;
+  bool has_urgent_tail() const;
   // Returns whether hedges have added less than a quarter to the bytes sent.
   bool has_copy_budget() const;
   // Asks the members without a receipt whether they have the chunk by now.

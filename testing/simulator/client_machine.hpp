@@ -23,9 +23,6 @@ struct Outcome {
   std::optional<TimePoint> first_start_time{};  // Of an upload's first call in the same process.
   // The client's other reads of the address that succeeded during this read, or are still running.
   size_t concurrent_read_count = 0;
-  // Of an upload: the time since the process first tried the chunk, at `start_time`. An earlier
-  // call may have collected the quotes.
-  Duration earlier_attempt_duration{};
 };
 
 // What happened on one machine since the previous take_events.
