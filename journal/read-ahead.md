@@ -38,6 +38,9 @@ client's transfer code also changed between the two versions, which `get` shows,
 - The first runs ended with "the shaper was saturated" (23 to 25% late packets). That count included the
   unshaped upload before the reads, so the benchmark now reports the reads alone. The second runs were
   stopped before that line.
+- The loss is a fixed 4 to 8 s, not a share. With 2 GiB at 400 Mbit/s and an MTU of 9,000, on a loaded
+  machine with 32 cores, the second mount reached 91.4 and 92.4 / 90.2 and 89.3, with 0.3% late packets.
+  The same input at 100 Mbit/s and an MTU of 1,500 was stopped after 5 minutes, upload included, without a result.
 
 ## Large directories
 
