@@ -11,7 +11,7 @@ import xxhash
 
 from harness.devnet import Client, run_devnet
 from harness.footage import MIB, describe_tree, write_clips, write_random_file
-from harness.formats import execute_sql
+from harness.formats import corrupt_all_copies, list_full_chunks
 from harness.programs import wait_until
 
 
@@ -293,14 +293,8 @@ def test_verify_names_clip_whose_chunk_is_lost(five_nodes, tmp_path):
     client = five_nodes.client
     card = write_clips(write_clips(tmp_path / "CARD", "notes.txt"), "clip.mov", size=MIB)
     client.run_command("put", card, "--verify")
-    # These are the clip and the parity. The payload follows the block that has the address.
-    query = "SELECT address FROM saved_chunks WHERE size = ?"
-    for (address,) in execute_sql(client.home / "state.sqlite", query, MIB):
-        for path in five_nodes.directory.rglob("*.segment"):
-            if (offset := path.read_bytes().find(address)) >= 0:
-                with path.open("r+b") as segment:
-                    segment.seek(offset + 8192)
-                    segment.write(b"damaged block")
+    # These are the clip and the parity.
+    corrupt_all_copies(five_nodes.directory, list_full_chunks(client.home))
     outcome = client.try_command("verify", "--all", "--retry-for", 0)
     assert outcome.get_error_code() == "unavailable"
     assert "larkspur repair" in outcome.output["error"]["message"]

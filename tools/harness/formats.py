@@ -4,6 +4,7 @@ import base64
 import contextlib
 import hashlib
 import hmac
+import re
 import sqlite3
 from pathlib import Path
 from typing import Any
@@ -38,3 +39,23 @@ def abandon_address(home: Path, address: bytes, version: int = 1) -> None:
 def write_state_file(path: Path, value: bytes, version: int = 1) -> None:
     content = version.to_bytes(2) + value
     path.write_bytes(hashlib.sha256(content).digest() + content)
+
+
+def list_full_chunks(home: Path) -> list[bytes]:
+    """Returns the addresses of the chunks of 1 MiB that `home` has saved."""
+    query = "SELECT address FROM saved_chunks WHERE size = ?"
+    return [address for (address,) in execute_sql(home / "state.sqlite", query, MIB)]
+
+
+def corrupt_all_copies(directory: Path, addresses: list[bytes]) -> None:
+    """Damages each record of `addresses` in the segments below `directory`."""
+    for path in directory.rglob("*.segment"):
+        content = path.read_bytes()
+        with path.open("r+b") as segment:
+            for address in addresses:
+                for match in re.finditer(
+                    b"(?s)LKCH.{16}(..)(..).{4}" + re.escape(address), content
+                ):
+                    version, proof_size = map(int.from_bytes, match.groups())
+                    segment.seek(match.end() + proof_size if version == 1 else match.start() + 4096)
+                    segment.write(b"damaged block")
