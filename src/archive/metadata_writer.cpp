@@ -47,8 +47,8 @@ std::vector<std::string> MetadataWriter::list_warnings() {
   const std::scoped_lock lock(mutex_);
   std::vector<std::string> warnings;
   for (const auto& [attribute, loss] : losses_) {
-    warnings.push_back(
-        fmt::format("the destination cannot keep the {} of {}", attribute, loss.example));
+    warnings.push_back(fmt::format("the destination cannot keep the {} of '{}'", attribute,
+                                   loss.first_path.string()));
     if (loss.path_count > 1) warnings.back() += fmt::format(" and of {} more", loss.path_count - 1);
   }
   return warnings;
@@ -82,7 +82,7 @@ Result<> MetadataWriter::record_outcome(const platform::SystemResult<>& result,
   }
   const std::scoped_lock lock(mutex_);
   if (Loss& loss = losses_[attribute]; ++loss.path_count == 1) {
-    loss.example = fmt::format("'{}' ({})", path.string(), result.error().message());
+    loss.first_path = path;
   }
   return {};
 }

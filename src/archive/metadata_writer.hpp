@@ -26,7 +26,7 @@ class MetadataWriter {
  private:
   struct Loss {
     uint64_t path_count = 0;
-    std::string example;
+    std::filesystem::path first_path;
   };
 
   Result<> set_time(const File& file, const Metadata& metadata);

@@ -5,9 +5,12 @@
 namespace larkspur {
 namespace {
 
+// A record guards against accidents only, and SHA-256 of the content would add a third to the CPU
+// time for small files. If another build hashes differently, its records just match nothing.
 Digest compute_record(const Slice& piece, std::string_view bytes) {
   return compute_sha256({piece.chunk.address.get_view(), encode_big_endian(piece.offset),
-                         piece.key.get_view(), bytes});
+                         piece.key.get_view(),
+                         encode_big_endian<uint64_t>(std::hash<std::string_view>()(bytes))});
 }
 
 }  // namespace

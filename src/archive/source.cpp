@@ -34,11 +34,13 @@ Task<Result<SourceSnapshot>> SourceSnapshot::scan_tree(EventLoop& loop, std::fil
   while (true) {
     CO_ASSIGN_OR_RETURN(const auto entry, co_await walker.read_next());
     if (!entry) break;
+    if (entry->depth == 0) snapshot.name_ = entry->metadata.name;
     snapshot.size_ += entry->size;
     snapshot.file_count_ += entry->metadata.type == EntryType::kFile ? 1 : 0;
     snapshot.tail_size_ += entry->size % kPieceSize;
     snapshot.fingerprints_.push_back(entry->fingerprint);
   }
+  snapshot.resolved_root_ = walker.traversal_->get_resolved_root();
   snapshot.omissions_ = walker.traversal_->take_omissions();
   co_return snapshot;
 }

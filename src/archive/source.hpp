@@ -21,6 +21,10 @@ class SourceSnapshot {
                                                 PathPatterns excluded = {});
 
   const std::filesystem::path& get_root() const { return root_; }
+  // Returns the absolute path of the root, without symbolic links.
+  const std::filesystem::path& get_resolved_root() const { return resolved_root_; }
+  // Returns the name of the root's entry.
+  const std::string& get_name() const { return name_; }
   const PathPatterns& get_excluded() const { return excluded_; }
   uint64_t get_size() const { return size_; }
   uint64_t get_entry_count() const { return fingerprints_.size(); }
@@ -38,6 +42,8 @@ class SourceSnapshot {
 
  private:
   std::filesystem::path root_;
+  std::filesystem::path resolved_root_;
+  std::string name_;
   PathPatterns excluded_;
   uint64_t size_ = 0;
   uint64_t file_count_ = 0;

@@ -27,6 +27,8 @@ class SourceTraversal {
 
   // Returns no entries at the end.
   Result<std::vector<SourceEntry>> read_batch();
+  // Both are for a traversal that has ended.
+  const std::filesystem::path& get_resolved_root() const { return *canonical_root_; }
   std::vector<Omission> take_omissions() { return std::move(omissions_); }
 
  private:

@@ -90,7 +90,7 @@ Task<Result<std::vector<Amount>>> Quoter::sample_prices(size_t count, PricePredi
   TaskScope samples(context_.loop);
   for (auto& result : results) samples.spawn(store_result(sample_price(), result, finished));
   std::vector<Amount> prices;
-  while (!std::ranges::all_of(results, &std::optional<Result<Amount>>::has_value) &&
+  while (!std::ranges::all_of(results, [](const auto& result) { return result.has_value(); }) &&
          !(is_enough && is_enough(prices))) {
     co_await finished.wait();
     prices.clear();

@@ -50,7 +50,8 @@ Result<HostPort> HostPort::from_text(std::string_view text) {
   if (has_brackets) host = host.substr(1, host.size() - 2);
 
   uint16_t port = 0;
-  const auto [end, error] = std::from_chars(digits.data(), std::to_address(digits.end()), port);
+  const auto [end, error] =
+      std::from_chars(std::to_address(digits.begin()), std::to_address(digits.end()), port);
   if (error != std::errc() || end != std::to_address(digits.end()) || host.empty() ||
       !std::ranges::all_of(host,
                            [](char character) { return character > ' ' && character <= '~'; }) ||

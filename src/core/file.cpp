@@ -116,15 +116,19 @@ Result<> File::lock() const {
 
 Result<std::string> read_file(const fs::path& path, size_t max_size) {
   ASSIGN_OR_RETURN(const File file, File::open(path, FileAccess::kRead));
+  return file.read_to_end(max_size);
+}
+
+Result<std::string> File::read_to_end(size_t max_size) const {
   std::string bytes;
   std::array<char, 4096> block{};
   while (bytes.size() <= max_size) {
-    ASSIGN_OR_RETURN(const size_t count, file.read(block));
+    ASSIGN_OR_RETURN(const size_t count, read(block));
     if (count == 0) return bytes;
     bytes.append(block.data(), count);
   }
   return make_error(ErrorCode::kInvalidArgument, "'{}' is larger than the limit of {} bytes",
-                    path.string(), max_size);
+                    path_.string(), max_size);
 }
 
 Result<> write_file(const fs::path& path, std::string_view bytes, Overwrite overwrite,

@@ -21,9 +21,6 @@ using platform::Overwrite;
 std::unexpected<Error> make_file_error(std::error_code error, std::string_view verb,
                                        const std::filesystem::path& path);
 
-// Describes errno.
-std::unexpected<Error> make_file_error(std::string_view verb, const std::filesystem::path& path);
-
 // Converts the error of `result` with make_file_error.
 template <typename T>
 Result<T> describe_failure(platform::SystemResult<T> result, std::string_view verb,
@@ -58,12 +55,6 @@ class File {
   File(platform::FileHandle handle, std::filesystem::path path)
       : handle_(std::move(handle)), path_(std::move(path)) {}
 
-  // Linux only: `flags` are those of open(2).
-  static Result<File> open(const std::filesystem::path& path, int flags, FileMode mode = 0600);
-  File(int descriptor, std::filesystem::path path) : handle_(descriptor), path_(std::move(path)) {}
-  int get_descriptor() const { return static_cast<int>(handle_.get_native_value()); }
-  void bypass_page_cache() const;
-
   const platform::FileHandle& get_handle() const { return handle_; }
   const std::filesystem::path& get_path() const { return path_; }
   Result<platform::FileStatus> get_status() const;
@@ -71,6 +62,8 @@ class File {
   // Both return fewer than buffer.size() bytes only at the end of the file.
   Result<size_t> read(std::span<char> buffer) const;
   Result<size_t> read_at(uint64_t offset, std::span<char> buffer) const;
+  // Returns kInvalidArgument if more than `max_size` bytes are left.
+  Result<std::string> read_to_end(size_t max_size) const;
   Result<> write_at(uint64_t offset, std::string_view bytes) const;
   Result<> set_size(uint64_t size) const;
   // Makes the file, or the creations, renames and removals in the directory, durable.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <span>
 
 // Virtual memory. Every range is a whole number of pages.

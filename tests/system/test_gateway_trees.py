@@ -16,7 +16,7 @@ from harness.programs import REPOSITORY, wait_until
 
 @pytest.fixture(scope="module")
 def site(devnet, tmp_path_factory):
-    root = write_card(tmp_path_factory.mktemp("gateway") / "Karte ä", 600, 20_000)
+    root = write_card(tmp_path_factory.mktemp("gateway") / "Karte ä", 600, 20_000, is_posix=True)
     (root / "dangling").unlink()
     write_random_file(root / "CLIP000/take 1+2 #3?%41 <i>夕日&.mov", 3 * MIB + 5)
     with serve_source(devnet.client, root) as served:

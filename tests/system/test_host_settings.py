@@ -6,6 +6,7 @@ import termios
 
 import pytest
 
+from harness.devnet import run_devnet
 from harness.footage import MIB, write_random_file
 from harness.programs import run_json_command
 
@@ -55,16 +56,17 @@ def test_client_without_room_for_its_threads_says_so(client, limit_mib):
     assert (outcome.exit_status, outcome.get_error_code()) == (1, "resource_exhausted")
 
 
-def test_put_and_get_work_with_few_descriptors(client, tmp_path):
-    source = write_random_file(tmp_path / "clip", 100 * MIB)
-    launcher = ("prlimit", "--nofile=40")
-    link = run_json_command([*launcher, *client.build_command("put", source)]).require_success()[
-        "link"
-    ]
-    run_json_command(
-        [*launcher, *client.build_command("get", link, tmp_path / "copy")]
-    ).require_success()
-    assert (tmp_path / "copy").read_bytes() == source.read_bytes()
+def test_connections_leave_descriptors_for_files(tmp_path):
+    # The clip takes connections to all nodes, and the frames are then still being opened.
+    source = tmp_path / "card"
+    source.mkdir()
+    write_random_file(source / "clip", 60 * MIB)
+    for index in range(5000):
+        write_random_file(source / f"frame{index}", 100)
+    with run_devnet(tmp_path / "net", 45) as devnet:
+        command = devnet.client.build_command("put", source, "--verify")
+        outcome = run_json_command(["prlimit", "--nofile=56", *command])
+    assert outcome.require_success()["safe_to_erase"]
 
 
 @pytest.fixture

@@ -1,23 +1,25 @@
 """What is particular to larkspur.exe, and its exchange with Linux. Run by `make test-windows`."""
 
+import json
 import os
 import shutil
+import signal
 import subprocess
 from pathlib import Path
 
 import pytest
 
-from harness.devnet import Client, run_devnet
+from harness.devnet import Client, LinuxClient, run_devnet
 from harness.footage import MIB, describe_tree, write_random_file
-from harness.programs import build_command, run_program, wait_until
+from harness.programs import (
+    IS_WINDOWS_CLIENT,
+    build_command,
+    run_program,
+    wait_until,
+)
 
-LINUX_DIRECTORY = os.environ.get("LARKSPUR_LINUX_BIN")
-pytestmark = pytest.mark.skipif(not LINUX_DIRECTORY, reason="needs `make test-windows`")
-
-
-class LinuxClient(Client):
-    def build_command(self, *arguments):
-        return [f"{LINUX_DIRECTORY}/larkspur", *super().build_command(*arguments)[1:]]
+STATUS_CONTROL_C_EXIT = 0xC000013A
+pytestmark = pytest.mark.skipif(not IS_WINDOWS_CLIENT, reason="needs `make test-windows`")
 
 
 @pytest.fixture
@@ -75,6 +77,16 @@ def test_large_card_survives_a_kill_and_crosses_systems(clients, tmp_path, write
     assert get_hashes(card) == expected_hashes
 
 
+def test_ctrl_c_ends_put_with_a_report(clients, tmp_path):
+    client, source = clients["windows"], write_random_file(tmp_path / "clip", 40 * MIB)
+    with client.start_command("put", source, "--bwlimit", "2M") as process:
+        wait_until(lambda: client.run_command("ls")["entries"], 60, "the upload has begun")
+        # Wine delivers this as CTRL_C_EVENT.
+        process.send_signal(signal.SIGINT)
+        assert json.load(process.stdout)["error"]["code"] == "interrupted"
+    assert process.returncode == STATUS_CONTROL_C_EXIT % 256
+
+
 def test_card_from_another_system_pays_for_no_data_chunk(clients, tmp_path):
     card = tmp_path / "CARD"
     # Windows and Linux list these in different orders.
@@ -115,7 +127,7 @@ def test_names_are_escaped_and_reported(clients, tmp_path):
     outcome.require_success()
     assert read_named_files(output) == expected_paths
     assert list(output.parent.iterdir()) == [output]
-    assert "does not allow 6 of the names" in outcome.stderr
+    assert "does not allow 7 of the names" in outcome.stderr
     assert clients["windows"].run_command("put", output, "--verify")["safe_to_erase"]
 
 
@@ -134,8 +146,8 @@ def test_default_home_is_private_and_paths_may_have_backslashes(clients, tmp_pat
     run_program("larkspur", "init", "--recovery-key", kit)
     (home,) = Path(os.environ["WINEPREFIX"]).glob("drive_c/users/*/AppData/Local/larkspur")
     try:
-        # Wine derives these bits from the access control list.
-        assert {path.stat().st_mode & 0o077 for path in (home, home / "secret.key")} == {0}
+        # Wine derives the bits for others from the access control list.
+        assert {path.stat().st_mode & 0o007 for path in (home, home / "secret.key")} == {0}
         write_named_files(tmp_path / "card", ["clips/a.mov", "clips/a.thm"])
         command = build_command("larkspur", "put", ".\\card\\", "--exclude", "clips\\*.thm")
         subprocess.run(command, cwd=tmp_path, check=True)

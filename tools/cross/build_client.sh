@@ -9,6 +9,6 @@ prefix=$PWD/build/cross/$system
 tools/cross/build_dependencies.sh "$system"
 "$prefix/bin/cmake" -S . -B "build/$system" -G Ninja --log-level=WARNING \
   -DCMAKE_TOOLCHAIN_FILE="$prefix/toolchain.cmake" -DCMAKE_BUILD_TYPE=Release -DBUILD_TESTING=OFF \
-  -DCMAKE_CXX_FLAGS_RELEASE='-O2 -DNDEBUG' -DCMAKE_EXE_LINKER_FLAGS=-s --no-warn-unused-cli
+  -DCMAKE_CXX_FLAGS_RELEASE='-O2 -DNDEBUG' -DCMAKE_EXE_LINKER_FLAGS=-s --no-warn-unused-cli -Wno-dev
 ninja -C "build/$system" -j "${JOBS:-$(nproc)}" client_archive
 echo "Wrote" "build/$system"/larkspur-*.zip

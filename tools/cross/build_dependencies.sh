@@ -114,8 +114,10 @@ install_package() {
       ;;
     libisal)
       # The portable C code, because the assembly supports neither zig nor Apple's processors.
+      # OpenSSL has a gf_mul of its own.
       for name in ec_base ec_base_aliases; do
-        "$prefix/bin/cc" -O3 -DGF_LARGE_TABLES -I "$2/include" -c "$2/erasure_code/$name.c" -o $name.o
+        "$prefix/bin/cc" -O3 -DGF_LARGE_TABLES -Dgf_mul=isal_gf_mul -I "$2/include" \
+          -c "$2/erasure_code/$name.c" -o $name.o
       done
       "$prefix/bin/ar" rcs "$prefix/lib/libisal.a" ec_base*.o
       install -D -m 644 -t "$prefix/include/isa-l" "$2"/include/{erasure_code,gf_vect_mul}.h
@@ -128,7 +130,6 @@ install_package() {
         "$2/configure" --static --prefix="$prefix"
       make -j "$job_count" install
       ;;
-    abseil) install_with_cmake "$2" -DABSL_PROPAGATE_CXX_STD=ON ;;
     cli11) install_with_cmake "$2" -DCLI11_BUILD_{TESTS,EXAMPLES,DOCS}=OFF ;;
     fmtlib) install_with_cmake "$2" -DFMT_{TEST,DOC}=OFF ;;
     nlohmann-json3) install_with_cmake "$2" -DJSON_BuildTests=OFF ;;
@@ -139,10 +140,12 @@ install_package() {
 }
 
 install_toolchain
-# Only the headers of Boost are used.
-ln -sfn /usr/include/boost "$prefix/include/boost"
+# Only the headers of Abseil and Boost are used.
+for name in absl boost; do ln -sfn "/usr/include/$name" "$prefix/include/$name"; done
+cp /usr/share/doc/libabsl-dev/copyright "$prefix/licenses/abseil.txt"
+printf 'add_library(absl::%s INTERFACE IMPORTED)\n' any_invocable btree > "$prefix/abslConfig.cmake"
 for package in cli11 fmtlib nlohmann-json3 pugixml spdlog utf8proc xxhash protobuf sqlite3 \
-  libsodium openssl libisal zlib abseil; do
+  libsodium openssl libisal zlib; do
   [ -e "$prefix/licenses/$package.txt" ] && continue
   echo "Building $package for $system; the log is $prefix/$package.log"
   rm -rf "$prefix/build"

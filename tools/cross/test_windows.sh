@@ -12,7 +12,7 @@ export WINEPREFIX=$PWD/build/windows/wine/prefix WINEDEBUG=-all LC_ALL=C.UTF-8
 export WINEDLLOVERRIDES='mscoree,mshtml='
 
 mkdir -p "$LARKSPUR_BIN" "$WINEPREFIX"
-ln -sf "$LARKSPUR_LINUX_BIN"/larkspur-{ledger,node} "$LARKSPUR_BIN"
+ln -sf "$LARKSPUR_LINUX_BIN"/larkspur-* "$LARKSPUR_BIN"
 cat > "$LARKSPUR_BIN/larkspur" << EOF
 #!/bin/sh
 [ "\$1" = devnet ] && exec "$LARKSPUR_LINUX_BIN/larkspur" "\$@"
@@ -25,6 +25,6 @@ wineserver --persistent
 trap 'wineserver --kill' EXIT
 wine winecfg -v win10 > "$WINEPREFIX/setup.log" 2>&1
 
-[ $# -gt 0 ] || set -- tests/system/test_{client_*,main_job,paid_once}.py tests/windows
+[ $# -gt 0 ] || set -- tests/system/test_{catalog_*,client_*,gateway_*,main_job,paid_once}.py tests/windows
 PYTHONPATH=tests:tools /usr/bin/python3 -m pytest -q -rsfE -p windows.skips \
   --numprocesses $(((${JOBS:-$(nproc)} + 3) / 4)) --dist loadfile "$@"

@@ -7,7 +7,14 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from harness.network import fetch_json
-from harness.programs import Json, Outcome, build_command, run_json_command, run_program
+from harness.programs import (
+    LINUX_PROGRAM_DIRECTORY,
+    Json,
+    Outcome,
+    build_command,
+    run_json_command,
+    run_program,
+)
 
 
 @dataclass(frozen=True)
@@ -32,6 +39,13 @@ class Client:
 
     def get_balance(self) -> int:
         return int(self.run_command("wallet", "balance")["balance"])
+
+
+class LinuxClient(Client):
+    """Runs on Linux also while the other clients are those of Windows."""
+
+    def build_command(self, *arguments: object) -> list[str]:
+        return [str(LINUX_PROGRAM_DIRECTORY / "larkspur"), *super().build_command(*arguments)[1:]]
 
 
 @dataclass(frozen=True)

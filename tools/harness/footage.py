@@ -6,7 +6,10 @@ import random
 import subprocess
 from pathlib import Path
 
+from harness.programs import IS_WINDOWS_CLIENT
+
 MIB = 1 << 20
+TIME_RESOLUTION_NS = 100 if IS_WINDOWS_CLIENT else 1
 
 
 def write_random_file(path: Path, byte_count: int) -> Path:
@@ -32,14 +35,22 @@ def write_video(path: Path, duration_s: int) -> Path:
     return path
 
 
-def write_card(root: Path, file_count: int, max_frame_size: int) -> Path:
-    """Writes a camera card: frames, sidecars, empty entries, links and unusual names."""
+def write_card(
+    root: Path, file_count: int, max_frame_size: int, is_posix: bool = not IS_WINDOWS_CLIENT
+) -> Path:
+    """Writes a camera card: frames, sidecars, empty entries and unusual names.
+
+    With `is_posix`, it also has symbolic links and names that Windows forbids.
+    """
     generator = random.Random(file_count)
     (root / "MISC/empty").mkdir(parents=True)
-    for name in (b"caf\xe9 \xff.txt", b"line\nbreak", b"-dash", "夕日.xml".encode(), b"n" * 255):
+    names = [b"-dash", "夕日.xml".encode(), b"n" * 255]
+    if is_posix:
+        names += [b"caf\xe9 \xff.txt", b"line\nbreak"]
+        (root / "latest").symlink_to("CLIP000")
+        (root / "dangling").symlink_to("nonexistent/target")
+    for name in names:
         (root / "MISC" / os.fsdecode(name)).write_bytes(name)
-    (root / "latest").symlink_to("CLIP000")
-    (root / "dangling").symlink_to("nonexistent/target")
     for index in range(file_count):
         max_size = (0, 2000, max_frame_size)[generator.choices(range(3), (1, 9, 10))[0]]
         path = root / f"CLIP{index // 500:03}" / f"frame{index:06}.dng"
@@ -60,7 +71,8 @@ def describe_tree(root: Path) -> dict[str, tuple[object, ...]]:
 def _describe_entry(path: Path) -> tuple[object, ...]:
     if path.is_symlink():
         return ("link", path.readlink())
+    modification_time = path.stat().st_mtime_ns // TIME_RESOLUTION_NS
     if path.is_dir():
-        return ("directory", path.stat().st_mtime_ns)
+        return ("directory", modification_time)
     with path.open("rb") as file:
-        return ("file", path.stat().st_mtime_ns, hashlib.file_digest(file, "sha256").hexdigest())
+        return ("file", modification_time, hashlib.file_digest(file, "sha256").hexdigest())

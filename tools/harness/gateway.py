@@ -3,13 +3,15 @@
 import http.client
 import os
 import re
+import signal
 import subprocess
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, closing, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
-from harness.devnet import Client
+from harness.devnet import Client, LinuxClient
+from harness.programs import IS_WINDOWS_CLIENT
 
 
 @dataclass(frozen=True)
@@ -34,7 +36,8 @@ class Site:
 
 
 def serve_source(client: Client, source: Path, *options: object) -> AbstractContextManager[Site]:
-    return serve_link(client, source, client.run_command("put", source)["link"], *options)
+    link = LinuxClient(client.home).run_command("put", source)["link"]
+    return serve_link(client, source, link, *options)
 
 
 @contextmanager
@@ -45,7 +48,7 @@ def serve_link(client: Client, source: Path, link: str, *options: object) -> Ite
             assert process.stderr
             yield Site(source, re.findall("http://([^/]+)/", process.stderr.readline())[0], link)
         finally:
-            process.terminate()
+            process.send_signal(signal.SIGINT if IS_WINDOWS_CLIENT else signal.SIGTERM)
     assert process.returncode == 0
 
 

@@ -11,6 +11,9 @@ from typing import Any, TypeVar
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 PROGRAM_DIRECTORY = Path(os.environ.get("LARKSPUR_BIN", REPOSITORY / "build/release/bin"))
+# The two differ if the client in PROGRAM_DIRECTORY is larkspur.exe under Wine.
+LINUX_PROGRAM_DIRECTORY = Path(os.environ.get("LARKSPUR_LINUX_BIN", PROGRAM_DIRECTORY))
+IS_WINDOWS_CLIENT = LINUX_PROGRAM_DIRECTORY != PROGRAM_DIRECTORY
 COMMAND_TIMEOUT_S = 600
 
 Json = dict[str, Any]

@@ -45,8 +45,8 @@ std::vector<std::string> list_subcommand_names(const CLI::App& command) {
 
 Program::Program(const std::string& name, const std::string& description)
     : root_(description, name) {
-  // Subcommands inherit both settings.
-  root_.fallthrough()->require_subcommand(0, 1);
+  // Subcommands inherit these settings. On Windows, too, an argument with a leading '/' is a path.
+  root_.allow_windows_style_options(false)->fallthrough()->require_subcommand(0, 1);
   root_.set_version_flag("--version", name + " " LARKSPUR_VERSION);
   root_.add_flag("--json")->description("Print one JSON object on stdout, also on failure");
   root_.add_option("--log-level", log_level_, "The least severe level that is logged on stderr")

@@ -56,8 +56,7 @@ Result<> initialize_home(const SessionOptions& options,
   }
   std::optional<Secret> secret;
   if (!recovery_key_file.empty()) {
-    ASSIGN_OR_RETURN(
-        secret, Secret::from_file(recovery_key_file == "-" ? "/dev/stdin" : recovery_key_file));
+    ASSIGN_OR_RETURN(secret, Secret::from_file(recovery_key_file));
   }
   ASSIGN_OR_RETURN(const NetworkConfig network,
                    options.network_file.empty() ? read_recovery_kit_network(recovery_key_file)
@@ -73,7 +72,7 @@ Task<Result<>> run_open_account(Session& session) {
   CO_ASSIGN_OR_RETURN(const Catalog catalog, co_await Catalog::open_for_reading(session));
   const size_t upload_count = catalog.get_index().list_uploads().size();
   CommandOutput& output = session.get_report().get_output();
-  const std::string kit_path = home.get_recovery_kit_path();
+  const std::string kit_path = home.get_recovery_kit_path().string();
   output.json.update({{"upload_count", upload_count}, {"recovery_kit", kit_path}});
   output.text += fmt::format(
       "Uploads: {}\n\nCopy '{}' to a safe place AWAY FROM THIS COMPUTER.\nIt is the only way to "

@@ -74,11 +74,8 @@ class PutCommand {
     CO_ASSIGN_OR_RETURN(source.snapshot,
                         co_await SourceSnapshot::scan_tree(session_.get_loop(), job.argument,
                                                            PathPatterns(options_.excluded)));
-    std::error_code ignored;
-    const std::filesystem::path path = std::filesystem::canonical(job.argument, ignored);
-    source.path = path.string();
-    if (options_.name.empty())
-      source.name = path.has_filename() ? path.filename().string() : "root";
+    source.path = source.snapshot->get_resolved_root().string();
+    if (options_.name.empty()) source.name = source.snapshot->get_name();
     report_source(*source.snapshot, job.output);
 
     const Result<> self_contained = check_self_contained(*source.snapshot);

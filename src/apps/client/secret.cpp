@@ -44,12 +44,14 @@ Result<Secret> Secret::from_text(std::string_view text) {
 
 Result<Secret> Secret::from_file(const std::filesystem::path& path) {
   // The message omits the path, which would disclose a key that was given in its place.
-  if (path.native().contains(kCodec.prefix)) {
+  if (path.string().contains(kCodec.prefix)) {
     return make_error(
         ErrorCode::kInvalidArgument,
         "expected the path of a file that holds the recovery key, not the key itself");
   }
-  ASSIGN_OR_RETURN(const std::string text, read_file(path, kMaxFileSize));
+  ASSIGN_OR_RETURN(const std::string text,
+                   path == "-" ? File::open_standard_input().read_to_end(kMaxFileSize)
+                               : read_file(path, kMaxFileSize));
   auto secret = from_text(text);
   if (secret) return secret;
   return make_error(secret.error().code, "'{}': {}", path.string(), secret.error().message);

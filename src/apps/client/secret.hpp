@@ -18,6 +18,7 @@ struct Secret {
 
   // Finds the recovery key anywhere in `text`, such as a recovery kit or the JSON of `key export`.
   static Result<Secret> from_text(std::string_view text);
+  // The path "-" is standard input.
   static Result<Secret> from_file(const std::filesystem::path& path);
   std::string to_recovery_key() const;
 

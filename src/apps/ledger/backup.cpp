@@ -4,6 +4,7 @@
 
 #include "core/async.hpp"
 #include "core/file.hpp"
+#include "core/random.hpp"
 #include "core/scope_exit.hpp"
 #include "ledger/accounting/check.hpp"
 #include "ledger/accounting/restore.hpp"
@@ -56,8 +57,10 @@ Result<> create_backup(const LedgerDirectory& directory, const std::string& data
   ASSIGN_OR_RETURN(const NetworkConfig network, directory.read_network());
   RETURN_IF_ERROR(directory.read_ledger_key(network));
   RETURN_IF_ERROR(ensure_directory(destination.parent_path()));
-  std::string partial_path = destination.string() + ".partial-XXXXXX";
-  if (mkdtemp(partial_path.data()) == nullptr) return make_file_error("create", partial_path);
+  const std::string partial_path = fmt::format("{}.partial-{:08x}", destination.string(),
+                                               static_cast<uint32_t>(SystemRandom()()));
+  RETURN_IF_ERROR(
+      describe_failure(platform::create_directory(partial_path, 0700), "create", partial_path));
   const ScopeExit remove_partial([&] { fs::remove_all(partial_path, ignored); });
   const LedgerDirectory partial(partial_path);
   ASSIGN_OR_RETURN(const std::string url, partial.resolve_database_url(""));

@@ -1,21 +1,46 @@
 #include "platform/directory.hpp"
 
+#include <cstring>
+
 #include "system_call.hpp"
 
 namespace larkspur::platform {
 namespace {
 
 constexpr size_t kListingBufferSize = 64 * 1024;
+constexpr auto kInvalidParameterStatus = static_cast<NTSTATUS>(STATUS_INVALID_PARAMETER);
+
+// Returns false if Windows would read a directory or a stream into one component of `name`.
+bool is_confined_name(std::string_view name) { return !name.contains('\\') && !name.contains(':'); }
+
+std::wstring convert_name(const std::string& name) {
+  return name == "." ? L"" : std::filesystem::path(name).make_preferred().native();
+}
+
+NTSTATUS rename_file(const FileHandle& file, HANDLE directory, const std::wstring& name,
+                     Overwrite overwrite) {
+  const size_t name_size = name.size() * sizeof(wchar_t);
+  std::vector<char> buffer(sizeof(FILE_RENAME_INFORMATION) + name_size);
+  auto& request = *reinterpret_cast<FILE_RENAME_INFORMATION*>(buffer.data());
+  request.ReplaceIfExists = overwrite == Overwrite::kYes;
+  request.RootDirectory = directory;
+  request.FileNameLength = name_size;
+  std::memcpy(&buffer[offsetof(FILE_RENAME_INFORMATION, FileName)], name.data(), name_size);
+  IO_STATUS_BLOCK outcome{};
+  return NtSetInformationFile(get_handle(file), &outcome, &request, buffer.size(),
+                              FileRenameInformation);
+}
 
 SystemResult<FileHandle> open_without_link(const FileHandle& directory, const std::string& name,
                                            ACCESS_MASK access, ULONG disposition, ULONG options) {
   access |= FILE_READ_ATTRIBUTES;
+  if (name == ".") return open_relative(directory, name, access, disposition, options);
   auto file =
       open_relative(directory, name, access, disposition, options | FILE_OPEN_REPARSE_POINT);
   FILE_BASIC_INFO basic{};
   if (file) GetFileInformationByHandleEx(get_handle(*file), FileBasicInfo, &basic, sizeof(basic));
   if ((basic.FileAttributes & FILE_ATTRIBUTE_REPARSE_POINT) == 0) return file;
-  if (is_link(*file)) return make_failure(std::errc::too_many_symbolic_link_levels);
+  if (is_link(*file)) return make_windows_failure(ERROR_STOPPED_ON_SYMLINK);
   // The content of any other reparse point comes from its filter driver.
   return open_relative(*file, ".", access, FILE_OPEN, options);
 }
@@ -24,9 +49,8 @@ SystemResult<FileHandle> open_without_link(const FileHandle& directory, const st
 
 SystemResult<FileHandle> open_relative(const FileHandle& directory, const std::string& name,
                                        ACCESS_MASK access, ULONG disposition, ULONG options) {
-  if (!is_confined_name(name)) return make_failure(std::errc::illegal_byte_sequence);
-  std::wstring wide_name =
-      name == "." ? L"" : std::filesystem::path(name).make_preferred().native();
+  if (!is_confined_name(name)) return make_windows_failure(ERROR_INVALID_NAME);
+  std::wstring wide_name = convert_name(name);
   const auto size = static_cast<USHORT>(wide_name.size() * sizeof(wchar_t));
   UNICODE_STRING object_name{size, size, wide_name.data()};
   OBJECT_ATTRIBUTES attributes{.Length = sizeof(attributes),
@@ -98,6 +122,28 @@ SystemResult<> set_link_time(const FileHandle& /*directory*/, const std::string&
 SystemResult<> make_writable(const FileHandle& directory, const std::string& name) {
   const auto file = open_without_link(directory, name, FILE_WRITE_ATTRIBUTES, FILE_OPEN, 0);
   return file ? set_mode(*file, 0600) : std::unexpected(file.error());
+}
+
+SystemResult<> rename_child(const FileHandle& old_directory, const std::string& old_name,
+                            const FileHandle& new_directory, const std::string& new_name,
+                            Overwrite overwrite) {
+  if (!is_confined_name(new_name)) return make_windows_failure(ERROR_INVALID_NAME);
+  const auto file =
+      open_relative(old_directory, old_name, DELETE, FILE_OPEN, FILE_OPEN_REPARSE_POINT);
+  if (!file) return std::unexpected(file.error());
+  NTSTATUS status =
+      rename_file(*file, get_handle(new_directory), convert_name(new_name), overwrite);
+  if (status == kInvalidParameterStatus) {
+    // A share accepts no name that is relative to a handle (MS-FSCC, FileRenameInformation). The
+    // kernel's prefix for a drive's path is \??\ where that of Win32 is \\?\ .
+    std::wstring path = get_final_path(new_directory);
+    if (path.empty()) return get_last_error();
+    path[1] = L'?';
+    if (!path.ends_with(L'\\')) path += L'\\';
+    status = rename_file(*file, nullptr, path + convert_name(new_name), overwrite);
+  }
+  if (!NT_SUCCESS(status)) return make_windows_failure(RtlNtStatusToDosError(status));
+  return {};
 }
 
 SystemResult<std::vector<std::string>> list_names(const FileHandle& directory) {

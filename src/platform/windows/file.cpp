@@ -185,7 +185,8 @@ SystemResult<> set_modification_time(const FileHandle& file, Timestamp time) {
   const int64_t ticks =
       (time.seconds + kUnixEpochSeconds) * kTicksPerSecond + time.nanoseconds / kNanosecondsPerTick;
   return call_with_access(file, FILE_WRITE_ATTRIBUTES, [&](const FileHandle& writable) {
-    return set_basic_information(writable, {.LastWriteTime = {.QuadPart = ticks}});
+    return set_basic_information(
+        writable, {.LastAccessTime = {.QuadPart = ticks}, .LastWriteTime = {.QuadPart = ticks}});
   });
 }
 

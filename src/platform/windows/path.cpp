@@ -31,25 +31,13 @@ fs::path remove_verbatim_prefix(std::wstring path) {
   return path.starts_with(kVerbatimPrefix) ? path.substr(kVerbatimPrefix.size()) : path;
 }
 
-// Returns a verbatim path.
-std::wstring get_final_path(const FileHandle& file) {
-  const auto query = [&](DWORD flags) {
-    return read_text([&](wchar_t* text, DWORD size) {
-      return GetFinalPathNameByHandleW(get_handle(file), text, size, flags);
-    });
-  };
-  const std::wstring path = query(VOLUME_NAME_DOS);
-  // Some virtual drives are unknown to the mount manager, and have only a device name.
-  return path.empty() ? LR"(\\?\GLOBALROOT)" + query(VOLUME_NAME_NT | FILE_NAME_OPENED) : path;
-}
-
-std::wstring get_child_path(const FileHandle& directory, const std::string& name) {
-  std::wstring path = get_final_path(directory);
-  if (!path.ends_with(L'\\')) path += L'\\';
-  return path + fs::path(name).make_preferred().native();
-}
-
 }  // namespace
+
+std::wstring get_final_path(const FileHandle& file) {
+  return read_text([&](wchar_t* text, DWORD size) {
+    return GetFinalPathNameByHandleW(get_handle(file), text, size, VOLUME_NAME_DOS);
+  });
+}
 
 std::wstring make_verbatim_path(const fs::path& path) {
   if (path.empty() || path.native().starts_with(kVerbatimPrefix)) return path.native();
@@ -72,9 +60,8 @@ SystemResult<fs::path> resolve_path(const fs::path& path) {
   const HANDLE handle = CreateFileW(verbatim_path.c_str(), 0, kShareAll, nullptr, OPEN_EXISTING,
                                     FILE_FLAG_BACKUP_SEMANTICS, nullptr);
   if (handle == INVALID_HANDLE_VALUE) return get_last_error();
-  const fs::path resolved =
-      remove_verbatim_prefix(get_final_path(FileHandle(reinterpret_cast<intptr_t>(handle))));
-  return resolved.is_absolute() ? resolved : remove_verbatim_prefix(verbatim_path);
+  const std::wstring resolved = get_final_path(FileHandle(reinterpret_cast<intptr_t>(handle)));
+  return remove_verbatim_prefix(resolved.empty() ? verbatim_path : resolved);
 }
 
 std::string get_entry_name(const fs::path& resolved_path) {
@@ -95,17 +82,6 @@ SystemResult<std::string> read_symbolic_link(const fs::path& path) {
   const SystemResult<fs::path> resolved = resolve_path(path);
   if (!resolved) return std::unexpected(resolved.error());
   return resolved->generic_string();
-}
-
-// An SMB server refuses a new name that is relative to a handle, so this uses full paths.
-SystemResult<> rename_child(const FileHandle& old_directory, const std::string& old_name,
-                            const FileHandle& new_directory, const std::string& new_name,
-                            Overwrite overwrite) {
-  if (!is_confined_name(new_name)) return make_failure(std::errc::illegal_byte_sequence);
-  const DWORD replace_flag = overwrite == Overwrite::kYes ? MOVEFILE_REPLACE_EXISTING : 0;
-  return check_call(MoveFileExW(get_child_path(old_directory, old_name).c_str(),
-                                get_child_path(new_directory, new_name).c_str(),
-                                MOVEFILE_WRITE_THROUGH | replace_flag));
 }
 
 SystemResult<> remove_tree(const fs::path& path) {

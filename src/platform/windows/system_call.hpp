@@ -41,10 +41,8 @@ std::wstring make_verbatim_path(const std::filesystem::path& path);
 // placeholders of cloud drives, are ordinary files.
 bool is_link(const FileHandle& file);
 
-// Returns false if Windows would read a directory or a stream into one component of `name`.
-inline bool is_confined_name(std::string_view name) {
-  return !name.contains('\\') && !name.contains(':');
-}
+// Returns the verbatim path of `file`. It is empty on a virtual drive that cannot name its files.
+std::wstring get_final_path(const FileHandle& file);
 
 // Opens `name` below `directory` with the arguments of NtCreateFile. "." reopens `directory`, which
 // may then be any file.
