@@ -154,17 +154,31 @@ TEST_F(PaymentTest, OnlyLedgerReadsPayerFromProof) {
 }
 
 TEST_F(PaymentTest, KeysWithoutFundsCannotTakeAllPermits) {
+  const Destination destination{sim::get_endpoint(ledger_host),
+                                world.get_ledger_key_pair().public_key};
   std::deque<sim::Process> processes;
-  std::vector<Task<Result<Reply<wire::PayResponse>>>> calls;
-  const auto send_batches = [&](const PublicKey& key, const wire::PayRequest& request, int count) {
-    sim::Process& process = processes.emplace_back(world, caller_host, key, std::nullopt);
-    for (int index = 0; index < count; ++index) {
-      calls.push_back(call_rpc(process.transport, {sim::get_endpoint(ledger_host), {}}, request));
-    }
-  };
-  send_batches(world.generate_key_pair().public_key, make_batch(kMaxPaymentBatchSize, {}), 128);
-  send_batches(payer, make_batch(1), 1);
-  EXPECT_THAT(world.run_task(gather(caller_host.loop, std::move(calls))).back(), succeeds());
+  for (int index = 0; index <= 16; ++index) {
+    processes.emplace_back(world, caller_host,
+                           index < 16 ? world.generate_key_pair().public_key : payer, std::nullopt);
+    ASSERT_THAT(
+        world.run_task(call_rpc(processes.back().transport, destination, wire::GetBeaconRequest())),
+        succeeds());
+  }
+  // Work takes no virtual time, so only a pause makes the ledger see all requests at once.
+  ledger_host.loop.set_paused(true);
+  std::deque<Task<Result<Reply<wire::PayResponse>>>> calls;
+  for (size_t index = 0; index < 128; ++index) {
+    calls.push_back(call_rpc(processes[index % 16].transport, destination,
+                             make_batch(kMaxPaymentBatchSize, {})));
+    calls.back().start();
+  }
+  world.run_for(500ms);
+  calls.push_back(call_rpc(processes.back().transport, destination, make_batch(1)));
+  calls.back().start();
+  world.run_for(500ms);
+  ledger_host.loop.set_paused(false);
+  ASSERT_TRUE(world.run_until([&] { return calls.back().is_done(); }, 1min));
+  EXPECT_THAT(calls.back().await_resume(), succeeds());
 }
 
 }  // namespace

@@ -83,5 +83,41 @@ TEST_F(SuspensionTest, LedgerThatSuspendsAllNodesEndangersNoChunk) {
   EXPECT_EQ(count_fewest_copies(chunks, suspended_count), 10 - suspended_count);
 }
 
+Task<> fetch_forever(sim::Process& reader, EventLoop& loop, Destination node,
+                     ChunkAddress address) {
+  wire::FetchChunkRequest request;
+  request.set_address(address.to_bytes());
+  while (true) {
+    std::ignore = co_await call_rpc(reader.transport, node, request,
+                                    {.timeout = 5min, .max_response_payload_size = kMaxChunkSize});
+    co_await sleep_for(loop, 200ms);
+  }
+}
+
+TEST_F(SuspensionTest, FloodOfReadersOnSlowLinkSuspendsNobody) {
+  upload_file("clip", 120);
+  sim::ClientProcess process(world, user, {}, {});
+  sim::VariantChoices variants;
+  const auto large =
+      world.run_task(sim::upload_file(user.host.loop, process.client, {"large", 1, kMiB}, variants))
+          .value()
+          .front();
+  sim::NodeHost& victim =
+      *std::ranges::find_if(hosts, [&](const auto& host) { return host.has_chunk(large.address); });
+  victim.host.link.up_bytes_per_second = 1e6 / 8;
+  std::deque<sim::Process> readers;
+  TaskScope flood(caller_host.loop);
+  for (int index = 0; index < 64; ++index) {
+    if (index % 4 == 0)
+      readers.emplace_back(world, caller_host, world.generate_key_pair().public_key, std::nullopt);
+    flood.spawn(fetch_forever(readers.back(), caller_host.loop,
+                              {sim::get_endpoint(victim.host), {}}, large.address));
+  }
+  world.run_for(5 * kDay);
+  const auto earnings = get_earnings(victim);
+  EXPECT_GT(earnings.passed_audit_count(), 10 * earnings.failed_audit_count());
+  EXPECT_EQ(count_sanctions(), 0);
+}
+
 }  // namespace
 }  // namespace larkspur::ledger

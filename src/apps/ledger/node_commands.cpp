@@ -87,6 +87,8 @@ Result<CommandOutput> run_revoke_invitation(const AdminOptions& admin,
 
 Result<CommandOutput> run_nodes(const AdminOptions& admin, const NoOptions& /*options*/) {
   ASSIGN_OR_RETURN(const auto client, AdminClient::create(admin));
+  // This starts a census, which updates the nodes' states.
+  RETURN_IF_ERROR(client->call(wire::GetLedgerStatusRequest()));
   const auto advance = [](auto& request, const auto& item) {
     request.set_after_node_id(item.node_id());
   };
