@@ -29,3 +29,8 @@ copy. A chunk that is lost before that counts as unsent, which `at-risk` lists p
 
 Audits give a few samples a second, averaged over two days, so they cannot say what is at risk now. The histogram
 therefore asks the nodes' indexes, which costs no disk read, and believes them.
+
+`at-risk` checks about 137,000 chunks a second, so five minutes cover 2% of year one: enough to name the payers that a storm
+affects, but not to find a few lost chunks. So it first walks the trie of the present and the departed nodes' positions, and reads only
+the ranges in which too few of the nearest are present. With 24 of a section's 470 nodes gone, those are 0.85% of the addresses,
+for the 0.4% that have lost three holders.

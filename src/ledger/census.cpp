@@ -179,7 +179,8 @@ void Census::store_snapshot(std::vector<RecordPtr> records) {
     context_.loop.offload_work(WorkKind::kBlockingIo,
                                std::bind_front(write_peer_cache_, sample.export_cache()), [] {});
   }
-  snapshot_ = std::make_shared<const NodeSnapshot>(std::move(records));
+  snapshot_ = std::make_shared<const NodeSnapshot>(std::move(records), snapshot_.get(),
+                                                   context_.loop.get_time());
 }
 
 }  // namespace larkspur::ledger

@@ -1,8 +1,10 @@
 #include "ledger/chunk_health.hpp"
 
+#include "core/async.hpp"
 #include "ledger/accounting/confirmations.hpp"
 #include "ledger/accounting/payments.hpp"
 #include "ledger/copy_counter.hpp"
+#include "ledger/outage_ranges.hpp"
 
 namespace larkspur::ledger {
 namespace {
@@ -47,6 +49,22 @@ Result<std::vector<StoredPayment>> draw_sample(sql::Connection& connection, uint
     sample.insert(sample.end(), run.begin(), run.end());
   }
   return sample;
+}
+
+Result<std::vector<StoredPayment>> read_page(sql::Connection& connection,
+                                             const std::vector<AddressRange>& ranges,
+                                             const std::string& after_address) {
+  const Position cursor =
+      ChunkAddress::from_bytes(after_address).value_or(ChunkAddress()).get_prefix();
+  std::vector<StoredPayment> page;
+  for (const AddressRange& range : ranges) {
+    if (range.get_last() < cursor || page.size() == kAtRiskPageSize) continue;
+    ASSIGN_OR_RETURN(
+        const auto payments,
+        accounting::list_payments(connection, range, after_address, kAtRiskPageSize - page.size()));
+    page.insert(page.end(), payments.begin(), payments.end());
+  }
+  return page;
 }
 
 bool is_unsent(const StoredPayment& payment, size_t copy_count) {
@@ -99,9 +117,15 @@ Task<Result<wire::ListAtRiskResponse>> list_chunks_at_risk(const Context& contex
                                                            SnapshotPtr snapshot,
                                                            wire::ListAtRiskRequest request) {
   const AddressRange range{Position{request.first_byte()} << 56, 8};
-  CO_ASSIGN_OR_RETURN(const auto page,
-                      co_await context.read_books(accounting::list_payments, range,
-                                                  request.after_address(), kAtRiskPageSize));
+  std::vector ranges = {range};
+  if (request.is_outage_only()) {
+    auto find = [snapshot, range, request, copy_count = context.get_parameters().get_copy_count()] {
+      return find_outage_ranges(*snapshot, range, copy_count, request.min_copy_count());
+    };
+    ranges = co_await run_offloaded(context.loop, WorkKind::kCompute, std::move(find));
+  }
+  CO_ASSIGN_OR_RETURN(const auto page, co_await context.read_books(read_page, std::move(ranges),
+                                                                   request.after_address()));
   const auto counts = co_await count_copies(context, std::move(snapshot), list_addresses(page),
                                             {request.min_copy_count()});
   wire::ListAtRiskResponse response;

@@ -15,10 +15,11 @@ class HealthTest : public NetworkTest {
     world.run_for(30s);
   }
 
-  std::vector<wire::ChunkAtRisk> list_at_risk() {
+  std::vector<wire::ChunkAtRisk> list_at_risk(bool is_outage_only = false) {
     std::vector<wire::ChunkAtRisk> chunks;
     wire::ListAtRiskRequest request;
     request.set_min_copy_count(5);
+    request.set_is_outage_only(is_outage_only);
     for (int first_byte = 0; first_byte < 256; ++first_byte) {
       request.set_first_byte(first_byte);
       request.set_awaits_census(first_byte == 0);
@@ -42,6 +43,7 @@ TEST_F(HealthTest, LastCopyIsUnderReplicated) {
   EXPECT_EQ(status.books().under_replicated_count(), status.books().sampled_chunk_count());
   const auto chunks = list_at_risk();
   ASSERT_EQ(chunks.size(), kChunkCount);
+  EXPECT_EQ(list_at_risk(true).size(), kChunkCount);
   EXPECT_EQ(chunks.front().copy_count(), 1);
   EXPECT_EQ(chunks.front().payer(), AccountId{user.account_key.public_key}.to_text());
   EXPECT_EQ(get_summary(departed_id).state(), "offline");

@@ -4,17 +4,26 @@ namespace larkspur::ledger {
 namespace {
 
 constexpr size_t kMinNeighborCount = 32;
+constexpr Duration kMaxAbsence = 72h;
 
 Position get_id_prefix(const RecordPtr& record) { return record->id.get_prefix(); }
 
 }  // namespace
 
-NodeSnapshot::NodeSnapshot(std::vector<RecordPtr> records) : records_(std::move(records)) {
+NodeSnapshot::NodeSnapshot(std::vector<RecordPtr> records, const NodeSnapshot* previous,
+                           TimePoint now)
+    : records_(std::move(records)) {
   std::ranges::sort(records_, {}, &NodeRecord::id);
   for (const RecordPtr& record : records_) {
     if (!record->has_positions()) continue;
     min_section_depth_ = std::min(min_section_depth_, get_section(*record).prefix_length);
   }
+  if (previous == nullptr) return;
+  departed_nodes_ = previous->departed_nodes_;
+  for (const RecordPtr& record : previous->records_) departed_nodes_.push_back({record, now});
+  std::erase_if(departed_nodes_, [&](const DepartedNode& node) {
+    return find_record(node.record->id) || now - node.departure_time > kMaxAbsence;
+  });
 }
 
 RecordPtr NodeSnapshot::find_record(const NodeId& id) const {

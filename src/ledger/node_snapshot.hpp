@@ -10,9 +10,18 @@ namespace larkspur::ledger {
 // The nodes that answered one census. Immutable, so any thread may read it.
 class NodeSnapshot {
  public:
-  explicit NodeSnapshot(std::vector<RecordPtr> records);
+  struct DepartedNode {
+    RecordPtr record;
+    TimePoint departure_time;
+  };
+
+  // The nodes that `previous` has and `records` lack have departed at `now`.
+  explicit NodeSnapshot(std::vector<RecordPtr> records, const NodeSnapshot* previous = nullptr,
+                        TimePoint now = {});
 
   std::span<const RecordPtr> get_records() const { return records_; }
+  // Returns the nodes that answered an earlier census of the last days, but not this one.
+  std::span<const DepartedNode> get_departed_nodes() const { return departed_nodes_; }
   // Returns null unless the node has answered.
   RecordPtr find_record(const NodeId& id) const;
   // Returns the nodes among which the holders of `target` are: those of its section, or of a wider
@@ -21,6 +30,7 @@ class NodeSnapshot {
 
  private:
   std::vector<RecordPtr> records_;  // In id order.
+  std::vector<DepartedNode> departed_nodes_;
   int min_section_depth_ = kMaxSectionDepth;
 };
 

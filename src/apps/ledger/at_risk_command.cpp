@@ -1,5 +1,6 @@
 #include <deque>
 #include <map>
+#include <unordered_set>
 
 #include "apps/ledger/admin_client.hpp"
 #include "apps/ledger/commands.hpp"
@@ -44,10 +45,16 @@ struct RiskReport {
   Json chunks = Json::array();
   int64_t checked_chunk_count = 0;
   bool is_complete = false;
+  bool is_outage_complete = false;
+  std::unordered_set<Position> outage_prefixes;  // Of the chunks that the first pass has added.
 
-  void add_page(const wire::ListAtRiskResponse& page) {
-    checked_chunk_count += page.checked_chunk_count();
+  void add_page(const wire::ListAtRiskResponse& page, bool is_outage_only) {
+    if (!is_outage_only) checked_chunk_count += page.checked_chunk_count();
     for (const wire::ChunkAtRisk& chunk : page.items()) {
+      const Position prefix =
+          ChunkAddress::from_bytes(chunk.address()).value_or(ChunkAddress()).get_prefix();
+      if (outage_prefixes.contains(prefix)) continue;
+      if (is_outage_only) outage_prefixes.insert(prefix);
       total.add_chunk(chunk);
       payers[chunk.payer()].add_chunk(chunk);
       if (chunk.is_unsent() || chunks.size() == kMaxListedChunkCount) continue;
@@ -59,30 +66,29 @@ struct RiskReport {
 };
 
 // Takes one page from each range in turn, so that a scan that ends early has covered all sections.
-Result<RiskReport> scan_payments(AdminClient& client, uint32_t min_copy_count,
-                                 Duration max_duration) {
+// Returns whether it has finished before `deadline`.
+Result<bool> scan_payments(AdminClient& client, uint32_t min_copy_count, bool is_outage_only,
+                           Clock::time_point deadline, RiskReport& report) {
   std::deque<wire::ListAtRiskRequest> queue(kRangeCount);
   for (uint32_t index = 0; index < kRangeCount; ++index) {
     queue[index].set_first_byte(index);
     queue[index].set_min_copy_count(min_copy_count);
+    queue[index].set_is_outage_only(is_outage_only);
   }
-  queue.front().set_awaits_census(true);
-  RiskReport report;
-  for (const auto deadline = Clock::now() + max_duration;
-       !queue.empty() && Clock::now() < deadline;) {
+  queue.front().set_awaits_census(is_outage_only);
+  while (!queue.empty() && Clock::now() < deadline) {
     const size_t count = queue.front().awaits_census() ? 1 : std::min(queue.size(), kConcurrency);
     const std::vector requests(queue.begin(), queue.begin() + static_cast<ptrdiff_t>(count));
     for (const auto& response : client.call_concurrently(requests)) {
       ASSIGN_OR_RETURN(const wire::ListAtRiskResponse page, response);
-      report.add_page(page);
+      report.add_page(page, is_outage_only);
       queue.front().clear_awaits_census();
       queue.front().set_after_address(page.last_address());
       if (!page.last_address().empty()) queue.push_back(queue.front());
       queue.pop_front();
     }
   }
-  report.is_complete = queue.empty();
-  return report;
+  return queue.empty();
 }
 
 Result<Json> describe_payers(AdminClient& client, const RiskReport& report) {
@@ -109,10 +115,16 @@ Result<CommandOutput> run_at_risk(const AdminOptions& admin, const AtRiskOptions
   ASSIGN_OR_RETURN(const auto client, AdminClient::create(admin));
   const uint32_t min_copy_count =
       options.min_copy_count.value_or(client->get_network().parameters.group_size);
-  ASSIGN_OR_RETURN(RiskReport report, scan_payments(*client, min_copy_count, options.max_duration));
+  RiskReport report;
+  const auto deadline = Clock::now() + options.max_duration;
+  ASSIGN_OR_RETURN(report.is_outage_complete,
+                   scan_payments(*client, min_copy_count, true, deadline, report));
+  ASSIGN_OR_RETURN(report.is_complete,
+                   scan_payments(*client, min_copy_count, false, deadline, report));
   ASSIGN_OR_RETURN(const Json payers, describe_payers(*client, report));
   CommandOutput output = make_record_output({{"checked_chunk_count", report.checked_chunk_count},
                                              {"is_complete", report.is_complete},
+                                             {"is_outage_complete", report.is_outage_complete},
                                              {"min_copy_count", min_copy_count},
                                              {"at_risk_count", report.total.chunk_count},
                                              {"missing_count", report.total.missing_count},
