@@ -126,6 +126,15 @@ SectionNode SectionHistory::make_present_node(TimePoint now, RecordPtr record,
   return node;
 }
 
+Presence SectionHistory::classify_present_node(TimePoint now, const SectionNode& node,
+                                               bool is_own_node_joining) {
+  const uint64_t resumed_mask = node.bands.syncing_mask & node.held_mask & ~node.bands.parent_mask;
+  if (resumed_mask != 0 && is_before(now, node.change_time + kReturnTimeout))
+    return Presence::kReturning;
+  const bool is_joining = (node.bands.syncing_mask & ~node.held_mask) != 0;
+  return is_joining && is_own_node_joining ? Presence::kAwaitedJoiner : Presence::kPresent;
+}
+
 void SectionHistory::classify_nodes(TimePoint now, SectionView& view) {
   using enum Presence;
   const SectionNode& own = *view.find_node(view.own_id_prefix);
@@ -139,14 +148,8 @@ void SectionHistory::classify_nodes(TimePoint now, SectionView& view) {
   size_t missing_count = 0;
   for (SectionNode& node : view.nodes) {
     if (node.record) {
-      const uint64_t resumed_mask =
-          node.bands.syncing_mask & node.held_mask & ~node.bands.parent_mask;
-      if (resumed_mask != 0 && is_before(now, node.change_time + kReturnTimeout)) {
-        node.presence = kReturning;
-        ++returning_count;
-      } else if (is_joining && (node.bands.syncing_mask & ~node.held_mask) != 0) {
-        node.presence = kAwaitedJoiner;
-      }
+      node.presence = classify_present_node(now, node, is_joining);
+      if (node.presence == kReturning) ++returning_count;
       if (node.held_mask != 0) ++present_count;
       continue;
     }

@@ -78,29 +78,33 @@ Task<> Comparer::dispatch_comparisons() {
   while (true) {
     if (due_peers_.empty() && resume_times_.empty()) co_await changed_.wait();
     co_await sleep_for(context_.loop, kBatchDelay);
-    std::erase_if(resume_times_,
-                  [&](const auto& entry) { return entry.second <= context_.get_time(); });
-    // Starting at the own id, nodes that compare with all peers at once do not ask the same one
-    // first.
-    auto due = due_peers_.lower_bound(section_.get_view()->own_id_prefix);
-    for (size_t count = due_peers_.size(); count > 0 && running_peers_.size() < kMaxRunningCount;
-         --count) {
-      if (due == due_peers_.end()) due = due_peers_.begin();
-      const auto [id_prefix, should_announce] = *due++;
-      if (resume_times_.contains(id_prefix) || running_peers_.contains(id_prefix) ||
-          sources_.is_backing_off(id_prefix))
-        continue;
-      if (const placement::SectionNode* peer = section_.get_view()->find_peer(id_prefix)) {
-        if (!context_.transport.is_connected(peer->record->key)) {
-          if (dials_.count_tokens(context_.get_time()) < 1) continue;
-          dials_.remove_tokens(1, context_.get_time());
-        }
-        running_peers_[id_prefix] = true;
-        tasks_.spawn(run_comparison(peer->record, should_announce));
-      }
-      due_peers_.erase(id_prefix);
-    }
+    start_due_comparisons();
     co_await changed_.wait_for(due_peers_.empty() ? kForwardingDelay : kPollInterval / 4);
+  }
+}
+
+void Comparer::start_due_comparisons() {
+  std::erase_if(resume_times_,
+                [&](const auto& entry) { return entry.second <= context_.get_time(); });
+  // Starting at the own id, nodes that compare with all peers at once do not ask the same one
+  // first.
+  auto due = due_peers_.lower_bound(section_.get_view()->own_id_prefix);
+  for (size_t count = due_peers_.size(); count > 0 && running_peers_.size() < kMaxRunningCount;
+       --count) {
+    if (due == due_peers_.end()) due = due_peers_.begin();
+    const auto [id_prefix, should_announce] = *due++;
+    if (resume_times_.contains(id_prefix) || running_peers_.contains(id_prefix) ||
+        sources_.is_backing_off(id_prefix))
+      continue;
+    if (const placement::SectionNode* peer = section_.get_view()->find_peer(id_prefix)) {
+      if (!context_.transport.is_connected(peer->record->key)) {
+        if (dials_.count_tokens(context_.get_time()) < 1) continue;
+        dials_.remove_tokens(1, context_.get_time());
+      }
+      running_peers_[id_prefix] = true;
+      tasks_.spawn(run_comparison(peer->record, should_announce));
+    }
+    due_peers_.erase(id_prefix);
   }
 }
 

@@ -31,6 +31,7 @@ class Comparer {
 
  private:
   Task<> dispatch_comparisons();
+  void start_due_comparisons();
   Task<> run_comparison(RecordPtr peer, bool should_announce);
   Task<Result<>> compare_lists(RecordPtr peer, bool should_announce);
   bool is_announced(uint64_t peer) const;

@@ -8,10 +8,8 @@
 namespace larkspur::replication {
 namespace {
 
-// The timeout of a transfer is kMinTimeout plus kTimeoutFactor times the recent mean duration.
-constexpr Duration kMinTimeout = 12s;
-constexpr int kTimeoutFactor = 4;
-constexpr Duration kMaxMeanDuration = 30s;
+// A transfer times out on a lack of progress, because any duration can be that of the own link.
+constexpr Duration kIdleTimeout = 20s;
 // A source gets as many requests as it serves in this time, from 1 to kMaxRequestsPerSource.
 constexpr Duration kSourceWindow = 6s;
 constexpr int64_t kMaxRequestsPerSource = 4;
@@ -181,15 +179,16 @@ Task<Result<StoredChunk>> Fetcher::download_chunk(const Transfer& transfer) {
   CO_ASSIGN_OR_RETURN(
       auto reply,
       co_await call_rpc(context_.transport, get_destination(*transfer.source), request,
-                        {.timeout = kMinTimeout + kTimeoutFactor * mean_duration_,
+                        {.timeout = kIdleTimeout,
                          .priority = is_urgent ? Priority::kUrgentRepair : Priority::kBackground,
-                         .max_response_payload_size = kMaxChunkSize}));
+                         .max_response_payload_size = kMaxChunkSize,
+                         .is_idle_timeout = true}));
   const Duration duration = context_.get_time() - start;
   context_.counters.fetched_bytes += reply.payload.get_size();
   CO_RETURN_IF_ERROR(
       co_await access_.verify_chunk(need.entry.address, reply.body.proof(), reply.payload));
   sources_.record_transfer(transfer.source->id, duration);
-  mean_duration_ = std::min((7 * mean_duration_ + duration) / 8, kMaxMeanDuration);
+  mean_duration_ = (7 * mean_duration_ + duration) / 8;
   co_return StoredChunk{std::move(reply.payload), reply.body.proof().SerializeAsString()};
 }
 
@@ -225,9 +224,6 @@ void Fetcher::record_error(const Transfer& transfer, const Error& error) {
     sources_.record_failure(transfer.source->id, error);
   }
   if (sources_.is_suspended(peer)) queue_.update_needs(keep_unless_only_source);
-  // The own link may be the slow one, and then no success would ever lengthen the timeout.
-  if (error.code == ErrorCode::kTimeout)
-    mean_duration_ = std::min(mean_duration_ + 1s, kMaxMeanDuration);
 }
 
 }  // namespace larkspur::replication

@@ -96,9 +96,11 @@ void NeedQueue::add_to_totals(const Need& need, int64_t factor) {
   byte_count_ += factor * need.entry.size;
   if (need.sources.size() != 1) {
     counts_by_urgency_.at(std::to_underlying(need.get_urgency())) += factor;
-  } else if ((counts_by_only_source_[need.sources.front()] += factor) == 0) {
-    counts_by_only_source_.erase(need.sources.front());
+    return;
   }
+  size_t& count = counts_by_only_source_[need.sources.front()];
+  count += factor;
+  if (count == 0) counts_by_only_source_.erase(need.sources.front());
 }
 
 }  // namespace larkspur::replication

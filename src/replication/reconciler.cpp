@@ -229,6 +229,7 @@ Task<> Reconciler::run_round(ListingRound round) {
     return section_.get_view()->find_peer(entry.first) == nullptr;
   });
   std::vector<Task<Result<ListClient::Listing>>> calls;
+  calls.reserve(round.keys_by_peer.size());
   for (const auto& [peer, keys] : round.keys_by_peer) {
     calls.push_back(client_.list_missing_chunks(section_.get_view()->find_peer(peer)->record, keys,
                                                 section_.get_view()));
@@ -240,6 +241,29 @@ Task<> Reconciler::run_round(ListingRound round) {
     co_await sleep_for(context_.loop, kForwardingDelay);
   }
 
+  const bool are_all_queued = queue_needs(round, listings);
+
+  // A local failure suspends no peer, so only this delay keeps the next round from following at
+  // once.
+  if (!std::ranges::all_of(listings, &Result<ListClient::Listing>::has_value))
+    co_await sleep_for(context_.loop, kPollInterval / 4);
+  for (auto listing = listings.begin(); const auto& [peer, keys] : round.keys_by_peer) {
+    const Result<ListClient::Listing>& result = *listing++;
+    using enum RemoteLists::State;
+    RemoteLists::State state = result && result->is_complete && are_all_queued ? kRead : kUnread;
+    if (state == kRead && result->fingerprint != round.fingerprints_by_peer[peer]) {
+      record_coverage<"replication.list_changed_while_read">();
+      state = kObsolete;
+      comparer_.request_comparison(peer);
+    }
+    lists_.finish_listing(peer, keys, state);
+    if (!result && catch_up_) catch_up_->record_failure(peer);
+  }
+  lists_changed_.notify_all();
+}
+
+bool Reconciler::queue_needs(const ListingRound& round,
+                             std::span<const Result<ListClient::Listing>> listings) {
   const SectionView& view = *section_.get_view();
   std::map<ChunkAddress, Need> needs;
   for (auto listing = listings.begin(); const auto& [peer, keys] : round.keys_by_peer) {
@@ -264,24 +288,7 @@ Task<> Reconciler::run_round(ListingRound round) {
       need.catch_up_mask = view.get_own_band_mask(slot);
     are_all_queued &= fetcher_.change_queue().add_need(std::move(need));
   }
-
-  // A local failure suspends no peer, so only this delay keeps the next round from following at
-  // once.
-  if (!std::ranges::all_of(listings, &Result<ListClient::Listing>::has_value))
-    co_await sleep_for(context_.loop, kPollInterval / 4);
-  for (auto listing = listings.begin(); const auto& [peer, keys] : round.keys_by_peer) {
-    const Result<ListClient::Listing>& result = *listing++;
-    using enum RemoteLists::State;
-    RemoteLists::State state = result && result->is_complete && are_all_queued ? kRead : kUnread;
-    if (state == kRead && result->fingerprint != round.fingerprints_by_peer[peer]) {
-      record_coverage<"replication.list_changed_while_read">();
-      state = kObsolete;
-      comparer_.request_comparison(peer);
-    }
-    lists_.finish_listing(peer, keys, state);
-    if (!result && catch_up_) catch_up_->record_failure(peer);
-  }
-  lists_changed_.notify_all();
+  return are_all_queued;
 }
 
 std::optional<Reason> Reconciler::assess_need(Need& need, placement::SlotRanking& ranking) {

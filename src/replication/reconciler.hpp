@@ -39,6 +39,9 @@ class Reconciler {
   Task<> run_anti_entropy();
   Task<> dispatch_rounds();
   Task<> run_round(ListingRound round);
+  // `listings` has one result per peer of `round`. Returns false if the queue was full.
+  bool queue_needs(const ListingRound& round,
+                   std::span<const Result<ListClient::Listing>> listings);
   // Sets the role of `need`. Returns null if the node does not take the chunk now.
   std::optional<placement::Reason> assess_need(Need& need, placement::SlotRanking& ranking);
 

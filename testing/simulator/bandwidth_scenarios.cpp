@@ -156,6 +156,29 @@ void run_short_repair(Simulation& simulation) {
                          "the mean wait grows with the number of copies");
 }
 
+// The test bed's scenario of the same name runs this on real processes.
+void run_slow_downlinks(Simulation& simulation) {
+  constexpr size_t kSurvivorCount = 27;
+  const std::array links = {make_link(0.5, 1.5), make_link(2, 10), make_link(10, 30)};
+  simulation.start_network();
+  simulation.run_for(2min);
+  simulation.preload_chunks(2000);
+  for (size_t index = 0; index < simulation.nodes.size(); ++index) {
+    simulation.nodes[index].host.link = links.at(index % links.size());
+    simulation.nodes[index].host.link.latency = 20ms;
+    if (index >= kSurvivorCount) simulation.nodes[index].kill_process();
+  }
+  simulation.checker.check_events();
+  const auto missing = list_missing_replicas(simulation, simulation.checker.get_saved_addresses());
+  const double bound_s =
+      compute_bound_s(missing, simulation.world.get_network().get_hosts().size());
+  const double repair_s = to_seconds(simulation.wait_for_repair());
+  simulation.figures.update(
+      {{"missing_replica_count", missing.size()}, {"bound_s", bound_s}, {"repair_s", repair_s}});
+  check_repair_time(simulation, repair_s, bound_s);
+  simulation.checker.check_repair_traffic();
+}
+
 template <size_t PositionCount, size_t StandbyCount>
 void use_placement(FleetOptions& options, Random& /*random*/) {
   options.world.parameters.position_count = PositionCount;
@@ -180,6 +203,9 @@ constexpr auto kScenarios = std::to_array<Scenario>({
      kShortDialableCount, kShortDialableCount, use_placement<16, 2>},
     {"bandwidth-short-mixed", "the same on mixed home links", run_short_repair, kShortDialableCount,
      kShortDialableCount},
+    {"slow-downlinks", "12 of 39 nodes die; a third of the others have downlinks of 1.5 Mbit/s",
+     run_slow_downlinks, 39, 39,
+     [](FleetOptions& options, Random&) { options.undialable_count = 0; }},
 });
 
 }  // namespace

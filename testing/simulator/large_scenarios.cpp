@@ -113,15 +113,19 @@ void add_clients(FleetOptions& options, Random& /*random*/) {
   options.client_count += options.dialable_count / kDialableCountPerClient;
 }
 
+void use_sections(FleetOptions& options, Random& /*random*/) {
+  options.world.parameters.section_depth = 2;
+}
+
 constexpr auto kScenarios = std::to_array<Scenario>({
     {"idle", "30,000 nodes start; measures idle load and lookups", run_idle_network, 20'000,
      20'000},
     {"storm", "the same, then 1,500 dialable nodes drop within 10 minutes under load", run_storm,
      20'000, 20'000, add_clients},
     {"growth", "385 nodes join 15 under uploads; measures copies and activation",
-     [](Simulation& simulation) { run_growth(simulation, 0); }, 15, 15},
+     [](Simulation& simulation) { run_growth(simulation, 0); }, 15, 15, use_sections},
     {"growth-loaded", "the same with 2,000 chunks stored before",
-     [](Simulation& simulation) { run_growth(simulation, 2000); }, 15, 15},
+     [](Simulation& simulation) { run_growth(simulation, 2000); }, 15, 15, use_sections},
 });
 
 }  // namespace

@@ -36,7 +36,9 @@ class NodeMachine final : public TransferObserver {
   void corrupt_replica(const ChunkAddress& address);
   // The process accepts connections and never answers, until it is restarted.
   void ignore_requests();
-  // Takes effect at the next start_process. Checks expect nothing of a dishonest node.
+  // Takes effect at the next start_process.
+  void wrap_transport(sim::TransportWrapper wrapper) { node_host_.wrapper = std::move(wrapper); }
+  // The same, but checks expect nothing of a dishonest node.
   void make_dishonest(sim::TransportWrapper wrapper);
 
   bool is_running() const { return node_host_.get_node() != nullptr; }

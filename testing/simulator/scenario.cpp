@@ -10,6 +10,9 @@
 namespace larkspur::simulator {
 namespace {
 
+constexpr size_t kMinSectionedNodeCount = 200;
+constexpr size_t kMaxSectionSize = 470;
+
 std::vector<Scenario> join_lists(std::initializer_list<std::span<const Scenario>> lists) {
   std::vector<Scenario> scenarios;
   for (const auto list : lists) std::ranges::copy(list, std::back_inserter(scenarios));
@@ -29,6 +32,11 @@ FleetOptions make_fleet_options(const Scenario& scenario, const RunOptions& run)
           : scenario.min_dialable_count + random.generate_below(scenario.max_dialable_count -
                                                                 scenario.min_dialable_count + 1);
   options.undialable_count = options.dialable_count / 2;
+  const size_t node_count = options.dialable_count + options.undialable_count;
+  if (node_count >= kMinSectionedNodeCount) {
+    options.world.parameters.section_depth =
+        std::max(2, static_cast<int>(std::bit_width(node_count / kMaxSectionSize)));
+  }
   if (scenario.adjust_options != nullptr) scenario.adjust_options(options, random);
   return options;
 }
@@ -38,8 +46,8 @@ FleetOptions make_fleet_options(const Scenario& scenario, const RunOptions& run)
 std::vector<Scenario> list_scenarios() {
   return join_lists({list_random_scenarios(), list_scripted_scenarios(), list_large_scenarios(),
                      list_bandwidth_scenarios(), list_year_one_scenarios(),
-                     list_section_scenarios(), list_cpu_scenarios(), list_slow_node_scenarios(),
-                     list_link_scenarios()});
+                     list_section_scenarios(), list_night_scenarios(), list_cpu_scenarios(),
+                     list_slow_node_scenarios(), list_link_scenarios()});
 }
 
 Scenario select_campaign_scenario(uint64_t seed) {

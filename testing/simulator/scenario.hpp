@@ -25,6 +25,7 @@ std::span<const Scenario> list_large_scenarios();
 std::span<const Scenario> list_bandwidth_scenarios();
 std::span<const Scenario> list_year_one_scenarios();
 std::span<const Scenario> list_section_scenarios();
+std::span<const Scenario> list_night_scenarios();
 std::span<const Scenario> list_cpu_scenarios();
 std::span<const Scenario> list_slow_node_scenarios();
 std::span<const Scenario> list_link_scenarios();

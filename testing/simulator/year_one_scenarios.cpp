@@ -171,7 +171,7 @@ void run_storm(Simulation& simulation, Duration storm_duration) {
 
 void use_dialable_nodes(FleetOptions& options, Random& /*random*/) {
   options.undialable_count = 0;
-  options.world.parameters.slot_count = kMaxSlotCount;
+  options.world.parameters.section_depth = 0;
   // The refill of standbys is not part of the measured repair, however long that takes.
   options.world.parameters.standby_refill_delay = 24h;
 }

@@ -13,6 +13,7 @@ from checker.checks import (
     recovery,
     repair,
     resources,
+    restarts,
     retrieval,
     saved,
 )
@@ -46,6 +47,7 @@ CHECKS: dict[str, Callable[[Run, Verdict], None]] = {
     "P3.stores": repair.check_final_stores,
     "P3.destinations": repair.check_copy_destinations,
     "P3.restart_traffic": repair.check_restart_traffic,
+    "P3.mass_restart": restarts.check_mass_restarts,
     "P4.debits": payments.check_debits,
     "P4.rows": payments.check_payment_rows,
     "P4.content": content.check_paid_content,

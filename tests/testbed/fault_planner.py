@@ -3,7 +3,7 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
-from dataclasses import asdict
+from dataclasses import asdict, replace
 from random import Random
 from typing import Any
 
@@ -38,7 +38,10 @@ class FaultPlanner:
             if fault.kind in ONE_MACHINE_KINDS and self._context.hosts.addresses:
                 self.omitted_indexes.append(index)
                 continue
-            if fault.at_s + fault.spread_s + (fault.duration_s or 0) >= scenario.duration_s:
+            if (
+                fault.at_s + fault.spread_s + fault.recovery_spread_s + (fault.duration_s or 0)
+                >= scenario.duration_s
+            ):
                 raise ScenarioError(f"faults[{index}] outlasts duration_s {scenario.duration_s}")
             random = self._context.create_random(f"fault/{index}")
             for target, start_s, steps in self._plan_fault(index, fault, random):
@@ -72,7 +75,8 @@ class FaultPlanner:
             for group in self._select_nodes(index, fault, random):
                 start_s = fault.at_s + random.uniform(0, fault.spread_s)
                 for node in group:
-                    yield node.name, start_s, self._list_node_steps(fault, node, random)
+                    drawn = _draw_duration(fault, random)
+                    yield node.name, start_s, self._list_node_steps(drawn, node, random)
 
     def _select_clients(self, index: int, fault: Fault, random: Random) -> list[ClientPlan]:
         candidates = [
@@ -154,6 +158,13 @@ class FaultPlanner:
         raise AssertionError(f"fault kind {fault.kind!r} changes no setting")
 
 
+def _draw_duration(fault: Fault, random: Random) -> Fault:
+    if not fault.recovery_spread_s:
+        return fault
+    extra_s = random.uniform(0, fault.recovery_spread_s)
+    return replace(fault, duration_s=(fault.duration_s or 0) + extra_s)
+
+
 def _is_eligible(fault: Fault, node: NodePlan) -> bool:
     is_in_class = node.class_name == fault.target_class if fault.target_class else not node.behavior
     if fault.kind == "change-reachability" and fault.reachability == "dialable":
@@ -190,7 +201,7 @@ def _get_period(fault: Fault) -> tuple[float, float]:
     begin_s -= fault.stall_s if fault.kind == "power-loss" else 0
     if fault.duration_s is None and fault.kind not in ("corrupt-replicas", "change-address"):
         return begin_s, math.inf
-    return begin_s, fault.at_s + fault.spread_s + (fault.duration_s or 0)
+    return begin_s, fault.at_s + fault.spread_s + fault.recovery_spread_s + (fault.duration_s or 0)
 
 
 def _list_recovery_steps(fault: Fault, operation: str, arguments: dict[str, Any]) -> list[Step]:

@@ -158,6 +158,7 @@ class Fault:
     at_s: float
     spread_s: float = 0
     duration_s: float | None = None
+    recovery_spread_s: float = 0
     count: int = 1
     fraction: float | None = None
     target_class: str | None = None
@@ -198,6 +199,7 @@ class Scenario:
     parameters: Mapping[str, object] = field(default_factory=dict)
     required_checks: tuple[str, ...] = ()
     stop_when_idle: bool = False
+    expected_repair_s: float | None = None
     network: NetworkSettings = NetworkSettings()
     sampling: Sampling = Sampling()
     final_reads: FinalReads = FinalReads()

@@ -40,7 +40,8 @@ def check_expected_repair(run: Run, verdict: Verdict) -> None:
     if counts[-1] < (1 - ISOLATION_FRACTION) * max(counts):
         return
     begin_s = max(run.truth.churn_end_s, find_overload_end_s(run))
-    _check_repair(run, verdict, begin_s, EXPECTED_REPAIR_S)
+    limit_s = run.record.plan["scenario"].get("expected_repair_s") or EXPECTED_REPAIR_S
+    _check_repair(run, verdict, begin_s, limit_s)
 
 
 def check_standbys(run: Run, verdict: Verdict) -> None:
