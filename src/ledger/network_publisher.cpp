@@ -94,11 +94,15 @@ Task<Result<>> NetworkPublisher::fetch_from_nodes() {
 Task<Result<>> NetworkPublisher::check_split(int new_depth) {
   const int depth = context_.get_parameters().section_depth;
   if (new_depth == depth) co_return {};
+  const Result<wire::Census> counted = co_await census_.get_fresh_result();
+  // An upgrade from release 0.1.0 sets the first depth while the nodes are stopped.
+  if (depth == 0 && !counted && counted.error().code == ErrorCode::kNetworkUnreachable)
+    co_return {};
   if (new_depth > depth + 1) {
     co_return make_error(ErrorCode::kInvalidArgument,
                          "section_depth is {}, and rises by one step at a time", depth);
   }
-  CO_ASSIGN_OR_RETURN(const wire::Census census, co_await census_.get_fresh_result());
+  CO_ASSIGN_OR_RETURN(const wire::Census census, counted);
   if (census.splitting_node_count() == 0) co_return {};
   co_return make_error(ErrorCode::kPermissionDenied,
                        "{} nodes are still moving to section_depth {}; `larkspur-ledger status` "

@@ -18,12 +18,13 @@ static_assert(kMaxDetectionDelay < kStallTimeout && kStallTimeout < kRepairDeadl
 }  // namespace
 
 void CatchUp::await_peer(uint64_t peer, TimePoint now) {
-  awaited_peers_.insert(peer);
+  awaited_peers_[peer] = false;
   answer_time_ = progress_time_ = now;
 }
 
-void CatchUp::record_answer(uint64_t peer, TimePoint now) {
-  if (awaited_peers_.erase(peer) > 0) answer_time_ = progress_time_ = now;
+void CatchUp::record_comparison(uint64_t peer, bool has_succeeded, TimePoint now) {
+  if (!std::exchange(awaited_peers_.at(peer), true)) answer_time_ = progress_time_ = now;
+  if (has_succeeded) remove_peer(peer);
 }
 
 uint64_t CatchUp::compute_pending_mask(TimePoint now, const Remainder& remainder, size_t peer_count,

@@ -22,8 +22,10 @@ class CatchUp {
 
   void await_peer(uint64_t peer, TimePoint now);
   bool is_awaited(uint64_t peer) const { return awaited_peers_.contains(peer); }
-  // Ends the wait for a peer that has been compared or has left.
-  void record_answer(uint64_t peer, TimePoint now);
+  // Records the end of a comparison. Only the first one with each peer restarts the timeouts, or
+  // peers that recover one by one would delay the bands for as long as that takes.
+  void record_comparison(uint64_t peer, bool has_succeeded, TimePoint now);
+  void remove_peer(uint64_t peer) { awaited_peers_.erase(peer); }
   // Records that a peer did not supply a list or a chunk.
   void record_failure(uint64_t peer) { failed_peers_.insert(peer); }
   void record_progress(TimePoint now) { progress_time_ = now; }
@@ -33,7 +35,7 @@ class CatchUp {
                                 size_t majority) const;
 
  private:
-  std::set<uint64_t> awaited_peers_;
+  std::map<uint64_t, bool> awaited_peers_;  // The value tells whether a comparison has failed.
   std::set<uint64_t> failed_peers_;
   TimePoint answer_time_;
   TimePoint progress_time_;

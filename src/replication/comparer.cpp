@@ -11,8 +11,7 @@ constexpr double kDialBurstSize = 64;
 }  // namespace
 
 Comparer::Comparer(ReplicationContext context, SectionTracker& section, SourceTracker& sources,
-                   ListClient& client, RemoteLists& lists,
-                   std::function<void(uint64_t)> on_comparison)
+                   ListClient& client, RemoteLists& lists, Listener on_comparison)
     : context_(context),
       section_(section),
       sources_(sources),
@@ -110,12 +109,14 @@ void Comparer::start_due_comparisons() {
 
 Task<> Comparer::run_comparison(RecordPtr peer, bool should_announce) {
   const uint64_t id_prefix = peer->id.get_prefix();
-  if (!co_await compare_lists(peer, should_announce)) {
+  const bool has_succeeded = (co_await compare_lists(peer, should_announce)).has_value();
+  if (running_peers_.at(id_prefix)) {
+    if (has_succeeded) resume_times_[id_prefix] = context_.get_time() + kForwardingDelay;
+    on_comparison_(id_prefix, has_succeeded);
+  }
+  if (!has_succeeded) {
     co_await sleep_for(context_.loop, context_.random.add_jitter(kPollInterval / 4));
     due_peers_[id_prefix] |= should_announce;
-  } else if (running_peers_.at(id_prefix)) {
-    resume_times_[id_prefix] = context_.get_time() + kForwardingDelay;
-    on_comparison_(id_prefix);
   }
   running_peers_.erase(id_prefix);
   changed_.notify_all();

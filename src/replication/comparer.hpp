@@ -13,9 +13,10 @@ namespace larkspur::replication {
 // Peers are named by their id prefix.
 class Comparer {
  public:
-  // `on_comparison` is called after each one that was requested before it started.
+  using Listener = std::function<void(uint64_t peer, bool has_succeeded)>;
+
   Comparer(ReplicationContext context, SectionTracker& section, SourceTracker& sources,
-           ListClient& client, RemoteLists& lists, std::function<void(uint64_t)> on_comparison);
+           ListClient& client, RemoteLists& lists, Listener on_comparison);
 
   void request_comparison(uint64_t peer);
   // The same, but at once, and a comparison that is running does not call on_comparison.
@@ -41,7 +42,7 @@ class Comparer {
   SourceTracker& sources_;
   ListClient& client_;
   RemoteLists& lists_;
-  std::function<void(uint64_t)> on_comparison_;
+  Listener on_comparison_;
   std::map<uint64_t, bool> due_peers_;      // The value tells whether to announce the own lists.
   std::map<uint64_t, bool> running_peers_;  // The value tells whether to call on_comparison_.
   std::map<uint64_t, uint64_t> announced_fingerprints_;

@@ -35,11 +35,11 @@ Reconciler::Reconciler(ReplicationContext context, ChunkStore& store, SectionTra
       client_(context, store, sources),
       lists_(section.get_index()),
       comparer_(context, section, sources, client_, lists_,
-                [this](uint64_t peer) {
+                [this](uint64_t peer, bool has_succeeded) {
                   lists_changed_.notify_all();
                   if (!catch_up_ || !catch_up_->is_awaited(peer)) return;
-                  catch_up_->record_answer(peer, context_.get_time());
-                  lists_.add_to_catch_up(peer);
+                  catch_up_->record_comparison(peer, has_succeeded, context_.get_time());
+                  if (has_succeeded) lists_.add_to_catch_up(peer);
                 }),
       lists_changed_(context.loop),
       rounds_(context.loop),
@@ -148,7 +148,7 @@ void Reconciler::update_peers(const placement::ViewChange& change) {
     if (section_.get_view()->find_peer(peer) == nullptr) {
       lists_.remove_peer(peer);
       comparer_.remove_peer(peer);
-      if (catch_up_) catch_up_->record_answer(peer, context_.get_time());
+      if (catch_up_) catch_up_->remove_peer(peer);
     } else if (const SectionNode* known = change.get_previous_view().find_node(peer);
                known == nullptr || !known->record) {
       if (catch_up_ && awaits_new_peers_) await_peer(peer);

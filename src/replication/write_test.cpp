@@ -200,7 +200,7 @@ TEST(FullDisk, AQuarterOfTheDisksFillWithoutLossOrRefetching) {
   EXPECT_EQ(network.count_transfers(), transfer_count);
 
   network.nodes[5].host.disk.capacity_bytes = 1024 * kGiB;
-  network.world.run_for(10min);
+  network.world.run_for(40s);
   EXPECT_EQ(std::popcount(network.nodes[5].get_record()->active_mask), 16);
 }
 

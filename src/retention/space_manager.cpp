@@ -134,12 +134,15 @@ Task<bool> SpaceManager::reduce_usage() {
 void SpaceManager::retake_released_ranges() {
   if (get_fullness(get_usage_without({kDistant, kSurplus})) < kRetakeStandbyBelow)
     set_standby_enabled(true);
-  const bool is_catching_up = context_.membership.get_own_record()->syncing_mask != 0;
-  if (get_fullness(get_owed_usage()) < kRetakeBandBelow && !is_catching_up &&
-      state_.get_values().released_position_count > 0) {
-    --state_.change_values().released_position_count;
-    bands_.request_update();
-  }
+  const RecordPtr record = context_.membership.get_own_record();
+  const double growth_factor = kRetakeBandBelow / get_fullness(get_owed_usage());
+  const size_t released_count = state_.get_values().released_position_count;
+  if (growth_factor <= 1 || record->syncing_mask != 0 || released_count == 0) return;
+  // The owed bytes grow in proportion to the bands.
+  const double fitting_count = std::popcount(record->active_mask) * (growth_factor - 1);
+  state_.change_values().released_position_count -=
+      std::clamp<size_t>(static_cast<size_t>(fitting_count), 1, released_count);
+  bands_.request_update();
 }
 
 void SpaceManager::set_standby_enabled(bool is_enabled) {

@@ -1,4 +1,4 @@
-"""A published section_depth moves the chunks of running nodes, while clients work and a node dies."""
+"""A published section_depth moves the chunks, while clients work and a node dies."""
 
 import os
 import signal

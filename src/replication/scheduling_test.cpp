@@ -1,0 +1,69 @@
+// The parts of repair that do no I/O.
+#include <gtest/gtest.h>
+
+#include "replication/need_queue.hpp"
+
+namespace larkspur::replication {
+namespace {
+
+class CatchUpTest : public testing::Test {
+ protected:
+  static constexpr uint64_t kPeerCount = 100;
+
+  void compare_all_but(uint64_t failed_count) {
+    for (uint64_t peer = 0; peer < kPeerCount; ++peer) {
+      catch_up.await_peer(peer, {});
+      catch_up.record_comparison(peer, peer >= failed_count, {});
+    }
+  }
+  uint64_t get_pending_mask(Duration time) const {
+    return catch_up.compute_pending_mask(TimePoint(time), remainder, kPeerCount, 3);
+  }
+
+  CatchUp catch_up{TimePoint()};
+  CatchUp::Remainder remainder;
+};
+
+TEST_F(CatchUpTest, TwoSilentPeersCostTwoSeconds) {
+  compare_all_but(2);
+  EXPECT_NE(get_pending_mask(1s), 0);
+  EXPECT_EQ(get_pending_mask(2s), 0);
+}
+
+TEST_F(CatchUpTest, PeersThatRecoverOneByOneDoNotRestartTheTimeout) {
+  compare_all_but(20);
+  catch_up.record_comparison(0, true, TimePoint(15s));
+  EXPECT_NE(get_pending_mask(19s), 0);
+  EXPECT_EQ(get_pending_mask(20s), 0);
+}
+
+TEST_F(CatchUpTest, ASilentMajorityIsSkippedOnlyAfterMinutes) {
+  compare_all_but(50);
+  EXPECT_NE(get_pending_mask(4min), 0);
+  EXPECT_EQ(get_pending_mask(5min), 0);
+}
+
+TEST_F(CatchUpTest, ChunksDelayOnlyTheirBandsAndNotIfTheirOnlySourceHasFailed) {
+  compare_all_but(0);
+  remainder = {.masks_by_peer = {{7, 0b001}, {8, 0b010}}, .corroborated_mask = 0b100};
+  catch_up.record_failure(7);
+  EXPECT_EQ(get_pending_mask(1min), 0b110);
+}
+
+TEST(NeedQueue, OrdersEndangeredChunksThenMembersThenStandbys) {
+  NeedQueue queue;
+  const auto add_need = [&](uint8_t number, decltype(Need::sources) sources, bool is_member) {
+    queue.add_need({.entry = {{{number}}}, .sources = std::move(sources), .is_member = is_member});
+  };
+  add_need(1, {1, 2, 3}, false);
+  add_need(2, {1}, true);
+  add_need(2, {2, 3, 4, 5, 6}, true);
+  add_need(3, {1, 2, 3, 4}, true);
+  add_need(4, {1, 2}, false);
+  std::vector<int> numbers;
+  for (const Need* need : queue.get_needs()) numbers.push_back(need->entry.address.bytes[0]);
+  EXPECT_EQ(numbers, (std::vector{4, 3, 2, 1}));
+}
+
+}  // namespace
+}  // namespace larkspur::replication
