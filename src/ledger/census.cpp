@@ -179,8 +179,12 @@ void Census::store_snapshot(std::vector<RecordPtr> records) {
     context_.loop.offload_work(WorkKind::kBlockingIo,
                                std::bind_front(write_peer_cache_, sample.export_cache()), [] {});
   }
-  snapshot_ = std::make_shared<const NodeSnapshot>(std::move(records), snapshot_.get(),
-                                                   context_.loop.get_time());
+  std::set<NodeId> suspended_ids;
+  for (const RecordPtr& record : records) {
+    if (registry_.get_sanctions().has_open_suspension(record->id)) suspended_ids.insert(record->id);
+  }
+  snapshot_ = std::make_shared<const NodeSnapshot>(
+      std::move(records), snapshot_.get(), context_.loop.get_time(), std::move(suspended_ids));
 }
 
 }  // namespace larkspur::ledger

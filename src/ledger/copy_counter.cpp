@@ -78,10 +78,11 @@ Task<std::vector<size_t>> count_copies(NetworkContext context, SnapshotPtr snaps
     if (round.empty()) break;
     TaskScope queries(context.loop);
     for (const auto& [id, indexes] : round) {
-      if (ignored_nodes.contains(id)) continue;
+      const RecordPtr node = snapshot->find_record(id);
+      const bool is_believed = search.ignored_node || snapshot->is_index_trusted(*node);
+      if (!is_believed || ignored_nodes.contains(id)) continue;
       co_await queries.wait_until_fewer_than(kConcurrency);
-      queries.spawn(query_node(context.transport, snapshot->find_record(id), indexes, tallies,
-                               ignored_nodes));
+      queries.spawn(query_node(context.transport, node, indexes, tallies, ignored_nodes));
     }
     co_await queries.wait_for_all();
     first_rank =

@@ -1,3 +1,4 @@
+#include "ledger/accounting/sanctions.hpp"
 #include "ledger/network_fixture.hpp"
 
 namespace larkspur::ledger {
@@ -78,6 +79,15 @@ TEST_F(HealthTest, BusyNodeFailsAudits) {
   world.run_for(4min);
   EXPECT_GT(get_earnings(hosts.back()).failed_audit_count(), 0);
   EXPECT_THAT(get_summary(hosts.back().identity.id).recent_audits(), testing::StartsWith("FFF"));
+}
+
+TEST_F(HealthTest, IndexOfSuspendedNodeOrFailedDiskIsNoCopy) {
+  change_books(accounting::append_sanction, hosts[1].identity.id, wire::SANCTION_KIND_SUSPENDED);
+  hosts[2].host.disk.is_failing = true;
+  upload_file("later", kChunkCount);
+  world.run_for(10s);
+  EXPECT_THAT(get_status().census().copy_histogram(),
+              ElementsAre(0, 0, 0, 0, 0, 2 * kChunkCount, 0, 0));
 }
 
 }  // namespace

@@ -11,8 +11,8 @@ Position get_id_prefix(const RecordPtr& record) { return record->id.get_prefix()
 }  // namespace
 
 NodeSnapshot::NodeSnapshot(std::vector<RecordPtr> records, const NodeSnapshot* previous,
-                           TimePoint now)
-    : records_(std::move(records)) {
+                           TimePoint now, std::set<NodeId> suspended_ids)
+    : records_(std::move(records)), suspended_ids_(std::move(suspended_ids)) {
   std::ranges::sort(records_, {}, &NodeRecord::id);
   for (const RecordPtr& record : records_) {
     if (!record->has_positions()) continue;

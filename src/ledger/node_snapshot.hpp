@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <span>
 #include <vector>
 
@@ -17,11 +18,17 @@ class NodeSnapshot {
 
   // The nodes that `previous` has and `records` lack have departed at `now`.
   explicit NodeSnapshot(std::vector<RecordPtr> records, const NodeSnapshot* previous = nullptr,
-                        TimePoint now = {});
+                        TimePoint now = {}, std::set<NodeId> suspended_ids = {});
 
   std::span<const RecordPtr> get_records() const { return records_; }
   // Returns the nodes that answered an earlier census of the last days, but not this one.
   std::span<const DepartedNode> get_departed_nodes() const { return departed_nodes_; }
+  // Returns whether the chunks in the node's index count as copies. A suspended node has not proved
+  // them, and one that has withdrawn its positions without leaving may have a failed disk.
+  bool is_index_trusted(const NodeRecord& record) const {
+    return !suspended_ids_.contains(record.id) &&
+           (record.has_positions() || record.state == NodeState::kLeaving);
+  }
   // Returns null unless the node has answered.
   RecordPtr find_record(const NodeId& id) const;
   // Returns the nodes among which the holders of `target` are: those of its section, or of a wider
@@ -30,6 +37,7 @@ class NodeSnapshot {
 
  private:
   std::vector<RecordPtr> records_;  // In id order.
+  std::set<NodeId> suspended_ids_;
   std::vector<DepartedNode> departed_nodes_;
   int min_section_depth_ = kMaxSectionDepth;
 };
