@@ -1,5 +1,6 @@
 """The recovery kit leads to every link, whatever happens to the home and to the ledger."""
 
+import json
 import shutil
 import subprocess
 
@@ -83,6 +84,7 @@ def test_home_returns_its_changes_to_restored_ledger(network, client, tmp_path):
     assert list_links(client) == {"renamed": link}
     replace_home(client, tmp_path)
     assert list_links(client) == {"renamed": link}
+    network.run_command("reconcile", "--no-payouts")
 
 
 def test_damaged_records_hide_no_link(network, client, tmp_path):
@@ -134,6 +136,7 @@ def test_rotation_disables_old_secrets_even_after_restore(network, client, tmp_p
 
     check_secrets()
     restore_ledger(network, tmp_path / "backup")
+    assert old_homes[0].try_command("key", "rotate").exit_status == 1
     network.run_command("reconcile", "--no-payouts")
     check_secrets()
 
@@ -151,3 +154,36 @@ def test_rotation_whose_answer_was_lost_is_completed(network, client, tmp_path):
     client.run_command("key", "rotate")
     assert client.run_command("key", "export") == twin.run_command("key", "export")
     assert client.get_balance() == BALANCE
+
+
+def test_rotation_that_reached_no_node_is_completed(network, client, tmp_path):
+    network.run_command("backup", tmp_path / "backup")
+    client.run_command("key", "rotate")
+    links = {"clip": save_clip(client, tmp_path / "clip")}
+    network_file = client.home / "network.json"
+    original = json.loads(network_file.read_text())
+    network_file.write_text(json.dumps(original | {"bootstrap": original["ledger"]["endpoints"]}))
+    (client.home / "peers.cache").unlink()
+    assert client.try_command("key", "rotate", "--retry-for", 0).exit_status == 75
+    network_file.write_text(json.dumps(original))
+    client.run_command("key", "rotate")
+    restore_ledger(network, tmp_path / "backup")
+    network.run_command("reconcile", "--no-payouts")
+    replace_home(client, tmp_path)
+    assert list_links(client) == links
+
+
+def test_replaced_kit_does_not_overwrite_current_one(client, tmp_path):
+    kit = client.home / "recovery-kit.txt"
+    client.run_command("key", "rotate")
+    replaced_kit = shutil.copy(kit, tmp_path)
+    client.run_command("key", "rotate")
+    expected = kit.read_text()
+    outcome = client.try_command("init", "--recovery-key", replaced_kit)
+    assert (kit.read_text(), outcome.get_error_code()) == (expected, "already_exists")
+    assert client.get_balance() == BALANCE
+
+
+def test_account_without_deposit_gets_no_free_chunk_by_rotation(network):
+    outcome = network.create_client("unfunded").try_command("key", "rotate")
+    assert outcome.get_error_code() == "insufficient_funds"

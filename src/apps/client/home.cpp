@@ -101,7 +101,13 @@ Result<Secret> Home::ensure_secret(std::optional<Secret> recovered_secret) const
   }
   ASSIGN_OR_RETURN(const Secret secret, read_secret());
   if (recovered_secret.value_or(secret) == secret) return secret;
-  if (recovered_secret->key == secret.key && recovered_secret->rotated_key) {
+  if (recovered_secret->key == secret.key) {
+    if (recovered_secret->get_generation() < secret.get_generation()) {
+      return make_error(ErrorCode::kAlreadyExists,
+                        "`larkspur key rotate` has replaced this recovery key, and home '{}' "
+                        "already has a newer one; keep a copy of '{}' instead",
+                        directory_.string(), get_recovery_kit_path().string());
+    }
     RETURN_IF_ERROR(write_secret(get_secret_path("replaced", secret), secret, Overwrite::kYes));
     RETURN_IF_ERROR(write_secret(get_secret_path(), *recovered_secret, Overwrite::kYes));
     std::error_code ignored;
@@ -123,8 +129,9 @@ Result<Secret> Home::prepare_next_secret() const {
   ASSIGN_OR_RETURN(const Secret secret, read_secret());
   const fs::path path = get_secret_path("next", secret);
   if (is_absent(path)) {
-    RETURN_IF_ERROR(
-        write_secret(path, {secret.key, SystemRandom().generate_id<CipherKey>()}, Overwrite::kNo));
+    auto rotated_key = SystemRandom().generate_id<CipherKey>();
+    rotated_key.bytes[0] = secret.get_generation() + 1;
+    RETURN_IF_ERROR(write_secret(path, {secret.key, rotated_key}, Overwrite::kNo));
   }
   return Secret::from_file(path);
 }

@@ -40,14 +40,23 @@ Task<Result<>> run_rotate_key(Session& session) {
   CO_ASSIGN_OR_RETURN(const Secret new_secret, home.prepare_next_secret());
   const wire::RotateKeyRequest request = make_request(session, new_secret);
   CO_ASSIGN_OR_RETURN(const auto response, co_await session.call_ledger(request));
+  // The home changes its secret last, so that a repeated command completes this rotation instead of
+  // starting another. After a ledger restore, only this record leads to the previous catalog key.
+  const Result<> stored =
+      co_await store_record_on_nodes(session, request.catalog_value(), response.proof());
+  if (!stored) {
+    co_return make_error(stored.error().code,
+                         "the old secret is disabled, but there is no new recovery kit until you "
+                         "repeat `larkspur key rotate` in this home: {}",
+                         stored.error().message);
+  }
   CO_RETURN_IF_ERROR(home.initialize(session.get_network(), new_secret));
 
   const std::string kit_path = home.get_recovery_kit_path().string();
   session.get_report().get_output() = {
       {{"account", session.get_account().to_text()}, {"recovery_kit", kit_path}},
       fmt::format(kAdvice, kit_path)};
-  // From this record's proof, a ledger that is restored from an older backup learns the new key.
-  co_return co_await store_record_on_nodes(session, request.catalog_value(), response.proof());
+  co_return {};
 }
 
 }  // namespace larkspur::client_app

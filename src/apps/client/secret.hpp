@@ -14,6 +14,7 @@ struct Secret {
   // The account's first secret. It stays for ever, so equal content keeps its addresses.
   CipherKey key;
   // After `key rotate`: it replaces `key` as the ledger's credential and for new catalog records.
+  // Its first byte is the generation.
   std::optional<CipherKey> rotated_key{};
 
   // Finds the recovery key anywhere in `text`, such as a recovery kit or the JSON of `key export`.
@@ -21,6 +22,9 @@ struct Secret {
   // The path "-" is standard input.
   static Result<Secret> from_file(const std::filesystem::path& path);
   std::string to_recovery_key() const;
+
+  // Returns the number of rotations that led to this secret.
+  int get_generation() const { return rotated_key ? rotated_key->bytes[0] : 0; }
 
   AccountId derive_account_id() const { return {Secret{key}.derive_account_key_pair().public_key}; }
   KeyPair derive_account_key_pair() const;

@@ -1,11 +1,12 @@
 #include "ledger/accounting/account_keys.hpp"
 
 #include "ledger/accounting/accounts.hpp"
+#include "ledger/accounting/restore.hpp"
 
 namespace larkspur::accounting {
 namespace {
 
-// A rotation is free, so this bounds what an account without funds can store.
+// A rotation is free, so this bounds what an account can store beyond its quota.
 constexpr int64_t kMaxGeneration = 100;
 
 // A key without a row is generation 0 of its own account.
@@ -17,6 +18,25 @@ Result<AccountKey> look_up_key(Connection& connection, const PublicKey& public_k
   if (!row) return AccountKey{{public_key}, public_key};
   ASSIGN_OR_RETURN(const AccountId account, AccountId::from_text((*row)[0].get_text()));
   return AccountKey{account, public_key, (*row)[1].get_integer()};
+}
+
+Result<> check_rotation_allowed(Connection& connection, const AccountId& account) {
+  // Restored books may lack a rotation, and then take a replaced key for the newest one.
+  ASSIGN_OR_RETURN(const RestoreState state, get_restore_state(connection));
+  if (state == RestoreState::kRestored) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "the ledger was restored from a backup, and rotates no key until its "
+                      "`reconcile` has ended; ask the collective to freeze the account meanwhile");
+  }
+  // Anyone can open an account, and each rotation gets a free chunk on the nodes.
+  ASSIGN_OR_RETURN(const auto credit,
+                   connection.find_row("SELECT 1 FROM journal WHERE credit_account = $1 LIMIT 1",
+                                       {account.to_text()}));
+  if (credit) return {};
+  return make_error(ErrorCode::kInsufficientFunds,
+                    "account {} has never had a balance, so it has nothing to protect; run "
+                    "`larkspur init` with a new --home instead",
+                    account.to_text());
 }
 
 }  // namespace
@@ -46,7 +66,7 @@ Result<AccountKey> rotate_key(Connection& connection, const PublicKey& caller,
     return resolve_caller(connection, new_key);
   }
   RETURN_IF_ERROR(resolve_caller(connection, caller));
-  RETURN_IF_ERROR(get_account(connection, account.to_text()));
+  RETURN_IF_ERROR(check_rotation_allowed(connection, account));
   if (next_key.generation > kMaxGeneration) {
     return make_error(ErrorCode::kPermissionDenied,
                       "the account has reached the limit of {} key rotations", kMaxGeneration);
