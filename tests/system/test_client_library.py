@@ -212,6 +212,31 @@ def test_forget_removes_only_the_entry(client, second_computer, tmp_path):
     assert list_names(second_computer) == ["CARD"]
 
 
+def test_forgetting_and_wrong_addition_are_undone(client, tmp_path):
+    links = [
+        client.run_command("put", write_clips(tmp_path / name, "clip"), "--into", "Film")["link"]
+        for name in ("A", "wrong")
+    ]
+    assert [entry["link"] for entry in client.run_command("ls", "--replaced")["entries"]] == links[
+        :1
+    ]
+    for link, expected in ((links[1], ["A/clip", "wrong/clip"]), (links[0], ["A/clip"])):
+        client.run_command("forget", "Film")
+        client.run_command("rename", link, "Film")
+        assert list_files(client, "Film") == expected
+    client.run_command("put", write_clips(tmp_path / "B", "clip"), "--into", "Film")
+    assert (list_names(client), list_files(client, "Film")) == (["Film"], ["A/clip", "B/clip"])
+
+
+def test_new_project_is_announced_and_estimated(client, tmp_path):
+    for name, is_new in (("A", True), ("B", False)):
+        command = ("put", write_clips(tmp_path / name, "clip"), "--into", "Film")
+        estimate = client.run_command(*command, "--dry-run")
+        outcome = client.try_command(*command)
+        assert outcome.output["paid_chunk_count"] == estimate["unpaid_chunk_count"]
+        assert ("NEW project" in outcome.stderr) == is_new
+
+
 def test_find_matches_file_names_in_any_case(client, second_computer, tmp_path):
     card = write_clips(tmp_path / "CARD", "Sce\u0300ne/E\u0301te\u0301_1.MOV", "b.wav")
     link = client.run_command("put", card)["link"]

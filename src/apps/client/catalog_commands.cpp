@@ -22,11 +22,13 @@ std::string describe_verdict(const wire::Verdict& verdict) {
                      format_local_time(verdict.unix_time_s()));
 }
 
-void add_saved_item(Session& session, const wire::CatalogEntry& entry, std::string title) {
+void add_saved_item(Session& session, const wire::CatalogEntry& entry, UploadState state,
+                    std::string title) {
+  constexpr std::array kStateNames = {"saved", "forgotten", "replaced"};
   Json item;
   set_name_member(item, "name", entry.name());
   item["id"] = compute_upload_id(entry);
-  item["state"] = entry.is_forgotten() ? "forgotten" : "saved";
+  item["state"] = kStateNames.at(std::to_underlying(state));
   item["link"] = entry.link();
   item["unix_time_s"] = entry.unix_time_s();
   item["bytes"] = entry.size();
@@ -65,6 +67,7 @@ void add_unfinished_item(Session& session, const UnfinishedUpload& upload) {
                                session.format_amount(upload.paid_amount), upload.name, detail));
 }
 
+// Returns the listed upload that `text` leads to, or else the unlisted one that has its link.
 Result<wire::CatalogEntry> resolve_upload(const CatalogIndex& index, std::string_view text) {
   ASSIGN_OR_RETURN(const LinkPath location, resolve_location(index, text));
   if (!split_path(location.path).empty()) {
@@ -73,7 +76,20 @@ Result<wire::CatalogEntry> resolve_upload(const CatalogIndex& index, std::string
                       location.path);
   }
   if (auto upload = index.find_link(location.link.to_text())) return std::move(*upload);
+  if (auto upload = index.find_entry(location.link.to_text())) return std::move(*upload);
   return make_error(ErrorCode::kNotFound, "the link is not in this account's catalog");
+}
+
+Task<Catalog::Change> compute_renamed_entry(const CatalogIndex& index, const std::string& link,
+                                            const std::string& new_name) {
+  CO_ASSIGN_OR_RETURN(wire::CatalogEntry entry, resolve_upload(index, link));
+  const auto other = index.find_name(new_name);
+  if (!other || (*other && (*other)->link() != entry.link())) {
+    co_return make_error(ErrorCode::kAlreadyExists, "another upload has the name '{}'", new_name);
+  }
+  entry.set_name(new_name);
+  entry.set_is_forgotten(false);
+  co_return entry;
 }
 
 void report_upload(Session& session, const std::string& name, const std::string& link,
@@ -86,12 +102,12 @@ void report_upload(Session& session, const std::string& name, const std::string&
 
 }  // namespace
 
-Task<Result<>> run_list_uploads(Session& session, bool is_forgotten) {
+Task<Result<>> run_list_uploads(Session& session, UploadState state) {
   CO_ASSIGN_OR_RETURN(const Catalog catalog, co_await Catalog::open_for_reading(session));
   CO_ASSIGN_OR_RETURN(const auto verdicts, co_await read_verdicts(session.get_state()));
   CO_ASSIGN_OR_RETURN(auto unfinished, co_await list_unfinished_uploads(session.get_state()));
-  if (is_forgotten) unfinished.clear();
-  std::vector<wire::CatalogEntry> uploads = catalog.get_index().list_uploads(is_forgotten);
+  if (state != UploadState::kListed) unfinished.clear();
+  std::vector<wire::CatalogEntry> uploads = catalog.get_index().list_uploads(state);
   const std::vector<std::string> names = list_unique_names(uploads);
 
   Report& report = session.get_report();
@@ -104,7 +120,7 @@ Task<Result<>> run_list_uploads(Session& session, bool is_forgotten) {
     if (local != verdicts.end() && local->second.unix_time_s() >= entry.verdict().unix_time_s()) {
       *entry.mutable_verdict() = local->second;
     }
-    add_saved_item(session, entry, names[index]);
+    add_saved_item(session, entry, state, names[index]);
   }
   for (const UnfinishedUpload& upload : unfinished) add_unfinished_item(session, upload);
   if (uploads.empty() && unfinished.empty()) report.get_output().text = "No uploads.";
@@ -115,16 +131,8 @@ Task<Result<>> run_rename(Session& session, std::string upload, std::string new_
   CO_ASSIGN_OR_RETURN(Catalog catalog, co_await Catalog::open_for_writing(session));
   CO_ASSIGN_OR_RETURN(const wire::CatalogEntry old_entry,
                       resolve_upload(catalog.get_index(), upload));
-  CO_RETURN_IF_ERROR(
-      co_await catalog.modify_upload(old_entry.link(), [&](wire::CatalogEntry& entry) -> Result<> {
-        const auto other = catalog.get_index().find_name(new_name);
-        if (!other || (*other && (*other)->link() != entry.link())) {
-          return make_error(ErrorCode::kAlreadyExists, "another upload has the name '{}'",
-                            new_name);
-        }
-        entry.set_name(new_name);
-        return {};
-      }));
+  CO_RETURN_IF_ERROR(co_await catalog.apply_change(
+      [&] { return compute_renamed_entry(catalog.get_index(), old_entry.link(), new_name); }));
   report_upload(session, new_name, old_entry.link(),
                 escape_text(fmt::format("Renamed '{}' to '{}'.", old_entry.name(), new_name)));
   co_return {};
@@ -147,7 +155,8 @@ Task<Result<>> run_forget(Session& session, std::string upload) {
       session, old_entry.name(), old_entry.link(),
       fmt::format(
           "Removed only the catalog entry of '{}'. The footage stays on the network, "
-          "nothing is refunded,\nand its link still works. `larkspur ls --forgotten` lists it.",
+          "nothing is refunded,\nand its link still works. `larkspur ls --forgotten` lists it, "
+          "and `larkspur rename LINK NAME` undoes this.",
           escape_text(old_entry.name())));
   co_return {};
 }

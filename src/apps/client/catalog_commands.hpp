@@ -2,12 +2,13 @@
 
 #include <string>
 
+#include "apps/client/catalog_index.hpp"
 #include "apps/client/session.hpp"
 
 // The commands that list and edit the catalog. Each `upload` is a name or a link.
 namespace larkspur::client_app {
 
-Task<Result<>> run_list_uploads(Session& session, bool is_forgotten);
+Task<Result<>> run_list_uploads(Session& session, UploadState state);
 Task<Result<>> run_rename(Session& session, std::string upload, std::string new_name);
 Task<Result<>> run_forget(Session& session, std::string upload);
 

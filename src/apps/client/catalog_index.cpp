@@ -97,7 +97,7 @@ Result<> CatalogIndex::add_records(std::map<ChunkAddress, std::string> records) 
     const RecordCipher cipher(catalog_keys_[key_index]);
     for (auto& [address, record] : std::exchange(undecrypted_records_, {})) {
       const auto plaintext = cipher.decrypt_record(record);
-      if (!plaintext) {
+      if (!plaintext || (key_index > 0 && !parse_entry(*plaintext))) {
         undecrypted_records_.emplace(address, std::move(record));
         continue;
       }
@@ -132,18 +132,23 @@ const wire::CatalogEntry* CatalogIndex::find_successor(const wire::CatalogEntry&
   return revision > entry.revision() ? &items_.at(link).entry : nullptr;
 }
 
-std::vector<wire::CatalogEntry> CatalogIndex::list_uploads(bool is_forgotten) const {
+std::vector<wire::CatalogEntry> CatalogIndex::list_uploads(UploadState state) const {
   std::vector<wire::CatalogEntry> uploads;
   for (const auto& [link, item] : items_) {
-    if (item.entry.is_forgotten() == is_forgotten && find_successor(item.entry) == nullptr) {
-      uploads.push_back(item.entry);
-    }
+    auto item_state = item.entry.is_forgotten() ? UploadState::kForgotten : UploadState::kListed;
+    if (find_successor(item.entry) != nullptr) item_state = UploadState::kReplaced;
+    if (item_state == state) uploads.push_back(item.entry);
   }
   std::ranges::sort(uploads, {}, [](const wire::CatalogEntry& entry) {
     return std::tuple(entry.unix_time_s(), std::string_view(entry.name()),
                       std::string_view(entry.link()));
   });
   return uploads;
+}
+
+std::optional<wire::CatalogEntry> CatalogIndex::find_entry(const std::string& link) const {
+  const auto found = items_.find(link);
+  return found == items_.end() ? std::nullopt : std::optional(found->second.entry);
 }
 
 std::optional<wire::CatalogEntry> CatalogIndex::find_link(const std::string& link) const {

@@ -16,19 +16,25 @@ std::string compute_upload_id(const wire::CatalogEntry& entry);
 // Returns "NAME" for each of `uploads`, or "NAME@ID" if several have that name.
 std::vector<std::string> list_unique_names(const std::vector<wire::CatalogEntry>& uploads);
 
+// Each link of a catalog is in exactly one state, so that no record can hide a link.
+enum class UploadState { kListed, kForgotten, kReplaced };
+
 // The uploads that a set of catalog records describes, whatever the order of their arrival. For
 // each link, the entry with the highest revision counts.
 class CatalogIndex {
  public:
   explicit CatalogIndex(const Secret& secret);
 
-  // Skips the records that no known key decrypts. Fails with kUnsupportedVersion.
+  // Skips the records that no known key decrypts. Fails with kUnsupportedVersion, but only for
+  // a record under the current key, so that the holder of a replaced one cannot block the catalog.
   Result<> add_records(std::map<ChunkAddress, std::string> records);
   size_t get_undecrypted_count() const { return undecrypted_records_.size(); }
   uint64_t get_last_revision() const { return last_revision_; }
 
-  // Returns the listed, or else the forgotten, uploads, oldest first.
-  std::vector<wire::CatalogEntry> list_uploads(bool is_forgotten = false) const;
+  // Returns the oldest upload first.
+  std::vector<wire::CatalogEntry> list_uploads(UploadState state = UploadState::kListed) const;
+  // Returns the upload that has exactly `link`, in any state.
+  std::optional<wire::CatalogEntry> find_entry(const std::string& link) const;
   // Returns the listed upload that has `link` or has replaced it.
   std::optional<wire::CatalogEntry> find_link(const std::string& link) const;
   // Finds the listed upload "NAME" or "NAME@ID". Without an exact match, it ignores letter case

@@ -65,6 +65,18 @@ TEST(CatalogIndex, FollowsRotationRecordsToEarlierKeys) {
   EXPECT_EQ(replaced.get_undecrypted_count(), 2);
 }
 
+TEST(CatalogIndex, MalformedRecordUnderReplacedKeyBlocksNothing) {
+  // A link that is not UTF-8 makes its entry malformed.
+  const std::string record =
+      encrypt_catalog_entry(kSecret.derive_catalog_key(), make_entry(2, "\xff", "junk"));
+  EXPECT_FALSE(CatalogIndex(kSecret).add_records({{compute_chunk_address(record), record}}));
+  CatalogIndex index({kSecret.key, derive_key({}, "second")});
+  EXPECT_TRUE(index.add_records({{compute_chunk_address(record), record}}));
+  add_entry(index, make_entry(1, "a", "film"));
+  EXPECT_THAT(describe_uploads(index), ElementsAre("film=a"));
+  EXPECT_EQ(index.get_undecrypted_count(), 1);
+}
+
 TEST(CatalogIndex, FindsNameAsTypedAndRefusesAmbiguousOne) {
   CatalogIndex index(kSecret);
   const auto second_card = make_entry(2, "b", "Untitled");

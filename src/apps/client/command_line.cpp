@@ -131,8 +131,8 @@ class CommandLine : public CommandBuilder {
     add_retry_option(find);
 
     CLI::App& rename = add_action(
-        get_root(), "rename", "Change the name of an upload in the catalog", "Untitled A001",
-        [this] { return run(Access::kAccount, run_rename, link_, new_name_); });
+        get_root(), "rename", "Change the name of an upload, or list a forgotten link again",
+        "Untitled A001", [this] { return run(Access::kAccount, run_rename, link_, new_name_); });
     CLI::App& forget =
         add_action(get_root(), "forget",
                    "Remove an upload from the catalog only; its footage stays, and its link works",
@@ -148,12 +148,18 @@ class CommandLine : public CommandBuilder {
   void add_inspection_commands() {
     CLI::App& list = add_action(
         get_root(), "ls", "List the tree of a link, or this account's uploads", "LINK", [this] {
-          if (!listed_link_) return run(Access::kAccount, run_list_uploads, lists_forgotten_);
+          if (!listed_link_) return run(Access::kAccount, run_list_uploads, listed_state_);
           return run(choose_access(get_options(), *listed_link_), run_list_tree, *listed_link_);
         });
     list.add_option("LINK", listed_link_, kLinkDescription);
-    list.add_flag("--forgotten", lists_forgotten_, "List the uploads that `forget` has removed")
+    list.add_flag_callback(
+            "--forgotten", [this] { listed_state_ = UploadState::kForgotten; },
+            "List the uploads that `forget` has removed")
         ->excludes("LINK");
+    list.add_flag_callback(
+            "--replaced", [this] { listed_state_ = UploadState::kReplaced; },
+            "List the earlier links of projects and of repaired uploads")
+        ->excludes("LINK", "--forgotten");
     add_retry_option(list);
 
     CLI::App& verify = add_action(
@@ -255,7 +261,7 @@ class CommandLine : public CommandBuilder {
   MountArguments mount_;
   std::string link_;
   std::optional<std::string> listed_link_;
-  bool lists_forgotten_ = false;
+  UploadState listed_state_ = UploadState::kListed;
   std::string pattern_;
   std::string new_name_;
   GetOptions get_;

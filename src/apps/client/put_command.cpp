@@ -131,7 +131,7 @@ class PutCommand {
 
   Task<Result<>> save_job(PutJob& job, UploadDestination& destination) {
     if (options_.is_dry_run) {
-      CO_RETURN_IF_ERROR(co_await estimate_upload(session_, job.source, job.output));
+      CO_RETURN_IF_ERROR(co_await estimate_upload(session_, job.source, destination, job.output));
     } else {
       CO_ASSIGN_OR_RETURN(job.location,
                           co_await upload_source(session_, job.source, destination, job.output));

@@ -20,20 +20,22 @@ class Upload {
   Upload(Session& session, const Source& source, VariantPolicy variants, CommandOutput& output)
       : session_(session), output_(output), source_(source), variants_(std::move(variants)) {}
 
-  Task<Result<>> report_estimate() {
+  Task<Result<>> report_estimate(const UploadDestination& destination) {
     CountingSink sink(session_, variants_, std::numeric_limits<uint64_t>::max());
     CO_RETURN_IF_ERROR(co_await count_chunks(sink));
     const uint64_t size = session_.get_progress().get_completed();
-    CO_ASSIGN_OR_RETURN(const CostEstimate cost, co_await estimate_cost(sink.get_unpaid_count()));
+    const uint64_t chunk_count = sink.get_chunk_count() + destination.estimate_chunk_count();
+    const uint64_t unpaid_count = sink.get_unpaid_count() + destination.estimate_chunk_count();
+    CO_ASSIGN_OR_RETURN(const CostEstimate cost, co_await estimate_cost(unpaid_count));
     output_.json.update({{"bytes", size},
-                         {"chunk_count", sink.get_chunk_count()},
-                         {"unpaid_chunk_count", sink.get_unpaid_count()},
+                         {"chunk_count", chunk_count},
+                         {"unpaid_chunk_count", unpaid_count},
                          {"estimated_amount", cost.expected_amount.value},
                          {"balance", cost.balance.value}});
-    output_.text += fmt::format(
-        "{} in {}, {} unpaid. Estimated cost: {}. Balance: {}.\n", format_size(size),
-        format_count(sink.get_chunk_count(), "chunk"), sink.get_unpaid_count(),
-        session_.format_amount(cost.expected_amount), session_.format_amount(cost.balance));
+    output_.text += fmt::format("{} in {}, {} unpaid. Estimated cost: {}. Balance: {}.\n",
+                                format_size(size), format_count(chunk_count, "chunk"), unpaid_count,
+                                session_.format_amount(cost.expected_amount),
+                                session_.format_amount(cost.balance));
     co_return {};
   }
 
@@ -180,10 +182,11 @@ class Upload {
 
 }  // namespace
 
-Task<Result<>> estimate_upload(Session& session, const Source& source, CommandOutput& output) {
+Task<Result<>> estimate_upload(Session& session, const Source& source,
+                               const UploadDestination& destination, CommandOutput& output) {
   CO_ASSIGN_OR_RETURN(auto variants, co_await load_variant_policy(session));
   Upload upload(session, source, std::move(variants), output);
-  co_return co_await upload.report_estimate();
+  co_return co_await upload.report_estimate(destination);
 }
 
 Task<Result<LinkPath>> upload_source(Session& session, const Source& source,

@@ -18,7 +18,8 @@ struct Source {
 };
 
 // Reads `source`, and adds the cost of its unpaid chunks to `output`.
-Task<Result<>> estimate_upload(Session& session, const Source& source, CommandOutput& output);
+Task<Result<>> estimate_upload(Session& session, const Source& source,
+                               const UploadDestination& destination, CommandOutput& output);
 
 // Saves `source` and lists it in `destination`. Adds to `output` what it has saved and spent, also
 // if it fails or is cancelled.

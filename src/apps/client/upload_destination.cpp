@@ -1,5 +1,8 @@
 #include "apps/client/upload_destination.hpp"
 
+#include <spdlog/spdlog.h>
+
+#include "apps/client/path_output.hpp"
 #include "archive/graft.hpp"
 
 namespace larkspur::client_app {
@@ -45,6 +48,12 @@ Task<Result<>> UploadDestination::check_project() {
   if (!project_name_) co_return {};
   CO_ASSIGN_OR_RETURN(const wire::CatalogEntry project, find_project());
   CO_RETURN_IF_ERROR(co_await open_project(session_, project, directory_path_));
+  if (project.link().empty()) {
+    // The name may be mistyped, or another computer may have renamed the project.
+    session_.get_progress().clear_line();
+    spdlog::info("'{}' is not in the catalog, so it will be a NEW project",
+                 escape_text(project.name()));
+  }
   co_return {};
 }
 

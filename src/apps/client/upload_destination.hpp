@@ -26,6 +26,8 @@ class UploadDestination {
                     const std::optional<std::string>& project_path, bool renames_upload);
 
   Catalog& get_catalog() const { return catalog_; }
+  // Returns how many chunks add_source usually stores: a project's directories and their mirror.
+  uint64_t estimate_chunk_count() const { return project_name_ ? 2 : 0; }
   // Fails if add_source would refuse the project's path, so that nothing is paid first.
   Task<Result<>> check_project();
   // Returns the listed link and the path of `source` in it.
