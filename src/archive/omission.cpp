@@ -20,6 +20,8 @@ std::string describe_reason(const Omission& omission) {
     case OmissionReason::kExternalLink:
       return fmt::format("is a symbolic link to '{}', which is outside the source",
                          omission.link_target);
+    case OmissionReason::kEmptyMountPoint:
+      return "is an empty directory beside a mounted drive";
   }
   std::unreachable();
 }
@@ -27,7 +29,8 @@ std::string describe_reason(const Omission& omission) {
 }  // namespace
 
 std::string_view get_omission_name(OmissionReason reason) {
-  constexpr std::array kNames = {"excluded", "special_file", "system_directory", "external_link"};
+  constexpr std::array kNames = {"excluded", "special_file", "system_directory", "external_link",
+                                 "empty_mount_point"};
   return kNames.at(std::to_underlying(reason));
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "archive/link.hpp"
 #include "core/async.hpp"
 
 namespace larkspur {
@@ -36,11 +37,16 @@ Task<Result<SourceSnapshot>> SourceSnapshot::scan_tree(EventLoop& loop, std::fil
     if (!entry) break;
     if (entry->depth == 0) snapshot.name_ = entry->metadata.name;
     snapshot.size_ += entry->size;
+    if (!snapshot.has_user_data_ && entry->size > 0) {
+      snapshot.has_user_data_ =
+          std::ranges::none_of(split_path(entry->relative_path), is_system_name);
+    }
     snapshot.file_count_ += entry->metadata.type == EntryType::kFile ? 1 : 0;
     snapshot.tail_size_ += entry->size % kPieceSize;
     snapshot.fingerprints_.push_back(entry->fingerprint);
   }
   snapshot.resolved_root_ = walker.traversal_->get_resolved_root();
+  snapshot.empty_children_ = walker.traversal_->list_empty_children();
   snapshot.omissions_ = walker.traversal_->take_omissions();
   co_return snapshot;
 }

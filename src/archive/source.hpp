@@ -27,12 +27,16 @@ class SourceSnapshot {
   const std::string& get_name() const { return name_; }
   const PathPatterns& get_excluded() const { return excluded_; }
   uint64_t get_size() const { return size_; }
+  // Returns whether a file has bytes that no operating system has put there, as it does .DS_Store.
+  bool has_user_data() const { return has_user_data_; }
   uint64_t get_entry_count() const { return fingerprints_.size(); }
   // Counts the regular files.
   uint64_t get_file_count() const { return file_count_; }
   // Returns the total size of the files' tails.
   uint64_t get_tail_size() const { return tail_size_; }
-  // In walk order. An omitted directory stands for all of its entries.
+  // Returns the names of the root's empty directories.
+  const std::vector<std::string>& get_empty_children() const { return empty_children_; }
+  // An omitted directory stands for all of its entries.
   const std::vector<Omission>& get_omissions() const { return omissions_; }
 
   // Returns kSourceChanged unless `entry` equals the one at `index` of the scan.
@@ -50,6 +54,8 @@ class SourceSnapshot {
   uint64_t tail_size_ = 0;
   std::vector<uint64_t> fingerprints_;
   std::vector<Omission> omissions_;
+  std::vector<std::string> empty_children_;
+  bool has_user_data_ = false;
 };
 
 // Runs a SourceTraversal on worker threads.

@@ -48,6 +48,23 @@ Result<std::vector<SourceEntry>> SourceTraversal::read_batch() {
   return std::exchange(batch_, {});
 }
 
+std::vector<Omission> SourceTraversal::take_omissions() {
+  // Cameras create empty directories too, so only a drive at the same level marks a mount point.
+  for (const auto& [level, path] : empty_directories_) {
+    if (mount_levels_.contains(level))
+      omissions_.push_back({path, OmissionReason::kEmptyMountPoint, ""});
+  }
+  return std::move(omissions_);
+}
+
+std::vector<std::string> SourceTraversal::list_empty_children() const {
+  std::vector<std::string> names;
+  for (const auto& [level, path] : empty_directories_) {
+    if (level.first == 1) names.push_back(path);
+  }
+  return names;
+}
+
 Result<> SourceTraversal::visit_root() {
   const SystemResult<fs::path> resolved = platform::resolve_path(root_);
   if (!resolved) return make_unreadable_error(root_.string(), resolved.error());
@@ -97,7 +114,7 @@ SystemResult<> SourceTraversal::examine_entry(SourceEntry& entry,
   entry.fingerprint = compute_fingerprint(entry.path, status);
   if (status.type == FileType::kDirectory) {
     metadata.type = EntryType::kDirectory;
-    return enter_directory(entry);
+    return enter_directory(entry, status.file_system_id);
   }
   if (status.type == FileType::kSymbolicLink) {
     metadata.type = EntryType::kSymbolicLink;
@@ -114,11 +131,18 @@ SystemResult<> SourceTraversal::examine_entry(SourceEntry& entry,
   return {};
 }
 
-SystemResult<> SourceTraversal::enter_directory(const SourceEntry& entry) {
+SystemResult<> SourceTraversal::enter_directory(const SourceEntry& entry, uint64_t file_system_id) {
   ASSIGN_OR_RETURN(auto names, list_stored_names(entry.path));
   std::ranges::sort(names, std::greater());
-  stack_.push_back(
-      {entry.path, entry.depth == 0 ? "" : entry.relative_path + "/", std::move(names)});
+  if (mode_ == WalkMode::kInspect && entry.depth > 0) {
+    const uint64_t parent_id = stack_.back().file_system_id;
+    if (file_system_id != parent_id) mount_levels_.emplace(entry.depth, parent_id);
+    if (std::ranges::all_of(names, is_system_name)) {
+      empty_directories_.emplace_back(Level(entry.depth, file_system_id), entry.relative_path);
+    }
+  }
+  stack_.push_back({entry.path, entry.depth == 0 ? "" : entry.relative_path + "/", std::move(names),
+                    file_system_id});
   return {};
 }
 

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "archive/omission.hpp"
@@ -27,15 +28,21 @@ class SourceTraversal {
 
   // Returns no entries at the end.
   Result<std::vector<SourceEntry>> read_batch();
-  // Both are for a traversal that has ended.
+  // These three are for a traversal that has ended.
   const std::filesystem::path& get_resolved_root() const { return *canonical_root_; }
-  std::vector<Omission> take_omissions() { return std::move(omissions_); }
+  std::vector<Omission> take_omissions();
+  // Returns the names of the root's empty directories.
+  std::vector<std::string> list_empty_children() const;
 
  private:
+  // A depth in the tree, and the id of a file system.
+  using Level = std::pair<size_t, uint64_t>;
+
   struct Directory {
     std::filesystem::path path;
     std::string relative_prefix;
     std::vector<std::string> remaining_names;  // In reverse order.
+    uint64_t file_system_id = 0;
   };
 
   Result<> visit_root();
@@ -43,7 +50,7 @@ class SourceTraversal {
   // omitted.
   Result<> visit_entry(SourceEntry entry);
   platform::SystemResult<> examine_entry(SourceEntry& entry, const platform::FileStatus& status);
-  platform::SystemResult<> enter_directory(const SourceEntry& entry);
+  platform::SystemResult<> enter_directory(const SourceEntry& entry, uint64_t file_system_id);
   Result<> handle_unreadable(const SourceEntry& entry, std::error_code error);
   Result<> check_all_readable() const;
 
@@ -62,6 +69,8 @@ class SourceTraversal {
   CacheEvictor cache_evictor_;
 
   std::vector<Omission> omissions_;
+  std::set<Level> mount_levels_;  // Of the directories on which a file system is mounted.
+  std::vector<std::pair<Level, std::string>> empty_directories_;
   uint64_t omitted_entry_count_ = 0;
   uint64_t unreadable_count_ = 0;
   std::string unreadable_list_;

@@ -41,6 +41,19 @@ def test_files_are_synced_before_and_directories_after_the_renames(client, drive
         assert ["sync", new_path.rpartition("/")[0]] in events[index:]
 
 
+def test_empty_mount_point_beside_mounted_card_denies_verdict(client, tmp_path):
+    with mount_drive(tmp_path / "media") as drive:
+        (drive.mount_point / "MISC").mkdir()
+        write_random_file(drive.mount_point / "clip.mov", 1000)
+        media = drive.mount_point.parent
+        command = ["put", media, "--verify"]
+        command += [f"--exclude=/{path.name}" for path in media.iterdir() if not path.is_mount()]
+        (media / "B").mkdir()
+        result = client.try_command(*command).output
+        assert not result["safe_to_erase"] and "'B'" in result["error"]["message"]
+        assert client.run_command(*command, "--exclude", "B")["safe_to_erase"]
+
+
 def test_write_error_at_close_fails_the_file(client, drive, tmp_path):
     source = write_random_file(tmp_path / "clip.mov", 2 * MIB + 1)
     link = client.run_command("put", source)["link"]

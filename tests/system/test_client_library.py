@@ -50,6 +50,19 @@ def test_empty_mount_point_is_not_safe_to_erase(client, tmp_path):
     assert (outcome.exit_status, outcome.output["safe_to_erase"]) == (1, False)
 
 
+def test_mount_point_with_only_system_files_is_not_safe_to_erase(client, tmp_path):
+    card = write_clips(tmp_path / "CARD", ".DS_Store", ".fseventsd/fseventsd-uuid")
+    assert not client.try_command("put", card, "--verify").output["safe_to_erase"]
+    assert client.get_balance() == 10**9
+
+
+def test_wrong_source_is_denied_without_downloading_the_upload(client, tmp_path):
+    card = write_clips(tmp_path / "CARD", "clip.mov", size=3 * MIB)
+    client.run_command("put", card, "--into", "Film")
+    result = client.try_command("verify", "Film", "--source", card).output
+    assert (result["error"]["code"], result["checked_chunk_count"]) == ("source_changed", 0)
+
+
 def test_resuming_without_the_card_is_refused(client, tmp_path):
     card = write_clips(tmp_path / "CARD", "clip.mov", size=8 * MIB)
     with client.start_command("put", card, "--bwlimit", "1M") as process:
@@ -74,7 +87,10 @@ def test_link_that_leaves_the_tree_denies_verdict(client, tmp_path, target):
 
 def test_verdict_names_files_bytes_and_skipped_paths(client, tmp_path):
     card = write_clips(tmp_path / "CARD", "a.mov", "b.mov", "Proxy/a.mp4", "Proxy/b.mp4", size=1024)
+    (card / "MISC").mkdir()
     text = run_for_text(client, "put", "--exclude", "Proxy", card, "--verify")
+    assert "[safe to erase WITHOUT 1 skipped path, " in run_for_text(client, "ls")
+    assert "The directory 'MISC' is empty." in text
     assert f"\nSAFE TO ERASE: '{card}' (2 files, 2.0 KiB, WITHOUT 1 skipped path)" in text
     assert "Skipped: 'Proxy'" in text
     assert list_files(client, "CARD") == ["a.mov", "b.mov"]

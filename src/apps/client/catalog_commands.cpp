@@ -18,6 +18,8 @@ std::string format_upload_line(int64_t unix_time_s, uint64_t size, std::string_v
 std::string describe_verdict(const wire::Verdict& verdict) {
   std::string result = verdict.result();
   std::ranges::replace(result, '_', ' ');
+  if (verdict.skipped_count() > 0)
+    result += " WITHOUT " + format_count(verdict.skipped_count(), "skipped path");
   return fmt::format("  [{}{}, {}]", verdict.path().empty() ? "" : verdict.path() + ": ", result,
                      format_local_time(verdict.unix_time_s()));
 }
@@ -38,6 +40,7 @@ void add_saved_item(Session& session, const wire::CatalogEntry& entry, UploadSta
   if (entry.has_verdict()) {
     verdict["result"] = entry.verdict().result();
     verdict["unix_time_s"] = entry.verdict().unix_time_s();
+    verdict["skipped_count"] = entry.verdict().skipped_count();
     set_name_member(verdict, "path", entry.verdict().path());
     title += describe_verdict(entry.verdict());
   }

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "apps/client/path_output.hpp"
 #include "apps/client/tree_probe.hpp"
 #include "apps/client/verdict_log.hpp"
@@ -51,7 +53,10 @@ Task<Result<>> check_upload(Session& session, ChunkProber& prober, const LinkPat
   mhl::TreeHasher hasher(session.get_loop(), source);
   const Result<> comparison =
       co_await compare_source(session, prober, hasher, location, source, output);
-  const Result<TreeProbe> probe = co_await probe_tree(session, prober, location);
+  // Once the source has denied the verdict, no further chunk is probed: each would be downloaded.
+  TreeProbeOptions options;
+  if (!comparison && !is_temporary(comparison.error().code)) options.sample_size = 0;
+  const Result<TreeProbe> probe = co_await probe_tree(session, prober, location, options);
   if (probe) report_probe(*probe, output);
   CO_RETURN_IF_ERROR(comparison);
   if (!probe) co_return std::unexpected(probe.error());
@@ -72,11 +77,13 @@ Task<Result<>> check_upload(Session& session, ChunkProber& prober, const LinkPat
                        format_count(probe->chunks.under_replicated_count, "chunk"));
 }
 
-Task<> publish_verdict(Session& session, Catalog& catalog, const LinkPath& location, bool is_safe) {
+Task<> publish_verdict(Session& session, Catalog& catalog, const LinkPath& location,
+                       const SourceSnapshot& source, bool is_safe) {
   const auto upload = catalog.get_index().find_link(location.link.to_text());
   if (!upload) co_return;
   const wire::Verdict verdict = record_verdict(session, upload->link(), location.path,
-                                               is_safe ? "safe_to_erase" : "not_safe_to_erase");
+                                               is_safe ? "safe_to_erase" : "not_safe_to_erase",
+                                               is_safe ? source.get_omissions().size() : 0);
   const auto set_verdict = [&](wire::CatalogEntry& entry) -> Result<> {
     *entry.mutable_verdict() = verdict;
     return {};
@@ -98,8 +105,14 @@ Result<> check_self_contained(const SourceSnapshot& source) {
                       "in '{}', {}; save its target as a source, and --exclude the link",
                       source.get_root().string(), describe_omission(*link));
   }
+  const auto mount_point =
+      std::ranges::find(omissions, OmissionReason::kEmptyMountPoint, &Omission::reason);
+  if (mount_point != omissions.end()) {
+    return make_error(ErrorCode::kSourceUnreadable, "in '{}', {}; mount its card, or --exclude it",
+                      source.get_root().string(), describe_omission(*mount_point));
+  }
   const bool is_single_file = source.get_entry_count() == source.get_file_count();
-  if (source.get_size() > 0 || is_single_file) return {};
+  if (source.has_user_data() || is_single_file) return {};
   return make_error(ErrorCode::kSourceUnreadable,
                     "'{}' has no data to save ({}); check that the card is mounted",
                     source.get_root().string(), describe_source(source));
@@ -133,6 +146,10 @@ void report_source(const SourceSnapshot& source, CommandOutput& output) {
     output.text += fmt::format("Skipped: {} more, which --json lists\n",
                                items.size() - kMaxDescribedOmissionCount);
   }
+  for (const std::string& name :
+       source.get_empty_children() | std::views::take(kMaxDescribedOmissionCount)) {
+    output.text += fmt::format("The directory '{}' is empty.\n", escape_text(name));
+  }
 }
 
 Task<Result<>> check_safe_to_erase(Session& session, Catalog& catalog, ChunkProber& prober,
@@ -140,11 +157,11 @@ Task<Result<>> check_safe_to_erase(Session& session, Catalog& catalog, ChunkProb
                                    CommandOutput& output) {
   Result<> result = co_await check_upload(session, prober, location, source, output);
   if (result) result = co_await catalog.replicate_link(location.link);
-  co_await publish_verdict(session, catalog, location, result.has_value());
+  co_await publish_verdict(session, catalog, location, source, result.has_value());
   if (!result) co_return result;
   // This comes last, because a camera or another program may have written to the source meanwhile.
   result = co_await source.check_unchanged(session.get_loop());
-  if (!result) co_await publish_verdict(session, catalog, location, false);
+  if (!result) co_await publish_verdict(session, catalog, location, source, false);
   co_return result;
 }
 

@@ -8,7 +8,7 @@
 namespace larkspur::client_app {
 
 // Fails if no upload can make `source` safe to erase, because the footage is probably elsewhere:
-// the directory has no data, as an empty mount point, or a symbolic link leaves it.
+// the directory has no data, has an empty mount point, or has a symbolic link that leaves it.
 Result<> check_self_contained(const SourceSnapshot& source);
 
 // Returns, for example, "312 files, 61.0 GiB".

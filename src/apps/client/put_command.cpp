@@ -80,7 +80,7 @@ class PutCommand {
 
     const Result<> self_contained = check_self_contained(*source.snapshot);
     if (self_contained) co_return {};
-    if (source.get_size() == 0) {
+    if (!source.snapshot->has_user_data()) {
       // A path with an unfinished upload had data before, so its card has been removed.
       CO_ASSIGN_OR_RETURN(const auto unfinished,
                           co_await list_unfinished_uploads(session_.get_state()));

@@ -11,9 +11,10 @@ constexpr size_t kMaxPathSize = 512;
 }  // namespace
 
 wire::Verdict record_verdict(Session& session, const std::string& link, const std::string& path,
-                             std::string_view result) {
+                             std::string_view result, uint64_t skipped_count) {
   wire::Verdict verdict;
   verdict.set_result(std::string(result));
+  verdict.set_skipped_count(skipped_count);
   verdict.set_unix_time_s(to_unix_seconds(session.get_loop().get_unix_time()));
   verdict.set_path(path.substr(0, kMaxPathSize));
   session.get_state().submit_mutation(

@@ -12,7 +12,7 @@ namespace larkspur::client_app {
 
 // Replaces the verdict of `link` by one of the present time, and returns that.
 wire::Verdict record_verdict(Session& session, const std::string& link, const std::string& path,
-                             std::string_view result);
+                             std::string_view result, uint64_t skipped_count = 0);
 // By link.
 Task<Result<std::map<std::string, wire::Verdict>>> read_verdicts(StateDatabase& state);
 
