@@ -1,5 +1,6 @@
 #include "archive/archive_fixture.hpp"
 #include "archive/chunk_list.hpp"
+#include "archive/manifest_writer.hpp"
 #include "archive/repair.hpp"
 
 namespace larkspur {
@@ -23,6 +24,21 @@ class ParityTest : public ArchiveTest {
 
   bool has_content(const Link& link, const std::string& path, const std::string& expected) {
     return read_range(link, path, 0, expected.size()) == expected;
+  }
+
+  // Returns a manifest of the same pieces that names no stripe. No file may have an index block.
+  Task<Result<Link>> write_manifest_without_parity(Link link) {
+    ArchiveReader reader(loop, network);
+    CO_ASSIGN_OR_RETURN(const Entry root, co_await reader.open_entry({link, ""}));
+    ChunkWriter chunks(loop, network, secret_key, {}, {});
+    ManifestWriter manifest(loop, chunks, secret_key);
+    for (TreeCursor cursor(reader, root);;) {
+      CO_ASSIGN_OR_RETURN(auto item, co_await cursor.read_next());
+      if (!item) co_return co_await manifest.finish();
+      if (item->entry.metadata.type == EntryType::kDirectory) item->entry.spans.clear();
+      for (Span& span : item->entry.spans) span.slice.stripe = nullptr;
+      CO_RETURN_IF_ERROR(co_await manifest.add_stored_entry(item->entry, item->depth));
+    }
   }
 
   // Returns the addresses that stay missing.
@@ -139,9 +155,10 @@ TEST_F(ParityTest, RewritingAStoredTreeGivesTheChunksOfItsSource) {
     create_file(fmt::format("day{}/clip{}", index % 2, index), index * 700'000);
   }
   const Link link = write_source(source).value();
+  const Link old_link = loop.run_task(write_manifest_without_parity(link)).value();
   const size_t chunk_count = network.chunks.size();
   ArchiveReader reader(loop, network);
-  EXPECT_EQ(loop.run_task(rewrite_tree({loop, network, secret_key}, reader, *open_entry(link))),
+  EXPECT_EQ(loop.run_task(rewrite_tree({loop, network, secret_key}, reader, *open_entry(old_link))),
             link);
   EXPECT_EQ(network.chunks.size(), chunk_count);
 }

@@ -23,11 +23,24 @@ Task<Result<PayloadBuffer>> read_stored_pieces(ArchiveReader& reader, std::vecto
   co_return buffer;
 }
 
-Task<Result<Link>> add_stored_tree(TreeWriter& writer, ArchiveReader& reader, Entry root) {
+// One release wrote all spans of a file, so its first span decides.
+bool is_file_with_parity(const Entry& entry) {
+  if (entry.metadata.type != EntryType::kFile || entry.spans.empty()) return false;
+  const Slice& slice = entry.spans.front().slice;
+  return slice.stripe || slice.mirror;
+}
+
+Task<Result<Link>> add_stored_tree(TreeWriter& writer, ArchiveReader& reader, Entry root,
+                                   const ProgressCallback& on_progress) {
   TreeCursor cursor(reader, std::move(root));
   while (true) {
     CO_ASSIGN_OR_RETURN(auto item, co_await cursor.read_next());
     if (!item) break;
+    if (is_file_with_parity(item->entry)) {
+      on_progress(item->entry.get_totals().size);
+      co_await writer.add_stored_file(std::move(item->entry), item->depth);
+      continue;
+    }
     const auto entry = std::make_shared<const Entry>(std::move(item->entry));
     const uint64_t size = entry->metadata.type == EntryType::kFile ? entry->get_totals().size : 0;
     co_await writer.add_entry(entry->metadata, item->depth, size, entry);
@@ -65,7 +78,8 @@ Task<Result<std::vector<ChunkAddress>>> restore_missing_chunks(EventLoop& loop, 
 
 Task<Result<Link>> rewrite_tree(WriteContext context, ArchiveReader& reader, Entry root) {
   TreeWriter writer(context, std::bind_front(read_stored_pieces, std::ref(reader)));
-  co_return co_await writer.run_task(add_stored_tree(writer, reader, std::move(root)));
+  co_return co_await writer.run_task(
+      add_stored_tree(writer, reader, std::move(root), context.on_progress));
 }
 
 }  // namespace larkspur

@@ -15,7 +15,8 @@ Task<Result<std::vector<ChunkAddress>>> restore_missing_chunks(EventLoop& loop, 
                                                                std::set<ChunkAddress> missing);
 
 // Stores the tree of `root` as write_tree would store its source. Under the key of the original
-// upload, only parity and manifest chunks can be new.
+// upload, only parity and manifest chunks can be new. A file that has parity keeps its chunks: it
+// was added to a project later, and would shift the packs and stripes of the other files.
 Task<Result<Link>> rewrite_tree(WriteContext context, ArchiveReader& reader, Entry root);
 
 }  // namespace larkspur

@@ -28,6 +28,10 @@ class TreeWriter {
   // Adds the next entry in walk order, with its `size` bytes of content.
   Task<> add_entry(Metadata metadata, size_t depth, uint64_t size,
                    std::shared_ptr<const void> file);
+  // Adds the next entry in walk order, a file that keeps its chunks and their parity.
+  Task<> add_stored_file(Entry file, size_t depth) {
+    return add_step(manifest_.add_stored_entry(std::move(file), depth));
+  }
   // Appends a chunk of one piece to the most recent entry, whose size was not known.
   Task<> add_stream_piece(PayloadBuffer piece);
   // Returns once all content is read and paid.

@@ -13,7 +13,7 @@ from contextlib import ExitStack
 import pytest
 
 from harness.devnet import Client, fetch_node_page, list_stored_addresses
-from harness.footage import describe_tree
+from harness.footage import describe_tree, write_clips
 from harness.formats import (
     BOOKS_DUMP_NAME,
     PREPAID_CONTENT,
@@ -200,6 +200,19 @@ def test_repair_adds_parity_to_archived_upload(network, client, expected, tmp_pa
     uploads = client.run_command("repair", "--all")["uploads"]
     assert [upload["link"][:5] for upload in uploads] == ["lark2"] * 2
     assert client.run_command("repair", "--all")["paid_amount"] == 0
+
+
+def test_repair_of_project_pays_for_no_added_card_again(network, client, expected, tmp_path):
+    network.start_ledgers()
+    network.add_nodes(3)
+    cards = [write_clips(tmp_path / name, "1.mov", "2.mov", size=700_000) for name in "AB"]
+    project = client.run_command("put", *cards, "--into", expected["link"])["link"]
+    result = client.run_command("repair", project)
+    assert result["paid_chunk_count"] == 3
+    for name, link in (("before", project), ("after", result["link"])):
+        client.run_command("get", link, tmp_path / name)
+    assert describe_tree(tmp_path / "after") == describe_tree(tmp_path / "before")
+    assert client.run_command("repair", result["link"])["link"] == result["link"]
 
 
 def delete_books(network):

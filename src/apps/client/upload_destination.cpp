@@ -97,7 +97,8 @@ Task<Result<LinkPath>> UploadDestination::replace_upload(const SavedSource& sour
     }
     entry.set_replaced_link(old_link);
     entry.set_link(source.link.to_text());
-    entry.set_chunk_count(source.chunk_count);
+    // `source` does not count the chunks of the files that already had parity.
+    entry.set_chunk_count(std::max(entry.chunk_count(), source.chunk_count));
     entry.set_cost(entry.cost() + paid_amount.value);
     return {};
   };
