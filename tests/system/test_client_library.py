@@ -3,8 +3,10 @@
 import csv
 import json
 import shutil
+import sqlite3
 import subprocess
 import time
+from contextlib import closing
 
 import pytest
 import xxhash
@@ -13,6 +15,7 @@ from harness.devnet import Client, run_devnet
 from harness.footage import MIB, describe_tree, write_clips, write_random_file
 from harness.formats import corrupt_all_copies, list_full_chunks
 from harness.programs import wait_until
+from testbed.saved_chunks import expand_evidence
 
 
 def run_for_text(client, *arguments):
@@ -107,6 +110,19 @@ def test_costs_add_up_to_payments(client, second_computer, tmp_path):
         client.run_command("put", write_clips(card, name))
     second_computer.run_command("put", write_clips(card, "fifth.mov"), "--into", "Film")
     assert sum_costs(client) == 10**9 - client.get_balance()
+
+
+def test_home_stores_signed_statements_compactly(client, tmp_path):
+    client.run_command("put", write_random_file(tmp_path / "clip", 4 * MIB))
+    listed = {chunk["address"]: chunk for chunk in client.run_command("receipts", "clip")["chunks"]}
+    with closing(sqlite3.connect(client.home / "state.sqlite")) as database:
+        rows = database.execute("SELECT address, quotes, receipts FROM saved_chunks").fetchall()
+        assert len(rows) == len(listed) > 4
+        for address, quotes, receipts in rows:
+            assert len(quotes + receipts) < 1400
+            expanded = expand_evidence(database, address, receipts).hex()
+            for receipt in listed[address.hex()]["receipts"]:
+                assert receipt["signed_bytes"][-128:] in expanded
 
 
 def test_failed_card_does_not_stop_the_night(client, tmp_path):

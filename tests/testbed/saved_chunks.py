@@ -12,6 +12,32 @@ from testbed.product import CLIENT_DATABASE_NAME, SAVED_CHUNKS_QUERY
 POLL_INTERVAL_S = 1
 
 
+def expand_evidence(database: sqlite3.Connection, address: bytes, stored: bytes) -> bytes:
+    """Undoes the dictionary compression of docs/reference/formats.md."""
+    if not stored.startswith(b"\0"):
+        return stored
+    expanded, offset = b"", 1
+    while offset < len(stored):
+        number = int.from_bytes(stored[offset + 1 : offset + 4])
+        end_offset = offset + 4 + stored[offset]
+        expanded += stored[offset + 4 : end_offset]
+        if number == 1:
+            expanded += address
+        elif number > 1:
+            query = "SELECT word FROM dictionary WHERE id = ?"
+            expanded += database.execute(query, [number - 1]).fetchone()[0]
+        offset = end_offset
+    return expanded
+
+
+def _expand_row(database: sqlite3.Connection, row: sqlite3.Row) -> dict[str, object]:
+    address = bytes.fromhex(row["address"])
+    return dict(row) | {
+        column: expand_evidence(database, address, bytes.fromhex(row[column])).hex().upper()
+        for column in ("quotes", "receipts")
+    }
+
+
 class SavedChunkWatcher:
     def __init__(self, context: HostContext, client: str, home: Path) -> None:
         self._context = context
@@ -45,6 +71,11 @@ class SavedChunkWatcher:
             with contextlib.closing(sqlite3.connect(uri, uri=True)) as database:
                 database.row_factory = sqlite3.Row
                 rows = database.execute(SAVED_CHUNKS_QUERY, [self._last_row_id]).fetchall()
+                chunks = [
+                    _expand_row(database, row)
+                    for row in rows
+                    if self._context.is_sampled_address(row["address"])
+                ]
         except sqlite3.OperationalError:
             # The client is creating or recovering the database; the next poll gets these rows.
             return
@@ -55,5 +86,5 @@ class SavedChunkWatcher:
                 client=self._client,
                 upload=upload,
                 bytes=sum(row["size"] for row in rows),
-                chunks=[dict(r) for r in rows if self._context.is_sampled_address(r["address"])],
+                chunks=chunks,
             )

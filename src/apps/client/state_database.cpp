@@ -33,6 +33,7 @@ constexpr std::string_view kVersion2 = R"(
   CREATE TABLE catalog_cursor (
     sequence INTEGER NOT NULL, digest BLOB, fetch_unix_time_s INTEGER NOT NULL);
   INSERT INTO catalog_cursor VALUES (0, x'', 0);
+  CREATE TABLE dictionary (id INTEGER PRIMARY KEY, word BLOB NOT NULL UNIQUE);
   CREATE TABLE verdicts (link TEXT PRIMARY KEY, verdict BLOB NOT NULL) WITHOUT ROWID;
   CREATE TABLE file_lists (link TEXT NOT NULL UNIQUE, names BLOB, files BLOB);
   CREATE TABLE file_hashes (fingerprint BLOB PRIMARY KEY, xxh64 TEXT NOT NULL) WITHOUT ROWID;

@@ -1,5 +1,7 @@
 #include "apps/client/upload_log.hpp"
 
+#include "apps/client/evidence_dictionary.hpp"
+
 namespace larkspur::client_app {
 namespace {
 
@@ -11,8 +13,10 @@ using sqlite::Row;
 // again, so that a chunk that the network has lost since is stored instead of reported as saved.
 constexpr Duration kMaxReceiptAge = 24h;
 
-Result<std::string> encode_statements(const std::vector<NodeStatement>& statements) {
+Result<std::string> encode_statements(Database& database, const ChunkAddress& address,
+                                      const std::vector<NodeStatement>& statements) {
   wire::StoredStatements message;
+  std::set<std::string> words;
   for (const NodeStatement& statement : statements) {
     ASSIGN_OR_RETURN(const auto envelope, extract_certificate(*statement.signer));
     ASSIGN_OR_RETURN(const auto certificate, parse_message<wire::Certificate>(envelope.body()));
@@ -21,8 +25,15 @@ Result<std::string> encode_statements(const std::vector<NodeStatement>& statemen
     stored.set_salt(certificate.salt());
     stored.set_price(statement.price.value);
     *stored.mutable_envelope() = statement.envelope;
+    words.insert({certificate.public_key(), certificate.salt(), statement.signer->id.to_bytes()});
   }
-  return message.SerializeAsString();
+  return compress_evidence(database, address, message.SerializeAsString(), words);
+}
+
+bool decode_statements(Database& database, const ChunkAddress& address, std::string_view stored,
+                       wire::StoredStatements& statements) {
+  const Result<std::string> bytes = expand_evidence(database, address, stored);
+  return bytes && statements.ParseFromString(*bytes);
 }
 
 Result<> mark_successor(Database& database, const ChunkAddress& address, int64_t upload_id) {
@@ -94,8 +105,9 @@ Task<Result<>> UploadLog::record_saved_chunk(const ChunkAddress& address, size_t
                                              SavedChunk chunk) const {
   auto insert = [id = upload_id_, unattributed = unattributed_addresses_, address, size,
                  chunk = std::move(chunk)](Database& database) -> Result<> {
-    ASSIGN_OR_RETURN(const std::string quotes, encode_statements(chunk.quotes));
-    ASSIGN_OR_RETURN(const std::string receipts, encode_statements(chunk.receipts));
+    ASSIGN_OR_RETURN(const std::string quotes, encode_statements(database, address, chunk.quotes));
+    ASSIGN_OR_RETURN(const std::string receipts,
+                     encode_statements(database, address, chunk.receipts));
     RETURN_IF_ERROR(mark_successor(database, address, id));
     // A chunk that was paid but unsaved was charged to a run that ended before the ledger's answer.
     if (unattributed->erase(address) > 0 && chunk.is_sent && !chunk.is_charged) {
@@ -165,8 +177,8 @@ Task<Result<std::vector<ChunkEvidence>>> read_evidence(StateDatabase& state,
           [&](const Row& row) {
             ChunkEvidence& chunk = chunks.emplace_back(address, Amount{row.get_integer(0)});
             is_intact = chunk.proof.ParseFromString(std::string(row.get_bytes(1))) &&
-                        chunk.quotes.ParseFromString(std::string(row.get_bytes(2))) &&
-                        chunk.receipts.ParseFromString(std::string(row.get_bytes(3)));
+                        decode_statements(database, address, row.get_bytes(2), chunk.quotes) &&
+                        decode_statements(database, address, row.get_bytes(3), chunk.receipts);
           }));
       if (!is_intact) {
         return make_error(ErrorCode::kCorruptData, "the stored receipts of chunk {} are malformed",
