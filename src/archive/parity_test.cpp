@@ -105,7 +105,7 @@ TEST_F(ParityTest, ARepeatedChunkIsOneErasure) {
 }
 
 TEST_F(ParityTest, RebuildsChunksThatHaveVariants) {
-  const std::string clip = create_file("clip", 2 * kMiB + 1);
+  create_file("clip", 2 * kMiB + 1);
   // The manifest's addresses depend on this time.
   std::filesystem::last_write_time(source / "clip", {});
   std::filesystem::last_write_time(source, {});

@@ -146,10 +146,11 @@ def test_get_extends_nested_histories(client, tmp_path):
     assert client.run_command("put", copy, "--verify")["mhl_verified_count"] == 2
 
 
-def test_get_records_clip_that_was_damaged_before_its_upload(client, tmp_path):
+@pytest.mark.parametrize("options", [(), ("--include", "*.mov")])
+def test_get_records_clip_that_was_damaged_before_its_upload(client, tmp_path, options):
     card = write_clips(tmp_path / "CARD", "clip.mov")
     add_generation(card, format_hash(card, "clip.mov"))
     client.run_command("put", write_clips(card, "clip.mov"))
-    outcome = client.try_command("get", "CARD", tmp_path / "copy", "--mhl")
+    outcome = client.try_command("get", "CARD", tmp_path / "copy", "--mhl", *options)
     assert (outcome.exit_status, outcome.get_error_code()) == (1, "hash_mismatch")
     assert list_actions(read_generations(tmp_path / "copy")[-1]) == {"clip.mov": "failed"}

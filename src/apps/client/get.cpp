@@ -88,8 +88,16 @@ Task<Result<>> run_get(Session& session, std::string link, GetOptions options) {
       // Each verification of a copy extends its chain file.
       .kept = PathPatterns({fmt::format("{}/{}", mhl::kHistoryDirectoryName, mhl::kChainFileName)}),
       .on_progress = progress.get_callback()};
-  CO_ASSIGN_OR_RETURN(const Totals totals,
+  CO_ASSIGN_OR_RETURN(Totals totals,
                       co_await sum_included(session.get_reader(), root, restore_options.included));
+  if (options.writes_mhl && !options.included.empty()) {
+    // The cards' histories are fetched too. Without them, a damaged clip would count as an
+    // original.
+    options.included.push_back(fmt::format("{}/", mhl::kHistoryDirectoryName));
+    restore_options.included = PathPatterns(options.included);
+    CO_ASSIGN_OR_RETURN(
+        totals, co_await sum_included(session.get_reader(), root, restore_options.included));
+  }
   progress.start_phase("fetching", totals.size);
   CO_ASSIGN_OR_RETURN(const RestoreResult restored,
                       co_await restore_tree(session.get_reader(), std::move(root),
