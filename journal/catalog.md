@@ -52,6 +52,15 @@ Encrypting the catalog again would cost 10,000 stores and hide nothing that the 
 the previous key instead, and its proof tells a restored ledger the new credential. A rotation ignores a freeze and
 the quota, or a thief could prevent it.
 
+The first version had four gaps, each of which needs two events:
+
+| Events | Result | Rejected | Chosen |
+|---|---|---|---|
+| A rotation reaches no node and is repeated; a restore | The repeat was a further rotation, and the missing record hid all uploads under the key before it. | All earlier keys in each record: 3 KiB after 100 rotations. | The home changes its secret last, so the repeat is the same rotation. |
+| Two rotations; `init` with the older kit | It overwrote the only valid kit. | Asking the ledger first, which may be down. | The secret's first byte counts rotations. |
+| A restore; the thief rotates before `reconcile` | Both keys had the newest generation. | Letting recovered rotations win, which needs an order of forks. | No rotation until `reconcile`. |
+| Free accounts; 100 rotations each | Unbounded free chunks. | A rotation without a proof, which a restore would lose. | Only an account that was credited rotates. |
+
 ## Speed
 
 The cursor alone takes `ls` from 209 requests to one. A column of decrypted entries was planned and proved needless:

@@ -47,7 +47,8 @@ deadlock. The interval is a multiple of 200, so a large file has only full strip
 
 **An upload of 0.1.0 is upgraded by the ordinary writer**, with the stored tree as its source. A separate
 pass over its chunks would be shorter, but would order them differently, and a later `put` of the card
-would pay for a second set of parity.
+would pay for a second set of parity. The first version also rewrote the cards that were added to such an upload
+later. Their tails then shared packs, which were paid again, so a file with parity now keeps its spans.
 
 ## Speed
 
