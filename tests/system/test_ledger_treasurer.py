@@ -58,6 +58,18 @@ def test_bank_export_is_credited_once(network, tmp_path):
     assert import_export() == (0, (ROW_COUNT - 1) * 1500)
 
 
+def test_other_reference_columns_credit_no_row_again(network, tmp_path):
+    client = network.create_client("client")
+    rows = [f"2027-01-0{day},T{day},{client.get_account()},1.00" for day in (1, 2)]
+    export = tmp_path / "bank.csv"
+    export.write_text("\n".join(["Date,Transaction ID,Text,Amount", *rows]))
+    network.run_command("deposit", "--csv", export)
+    network.run_command("reverse", "--reference", "T2")
+    repeated = network.run_command("deposit", "--csv", export, "--reference-column", "Date", "Text")
+    assert (repeated["recorded_count"], repeated["reversed_count"]) == (1, 1)
+    assert client.get_balance() == EURO
+
+
 def test_label_stays_text_in_spreadsheet(network):
     network.run_command("label", network.create_client("client").get_account(), '=A1&"x", Åsa')
     (row,) = csv.DictReader(io.StringIO(get_text(network, "accounts", "--csv")))

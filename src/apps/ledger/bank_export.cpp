@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include <map>
+#include <regex>
 
 #include "apps/ledger/csv_table.hpp"
+#include "core/hash.hpp"
 #include "core/unicode.hpp"
 #include "ledger/accounting/references.hpp"
 #include "protocol/payment_code.hpp"
@@ -28,6 +30,11 @@ constexpr auto kDebitColumns =
     std::to_array<std::string_view>({"debit", "debit amount", "paid out", "money out"});
 constexpr auto kDebitMarks =
     std::to_array<std::string_view>({"debit", "dbit", "d", "dr", "out", "soll", "s", "af"});
+constexpr auto kStatusColumns =
+    std::to_array<std::string_view>({"status", "state", "transaction status", "statut"});
+constexpr auto kCompletedMarks = std::to_array<std::string_view>(
+    {"", "completed", "complete", "booked", "book", "posted", "settled", "cleared", "paid",
+     "success", "successful", "succeeded", "executed", "gebucht", "abgeschlossen", "terminé"});
 constexpr std::string_view kHexDigits = "0123456789abcdef";
 
 struct Columns {
@@ -36,6 +43,7 @@ struct Columns {
   std::optional<size_t> currency{};
   std::optional<size_t> direction{};
   std::optional<size_t> debit_amount{};
+  std::optional<size_t> status{};
 };
 
 std::optional<Columns> find_columns(const CsvRow& header, const BankExportFormat& format) {
@@ -46,7 +54,8 @@ std::optional<Columns> find_columns(const CsvRow& header, const BankExportFormat
                   {},
                   header.find_column(kCurrencyColumns),
                   header.find_column(kDirectionColumns),
-                  header.find_column(kDebitColumns)};
+                  header.find_column(kDebitColumns),
+                  header.find_column(kStatusColumns)};
   for (const std::string& name : format.reference_columns) {
     const auto index = header.find_column(name);
     if (!index) return std::nullopt;
@@ -110,6 +119,33 @@ Result<BareNumber> detect_bare_number(const CsvTable& table, const Columns& colu
       currency.code);
 }
 
+// Fails if the name of the amount column has another currency, as "Amount (USD)" may.
+Result<> check_header_currency(const std::string& name, const Currency& currency) {
+  static const std::regex kRemark(R"([(\[](?:in )?([A-Z]{3}|€|£|¥|\$)[)\]])");
+  std::smatch match;
+  if (!std::regex_search(name, match, kRemark) || parse_amount("1 " + match.str(1), currency))
+    return {};
+  return make_error(ErrorCode::kCorruptData,
+                    "its amounts are in {}, which is not the network's currency", match.str(1));
+}
+
+// Returns whether `reference` is a payer's text or a placeholder such as NOTPROVIDED. Either recurs
+// with the next transfer, which would then not be credited.
+bool may_recur(std::string_view reference) {
+  // A random id of this size can lack a digit by chance.
+  constexpr size_t kMinRandomIdSize = 16;
+  std::map<std::string, std::string> accounts;
+  find_accounts(reference, accounts);
+  return !accounts.empty() || (reference.find_first_of("0123456789") == std::string_view::npos &&
+                               (reference.size() < kMinRandomIdSize || reference.contains(' ')));
+}
+
+// Identifies a row whichever of its columns serve as the reference.
+std::string compute_row_reference(const CsvRow& row) {
+  const std::string text = fmt::to_string(fmt::join(row.cells, "\n"));
+  return "row:" + compute_sha256({trim_text(text)}).to_hex();
+}
+
 class RowReader {
  public:
   RowReader(Columns columns, Currency currency, BareNumber bare_number, size_t column_count)
@@ -149,15 +185,21 @@ class RowReader {
     wire::DepositRequest deposit;
     deposit.set_account(account);
     ASSIGN_OR_RETURN(*deposit.mutable_reference(), accounting::parse_reference(reference));
-    // The payer's own text recurs with the next transfer, which would then not be credited.
-    std::map<std::string, std::string> accounts;
-    find_accounts(reference, accounts);
-    if (!accounts.empty() && columns_.references.size() == 1) {
+    deposit.set_alternative_reference(compute_row_reference(row));
+    const std::string status = columns_.status ? row.get_cell(*columns_.status) : "";
+    if (std::ranges::count(kCompletedMarks, fold_case(status)) == 0) {
       return refuse_row(
-          "its reference is the payer's text; name the column of the bank's unique id, or "
-          "several such as the date and the text, with --reference-column");
+          fmt::format("its status '{}' is not that of a completed transfer; if the money has "
+                      "arrived, empty that cell",
+                      status));
     }
-    if (reference.contains("E+")) {
+    if (columns_.references.size() == 1 && may_recur(deposit.reference())) {
+      return refuse_row(
+          "its reference is the payer's text or a placeholder; name the column of the bank's "
+          "unique id, or several such as the date and the text, with --reference-column");
+    }
+    static const std::regex kRoundedNumber(R"(\dE\+\d)");
+    if (std::regex_search(deposit.reference(), kRoundedNumber)) {
       return refuse_row("a spreadsheet has rounded its reference; use the bank's original file");
     }
     const auto [earlier, is_new] =
@@ -193,6 +235,7 @@ Result<std::vector<BankRow>> parse_bank_export(std::string_view text,
                                    "columns for the amount and the reference; name them with "
                                    "--amount-column and --reference-column"));
   const Columns columns = *find_columns(table.header, format);
+  RETURN_IF_ERROR(check_header_currency(table.header.cells[columns.amount], currency));
   ASSIGN_OR_RETURN(
       const BareNumber bare_number,
       format.bare_number ? *format.bare_number : detect_bare_number(table, columns, currency));

@@ -60,5 +60,28 @@ TEST(BankExportTest, NamesCauseOfEachRowThatItCannotCredit) {
               ElementsAre(HasSubstr("not closed")));
 }
 
+TEST(BankExportTest, CreditsOnlyCompletedTransfers) {
+  EXPECT_THAT(describe_rows("id,text,amount,Status\nA1,@,5.00,Declined\nA2,@,6.00,PENDING\n"
+                            "A3,@,7.00,Completed\n"),
+              ElementsAre(HasSubstr("'Declined'"), HasSubstr("'PENDING'"), "4 A3 700"));
+}
+
+TEST(BankExportTest, RefusesAnotherCurrencyInHeader) {
+  EXPECT_THAT(describe_rows("id,text,Amount (USD)\nA1,@,5.00\n"), ElementsAre(HasSubstr("USD")));
+  EXPECT_THAT(describe_rows("id,text,Amount [£]\nA1,@,5.00\n"), ElementsAre(HasSubstr("£")));
+  EXPECT_THAT(describe_rows("id,text,Amount (€)\nA1,@,5.00\n"), ElementsAre("2 A1 500"));
+}
+
+TEST(BankExportTest, RefusesReferenceThatLaterTransfersRepeat) {
+  EXPECT_THAT(describe_rows("reference,text,amount\nNOTPROVIDED,@,5.00\n"
+                            "Monthly storage fee,@,5.00\n"),
+              ElementsAre(HasSubstr("--reference-column"), HasSubstr("--reference-column")));
+}
+
+TEST(BankExportTest, SepaTagIsNoRoundedNumber) {
+  EXPECT_THAT(describe_rows("id,text,amount\nA1 ABWE+Lee,@,5.00\n"),
+              ElementsAre("2 A1 ABWE+Lee 500"));
+}
+
 }  // namespace
 }  // namespace larkspur::ledger_app

@@ -1,6 +1,7 @@
 #include "ledger/accounting/deposits.hpp"
 
 #include "ledger/accounting/references.hpp"
+#include "ledger/accounting/text.hpp"
 
 namespace larkspur::accounting {
 namespace {
@@ -45,12 +46,17 @@ Result<wire::DepositOutcome> apply_deposit(Connection& connection,
   ASSIGN_OR_RETURN(transfer.credit_account, resolve_account(connection, request.account()));
   ASSIGN_OR_RETURN(transfer.reference, parse_reference(request.reference()));
   ASSIGN_OR_RETURN(auto earlier, find_by_reference(connection, transfer.kind, transfer.reference));
+  const std::string& alternative = request.alternative_reference();
+  RETURN_IF_ERROR(validate_text(alternative, "alternative_reference"));
+  if (earlier.empty() && !alternative.empty()) {
+    ASSIGN_OR_RETURN(earlier, find_by_reference(connection, transfer.kind, alternative));
+  }
   if (request.undoes_reversal())
     std::erase_if(earlier, std::mem_fn(&ReferencedTransfer::is_reversed));
   ASSIGN_OR_RETURN(const wire::DepositStatus status, compare_with_earlier(transfer, earlier));
   if (status == wire::DEPOSIT_STATUS_NEW) {
     RETURN_IF_ERROR(validate_amount(connection, transfer.amount));
-    RETURN_IF_ERROR(post_with_reference(connection, transfer));
+    RETURN_IF_ERROR(post_with_reference(connection, transfer, alternative));
   }
   wire::DepositOutcome outcome;
   outcome.set_status(status);

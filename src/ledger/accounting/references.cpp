@@ -50,11 +50,15 @@ Result<std::vector<ReferencedTransfer>> find_by_reference(Connection& connection
   return entries;
 }
 
-Result<> post_with_reference(Connection& connection, const Transfer& transfer) {
+Result<> post_with_reference(Connection& connection, const Transfer& transfer,
+                             std::string_view alternative_reference) {
   ASSIGN_OR_RETURN(const int64_t id, post_transfers(connection, {&transfer, 1}));
-  const sql::Row row{get_kind_name(transfer.kind), compute_reference_key(transfer.reference), id,
-                     0};
-  return connection.insert_rows(kInsertReferences, {&row, 1});
+  std::vector<sql::Row> rows;
+  for (const std::string& key : std::set{compute_reference_key(transfer.reference),
+                                         compute_reference_key(alternative_reference)}) {
+    if (!key.empty()) rows.push_back({get_kind_name(transfer.kind), key, id, 0});
+  }
+  return connection.insert_rows(kInsertReferences, rows);
 }
 
 Result<> post_reversal(Connection& connection, const ReferencedTransfer& entry,
@@ -63,10 +67,8 @@ Result<> post_reversal(Connection& connection, const ReferencedTransfer& entry,
                           entry.credit_account, entry.debit_account,
                           entry.amount,         entry.reference};
   RETURN_IF_ERROR(post_transfers(connection, {&reversal, 1}));
-  return connection.execute(
-      "UPDATE journal_references SET is_reversed = 1 "
-      "WHERE kind = $1 AND reference_key = $2 AND journal_id = $3",
-      {get_kind_name(entry.kind), compute_reference_key(entry.reference), entry.journal_id});
+  return connection.execute("UPDATE journal_references SET is_reversed = 1 WHERE journal_id = $1",
+                            {entry.journal_id});
 }
 
 Result<> index_deposit_references(Connection& connection) {

@@ -24,8 +24,9 @@ struct ReferencedTransfer : Transfer {
 Result<std::vector<ReferencedTransfer>> find_by_reference(Connection& connection, TransferKind kind,
                                                           std::string_view reference);
 
-// Posts `transfer` so that find_by_reference finds it.
-Result<> post_with_reference(Connection& connection, const Transfer& transfer);
+// Posts `transfer` so that find_by_reference finds it, also under any `alternative_reference`.
+Result<> post_with_reference(Connection& connection, const Transfer& transfer,
+                             std::string_view alternative_reference = "");
 Result<> post_reversal(Connection& connection, const ReferencedTransfer& entry,
                        int64_t unix_time_s);
 
