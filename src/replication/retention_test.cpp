@@ -143,5 +143,20 @@ TEST(Stranger, GetsNoRepairPriorityAndNoAddresses) {
       network.world.run_task(call_rpc(stranger.transport, destination, wire::ListChunksRequest())));
 }
 
+TEST(Leaving, VerdictIsWithdrawnIfTheOtherHoldersFailLater) {
+  TestNetwork network(8);
+  network.seed_chunks(40);
+  Machine& leaver = network.nodes[7];
+  leaver.get_replicator().start_leaving();
+  const auto is_safe = [&] { return is_safe_to_switch_off(leaver); };
+  ASSERT_TRUE(network.wait_until(is_safe, 3min));
+  EXPECT_FALSE(network.wait_until(std::not_fn(is_safe), 3min));
+
+  for (size_t index = 1; index < 7; ++index) TestNetwork::kill_node(network.nodes[index]);
+  EXPECT_TRUE(network.wait_until(std::not_fn(is_safe), 2min));
+  network.start_new_nodes(6);
+  EXPECT_TRUE(network.wait_until(is_safe, 15min));
+}
+
 }  // namespace
 }  // namespace larkspur::replication

@@ -28,7 +28,8 @@ Task<> Departure::run_passes() {
   for (Backoff delay(replication::kMinPeerBackoff, replication::kHandoffInterval);;) {
     // The first delay lets the other holders learn that this node has withdrawn.
     co_await sleep_for(context_.loop, delay.take_delay(context_.random));
-    if (std::exchange(has_new_chunks_, false)) {
+    if (is_complete_ && !co_await verify_sample()) restart_checks();
+    if (std::exchange(needs_full_pass_, false)) {
       intervals = {Interval{}};
       checked_count_ = 0;
     }
@@ -36,8 +37,19 @@ Task<> Departure::run_passes() {
     for (const Interval& interval : std::exchange(intervals, {}))
       co_await verify_interval(interval, intervals);
     last_unproved_count_ = unproved_count_;
-    is_complete_ = intervals.empty() && !has_new_chunks_;
+    is_complete_ = intervals.empty() && !needs_full_pass_;
   }
+}
+
+Task<bool> Departure::verify_sample() {
+  auto entries = co_await store_.list_chunks({}, context_.random.generate_id<ChunkAddress>(),
+                                             kMaxProvedAddressCount);
+  if (entries && entries->empty())
+    entries = co_await store_.list_chunks({}, std::nullopt, kMaxProvedAddressCount);
+  if (!entries) co_return false;
+  std::vector<ChunkAddress> addresses(entries->size());
+  std::ranges::transform(*entries, addresses.begin(), &ChunkEntry::address);
+  co_return co_await hand_off_chunks(std::move(addresses)) == 0;
 }
 
 Task<> Departure::verify_interval(Interval interval, std::vector<Interval>& remaining) {

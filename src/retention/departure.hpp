@@ -15,7 +15,7 @@ class Departure {
 
   // Call when a write that began before the withdrawal has ended.
   void restart_checks() {
-    has_new_chunks_ = true;
+    needs_full_pass_ = true;
     is_complete_ = false;
   }
   bool is_complete() const { return is_complete_; }
@@ -30,6 +30,9 @@ class Departure {
   };
 
   Task<> run_passes();
+  // Returns whether the holders still prove one random batch. The operator may read the verdict
+  // days after the last pass, when an outage has made this node's copies the last ones.
+  Task<bool> verify_sample();
   // Appends the parts of `interval` that have an unproved chunk to `remaining`.
   Task<> verify_interval(Interval interval, std::vector<Interval>& remaining);
   // Returns how many of `addresses` remain unproved after they were offered to their holders.
@@ -42,7 +45,7 @@ class Departure {
   uint64_t checked_count_ = 0;
   uint64_t unproved_count_ = 0;                  // In the running pass.
   std::optional<uint64_t> last_unproved_count_;  // In the last complete pass.
-  bool has_new_chunks_ = true;
+  bool needs_full_pass_ = true;
   bool is_complete_ = false;
   TaskScope tasks_;
 };

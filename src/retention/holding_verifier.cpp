@@ -35,10 +35,17 @@ Task<Result<std::vector<RecordPtr>>> HoldingVerifier::find_other_holders(ChunkAd
   Membership& membership = context_.membership;
   const Position target = address.get_prefix();
   const NetworkParameters& parameters = context_.get_parameters();
+  // A suspended node is in no group, so it neither displaces a holder nor counts as one.
+  const auto rank_holders = [&](std::vector<RecordPtr> records) {
+    const std::vector<NodeId> suspended_ids = membership.list_suspended();
+    std::erase_if(records, [&](const RecordPtr& record) {
+      return std::ranges::count(suspended_ids, record->id) > 0;
+    });
+    return rank_nodes(records, target, parameters.get_copy_count(), parameters.failure_domain);
+  };
   if (membership.get_own_record()->has_positions() &&
       membership.get_known_range().contains(target)) {
-    co_return rank_nodes(membership.list_peers(), target, parameters.get_copy_count(),
-                         parameters.failure_domain);
+    co_return rank_holders(membership.list_peers());
   }
   const auto section = AddressRange::from_prefix(target, parameters.section_depth);
   if (listed_section_ != section ||
@@ -49,8 +56,7 @@ Task<Result<std::vector<RecordPtr>>> HoldingVerifier::find_other_holders(ChunkAd
     listed_section_ = section;
     listing_time_ = context_.get_time();
   }
-  co_return rank_nodes(listed_records_, target, parameters.get_copy_count(),
-                       parameters.failure_domain);
+  co_return rank_holders(listed_records_);
 }
 
 Task<std::vector<ChunkAddress>> HoldingVerifier::verify_holdings(const Lock& lock) {
