@@ -61,6 +61,7 @@ Task<Result<wire::PublishNetworkResponse>> NetworkPublisher::publish_network(
   if (response.is_new()) {
     CO_RETURN_IF_ERROR(co_await check_split(changed->parameters.section_depth));
     response.set_file(changed->sign_successor(context_.signatures, context_.key_pair));
+    CO_RETURN_IF_ERROR(context_.network.verify_update(response.file(), context_.signatures));
     CO_RETURN_IF_ERROR(co_await context_.write_books(accounting::store_network_file,
                                                      changed->sequence + 1, response.file()));
     CO_RETURN_IF_ERROR(co_await synchronize_with_books());

@@ -15,6 +15,8 @@ using Json = nlohmann::ordered_json;
 
 constexpr int kFormatVersion = 2;
 constexpr size_t kMaxFileSize = kMiB;
+// Anyone may offer an update, and the time to parse one is quadratic in its number of members.
+constexpr size_t kMaxUpdateSize = 16 * kKiB;
 constexpr int64_t kMaxPrice = 1'000'000'000;
 constexpr int64_t kMaxAccountLimit = 10'000'000;
 constexpr int64_t kMaxSeconds = 365 * 86400;
@@ -168,6 +170,46 @@ Result<> verify_publication(const Json& document, const SignatureScheme& scheme,
   return {};
 }
 
+// With a `predecessor`, `text` must be an update of it. Nothing of a refused text is logged.
+Result<NetworkConfig> parse_network_file(std::string_view text, const SignatureScheme& scheme,
+                                         const NetworkConfig* predecessor) {
+  ASSIGN_OR_RETURN(const Json document, parse_document(text));
+  const Json version = get_member(document, "format_version");
+  if (version != 1 && version != kFormatVersion) {
+    const bool is_newer = version.is_number_integer() && version > kFormatVersion;
+    return make_error(is_newer ? ErrorCode::kUnsupportedVersion : ErrorCode::kInvalidNetworkFile,
+                      "format_version is {}, but this program reads version {}",
+                      describe_value(version), kFormatVersion);
+  }
+  NetworkConfig config;
+  const Json ledger = get_member(document, "ledger");
+  ASSIGN_OR_RETURN(config.id,
+                   parse_hex_id<NetworkId>(get_member(document, "network_id"), "network_id"));
+  ASSIGN_OR_RETURN(config.ledger_key,
+                   parse_hex_id<PublicKey>(get_member(ledger, "public_key"), "ledger.public_key"));
+  ASSIGN_OR_RETURN(config.ledger_endpoints,
+                   parse_endpoints(get_member(ledger, "endpoints"), "ledger.endpoints"));
+  ASSIGN_OR_RETURN(config.bootstrap_endpoints,
+                   parse_endpoints(get_member(document, "bootstrap"), "bootstrap"));
+  RETURN_IF_ERROR(verify_publication(document, scheme, config));
+  const Json parameters = get_member(document, "parameters");
+  if (!parameters.is_object()) {
+    return make_config_error("parameters is {}, expected an object", describe_value(parameters));
+  }
+  std::vector<std::string> warnings;
+  for (auto item = parameters.begin(); item != parameters.end(); ++item) {
+    const Result<> result = set_parameter(config.parameters, item.key(), item.value());
+    if (result) continue;
+    if (result.error().code != ErrorCode::kNotFound) return std::unexpected(result.error());
+    warnings.push_back(result.error().message);
+  }
+  RETURN_IF_ERROR(config.parameters.validate());
+  if (predecessor != nullptr) RETURN_IF_ERROR(predecessor->check_update(config));
+  for (const std::string& warning : warnings)
+    spdlog::warn("network file: {}, and is ignored", warning);
+  return config;
+}
+
 }  // namespace
 
 std::string_view get_failure_domain_name(FailureDomain failure_domain) {
@@ -209,37 +251,7 @@ Result<> NetworkParameters::check_successor(const NetworkParameters& newer) cons
 
 Result<NetworkConfig> NetworkConfig::from_json(std::string_view text,
                                                const SignatureScheme& scheme) {
-  ASSIGN_OR_RETURN(const Json document, parse_document(text));
-  const Json version = get_member(document, "format_version");
-  if (version != 1 && version != kFormatVersion) {
-    const bool is_newer = version.is_number_integer() && version > kFormatVersion;
-    return make_error(is_newer ? ErrorCode::kUnsupportedVersion : ErrorCode::kInvalidNetworkFile,
-                      "format_version is {}, but this program reads version {}",
-                      describe_value(version), kFormatVersion);
-  }
-  NetworkConfig config;
-  const Json ledger = get_member(document, "ledger");
-  ASSIGN_OR_RETURN(config.id,
-                   parse_hex_id<NetworkId>(get_member(document, "network_id"), "network_id"));
-  ASSIGN_OR_RETURN(config.ledger_key,
-                   parse_hex_id<PublicKey>(get_member(ledger, "public_key"), "ledger.public_key"));
-  ASSIGN_OR_RETURN(config.ledger_endpoints,
-                   parse_endpoints(get_member(ledger, "endpoints"), "ledger.endpoints"));
-  ASSIGN_OR_RETURN(config.bootstrap_endpoints,
-                   parse_endpoints(get_member(document, "bootstrap"), "bootstrap"));
-  RETURN_IF_ERROR(verify_publication(document, scheme, config));
-  const Json parameters = get_member(document, "parameters");
-  if (!parameters.is_object()) {
-    return make_config_error("parameters is {}, expected an object", describe_value(parameters));
-  }
-  for (auto item = parameters.begin(); item != parameters.end(); ++item) {
-    const Result<> result = set_parameter(config.parameters, item.key(), item.value());
-    if (result) continue;
-    if (result.error().code != ErrorCode::kNotFound) return std::unexpected(result.error());
-    spdlog::warn("network file: {}, and is ignored", result.error().message);
-  }
-  RETURN_IF_ERROR(config.parameters.validate());
-  return config;
+  return parse_network_file(text, scheme, nullptr);
 }
 
 Result<NetworkConfig> NetworkConfig::from_file(const std::filesystem::path& path) {
@@ -303,9 +315,9 @@ Result<> NetworkConfig::check_update(const NetworkConfig& other) const {
 
 Result<NetworkConfig> NetworkConfig::verify_update(std::string_view text,
                                                    const SignatureScheme& scheme) const {
-  ASSIGN_OR_RETURN(NetworkConfig update, from_json(text, scheme));
-  RETURN_IF_ERROR(check_update(update));
-  return update;
+  if (text.size() <= kMaxUpdateSize) return parse_network_file(text, scheme, this);
+  return make_config_error("the network file has {} bytes, the limit is {}", text.size(),
+                           kMaxUpdateSize);
 }
 
 }  // namespace larkspur

@@ -74,7 +74,7 @@ struct NetworkConfig {
   std::string sign_successor(const SignatureScheme& scheme, const KeyPair& ledger_key_pair) const;
   // Fails with kInvalidNetworkFile unless `other` is a newer file of this network and ledger key.
   Result<> check_update(const NetworkConfig& other) const;
-  // Parses `text`, and fails as check_update does.
+  // Parses `text` from an untrusted peer. Fails as check_update does, or if it is too large.
   Result<NetworkConfig> verify_update(std::string_view text, const SignatureScheme& scheme) const;
 
   bool operator==(const NetworkConfig&) const = default;

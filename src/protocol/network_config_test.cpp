@@ -1,6 +1,8 @@
 #include "protocol/network_config.hpp"
 
 #include <gmock/gmock.h>
+#include <spdlog/sinks/ringbuffer_sink.h>
+#include <spdlog/spdlog.h>
 
 #include <regex>
 
@@ -79,6 +81,18 @@ TEST_F(PublishedFileTest, UnknownParameterIsToleratedAndPassedOn) {
       initial.verify_update(newer_release.sign_successor(scheme, key_pair), scheme).value();
   EXPECT_THAT(initial.verify_update(adopted.to_json(), scheme).value().to_json(),
               HasSubstr("future"));
+}
+
+TEST_F(PublishedFileTest, UnsignedFileIsNeitherLoggedNorParsedIfLarge) {
+  const std::string text =
+      std::regex_replace(initial.to_json(), std::regex("epoch_s"), "text of a stranger");
+  const auto log = std::make_shared<spdlog::sinks::ringbuffer_sink_mt>(1);
+  const auto previous_logger = spdlog::default_logger();
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>("test", log));
+  EXPECT_THAT(get_refusal(initial, text), HasSubstr("not newer"));
+  spdlog::set_default_logger(previous_logger);
+  EXPECT_THAT(log->last_formatted(), testing::IsEmpty());
+  EXPECT_THAT(get_refusal(initial, text + std::string(100'000, ' ')), HasSubstr("the limit is"));
 }
 
 TEST(NetworkParameters, AppliesAssignments) {
