@@ -3,6 +3,7 @@
 #include "core/async.hpp"
 #include "core/hedge.hpp"
 #include "core/scope_exit.hpp"
+#include "rpc/ledger_rpc.hpp"
 #include "rpc/relay_rpc.hpp"
 
 namespace larkspur {
@@ -10,6 +11,7 @@ namespace {
 
 constexpr Duration kRelayHedgeDelay = 1s;
 constexpr size_t kRelayHealthCapacity = 256;
+constexpr MethodId kFirstLedgerMethod = Rpc<wire::GetBeaconRequest>::kMethod;
 
 }  // namespace
 
@@ -34,8 +36,11 @@ Task<Result<CallResult>> PeerTransport::call(Destination destination, MethodId m
   if (destination.is_relayed()) {
     return call_relayed_node({std::move(destination), method, std::move(request), options});
   }
+  // A node can name the ledger's key as a relay or as the caller of a dial-back, so that key alone
+  // does not show that the endpoint is the ledger's.
   const bool is_from_network_file =
-      !destination.key || destination.key == context_.network.ledger_key;
+      !destination.key ||
+      (destination.key == context_.network.ledger_key && method >= kFirstLedgerMethod);
   if (is_from_network_file || get_address_scope(destination.endpoint.address) >= network_scope_) {
     return context_.transport.call(std::move(destination), method, std::move(request), options);
   }

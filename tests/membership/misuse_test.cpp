@@ -98,5 +98,16 @@ TEST_F(MisuseTest, OneWitnessCannotChangeAnAdvertisedAddress) {
       world.run_until([&] { return std::ranges::any_of(network.members, is_misled); }, 20min));
 }
 
+TEST_F(MisuseTest, LedgerKeyInARouteDoesNotPermitALocalAddress) {
+  const Endpoint endpoint{*IpAddress::from_text("192.168.1.1"), 80};
+  Destination destination{sim::get_endpoint(host), caller.key_pair.public_key};
+  RelayAddress& relay = destination.route.relays.emplace_back();
+  relay.endpoint = endpoint;
+  relay.key = world.get_config().ledger_key;
+  Transport& transport = network.members[1].get_router().get_context().transport;
+  EXPECT_FALSE(world.run_task(call_rpc(transport, destination, wire::PingRequest())));
+  EXPECT_FALSE(transport.get_last_contact_time(endpoint.address));
+}
+
 }  // namespace
 }  // namespace larkspur::membership_sim
