@@ -34,3 +34,17 @@ therefore asks the nodes' indexes, which costs no disk read, and believes them.
 affects, but not to find a few lost chunks. So it first walks the trie of the present and the departed nodes' positions, and reads only
 the ranges in which too few of the nearest are present. With 24 of a section's 470 nodes gone, those are 0.85% of the addresses,
 for the 0.4% that have lost three holders.
+
+## Interactions that the first version missed
+
+Each was found by reading the auditor beside the retention code, and reproduced with 10 simulated nodes
+(`suspension_effects_test.cpp`).
+
+| Case | Result before | Rule now |
+|---|---|---|
+| A disk is full, so the node gives up its standby copies, as designed | suspended, with no earnings at all | it fails those audits, and the challenge closes if it answers an offer with "no space" |
+| A suspended node is switched off for good | it held one of its section's 4 honored suspensions for ever | it is reinstated after 14 days of absence |
+| 4 of 10 nodes are suspended, and another one leaves | it ranked them among the 7 holders, got under 5 proofs and never finished | ranking omits them |
+
+A dishonest node can claim "no space" too. It then earns nothing for those copies, like a full one; comparing
+its reported usage with a threshold would be as easy to fool, and would repeat the node's constants in the ledger.

@@ -3,7 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "ledger/accounting/nodes.hpp"
+#include "ledger/accounting/sanctions.hpp"
 #include "ledger/copy_counter.hpp"
+#include "rpc/replication_rpc.hpp"
 
 namespace larkspur::ledger {
 namespace {
@@ -19,8 +21,15 @@ constexpr Duration kMinPaymentAge = 10min;
 constexpr int kFirstDelayDivisor = 2880;
 constexpr int kLastDelayDivisor = 8;
 constexpr int kDelayGrowthFactor = 4;
-// After this many grace periods, the challenge of an absent node is dropped.
+// After this many grace periods, the challenges and the suspension of an absent node end.
 constexpr int kExpiryFactor = 7;
+
+Task<bool> is_too_full_for_copy(Transport& transport, RecordPtr node, ChunkAddress address) {
+  wire::OfferChunksRequest request;
+  request.add_addresses(address.to_bytes());
+  const auto reply = co_await call_rpc(transport, get_destination(*node), request);
+  co_return reply&& std::ranges::count(reply->body.answers(), wire::OFFER_ANSWER_NO_SPACE) > 0;
+}
 
 }  // namespace
 
@@ -100,6 +109,17 @@ Task<> Auditor::repeat_challenges() {
   }
 }
 
+Task<> Auditor::expire_suspensions() {
+  while (true) {
+    co_await sleep_for(context_.loop, compute_repeat_delay(grace_period_));
+    if (registry_.get_sanctions().list_suspended(context_.get_parameters().section_depth).empty())
+      continue;
+    std::ignore = co_await context_.write_books(
+        accounting::reinstate_absent_nodes,
+        context_.get_unix_seconds() - kExpiryFactor * grace_period_ / 1s);
+  }
+}
+
 Task<> Auditor::repeat_challenge(accounting::OpenChallenge challenge) {
   const NetworkParameters& parameters = context_.get_parameters();
   const auto holders =
@@ -156,6 +176,11 @@ Task<Auditor::Repetition> Auditor::judge_repetition(const accounting::OpenChalle
   }
   if (holder->role != Holder::Role::kStandby) co_return Repetition::kUnproved;
 
+  // A nearly full node gives up its standby copies first. It fails their audits, but is honest.
+  if (challenge.is_failed &&
+      co_await is_too_full_for_copy(context_.transport, holder->record, challenge.address)) {
+    co_return Repetition::kSettled;
+  }
   // A standby need not fetch a chunk whose surplus copies make up the full count.
   const CopySearch search{.sufficient_count = context_.get_parameters().get_copy_count(),
                           .ignored_node = id};

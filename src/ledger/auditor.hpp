@@ -21,9 +21,10 @@ class Auditor {
         beacons_(beacons),
         census_(census) {}
 
-  // Both run forever.
+  // These run forever.
   Task<> run_audits();
   Task<> repeat_challenges();
+  Task<> expire_suspensions();
 
  private:
   enum class Repetition {

@@ -70,6 +70,7 @@ struct Ledger::Components final : RequestHandler {
     background.spawn(publisher.follow_books());
     background.spawn(census.run_periodically());
     background.spawn(auditor.repeat_challenges());
+    background.spawn(auditor.expire_suspensions());
     background.spawn(registry.follow_revocations());
     background.spawn(beacons.follow_density());
     background.spawn(auditor.run_audits());

@@ -38,6 +38,20 @@ Result<wire::RevokeNodeResponse> revoke_node(Connection& connection,
   return response;
 }
 
+Result<> reinstate_absent_nodes(Connection& connection, int64_t unix_time_s) {
+  constexpr std::string_view kQuery = R"(
+      SELECT node_id FROM ({}) AS sanctioned JOIN nodes USING (node_id)
+      WHERE kind = $1 AND state = 'offline' AND last_seen_unix_time_s BETWEEN 1 AND $2)";
+  ASSIGN_OR_RETURN(const auto rows,
+                   connection.query_rows(fmt::format(kQuery, kSanctionedNodesQuery),
+                                         {wire::SANCTION_KIND_SUSPENDED, unix_time_s}));
+  for (const sql::Row& row : rows) {
+    RETURN_IF_ERROR(
+        append_sanction(connection, row[0].get_id<NodeId>(), wire::SANCTION_KIND_REINSTATED));
+  }
+  return {};
+}
+
 Result<> recover_sanctions(Connection& connection, std::span<const wire::Revocation> entries) {
   for (const wire::Revocation& entry : entries) {
     RETURN_IF_ERROR(connection.execute(

@@ -24,6 +24,9 @@ Result<int64_t> append_sanction(Connection& connection, const NodeId& id, wire::
 Result<wire::RevokeNodeResponse> revoke_node(Connection& connection,
                                              const wire::RevokeNodeRequest& request);
 
+// Ends the suspensions of the offline nodes that were last seen before `unix_time_s`. A section
+// honors only its oldest few, so those of departed nodes would disable all later ones.
+Result<> reinstate_absent_nodes(Connection& connection, int64_t unix_time_s);
 // Records signed entries that a restore forgot, as far as they continue the sequence.
 Result<> recover_sanctions(Connection& connection, std::span<const wire::Revocation> entries);
 Result<std::vector<wire::Revocation>> list_sanctions(Connection& connection,
