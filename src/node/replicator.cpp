@@ -232,6 +232,7 @@ ReplicationStatus Replicator::get_status() const {
       .backlog_bytes = backlog.byte_count,
       .backlog_duration = parts.fetcher.estimate_backlog_duration(),
       .pool_used_bytes = parts.pool.get_used_bytes(),
+      .has_disk_failed = parts.store.get_failure().has_value(),
       .is_leaving = is_leaving,
       .is_safe_to_switch_off = parts.departure && parts.departure->is_complete(),
       .is_handing_off = !parts.handoff.is_complete(),

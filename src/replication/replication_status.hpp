@@ -35,6 +35,7 @@ struct ReplicationStatus {
   // The time to fetch the backlog at the recent rate. Absent while that rate is unknown.
   std::optional<Duration> backlog_duration;
   uint64_t pool_used_bytes = 0;
+  bool has_disk_failed = false;
   bool is_leaving = false;
   // The node is leaving, and the other holders have proved each of its chunks.
   bool is_safe_to_switch_off = false;

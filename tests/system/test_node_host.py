@@ -55,6 +55,17 @@ def test_unmounted_disk_loses_no_chunk(devnet, link, node, tmp_path):
         assert set(list_stored_addresses(node.status_url)) >= set(addresses)
 
 
+def test_doctor_fails_while_the_disk_has_failed(devnet, node, tmp_path):
+    node.start()
+    node.wait_for_state("active")
+    (node.data_directory / "chunks").rename(tmp_path / "moved")
+    devnet.client.run_command("put", write_random_file(tmp_path / "clip", 16 * MIB))
+    node.wait_for_state("syncing")
+    outcome = node.try_command("doctor")
+    assert outcome.exit_status != 0
+    assert "the disk has failed" in outcome.output["error"]["message"]
+
+
 def test_unsuitable_file_system_does_not_use_the_invitation(node, tmp_path):
     init = ("init", "--config", tmp_path / "node.toml")
     # Like exFAT, ramfs cannot punch holes.

@@ -45,6 +45,11 @@ Finding check_disk(const ReportedStatus& status) {
   const uint64_t capacity = status.usage.capacity_bytes;
   const std::string usage =
       fmt::format("{} of {} used", format_size(status.usage.stored_bytes), format_size(capacity));
+  if (status.has_disk_failed) {
+    return {
+        "disk", Verdict::kFailed,
+        usage + "; the disk has failed or is not mounted, so the node stores and earns nothing"};
+  }
   if (status.corrupt_chunk_count != 0) {
     return {"disk", Verdict::kWarning,
             fmt::format("{}; corrupt chunks since the start: {}, so check the disk's health", usage,

@@ -156,6 +156,7 @@ Json format_status(const NodeStatus& status, const ProcessStatus& process) {
       {"suspension_reason", earnings ? earnings->suspension_reason : ""},
       {"is_paced", process.is_paced},
       {"is_handing_off", status.replication.is_handing_off},
+      {"has_disk_failed", status.replication.has_disk_failed},
       {"is_leaving", status.replication.is_leaving},
       {"is_safe_to_switch_off", status.replication.is_safe_to_switch_off}};
   for (const Figure& figure : list_figures(status, process)) json[figure.key] = figure.value;
