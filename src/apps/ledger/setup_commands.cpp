@@ -77,15 +77,16 @@ Result<CommandOutput> run_publish(const AdminOptions& admin, const NetworkOption
     return format_amount({price.value * kChunksPerTerabyte}, parameters.currency);
   };
   const std::string network_file = directory.get_network_file();
-  return CommandOutput{{{"sequence", network.sequence},
-                        {"is_new", response.is_new()},
-                        {"network_file", network_file}},
-                       fmt::format("{} network file number {}. A TB costs {} to {}.\nRunning "
-                                   "ledgers, nodes and clients adopt it "
-                                   "within 10 minutes. Give {} to newcomers.",
-                                   response.is_new() ? "Published" : "Nothing differs from",
-                                   network.sequence, format_terabyte_price(parameters.price_floor),
-                                   format_terabyte_price(parameters.price_ceiling), network_file)};
+  return CommandOutput{
+      {{"sequence", network.sequence},
+       {"is_new", response.is_new()},
+       {"network_file", network_file}},
+      fmt::format("{} network file number {}. A TB costs {} to {}, before parity.\nRunning "
+                  "ledgers, nodes and clients adopt it "
+                  "within 10 minutes. Give {} to newcomers.",
+                  response.is_new() ? "Published" : "Nothing differs from", network.sequence,
+                  format_terabyte_price(parameters.price_floor),
+                  format_terabyte_price(parameters.price_ceiling), network_file)};
 }
 
 Result<CommandOutput> run_serve(const AdminOptions& admin, const ServeOptions& options) {
