@@ -48,3 +48,6 @@ Each was found by reading the auditor beside the retention code, and reproduced 
 
 A dishonest node can claim "no space" too. It then earns nothing for those copies, like a full one; comparing
 its reported usage with a threshold would be as easy to fool, and would repeat the node's constants in the ledger.
+
+The limit on a section's nodes first counted them by a scan for each registration, which made 30,000 registrations take 82 to
+123 s instead of 35 to 46. With a partial index on the nodes that are online they take 39 s.
