@@ -2,12 +2,14 @@
 
 import hashlib
 import shutil
+from pathlib import Path
 
 import pytest
 from nacl.signing import VerifyKey
 
 from harness.devnet import run_devnet
 from harness.footage import describe_tree, write_card, write_video
+from harness.formats import execute_sql
 from harness.placement import fetch_holders, fetch_positions, rank_nodes
 from harness.programs import wait_until
 
@@ -54,7 +56,10 @@ def test_a_second_client_fetches_identical_copies(devnet, links, tmp_path):
 def test_every_chunk_is_on_its_group_and_standbys_and_nowhere_else(devnet, chunks):
     nodes = devnet.list_nodes()
     positions = fetch_positions(nodes)
-    expected = {address: set(rank_nodes(positions, address)[:COPY_COUNT]) for address in chunks}
+    database = Path(devnet.run_command("status")["ledger"]["database"].removeprefix("sqlite:"))
+    records = execute_sql(database, "SELECT value FROM catalog_records")
+    addresses = [*chunks, *(hashlib.sha256(record).hexdigest() for (record,) in records)]
+    expected = {address: set(rank_nodes(positions, address)[:COPY_COUNT]) for address in addresses}
     assert len(expected) > 100
 
     def is_fully_replicated():
