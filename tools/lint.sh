@@ -30,6 +30,8 @@ list_files '\.py$' | xargs -r ruff format --check || status=1
 list_files '\.py$' | xargs -r ruff check || status=1
 list_files '\.py$' | { grep -vE '(^|/)(test_[^/]*|conftest)\.py$' || true; } |
   xargs -r /usr/bin/python3 -m mypy || status=1
-list_files '\.cpp$' | xargs -r -n 1 -P "${JOBS:-$(nproc)}" clang-tidy-19 --quiet -p build/release 2>&1 |
+# The files of other systems need those systems' headers.
+list_files '\.cpp$' | { grep -vE '/(macos|other_systems|windows)/' || true; } |
+  xargs -r -n 1 -P "${JOBS:-$(nproc)}" clang-tidy-19 --quiet -p build/release 2>&1 |
   { grep -vE '^[0-9]+ warnings? generated\.$' || true; } || status=1
 exit "$status"
