@@ -51,3 +51,16 @@ its reported usage with a threshold would be as easy to fool, and would repeat t
 
 The limit on a section's nodes first counted them by a scan for each registration, which made 30,000 registrations take 82 to
 123 s instead of 35 to 46. With a partial index on the nodes that are online they take 39 s.
+
+## Audits under slow readers
+
+With 8 nodes on loopback and 16 `get --bwlimit 64K` of a 60 MiB file, a pool class for proofs was not enough: the
+ledger also fetches one copy to check them, and that read queued with the clients. Passed audits in 20 s, one run
+each on a loaded machine:
+
+| Nodes | Without readers | With readers |
+|---|---|---|
+| proofs in their own class | 189 | 7 |
+| and the ledger's read in the class of urgent repair | 224 | 203 |
+
+The read does not use the class of proofs, whose two permits a slow uplink would then hold for seconds.

@@ -272,6 +272,11 @@ TEST_F(NodeTest, SlowReadersDoNotDelayAProofOfPossession) {
   }
   world.run_for(1s);
   EXPECT_TRUE(call_node(*holders[0], make_possession_request(address, world.get_random())));
+  // An audit counts only once the ledger has a copy with which to check the proofs.
+  Process ledger(world, user.host, world.get_ledger_key_pair().public_key, std::nullopt);
+  EXPECT_TRUE(world.run_task(call_rpc(
+      ledger.transport, get_destination(*holders[0]->get_node()->get_status().record), fetch,
+      {.priority = Priority::kClient, .max_response_payload_size = kMaxChunkSize})));
 }
 
 TEST_F(NodeTest, RefusesAShortNonce) {

@@ -121,6 +121,8 @@ Task<Result<std::string>> ChunkAccess::verify_stored_chunk(ChunkAddress address)
 
 Task<Result<StoredChunk>> ChunkAccess::read_chunk(ChunkAddress address, PublicKey peer,
                                                   Priority priority, size_t repair_rank) {
+  // An audit has no result until the ledger has a copy, so slow clients must not delay that read.
+  if (peer == context_.network.ledger_key) priority = Priority::kUrgentRepair;
   return read_in_class(address, peer, get_read_class(priority), repair_rank);
 }
 

@@ -46,6 +46,7 @@ static_assert(kCommonBytes < PayloadPool::kCapacity);
 
 // Covers the request's own state, and bounds the number of permits for tiny payloads.
 constexpr uint64_t kMinChargedBytes = 32 * kKiB;
+// Per class, because anyone can fill the queue of client reads.
 constexpr size_t kMaxWaiterCount = 256;
 constexpr size_t kMaxWaiterCountPerPeer = kMaxWaiterCount / 4;
 constexpr Duration kRetryDelay = 500ms;
@@ -104,7 +105,11 @@ class PayloadPool::State : public std::enable_shared_from_this<State> {
   Task<PermitPtr> wait_for_permit(Demand demand, size_t rank) {
     const auto own_waiter_count = static_cast<size_t>(std::ranges::count_if(
         waiters_, [&](Waiter* waiter) { return waiter->demand.peer == demand.peer; }));
-    if (waiters_.size() >= kMaxWaiterCount || own_waiter_count >= kMaxWaiterCountPerPeer) {
+    const auto class_waiter_count =
+        static_cast<size_t>(std::ranges::count_if(waiters_, [&](Waiter* waiter) {
+          return waiter->demand.class_index == demand.class_index;
+        }));
+    if (class_waiter_count >= kMaxWaiterCount || own_waiter_count >= kMaxWaiterCountPerPeer) {
       co_return nullptr;
     }
     Waiter waiter{demand, rank, Condition(loop_), nullptr};

@@ -86,6 +86,24 @@ TEST_F(PayloadPoolTest, AFloodingPeerGetsNoMoreThanOthers) {
   EXPECT_LT(transfer_counts[0], 1.4 * transfer_counts[3]);
 }
 
+TEST_F(PayloadPoolTest, WaitingClientsDoNotKeepRepairFromWaiting) {
+  const auto client_permits = fill_class(PayloadClass::kClientRead);
+  auto repair_permits = fill_class(PayloadClass::kUrgentRead);
+  int transfer_count = 0;
+  TaskScope tasks(loop);
+  for (unsigned char peer = 0; peer < 8; ++peer) {
+    for (int index = 0; index < 64; ++index)
+      tasks.spawn(repeat_transfers({{peer}}, 1min, transfer_count));
+  }
+  loop.run_for(100ms);
+  auto repair = pool.acquire(PayloadClass::kUrgentRead, {{9}}, kMiB);
+  repair.start();
+  EXPECT_FALSE(repair.is_done());
+  repair_permits.clear();
+  loop.run_for(100ms);
+  EXPECT_TRUE(repair.is_done());
+}
+
 TEST_F(PayloadPoolTest, TheLowestRankIsServedFirst) {
   auto permits = fill_class(PayloadClass::kUrgentRead);
   auto common = pool.acquire(PayloadClass::kUrgentRead, {{1}}, kMiB, 4);
