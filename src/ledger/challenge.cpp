@@ -60,7 +60,10 @@ Task<Result<accounting::AuditReport>> verify_answers(NetworkContext context,
   // A relay would have to carry the bytes of a relayed holder.
   std::ranges::partition(
       ranks, [&](size_t rank) { return !challenge->holders[rank].record->is_relayed(); });
-  bool is_conclusive = std::ranges::none_of(challenge->answers, is_busy);
+  // A holder that is busy or silent may have a copy.
+  bool is_conclusive = std::ranges::all_of(challenge->answers, [](const Answer& answer) {
+    return answer || (answer.error().is_answer && !is_busy(answer));
+  });
   for (const size_t rank : ranks) {
     if (!challenge->answers[rank]) continue;
     const auto reply =

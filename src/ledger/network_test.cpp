@@ -150,5 +150,15 @@ TEST_F(NetworkTest, AuditsOmitNodesAtImplausibleDistance) {
   EXPECT_EQ(world.run_task(find_holders(context, {}, beacon, nullptr, {})).value().size(), 0);
 }
 
+TEST_F(NetworkTest, HoldersThatLedgerCannotReachDoNotMakeChunkMissing) {
+  start_nodes(5);
+  const ChunkAddress address = upload_file("clip", 1).at(0).address;
+  std::vector<Holder> holders;
+  for (const RecordPtr& record : rank_hosts(address)) holders.push_back({record});
+  ledger_host.is_online = false;
+  EXPECT_THAT(world.run_task(challenge_holders(ledger_process.context, address, holders)),
+              fails_with(ErrorCode::kUnavailable));
+}
+
 }  // namespace
 }  // namespace larkspur::ledger
