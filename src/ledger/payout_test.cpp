@@ -185,5 +185,12 @@ TEST_F(PayoutTest, RestoreCannotRepeatPayout) {
   EXPECT_EQ(export_payout("third").items_size(), 0);
 }
 
+TEST_F(PayoutTest, RestoredBooksPreviewNoPayout) {
+  database = copy_database(*database);
+  start_ledger();
+  EXPECT_THAT(call(administrator, wire::PreviewPayoutRequest()),
+              fails_with(ErrorCode::kPermissionDenied));
+}
+
 }  // namespace
 }  // namespace larkspur::ledger

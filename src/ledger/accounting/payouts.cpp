@@ -35,14 +35,19 @@ Transfer make_payout_transfer(const std::string& account, Amount amount,
           reference};
 }
 
-// Returns the number of the last payout, unless the books may lack a later one.
-Result<int64_t> get_last_number(Connection& connection, int64_t last_exported_number) {
+Result<> check_payouts_allowed(Connection& connection) {
   ASSIGN_OR_RETURN(const RestoreState state, get_restore_state(connection));
   if (state != RestoreState::kNone) {
     return make_error(ErrorCode::kPermissionDenied,
                       "payouts are frozen since the books were restored; run `larkspur-ledger "
                       "reconcile`");
   }
+  return {};
+}
+
+// Returns the number of the last payout, unless the books may lack a later one.
+Result<int64_t> get_last_number(Connection& connection, int64_t last_exported_number) {
+  RETURN_IF_ERROR(check_payouts_allowed(connection));
   ASSIGN_OR_RETURN(const int64_t number,
                    connection.query_integer("SELECT MAX(number) FROM payouts"));
   if (number >= last_exported_number) return number;
@@ -135,6 +140,7 @@ Result<Amount> import_item(Connection& connection, const wire::Payout& payout,
 Result<wire::PreviewPayoutResponse> preview_payout(Connection& connection,
                                                    const wire::PreviewPayoutRequest& request,
                                                    const Currency& currency) {
+  RETURN_IF_ERROR(check_payouts_allowed(connection));
   const int64_t cent = currency.code.empty() ? 1 : std::max<int64_t>(currency.unit_count / 100, 1);
   constexpr std::string_view kQuery = R"(
     SELECT account, balance / $1 * $1, unpaid_earnings / $1 * $1, label FROM accounts
