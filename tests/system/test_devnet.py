@@ -41,6 +41,14 @@ def test_up_accepts_a_node_that_has_left(tmp_path):
         assert states == ["active"] * 5 + ["leaving"]
 
 
+def test_up_works_after_a_publication(tmp_path):
+    with run_devnet(tmp_path / "net", 5) as devnet:
+        devnet.run_ledger_command("publish", "--param", "price_floor=200")
+        devnet.client.run_command("put", "-", stdin=b"clip")
+        devnet.run_command("down")
+        assert {node["state"] for node in devnet.run_command("up")["nodes"]} == {"active"}
+
+
 def test_up_never_gives_a_node_another_identity(tmp_path):
     with run_devnet(tmp_path / "net", 5) as devnet:
         before = devnet.list_nodes()

@@ -269,8 +269,13 @@ Result<> Devnet::stop_processes() const {
 
 Result<std::string> Devnet::create_client(const std::filesystem::path& home,
                                           int64_t balance) const {
+  // A home that has adopted a published file refuses the initial one.
+  const std::filesystem::path ledger_file = get_ledger_directory() / "network.json";
+  const bool is_published =
+      NetworkConfig::from_file(ledger_file).value_or(NetworkConfig()).sequence > 0;
   ASSIGN_OR_RETURN(const Json client, run_command({"larkspur", "init", "--home", home, "--network",
-                                                   get_network_file(), "--log-level", "error"}));
+                                                   is_published ? ledger_file : get_network_file(),
+                                                   "--log-level", "error"}));
   std::string account = client.at("account");
   if (balance > 0) {
     RETURN_IF_ERROR(run_ledger_command(
