@@ -1,5 +1,7 @@
 # How co-holders describe what they share
 
+This is the design of release 0.1.0. [Slots and lists](slots.md) replaced it.
+
 ## Problem
 
 Two nodes can compare stores by fingerprint only over addresses that both must hold. So a node needs

@@ -120,7 +120,7 @@ TEST(Repair, CorruptReplicasAreFoundByReadsAndByTheScrubber) {
   EXPECT_EQ(network.count_missing_replicas(7), 0);
 }
 
-// A failure adds addresses to standby cells that already have chunks, and defers those cells.
+// A failure defers the refill of standbys in slots that also have chunks of the own share.
 TEST(Repair, CorruptReplicasDoNotWaitForTheStandbyRefill) {
   TestNetwork network(20);
   network.seed_chunks(500);
