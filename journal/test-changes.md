@@ -21,6 +21,21 @@ workload or assertions of such a test. All figures are simulated.
 The scenario files got an MTU, more dishonest nodes and other shaper thread counts, and kept their
 faults and limits.
 
+## Sections and relayed nodes
+
+| Test and change | Why |
+|---|---|
+| `NodeWithSlowDialsMakesFewAtATime...` became `LongPathDoesNotCountAsLoad` | It required the fault: a long path throttled joins. `SharedCoreTest` still covers real load. |
+| `NewPositionMakesTheViewIncomplete...` became `ViewStaysCompleteUntilANodeWithoutBandsJoinsAgain` | A new band has no new neighbors. |
+| `DistantHolderTest` and `GossipTest` became `PeerThatResumesAfterItsEvictionReturnsToAllTables` and `OneFalseReportMakesOnlyTheMonitorsDialAStalledPeer` | They tested heartbeats. Every sibling now has the 60 s that only co-holders had. |
+| `OnlyClientMethodsAreDelivered` became `MethodsThatTrustTheirConnectionAreNotDelivered` | Relayed nodes repair through relays; `RelayCannotPoseAsAnotherCaller` guards that. |
+| Fixtures with 1 or 2 positions use `section_depth` 2 | That is now what makes a table partial. |
+| The admission checks accept an undialable node as a relayed sibling | With `relayed_nodes` off they are unchanged. With it on they also fail for a relayed bucket entry. |
+| `liveness.healthy_peers` allows the eviction of a node whose relays all had faults | No peer could reach it. |
+| A fault's `fraction` counts relayed nodes. `withheld-quotes` and `refused-quotes` have 15 and 23 dishonest nodes, not 10 and 15, and `overload` 32 clients, not 21 | The holders are half as many again, and the shares stay the same. A fault's `count` is unchanged. |
+| `test_firewall.py`, one port mapping test, two handoff tests, `CheckerTest` and the scenarios `unreachable-signers` and `signers` set `relayed_nodes` off | They are about unreachable nodes. |
+| A simulated machine whose disk is replaced loses its NAT mappings | That fault never hit undialable nodes before. It avoids a [known limit](../docs/design/membership.md#limits). |
+
 ## The cost under faults
 
 With prices of 100, 136 and 244 on 20 nodes, ten files cost 0.39 to 1.14% more than without faults,

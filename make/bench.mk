@@ -1,8 +1,11 @@
-.PHONY: bench bench-library
+.PHONY: bench-section bench bench-library
 
 # Example: make bench BENCH_OPTIONS='--input card --nodes 50'
 bench: programs packages-test
 	$(PYTHON) tools/bench.py $(BENCH_OPTIONS)
+
+bench-section: programs packages-test
+	$(PYTHON) tools/bench_section.py $(BENCH_OPTIONS)
 
 bench-library: programs packages-test
 	$(PYTHON) tools/bench_library.py $(BENCH_OPTIONS)

@@ -108,7 +108,10 @@ class LookupRunner::Lookup {
   }
 
   Duration get_stall_timeout() const {
-    return runner_.latency_.get_timeout(kMinStallTimeout, kMaxStallTimeout);
+    // If most replies are slow, more queries would only add to the load.
+    const RttEstimator& latency = runner_.latency_;
+    const Duration timeout = latency.get_timeout(kMinStallTimeout, kMaxStallTimeout);
+    return latency.has_sample() ? std::max(timeout, 2 * latency.get_smoothed_rtt()) : timeout;
   }
 
   void start_queries(LookupState::Plan& plan) {

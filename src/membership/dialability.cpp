@@ -9,9 +9,12 @@ bool has_failed(const RoundReport& report) {
   return is_timeout(report.outcome) || is_refusal(report.outcome);
 }
 
+bool is_clear_drop(const RoundReport& report) {
+  return report.outcome == wire::DIAL_OUTCOME_DROPPED && !report.has_stalled_dial;
+}
+
 bool may_be_nat(const RoundReport& report) {
-  return report.has_uncontacted_witnesses && report.outcome == wire::DIAL_OUTCOME_DROPPED &&
-         !report.has_stalled_dial;
+  return report.has_uncontacted_witnesses && is_clear_drop(report);
 }
 
 }  // namespace
@@ -34,7 +37,7 @@ wire::InboundFilter Dialability::get_filter() const {
 bool Dialability::may_use_relays(TimePoint now) const {
   const auto* undialable = std::get_if<Undialable>(&state_);
   return undialable != nullptr && (undialable->filter == wire::INBOUND_FILTER_ALL ||
-                                   undialable->filter == wire::INBOUND_FILTER_STATEFUL ||
+                                   undialable->filter == wire::INBOUND_FILTER_STATEFUL || undialable->has_dropped_contact ||
                                    now - undialable->start_time >= kDropDeferral);
 }
 
@@ -81,7 +84,11 @@ Duration Dialability::apply_to_undialable(Undialable& state, const RoundReport& 
   const bool has_passed = report.outcome == wire::DIAL_OUTCOME_ANSWERED;
   switch (state.filter) {
     case wire::INBOUND_FILTER_UNTESTED:
-      if (has_failed(report)) state.filter = wire::INBOUND_FILTER_ALL;
+      // Load can fail a contacted witness too, and a false verdict would later accept its pass.
+      if (is_refusal(report.outcome) ||
+          (is_clear_drop(report) && std::exchange(state.has_dropped_contact, true))) {
+        state.filter = wire::INBOUND_FILTER_ALL;
+      }
       if (!has_passed) break;
       state.filter = wire::INBOUND_FILTER_PROBABLY_STATEFUL;
       return 0s;

@@ -57,6 +57,7 @@ class Dialability {
     wire::InboundFilter filter;
     TimePoint start_time;
     bool was_dialable = false;
+    bool has_dropped_contact = false;  // A contacted witness's dial was dropped.
     bool has_passed_round = false;
   };
 

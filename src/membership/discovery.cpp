@@ -150,7 +150,10 @@ Task<Result<size_t>> Discovery::admit_siblings() {
   std::vector<RecordPtr> listed;
   std::vector<RecordPtr> candidates;
   for (Position target = 0;; ++target) {
-    target = std::max(target, view_.table.get_sibling_range().first);
+    // The offset within a section is the node's own, so that joiners ask different members.
+    target = std::max(target, view_.table.get_sibling_range().first) |
+             (view_.get_own_record()->id.get_prefix() &
+              ~Position{0} >> view_.context.get_parameters().section_depth);
     CO_ASSIGN_OR_RETURN(
         dht::SectionListing listing,
         co_await list_section(target, view_.list_members(view_.table.get_sibling_range())));

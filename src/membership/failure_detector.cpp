@@ -21,13 +21,23 @@ void FailureDetector::schedule_check(TimePoint time) {
 
 void FailureDetector::raise_suspicion(TimePoint now) {
   schedule_check(std::max(now, suspicion_time_));
+  if (auto* idle = std::get_if<Idle>(&state_)) idle->has_suspicion = true;
+}
+
+void FailureDetector::cancel_routine_check() {
+  auto* idle = std::get_if<Idle>(&state_);
+  if (idle != nullptr && !idle->has_suspicion) idle->check_time = TimePoint::max();
 }
 
 FailureDetector::Probe FailureDetector::start_probe(const Evidence& evidence) {
   const TimePoint now = evidence.now;
   if (!is_checking()) state_ = Checking{now};
   auto& check = std::get<Checking>(state_);
-  check.probe_time = now + probe_duration_.get_timeout(evidence.hedge_delay, kProbeTimeout);
+  // Without signs of load, packet loss is the likely cause, which more attempts overcome.
+  const bool suspects_loss =
+      check.first_failure_time && !is_overloaded_ && evidence.hedge_delay < kProbeTimeout;
+  check.probe_time = now + probe_duration_.get_timeout(
+                               evidence.hedge_delay / (suspects_loss ? 2 : 1), kProbeTimeout);
   ++pending_count_;
   // The failures so far may be this node's own outage, unless it has heard a node since.
   const bool is_online =
@@ -52,7 +62,7 @@ Verdict FailureDetector::finish_probe(const Probe& probe, wire::DialOutcome outc
   if (outcome == wire::DIAL_OUTCOME_ANSWERED) return end_check(now);
   if (is_refusal(outcome)) return judge_refusal(*check, evidence);
   if (!is_timeout(outcome)) {
-    state_ = Idle{now + kRedialDelay};
+    state_ = Idle{now + kRedialDelay, true};
     return Verdict::kNone;
   }
   // The accepted connection shows that the peer is dialable, and the message that it runs.

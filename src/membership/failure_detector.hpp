@@ -33,6 +33,8 @@ class FailureDetector {
   void schedule_check(TimePoint time);
   // The same for a check that hearsay asks for, which must not cause a flood of dials.
   void raise_suspicion(TimePoint now);
+  // Cancels a scheduled check, unless raise_suspicion asked for it.
+  void cancel_routine_check();
 
   Probe start_probe(const Evidence& evidence);
   // Requires one call for each started probe. After kAlive no check is scheduled.
@@ -50,6 +52,7 @@ class FailureDetector {
  private:
   struct Idle {
     TimePoint check_time;
+    bool has_suspicion = false;
   };
   struct Checking {
     TimePoint start_time;

@@ -4,6 +4,8 @@ namespace larkspur::membership {
 namespace {
 
 constexpr int kMaxBatchSize = 128;
+// The few records of one join pass without a delay.
+constexpr double kBurstCount = 8;
 // One faulty or dishonest monitor must not make the whole section dial a node.
 constexpr int kConfirmationCount = 2;
 constexpr int kMaxReportCountPerReporter = 32;
@@ -100,8 +102,10 @@ void Gossip::add_report(const wire::FailureReport& report, wire::Signed envelope
 }
 
 Task<> Gossip::send_news() {
+  TokenBucket bucket(1 / to_seconds(kGossipInterval), kBurstCount, view_.get_time());
   while (true) {
     while (unsent_records_.empty() && unsent_reports_.empty()) co_await woken_.wait();
+    bucket.remove_tokens(1, view_.get_time());
     wire::GossipRequest request;
     while (!unsent_records_.empty() && request.records_size() < kMaxBatchSize) {
       request.add_records(unsent_records_.extract(unsent_records_.begin()).mapped()->encoded);
@@ -113,7 +117,7 @@ Task<> Gossip::send_news() {
     const std::string body = request.SerializeAsString();
     for (RecordPtr& receiver : list_receivers())
       scope_.spawn(send_request(std::move(receiver), body));
-    co_await sleep_for(view_.context.loop, kGossipInterval);
+    co_await sleep_for(view_.context.loop, bucket.get_delay(1, view_.get_time()));
   }
 }
 

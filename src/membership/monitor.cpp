@@ -91,6 +91,10 @@ void Monitor::select_peers() {
                                          from_seconds(phase * to_seconds(kProbeInterval)));
     woken_.notify_all();
   }
+  // In a mass join the subjects change faster than they are probed.
+  for (const uint64_t id_prefix : old_subjects) {
+    if (!is_subject(id_prefix)) detectors_[id_prefix].cancel_routine_check();
+  }
   for (int index = 0; index < table.get_depth(); ++index) {
     for (const RecordPtr& peer : table.get_index().get_records(table.get_bucket_range(index))) {
       FailureDetector& detector = detectors_[peer->id.get_prefix()];

@@ -75,7 +75,12 @@ struct Router::Components {
 
 void Router::Components::connect_table() {
   view.on_news = [this](RecordPtr record) { gossip.spread_record(std::move(record)); };
-  view.on_eviction = [this](RecordPtr record) { recovery.record_eviction(std::move(record)); };
+  view.on_eviction = [this](RecordPtr record) {
+    if (std::ranges::count(relay_links.get_route().relays, record->key, &RelayAddress::key) > 0) {
+      relay_links.expedite_renewal();
+    }
+    recovery.record_eviction(std::move(record));
+  };
   view.own.on_change = [this] {
     gossip.spread_record(view.get_own_record());
     view.changes.report_own_change();
@@ -114,6 +119,10 @@ void Router::Components::connect_reachability() {
   view.changes.add_listener([this, update_relays] {
     if (is_revoked()) update_relays();
   });
+  transport.on_call = [this](const IpAddress& address) {
+    seeds.record_dial(address);
+    rounds.record_call(address);
+  };
   relay_links.on_renewal = [this] { update_reachability(); };
   view.health.on_reconnect = [this] {
     discovery.invalidate_view();
@@ -252,6 +261,10 @@ void Router::recheck_reachability() { components_->self_check.restart_checks(); 
 
 void Router::set_transit_reserver(TransitReserver reserver) {
   components_->relay_service.reserve_transit = std::move(reserver);
+}
+
+AddressRange Router::get_sibling_range() const {
+  return components_->view.table.get_sibling_range();
 }
 
 RoutingStatistics Router::get_statistics() const {

@@ -72,6 +72,8 @@ class Router final : public Membership {
   void nominate_candidate(RecordPtr record);
   void set_transit_reserver(TransitReserver reserver);
 
+  // Returns the ids that the table keeps without a limit. All other peers are in its buckets.
+  AddressRange get_sibling_range() const;
   RoutingStatistics get_statistics() const;
 
  private:

@@ -223,7 +223,6 @@ Task<Result<IpAddress>> SeedList::fetch_from_host(HostPort host, bool uses_v4) {
 }
 
 Task<Result<IpAddress>> SeedList::fetch_from(Destination destination) {
-  record_dial(destination.endpoint.address);
   wire::ListContactsRequest request;
   request.set_sender_record(view_.get_own_record()->encoded);
   request.set_dialled_address(destination.endpoint.address.to_bytes());

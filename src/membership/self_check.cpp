@@ -108,11 +108,7 @@ bool SelfCheck::permit_witness_dial(const IpAddress& caller, const IpAddress& ta
   if (state_.get_filter() != wire::INBOUND_FILTER_NONE) expedite_check();
   const bool needs_last_witness = state_.is_probing() && !seeds_.has_unsolicited_request() &&
                                   (!first_plan_time_ || view_.get_time() < reservation_end_time_);
-  if (rounds_.is_reserved(target) || (needs_last_witness && seeds_.is_last_uncontacted(target))) {
-    return false;
-  }
-  seeds_.record_dial(target);
-  return true;
+  return !rounds_.is_reserved(target) && !(needs_last_witness && seeds_.is_last_uncontacted(target));
 }
 
 Task<> SelfCheck::run_checks() {
@@ -122,6 +118,10 @@ Task<> SelfCheck::run_checks() {
     const bool is_inconclusive = report.outcome == wire::DIAL_OUTCOME_INCONCLUSIVE;
     inconclusive_count_ = is_inconclusive ? inconclusive_count_ + 1 : 0;
     Duration delay = state_.apply_round(report, check_time_);
+    spdlog::debug("self-check with {} witnesses: {}, {}",
+                  report.has_uncontacted_witnesses ? "uncontacted" : "contacted",
+                  wire::DialOutcome_Name(report.outcome),
+                  wire::InboundFilter_Name(state_.get_filter()));
     if (state_.is_probing() && first_plan_time_ > check_time_ - kWitnessWaitTime) {
       delay = std::min(delay, kRedialDelay);
     }

@@ -50,15 +50,20 @@ std::vector<Option> list_options(const LocalView& view, const SeedList& seeds, b
   avoid_options(options, [&](const Option& option) {
     return option.record->endpoint.address == own_address;
   });
+  // Nobody has verified that a node without positions is dialable.
+  const auto is_member = [](const Option& option) { return option.record->has_positions(); };
+  if (std::cmp_greater(std::ranges::count_if(options, is_member), kMaxAttemptCount)) {
+    std::erase_if(options, std::not_fn(is_member));
+  }
   for (Option& option : options) {
     option.contact_time = seeds.get_contact_time(option.record->endpoint.address).value_or(kNever);
   }
   // Ties have the same order after a restart, so that the nodes that an earlier process contacted
-  // as servers do not become witnesses.
+  // as servers, or as siblings in its half of the id space, do not become witnesses.
   const uint64_t own_id_prefix = view.get_own_record()->id.get_prefix();
   std::ranges::sort(options, {}, [&](const Option& option) {
-    return std::pair(option.contact_time,
-                     SeededRandom(option.record->id.get_prefix() ^ own_id_prefix)());
+    const uint64_t distance = option.record->id.get_prefix() ^ own_id_prefix;
+    return std::tuple(option.contact_time, distance >> 63 == 0, SeededRandom(distance)());
   });
   return options;
 }
@@ -109,7 +114,7 @@ struct WitnessRounds::Round {
   uint64_t nonce;
   std::set<IpAddress> awaited_addresses{};
   std::set<NodeId> reporting_servers{};
-  std::optional<PublicKey> nonce_sender{};
+  std::set<IpAddress> called_addresses{};
   RoundResult result{};
 };
 
@@ -132,17 +137,18 @@ Task<RoundResult> WitnessRounds::run_round(RoundPlan plan, Endpoint endpoint,
   // When one report suffices, the next attempt waits until a dropped dial has timed out.
   const Duration hedge_delay = kSeedHedgeDelay + (failure_limit == 1 ? kWitnessDialTimeout : 0s);
   std::ignore = co_await run_hedged(view_.context.loop, hedge_delay, std::move(attempts));
-  // A concurrent lookup may have dialled the witness just before the witness dialled this node.
-  if (round.nonce_sender && round.plan.has_uncontacted_witnesses &&
-      view_.context.transport.is_connected(*round.nonce_sender)) {
-    round.result.dialled_address.reset();
-  }
   co_return round.result;
 }
 
 bool WitnessRounds::is_reserved(const IpAddress& address) const {
   return round_ != nullptr && !round_->result.dialled_address &&
          round_->awaited_addresses.contains(address);
+}
+
+void WitnessRounds::record_call(const IpAddress& address) {
+  if (round_ != nullptr && round_->plan.has_uncontacted_witnesses) {
+    round_->called_addresses.insert(address);
+  }
 }
 
 Task<Result<>> WitnessRounds::run_attempt(RoundAttempt attempt) {
@@ -164,7 +170,6 @@ Task<Result<>> WitnessRounds::run_attempt(RoundAttempt attempt) {
   request.set_nonce(round.nonce);
   const Duration path_delay = view_.health.get_path_delay();
   request.set_path_delay_ms(static_cast<uint32_t>(path_delay / 1ms));
-  seeds_.record_dial(attempt.server->endpoint.address);
   const TimePoint start_time = view_.get_time();
   const auto reply = co_await call_rpc(transport, get_destination(*attempt.server), request,
                                        {.timeout = 3 * (kWitnessDialTimeout + path_delay)});
@@ -207,10 +212,10 @@ Task<Result<wire::DeliverNonceResponse>> WitnessRounds::receive_nonce(
     const wire::DeliverNonceRequest& request, IncomingRequest& incoming) {
   const auto address = IpAddress::from_bytes(request.dialled_address());
   if (round_ != nullptr && request.nonce() == round_->nonce && address &&
+      !round_->called_addresses.contains(incoming.peer_endpoint.address) &&
       (round_->endpoint.address.is_unspecified() ? !address->is_unspecified()
                                                  : round_->endpoint.address == *address)) {
     round_->result.dialled_address = address;
-    round_->nonce_sender = incoming.peer_key;
   }
   co_return wire::DeliverNonceResponse();
 }

@@ -56,6 +56,8 @@ class WitnessRounds {
 
   // Returns whether the running round relies on `address` staying uncontacted.
   bool is_reserved(const IpAddress& address) const;
+  // A call opens a stateful NAT to `address`, so a witness there proves nothing in this round.
+  void record_call(const IpAddress& address);
 
  private:
   struct Round;

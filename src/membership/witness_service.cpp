@@ -42,7 +42,7 @@ Task<Result<wire::CheckReachabilityResponse>> WitnessService::check_reachability
     delegation.set_path_delay_ms(request.path_delay_ms());
     Task<wire::DialOutcome> dial =
         witness ? request_dial(witness, std::move(delegation))
-                : deliver_nonce({endpoint, sender->key}, request.nonce(), request.path_delay_ms());
+                : deliver_nonce(sender, endpoint, request.nonce(), request.path_delay_ms());
     const IpAddress address = (witness ? witness->endpoint : endpoint).address;
     response.set_outcome(co_await run_admitted(incoming, address, std::move(dial)));
   }
@@ -64,7 +64,7 @@ Task<Result<wire::DialNodeResponse>> WitnessService::dial_node(const wire::DialN
   wire::DialNodeResponse response;
   response.set_outcome(co_await run_admitted(
       incoming, endpoint.address,
-      deliver_nonce({endpoint, target->key}, request.nonce(), request.path_delay_ms())));
+      deliver_nonce(target, endpoint, request.nonce(), request.path_delay_ms())));
   co_return response;
 }
 
@@ -84,14 +84,18 @@ Task<wire::DialOutcome> WitnessService::request_dial(RecordPtr witness,
                                                    : wire::DIAL_OUTCOME_WITNESS_SILENT;
 }
 
-Task<wire::DialOutcome> WitnessService::deliver_nonce(Destination destination, uint64_t nonce,
-                                                      uint32_t path_delay_ms) {
+Task<wire::DialOutcome> WitnessService::deliver_nonce(RecordPtr target, Endpoint endpoint,
+                                                      uint64_t nonce, uint32_t path_delay_ms) {
   wire::DeliverNonceRequest request;
   request.set_nonce(nonce);
-  request.set_dialled_address(destination.endpoint.address.to_bytes());
+  request.set_dialled_address(endpoint.address.to_bytes());
+  const bool was_peer = view_.find_peer(target->id) != nullptr;
+  const Destination destination{endpoint, target->key};
   const auto reply =
       co_await call_rpc(view_.context.transport, destination, request,
                         {.timeout = get_dial_timeout(path_delay_ms), .use_fresh_connection = true});
+  // An eviction aborts all calls to the node, which looks like a refusal.
+  if (!reply && was_peer && !view_.find_peer(target->id)) co_return wire::DIAL_OUTCOME_INCONCLUSIVE;
   const auto outcome = reply ? wire::DIAL_OUTCOME_ANSWERED : get_dial_outcome(reply.error());
   co_return is_timeout(outcome) && view_.health.is_delayed() ? wire::DIAL_OUTCOME_INCONCLUSIVE
                                                              : outcome;

@@ -18,7 +18,7 @@ class WitnessService {
   Task<Result<wire::DialNodeResponse>> dial_node(const wire::DialNodeRequest& request,
                                                  IncomingRequest& incoming);
   Task<wire::DialOutcome> request_dial(RecordPtr witness, wire::DialNodeRequest request);
-  Task<wire::DialOutcome> deliver_nonce(Destination destination, uint64_t nonce,
+  Task<wire::DialOutcome> deliver_nonce(RecordPtr target, Endpoint endpoint, uint64_t nonce,
                                         uint32_t path_delay_ms);
   Duration get_dial_timeout(uint32_t path_delay_ms) const;
   // Runs `dial`, which contacts `address`. Reports busy instead if too many dials are running, in

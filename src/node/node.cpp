@@ -71,6 +71,8 @@ void Node::set_advertised_endpoint(std::optional<Endpoint> endpoint) {
   components_->router.set_advertised_endpoint(endpoint);
 }
 
+AddressRange Node::get_sibling_range() const { return components_->router.get_sibling_range(); }
+
 void Node::recheck_reachability() { components_->router.recheck_reachability(); }
 
 void Node::start_leaving() { components_->replicator.start_leaving(); }

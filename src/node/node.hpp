@@ -35,6 +35,7 @@ class Node {
   Replicator& get_replicator();
 
   // These forward to the Router.
+  AddressRange get_sibling_range() const;
   void set_advertised_endpoint(std::optional<Endpoint> endpoint);
   void recheck_reachability();
 

@@ -33,7 +33,7 @@ struct NetworkParameters {
   Amount price_ceiling{1000};
   Duration epoch_duration = 24h;
   Duration standby_refill_delay = 1h;
-  bool allows_relayed_nodes = false;  // Whether a node behind NAT joins through relays.
+  bool allows_relayed_nodes = true;  // Whether a node behind NAT joins through relays.
   Currency currency{};
   // The most nodes, and bands of all of them, that register for one payout account. 0 selects the
   // ledger's default.

@@ -316,7 +316,7 @@ TEST(Isolation, AMinorityStopsAttestingAndTheHealedNetworkAgrees) {
 }
 
 TEST(Handoff, AnUnreachableNodePushesTheOnlyCopy) {
-  TestNetwork network(15);
+  TestNetwork network(15, {.parameters = {.allows_relayed_nodes = false}});
   Machine& machine = network.nodes[8];
   TestNetwork::kill_node(machine);
   network.world.run_for(90s);

@@ -32,7 +32,7 @@ TEST(SurplusCopy, RepairsItsGroupAsSoonAsTheHoldersFail) {
 }
 
 TEST(SurplusCopy, OfAnUnreachableNodeRepairsItsGroupAsSoonAsTheHoldersFail) {
-  TestNetwork network(20);
+  TestNetwork network(20, {.parameters = {.allows_relayed_nodes = false}});
   network.seed_chunks(6000);
   Machine& signer = network.nodes[9];
   signer.host.firewall = sim::Firewall::kDrop;

@@ -36,6 +36,7 @@ Task<Result<CallResult>> PeerTransport::call(Destination destination, MethodId m
   if (destination.is_relayed()) {
     return call_relayed_node({std::move(destination), method, std::move(request), options});
   }
+  if (on_call) on_call(destination.endpoint.address);
   // A node can name the ledger's key as a relay or as the caller of a dial-back, so that key alone
   // does not show that the endpoint is the ledger's.
   const bool is_from_network_file =
@@ -185,9 +186,9 @@ Task<Delivery> PeerTransport::try_relay(RelayAddress relay, RelayedCall call, At
     ++attempts.busy_count;
   } else {
     record_failure(relay.key);
-    if (code == ErrorCode::kConnectionFailed || code == ErrorCode::kWrongPeer) {
+    // A dead relay says nothing about the target, which is about to replace it.
+    if (code == ErrorCode::kConnectionFailed && delivery.error().is_answer)
       ++attempts.refusal_count;
-    }
   }
   attempts.pending_relays.erase(position);
   co_return delivery;

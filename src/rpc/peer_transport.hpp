@@ -27,6 +27,9 @@ class PeerTransport final : public ForwardingTransport {
   Task<Result<CallResult>> call(Destination destination, MethodId method, Message request,
                                 CallOptions options) override;
 
+  // Is called with the address of each direct call, before it starts.
+  std::function<void(const IpAddress&)> on_call;
+
   // Sets the port at which this participant is dialable, if it is.
   void set_dial_back_port(std::optional<uint16_t> port) { dial_back_port_ = port; }
   // Handles a CompleteDialBack request.

@@ -22,6 +22,9 @@ else()
 endif()
 math(EXPR last_seed "${shard_count} * ${shard_size} - 1")
 foreach(first_seed RANGE 0 ${last_seed} ${shard_size})
+  # The last third of the seeds run without relayed nodes.
+  math(EXPR relayed_nodes "1 - 3 * ${first_seed} / (2 * ${last_seed})")
   add_test(NAME simulator.Seeds.From${first_seed}
-           COMMAND larkspur-sim campaign --first-seed ${first_seed} --seeds ${shard_size} --jobs 1)
+           COMMAND larkspur-sim campaign --first-seed ${first_seed} --seeds ${shard_size} --jobs 1
+                   --relayed-nodes ${relayed_nodes})
 endforeach()

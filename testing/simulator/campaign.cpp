@@ -16,10 +16,13 @@ Scenario get_scenario(const CampaignOptions& options, uint64_t seed) {
   return options.scenario.value_or(select_campaign_scenario(seed));
 }
 
-[[noreturn]] void run_child(const Scenario& scenario, uint64_t seed) {
+[[noreturn]] void run_child(const CampaignOptions& options, uint64_t seed) {
+  const Scenario scenario = get_scenario(options, seed);
   const rlimit limit{kMaxCpuSecondsPerSeed, kMaxCpuSecondsPerSeed};
   check_invariant(setrlimit(RLIMIT_CPU, &limit) == 0, "the CPU limit can be lowered");
-  const Violations violations = run_scenario(scenario, {.seed = seed}).violations;
+  const Violations violations =
+      run_scenario(scenario, {.seed = seed, .allows_relayed_nodes = options.allows_relayed_nodes})
+          .violations;
   if (!violations.empty()) {
     fmt::print(stderr, "seed {}, {}: {}: {}\n", seed, scenario.name,
                get_check_name(violations.front().check), violations.front().message);
@@ -27,11 +30,13 @@ Scenario get_scenario(const CampaignOptions& options, uint64_t seed) {
   std::exit(violations.empty() ? EXIT_SUCCESS : EXIT_FAILURE);
 }
 
-void print_failure(const Scenario& scenario, uint64_t seed, int wait_status) {
-  fmt::print(stderr, "seed {} {}; replay: larkspur-sim run {} --seed {} --log-level debug\n", seed,
+void print_failure(const CampaignOptions& options, uint64_t seed, int wait_status) {
+  fmt::print(stderr, "seed {} {}; replay: larkspur-sim run {} --seed {}{} --log-level debug\n",
+             seed,
              WIFSIGNALED(wait_status) ? fmt::format("ended by signal {}", WTERMSIG(wait_status))
                                       : "failed",
-             scenario.name, seed);
+             get_scenario(options, seed).name, seed,
+             options.allows_relayed_nodes ? "" : " --relayed-nodes off");
 }
 
 }  // namespace
@@ -44,7 +49,7 @@ Result<std::vector<uint64_t>> run_campaign(const CampaignOptions& options) {
     if (seed < end_seed && seeds_by_process.size() < options.process_count) {
       const pid_t child = fork();
       if (child < 0) return make_system_error(errno, "fork");
-      if (child == 0) run_child(get_scenario(options, seed), seed);
+      if (child == 0) run_child(options, seed);
       seeds_by_process[child] = seed++;
       continue;
     }
@@ -53,7 +58,7 @@ Result<std::vector<uint64_t>> run_campaign(const CampaignOptions& options) {
     if (child < 0) return make_system_error(errno, "wait");
     const uint64_t ended_seed = seeds_by_process.extract(child).mapped();
     if (wait_status == 0) continue;
-    print_failure(get_scenario(options, ended_seed), ended_seed, wait_status);
+    print_failure(options, ended_seed, wait_status);
     failed_seeds.push_back(ended_seed);
   }
   std::ranges::sort(failed_seeds);

@@ -8,6 +8,7 @@ struct CampaignOptions {
   uint64_t first_seed = 0;
   uint64_t seed_count = 10'000;
   size_t process_count = 1;
+  bool allows_relayed_nodes = true;
   std::optional<Scenario> scenario;  // By default, select_campaign_scenario chooses by the seed.
 };
 

@@ -25,8 +25,8 @@ bool is_named_error(ErrorCode code) {
 
 bool has_expected_state(const NodeMachine& node) {
   const RecordPtr record = node.get_record();
-  if (!node.is_dialable()) return record->state == NodeState::kUnreachable;
-  if (record->endpoint != sim::get_endpoint(node.host)) return false;
+  if (!node.is_reachable()) return record->state == NodeState::kUnreachable;
+  if (!node.advertises_true_path() || record->is_relayed() == node.is_dialable()) return false;
   if (record->state == NodeState::kLeaving) {
     return node.get_node().get_status().replication.is_safe_to_switch_off;
   }

@@ -47,7 +47,8 @@ class CheckerTest : public testing::Test {
         [&](sql::Connection& connection) { return connection.execute(statement); }));
   }
 
-  Simulation simulation{{.dialable_count = 10}};
+  Simulation simulation{
+      {.world = {.parameters = {.allows_relayed_nodes = false}}, .dialable_count = 10}};
   Checker& checker = simulation.checker;
   Outcome<SavedChunk> upload;
 };
@@ -296,6 +297,20 @@ TEST_F(CheckerTest, AnUndialableNodeInATableFails) {
   node.start_process();
   simulation.run_for(10s);
   expect_failure(Check::kAdmission);
+}
+
+TEST(RelayCheckerTest, AnUndialableNodeMayBeListedOnlyAsRelayed) {
+  Simulation simulation({.dialable_count = 8, .undialable_count = 1});
+  simulation.start_network();
+  EXPECT_THAT(simulation.checker.get_violations(), testing::IsEmpty());
+  simulation.nodes.front().host.firewall = sim::Firewall::kDrop;
+  EXPECT_TRUE(simulation.checker.find_unconverged_node());
+
+  simulation.run_for(1min);
+  simulation.nodes.back().host.firewall = sim::Firewall::kOpen;
+  simulation.run_for(2min);
+  EXPECT_THAT(simulation.checker.get_violations(),
+              testing::Contains(testing::Field(&Violation::check, Check::kAdmission)));
 }
 
 TEST_F(CheckerTest, ANodeThatDoesNotReportItsUnreachabilityFails) {

@@ -47,8 +47,11 @@ void run_group_outage(Simulation& simulation) {
 void run_tenfold_growth(Simulation& simulation) {
   start_loaded_network(simulation);
   const size_t dialable_count = simulation.list_nodes(&NodeMachine::is_dialable).size();
-  simulation.start_nodes(simulation.add_nodes(9 * dialable_count, dialable_count),
-                         draw_duration(simulation.get_random(), 1s, 1min));
+  const size_t relayed_count =
+      simulation.list_nodes(&NodeMachine::is_reachable).size() - dialable_count;
+  simulation.start_nodes(
+      simulation.add_nodes(9 * dialable_count, std::max(9 * relayed_count, dialable_count)),
+      draw_duration(simulation.get_random(), 1s, 1min));
   simulation.verify_recovery();
 }
 
@@ -112,7 +115,7 @@ void run_partition(Simulation& simulation) {
 
 void run_closed_firewall(Simulation& simulation) {
   start_loaded_network(simulation);
-  NodeMachine& node = simulation.draw_responsive_node();
+  NodeMachine& node = *simulation.draw_responsive_nodes(1, &NodeMachine::is_dialable).front();
   node.host.firewall = simulation.get_random().generate_below(2) == 0 ? sim::Firewall::kDrop
                                                                       : sim::Firewall::kReject;
   // The node has the only copy of one chunk, which it can hand off only over outbound connections.
@@ -128,8 +131,9 @@ void run_closed_firewall(Simulation& simulation) {
   simulation.verify_recovery();
   simulation.undialable_ids.insert(node.identity.id.get_prefix());
   for (const NodeMachine* other : simulation.list_nodes(&NodeMachine::is_running)) {
-    simulation.expect_that(!other->get_node().get_membership().find_peer(node.identity.id),
-                           other->get_name() + " has evicted the undialable node");
+    const RecordPtr peer = other->get_node().get_membership().find_peer(node.identity.id);
+    simulation.expect_that(!peer || peer->is_relayed(),
+                           other->get_name() + " has evicted the undialable endpoint");
   }
 }
 

@@ -37,7 +37,7 @@ class StartRecorder {
       node->start_process();
       const RecordPtr record = node->get_record();
       if (record->syncing_mask != 0 ||
-          record->state != (node->is_dialable() ? NodeState::kActive : NodeState::kUnreachable)) {
+          record->state != (node->is_reachable() ? NodeState::kActive : NodeState::kUnreachable)) {
         return false;
       }
       durations_s_.push_back(to_seconds(now - start_time));
@@ -158,7 +158,7 @@ void run_shared_core_storm(Simulation& simulation) {
   constexpr std::array kCostFactors = {4.5, 3.0, 3.0, 3.0};
   simulation.start_network(30s);
   const auto dialable_count =
-      static_cast<double>(simulation.list_nodes(&NodeMachine::is_dialable).size());
+      static_cast<double>(simulation.list_nodes(&NodeMachine::is_reachable).size());
   simulation.preload_chunks(static_cast<size_t>(4.5 * dialable_count));
   simulation.run_for(1min);
   NodeList nodes = simulation.list_nodes(&NodeMachine::is_running);

@@ -31,7 +31,8 @@ Fleet::Fleet(const FleetOptions& options)
 NodeList Fleet::add_nodes(size_t dialable_count, size_t undialable_count) {
   NodeList new_nodes;
   for (size_t index = 0; index < dialable_count + undialable_count; ++index) {
-    NodeMachine& node = nodes.emplace_back(cluster.register_node(), undialable_ids);
+    NodeMachine& node = nodes.emplace_back(cluster.register_node(), undialable_ids,
+                                           get_parameters().allows_relayed_nodes);
     node.host.link = node_link_ ? *node_link_ : draw_home_link(get_random());
     if (index >= dialable_count) {
       make_undialable(node, index);
@@ -59,7 +60,7 @@ void Fleet::start_partition(const std::vector<const sim::Host*>& side, bool is_o
       });
 }
 
-NodeList Fleet::list_nodes(const std::function<bool(const NodeMachine&)>& predicate) {
+NodeList Fleet::list_nodes(const NodePredicate& predicate) {
   NodeList matches;
   for (NodeMachine& node : nodes) {
     if (predicate(node)) matches.push_back(&node);
@@ -79,11 +80,14 @@ NodeList Fleet::list_bootstrap_nodes() {
 }
 
 bool Fleet::has_responsive_bootstrap_node() {
-  return std::ranges::any_of(list_bootstrap_nodes(), &NodeMachine::is_responsive);
+  return std::ranges::any_of(list_bootstrap_nodes(), [](const NodeMachine* node) {
+    return node->is_alive() && node->is_dialable();
+  });
 }
 
-NodeList Fleet::draw_responsive_nodes(size_t count) {
-  NodeList drawn = list_nodes(&NodeMachine::is_responsive);
+NodeList Fleet::draw_responsive_nodes(size_t count, const NodePredicate& predicate) {
+  NodeList drawn =
+      list_nodes([&](const NodeMachine& node) { return node.is_responsive() && predicate(node); });
   std::erase(drawn, &nodes.front());
   std::ranges::shuffle(drawn, get_random());
   drawn.resize(std::min(count, drawn.size()));

@@ -19,6 +19,7 @@ struct FleetOptions {
 };
 
 using NodeList = std::vector<NodeMachine*>;
+using NodePredicate = std::function<bool(const NodeMachine&)>;
 
 // The observed machines of one Cluster: a running ledger, running and funded clients, and
 // registered nodes that are not started yet.
@@ -35,12 +36,13 @@ class Fleet {
   void heal_partition() { world.get_network().set_partition({}); }
 
   // Returns the nodes that satisfy `predicate`, in the order of their creation.
-  NodeList list_nodes(const std::function<bool(const NodeMachine&)>& predicate);
+  NodeList list_nodes(const NodePredicate& predicate);
   NodeList list_bootstrap_nodes();
   bool has_responsive_bootstrap_node();
-  // Returns `count` responsive nodes, or all if there are fewer, in random order. The first
-  // bootstrap node is never drawn, so that faults leave a way to join.
-  NodeList draw_responsive_nodes(size_t count);
+  // Returns `count` responsive nodes that satisfy `predicate`, or all if there are fewer, in random
+  // order. The first bootstrap node is never drawn, so that faults leave a way to join.
+  NodeList draw_responsive_nodes(size_t count,
+                                 const NodePredicate& predicate = &NodeMachine::is_responsive);
   NodeMachine& draw_responsive_node() { return *draw_responsive_nodes(1).at(0); }
   // Returns null for the key of a client or the ledger.
   NodeMachine* find_node(const PublicKey& key) const;

@@ -71,7 +71,7 @@ void GroundTruth::update_stability() {
   bool has_changed = false;
   for (NodeMachine& node : fleet_.nodes) {
     const RecordPtr record = node.is_responsive() ? node.get_record() : nullptr;
-    const bool is_in_service = record && record->endpoint == sim::get_endpoint(node.host);
+    const bool is_in_service = record && has_working_path(node);
     Bands bands = is_in_service && record->has_active_positions() ? record->get_bands() : Bands{};
     bands.syncing_mask = 0;
     if (record && (record->parent_mask != 0 ||
@@ -83,7 +83,7 @@ void GroundTruth::update_stability() {
       node.stable_since = fleet_.world.get_time();
     }
     has_changed |= std::exchange(node.stable_bands, bands) != bands;
-    if (node.is_dialable()) node.last_reachable_time = fleet_.world.get_time();
+    if (node.is_dialable() || is_in_service) node.last_reachable_time = fleet_.world.get_time();
     if (node.is_running() && !node.host.is_online) node.last_outage_time = fleet_.world.get_time();
   }
   if (!has_changed) return;
@@ -96,6 +96,17 @@ void GroundTruth::update_stability() {
     min_section_depth_ =
         std::min(min_section_depth_, bands.section_depth - (bands.parent_mask != 0 ? 1 : 0));
   }
+}
+
+bool GroundTruth::has_working_path(const NodeMachine& node) const {
+  const auto is_working = [&](const RelayAddress& address) {
+    const NodeMachine& relay = *fleet_.find_node(address.key);
+    return relay.is_alive() && relay.is_dialable() &&
+           address.endpoint == sim::get_endpoint(relay.host);
+  };
+  const RecordPtr record = node.get_record();
+  return node.advertises_true_path() &&
+         (!record->is_relayed() || std::ranges::any_of(record->route.relays, is_working));
 }
 
 bool GroundTruth::has_running_copy(const ChunkAddress& address) const {

@@ -50,6 +50,7 @@ class GroundTruth {
   using Ranking = std::vector<std::pair<uint64_t, NodeMachine*>>;  // With the distances.
 
   void update_stability();
+  bool has_working_path(const NodeMachine& node) const;
   bool has_running_copy(const ChunkAddress& address) const;
   Ranking rank_active(Position target, size_t count, const Filter& filter) const;
 

@@ -49,7 +49,7 @@ void run_idle_network(Simulation& simulation) {
 void run_storm(Simulation& simulation) {
   run_idle_network(simulation);
   const double scale =
-      static_cast<double>(simulation.list_nodes(&NodeMachine::is_dialable).size()) /
+      static_cast<double>(simulation.list_nodes(&NodeMachine::is_reachable).size()) /
       kFullDialableCount;
   simulation.preload_chunks(static_cast<size_t>(kPreloadedChunkCount * scale));
   simulation.workload = {kChunksPerSecond * scale, kChunksPerSecond * scale};

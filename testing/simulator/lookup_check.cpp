@@ -63,9 +63,10 @@ void count_result(const Lookup& lookup, const NodeList& true_group, std::string_
 
 LookupResults measure_lookups(Simulation& simulation, size_t finder_count, size_t lookup_count) {
   std::deque<LookupClient> clients;
-  const RecordPtr known_record = simulation.has_responsive_bootstrap_node()
-                                     ? nullptr
-                                     : simulation.draw_responsive_node().get_record();
+  const RecordPtr known_record =
+      simulation.has_responsive_bootstrap_node()
+          ? nullptr
+          : simulation.draw_responsive_nodes(1, &NodeMachine::is_dialable).at(0)->get_record();
   while (clients.size() < finder_count)
     clients.emplace_back(simulation.world, known_record, lookup_count);
   const auto is_done = [](const LookupClient& client) { return client.task.is_done(); };

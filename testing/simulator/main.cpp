@@ -78,6 +78,11 @@ Result<CommandOutput> execute_campaign(const CampaignOptions& options) {
   return output;
 }
 
+void add_relayed_nodes_option(CLI::App& command, bool& allows_relayed_nodes) {
+  command.add_option("--relayed-nodes", allows_relayed_nodes,
+                     "The network parameter relayed_nodes: on (the default) or off");
+}
+
 void add_run_command(Program& program, RunArguments& arguments) {
   CLI::App& command = program.add_command(
       program.get_root(), "run", "Run one scenario with one seed, and print its figures",
@@ -94,6 +99,7 @@ void add_run_command(Program& program, RunArguments& arguments) {
   command.add_option("--threads", arguments.options.thread_count, "They do not change the result")
       ->check(CLI::Range(1, 256))
       ->capture_default_str();
+  add_relayed_nodes_option(command, arguments.options.allows_relayed_nodes);
   command.add_option("--host", arguments.logged_host_indexes,
                      "Log only the hosts with these indexes");
   add_size_option(command, "--max-memory", arguments.max_memory_bytes,
@@ -109,6 +115,7 @@ void add_campaign_command(Program& program, CampaignOptions& options) {
   command.add_option("--jobs", options.process_count, "The number of concurrent processes")
       ->check(CLI::Range(1, 1024))
       ->capture_default_str();
+  add_relayed_nodes_option(command, options.allows_relayed_nodes);
   add_parsed_option(command, "--scenario", options.scenario, parse_scenario,
                     "Run only this scenario; by default the seed selects one");
 }

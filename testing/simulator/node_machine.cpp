@@ -14,12 +14,15 @@ struct SilentHandler final : RequestHandler {
 
 }  // namespace
 
-NodeMachine::NodeMachine(sim::NodeHost& node_host, const NodeIdSet& undialable_ids)
+NodeMachine::NodeMachine(sim::NodeHost& node_host, const NodeIdSet& undialable_ids,
+                         bool allows_relayed_nodes)
     : host(node_host.host),
       identity(node_host.identity),
       options(node_host.options),
+      has_relay_access(allows_relayed_nodes),
       node_host_(node_host),
-      undialable_ids_(undialable_ids) {
+      undialable_ids_(undialable_ids),
+      allows_relayed_peers_(allows_relayed_nodes) {
   host.observer = this;
 }
 
@@ -47,6 +50,9 @@ void NodeMachine::cut_power() {
 void NodeMachine::replace_disk(sim::DiskContent content) {
   kill_process();
   host.disk.content = std::move(content);
+  // No self-check can detect a NAT that admits every node because of contacts that it has no log
+  // of.
+  host.earlier_contact_times.clear();
 }
 
 void NodeMachine::corrupt_replica(const ChunkAddress& address) {
@@ -63,7 +69,7 @@ void NodeMachine::ignore_requests() {
 }
 
 void NodeMachine::make_dishonest(sim::TransportWrapper wrapper) {
-  node_host_.wrapper = std::move(wrapper);
+  wrap_transport(std::move(wrapper));
   is_honest_ = false;
 }
 
@@ -73,7 +79,14 @@ bool NodeMachine::is_dialable() const {
              sim::get_endpoint(host);
 }
 
-bool NodeMachine::is_responsive() const { return is_alive() && is_dialable(); }
+bool NodeMachine::advertises_true_path() const {
+  const RecordPtr record = get_record();
+  if (!record->is_relayed()) return is_dialable() && record->endpoint == sim::get_endpoint(host);
+  return has_relay_access &&
+         get_failure_domain(*record) == get_failure_domain(host.address, record->route);
+}
+
+bool NodeMachine::is_responsive() const { return is_alive() && is_reachable(); }
 
 bool NodeMachine::is_alive() const {
   return is_running() && host.is_online && !host.loop.is_paused() && !is_silent_;
@@ -87,7 +100,8 @@ bool NodeMachine::has_intact_replica(const ChunkAddress& address) const {
 bool NodeMachine::could_serve_read(const Outcome<Payload>& read) const {
   if (!has_intact_replica(read.address)) return false;
   const TimePoint write_time = host.disk.content.replicas.at(read.address).write_time;
-  TimePoint deadline = read.end_time;
+  // A request that a relay delivers does not show the client's address.
+  TimePoint deadline = is_dialable() ? read.end_time : read.start_time;
   if (const auto entry = fetch_times_.find({read.address, read.client_address});
       entry != fetch_times_.end()) {
     // A request does not name its read. One that follows the write is served and ends its read, so
@@ -118,14 +132,14 @@ void NodeMachine::observe_request(const IncomingRequest& request) {
   }
 }
 
-void NodeMachine::observe_response(const IncomingRequest& request, const Message& response) {
-  TransferObserver::observe_response(request, response);
-  if (request.method == Rpc<wire::StoreChunkRequest>::kMethod) {
+void NodeMachine::observe_answer(const AnsweredCall& call) {
+  TransferObserver::observe_answer(call);
+  const std::string_view body = call.response_body;
+  if (call.method == Rpc<wire::StoreChunkRequest>::kMethod) {
+    check_receipt(parse_message<wire::StoreChunkResponse>(body).value().attestation().receipt());
+  } else if (call.method == Rpc<wire::GetAttestationRequest>::kMethod) {
     check_receipt(
-        parse_message<wire::StoreChunkResponse>(response.body).value().attestation().receipt());
-  } else if (request.method == Rpc<wire::GetAttestationRequest>::kMethod) {
-    check_receipt(
-        parse_message<wire::GetAttestationResponse>(response.body).value().attestation().receipt());
+        parse_message<wire::GetAttestationResponse>(body).value().attestation().receipt());
   }
 }
 
@@ -140,8 +154,13 @@ void NodeMachine::check_receipt(const wire::Signed& envelope) {
 }
 
 void NodeMachine::check_table() {
+  const AddressRange siblings = get_node().get_sibling_range();
   for (const RecordPtr& peer : get_node().list_peers()) {
-    if (!undialable_ids_.contains(peer->id.get_prefix())) continue;
+    const uint64_t id_prefix = peer->id.get_prefix();
+    const bool is_admissible = peer->is_relayed()
+                                   ? allows_relayed_peers_ && siblings.contains(id_prefix)
+                                   : !undialable_ids_.contains(id_prefix);
+    if (is_admissible) continue;
     events_.violations.push_back(
         {Check::kAdmission, fmt::format("the table of {} holds the undialable node {:.8} at {}",
                                         get_name(), peer->id.to_hex(), peer->endpoint.to_text())});

@@ -23,8 +23,8 @@ using NodeIdSet = boost::unordered_flat_set<uint64_t>;
 // `options`, only while the world is not running. A method that does not apply has no effect.
 class NodeMachine final : public TransferObserver {
  public:
-  // The node's table must never hold one of `undialable_ids`.
-  NodeMachine(sim::NodeHost& node_host, const NodeIdSet& undialable_ids);
+  // The node's table may hold one of `undialable_ids` only as a relayed sibling.
+  NodeMachine(sim::NodeHost& node_host, const NodeIdSet& undialable_ids, bool allows_relayed_nodes);
 
   void start_process();
   // As SIGKILL: peers see their requests reset and their dials refused.
@@ -44,7 +44,11 @@ class NodeMachine final : public TransferObserver {
   bool is_running() const { return node_host_.get_node() != nullptr; }
   bool is_honest() const { return is_honest_; }
   bool is_dialable() const;
-  // Returns whether the node runs, can be dialled and answers.
+  // Returns whether the node is dialable, or can get relays.
+  bool is_reachable() const { return is_dialable() || has_relay_access; }
+  // Returns whether the node's record names a path that works. Requires is_running().
+  bool advertises_true_path() const;
+  // Returns whether the node runs, can be reached and answers.
   bool is_responsive() const;
   // Returns whether the node can pass its chunks on, if only over its own connections.
   bool is_alive() const;
@@ -64,7 +68,8 @@ class NodeMachine final : public TransferObserver {
 
   sim::Host& host;
   const NodeIdentity& identity;
-  NodeOptions& options;  // Read by start_process.
+  NodeOptions& options;   // Read by start_process.
+  bool has_relay_access;  // A scenario that blocks the node's relays clears it.
   // Maintained by GroundTruth: since when the node is responsive, with a working disk and the
   // positions of `stable_bands`.
   TimePoint stable_since;
@@ -75,13 +80,14 @@ class NodeMachine final : public TransferObserver {
 
  private:
   void observe_request(const IncomingRequest& request) override;
-  void observe_response(const IncomingRequest& request, const Message& response) override;
+  void observe_answer(const AnsweredCall& call) override;
   void check_receipt(const wire::Signed& envelope);
   void check_table();
   void record_removal();
 
   sim::NodeHost& node_host_;
   const NodeIdSet& undialable_ids_;
+  bool allows_relayed_peers_;
   NodeEvents events_;
   // When each client asked for a chunk, from the first time at which this node lacked it.
   std::map<std::pair<ChunkAddress, IpAddress>, std::vector<TimePoint>> fetch_times_;

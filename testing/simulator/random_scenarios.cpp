@@ -75,6 +75,7 @@ Undo change_address(Simulation& simulation, NodeMachine& node) {
 }
 
 Undo close_firewall(Simulation& simulation, NodeMachine& node) {
+  if (!node.is_dialable()) return [] {};
   const bool is_dropping = simulation.get_random().generate_below(2) == 0;
   return override_field(node.host.firewall,
                         is_dropping ? sim::Firewall::kDrop : sim::Firewall::kReject);

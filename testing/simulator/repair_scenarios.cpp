@@ -42,8 +42,8 @@ void run_slow_links(Simulation& simulation) {
 void run_full_disks(Simulation& simulation) {
   simulation.start_network();
   simulation.preload_chunks(100);
-  const NodeList full_nodes =
-      simulation.draw_responsive_nodes(simulation.list_nodes(&NodeMachine::is_dialable).size() / 4);
+  const NodeList full_nodes = simulation.draw_responsive_nodes(
+      simulation.list_nodes(&NodeMachine::is_reachable).size() / 4);
   for (NodeMachine* node : full_nodes) {
     node->host.disk.capacity_bytes = get_stored_bytes(*node) + 4 * kMiB;
   }
@@ -76,7 +76,7 @@ void run_lagging_member(Simulation& simulation) {
 
 void run_price_rise(Simulation& simulation) {
   start_loaded_network(simulation);
-  const NodeList old_nodes = simulation.list_nodes(&NodeMachine::is_dialable);
+  const NodeList old_nodes = simulation.list_nodes(&NodeMachine::is_reachable);
   const NodeList new_nodes = simulation.add_nodes(10);
   for (NodeMachine* node : new_nodes) {
     sim::Disk& disk = node->host.disk;

@@ -20,7 +20,8 @@ std::vector<Scenario> join_lists(std::initializer_list<std::span<const Scenario>
 }
 
 std::vector<Scenario> list_scripted_scenarios() {
-  return join_lists({list_churn_scenarios(), list_routing_scenarios(), list_repair_scenarios()});
+  return join_lists({list_churn_scenarios(), list_routing_scenarios(), list_repair_scenarios(),
+                     list_relay_scenarios()});
 }
 
 FleetOptions make_fleet_options(const Scenario& scenario, const RunOptions& run) {
@@ -31,6 +32,7 @@ FleetOptions make_fleet_options(const Scenario& scenario, const RunOptions& run)
           ? *run.node_count - *run.node_count / 3
           : scenario.min_dialable_count + random.generate_below(scenario.max_dialable_count -
                                                                 scenario.min_dialable_count + 1);
+  options.world.parameters.allows_relayed_nodes = run.allows_relayed_nodes;
   options.undialable_count = options.dialable_count / 2;
   const size_t node_count = options.dialable_count + options.undialable_count;
   if (node_count >= kMinSectionedNodeCount) {

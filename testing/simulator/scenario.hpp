@@ -20,6 +20,7 @@ struct Scenario {
 std::span<const Scenario> list_random_scenarios();
 std::span<const Scenario> list_churn_scenarios();
 std::span<const Scenario> list_routing_scenarios();
+std::span<const Scenario> list_relay_scenarios();
 std::span<const Scenario> list_repair_scenarios();
 std::span<const Scenario> list_large_scenarios();
 std::span<const Scenario> list_bandwidth_scenarios();
@@ -38,6 +39,7 @@ struct RunOptions {
   uint64_t seed = 1;
   std::optional<size_t> node_count;  // Overrides the scenario's size. A third are undialable.
   size_t thread_count = 1;
+  bool allows_relayed_nodes = true;
 };
 
 struct RunResult {

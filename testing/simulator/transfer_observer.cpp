@@ -1,21 +1,43 @@
 #include "testing/simulator/transfer_observer.hpp"
 
 #include "rpc/chunk_rpc.hpp"
+#include "rpc/relay_rpc.hpp"
 #include "rpc/replication_rpc.hpp"
 
 namespace larkspur::simulator {
 
 void TransferObserver::observe_response(const IncomingRequest& request, const Message& response) {
-  if (request.method != Rpc<wire::FetchChunkRequest>::kMethod) return;
-  transfers_.push_back({parse_address<wire::FetchChunkRequest>(request.body), request.peer_key,
-                        response.payload.get_size(), true});
+  const size_t size = response.payload.get_size();
+  if (request.method != Rpc<wire::DeliverRequest>::kMethod) {
+    return observe_answer({request.method, request.peer_key, request.body, response.body, size});
+  }
+  const auto delivered = parse_message<wire::DeliverRequest>(request.body).value();
+  const auto envelope = parse_message<wire::DeliverResponse>(response.body).value().answer();
+  const auto answer = parse_message<wire::RelayedAnswer>(envelope.body()).value();
+  if (answer.has_error_code()) return;
+  observe_answer({static_cast<MethodId>(delivered.method()),
+                  PublicKey::from_bytes(delivered.caller_key()).value_or(PublicKey()),
+                  delivered.body(), answer.body(), size});
+}
+
+void TransferObserver::observe_answer(const AnsweredCall& call) {
+  if (call.method != Rpc<wire::FetchChunkRequest>::kMethod) return;
+  transfers_.push_back({parse_address<wire::FetchChunkRequest>(call.request_body), call.caller_key,
+                        call.response_payload_size, true});
 }
 
 void TransferObserver::observe_payload_send(const Destination& destination, MethodId method,
                                             const Message& request) {
+  if (method == Rpc<wire::RelayRequest>::kMethod) return;
+  std::string body = request.body;
+  if (method == Rpc<wire::DeliverRequest>::kMethod) {
+    const auto delivered = parse_message<wire::DeliverRequest>(body).value();
+    method = static_cast<MethodId>(delivered.method());
+    body = delivered.body();
+  }
   const bool is_repair = method == Rpc<wire::PushChunkRequest>::kMethod;
-  transfers_.push_back({is_repair ? parse_address<wire::PushChunkRequest>(request.body)
-                                  : parse_address<wire::StoreChunkRequest>(request.body),
+  transfers_.push_back({is_repair ? parse_address<wire::PushChunkRequest>(body)
+                                  : parse_address<wire::StoreChunkRequest>(body),
                         destination.key.value(), request.payload.get_size(), is_repair});
 }
 

@@ -17,7 +17,16 @@ struct Transfer {
   TimePoint time = sim::get_execution_point().time;
 };
 
-// Records the payloads that one host sends.
+// A request that was answered without an error, directly or through a relay.
+struct AnsweredCall {
+  MethodId method;
+  PublicKey caller_key;  // All zeros for an anonymous caller.
+  std::string_view request_body;
+  std::string_view response_body;
+  size_t response_payload_size;
+};
+
+// Records the payloads that one host sends. One that passes a relay counts once.
 class TransferObserver : public sim::RequestObserver {
  public:
   void observe_response(const IncomingRequest& request, const Message& response) override;
@@ -25,6 +34,9 @@ class TransferObserver : public sim::RequestObserver {
                             const Message& request) override;
 
   std::vector<Transfer> take_transfers() { return std::exchange(transfers_, {}); }
+
+ protected:
+  virtual void observe_answer(const AnsweredCall& call);
 
  private:
   std::vector<Transfer> transfers_;

@@ -11,6 +11,8 @@ from checker.record import Json, Parameters, Record, RecordError
 from checker.series import Series
 
 MIN_HUNG_DISK_DELAY_MS = 60_000
+RELAY_SEARCH_S = 60
+"""A node whose port closes counts as unreachable for this long, and as relayed afterwards."""
 LEDGER_OPERATIONS = ("set_disk", "kill", "drop_unsynced_writes", "start")
 CLIENT_OPERATIONS = ("crash", "pause", "resume")
 
@@ -20,6 +22,8 @@ class Condition:
     address: str
     is_dialable: bool
     """Whether a new connection to the node's advertised endpoint succeeds."""
+    has_relay_path: bool = False
+    """Whether relays can deliver calls to the node while it is undialable."""
     is_running: bool = False
     is_paused: bool = False
     partitions: frozenset[int] = frozenset()
@@ -34,8 +38,8 @@ class Condition:
 
     @property
     def is_reachable(self) -> bool:
-        """Whether a peer can reach the node by an advertised path, which is its endpoint."""
-        return self.is_dialable
+        """Whether a peer can reach the node by an advertised path: its endpoint or a relay."""
+        return self.is_dialable or self.has_relay_path
 
     @property
     def is_online(self) -> bool:
@@ -64,8 +68,9 @@ class Node:
         self.is_honest = plan["behavior"] is None
         self.position_count: int = plan["position_count"] or parameters.position_count
         self._has_own_domain = parameters.failure_domain == "node"
+        is_dialable = plan["reachability"] == "dialable"
         self.conditions = Series(
-            Condition(plan["listen"]["address"], plan["reachability"] == "dialable")
+            Condition(plan["listen"]["address"], is_dialable, parameters.allows_relayed_nodes)
         )
         self.node_ids: Series[str | None] = Series(None)
         self.actions: list[Json] = []
@@ -73,6 +78,10 @@ class Node:
     @property
     def was_reachable(self) -> bool:
         return any(condition.is_reachable for condition in self.conditions.values)
+
+    @property
+    def was_dialable(self) -> bool:
+        return any(condition.is_dialable for condition in self.conditions.values)
 
     def get_domain(self, time_s: float) -> str:
         if self._has_own_domain:
@@ -135,6 +144,11 @@ class GroundTruth:
             for name, changes in event["changes"].items()
             if changes.get("node_id")
         ]
+        events += [
+            {"kind": "relays_found", "t": event["t"] + RELAY_SEARCH_S, "target": event["target"]}
+            for event in record.get_events("action")
+            if record.parameters.allows_relayed_nodes and _closes_port(event)
+        ]
         for event in sorted(events, key=lambda event: float(event["t"])):
             self._apply_event(record, event)
 
@@ -170,6 +184,10 @@ class GroundTruth:
             node.node_ids.append(event["t"], event["node_id"])
             self.nodes_by_id[event["node_id"]] = node
             return
+        elif event["kind"] == "relays_found":
+            if not node.conditions.values[-1].is_dialable:
+                node.change_condition(event["t"], has_relay_path=True)
+            return
         elif event["kind"] == "unplanned_exit":
             node.change_condition(event["t"], is_running=False)
         else:
@@ -204,6 +222,11 @@ class GroundTruth:
             node.change_condition(time_s, is_running=False, is_unobserved=is_unobserved)
 
 
+def _closes_port(action: Json) -> bool:
+    is_change = action["operation"] == "set_reachability"
+    return bool(is_change and action["arguments"]["reachability"] != "dialable")
+
+
 def _spares_nodes(record: Record, action: Json) -> bool:
     if action["target"] in record.clients:
         return action["operation"] in CLIENT_OPERATIONS
@@ -226,7 +249,7 @@ def _get_changes(node: Node, action: Json) -> Json:
         case "pause" | "resume":
             return {"is_paused": action["operation"] == "pause"}
         case "set_reachability":
-            return {"is_dialable": arguments["reachability"] == "dialable"}
+            return {"is_dialable": not _closes_port(action), "has_relay_path": False}
         case "set_endpoint":
             return {"is_dialable": True, "address": arguments["address"]}
         case "set_link":

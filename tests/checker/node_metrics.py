@@ -32,6 +32,7 @@ def measure_nodes(run: Run) -> Json:
         "idle": _measure_idle_cost(run, nodes),
         "eviction_count": _sum_maximums(run, nodes, "eviction_count"),
         "repair": _measure_repair_traffic(run, nodes),
+        "relayed": _measure_relayed_nodes(run, nodes),
     }
 
 
@@ -93,6 +94,39 @@ def _measure_repair_traffic(run: Run, nodes: list[Node]) -> Json:
         "duplicate_bytes": _sum_maximums(run, nodes, "duplicate_bytes"),
         "failed_forward_count": _sum_maximums(run, nodes, "failed_forward_count"),
         "dead_nodes_stored_bytes": _sum_maximums(run, killed_nodes, "stored_bytes"),
+    }
+
+
+def _measure_relayed_nodes(run: Run, nodes: list[Node]) -> Json:
+    """Compares the nodes without a fault that were relayed with those that were dialable."""
+    end_s = run.record.timeline_end_s
+    healthy = [n for n in nodes if n.is_healthy_throughout(n.conditions.times[-1] + 1, end_s)]
+    unchanged = [node for node in healthy if len(node.conditions.values) == 2]
+    relayed = [node for node in unchanged if not node.was_dialable]
+    dialable = [node for node in unchanged if node.was_dialable]
+    if not relayed or not dialable:
+        return {}
+    relayed_mean, dialable_mean = (
+        _sum_maximums(run, group, "stored_bytes") / len(group) for group in (relayed, dialable)
+    )
+    detections_s = (
+        min(times_s) - node.plan["start_s"]
+        for node in relayed
+        if (
+            times_s := run.observations.nodes[node.name]
+            .status["reachability"]
+            .list_times("relayed")
+        )
+    )
+    carried_bytes = _sum_maximums(run, nodes, "relayed_payload_bytes")
+    stored_bytes = _sum_maximums(run, nodes, "stored_bytes")
+    return {
+        "relayed_s": compute_percentiles(detections_s),
+        "active_s": compute_percentiles(
+            filter(math.isfinite, (_measure_start_s(run, node) for node in relayed))
+        ),
+        "stored_bytes_ratio": round(relayed_mean / (dialable_mean or 1), 3),
+        "relayed_per_stored_byte": round(carried_bytes / (stored_bytes or 1), 4),
     }
 
 

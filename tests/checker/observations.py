@@ -9,7 +9,7 @@ from checker.record import Json, Record
 from checker.series import Series
 
 MAX_INVENTORY_AGE_IN_INTERVALS = 3
-STATE_KEYS = ("state", "position_count")
+STATE_KEYS = ("state", "reachability", "position_count")
 """These are None while a node does not answer. The counters keep their last values."""
 
 
@@ -21,6 +21,8 @@ class NodeObservations:
     """By address: whether the node's inventory listed it."""
     peers: dict[str, Series[bool]] = field(default_factory=dict)
     """By node id: whether the routing table listed it."""
+    relayed_peer_ids: set[str] = field(default_factory=set)
+    """The peers that the last inventory listed as reached through relays."""
     inventory_times_s: list[float] = field(default_factory=list)
 
     def holds_chunk(self, address: str, time_s: float) -> bool:
@@ -83,6 +85,10 @@ def _apply_inventory(node: NodeObservations, inventory: Json, time_s: float) -> 
             node.chunks.setdefault(address, Series(False)).append(time_s, is_listed)
     added = {node_id for node_id, _ in inventory.get("peers_added", ())}
     removed = {node_id for node_id, _ in inventory.get("peers_removed", ())}
+    node.relayed_peer_ids -= removed
+    node.relayed_peer_ids |= {
+        i for i, path in inventory.get("peers_added", ()) if path == "relayed"
+    }
     for node_id in added | removed:
         node.peers.setdefault(node_id, Series(False)).append(time_s, node_id in added)
 

@@ -34,6 +34,7 @@ class Parameters:
     price_floor: int
     price_ceiling: int
     failure_domain: str
+    allows_relayed_nodes: bool = False
 
     @property
     def majority(self) -> int:
@@ -125,6 +126,7 @@ def _read_parameters(path: Path) -> Parameters:
         network_id=bytes.fromhex(network["network_id"]),
         ledger_key=bytes.fromhex(network["ledger"]["public_key"]),
         failure_domain=failure_domain,
+        allows_relayed_nodes=network["parameters"].get("relayed_nodes") == "on",
         layout=Layout(
             network["parameters"].get("section_depth", 0), network["parameters"].get("slot_count")
         ),

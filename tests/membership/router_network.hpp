@@ -71,7 +71,6 @@ class RouterNetwork {
   // The parameter relayed_nodes is off until a test turns it on.
   explicit RouterNetwork(const sim::WorldOptions& options = {}) : world(options) {
     world.get_config().parameters.allows_relayed_nodes = false;
-    world.get_config().parameters.slot_count = kSlotsPerBlock;
   }
 
   // The first `bootstrap_count` members are the bootstrap nodes.

@@ -12,7 +12,7 @@ STATUS_URL = f"http://{ADDRESS}:7001"
 @pytest.mark.parametrize(
     ("verdict", "cause"), [("drop", "dropped"), ("reject with tcp reset", "rejected")]
 )
-def test_firewalled_node_is_unreachable_and_in_no_table(
+def test_firewalled_node_without_relays_is_unreachable_and_in_no_table(
     network_namespace, tmp_path, verdict, cause
 ):
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
@@ -20,7 +20,7 @@ def test_firewalled_node_is_unreachable_and_in_no_table(
     table = f"table ip test {{ chain input {{ type filter hook input priority 0; {rule}; }}; }}"
     subprocess.run(["nft", table], check=True)
 
-    with run_devnet(tmp_path / "net", 6) as devnet:
+    with run_devnet(tmp_path / "net", 6, relayed_nodes="off") as devnet:
         command = build_command(
             "larkspur-node",
             *("--data-dir", tmp_path / "firewalled", "--network", devnet.network_file),

@@ -96,12 +96,8 @@ class FaultPlanner:
             for node in started
             if all(end < begin_s or end_s < begin for begin, end in self._fault_periods[node.name])
         ]
-        population = {node.name for node in started if _is_eligible(fault, node)}
-        candidates = [
-            node
-            for node in available
-            if node.name in population and (fault.include_bootstrap or not node.is_bootstrap)
-        ]
+        population = {node.name for node in started if self._is_in_population(fault, node)}
+        candidates = [n for n in available if n.name in population and _can_target(fault, n)]
         count = _count_targets(index, fault, len(population), len(candidates))
         # A partition separates IP addresses, which the nodes of one host share.
         if self._context.hosts.addresses and (fault.whole_hosts or fault.kind == "partition"):
@@ -112,6 +108,14 @@ class FaultPlanner:
             for node in group:
                 self._fault_periods[node.name].append((begin_s, end_s))
         return groups
+
+    def _is_in_population(self, fault: Fault, node: NodePlan) -> bool:
+        """A fault's fraction is a share of the nodes that hold chunks, relayed ones included."""
+        if node.class_name != fault.target_class if fault.target_class else node.behavior:
+            return False
+        is_holder = node.reachability == "dialable" or self._context.scenario.allows_relayed_nodes
+        opens_port = fault.kind == "change-reachability" and fault.reachability == "dialable"
+        return is_holder or fault.include_undialable or opens_port
 
     def _list_node_steps(self, fault: Fault, node: NodePlan, random: Random) -> list[Step]:
         match fault.kind:
@@ -165,11 +169,13 @@ def _draw_duration(fault: Fault, random: Random) -> Fault:
     return replace(fault, duration_s=(fault.duration_s or 0) + extra_s)
 
 
-def _is_eligible(fault: Fault, node: NodePlan) -> bool:
-    is_in_class = node.class_name == fault.target_class if fault.target_class else not node.behavior
-    if fault.kind == "change-reachability" and fault.reachability == "dialable":
-        return is_in_class and node.reachability in ("drop", "reject", "nat")
-    return is_in_class and (fault.include_undialable or node.reachability == "dialable")
+def _can_target(fault: Fault, node: NodePlan) -> bool:
+    if node.is_bootstrap and not fault.include_bootstrap:
+        return False
+    if fault.kind != "change-reachability":
+        return True
+    opens_port = fault.reachability == "dialable"
+    return node.reachability in (("drop", "reject", "nat") if opens_port else ("dialable",))
 
 
 def _count_targets(index: int, fault: Fault, population_count: int, available_count: int) -> int:

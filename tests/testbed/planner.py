@@ -71,13 +71,13 @@ def _draw_reachabilities(
 ) -> Iterator[Reachability]:
     if node_class.reachability:
         return repeat(node_class.reachability, node_class.count)
-    # An undialable node is in no group, where a dishonest one would test nothing.
+    # A dishonest node is dialable, so that it is also a lookup hop, a witness and a relay.
     fraction = 0 if node_class.behavior else context.scenario.network.undialable_fraction
     candidates = range(bootstrap_count, node_class.count)
     undialable_count = min(round(fraction * node_class.count), len(candidates))
     random = context.create_random(f"reachability/{node_class.name}")
     if context.hosts.addresses:
-        # Only dialable nodes cost CPU, so each host gets an equal share of them.
+        # Dialable nodes cost more CPU, so each host gets an equal share of them.
         by_host = sorted(candidates, key=lambda index: index % len(context.hosts.node_indexes))
         indexes = [by_host[i * len(by_host) // undialable_count] for i in range(undialable_count)]
     else:

@@ -15,6 +15,9 @@ STATUS_KEYS = (
     "node_id",
     "state",
     "state_reason",
+    "reachability",
+    "relays",
+    "relayed_payload_bytes",
     "chunk_count",
     "stored_bytes",
     "repair_backlog_bytes",
@@ -102,11 +105,15 @@ class Sampler:
 
     def _read_inventory(self, node: Node) -> dict[str, Any]:
         try:
-            peers = {(p["node_id"], p["endpoint"]) for p in node.fetch_json("/peers")["peers"]}
+            entries = node.fetch_json("/peers")["peers"]
             chunks = node.list_chunks()
         except REQUEST_ERRORS as error:
             return {"error": str(error)}
+        peers = {(entry["node_id"], _get_path(entry)) for entry in entries}
+        relayed = [entry for entry in entries if _get_path(entry) == "relayed"]
         inventory: dict[str, Any] = {
+            "relayed_peer_count": len(relayed),
+            "relayed_bucket_peer_count": sum(not entry["is_sibling"] for entry in relayed),
             "undialable_peers": sorted({e for _, e in peers} & self._undialable_endpoints),
             "chunks_added": sorted(chunks - self._chunks[node.name]),
             "chunks_removed": sorted(self._chunks[node.name] - chunks),
@@ -119,6 +126,11 @@ class Sampler:
         return {"peer_count": len(peers)} | {
             key: items for key, items in inventory.items() if items
         }
+
+
+def _get_path(peer: dict[str, Any]) -> str:
+    """Returns the endpoint that a node would dial to reach `peer`, or "relayed"."""
+    return "relayed" if peer.get("reachability") == "relayed" else str(peer["endpoint"])
 
 
 def _read_status(service: Service) -> dict[str, Any]:

@@ -204,6 +204,10 @@ class Scenario:
     sampling: Sampling = Sampling()
     final_reads: FinalReads = FinalReads()
 
+    @property
+    def allows_relayed_nodes(self) -> bool:
+        return self.parameters.get("relayed_nodes") != "off"
+
     def __post_init__(self) -> None:
         # Such a node would derive its position count from the size of this machine's disk.
         has_subnets = self.parameters.get("failure_domain") == "subnet"

@@ -57,10 +57,12 @@ Task<Result<ProcessStatus>> StatusPages::get_process_status(const http::Request&
 
 Json StatusPages::describe_peers() const {
   Json peers = Json::array();
+  const AddressRange siblings = sources_.node.get_sibling_range();
   for (const RecordPtr& peer : sources_.node.list_peers()) {
     peers.push_back({{"node_id", peer->id.to_hex()},
                      {"endpoint", peer->endpoint.to_text()},
                      {"reachability", get_reachability_name(*peer)},
+                     {"is_sibling", siblings.contains(peer->id.get_prefix())},
                      {"state", get_state_name(peer->state)}});
   }
   return {{"peers", std::move(peers)}};

@@ -125,6 +125,13 @@ std::string format_metric_header(std::string_view name, Kind kind, std::string_v
                      kind == Kind::kCounter ? "counter" : "gauge");
 }
 
+Json list_relay_endpoints(const NodeRecord& record) {
+  Json endpoints = Json::array();
+  for (const RelayAddress& relay : record.route.relays)
+    endpoints.push_back(relay.endpoint.to_text());
+  return endpoints;
+}
+
 }  // namespace
 
 std::string_view get_reachability_name(const NodeRecord& record) {
@@ -146,6 +153,7 @@ Json format_status(const NodeStatus& status, const ProcessStatus& process) {
       {"state", get_state_name(record.state)},
       {"state_reason", status.state_reason},
       {"reachability", get_reachability_name(record)},
+      {"relays", list_relay_endpoints(record)},
       {"undialable_reason", status.undialable_reason},
       {"endpoint", record.endpoint.to_text()},
       {"positions", positions},

@@ -20,47 +20,54 @@ SETTLING_S = CATCH_UP.bound_s
 DISK_WITHDRAWAL_S = 60
 
 
-def check_unreachable_peers(run: Run, verdict: Verdict) -> None:
-    """A node that was never reachable is in no honest node's routing table."""
+def check_undialable_peers(run: Run, verdict: Verdict) -> None:
+    """A node that was never dialable is in no honest node's table, unless as a relayed sibling."""
     names = {
         f"{node.plan[key]['address']}:{node.plan[key]['port']}": node.name
-        for node in _list_unreachable_nodes(run)
+        for node in _list_undialable_nodes(run)
         for key in ("listen", "advertise")
     }
+    allows_siblings = run.parameters.allows_relayed_nodes
+    count_key = "relayed_bucket_peer_count" if allows_siblings else "relayed_peer_count"
     for event in run.record.get_events("inventory") if names else ():
         for name, inventory in event["nodes"].items():
             if inventory.get("peer_count") and run.truth.nodes[name].is_honest:
                 peers = [names[e] for e in inventory.get("undialable_peers", ()) if e in names]
-                verdict.require(not peers, f"{name} lists {peers} at {event['t']:.0f} s")
+                count = inventory.get(count_key, 0)
+                verdict.require(
+                    not peers and not count,
+                    f"{name} lists {peers} and has {count_key} {count} at {event['t']:.0f} s",
+                )
 
 
-def check_unreachable_states(run: Run, verdict: Verdict) -> None:
-    """A node that was never reachable never reports that it joined, and says `unreachable`."""
+def check_undialable_states(run: Run, verdict: Verdict) -> None:
+    """A node that was never dialable never claims a path that it lacks, and names its own."""
     end_s = run.record.timeline_end_s
-    for node in _list_unreachable_nodes(run):
-        states = run.observations.nodes[node.name].status["state"].values
+    key, expected = _get_undialable_status(run)
+    forbidden = {"direct"} if run.parameters.allows_relayed_nodes else {"syncing", "active"}
+    for node in _list_undialable_nodes(run):
+        values = run.observations.nodes[node.name].status[key].values
         conditions = node.conditions.list_values(end_s - SETTLING_S, end_s)
-        has_joined = "syncing" in states or "active" in states
+        has_false_claim = not forbidden.isdisjoint(values)
         is_settled = len(conditions) == 1 and conditions[0].is_running
-        if has_joined or is_settled or "unreachable" in states:
+        if has_false_claim or is_settled or expected in values:
             verdict.require(
-                not has_joined and "unreachable" in states,
-                f"{node.name} ({node.plan['reachability']}) reported {states[1:]}",
+                not has_false_claim and expected in values,
+                f"{node.name} ({node.plan['reachability']}) reported {values[1:]}",
             )
 
 
 def check_withdrawals(run: Run, verdict: Verdict) -> None:
-    """A node whose port closes says `unreachable` within 120 s, despite its open connections."""
+    """A node whose port closes reports it within 120 s, despite its open connections."""
+    key, expected = _get_undialable_status(run)
     for node in run.truth.nodes.values():
         for action in node.list_actions("set_reachability"):
             deadline_s = action["t"] + SETTLING_S
             conditions = node.conditions.list_values(action["t"], deadline_s)
-            is_closed = all(c.is_running and not c.is_reachable for c in conditions)
+            is_closed = all(c.is_running and not c.is_dialable for c in conditions)
             if is_closed and deadline_s < run.record.timeline_end_s:
-                state = run.observations.nodes[node.name].status["state"].get_value(deadline_s)
-                verdict.require(
-                    state == "unreachable", f"{node.name} is {state} at {deadline_s:.0f} s"
-                )
+                value = run.observations.nodes[node.name].status[key].get_value(deadline_s)
+                verdict.require(value == expected, f"{node.name} is {value} at {deadline_s:.0f} s")
 
 
 def check_eviction_counts(run: Run, verdict: Verdict) -> None:
@@ -96,7 +103,7 @@ def check_healthy_states(run: Run, verdict: Verdict) -> None:
 
 
 def check_healthy_peers(run: Run, verdict: Verdict) -> None:
-    """No healthy node evicts a healthy co-holder."""
+    """No healthy node evicts a healthy co-holder that is dialable or has a healthy relay."""
     for node, peer_id in _list_co_holders(run):
         peer = run.truth.nodes_by_id[peer_id]
         removal_times_s = run.observations.nodes[node.name].peers[peer_id].list_times(False)
@@ -104,6 +111,7 @@ def check_healthy_peers(run: Run, verdict: Verdict) -> None:
             round(time_s)
             for time_s in removal_times_s
             if all(_is_undisturbed(n, time_s) for n in (node, peer))
+            and not _has_lost_all_relays(run, peer, time_s)
         ]
         if peer.is_honest:
             verdict.require(not evictions, f"{node.name} evicted {peer.name} by {evictions} s")
@@ -140,16 +148,18 @@ def check_returned_peers(run: Run, verdict: Verdict) -> None:
 
 
 def check_withdrawn_peers(run: Run, verdict: Verdict) -> None:
-    """A co-holder whose port has been closed for 120 s is in no healthy node's table."""
+    """A co-holder whose port has been closed for 120 s is in tables only by a relay path."""
     for node, peer_id in _list_co_holders(run):
         peer, observed = run.truth.nodes_by_id[peer_id], run.observations.nodes[node.name]
         end_s = observed.inventory_times_s[-1]
         begin_s = end_s - SETTLING_S - run.record.sampling["inventory_interval_s"]
-        is_closed = not any(c.is_reachable for c in peer.conditions.list_values(begin_s, end_s))
+        conditions = peer.conditions.list_values(begin_s, end_s)
+        is_closed = not any(condition.is_dialable for condition in conditions)
         if is_closed and node.is_healthy_throughout(begin_s, end_s):
+            is_relayed = conditions[-1].has_relay_path and peer_id in observed.relayed_peer_ids
             verdict.require(
-                not observed.has_peer(peer_id, end_s),
-                f"{node.name} lists the unreachable {peer.name} at {end_s:.0f} s",
+                is_relayed or not observed.has_peer(peer_id, end_s),
+                f"{node.name} lists the undialable {peer.name} at {end_s:.0f} s",
             )
 
 
@@ -228,8 +238,29 @@ def _is_undisturbed(node: Node, time_s: float) -> bool:
     return node.is_healthy_throughout(max(started_s + 1, time_s - SETTLING_S), time_s)
 
 
-def _list_unreachable_nodes(run: Run) -> list[Node]:
-    return [node for node in run.truth.nodes.values() if not node.was_reachable]
+def _has_lost_all_relays(run: Run, node: Node, time_s: float) -> bool:
+    """Whether faults hit every relay that the node named at some time of the last SETTLING_S."""
+    routes = run.observations.nodes[node.name].status["relays"]
+    disturbed_endpoints = {
+        "{address}:{port}".format(**relay.plan["advertise"])
+        for relay in run.truth.nodes.values()
+        if not _is_undisturbed(relay, time_s)
+    }
+    return any(
+        endpoints and disturbed_endpoints.issuperset(endpoints)
+        for endpoints in routes.list_values(time_s - SETTLING_S, time_s)
+    )
+
+
+def _list_undialable_nodes(run: Run) -> list[Node]:
+    return [node for node in run.truth.nodes.values() if not node.was_dialable]
+
+
+def _get_undialable_status(run: Run) -> tuple[str, str]:
+    """Returns the status field in which an undialable node reports that, and its value."""
+    if run.parameters.allows_relayed_nodes:
+        return "reachability", "relayed"
+    return "state", "unreachable"
 
 
 def _list_co_holders(run: Run) -> Iterator[tuple[Node, str]]:

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import replace
+from dataclasses import replace
 from itertools import pairwise
 from typing import Any
 
@@ -137,6 +138,20 @@ def admit_undialable_node(record: Record, inventory: Json) -> None:
     inventory["undialable_peers"] = ["{address}:{port}".format(**node["advertise"])]
 
 
+def put_relayed_node_in_bucket(_: Record, inventory: Json) -> None:
+    inventory["relayed_bucket_peer_count"] = 1
+
+
+def forbid_relayed_nodes(record: Record) -> None:
+    record.parameters = replace(record.parameters, allows_relayed_nodes=False)
+
+
+def hide_relays(record: Record) -> None:
+    for event in record.get_events("status"):
+        for change in event["changes"].values():
+            change.pop("reachability", None)
+
+
 def evict_all_peers(record: Record) -> None:
     peers = [[event["node_id"], ""] for event in record.get_events("node_started")]
     for inventory in record.get_events("inventory")[-1]["nodes"].values():
@@ -217,6 +232,8 @@ def report_second_link(record: Record) -> None:
 def add_fault_to_all_nodes(
     record: Record, time_s: float, operation: str, arguments: Json, result: Json | None = None
 ) -> None:
+    if operation == "set_reachability":
+        forbid_relayed_nodes(record)  # No node is left to be a relay.
     for node in record.plan["nodes"]:
         action = {"kind": "action", "target": node["name"], "operation": operation}
         details = {"t": time_s, "started": time_s, "arguments": arguments, "result": result}
@@ -347,7 +364,11 @@ FALSIFICATIONS: list[tuple[str, Falsification]] = [
     ("P5.delay_reasons", delay_upload),
     ("P5.sent_bytes", update_output("put", sent_bytes=100 << 20)),
     ("admission.tables", update_inventories(admit_undialable_node)),
-    ("admission.states", update_statuses(state="active")),
+    ("admission.tables", update_inventories(put_relayed_node_in_bucket)),
+    ("admission.tables", forbid_relayed_nodes),
+    ("admission.states", update_statuses(reachability="direct")),
+    ("admission.states", forbid_relayed_nodes),
+    ("admission.states", hide_relays),
     ("admission.withdrawal", close_port_unnoticed),
     ("admission.withdrawn_peers", keep_undialable_peer),
     ("liveness.evictions", count_early_eviction),

@@ -62,12 +62,13 @@ def test_a_third_of_the_nodes_are_undialable_in_four_ways():
         assert (node.advertise != node.listen) == (node.reachability == "wrong-address")
 
 
-def test_storm_kills_distinct_dialable_nodes():
-    plan = plan_scenario("churn-storm")
+@pytest.mark.parametrize(("relayed_nodes", "kill_count"), [("on", 45), ("off", 30)])
+def test_storm_kills_its_share_of_all_holders(relayed_nodes, kill_count):
+    plan = plan_scenario("churn-storm", f'parameters.relayed_nodes = "{relayed_nodes}"')
     killed = {action.target for action in plan.actions if action.operation == "kill"}
     dialable = {n.name for n in plan.nodes if n.reachability == "dialable" and not n.is_bootstrap}
-    assert len(killed) == 30
-    assert killed <= dialable
+    assert len(killed) == kill_count
+    assert (killed <= dialable) == (relayed_nodes == "off")
 
 
 def test_faults_do_not_overlap_on_one_node():
@@ -104,7 +105,7 @@ def test_many_hosts_separate_roles_and_lose_whole_machines():
         ("network.mtu='big'", "smoke.network.mtu: expected a non-negative number"),
         ("links.dsl.up_mbit=[9,1]", "up_mbit: expected a number or"),
         ("final_reads.link='modem'", "link 'modem' is not one of"),
-        ("faults=[{kind='kill',at_s=20,count=99}]", "needs 99 targets; 37 are eligible"),
+        ("faults=[{kind='kill',at_s=20,count=99}]", "needs 99 targets; 57 are eligible"),
         ("faults=[{kind='kill',at_s=999}]", "outlasts duration_s"),
         ("faults=[{kind='kill'}]", "at_s"),
         ("seed", "override 'seed'"),
