@@ -19,6 +19,9 @@ of such networks: a peer that connected once, cannot be reached now, and is stil
 
 - **Faults that wipe the disk of a node behind stateful NAT.** In networks of 20 nodes the new process passed
   its self-check, because the NAT still admitted every node. No witness can detect that, so it is a documented limit.
+  In `crashes` it happened with 255 nodes too, because one pass of six attempts sufficed. Witnesses now report their own recent contacts.
+- **One dial-back for each request.** At round trips of 1.2 s the caller's hedges caused three, each new connection
+  closed the one before with a probe in flight, and `slow-nodes-fail` had 557 false evictions.
 - **Reading every failed connection as a refusal.** A witness that evicted a restarted node aborted its own
   dial and reported a firewall. The node then skipped the test for stateful NAT, and later passed as dialable.
 - **Checking that a witness is uncontacted only when its dial is requested.** A relayed node dials its whole

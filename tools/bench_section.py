@@ -8,8 +8,9 @@ import json
 import statistics
 import tempfile
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, as_completed
 from contextlib import ExitStack
+from itertools import product
 from pathlib import Path
 
 import psutil
@@ -47,26 +48,27 @@ def measure_idle_nodes(network: PublicNetwork) -> Json:
     }
 
 
-def measure_home(network: PublicNetwork, is_dialable: bool, nat_entry_count: int) -> Json:
-    """The node, with the weight of 4 TB, and the client each get half of `nat_entry_count`."""
-    router = network.internet.add_child(f"11.{1 + is_dialable}.0")
+def measure_home(network: PublicNetwork, index: int, is_dialable: bool, entry_count: int) -> Json:
+    """The node has the weight of 4 TB. It and the client both get --nat-entries `entry_count`."""
+    router = network.internet.add_child(f"11.{index}.0")
     home = router.add_home()
     if is_dialable:
         router.forward_node_port()
-    clip = write_random_file(network.directory / f"clip-{is_dialable}", 200 * MIB)
-    limit = {"nat_entries": nat_entry_count // 2} if nat_entry_count else {}
-    options = [f"--nat-entries={count}" for count in limit.values()]
+    clip = write_random_file(network.directory / f"clip-{index}", 100 * MIB)
+    client = ("larkspur", "--home", network.directory / f"client-{index}")
+    account = home.run_program(*client, "init", "--network", network.network_file)["account"]
+    network.run_ledger_command("deposit", account, 10**9, "--reference", index)
     start_time = time.monotonic()
-    node = network.start_node(home, f"home-{is_dialable}", positions=32, **limit)
+    node = network.start_node(home, f"home-{index}", positions=32, nat_entries=entry_count)
 
     def wait_for_activation() -> float:
-        wait_until(lambda: node.try_command("status").output.get("state") == "active", 600, "join")
+        wait_until(lambda: node.try_command("status").output.get("state") == "active", 1800, "join")
         return time.monotonic() - start_time
 
     def upload_clip() -> float:
         node.wait_for_status(lambda status: status["peer_count"], "the node dials its section")
         upload_time = time.monotonic()
-        network.run_client_command(home, "put", clip, *options)
+        home.run_program(*client, "put", clip, "--nat-entries", entry_count)
         return time.monotonic() - upload_time
 
     peak_count = 0
@@ -77,6 +79,8 @@ def measure_home(network: PublicNetwork, is_dialable: bool, nat_entry_count: int
             peak_count = max(peak_count, entries.count("\n"))
             time.sleep(0.2)
     return {
+        "is_dialable": is_dialable,
+        "nat_entries": entry_count,
         "peak_nat_entry_count": peak_count,
         "join_s": round(activation.result()),
         "upload_s": round(upload.result()),
@@ -86,7 +90,7 @@ def measure_home(network: PublicNetwork, is_dialable: bool, nat_entry_count: int
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--nodes", type=int, default=470)
-    parser.add_argument("--nat-entries", type=int, default=512, help="0 passes no option")
+    parser.add_argument("--nat-entries", type=int, nargs="*", default=[512])
     parser.add_argument("--skip-idle", action="store_true")
     arguments = parser.parse_args()
     with ExitStack() as stack:
@@ -94,9 +98,11 @@ def main() -> None:
         grow_network(network, arguments.nodes)
         if not arguments.skip_idle:
             print(json.dumps({"idle": measure_idle_nodes(network)}), flush=True)
-        for name, is_dialable in (("dialable_home", True), ("relayed_home", False)):
-            figures = measure_home(network, is_dialable, arguments.nat_entries)
-            print(json.dumps({name: figures}), flush=True)
+        cases = enumerate(product((True, False), arguments.nat_entries), start=1)
+        with ThreadPoolExecutor() as pool:
+            homes = [pool.submit(measure_home, network, index, *case) for index, case in cases]
+            for home in as_completed(homes):
+                print(json.dumps(home.result()), flush=True)
 
 
 if __name__ == "__main__":

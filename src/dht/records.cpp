@@ -48,10 +48,7 @@ std::vector<RecordPtr> verify_records(
   std::vector<RecordPtr> records;
   for (const std::string& encoded : encoded_records) {
     if (limit-- == 0) break;
-    auto record = context.records.verify_record(encoded);
-    // An honest sender has verified them all, so the others are not worth their signature checks.
-    if (!record && record.error().code == ErrorCode::kInvalidSignature) break;
-    if (record) records.push_back(*std::move(record));
+    if (auto record = context.records.verify_record(encoded)) records.push_back(*std::move(record));
   }
   return records;
 }

@@ -2,6 +2,8 @@
 
 #include <array>
 
+#include "core/scope_exit.hpp"
+
 namespace larkspur::membership {
 namespace {
 
@@ -58,10 +60,7 @@ class DeliveredRequest final : public IncomingRequest {
 }  // namespace
 
 DeliveryService::DeliveryService(const LocalView& view, PeerTransport& transport, RpcServer& server)
-    : view_(view),
-      transport_(transport),
-      server_(server),
-      dial_slots_(view.context.loop, kMaxDialBackCount) {
+    : view_(view), transport_(transport), server_(server) {
   server.add_method(this, &DeliveryService::deliver_request);
   server.add_method(this, &DeliveryService::dial_back);
   server.add_method(this, &DeliveryService::complete_dial_back);
@@ -124,8 +123,12 @@ Task<Result<wire::DialBackResponse>> DeliveryService::dial_back(
   CO_ASSIGN_OR_RETURN(const auto key, parse_id<PublicKey>(request.caller_key(), "caller_key"));
   CO_ASSIGN_OR_RETURN(const Endpoint endpoint,
                       decode_endpoint(request.ip_address(), request.port()));
-  const auto slot = dial_slots_.try_acquire();
-  if (!slot) co_return make_busy_error("too many dial-backs are running");
+  // The caller's hedges bring one nonce through several relays.
+  const std::pair dial_back(key, request.nonce());
+  if (dial_backs_.size() == kMaxDialBackCount || !dial_backs_.insert(dial_back).second) {
+    co_return make_busy_error("this dial-back, or too many others, are running");
+  }
+  const ScopeExit remove_entry([&] { dial_backs_.erase(dial_back); });
   wire::CompleteDialBackRequest completion;
   completion.set_nonce(request.nonce());
   const Destination caller{endpoint, key};

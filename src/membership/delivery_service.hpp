@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "membership/local_view.hpp"
 #include "rpc/peer_transport.hpp"
 #include "rpc/relay_rpc.hpp"
@@ -25,7 +27,7 @@ class DeliveryService {
   const LocalView& view_;
   PeerTransport& transport_;
   RpcServer& server_;
-  Semaphore dial_slots_;
+  std::set<std::pair<PublicKey, uint64_t>> dial_backs_;  // The running ones, by caller and nonce.
 };
 
 }  // namespace larkspur::membership

@@ -60,7 +60,9 @@ Task<Result<wire::GossipResponse>> Gossip::receive_gossip(const wire::GossipRequ
                          "records has {} and failure_reports {}, the limit of each is {}",
                          request.records_size(), request.failure_reports_size(), kMaxBatchSize);
   }
-  for (RecordPtr& record : dht::verify_records(view_.context, request.records(), kMaxBatchSize)) {
+  for (const std::string& encoded : request.records()) {
+    // An honest sender has verified them all, so the first invalid one ends the signature checks.
+    CO_ASSIGN_OR_RETURN(RecordPtr record, view_.context.records.verify_record(encoded));
     admission_.nominate_candidate(std::move(record), Admission::Source::kHearsay);
   }
   for (const wire::Signed& envelope : request.failure_reports()) receive_report(envelope);

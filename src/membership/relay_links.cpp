@@ -37,9 +37,9 @@ Task<> RelayLinks::run_renewals() {
   Random& random = view_.context.random;
   Backoff backoff(kSeedHedgeDelay, kRelayRenewalInterval);
   while (true) {
-    std::vector<RecordPtr> relays;
-    for (Link& link : std::exchange(links_, {})) relays.push_back(std::move(link.relay));
-    co_await add_links(std::move(relays));
+    TaskScope renewals(view_.context.loop);
+    for (Link& link : std::exchange(links_, {})) renewals.spawn(renew_link(std::move(link.relay)));
+    co_await renewals.wait_for_all();
     if (links_.size() < kMaxRelayCount) {
       std::ignore =
           co_await run_with_timeout(view_.context.loop, 2 * kProbeTimeout, replace_lost_relays());
@@ -55,43 +55,55 @@ Task<> RelayLinks::run_renewals() {
   }
 }
 
-Task<> RelayLinks::add_links(std::vector<RecordPtr> relays) {
-  TaskScope reservations(view_.context.loop);
-  for (RecordPtr& relay : relays) reservations.spawn(add_link(std::move(relay)));
-  co_await reservations.wait_for_all();
+Task<> RelayLinks::renew_link(RecordPtr relay) {
+  std::ignore = co_await add_link(std::move(relay));
 }
 
-Task<> RelayLinks::add_link(RecordPtr relay) {
+// After a mass failure most options are dead, so none is awaited.
+Task<Result<>> RelayLinks::try_options(std::vector<RecordPtr> options) {
+  std::vector<Task<Result<>>> attempts;
+  for (RecordPtr& relay : select_relays(std::move(options)))
+    attempts.push_back(add_link(std::move(relay)));
+  if (attempts.empty()) co_return make_error(ErrorCode::kUnavailable, "no node can be a relay");
+  const Duration hedge_delay = kRedialDelay + view_.health.get_path_delay() / 4;
+  co_return co_await run_hedged(view_.context.loop, hedge_delay, std::move(attempts));
+}
+
+Task<Result<>> RelayLinks::add_link(RecordPtr relay) {
   std::vector<Task<Result<Link>>> attempts;
   attempts.push_back(reserve_relay(relay));
   attempts.push_back(reserve_relay(relay));
   const Duration hedge_delay = view_.health.get_hedge_delay();
-  auto link = co_await run_hedged(view_.context.loop, hedge_delay, std::move(attempts));
+  const Duration timeout = kProbeTimeout + view_.health.get_path_delay();
+  auto link =
+      co_await run_with_timeout(view_.context.loop, timeout,
+                                run_hedged(view_.context.loop, hedge_delay, std::move(attempts)));
   if (link) {
     record_observed_address(link->observed_address);
-    links_.push_back(*std::move(link));
-    co_return;
+    if (links_.size() < kMaxRelayCount) links_.push_back(*std::move(link));
+    if (links_.size() == kMaxRelayCount) co_return {};
+    co_return make_error(ErrorCode::kUnavailable, "the node has only {} relays", links_.size());
   }
   record_coverage<"relay_links.relay_failed">();
   spdlog::debug("cannot use relay {}: {}", relay->endpoint.to_text(), link.error().message);
   relay_health_.update_health(relay->key)
       .record_error({.code = ErrorCode::kConnectionFailed}, view_.get_time());
+  co_return std::unexpected(link.error());
 }
 
 // A member's table has verified relays. A joining node looks some up in its section, whose nodes
 // make most of the calls to it.
 Task<Result<>> RelayLinks::replace_lost_relays() {
   Random& random = view_.context.random;
-  co_await add_links(select_relays(view_.table.get_index().sample_dialable(random, kOptionCount)));
-  if (links_.size() == kMaxRelayCount) co_return {};
+  if (co_await try_options(view_.table.get_index().sample_dialable(random, kOptionCount)))
+    co_return {};
   const AddressRange section =
       view_.table.get_own_subtree(view_.context.get_parameters().section_depth);
   const Position target = section.first | (random() & (section.get_last() ^ section.first));
   if (const auto state = co_await discovery_.run_lookup(dht::make_member_query(target))) {
-    co_await add_links(select_relays(state->get_ranking()));
+    if (co_await try_options(state->get_ranking())) co_return {};
   }
-  co_await add_links(select_relays(seeds_.list_usable_records()));
-  co_return {};
+  co_return co_await try_options(seeds_.list_usable_records());
 }
 
 std::vector<RecordPtr> RelayLinks::select_relays(std::vector<RecordPtr> options) const {
@@ -105,8 +117,7 @@ std::vector<RecordPtr> RelayLinks::select_relays(std::vector<RecordPtr> options)
       return uses_subnets ? get_failure_domain(*other) == get_failure_domain(*option)
                           : other->id == option->id;
     };
-    if (links_.size() + selected.size() < kMaxRelayCount && !option->is_relayed() &&
-        option->id != view_.get_own_record()->id &&
+    if (!option->is_relayed() && option->id != view_.get_own_record()->id &&
         !relay_health_.get_health(option->key).is_backing_off(view_.get_time()) &&
         std::ranges::none_of(links_, fails_together, &Link::relay) &&
         std::ranges::none_of(selected, fails_together)) {

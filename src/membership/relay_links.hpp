@@ -33,9 +33,11 @@ class RelayLinks {
   };
 
   Task<> run_renewals();
-  Task<> add_links(std::vector<RecordPtr> relays);
-  Task<> add_link(RecordPtr relay);
+  Task<> renew_link(RecordPtr relay);
+  // These three succeed once no relay is missing.
   Task<Result<>> replace_lost_relays();
+  Task<Result<>> try_options(std::vector<RecordPtr> options);
+  Task<Result<>> add_link(RecordPtr relay);
   std::vector<RecordPtr> select_relays(std::vector<RecordPtr> options) const;
   Task<Result<Link>> reserve_relay(RecordPtr relay);
   void update_route();

@@ -78,7 +78,9 @@ Task<Result<Reply<wire::RelayResponse>>> RelayService::relay_request(
   const size_t response_payload_size = request.expects_payload() ? kMaxPayloadSize : 0;
   std::shared_ptr<const void> permit;
   if (const size_t size = incoming.payload_size + response_payload_size; size > 0) {
-    if (reserve_transit) permit = reserve_transit(incoming.peer_key, size);
+    // A caller with no other path joins the pool's fair queue, or a busier caller would starve it.
+    if (reserve_transit)
+      permit = co_await reserve_transit(incoming.peer_key, size, request.has_target_key());
     if (!permit) co_return make_busy_error("too many payloads are being relayed");
   }
   CO_ASSIGN_OR_RETURN(Payload payload, co_await incoming.read_payload());

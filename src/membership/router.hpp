@@ -30,8 +30,8 @@ struct RoutingStatistics {
 
 // Returns a permit to buffer `byte_count` relayed payload bytes of `caller`, or null if none is
 // free.
-using TransitReserver =
-    std::function<std::shared_ptr<const void>(const PublicKey& caller, uint64_t byte_count)>;
+using TransitReserver = std::function<Task<std::shared_ptr<const void>>(
+    PublicKey caller, uint64_t byte_count, bool may_wait)>;
 
 // The routing part of a node. From its construction until its destruction it joins the network,
 // checks its own reachability, maintains its peer table and answers routing requests on `server`.

@@ -70,8 +70,9 @@ SelfCheck::SelfCheck(LocalView& view, SeedList& seeds, WitnessRounds& rounds, Ro
       expedited_(view.context.loop),
       scope_(view.context.loop) {}
 
-void SelfCheck::start_checks(wire::InboundFilter stored_filter) {
-  state_ = Dialability(view_.get_time(), stored_filter);
+void SelfCheck::start_checks(std::optional<wire::InboundFilter> stored_filter) {
+  state_ = Dialability(view_.get_time(), stored_filter.value_or(wire::INBOUND_FILTER_NONE));
+  was_dialable_ = stored_filter == wire::INBOUND_FILTER_NONE;
   is_running_ = true;
   restart_checks();
 }
@@ -108,7 +109,8 @@ bool SelfCheck::permit_witness_dial(const IpAddress& caller, const IpAddress& ta
   if (state_.get_filter() != wire::INBOUND_FILTER_NONE) expedite_check();
   const bool needs_last_witness = state_.is_probing() && !seeds_.has_unsolicited_request() &&
                                   (!first_plan_time_ || view_.get_time() < reservation_end_time_);
-  return !rounds_.is_reserved(target) && !(needs_last_witness && seeds_.is_last_uncontacted(target));
+  return !rounds_.is_reserved(target) &&
+         !(needs_last_witness && seeds_.is_last_uncontacted(target));
 }
 
 Task<> SelfCheck::run_checks() {
@@ -141,7 +143,9 @@ Task<> SelfCheck::run_checks() {
 }
 
 Task<RoundReport> SelfCheck::run_round() {
-  const RoundPlan plan = co_await prepare_plan();
+  RoundPlan plan = co_await prepare_plan();
+  plan.has_unknown_contacts = plan.has_uncontacted_witnesses && !state_.is_dialable() &&
+                              !(state_.is_probing() && was_dialable_);
   RoundReport report{.has_uncontacted_witnesses = plan.has_uncontacted_witnesses &&
                                                   state_.trusts_contact_log(view_.get_time())};
   if (plan.attempts.empty() ||

@@ -17,8 +17,8 @@ class SelfCheck {
   // Is called after each round.
   std::function<void()> on_round;
 
-  // Checks now and then periodically.
-  void start_checks(wire::InboundFilter stored_filter);
+  // Checks now and then periodically. `stored_filter` is the previous process's verdict, if any.
+  void start_checks(std::optional<wire::InboundFilter> stored_filter);
   // Cancels a running check, and checks now.
   void restart_checks();
   void stop_checks();
@@ -55,6 +55,7 @@ class SelfCheck {
   RouterOptions options_;
   Dialability state_;
   bool is_running_ = false;
+  bool was_dialable_ = false;  // In the previous process.
   std::optional<Endpoint> confirmed_endpoint_;
   RoundResult last_failure_;
   std::string reason_;

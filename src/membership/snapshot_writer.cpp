@@ -38,7 +38,7 @@ Task<> SnapshotWriter::run() {
   if (!loaded && loaded.error().code != ErrorCode::kNotFound) {
     spdlog::warn("starting without the stored list of nodes: {}", loaded.error().message);
   }
-  self_check_.start_checks(stored_filter_);
+  self_check_.start_checks(has_stored_verdict_ ? std::optional(stored_filter_) : std::nullopt);
   // The list changes fast after a start and slowly later.
   for (Backoff backoff = kSnapshotBackoff;;) {
     if (self_check_.get_state().get_filter() == stored_filter_) {
@@ -61,6 +61,7 @@ Task<Result<>> SnapshotWriter::load_state() {
   for (const std::string& bytes : state.contacted_addresses()) {
     if (const auto address = IpAddress::from_bytes(bytes)) seeds_.add_earlier_contact(*address);
   }
+  has_stored_verdict_ = state.contacted_addresses().empty();
   view_.own.supersede_record(state.own_record());
   revocations_.extend_list(state.revocations());
   if (wire::InboundFilter_IsValid(state.inbound_filter())) stored_filter_ = state.inbound_filter();

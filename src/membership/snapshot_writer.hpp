@@ -31,6 +31,7 @@ class SnapshotWriter {
   SelfCheck& self_check_;
   StateStore& store_;
   wire::InboundFilter stored_filter_ = wire::INBOUND_FILTER_NONE;
+  bool has_stored_verdict_ = false;
   Condition woken_;
   TaskScope scope_;
 };

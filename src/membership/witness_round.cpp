@@ -115,6 +115,9 @@ struct WitnessRounds::Round {
   std::set<IpAddress> awaited_addresses{};
   std::set<NodeId> reporting_servers{};
   std::set<IpAddress> called_addresses{};
+  // Where the nonce of a witness arrived that knows of a recent contact.
+  std::optional<IpAddress> doubtful_address{};
+  size_t dropped_count = 0;
   RoundResult result{};
 };
 
@@ -137,6 +140,9 @@ Task<RoundResult> WitnessRounds::run_round(RoundPlan plan, Endpoint endpoint,
   // When one report suffices, the next attempt waits until a dropped dial has timed out.
   const Duration hedge_delay = kSeedHedgeDelay + (failure_limit == 1 ? kWitnessDialTimeout : 0s);
   std::ignore = co_await run_hedged(view_.context.loop, hedge_delay, std::move(attempts));
+  if (!round.result.dialled_address && round.dropped_count < std::min<size_t>(failure_limit, 2)) {
+    round.result.dialled_address = round.doubtful_address;
+  }
   co_return round.result;
 }
 
@@ -195,6 +201,7 @@ Result<> WitnessRounds::apply_report(const RoundAttempt& attempt,
   const bool counts = is_refusal(outcome) || outcome == wire::DIAL_OUTCOME_DROPPED ||
                       (is_timeout(outcome) && !view_.health.is_delayed());
   if (!counts || !observed_address) return make_undecided_error();
+  if (outcome == wire::DIAL_OUTCOME_DROPPED) ++round_->dropped_count;
   RoundResult& result = round_->result;
   result.has_stalled_dial |= outcome == wire::DIAL_OUTCOME_STALLED;
   if (round_->reporting_servers.insert(attempt.server->id).second) {
@@ -215,7 +222,8 @@ Task<Result<wire::DeliverNonceResponse>> WitnessRounds::receive_nonce(
       !round_->called_addresses.contains(incoming.peer_endpoint.address) &&
       (round_->endpoint.address.is_unspecified() ? !address->is_unspecified()
                                                  : round_->endpoint.address == *address)) {
-    round_->result.dialled_address = address;
+    const bool is_doubtful = round_->plan.has_unknown_contacts && request.has_recent_contact();
+    (is_doubtful ? round_->doubtful_address : round_->result.dialled_address) = address;
   }
   co_return wire::DeliverNonceResponse();
 }

@@ -21,6 +21,8 @@ struct RoundPlan {
   // Whether the witnesses are at addresses that this node has not contacted recently. Otherwise a
   // NAT mapping can let their dials pass.
   bool has_uncontacted_witnesses = false;
+  // Whether an earlier process at this address may have contacted them.
+  bool has_unknown_contacts = false;
 
   // Returns whether there are as many attempts as a round allows, each with a server of its own.
   bool is_full() const;

@@ -39,7 +39,7 @@ Node::Node(NetworkContext context, NodeIdentity identity, ChunkStore& chunk_stor
     : components_(std::make_unique<Components>(context, std::move(identity), chunk_store,
                                                state_store, options)) {
   components_->router.set_transit_reserver(
-      std::bind_front(&Replicator::try_reserve_transit, &components_->replicator));
+      std::bind_front(&Replicator::reserve_transit, &components_->replicator));
   context.transport.set_handler(&components_->server);
 }
 

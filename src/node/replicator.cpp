@@ -215,9 +215,11 @@ Task<Result<std::string>> Replicator::verify_stored_chunk(ChunkAddress address) 
   return components_->access.verify_stored_chunk(address);
 }
 
-std::shared_ptr<const void> Replicator::try_reserve_transit(const PublicKey& peer,
-                                                            uint64_t byte_count) {
-  return components_->pool.try_acquire(PayloadClass::kTransit, peer, byte_count);
+Task<std::shared_ptr<const void>> Replicator::reserve_transit(PublicKey peer, uint64_t byte_count,
+                                                              bool may_wait) {
+  constexpr auto kClass = PayloadClass::kTransit;
+  if (!may_wait) co_return components_->pool.try_acquire(kClass, peer, byte_count);
+  co_return (co_await components_->pool.acquire(kClass, peer, byte_count)).value_or(nullptr);
 }
 
 ChunkStore& Replicator::get_store() { return components_->store; }

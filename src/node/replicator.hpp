@@ -87,7 +87,8 @@ class Replicator {
   Task<Result<std::string>> verify_stored_chunk(ChunkAddress address);
 
   // Returns a share of the pool for a payload that this node only relays, or null if none is free.
-  std::shared_ptr<const void> try_reserve_transit(const PublicKey& peer, uint64_t byte_count);
+  Task<std::shared_ptr<const void>> reserve_transit(PublicKey peer, uint64_t byte_count,
+                                                    bool may_wait);
 
   // Returns the store with its timeouts and its detection of corruption and disk failure.
   ChunkStore& get_store();

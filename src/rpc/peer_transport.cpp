@@ -9,7 +9,9 @@
 namespace larkspur {
 namespace {
 
-constexpr Duration kRelayHedgeDelay = 1s;
+constexpr Duration kMinRelayHedgeDelay = 1s;
+// A probe must have time for a second relay.
+constexpr Duration kMaxRelayHedgeDelay = 3s;
 constexpr size_t kRelayHealthCapacity = 256;
 constexpr MethodId kFirstLedgerMethod = Rpc<wire::GetBeaconRequest>::kMethod;
 
@@ -146,7 +148,10 @@ Task<Delivery> PeerTransport::try_relays(const RelayedCall& call, TimePoint dead
   for (const RelayAddress& relay : relays) tasks.push_back(try_relay(relay, call, attempts));
   // The hedge of a transfer sends the payload again.
   const bool carries_payload = dial_back == nullptr && call.is_transfer();
-  const Duration hedge_delay = carries_payload ? call.options.timeout / 2 : kRelayHedgeDelay;
+  const Duration hedge_delay = carries_payload
+                                   ? call.options.timeout / 2
+                                   : std::clamp(delivery_duration_.get_smoothed_rtt(),
+                                                kMinRelayHedgeDelay, kMaxRelayHedgeDelay);
   Delivery delivery = co_await run_hedged(context_.loop, hedge_delay, std::move(tasks));
   if (delivery) co_return delivery;
   // No single relay decides what the failure says about the target.
@@ -163,6 +168,7 @@ Task<Delivery> PeerTransport::try_relay(RelayAddress relay, RelayedCall call, At
   if (!call.options.is_idle_timeout) {
     call.options.timeout = std::max<Duration>(attempts.deadline - context_.loop.get_time(), 0s);
   }
+  const bool is_probe = call.options.use_fresh_connection;
   // The nonce makes the attempt fresh. A single-use connection only spares the NAT table.
   call.options.use_fresh_connection &= !call.options.keeps_connection && !is_connected(relay.key);
   attempts.pending_relays.push_back(relay.key);
@@ -172,11 +178,13 @@ Task<Delivery> PeerTransport::try_relay(RelayAddress relay, RelayedCall call, At
           ? send_dial_back_request(destination, std::move(call), *attempts.dial_back)
           : call_through_relay(make_context(), destination, std::move(call),
                                key_pair_ ? &*key_pair_ : nullptr);
+  const TimePoint start_time = context_.loop.get_time();
   Delivery delivery = co_await attempt;
+  const TimePoint now = context_.loop.get_time();
+  if (delivery && is_probe) delivery_duration_.add_sample(now - start_time, now);
 
   const auto record_failure = [&](const PublicKey& key) {
-    relay_health_.update_health(key).record_error({.code = ErrorCode::kTimeout},
-                                                  context_.loop.get_time());
+    relay_health_.update_health(key).record_error({.code = ErrorCode::kTimeout}, now);
   };
   const auto position = std::ranges::find(attempts.pending_relays, relay.key);
   if (delivery) {

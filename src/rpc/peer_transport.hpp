@@ -62,6 +62,7 @@ class PeerTransport final : public ForwardingTransport {
   std::multimap<PublicKey, PendingDialBack*> dial_backs_;
   Condition dial_back_ended_;
   PeerHealthTable<PublicKey> relay_health_;
+  RttEstimator delivery_duration_;
 };
 
 }  // namespace larkspur

@@ -9,7 +9,7 @@ namespace larkspur::transport {
 
 inline constexpr Duration kBusyRetryDelay = 500ms;
 // A retired connection that serves requests stays open for this long once it is idle, because
-// closing it discards the end of a response that is still in the kernel.
+// closing it discards the end of a response that is still in the kernel, or a request in flight.
 inline constexpr Duration kLingerDuration = 3s;
 
 // Adds the streams that this side opens: its calls. They may begin before the dial does.

@@ -138,7 +138,7 @@ void ConnectionPool::make_current(OutboundConnection& connection) {
   const ConnectionPointer replaced =
       std::exchange(current_connections_[{destination.key, destination.endpoint, 0}],
                     std::static_pointer_cast<OutboundConnection>(connection.shared_from_this()));
-  if (replaced && replaced.get() != &connection) replaced->release();
+  if (replaced && replaced.get() != &connection) replaced->release_after_replacement();
 }
 
 void ConnectionPool::handle_change(OutboundConnection& connection) {

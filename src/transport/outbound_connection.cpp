@@ -53,12 +53,17 @@ Result<> OutboundConnection::on_frame(const Frame& frame) {
   return CallingConnection::on_frame(frame);
 }
 
+void OutboundConnection::release_after_replacement() {
+  expects_requests_ = is_offered_;
+  release();
+}
+
 void OutboundConnection::on_stream_ended() {
   if (!is_idle() || is_closed()) return;
   const auto close_if_idle = [this] {
     if (is_idle()) close({ErrorCode::kConnectionFailed, "idle"});
   };
-  if (has_served() && !is_reusable()) {
+  if ((has_served() || expects_requests_) && !is_reusable()) {
     timer_.schedule(kLingerDuration, close_if_idle);
   } else if (!is_reusable() || !dial_time_) {
     return close_if_idle();

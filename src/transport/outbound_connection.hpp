@@ -18,6 +18,8 @@ class OutboundConnection final : public CallingConnection {
                      Observer observer);
 
   void start_dial(std::optional<IpAddress> source_address);
+  // The peer sends its requests here until it gets the offer of the new connection.
+  void release_after_replacement();
 
   const Destination& get_destination() const { return destination_; }
   bool is_primary() const { return is_primary_; }
@@ -36,6 +38,7 @@ class OutboundConnection final : public CallingConnection {
   Destination destination_;
   bool is_primary_;
   bool is_offered_ = false;
+  bool expects_requests_ = false;
   Observer observer_;
   std::optional<TimePoint> dial_time_;
   TimePoint handshake_end_time_;

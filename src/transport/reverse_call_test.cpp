@@ -66,6 +66,13 @@ TEST_F(ReverseCallTest, KeptFreshConnectionReplacesTheOldOneAfterItsStreamsEnd) 
   EXPECT_THAT(call(listener, undialable, kEcho), succeeds());
 }
 
+TEST_F(ReverseCallTest, ReplacedConnectionStaysOpenForRequestsInFlight) {
+  ASSERT_THAT(call(dialler, listener.destination, kEcho, {},
+                   {.use_fresh_connection = true, .keeps_connection = true}),
+              succeeds());
+  EXPECT_EQ(dialler->get_statistics().connection_count, 2);
+}
+
 TEST_F(ReverseCallTest, ReleasedConnectionCloses) {
   listener->release_connection(*dialler.destination.key);
   EXPECT_FALSE(listener->is_connected(*dialler.destination.key));

@@ -145,6 +145,41 @@ TEST_F(RelayedNodeTest, NodeBehindStatefulNatStaysRelayedAcrossARestart) {
   EXPECT_FALSE(world.run_until([&] { return !get_record(member)->is_relayed(); }, 20min, 1s));
 }
 
+TEST_F(RelayedNodeTest, NodeBehindStatefulNatStaysRelayedAfterItLosesItsState) {
+  parameters.section_depth = 2;
+  start_network(180);
+  Member& member = network.start_new_member(sim::Firewall::kStatefulNat);
+  for (int round = 0; round < 4; ++round) {
+    const auto is_direct = [&] {
+      return get_record(member)->has_positions() && !get_record(member)->is_relayed();
+    };
+    ASSERT_FALSE(world.run_until(is_direct, 100s, 1s)) << round;
+    ASSERT_TRUE(get_record(member)->is_relayed()) << round;
+    member.running.reset();
+    member.host.disk.content = {};
+    member.identity = world.issue_identity();
+    network.start_member(member);
+  }
+}
+
+TEST_F(RelayedNodeTest, HedgedRequestsCauseOneDialBack) {
+  start_network(14);
+  const Member& member = network.start_new_member(sim::Firewall::kReject);
+  ASSERT_TRUE(network.wait_until_converged(30s));
+  member.host.link.latency = 700ms;
+  std::multiset<std::string> completions;
+  for (Member& caller : network.members) {
+    caller.running->interceptor = [&](IncomingRequest& request) {
+      if (request.method == Rpc<wire::CompleteDialBackRequest>::kMethod)
+        completions.emplace(request.body);
+      return std::nullopt;
+    };
+  }
+  world.run_for(1min);
+  ASSERT_FALSE(completions.empty());
+  for (const std::string& body : completions) EXPECT_EQ(completions.count(body), 1);
+}
+
 TEST_F(RelayedNodeTest, ChangedAddressBecomesTheFailureDomain) {
   start_mixed_network(18);
   Member& member = network.members.back();

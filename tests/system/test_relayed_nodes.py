@@ -1,4 +1,4 @@
-"""Nodes without any network option behind four kinds of real NAT. The tests share a network, in order."""
+"""Nodes behind four kinds of real NAT. The tests share a network, in order."""
 
 from contextlib import ExitStack
 from types import SimpleNamespace
