@@ -41,6 +41,9 @@ macOS lists the names on a FAT or exFAT card in NFD. That would change the order
 anchors of their shared chunks, and the card would be paid again. The walk therefore composes them. This
 rests on reading alone.
 
+Under Wine, a source with a mounted drive inside it was safe to erase without the drive's files. A mount
+point is a junction there, and resolves to its own path, which looked like a link within the tree.
+
 ## What failed in the build
 
 - Debian's CMake 3.25 does not identify zig; conda-forge's does. That lets the cross builds use the real

@@ -176,9 +176,11 @@ bool SourceTraversal::is_external_link(const SourceEntry& link) const {
   // A dangling link may lead to a drive that is not mounted, so its text decides.
   const fs::path written_target =
       (*canonical_root_ / link.relative_path).parent_path() / link.metadata.link_target;
-  const fs::path target =
-      platform::resolve_path(link.path).value_or(written_target.lexically_normal());
-  const fs::path relative_target = target.lexically_relative(*canonical_root_);
+  const SystemResult<fs::path> resolved = platform::resolve_path(link.path);
+  const fs::path relative_target =
+      resolved.value_or(written_target.lexically_normal()).lexically_relative(*canonical_root_);
+  // On Windows, a drive that is mounted on a directory is a link that resolves to its own path.
+  if (resolved && relative_target == link.relative_path) return true;
   return relative_target.empty() || *relative_target.begin() == "..";
 }
 
