@@ -152,5 +152,6 @@ No workload, timing or seed changed; [catalog.md](catalog.md) and [erase-verdict
 | `AChunkThatWasPaidButNotSavedStaysPrepaid` waits 45 s instead of 20 for its 50 payments | Yes: it required payments to run 30 s ahead of the link. | It still kills the client with unsaved chunks, and resumes with nothing to spend. |
 | `test_recovered_home_repeats_choice_of_variants` was replaced | It counted entries that are no longer written. | Stricter: a concurrent home, and one after a restored ledger, must pay nothing. It fails on 0.1.0. |
 | `OnlyMembersAttest` expects `wrong_group` only for a store without forwarding | No. An outsider may now coordinate. | It also requires that such a coordinator signs and keeps nothing. |
+| `P1.verified_holders` lets a standby's copy count for a member's | Yes: it required the rule that made `verify` fail on most large files. | Fewer than five copies among the seven holders must still be reported. |
 | The tests of `TransferWindow` were replaced | They tested a target duration, which is gone. | `concurrency_controller_test` covers changing rates, a hidden queue, a long path and an outage. |
 | The relay tests bound the uploader's dials instead of requiring 50 relayed calls of it | No. Stores are no longer relayed: a connected node coordinates. | The reader must still relay, every faulty relay must be used, and the time limits are the same. |

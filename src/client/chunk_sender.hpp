@@ -20,8 +20,6 @@ class ChunkSender {
     Task<> wait_for_payment_turn();
     void leave_queue();
 
-    std::set<NodeId> tried_ids;
-
    private:
     ChunkSender& sender_;
     Semaphore::Permit count_;

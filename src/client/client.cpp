@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "client/prober.hpp"
+#include "client/relaying_transport.hpp"
 #include "client/uploader.hpp"
 #include "core/units.hpp"
 #include "rpc/peer_transport.hpp"
@@ -19,8 +20,7 @@ struct Client::Components {
                 options,
                 ledger,
                 delays,
-                statistics,
-                transport} {}
+                statistics} {}
 
   ClientOptions options;
   client::DelayLog delays;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "client/relaying_transport.hpp"
 #include "client/retry_budget.hpp"
 #include "client/types.hpp"
 #include "rpc/ledger_client.hpp"
@@ -14,7 +13,6 @@ struct ClientContext : NetworkContext {
   LedgerClient& ledger;
   DelayLog& delays;
   ClientStatistics& statistics;
-  RelayingTransport& relaying_transport;  // The same object as `transport`.
 
   RetryBudget make_retry_budget(Duration budget) const { return {delays, random, budget}; }
 };

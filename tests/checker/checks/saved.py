@@ -109,7 +109,10 @@ def check_verified_holders(run: Run, verdict: Verdict) -> None:
         if command["exit_status"] != 0:
             continue
         chunks = command["stdout"]["chunks"]
-        incomplete_count = sum(not set(c["group"]) <= set(c["holders"]) for c in chunks)
+        incomplete_count = sum(
+            len({*c["group"], *c.get("standbys", [])} & set(c["holders"])) < len(c["group"])
+            for c in chunks
+        )
         verdict.require(
             command["stdout"]["under_replicated_count"] >= incomplete_count,
             f"{incomplete_count} chunks are under-replicated: {describe_command(command)}",
