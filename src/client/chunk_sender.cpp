@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cmath>
 #include <set>
 
 #include "client/route_schedule.hpp"
@@ -27,7 +28,10 @@ constexpr Duration kMinUrgentHedgeDelay = 1s;
 // A dial, the admission, and the slow start of one block.
 constexpr int kFirstBlockRoundTripCount = 10;
 constexpr Duration kMinForwardTimeout = 6s;
+constexpr Duration kOverloadForwardTimeout = 30s;
 constexpr Duration kMaxForwardTimeout = 1min;
+constexpr double kMaxBusyShare = 0.25;
+constexpr double kBusyShareGain = 1.0 / 32;
 // A dead coordinator is noticed after this long.
 constexpr Duration kReceiptWaitDuration = 5s;
 
@@ -164,6 +168,9 @@ class ChunkSender::Delivery {
     Result<> result;
     if (!view_.has_receipt(coordinator->id)) result = co_await send_to_coordinator(coordinator);
     const Duration transfer_duration = lease.get_elapsed_time();
+    const bool is_busy =
+        !result && result.error().is_answer && result.error().code == ErrorCode::kBusy;
+    sender_.busy_share_ = std::lerp(sender_.busy_share_, is_busy ? 1.0 : 0.0, kBusyShareGain);
     if (result && !is_hedge && has_sent_ && chunk_.get_size() == kMaxChunkSize) {
       sender_.transfer_durations_.add_sample(transfer_duration, loop_.get_time());
     }
@@ -223,14 +230,12 @@ class ChunkSender::Delivery {
   Task<Result<>> wait_for_majority(RecordPtr coordinator) {
     record_progress(true);
     const TimePoint start_time = loop_.get_time();
-    const TimePoint deadline = start_time +
-                               sender_.forward_durations_.get_timeout(0s, kMaxForwardTimeout) +
-                               kMinForwardTimeout;
-    for (bool is_pending = true; is_pending && !view_.is_saved() && loop_.get_time() < deadline;) {
-      CO_ASSIGN_OR_RETURN(
-          is_pending,
-          co_await sender_.caller_.collect_receipts(
-              view_, coordinator, std::min(kReceiptWaitDuration, deadline - loop_.get_time())));
+    for (bool is_pending = true; is_pending && !view_.is_saved();) {
+      const Duration timeout = start_time + sender_.compute_forward_timeout() - loop_.get_time();
+      if (timeout <= 0s) break;
+      CO_ASSIGN_OR_RETURN(is_pending,
+                          co_await sender_.caller_.collect_receipts(
+                              view_, coordinator, std::min(kReceiptWaitDuration, timeout)));
     }
     // The coordinator keeps forwarding, and the next attempt asks the members what they have.
     if (!view_.is_saved()) co_return std::unexpected(describe_missing_receipts());
@@ -291,7 +296,15 @@ Task<Result<bool>> ChunkSender::send_chunk(Job job, bool is_view_stale) {
   co_return co_await delivery.run();
 }
 
+bool ChunkSender::is_network_overloaded() const { return busy_share_ > kMaxBusyShare; }
+
+Duration ChunkSender::compute_forward_timeout() const {
+  return forward_durations_.get_timeout(0s, kMaxForwardTimeout) +
+         (is_network_overloaded() ? kOverloadForwardTimeout : kMinForwardTimeout);
+}
+
 bool ChunkSender::has_urgent_tail() const {
+  if (is_network_overloaded()) return false;
   if (const Duration rtt = window_.estimate_path_rtt(); rtt > 0s && rtt < kMaxLanRtt) return false;
   return inputs_.get_used_count() == 0 &&
          queued_chunks_.get_used_count() <= std::max<size_t>(window_.count_chunks(kEndDuration),

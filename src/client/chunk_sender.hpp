@@ -45,7 +45,11 @@ class ChunkSender {
  private:
   class Delivery;
 
-  // Returns whether the link will have taken the last chunk within seconds.
+  // Returns whether the nodes' links are the bottleneck, so that a further route only adds load.
+  bool is_network_overloaded() const;
+  Duration compute_forward_timeout() const;
+  // Returns whether the link will have taken the last chunk within seconds, and further routes can
+  // help.
   bool has_urgent_tail() const;
   // Returns whether hedges have added less than a quarter to the bytes sent.
   bool has_copy_budget() const;
@@ -59,6 +63,7 @@ class ChunkSender {
   PeerSelector coordinators_;
   RttEstimator transfer_durations_;
   RttEstimator forward_durations_{3s};
+  double busy_share_ = 0;       // Of the recent offers to coordinators.
   uint64_t offered_bytes_ = 0;  // One payload for each attempt.
   // These two only count.
   Semaphore inputs_;

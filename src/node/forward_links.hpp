@@ -25,8 +25,8 @@ class ForwardLinks {
 
   // Returns whether a forward takes unusually long, or a recent one to its receiver was abandoned.
   bool is_overdue(const NodeId& receiver_id, TimePoint start_time) const {
-    return is_failing(receiver_id) ||
-           loop_.get_time() - start_time > durations_.get_timeout(3s, 1min);
+    return is_failing(receiver_id) || loop_.get_time() - start_time >
+                                          std::max<Duration>(4 * durations_.get_smoothed_rtt(), 3s);
   }
   // Returns nothing after an hour without a sample, so that clients try a once slow node again.
   std::optional<Duration> find_recent_duration() const {
