@@ -1,14 +1,6 @@
 #include "client/chunk_sender.hpp"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
-#include <cmath>
-#include <set>
-
-#include "client/route_schedule.hpp"
-#include "core/coverage_probe.hpp"
-#include "transfer/range_transfer.hpp"
 
 namespace larkspur::client {
 namespace {
@@ -17,253 +9,14 @@ constexpr size_t kMaxTransferCountPerCoordinator = 16;
 constexpr Duration kPollTimeout = 2s;
 // The chunks that start within this time of the end are urgent.
 constexpr Duration kEndDuration = 8s;
-// A faster transfer gains nothing from ranges, and a slower one should be able to resume.
-constexpr Duration kMinRangedDuration = 250ms;
-constexpr Duration kMaxWholeDuration = 10s;
 // In a LAN, a late chunk waits for a disk or a CPU, and further routes would only add load.
 constexpr Duration kMaxLanRtt = 10ms;
-constexpr size_t kMaxSmallChunkSize = 8 * kKiB;
-constexpr Duration kMinHedgeDelay = 6s;
-constexpr Duration kMinUrgentHedgeDelay = 1s;
-// A dial, the admission, and the slow start of one block.
-constexpr int kFirstBlockRoundTripCount = 10;
 constexpr Duration kMinForwardTimeout = 6s;
 constexpr Duration kOverloadForwardTimeout = 30s;
 constexpr Duration kMaxForwardTimeout = 1min;
 constexpr double kMaxBusyShare = 0.25;
-constexpr double kBusyShareGain = 1.0 / 32;
-// A dead coordinator is noticed after this long.
-constexpr Duration kReceiptWaitDuration = 5s;
 
 }  // namespace
-
-// One attempt of send_chunk.
-class ChunkSender::Delivery {
- public:
-  Delivery(ChunkSender& sender, const Job& job)
-      : sender_(sender),
-        loop_(sender.context_.loop),
-        window_(sender.window_),
-        job_(job),
-        view_(job.view),
-        chunk_(loop_, job.payload),
-        changed_(loop_),
-        routes_(loop_) {}
-
-  Task<Result<bool>> run() {
-    const TimePoint deadline = loop_.get_time() + 2 * kMaxCallDuration;
-    while (!view_.is_saved()) {
-      const RouteSchedule::Step step = schedule_.choose_step(get_conditions());
-      if (step == RouteSchedule::Step::kFail || loop_.get_time() > deadline)
-        co_return std::unexpected(error_);
-      if (step == RouteSchedule::Step::kStartCoordinator) {
-        start_coordinator_route();
-      } else if (step == RouteSchedule::Step::kWait || !try_start_copy()) {
-        co_await changed_.wait_for(sender_.has_urgent_tail() ? transfer::kCheckInterval : 1s);
-      }
-    }
-    co_return has_sent_;
-  }
-
- private:
-  RouteSchedule::Conditions get_conditions() const {
-    const Duration transfer_duration = window_.estimate_transfer_duration().value_or(0s);
-    RouteSchedule::Conditions conditions{
-        .now = loop_.get_time(),
-        .has_spare_capacity = sender_.has_urgent_tail() && window_.has_spare_capacity(),
-        .is_small = chunk_.get_size() <= kMaxSmallChunkSize,
-        .transfer_timeout = std::max(4 * transfer_duration, kMinHedgeDelay)};
-    if (!conditions.has_spare_capacity) return conditions;
-    conditions.missing_receipt_count =
-        sender_.context_.get_parameters().get_majority() - view_.list_receipts().size();
-    if (sender_.has_copy_budget()) conditions.unused_member_count = list_copy_receivers().size();
-    conditions.transfer_timeout =
-        std::max(kMinUrgentHedgeDelay, kFirstBlockRoundTripCount * window_.estimate_path_rtt());
-    return conditions;
-  }
-
-  std::vector<RecordPtr> list_copy_receivers() const {
-    std::vector<RecordPtr> members = view_.list_members();
-    std::erase_if(members, [&](const RecordPtr& member) {
-      return view_.has_receipt(member->id) || used_ids_.contains(member->id);
-    });
-    return members;
-  }
-
-  void start_coordinator_route() {
-    const bool is_hedge = schedule_.started_coordinator_count++ > 0;
-    if (is_hedge) ++sender_.context_.statistics.hedge_count;
-    ++schedule_.coordinator_count;
-    schedule_.is_waiting = true;
-    routes_.spawn(finish_route(run_coordinator_route(is_hedge), schedule_.coordinator_count));
-  }
-
-  bool try_start_copy() {
-    auto permit = window_.try_acquire_extra_flow();
-    if (!permit) return false;
-    const RecordPtr member =
-        std::ranges::min(list_copy_receivers(), {}, [&](const RecordPtr& node) {
-          return std::tuple(!view_.is_responsive(node->id), node->is_relayed(),
-                            sender_.coordinators_.estimate_duration(node->id));
-        });
-    used_ids_.insert(member->id);
-    ++sender_.context_.statistics.hedge_count;
-    ++schedule_.copy_count;
-    schedule_.copy_time = loop_.get_time();
-    routes_.spawn(finish_route(send_copy(member, std::move(permit)), schedule_.copy_count));
-    return true;
-  }
-
-  Task<> finish_route(Task<Result<>> route, size_t& running_count) {
-    if (const Result<> result = co_await route; !result) error_ = result.error();
-    --running_count;
-    schedule_.has_ended_route = true;
-    changed_.notify_all();
-  }
-
-  void record_progress(bool is_handed_over) {
-    schedule_.progress_time = loop_.get_time();
-    schedule_.is_handed_over |= is_handed_over;
-  }
-
-  // A member that has the chunk forwards it from its disk, which costs the client's link nothing.
-  std::vector<PeerSelector::Choice> list_coordinator_choices() {
-    std::vector<PeerSelector::Choice> choices = sender_.pool_.list_choices(view_);
-    std::erase_if(choices,
-                  [&](const auto& choice) { return used_ids_.contains(choice.record->id); });
-    const auto get_preference = [&](const PeerSelector::Choice& choice) {
-      const NodeId& id = choice.record->id;
-      return view_.has_receipt(id) ? (view_.has_failed(id) ? 0 : 2) : 1;
-    };
-    if (choices.empty()) return choices;
-    const int best_preference = get_preference(std::ranges::max(choices, {}, get_preference));
-    std::erase_if(choices,
-                  [&](const auto& choice) { return get_preference(choice) < best_preference; });
-    for (const auto& [node, cost_factor] : choices) {
-      if (const auto duration = view_.find_forward_duration(node->id)) {
-        sender_.coordinators_.set_claimed_duration(node->id, *duration);
-      }
-    }
-    return choices;
-  }
-
-  Task<Result<>> run_coordinator_route(bool is_hedge) {
-    std::vector<PeerSelector::Choice> choices = list_coordinator_choices();
-    Semaphore::Permit slot;
-    if (!choices.empty() && !view_.is_saved() && !view_.has_receipt(choices.front().record->id)) {
-      slot = co_await window_.acquire_slot(is_hedge || job_.retry.get_retry_count() > 0);
-      choices = list_coordinator_choices();
-    }
-    job_.queue_entry.leave_queue();
-    if (choices.empty() || view_.is_saved()) {
-      schedule_.is_waiting = false;
-      co_return {};
-    }
-    PeerSelector::Lease lease =
-        co_await sender_.coordinators_.acquire_weighted_peer(std::move(choices));
-    const RecordPtr coordinator = lease.get_record();
-    used_ids_.insert(coordinator->id);
-    schedule_.is_waiting = false;
-    changed_.notify_all();
-    Result<> result;
-    if (!view_.has_receipt(coordinator->id)) result = co_await send_to_coordinator(coordinator);
-    const Duration transfer_duration = lease.get_elapsed_time();
-    const bool is_busy =
-        !result && result.error().is_answer && result.error().code == ErrorCode::kBusy;
-    sender_.busy_share_ = std::lerp(sender_.busy_share_, is_busy ? 1.0 : 0.0, kBusyShareGain);
-    if (result && !is_hedge && has_sent_ && chunk_.get_size() == kMaxChunkSize) {
-      sender_.transfer_durations_.add_sample(transfer_duration, loop_.get_time());
-    }
-    slot = {};
-    // The transfer mostly measured the client's own link, and says little about the coordinator.
-    lease.restart_timer();
-    if (result) result = co_await wait_for_majority(coordinator);
-    spdlog::debug("chunk {:016x} through {}: transfer {:.3f} s, forwarding {:.3f} s: {}",
-                  view_.get_address().get_prefix(), coordinator->endpoint.to_text(),
-                  to_seconds(transfer_duration), to_seconds(lease.get_elapsed_time()),
-                  result ? "saved" : result.error().message);
-    if (result) {
-      lease.record_success();
-      sender_.pool_.add_node(coordinator);
-    } else {
-      lease.record_error(result.error());
-      view_.add_error(coordinator->id, result.error());
-    }
-    co_return result;
-  }
-
-  transfer::PushOptions make_push_options(RecordPtr receiver, bool is_urgent) {
-    transfer::PushOptions options{
-        .receiver = std::move(receiver), .request = {}, .uses_ranges = is_urgent};
-    options.request.set_is_urgent(is_urgent);
-    if (is_urgent && !options.receiver->is_relayed())
-      options.try_acquire_flow = [this] { return window_.try_acquire_extra_flow(); };
-    has_sent_ = true;
-    return options;
-  }
-
-  Task<Result<>> send_to_coordinator(RecordPtr coordinator) {
-    record_progress(false);
-    if (!has_sent_) sender_.offered_bytes_ += chunk_.get_size();
-    const std::optional<Duration> duration = window_.estimate_transfer_duration();
-    const bool is_fast = sender_.transfer_durations_.get_smoothed_rtt() < kMinRangedDuration;
-    auto options = make_push_options(std::move(coordinator), sender_.has_urgent_tail() && !is_fast);
-    // If two coordinators have not admitted an urgent chunk, a member gets it as a plain copy, and
-    // then forwards it from its disk.
-    const bool is_plain_copy = sender_.has_urgent_tail() && schedule_.coordinator_count > 2 &&
-                               std::ranges::count(view_.list_members(), options.receiver) > 0;
-    options.request.set_should_forward(!is_plain_copy);
-    options.uses_ranges |= duration > kMaxWholeDuration;
-    options.on_progress = [this] {
-      if (!schedule_.is_handed_over) record_progress(false);
-    };
-    return sender_.caller_.store_chunk(view_, chunk_, std::move(options));
-  }
-
-  Task<Result<>> send_copy(RecordPtr member, std::shared_ptr<const void> /*permit*/) {
-    record_coverage<"upload.direct_copy">();
-    auto options = make_push_options(std::move(member), true);
-    options.is_reversed = true;
-    co_return co_await sender_.caller_.store_chunk(view_, chunk_, std::move(options));
-  }
-
-  Task<Result<>> wait_for_majority(RecordPtr coordinator) {
-    record_progress(true);
-    const TimePoint start_time = loop_.get_time();
-    for (bool is_pending = true; is_pending && !view_.is_saved();) {
-      const Duration timeout = start_time + sender_.compute_forward_timeout() - loop_.get_time();
-      if (timeout <= 0s) break;
-      CO_ASSIGN_OR_RETURN(is_pending,
-                          co_await sender_.caller_.collect_receipts(
-                              view_, coordinator, std::min(kReceiptWaitDuration, timeout)));
-    }
-    // The coordinator keeps forwarding, and the next attempt asks the members what they have.
-    if (!view_.is_saved()) co_return std::unexpected(describe_missing_receipts());
-    sender_.forward_durations_.add_sample(loop_.get_time() - start_time, loop_.get_time());
-    co_return {};
-  }
-
-  Error describe_missing_receipts() const {
-    return {.code = ErrorCode::kTimeout,
-            .message = fmt::format("chunk {} has {} of the {} receipts that it needs",
-                                   view_.get_address().to_hex(), view_.list_receipts().size(),
-                                   sender_.context_.get_parameters().get_majority()),
-            .timeout_phase = CallPhase::kRequest};
-  }
-
-  ChunkSender& sender_;
-  EventLoop& loop_;
-  TransferWindow& window_;
-  const Job& job_;
-  GroupView& view_;
-  transfer::PartialChunk chunk_;
-  RouteSchedule schedule_;
-  std::set<NodeId> used_ids_;
-  bool has_sent_ = false;
-  Error error_ = describe_missing_receipts();
-  Condition changed_;
-  TaskScope routes_;
-};
 
 Task<> ChunkSender::QueueEntry::wait_for_payment_turn() {
   lead_ = {};
@@ -292,8 +45,7 @@ Task<Result<bool>> ChunkSender::send_chunk(Job job, bool is_view_stale) {
     if (job.payload.get_size() > kMaxSmallChunkSize || job.retry.get_retry_count() > 0)
       co_await poll_members(job.view, job.retry);
   }
-  Delivery delivery(*this, job);
-  co_return co_await delivery.run();
+  co_return co_await run_delivery(job);
 }
 
 bool ChunkSender::is_network_overloaded() const { return busy_share_ > kMaxBusyShare; }

@@ -45,6 +45,9 @@ class ChunkSender {
  private:
   class Delivery;
 
+  static constexpr size_t kMaxSmallChunkSize = 8 * kKiB;
+
+  Task<Result<bool>> run_delivery(const Job& job);
   // Returns whether the nodes' links are the bottleneck, so that a further route only adds load.
   bool is_network_overloaded() const;
   Duration compute_forward_timeout() const;

@@ -101,14 +101,13 @@ Task<Result<ChunkProbe>> Client::probe_chunk(ChunkAddress address,
 std::optional<Error> Client::get_delay_reason() const {
   const client::DelayLog& delays = components_->delays;
   if (auto reason = delays.get_reason(); reason || delays.has_recent_progress()) return reason;
-  for (const auto* window : {&components_->upload_window, &components_->download_window}) {
-    if (!window->has_pending_chunk()) continue;
-    return Error{ErrorCode::kBusy,
-                 fmt::format("the link or the nodes are slow: {} transfers run at {}/s",
-                             window->get_transfer_count(),
-                             format_size(static_cast<uint64_t>(window->get_rate())))};
-  }
-  return std::nullopt;
+  const bool is_uploading = components_->uploader.has_running_upload();
+  const auto& window = is_uploading ? components_->upload_window : components_->download_window;
+  if (!is_uploading && !window.has_pending_chunk()) return std::nullopt;
+  return Error{ErrorCode::kBusy,
+               fmt::format("the link or the nodes are slow: {} transfers run at {}/s",
+                           window.get_transfer_count(),
+                           format_size(static_cast<uint64_t>(window.get_rate())))};
 }
 
 ClientStatistics Client::get_statistics() const { return components_->statistics; }

@@ -28,6 +28,19 @@ TEST_F(DeliveryTest, AVerySlowLinkCarriesEachByteOnce) {
   EXPECT_LT(world.get_time() - start_time, kLinkDuration * 110 / 100);
 }
 
+TEST_F(DeliveryTest, AChunkThatWaitsForItsReceiptsReportsADelay) {
+  cluster.add_nodes(8);
+  const auto process = cluster.start_client(user);
+  const Payload payload = TestFile{"file", 1}.make_payload(0);
+  for (NodeHost& node : cluster.nodes) node.host.link.up_bytes_per_second = 20e3;
+  const auto input = process->client.announce_input();
+  auto task = process->client.save_chunk(compute_chunk_address(payload.get_bytes()), payload);
+  task.start();
+  world.run_for(9s);
+  ASSERT_FALSE(task.is_done());
+  EXPECT_TRUE(process->client.get_delay_reason());
+}
+
 TEST_F(DeliveryTest, LossyPathsAddOnlySecondsToAShortUpload) {
   const Link link{25ms, 0.0025, 12.5e6, 12.5e6, CongestionControl::kReno};
   for (int index = 0; index < 20; ++index) cluster.register_node(link);

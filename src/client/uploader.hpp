@@ -21,6 +21,7 @@ class Uploader {
                                            std::optional<wire::Signed> proof);
   Task<Result<PaymentStatus>> find_payment(ChunkAddress address, Payload payload,
                                            VariantPolicy policy);
+  bool has_running_upload() const { return !running_addresses_.empty(); }
 
  private:
   Task<Result<SavedChunk>> run_upload(ChunkUpload& upload, const ChunkUpload::Context& job);

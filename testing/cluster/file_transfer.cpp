@@ -6,8 +6,6 @@
 namespace larkspur::sim {
 namespace {
 
-constexpr size_t kReadAheadCount = 256;
-
 struct Upload {
   Client& client;
   TestFile file;
@@ -29,13 +27,11 @@ Task<> upload_chunk(Upload& upload, size_t index, Semaphore::Permit /*permit*/) 
   }
 }
 
-Task<> fetch_into(Client& client, ChunkAddress address, std::optional<Result<>>& result,
-                  Condition& finished) {
+Task<> fetch_into(Client& client, ChunkAddress address, Result<>& result) {
   const Result<Payload> payload = co_await client.fetch_chunk(address);
   check_invariant(!payload || compute_chunk_address(payload->get_bytes()) == address,
                   "a fetched chunk hashes to its address");
-  result = payload ? Result<>() : std::unexpected(payload.error());
-  finished.notify_all();
+  if (result && !payload) result = std::unexpected(payload.error());
 }
 
 }  // namespace
@@ -63,18 +59,16 @@ Task<Result<std::vector<UploadedChunk>>> upload_file(EventLoop& loop, Client& cl
 }
 
 Task<Result<>> download_file(EventLoop& loop, Client& client, std::vector<ChunkAddress> addresses) {
-  std::vector<std::optional<Result<>>> results(addresses.size());
-  Condition finished(loop);
+  Result<> result;
   TaskScope fetches(loop);
-  size_t next_index = 0;
-  for (size_t index = 0; index < addresses.size(); ++index) {
-    for (; next_index < std::min(addresses.size(), index + kReadAheadCount); ++next_index) {
-      fetches.spawn(fetch_into(client, addresses[next_index], results[next_index], finished));
-    }
-    while (!results[index]) co_await finished.wait();
-    CO_RETURN_IF_ERROR(*results[index]);
+  for (size_t index = 0; index < addresses.size() && result; ++index) {
+    fetches.spawn(fetch_into(client, addresses[index], result));
+    co_await fetches.wait_until_fewer_than(client.get_read_ahead_bytes() / kMaxChunkSize);
   }
-  co_return {};
+  while (fetches.get_task_count() > 0 && result) {
+    co_await fetches.wait_until_fewer_than(fetches.get_task_count());
+  }
+  co_return result;
 }
 
 std::vector<ChunkAddress> list_addresses(const std::vector<UploadedChunk>& chunks) {

@@ -10,6 +10,8 @@ namespace {
 
 using sim::CongestionControl;
 
+constexpr int kCardChunkCount = 76'000;  // 80 GB.
+
 struct Job {
   double mbit_per_second;
   Duration link_duration = 86s;
@@ -112,10 +114,39 @@ void run_main_job(Simulation& simulation) {
   run_job(simulation, {.mbit_per_second = 100, .link_duration = 2700ms});
 }
 
-void run_fast_client(Simulation& simulation, CongestionControl algorithm, size_t nat_entry_count) {
-  start_network(simulation, algorithm);
-  run_job(simulation,
-          {.mbit_per_second = 10'000, .link_duration = 64s, .nat_entry_count = nat_entry_count});
+void run_gigabit_job(Simulation& simulation) {
+  start_network(simulation, CongestionControl::kBbr);
+  run_job(simulation, {.mbit_per_second = 1000, .link_duration = 80s});
+}
+
+Job make_fast_job(size_t nat_entry_count) {
+  return {.mbit_per_second = 10'000, .nat_entry_count = nat_entry_count};
+}
+
+template <size_t NatEntryCount>
+void run_fast_put(Simulation& simulation) {
+  start_network(simulation, CongestionControl::kBbr);
+  const Job job = make_fast_job(NatEntryCount);
+  const auto process = start_client(simulation, job);
+  sim::VariantChoices variants;
+  std::ignore = measure_transfer(simulation, "put", job, *process,
+                                 sim::upload_file(process->context.loop, process->client,
+                                                  {"card", kCardChunkCount}, variants));
+}
+
+template <size_t NatEntryCount>
+void run_fast_get(Simulation& simulation) {
+  start_network(simulation, CongestionControl::kBbr);
+  simulation.preload_chunks(kCardChunkCount);
+  const Job job = make_fast_job(NatEntryCount);
+  const auto process = start_client(simulation, job);
+  const auto& addresses = simulation.checker.get_saved_addresses();
+  std::vector<ChunkAddress> shuffled(addresses.begin(), addresses.end());
+  for (size_t index = shuffled.size(); index > 1; --index)
+    std::swap(shuffled[index - 1], shuffled[simulation.get_random().generate_below(index)]);
+  std::ignore = measure_transfer(
+      simulation, "get", job, *process,
+      sim::download_file(process->context.loop, process->client, std::move(shuffled)));
 }
 
 Task<> upload_after(sim::ClientProcess& process, Duration delay, sim::TestFile file,
@@ -174,25 +205,19 @@ Task<size_t> probe_card(sim::ClientProcess& process, size_t chunk_count, Duratio
 }
 
 void run_verification(Simulation& simulation) {
-  constexpr int kChunkCount = 76'000;
   constexpr Duration kReadInterval = 2ms;
   start_network(simulation, CongestionControl::kCubic);
-  simulation.preload_chunks(kChunkCount);
+  simulation.preload_chunks(kCardChunkCount);
   const auto process = start_client(simulation, {.mbit_per_second = 100});
   const TimePoint start_time = simulation.world.get_time();
   const size_t replicated_count =
-      simulation.world.run_task(probe_card(*process, kChunkCount, kReadInterval));
-  simulation.expect_that(replicated_count == kChunkCount, "every chunk has five proofs");
+      simulation.world.run_task(probe_card(*process, kCardChunkCount, kReadInterval));
+  simulation.expect_that(replicated_count == kCardChunkCount, "every chunk has five proofs");
   simulation.figures["time_beyond_reading_s"] =
-      to_seconds(simulation.world.get_time() - start_time - kChunkCount * kReadInterval);
+      to_seconds(simulation.world.get_time() - start_time - kCardChunkCount * kReadInterval);
 }
 
-void adjust_options(FleetOptions& options, Random& /*random*/) {
-  options.undialable_count = 0;
-  while (options.dialable_count >> options.world.parameters.section_depth > 300) {
-    ++options.world.parameters.section_depth;
-  }
-}
+void adjust_options(FleetOptions& options, Random& /*random*/) { options.undialable_count = 0; }
 
 constexpr auto kScenarios = std::to_array<Scenario>({
     {"link-reno", "put and get at 0.5 to 300 Mbit/s, with and without fair queueing, under Reno",
@@ -205,17 +230,14 @@ constexpr auto kScenarios = std::to_array<Scenario>({
      100, 100, adjust_options},
     {"verify-card", "the probes of an 80 GB card that is read at 500 MiB/s", run_verification, 4000,
      4000, adjust_options},
-    {"ten-gigabit", "80 GB at 10 Gbit/s under BBR, with 1,000,000 NAT entries",
-     [](Simulation& simulation) {
-       run_fast_client(simulation, CongestionControl::kBbr, 1'000'000);
-     },
-     4000, 4000, adjust_options},
-    {"ten-gigabit-nat", "the same with the default NAT entries",
-     [](Simulation& simulation) { run_fast_client(simulation, CongestionControl::kBbr, 4000); },
-     4000, 4000, adjust_options},
-    {"ten-gigabit-cubic", "the same with the default NAT entries, under CUBIC",
-     [](Simulation& simulation) { run_fast_client(simulation, CongestionControl::kCubic, 4000); },
-     4000, 4000, adjust_options},
+    {"gigabit", "put and get of 10 GB at 1 Gbit/s under BBR", run_gigabit_job, 2400, 2400,
+     adjust_options},
+    {"ten-gigabit-put", "80 GB at 10 Gbit/s under BBR, with 1,000,000 NAT entries",
+     run_fast_put<1'000'000>, 4000, 4000, adjust_options},
+    {"ten-gigabit-get", "the same for a download", run_fast_get<1'000'000>, 4000, 4000,
+     adjust_options},
+    {"ten-gigabit-put-nat", "the upload with the default NAT entries", run_fast_put<4000>, 4000,
+     4000, adjust_options},
 });
 
 }  // namespace
