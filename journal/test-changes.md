@@ -153,5 +153,7 @@ No workload, timing or seed changed; [catalog.md](catalog.md) and [erase-verdict
 | `test_recovered_home_repeats_choice_of_variants` was replaced | It counted entries that are no longer written. | Stricter: a concurrent home, and one after a restored ledger, must pay nothing. It fails on 0.1.0. |
 | `OnlyMembersAttest` expects `wrong_group` only for a store without forwarding | No. An outsider may now coordinate. | It also requires that such a coordinator signs and keeps nothing. |
 | `P1.verified_holders` lets a standby's copy count for a member's | Yes: it required the rule that made `verify` fail on most large files. | Fewer than five copies among the seven holders must still be reported. |
+| `FaultsDoNotChangeTheCost` no longer fails when the total is over 1% *below* the cost without faults | Yes: a restarting node leaves its groups, which changes their true prices. With the new placement that made 20 nodes 0.9 to 1.1% cheaper. | The upper limit stays, and each chunk must cost exactly the true price of its group without some of the restarted nodes. |
+| The simulated download keeps `get`'s own number of fetches running, not a window of 256 in order | Yes: `get` writes out of order. | The same checks. Simulated read rates are not comparable with those of 0.1.0. |
 | The tests of `TransferWindow` were replaced | They tested a target duration, which is gone. | `concurrency_controller_test` covers changing rates, a hidden queue, a long path and an outage. |
 | The relay tests bound the uploader's dials instead of requiring 50 relayed calls of it | No. Stores are no longer relayed: a connected node coordinates. | The reader must still relay, every faulty relay must be used, and the time limits are the same. |

@@ -46,6 +46,20 @@ about 0.3 s and 1 s are noise. The commit "Fill the client's link under loss-bas
 | 12 initial transfers, not 8 | 6.2 | 36.0 |
 | Blocks of 128 KiB, not 64 | 6.6 | |
 
+## Overload
+
+The first version failed `overload`: its worst 30 s had 71% of the peak. The simulated `overload` has 100 uplinks of 5 Mbit/s and
+1,740 MiB to save. The mean of two seeds:
+
+| Change | Goodput in the overload, Mbit/s | Duplicates, MiB | Left to repair, MiB |
+|---|---|---|---|
+| None | 68 | 444 | 574 |
+| Coordinators admit 2 MiB less | 66 | 195 | 479 |
+| A client waits 30 s longer before a second coordinator | 69 | 171 | 600 |
+| A forward is never abandoned, so a hung member blocks a pool | 71 | 429 | 89 |
+| It is abandoned after four times the usual duration | 71 | 188 | 104 |
+| **And a client of which a quarter of the offers is refused waits longer and has no tail** | 71 | 56 | 100 |
+
 ## Wrong guesses
 
 - Choosing coordinators by path should have mattered most. On a full link, the transfer mostly measures the client's own queue.

@@ -38,6 +38,38 @@ TransportWrapper lose_responses(double fraction) {
   };
 }
 
+// The nodes' positions and prices before any fault.
+class PriceOracle {
+ public:
+  explicit PriceOracle(Cluster& cluster) {
+    for (NodeHost& node : cluster.nodes) {
+      records_.push_back(node.get_node()->get_membership().get_own_record());
+      prices_[node.identity.id] = node.get_node()->get_status().price;
+    }
+  }
+
+  // Returns whether `price` is the true one while some of `absent_ids` are in no group.
+  bool is_possible_price(const ChunkAddress& address, Amount price,
+                         const std::set<NodeId>& absent_ids) const {
+    std::set<std::vector<Amount>> partial_groups{std::vector<Amount>()};
+    for (const RecordPtr& node :
+         rank_nodes(records_, address.get_prefix(), records_.size(), FailureDomain::kNode)) {
+      for (std::vector<Amount> prices : std::exchange(partial_groups, {})) {
+        if (absent_ids.contains(node->id)) partial_groups.insert(prices);
+        prices.push_back(prices_.at(node->id));
+        std::ranges::sort(prices);
+        if (prices.size() == 5 && prices[2] == price) return true;
+        if (prices.size() < 5) partial_groups.insert(prices);
+      }
+    }
+    return false;
+  }
+
+ private:
+  std::vector<RecordPtr> records_;
+  std::map<NodeId, Amount> prices_;
+};
+
 class PaymentTest : public ClusterTest {
  protected:
   // Adds nodes whose fullness cycles through `percents`.
@@ -72,6 +104,8 @@ class PaymentTest : public ClusterTest {
       fault_free_cost +=
           compute_true_price(compute_chunk_address(file.make_payload(index, 0).get_bytes()));
     }
+    const PriceOracle oracle(cluster);
+    std::set<NodeId> restarted_ids;
     std::optional<Result<Chunks>> chunks;
     int run_count = 0;
     for (; !chunks; ++run_count) {
@@ -82,6 +116,7 @@ class PaymentTest : public ClusterTest {
       const TimePoint kill_time = world.get_time() + run_duration * (run_count + 1);
       while (!chunks && world.get_time() < kill_time) {
         NodeHost& node = cluster.nodes[world.get_random().generate_below(cluster.nodes.size())];
+        restarted_ids.insert(node.identity.id);
         node.kill_node();
         world.run_for(2s);
         node.start_node();
@@ -92,8 +127,13 @@ class PaymentTest : public ClusterTest {
     EXPECT_GE(run_count, 3);
     const Amount spent_amount = fetch_spent_amount(user);
     expect_one_payment_per_chunk(**chunks, spent_amount);
-    EXPECT_NEAR(spent_amount.value, fault_free_cost.value,
-                0.01 * static_cast<double>(fault_free_cost.value));
+    EXPECT_LE(spent_amount.value, fault_free_cost.value * 101 / 100);
+    EXPECT_EQ(std::ranges::count_if(**chunks,
+                                    [&](const UploadedChunk& chunk) {
+                                      return !oracle.is_possible_price(
+                                          chunk.address, chunk.saved.price, restarted_ids);
+                                    }),
+              0);
     EXPECT_TRUE(download(**chunks));
     fmt::print("{} chunks in {} runs cost {}, without faults {}; {} chunks used a variant\n",
                file.chunk_count, run_count, spent_amount.value, fault_free_cost.value,
