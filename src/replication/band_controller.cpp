@@ -116,6 +116,7 @@ void BandController::update_bands() {
   // A node that was paused or cut off may have been evicted and missed uploads.
   const bool has_complete_view = context_.membership.has_complete_view();
   const uint64_t stale_mask = has_complete_view ? 0 : target_mask & ~pending_mask_;
+  if (!has_complete_view) bands_.parent_mask = 0;  // They have no catch-up.
   pending_mask_ = (pending_mask_ | new_mask | stale_mask) & target_mask;
   if ((new_mask | stale_mask) != 0) {
     is_catch_up_running_ = false;

@@ -120,6 +120,24 @@ TEST(Repair, CorruptReplicasAreFoundByReadsAndByTheScrubber) {
   EXPECT_EQ(network.count_missing_replicas(7), 0);
 }
 
+// It would otherwise attest for them without having asked for the uploads that it missed.
+TEST(Split, ANodeThatWasCutOffWithdrawsItsParentBands) {
+  sim::Link link;
+  link.up_bytes_per_second = 125'000;
+  TestNetwork network(40, {}, link);
+  network.seed_chunks(600);
+  const TestNetwork::Machine& machine = network.nodes[20];
+  ++network.world.get_config().parameters.section_depth;
+  network.world.run_for(30s);
+  EXPECT_NE(machine.get_record()->parent_mask, 0);
+
+  machine.host.is_online = false;
+  network.world.run_for(90s);
+  machine.host.is_online = true;
+  EXPECT_EQ(machine.get_record()->parent_mask, 0);
+  EXPECT_NE(network.nodes[21].get_record()->parent_mask, 0);
+}
+
 // A failure defers the refill of standbys in slots that also have chunks of the own share.
 TEST(Repair, CorruptReplicasDoNotWaitForTheStandbyRefill) {
   TestNetwork network(20);
