@@ -8,6 +8,7 @@
 namespace larkspur::replication {
 namespace {
 
+using placement::SectionNode;
 using placement::SlotRanking;
 
 // With more sections, each is listed less often, but at least once in kMaxListingInterval.
@@ -16,8 +17,18 @@ constexpr Duration kMaxListingInterval = 4 * kHandoffInterval;
 static_assert(kMaxDetectionDelay + kMaxListingInterval + kMaxPeerBackoff < kRepairDeadline);
 
 // A node with another record may have restarted with an empty disk.
-std::pair<uint64_t, uint64_t> get_version(const placement::SectionNode& node) {
-  return {node.id_prefix, node.record->sequence};
+bool is_same_version(const RecordPtr& left, const RecordPtr& right) {
+  return left->id == right->id && left->sequence == right->sequence;
+}
+
+std::vector<RecordPtr> rank_members(SlotRanking& ranking, size_t group_size,
+                                    const ChunkAddress& address) {
+  std::vector<RecordPtr> members;
+  for (const auto& holder :
+       ranking.rank_holders(address.get_prefix(), placement::Scope::kExpected, group_size)) {
+    members.push_back(holder.node->record);
+  }
+  return members;
 }
 
 }  // namespace
@@ -41,13 +52,15 @@ Task<> Handoff::run_passes() {
     bool is_complete = true;
     for (const AddressRange range : *ranges) {
       Section& section = sections_[range];
-      const auto is_confirmed = [&] {
-        return !section.confirmed_view.nodes.empty() && section.failed_ids.empty();
-      };
-      if (is_confirmed() && context_.get_time() - section.listing_time < interval) continue;
-      is_complete_ &= is_confirmed();
+      if (section.is_confirmed() && context_.get_time() - section.listing_time < interval) continue;
+      is_complete_ &= section.is_confirmed();
       section.listing_time = context_.get_time();
-      is_complete &= co_await offer_section(range, section) && is_confirmed();
+      const Duration scan_duration =
+          std::min(kHandoffInterval, kMaxListingInterval / std::ssize(*ranges));
+      const bool has_succeeded = co_await follow_changes(range, section) &&
+                                 co_await continue_first_scan(range, section, scan_duration);
+      if (has_succeeded && !section.first_scan.is_finished) delay.reset();
+      is_complete &= has_succeeded && section.is_confirmed();
     }
     is_complete_ = is_complete;
   }
@@ -73,58 +86,82 @@ Task<Result<std::vector<AddressRange>>> Handoff::list_sections() {
   co_return ranges;
 }
 
-Task<Result<>> Handoff::offer_section(AddressRange range, Section& section) {
+Task<Result<>> Handoff::follow_changes(AddressRange range, Section& section) {
   CO_ASSIGN_OR_RETURN(auto records, co_await context_.membership.find_section(range.first));
   std::erase_if(records, [&](const RecordPtr& record) {
     return record->id == context_.get_own_id() || !record->has_active_positions();
   });
+  if (records.empty())
+    co_return make_error(ErrorCode::kUnavailable, "the section has no active node");
   placement::SectionView view =
       placement::make_listed_view(std::move(records), context_.get_parameters());
+  if (section.confirmed_view.nodes.empty()) section.confirmed_view = view;
   if (section.failed_ids.empty() &&
-      std::ranges::equal(view.nodes, section.confirmed_view.nodes, {}, get_version, get_version))
+      std::ranges::equal(view.nodes, section.confirmed_view.nodes, is_same_version,
+                         &SectionNode::record, &SectionNode::record))
     co_return {};
 
+  const size_t group_size = view.parameters.group_size;
   SlotRanking ranking(view);
   SlotRanking confirmed_ranking(section.confirmed_view);
   const auto list_new_members = [&](const ChunkAddress& address) {
-    const auto rank_members = [&](SlotRanking& source) {
-      return source.rank_holders(address.get_prefix(), placement::Scope::kExpected,
-                                 view.parameters.group_size);
-    };
-    const SlotRanking::Holders confirmed = rank_members(confirmed_ranking);
-    std::vector<RecordPtr> members;
-    for (const auto& [position, node] : rank_members(ranking)) {
-      const auto is_same = [&](const auto& other) {
-        return get_version(*other.node) == get_version(*node);
-      };
-      if (section.failed_ids.contains(node->record->id) || std::ranges::none_of(confirmed, is_same))
-        members.push_back(node->record);
-    }
+    const std::vector<RecordPtr> confirmed = rank_members(confirmed_ranking, group_size, address);
+    std::vector<RecordPtr> members = rank_members(ranking, group_size, address);
+    std::erase_if(members, [&](const RecordPtr& member) {
+      return !section.failed_ids.contains(member->id) &&
+             std::ranges::any_of(confirmed, std::bind_front(is_same_version, member));
+    });
     return members;
   };
-
   std::set<NodeId> failed_ids;
-  for (std::optional<ChunkAddress> after;;) {
-    CO_ASSIGN_OR_RETURN(const auto entries,
-                        co_await store_.list_chunks(range, after, kMaxOfferedAddressCount));
-    if (entries.empty()) break;
-    after = entries.back().address;
-    std::vector<Offer> offers;
-    offers.reserve(entries.size());
-    for (const ChunkEntry& entry : entries)
-      offers.push_back({entry.address, list_new_members(entry.address)});
-    const std::vector<OfferResult> results =
-        co_await sender_.send_offers(offers, OfferKind::kHandoff);
-    for (size_t index = 0; index < offers.size(); ++index) {
-      for (const RecordPtr& target : offers[index].targets) {
-        record_coverage<"replication.handoff_offered">();
-        if (std::ranges::count(results[index].answered_ids, target->id) == 0)
-          failed_ids.insert(target->id);
-      }
-    }
+  for (Scan scan; !scan.is_finished;) {
+    CO_RETURN_IF_ERROR(co_await offer_next_chunks(range, scan, list_new_members, failed_ids));
   }
   section.confirmed_view = std::move(view);
   section.failed_ids = std::move(failed_ids);
+  co_return {};
+}
+
+Task<Result<>> Handoff::continue_first_scan(AddressRange range, Section& section,
+                                            Duration duration) {
+  const TimePoint deadline = context_.get_time() + duration;
+  SlotRanking ranking(section.confirmed_view);
+  const auto list_members =
+      std::bind_front(rank_members, std::ref(ranking), context_.get_parameters().group_size);
+  while (!section.first_scan.is_finished && context_.get_time() < deadline) {
+    CO_RETURN_IF_ERROR(
+        co_await offer_next_chunks(range, section.first_scan, list_members, section.failed_ids));
+  }
+  co_return {};
+}
+
+Task<Result<>> Handoff::offer_next_chunks(AddressRange range, Scan& scan,
+                                          TargetSelector select_targets,
+                                          std::set<NodeId>& failed_ids) {
+  // A change concerns few chunks of each page, so several pages share their requests.
+  std::vector<Offer> offers;
+  Scan next = scan;
+  while (!next.is_finished && offers.size() < kMaxOfferedAddressCount / 2) {
+    CO_ASSIGN_OR_RETURN(const auto entries,
+                        co_await store_.list_chunks(range, next.last_address,
+                                                    kMaxOfferedAddressCount - offers.size()));
+    next.is_finished = entries.empty();
+    for (const ChunkEntry& entry : entries) {
+      next.last_address = entry.address;
+      if (auto targets = select_targets(entry.address); !targets.empty())
+        offers.push_back({entry.address, std::move(targets)});
+    }
+  }
+  const std::vector<OfferResult> results =
+      co_await sender_.send_offers(offers, OfferKind::kHandoff);
+  for (size_t index = 0; index < offers.size(); ++index) {
+    for (const RecordPtr& target : offers[index].targets) {
+      record_coverage<"replication.handoff_offered">();
+      if (std::ranges::count(results[index].answered_ids, target->id) == 0)
+        failed_ids.insert(target->id);
+    }
+  }
+  scan = next;
   co_return {};
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 
@@ -19,16 +20,31 @@ class Handoff {
   bool is_complete() const { return is_complete_; }
 
  private:
-  struct Section {
-    placement::SectionView confirmed_view;  // Its members have the chunks, except `failed_ids`.
-    std::set<NodeId> failed_ids;
-    TimePoint listing_time;
+  struct Scan {
+    std::optional<ChunkAddress> last_address;
+    bool is_finished = false;
   };
+  struct Section {
+    // Its members have the chunks that `first_scan` has passed, except `failed_ids`.
+    placement::SectionView confirmed_view;
+    std::set<NodeId> failed_ids;
+    Scan first_scan;
+    TimePoint listing_time;
+
+    bool is_confirmed() const { return first_scan.is_finished && failed_ids.empty(); }
+  };
+  using TargetSelector = std::function<std::vector<RecordPtr>(const ChunkAddress&)>;
 
   Task<> run_passes();
   // Returns the sections that have such chunks.
   Task<Result<std::vector<AddressRange>>> list_sections();
-  Task<Result<>> offer_section(AddressRange range, Section& section);
+  // Lists the section, and makes the offers to its new members and to those that have failed.
+  Task<Result<>> follow_changes(AddressRange range, Section& section);
+  // Offers further chunks to all their members. It pauses after `duration`, because a large store
+  // takes longer than a change may wait.
+  Task<Result<>> continue_first_scan(AddressRange range, Section& section, Duration duration);
+  Task<Result<>> offer_next_chunks(AddressRange range, Scan& scan, TargetSelector select_targets,
+                                   std::set<NodeId>& failed_ids);
 
   ReplicationContext context_;
   ChunkStore& store_;

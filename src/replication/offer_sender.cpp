@@ -54,7 +54,8 @@ Task<> OfferSender::offer_to_peer(PeerOffers offers, OfferKind kind) {
           pushed || (pushed.error().code != ErrorCode::kTimeout && !pushed.error().is_answer);
     }
     if (is_stored) ++result->stored_count;
-    if (is_stored || answer == wire::OFFER_ANSWER_NO_SPACE) {
+    // A full target fetches the chunk once it has space, but no list has a chunk of a handoff.
+    if (is_stored || (answer == wire::OFFER_ANSWER_NO_SPACE && kind == OfferKind::kFreshUpload)) {
       result->answered_ids.push_back(offers.peer->id);
     }
   }
@@ -70,7 +71,8 @@ Task<Result<>> OfferSender::push_chunk(RecordPtr peer, ChunkAddress address, Off
   const uint64_t byte_count = chunk.payload.get_size();
   const auto reply = co_await call_rpc(
       context_.transport, get_destination(*peer), request,
-      {.timeout = kPushTimeout, .priority = Priority::kUrgentRepair}, std::move(chunk.payload));
+      {.timeout = kPushTimeout, .priority = Priority::kUrgentRepair, .is_idle_timeout = true},
+      std::move(chunk.payload));
   if (!reply) {
     if (!reply.error().is_answer) peers_.record_failure(peer->id, reply.error());
     co_return std::unexpected(reply.error());

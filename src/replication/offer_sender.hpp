@@ -15,7 +15,7 @@ struct Offer {
 
 struct OfferResult {
   size_t stored_count = 0;           // The targets that have the chunk now.
-  std::vector<NodeId> answered_ids;  // Those, and the targets that have no space for it.
+  std::vector<NodeId> answered_ids;  // Those, and the full targets of a fresh upload.
 };
 
 enum class OfferKind { kFreshUpload, kHandoff };
