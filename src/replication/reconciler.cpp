@@ -256,7 +256,7 @@ Task<> Reconciler::run_round(ListingRound round) {
       state = kObsolete;
       comparer_.request_comparison(peer);
     }
-    lists_.finish_listing(peer, keys, state);
+    lists_.finish_listing(round, peer, state);
     if (!result && catch_up_) catch_up_->record_failure(peer);
   }
   lists_changed_.notify_all();

@@ -47,7 +47,10 @@ void RemoteLists::replace_lists(uint64_t peer, std::span<const ListSummary> summ
     for (const List& known :
          std::ranges::equal_range(previous, list.get_slot(), {}, &List::get_slot)) {
       const bool is_same = known.summary == summary && known.state != State::kObsolete;
-      if (is_same) list.state = known.state;
+      if (is_same) {
+        list.state = known.state;
+        list.round_number = known.round_number;
+      }
       if (is_same || known.state != State::kRead)
         list.catch_up_count = std::max(list.catch_up_count, known.catch_up_count);
     }
@@ -113,7 +116,7 @@ std::set<uint32_t> RemoteLists::select_slots(Urgency urgency, const PeerFilter& 
     // The second greatest count of a list, because one peer could claim any.
     uint32_t chunk_count = 0;
     uint32_t max_chunk_count = 0;
-    std::vector<uint64_t> peers;
+    std::vector<std::pair<uint64_t, uint32_t>> peer_counts;
   };
   std::map<uint32_t, Candidate> candidates;
   for (const auto& [peer, lists] : lists_by_peer_) {
@@ -125,7 +128,7 @@ std::set<uint32_t> RemoteLists::select_slots(Urgency urgency, const PeerFilter& 
       candidate.chunk_count =
           std::max(candidate.chunk_count, std::min(candidate.max_chunk_count, count));
       candidate.max_chunk_count = std::max(candidate.max_chunk_count, count);
-      candidate.peers.push_back(peer);
+      candidate.peer_counts.emplace_back(peer, count);
     }
   }
   std::vector<std::pair<uint64_t, uint32_t>> order;
@@ -138,13 +141,19 @@ std::set<uint32_t> RemoteLists::select_slots(Urgency urgency, const PeerFilter& 
   std::ranges::rotate(order, std::ranges::upper_bound(order, cursor));
 
   std::set<uint32_t> slots;
-  std::set<uint64_t> peers;
+  std::map<uint64_t, size_t> counts_by_peer;
+  // At least one peer's listing must be short enough to complete, or the round would repeat.
+  const auto is_full = [&](const auto& entry) {
+    return counts_by_peer[entry.first] >= kRoundChunkCount;
+  };
   size_t chunk_count = 0;
   for (const auto& [band_mask, slot] : order) {
-    if (chunk_count + slots.size() >= kRoundChunkCount || peers.size() > kRoundPeerCount) break;
+    if (chunk_count + slots.size() >= kRoundChunkCount || counts_by_peer.size() > kRoundPeerCount)
+      break;
+    if (std::ranges::all_of(candidates[slot].peer_counts, is_full)) continue;
     slots.insert(slot);
     cursor = {band_mask, slot};
-    peers.insert(candidates[slot].peers.begin(), candidates[slot].peers.end());
+    for (const auto& [peer, count] : candidates[slot].peer_counts) counts_by_peer[peer] += count;
     chunk_count += candidates[slot].chunk_count;
   }
   return slots;
@@ -153,7 +162,7 @@ std::set<uint32_t> RemoteLists::select_slots(Urgency urgency, const PeerFilter& 
 ListingRound RemoteLists::start_round(Urgency urgency, const PeerFilter& is_usable) {
   const std::set<uint32_t> slots = select_slots(urgency, is_usable);
   const bool is_refill = urgency == Urgency::kRefill;
-  ListingRound round;
+  ListingRound round{.number = ++round_count_};
   for (auto& [peer, lists] : lists_by_peer_) {
     if (!is_usable(peer)) continue;
     for (List& list : lists) {
@@ -163,6 +172,7 @@ ListingRound RemoteLists::start_round(Urgency urgency, const PeerFilter& is_usab
         continue;
       }
       list.state = State::kReading;
+      list.round_number = round.number;
       round.keys_by_peer[peer].push_back(list.get_key());
       round.fingerprints_by_peer[peer] += list.summary.fingerprint;
       round.has_only_shared_lists &= list.get_key().get_kind() == ListKind::kShared;
@@ -172,12 +182,12 @@ ListingRound RemoteLists::start_round(Urgency urgency, const PeerFilter& is_usab
   return round;
 }
 
-void RemoteLists::finish_listing(uint64_t peer, std::span<const ListKey> keys, State state) {
+void RemoteLists::finish_listing(const ListingRound& round, uint64_t peer, State state) {
   const auto entry = lists_by_peer_.find(peer);
   if (entry == lists_by_peer_.end()) return;
-  for (const ListKey key : keys) {
+  for (const ListKey key : round.keys_by_peer.at(peer)) {
     for (List& list : std::ranges::equal_range(entry->second, key, {}, &List::get_key)) {
-      if (list.state != State::kReading) continue;
+      if (list.state != State::kReading || list.round_number != round.number) continue;
       list.state = state;
       if (state == State::kObsolete && list.catch_up_count > 0) --list.catch_up_count;
     }

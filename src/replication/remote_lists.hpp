@@ -17,6 +17,7 @@ struct Backlog {
 
 // The lists of some slots, to be read from all their peers at once.
 struct ListingRound {
+  uint32_t number = 0;
   std::map<uint64_t, std::vector<placement::ListKey>> keys_by_peer;
   std::map<uint64_t, uint64_t> fingerprints_by_peer;  // The sums over those lists.
   std::set<uint32_t> catch_up_slots;
@@ -55,7 +56,7 @@ class RemoteLists {
   // Takes the next slots, by own band, in which those peers have an unread list of `urgency`.
   ListingRound start_round(Urgency urgency, const PeerFilter& is_usable);
   // Ends the part of `peer` in a round.
-  void finish_listing(uint64_t peer, std::span<const placement::ListKey> keys, State state);
+  void finish_listing(const ListingRound& round, uint64_t peer, State state);
 
   // Maps each peer to the own bands for which it has an unread list of the catch-up.
   std::map<uint64_t, uint64_t> list_catch_up_masks() const;
@@ -68,6 +69,7 @@ class RemoteLists {
     State state = State::kUnread;
     // How many more versions of the list the catch-up waits for. Uploads can change it endlessly.
     uint8_t catch_up_count = 0;
+    uint32_t round_number = 0;  // Only the last round that has taken the list finishes it.
 
     placement::ListKey get_key() const { return summary.key; }
     uint32_t get_slot() const { return summary.key.get_slot(); }
@@ -80,6 +82,7 @@ class RemoteLists {
   std::map<uint64_t, std::vector<List>> lists_by_peer_;  // Each in key order.
   // For each Urgency, the own bands and the number of the slot that was taken last.
   std::array<std::pair<uint64_t, uint32_t>, 3> cursors_{};
+  uint32_t round_count_ = 0;
 };
 
 }  // namespace larkspur::replication

@@ -1,0 +1,41 @@
+#include "replication/remote_lists.hpp"
+
+#include "replication/test_network.hpp"
+
+namespace larkspur::replication {
+namespace {
+
+TEST(RemoteLists, AnEarlierRoundDoesNotFinishALaterVersionOfItsList) {
+  TestNetwork network(5);
+  const placement::SlotIndex index(network.nodes[0].get_process().store);
+  RemoteLists lists(index);
+  const auto is_usable = [](uint64_t) { return true; };
+  const auto start_reading = [&](uint32_t chunk_count) {
+    lists.replace_lists(1, std::array{placement::ListSummary{.chunk_count = chunk_count}});
+    return lists.start_round(Urgency::kRepair, is_usable);
+  };
+  const ListingRound earlier_round = start_reading(1);
+  const ListingRound failed_round = start_reading(2);
+  lists.finish_listing(earlier_round, 1, RemoteLists::State::kRead);
+  lists.finish_listing(failed_round, 1, RemoteLists::State::kUnread);
+  EXPECT_EQ(lists.find_urgency(is_usable), Urgency::kRepair);
+}
+
+// A listing that ends early starts again from its first chunk, and so never ends if the node
+// declines the chunks that it lacks.
+TEST(RemoteLists, ARoundTakesNoMoreFromItsOnlyPeerThanOneListingReturns) {
+  TestNetwork network(5);
+  const placement::SlotIndex index(network.nodes[0].get_process().store);
+  RemoteLists lists(index);
+  constexpr uint32_t kChunkCount = 100;
+  std::array<placement::ListSummary, 200> summaries;
+  for (uint32_t slot = 0; slot < summaries.size(); ++slot) {
+    summaries.at(slot) = {placement::ListKey::from_slot(slot, {}), kChunkCount};
+  }
+  lists.replace_lists(1, summaries);
+  const ListingRound round = lists.start_round(Urgency::kRepair, [](uint64_t) { return true; });
+  EXPECT_LT(round.keys_by_peer.at(1).size() * kChunkCount, kMaxListedAddressCount);
+}
+
+}  // namespace
+}  // namespace larkspur::replication
