@@ -83,6 +83,20 @@ I expected the slow uplinks to bound the storm, and planned to have sources repo
 instead the downlink of one dsl node that inherits a few large ranges, and repair keeps that link full from detection to the end.
 So nothing more was built.
 
+## Stalls found by reading
+
+Each was then reproduced in the simulator.
+
+| Stall | Cause | Remedy |
+|---|---|---|
+| The only copy stayed on an unreachable node for ever, and its handoff counted as complete | "No space" counted as a confirmation, but a member cannot later fetch from such a node | Only a stored copy confirms |
+| The first offers of a handoff used one listing, and a year-one store has 1,900 sequential pages | Changes were noticed between passes only | The first scan pauses every 30 s for the changes |
+| At 24 kB/s a handoff never delivered a chunk | A push had a fixed timeout | An idle timeout |
+| Seven nearly full nodes with 30,000 chunks read the same lists 330 times a minute, endlessly | With one peer the second greatest count is 0, so a round took all slots. Its listing ended after 4,096 declined standby chunks, and began again | A round takes no slot whose peers all have 1,024 chunks in it |
+| A changed list counted as read although reading it had failed (unit test only) | The round of its previous version finished it | A list belongs to its last round |
+| An upload that never ends blocked the repair of its chunk | A fetch yields to an arriving copy | It yields for a minute. A push still yields without a bound |
+| A source that trickles held a chunk for 10 minutes (modelled by a delayed call) | An idle timeout alone | A chunk with another source leaves after 8 mean durations, and at least 2 minutes |
+
 ## When a copy may go
 
 "Five strictly nearer nodes" fails for a copy that a node of its subnet has displaced, and proves nothing while positions move. The

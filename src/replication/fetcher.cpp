@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/async.hpp"
 #include "core/coverage_probe.hpp"
 #include "rpc/chunk_rpc.hpp"
 
@@ -10,6 +11,11 @@ namespace {
 
 // A transfer times out on a lack of progress, because any duration can be that of the own link.
 constexpr Duration kIdleTimeout = 20s;
+// A chunk that has another source leaves one that takes this many times the mean duration.
+constexpr int kOverdueFactor = 8;
+constexpr Duration kMinOverdueDuration = 2min;
+// Anyone can start an upload of a paid chunk and never finish it, so repair waits only a minute.
+constexpr int kMaxDeferralCount = 1min / kPollInterval;
 // A source gets as many requests as it serves in this time, from 1 to kMaxRequestsPerSource.
 constexpr Duration kSourceWindow = 6s;
 constexpr int64_t kMaxRequestsPerSource = 4;
@@ -151,7 +157,12 @@ Task<> Fetcher::run_transfer(Transfer transfer, PayloadPool::PermitPtr permit) {
 
 Task<Result<>> Fetcher::transfer_chunk(const Transfer& transfer, PayloadPool::PermitPtr permit) {
   const ChunkAddress& address = transfer.need.entry.address;
-  const bool is_arriving = access_.is_arriving(address);
+  const bool is_arriving =
+      access_.is_arriving(address) && transfer.need.deferral_count < kMaxDeferralCount;
+  queue_.update_need(address, [&](Need& need) {
+    if (is_arriving) ++need.deferral_count;
+    return true;
+  });
   const ChunkAccess::Arrival arrival(access_, address);
   Result<StoredChunk> chunk = make_error(ErrorCode::kBusy, "the chunk is arriving");
   CO_ASSIGN_OR_RETURN(const bool is_listed, co_await contains_chunk(store_, address));
@@ -179,19 +190,24 @@ Task<Result<StoredChunk>> Fetcher::download_chunk(const Transfer& transfer) {
   request.set_repair_rank(compute_request_rank(need));
   const bool is_urgent = need.is_endangered() || need.get_urgency() == Urgency::kRepair;
   const TimePoint start = context_.get_time();
-  CO_ASSIGN_OR_RETURN(
-      auto reply,
-      co_await call_rpc(context_.transport, get_destination(*transfer.source), request,
-                        {.timeout = kIdleTimeout,
-                         .priority = is_urgent ? Priority::kUrgentRepair : Priority::kBackground,
-                         .max_response_payload_size = kMaxChunkSize,
-                         .is_idle_timeout = true}));
+  auto call = call_rpc(context_.transport, get_destination(*transfer.source), request,
+                       {.timeout = kIdleTimeout,
+                        .priority = is_urgent ? Priority::kUrgentRepair : Priority::kBackground,
+                        .max_response_payload_size = kMaxChunkSize,
+                        .is_idle_timeout = true});
+  const Duration limit = need.sources.size() == 1
+                             ? kMaxCallDuration
+                             : std::max(kMinOverdueDuration, kOverdueFactor * mean_duration_);
+  auto result = co_await run_with_timeout(context_.loop, limit, std::move(call));
   const Duration duration = context_.get_time() - start;
+  // An overdue transfer counts too, so that the limit grows if the own link is the cause.
+  if (result || duration >= limit) mean_duration_ = (7 * mean_duration_ + duration) / 8;
+  if (!result && duration >= limit) result.error().timeout_phase = CallPhase::kRequest;
+  CO_ASSIGN_OR_RETURN(auto reply, std::move(result));
   context_.counters.fetched_bytes += reply.payload.get_size();
   CO_RETURN_IF_ERROR(
       co_await access_.verify_chunk(need.entry.address, reply.body.proof(), reply.payload));
   sources_.record_transfer(transfer.source->id, duration);
-  mean_duration_ = (7 * mean_duration_ + duration) / 8;
   co_return StoredChunk{std::move(reply.payload), reply.body.proof().SerializeAsString()};
 }
 

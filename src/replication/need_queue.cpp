@@ -38,6 +38,7 @@ bool NeedQueue::add_need(Need need) {
       need.sources = std::move(sources);
       need.catch_up_mask |= known.catch_up_mask;
       need.replaces_stored_copy |= known.replaces_stored_copy;
+      need.deferral_count = known.deferral_count;
       known = std::move(need);
       return true;
     });

@@ -18,6 +18,7 @@ struct Need {
   uint64_t catch_up_mask = 0;                           // The own band that waits for it, if any.
   bool is_member = false;
   bool replaces_stored_copy = false;
+  int deferral_count = 0;  // The attempts that have yielded to another transfer of the chunk.
 
   bool is_endangered() const { return sources.size() <= 2; }
   Urgency get_urgency() const;

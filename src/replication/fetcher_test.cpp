@@ -1,0 +1,44 @@
+// No single slow sender delays the repair of a chunk that has other sources.
+#include "replication/test_network.hpp"
+#include "testing/cluster/delaying_transport.hpp"
+
+namespace larkspur::replication {
+namespace {
+
+// A few bytes in each idle timeout keep a call running for kMaxCallDuration.
+TEST(Fetcher, LeavesASourceThatSendsAtATinyRate) {
+  TestNetwork network(10);
+  network.seed_chunks(100);
+  TestNetwork::Machine& joiner = network.register_machine();
+  joiner.wrapper = sim::make_delaying_wrapper(Rpc<wire::FetchChunkRequest>::kMethod,
+                                              kMaxCallDuration, network.nodes[6].get_record()->key);
+  joiner.start_node();
+  EXPECT_TRUE(network.wait_until_active(3min));
+  EXPECT_EQ(network.count_missing_member_replicas(), 0);
+}
+
+TEST(Fetcher, DoesNotWaitForAnUploadThatNeverEnds) {
+  TestNetwork network(7);
+  network.seed_chunks(1, 1);
+  const ChunkAddress address = network.addresses.front();
+  const TestNetwork::Machine& member = *network.rank_holders(address)[1];
+  sim::Process sender(network.world, network.world.add_host(),
+                      network.world.generate_key_pair().public_key, std::nullopt);
+  wire::StoreChunkRequest first_range;
+  first_range.set_address(address.to_bytes());
+  first_range.set_chunk_size(kMiB);
+  *first_range.mutable_proof() = network.world.issue_payment_proof(address, Amount{100});
+  *first_range.mutable_beacon() =
+      sender.context.get_codec().sign(network.world.get_ledger_key_pair(), wire::Beacon());
+  for (int attempt = 0; attempt < 20; ++attempt) {
+    first_range.set_nonce(std::to_string(attempt));
+    ASSERT_TRUE(
+        network.world.run_task(call_rpc(sender.transport, get_destination(*member.get_record()),
+                                        first_range, {}, Payload::make_size_only("", 64 * kKiB))));
+    network.world.run_for(8s);
+  }
+  EXPECT_TRUE(member.has_chunk(address));
+}
+
+}  // namespace
+}  // namespace larkspur::replication
