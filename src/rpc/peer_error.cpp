@@ -6,12 +6,16 @@
 
 namespace larkspur {
 
-std::unexpected<Error> make_peer_error(ErrorCode code, std::string_view message,
-                                       Duration retry_delay) {
+std::string sanitize_peer_text(std::string_view message) {
   constexpr size_t kMaxMessageSize = kKiB;
   std::string text(message.substr(0, kMaxMessageSize));
   std::ranges::replace_if(text, [](unsigned char byte) { return byte < ' ' || byte > '~'; }, '?');
-  return std::unexpected(Error{code, std::move(text), retry_delay, true});
+  return text;
+}
+
+std::unexpected<Error> make_peer_error(ErrorCode code, std::string_view message,
+                                       Duration retry_delay) {
+  return std::unexpected(Error{code, sanitize_peer_text(message), retry_delay, true});
 }
 
 }  // namespace larkspur

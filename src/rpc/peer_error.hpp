@@ -4,8 +4,10 @@
 
 namespace larkspur {
 
-// Returns the error that a peer answered with. Its text ends up in terminals, logs and JSON, so
-// the result has a bounded prefix of `message` with only printable ASCII.
+// Returns a bounded prefix of `message` with only printable ASCII, for terminals, logs and JSON.
+std::string sanitize_peer_text(std::string_view message);
+
+// Returns the error that a peer answered with, with its sanitized `message`.
 std::unexpected<Error> make_peer_error(ErrorCode code, std::string_view message,
                                        Duration retry_delay);
 

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "core/bytes.hpp"
+#include "rpc/peer_error.hpp"
 
 namespace larkspur::transport {
 namespace {
@@ -106,7 +107,8 @@ Result<std::string> ProxyHandshake::read_http_response() {
   const std::string line = input_.substr(0, input_.find_first_of("\r\n"));
   const std::string status = line.substr(line.find(' ') + 1, kMaxStatusLineSize);
   if (status.starts_with("407") || status.starts_with("401")) return make_proxy_error(kLoginAdvice);
-  if (!status.starts_with('2')) return make_proxy_error("answered '" + status + "'");
+  if (!status.starts_with('2'))
+    return make_proxy_error("answered '" + sanitize_peer_text(status) + "'");
   state_ = State::kFinished;
   return "";
 }

@@ -44,6 +44,8 @@ TEST(ProxyTest, FailureNamesItsCause) {
   const HostPort target{"host", 1};
   EXPECT_THAT(run_handshake(kHttpConnect, target, "HTTP/1.1 403 Forbidden\r\n\r\n"),
               HasSubstr("403 Forbidden"));
+  EXPECT_THAT(run_handshake(kHttpConnect, target, "HTTP/1.1 403 \33[2J\n\n"),
+              HasSubstr("403 ?[2J"));
   EXPECT_THAT(run_handshake(kHttpConnect, target, "\5\xff"), HasSubstr("does not speak HTTP"));
   EXPECT_THAT(run_handshake(kHttpConnect, target, "HTTP/1.1 200" + std::string(20'000, 'x')),
               HasSubstr("bytes of headers"));
