@@ -1,6 +1,7 @@
 #include "rpc/ledger_client.hpp"
 
 #include "core/async.hpp"
+#include "core/backoff.hpp"
 
 namespace larkspur {
 namespace {
@@ -21,7 +22,7 @@ Task<Result<std::string>> LedgerClient::call_with_retries(MethodId method, std::
   EventLoop& loop = environment_.loop;
   const TimePoint deadline = loop.get_time() + timeout;
   size_t incompatible_count = 0;
-  for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
+  for (Backoff backoff(kMinRetryDelay, kMaxRetryDelay);;) {
     const size_t attempt_index = attempt_index_;
     auto result =
         co_await run_with_timeout(loop, std::min(kAttemptTimeout, deadline - loop.get_time()),
@@ -35,7 +36,8 @@ Task<Result<std::string>> LedgerClient::call_with_retries(MethodId method, std::
     }
     // Concurrent calls that fail on one endpoint advance the index once.
     attempt_index_ = std::max(attempt_index_, attempt_index + 1);
-    const Duration retry_delay = environment_.random.add_jitter(std::max(delay, error.retry_delay));
+    const Duration retry_delay =
+        environment_.random.add_jitter(std::max(backoff.take_delay(), error.retry_delay));
     if (loop.get_time() + retry_delay >= deadline) {
       co_return make_error(ErrorCode::kLedgerUnavailable,
                            "the ledger did not answer within {:.0f} s: {}", to_seconds(timeout),
