@@ -17,6 +17,8 @@ using namespace transport;
 
 constexpr char kToListener = 'L';
 constexpr char kToDialler = 'D';
+// Its handler calls the caller, over the same connection.
+constexpr MethodId kReverseMethod = 2;
 constexpr Duration kTimeout = 30s;
 constexpr size_t kMaxStreamSize = 8 * kKiB;
 
@@ -54,6 +56,12 @@ class Harness final : RequestHandler {
   Task<Result<Message>> handle_request(IncomingRequest& request) override {
     ++running_count_;
     const ScopeExit count_exit([this] { --running_count_; });
+    if (request.method == kReverseMethod) {
+      const Destination caller{.key = request.peer_key, .may_dial = false};
+      CO_ASSIGN_OR_RETURN(CallResult result, co_await transport_->call(caller, 0, request_, {}));
+      has_read_request_ = true;
+      co_return std::move(result.message);
+    }
     if (request.method % 2 == 1) co_return Message{request.body, request_.payload};
     CO_ASSIGN_OR_RETURN(Payload payload, co_await request.read_payload());
     check_invariant(payload.get_size() == request.payload_size, "a payload has its declared size");
@@ -101,7 +109,13 @@ class Harness final : RequestHandler {
 }  // namespace
 
 std::vector<std::string> generate_seeds() {
-  return {kToListener + encode_request_frames(), kToDialler + encode_response_frames()};
+  // The repeated offers delay the response until the handler has made its call.
+  std::string reverse_call = encode_frames({OfferFrame(), RequestFrame{0, kReverseMethod}});
+  for (int count = 0; count < 32; ++count) reverse_call += encode_frames({OfferFrame()});
+  reverse_call += encode_frames({ResponseFrame{.stream_id = kListenerStreamBit}});
+  for (int count = 0; count < 16; ++count) reverse_call += encode_frames({OfferFrame()});
+  return {kToListener + encode_request_frames(), kToListener + reverse_call,
+          kToDialler + encode_response_frames()};
 }
 
 bool run_input(std::string_view input) {

@@ -15,10 +15,11 @@ inline std::string encode_frames(std::initializer_list<transport::Frame> frames)
   return bytes;
 }
 
-// What the dialling side sends for one cancelled and one complete call.
+// What the dialling side sends for its offer, and for one cancelled and one complete call.
 inline std::string encode_request_frames() {
   using namespace transport;
-  return encode_frames({RequestFrame{1, 0, Priority::kBackground, 0, kMaxPayloadSize, 0},
+  return encode_frames({OfferFrame(),
+                        RequestFrame{1, 0, Priority::kBackground, 0, kMaxPayloadSize, 0},
                         RequestFrame{0, 0, Priority::kClient, 4, 7, 2}, DataFrame{0, "body"},
                         ResetFrame{1}, DataFrame{0, "payload"}, CreditFrame{0, 5}});
 }

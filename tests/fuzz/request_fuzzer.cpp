@@ -2,6 +2,7 @@
 // is answered, and the books still balance.
 
 #include "fuzz_target.hpp"
+#include "rpc/chunk_rpc.hpp"
 #include "rpc/ledger_rpc.hpp"
 #include "tapped_cluster.hpp"
 
@@ -23,8 +24,11 @@ PublicKey select_sender_key(TappedCluster& tapped, size_t index) {
 }
 
 Endpoint select_receiver(sim::Cluster& cluster, MethodId method, size_t index) {
-  if (method < kFirstLedgerMethod) {
-    return sim::get_endpoint(cluster.nodes[index % cluster.nodes.size()].host);
+  // Nodes also serve some methods in the ledger's range.
+  if (method < kFirstLedgerMethod || index % 2 == 1) {
+    index %= cluster.nodes.size();
+    return sim::get_endpoint(
+        cluster.nodes[index == TappedCluster::kRelayedNodeIndex ? 0 : index].host);
   }
   const HostPort& ledger = cluster.world.get_config().ledger_endpoints.front();
   return {IpAddress::from_text(ledger.host).value(), ledger.port};
@@ -49,6 +53,13 @@ std::vector<std::string> generate_seeds() {
   std::vector<std::string> samples = list_samples(tapped.tap.requests);
   for (uint8_t method = 1; method <= kLastPublicMethod; ++method) {
     samples.push_back(MessageInput{.method = method}.to_bytes());
+  }
+  for (const std::string& sample : tapped.tap.requests.at(Rpc<wire::StoreChunkRequest>::kMethod)) {
+    // Protocol Buffers merge concatenated messages, so this is the same request with a range.
+    wire::StoreChunkRequest range;
+    range.set_chunk_size(MessageInput::from_bytes(sample)->message.payload.get_size());
+    range.set_is_urgent(true);
+    samples.push_back(sample + range.SerializeAsString());
   }
   for (const std::string& sample : samples) {
     MessageInput input = *MessageInput::from_bytes(sample);

@@ -1,5 +1,6 @@
 // Dishonest nodes of a running simulated network answer one method with the input, while the client
-// saves and reads a chunk or a node catches up. The selector's bits choose the honest nodes.
+// saves and reads a chunk or a node catches up or leaves. The selector's bits choose the honest
+// nodes.
 
 #include "fuzz_target.hpp"
 #include "rpc/chunk_rpc.hpp"
@@ -46,6 +47,8 @@ bool run_input(std::string_view bytes) {
   if (is_chunk_method(input->method)) {
     tapped.run_client_workload();
     tapped.check_books();
+  } else if (input->method >= Rpc<wire::OfferChunksRequest>::kMethod) {
+    tapped.run_leaving_workload();
   } else {
     tapped.run_restart_workload();
   }

@@ -73,10 +73,12 @@ TappedCluster::TappedCluster()
     return std::make_unique<TappingTransport>(context.transport, tap);
   };
   for (size_t index = 0; index < kNodeCount; ++index) cluster.register_node({}, wrapper);
+  cluster.nodes[kRelayedNodeIndex].host.firewall = sim::Firewall::kDrop;
   cluster.start_nodes();
   user.emplace(cluster.add_user());
   client_ = cluster.start_client(*user, {}, wrapper);
   run_client_workload();
+  run_leaving_workload();
   run_restart_workload();
   cluster.start_nodes();
 }
@@ -100,6 +102,15 @@ void TappedCluster::run_client_workload() {
   check_invariant(!fetched || fetched->get_bytes() == payload.get_bytes(),
                   "a read returns the chunk's bytes or an error");
   std::ignore = world.run_task(client.probe_chunk(address));
+}
+
+void TappedCluster::run_leaving_workload() {
+  Replicator& replicator = cluster.nodes[kRelayedNodeIndex + 1].get_replicator();
+  for (auto& [address, replica] : cluster.nodes.front().get_replicas()) replica.is_corrupt = true;
+  replicator.start_leaving();
+  cluster.world.run_for(8s);
+  replicator.cancel_leaving();
+  cluster.world.run_for(3s);
 }
 
 void TappedCluster::run_restart_workload() {

@@ -35,6 +35,9 @@ std::vector<std::string> list_samples(const std::map<MethodId, std::set<std::str
 // A small simulated network of production nodes, a ledger and a client, with a saved chunk.
 class TappedCluster {
  public:
+  // This node is behind NAT.
+  static constexpr size_t kRelayedNodeIndex = 3;
+
   TappedCluster();
 
   // Returns a cluster that earlier inputs may have used, because starting one costs as much as
@@ -44,6 +47,8 @@ class TappedCluster {
   // Saves, reads and probes a new chunk. Each step may fail, but it must end, and a read must not
   // return wrong bytes.
   void run_client_workload();
+  // Lets a node ask for proofs and offer its chunks, and then stay after all.
+  void run_leaving_workload();
   // Restarts a node with an empty disk, and lets it begin to catch up.
   void run_restart_workload();
   void check_books();
