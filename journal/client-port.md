@@ -41,8 +41,9 @@ macOS lists the names on a FAT or exFAT card in NFD. That would change the order
 anchors of their shared chunks, and the card would be paid again. The walk therefore composes them. This
 rests on reading alone.
 
-Under Wine, a source with a mounted drive inside it was safe to erase without the drive's files. A mount
-point is a junction there, and resolves to its own path, which looked like a link within the tree.
+On Windows, a drive that is mounted on a directory is a junction that can resolve to its own path, which
+would pass for a link within the tree. It now denies the verdict. This rests on reasoning alone: the guess
+that Wine had shown it was wrong, because Wine lists a mount point as an ordinary directory.
 
 ## What failed in the build
 

@@ -11,7 +11,6 @@ import pytest
 
 from harness.devnet import Client, LinuxClient, run_devnet
 from harness.footage import MIB, describe_tree, write_random_file
-from harness.fuse_drive import mount_drive
 from harness.programs import (
     IS_WINDOWS_CLIENT,
     build_command,
@@ -76,12 +75,6 @@ def test_large_card_survives_a_kill_and_crosses_systems(clients, tmp_path, write
     shutil.rmtree(card)
     clients[reader].run_command("get", result["link"], card)
     assert get_hashes(card) == expected_hashes
-
-
-def test_drive_that_is_mounted_inside_the_source_denies_the_verdict(clients, tmp_path):
-    with mount_drive(write_named_files(tmp_path / "media", ["notes.txt"])):
-        outcome = clients["windows"].try_command("put", tmp_path / "media", "--verify")
-    assert not outcome.output["safe_to_erase"] and "'mount'" in outcome.output["error"]["message"]
 
 
 def test_ctrl_c_ends_put_with_a_report(clients, tmp_path):
