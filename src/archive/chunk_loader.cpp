@@ -70,6 +70,7 @@ Task<Result<Payload>> ChunkLoader::load_chunk(Slice slice) {
   Result<Payload> stored = co_await source_.fetch_chunk(address);
   if (!stored && is_missing_chunk(stored.error().code) && (slice.mirror || slice.stripe)) {
     CO_ASSIGN_OR_RETURN(stored, co_await rebuild_chunk(slice, address));
+    spdlog::warn("no node delivered chunk {}, so it was rebuilt", address.to_hex());
     const Result<> outcome =
         co_await run_with_timeout(loop_, kStoreTimeout, source_.restore_chunk(address, *stored));
     if (!outcome) {

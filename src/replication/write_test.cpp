@@ -164,7 +164,10 @@ TEST_F(ForwardedUpload, IsOfferedPastItsCoordinatorAndADeadHolder) {
   forward_chunk(6);
   TestNetwork::kill_node(*holders[1]);
   network.world.run_for(70s);
-  EXPECT_GT(network.count_requests<wire::PushChunkRequest>(), 0);
+  const auto index = std::ranges::find_if(
+                         network.nodes, [&](const Machine& node) { return &node == holders[2]; }) -
+                     network.nodes.begin();
+  EXPECT_GT(network.controls[index].request_counts[Rpc<wire::OfferChunksRequest>::kMethod], 0);
   EXPECT_TRUE(holders[2]->get_replicas().contains(chunk.address));
 }
 

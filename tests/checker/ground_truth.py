@@ -129,8 +129,8 @@ class GroundTruth:
         """When the first fault on nodes began."""
         self.churn_end_s = 0.0
         """When a fault on nodes last began or ended, or a node started."""
-        self.host_loss_times_s: list[float] = []
-        """They do not move `churn_end_s`, so that a late loss excuses no earlier delay."""
+        self.host_loss_times_s: dict[int, float] = {}
+        """By host. They do not move `churn_end_s`, so that a late loss excuses no earlier delay."""
         self.partition_counts = Series(0)
         self._host_nodes: dict[int, list[Node]] = defaultdict(list)
         for node in self.nodes.values():
@@ -170,7 +170,7 @@ class GroundTruth:
         node = self.nodes.get(event.get("target", ""))
         if event["kind"] == "host_lost":
             self._stop_host(event["host"], event["t"], is_unobserved=True)
-            self.host_loss_times_s.append(event["t"])
+            self.host_loss_times_s[event["host"]] = event["t"]
             return
         if event["kind"] == "host_resumed":
             self._apply_outage(record, event)

@@ -78,6 +78,7 @@ CHECKS: dict[str, Callable[[Run, Verdict], None]] = {
     "resources.node_memory": resources.check_node_memory,
     "resources.client_memory": resources.check_client_memory,
     "resources.exits": resources.check_exits,
+    "resources.hosts": resources.check_lost_hosts,
 }
 
 

@@ -4,6 +4,7 @@ import contextlib
 import hashlib
 import json
 import os
+import re
 import subprocess
 import threading
 import time
@@ -17,6 +18,7 @@ from testbed.system import read_process_usage
 POLL_INTERVAL_S = 0.2
 STDERR_TAIL_LINE_COUNT = 10
 PROGRESS_KEYS = ("phase", "completed", "paid_amount")
+REBUILT_CHUNK_PATTERN = re.compile(r"no node delivered chunk ([0-9a-f]{64})")
 
 
 class ObservedCommand:
@@ -101,6 +103,7 @@ class ObservedCommand:
     def _read_stderr(self, pipe: IO[bytes]) -> dict[str, Any]:
         progress: list[dict[str, Any]] = []
         tail: list[str] = []
+        rebuilt_addresses: list[str] = []
         for line in pipe:
             text = line.decode(errors="replace").rstrip()
             if text.startswith("{") and line.endswith(b"\n"):
@@ -108,5 +111,6 @@ class ObservedCommand:
                 state = [event[key] for key in PROGRESS_KEYS]
                 delay = event["delay"] and event["delay"]["code"]
                 progress.append({"time_s": self._get_elapsed_s(), "state": state, "delay": delay})
+            rebuilt_addresses += REBUILT_CHUNK_PATTERN.findall(text)
             tail = [*tail, text][-STDERR_TAIL_LINE_COUNT:]
-        return {"progress": progress, "stderr_tail": tail}
+        return {"progress": progress, "stderr_tail": tail, "rebuilt_addresses": rebuilt_addresses}

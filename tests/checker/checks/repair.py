@@ -5,7 +5,7 @@ from itertools import pairwise
 
 from checker.goodput import find_overload_end_s
 from checker.ground_truth import Node
-from checker.groups import CommonView
+from checker.groups import CommonView, compute_group
 from checker.record import MIB, Json, get_end_s
 from checker.replication import (
     Round,
@@ -100,11 +100,11 @@ def check_restart_traffic(run: Run, verdict: Verdict) -> None:
 
 
 def _check_repair(run: Run, verdict: Verdict, begin_s: float, limit_s: float) -> None:
-    """A later loss of a host ends the period that is judged, and begins another one."""
+    """A later loss of a holder's host ends the period that is judged, and begins another one."""
     detections_s = find_corruption_detections(run)
     for address, chunk in run.chunks.items():
         first_s = max(begin_s, chunk.saved_s, detections_s.get(address, 0))
-        bounds_s = [first_s, *(t for t in run.truth.host_loss_times_s if t > first_s), math.inf]
+        bounds_s = [first_s, *_list_host_loss_times(run, address, first_s), math.inf]
         is_repaired, violation = False, ""
         for period_begin_s, period_end_s in pairwise(bounds_s):
             deadline_s = period_begin_s + limit_s
@@ -120,6 +120,17 @@ def _check_repair(run: Run, verdict: Verdict, begin_s: float, limit_s: float) ->
             verdict.undecided_count += 1
         elif violation or address not in find_lost_addresses(run):
             verdict.require(not violation, violation)
+
+
+def _list_host_loss_times(run: Run, address: str, begin_s: float) -> list[float]:
+    """Returns when the hosts of the chunk's holders and members were lost, after `begin_s`."""
+    holders = [run.truth.nodes[name] for name in run.observations.holder_names[address]]
+    return sorted(
+        time_s
+        for host, time_s in run.truth.host_loss_times_s.items()
+        if time_s > begin_s
+        if any(node.plan["host"] == host for node in holders + compute_group(run, address, begin_s))
+    )
 
 
 def _has_later_round(rounds: list[Round], incomplete: Round | None, deadline_s: float) -> bool:

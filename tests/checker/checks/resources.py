@@ -1,5 +1,7 @@
 """Processes stay alive and within their memory limits."""
 
+import math
+
 from checker.ground_truth import Node
 from checker.record import describe_command
 from checker.run import Run
@@ -7,6 +9,7 @@ from checker.verdict import Verdict
 
 MAX_NODE_MEMORY_MIB = 64
 MAX_CLIENT_MEMORY_MIB = 512
+MAX_LOST_HOST_FRACTION = 0.1
 
 
 def check_node_memory(run: Run, verdict: Verdict) -> None:
@@ -39,6 +42,16 @@ def check_exits(run: Run, verdict: Verdict) -> None:
         for action in node.list_actions("terminate"):
             status = action["result"].get("exit_status", 0)
             verdict.require(status == 0, f"{node.name} exited with {status} on SIGTERM")
+
+
+def check_lost_hosts(run: Run, verdict: Verdict) -> None:
+    """At most a tenth of the node hosts have an incomplete log, which hides their violations."""
+    host_count = len({node.plan["host"] for node in run.truth.nodes.values()})
+    lost_count = len(run.record.get_events("host_lost"))
+    verdict.require(
+        lost_count <= math.ceil(MAX_LOST_HOST_FRACTION * host_count),
+        f"{lost_count} of {host_count} node hosts were lost",
+    )
 
 
 def get_peak_memory_mib(run: Run, node: Node) -> float:

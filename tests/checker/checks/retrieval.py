@@ -19,13 +19,19 @@ from checker.verdict import Verdict
 
 
 def check_retrievability(run: Run, verdict: Verdict) -> None:
-    """A read succeeds, or says `overloaded`, unless a chunk that it names has no live signer."""
+    """A read gets each chunk that has a live signer, without parity, or says `overloaded`."""
     verdict.undecided_count = sum(
         event["client"] not in run.record.clients and event["reason"] == "run_ended"
         for event in run.record.get_events("read_skipped")
     )
     for read in run.record.list_commands("get", "cat"):
         is_final = read["client"] not in run.record.clients
+        for address in read["rebuilt_addresses"] & run.chunks.keys():
+            verdict.require_with_grace(
+                (HANDOFF,),
+                partial(_may_fail_read, run, read, [run.chunks[address]]),
+                f"{run.chunks[address]} had to be rebuilt: {describe_command(read)}",
+            )
         if read["killed_by"] and not is_final:
             continue
         if read["exit_status"] == 0 or (get_error_code(read) == "overloaded" and not is_final):
@@ -53,17 +59,18 @@ def _may_be_unreadable(run: Run, chunk: Chunk, times_s: list[float], graces: Gra
     return not any(must_be_readable(run, chunk, t - interval_s, t, graces) for t in times_s)
 
 
+def _may_fail_read(run: Run, read: Json, chunks: list[Chunk], graces: Graces) -> bool:
+    begin_s, end_s = read["started"], get_end_s(read)
+    return not all(must_be_readable(run, chunk, begin_s, end_s, graces) for chunk in chunks)
+
+
 def _check_failed_read(run: Run, verdict: Verdict, read: Json) -> None:
     """Only the chunk on which the read failed can excuse it, and no other one of the upload."""
     message = f"{read.get('stdout')} {read['stderr_tail'][-1:]}"
     named_addresses = re.findall(r"\b[0-9a-f]{64}\b", message)
     chunks = run.chunks_by_upload[read["upload"]]
     suspects = [c for c in chunks if c.address in named_addresses] if named_addresses else chunks
-
-    def is_excused(graces: Graces) -> bool:
-        begin_s, end_s = read["started"], get_end_s(read)
-        return not all(must_be_readable(run, c, begin_s, end_s, graces) for c in suspects)
-
+    is_excused = partial(_may_fail_read, run, read, suspects)
     if not named_addresses and is_excused(ALL_GRACES):
         verdict.undecided_count += 1
     else:

@@ -316,6 +316,15 @@ def lose_host(record: Record, name: str, time_s: float) -> None:
                 event[key].pop(name, None)
 
 
+def lose_two_hosts(record: Record) -> None:
+    lose_host(record, "node-0", 100)
+    record.get_events("host_lost").append({"kind": "host_lost", "host": 0, "t": 130})
+
+
+def rebuild_chunk(record: Record) -> None:
+    record.list_commands("get")[-1]["rebuilt_addresses"] = [get_first_chunk(record)["address"]]
+
+
 FALSIFICATIONS: list[tuple[str, Falsification]] = [
     ("P1.receipts", forge_receipt),
     ("P1.receipts", repeat_receipt),
@@ -331,6 +340,7 @@ FALSIFICATIONS: list[tuple[str, Falsification]] = [
     ("P1.retrievable", fail_read_after_faults(("set_link", {}), ("set_disk", {"delay_ms": 500}))),
     ("P1.retrievable", fail_read_after_faults(("set_disk", {"is_full": True}), ("set_disk", {}))),
     ("P1.retrievable", fail_read_beside_destroyed_chunk),
+    ("P1.retrievable", rebuild_chunk),
     ("P1.power_loss", lose_store_with_power),
     ("P1.retrievable", update_command("get", exit_status=75)),
     ("P1.handoff", close_all_ports),
@@ -380,4 +390,5 @@ FALSIFICATIONS: list[tuple[str, Falsification]] = [
     ("resources.node_memory", update_statuses(peak_rss_kib=65 * 1024)),
     ("resources.client_memory", update_command("put", peak_rss_kib=513 * 1024)),
     ("resources.exits", exit_unplanned),
+    ("resources.hosts", lose_two_hosts),
 ]

@@ -183,10 +183,11 @@ def test_overpriced_payment_of_an_unsaved_chunk_fails(copied_directory):
     assert "chunk 000000000000 cost {136}" in verdict.violations[0]
 
 
-def test_late_loss_of_a_host_hides_no_missed_repair(copied_directory):
+@pytest.mark.parametrize("time_s", [500, 800])
+def test_late_loss_of_a_host_hides_no_missed_repair(copied_directory, time_s):
     record = Record(copied_directory)
     lose_copies(record)
-    lose_host(record, "node-0", 800)
+    lose_host(record, "node-0", time_s)
     assert run_check(Run(record), "P3.repair").status == "failed"
 
 
