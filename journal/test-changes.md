@@ -132,6 +132,7 @@ No workload, timing or seed changed; [catalog.md](catalog.md) and [erase-verdict
 | The tests of standard input use one byte instead of none | Yes: an empty stream is a failed producer. | A new test requires the refusal. |
 | The test card's dangling link points into the card, and the archived cards exclude theirs | Yes: a link that leaves the source must deny the verdict. | A new test requires the denial. |
 | The archived `ls` and `wallet balance` are compared without their new members, and `ls` in any order | Two archived uploads have the same name and second, so their order was accidental. | Every archived member is still equal. |
+
 ## Slots in place of cells
 
 | Test and change | Was the old test wrong? | Now |
@@ -157,3 +158,46 @@ No workload, timing or seed changed; [catalog.md](catalog.md) and [erase-verdict
 | The simulated download keeps `get`'s own number of fetches running, not a window of 256 in order | Yes: `get` writes out of order. | The same checks. Simulated read rates are not comparable with those of 0.1.0. |
 | The tests of `TransferWindow` were replaced | They tested a target duration, which is gone. | `concurrency_controller_test` covers changing rates, a hidden queue, a long path and an outage. |
 | The relay tests bound the uploader's dials instead of requiring 50 relayed calls of it | No. Stores are no longer relayed: a connected node coordinates. | The reader must still relay, every faulty relay must be used, and the time limits are the same. |
+
+## Independent check of the changes since release 0.1.0
+
+Read by someone who wrote none of them: the differences since `2f6a5d8` in the checker, test bed, scenarios and simulator, and in the
+membership, replication, client, node and ledger tests. The names of all tests were compared too, to find dropped ones. The move of the
+source tree changed no number. The entries of the sections since "The stricter checker", and of "Sections and relayed nodes", are as
+strict as what they replace, except for these.
+
+**Strictness was lost, and is restored.**
+
+| Test | What it let pass | Now |
+|---|---|---|
+| `P1.retrievable`, after parity | A read that no node served still succeeded, from parity or a mirror. `P1.handoff` shows that a node lists the chunk, not that a reader finds it. | The client logs each rebuilt chunk, which is judged as a failed read. The broken build `masked-read-failure` succeeds in every read and fails the check. |
+| Lost hosts: repair | The loss of any host within 10 minutes of the last fault gave every chunk 10 more minutes. | Only chunks with a holder or member on that host get them. |
+| Lost hosts: their number | A crash or excess memory after a host's last event is unseen, and any number of logs could be missing. | `resources.hosts` allows a tenth. Within that, such a crash stays unseen, so a report must give `host_faults`. |
+| `liveness.*_peers`, `admission.withdrawn_peers` | They judged the neighbors of 16 positions, but a node now shares chunks with its whole section. | They judge every listed peer of the section. |
+| `liveness.healthy_peers` | A relay with a full or slow disk counted as lost, which excused the eviction of its nodes. | Only a fault on the path to a relay counts. |
+| `unreachable-signers` | With relayed nodes, its signer was reachable again after a minute, so nothing tested a handoff. | It sets `relayed_nodes` off. `relay-failures` has the relayed survivor. |
+| `IsOfferedPastItsCoordinatorAndADeadHolder` | It accepted a push to any node in place of an offer to the third holder. This change was not recorded. | The old assertion, which passes. |
+
+**Looser than before, and accepted.**
+
+| Test | How much | Why |
+|---|---|---|
+| `bandwidth-short`, `-mixed` | They take 145 s for a bound of 96 s and 115 s for 74 s, so both miss the old limit of 1.5 times. The new one allowed 184 and 156 s. | The old limit had no term for detection, and release 0.1.0 misses it too (110 s for 62 s). Without relayed nodes, as before, they now also may not exceed the bound by more than half or 60 s, which is the old limit for any bound over 120 s. With them `-mixed` missed that too (145 s for 81 s), so it is not applied there: the bound ignores that relayed nodes cannot dial each other. |
+| A replaced disk clears a simulated NAT's mappings | It removes a case that the product fails: a node that loses its state behind a NAT that admits all recent contacts claims to be dialable. | Release 0.1.0 has the fault after any restart, and its simulator forgot the mappings at every one. It is a documented limit, not a passed test. |
+| A fault's `count` | It is a third less of the holders. The simulator's `close_firewall` does nothing to a node that is already relayed. | The faults that decide a scenario's severity are fractions. |
+| The simulator's failed reads | A relayed holder counts only if it had the chunk when the read began. | Dialable holders are judged as before. |
+| The tests of `TransferWindow` | No unit test succeeds the two in which transfers are slow or uneven. | The controller no longer sees durations. `LossyPathsAddOnlySecondsToAShortUpload` covers the effect. |
+| `P4.stored_rows` | Catalog records are unpaid. | The checker derives their addresses from the books, so a lost payment still fails. |
+
+**Admission.** With `relayed_nodes` off the checks are the old ones. With it on, an undialable endpoint in a table and a false claim to be
+direct still fail, as `admission-without-dial` shows. Two things are judged only in simulations: a running node whose relays are all blocked
+(`blocked-relays`), and a relayed bucket entry, for which the test bed believes the node's own `is_sibling`.
+
+**Other points that the authors asked about.** The 180 s for a revocation and a handoff are new checks, where nothing was judged before, and agree with the
+documented "within minutes". The two required checks that were dropped had never been required, and other scenarios require them. The ledger's
+`ChunkThatWasNeverSentIsMissing…`, the empty payout of `RetryExportsSamePayout` and the refusal of a FIFO required behavior that was changed on purpose, and each
+has a successor. `OnlyHoldersPassAudits` still requires that the cheater earns nothing. The test bed's expansion of compressed receipts cannot hide a
+violation, because their signatures are verified afterwards.
+
+This reader loosened one rule, which nobody else has checked: `P1.handoff` skips an inventory that may have begun before the chunk was saved. On a
+saturated machine one took 16 s instead of 5, and the check failed on an intact build. `no-handoff` still fails it.

@@ -8,7 +8,7 @@ from itertools import islice
 from checker.grace import CATCH_UP, STATUS, Graces
 from checker.ground_truth import MIN_HUNG_DISK_DELAY_MS, Node
 from checker.groups import compute_group
-from checker.placement import select_distinct_domains
+from checker.placement import get_prefix, select_distinct_domains
 from checker.record import describe_command, get_end_s
 from checker.run import Run
 from checker.verdict import Verdict
@@ -234,17 +234,29 @@ def _is_catch_up_blocked(run: Run, node: Node, time_s: float) -> bool:
 
 def _is_undisturbed(node: Node, time_s: float) -> bool:
     """Whether the node is healthy, and had no fault in the last SETTLING_S seconds."""
+    return node.is_healthy_throughout(_get_settling_begin_s(node, time_s), time_s)
+
+
+def _get_settling_begin_s(node: Node, time_s: float) -> float:
     started_s = min((action["t"] for action in node.list_actions("start")), default=0)
-    return node.is_healthy_throughout(max(started_s + 1, time_s - SETTLING_S), time_s)
+    return float(max(started_s + 1, time_s - SETTLING_S))
 
 
 def _has_lost_all_relays(run: Run, node: Node, time_s: float) -> bool:
-    """Whether faults hit every relay that the node named at some time of the last SETTLING_S."""
+    """Whether faults hit the path to every relay of a route of the last SETTLING_S seconds."""
     routes = run.observations.nodes[node.name].status["relays"]
     disturbed_endpoints = {
         "{address}:{port}".format(**relay.plan["advertise"])
         for relay in run.truth.nodes.values()
-        if not _is_undisturbed(relay, time_s)
+        if not all(
+            condition.is_online
+            and condition.is_dialable
+            and not condition.is_revoked
+            and not condition.has_changed_link
+            for condition in relay.conditions.list_values(
+                _get_settling_begin_s(relay, time_s), time_s
+            )
+        )
     }
     return any(
         endpoints and disturbed_endpoints.issuperset(endpoints)
@@ -264,17 +276,20 @@ def _get_undialable_status(run: Run) -> tuple[str, str]:
 
 
 def _list_co_holders(run: Run) -> Iterator[tuple[Node, str]]:
-    """Yields each honest node with each listed peer that is in the group of one of its positions.
+    """Yields each honest node with each listed peer of its section or of its positions' groups.
 
     Only such peers are certain to belong in the table: a full bucket may replace any other.
     """
-    nodes = run.truth.nodes_by_id
+    nodes, layout = run.truth.nodes_by_id, run.parameters.layout
+    sections = {node_id: layout.get_section(get_prefix(node_id)) for node_id in nodes}
     for node_id, node in nodes.items():
         listed_ids = run.observations.nodes[node.name].peers.keys()
         if not listed_ids or not node.is_honest or len(node.node_ids.values) > 2:
             continue
-        neighbor_ids: set[str] = set()
-        for position in run.parameters.layout.compute_positions(node_id, node.position_count):
+        neighbor_ids = {
+            i for i in listed_ids if layout.slot_count and sections.get(i) == sections[node_id]
+        }
+        for position in layout.compute_positions(node_id, node.position_count):
             ranking = run.placement.rank_nodes(position)
             reachable_ids = (i for i in ranking if nodes[i].was_reachable)
             member_ids = select_distinct_domains(reachable_ids, lambda i: nodes[i].get_domain(0))

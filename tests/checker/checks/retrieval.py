@@ -2,6 +2,7 @@
 
 import re
 from functools import partial
+from itertools import pairwise
 
 from checker.chunks import Chunk
 from checker.copies import (
@@ -43,9 +44,13 @@ def check_retrievability(run: Run, verdict: Verdict) -> None:
 def check_handoffs(run: Run, verdict: Verdict) -> None:
     """A chunk with a live signer is on a reachable node, also if parity hides it from readers."""
     for address, chunk in run.chunks.items():
-        # Each node's inventory is read at some time of the interval before the round's end.
+        # An inventory is read in the interval before the round's end, or longer on a busy host.
         begin_s = chunk.saved_s + run.record.sampling["inventory_interval_s"]
-        rounds_s = (time_s for time_s in run.observations.round_times_s if time_s > begin_s)
+        rounds_s = (
+            time_s
+            for previous_s, time_s in pairwise(run.observations.round_times_s)
+            if time_s > begin_s and previous_s > chunk.saved_s
+        )
         times_s = [time_s for time_s in rounds_s if not has_reachable_copy(run, address, time_s)]
         verdict.require_with_grace(
             (HANDOFF,),
