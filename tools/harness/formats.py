@@ -49,13 +49,15 @@ def list_full_chunks(home: Path) -> list[bytes]:
 
 def corrupt_all_copies(directory: Path, addresses: list[bytes]) -> None:
     """Damages each record of `addresses` in the segments below `directory`."""
+    payloads = []
     for path in directory.rglob("*.segment"):
-        content = path.read_bytes()
+        for header in re.finditer(b"(?s)LKCH.{16}(..)(..).{4}(.{32})", path.read_bytes()):
+            if header[3] in addresses:
+                version, proof_size = int.from_bytes(header[1]), int.from_bytes(header[2])
+                offset = header.end() + proof_size if version == 1 else header.start() + 4096
+                payloads.append((path, offset))
+    # All writes follow the slow search, or a node could repair its copy from one that is intact.
+    for path, offset in payloads:
         with path.open("r+b") as segment:
-            for address in addresses:
-                for match in re.finditer(
-                    b"(?s)LKCH.{16}(..)(..).{4}" + re.escape(address), content
-                ):
-                    version, proof_size = map(int.from_bytes, match.groups())
-                    segment.seek(match.end() + proof_size if version == 1 else match.start() + 4096)
-                    segment.write(b"damaged block")
+            segment.seek(offset)
+            segment.write(b"damaged block")
