@@ -64,3 +64,9 @@ each on a loaded machine:
 | and the ledger's read in the class of urgent repair | 224 | 203 |
 
 The read does not use the class of proofs, whose two permits a slow uplink would then hold for seconds.
+
+The same readers still held every share for whole chunks, each for two minutes, so another `get`, `verify` and
+`verify --source` of that file had not read one chunk after 50 s. Guaranteeing each reader one chunk was rejected by
+calculation: the pool has room for 13. With blocks that are copied out of the chunk, the three took 8, 7 and 7 s, and two
+of the slow readers got 7 and 8 MiB of a possible 9.4 in 150 s; `verify` takes 0.6 s without readers. Copying whenever readers wait lowered a simulated download at 100 Mbit/s from
+94% to 88% of the link, so a node does it only for a client whose attempt has already failed as busy.

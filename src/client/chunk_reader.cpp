@@ -26,6 +26,8 @@ constexpr Duration kMinRangedDuration = 150ms;
 constexpr Duration kMaxWholeDuration = 10s;
 // Ranges are not relayed, so they use the reserve of the dial budget down to this share.
 constexpr double kMinRangedDialBudget = 0.1;
+// Holders that are too busy for whole chunks still serve blocks, so ranges are used for this long.
+constexpr Duration kBusyDuration = 1min;
 constexpr size_t kMaxSourceCount = 4;
 constexpr size_t kSectionRequestCount = 16;
 constexpr Duration kMinHedgeDelay = 200ms;
@@ -86,6 +88,7 @@ class ChunkReader::Fetch {
 
   bool should_use_ranges() const {
     if (context_.transport.get_dial_budget() < kMinRangedDialBudget) return false;
+    if (context_.loop.get_time() < reader_.busy_end_time_) return true;
     return (window_.has_steady_rate() &&
             window_.estimate_transfer_duration() > kMaxWholeDuration) ||
            (reader_.is_latency_bound() &&
@@ -97,7 +100,7 @@ class ChunkReader::Fetch {
     suppliers_.clear();
     transfer::RangeTransfer transfer(context_.loop, changed_);
     for (size_t index = 0; index < blocks_.size(); ++index) transfer.add_block(index);
-    while (true) {
+    for (size_t previous_block_count = 0;;) {
       transfer.schedule_blocks();
       if (transfer.get_finished_count() == blocks_.size()) co_return {};
       if (transfer.get_flow_count() > 0) {
@@ -106,7 +109,12 @@ class ChunkReader::Fetch {
         add_source(transfer, co_await reader_.holders_.acquire_peer(std::move(candidates)),
                    nullptr);
         continue;
+      } else if (has_busy_holder_ && transfer.get_finished_count() > previous_block_count) {
+        // A new attempt would discard the blocks that have arrived.
+        previous_block_count = transfer.get_finished_count();
+        search_.forget_requests();
       } else if (!search_.widen_search()) {
+        if (has_busy_holder_) reader_.busy_end_time_ = context_.loop.get_time() + kBusyDuration;
         co_return std::unexpected(search_.describe_failure());
       }
       co_await changed_.wait_for(uses_ranges ? transfer::kCheckInterval : kMinHedgeDelay);
@@ -167,6 +175,7 @@ class ChunkReader::Fetch {
     if (is_range) {
       request.set_offset(static_cast<uint32_t>(index * kBlockSize));
       request.set_length(kBlockSize);
+      request.set_is_busy_retry(context_.loop.get_time() < reader_.busy_end_time_);
     }
     auto reply = co_await call_rpc(
         context_.transport, is_range ? get_destination(*node) : get_relayable_destination(node),
@@ -188,6 +197,7 @@ class ChunkReader::Fetch {
   void record_error(Source& source, const Error& error) {
     spdlog::debug("fetch of {:016x} failed after {:.3f} s: {}", address_.get_prefix(),
                   to_seconds(source.lease.get_elapsed_time()), error.message);
+    has_busy_holder_ |= error.code == ErrorCode::kBusy && error.is_answer;
     source.lease.record_error(error);
     search_.record_error(source.lease.get_record()->id, error);
   }
@@ -208,6 +218,7 @@ class ChunkReader::Fetch {
   TimePoint start_time_;
   std::vector<Payload> blocks_;  // One, unless the transfer uses ranges.
   std::vector<SourcePtr> suppliers_;
+  bool has_busy_holder_ = false;
 };
 
 ChunkReader::ChunkReader(ClientContext context, GroupLocator& locator, TransferWindow& window)

@@ -29,6 +29,7 @@ class ChunkReader {
   transfer::FlowTable flows_{context_.transport};
   Semaphore hedge_slots_;
   PeerSelector holders_;
+  TimePoint busy_end_time_;
   size_t pending_count_ = 0;
 };
 

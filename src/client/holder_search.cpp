@@ -61,7 +61,9 @@ bool HolderSearch::widen_search() {
 }
 
 void HolderSearch::forget_requests() {
-  std::erase_if(errors_, [](const auto& entry) { return !entry.second; });
+  std::erase_if(errors_, [](const auto& entry) {
+    return !entry.second || entry.second->code == ErrorCode::kBusy;
+  });
 }
 
 Error HolderSearch::describe_failure() const {

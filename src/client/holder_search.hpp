@@ -24,7 +24,7 @@ class HolderSearch {
 
   void record_request(const NodeId& id) { errors_[id] = std::nullopt; }
   void record_error(const NodeId& id, Error error) { errors_[id] = std::move(error); }
-  // Makes the nodes that were asked and have not failed candidates again.
+  // Makes the nodes that were asked and have not failed, or were only busy, candidates again.
   void forget_requests();
   Error describe_failure() const;
 

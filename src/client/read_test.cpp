@@ -1,3 +1,4 @@
+#include "rpc/chunk_rpc.hpp"
 #include "rpc/forwarding_transport.hpp"
 #include "testing/cluster/cluster_fixture.hpp"
 
@@ -36,6 +37,27 @@ class ReadTest : public ClusterTest {
 TEST_F(ReadTest, OneStandbySuffices) {
   for (size_t rank = 0; rank < 6; ++rank) holders[rank]->kill_node();
   EXPECT_EQ(fetch(address).value().get_bytes(), "file/0/0");
+}
+
+TEST_F(ReadTest, SlowReadersOfEveryHolderDoNotBlockAFastOne) {
+  wire::FetchChunkRequest request;
+  request.set_address(address.to_bytes());
+  std::deque<Process> readers;
+  std::vector<Task<Result<Reply<wire::FetchChunkResponse>>>> fetches;
+  for (int index = 0; index < 8; ++index) {
+    Process& reader =
+        readers.emplace_back(world, world.add_host({.down_bytes_per_second = 32 * kKiB}),
+                             world.generate_key_pair().public_key, std::nullopt);
+    for (const NodeHost* holder : holders) {
+      fetches.push_back(call_rpc(reader.transport, get_destination(*holder->get_record()), request,
+                                 {.timeout = 10min, .max_response_payload_size = kMaxChunkSize}));
+      fetches.back().start();
+    }
+  }
+  world.run_for(5s);
+  const TimePoint start_time = world.get_time();
+  EXPECT_EQ(fetch(address).value_or(Payload()).get_bytes(), "file/0/0");
+  EXPECT_LT(world.get_time() - start_time, 1min);
 }
 
 TEST_F(ReadTest, CorruptReplicasAreSkipped) {

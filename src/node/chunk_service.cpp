@@ -24,8 +24,8 @@ Task<Result<wire::EchoResponse>> ChunkService::answer_echo(const wire::EchoReque
   co_return wire::EchoResponse();
 }
 
-Task<Result<Payload>> ChunkService::read_for_range(ChunkAddress address,
-                                                   const IncomingRequest& incoming) {
+Task<Result<Payload>> ChunkService::read_shared_chunk(ChunkAddress address,
+                                                      const IncomingRequest& incoming) {
   std::erase_if(shared_reads_, [](const auto& entry) { return entry.second.expired(); });
   std::weak_ptr<SharedRead>& entry = shared_reads_[{address, incoming.peer_key}];
   std::shared_ptr<SharedRead> read = entry.lock();
@@ -41,14 +41,36 @@ Task<Result<Payload>> ChunkService::read_for_range(ChunkAddress address,
   co_return chunk.payload.attach_resource(read);
 }
 
+Task<Result<Payload>> ChunkService::read_range(ChunkAddress address,
+                                               const wire::FetchChunkRequest& request,
+                                               const IncomingRequest& incoming) {
+  Replicator& replicator = context_.replicator;
+  const size_t offset = request.offset();
+  const size_t length = request.length();
+  const bool may_copy = request.is_busy_retry() && length <= transfer::kBlockSize;
+  const auto shared = shared_reads_.find({address, incoming.peer_key});
+  const bool is_shared = shared != shared_reads_.end() && !shared->second.expired();
+  if (!may_copy || is_shared || !replicator.has_waiting_reader()) {
+    const Result<Payload> payload = co_await read_shared_chunk(address, incoming);
+    if (payload) co_return transfer::slice_payload(*payload, offset, length);
+    if (!may_copy || payload.error().code != ErrorCode::kBusy) co_return payload;
+  }
+  CO_ASSIGN_OR_RETURN(auto permit, co_await replicator.reserve_block(incoming.peer_key, length));
+  CO_ASSIGN_OR_RETURN(const StoredChunk chunk,
+                      co_await replicator.read_for_proof(address, incoming.peer_key));
+  // Joining two parts copies them, so the result does not keep the chunk's buffer.
+  const Payload copy =
+      transfer::join_payloads({transfer::slice_payload(chunk.payload, offset, length), Payload()});
+  co_return copy.attach_resource(std::move(permit));
+}
+
 Task<Result<Reply<wire::FetchChunkResponse>>> ChunkService::fetch_chunk(
     const wire::FetchChunkRequest& request, IncomingRequest& incoming) {
   CO_ASSIGN_OR_RETURN(const auto address, parse_id<ChunkAddress>(request.address(), "address"));
   if (request.length() > 0) {
-    CO_ASSIGN_OR_RETURN(const Payload payload, co_await read_for_range(address, incoming));
+    CO_ASSIGN_OR_RETURN(Payload payload, co_await read_range(address, request, incoming));
     if (request.offset() == 0) ++context_.statistics.served_chunk_count;
-    co_return Reply<wire::FetchChunkResponse>{
-        {}, transfer::slice_payload(payload, request.offset(), request.length())};
+    co_return Reply<wire::FetchChunkResponse>{{}, std::move(payload)};
   }
   CO_ASSIGN_OR_RETURN(StoredChunk chunk,
                       co_await context_.replicator.read_chunk(

@@ -16,7 +16,11 @@ class ChunkService {
   Task<Result<Reply<wire::FetchChunkResponse>>> fetch_chunk(const wire::FetchChunkRequest& request,
                                                             IncomingRequest& incoming);
   // The concurrent ranges of one chunk and reader share one disk read and one share of the pool.
-  Task<Result<Payload>> read_for_range(ChunkAddress address, const IncomingRequest& incoming);
+  Task<Result<Payload>> read_shared_chunk(ChunkAddress address, const IncomingRequest& incoming);
+  // Slow readers can hold all shares for whole chunks for minutes. A block is then copied out of
+  // the chunk, which costs a disk read per block, but holds only that block's memory.
+  Task<Result<Payload>> read_range(ChunkAddress address, const wire::FetchChunkRequest& request,
+                                   const IncomingRequest& incoming);
   Task<Result<wire::ProvePossessionResponse>> prove_possession(
       const wire::ProvePossessionRequest& request, IncomingRequest& incoming);
   Task<Result<wire::ProveChunksResponse>> prove_chunks(const wire::ProveChunksRequest& request,

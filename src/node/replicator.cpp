@@ -215,6 +215,15 @@ Task<Result<std::string>> Replicator::verify_stored_chunk(ChunkAddress address) 
   return components_->access.verify_stored_chunk(address);
 }
 
+bool Replicator::has_waiting_reader() const {
+  return components_->pool.has_waiter(PayloadClass::kClientRead);
+}
+
+Task<Result<std::shared_ptr<const void>>> Replicator::reserve_block(PublicKey peer,
+                                                                    uint64_t byte_count) {
+  co_return co_await components_->pool.acquire(PayloadClass::kBlockRead, peer, byte_count);
+}
+
 Task<std::shared_ptr<const void>> Replicator::reserve_transit(PublicKey peer, uint64_t byte_count,
                                                               bool may_wait) {
   constexpr auto kClass = PayloadClass::kTransit;

@@ -65,6 +65,7 @@ class Replicator {
   // The same for a coordinator that is no holder: returns the verified payload, and stores nothing.
   Task<Result<Payload>> receive_transit_chunk(ChunkAddress address, wire::Signed proof,
                                               IncomingRequest& request);
+  bool has_waiting_reader() const;
   // See ChunkAccess::read_for_proof.
   Task<Result<StoredChunk>> read_for_proof(ChunkAddress address, PublicKey peer);
   // Cancels the offer that follows the write_chunk of `sender_key`, because all holders have the
@@ -86,6 +87,8 @@ class Replicator {
   // or with kTimeout.
   Task<Result<std::string>> verify_stored_chunk(ChunkAddress address);
 
+  // Waits briefly for a share of the pool for one block of a client read, or fails with kBusy.
+  Task<Result<std::shared_ptr<const void>>> reserve_block(PublicKey peer, uint64_t byte_count);
   // Returns a share of the pool for a payload that this node only relays, or null if none is free.
   Task<std::shared_ptr<const void>> reserve_transit(PublicKey peer, uint64_t byte_count,
                                                     bool may_wait);

@@ -26,7 +26,7 @@ struct ClassLimits {
 };
 
 // In the order of PayloadClass. The senders of replicas limit their own rate.
-constexpr std::array<ClassLimits, 8> kClassLimits{{
+constexpr std::array<ClassLimits, 9> kClassLimits{{
     {2 * kMiB, 3 * kMiB, 12s, true, 2 * kMiB},
     {3 * kMiB, PayloadPool::kCapacity, 8s},
     {3 * kMiB, 7 * kMiB, 6s},
@@ -35,6 +35,7 @@ constexpr std::array<ClassLimits, 8> kClassLimits{{
     {1 * kMiB, 1 * kMiB, 1s},
     {0, 3 * kMiB, 2s, true},
     {1 * kMiB, 2 * kMiB, 100ms},
+    {0, 2 * kMiB, 2s},
 }};
 
 constexpr uint64_t kCommonBytes = [] {

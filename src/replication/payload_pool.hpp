@@ -18,6 +18,7 @@ enum class PayloadClass : uint8_t {
   kBackgroundRead,
   kTransit,     // Carried between a client and another node.
   kPossession,  // Hashed for a proof of possession, so held for no peer's link.
+  kBlockRead,   // One block of a client read, while kClientRead is full.
 };
 
 // Bounds the memory of all chunk payloads of a node. Each class has a guaranteed share, and the
