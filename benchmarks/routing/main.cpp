@@ -145,7 +145,7 @@ void run_benchmark(size_t node_count, Duration start_time, const sim::WorldOptio
   RouterNetwork network(options);
   constexpr size_t kMaxSectionSize = 500;
   NetworkParameters& parameters = network.world.get_config().parameters;
-  parameters.section_depth = std::bit_width(node_count / kMaxSectionSize);
+  parameters.section_depth = static_cast<int>(std::bit_width(node_count / kMaxSectionSize));
   parameters.allows_relayed_nodes = true;
   network.bootstrap_count = kBootstrapCount;
   start_members(network, node_count, start_time);

@@ -54,7 +54,7 @@ void Gossip::clear_reports(uint64_t id_prefix) {
 }
 
 Task<Result<wire::GossipResponse>> Gossip::receive_gossip(const wire::GossipRequest& request,
-                                                          IncomingRequest& /*incoming*/) {
+                                                          IncomingRequest& incoming) {
   if (std::max(request.records_size(), request.failure_reports_size()) > kMaxBatchSize) {
     co_return make_error(ErrorCode::kInvalidArgument,
                          "records has {} and failure_reports {}, the limit of each is {}",
@@ -65,7 +65,12 @@ Task<Result<wire::GossipResponse>> Gossip::receive_gossip(const wire::GossipRequ
     CO_ASSIGN_OR_RETURN(RecordPtr record, view_.context.records.verify_record(encoded));
     admission_.nominate_candidate(std::move(record), Admission::Source::kHearsay);
   }
-  for (const wire::Signed& envelope : request.failure_reports()) receive_report(envelope);
+  // A report does not expire, so a stranger must not be able to replay one.
+  const auto is_caller = [&](const RecordPtr& peer) { return peer->key == incoming.peer_key; };
+  if (!request.failure_reports().empty() &&
+      std::ranges::any_of(view_.table.get_siblings(), is_caller)) {
+    for (const wire::Signed& envelope : request.failure_reports()) receive_report(envelope);
+  }
   co_return wire::GossipResponse();
 }
 

@@ -87,7 +87,8 @@ Task<Result<Reply<wire::RelayResponse>>> RelayService::relay_request(
   const CallOptions options{
       .timeout = std::min<Duration>(request.timeout_ms() * 1ms, kMaxRelayedCallTimeout),
       .priority = incoming.priority,
-      .max_response_payload_size = response_payload_size};
+      .max_response_payload_size = response_payload_size,
+      .is_idle_timeout = request.is_idle_timeout()};
   CO_ASSIGN_OR_RETURN(auto delivered,
                       co_await call_rpc(view_.context.transport, forwarding.target,
                                         request.request(), options, std::move(payload)));

@@ -66,7 +66,6 @@ inline constexpr Duration kMaxNatTimeout = 10min;
 // Relays.
 inline constexpr Duration kRelayRenewalInterval = 20s;
 inline constexpr Duration kRelayReservationLifetime = 1min;
-inline constexpr Duration kMaxRelayedCallTimeout = 1min;
 inline constexpr Duration kAddressPoolLifetime = 1h;
 
 inline constexpr Duration kMaxFailureDetectionTime = 60s;

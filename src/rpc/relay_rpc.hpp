@@ -7,6 +7,7 @@
 namespace larkspur {
 
 inline constexpr size_t kRelayNonceSize = 16;
+inline constexpr Duration kMaxRelayedCallTimeout = 1min;
 // Of a RelayResponse, so that a target cannot make a relay hold more.
 inline constexpr size_t kMaxRelayedBodySize = 256 * kKiB;
 

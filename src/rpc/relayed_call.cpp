@@ -22,6 +22,11 @@ Task<Delivery> call_through_relay(NetworkContext context, Destination relay, Rel
     request.set_target_record(call.destination.record->encoded);
   }
   request.set_timeout_ms(static_cast<uint32_t>(call.options.timeout / 1ms));
+  if (call.options.is_idle_timeout && call.destination.is_relayed()) {
+    // The relay stores a payload before it forwards it, so only the relay sees the progress.
+    request.set_is_idle_timeout(true);
+    call.options.timeout = kMaxRelayedCallTimeout;
+  }
   request.set_expects_payload(call.options.max_response_payload_size > 0);
   wire::DeliverRequest& inner = *request.mutable_request();
   inner.set_method(call.method);
