@@ -94,7 +94,8 @@ Task<> Admission::dial_candidate(RecordPtr record, Semaphore::Permit /*slot*/) {
   for (int attempt = 0; attempt < kMaxAttemptCount && view_.needs_dial(*record); ++attempt) {
     const TimePoint start_time = view_.get_time();
     const Result<> result = co_await probe_with_hedge(record);
-    if (result || is_caused_by_load(result.error())) {
+    // A first dial is compared with this node's shortest, but a relay adds two paths.
+    if (!record->is_relayed() && (result || is_caused_by_load(result.error()))) {
       view_.health.record_dial(record->endpoint.address, view_.get_time() - start_time);
     }
     if (result) break;

@@ -37,8 +37,7 @@ wire::InboundFilter Dialability::get_filter() const {
 bool Dialability::may_use_relays(TimePoint now) const {
   const auto* undialable = std::get_if<Undialable>(&state_);
   return undialable != nullptr &&
-         (undialable->filter == wire::INBOUND_FILTER_ALL ||
-          undialable->filter == wire::INBOUND_FILTER_STATEFUL || undialable->has_dropped_contact ||
+         (undialable->filter != wire::INBOUND_FILTER_UNTESTED || undialable->has_dropped_contact ||
           now - undialable->start_time >= kDropDeferral);
 }
 

@@ -25,13 +25,14 @@ TEST_F(DialabilityTest, WithdrawsOnlyAfterTwoFailedRoundsInARow) {
   EXPECT_FALSE(state.is_dialable());
 }
 
-TEST_F(DialabilityTest, UsesRelaysOnlyAfterTheTestForStatefulNat) {
-  apply_rounds({kDrop, kContactedPass});
-  EXPECT_FALSE(state.is_dialable());
+TEST_F(DialabilityTest, PassOfAContactedWitnessBetweenTwoDropsShowsAStatefulNat) {
+  apply_rounds({kDrop});
   EXPECT_FALSE(state.may_use_relays(now));
+  apply_rounds({kContactedPass});
+  EXPECT_FALSE(state.is_dialable());
+  EXPECT_TRUE(state.may_use_relays(now));
   apply_rounds({kDrop});
   EXPECT_EQ(state.get_filter(), wire::INBOUND_FILTER_STATEFUL);
-  EXPECT_TRUE(state.may_use_relays(now));
 }
 
 TEST_F(DialabilityTest, OneLostDialOfAContactedWitnessDoesNotRuleOutANat) {

@@ -127,7 +127,8 @@ Task<> Discovery::run_maintenance() {
 
 Task<bool> Discovery::converge_view() {
   const uint64_t generation = generation_;
-  co_await fill_buckets();
+  TaskScope bucket_filling(view_.context.loop);
+  bucket_filling.spawn(fill_buckets());
   // Nodes that join at the same time are missing from the first listing.
   for (int listing_count = 1; listing_count <= kMaxListingCount; ++listing_count) {
     const Result<size_t> candidate_count = co_await admit_siblings();
@@ -137,6 +138,7 @@ Task<bool> Discovery::converge_view() {
     }
     if (*candidate_count < kUnstableCandidateCount) break;
   }
+  co_await bucket_filling.wait_for_all();
   if (view_.table.get_peer_count() == 0) co_return false;
   update_depth();
   if (generation == generation_) {

@@ -49,7 +49,9 @@ void LocalHealth::record_dial(const IpAddress& address, Duration duration) {
     overload_end_time_ = now + kOverloadHoldTime;
     dial_window_size_ = std::max(dial_window_size_ * kWindowDecreaseFactor, kMinWindowSize);
   } else if (late_dial_count_ == 0) {
-    dial_window_size_ = std::min(dial_window_size_ + 1, kMaxWindowSize);
+    // As in TCP Hybla, a long path grows the window as fast per second as a short one.
+    const double increase = std::max(1.0, to_seconds(get_path_delay()));
+    dial_window_size_ = std::min(dial_window_size_ + increase, kMaxWindowSize);
   }
   dial_slots_.set_capacity(static_cast<uint64_t>(dial_window_size_));
 }

@@ -116,7 +116,7 @@ struct WitnessRounds::Round {
   std::set<NodeId> reporting_servers{};
   std::set<IpAddress> called_addresses{};
   // Where the nonce of a witness arrived that knows of a recent contact.
-  std::optional<IpAddress> doubtful_address{};
+  std::map<PublicKey, IpAddress> doubtful_addresses{};
   size_t dropped_count = 0;
   RoundResult result{};
 };
@@ -140,8 +140,10 @@ Task<RoundResult> WitnessRounds::run_round(RoundPlan plan, Endpoint endpoint,
   // When one report suffices, the next attempt waits until a dropped dial has timed out.
   const Duration hedge_delay = kSeedHedgeDelay + (failure_limit == 1 ? kWitnessDialTimeout : 0s);
   std::ignore = co_await run_hedged(view_.context.loop, hedge_delay, std::move(attempts));
-  if (!round.result.dialled_address && round.dropped_count < std::min<size_t>(failure_limit, 2)) {
-    round.result.dialled_address = round.doubtful_address;
+  // A dropped dial weighs as much as four doubtful passes, and an earlier verdict as two.
+  const size_t doubt = 4 * round.dropped_count + (failure_limit == 1 ? 2 : 0);
+  if (!round.result.dialled_address && round.doubtful_addresses.size() > doubt) {
+    round.result.dialled_address = round.doubtful_addresses.begin()->second;
   }
   co_return round.result;
 }
@@ -222,8 +224,11 @@ Task<Result<wire::DeliverNonceResponse>> WitnessRounds::receive_nonce(
       !round_->called_addresses.contains(incoming.peer_endpoint.address) &&
       (round_->endpoint.address.is_unspecified() ? !address->is_unspecified()
                                                  : round_->endpoint.address == *address)) {
-    const bool is_doubtful = round_->plan.has_unknown_contacts && request.has_recent_contact();
-    (is_doubtful ? round_->doubtful_address : round_->result.dialled_address) = address;
+    if (round_->plan.has_unknown_contacts && request.has_recent_contact()) {
+      round_->doubtful_addresses[incoming.peer_key] = *address;
+    } else {
+      round_->result.dialled_address = address;
+    }
   }
   co_return wire::DeliverNonceResponse();
 }
