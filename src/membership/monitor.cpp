@@ -95,6 +95,11 @@ void Monitor::select_peers() {
   for (const uint64_t id_prefix : old_subjects) {
     if (!is_subject(id_prefix)) detectors_[id_prefix].cancel_routine_check();
   }
+  schedule_bucket_checks();
+}
+
+void Monitor::schedule_bucket_checks() {
+  const dht::PeerTable& table = view_.table;
   for (int index = 0; index < table.get_depth(); ++index) {
     for (const RecordPtr& peer : table.get_index().get_records(table.get_bucket_range(index))) {
       FailureDetector& detector = detectors_[peer->id.get_prefix()];

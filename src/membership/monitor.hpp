@@ -27,6 +27,7 @@ class Monitor {
  private:
   Task<> run_checks();
   void select_peers();
+  void schedule_bucket_checks();
   // Returns when the next probe is due.
   TimePoint start_due_probes();
   Task<> run_probe(RecordPtr record, FailureDetector::Probe probe);

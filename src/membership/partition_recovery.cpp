@@ -50,7 +50,7 @@ Task<> PartitionRecovery::retry_peer(RecordPtr record) {
   if (view_.table.is_sibling(*record)) {
     discovery_.compare_tables(std::move(record));
   } else {
-    co_await discovery_.merge_with(std::vector(1, std::move(record)));
+    co_await discovery_.merge_with(std::vector(1, record));
   }
 }
 

@@ -72,6 +72,7 @@ SelfCheck::SelfCheck(LocalView& view, SeedList& seeds, WitnessRounds& rounds, Ro
 
 void SelfCheck::start_checks(std::optional<wire::InboundFilter> stored_filter) {
   state_ = Dialability(view_.get_time(), stored_filter.value_or(wire::INBOUND_FILTER_NONE));
+  start_time_ = view_.get_time();
   was_dialable_ = stored_filter == wire::INBOUND_FILTER_NONE;
   is_running_ = true;
   restart_checks();
@@ -111,6 +112,11 @@ bool SelfCheck::permit_witness_dial(const IpAddress& caller, const IpAddress& ta
                                   (!first_plan_time_ || view_.get_time() < reservation_end_time_);
   return !rounds_.is_reserved(target) &&
          !(needs_last_witness && seeds_.is_last_uncontacted(target));
+}
+
+bool SelfCheck::may_have_contacted(const IpAddress& address) const {
+  return (was_dialable_ && view_.get_time() - start_time_ < kMaxNatTimeout) ||
+         view_.context.transport.get_last_contact_time(address);
 }
 
 Task<> SelfCheck::run_checks() {

@@ -35,6 +35,9 @@ class SelfCheck {
   // Is called when `caller` asks this node to dial `target`. Returns false if that dial would open
   // a NAT mapping for a witness that the self-check needs.
   bool permit_witness_dial(const IpAddress& caller, const IpAddress& target);
+  // Returns whether this node may recently have had a connection with `address`. The previous
+  // process's contacts are not stored.
+  bool may_have_contacted(const IpAddress& address) const;
 
  private:
   Task<> run_checks();
@@ -54,6 +57,7 @@ class SelfCheck {
   WitnessRounds& rounds_;
   RouterOptions options_;
   Dialability state_;
+  TimePoint start_time_;
   bool is_running_ = false;
   bool was_dialable_ = false;  // In the previous process.
   std::optional<Endpoint> confirmed_endpoint_;

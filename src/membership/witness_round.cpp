@@ -117,7 +117,7 @@ struct WitnessRounds::Round {
   std::set<IpAddress> called_addresses{};
   // Where the nonce of a witness arrived that knows of a recent contact.
   std::map<PublicKey, IpAddress> doubtful_addresses{};
-  size_t dropped_count = 0;
+  bool has_dropped_dial = false;
   RoundResult result{};
 };
 
@@ -140,9 +140,9 @@ Task<RoundResult> WitnessRounds::run_round(RoundPlan plan, Endpoint endpoint,
   // When one report suffices, the next attempt waits until a dropped dial has timed out.
   const Duration hedge_delay = kSeedHedgeDelay + (failure_limit == 1 ? kWitnessDialTimeout : 0s);
   std::ignore = co_await run_hedged(view_.context.loop, hedge_delay, std::move(attempts));
-  // A dropped dial weighs as much as four doubtful passes, and an earlier verdict as two.
-  const size_t doubt = 4 * round.dropped_count + (failure_limit == 1 ? 2 : 0);
-  if (!round.result.dialled_address && round.doubtful_addresses.size() > doubt) {
+  // Doubtful passes count only if no dial was dropped, and it takes three to overturn a verdict.
+  if (!round.result.dialled_address && !round.has_dropped_dial &&
+      round.doubtful_addresses.size() >= (failure_limit == 1 ? 3 : 1)) {
     round.result.dialled_address = round.doubtful_addresses.begin()->second;
   }
   co_return round.result;
@@ -203,7 +203,7 @@ Result<> WitnessRounds::apply_report(const RoundAttempt& attempt,
   const bool counts = is_refusal(outcome) || outcome == wire::DIAL_OUTCOME_DROPPED ||
                       (is_timeout(outcome) && !view_.health.is_delayed());
   if (!counts || !observed_address) return make_undecided_error();
-  if (outcome == wire::DIAL_OUTCOME_DROPPED) ++round_->dropped_count;
+  round_->has_dropped_dial |= outcome == wire::DIAL_OUTCOME_DROPPED;
   RoundResult& result = round_->result;
   result.has_stalled_dial |= outcome == wire::DIAL_OUTCOME_STALLED;
   if (round_->reporting_servers.insert(attempt.server->id).second) {
@@ -224,7 +224,8 @@ Task<Result<wire::DeliverNonceResponse>> WitnessRounds::receive_nonce(
       !round_->called_addresses.contains(incoming.peer_endpoint.address) &&
       (round_->endpoint.address.is_unspecified() ? !address->is_unspecified()
                                                  : round_->endpoint.address == *address)) {
-    if (round_->plan.has_unknown_contacts && request.has_recent_contact()) {
+    if (round_->plan.has_unknown_contacts &&
+        (request.has_recent_contact() || !round_->doubtful_addresses.empty())) {
       round_->doubtful_addresses[incoming.peer_key] = *address;
     } else {
       round_->result.dialled_address = address;

@@ -89,8 +89,7 @@ Task<wire::DialOutcome> WitnessService::deliver_nonce(RecordPtr target, Endpoint
   wire::DeliverNonceRequest request;
   request.set_nonce(nonce);
   request.set_dialled_address(endpoint.address.to_bytes());
-  request.set_has_recent_contact(
-      view_.context.transport.get_last_contact_time(endpoint.address).has_value());
+  request.set_has_recent_contact(self_check_.may_have_contacted(endpoint.address));
   const bool was_peer = view_.find_peer(target->id) != nullptr;
   const Destination destination{endpoint, target->key};
   const auto reply =

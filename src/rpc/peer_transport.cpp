@@ -22,6 +22,7 @@ struct PeerTransport::Attempts {
   TimePoint deadline;
   PendingDialBack* dial_back;
   std::vector<PublicKey> pending_relays{};  // In the order of their start.
+  PublicKey working_relay{};
   size_t refusal_count = 0;
   size_t busy_count = 0;
 };
@@ -92,6 +93,11 @@ Task<Result<CallResult>> PeerTransport::call_relayed_node(RelayedCall call) {
   CO_RETURN_IF_ERROR(co_await request_dial_back(call, deadline));
   auto result = co_await call_connected_node(call, deadline);
   if (is_single_use) release_connection(key);
+  // The dial-back has shown that the node runs, so a reset now is no refusal.
+  if (!result && !result.error().is_answer && result.error().code == ErrorCode::kConnectionFailed) {
+    result.error().code = ErrorCode::kTimeout;
+    result.error().timeout_phase = CallPhase::kHandshake;
+  }
   co_return result;
 }
 
@@ -143,15 +149,27 @@ Task<Delivery> PeerTransport::try_relays(const RelayedCall& call, TimePoint dead
                      !is_connected(relay.key));
   });
   Attempts attempts{deadline, dial_back};
+  const Duration hedge_delay =
+      std::clamp(delivery_duration_.get_smoothed_rtt(), kMinRelayHedgeDelay, kMaxRelayHedgeDelay);
+  if (dial_back != nullptr || !call.is_transfer()) {
+    co_return co_await run_attempts(call, relays, hedge_delay, attempts);
+  }
+  // The hedge of a transfer would send the payload again, so an empty call finds a working relay.
+  const RelayedCall empty_call{.destination = call.destination,
+                               .options = {.timeout = call.options.timeout}};
+  CO_RETURN_IF_ERROR(co_await run_attempts(empty_call, relays, hedge_delay, attempts));
+  std::ranges::iter_swap(relays.begin(),
+                         std::ranges::find(relays, attempts.working_relay, &RelayAddress::key));
+  attempts = {deadline, nullptr};
+  co_return co_await run_attempts(call, relays, kMaxRelayedCallTimeout / 2, attempts);
+}
+
+Task<Delivery> PeerTransport::run_attempts(const RelayedCall& call,
+                                           const std::vector<RelayAddress>& relays,
+                                           Duration hedge_delay, Attempts& attempts) {
   std::vector<Task<Delivery>> tasks;
   tasks.reserve(relays.size());
   for (const RelayAddress& relay : relays) tasks.push_back(try_relay(relay, call, attempts));
-  // The hedge of a transfer sends the payload again.
-  const bool carries_payload = dial_back == nullptr && call.is_transfer();
-  const Duration hedge_delay = carries_payload
-                                   ? call.options.timeout / 2
-                                   : std::clamp(delivery_duration_.get_smoothed_rtt(),
-                                                kMinRelayHedgeDelay, kMaxRelayHedgeDelay);
   Delivery delivery = co_await run_hedged(context_.loop, hedge_delay, std::move(tasks));
   if (delivery) co_return delivery;
   // No single relay decides what the failure says about the target.
@@ -188,6 +206,7 @@ Task<Delivery> PeerTransport::try_relay(RelayAddress relay, RelayedCall call, At
   };
   const auto position = std::ranges::find(attempts.pending_relays, relay.key);
   if (delivery) {
+    attempts.working_relay = relay.key;
     relay_health_.update_health(relay.key).record_success();
     std::for_each(attempts.pending_relays.begin(), position, record_failure);
   } else if (const ErrorCode code = delivery.error().code; code == ErrorCode::kBusy) {

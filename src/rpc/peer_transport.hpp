@@ -50,6 +50,8 @@ class PeerTransport final : public ForwardingTransport {
   // Hedges over the relays of the destination. With `dial_back`, it only asks for that.
   Task<Delivery> try_relays(const RelayedCall& call, TimePoint deadline,
                             PendingDialBack* dial_back);
+  Task<Delivery> run_attempts(const RelayedCall& call, const std::vector<RelayAddress>& relays,
+                              Duration hedge_delay, Attempts& attempts);
   Task<Delivery> try_relay(RelayAddress relay, RelayedCall call, Attempts& attempts);
   Task<Delivery> send_dial_back_request(Destination relay, RelayedCall call,
                                         PendingDialBack& dial_back);
