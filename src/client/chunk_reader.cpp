@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 
 #include "client/holder_search.hpp"
 #include "core/async.hpp"
@@ -98,11 +99,12 @@ class ChunkReader::Fetch {
   Task<Result<>> transfer_blocks(bool uses_ranges) {
     blocks_.assign(uses_ranges ? transfer::count_blocks(kMaxChunkSize) : 1, {});
     suppliers_.clear();
+    received_indices_.clear();
     transfer::RangeTransfer transfer(context_.loop, changed_);
     for (size_t index = 0; index < blocks_.size(); ++index) transfer.add_block(index);
     for (size_t previous_block_count = 0;;) {
       transfer.schedule_blocks();
-      if (transfer.get_finished_count() == blocks_.size()) co_return {};
+      if (has_all_blocks()) co_return {};
       if (transfer.get_flow_count() > 0) {
         if (try_add_source(transfer)) continue;
       } else if (std::vector<RecordPtr> candidates = list_candidates(); !candidates.empty()) {
@@ -119,6 +121,14 @@ class ChunkReader::Fetch {
       }
       co_await changed_.wait_for(uses_ranges ? transfer::kCheckInterval : kMinHedgeDelay);
     }
+  }
+
+  // The first short block ends the chunk.
+  bool has_all_blocks() const {
+    for (size_t index = 0; received_indices_.contains(index); ++index) {
+      if (index + 1 == blocks_.size() || blocks_[index].get_size() < kBlockSize) return true;
+    }
+    return false;
   }
 
   bool try_add_source(transfer::RangeTransfer& transfer) {
@@ -145,6 +155,10 @@ class ChunkReader::Fetch {
     if (!lease) return false;
     ++context_.statistics.hedge_count;
     add_source(transfer, *std::move(lease), std::move(permit));
+    // A client's first chunk is a manifest, which mostly has one block, and then the faster source
+    // wins.
+    if (reader_.pending_count_ == 1 && context_.statistics.fetched_chunk_count == 0)
+      transfer.duplicate_block(0);
     return true;
   }
 
@@ -190,6 +204,7 @@ class ChunkReader::Fetch {
       co_return std::unexpected(std::move(reply).error());
     }
     blocks_[index] = std::move(reply->payload);
+    received_indices_.insert(index);
     if (std::ranges::count(suppliers_, source) == 0) suppliers_.push_back(source);
     co_return {};
   }
@@ -217,6 +232,7 @@ class ChunkReader::Fetch {
   HolderSearch search_;
   TimePoint start_time_;
   std::vector<Payload> blocks_;  // One, unless the transfer uses ranges.
+  std::set<size_t> received_indices_;
   std::vector<SourcePtr> suppliers_;
   bool has_busy_holder_ = false;
 };

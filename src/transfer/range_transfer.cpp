@@ -19,6 +19,10 @@ void RangeTransfer::add_flow(BlockRequest request) {
   flows_.emplace_back(std::move(request), progress_time_, progress_time_);
 }
 
+void RangeTransfer::duplicate_block(size_t block_index) {
+  if (count_requests(block_index) > 0) start_request(flows_.back(), block_index);
+}
+
 void RangeTransfer::schedule_blocks() {
   // A request can end before it suspends, which notifies nobody.
   do {
@@ -96,7 +100,13 @@ void RangeTransfer::find_work(Flow& flow) {
   // A request may only be in transit, until it is older than the fastest one so far. Once its flow
   // is connected, half of that time counts.
   const Duration min_age = min_latency_.value_or(0s) * (busiest.finished_count > 0 ? 2 : 5) / 4;
-  while (busiest.requests.size() >= flow.requests.size() + 2 &&
+  // The flows share the blocks in the ratio of those that they have finished. A new one takes half.
+  const size_t own_weight = flow.finished_count > 0 ? 2 * flow.finished_count + 1 : 1;
+  const size_t busiest_weight =
+      flow.finished_count > 0 ? std::min(2 * busiest.finished_count + 1, own_weight) : 1;
+  const size_t started_count = busiest.finished_count > 0 ? 1 : 0;
+  while (busiest.requests.size() > started_count &&
+         (flow.requests.size() + 1) * busiest_weight < busiest.requests.size() * own_weight &&
          loop_.get_time() -
                  std::max(busiest.requests.back().start_time, busiest.first_block_time) >=
              min_age) {

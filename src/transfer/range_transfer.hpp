@@ -15,7 +15,7 @@ namespace larkspur::transfer {
 inline constexpr Duration kCheckInterval = 100ms;
 
 // Spreads the blocks of one chunk over flows by work stealing, in either direction. A flow requests
-// all its blocks at once, so that no round trip idles it. A flow that runs out takes the later half
+// all its blocks at once, so that no round trip idles it. A flow that runs out takes the later part
 // of another one's blocks, and finally duplicates an overdue block, as in BitTorrent's endgame.
 class RangeTransfer {
  public:
@@ -28,6 +28,8 @@ class RangeTransfer {
   void add_block(size_t block_index) { unassigned_blocks_.push_back(block_index); }
   // The first error of `request` ends the flow.
   void add_flow(BlockRequest request);
+  // Requests a running block over the flow that was just added too.
+  void duplicate_block(size_t block_index);
   // Takes the results of the ended requests, and starts new ones.
   void schedule_blocks();
 
