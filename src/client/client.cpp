@@ -101,6 +101,10 @@ Task<Result<ChunkProbe>> Client::probe_chunk(ChunkAddress address,
 std::optional<Error> Client::get_delay_reason() const {
   const client::DelayLog& delays = components_->delays;
   if (auto reason = delays.get_reason(); reason || delays.has_recent_progress()) return reason;
+  return describe_pending_chunks();
+}
+
+std::optional<Error> Client::describe_pending_chunks() const {
   const bool is_uploading = components_->uploader.has_running_upload();
   const auto& window = is_uploading ? components_->upload_window : components_->download_window;
   if (!is_uploading && !window.has_pending_chunk()) return std::nullopt;

@@ -73,6 +73,8 @@ class Client {
   // Once no operation has finished for seconds, returns the latest error of the one that has been
   // delayed longest, or else the low rate of the running transfers.
   std::optional<Error> get_delay_reason() const;
+  // The delay reason for a caller that sees no progress. Returns nothing if no chunk is pending.
+  std::optional<Error> describe_pending_chunks() const;
   ClientStatistics get_statistics() const;
 
   // The cache is only a hint: import ignores whatever it cannot verify.

@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kRateWindow = 15s;
 constexpr Duration kStallTimeout = 3s;
+constexpr Duration kMaxUnexplainedDuration = 7s;
 
 Duration get_interval(ProgressMode mode) {
   if (mode == ProgressMode::kTerminal) return 500ms;
@@ -55,6 +56,10 @@ void Progress::print_report() {
   const double rate = update_rate();
   ProgressStatus status = get_status_();
   if (!status.delay_reason) status.delay_reason = delay_reason_;
+  if (std::exchange(shown_amount_, status.paid_amount) != status.paid_amount)
+    change_time_ = loop_.get_time();
+  if (!status.delay_reason && loop_.get_time() - change_time_ >= kMaxUnexplainedDuration)
+    status.delay_reason = status.stall_reason;
   if (delay_cause_) {
     status.delay_reason = {
         status.delay_reason ? status.delay_reason->code : ErrorCode::kNetworkUnreachable,

@@ -18,6 +18,8 @@ enum class ProgressUnit { kBytes, kChunks };
 struct ProgressStatus {
   Amount paid_amount;
   std::optional<Error> delay_reason;
+  // Is shown once the line has not changed for seconds. Parity and manifests do not advance it.
+  std::optional<Error> stall_reason{};
 };
 
 // Prints the state of a command on stderr at a fixed interval. A quick command prints nothing.
@@ -64,6 +66,7 @@ class Progress {
 
   void record_step() {
     ++step_count_;
+    change_time_ = loop_.get_time();
     delay_cause_.reset();
   }
   void schedule_report();
@@ -86,6 +89,8 @@ class Progress {
   uint64_t total_ = 0;
   uint64_t completed_ = 0;
   uint64_t step_count_ = 0;
+  Amount shown_amount_;
+  TimePoint change_time_;
   std::deque<Sample> samples_;
   std::optional<Error> delay_reason_;
   std::optional<std::string> delay_cause_;

@@ -143,8 +143,8 @@ Task<bool> Session::probe_offline_state() {
 ProgressStatus Session::get_status() const {
   std::optional<Error> reason = retry_policy_.get_offline_reason();
   if (!reason) reason = client_->get_delay_reason();
-  return {client_->get_statistics().paid_amount,
-          reason ? reason : retry_policy_.get_delay_reason()};
+  return {client_->get_statistics().paid_amount, reason ? reason : retry_policy_.get_delay_reason(),
+          client_->describe_pending_chunks()};
 }
 
 uint64_t Session::get_sent_bytes() const {
