@@ -25,6 +25,9 @@ class ForwardLinks {
 
   // Returns whether a forward takes unusually long, or a recent one to its receiver was abandoned.
   bool is_overdue(const NodeId& receiver_id, TimePoint start_time) const {
+    // If all forwards are slow, this node's uplink is the cause, and it could carry no further
+    // upload.
+    if (durations_.get_smoothed_rtt() > 7s) return false;
     return is_failing(receiver_id) || loop_.get_time() - start_time >
                                           std::max<Duration>(4 * durations_.get_smoothed_rtt(), 3s);
   }

@@ -126,6 +126,8 @@ class PayloadPool::State : public std::enable_shared_from_this<State> {
   void release_permit(Permit& permit) {
     const size_t class_index = permit.demand.class_index;
     const TimePoint now = loop_.get_time();
+    classes_[class_index].is_congested = kClassLimits[class_index].headroom_bytes > 0 &&
+                                         now - permit.grant_time > kClassLimits[class_index].window;
     // A transfer that ends by its timeout is no evidence of throughput.
     if (now - permit.grant_time < 2 * kClassLimits[class_index].window) {
       classes_[class_index].released_bytes.add_value(now,
@@ -155,6 +157,8 @@ class PayloadPool::State : public std::enable_shared_from_this<State> {
     DecayingSum released_bytes;
     uint64_t used_bytes = 0;
     std::map<PublicKey, uint64_t> peer_bytes{};
+    bool is_congested =
+        false;  // The class has headroom, and held its latest payload for over its window.
   };
 
   bool has_room(const Demand& demand) const {
@@ -167,7 +171,9 @@ class PayloadPool::State : public std::enable_shared_from_this<State> {
     const uint64_t used_bytes = usage.used_bytes + demand.byte_count;
     const auto recent_bytes =
         static_cast<uint64_t>(usage.released_bytes.get_value(loop_.get_time()));
-    const uint64_t limit = std::max(recent_bytes + limits.headroom_bytes, limits.initial_bytes);
+    const uint64_t limit =
+        usage.is_congested ? std::max(recent_bytes, limits.guaranteed_bytes)
+                           : std::max(recent_bytes + limits.headroom_bytes, limits.initial_bytes);
     if (used_bytes > limit) return false;
     if (used_bytes <= limits.guaranteed_bytes) return true;
     uint64_t common_bytes = 0;
