@@ -123,9 +123,9 @@ Job make_fast_job(size_t nat_entry_count) {
   return {.mbit_per_second = 10'000, .nat_entry_count = nat_entry_count};
 }
 
-template <size_t NatEntryCount>
+template <size_t NatEntryCount, CongestionControl Algorithm = CongestionControl::kBbr>
 void run_fast_put(Simulation& simulation) {
-  start_network(simulation, CongestionControl::kBbr);
+  start_network(simulation, Algorithm);
   const Job job = make_fast_job(NatEntryCount);
   const auto process = start_client(simulation, job);
   sim::VariantChoices variants;
@@ -238,6 +238,8 @@ constexpr auto kScenarios = std::to_array<Scenario>({
      adjust_options},
     {"ten-gigabit-put-nat", "the upload with the default NAT entries", run_fast_put<4000>, 4000,
      4000, adjust_options},
+    {"ten-gigabit-put-cubic", "the same under CUBIC", run_fast_put<4000, CongestionControl::kCubic>,
+     4000, 4000, adjust_options},
 });
 
 }  // namespace

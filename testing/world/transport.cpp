@@ -27,6 +27,37 @@ void charge_received_message(HostLoop& loop, size_t body_size) {
   loop.charge_cpu(&CpuCosts::received_kibibyte, static_cast<double>(body_size) / kKiB);
 }
 
+Task<Result<Semaphore::Permit>> acquire_slot(Semaphore& slots) {
+  co_return co_await slots.acquire();
+}
+
+bool keeps_connection(const CallOptions& options) {
+  return !options.use_fresh_connection || options.keeps_connection;
+}
+
+std::optional<Duration> find_idle_timeout(const CallOptions& options) {
+  return options.is_idle_timeout ? std::optional(options.timeout) : std::nullopt;
+}
+
+void attach_flow(StreamTable& streams, const Link& link, Stream& call, auto& packet,
+                 const CallOptions& options) {
+  // Fixed windows are independent, which is cheaper, unless the timeout depends on the connection.
+  if (options.is_idle_timeout || link.congestion_control != CongestionControl::kFixedWindow) {
+    packet.flow_index = options.flow_index;
+  }
+  if (packet.message.payload.get_size() > 0 || options.max_response_payload_size > 0) {
+    streams.attach_flow(call, packet.flow_index);
+  }
+}
+
+std::unexpected<Error> make_timeout_error(const auto& call, bool is_dial, bool is_accepted) {
+  auto error =
+      make_error(ErrorCode::kTimeout, "the request to {} timed out", call.peer.endpoint.to_text());
+  const CallPhase dial_phase = is_accepted ? CallPhase::kHandshake : CallPhase::kConnect;
+  error.error().timeout_phase = !is_dial || call.peer_instance ? CallPhase::kRequest : dial_phase;
+  return error;
+}
+
 }  // namespace
 
 struct SimulatedTransport::OutgoingCall final : Stream {
@@ -145,19 +176,12 @@ Task<Result<CallResult>> SimulatedTransport::call(Destination destination, Metho
                        method,
                        options.priority,
                        {std::move(request.body), copy_payload(request.payload)}};
-  // Fixed windows are independent, which is cheaper, unless the timeout depends on the connection.
-  if (options.is_idle_timeout || host_.link.congestion_control != CongestionControl::kFixedWindow) {
-    packet.flow_index = options.flow_index;
-  }
-  if (request.payload.get_size() > 0 || options.max_response_payload_size > 0) {
-    streams_.attach_flow(call, packet.flow_index);
-  }
+  attach_flow(streams_, host_.link, call, packet, options);
 
   const auto* connection = destination.key
                                ? connections_.find_connection(*destination.key, options.flow_index)
                                : nullptr;
-  const bool is_pooled =
-      destination.key && (!options.use_fresh_connection || options.keeps_connection);
+  const bool is_pooled = destination.key && keeps_connection(options);
   if (is_pooled && options.flow_index == 0 && handler_ != nullptr)
     packet.serving_caller_instance = instance_;
   if (connection != nullptr &&
@@ -170,10 +194,7 @@ Task<Result<CallResult>> SimulatedTransport::call(Destination destination, Metho
   } else if (call.flow && call.flow->stream_count > 1) {
     packet.shares_dial = true;
   } else if (call.dial_slot = dial_slots_.try_acquire(); !call.dial_slot) {
-    const auto acquire = [](Semaphore& slots) -> Task<Result<Semaphore::Permit>> {
-      co_return co_await slots.acquire();
-    };
-    auto slot = co_await run_with_timeout(host_.loop, options.timeout, acquire(dial_slots_));
+    auto slot = co_await run_with_timeout(host_.loop, options.timeout, acquire_slot(dial_slots_));
     if (!slot)
       co_return make_error(ErrorCode::kBusy, "all {} dial slots are in use",
                            dial_slots_.get_capacity());
@@ -182,9 +203,8 @@ Task<Result<CallResult>> SimulatedTransport::call(Destination destination, Metho
 
   const bool is_acknowledged =
       packet.connected_instance && network_.acknowledges_bytes(host_, destination.endpoint);
-  auto result = co_await exchange_messages(
-      call, std::move(packet), deadline,
-      options.is_idle_timeout ? std::optional(options.timeout) : std::nullopt);
+  auto result =
+      co_await exchange_messages(call, std::move(packet), deadline, find_idle_timeout(options));
   if (is_pooled && (call.peer_instance || !options.use_fresh_connection)) {
     if (call.peer_instance) {
       connections_.record_use(*destination.key, destination.endpoint, *call.peer_instance,
@@ -239,12 +259,7 @@ Task<Result<CallResult>> SimulatedTransport::exchange_messages(
     co_await sleep_for(loop, std::min(call.receive_end_time, deadline) - loop.get_time());
   }
   if (call.is_closed && call.receive_end_time <= loop.get_time()) co_return std::move(*call.result);
-  auto error =
-      make_error(ErrorCode::kTimeout, "the request to {} timed out", call.peer.endpoint.to_text());
-  error.error().timeout_phase = !is_dial || call.peer_instance ? CallPhase::kRequest
-                                : is_accepted                  ? CallPhase::kHandshake
-                                                               : CallPhase::kConnect;
-  co_return error;
+  co_return make_timeout_error(call, is_dial, is_accepted);
 }
 
 void SimulatedTransport::send_request(const IpAddress& address, RequestPacket packet) {
