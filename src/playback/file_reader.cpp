@@ -10,8 +10,7 @@ namespace {
 
 // It keeps the link in use while the next piece is seconds late. The active streams share it.
 constexpr uint64_t kTotalWindow = 224 * kMiB;
-// An active stream has read this much, and has read within this time.
-constexpr uint64_t kMinActiveBytes = 16 * kMiB;
+// An active stream is waiting for a piece, or has read within this time.
 constexpr Duration kMaxActiveAge = 5s;
 constexpr uint64_t kMaxHeldBytes = 2 * kTotalWindow;
 constexpr size_t kMaxReaderCount = 32;
@@ -19,6 +18,23 @@ constexpr size_t kMaxReaderCount = 32;
 constexpr Duration kCloseDelay = 1s;
 
 }  // namespace
+
+// A parallel copy reads each range once, so a stream ends where a concurrent one has started. After
+// a seek the old stream no longer reads, and so is not concurrent.
+FileReader::Reader::Reader(FileReader& owner, const PiecePtr& piece, uint64_t offset)
+    : stream(owner.reader_, owner.cache_, piece,
+             std::bind_front(&FileReader::has_parallel_stream, &owner,
+                             owner.reader_.get_loop().get_time() + kCloseDelay)),
+      close_timer(owner.reader_.get_loop()),
+      start_file_number(piece->file->number),
+      start_offset(offset == piece->offset ? offset : piece->offset + piece->size) {}
+
+bool FileReader::has_parallel_stream(TimePoint time, const Inode& file, uint64_t offset) const {
+  return std::ranges::any_of(readers_, [&](const Reader& reader) {
+    return reader.start_file_number == file.number && reader.start_offset == offset &&
+           reader.read_time > time;
+  });
+}
 
 void FileReader::close_handle(uint64_t handle) {
   for (Reader& reader : readers_) {
@@ -32,7 +48,7 @@ void FileReader::close_handle(uint64_t handle) {
 Task<Result<Payload>> FileReader::read_some(InodePtr file, uint64_t handle, uint64_t offset,
                                             uint64_t max_size) {
   CO_ASSIGN_OR_RETURN(const PiecePtr piece, co_await request_piece(file, handle, offset));
-  if (handle != kProbeHandle) record_read(piece, handle);
+  if (handle != kProbeHandle) record_read(piece, handle, offset);
   ++piece->waiter_count;
   const ScopeExit end_wait([&] { --piece->waiter_count; });
   CO_ASSIGN_OR_RETURN(const Payload bytes, co_await piece->bytes.wait_for_result());
@@ -66,7 +82,7 @@ Task<Result<PiecePtr>> FileReader::request_piece(InodePtr file, uint64_t handle,
   co_return cache_.request_piece(file, *leaf);
 }
 
-void FileReader::record_read(const PiecePtr& piece, uint64_t handle) {
+void FileReader::record_read(const PiecePtr& piece, uint64_t handle, uint64_t offset) {
   // Of overlapping streams, the one that has read most has the largest window.
   const auto get_rank = [&](const Reader& reader) {
     return reader.stream.is_continued_at(*piece->file, piece->offset)
@@ -77,18 +93,31 @@ void FileReader::record_read(const PiecePtr& piece, uint64_t handle) {
   if (best != readers_.end() && get_rank(*best) > 0) {
     readers_.splice(readers_.begin(), readers_, best);
   } else {
-    readers_.emplace_front(reader_, cache_, piece);
+    readers_.emplace_front(*this, piece, offset);
   }
   Reader& current = readers_.front();
   current.close_timer.cancel();
   current.handle = handle;
   current.read_time = reader_.get_loop().get_time();
-  const uint64_t active_count = std::ranges::count_if(readers_, [&](const Reader& reader) {
-    return reader.stream.get_read_bytes() >= kMinActiveBytes &&
-           current.read_time - reader.read_time <= kMaxActiveAge;
-  });
-  current.stream.record_read(piece, kTotalWindow / std::max<uint64_t>(active_count, 1));
+  current.stream.record_read(piece, compute_window(current));
   evict_readers();
+}
+
+// Max-min fairness: a stream that demands less than an equal share leaves the rest to the others.
+uint64_t FileReader::compute_window(const Reader& current) const {
+  std::vector<uint64_t> demands;
+  for (const Reader& reader : readers_) {
+    if (&reader == &current) continue;
+    if (current.read_time - reader.read_time <= kMaxActiveAge || reader.stream.is_starved()) {
+      demands.push_back(reader.stream.get_window_demand());
+    }
+  }
+  std::ranges::sort(demands, std::greater());
+  uint64_t window = kTotalWindow;
+  for (; !demands.empty(); demands.pop_back()) {
+    window -= std::min<uint64_t>(demands.back(), window / (demands.size() + 1));
+  }
+  return window;
 }
 
 void FileReader::evict_readers() {

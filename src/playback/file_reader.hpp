@@ -29,18 +29,23 @@ class FileReader {
 
  private:
   struct Reader {
-    Reader(ArchiveReader& archive, PieceCache& cache, const PiecePtr& piece)
-        : stream(archive, cache, piece), close_timer(archive.get_loop()) {}
+    Reader(FileReader& owner, const PiecePtr& piece, uint64_t offset);
 
     ReadStream stream;
     Timer close_timer;
+    // The first boundary between pieces from the first read on.
+    uint64_t start_file_number;
+    uint64_t start_offset;
     // Of the last read.
     uint64_t handle = 0;
     TimePoint read_time;
   };
 
   Task<Result<PiecePtr>> request_piece(InodePtr file, uint64_t handle, uint64_t offset);
-  void record_read(const PiecePtr& piece, uint64_t handle);
+  void record_read(const PiecePtr& piece, uint64_t handle, uint64_t offset);
+  // Returns whether a stream has started at `offset`, and has read after `time`.
+  bool has_parallel_stream(TimePoint time, const Inode& file, uint64_t offset) const;
+  uint64_t compute_window(const Reader& current) const;
   void evict_readers();
 
   ArchiveReader& reader_;

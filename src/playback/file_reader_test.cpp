@@ -113,5 +113,21 @@ TEST_F(FileReaderTest, ClosingAFileEndsItsReadAhead) {
   EXPECT_LE(slow_link.byte_count, byte_count + 11 * kMiB);
 }
 
+Task<> read_part(FileReader& reader, InodePtr file, uint64_t offset, uint64_t size) {
+  EXPECT_TRUE(co_await reader.read_range(file, reader.open_handle(), offset, size));
+}
+
+TEST_F(FileReaderTest, ParallelReadersFetchNoPieceTwice) {
+  constexpr uint64_t kRangeSize = 32 * kMiB;
+  save_files(6, 2 * kRangeSize);
+  TaskScope readers(loop);
+  for (const InodePtr& file : files) {
+    readers.spawn(read_part(reader, file, 0, kRangeSize + 1));
+    readers.spawn(read_part(reader, file, kRangeSize + 1, kRangeSize));
+  }
+  loop.run_task(readers.wait_for_all());
+  EXPECT_LT(slow_link.byte_count / kMiB, 12 * kRangeSize * 102 / 100 / kMiB);
+}
+
 }  // namespace
 }  // namespace larkspur::playback

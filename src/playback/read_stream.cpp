@@ -18,6 +18,10 @@ constexpr uint64_t kMinClipSize = 16 * kMiB;
 constexpr uint64_t kTailSize = kMiB;
 constexpr size_t kMaxTailPieceCount = 6;
 
+uint64_t compute_full_window(uint64_t read_bytes) {
+  return kInitialWindow + kWindowGrowthFactor * read_bytes;
+}
+
 uint64_t get_weight(const Piece& piece) { return std::max(piece.size, kMinWeight); }
 
 std::filesystem::path get_extension(const Entry& entry) {
@@ -26,9 +30,11 @@ std::filesystem::path get_extension(const Entry& entry) {
 
 }  // namespace
 
-ReadStream::ReadStream(ArchiveReader& reader, PieceCache& cache, PiecePtr first_piece)
+ReadStream::ReadStream(ArchiveReader& reader, PieceCache& cache, PiecePtr first_piece,
+                       EndPredicate is_end)
     : reader_(reader),
       cache_(cache),
+      is_end_(std::move(is_end)),
       items_{{.piece = std::move(first_piece), .is_read = true}},
       moved_(reader.get_loop()),
       prefetcher_(reader.get_loop()),
@@ -60,7 +66,7 @@ void ReadStream::record_read(const PiecePtr& piece, uint64_t max_window) {
   items_[index].piece = piece;
   if (!std::exchange(items_[index].is_read, true)) read_bytes_ += get_weight(*piece);
   position_ = std::max(position_, index);
-  window_ = std::min(kInitialWindow + kWindowGrowthFactor * read_bytes_, max_window);
+  window_ = std::min(compute_full_window(read_bytes_), max_window);
   // A piece that was skipped stays longer, because another thread of the reader may still need it.
   while (get_distance(0, position_) >
          (items_.front().is_read ? kMaxReorderDistance : window_ / 2)) {
@@ -69,6 +75,10 @@ void ReadStream::record_read(const PiecePtr& piece, uint64_t max_window) {
   }
   if (!is_at_end_ && prefetcher_.get_task_count() == 0) prefetcher_.spawn(prefetch_files());
   moved_.notify_all();
+}
+
+uint64_t ReadStream::get_window_demand() const {
+  return is_at_end_ ? get_distance(position_, items_.size() - 1) : compute_full_window(read_bytes_);
 }
 
 void ReadStream::append_piece(const PiecePtr& piece) {
@@ -94,7 +104,7 @@ Task<> ReadStream::prefetch_files() {
       co_await prefetch_file(file, items_.back().piece->offset + items_.back().piece->size);
   // No name lies between a name and its extension by the byte 1.
   DirectoryCursor siblings(reader_, file->parent->entry, file->entry.metadata.name + '\1');
-  while (result) {
+  while (result && !is_at_end_) {
     auto sibling = (co_await siblings.read_next()).value_or(std::nullopt);
     if (!sibling) break;
     if (sibling->metadata.type == EntryType::kFile &&
@@ -111,6 +121,8 @@ Task<Result<>> ReadStream::prefetch_file(InodePtr file, uint64_t offset) {
     while (get_distance(position_, items_.size() - 1) >= window_) co_await moved_.wait();
     CO_ASSIGN_OR_RETURN(const auto leaf, co_await leaves.read_next());
     if (!leaf) co_return {};
+    is_at_end_ = !cache_.find_piece(*file, leaf->offset) && is_end_(*file, leaf->offset);
+    if (is_at_end_) co_return {};
     if (leaf->offset == kPieceSize && file->entry.get_totals().size >= kMinClipSize) {
       tail_prefetchers_.spawn(prefetch_tail(file));
     }

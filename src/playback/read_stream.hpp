@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 
 #include "playback/piece_cache.hpp"
 
@@ -11,7 +12,10 @@ namespace larkspur::playback {
 // The window starts small, so that a probe wastes little, and grows with what is read.
 class ReadStream {
  public:
-  ReadStream(ArchiveReader& reader, PieceCache& cache, PiecePtr first_piece);
+  // Returns whether the read-ahead ends before the uncached piece at `offset`.
+  using EndPredicate = std::function<bool(const Inode& file, uint64_t offset)>;
+
+  ReadStream(ArchiveReader& reader, PieceCache& cache, PiecePtr first_piece, EndPredicate is_end);
 
   // Returns whether a read at `offset` continues this stream.
   bool is_continued_at(const Inode& file, uint64_t offset) const {
@@ -22,6 +26,8 @@ class ReadStream {
   // Cancels the fetches after the position, until the next record_read.
   void cancel_prefetch();
 
+  // Returns how much of an unlimited window the stream would use.
+  uint64_t get_window_demand() const;
   uint64_t get_read_bytes() const { return read_bytes_; }
   uint64_t get_held_bytes() const { return get_distance(0, items_.size() - 1); }
   // Returns whether a read of this stream is waiting for the network.
@@ -46,6 +52,7 @@ class ReadStream {
 
   ArchiveReader& reader_;
   PieceCache& cache_;
+  EndPredicate is_end_;
   std::deque<Item> items_;
   std::deque<PiecePtr> tail_pieces_;
   size_t position_ = 0;  // The index of the furthest item that was read.
