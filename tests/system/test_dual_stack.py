@@ -1,7 +1,13 @@
-"""Nodes that listen on IPv4 and IPv6."""
+"""Nodes and ledgers on hosts with and without IPv6."""
 
+import errno
+import socket
 import subprocess
 from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+import seccomp
 
 from harness.daemon import Daemon
 from harness.devnet import fetch_node_page
@@ -39,3 +45,31 @@ def test_dual_stack_nodes_advertise_ipv4(network_namespace, tmp_path):
         wait_until(lambda: len(list_peer_endpoints(0)) == NODE_COUNT - 1, 60, "all nodes join")
         endpoints = {*list_peer_endpoints(0), *list_peer_endpoints(1)}
         assert not [endpoint for endpoint in endpoints if not endpoint.startswith("127.0.0.1:")]
+
+
+def remove_ipv6_addresses():
+    Path("/proc/sys/net/ipv6/conf/all/disable_ipv6").write_text("1")
+
+
+def disable_dual_stack_default():
+    Path("/proc/sys/net/ipv6/bindv6only").write_text("1")
+
+
+def refuse_ipv6_sockets():
+    """Makes socket() fail as in a kernel that was started with ipv6.disable=1."""
+    syscall_filter = seccomp.SyscallFilter(seccomp.ALLOW)
+    family = seccomp.Arg(0, seccomp.EQ, socket.AF_INET6)
+    syscall_filter.add_rule(seccomp.ERRNO(errno.EAFNOSUPPORT), "socket", family)
+    syscall_filter.load()
+
+
+@pytest.mark.parametrize(
+    "restrict_ipv6", [remove_ipv6_addresses, disable_dual_stack_default, refuse_ipv6_sockets]
+)
+def test_default_ledger_listener_serves_ipv4(restrict_ipv6, network_namespace, tmp_path):
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    with create_ledger_network(tmp_path) as network, ExitStack() as stack:
+        command = build_command("larkspur-ledger", "serve", "--dir", network.ledger_directory)
+        ledger = stack.enter_context(subprocess.Popen(command, preexec_fn=restrict_ipv6))
+        stack.callback(ledger.terminate)
+        assert network.create_client("client", 100).get_balance() == 100
