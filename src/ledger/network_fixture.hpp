@@ -37,11 +37,12 @@ class NetworkTest : public LedgerTest {
     });
   }
 
-  std::vector<sim::UploadedChunk> upload_file(const std::string& name, size_t chunk_count) {
+  std::vector<sim::UploadedChunk> upload_file(const std::string& name, size_t chunk_count,
+                                              uint32_t chunk_size = kKiB) {
     sim::ClientProcess process(world, user, {}, {});
     sim::VariantChoices variants;
-    auto chunks = world.run_task(
-        sim::upload_file(user.host.loop, process.client, {name, chunk_count, kKiB}, variants));
+    auto chunks = world.run_task(sim::upload_file(user.host.loop, process.client,
+                                                  {name, chunk_count, chunk_size}, variants));
     EXPECT_THAT(chunks, succeeds());
     return chunks.value_or(std::vector<sim::UploadedChunk>());
   }

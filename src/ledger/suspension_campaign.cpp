@@ -50,5 +50,15 @@ TEST_F(SuspensionCampaign, OnlyStoringEarnsOverThirtyDays) {
   }
 }
 
+// At year one a node gets about 530 chunks a night, and this one holds 7 of every 10.
+TEST_F(SuspensionCampaign, SlowDiskOnDslWithNightsOffPassesItsAudits) {
+  const auto earnings = run_slow_node(10, 760);
+  fmt::print(stderr, "the slow node passed {} audits, failed {}, and earned {} against {}\n",
+             earnings.passed_audit_count(), earnings.failed_audit_count(), earnings.earned_amount(),
+             get_earnings(hosts.front()).earned_amount());
+  EXPECT_GT(earnings.passed_audit_count(), 10 * earnings.failed_audit_count());
+  EXPECT_EQ(count_sanctions(), 0);
+}
+
 }  // namespace
 }  // namespace larkspur::ledger

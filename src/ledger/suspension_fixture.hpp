@@ -34,6 +34,17 @@ class DroppingTransport final : public ForwardingTransport, RequestHandler {
   RequestHandler* node_ = nullptr;
 };
 
+inline Task<> fetch_forever(sim::Process& reader, EventLoop& loop, Destination node,
+                            ChunkAddress address) {
+  wire::FetchChunkRequest request;
+  request.set_address(address.to_bytes());
+  while (true) {
+    std::ignore = co_await call_rpc(reader.transport, node, request,
+                                    {.timeout = 5min, .max_response_payload_size = kMaxChunkSize});
+    co_await sleep_for(loop, 200ms);
+  }
+}
+
 class SuspensionFixture : public NetworkTest {
  protected:
   // All of the ledger's periods are scaled to a day of `day`.
@@ -57,6 +68,43 @@ class SuspensionFixture : public NetworkTest {
                    std::ranges::find(ranking, identity.id, &NodeRecord::id) >= ranking.begin() + 5;
           });
     });
+  }
+
+  // The last node gets the slowest DSL link and a disk that reads 4 chunks a second. It is off for
+  // 10 of 24 hours, in which `nightly_chunk_count` chunks are uploaded, and catches up while 16
+  // readers fill its uplink. Returns its audit counts.
+  wire::GetEarningsResponse run_slow_node(int day_count, size_t nightly_chunk_count) {
+    const Duration day = world.get_config().parameters.epoch_duration;
+    const Duration flood_duration = std::min<Duration>(1h, day / 2);
+    sim::NodeHost& node = hosts.back();
+    node.host.link = {.latency = 50ms,
+                      .loss_fraction = 0.005,
+                      .up_bytes_per_second = 5e6 / 8,
+                      .down_bytes_per_second = 30e6 / 8,
+                      .has_fair_queueing = false};
+    node.host.disk.read_duration = 250ms;
+    node.host.disk.sync_latency = 1s;
+    EXPECT_THAT(deposit(user.account_key.public_key, 100 * kBalance, "nights"), succeeds());
+    upload_file("clip", 60, kMiB);
+    std::deque<sim::Process> readers;
+    while (readers.size() < 16)
+      readers.emplace_back(world, caller_host, world.generate_key_pair().public_key, std::nullopt);
+    for (int index = 0; index < day_count; ++index) {
+      node.kill_node();
+      world.run_for(day * 10 / 24);
+      upload_file(fmt::format("night {}", index), nightly_chunk_count, kMiB);
+      node.start_node();
+      TaskScope flood(caller_host.loop);
+      auto replica = node.get_replicas().begin();
+      for (sim::Process& reader : readers) {
+        flood.spawn(fetch_forever(reader, caller_host.loop, {sim::get_endpoint(node.host), {}},
+                                  (replica++)->first));
+      }
+      world.run_for(flood_duration);
+      flood.cancel_all();
+      world.run_for(day * 14 / 24 - flood_duration);
+    }
+    return get_earnings(node);
   }
 
   std::vector<size_t> list_suspended_indexes() {

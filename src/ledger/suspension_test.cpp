@@ -83,17 +83,6 @@ TEST_F(SuspensionTest, LedgerThatSuspendsAllNodesEndangersNoChunk) {
   EXPECT_EQ(count_fewest_copies(chunks, suspended_count), 10 - suspended_count);
 }
 
-Task<> fetch_forever(sim::Process& reader, EventLoop& loop, Destination node,
-                     ChunkAddress address) {
-  wire::FetchChunkRequest request;
-  request.set_address(address.to_bytes());
-  while (true) {
-    std::ignore = co_await call_rpc(reader.transport, node, request,
-                                    {.timeout = 5min, .max_response_payload_size = kMaxChunkSize});
-    co_await sleep_for(loop, 200ms);
-  }
-}
-
 TEST_F(SuspensionTest, FloodOfReadersOnSlowLinkSuspendsNobody) {
   upload_file("clip", 120);
   sim::ClientProcess process(world, user, {}, {});
@@ -116,6 +105,11 @@ TEST_F(SuspensionTest, FloodOfReadersOnSlowLinkSuspendsNobody) {
   world.run_for(5 * kDay);
   const auto earnings = get_earnings(victim);
   EXPECT_GT(earnings.passed_audit_count(), 10 * earnings.failed_audit_count());
+  EXPECT_EQ(count_sanctions(), 0);
+}
+
+TEST_F(SuspensionTest, SlowDiskOnDslWithNightsOffIsNotSuspended) {
+  EXPECT_GT(run_slow_node(6, 10).passed_audit_count(), 10);
   EXPECT_EQ(count_sanctions(), 0);
 }
 

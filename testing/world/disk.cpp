@@ -37,6 +37,10 @@ Task<Result<>> SimulatedStore::put_chunk(ChunkAddress address, StoredChunk chunk
 }
 
 Task<Result<StoredChunk>> SimulatedStore::get_chunk(ChunkAddress address) {
+  if (disk_.read_duration > 0s) {
+    read_end_time_ = std::max(read_end_time_, loop_.get_time()) + disk_.read_duration;
+    co_await sleep_for(loop_, read_end_time_ - loop_.get_time());
+  }
   co_await wait_while_stalled();
   const auto entry = disk_.content.replicas.find(address);
   if (entry == disk_.content.replicas.end()) co_return make_not_found("the chunk");

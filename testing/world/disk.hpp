@@ -29,6 +29,7 @@ struct Disk {
   uint64_t capacity_bytes = 1024 * kGiB;
   uint64_t ballast_bytes = 0;  // Counted as stored from the next start, without being chunks.
   Duration sync_latency = 5ms;
+  Duration read_duration{};                      // Of one chunk. The disk reads one at a time.
   bool is_failing = false;                       // Writes fail with kIoError.
   bool is_stalled = false;                       // Reads and writes wait.
   std::set<ChunkAddress> unremovable_addresses;  // Their removal fails with kDiskFull.
@@ -84,6 +85,7 @@ class SimulatedStore final : public ChunkStore, public StateStore {
   Random& random_;
   Disk& disk_;
   uint64_t stored_bytes_;
+  TimePoint read_end_time_;  // Of the last queued read.
   std::map<AddressRange, RangeSummary> summary_cache_;
   uint64_t cached_length_mask_ = 0;  // Bit n is set if a cached range has prefix length n.
   std::vector<std::shared_ptr<PendingWrite>> pending_writes_;
