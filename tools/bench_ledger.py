@@ -63,7 +63,8 @@ def main() -> None:
         run_benchmark(network, "epoch")
         for rate in options.rates:
             run_benchmark(network, "pay", rate, options.duration)
-        run_benchmark(network, "audit")
+        for benchmark in ("audit", "confirm", "census"):
+            run_benchmark(network, benchmark)
         for command in (("status",), ("check",), ("backup", Path(name) / "backup")):
             start_time = time.monotonic()
             network.run_command(*command)

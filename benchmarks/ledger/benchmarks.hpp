@@ -30,5 +30,10 @@ Result<Json> load_payments(const AdminOptions& options, int64_t payment_count);
 Result<Json> measure_epoch(const AdminOptions& options);
 // Times the database's part of an audit sample: drawing it, and recording seven passes per chunk.
 Result<Json> measure_audits(const AdminOptions& options);
+// Times the database's part of confirming the payments that measure_payments has made.
+Result<Json> measure_confirmations(const AdminOptions& options);
+
+// Times the ranking of signers and the search for a copy, among kNodeCount modelled nodes.
+Result<Json> measure_census();
 
 }  // namespace larkspur::benchmark

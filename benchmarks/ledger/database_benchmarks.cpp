@@ -2,6 +2,7 @@
 #include "benchmarks.hpp"
 #include "core/random.hpp"
 #include "ledger/accounting/audits.hpp"
+#include "ledger/accounting/confirmations.hpp"
 #include "ledger/accounting/epochs.hpp"
 #include "ledger/accounting/payments.hpp"
 #include "ledger/accounting/status.hpp"
@@ -110,6 +111,24 @@ Result<Json> measure_audits(const AdminOptions& options) {
     RETURN_IF_ERROR(database->run_transaction(sql::Access::kWrite, audit_sample));
   }
   return Json{{"audit_sample_us", (Clock::now() - start_time) / 1us / kSampleCount}};
+}
+
+Result<Json> measure_confirmations(const AdminOptions& options) {
+  constexpr size_t kBatchSize = 2048;
+  ASSIGN_OR_RETURN(const auto database, open_database(options));
+  std::vector<accounting::UnconfirmedPayment> batch;
+  const auto confirm_batch = [&](sql::Connection& connection) -> Result<> {
+    ASSIGN_OR_RETURN(batch, accounting::list_unconfirmed(connection, {}, kBatchSize));
+    return accounting::confirm_payments(connection, batch);
+  };
+  const auto start_time = Clock::now();
+  size_t confirmed_count = 0;
+  do {
+    RETURN_IF_ERROR(database->run_transaction(sql::Access::kWrite, confirm_batch));
+    confirmed_count += batch.size();
+  } while (!batch.empty());
+  return Json{{"confirmed_count", confirmed_count},
+              {"elapsed_ms", (Clock::now() - start_time) / 1ms}};
 }
 
 }  // namespace larkspur::benchmark

@@ -20,6 +20,10 @@ int main(int argument_count, char** arguments) {
   add_command("epoch", "Close an epoch", [&] { return benchmark::measure_epoch(options); });
   add_command("audit", "Draw and record audits, without challenging nodes",
               [&] { return benchmark::measure_audits(options); });
+  add_command("confirm", "Confirm all payments, without asking nodes",
+              [&] { return benchmark::measure_confirmations(options); });
+  add_command("census", "Rank signers and find copies among modelled nodes",
+              benchmark::measure_census);
   int64_t payment_count = 0;
   add_command("load", "Store payments",
               [&] { return benchmark::load_payments(options, payment_count); })
