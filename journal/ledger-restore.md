@@ -42,6 +42,18 @@ reconciliation equal those before the loss, to the unit.
   reused a number, and no node would ever have learned that revocation. The scan now collects the
   nodes' revocations, and revoking is refused before it.
 
+## Changed payout accounts
+
+`set-payout-account` changed only the books, so a restore sent later earnings to the old account. It now issues a
+certificate with a higher sequence, which the node keeps for the ledger.
+
+- The ledger pushes it. A node that nobody watches never calls the ledger, so it could not pull.
+- It is not put in the node's record. Peers do not use the payout account, and `identity.json` and its backup stay valid.
+- The sequence is at least the time. With a plain counter, one change after a restore would lose against two forgotten ones.
+- The census exchanges it too, since `reconcile` finishes without the nodes that are off.
+
+A node can withhold the certificate, so a change against its operator's will must still be repeated.
+
 ## The cost of the scan
 
 Reading every proof costs a node one seek per stored chunk: by calculation 47 hours for the network at year one. The

@@ -17,8 +17,21 @@ A paid variant 0 is its own binding, since every request names it. So the table 
 rare other variants. A payment of 0.1.0 gets its tag when its payer next asks for it. Anyone may ask for a proof,
 so a first design let anyone bind; a stranger could then have taken the address's one tag.
 
-One case remains: content that is uploaded again between a restore and its `reconcile`, under another variant,
-is stored twice and paid twice.
+## Between a restore and its `reconcile`
+
+The restored books lack the binding, so content that is uploaded again can take another variant. `reconcile` then
+charged the first variant too: 600 units instead of 300, in each of the three orders of variants in the test.
+
+| Option | Problem, by reasoning |
+|---|---|
+| Refuse payments until `reconcile` | Uploads stop for hours, and a proof that a later run finds is still charged. |
+| Omit the recovered payment | The first link's chunk has no row, so it is not audited, and `repair` would pay for it. |
+| Refund on a conflict of tags | Variant 0 has no tag, and it is one of the two in nearly every case. |
+| **Seal the address of variant 0 in the proofs of the others, and refund the recovered payment** | 34 bytes more in those rare proofs and rows. |
+
+The content is still stored twice, and the second link's manifest is new content, which is paid. The ledger cannot see
+whether two addresses really are variants. A payer who lies gains nothing without a restore, and then at most what
+it paid since the backup, because only recovered payments are refunded. Variants that 0.1.0 paid have no binding.
 
 ## Whose quotes count
 

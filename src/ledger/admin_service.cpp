@@ -1,5 +1,6 @@
 #include "ledger/admin_service.hpp"
 
+#include "core/async.hpp"
 #include "ledger/accounting/check.hpp"
 #include "ledger/accounting/deposits.hpp"
 #include "ledger/accounting/invitations.hpp"
@@ -12,6 +13,23 @@
 #include "ledger/payment_recovery.hpp"
 
 namespace larkspur::ledger {
+namespace {
+
+// Shorter than the timeout of the administrator's call.
+constexpr Duration kDeliveryTimeout = 3s;
+
+Task<Result<>> deliver_certificate(NodeRegistry& registry, Census& census, NodeId id) {
+  const auto find_record = [&] {
+    const SnapshotPtr snapshot = census.get_snapshot();
+    return snapshot ? snapshot->find_record(id) : nullptr;
+  };
+  if (!find_record()) CO_RETURN_IF_ERROR(co_await census.get_latest_result());
+  if (RecordPtr record = find_record())
+    co_return co_await registry.exchange_certificate(std::move(record));
+  co_return make_error(ErrorCode::kUnavailable, "node {} is offline", id.to_hex());
+}
+
+}  // namespace
 
 template <typename Request, auto function>
 Task<Result<ResponseOf<Request>>> AdminService::serve_read(const Request& request,
@@ -57,9 +75,8 @@ AdminService::AdminService(const Context& context, RpcServer& server, NodeRegist
               &Self::serve_write<wire::ImportDepositsRequest, accounting::import_deposits>,
               &Self::serve_write<wire::TransferRequest, accounting::record_transfer>,
               &Self::serve_write<wire::LabelAccountRequest, accounting::label_account>,
-              &Self::serve_write<wire::SetPayoutAccountRequest, accounting::set_payout_account>,
-              &Self::list_at_risk, &Self::revoke_node, &Self::run_recovery, &Self::check_books,
-              &Self::get_status);
+              &Self::set_payout_account, &Self::list_at_risk, &Self::revoke_node,
+              &Self::run_recovery, &Self::check_books, &Self::get_status);
 }
 
 Task<Result<wire::RevokeNodeResponse>> AdminService::revoke_node(
@@ -67,6 +84,18 @@ Task<Result<wire::RevokeNodeResponse>> AdminService::revoke_node(
   CO_ASSIGN_OR_RETURN(const auto response,
                       co_await context_.write_books(accounting::revoke_node, request));
   CO_RETURN_IF_ERROR(co_await registry_.load_revocations());
+  co_return response;
+}
+
+Task<Result<wire::SetPayoutAccountResponse>> AdminService::set_payout_account(
+    const wire::SetPayoutAccountRequest& request, IncomingRequest& /*incoming*/) {
+  CO_ASSIGN_OR_RETURN(const auto id, parse_id<NodeId>(request.node_id(), "node_id"));
+  CO_ASSIGN_OR_RETURN(auto response,
+                      co_await context_.write_books(accounting::set_payout_account, request,
+                                                    context_.get_unix_seconds()));
+  const Result<> delivery = co_await run_with_timeout(context_.loop, kDeliveryTimeout,
+                                                      deliver_certificate(registry_, census_, id));
+  response.set_is_stored_on_node(delivery.has_value());
   co_return response;
 }
 

@@ -20,6 +20,8 @@ class AdminService {
 
   Task<Result<wire::RevokeNodeResponse>> revoke_node(const wire::RevokeNodeRequest& request,
                                                      IncomingRequest& incoming);
+  Task<Result<wire::SetPayoutAccountResponse>> set_payout_account(
+      const wire::SetPayoutAccountRequest& request, IncomingRequest& incoming);
   Task<Result<wire::RecoverPaymentsResponse>> run_recovery(
       const wire::RecoverPaymentsRequest& request, IncomingRequest& incoming);
   Task<Result<wire::CheckBooksResponse>> check_books(const wire::CheckBooksRequest& request,

@@ -7,7 +7,6 @@
 #include "ledger/accounting/nodes.hpp"
 #include "ledger/accounting/payments.hpp"
 #include "ledger/chunk_health.hpp"
-#include "ledger/node_crawl.hpp"
 #include "rpc/inspection_rpc.hpp"
 #include "rpc/replication_rpc.hpp"
 
@@ -31,6 +30,7 @@ struct Answers {
   wire::Census census;
   std::vector<RecordPtr> records;
   std::vector<accounting::NodeContact> contacts;
+  NodeMap recertified_nodes;
   std::map<AddressRange, int64_t> section_node_counts;
 };
 
@@ -47,6 +47,7 @@ Task<Result<>> inspect_node(const Context& context, NetworkFileExchange& network
   const auto own_record = context.records.verify_record(usage.record());
   const RecordPtr record = own_record && (*own_record)->id == listed->id ? *own_record : listed;
   answers.records.push_back(record);
+  if (usage.has_certificate()) answers.recertified_nodes[record->id] = record;
   answers.contacts.push_back({record->id, std::string(get_state_name(record->state)),
                               escape_text(usage.version().substr(0, kMaxVersionSize))});
   const auto clamp = [](uint64_t count) {
@@ -161,6 +162,7 @@ Task<Result<wire::Census>> Census::run_census() {
   }
 
   store_snapshot(std::move(answers.records));
+  CO_RETURN_IF_ERROR(co_await exchange_certificates(std::move(answers.recertified_nodes)));
   CO_ASSIGN_OR_RETURN(const size_t confirmed_count,
                       co_await confirm_stored_payments(context_, snapshot_));
   CO_RETURN_IF_ERROR(co_await sample_copy_counts(context_, snapshot_, answers.census));
@@ -168,6 +170,17 @@ Task<Result<wire::Census>> Census::run_census() {
                      previous->get_records().size() != snapshot_->get_records().size();
   answers.census.set_unix_time_s(context_.get_unix_seconds());
   co_return answers.census;
+}
+
+Task<Result<>> Census::exchange_certificates(NodeMap nodes) {
+  CO_ASSIGN_OR_RETURN(const auto ids,
+                      co_await context_.read_books(accounting::list_recertified_nodes));
+  for (const NodeId& id : ids) {
+    if (RecordPtr record = snapshot_->find_record(id)) nodes[id] = std::move(record);
+  }
+  co_await visit_nodes(context_, registry_, nodes, kConcurrency,
+                       std::bind_front(&NodeRegistry::exchange_certificate, &registry_));
+  co_return {};
 }
 
 void Census::store_snapshot(std::vector<RecordPtr> records) {

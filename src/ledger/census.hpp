@@ -1,5 +1,6 @@
 #pragma once
 
+#include "ledger/node_crawl.hpp"
 #include "ledger/node_registry.hpp"
 #include "ledger/node_snapshot.hpp"
 #include "rpc/network_file_exchange.hpp"
@@ -31,6 +32,8 @@ class Census {
  private:
   Task<> run_requested();
   Task<Result<wire::Census>> run_census();
+  // Covers `nodes`, and those of the snapshot whose certificate sequence in the books is not 0.
+  Task<Result<>> exchange_certificates(NodeMap nodes);
   void store_snapshot(std::vector<RecordPtr> records);
 
   const Context& context_;

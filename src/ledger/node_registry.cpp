@@ -4,18 +4,21 @@
 #include "ledger/accounting/invitations.hpp"
 #include "ledger/accounting/nodes.hpp"
 #include "ledger/accounting/sanctions.hpp"
+#include "rpc/inspection_rpc.hpp"
 
 namespace larkspur::ledger {
 namespace {
 
 constexpr Duration kRevocationPollInterval = 5s;
+constexpr CallOptions kExchangeOptions{.timeout = 5s};
 
-Result<accounting::Registration> extract_registration(const StatementCodec& codec,
-                                                      const NodeRecord& record) {
-  ASSIGN_OR_RETURN(const auto envelope, extract_certificate(record));
+Result<accounting::Registration> verify_registration(const StatementCodec& codec,
+                                                     const wire::Signed& envelope) {
   ASSIGN_OR_RETURN(const auto certificate, verify_certificate(codec, envelope));
-  return accounting::Registration{certificate.id, certificate.key, certificate.payout_account,
-                                  certificate.position_limit};
+  ASSIGN_OR_RETURN(const auto body, parse_message<wire::Certificate>(envelope.body()));
+  return accounting::Registration{
+      certificate.id, certificate.key, certificate.payout_account, certificate.position_limit, "",
+      body.sequence()};
 }
 
 }  // namespace
@@ -58,12 +61,34 @@ Task<Result<>> NodeRegistry::adopt_certificates(std::vector<RecordPtr> records) 
   std::vector<accounting::Registration> unknown;
   for (const RecordPtr& record : records) {
     if (signers_.contains(record->id)) continue;
+    CO_ASSIGN_OR_RETURN(const auto certificate, extract_certificate(*record));
     CO_ASSIGN_OR_RETURN(unknown.emplace_back(),
-                        extract_registration(context_.get_codec(), *record));
+                        verify_registration(context_.get_codec(), certificate));
   }
   if (unknown.empty()) co_return {};
   co_return co_await context_.write_books(accounting::recover_registrations, std::move(unknown),
                                           context_.get_unix_seconds());
+}
+
+Task<Result<>> NodeRegistry::exchange_certificate(RecordPtr node) {
+  CO_ASSIGN_OR_RETURN(
+      const auto registrations,
+      co_await context_.write_books(accounting::find_registrations, std::vector{node->id}));
+  if (registrations.empty()) {
+    co_return make_error(ErrorCode::kNotFound, "node {} is not registered", node->id.to_hex());
+  }
+  const accounting::Registration& recorded = registrations.front();
+  wire::GetUsageRequest request;
+  if (recorded.certificate_sequence > 0)
+    *request.mutable_certificate() = sign_certificate(recorded);
+  CO_ASSIGN_OR_RETURN(
+      const auto reply,
+      co_await call_rpc(context_.transport, get_destination(*node), request, kExchangeOptions));
+  if (!reply.body.has_certificate()) co_return {};
+  CO_ASSIGN_OR_RETURN(const auto stored,
+                      verify_registration(context_.get_codec(), reply.body.certificate()));
+  if (stored.certificate_sequence <= recorded.certificate_sequence) co_return {};
+  co_return co_await context_.write_books(accounting::recover_payout_account, stored);
 }
 
 Task<Result<>> NodeRegistry::adopt_revocations(RecordPtr node) {
@@ -116,26 +141,29 @@ Task<Result<wire::RegisterNodeResponse>> NodeRegistry::register_node(
     CO_RETURN_IF_ERROR(parse_id<Digest>(request.installation_id(), "installation_id"));
   }
   const PublicKey key = incoming.peer_key;
-  const std::string salt = derive_salt(key);
+  accounting::Registration registration{compute_node_id(key, derive_salt(key)),
+                                        key,
+                                        {account_key},
+                                        kMaxPositionCount,
+                                        request.installation_id()};
   CO_ASSIGN_OR_RETURN(
-      const uint32_t position_limit,
-      co_await context_.write_books(accounting::register_node,
-                                    accounting::Registration{compute_node_id(key, salt),
-                                                             key,
-                                                             {account_key},
-                                                             kMaxPositionCount,
-                                                             request.installation_id()},
+      registration.position_limit,
+      co_await context_.write_books(accounting::register_node, registration,
                                     accounting::compute_invitation_id(request.invitation_token()),
                                     context_.get_parameters(), context_.get_unix_seconds()));
-
-  wire::Certificate certificate;
-  certificate.set_public_key(key.to_bytes());
-  certificate.set_salt(salt);
-  certificate.set_payout_account(account_key.to_bytes());
-  certificate.set_position_limit(position_limit);
   wire::RegisterNodeResponse response;
-  *response.mutable_certificate() = context_.get_codec().sign(context_.key_pair, certificate);
+  *response.mutable_certificate() = sign_certificate(registration);
   co_return response;
+}
+
+wire::Signed NodeRegistry::sign_certificate(const accounting::Registration& registration) const {
+  wire::Certificate certificate;
+  certificate.set_public_key(registration.key.to_bytes());
+  certificate.set_salt(derive_salt(registration.key));
+  certificate.set_payout_account(registration.payout_account.key.to_bytes());
+  certificate.set_position_limit(registration.position_limit);
+  certificate.set_sequence(registration.certificate_sequence);
+  return context_.get_codec().sign(context_.key_pair, certificate);
 }
 
 Task<Result<wire::GetEarningsResponse>> NodeRegistry::get_earnings(

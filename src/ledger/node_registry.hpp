@@ -32,6 +32,10 @@ class NodeRegistry {
   // Registers those of `records` whose certificates the books lack, as they can after a restore.
   Task<Result<>> adopt_certificates(std::vector<RecordPtr> records);
 
+  // Leaves `node` and the books with the newer of their two certificates. The node's copy lets a
+  // changed payout account outlive a restore.
+  Task<Result<>> exchange_certificate(RecordPtr node);
+
   // Records the revocations that `node` knows and the books lack, as they can after a restore.
   Task<Result<>> adopt_revocations(RecordPtr node);
 
@@ -47,6 +51,7 @@ class NodeRegistry {
   Task<Result<wire::ListRevocationsResponse>> list_revocations(
       const wire::ListRevocationsRequest& request, IncomingRequest& incoming);
 
+  wire::Signed sign_certificate(const accounting::Registration& registration) const;
   // The salt is secret until registration, so ids cannot be ground, and needs no storage.
   std::string derive_salt(const PublicKey& key) const;
 

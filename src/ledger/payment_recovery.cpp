@@ -83,6 +83,7 @@ Task<Result<>> scan_node(const Context& context, NodeRegistry& registry, RecordP
     if (last_address) {
       if (*last_address <= request.after_address()) {
         CO_RETURN_IF_ERROR(co_await registry.adopt_revocations(node));
+        CO_RETURN_IF_ERROR(co_await registry.exchange_certificate(node));
         co_return co_await context.write_books(accounting::mark_node_reconciled, node->id);
       }
       request.set_after_address(*last_address);

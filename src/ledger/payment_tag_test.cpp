@@ -94,5 +94,49 @@ TEST_F(PaymentTagTest, RestoredBooksRecoverTagFromProof) {
   EXPECT_EQ(response.balance(), kBalance - kPrice);
 }
 
+// The variant that a restore forgets, and the one that is paid before the recovery.
+class RepaidContentTest : public PaymentTagTest,
+                          public testing::WithParamInterface<std::pair<size_t, size_t>> {
+ protected:
+  accounting::Payment pay_and_restore(size_t variant) {
+    const auto backup = copy_database(*database);
+    const wire::Signed proof = call(payer, variants.at(variant)).value().results(0).proof();
+    database = backup;
+    start_ledger();
+    return ProofCodec(codec, world.get_ledger_key_pair()).verify_proof(proof).value();
+  }
+};
+
+TEST_P(RepaidContentTest, IsChargedOnceAndKeepsBothProofs) {
+  const auto [lost, repaid] = GetParam();
+  const std::vector payments{pay_and_restore(lost)};
+  EXPECT_EQ(pay_variant(repaid), get_address(repaid));
+  for (int run = 0; run < 2; ++run) change_books(accounting::recover_payments, payments);
+  for (size_t variant = 0; variant < variants.size(); ++variant) pay_variant(variant);
+  EXPECT_EQ(get_balance(payer), kBalance - kPrice);
+  for (const size_t variant : {lost, repaid}) {
+    wire::PayRequest lookup = make_batch(0);
+    lookup.add_chunks()->set_address(get_address(variant));
+    EXPECT_TRUE(call(payer, lookup).value().results(0).has_proof());
+  }
+}
+
+TEST_P(RepaidContentTest, IsChargedOnceAfterSecondRestore) {
+  const std::vector payments{pay_and_restore(GetParam().first), pay_and_restore(GetParam().second)};
+  change_books(accounting::recover_payments, payments);
+  EXPECT_EQ(get_balance(payer), kBalance - kPrice);
+}
+
+TEST_P(RepaidContentTest, IsNotRefundedForPaymentOfAnotherAccount) {
+  const std::vector payments{pay_and_restore(GetParam().first)};
+  ASSERT_THAT(call(create_payer(kBalance), variants.at(GetParam().second)), succeeds());
+  change_books(accounting::recover_payments, payments);
+  EXPECT_EQ(get_totals().escrow(), 2 * kPrice);
+}
+
+INSTANTIATE_TEST_SUITE_P(, RepaidContentTest,
+                         testing::Values(std::pair(0UZ, 1UZ), std::pair(1UZ, 0UZ),
+                                         std::pair(1UZ, 2UZ)));
+
 }  // namespace
 }  // namespace larkspur::ledger

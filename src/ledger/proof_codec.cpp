@@ -22,6 +22,10 @@ wire::Signed ProofCodec::sign_proof(const accounting::Payment& payment) const {
   proof.set_sealed_payer(apply_key_stream("payer", payment.payer.key, payment).to_bytes());
   proof.set_unix_time_s(payment.unix_time_s);
   if (payment.tag) proof.set_sealed_tag(apply_key_stream("tag", *payment.tag, payment).to_bytes());
+  if (payment.base_address) {
+    proof.set_sealed_base_address(
+        apply_key_stream("base", *payment.base_address, payment).to_bytes());
+  }
   return codec_.sign(key_pair_, proof);
 }
 
@@ -33,6 +37,9 @@ Result<accounting::Payment> ProofCodec::verify_proof(const wire::Signed& proof) 
   payment.payer = {apply_key_stream("payer", payer, payment)};
   if (const auto tag = accounting::PaymentTag::from_bytes(body.sealed_tag())) {
     payment.tag = apply_key_stream("tag", *tag, payment);
+  }
+  if (const auto base_address = ChunkAddress::from_bytes(body.sealed_base_address())) {
+    payment.base_address = apply_key_stream("base", *base_address, payment);
   }
   return payment;
 }

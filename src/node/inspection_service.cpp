@@ -7,20 +7,29 @@ namespace {
 constexpr size_t kPageSize = 256;
 // One page scans at most a sixteenth of the index, so that other requests do not wait long for it.
 constexpr int kPagePrefixLength = 4;
+constexpr const char* kCertificateName = "certificate";
+
+int64_t get_sequence(const wire::Signed& certificate) {
+  return parse_message<wire::Certificate>(certificate.body())
+      .value_or(wire::Certificate())
+      .sequence();
+}
 
 }  // namespace
 
 InspectionService::InspectionService(NetworkContext context, const Membership& membership,
-                                     ChunkStore& store, RpcServer& server)
-    : context_(context), membership_(membership), store_(store) {
+                                     ChunkStore& store, StateStore& state, RpcServer& server)
+    : context_(context), membership_(membership), store_(store), state_(state) {
   server.add_method(this, &InspectionService::find_stored_chunks);
   server.add_method(this, &InspectionService::get_usage);
   server.add_method(this, &InspectionService::list_proofs);
 }
 
 Task<Result<wire::GetUsageResponse>> InspectionService::get_usage(
-    const wire::GetUsageRequest& /*request*/, IncomingRequest& incoming) {
+    const wire::GetUsageRequest& request, IncomingRequest& incoming) {
   CO_RETURN_IF_ERROR(check_caller(incoming));
+  const Result<> updated = co_await update_certificate(request.certificate());
+  if (request.has_certificate()) CO_RETURN_IF_ERROR(updated);
   const StoreUsage usage = store_.get_usage();
   wire::GetUsageResponse response;
   response.set_stored_bytes(usage.stored_bytes);
@@ -29,7 +38,23 @@ Task<Result<wire::GetUsageResponse>> InspectionService::get_usage(
   response.set_version(LARKSPUR_VERSION);
   response.set_record(membership_.get_own_record()->encoded);
   response.set_network_sequence(context_.network.sequence);
+  if (certificate_ && !certificate_->body().empty())
+    *response.mutable_certificate() = *certificate_;
   co_return response;
+}
+
+Task<Result<>> InspectionService::update_certificate(wire::Signed offered) {
+  const Semaphore::Permit lock = co_await certificate_mutex_.acquire();
+  if (!certificate_) {
+    const auto value = co_await state_.load_value(kCertificateName);
+    if (!value && value.error().code != ErrorCode::kNotFound)
+      co_return std::unexpected(value.error());
+    CO_ASSIGN_OR_RETURN(certificate_, parse_message<wire::Signed>(value.value_or("")));
+  }
+  if (get_sequence(offered) <= get_sequence(*certificate_)) co_return {};
+  CO_RETURN_IF_ERROR(co_await state_.save_value(kCertificateName, offered.SerializeAsString()));
+  certificate_ = std::move(offered);
+  co_return {};
 }
 
 Task<Result<wire::FindStoredChunksResponse>> InspectionService::find_stored_chunks(

@@ -1,7 +1,9 @@
 #pragma once
 
+#include "core/semaphore.hpp"
 #include "membership/membership.hpp"
 #include "protocol/chunk_store.hpp"
+#include "protocol/state_store.hpp"
 #include "rpc/inspection_rpc.hpp"
 #include "rpc/network_context.hpp"
 
@@ -11,7 +13,7 @@ namespace larkspur::node {
 class InspectionService {
  public:
   InspectionService(NetworkContext context, const Membership& membership, ChunkStore& store,
-                    RpcServer& server);
+                    StateStore& state, RpcServer& server);
 
  private:
   Task<Result<wire::GetUsageResponse>> get_usage(const wire::GetUsageRequest& request,
@@ -20,11 +22,16 @@ class InspectionService {
       const wire::FindStoredChunksRequest& request, IncomingRequest& incoming);
   Task<Result<wire::ListProofsResponse>> list_proofs(const wire::ListProofsRequest& request,
                                                      IncomingRequest& incoming);
+  // Loads `certificate_`, and replaces it durably if `offered` has a higher sequence.
+  Task<Result<>> update_certificate(wire::Signed offered);
   Result<> check_caller(const IncomingRequest& incoming) const;
 
   NetworkContext context_;
   const Membership& membership_;
   ChunkStore& store_;
+  StateStore& state_;
+  Semaphore certificate_mutex_{context_.loop, 1};
+  std::optional<wire::Signed> certificate_;  // Its body is empty if the node has stored none.
 };
 
 }  // namespace larkspur::node

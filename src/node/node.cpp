@@ -17,7 +17,8 @@ struct Node::Components {
         forward_links(network_context.loop),
         context{router.get_context(), identity,   router,       replicator,
                 chunk_store,          statistics, forward_links},
-        inspection_service(router.get_context(), router, replicator.get_store(), server),
+        inspection_service(router.get_context(), router, replicator.get_store(), state_store,
+                           server),
         network_file_gossip(router.get_context(), router, options.on_network_update, server) {}
 
   NodeIdentity identity;

@@ -36,6 +36,23 @@ def recover_home(network, home):
     return client
 
 
+def put_with_refused_quotes(network, content):
+    with ExitStack() as stack:
+        for node in network.list_nodes()[-3:]:
+            restart_refusing_quotes(node, stack)
+        upload = network.client.run_command("put", "-", stdin=content)
+    assert upload["paid_chunk_count"] == upload["chunk_count"]
+    network.run_command("up", "--nodes", 7)
+    return upload
+
+
+def restore_ledger(network, backup):
+    network.run_command("down")
+    shutil.rmtree(network.directory / "ledger")
+    network.run_ledger_command("restore", backup)
+    network.run_command("up", "--nodes", 7)
+
+
 def test_content_is_paid_once_whichever_variant_a_home_would_choose(tmp_path):
     content = write_random_file(tmp_path / "clip", 30 * MIB).read_bytes()
     with run_devnet(tmp_path / "network", 7, standby_count=0) as network:
@@ -43,19 +60,11 @@ def test_content_is_paid_once_whichever_variant_a_home_would_choose(tmp_path):
         # This put starts first, and gets its input once every group has a price again.
         command = recover_home(network, tmp_path / "slow").build_command("put", "-", "--json")
         with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as slow_put:
-            with ExitStack() as stack:
-                for node in network.list_nodes()[-3:]:
-                    restart_refusing_quotes(node, stack)
-                upload = network.client.run_command("put", "-", stdin=content)
-            assert upload["paid_chunk_count"] == upload["chunk_count"]
-            network.run_command("up", "--nodes", 7)
+            upload = put_with_refused_quotes(network, content)
             repeated = json.loads(slow_put.communicate(content)[0])
         assert (repeated["link"], repeated["paid_amount"]) == (upload["link"], 0)
 
-        network.run_command("down")
-        shutil.rmtree(network.directory / "ledger")
-        network.run_ledger_command("restore", tmp_path / "backup")
-        network.run_command("up", "--nodes", 7)
+        restore_ledger(network, tmp_path / "backup")
         network.run_ledger_command("reconcile", "--no-payouts")
         recovered = recover_home(network, tmp_path / "recovered")
         estimate = recovered.run_command("put", "-", "--dry-run", stdin=content)
@@ -64,6 +73,37 @@ def test_content_is_paid_once_whichever_variant_a_home_would_choose(tmp_path):
         assert (repeated["link"], repeated["paid_amount"]) == (upload["link"], 0)
         recovered.run_command("get", upload["link"], tmp_path / "copy")
     assert (tmp_path / "copy").read_bytes() == content
+
+
+def test_reconcile_refunds_second_variant_and_keeps_payout_account(tmp_path):
+    content = write_random_file(tmp_path / "clip", 30 * MIB).read_bytes()
+    with run_devnet(tmp_path / "network", 7, standby_count=0) as network:
+        initial_balance = network.client.get_balance()
+        network.run_ledger_command("backup", tmp_path / "backup")
+        node_id = network.run_ledger_command("nodes")["nodes"][0]["node_id"]
+        account = network.client.get_account()
+        wait_until(
+            lambda: network.run_ledger_command("set-payout-account", node_id, account)[
+                "is_stored_on_node"
+            ],
+            60,
+            "the node stores its certificate",
+        )
+        first = put_with_refused_quotes(network, content)
+        restore_ledger(network, tmp_path / "backup")
+        recovered = recover_home(network, tmp_path / "recovered")
+        second = recovered.run_command("put", "-", stdin=content)
+        network.run_ledger_command("reconcile", "--no-payouts")
+        network.run_ledger_command("check")
+
+        # The second link's manifest names other addresses, so it and its mirror are new content.
+        manifest_amount = 2 * first["paid_amount"] // first["chunk_count"]
+        assert first["link"] != second["link"]
+        assert initial_balance - recovered.get_balance() == first["paid_amount"] + manifest_amount
+        for index, upload in enumerate((first, second)):
+            recovered.run_command("get", upload["link"], tmp_path / f"copy{index}")
+            assert (tmp_path / f"copy{index}").read_bytes() == content
+        assert network.run_ledger_command("nodes")["nodes"][0]["payout_account"] == account
 
 
 def test_fully_paid_upload_needs_no_acceptable_price(devnet, tmp_path):

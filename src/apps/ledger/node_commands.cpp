@@ -127,8 +127,9 @@ Result<CommandOutput> run_set_payout_account(const AdminOptions& admin,
   request.set_node_id(options.id.to_bytes());
   request.set_account(options.account);
   ASSIGN_OR_RETURN(const auto response, call_ledger(admin, request));
-  return make_record_output(
-      {{"node_id", options.id.to_hex()}, {"payout_account", response.account()}});
+  return make_record_output({{"node_id", options.id.to_hex()},
+                             {"payout_account", response.account()},
+                             {"is_stored_on_node", response.is_stored_on_node()}});
 }
 
 AddedCommand<NodeOptions> add_node_argument(AddedCommand<NodeOptions> added) {

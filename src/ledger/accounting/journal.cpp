@@ -32,8 +32,8 @@ Result<> update_balances(Connection& connection, std::span<const Transfer> trans
 }  // namespace
 
 std::string_view get_kind_name(TransferKind kind) {
-  constexpr std::array kNames = {"deposit",  "reversal", "payment",
-                                 "earnings", "payout",   "transfer"};
+  constexpr std::array kNames = {"deposit", "reversal", "payment", "earnings",
+                                 "payout",  "transfer", "refund"};
   return kNames.at(std::to_underlying(kind));
 }
 

@@ -7,7 +7,7 @@
 
 namespace larkspur::accounting {
 
-enum class TransferKind { kDeposit, kReversal, kPayment, kEarnings, kPayout, kTransfer };
+enum class TransferKind { kDeposit, kReversal, kPayment, kEarnings, kPayout, kTransfer, kRefund };
 
 std::string_view get_kind_name(TransferKind kind);
 

@@ -41,14 +41,16 @@ Result<> check_new_installation(Connection& connection, const std::string& insta
 Result<std::vector<Registration>> find_registrations(Connection& connection,
                                                      std::span<const NodeId> ids) {
   ASSIGN_OR_RETURN(const auto rows,
-                   connection.query_by_keys("SELECT node_id, public_key, payout_account, "
-                                            "position_limit FROM nodes WHERE node_id IN {}",
-                                            sql::Row(ids.begin(), ids.end())));
+                   connection.query_by_keys(
+                       "SELECT node_id, public_key, payout_account, "
+                       "position_limit, certificate_sequence FROM nodes WHERE node_id IN {}",
+                       sql::Row(ids.begin(), ids.end())));
   std::vector<Registration> registrations;
   for (const sql::Row& row : rows) {
     ASSIGN_OR_RETURN(const AccountId account, AccountId::from_text(row[2].get_text()));
     registrations.push_back({row[0].get_id<NodeId>(), row[1].get_id<PublicKey>(), account,
-                             static_cast<uint32_t>(row[3].get_integer())});
+                             static_cast<uint32_t>(row[3].get_integer()), "",
+                             row[4].get_integer()});
   }
   return registrations;
 }
@@ -87,14 +89,37 @@ Result<> recover_registrations(Connection& connection, std::span<const Registrat
 }
 
 Result<wire::SetPayoutAccountResponse> set_payout_account(
-    Connection& connection, const wire::SetPayoutAccountRequest& request) {
+    Connection& connection, const wire::SetPayoutAccountRequest& request, int64_t unix_time_s) {
   ASSIGN_OR_RETURN(const NodeId id, resolve_node(connection, request.node_id()));
   ASSIGN_OR_RETURN(const std::string account, resolve_account(connection, request.account()));
-  RETURN_IF_ERROR(
-      connection.execute("UPDATE nodes SET payout_account = $1 WHERE node_id = $2", {account, id}));
+  // The sequence is at least the time, so that it exceeds those that a restore has forgotten.
+  RETURN_IF_ERROR(connection.execute(
+      "UPDATE nodes SET payout_account = $1, certificate_sequence = CASE "
+      "WHEN certificate_sequence < $2 THEN $2 ELSE certificate_sequence + 1 END WHERE node_id = $3",
+      {account, unix_time_s, id}));
   wire::SetPayoutAccountResponse response;
   response.set_account(account);
   return response;
+}
+
+Result<> recover_payout_account(Connection& connection, const Registration& registration) {
+  const std::string account = registration.payout_account.to_text();
+  RETURN_IF_ERROR(create_account(connection, account));
+  return connection.execute(
+      "UPDATE nodes SET payout_account = $1, certificate_sequence = $2 "
+      "WHERE node_id = $3 AND certificate_sequence < $2",
+      {account, registration.certificate_sequence, registration.id});
+}
+
+Result<std::vector<NodeId>> list_recertified_nodes(Connection& connection) {
+  ASSIGN_OR_RETURN(
+      const auto rows,
+      connection.query_rows(
+          "SELECT node_id FROM nodes WHERE certificate_sequence > 0 ORDER BY node_id"));
+  std::vector<NodeId> ids(rows.size());
+  std::ranges::transform(rows, ids.begin(),
+                         [](const sql::Row& row) { return row[0].get_id<NodeId>(); });
+  return ids;
 }
 
 Result<NodeId> resolve_node(Connection& connection, std::string_view id_bytes) {

@@ -15,6 +15,7 @@ struct Registration {
   AccountId payout_account;
   uint32_t position_limit = kMaxPositionCount;
   std::string installation_id{};  // Empty if unknown. find_registrations does not read it.
+  int64_t certificate_sequence = 0;
 };
 
 Result<std::vector<Registration>> find_registrations(Connection& connection,
@@ -35,8 +36,13 @@ Result<> recover_registrations(Connection& connection, std::span<const Registrat
 // Returns the id in `id_bytes`, or an error unless it is that of a registered node.
 Result<NodeId> resolve_node(Connection& connection, std::string_view id_bytes);
 
+// Also raises the node's certificate sequence.
 Result<wire::SetPayoutAccountResponse> set_payout_account(
-    Connection& connection, const wire::SetPayoutAccountRequest& request);
+    Connection& connection, const wire::SetPayoutAccountRequest& request, int64_t unix_time_s);
+// Sets the payout account of a known node, unless the books have an equal or higher sequence.
+Result<> recover_payout_account(Connection& connection, const Registration& registration);
+// Returns, in order, the nodes whose certificate sequence is not 0.
+Result<std::vector<NodeId>> list_recertified_nodes(Connection& connection);
 
 // What a census has learned about a node.
 struct NodeContact {

@@ -1,5 +1,7 @@
 #include "ledger/accounting/payments.hpp"
 
+#include <set>
+
 #include "ledger/accounting/journal.hpp"
 
 namespace larkspur::accounting {
@@ -11,7 +13,8 @@ constexpr std::string_view kSelectPayments = R"(
          (SELECT tag FROM payment_tags WHERE payment_tags.address = payments.address),
          (SELECT unconfirmed.journal_id FROM unconfirmed_payments AS unconfirmed
           WHERE unconfirmed.journal_id = payments.journal_id
-            AND unconfirmed.address = payments.address)
+            AND unconfirmed.address = payments.address),
+         (SELECT base_address FROM payment_tags WHERE payment_tags.address = payments.address)
   FROM payments CROSS JOIN journal WHERE journal.id = journal_id AND )";
 
 Result<StoredPayment> decode_payment(const sql::Row& row) {
@@ -20,7 +23,8 @@ Result<StoredPayment> decode_payment(const sql::Row& row) {
                         {row[1].get_integer()},
                         payer,
                         row[3].get_integer(),
-                        row[5].find_id<PaymentTag>()},
+                        row[5].find_id<PaymentTag>(),
+                        row[7].find_id<ChunkAddress>()},
                        row[4].get_text(),
                        row[6].get_integer()};
 }
@@ -76,6 +80,7 @@ class ContentIndex {
       return false;
     }
     payments_[order.address].tag = order.tag;
+    payments_[order.address].base_address = order.base_address;
     bound_addresses_.emplace(*order.tag, order.address);
     return true;
   }
@@ -90,7 +95,13 @@ class ContentIndex {
   PaymentMap payments_;
 };
 
-// Each row is a tag and an address. The first binding of either one stays.
+// `source` is a Payment or a PaymentOrder with a tag.
+sql::Row make_tag_row(const auto& source) {
+  return {*source.tag, source.address,
+          sql::Blob{source.base_address ? source.base_address->to_bytes() : ""}};
+}
+
+// The first binding of a tag or of an address stays.
 Result<> insert_tags(Connection& connection, std::span<const sql::Row> rows) {
   return connection.insert_rows("INSERT INTO payment_tags VALUES {} ON CONFLICT DO NOTHING", rows);
 }
@@ -115,6 +126,30 @@ Result<int64_t> insert_payments(Connection& connection, std::span<const Payment>
   }
   RETURN_IF_ERROR(connection.insert_rows("INSERT INTO payments VALUES {}", rows));
   return journal_id;
+}
+
+// Returns bytes that are equal for the payments of all variants of one content.
+std::string get_content_key(const Payment& payment) {
+  if (payment.base_address) return payment.base_address->to_bytes();
+  return payment.tag ? payment.tag->to_bytes() : payment.address.to_bytes();
+}
+
+// Returns the stored payments for the addresses of `payments`, and for their other variants.
+Result<PaymentMap> find_variant_payments(Connection& connection,
+                                         std::span<const Payment> payments) {
+  std::vector<ChunkAddress> addresses;
+  sql::Row content_keys;
+  for (const Payment& payment : payments) {
+    addresses.push_back(payment.address);
+    if (payment.base_address) addresses.push_back(*payment.base_address);
+    content_keys.emplace_back(sql::Blob{get_content_key(payment)});
+  }
+  for (const char* query : {"SELECT address FROM payment_tags WHERE base_address IN {}",
+                            "SELECT address FROM payment_tags WHERE tag IN {}"}) {
+    ASSIGN_OR_RETURN(const auto rows, connection.query_by_keys(query, content_keys));
+    for (const sql::Row& row : rows) addresses.push_back(row[0].get_id<ChunkAddress>());
+  }
+  return find_payments(connection, addresses);
 }
 
 }  // namespace
@@ -146,7 +181,7 @@ Result<BatchOutcome> charge_batch(Connection& connection, const PaymentBatch& ba
       new_payments.push_back({order.address, *order.price, batch.payer, batch.unix_time_s});
       index.add_payment({new_payments.back(), batch.reference});
     }
-    if (index.bind_tag(order, batch.payer)) new_tags.push_back({*order.tag, order.address});
+    if (index.bind_tag(order, batch.payer)) new_tags.push_back(make_tag_row(order));
   }
   ASSIGN_OR_RETURN(const auto stored_account, find_account(connection, batch.payer.to_text()));
   const Account account = stored_account.value_or(Account());
@@ -166,23 +201,29 @@ Result<BatchOutcome> charge_batch(Connection& connection, const PaymentBatch& ba
 
 Result<std::vector<Payment>> recover_payments(Connection& connection,
                                               std::span<const Payment> payments) {
-  std::vector<ChunkAddress> addresses;
-  for (const Payment& payment : payments) addresses.push_back(payment.address);
-  ASSIGN_OR_RETURN(PaymentMap known, find_payments(connection, addresses));
+  ASSIGN_OR_RETURN(PaymentMap known, find_variant_payments(connection, payments));
+  std::set<std::pair<AccountId, std::string>> paid_contents;
+  for (const auto& [address, payment] : known)
+    paid_contents.emplace(payment.payer, get_content_key(payment));
 
   // The time is kept, so that the ledger signs the same proof again.
   std::map<std::pair<AccountId, int64_t>, std::vector<Payment>> entries;
   std::vector<Payment> recovered;
   std::vector<sql::Row> tags;
+  std::vector<Transfer> refunds;
   for (const Payment& payment : payments) {
-    if (payment.tag) tags.push_back({*payment.tag, payment.address});
+    if (payment.tag) tags.push_back(make_tag_row(payment));
     if (!known.try_emplace(payment.address).second) continue;
     entries[{payment.payer, payment.unix_time_s}].push_back(payment);
     recovered.push_back(payment);
+    if (paid_contents.emplace(payment.payer, get_content_key(payment)).second) continue;
+    refunds.push_back({payment.unix_time_s, TransferKind::kRefund, std::string(kEscrowAccount),
+                       payment.payer.to_text(), payment.price, payment.address.to_hex()});
   }
   for (const auto& [key, entry] : entries) {
     RETURN_IF_ERROR(insert_payments(connection, entry, "recovered"));
   }
+  if (!refunds.empty()) RETURN_IF_ERROR(post_transfers(connection, refunds));
   RETURN_IF_ERROR(insert_tags(connection, tags));
   return recovered;
 }

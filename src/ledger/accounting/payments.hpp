@@ -18,7 +18,8 @@ struct Payment {
   Amount price;
   AccountId payer{};
   int64_t unix_time_s = 0;
-  std::optional<PaymentTag> tag{};  // The one that is bound to `address`.
+  std::optional<PaymentTag> tag{};             // The one that is bound to `address`.
+  std::optional<ChunkAddress> base_address{};  // Of variant 0; only with `tag`.
   bool operator==(const Payment&) const = default;
 };
 
@@ -63,7 +64,8 @@ struct BatchOutcome {
 Result<BatchOutcome> charge_batch(Connection& connection, const PaymentBatch& batch);
 
 // Records those of `payments` that the books lack, whatever their payers' balances, and returns
-// them. For payments that were proved before a restore.
+// them. For payments that were proved before a restore. It refunds one whose payer has also paid
+// for another variant of its content, and both addresses stay paid.
 Result<std::vector<Payment>> recover_payments(Connection& connection,
                                               std::span<const Payment> payments);
 

@@ -104,7 +104,8 @@ constexpr std::array kVersion1Statements = {
 constexpr std::array kVersion2Tables = {
     Table{"payment_tags", R"(
       tag BYTEA PRIMARY KEY CHECK (length(tag) = 32),
-      address BYTEA NOT NULL UNIQUE CHECK (length(address) = 32))"},
+      address BYTEA NOT NULL UNIQUE CHECK (length(address) = 32),
+      base_address BYTEA NOT NULL)"},
     Table{"unconfirmed_payments", R"(
       journal_id BIGINT NOT NULL,
       address BYTEA NOT NULL CHECK (length(address) = 32),
@@ -153,6 +154,7 @@ constexpr std::array kVersion2Statements = {
     "ALTER TABLE nodes ADD COLUMN version TEXT NOT NULL DEFAULT ''",
     "ALTER TABLE nodes ADD COLUMN last_seen_unix_time_s BIGINT NOT NULL DEFAULT 0",
     "ALTER TABLE nodes ADD COLUMN is_reconciled BIGINT NOT NULL DEFAULT 0",
+    "ALTER TABLE nodes ADD COLUMN certificate_sequence BIGINT NOT NULL DEFAULT 0",
     "ALTER TABLE earnings ADD COLUMN recent_audits TEXT NOT NULL DEFAULT ''",
     "INSERT INTO sanctions SELECT sequence, node_id, 0 FROM revocations",
     "DROP TABLE revocations",
@@ -163,6 +165,7 @@ constexpr std::array kVersion2Statements = {
     "CREATE INDEX account_keys_generations ON account_keys (account, generation)",
     "CREATE INDEX nodes_online ON nodes (node_id, state) WHERE state <> 'offline'",
     "CREATE INDEX nodes_payout_accounts ON nodes (payout_account)",
+    "CREATE INDEX payment_tags_bases ON payment_tags (base_address)",
     "CREATE INDEX sanctions_nodes ON sanctions (node_id, sequence)",
     "CREATE INDEX open_challenges_due ON open_challenges (due_unix_time_s)",
 };
