@@ -12,6 +12,8 @@ using Clock = std::chrono::steady_clock;
 
 // One page of confirm_stored_payments.
 constexpr int64_t kPaymentCount = 256 * kKiB;
+constexpr int64_t kRankedCount = 16 * kKiB;
+constexpr int kSectionDepth = 6;
 
 // Answers that every chunk is stored, after the round trips of a new connection. One node in 32 has
 // departed since the census, and times out.
@@ -48,7 +50,8 @@ ledger::SnapshotPtr make_snapshot(sim::World& world) {
                         static_cast<uint16_t>(index)};
     record->state = NodeState::kActive;
     record->slot_count = NetworkParameters().slot_count;
-    record->set_bands({.active_mask = make_position_mask(kMaxPositionCount), .section_depth = 6});
+    record->set_bands(
+        {.active_mask = make_position_mask(kMaxPositionCount), .section_depth = kSectionDepth});
     records.push_back(record);
   }
   return std::make_shared<const ledger::NodeSnapshot>(std::move(records));
@@ -57,14 +60,14 @@ ledger::SnapshotPtr make_snapshot(sim::World& world) {
 }  // namespace
 
 Result<Json> measure_census() {
-  sim::World world({});
+  sim::World world({.parameters = {.section_depth = kSectionDepth}});
   const ledger::SnapshotPtr snapshot = make_snapshot(world);
   std::vector<ChunkAddress> addresses(kPaymentCount);
   for (ChunkAddress& address : addresses) address = world.get_random().generate_id<ChunkAddress>();
   const NetworkParameters parameters;
 
   const auto ranking_start_time = Clock::now();
-  for (const ChunkAddress& address : addresses) {
+  for (const ChunkAddress& address : std::span(addresses).first(kRankedCount)) {
     const size_t limit = ledger::get_signer_rank_limit(parameters);
     const auto nearest = rank_nodes(snapshot->get_neighbors(address.get_prefix()),
                                     address.get_prefix(), limit, parameters.failure_domain);
@@ -80,13 +83,15 @@ Result<Json> measure_census() {
       world.run_task(ledger::count_copies(world.make_context(host, nodes), snapshot, addresses,
                                           {.max_node_count = parameters.group_size}));
   const int64_t found_count = kPaymentCount - std::ranges::count(counts, 0U);
+  // Planning takes no virtual time. It overlaps with the requests, and the slower sets the rate.
+  const auto planning_duration = std::chrono::floor<Duration>(Clock::now() - search_start_time);
+  const Duration request_duration = world.get_time() - virtual_start_time;
   return Json{
-      {"ranking_ns_per_payment", (search_start_time - ranking_start_time) / 1ns / kPaymentCount},
-      {"search_ns_per_payment", (Clock::now() - search_start_time) / 1ns / kPaymentCount},
+      {"ranking_us_per_payment", (search_start_time - ranking_start_time) / 1us / kRankedCount},
+      {"planning_us_per_payment", planning_duration / 1us / kPaymentCount},
       {"request_count", nodes.request_count},
-      {"confirmed_per_s",
-       found_count * 1s /
-           (world.get_time() - virtual_start_time + (Clock::now() - search_start_time))}};
+      {"request_duration_s", request_duration / 1s},
+      {"confirmed_per_s", found_count * 1s / std::max(planning_duration, request_duration)}};
 }
 
 }  // namespace larkspur::benchmark

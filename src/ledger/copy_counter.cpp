@@ -4,18 +4,31 @@
 #include <set>
 
 #include "core/async.hpp"
+#include "core/semaphore.hpp"
 #include "rpc/inspection_rpc.hpp"
 
 namespace larkspur::ledger {
 namespace {
 
-constexpr size_t kConcurrency = 64;
+// Three quarters of the ledger's concurrent dials. The others remain for lookups and audits.
+constexpr size_t kConcurrency = 192;
 constexpr size_t kWideningFactor = 5;
 constexpr CallOptions kCallOptions{.timeout = 5s};
 
 struct Tally {
   ChunkAddress address;
+  size_t result_index = 0;
   size_t copy_count = 0;
+};
+
+// What the concurrent searches of the sections share.
+struct Search : CopySearch {
+  NetworkContext context;
+  SnapshotPtr snapshot;
+  std::set<NodeId> ignored_nodes{};
+  // One compute thread plans, so that payments keep the others.
+  Semaphore planner{context.loop, 1};
+  Semaphore requests{context.loop, kConcurrency};
 };
 
 // For each node, the indexes of the tallies about which it is asked.
@@ -45,16 +58,17 @@ Round plan_round(const NodeSnapshot& snapshot, std::span<const Tally> tallies,
   return round;
 }
 
-Task<> query_node(Transport& transport, RecordPtr node, std::span<const size_t> indexes,
-                  std::span<Tally> tallies, std::set<NodeId>& ignored_nodes) {
+Task<> query_node(Search& search, RecordPtr node, std::span<const size_t> indexes,
+                  std::span<Tally> tallies, Semaphore::Permit /*permit*/) {
   while (!indexes.empty()) {
     const auto batch = indexes.first(std::min(indexes.size(), kMaxInspectionBatchSize));
     indexes = indexes.subspan(batch.size());
     wire::FindStoredChunksRequest request;
     for (const size_t index : batch) request.add_addresses(tallies[index].address.to_bytes());
-    const auto reply = co_await call_rpc(transport, get_destination(*node), request, kCallOptions);
+    const auto reply =
+        co_await call_rpc(search.context.transport, get_destination(*node), request, kCallOptions);
     if (!reply || reply->body.is_stored_size() != request.addresses_size()) {
-      ignored_nodes.insert(node->id);
+      search.ignored_nodes.insert(node->id);
       co_return;
     }
     for (int index = 0; index < request.addresses_size(); ++index) {
@@ -63,33 +77,51 @@ Task<> query_node(Transport& transport, RecordPtr node, std::span<const size_t> 
   }
 }
 
-}  // namespace
-
-Task<std::vector<size_t>> count_copies(NetworkContext context, SnapshotPtr snapshot,
-                                       std::vector<ChunkAddress> addresses, CopySearch search) {
-  std::vector<Tally> tallies(addresses.begin(), addresses.end());
-  std::set<NodeId> ignored_nodes;
-  if (search.ignored_node) ignored_nodes.insert(*search.ignored_node);
-  for (size_t first_rank = 0, end_rank = search.sufficient_count; first_rank < end_rank;) {
-    auto plan = [snapshot, tallies, search, first_rank, end_rank] {
-      return plan_round(*snapshot, tallies, search.sufficient_count, first_rank, end_rank);
+Task<> search_section(Search& search, std::vector<Tally>& tallies) {
+  EventLoop& loop = search.context.loop;
+  const SnapshotPtr snapshot = search.snapshot;
+  const size_t sufficient_count = search.sufficient_count;
+  for (size_t first_rank = 0, end_rank = sufficient_count; first_rank < end_rank;) {
+    auto plan = [snapshot, tallies, sufficient_count, first_rank, end_rank] {
+      return plan_round(*snapshot, tallies, sufficient_count, first_rank, end_rank);
     };
-    const Round round = co_await run_offloaded(context.loop, WorkKind::kCompute, std::move(plan));
+    Semaphore::Permit planner = co_await search.planner.acquire();
+    const Round round = co_await run_offloaded(loop, WorkKind::kCompute, std::move(plan));
+    planner = {};
     if (round.empty()) break;
-    TaskScope queries(context.loop);
+    TaskScope queries(loop);
     for (const auto& [id, indexes] : round) {
       const RecordPtr node = snapshot->find_record(id);
       const bool is_believed = search.ignored_node || snapshot->is_index_trusted(*node);
-      if (!is_believed || ignored_nodes.contains(id)) continue;
-      co_await queries.wait_until_fewer_than(kConcurrency);
-      queries.spawn(query_node(context.transport, node, indexes, tallies, ignored_nodes));
+      if (!is_believed || search.ignored_nodes.contains(id)) continue;
+      Semaphore::Permit permit = co_await search.requests.acquire();
+      queries.spawn(query_node(search, node, indexes, tallies, std::move(permit)));
     }
     co_await queries.wait_for_all();
     first_rank =
         std::exchange(end_rank, std::min(kWideningFactor * end_rank, search.max_node_count));
   }
-  std::vector<size_t> counts(tallies.size());
-  std::ranges::transform(tallies, counts.begin(), &Tally::copy_count);
+}
+
+}  // namespace
+
+Task<std::vector<size_t>> count_copies(NetworkContext context, SnapshotPtr snapshot,
+                                       std::vector<ChunkAddress> addresses, CopySearch search) {
+  std::map<AddressRange, std::vector<Tally>> sections;
+  for (size_t index = 0; index < addresses.size(); ++index) {
+    const auto section = AddressRange::from_prefix(addresses[index].get_prefix(),
+                                                   context.get_parameters().section_depth);
+    sections[section].push_back({addresses[index], index});
+  }
+  Search shared{search, context, std::move(snapshot)};
+  if (search.ignored_node) shared.ignored_nodes.insert(*search.ignored_node);
+  TaskScope searches(context.loop);
+  for (auto& [section, tallies] : sections) searches.spawn(search_section(shared, tallies));
+  co_await searches.wait_for_all();
+  std::vector<size_t> counts(addresses.size());
+  for (const auto& [section, tallies] : sections) {
+    for (const Tally& tally : tallies) counts[tally.result_index] = tally.copy_count;
+  }
   co_return counts;
 }
 
