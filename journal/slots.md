@@ -49,12 +49,15 @@ and the view. A test compares it with a new index after random changes.
 The index takes 744 KiB. Its first layout kept the lists by slot, so each comparison walked all 1,024 slots three times: 15% of
 the simulator's profile. They are now kept by peer. Ranking is cached for the address bits that decide it.
 
+A real node with 700,000 chunks, in a section of 470 of which 35 were killed, peaked at 61 MiB; an empty one at 26. That run was
+made once by hand. Its addresses were random, so the node had a list for nearly every slot and peer. It fetched nothing.
+
 ## Joins
 
 Release 0.1.0 made a joiner fetch every chunk for which it would be one of the two nearest active nodes, so that the active group
 always had a copy. I kept that rule at first, because a test required it. With 385 nodes joining 15 it made 31 copies per chunk,
 where 14 are needed. Worse, in an upgrade every node is a joiner, and each would have fetched all that the first active node
-has. The rule is gone: a joiner fetches its share, and a reader asks the whole section.
+has. The rule is gone: a joiner fetches its share, and a reader asks the whole section. That makes 16 copies.
 
 ## Restarts
 
@@ -70,6 +73,14 @@ independent of link rates. But nodes that are active early would still repair fo
 
 These were compared by reasoning; only the last was built. One test found a flaw in it: a chunk with one reachable copy is copied
 at once, and in a restart of all nodes some chunks are briefly in that state. A node that has itself just restarted now skips that.
+
+## Pauses
+
+A node that had been paused for two minutes fetched a chunk on its old view, a second before it learned of a joiner (1 seed in
+10,000). An active node now fetches only while its view is complete.
+
+During a split, such a node attested for its parent bands without a catch-up. Refusing until the new bands have caught up also
+fixed that, but the node would stay in groups for days without signing. It withdraws those bands instead, as after a restart.
 
 ## Fetching
 
@@ -96,6 +107,10 @@ Each was then reproduced in the simulator.
 | A changed list counted as read although reading it had failed (unit test only) | The round of its previous version finished it | A list belongs to its last round |
 | An upload that never ends blocked the repair of its chunk | A fetch yields to an arriving copy | It yields for a minute. A push still yields without a bound |
 | A source that trickles held a chunk for 10 minutes (modelled by a delayed call) | An idle timeout alone | A chunk with another source leaves after 8 mean durations, and at least 2 minutes |
+
+Real nodes with 0.5 Mbit/s up and 1.5 down receive about a fifth less while they also serve as sources, probably because the full uplink
+drops acknowledgements. With an MTU of 9,000 they received under half, and `slow-downlinks` took 1.75 times its bound. A source with a long
+backlog could refuse chunks that others have. That was not tried: where uplinks are the bound, it would leave some idle.
 
 ## When a copy may go
 

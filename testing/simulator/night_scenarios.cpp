@@ -69,6 +69,11 @@ class ScaledRepairTransport final : public ForwardingTransport {
   TimePoint busy_since_;
 };
 
+bool has_all_bands_active(const NodeMachine* node) {
+  return node->is_running() && node->get_record()->active_mask != 0 &&
+         node->get_record()->syncing_mask == 0;
+}
+
 class Nights {
  public:
   struct Options {
@@ -144,7 +149,8 @@ class Nights {
     const TimePoint now = simulation_.world.get_time();
     while (!switch_times_.empty() && switch_times_.begin()->first <= now) {
       NodeMachine* node = switch_times_.extract(switch_times_.begin()).mapped();
-      if (!node->is_running()) start_times_[node->host.index] = {node, now};
+      if (!node->is_running() && std::ranges::count(joiners_, node) == 0)
+        start_times_[node->host.index] = {node, now};
       node->is_running() ? node->cut_power() : node->start_process();
       churn_time_ = now;
     }
@@ -158,9 +164,9 @@ class Nights {
     std::erase_if(start_times_, [&](const auto& entry) {
       const auto& [node, start_time] = entry.second;
       max_activation_delay_ = std::max(max_activation_delay_, now + kStepDuration - start_time);
-      return !node->is_running() ||
-             (node->get_record()->active_mask != 0 && node->get_record()->syncing_mask == 0);
+      return !node->is_running() || has_all_bands_active(node);
     });
+    std::erase_if(joiners_, has_all_bands_active);
     // The groups are inspected from when the promise is due until they are complete.
     if (!churn_time_ || (now + kStepDuration - *churn_time_) % kRepairTimeout >= kStepDuration)
       return;
@@ -175,6 +181,7 @@ class Nights {
     NodeMachine& joiner = *simulation_.add_nodes(1).front();
     prepare_node(joiner);
     joiner.start_process();
+    joiners_.push_back(&joiner);
     std::erase_if(switch_times_, [&](const auto& entry) { return entry.second == &node; });
     std::ranges::replace(part_time_nodes_, &node, &joiner);
     churn_time_ = simulation_.world.get_time();
@@ -193,6 +200,7 @@ class Nights {
   std::shared_ptr<std::set<ChunkAddress>> preloaded_addresses_ =
       std::make_shared<std::set<ChunkAddress>>();
   NodeList part_time_nodes_;
+  NodeList joiners_;  // Until they have first fetched their share, which can take days.
   std::multimap<TimePoint, NodeMachine*> switch_times_;  // When each is switched off or on.
   std::map<size_t, std::pair<const NodeMachine*, TimePoint>> start_times_;  // Until it is active.
   std::optional<TimePoint> churn_time_;  // Of the last change, until all groups are complete.
