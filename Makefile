@@ -20,7 +20,11 @@ sanitize: packages-test
 packages-%:
 	@tools/install_packages.sh $*
 
-test: test-unit test-system test-sanitize
+# The system tests mostly wait, so the sanitizer build uses the idle cores meanwhile.
+test: test-unit
+	chrt --idle 0 $(MAKE) sanitize >build/sanitize.log 2>&1 & \
+	  $(MAKE) test-system; status=$$?; wait; exit $$status
+	$(MAKE) test-sanitize
 
 test-unit: release packages-test
 	ctest --preset release --parallel $(JOBS)

@@ -41,12 +41,13 @@ TEST(Async, RaceReturnsTheFirstFinisherOfOneLoopTurn) {
 TEST(Async, RaceCancelsTheSlowerTask) {
   VirtualLoop loop;
   bool has_finished = false;
-  const auto finish_late = [&]() -> Task<Result<int>> {
-    co_await sleep_for(loop, 2s);
-    has_finished = true;
+  const auto finish_late = [](EventLoop& event_loop, bool& is_done) -> Task<Result<int>> {
+    co_await sleep_for(event_loop, 2s);
+    is_done = true;
     co_return 1;
   };
-  EXPECT_EQ(loop.run_task(race(loop, finish_late(), return_after(loop, 1s, 2))), 2);
+  EXPECT_EQ(loop.run_task(race(loop, finish_late(loop, has_finished), return_after(loop, 1s, 2))),
+            2);
   EXPECT_EQ(loop.get_time(), TimePoint(1s));
   loop.run_for(1min);
   EXPECT_FALSE(has_finished);

@@ -48,7 +48,7 @@ Task<> PartitionRecovery::retry_peer(RecordPtr record) {
   if (std::erase(evicted_peers_, record) == 0 || !result) co_return;
   record_coverage<"partition_recovery.peer_returned">();
   if (view_.table.is_sibling(*record)) {
-    discovery_.compare_tables(std::move(record));
+    discovery_.compare_tables(record);
   } else {
     co_await discovery_.merge_with(std::vector(1, record));
   }
