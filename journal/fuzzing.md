@@ -65,3 +65,33 @@ survive a round trip. A host may now contain only printable ASCII. `text`, `netw
 | `statement` | 26,751,478 | 1,040 |
 | `store_record` | 135,383 | 1,564 |
 | `text` | 6,880,204 | 1,531 |
+
+## Protocol version 2
+
+Three minutes each from an empty corpus, at most ten at a time, at low priority and load averages of 45 to 90, on the
+product code of about `062bf98`. Seven targets are new. The simulated network now has a relayed node and a leaving one, and
+ranges are seeded. `proxy` confirmed within a minute what reading had suggested: a proxy's status line reached the terminal
+with its control characters. Its row is the run after that fix. Nothing else was found, but `response` ran too few inputs to
+show much. The routing snapshot and the replication state have no target.
+
+| Target | Inputs | Edges |
+|---|---|---|
+| `catalog` | 307,471 | 1,644 |
+| `connection` | 18,100 | 3,123 |
+| `csv` | 178,224 | 2,414 |
+| `frame` | 489,881 | 227 |
+| `gateway` | 996,343 | 4,934 |
+| `http_syntax` | 399,732 | 443 |
+| `link` | 644,068 | 378 |
+| `manifest` | 328,624 | 1,269 |
+| `mhl` | 388,669 | 972 |
+| `network_file` | 1,008,485 | 2,322 |
+| `node_config` | 264,305 | 1,849 |
+| `pasted_text` | 534,918 | 849 |
+| `piece_journal` | 1,072,354 | 314 |
+| `proxy` | 6,024,537 | 261 |
+| `request` | 27,439 | 43,475 |
+| `response` | 946 | 44,121 |
+| `statement` | 1,139,023 | 1,234 |
+| `store_record` | 6,928 | 1,880 |
+| `text` | 363,998 | 1,608 |

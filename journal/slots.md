@@ -96,7 +96,9 @@ So nothing more was built.
 
 ## Stalls found by reading
 
-Each was then reproduced in the simulator.
+Each was then reproduced in a test. Small stores were not affected. On real processes over loopback, in one run each, a chunk
+whose last copy ranked 47th of 48 was repaired in 6 s. When that copy's node had had a closed port for 130 s, repair took 7 s with relays
+and 29 s without.
 
 | Stall | Cause | Remedy |
 |---|---|---|
