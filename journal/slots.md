@@ -94,6 +94,10 @@ I expected the slow uplinks to bound the storm, and planned to have sources repo
 instead the downlink of one dsl node that inherits a few large ranges, and repair keeps that link full from detection to the end.
 So nothing more was built.
 
+Real nodes with 0.5 Mbit/s up and 1.5 down receive about a fifth less while they also serve as sources, probably because the full uplink
+drops acknowledgements. With an MTU of 9,000 they received under half, and `slow-downlinks` took 1.75 times its bound. A source with a long
+backlog could refuse chunks that others have. That was not tried: where uplinks are the bound, it would leave some idle.
+
 ## Stalls found by reading
 
 Each was then reproduced in a test. Small stores were not affected. On real processes over loopback, in one run each, a chunk
@@ -109,10 +113,6 @@ and 29 s without.
 | A changed list counted as read although reading it had failed (unit test only) | The round of its previous version finished it | A list belongs to its last round |
 | An upload that never ends blocked the repair of its chunk | A fetch yields to an arriving copy | It yields for a minute. A push still yields without a bound |
 | A source that trickles held a chunk for 10 minutes (modelled by a delayed call) | An idle timeout alone | A chunk with another source leaves after 8 mean durations, and at least 2 minutes |
-
-Real nodes with 0.5 Mbit/s up and 1.5 down receive about a fifth less while they also serve as sources, probably because the full uplink
-drops acknowledgements. With an MTU of 9,000 they received under half, and `slow-downlinks` took 1.75 times its bound. A source with a long
-backlog could refuse chunks that others have. That was not tried: where uplinks are the bound, it would leave some idle.
 
 ## When a copy may go
 
