@@ -244,6 +244,11 @@ Result<> NetworkParameters::check_successor(const NetworkParameters& newer) cons
     return make_config_error(
         "group_size, standby_count, failure_domain and slot_count cannot change");
   }
+  if (!currency.code.empty() && newer.currency != currency) {
+    return make_config_error(
+        "currency is {} and currency_units is {}; a change would revalue every balance",
+        currency.code, currency.unit_count);
+  }
   if (newer.section_depth >= section_depth) return {};
   return make_config_error("section_depth cannot fall from {} to {}", section_depth,
                            newer.section_depth);

@@ -112,3 +112,12 @@ def test_payout_file_with_rewritten_reference_changes_nothing(tmp_path):
         export.write_text(original)
         network.run_command(*reconcile)
         assert network.run_command("payout", "--reference", "2027-02") == payout
+
+
+def test_currency_is_published_only_once(tmp_path):
+    with create_ledger_network(tmp_path) as network:
+        network.start_ledgers()
+        network.run_command("publish", "--param", "currency=EUR", "currency_units=1000000")
+        for assignment in ("currency=USD", "currency_units=1000"):
+            assert network.try_command("publish", "--param", assignment).exit_status == 2
+        network.run_command("publish", "--param", "currency=eur", "price_floor=200")
