@@ -59,3 +59,15 @@ small gaps. A dense serial number would need a second index, which on SQLite rep
 and nearly doubles the 52 bytes per payment. Instead a sample is everything in one of 2^k equal
 ranges, with 2^k just above the payment count. Each chunk's chance is exactly 2^-k, at the price of
 a sample size that varies around 0.5 to 1.
+
+## Who may fill the queues
+
+Every request reads the books before the ledger knows whether its key has an account. In simulation, 6,000 concurrent
+requests from keys without one made a funded payment fail with `busy`. The options were compared by reasoning.
+
+| Option | Problem |
+|---|---|
+| A bound per key | Keys are free. |
+| A fixed bound per subnet | A dozen subnets fill the queue, or the bound is too low for a studio. |
+| Fair queueing | Waiting requests still hold the transport's slots. |
+| **A dynamic threshold: a subnet gets an eighth of the free slots** | A flood delays the other users of its own subnet, and one from a hundred or more subnets can take all slots for a moment. |

@@ -11,6 +11,7 @@
 #include "ledger/epoch_timer.hpp"
 #include "ledger/network_publisher.hpp"
 #include "ledger/payment_service.hpp"
+#include "ledger/request_admission.hpp"
 #include "rpc/admin_rpc.hpp"
 #include "rpc/peer_transport.hpp"
 
@@ -81,10 +82,9 @@ struct Ledger::Components final : RequestHandler {
   ~Components() override { context.transport.set_handler(nullptr); }
 
   Task<Result<Message>> handle_request(IncomingRequest& request) override {
-    if (request.method >= kFirstAdminMethod && request.peer_key != administrator_key) {
-      return refuse_caller();
-    }
-    return server.handle_request(request);
+    if (request.peer_key == administrator_key) return server.handle_request(request);
+    if (request.method >= kFirstAdminMethod) return refuse_caller();
+    return admission.handle_request(request);
   }
 
   std::optional<PublicKey> administrator_key;
@@ -93,6 +93,7 @@ struct Ledger::Components final : RequestHandler {
   GroupFinder finder;
   ledger::Context context;
   RpcServer server;
+  ledger::RequestAdmission admission{server};
   ledger::NodeRegistry registry{context, server};
   ledger::BeaconService beacons{context, server};
   NetworkFileExchange network_files;

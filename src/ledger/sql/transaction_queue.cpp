@@ -7,7 +7,6 @@
 namespace larkspur::sql {
 namespace {
 
-constexpr size_t kMaxQueueLength = 4096;
 // PostgreSQL slows all readers down once a transaction has more than 64 subtransactions.
 constexpr size_t kMaxWriteGroupSize = 32;
 constexpr Duration kWarningInterval = 10s;
@@ -38,7 +37,8 @@ TransactionQueue::TransactionQueue(EventLoop& loop, std::shared_ptr<Database> da
 }
 
 Task<Result<>> TransactionQueue::run_job(Lane& lane, TransactionBody body) {
-  if (lane.jobs.size() >= kMaxQueueLength) {
+  if (lane.jobs.size() >= kMaxQueueLength &&
+      std::erase_if(lane.jobs, [](const auto& job) { return job.expired(); }) == 0) {
     co_return make_busy_error("the transaction queue is full", 1s);
   }
   const auto job = std::make_shared<Job>(std::move(body), Condition(loop_), std::nullopt);

@@ -16,6 +16,7 @@ namespace larkspur::sql {
 // it must own what it uses. A full queue answers kBusy.
 class TransactionQueue {
  public:
+  static constexpr size_t kMaxQueueLength = 4096;
   static constexpr size_t kReaderCount = 4;
   // The readers, one writer and one scanner.
   static constexpr size_t kThreadCount = kReaderCount + 2;

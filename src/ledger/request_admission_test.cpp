@@ -1,0 +1,48 @@
+#include "ledger/ledger_fixture.hpp"
+
+namespace larkspur::ledger {
+namespace {
+
+// The parameter is the number of subnets in which the keys without an account are.
+class RequestAdmissionTest : public LedgerTest, public testing::WithParamInterface<size_t> {};
+
+TEST_P(RequestAdmissionTest, KeysWithoutAccountCannotFillTheTransactionQueue) {
+  constexpr size_t kKeyCount = 200;
+  const Destination destination{sim::get_endpoint(ledger_host),
+                                world.get_ledger_key_pair().public_key};
+  std::vector<sim::Host*> hosts(GetParam());
+  for (sim::Host*& host : hosts) host = &world.add_host();
+  std::deque<sim::Process> processes;
+  while (processes.size() < kKeyCount) {
+    processes.emplace_back(world, *hosts[processes.size() % hosts.size()],
+                           world.generate_key_pair().public_key, std::nullopt);
+  }
+  processes.emplace_back(world, caller_host, payer, std::nullopt);
+  for (sim::Process& process : processes) {
+    ASSERT_THAT(world.run_task(call_rpc(process.transport, destination, wire::GetBeaconRequest())),
+                succeeds());
+  }
+  ledger_host.loop.set_paused(true);
+  std::deque<Task<Result<Reply<wire::ListHistoryResponse>>>> reads;
+  for (size_t index = 0; index < 30 * kKeyCount; ++index) {
+    reads.push_back(
+        call_rpc(processes[index % kKeyCount].transport, destination, wire::ListHistoryRequest()));
+    reads.back().start();
+  }
+  world.run_for(500ms);
+  auto payment = call_rpc(processes.back().transport, destination, make_batch(1));
+  payment.start();
+  world.run_for(500ms);
+  ledger_host.loop.set_paused(false);
+  world.run_for(20s);
+  ASSERT_TRUE(payment.is_done());
+  EXPECT_THAT(payment.await_resume(), succeeds());
+  EXPECT_THAT(world.run_task(
+                  call_rpc(processes.front().transport, destination, wire::ListHistoryRequest())),
+              succeeds());
+}
+
+INSTANTIATE_TEST_SUITE_P(, RequestAdmissionTest, testing::Values(1, 40));
+
+}  // namespace
+}  // namespace larkspur::ledger
