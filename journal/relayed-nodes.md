@@ -29,3 +29,17 @@ of such networks: a peer that connected once, cannot be reached now, and is stil
   direct. A nonce now counts only from an address that the node has not called during the round.
 - **Testing with full dialable nodes,** to force chunks onto relayed ones. A node without positions is in
   no table, so lookups had no hop. The test gives them a 64th of the weight instead.
+
+## Saturated cores
+
+`shared-core-storm --nodes 500` loads its slowest cores to 63% without relayed nodes. With them each core has half as many members
+again, the storm saturates it, all relayed nodes lose their relays, and the network does not recover. This is unsolved.
+
+| Change, simulated | Minutes until 20 nodes are `unreachable` |
+|---|---|
+| None | 1 |
+| Kept: renewals, bucket probes and two of the four rings use open connections, and a slow relay stays for 100 s | 4 |
+| Not kept: no hedges; fewer concurrent probes; slower gossip | 4 to 6 |
+| Not kept, for lack of a test of its effect on detection: overload after 2 late dials triples all intervals and allows 3 probes | over 7, where the run was stopped |
+
+The first row also had half as many uploads again.

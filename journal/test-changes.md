@@ -34,6 +34,7 @@ faults and limits.
 | `liveness.healthy_peers` allows the eviction of a node whose relays all had faults | No peer could reach it. |
 | A fault's `fraction` counts relayed nodes. `withheld-quotes` and `refused-quotes` have 15 and 23 dishonest nodes, not 10 and 15, and `overload` 32 clients, not 21 | The holders are half as many again, and the shares stay the same. A fault's `count` is unchanged. |
 | `test_firewall.py`, one port mapping test, two handoff tests, `CheckerTest` and the scenarios `unreachable-signers` and `signers` set `relayed_nodes` off | They are about unreachable nodes. |
+| CI runs `shared-core-storm` with `relayed_nodes` off, as it was calibrated | **It fails with them on**: see [the journal](relayed-nodes.md#saturated-cores). |
 | A simulated machine whose disk is replaced loses its NAT mappings | That fault never hit undialable nodes before. It avoids a [known limit](../docs/design/membership.md#limits). |
 
 ## The cost under faults

@@ -31,6 +31,7 @@ void FailureDetector::cancel_routine_check() {
 
 FailureDetector::Probe FailureDetector::start_probe(const Evidence& evidence) {
   const TimePoint now = evidence.now;
+  const bool is_routine = !is_checking() && !std::get<Idle>(state_).has_suspicion;
   if (!is_checking()) state_ = Checking{now};
   auto& check = std::get<Checking>(state_);
   // Without signs of load, packet loss is the likely cause, which more attempts overcome.
@@ -44,7 +45,8 @@ FailureDetector::Probe FailureDetector::start_probe(const Evidence& evidence) {
       (check.first_failure_time && evidence.contact_time > check.first_failure_time) ||
       now - evidence.contact_time > kMaxGracePeriod;
   const bool is_last = now + kProbeTimeout - check.start_time >= kEvictionDelay;
-  return {now, ++check.probe_count > 1, evidence.is_confirmed || (is_online && is_last)};
+  return {now, ++check.probe_count > 1, evidence.is_confirmed || (is_online && is_last),
+          is_routine};
 }
 
 Verdict FailureDetector::finish_probe(const Probe& probe, wire::DialOutcome outcome,

@@ -24,6 +24,7 @@ class FailureDetector {
     TimePoint start_time;
     bool is_repeated = false;  // An earlier probe of the same check is late or has failed.
     bool is_decisive = false;  // Its failure evicts.
+    bool is_routine = false;   // Nothing suggests a failure.
   };
   enum class Verdict { kNone, kAlive, kReport, kEvict };
 

@@ -3,6 +3,9 @@
 namespace larkspur::membership {
 namespace {
 
+// Two reports confirm a closed port, so the monitors of the other rings spare the handshake.
+constexpr int kDiallingRingCount = 2;
+constexpr double kBucketRedialFraction = 0.125;
 // Half of the transport's concurrent dials.
 constexpr size_t kMaxProbeCount = 64;
 // Above this number no probe is hedged, so that hedges do not slow a mass failure.
@@ -143,8 +146,15 @@ Task<> Monitor::run_probe(RecordPtr record, FailureDetector::Probe probe) {
   if (probe.is_repeated && view_.context.transport.is_connected(record->key)) {
     scope_.spawn(ping_open_connection(record));
   }
-  const Result<> result = co_await pinger_.ping_node(
-      record, is_subject(id_prefix) ? PingKind::kSubjectProbe : PingKind::kProbe);
+  PingKind kind = PingKind::kProbe;
+  if (const auto subject = std::ranges::find(subjects_, id_prefix); subject != subjects_.end()) {
+    const bool needs_dial = subject - subjects_.begin() < kDiallingRingCount || !probe.is_routine;
+    kind = needs_dial ? PingKind::kSubjectProbe : PingKind::kSubjectPing;
+  } else if (probe.is_routine &&
+             view_.context.random.generate_fraction() >= kBucketRedialFraction) {
+    kind = PingKind::kOpenConnection;
+  }
+  const Result<> result = co_await pinger_.ping_node(record, kind);
   wire::DialOutcome outcome =
       result ? wire::DIAL_OUTCOME_ANSWERED : get_dial_outcome(result.error());
   const RecordPtr peer = view_.find_peer(id_prefix);
@@ -157,7 +167,9 @@ Task<> Monitor::run_probe(RecordPtr record, FailureDetector::Probe probe) {
   const auto verdict = detector.finish_probe(probe, outcome, get_evidence(id_prefix));
   has_new_suspects_ |= was_suspect != detector.is_suspect();
   if (verdict == FailureDetector::Verdict::kAlive) {
-    view_.health.record_dial(record->endpoint.address, view_.get_time() - probe.start_time);
+    if (kind == PingKind::kProbe || kind == PingKind::kSubjectProbe) {
+      view_.health.record_dial(record->endpoint.address, view_.get_time() - probe.start_time);
+    }
     gossip_.clear_reports(id_prefix);
     schedule_next_check(*peer, detector);
   } else if (verdict != FailureDetector::Verdict::kNone && view_.table.is_sibling(*peer)) {

@@ -25,10 +25,12 @@ Task<Result<RecordPtr>> Pinger::send_ping(RecordPtr record, PingKind kind, Durat
   request.set_receiver_sequence(record->sequence);
   if (is_record_obsolete) request.set_obsolete_record(record->encoded);
   *request.mutable_condition() = get_own_condition();
-  if (kind == PingKind::kSubjectProbe) request.set_digest_min_depth(view_.table.get_depth());
-  const CallOptions options{.timeout = timeout,
-                            .use_fresh_connection = kind != PingKind::kOpenConnection,
-                            .keeps_connection = kind == PingKind::kSubjectProbe};
+  const bool is_subject = kind == PingKind::kSubjectProbe || kind == PingKind::kSubjectPing;
+  if (is_subject) request.set_digest_min_depth(view_.table.get_depth());
+  const CallOptions options{
+      .timeout = timeout,
+      .use_fresh_connection = kind == PingKind::kProbe || kind == PingKind::kSubjectProbe,
+      .keeps_connection = kind == PingKind::kSubjectProbe};
   CO_ASSIGN_OR_RETURN(
       const auto reply,
       co_await call_rpc(view_.context.transport, get_destination(*record), request, options));
@@ -50,7 +52,7 @@ Task<Result<RecordPtr>> Pinger::send_ping(RecordPtr record, PingKind kind, Durat
   // A relayed node sees the address of a relay, or the one that it was told to dial.
   const auto observed_address = IpAddress::from_bytes(response.observed_address());
   if (observed_address && !record->is_relayed()) on_observed_address(*observed_address);
-  if (kind == PingKind::kSubjectProbe && response.has_digest() &&
+  if (is_subject && response.has_digest() &&
       response.digest().fingerprint_sum() !=
           view_.compute_digest(AddressRange::from_prefix(
               record->id.get_prefix(), dht::decode_depth(response.digest().depth())))) {

@@ -10,6 +10,7 @@ namespace larkspur::membership {
 enum class PingKind {
   kProbe,           // On a new connection, so the answer admits the node.
   kSubjectProbe,    // The same, but it keeps the connection for gossip, and compares the tables.
+  kSubjectPing,     // Compares digests too, but on the open connection.
   kOpenConnection,  // The answer shows only that the node runs.
 };
 

@@ -12,6 +12,7 @@ namespace larkspur::membership {
 namespace {
 
 constexpr size_t kOptionCount = 16;
+constexpr double kRedialFraction = 0.125;  // Of the renewals.
 constexpr size_t kRelayHealthCapacity = 64;
 
 }  // namespace
@@ -37,9 +38,7 @@ Task<> RelayLinks::run_renewals() {
   Random& random = view_.context.random;
   Backoff backoff(kSeedHedgeDelay, kRelayRenewalInterval);
   while (true) {
-    TaskScope renewals(view_.context.loop);
-    for (Link& link : std::exchange(links_, {})) renewals.spawn(renew_link(std::move(link.relay)));
-    co_await renewals.wait_for_all();
+    co_await renew_links();
     if (links_.size() < kMaxRelayCount) {
       std::ignore =
           co_await run_with_timeout(view_.context.loop, 2 * kProbeTimeout, replace_lost_relays());
@@ -55,8 +54,27 @@ Task<> RelayLinks::run_renewals() {
   }
 }
 
-Task<> RelayLinks::renew_link(RecordPtr relay) {
-  std::ignore = co_await add_link(std::move(relay));
+// The whole section must learn of each new relay, which would add to the load that made one slow.
+Task<> RelayLinks::renew_links() {
+  std::vector<Link> slow_links;
+  TaskScope renewals(view_.context.loop);
+  for (Link& link : std::exchange(links_, {}))
+    renewals.spawn(renew_link(std::move(link), slow_links));
+  co_await renewals.wait_for_all();
+  if (links_.empty() && (!view_.health.is_overloaded() || view_.health.is_cut_off())) co_return;
+  for (Link& link : slow_links) {
+    if (view_.get_time() - link.renewal_time > kSlowRelayGracePeriod) continue;
+    record_coverage<"relay_links.slow_relay_kept">();
+    links_.push_back(std::move(link));
+  }
+}
+
+Task<> RelayLinks::renew_link(Link link, std::vector<Link>& slow_links) {
+  const Result<> result = co_await add_link(link.relay);
+  if (!result && result.error().code == ErrorCode::kTimeout &&
+      view_.context.transport.is_connected(link.relay->key)) {
+    slow_links.push_back(std::move(link));
+  }
 }
 
 // After a mass failure most options are dead, so none is awaited.
@@ -65,14 +83,17 @@ Task<Result<>> RelayLinks::try_options(std::vector<RecordPtr> options) {
   for (RecordPtr& relay : select_relays(std::move(options)))
     attempts.push_back(add_link(std::move(relay)));
   if (attempts.empty()) co_return make_error(ErrorCode::kUnavailable, "no node can be a relay");
-  const Duration hedge_delay = kRedialDelay + view_.health.get_path_delay() / 4;
+  const Duration hedge_delay = view_.health.is_overloaded()
+                                   ? view_.health.get_hedge_delay()
+                                   : kRedialDelay + view_.health.get_path_delay() / 4;
   co_return co_await run_hedged(view_.context.loop, hedge_delay, std::move(attempts));
 }
 
 Task<Result<>> RelayLinks::add_link(RecordPtr relay) {
   std::vector<Task<Result<Link>>> attempts;
-  attempts.push_back(reserve_relay(relay));
-  attempts.push_back(reserve_relay(relay));
+  attempts.push_back(
+      reserve_relay(relay, view_.context.random.generate_fraction() < kRedialFraction));
+  if (!view_.health.is_overloaded()) attempts.push_back(reserve_relay(relay, true));
   const Duration hedge_delay = view_.health.get_hedge_delay();
   const Duration timeout = kProbeTimeout + view_.health.get_path_delay();
   auto link =
@@ -117,7 +138,8 @@ std::vector<RecordPtr> RelayLinks::select_relays(std::vector<RecordPtr> options)
       return uses_subnets ? get_failure_domain(*other) == get_failure_domain(*option)
                           : other->id == option->id;
     };
-    if (!option->is_relayed() && option->id != view_.get_own_record()->id &&
+    if (selected.size() < kOptionCount && !option->is_relayed() &&
+        option->id != view_.get_own_record()->id &&
         !relay_health_.get_health(option->key).is_backing_off(view_.get_time()) &&
         std::ranges::none_of(links_, fails_together, &Link::relay) &&
         std::ranges::none_of(selected, fails_together)) {
@@ -127,14 +149,16 @@ std::vector<RecordPtr> RelayLinks::select_relays(std::vector<RecordPtr> options)
   return selected;
 }
 
-// The new connection shows that callers can dial the relay, and the call through it that it
+// A new connection shows that callers can dial the relay, and the call through it that it
 // delivers.
-Task<Result<RelayLinks::Link>> RelayLinks::reserve_relay(RecordPtr relay) {
+Task<Result<RelayLinks::Link>> RelayLinks::reserve_relay(RecordPtr relay,
+                                                         bool use_fresh_connection) {
   wire::ReserveRelayRequest request;
   request.set_sender_record(view_.get_own_record()->encoded);
   const Destination destination = get_destination(*relay);
-  const CallOptions options{
-      .timeout = kProbeTimeout, .use_fresh_connection = true, .keeps_connection = true};
+  const CallOptions options{.timeout = kProbeTimeout,
+                            .use_fresh_connection = use_fresh_connection,
+                            .keeps_connection = true};
   CO_ASSIGN_OR_RETURN(const auto reply,
                       co_await call_rpc(view_.context.transport, destination, request, options));
   CO_ASSIGN_OR_RETURN(const Endpoint observed, decode_endpoint(reply.body.observed_address(), 1));
@@ -143,7 +167,7 @@ Task<Result<RelayLinks::Link>> RelayLinks::reserve_relay(RecordPtr relay) {
   call.destination.key = view_.get_own_record()->key;
   call.destination.route.relays.push_back({relay->endpoint, relay->key});
   CO_RETURN_IF_ERROR(co_await call_through_relay(view_.context, destination, std::move(call)));
-  co_return Link{std::move(relay), observed.address};
+  co_return Link{std::move(relay), observed.address, view_.get_time()};
 }
 
 void RelayLinks::record_observed_address(const IpAddress& address) {

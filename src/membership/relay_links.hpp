@@ -30,16 +30,18 @@ class RelayLinks {
   struct Link {
     RecordPtr relay;
     IpAddress observed_address;
+    TimePoint renewal_time;
   };
 
   Task<> run_renewals();
-  Task<> renew_link(RecordPtr relay);
+  Task<> renew_links();
+  Task<> renew_link(Link link, std::vector<Link>& slow_links);
   // These three succeed once no relay is missing.
   Task<Result<>> replace_lost_relays();
   Task<Result<>> try_options(std::vector<RecordPtr> options);
   Task<Result<>> add_link(RecordPtr relay);
   std::vector<RecordPtr> select_relays(std::vector<RecordPtr> options) const;
-  Task<Result<Link>> reserve_relay(RecordPtr relay);
+  Task<Result<Link>> reserve_relay(RecordPtr relay, bool use_fresh_connection);
   void update_route();
 
   LocalView& view_;

@@ -10,7 +10,8 @@ constexpr Duration add_max_jitter(Duration duration) { return duration * 5 / 4; 
 
 // Failure detection. A probe is a ping on a new connection.
 inline constexpr Duration kProbeInterval = 15s;
-inline constexpr Duration kBucketProbeInterval = 4 * kProbeInterval;
+// With its jitter, this stays below the idle timeout of a connection.
+inline constexpr Duration kBucketProbeInterval = 3 * kProbeInterval;
 // Three round trips between two satellite links, with slack.
 inline constexpr Duration kProbeTimeout = 12s;
 // TCP's backoff can stall one handshake past any timeout, while a new one gets through.
@@ -66,6 +67,8 @@ inline constexpr Duration kMaxNatTimeout = 10min;
 // Relays.
 inline constexpr Duration kRelayRenewalInterval = 20s;
 inline constexpr Duration kRelayReservationLifetime = 1min;
+// A relay that only times out is kept this long while another one works.
+inline constexpr Duration kSlowRelayGracePeriod = 100s;
 inline constexpr Duration kAddressPoolLifetime = 1h;
 
 inline constexpr Duration kMaxFailureDetectionTime = 60s;

@@ -11,7 +11,7 @@ namespace {
 
 constexpr Duration kMinRelayHedgeDelay = 1s;
 // A probe must have time for a second relay.
-constexpr Duration kMaxRelayHedgeDelay = 3s;
+constexpr Duration kMaxRelayHedgeDelay = 5s;
 constexpr size_t kRelayHealthCapacity = 256;
 constexpr MethodId kFirstLedgerMethod = Rpc<wire::GetBeaconRequest>::kMethod;
 
@@ -150,7 +150,7 @@ Task<Delivery> PeerTransport::try_relays(const RelayedCall& call, TimePoint dead
   });
   Attempts attempts{deadline, dial_back};
   const Duration hedge_delay =
-      std::clamp(delivery_duration_.get_smoothed_rtt(), kMinRelayHedgeDelay, kMaxRelayHedgeDelay);
+      delivery_duration_.get_timeout(kMinRelayHedgeDelay, kMaxRelayHedgeDelay);
   if (dial_back != nullptr || !call.is_transfer()) {
     co_return co_await run_attempts(call, relays, hedge_delay, attempts);
   }

@@ -158,6 +158,8 @@ void run_shared_core_storm(Simulation& simulation) {
   constexpr std::array kCostFactors = {4.5, 3.0, 3.0, 3.0};
   simulation.start_network(30s);
   const auto dialable_count =
+      static_cast<double>(simulation.list_nodes(&NodeMachine::is_dialable).size());
+  const auto holder_count =
       static_cast<double>(simulation.list_nodes(&NodeMachine::is_reachable).size());
   simulation.preload_chunks(static_cast<size_t>(4.5 * dialable_count));
   simulation.run_for(1min);
@@ -173,7 +175,7 @@ void run_shared_core_storm(Simulation& simulation) {
   Json load;
   load["before"] = measure_core_load(simulation, cores, [&] { simulation.run_for(1min); });
   const NodeList victims =
-      simulation.draw_responsive_nodes(static_cast<size_t>(kKilledFraction * dialable_count));
+      simulation.draw_responsive_nodes(static_cast<size_t>(kKilledFraction * holder_count));
   size_t dead_entry_count = 0;
   load["storm"] = measure_core_load(simulation, cores, [&] {
     dead_entry_count = kill_nodes(simulation, victims, kStormDuration);
