@@ -164,7 +164,7 @@ Task<> GroupCaller::add_attestations(GroupView& view, std::vector<wire::Attestat
   std::vector<UnverifiedAttestation> unverified;
   for (wire::Attestation& attestation : attestations) {
     if (auto signer = context_.records.verify_record(attestation.record());
-        signer && !locator_.is_revoked((*signer)->id)) {
+        signer && locator_.may_attest((*signer)->id)) {
       unverified.emplace_back(*std::move(signer), std::move(attestation));
     }
   }

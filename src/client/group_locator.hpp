@@ -25,7 +25,7 @@ class GroupLocator {
   Task<Result<std::vector<RecordPtr>>> find_neighborhood(ChunkAddress address);
 
   void add_record(RecordPtr record);
-  bool is_revoked(const NodeId& id) const { return finder_.is_revoked(id); }
+  bool may_attest(const NodeId& id) const { return finder_.may_attest(id); }
   void report_call_error(const NodeId& id, const Error& error);
 
  private:

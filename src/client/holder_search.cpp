@@ -75,9 +75,11 @@ Error HolderSearch::describe_failure() const {
                 fmt::format("none of the {} nearest nodes supplied chunk {}", errors_.size(),
                             address_.to_hex())};
   for (const RecordPtr& member : members_) {
-    const std::optional<Error>& error = errors_.at(member->id);
+    // After forget_requests, a member that has left its section is not asked again.
+    const auto entry = errors_.find(member->id);
+    if (entry == errors_.end() || !entry->second) continue;
     failure.message +=
-        fmt::format("; {}: {}", member->endpoint.to_text(), get_error_name(error->code));
+        fmt::format("; {}: {}", member->endpoint.to_text(), get_error_name(entry->second->code));
   }
   return failure;
 }

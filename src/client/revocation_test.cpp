@@ -31,6 +31,20 @@ TEST_F(RevocationTest, ReceiptsOfRevokedNodesDoNotSaveAChunk) {
   EXPECT_FALSE(try_upload(*cluster.start_client(user), file));
 }
 
+TEST_F(RevocationTest, ACoordinatorCannotReturnASuspendedNodeToItsGroup) {
+  const TestFile file{"clip"};
+  upload(*cluster.start_client(user), file);
+  const NodeId suspended_id = cluster.nodes[4].identity.id;
+  ASSERT_TRUE(suspend_node(cluster.get_database(), suspended_id));
+  world.run_for(3min);
+  for (const TestFile& uploaded : {file, TestFile{"new clip"}}) {
+    const Chunks chunks = upload(*cluster.start_client(user), uploaded);
+    for (const NodeStatement& receipt : chunks.at(0).saved.receipts) {
+      EXPECT_NE(receipt.signer->id, suspended_id);
+    }
+  }
+}
+
 TEST_F(RevocationTest, RevokedNodesAreNotCountedAsHolders) {
   const Chunks chunks = upload(*cluster.start_client(user), {"clip"});
   revoke_nodes(2);

@@ -128,12 +128,16 @@ void GroupFinder::report_failure(const NodeId& id) {
 Task<Result<>> GroupFinder::refresh_revocations(LedgerClient& ledger, Duration timeout) {
   const Result<> result = co_await cache_->revocations.fetch_from_ledger(ledger, timeout);
   for (const RecordPtr& record : dht::copy_records(cache_->index.get_records())) {
-    if (is_revoked(record->id)) cache_->erase_node(record->id);
+    if (cache_->revocations.is_revoked(record->id)) cache_->erase_node(record->id);
   }
   co_return result;
 }
 
-bool GroupFinder::is_revoked(const NodeId& id) const { return cache_->revocations.is_revoked(id); }
+bool GroupFinder::may_attest(const NodeId& id) const {
+  const SanctionList& sanctions = cache_->revocations.get_sanctions();
+  return !sanctions.is_revoked(id) &&
+         !sanctions.is_suspended(id, cache_->context.get_parameters().section_depth);
+}
 
 std::string GroupFinder::export_cache() const {
   return dht::make_snapshot(cache_->context, cache_->index.get_records()).SerializeAsString();

@@ -61,7 +61,8 @@ class GroupFinder {
 
   // Reads the ledger's new revocations. A revoked node is in no later result, and is never asked.
   Task<Result<>> refresh_revocations(LedgerClient& ledger, Duration timeout);
-  bool is_revoked(const NodeId& id) const;
+  // Returns false for a node that is revoked or suspended.
+  bool may_attest(const NodeId& id) const;
 
   std::string export_cache() const;
   // Adds the records of an earlier export_cache. Fails with kCorruptData or kUnsupportedVersion,

@@ -48,6 +48,14 @@ Result<> revoke_node(Database& database, const NodeId& id) {
                                   });
 }
 
+Result<> suspend_node(Database& database, const NodeId& id) {
+  const auto suspend = [&](sql::Connection& connection) -> Result<> {
+    RETURN_IF_ERROR(accounting::append_sanction(connection, id, wire::SANCTION_KIND_SUSPENDED));
+    return {};
+  };
+  return database.run_transaction(sql::Access::kWrite, suspend);
+}
+
 Result<> check_books(Database& database) {
   const auto check = [](sql::Connection& connection) -> Result<> {
     ASSIGN_OR_RETURN(const auto response, accounting::check_books(connection));

@@ -15,6 +15,7 @@ Result<std::string> create_invitation(Database& database, Random& random, int64_
 Result<> fund_account(Database& database, int64_t unix_time_s, const AccountId& account,
                       Amount amount);
 Result<> revoke_node(Database& database, const NodeId& id);
+Result<> suspend_node(Database& database, const NodeId& id);
 // Returns kCorruptData with the differences unless the books balance.
 Result<> check_books(Database& database);
 
