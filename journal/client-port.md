@@ -9,7 +9,7 @@ No Windows or macOS machine was available, so the design had to keep what cannot
 
 | Option | Result |
 |---|---|
-| Emulate Linux's calls, with `#ifdef` where that fails | The prototype. It saved and fetched a tree under Wine, but `openat` was not atomic, `fchmod` did nothing, a tree had no lock, and `day1\clip.mov` became two names. Flags such as `O_PATH` and mode 0600 have no honest translation. |
+| Emulate Linux's calls, with `#ifdef` where that fails | A first trial did this. It saved and fetched a tree under Wine, but `openat` was not atomic, `fchmod` did nothing, a tree had no lock, and `day1\clip.mov` became two names. Flags such as `O_PATH` and mode 0600 have no honest translation. |
 | `std::filesystem` and Asio alone | They have no uncached read, durable sync, lock, exclusive rename or change time. |
 | Operations, with one directory per system | Chosen. |
 
@@ -48,7 +48,7 @@ that Wine had shown it was wrong, because Wine lists a mount point as an ordinar
 ## What failed in the build
 
 - Debian's CMake 3.25 does not identify zig; conda-forge's does. That lets the cross builds use the real
-  `CMakeLists.txt`, with `-Werror`, instead of the prototype's second one.
+  `CMakeLists.txt`, with `-Werror`, instead of the first trial's second one.
 - Debian's Abseil exports a linker flag that zig rejects, and passes x86 flags on macOS. The client uses
   only its headers.
 - ISA-L and OpenSSL both define `gf_mul`, which only a static link notices.

@@ -55,7 +55,7 @@ because distant groups share no link.
 
 ## Positions and standbys
 
-The table is in `docs/design/replication.md`. Two standbys cut the urgent traffic to a quarter for 40% more disk,
+The table is in [results-0.1.0.md](results-0.1.0.md#repair). Two standbys cut the urgent traffic to a quarter for 40% more disk,
 and 16 positions cut the time to a third. One position also varies far more: its bounds for three
 seeds were 1,269, 2,096 and 6,401 s, against 439, 328 and 580 s. Sixteen positions without standbys
 lost 173 chunks, because they form many more distinct groups that can all fail. So the defaults are

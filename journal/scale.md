@@ -99,7 +99,7 @@ With this code, 1,000 nodes also passed on the one shared machine (`scale-1000-l
 
 ## 10,000 nodes on 256 machines
 
-I skipped the step of 100 machines. Beyond 256, this platform opens its tunnels on demand, and that was
+I skipped the step of 100 machines. Beyond 256, the machines' virtual network opens its tunnels on demand, and that was
 the larger unknown. Each machine therefore sent an empty datagram to every other one each 22 s; no run
 was made without that. The start took 380 s, about 1.6 times the full size's join work per core and second.
 The code was 26d2096.
@@ -218,7 +218,7 @@ A profile of 1,000 nodes on the one shared machine was useless: started within 6
 
 ## The second run of 30,000 nodes
 
-The same scenario at 301635c, on 668 machines. [The manual](../docs/testing/scale.md) has the results.
+The same scenario at 301635c, on 668 machines. [scale-0.1.0.md](scale-0.1.0.md) has the results.
 
 | Seconds | Phase | Median machine busy | Over 95%, of 660 | Dials per second and dialable node, since the row above | Evictions so far |
 |---|---|---|---|---|---|

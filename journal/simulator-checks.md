@@ -95,7 +95,7 @@ the refill too.
 
 ## Earlier storms
 
-The storm at `2ebc85a` is in docs/testing/simulator.md. Its read p99 of 41 s was not investigated. These ran
+The storm at `2ebc85a` is in [results-0.1.0.md](results-0.1.0.md#simulator). Its read p99 of 41 s was not investigated. These ran
 before the changes of [join-cost.md](join-cost.md), without a violation:
 
 | `make sim-storm`, seed 1 | 3,000 nodes (commit 5bb2780) | 30,000 nodes (commit ae64ef1) |
@@ -116,3 +116,26 @@ before the changes of [join-cost.md](join-cost.md), without a violation:
 | Repair bytes; their ratio to the missing replicas | 451 MiB; 1.00 | 4.1 GiB; 1.00 |
 | Replicas on the dropped nodes | 11.3 GiB | 113 GiB |
 | Peak memory of the simulator | 0.8 GiB | 9.0 GiB |
+
+## Faults that other systems have shipped
+
+Each of these scripted scenarios repeats a public report.
+
+| Scenario | Report |
+|---|---|
+| `talkative-joiner` | maidsafe/autonomi #2947: a dial-back passed through an open NAT mapping |
+| `contacted-only-firewall` | libp2p/go-libp2p #3467: it came from a contacted address |
+| `silent-peer` | libp2p/go-libp2p-kad-dht #811: silent peers were never evicted |
+| `dead-peer` | saorsa-core #100: gossip refreshed a dead peer |
+| `restart-claims` | saorsa-core #152: a sparse table claimed half the key space |
+| `synchronized-start` | saorsa-core #109: synchronized timers caused bursts |
+| `slow-member`, and the lookup check | ant-client #4, ant-node #140: speed or reachability changed the ranking |
+| `black-hole` | ant-client #25, ethersphere/bee #1651: a silent node blocked an upload |
+| `mass-join` | ant-node #252: busy peers were penalized |
+| `hidden-group` | ethersphere/bee #5400: an outsider signed a receipt and dropped the chunk |
+| `repair-traffic` | maidsafe/autonomi #448: replication went to every peer |
+| `slow-links` | ant-node #69: payloads queued without a bound |
+| `full-disks` | ant-node #202: full nodes fetched what they could not store |
+| `lagging-member` | ant-node #134: pruning needed every member |
+| `price-rise` | ant-node #127, #130: payments were judged by a node's current price |
+| `stalled-disk` | storj/storj #4567: a disk check without a timeout |

@@ -6,7 +6,7 @@ On loopback nothing but CPU and the disk limits a transfer. The goals, with 5 co
 and Garage and 2x SeaweedFS, get at 1 GiB/s, half of the best peer's CPU and memory, and 10 Gbit/s
 from a client on 4 cores. The figures are from `tools/bench.py` or the same commands by hand, with
 2 GiB, on 32-core virtual machines that ran nothing else. The final table is in
-[performance](../docs/results.md).
+[results-0.1.0.md](results-0.1.0.md#on-one-machine).
 
 Those machines were noisy. Cold get of similar code ranged from 360 to 1,120 MiB/s among them, and
 the first touch of guest memory is so slow that it probably caused the gets of about 210 MiB/s into
@@ -73,7 +73,7 @@ whole get.
   303 at first, but 324 against 283 and 321 after the changes above. It can be set only from the
   environment, and a pool beside the heap could take a node past 64 MiB, so none was built.
 
-## What the first round missed
+## What the first pass missed
 
 | Goal | Result | Bottleneck |
 |---|---|---|
@@ -84,7 +84,7 @@ whole get.
 The next steps would be a record layout whose payload is block-aligned, which saves the copy before
 each write (0.7 s per GiB), and OpenSSL 3.1 or later, whose AES-GCM uses AVX-512.
 
-## Second round
+## Second pass
 
 The open goals were the three above, `verify` and small files. Figures are three alternating runs on
 an idle virtual machine, with 1 or 1.5 GiB; each row is one machine. A variant is the same commit with
@@ -109,7 +109,7 @@ one directory's lock 9%.
 
 (1) The rows above it give the wait 0.3 s of this. (2) These two were not measured apart.
 
-**The arena** is the pool that the first round rejected. I expected it to save the nodes' CPU, and it
+**The arena** is the pool that the first pass rejected. I expected it to save the nodes' CPU, and it
 saved none. It stays for the client, and because writing without a copy needs aligned, contiguous
 buffers. It serves every payload of 16 KiB or more, first fit, so a peer cannot fill the heap with
 one size and then the arena with another. It replaced the segment writer's huge page and the client's
@@ -134,13 +134,13 @@ explains 3% of networks, not a third, so another cause may remain. The fix was n
 | Socket batches of 128 KiB | 17.6, 17.6, 17.6 | 16.4, 18.3, 17.3 |
 | No `SSL_MODE_RELEASE_BUFFERS` | 16.6, 16.7, 17.6 | 16.4, 18.3, 17.3 |
 
-The first round's hope for a newer OpenSSL was thus not confirmed, and I did not put an x86-only
+The first pass's hope for a newer OpenSSL was thus not confirmed, and I did not put an x86-only
 AES-GCM library behind the TLS provider.
 
 ### What is still missed
 
 **Put** hardly moved: 349, 361, 362 MiB/s before the first three changes and 379, 398, 343 after. `fio`
-wrote 1,240 to 1,720 MiB/s on this round's machines, less than in the first round and no more than the
+wrote 1,240 to 1,720 MiB/s on the second pass's machines, less than in the first pass and no more than the
 nodes do.
 
 **Get of 2 GiB to the disk** ranged from 431 to 1,163 MiB/s in the final table, so I repeated it on
@@ -148,7 +148,7 @@ another machine: 570, 527, 610, 542 against 537, 720, 470, 499 for `baseline`, a
 second get (put: 354 to 391 against 283 to 311; nodes: 16.4 to 18.2 s against 19.2 to 20.3). Gets of
 1.5 GiB on a third machine had reached 1,240 to 1,340. `dd` into tmpfs ran at 763, 333 and 324 MB/s
 into memory that the guest had never used, and at 1,800 to 2,100 into the same memory again. That fits
-the 210 MiB/s of the first round, and that the first get on a new machine was slow (242, 249, 310). I
+the 210 MiB/s of the first pass, and that the first get on a new machine was slow (242, 249, 310). I
 filled tmpfs for up to 40 s before the final runs, after which no get into tmpfs was below 1,080. The slow gets to
 the disk remained, so their cause is open.
 

@@ -182,7 +182,7 @@ waits, while the others fill the link.
 
 ## On the test bed
 
-[performance.md](../docs/results.md) has the figures. What they do not show:
+[results-0.1.0.md](results-0.1.0.md#on-shaped-links) has the figures. What they do not show:
 
 - The first run of `speed-100`, at a load average of 105 to 190, gave 64% for put and 86% for get. The
   link was full between stalls of the whole process. The shaper was not saturated, so the run counted

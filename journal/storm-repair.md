@@ -94,7 +94,7 @@ monthly pass needs the read. That gain was not measured.
 - **The 132 chunks that missed 120 s** were not traced one by one.
 - **The holder map** took 0.7% of a node's CPU in a real storm.
 - **A repeated receipt** still reads and hashes the copy, since any cached verdict could cover a copy that has
-  been damaged since. The 4.9 s of [performance.md](../docs/results.md) are 10 GiB from one shared disk, which
+  been damaged since. The 4.9 s of [results-0.1.0.md](results-0.1.0.md#other-commands) are 10 GiB from one shared disk, which
   gave `verify` 2,900 MiB/s. More concurrency could therefore save about a quarter, and was not tried.
 - **Corruption in a cell that awaits its refill** cannot be left to `invalidate_cell`, which would start the whole
   refill. Every corrupt chunk now takes both paths instead.

@@ -96,7 +96,7 @@ or frozen archive changed. Changes that only add a test or move a header are omi
 `daeb32a` and `1dc0a8b` only add tests. One of them, `NodesThatDiedDuringAPartitionHardlyDelayItsHealing`, was reduced from
 200 to 120 nodes in the second commit, with the same limit of 80% after 20 s.
 
-The record of the last run with 30,000 nodes was [edited](../docs/testing/scale.md#what-was-missed): one `host_resumed` became `host_ready`.
+The record of the last run with 30,000 nodes was [edited](scale-0.1.0.md#what-was-missed): one `host_resumed` became `host_ready`.
 By the checker's code that loosens no check, provided that none of that host's nodes had run, and it makes `liveness.evictions` cover the
 start. Omitting the aborted attempt does remove one reason for an invalid run, which is invalid anyway.
 
@@ -162,7 +162,7 @@ No workload, timing or seed changed; [catalog.md](catalog.md) and [erase-verdict
 
 ## Independent check of the changes since release 0.1.0
 
-Read by someone who wrote none of them: the differences since `2f6a5d8` in the checker, test bed, scenarios and simulator, and in the
+This review was separate from the changes. It covers the differences since `2f6a5d8` in the checker, test bed, scenarios and simulator, and in the
 membership, replication, client, node and ledger tests. The names of all tests were compared too, to find dropped ones. The move of the
 source tree changed no number. The entries of the sections since "The stricter checker", and of "Sections and relayed nodes", are as
 strict as what they replace, except for these.
@@ -194,7 +194,7 @@ strict as what they replace, except for these.
 direct still fail, as `admission-without-dial` shows. Two things are judged only in simulations: a running node whose relays are all blocked
 (`blocked-relays`), and a relayed bucket entry, for which the test bed believes the node's own `is_sibling`.
 
-**Other points that the authors asked about.** The 180 s for a revocation and a handoff are new checks, where nothing was judged before, and agree with the
+**Other points.** The 180 s for a revocation and a handoff are new checks, where nothing was judged before, and agree with the
 documented "within minutes". The two required checks that were dropped had never been required, and other scenarios require them. The ledger's
 `ChunkThatWasNeverSentIsMissing…`, the empty payout of `RetryExportsSamePayout` and the refusal of a FIFO required behavior that was changed on purpose, and each
 has a successor. `OnlyHoldersPassAudits` still requires that the cheater earns nothing. The test bed's expansion of compressed receipts cannot hide a
