@@ -165,6 +165,7 @@ Task<RoundReport> SelfCheck::run_round() {
   if (result.dialled_address) {
     if (!co_await confirm_address(result)) co_return report;
     confirmed_endpoint_ = {*result.dialled_address, endpoint.port};
+    pass_time_ = view_.get_time();
     report.outcome = wire::DIAL_OUTCOME_ANSWERED;
   } else if (result.failure_count >= (state_.is_dialable() ? failure_limit : 1)) {
     // In a small network, a node that has not joined may get no more than a single report.
@@ -225,7 +226,12 @@ bool SelfCheck::awaits_witness(const RoundPlan& plan) const {
 
 size_t SelfCheck::get_failure_limit(const RoundPlan& plan) const {
   if (state_.get_filter() != wire::INBOUND_FILTER_NONE) return 1;
-  // In a network of three nodes only two can report. One alone never suffices.
+  // A last peer, as in a partition, suffices once nobody has reached this node for a long time.
+  if (state_.is_dialable() && view_.table.get_peer_count() <= 1 &&
+      view_.get_time() - pass_time_ > kMaxFailureDetectionTime) {
+    return 1;
+  }
+  // In a network of three nodes only two can report.
   const size_t known_count = std::max(view_.table.get_peer_count(), plan.attempts.size());
   return std::clamp<size_t>(known_count, 2, kFailureReportCount);
 }

@@ -58,6 +58,7 @@ class SelfCheck {
   RouterOptions options_;
   Dialability state_;
   TimePoint start_time_;
+  TimePoint pass_time_;
   bool is_running_ = false;
   bool was_dialable_ = false;  // In the previous process.
   std::optional<Endpoint> confirmed_endpoint_;
