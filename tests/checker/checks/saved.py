@@ -110,7 +110,8 @@ def check_verified_holders(run: Run, verdict: Verdict) -> None:
             continue
         chunks = command["stdout"]["chunks"]
         incomplete_count = sum(
-            len({*c["group"], *c.get("standbys", [])} & set(c["holders"])) < len(c["group"])
+            len({*c["group"], *c.get("standbys", [])} & set(c["holders"]))
+            < run.parameters.group_size
             for c in chunks
         )
         verdict.require(
