@@ -8,6 +8,8 @@ namespace larkspur::membership {
 namespace {
 
 constexpr size_t kMaxDialBackCount = 48;
+// A dial-back that queues for the budget arrives after its caller has given up, and is repeated.
+constexpr double kMinDialBudget = 0.125;
 
 // These methods concern the connection on which they arrive, or would nest.
 constexpr std::array kUndeliverableMethods = {
@@ -125,7 +127,8 @@ Task<Result<wire::DialBackResponse>> DeliveryService::dial_back(
                       decode_endpoint(request.ip_address(), request.port()));
   // The caller's hedges bring one nonce through several relays.
   const std::pair dial_back(key, request.nonce());
-  if (dial_backs_.size() == kMaxDialBackCount || !dial_backs_.insert(dial_back).second) {
+  if (dial_backs_.size() == kMaxDialBackCount || transport_.get_dial_budget() < kMinDialBudget ||
+      !dial_backs_.insert(dial_back).second) {
     co_return make_busy_error("this dial-back, or too many others, are running");
   }
   const ScopeExit remove_entry([&] { dial_backs_.erase(dial_back); });
