@@ -71,3 +71,11 @@ requests from keys without one made a funded payment fail with `busy`. The optio
 | A fixed bound per subnet | A dozen subnets fill the queue, or the bound is too low for a studio. |
 | Fair queueing | Waiting requests still hold the transport's slots. |
 | **A dynamic threshold: a subnet gets an eighth of the free slots** | A flood delays the other users of its own subnet, and one from a hundred or more subnets can take all slots for a moment. |
+
+## Confirmations among 30,000 nodes
+
+A page of 262,144 payments needs 49,090 requests when one node in 32 has departed. Planning the page and then sending 64
+requests at a time confirmed 567 payments a second (`ledger_benchmark census`; a fifth of the time was planning, on a loaded
+machine). That is below the peak, at which the census would never have ended. Now each section is planned while the others'
+requests run, 192 at a time: 2,096 a second, of which the concurrency alone gives about 1,250 by calculation. The
+ledger's 256 concurrent dials are the bound.

@@ -42,6 +42,31 @@ client's transfer code also changed between the two versions, which `get` shows,
   machine with 32 cores, the second mount reached 91.4 and 92.4 / 90.2 and 89.3, with 0.3% late packets.
   The same input at 100 Mbit/s and an MTU of 1,500 was stopped after 5 minutes, upload included, without a result.
 
+## With the new transfer path
+
+1 GiB at 400 Mbit/s, MTU 1,500, on quiet machines with 6 cores; at most 0.2% of the packets were late. The first three
+rows ran alternately. `get` reached 87%.
+
+| Version | Mount, clip | Mount, sequence | rclone, clip |
+|---|---|---|---|
+| unchanged | 77.3, 83.5, 80.6 | 83.0, 82.4, 82.9 | 81.5, 79.9, 72.1 |
+| fair windows; a stream ends at another's first piece | 80.3, 82.0, 80.5 | 82.9, 82.5, 84.0 | 78.8, 79.8, 81.0 |
+| and a window of 32 times what was read | 83.4, 82.8, 82.6 | 83.2, 82.9, 83.8 | 77.4, 82.7, 81.7 |
+| and an ended stream yields its share | 83.4 | 86.1 | 73.2, 74.2, 75.5, 76.1 |
+| **8 times again; a stream ends after a shared piece** | 86.5, 85.7, 86.9 | | 78.2, 87.2, 88.8 |
+| unchanged, alternately with that | | | 70.7, 73.0, 80.6 |
+
+- rclone's loss was waste, not the stalls guessed above: the link was full, and carried 1,233 MB for 1,062. Each stream
+  read ahead into the next range, whose start another stream had already read and released.
+- The first fix passed its test and gained nothing. The test's ranges met between pieces. Where they meet inside one, its
+  read restarts the read-ahead. With that mended, a run carried 1,072 MB.
+- The run at 78.2% has no log. By reading, a stream that gets far ahead in the first seconds still passes its end.
+- The mount carries about 378 Mbit/s from 3 s on for the clip, and from 2 s on for the sequence; `get` from 1.5 s on.
+  Before that ffmpeg reads the list, a header, an index and the first frame in turn.
+- Faster growth gains at most 2 points, and failed the tests of a seek (5.5 s) and of waste. A larger first window was not
+  tried, since each thumbnail would fetch it.
+- The chosen version also has later changes of the transfer path, to which the mount's gain probably belongs.
+
 ## Large directories
 
 | 100,000 files | Before | After |

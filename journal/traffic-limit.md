@@ -36,3 +36,9 @@ until a round lasts 4 s. On a simulated link with 400 ms of round trips per requ
 
 Only registration and `init` measure. The first design measured at any start without a saved value, so
 an upgrade of all nodes would have divided the ledger's downlink between them, and released most bands.
+
+## On real processes
+
+A node whose limit was used up stayed in every peer's table and in the census for the test's 60 s, while an upload and two
+downloads succeeded. It moved 0.27 MB in that time, so control messages do exceed an exhausted limit. In a single run, a count
+of 98 MB survived `SIGKILL`, and a restart with a limit of 256 GiB instead of 4 TiB left 4 of 16 bands.

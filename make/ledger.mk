@@ -12,6 +12,7 @@ bench-ledger: release packages-test
 test-ledger-failover: release packages-test
 	unshare --net sh -c 'ip link set lo up && $(PYTHON) -m pytest -rA -n 3 tests/failover/campaign.py'
 
-# Thirty simulated days with three nodes that cheat and three that are off at night.
+# Thirty simulated days with three nodes that cheat and three that are off at night, and ten
+# with a slow node.
 suspension-campaign: release
 	build/release/test/ledger_campaign
