@@ -90,10 +90,15 @@ void RangeTransfer::start_request(Flow& flow, size_t block_index) {
 void RangeTransfer::move_last_request(Flow& source, Flow& target) {
   const size_t block_index = source.requests.back().block_index;
   source.requests.pop_back();
+  source.has_lost_block = true;
   start_request(target, block_index);
 }
 
 void RangeTransfer::find_work(Flow& flow) {
+  // A silent flow must not take back the blocks that a working one has taken over.
+  if (flow.has_lost_block && flow.finished_count == 0 && finished_count_ > 0 &&
+      loop_.get_time() - progress_time_ < kFlowStartDuration)
+    return;
   if (flow.requests.size() > (flow.finished_count > 0 ? 1 : 0)) return;
   Flow& busiest = *std::ranges::max_element(
       flows_, {}, [](const Flow& other) { return other.requests.size(); });

@@ -55,6 +55,7 @@ class RangeTransfer {
     TimePoint progress_time;
     TimePoint first_block_time{};
     size_t finished_count = 0;
+    bool has_lost_block = false;
     std::list<Request> requests{};
   };
 
