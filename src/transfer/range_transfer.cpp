@@ -1,6 +1,7 @@
 #include "transfer/range_transfer.hpp"
 
 #include <algorithm>
+#include <set>
 
 #include "core/async.hpp"
 
@@ -69,10 +70,13 @@ bool RangeTransfer::take_result() {
       for (Flow& other : flows_) other.requests.remove_if(has_block);
     } else {
       last_error_ = ended->result->error();
-      for (const Request& request : flow->requests) {
-        if (count_requests(request.block_index) == 1) add_block(request.block_index);
-      }
+      // A flow that has taken over a duplicate can hold a block twice.
+      std::set<size_t> block_indices;
+      for (const Request& request : flow->requests) block_indices.insert(request.block_index);
       flows_.erase(flow);
+      for (const size_t block_index : block_indices) {
+        if (count_requests(block_index) == 0) add_block(block_index);
+      }
     }
     return true;
   }

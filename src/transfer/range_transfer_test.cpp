@@ -50,6 +50,11 @@ class RangeTransferTest : public testing::Test {
     }
   }
 
+  Task<Result<>> fail_after(Duration delay) {
+    co_await sleep_for(loop, delay);
+    co_return make_error(ErrorCode::kConnectionFailed, "reset");
+  }
+
   VirtualLoop loop;
 };
 
@@ -65,6 +70,23 @@ TEST_F(RangeTransferTest, UnequalFlowsShareTheBlocksByTheirRates) {
   FakeFlow fast{loop, 200ms};
   EXPECT_LE(run_transfer({&slow, &fast}), 3s);
   EXPECT_EQ(slow.sent_count + fast.sent_count, kBlockCount);
+}
+
+TEST_F(RangeTransferTest, AFailedFlowReturnsABlockThatItHeldTwice) {
+  Condition changed(loop);
+  RangeTransfer transfer(loop, changed);
+  transfer.add_block(0);
+  transfer.add_flow([this](size_t /*block_index*/) { return fail_after(1s); });
+  transfer.schedule_blocks();
+  transfer.duplicate_block(0);
+  std::ignore = loop.run_task(fail_after(2s));
+  transfer.schedule_blocks();
+  FakeFlow other{loop, 100ms};
+  transfer.add_flow(std::bind_front(&FakeFlow::send_block, &other));
+  transfer.schedule_blocks();
+  std::ignore = loop.run_task(fail_after(1s));
+  transfer.schedule_blocks();
+  EXPECT_EQ(transfer.get_finished_count(), 1);
 }
 
 TEST_F(RangeTransferTest, TheLastBlockOfAStalledFlowIsDuplicated) {
