@@ -60,6 +60,23 @@ The first version failed `overload`: its worst 30 s had 71% of the peak. The sim
 | It is abandoned after four times the usual duration | 71 | 188 | 104 |
 | **And a client of which a quarter of the offers is refused waits longer and has no tail** | 71 | 56 | 100 |
 
+Real processes then still had only 76%. Their mean was no lower than that of 0.1.0, but the peak was higher, because coordinators left
+1.3 GB of copies to repair. A congested coordinator now admits less and abandons nothing. The scenario had meanwhile got half as many
+clients again, so the 79 to 81% that followed do not isolate that change.
+
+## A coordinator in the group or in the section
+
+On 2,168 real nodes with CUBIC, with three builds of the client; one run each unless a cell says otherwise.
+
+| Coordinator | 43 s at 300 Mbit/s | 86 s at 300 | 86 s at 100 | 32 MiB, median |
+|---|---|---|---|---|
+| Always a member | 79.3%, x1.05 | 87.7% | | |
+| Preferably a connected node of the section | 81.0%, x1.10 | | 89.7% | 6.6 s of 5 |
+| **A member until dials are scarce** | 79.8%, x1.05 | 87.3, 89.2% | 87.6, 89.8% | 6.7 s of 7 |
+
+No difference exceeds the variation between runs. An outsider costs volunteers one more copy, so members remain the
+default, and outsiders help where the NAT table is the limit. All nodes were dialable; with relayed members, outsiders may win.
+
 ## Wrong guesses
 
 - Choosing coordinators by path should have mattered most. On a full link, the transfer mostly measures the client's own queue.
@@ -68,3 +85,7 @@ The first version failed `overload`: its worst 30 s had 71% of the peak. The sim
 - One attempt waited for its coordinator for the whole retry budget. With nodes restarting, it then waited for a
   group that no longer existed: 6 of 8 variations of `SucceedsWhileNodesAreKilledAndRestarted` failed.
 - Over loopback on a loaded machine, direct copies added up to 60% to the bytes sent. A round trip under 10 ms now disables them.
+- An idle network of 0.1.0 could share the 120 machines, for runs in turn. It took a third of each core, and the puts fell to 60%.
+  Those runs were discarded. A sampler that forked for each node then disturbed the next ones. Of 2,400 nodes, 232 did not run; the one examined had found its port taken.
+- A fast flow takes all blocks of a silent one. That cut the median time to the first byte from 1.49 to 1.28 s, but the p99 rose from 2.1 to 2.8 s;
+  lookups changed between the two runs too. Its first version lost a block that a failed flow held twice, and reads hung in 7% of the simulator's seeds.
