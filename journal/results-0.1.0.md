@@ -346,3 +346,38 @@ RTT), the benchmark moves 4.7 Mbit/s while a heartbeat on the same connection ta
 
 A node flooded by 620 connections that leave chunks unread, and bodies and TLS records unfinished,
 peaked at 49 MiB and still answered (`tests/system/test_flood.py`, which requires under 64 MiB).
+
+## The chunk store
+
+From one shared, loaded machine with 32 cores and ext4 on a virtual disk. The first table is as of
+commit `7b7ea70`, before full chunks were written without a copy, and the rest as of `7237399`.
+
+| `make bench-store`: 1 MiB chunks, three runs | 1 caller | 16 callers |
+|---|---|---|
+| Durable puts per second | 617-898 | 754-1,040 |
+| CPU per put, ms | 0.49-0.73 | 0.37-0.49 |
+| Verified gets per second, from the disk | 335-528 | 1,135-1,309 |
+| Removals per second | 668-865 | 600-859 |
+
+| `make bench-large-store`: a node process with 700,000 chunks of 64 bytes, one run | |
+|---|---|
+| Serving / active after SIGKILL, with the index in the page cache | 1.4 s / 3.4 s |
+| Peak resident memory | 17 MiB |
+| Requests and responses of 10 reconciliations with identical neighbors | 360 bytes |
+
+If its index is lost, that store takes 33 s to open (`store_benchmark open`).
+
+## Failover
+
+`make test-ledger-failover` (as root) injects these faults while four clients upload. After each, the
+payment rows must equal the clients' receipts, and every balance must be exact. Measured on one
+shared, loaded machine, as of commit `16f1ab3`:
+
+| Fault | Slowest upload of 3 MiB, s |
+|---|---|
+| each ledger process killed, then paused | 16 |
+| the primary's host killed, twice | 23 |
+| the primary cut off from everything | 29 |
+| the primary cut off from the other hosts, but not from the ledger | 32 |
+| the synchronous standby killed, twice | 13 |
+| the synchronous standby cut off | 13 |
