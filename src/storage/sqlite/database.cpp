@@ -94,6 +94,11 @@ Result<Database> Database::open(const std::filesystem::path& path, const Options
   Database database(connection, path);
   if (code != SQLITE_OK) return database.get_last_error();
   if (is_file && !options.is_exclusive) database.writer_lock_.emplace(path, options.busy_timeout);
+  // Of two connections that switch a new file to WAL mode, one fails despite its busy_timeout.
+  std::error_code size_error;
+  if (database.writer_lock_ && std::filesystem::file_size(path, size_error) == 0) {
+    RETURN_IF_ERROR(database.writer_lock_->acquire());
+  }
   // Without fullfsync, a commit on macOS stays in the drive's volatile cache.
   RETURN_IF_ERROR(database.execute_script(
       fmt::format("PRAGMA busy_timeout = {}; PRAGMA locking_mode = {}; PRAGMA journal_mode = WAL;"
@@ -101,6 +106,7 @@ Result<Database> Database::open(const std::filesystem::path& path, const Options
                   "PRAGMA fullfsync = ON",
                   options.busy_timeout / 1ms, options.is_exclusive ? "EXCLUSIVE" : "NORMAL",
                   options.is_commit_durable ? "FULL" : "NORMAL", options.cache_size / kKiB)));
+  if (database.writer_lock_) database.writer_lock_->release();
   return database;
 }
 

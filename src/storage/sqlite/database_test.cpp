@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <future>
+#include <latch>
+
 #include "core/file.hpp"
 #include "core/scope_exit.hpp"
 #include "testing/support/temporary_directory.hpp"
@@ -77,6 +80,19 @@ TEST_F(SqliteTest, IsPrivateAndDurableByDefault) {
   using std::filesystem::perms;
   EXPECT_EQ(std::filesystem::status(path).permissions(), perms::owner_read | perms::owner_write);
   EXPECT_EQ(database.query_integer("PRAGMA synchronous"), 2);
+}
+
+TEST_F(SqliteTest, TwoConnectionsCanCreateOneFileAtOnce) {
+  for (int round = 0; round < 100; ++round) {
+    std::latch start(2);
+    const auto open_database = [&] {
+      start.arrive_and_wait();
+      return Database::open(directory.get_path() / std::to_string(round));
+    };
+    auto other = std::async(std::launch::async, open_database);
+    const auto own = open_database();
+    ASSERT_TRUE(other.get() && own) << "round " << round;
+  }
 }
 
 TEST_F(SqliteTest, ReportsForeignFileAsCorrupt) {
