@@ -75,7 +75,8 @@ On 2,168 real nodes with CUBIC, with three builds of the client; one run each un
 | **A member until dials are scarce** | 79.8%, x1.05 | 87.3, 89.2% | 87.6, 89.8% | 6.7 s of 7 |
 
 No difference exceeds the variation between runs. An outsider costs volunteers one more copy, so members remain the
-default, and outsiders help where the NAT table is the limit. All nodes were dialable; with relayed members, outsiders may win.
+default, and outsiders help where the NAT table is the limit. All those nodes were dialable. With 50 of 150 relayed, six simulated uploads of 86 s took
+97.5 to 112.6 s, and 94.2 to 115.4 s if outsiders were candidates for every group with a relayed member. That was not kept.
 
 ## Wrong guesses
 
