@@ -1,5 +1,7 @@
 #include "membership/monitor.hpp"
 
+#include "core/coverage_probe.hpp"
+
 namespace larkspur::membership {
 namespace {
 
@@ -157,6 +159,12 @@ Task<> Monitor::run_probe(RecordPtr record, FailureDetector::Probe probe) {
   const Result<> result = co_await pinger_.ping_node(record, kind);
   wire::DialOutcome outcome =
       result ? wire::DIAL_OUTCOME_ANSWERED : get_dial_outcome(result.error());
+  // The section's probes of a silent node occupy all call slots of its relays.
+  if (!result && result.error().code == ErrorCode::kBusy && !result.error().is_answer &&
+      record->is_relayed() && gossip_.is_confirmed(id_prefix)) {
+    record_coverage<"monitor.relays_saturated">();
+    outcome = wire::DIAL_OUTCOME_UNANSWERED;
+  }
   const RecordPtr peer = view_.find_peer(id_prefix);
   if (!peer || !dht::has_same_route(*record, *peer)) outcome = wire::DIAL_OUTCOME_INCONCLUSIVE;
 
