@@ -28,6 +28,21 @@ class ReadTest : public ClusterTest {
     return ids;
   }
 
+  NodeHost& move_last_copy_to_farthest_node() {
+    cluster.add_nodes(25);
+    world.run_for(2min);
+    const auto replica = cluster.rank_holders(address)[0]->host.disk.content.replicas.at(address);
+    for (NodeHost& node : cluster.nodes) {
+      if (node.has_chunk(address)) node.host.disk.content.replicas.at(address).is_corrupt = true;
+    }
+    NodeHost& farthest = *std::ranges::max_element(cluster.nodes, {}, [&](const NodeHost& node) {
+      return compute_distance(*node.get_node()->get_status().record, address.get_prefix(),
+                              PositionSet::kActive);
+    });
+    farthest.host.disk.content.replicas[address] = replica;
+    return farthest;
+  }
+
   ChunkAddress address;
   ChunkChallenge challenge;
   std::vector<NodeHost*> holders;
@@ -76,16 +91,17 @@ TEST_F(ReadTest, WidensToNodesOutsideTheGroup) {
 }
 
 TEST_F(ReadTest, FindsTheLastCopyAtTheFarEndOfTheSection) {
-  cluster.add_nodes(25);
-  world.run_for(2min);
-  const auto replica = cluster.rank_holders(address)[0]->host.disk.content.replicas.at(address);
-  for (NodeHost& node : cluster.nodes) {
-    if (node.has_chunk(address)) node.host.disk.content.replicas.at(address).is_corrupt = true;
-  }
-  std::ranges::max_element(cluster.nodes, {}, [&](const NodeHost& node) {
-    return compute_distance(*node.get_node()->get_status().record, address.get_prefix(),
-                            PositionSet::kActive);
-  })->host.disk.content.replicas[address] = replica;
+  move_last_copy_to_farthest_node();
+  EXPECT_TRUE(fetch(address));
+}
+
+// The partition prevents a handoff, which would bring the chunk to the nearest nodes.
+TEST_F(ReadTest, FindsTheLastCopyWithoutAHandoff) {
+  const Host* const holder = &move_last_copy_to_farthest_node().host;
+  world.get_network().set_partition([this, holder](const Host& source, const Host& target) {
+    return (&source == holder || &target == holder) && &source != &user.host &&
+           &target != &user.host;
+  });
   EXPECT_TRUE(fetch(address));
 }
 

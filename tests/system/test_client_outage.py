@@ -11,7 +11,8 @@ import pytest
 
 from harness.devnet import run_devnet
 from harness.footage import MIB, describe_tree, write_random_file
-from harness.programs import wait_until
+from harness.node_process import prepare_extra_node
+from harness.programs import build_command, wait_until
 
 
 @pytest.fixture
@@ -56,6 +57,23 @@ def test_any_five_of_seven_holders_make_a_source_safe_to_erase(network, tmp_path
     os.kill(network.list_nodes()[-1]["pid"], signal.SIGKILL)
     verdict = network.client.run_command("verify", link, "--source", source, "--retry-for", 0)
     assert verdict["safe_to_erase"]
+
+
+@pytest.mark.parametrize("behavior", ["endless-busy", "receipt-without-storing"])
+def test_one_dishonest_member_does_not_deny_the_verdict(network, tmp_path, behavior):
+    source = write_random_file(tmp_path / "clip", 12 * MIB)
+    with prepare_extra_node(network, tmp_path) as node:
+        arguments = (*node.build_command()[1:], "--behavior", behavior)
+        with node.log_path.open("wb") as log:
+            command = build_command("larkspur-node-dishonest", *arguments)
+            node.process = subprocess.Popen(command, stdout=log, stderr=log)
+        node_id = node.wait_for_state("active")["node_id"]
+        link = network.client.run_command("put", source)["link"]
+        verdict = network.client.run_command(
+            "verify", link, "--source", source, "--retry-for", "1m"
+        )
+    assert verdict["safe_to_erase"]
+    assert any(node_id in {*chunk["group"]} - {*chunk["holders"]} for chunk in verdict["chunks"])
 
 
 def test_verify_waits_for_replication_and_says_why(network, tmp_path):

@@ -8,7 +8,8 @@ import pytest
 
 from harness.devnet import run_devnet
 from harness.footage import MIB, write_random_file
-from harness.programs import run_json_command
+from harness.node_process import prepare_extra_node
+from harness.programs import run_json_command, wait_until
 
 OPENSSL_HEADER = "openssl_conf = main\n[main]\n"
 TLS_DEFAULTS = "ssl_conf = ssl\n[ssl]\nsystem_default = defaults\n[defaults]\n"
@@ -86,3 +87,19 @@ def test_put_finishes_while_stderr_is_blocked(client, tmp_path, stopped_terminal
         [*command, "--verify"], stdout=subprocess.PIPE, stderr=stopped_terminal, timeout=60
     )
     assert process.returncode == 0 and b"SAFE TO ERASE" in process.stdout
+
+
+def test_node_works_and_stops_while_stderr_is_blocked(tmp_path, stopped_terminal):
+    with run_devnet(tmp_path / "net", 4) as devnet, prepare_extra_node(devnet, tmp_path) as node:
+        command = node.build_command("--log-level", "debug")
+        node.log_path.touch()
+        node.process = subprocess.Popen(command, stdout=stopped_terminal, stderr=stopped_terminal)
+        node_id = node.wait_for_state("active")["node_id"]
+        link = devnet.client.run_command("put", "-", stdin=os.urandom(MIB))["link"]
+
+        def is_proved_holder():
+            chunks = devnet.client.try_command("verify", link).output["chunks"]
+            return chunks and all(node_id in chunk["holders"] for chunk in chunks)
+
+        wait_until(is_proved_holder, 60, "the node proves possession of every chunk")
+        assert node.stop() == 0
