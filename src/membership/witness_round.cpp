@@ -116,7 +116,7 @@ struct WitnessRounds::Round {
   std::set<NodeId> reporting_servers{};
   std::set<IpAddress> called_addresses{};
   // Where the nonce of a witness arrived that knows of a recent contact.
-  std::map<PublicKey, IpAddress> doubtful_addresses{};
+  std::map<PublicKey, IpAddress> unconfirmed_addresses{};
   bool has_dropped_dial = false;
   RoundResult result{};
 };
@@ -140,10 +140,10 @@ Task<RoundResult> WitnessRounds::run_round(RoundPlan plan, Endpoint endpoint,
   // When one report suffices, the next attempt waits until a dropped dial has timed out.
   const Duration hedge_delay = kSeedHedgeDelay + (failure_limit == 1 ? kWitnessDialTimeout : 0s);
   std::ignore = co_await run_hedged(view_.context.loop, hedge_delay, std::move(attempts));
-  // Doubtful passes count only if no dial was dropped, and it takes three to overturn a verdict.
+  // Unconfirmed passes count only if no dial was dropped, and it takes three to overturn a verdict.
   if (!round.result.dialled_address && !round.has_dropped_dial &&
-      round.doubtful_addresses.size() >= (failure_limit == 1 ? 3 : 1)) {
-    round.result.dialled_address = round.doubtful_addresses.begin()->second;
+      round.unconfirmed_addresses.size() >= (failure_limit == 1 ? 3 : 1)) {
+    round.result.dialled_address = round.unconfirmed_addresses.begin()->second;
   }
   co_return round.result;
 }
@@ -225,8 +225,8 @@ Task<Result<wire::DeliverNonceResponse>> WitnessRounds::receive_nonce(
       (round_->endpoint.address.is_unspecified() ? !address->is_unspecified()
                                                  : round_->endpoint.address == *address)) {
     if (round_->plan.has_unknown_contacts &&
-        (request.has_recent_contact() || !round_->doubtful_addresses.empty())) {
-      round_->doubtful_addresses[incoming.peer_key] = *address;
+        (request.has_recent_contact() || !round_->unconfirmed_addresses.empty())) {
+      round_->unconfirmed_addresses[incoming.peer_key] = *address;
     } else {
       round_->result.dialled_address = address;
     }

@@ -43,7 +43,7 @@ class RequestBudget {
   };
 
   // Past the bounds, each peer may still have this many control requests of at most kSmallSize
-  // bytes, so that its heartbeats are answered whatever other peers do. A response of at most
+  // bytes, so that its probes are answered whatever other peers do. A response of at most
   // kSmallSize bytes is never refused.
   static constexpr size_t kGuaranteedRequestCount = 2;
   static constexpr size_t kSmallSize = 2 * kKiB;

@@ -66,8 +66,8 @@ class Harness final : ArchiveTest {
 
 std::vector<std::string> generate_seeds() {
   return {
-      "GET /LINK/day/clip.mov HTTP/1.1\r\nHost: h\r\nRange: bytes=10-99\r\nIf-Range: "
-      "\"tag\"\r\n\r\n",
+      ("GET /LINK/day/clip.mov HTTP/1.1\r\nHost: h\r\nRange: bytes=10-99\r\nIf-Range: "
+       "\"tag\"\r\n\r\n"),
       "GET /LINK/day/clip.mov HTTP/1.1\r\nHost: h\r\nAccept: application/xhtml+xml\r\n\r\n",
       "GET http://localhost/LINK/?format=zip HTTP/1.1\r\nHost: h\r\nRange: bytes=5-\r\n\r\n",
       "HEAD /LINK/day/ HTTP/1.0\r\n\r\n",
