@@ -202,3 +202,16 @@ violation, because their signatures are verified afterwards.
 
 This reader loosened one rule, which nobody else has checked: `P1.handoff` skips an inventory that may have begun before the chunk was saved. On a
 saturated machine one took 16 s instead of 5, and the check failed on an intact build. `no-handoff` still fails it.
+
+### Later changes, up to `c3942de`
+
+| Test and change | Verdict |
+|---|---|
+| CI's `shared-core-storm` has `relayed_nodes` off | **Not as strict.** It is the old run, but no longer of the default network, on which it fails. The system has to be fixed. |
+| `NodeBehindStatefulNatStaysRelayedAfterItLosesItsState` has 3 rounds, not 4 | **Lighter.** The fourth meets the documented limit of the self-check. `crashes` still meets it. |
+| `nights` does not time a joiner's activation before its first catch-up | Looser, and right: bandwidth bounds that catch-up. The scenario is new, and still judges the groups. |
+| `overload` has 32 clients | Stricter. The workload grew by half, but relayed nodes rarely coordinate, so the capacity did not. It stays, and the run with 21 is reported beside it. |
+| `P1.verified_holders` counts standbys | It follows the new rule of `verify`. It compared the holders with the reported group, which may be short; now with 5. |
+| `FaultsDoNotChangeTheCost` has no lower limit | As strict for the payer. Nearly every node restarts, so the new check of each price excludes little. |
+| `test_put_and_get_work_with_few_descriptors` was replaced | Its successor is harder for `put`, but had no `get`. That is restored. |
+| The simulated download, `PassOfAContactedWitness…` | They follow the product, with the same checks of the results. |

@@ -66,8 +66,12 @@ def test_connections_leave_descriptors_for_files(tmp_path):
         write_random_file(source / f"frame{index}", 100)
     with run_devnet(tmp_path / "net", 45) as devnet:
         command = devnet.client.build_command("put", source, "--verify")
-        outcome = run_json_command(["prlimit", "--nofile=56", *command])
-    assert outcome.require_success()["safe_to_erase"]
+        launcher = ("prlimit", "--nofile=56")
+        upload = run_json_command([*launcher, *command]).require_success()
+        command = devnet.client.build_command("get", upload["link"], tmp_path / "copy")
+        run_json_command([*launcher, *command]).require_success()
+    assert upload["safe_to_erase"]
+    assert (tmp_path / "copy/clip").read_bytes() == (source / "clip").read_bytes()
 
 
 @pytest.fixture

@@ -161,6 +161,9 @@ def _find_earliest_arrival_s(run: Run, node: Node, address: str) -> float:
     absent_s = observed.find_previous_inventory_s(
         min(observed.chunks[address].list_times(True), default=0)
     )
+    # A copy that was destroyed before any inventory listed it may have arrived at any time.
+    if node.is_copy_destroyed(address, 0, absent_s):
+        return 0
     # An inventory is read at some time of the interval that precedes its event.
     return float(absent_s - run.record.sampling["inventory_interval_s"])
 
