@@ -162,3 +162,54 @@ So the old code fails alike when the machine is saturated, and the scenario need
 
 `P1.group` lets no node on a changed link refute a rank. Counting those too, all 949 chunks of `slow-links` at `7e5af0a` still
 had three signers in their group.
+
+## The check of release 0.2.0
+
+A reader who had written neither product nor checker listed the promises again. [test-changes.md](test-changes.md) has the review of the tests.
+
+| Promise beyond P1 to P5 | Judged by |
+|---|---|
+| Lookups and repair are exact in any section, also while small sections share a table | new: `shrinking-sections` |
+| Monitors remove a dead node from its whole section in 60 s, and no healthy one | `liveness.*_peers`, now for every sibling |
+| A group without a dialable member takes uploads; a relayed survivor is read and repaired; a dead relay evicts nobody | new: `relay-failures` |
+| Blocks from several sources, and resumed ones, give right bytes, durable receipts and one payment | new: `interrupted-blocks` |
+| Surplus copies raise no price and go only if 5 others exist; a restart fetches only what it missed | new: `nightly-absences`, in which nodes deleted 413 copies |
+| A read needs no parity while a signer lives | `P1.retrievable`, now for each rebuilt chunk |
+| Splits, suspensions, leaving, blocked relays, and P3 at year one | no scenario here; only simulations and system tests |
+
+### Trial runs
+
+These ran on several commits between the arrival of relayed nodes and `777bd91`. The four new scenarios passed at their first run, and so did nine older ones.
+
+| Finding | Cause |
+|---|---|
+| `P5.silence`: 12 s at the end of a `put` | Parity and manifest chunks counted as progress, but the progress line did not show them. Fixed. |
+| `liveness.evictions` in `overloaded-nodes-fail`, on 4 saturated cores | A reset dial-back evicted a healthy relayed peer. Not run again on so few cores. |
+| A read of 1 MiB took 72 s in `relay-failures`, within the limit | Relays refused instead of queueing, so one upload starved the readers. They now queue. |
+| `overload`: `P5.goodput` at 74%, and `P5.endings` | Dialable nodes sent 4.6 of their 5 Mbit/s and relayed ones 2.6, so 32 clients are more than the run can carry. |
+| `P1.verified_holders` in `resumed-uploads`; `P1.handoff` on saturated machines | Errors in the checker. |
+
+### The final runs, at `c3942de`
+
+One run each, on machines of 4 or 8 cores. No scenario was repeated.
+
+Passed: `smoke`, `churn-storm` (20 machines of 2 cores), `dishonest-nodes`, `withheld-quotes`, `refused-quotes`, `disk-faults`, `hung-disks`, `partitions`,
+`heavy-churn`, `mass-failure`, `mass-join`, `mass-restart`, `resumed-uploads`, `slow-links`, `slow-nodes-fail`, `overloaded-nodes-fail`, `distant-signer`,
+`unreachable-signers`, `two-homes`, `once-full-nodes`, `relay-failures`, `interrupted-blocks` and `nightly-absences`. With `relayed_nodes` off: `smoke`,
+`crashes`, `partitions` and `overloaded-nodes-fail`. Not run: `host-power-loss`, `mass-restart-2400`, and those of speed and scale.
+
+| Not passed | What happened |
+|---|---|
+| `overload` | 30 of 32 uploads were still running at 360 s. The peak was 80 of a nominal 125 Mbit/s, and the worst 30 s had 83% of it. |
+| The same with the 21 clients of 0.1.0 | It passes with relayed nodes. Without them two uploads had 59 of 60 MiB at the end, after 25 and 41 s of `overloaded`. Release 0.1.0 had no violation, so this is a regression. |
+| `absent-holders` | With 70% of the nodes away, four uploads sent 1.4 to 1.9 times their size, and one passed the limit. A dead relayed node was still in 48 tables after 81 s, and 46 had dropped it by 96 s. Neither cause was isolated. |
+| `crashes` | A node behind a stateful NAT lost its disk while the NAT still admitted its earlier contacts. It claimed to be dialable, and was in tables as such for 2 minutes. This is the self-check's documented limit. P1 to P5 passed. |
+| `shrinking-sections` | `P1.group` for 1 of 1,006 chunks. A member signed, and was killed and rolled back before an inventory listed the chunk, so the checker dated its signature to about a minute after the save. The corrected check passes on the same record, read without the books, and that chunk needs no grace period. |
+| `slow-downlinks` | Invalid: 1.06% of the packets were late in the shaper. No check failed. |
+| `shared-core-storm --nodes 500`, simulated, with relayed nodes | The cores stay saturated. A repair is late, and at least 94 calls last over 600 s. |
+
+All 18 broken builds fail their checks. `receipt-before-sync` had no verdict, intact or broken, among nine runs on one machine, and was caught when it ran alone.
+In the small `overload-then-outage`, the intact build's worst 30 s had 54% of its peak, which fails `P5.goodput`.
+
+Under this release's checker at `155fee4`, release 0.1.0 failed `churn-storm` (on a saturated machine), `distant-signer` (`P1.retrievable`), `unreachable-signers` (`P1.group`,
+repair, admission), `two-homes` (it paid twice), `once-full-nodes` (`P4.surplus_price`), `absent-holders` and `resumed-uploads` (`P4.agreed_price`), and `disk-faults` (`P3.repair_120_s`).

@@ -214,4 +214,5 @@ saturated machine one took 16 s instead of 5, and the check failed on an intact 
 | `P1.verified_holders` counts standbys | It follows the new rule of `verify`. It compared the holders with the reported group, which may be short; now with 5. |
 | `FaultsDoNotChangeTheCost` has no lower limit | As strict for the payer. Nearly every node restarts, so the new check of each price excludes little. |
 | `test_put_and_get_work_with_few_descriptors` was replaced | Its successor is harder for `put`, but had no `get`. That is restored. |
+| `P1.group` takes no signing time from inventories if the test bed destroyed the copy first | **This reader's change, after a failed run, and not independently checked.** The old bound put a signature after the moment at which the client already had it. |
 | The simulated download, `PassOfAContactedWitness…` | They follow the product, with the same checks of the results. |
