@@ -202,7 +202,7 @@ Passed: `smoke`, `churn-storm` (20 machines of 2 cores), `dishonest-nodes`, `wit
 |---|---|
 | `overload` | 30 of 32 uploads were still running at 360 s. The peak was 80 of a nominal 125 Mbit/s, and the worst 30 s had 83% of it. |
 | The same with the 21 clients of 0.1.0 | It passes with relayed nodes. Without them two uploads had 59 of 60 MiB at the end, after 25 and 41 s of `overloaded`. Release 0.1.0 had no violation, so this is a regression. |
-| `absent-holders` | With 70% of the nodes away, four uploads sent 1.4 to 1.9 times their size, and one passed the limit. A dead relayed node was still in 48 tables after 81 s, and 46 had dropped it by 96 s. Neither cause was isolated. |
+| `absent-holders` | With 70% of the nodes away, four uploads sent 1.4 to 1.9 times their size, and one exceeded the limit. A dead relayed node was still in 48 tables after 81 s, and 46 had dropped it by 96 s. Neither cause was isolated. |
 | `crashes` | A node behind a stateful NAT lost its disk while the NAT still admitted its earlier contacts. It claimed to be dialable, and was in tables as such for 2 minutes. This is the self-check's documented limit. P1 to P5 passed. |
 | `shrinking-sections` | `P1.group` for 1 of 1,006 chunks. A member signed, and was killed and rolled back before an inventory listed the chunk, so the checker dated its signature to about a minute after the save. The corrected check passes on the same record, read without the books, and that chunk needs no grace period. |
 | `slow-downlinks` | Invalid: 1.06% of the packets were late in the shaper. No check failed. |
