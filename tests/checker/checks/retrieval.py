@@ -46,11 +46,13 @@ def check_handoffs(run: Run, verdict: Verdict) -> None:
     for address, chunk in run.chunks.items():
         # An inventory is read in the interval before the round's end, or longer on a busy host.
         begin_s = chunk.saved_s + run.record.sampling["inventory_interval_s"]
-        rounds_s = (
+        rounds_s = [
             time_s
             for previous_s, time_s in pairwise(run.observations.round_times_s)
             if time_s > begin_s and previous_s > chunk.saved_s
-        )
+        ]
+        if not rounds_s:
+            continue
         times_s = [time_s for time_s in rounds_s if not has_reachable_copy(run, address, time_s)]
         verdict.require_with_grace(
             (HANDOFF,),

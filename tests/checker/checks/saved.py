@@ -141,7 +141,7 @@ def _find_objection(view: CommonView, node_id: str) -> str | None:
     node = view.run.truth.nodes_by_id.get(node_id)
     if node is None:
         return f"{node_id[:12]} is no node of the run"
-    signed_s = max(view.begin_s, _find_earliest_arrival_s(view.run, node, view.address))
+    signed_s = find_earliest_arrival_s(view.run, node, view.address, view.begin_s)
     if node.conditions.get_value(signed_s - REVOCATION.get_length_s(view.graces)).is_revoked:
         return f"{node.name} is revoked"
     begin_s = signed_s - DETECTION.get_length_s(view.graces)
@@ -153,19 +153,19 @@ def _find_objection(view: CommonView, node_id: str) -> str | None:
     return None
 
 
-def _find_earliest_arrival_s(run: Run, node: Node, address: str) -> float:
+def find_earliest_arrival_s(run: Run, node: Node, address: str, paid_s: float) -> float:
     """A payment may precede the transfer by minutes, so the node's inventories bound it better."""
     observed = run.observations.nodes[node.name]
     if address not in observed.chunks:
-        return 0
+        return paid_s
     absent_s = observed.find_previous_inventory_s(
         min(observed.chunks[address].list_times(True), default=0)
     )
-    # A copy that was destroyed before any inventory listed it may have arrived at any time.
-    if node.is_copy_destroyed(address, 0, absent_s):
-        return 0
+    # An inventory after the copy's destruction does not show that the copy had not arrived.
+    while absent_s > 0 and node.is_copy_destroyed(address, paid_s, absent_s):
+        absent_s = observed.find_previous_inventory_s(absent_s)
     # An inventory is read at some time of the interval that precedes its event.
-    return float(absent_s - run.record.sampling["inventory_interval_s"])
+    return max(paid_s, float(absent_s - run.record.sampling["inventory_interval_s"]))
 
 
 def _are_deletions_allowed(

@@ -298,6 +298,17 @@ def stop_answering_inventories(record: Record) -> None:
     record.get_events("inventory").append(event | {"t": 800, "nodes": nodes})
 
 
+def leave_one_copy(record: Record, address: str, holder_name: str) -> None:
+    """All nodes but `holder_name` lose `address` at 200 s, and still lack it at 900 s."""
+    add_fault_to_all_nodes(record, 200, "wipe_disk", {})
+    actions = record.get_events("action")
+    actions[:] = [a for a in actions if (a["target"], a["operation"]) != (holder_name, "wipe_disk")]
+    event = record.get_events("inventory")[-1]
+    nodes = {name: {"chunks_removed": [address]} for name in event["nodes"]}
+    nodes[holder_name] = {}
+    record.get_events("inventory").extend(event | {"t": t, "nodes": nodes} for t in (300, 900))
+
+
 def stop_answering_status(record: Record) -> None:
     event = next(event for event in record.get_events("status") if event["t"] > 60)
     event["changes"].setdefault("node-0", {})["error"] = "timed out"

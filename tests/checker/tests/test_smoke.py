@@ -20,6 +20,8 @@ from checker.tests.falsifications import (
     FALSIFICATIONS,
     fail_read_after_faults,
     fail_read_beside_destroyed_chunk,
+    forbid_relayed_nodes,
+    leave_one_copy,
     lose_copies,
     lose_host,
     repeat_upload,
@@ -97,6 +99,35 @@ def test_falsified_record_fails(copied_directory, name, falsify):
     record = Record(copied_directory)
     falsify(record)
     assert run_check(Run(record), name).status == "failed"
+
+
+@pytest.mark.parametrize(
+    ("faults", "is_repair_required"),
+    [
+        ([("set_reachability", {"reachability": "drop"})], True),
+        ([("set_link", {}), ("set_disk", {"delay_ms": 500})], True),
+        ([("set_disk", {"is_full": True}), ("set_disk", {})], True),
+        ([("kill", {})], False),
+    ],
+    ids=["undialable", "slow", "once_full", "dead"],
+)
+def test_repair_is_required_while_one_holder_is_alive(copied_directory, faults, is_repair_required):
+    record = Record(copied_directory)
+    run = Run(record)
+    chunk, holder = next(
+        (chunk, node)
+        for chunk in run.chunks.values()
+        for node in run.list_honest_signers(chunk.evidence[0])
+        if node.was_dialable and node.actions == node.list_actions("start")
+    )
+    leave_one_copy(record, chunk.address, holder.name)
+    forbid_relayed_nodes(record)  # Otherwise an undialable holder is still reachable.
+    for operation, arguments in faults:
+        action = {"kind": "action", "target": holder.name, "t": 200, "started": 200}
+        action |= {"operation": operation, "arguments": arguments}
+        record.get_events("action").append(action)
+    violations = run_check(Run(record), "P3.repair").violations
+    assert any(str(chunk) in violation for violation in violations) == is_repair_required
 
 
 def test_undecided_check_fails_the_run(copied_directory):
