@@ -200,7 +200,7 @@ documented "within minutes". The two required checks that were dropped had never
 has a successor. `OnlyHoldersPassAudits` still requires that the cheater earns nothing. The test bed's expansion of compressed receipts cannot hide a
 violation, because their signatures are verified afterwards.
 
-This reader loosened one rule, which nobody else has checked: `P1.handoff` skips an inventory that may have begun before the chunk was saved. On a
+This reader loosened one rule, which [another has checked](#the-two-loosened-checker-rules): `P1.handoff` skips an inventory that may have begun before the chunk was saved. On a
 saturated machine one took 16 s instead of 5, and the check failed on an intact build. `no-handoff` still fails it.
 
 ### Later changes, up to `c3942de`
@@ -208,11 +208,27 @@ saturated machine one took 16 s instead of 5, and the check failed on an intact 
 | Test and change | Verdict |
 |---|---|
 | CI's `shared-core-storm` has `relayed_nodes` off | **Not as strict.** It is the old run, but no longer of the default network, on which it fails. The system has to be fixed. |
-| `NodeBehindStatefulNatStaysRelayedAfterItLosesItsState` has 3 rounds, not 4 | **Lighter.** The fourth meets the documented limit of the self-check. `crashes` still meets it. |
+| `NodeBehindStatefulNatStaysRelayedAfterItLosesItsState` has 3 rounds, not 4 | **Looser.** It was cut after its fourth round failed, and the test was not wrong. That is the same open fault as the admission failure of `crashes`: a [limit of the self-check](../docs/design/membership.md#limits). |
 | `nights` does not time a joiner's activation before its first catch-up | Looser, and right: bandwidth bounds that catch-up. The scenario is new, and still judges the groups. |
 | `overload` has 32 clients | Stricter. The workload grew by half, but relayed nodes rarely coordinate, so the capacity did not. It stays, and the run with 21 is reported beside it. |
 | `P1.verified_holders` counts standbys | It follows the new rule of `verify`. It compared the holders with the reported group, which may be short; now with 5. |
 | `FaultsDoNotChangeTheCost` has no lower limit | As strict for the payer. Nearly every node restarts, so the new check of each price excludes little. |
 | `test_put_and_get_work_with_few_descriptors` was replaced | Its successor is harder for `put`, but had no `get`. That is restored. |
-| `P1.group` takes no signing time from inventories if the test bed destroyed the copy first | **This reader's change, after a failed run, and not independently checked.** The old bound put a signature after the moment at which the client already had it. |
+| `P1.group` takes no signing time from inventories if the test bed destroyed the copy first | **This reader's change, after a failed run;** [checked and tightened](#the-two-loosened-checker-rules) since. The old bound put a signature after the moment at which the client already had it. |
 | The simulated download, `PassOfAContactedWitness…` | They follow the product, with the same checks of the results. |
+
+### The two loosened checker rules
+
+Checked by someone who wrote neither. `test_inventory_times.py` has 8 cases, of which the old rules fail 4 and the loosened ones 3.
+
+| Rule | Was the old rule wrong? | Was the new one as strict as the promise? | Now |
+|---|---|---|---|
+| `P1.group` (`b4f291a`) | Yes. In `shrinking-sections` a signer was rolled back at 179 s and first listed the chunk at 272 s, so a receipt that the client had at 183 s was dated a minute later. | **No.** Any rollback or wipe, even before the payment, discarded all inventories, so that node could sign long after it had become unreachable or revoked. | Only a destruction after the payment counts, and the inventories before it still bound the signature. |
+| `P1.handoff` (`5f755d1`) | Yes. An inventory has the time of its end, so a slow one may have read the nodes before the save. | Yes. A host's inventories are sequential, and only the one that overlaps the save is skipped. But under both rules a chunk without a judged inventory counted as passed. | Such a chunk is not a case. |
+
+Both tightened rules pass on the final records of `shrinking-sections` (read without the books), `crashes` and `absent-holders`, and the old
+`P1.group` reproduces its one violation. The other final records and the broken builds were not judged again.
+`P1.group` still assumes that an inventory takes at most one interval. A slower one can cause a false failure.
+
+`P3.repair` needed no change. `test_repair_is_required_while_one_holder_is_alive` shows that it fails for an unrepaired chunk whose only
+holder is undialable, slow or was once full, and excuses it if that holder is dead.
