@@ -213,3 +213,16 @@ In the small `overload-then-outage`, the intact build's worst 30 s had 54% of it
 
 Under this release's checker at `155fee4`, release 0.1.0 failed `churn-storm` (on a saturated machine), `distant-signer` (`P1.retrievable`), `unreachable-signers` (`P1.group`,
 repair, admission), `two-homes` (it paid twice), `once-full-nodes` (`P4.surplus_price`), `absent-holders` and `resumed-uploads` (`P4.agreed_price`), and `disk-faults` (`P3.repair_120_s`).
+
+### The simulator campaign
+
+Seeds 0 to 9,999 at `3613f69`, with the defaults: 9,995 pass. None of the five failures is fixed.
+
+| Scenario and seed | Failure |
+|---|---|
+| `tiny-network` 2314 and 3604, `random-parameters` 3290 | A dialable, active node is not in its expected state at the end. In 2314, the one that was replayed, it stayed relayed. |
+| `tiny-network` 7942 | A table holds an undialable node. |
+| `clock-skew` 8091 | An upload went to a node that is neither member nor standby. |
+
+At the same commit, `year-one-nat` repaired in 215, 290, 535, 370, 145 and 420 s with seeds 1, 2, 3, 5, 6 and 8. Seeds 4, 7, 9 and 10 were
+stopped after 11 minutes of wall time on a busy machine, without a result. Seed 7 had been the slowest before, with 565 s.
