@@ -18,9 +18,9 @@ constexpr double kMaxBusyShare = 0.25;
 
 }  // namespace
 
-Task<> ChunkSender::QueueEntry::wait_for_payment_turn() {
+Task<> ChunkSender::QueueEntry::wait_for_payment_turn(const GroupView& view) {
   lead_ = {};
-  lead_ = co_await sender_.window_.acquire_lead();
+  lead_ = co_await sender_.window_.acquire_lead(needs_relayed_member(view));
 }
 
 void ChunkSender::QueueEntry::leave_queue() {
@@ -38,14 +38,20 @@ ChunkSender::ChunkSender(ClientContext context, GroupCaller& caller, Coordinator
       inputs_(context.loop, std::numeric_limits<uint32_t>::max()),
       queued_chunks_(context.loop, std::numeric_limits<uint32_t>::max()) {}
 
-Task<Result<bool>> ChunkSender::send_chunk(Job job, bool is_view_stale) {
-  if (is_view_stale) {
+Task<Result<bool>> ChunkSender::send_chunk(Job job) {
+  if (job.is_view_stale) {
     job.queue_entry.leave_queue();
     CO_RETURN_IF_ERROR(co_await caller_.look_up_group(job.view, job.retry));
     if (job.payload.get_size() > kMaxSmallChunkSize || job.retry.get_retry_count() > 0)
       co_await poll_members(job.view, job.retry);
   }
   co_return co_await run_delivery(job);
+}
+
+bool ChunkSender::needs_relayed_member(const GroupView& view) {
+  const std::vector<RecordPtr> members = view.list_members();
+  return std::cmp_greater(2 * std::ranges::count_if(members, &NodeRecord::is_relayed),
+                          members.size());
 }
 
 bool ChunkSender::is_network_overloaded() const { return busy_share_ > kMaxBusyShare; }
@@ -76,7 +82,7 @@ Task<> ChunkSender::poll_members(GroupView& view, const RetryBudget& retry) {
            (view.has_failed(member->id) && retry.get_retry_count() <= 1);
   });
   std::ranges::copy(view.list_unconfirmed_nodes(), std::back_inserter(members));
-  co_await caller_.request_attestations(view, std::move(members), kPollTimeout,
+  co_await caller_.request_attestations(view, std::move(members), retry.scale_timeout(kPollTimeout),
                                         [&] { return view.is_saved(); });
 }
 

@@ -17,7 +17,7 @@ class ChunkSender {
 
     // Returns once the link will take the chunk within seconds, so that an interrupted upload has
     // paid for little that is not saved.
-    Task<> wait_for_payment_turn();
+    Task<> wait_for_payment_turn(const GroupView& view);
     void leave_queue();
 
    private:
@@ -31,6 +31,7 @@ class ChunkSender {
     Payload payload;
     const RetryBudget& retry;
     QueueEntry& queue_entry;
+    bool is_view_stale = false;
   };
 
   ChunkSender(ClientContext context, GroupCaller& caller, CoordinatorPool& pool,
@@ -39,13 +40,17 @@ class ChunkSender {
   // See Client::announce_input.
   Semaphore::Permit announce_input() { return *inputs_.try_acquire(); }
   // Makes one attempt, and succeeds once view.is_saved(). Returns whether it sent the payload.
-  Task<Result<bool>> send_chunk(Job job, bool is_view_stale);
+  Task<Result<bool>> send_chunk(Job job);
   Duration estimate_queue_delay() const { return window_.estimate_queue_delay(); }
 
  private:
   class Delivery;
 
   static constexpr size_t kMaxSmallChunkSize = 8 * kKiB;
+
+  // Such a chunk is slow, because a node behind NAT receives over one connection. It passes the
+  // queued chunks, so that it is not among an upload's last ones.
+  static bool needs_relayed_member(const GroupView& view);
 
   Task<Result<bool>> run_delivery(const Job& job);
   // Returns whether the nodes' links are the bottleneck, so that a further route only adds load.
@@ -67,7 +72,7 @@ class ChunkSender {
   RttEstimator transfer_durations_;
   RttEstimator forward_durations_{3s};
   double busy_share_ = 0;       // Of the recent offers to coordinators.
-  uint64_t offered_bytes_ = 0;  // One payload for each attempt.
+  uint64_t offered_bytes_ = 0;  // One payload for each chunk.
   // These two only count.
   Semaphore inputs_;
   Semaphore queued_chunks_;

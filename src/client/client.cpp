@@ -36,8 +36,8 @@ struct Client::Components {
   GroupFinder finder{context};
   client::GroupLocator locator{context, finder, queue_probe};
   client::BeaconSource beacons{context, finder};
-  client::GroupCaller caller{context, locator};
   client::CoordinatorPool coordinators{context};
+  client::GroupCaller caller{context, locator, coordinators};
   client::Quoter quoter{context, locator, caller, beacons, coordinators};
   client::CostEstimator costs{context, quoter};
   client::ChunkSender sender{context, caller, coordinators, upload_window};

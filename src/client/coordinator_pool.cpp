@@ -8,6 +8,10 @@ constexpr double kOutsiderCostFactor = 2;
 // With a larger dial budget, the client dials a member.
 constexpr double kMaxOutsiderDialBudget = 0.75;
 constexpr double kUnresponsiveCostFactor = 16;
+// A standby needs a copy anyway, but its own receipt does not count.
+constexpr double kStandbyCostFactor = 1.3;
+// In bytes per second. It is about the harmonic mean of volunteers' uplinks.
+constexpr uint64_t kDefaultSendRate = 3 * kMiB;
 
 }  // namespace
 
@@ -26,6 +30,21 @@ std::vector<PeerSelector::Choice> CoordinatorPool::list_choices(const GroupView&
     if (std::ranges::count(members, node->id, &NodeRecord::id) == 0 && !view.has_failed(node->id)) {
       choices.emplace_back(std::move(node), kOutsiderCostFactor);
     }
+  }
+  return choices;
+}
+
+std::vector<PeerSelector::Choice> CoordinatorPool::list_transfer_choices(const GroupView& view) {
+  std::vector<PeerSelector::Choice> choices = list_choices(view);
+  for (const RecordPtr& standby : view.list_standbys()) {
+    if (standby->is_relayed()) continue;
+    choices.emplace_back(
+        standby, kStandbyCostFactor * (view.has_failed(standby->id) ? kUnresponsiveCostFactor : 1));
+  }
+  const uint64_t byte_count = (context_.get_parameters().group_size - 1) * kMaxChunkSize;
+  for (PeerSelector::Choice& choice : choices) {
+    const uint64_t rate = send_rates_[choice.record->id];
+    choice.service_duration = Duration(1s) * byte_count / (rate > 0 ? rate : kDefaultSendRate);
   }
   return choices;
 }

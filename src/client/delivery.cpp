@@ -21,6 +21,7 @@ constexpr Duration kMinHedgeDelay = 6s;
 constexpr Duration kMinUrgentHedgeDelay = 1s;
 // A dial, the admission, and the slow start of one block.
 constexpr int kFirstBlockRoundTripCount = 10;
+constexpr Duration kMaxBusyDuration = 45s;
 constexpr double kBusyShareGain = 1.0 / 32;
 // A dead coordinator is noticed after this long.
 constexpr Duration kReceiptWaitDuration = 5s;
@@ -62,6 +63,8 @@ class ChunkSender::Delivery {
         .has_spare_capacity = sender_.has_urgent_tail() && window_.has_spare_capacity(),
         .is_small = chunk_.get_size() <= kMaxSmallChunkSize,
         .transfer_timeout = std::max(4 * transfer_duration, kMinHedgeDelay)};
+    if (conditions.is_small && sender_.has_urgent_tail())
+      conditions.unused_member_count = list_copy_receivers().size();
     if (!conditions.has_spare_capacity) return conditions;
     conditions.missing_receipt_count =
         sender_.context_.get_parameters().get_majority() - view_.list_receipts().size();
@@ -71,10 +74,17 @@ class ChunkSender::Delivery {
     return conditions;
   }
 
+  // A relay reads a payload even if its target then refuses it, so a relayed node that has failed
+  // must first answer poll_members.
+  bool may_use_node(const NodeRecord& node) const {
+    return !used_ids_.contains(node.id) &&
+           (!node.is_relayed() || !view_.has_failed(node.id) || view_.has_receipt(node.id));
+  }
+
   std::vector<RecordPtr> list_copy_receivers() const {
     std::vector<RecordPtr> members = view_.list_members();
     std::erase_if(members, [&](const RecordPtr& member) {
-      return view_.has_receipt(member->id) || used_ids_.contains(member->id);
+      return view_.has_receipt(member->id) || !may_use_node(*member);
     });
     return members;
   }
@@ -89,7 +99,7 @@ class ChunkSender::Delivery {
 
   bool try_start_copy() {
     auto permit = window_.try_acquire_extra_flow();
-    if (!permit) return false;
+    if (!permit && chunk_.get_size() > kMaxSmallChunkSize) return false;
     const RecordPtr member =
         std::ranges::min(list_copy_receivers(), {}, [&](const RecordPtr& node) {
           return std::tuple(!view_.is_responsive(node->id), node->is_relayed(),
@@ -117,22 +127,21 @@ class ChunkSender::Delivery {
 
   // A member that has the chunk forwards it from its disk, which costs the client's link nothing.
   std::vector<PeerSelector::Choice> list_coordinator_choices() {
-    std::vector<PeerSelector::Choice> choices = sender_.pool_.list_choices(view_);
-    std::erase_if(choices,
-                  [&](const auto& choice) { return used_ids_.contains(choice.record->id); });
+    std::vector<PeerSelector::Choice> choices = sender_.pool_.list_transfer_choices(view_);
+    std::erase_if(choices, [&](const auto& choice) { return !may_use_node(*choice.record); });
+    // A relay's uplink is as scarce as that of a dialable holder that is only busy.
+    const bool avoids_relays =
+        job_.retry.get_retry_count() == 0 ||
+        (!job_.is_view_stale && job_.retry.get_elapsed_time() < kMaxBusyDuration);
     const auto get_preference = [&](const PeerSelector::Choice& choice) {
       const NodeId& id = choice.record->id;
-      return view_.has_receipt(id) ? (view_.has_failed(id) ? 0 : 2) : 1;
+      if (view_.has_receipt(id)) return view_.has_failed(id) ? 0 : 3;
+      return choice.record->is_relayed() && avoids_relays ? 1 : 2;
     };
     if (choices.empty()) return choices;
     const int best_preference = get_preference(std::ranges::max(choices, {}, get_preference));
     std::erase_if(choices,
                   [&](const auto& choice) { return get_preference(choice) < best_preference; });
-    for (const auto& [node, cost_factor] : choices) {
-      if (const auto duration = view_.find_forward_duration(node->id)) {
-        sender_.coordinators_.set_claimed_duration(node->id, *duration);
-      }
-    }
     return choices;
   }
 
@@ -140,7 +149,8 @@ class ChunkSender::Delivery {
     std::vector<PeerSelector::Choice> choices = list_coordinator_choices();
     Semaphore::Permit slot;
     if (!choices.empty() && !view_.is_saved() && !view_.has_receipt(choices.front().record->id)) {
-      slot = co_await window_.acquire_slot(is_hedge || job_.retry.get_retry_count() > 0);
+      slot = co_await window_.acquire_slot(is_hedge || job_.retry.get_retry_count() > 0 ||
+                                           needs_relayed_member(view_));
       choices = list_coordinator_choices();
     }
     job_.queue_entry.leave_queue();
@@ -193,7 +203,8 @@ class ChunkSender::Delivery {
 
   Task<Result<>> send_to_coordinator(RecordPtr coordinator) {
     record_progress(false);
-    if (!has_sent_) sender_.offered_bytes_ += chunk_.get_size();
+    if (!has_sent_ && job_.retry.get_retry_count() == 0)
+      sender_.offered_bytes_ += chunk_.get_size();
     const std::optional<Duration> duration = window_.estimate_transfer_duration();
     const bool is_fast = sender_.transfer_durations_.get_smoothed_rtt() < kMinRangedDuration;
     auto options = make_push_options(std::move(coordinator), sender_.has_urgent_tail() && !is_fast);
@@ -202,6 +213,11 @@ class ChunkSender::Delivery {
     const bool is_plain_copy = sender_.has_urgent_tail() && schedule_.coordinator_count > 2 &&
                                std::ranges::count(view_.list_members(), options.receiver) > 0;
     options.request.set_should_forward(!is_plain_copy);
+    const auto is_listed = [&](const std::vector<RecordPtr>& nodes) {
+      return std::ranges::count(nodes, options.receiver->id, &NodeRecord::id) > 0;
+    };
+    options.request.set_allows_transit(!is_listed(view_.list_members()) &&
+                                       !is_listed(view_.list_standbys()));
     options.uses_ranges |= duration > kMaxWholeDuration;
     options.on_progress = [this] {
       if (!schedule_.is_handed_over) record_progress(false);

@@ -35,8 +35,6 @@ std::vector<VerifiedAttestation> verify_attestations(
   std::vector<VerifiedAttestation> verified_attestations;
   for (const auto& [signer, attestation] : attestations) {
     VerifiedAttestation verified{.signer = signer};
-    if (attestation.forward_duration_ms() > 0)
-      verified.forward_duration = attestation.forward_duration_ms() * 1ms;
     if (attestation.has_receipt()) {
       verified.receipt = verify_receipt(codec, address, nonce, signer, attestation.receipt());
     } else if (auto quote = verify_quote(codec, attestation.quote(), *signer);
@@ -126,9 +124,9 @@ Task<Result<bool>> GroupCaller::collect_receipts(GroupView& view, RecordPtr coor
                                                  Duration wait_duration) {
   wire::CollectReceiptsRequest request;
   request.set_wait_ms(static_cast<uint32_t>(wait_duration / 1ms));
-  CO_ASSIGN_OR_RETURN(const auto response,
-                      co_await call_node(view, std::move(coordinator), std::move(request),
-                                         wait_duration + kResponseTimeout));
+  CO_ASSIGN_OR_RETURN(const auto response, co_await call_node(view, coordinator, std::move(request),
+                                                              wait_duration + kResponseTimeout));
+  pool_.set_send_rate(coordinator->id, response.send_rate_kib_per_s());
   co_return response.is_pending();
 }
 
@@ -165,6 +163,7 @@ Task<> GroupCaller::add_attestations(GroupView& view, std::vector<wire::Attestat
   for (wire::Attestation& attestation : attestations) {
     if (auto signer = context_.records.verify_record(attestation.record());
         signer && locator_.may_attest((*signer)->id)) {
+      pool_.set_send_rate((*signer)->id, attestation.send_rate_kib_per_s());
       unverified.emplace_back(*std::move(signer), std::move(attestation));
     }
   }

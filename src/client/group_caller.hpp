@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "client/coordinator_pool.hpp"
 #include "client/group_locator.hpp"
 #include "client/group_view.hpp"
 #include "client/retry_budget.hpp"
@@ -13,8 +14,8 @@ namespace larkspur::client {
 // the view.
 class GroupCaller {
  public:
-  GroupCaller(ClientContext context, GroupLocator& locator)
-      : context_(context), locator_(locator) {}
+  GroupCaller(ClientContext context, GroupLocator& locator, CoordinatorPool& pool)
+      : context_(context), locator_(locator), pool_(pool) {}
 
   // Replaces the view's candidates by the result of a lookup. The nodes that it passes over are
   // unconfirmed, until `retry` has run for a minute.
@@ -41,6 +42,7 @@ class GroupCaller {
 
   ClientContext context_;
   GroupLocator& locator_;
+  CoordinatorPool& pool_;
   transfer::FlowTable flows_{context_.transport};
 };
 

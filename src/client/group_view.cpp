@@ -26,7 +26,6 @@ void GroupView::add_attestation(VerifiedAttestation attestation) {
   Candidate& candidate = add_candidate(attestation.signer);
   candidate.error.reset();
   if (!candidate.receipt) failed_ids_.erase(attestation.signer->id);
-  candidate.forward_duration = attestation.forward_duration;
   if (attestation.quote) candidate.quote = std::move(attestation.quote);
   if (attestation.receipt) candidate.receipt = std::move(attestation.receipt);
   if (!payment_) payment_ = std::move(attestation.payment);
@@ -43,7 +42,7 @@ void GroupView::clear_quotes() {
   for (auto& [id, candidate] : candidates_) candidate.quote.reset();
 }
 
-std::vector<RecordPtr> GroupView::list_ranked_nodes() const {
+std::vector<RecordPtr> GroupView::rank_candidates(size_t count) const {
   const Position target = address_.get_prefix();
   std::vector<RecordPtr> records;
   for (const auto& [id, candidate] : candidates_) {
@@ -52,7 +51,7 @@ std::vector<RecordPtr> GroupView::list_ranked_nodes() const {
       records.push_back(candidate.record);
     }
   }
-  return rank_nodes(records, target, parameters_.group_size, parameters_.failure_domain);
+  return rank_nodes(records, target, count, parameters_.failure_domain);
 }
 
 std::vector<RecordPtr> GroupView::list_members() const {
@@ -67,6 +66,15 @@ std::vector<RecordPtr> GroupView::list_unconfirmed_nodes() const {
   std::erase_if(nodes,
                 [&](const RecordPtr& node) { return !candidates_.at(node->id).is_unconfirmed; });
   return nodes;
+}
+
+std::vector<RecordPtr> GroupView::list_standbys() const {
+  std::vector<RecordPtr> standbys;
+  const std::vector<RecordPtr> holders = rank_candidates(parameters_.get_copy_count());
+  for (size_t rank = parameters_.group_size; rank < holders.size(); ++rank) {
+    if (!candidates_.at(holders[rank]->id).is_unconfirmed) standbys.push_back(holders[rank]);
+  }
+  return standbys;
 }
 
 std::vector<RecordPtr> GroupView::list_silent_members() const {

@@ -19,7 +19,6 @@ struct VerifiedAttestation {
   std::optional<VerifiedQuote> quote;
   std::optional<NodeStatement> receipt;
   std::optional<Payment> payment;
-  std::optional<Duration> forward_duration;  // As claimed, without a signature.
 };
 
 // What the client knows about one chunk and the nodes near it. It decides which nodes are the
@@ -53,10 +52,14 @@ class GroupView {
   // Returns the nearest candidates at a plausible distance. A candidate is skipped only if the
   // client's own call to it failed, other than by being slow, and if it is unconfirmed or the
   // quotes of a majority omit it.
-  std::vector<RecordPtr> list_ranked_nodes() const;
+  std::vector<RecordPtr> list_ranked_nodes() const {
+    return rank_candidates(parameters_.group_size);
+  }
   // Returns the ranked nodes that are not unconfirmed.
   std::vector<RecordPtr> list_members() const;
   std::vector<RecordPtr> list_unconfirmed_nodes() const;
+  // Returns the nodes that follow the ranked ones, and are not unconfirmed.
+  std::vector<RecordPtr> list_standbys() const;
   // Returns the members without an attestation, which are likely slow or dead.
   std::vector<RecordPtr> list_silent_members() const;
   bool has_majority_of_quotes() const;
@@ -68,11 +71,6 @@ class GroupView {
   // sent a quote or its first receipt.
   bool has_failed(const NodeId& id) const { return failed_ids_.contains(id); }
   bool is_responsive(const NodeId& id) const { return has_attestation(id) && !has_failed(id); }
-  // Returns what a member claims that its forwards take.
-  std::optional<Duration> find_forward_duration(const NodeId& id) const {
-    const auto entry = candidates_.find(id);
-    return entry == candidates_.end() ? std::nullopt : entry->second.forward_duration;
-  }
 
   // Returns whether a majority has quoted, and each member's quote lists exactly list_members().
   bool is_confirmed() const;
@@ -89,11 +87,11 @@ class GroupView {
     std::optional<VerifiedQuote> quote;
     std::optional<NodeStatement> receipt;
     std::optional<Error> error;
-    std::optional<Duration> forward_duration;
     bool is_unconfirmed = false;
   };
 
   Candidate& add_candidate(const RecordPtr& record);
+  std::vector<RecordPtr> rank_candidates(size_t count) const;
   bool is_dropped(const Candidate& candidate) const;
   bool is_omitted_by_majority(const NodeId& id) const;
 

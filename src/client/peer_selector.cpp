@@ -17,6 +17,7 @@ constexpr Duration kFailurePenalty = 20s;
 constexpr Duration kSampleLifetime = 5min;
 // A dial costs round trips and an entry in the router's NAT table.
 constexpr double kDialCostFactor = 1.5;
+constexpr double kTransferDialCostFactor = 1.2;
 // Below this share of the dial budget, that factor rises.
 constexpr double kAmpleDialBudget = 0.75;
 constexpr double kCostPerRunningRequest = 0.5;
@@ -95,12 +96,6 @@ PeerSelector::PeerSelector(const NetworkContext& context, size_t max_request_cou
       max_request_limit_(static_cast<double>(max_request_count_per_peer)),
       busy_timer_(context.loop) {}
 
-void PeerSelector::set_claimed_duration(const NodeId& id, Duration duration) {
-  duration = std::min(duration, kFailurePenalty);
-  get_peer(id).claimed_duration = duration;
-  claims_.add_sample(duration, loop_.get_time());
-}
-
 Task<PeerSelector::Lease> PeerSelector::acquire_peer(std::vector<RecordPtr> candidates) {
   return acquire_weighted_peer({candidates.begin(), candidates.end()});
 }
@@ -115,13 +110,14 @@ std::optional<PeerSelector::Lease> PeerSelector::try_acquire_peer(
 PeerSelector::Waiter PeerSelector::make_waiter(std::vector<Choice> choices) {
   const double scarcity =
       kAmpleDialBudget / std::clamp(transport_.get_dial_budget(), 0.1, kAmpleDialBudget);
-  const double dial_cost_factor = kDialCostFactor * std::pow(scarcity, 2);
   std::vector<Candidate> candidates;
-  for (auto& [record, cost_factor] : choices) {
+  for (auto& [record, cost_factor, service_duration] : choices) {
     Peer& peer = get_peer(record->id);
-    if (!transport_.is_connected(record->key)) cost_factor *= dial_cost_factor;
+    if (!transport_.is_connected(record->key))
+      cost_factor *=
+          (service_duration ? kTransferDialCostFactor : kDialCostFactor) * std::pow(scarcity, 2);
     if (record->is_relayed()) cost_factor *= kRelayedCostFactor;
-    candidates.emplace_back(std::move(record), &peer, cost_factor);
+    candidates.emplace_back(std::move(record), &peer, cost_factor, service_duration);
   }
   return {std::move(candidates), Condition(loop_), std::nullopt};
 }
@@ -156,12 +152,6 @@ void PeerSelector::add_sample(Peer& peer, Duration duration) {
 
 Duration PeerSelector::estimate_duration(const Peer& peer) const {
   if (has_recent_sample(peer)) return peer.durations.get_smoothed_rtt();
-  // A claim cannot make a node seem more than twice as fast as the mean.
-  if (peer.claimed_duration) {
-    const double ratio =
-        to_seconds(*peer.claimed_duration) / to_seconds(claims_.get_smoothed_rtt());
-    return from_seconds(std::max(ratio, 0.5) * to_seconds(get_typical_duration()));
-  }
   // An unknown node may be much slower than the mean, and only a little faster. If it is slow,
   // every further request waits long, so it rather gets one until that has measured it.
   const auto risk_factor = 1 + kRiskPerUnmeasuredRequest * static_cast<int64_t>(peer.request_count);
@@ -170,6 +160,13 @@ Duration PeerSelector::estimate_duration(const Peer& peer) const {
 
 double PeerSelector::estimate_cost(const Candidate& candidate) const {
   const Peer& peer = *candidate.peer;
+  if (candidate.service_duration) {
+    const Duration latency =
+        has_recent_sample(peer) ? estimate_duration(peer) : get_typical_duration();
+    return candidate.cost_factor *
+           to_seconds(latency +
+                      *candidate.service_duration * static_cast<int64_t>(peer.request_count + 1));
+  }
   return to_seconds(estimate_duration(peer)) * candidate.cost_factor *
          (1 + kCostPerRunningRequest * static_cast<double>(peer.request_count));
 }

@@ -40,12 +40,13 @@ class PeerSelector {
   struct Choice {
     RecordPtr record;
     double cost_factor = 1;
+    // How long the node's link needs for one request. Without it, each running request is taken to
+    // slow the next one by half.
+    std::optional<Duration> service_duration{};
   };
 
   PeerSelector(const NetworkContext& context, size_t max_request_count_per_peer);
 
-  // Ranks a node that this selector has not measured recently. Only the ratios of claims matter.
-  void set_claimed_duration(const NodeId& id, Duration duration);
   Duration estimate_duration(const NodeId& id) { return estimate_duration(get_peer(id)); }
 
   // Returns the mean duration of the recent successful requests to all nodes.
@@ -64,12 +65,12 @@ class PeerSelector {
     PeerHealth health{};  // Only for its backoff.
     RttEstimator durations{};
     TimePoint sample_time;
-    std::optional<Duration> claimed_duration;
   };
   struct Candidate {
     RecordPtr record;
     Peer* peer;
     double cost_factor;
+    std::optional<Duration> service_duration;
   };
   struct Waiter {
     std::vector<Candidate> candidates;
@@ -89,9 +90,7 @@ class PeerSelector {
   EventLoop& loop_;
   Transport& transport_;
   double max_request_limit_;
-  // Both are over all peers.
-  RttEstimator durations_;
-  RttEstimator claims_;
+  RttEstimator durations_;  // Over all peers.
   std::unordered_map<NodeId, Peer> peers_;
   std::list<Waiter*> waiters_;
   Timer busy_timer_;

@@ -22,6 +22,12 @@ constexpr size_t kMinFlowLimit = 4;
 // An echo per 128 KiB keeps the probes below 0.5% of a slow link.
 constexpr double kProbeCountPerChunk = 8;
 
+Task<Semaphore::Permit> acquire_in_order(Semaphore& semaphore, Semaphore& gate, bool is_preferred) {
+  Semaphore::Permit turn;
+  if (!is_preferred) turn = co_await gate.acquire();
+  co_return co_await semaphore.acquire();
+}
+
 }  // namespace
 
 TransferWindow::TransferWindow(const NetworkContext& context, const ClientOptions& options,
@@ -35,7 +41,8 @@ TransferWindow::TransferWindow(const NetworkContext& context, const ClientOption
       memory_(loop_, kMinMemoryBytes),
       lead_(loop_, kInitialLeadCount),
       slots_(loop_, controller_.get_limit()),
-      first_attempt_gate_(loop_, 1),
+      lead_gate_(loop_, 1),
+      slot_gate_(loop_, 1),
       extra_flows_(loop_, options.max_transfer_count),
       slot_acquired_(loop_),
       sampler_(loop_) {
@@ -48,15 +55,13 @@ Task<Semaphore::Permit> TransferWindow::acquire_memory(uint64_t byte_count) {
   return memory_.acquire(byte_count);
 }
 
-Task<Semaphore::Permit> TransferWindow::acquire_lead() {
+Task<Semaphore::Permit> TransferWindow::acquire_lead(bool is_preferred) {
   if (lead_.get_used_count() > get_limit()) request_probes();
-  return lead_.acquire();
+  return acquire_in_order(lead_, lead_gate_, is_preferred);
 }
 
-Task<Semaphore::Permit> TransferWindow::acquire_slot(bool is_retry) {
-  Semaphore::Permit gate;
-  if (!is_retry) gate = co_await first_attempt_gate_.acquire();
-  Semaphore::Permit slot = co_await slots_.acquire();
+Task<Semaphore::Permit> TransferWindow::acquire_slot(bool is_preferred) {
+  Semaphore::Permit slot = co_await acquire_in_order(slots_, slot_gate_, is_preferred);
   slot_acquired_.notify_all();
   co_return slot;
 }
@@ -99,7 +104,7 @@ Duration TransferWindow::estimate_queue_delay() const {
 }
 
 size_t TransferWindow::get_waiter_count() const {
-  return slots_.get_waiter_count() + first_attempt_gate_.get_waiter_count();
+  return slots_.get_waiter_count() + slot_gate_.get_waiter_count();
 }
 
 void TransferWindow::request_probes() {

@@ -18,10 +18,10 @@ class TransferWindow {
 
   Task<Semaphore::Permit> acquire_memory(uint64_t byte_count);
   // The lead is the chunks that the link will take within seconds. A chunk is paid or looked up
-  // under this permit, and releases it once it has a slot.
-  Task<Semaphore::Permit> acquire_lead();
-  // A retry passes the queued first attempts, so that an outage ends within one retry budget.
-  Task<Semaphore::Permit> acquire_slot(bool is_retry);
+  // under this permit, and releases it once it has a slot. A preferred chunk passes the others.
+  Task<Semaphore::Permit> acquire_lead(bool is_preferred = false);
+  // Retries are preferred, so that an outage ends within one retry budget.
+  Task<Semaphore::Permit> acquire_slot(bool is_preferred);
   // Returns a permit for a further flow of a running transfer, or null if other chunks need the
   // link.
   std::shared_ptr<const void> try_acquire_extra_flow();
@@ -63,7 +63,9 @@ class TransferWindow {
   Semaphore memory_;
   Semaphore lead_;
   Semaphore slots_;
-  Semaphore first_attempt_gate_;  // Lets one first attempt at a time wait for a slot.
+  // Of the chunks that are not preferred, these let one at a time wait for the lead and for a slot.
+  Semaphore lead_gate_;
+  Semaphore slot_gate_;
   Semaphore extra_flows_;
   Condition slot_acquired_;
   TaskScope sampler_;

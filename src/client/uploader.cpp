@@ -80,14 +80,14 @@ Task<Result<SavedChunk>> Uploader::run_upload(ChunkUpload& upload,
     if (std::holds_alternative<ChunkUpload::Quoting>(state)) {
       CO_RETURN_IF_ERROR(co_await request_quotes(upload, job.retry));
     } else if (const auto* paying = std::get_if<ChunkUpload::Paying>(&state)) {
-      if (paying->agreement) co_await queue_entry.wait_for_payment_turn();
+      if (paying->agreement) co_await queue_entry.wait_for_payment_turn(upload.get_view());
       co_await request_payment(upload, job.may_pay);
     } else if (std::holds_alternative<ChunkUpload::ComparingGroups>(state)) {
       upload.handle_comparison(co_await costs_.check_other_groups());
     } else if (const auto* delivering = std::get_if<ChunkUpload::Delivering>(&state)) {
-      upload.handle_delivery(co_await sender_.send_chunk(
-          {upload.get_view(), upload.get_content().get_payload(), job.retry, queue_entry},
-          delivering->is_view_stale));
+      upload.handle_delivery(
+          co_await sender_.send_chunk({upload.get_view(), upload.get_content().get_payload(),
+                                       job.retry, queue_entry, delivering->is_view_stale}));
     } else {
       co_return std::unexpected(std::get<ChunkUpload::Failed>(state).error);
     }

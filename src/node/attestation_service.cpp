@@ -7,6 +7,19 @@ namespace {
 
 constexpr size_t kMaxCollectionCount = 256;
 constexpr Duration kAttestationTimeout = 2500ms;
+
+// Returns whether all `attestations` are quotes with one price and one group.
+bool are_equal_quotes(const google::protobuf::RepeatedPtrField<wire::Attestation>& attestations) {
+  const auto parse_quote = [](const wire::Attestation& attestation) {
+    return parse_message<wire::Quote>(attestation.quote().body()).value_or(wire::Quote());
+  };
+  const wire::Quote first = parse_quote(attestations[0]);
+  return std::ranges::all_of(attestations, [&](const wire::Attestation& attestation) {
+    const wire::Quote quote = parse_quote(attestation);
+    return attestation.has_quote() && quote.price() == first.price() &&
+           std::ranges::equal(quote.group(), first.group());
+  });
+}
 // The wait for the other members once a majority has attested. The client asks them itself if their
 // quotes could change the price.
 constexpr Duration kMinorityTimeout = 500ms;
@@ -15,7 +28,7 @@ constexpr Duration kMinorityTimeout = 500ms;
 
 struct AttestationService::Collection {
   const AttestationQuery& query;
-  size_t pending_count = 0;
+  std::vector<RecordPtr> pending_members;
   Condition changed;
   wire::CollectAttestationsResponse response;
 };
@@ -52,17 +65,26 @@ Task<Result<wire::CollectAttestationsResponse>> AttestationService::collect_atte
 
   EventLoop& loop = context_.loop;
   Collection collection{
-      .query = query, .pending_count = placement->members.size(), .changed = Condition(loop)};
+      .query = query, .pending_members = placement->members, .changed = Condition(loop)};
   TaskScope requests(loop);
   for (const RecordPtr& member : placement->members) {
     requests.spawn(add_member_attestation(collection, member));
   }
-  const auto is_complete = [&] { return collection.pending_count == 0; };
-  co_await wait_until(loop, collection.changed, kAttestationTimeout, [&] {
-    return is_complete() || std::cmp_greater_equal(collection.response.attestations_size(),
-                                                   context_.get_parameters().get_majority());
+  const auto has_majority = [&] {
+    return std::cmp_greater_equal(collection.response.attestations_size(),
+                                  context_.get_parameters().get_majority());
+  };
+  co_await wait_until(loop, collection.changed, kAttestationTimeout,
+                      [&] { return collection.pending_members.empty() || has_majority(); });
+  // A dial-back takes about three times as long as a dial, and no further quote changes the price
+  // of a majority. The dialable members are awaited, because the client chooses its coordinator
+  // there.
+  co_await wait_until(loop, collection.changed, kMinorityTimeout, [&] {
+    return collection.pending_members.empty() ||
+           (has_majority() &&
+            std::ranges::all_of(collection.pending_members, &NodeRecord::is_relayed) &&
+            are_equal_quotes(collection.response.attestations()));
   });
-  co_await wait_until(loop, collection.changed, kMinorityTimeout, is_complete);
   co_return std::move(collection.response);
 }
 
@@ -73,7 +95,7 @@ Task<> AttestationService::add_member_attestation(Collection& collection, Record
   } else if (attestation->ByteSizeLong() <= kMaxAttestationSize) {
     *collection.response.add_attestations() = *std::move(attestation);
   }
-  --collection.pending_count;
+  std::erase(collection.pending_members, member);
   collection.changed.notify_all();
 }
 

@@ -3,6 +3,16 @@
 #include "protocol/agreement.hpp"
 
 namespace larkspur::node {
+namespace {
+
+wire::Attestation make_empty_attestation(const ServiceContext& context) {
+  wire::Attestation attestation;
+  attestation.set_record(context.membership.get_own_record()->encoded);
+  attestation.set_send_rate_kib_per_s(context.forward_links.get_send_rate() / kKiB);
+  return attestation;
+}
+
+}  // namespace
 
 Task<Result<wire::Attestation>> Attester::create_attestation(AttestationQuery query) {
   const Result<std::string> encoded_proof =
@@ -31,8 +41,7 @@ Result<wire::Attestation> Attester::sign_receipt(const AttestationQuery& query, 
   receipt.set_price(price.value);
 
   ++context_.statistics.receipt_count;
-  wire::Attestation attestation;
-  attestation.set_record(context_.membership.get_own_record()->encoded);
+  wire::Attestation attestation = make_empty_attestation(context_);
   *attestation.mutable_receipt() = context_.get_codec().sign(context_.identity.key_pair, receipt);
   return attestation;
 }
@@ -49,12 +58,8 @@ Result<wire::Attestation> Attester::sign_quote(const ChunkAddress& address,
   for (const RecordPtr& member : inputs.members) quote.add_group(member->id.to_bytes());
 
   ++context_.statistics.quote_count;
-  wire::Attestation attestation;
-  attestation.set_record(context_.membership.get_own_record()->encoded);
+  wire::Attestation attestation = make_empty_attestation(context_);
   *attestation.mutable_quote() = context_.get_codec().sign(context_.identity.key_pair, quote);
-  if (const auto duration = context_.forward_links.find_recent_duration()) {
-    attestation.set_forward_duration_ms(static_cast<uint32_t>(*duration / 1ms) + 1);
-  }
   return attestation;
 }
 

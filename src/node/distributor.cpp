@@ -42,6 +42,7 @@ void Distributor::start_forwarding(const Key& key, wire::StoreChunkRequest reque
                                    std::shared_ptr<transfer::PartialChunk> chunk) {
   if (scope_.get_task_count() >= kMaxDistributionCount) return;
   request.clear_should_forward();
+  request.clear_allows_transit();
   request.clear_chunk_size();
   request.clear_offset();
   distributions_[key] = std::make_shared<Distribution>(std::move(request), std::move(chunk),
@@ -61,6 +62,7 @@ Task<Result<wire::CollectReceiptsResponse>> Distributor::collect_receipts(Key ke
   response.mutable_attestations()->Add(distribution->attestations.begin(),
                                        distribution->attestations.end());
   response.set_is_pending(!distribution->is_collected);
+  response.set_send_rate_kib_per_s(context_.forward_links.get_send_rate() / kKiB);
   co_return response;
 }
 
@@ -121,6 +123,8 @@ Task<> Distributor::run_forward(Distribution& distribution, RecordPtr receiver) 
   // only to free the pool for another upload.
   while (!response && !(distribution.has_majority() && context_.replicator.has_waiting_upload() &&
                         links.is_overdue(receiver->id, start_time))) {
+    links.record_sent_bytes(context_.transport.get_statistics().sent_payload_bytes);
+    context_.replicator.set_send_rate(links.get_send_rate());
     co_await distribution.changed.wait_for(kOverdueCheckInterval);
   }
   ++distribution.finished_count;

@@ -18,9 +18,18 @@ class ForwardLinks {
     receivers_.update_health(receiver_id).record_error({ErrorCode::kTimeout, ""}, loop_.get_time());
   }
   // `duration` is that of one copy of a chunk of the maximum size.
-  void record_duration(Duration duration) {
+  void record_duration(Duration duration) { durations_.add_sample(duration, loop_.get_time()); }
+  // Is called about twice a second while chunks are being forwarded, with the transport's count.
+  void record_sent_bytes(uint64_t total_bytes) {
+    const Duration interval = loop_.get_time() - sample_time_;
+    if (interval < kMinSampleInterval) return;
+    const auto rate = static_cast<uint64_t>(
+        static_cast<double>(total_bytes - std::exchange(total_bytes_, total_bytes)) /
+        to_seconds(interval));
     sample_time_ = loop_.get_time();
-    durations_.add_sample(duration, sample_time_);
+    if (interval > 2 * kMinSampleInterval || rate < get_send_rate()) return;
+    peak_rate_ = rate;
+    peak_time_ = sample_time_;
   }
 
   // Returns whether a forward takes unusually long, or a recent one to its receiver was abandoned.
@@ -31,13 +40,14 @@ class ForwardLinks {
     return is_failing(receiver_id) || loop_.get_time() - start_time >
                                           std::max<Duration>(4 * durations_.get_smoothed_rtt(), 3s);
   }
-  // Returns nothing after an hour without a sample, so that clients try a once slow node again.
-  std::optional<Duration> find_recent_duration() const {
-    if (!durations_.has_sample() || loop_.get_time() - sample_time_ > 1h) return std::nullopt;
-    return durations_.get_smoothed_rtt();
-  }
+  // Returns the peak in bytes per second, which is a lower bound of the uplink. Returns 0 an hour
+  // after it, so that the estimate follows a changed link.
+  uint64_t get_send_rate() const { return loop_.get_time() - peak_time_ < 1h ? peak_rate_ : 0; }
 
  private:
+  // A shorter interval would measure how fast the socket buffers fill.
+  static constexpr Duration kMinSampleInterval = 900ms;
+
   bool is_failing(const NodeId& receiver_id) const {
     return receivers_.get_health(receiver_id).is_backing_off(loop_.get_time());
   }
@@ -45,6 +55,9 @@ class ForwardLinks {
   EventLoop& loop_;
   RttEstimator durations_{4s};
   TimePoint sample_time_;
+  uint64_t total_bytes_ = 0;
+  uint64_t peak_rate_ = 0;
+  TimePoint peak_time_;
   PeerHealthTable<NodeId> receivers_{64, PeerHealth({10s, 5min})};
 };
 

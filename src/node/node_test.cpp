@@ -137,8 +137,11 @@ TEST_F(NodeTest, OnlyMembersAttest) {
     wire::StoreChunkRequest request;
     *request.mutable_proof() = proof;
     EXPECT_EQ(get_outcome_name(call_node(node, request, payload)), "wrong_group");
-    // As a coordinator it forwards the chunk, but neither keeps it nor signs for it.
-    EXPECT_FALSE(store(node, proof, payload).value().body.has_attestation());
+    request.set_should_forward(true);
+    EXPECT_EQ(get_outcome_name(call_node(node, request, payload)), "wrong_group");
+    // As an outsider it forwards the chunk, but neither keeps it nor signs for it.
+    request.set_allows_transit(true);
+    EXPECT_FALSE(call_node(node, request, payload).value().body.has_attestation());
     EXPECT_FALSE(node.has_chunk(address));
   }
 }

@@ -181,6 +181,10 @@ void Replicator::cancel_offer(const ChunkAddress& address, const PublicKey& send
   components_->hinted_handoff.confirm_received_chunk(address, sender_key);
 }
 
+void Replicator::set_send_rate(uint64_t bytes_per_second) {
+  components_->pool.set_send_rate(bytes_per_second);
+}
+
 bool Replicator::has_waiting_upload() const {
   return components_->pool.has_waiter(PayloadClass::kCoordinatorWrite);
 }

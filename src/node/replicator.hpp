@@ -74,6 +74,8 @@ class Replicator {
 
   // Returns whether a write_chunk with a listener waits for a share of the pool.
   bool has_waiting_upload() const;
+  // See PayloadPool::set_send_rate.
+  void set_send_rate(uint64_t bytes_per_second);
   // Leaves a chunk that this node has forwarded to repair, which sends it to the holders that are
   // not among `receiver_ids`. Call it after each write_chunk that has called its listener.
   Task<> complete_forwarding(ChunkAddress address, std::vector<NodeId> receiver_ids);

@@ -72,7 +72,7 @@ Task<Result<Amount>> UploadService::write_chunk(Distributor::Key key,
                                     std::make_shared<PartialChunk>(context_.loop, payload));
     };
   }
-  if (!listener || replicator.should_hold(address)) {
+  if (!listener || !request.allows_transit() || replicator.should_hold(address)) {
     co_return co_await replicator.write_chunk(address, request.proof(), incoming, listener,
                                               request.is_urgent());
   }

@@ -146,6 +146,12 @@ class PayloadPool::State : public std::enable_shared_from_this<State> {
     serve_waiters();
   }
 
+  void set_expected_rate(PayloadClass payload_class, uint64_t bytes_per_second) {
+    const size_t index = std::to_underlying(payload_class);
+    classes_[index].expected_bytes = bytes_per_second * (kClassLimits[index].window / 1s);
+    serve_waiters();
+  }
+
   uint64_t get_used_bytes() const {
     uint64_t byte_count = 0;
     for (const ClassUsage& usage : classes_) byte_count += usage.used_bytes;
@@ -155,6 +161,7 @@ class PayloadPool::State : public std::enable_shared_from_this<State> {
  private:
   struct ClassUsage {
     DecayingSum released_bytes;
+    uint64_t expected_bytes = 0;  // What the link could release within the window.
     uint64_t used_bytes = 0;
     std::map<PublicKey, uint64_t> peer_bytes{};
     bool is_congested =
@@ -172,8 +179,10 @@ class PayloadPool::State : public std::enable_shared_from_this<State> {
     const auto recent_bytes =
         static_cast<uint64_t>(usage.released_bytes.get_value(loop_.get_time()));
     const uint64_t limit =
-        usage.is_congested ? std::max(recent_bytes, limits.guaranteed_bytes)
-                           : std::max(recent_bytes + limits.headroom_bytes, limits.initial_bytes);
+        usage.is_congested
+            ? std::max(recent_bytes, limits.guaranteed_bytes)
+            : std::max(std::max(recent_bytes, usage.expected_bytes) + limits.headroom_bytes,
+                       limits.initial_bytes);
     if (used_bytes > limit) return false;
     if (used_bytes <= limits.guaranteed_bytes) return true;
     uint64_t common_bytes = 0;
@@ -255,6 +264,12 @@ Task<Result<PayloadPool::PermitPtr>> PayloadPool::acquire(PayloadClass payload_c
 void PayloadPool::shrink_permit(Permit& permit, uint64_t byte_count) {
   const uint64_t kept_bytes = std::clamp(byte_count, kMinChargedBytes, permit.demand.byte_count);
   state_->return_bytes(permit, permit.demand.byte_count - kept_bytes);
+}
+
+void PayloadPool::set_send_rate(uint64_t bytes_per_second) {
+  constexpr uint64_t kForwardCountPerChunk = 6;
+  state_->set_expected_rate(PayloadClass::kCoordinatorWrite,
+                            bytes_per_second / kForwardCountPerChunk);
 }
 
 bool PayloadPool::has_waiter(PayloadClass payload_class) const {

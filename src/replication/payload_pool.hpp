@@ -47,6 +47,9 @@ class PayloadPool {
                                   size_t rank = 0);
   // Lowers a permit that was acquired before the payload's size was known.
   void shrink_permit(Permit& permit, uint64_t byte_count);
+  // Lets kCoordinatorWrite admit what an uplink of this rate forwards within the class's window,
+  // before any payload has been released.
+  void set_send_rate(uint64_t bytes_per_second);
 
   bool has_waiter(PayloadClass payload_class) const;
   uint64_t get_used_bytes() const;

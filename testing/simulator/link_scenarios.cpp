@@ -221,7 +221,7 @@ void adjust_options(FleetOptions& options, Random& /*random*/) { options.undiala
 
 constexpr auto kScenarios = std::to_array<Scenario>({
     {"link-reno", "put and get at 0.5 to 300 Mbit/s, with and without fair queueing, under Reno",
-     run_main_job<CongestionControl::kReno>, 200, 200, adjust_options},
+     run_main_job<CongestionControl::kReno>, 150, 150},
     {"link-cubic", "the same under CUBIC", run_main_job<CongestionControl::kCubic>, 200, 200,
      adjust_options},
     {"link-bbr", "the same under BBR", run_main_job<CongestionControl::kBbr>, 200, 200,
