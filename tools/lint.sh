@@ -32,6 +32,6 @@ list_files '\.py$' | { grep -vE '(^|/)(test_[^/]*|conftest)\.py$' || true; } |
   xargs -r /usr/bin/python3 -m mypy || status=1
 # The files of other systems need those systems' headers.
 list_files '\.cpp$' | { grep -vE '/(macos|other_systems|windows)/' || true; } |
-  xargs -r -n 1 -P "${JOBS:-$(nproc)}" clang-tidy-19 --quiet -p build/release 2>&1 |
+  xargs -r -n 1 -P "${JOBS:-$(nproc)}" clang-tidy-22 --quiet -p build/release 2>&1 |
   { grep -vE '^[0-9]+ warnings? generated\.$' || true; } || status=1
 exit "$status"

@@ -21,6 +21,8 @@ class MemoryChunks final : public ChunkSink, public ChunkSource {
   static constexpr Duration kFetchDelay = 100ms;
 
   explicit MemoryChunks(EventLoop& loop) : loop_(loop), window_(loop, 16) {}
+  MemoryChunks(const MemoryChunks&) = delete;
+  MemoryChunks& operator=(const MemoryChunks&) = delete;
 
   Task<Semaphore::Permit> reserve_chunk() override { return window_.acquire(); }
 
