@@ -1,6 +1,7 @@
 """The command line: `python3 -m checker RUN_DIRECTORY`."""
 
 import argparse
+import gc
 import json
 import sys
 from pathlib import Path
@@ -30,6 +31,8 @@ def main() -> int:
     parser = argparse.ArgumentParser(prog="checker", description="See docs/testing/promises.md.")
     parser.add_argument("run_directory", type=Path, help="gets report.json and timeline.png")
     run_directory = parser.parse_args().run_directory
+    # A large record has tens of millions of live objects, which each collection would traverse.
+    gc.disable()
     try:
         run = Run(Record(run_directory))
         report = create_report(run)

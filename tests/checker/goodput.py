@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 from checker.record import get_end_s
 from checker.run import Run
+from checker.transfer_metrics import get_rate_mbit
 
 WINDOW_S = 30
 OVERLOAD_FACTOR = 2
@@ -49,7 +50,7 @@ def list_offered_mbit(run: Run) -> list[float]:
     offered_mbit = [0.0] * (int(run.record.timeline_end_s) + 1)
     for put in run.record.list_commands("put"):
         for second in range(int(put["started"]), min(len(offered_mbit), int(get_end_s(put)))):
-            offered_mbit[second] += run.record.clients[put["client"]]["link"]["up_mbit"]
+            offered_mbit[second] += get_rate_mbit(run.record.clients[put["client"]], "up")
     return offered_mbit
 
 

@@ -14,10 +14,7 @@ def measure_hosts(run: Run, begin_s: float, end_s: float) -> Json:
         for node in run.truth.nodes.values()
         if node.conditions.get_value(end_s).is_eligible
     )
-    first_samples, last_samples = (
-        {event["host"]: event for event in run.record.get_events("traffic") if event["t"] <= time_s}
-        for time_s in (begin_s, end_s)
-    )
+    first_samples, last_samples = (get_traffic_samples(run, t) for t in (begin_s, end_s))
     busy_percents, rates = [], []
     for host in eligible_counts.keys() & first_samples.keys():
         first, last = first_samples[host], last_samples[host]
@@ -33,6 +30,11 @@ def measure_hosts(run: Run, begin_s: float, end_s: float) -> Json:
         "host_busy_percent": compute_percentiles(busy_percents),
         "host_sent_bytes_per_node_s": compute_percentiles(rates),
     }
+
+
+def get_traffic_samples(run: Run, time_s: float) -> dict[int, Json]:
+    """Returns each host's last sample before `time_s`."""
+    return {e["host"]: e for e in run.record.get_events("traffic") if e["t"] <= time_s}
 
 
 def get_sent_bytes(traffic: Json) -> int:

@@ -5,12 +5,14 @@ from collections import Counter, defaultdict
 from checker.checks.resources import get_peak_memory_mib
 from checker.goodput import compute_capacity_mbit, list_windows, measure_overload_ratio
 from checker.groups import compute_group
+from checker.ingest_metrics import measure_ingest
 from checker.node_metrics import measure_nodes
 from checker.percentiles import compute_percentiles
 from checker.record import Json, get_end_s, get_error_code
 from checker.replication import find_lost_addresses, list_copies, measure_repair_s
 from checker.run import Run
 from checker.storm_metrics import measure_storm
+from checker.transfer_metrics import get_rate_mbit, list_transfers
 
 FORWARDING_S = 30
 """A copy that appears later than this after the chunk was saved counts as repair."""
@@ -30,9 +32,11 @@ def compute_metrics(run: Run) -> Json:
             "overload_share_of_peak": measure_overload_ratio(run),
         },
         "uploads": _measure_uploads(run),
+        "transfers": list_transfers(run.record),
         "reads": _measure_reads(run),
         "errors": Counter(f"{c['operation']} {get_error_code(c)}" for c in failures),
         "repair": _measure_repair(run),
+        "ingest": measure_ingest(run),
         "storm": measure_storm(run),
         "peak_memory_mib": {
             "node": compute_percentiles(get_peak_memory_mib(run, node) for node in honest_nodes),
@@ -53,7 +57,7 @@ def _measure_uploads(run: Run) -> Json:
             values = figures[client["class_name"]]
             values["elapsed_s"].append(elapsed_s)
             goodput_mbit = output["bytes"] * 8e-6 / elapsed_s
-            values["share_of_uplink"].append(goodput_mbit / client["link"]["up_mbit"])
+            values["share_of_uplink"].append(goodput_mbit / get_rate_mbit(client, "up"))
             if put["attempt"] == 0:
                 values["sent_per_file_byte"].append(output["sent_bytes"] / output["bytes"])
     return {

@@ -9,7 +9,7 @@ source_directory=$(dirname "$0")
 
 mkdir -p "$output_directory"/{bin,lib,tools,python/testbed}
 for program in "$build_directory"/bin/larkspur{,-node,-ledger,-node-dishonest} \
-  "$(command -v nft)" "$(command -v openssl)"; do
+  $(command -v nft ip tc openssl); do
   strip --strip-debug -o "$output_directory/bin/$(basename "$program")" "$program"
 done
 cp --dereference "$build_directory"/testbed/* "$output_directory/tools"

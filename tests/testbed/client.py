@@ -1,10 +1,12 @@
 """Drives one client: its uploads in order, or its reads in order."""
 
+import contextlib
 import shutil
 import signal
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from functools import partial
 from itertools import product
@@ -17,6 +19,7 @@ from testbed.command import ObservedCommand
 from testbed.context import HostContext
 from testbed.plan import ClientPlan, Read, Upload
 from testbed.product import TEMPORARY_FAILURE_STATUS, ClientCommands, Command, format_recovery_key
+from testbed.round_trips import record_round_trips
 from testbed.saved_chunks import SavedChunkWatcher
 from testbed.system import run_program
 
@@ -35,9 +38,11 @@ class Client:
             plan.address,
             plan.link.nat_entry_count,
             plan.max_price,
+            plan.bwlimit_mbit,
         )
         self._saved_chunks = SavedChunkWatcher(context, plan.name, self._commands.home)
         self._running_command: ObservedCommand | None = None
+        self._group_id = context.get_group_id(plan.name)
         self._home_lost = threading.Event()
         context.set_link(plan.address, plan.link)
 
@@ -162,7 +167,7 @@ class Client:
             return
         commands = self._recover_home("second-home")
         stdin = _limit_rate(content.generate_bytes(upload.content_key, 0, upload.size), source_mbit)
-        command = ObservedCommand(commands.put(None, upload.name, None), stdin)
+        command = ObservedCommand(commands.put(None, upload.name, None), stdin, self._group_id)
         watcher = SavedChunkWatcher(self._context, self.plan.name, commands.home)
         with watcher.watch_upload(upload.name):
             observation = command.run(is_expired)
@@ -183,8 +188,15 @@ class Client:
         source = None if upload.stream else self._directory / upload.name
         stdin = () if source else content.generate_bytes(upload.content_key, 0, upload.size)
         # Without a shaper, the client's own rate limit stands in for its uplink.
-        rate = None if self._context.shaper else round(self.plan.link.up_mbit * 1e6 / 8)
-        return self._run_command(commands.put(source, upload.name, rate), is_expired, stdin)
+        uplink_mbit = None if self._context.shaper or self._group_id else self.plan.link.up_mbit
+        command = commands.put(source, upload.name, uplink_mbit)
+        with self._probe_round_trips("put"):
+            return self._run_command(command, is_expired, stdin)
+
+    def _probe_round_trips(self, operation: str) -> contextlib.AbstractContextManager[None]:
+        if not self.plan.probes_round_trips:
+            return contextlib.nullcontext()
+        return record_round_trips(self._context, self.plan, operation)
 
     def _recover_lost_home(self) -> None:
         if self._home_lost.is_set():
@@ -210,37 +222,48 @@ class Client:
     def _read_upload(
         self, upload: Upload, link: str, read: Read, is_expired: Callable[[], bool]
     ) -> None:
+        commands = self._commands
         if self.plan.cold:
-            shutil.rmtree(self._commands.home)
-            shutil.copytree(self._directory / "cold-home", self._commands.home)
+            commands = replace(commands, home=self._directory / "read-home")
+            shutil.rmtree(commands.home, ignore_errors=True)
+            shutil.copytree(self._directory / "cold-home", commands.home)
         if read.verify:
-            observation = self._run_command(self._commands.verify(link), is_expired)
+            observation = self._run_command(commands.verify(link), is_expired)
             self._record_command("verify", observation, upload=upload.name)
             return
         if read.length is None and not upload.stream:
             output_path = self._directory / "output" / upload.name
             output_path.parent.mkdir()
-            observation = self._run_command(self._commands.get(link, output_path), is_expired)
+            with self._probe_round_trips("get"):
+                observation = self._run_command(commands.get(link, output_path), is_expired)
             sha256 = content.hash_path(output_path) if output_path.exists() else None
             self._record_command("get", observation, upload=upload.name, output_sha256=sha256)
             _remove_path(output_path.parent)
             return
-        observation = self._run_command(self._commands.cat(link, read), is_expired)
-        # Hashing as many bytes as were written also checks the output of a read that failed.
-        length = min(observation["output_bytes"], upload.size - read.offset)
+        length = upload.size if read.length is None else read.length
+        hash_prefix = partial(content.hash_range, upload.content_key, read.offset)
+        # Beside the read, because the hash of 80 GB takes minutes.
+        with ThreadPoolExecutor(1) as pool:
+            expected_sha256 = pool.submit(hash_prefix, length)
+            observation = self._run_command(commands.cat(link, read), is_expired)
+            # Hashing as many bytes as were written also checks the output of a read that failed.
+            if observation["output_bytes"] < length:
+                expected_sha256 = pool.submit(hash_prefix, observation["output_bytes"])
         self._record_command(
             "cat",
             observation,
             upload=upload.name,
             offset=read.offset,
-            length=upload.size if read.length is None else read.length,
-            expected_sha256=content.hash_range(upload.content_key, read.offset, length),
+            length=length,
+            expected_sha256=expected_sha256.result(),
         )
 
     def _run_command(
         self, command: Command, is_expired: Callable[[], bool], stdin: Iterable[bytes] = ()
     ) -> dict[str, Any]:
-        self._running_command = ObservedCommand(command, stdin)
+        self._running_command = ObservedCommand(
+            command, stdin, self._group_id, self._directory / "stderr.log"
+        )
         observation = self._running_command.run(is_expired)
         self._running_command = None
         return observation

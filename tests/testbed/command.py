@@ -10,6 +10,7 @@ import threading
 import time
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor, wait
+from pathlib import Path
 from typing import IO, Any
 
 from testbed.product import Command
@@ -22,10 +23,18 @@ REBUILT_CHUNK_PATTERN = re.compile(r"no node delivered chunk ([0-9a-f]{64})")
 
 
 class ObservedCommand:
-    def __init__(self, command: Command, stdin: Iterable[bytes] = ()) -> None:
+    def __init__(
+        self,
+        command: Command,
+        stdin: Iterable[bytes] = (),
+        group_id: int | None = None,
+        log_file: Path = Path(os.devnull),
+    ) -> None:
         """Stdout is parsed if the command has `--json`, and hashed otherwise."""
         self._command = command
         self._stdin = stdin
+        self._group_id = group_id
+        self._log_file = log_file
         self._crash_requested = threading.Event()
         self._started = time.time()
         self._process: subprocess.Popen[bytes] | None = None
@@ -41,14 +50,17 @@ class ObservedCommand:
         """Returns the fields of a `command` event. Kills the process once `is_expired()`."""
         pipe = subprocess.PIPE
         with (
-            subprocess.Popen(self._command, stdin=pipe, stdout=pipe, stderr=pipe) as process,
+            subprocess.Popen(
+                self._command, stdin=pipe, stdout=pipe, stderr=pipe, group=self._group_id
+            ) as process,
+            self._log_file.open("ab") as log,
             ThreadPoolExecutor() as pool,
         ):
             assert process.stdin and process.stdout and process.stderr
             self._process = process
             writer = pool.submit(self._write_stdin, process.stdin)
             stdout = pool.submit(self._read_stdout, process.stdout)
-            stderr = pool.submit(self._read_stderr, process.stderr)
+            stderr = pool.submit(self._read_stderr, process.stderr, log)
             waiter = pool.submit(self._wait_for_exit, process.pid)
             observation: dict[str, Any] = {"killed_by": None}
             while not waiter.done():
@@ -100,11 +112,12 @@ class ObservedCommand:
             "first_byte_s": first_byte_s,
         }
 
-    def _read_stderr(self, pipe: IO[bytes]) -> dict[str, Any]:
+    def _read_stderr(self, pipe: IO[bytes], log: IO[bytes]) -> dict[str, Any]:
         progress: list[dict[str, Any]] = []
         tail: list[str] = []
         rebuilt_addresses: list[str] = []
         for line in pipe:
+            log.write(line)
             text = line.decode(errors="replace").rstrip()
             if text.startswith("{") and line.endswith(b"\n"):
                 event = json.loads(text)

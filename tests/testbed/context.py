@@ -4,6 +4,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from testbed.firewall import Firewall
+from testbed.host_network import ShapedProcess
 from testbed.plan import Link, Plan, is_in_sample
 from testbed.product import NETWORK_FILE_NAME, LedgerCommands
 from testbed.recorder import Recorder
@@ -37,6 +38,8 @@ class HostContext:
     recorder: Recorder
     firewall: Firewall
     shaper: Shaper | None
+    shaped_processes: dict[str, ShapedProcess]
+    """By name, on one of many hosts."""
     saved_links: dict[str, str] = field(default_factory=dict)
     """The link of each saved upload, by the upload's name."""
     signer_ids: dict[str, set[str]] = field(default_factory=dict)
@@ -45,6 +48,10 @@ class HostContext:
     def set_link(self, address: str, link: Link) -> None:
         if self.shaper:
             self.shaper.set_link(address, link)
+
+    def get_group_id(self, name: str) -> int | None:
+        """Returns the group in which a node or client must run for its link to apply."""
+        return self.shaped_processes[name].group_id if name in self.shaped_processes else None
 
     def is_sampled_address(self, address: str) -> bool:
         return is_in_sample(address, self.plan.scenario.sampling.address_fraction)

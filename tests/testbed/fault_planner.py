@@ -102,6 +102,9 @@ class FaultPlanner:
         # A partition separates IP addresses, which the nodes of one host share.
         if self._context.hosts.addresses and (fault.whole_hosts or fault.kind == "partition"):
             groups = _sample_hosts(candidates, available, count, random)
+            hosts = {group[0].host for group in groups}
+            if fault.silent and sum(map(len, groups)) < sum(n.host in hosts for n in self._nodes):
+                raise ScenarioError(f"faults[{index}] is silent, but other faults hit its hosts")
         else:
             groups = [[node] for node in random.sample(candidates, count)]
         for group in groups:
@@ -119,6 +122,8 @@ class FaultPlanner:
 
     def _list_node_steps(self, fault: Fault, node: NodePlan, random: Random) -> list[Step]:
         match fault.kind:
+            case "kill" if fault.silent:
+                return [(0, "kill", {"is_silent": True})]
             case "kill" | "terminate":
                 return [(0, fault.kind, {}), *_list_restart_steps(fault)]
             case "power-loss":

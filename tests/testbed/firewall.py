@@ -3,6 +3,7 @@
 import json
 import threading
 from collections.abc import Iterable, Iterator, Mapping
+from itertools import product
 
 from testbed.placement import LAST_PORT, LEDGER_PORT, SHAPED_NETWORK
 from testbed.plan import Endpoint
@@ -22,6 +23,7 @@ class Firewall:
         self._reachabilities: dict[Endpoint, Reachability] = {}
         self._partitions: dict[int, tuple[list[str], Direction]] = {}
         self._addresses_without_ledger: set[str] = set()
+        self._silent_addresses: set[str] = set()
         self._lock = threading.Lock()
         definition = f"""
             table {self._table} {{
@@ -59,6 +61,13 @@ class Firewall:
             self._addresses_without_ledger.add(address)
             self._replace_rules()
 
+    def silence_address(self, address: str) -> None:
+        """Peers get no packet from `address` any more, not even the end of a connection."""
+        with self._lock:
+            if address not in self._silent_addresses:
+                self._silent_addresses.add(address)
+                self._replace_rules()
+
     def count_unbound_dials(self) -> int:
         listing = json.loads(run_program("nft", "-j", f"list counter {self._table} unbound_dials"))
         return int(listing["nftables"][-1]["counter"]["packets"])
@@ -69,6 +78,8 @@ class Firewall:
         run_program("nft", "-f", "-", stdin="\n".join(lines) + "\n")
 
     def _list_partition_rules(self) -> Iterator[str]:
+        for address, port in product(self._silent_addresses, ("sport", "dport")):
+            yield f"output ip saddr {address} tcp {port} {PORTS} drop"
         for address in self._addresses_without_ledger:
             yield f"input ip saddr {address} tcp dport {LEDGER_PORT} drop"
         for addresses, direction in self._partitions.values():

@@ -20,6 +20,7 @@ from testbed.client import Client
 from testbed.context import HostContext, Paths
 from testbed.firewall import Firewall
 from testbed.holder_faults import HolderFaults
+from testbed.host_network import configure_host_network
 from testbed.plan import HOLDERS, LEDGER, NETWORK, Action, ClientPlan, Plan
 from testbed.product import LEDGER_DATABASE_NAME, LedgerCommands, NodeCommands
 from testbed.recorder import Recorder
@@ -57,13 +58,16 @@ def run_host(plan: Plan, paths: Paths, options: HostOptions) -> bool:
     settings = plan.scenario.network
     with contextlib.ExitStack() as stack:
         recorder = stack.enter_context(contextlib.closing(Recorder(event_file)))
-        shaper = None
+        shaper, processes = None, {}
         if plan.is_shaped:
             shaper = Shaper(paths.tools, settings, plan.scenario.seed)
             stack.callback(shaper.close)
+        else:
+            processes = stack.enter_context(configure_host_network(plan, options.index))
         firewall = Firewall(f"testbed_{options.index}", settings.nat_timeout_s, plan.is_shaped)
         stack.callback(firewall.close)
-        runner = HostRunner(HostContext(plan, paths, recorder, firewall, shaper), options)
+        context = HostContext(plan, paths, recorder, firewall, shaper, processes)
+        runner = HostRunner(context, options)
         try:
             recorder.call_guarded(runner.run)
         finally:
@@ -275,9 +279,8 @@ class HostRunner:
 
 
 def _report_accounts(clients: Sequence[Client]) -> None:
-    for client in clients:
-        if client.plan.uploads:
-            client.report_account()
+    with ThreadPoolExecutor(SETUP_CONCURRENCY) as pool:
+        list(pool.map(Client.report_account, (c for c in clients if c.plan.uploads)))
 
 
 def _join_threads(threads: Sequence[Thread]) -> None:

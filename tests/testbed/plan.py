@@ -102,6 +102,8 @@ class ClientPlan:
     max_price: int | None = None
     concurrent_source_mbit: float | None = None
     """If set, another home with the secret saves each stream too, and reads it at this rate."""
+    bwlimit_mbit: float | None = None
+    probes_round_trips: bool = False
 
 
 @dataclass(frozen=True)

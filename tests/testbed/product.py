@@ -29,6 +29,10 @@ def format_recovery_key(secret: bytes) -> str:
     return RECOVERY_KEY_PREFIX + base64.urlsafe_b64encode(secret + checksum).decode()
 
 
+def _format_bwlimit(rate_mbit: float | None) -> Command:
+    return ["--bwlimit", str(round(rate_mbit * 1e6 / 8))] if rate_mbit else []
+
+
 def _build_command(*words: object) -> Command:
     return [str(word) for word in words]
 
@@ -95,6 +99,7 @@ class ClientCommands:
     bind_address: str
     nat_entry_count: int | None
     max_price: int | None
+    bwlimit_mbit: float | None
 
     def init(self, network_file: Path, recovery_key_file: Path | None = None) -> Command:
         recovery = ("--recovery-key", recovery_key_file) if recovery_key_file else ()
@@ -103,17 +108,17 @@ class ClientCommands:
     def list_catalog(self) -> Command:
         return self._build("ls", "--json")
 
-    def put(self, source: Path | None, name: str, bytes_per_second: int | None) -> Command:
-        limit = ("--bwlimit", f"{bytes_per_second // 1024}K") if bytes_per_second else ()
+    def put(self, source: Path | None, name: str, uplink_mbit: float | None) -> Command:
+        limit = _format_bwlimit(self.bwlimit_mbit or uplink_mbit)
         cap = ("--max-price", self.max_price) if self.max_price else ()
         return self._build("put", source or "-", "--name", name, *limit, *cap, "--json")
 
     def get(self, link: str, output_path: Path) -> Command:
-        return self._build("get", link, output_path, "--json")
+        return self._build("get", link, output_path, *_format_bwlimit(self.bwlimit_mbit), "--json")
 
     def cat(self, link: str, read: Read) -> Command:
         bounds = () if read.length is None else ("--offset", read.offset, "--length", read.length)
-        return self._build("cat", link, *bounds)
+        return self._build("cat", link, *bounds, *_format_bwlimit(self.bwlimit_mbit))
 
     def verify(self, link: str) -> Command:
         return self._build("verify", link, "--json")

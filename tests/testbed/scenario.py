@@ -56,6 +56,7 @@ class NetworkSettings:
     mtu: int = 9000
     congestion_control: str = "bbr"
     shaper_thread_count: int = 16
+    shape_hosts: bool = False
     nat_timeout_s: int = 120
     undialable_fraction: float = 1 / 3
     bootstrap_count: int = 3
@@ -125,6 +126,11 @@ class ClientClass:
     repeat_at_s: tuple[float, ...] = ()
     max_price: int | None = None
     concurrent_source_mbit: float | None = None
+    bwlimit_mbit: float | None = None
+    cold: bool = False
+    probe_round_trips: bool = False
+    start_step_s: float = 0
+    dedicated_host: bool = False
 
     def __post_init__(self) -> None:
         if self.concurrent_source_mbit and not self.stream:
@@ -165,6 +171,7 @@ class Fault:
     include_bootstrap: bool = False
     include_undialable: bool = False
     whole_hosts: bool = False
+    silent: bool = False
     disk: Literal["intact", "old", "empty", "empty-store"] = "intact"
     backup_age_s: float = 60
     stall_s: float = 2
@@ -182,6 +189,8 @@ class Fault:
             raise ValueError("kind 'change-link' needs link")
         if self.kind == "kill-holders" and self.target_class is None:
             raise ValueError("kind 'kill-holders' needs target_class")
+        if self.silent and (self.kind, self.whole_hosts, self.duration_s) != ("kill", True, None):
+            raise ValueError("silent needs kind 'kill', whole_hosts, and no duration_s")
         if self.disk == "old" and self.backup_age_s >= self.at_s:
             raise ValueError(f"backup_age_s {self.backup_age_s} must be less than at_s {self.at_s}")
 

@@ -66,6 +66,7 @@ class Service:
                 stdout=log,
                 stderr=log,
                 env=os.environ | self._get_fault_environment(),
+                group=self._context.get_group_id(self.name),
             )
         self.is_paused = False
         self.start_count += 1
@@ -205,6 +206,11 @@ class Node(Service):
         if self.plan.is_bootstrap:
             os.setpriority(os.PRIO_PROCESS, result["pid"], BOOTSTRAP_NICE_VALUE)
         return result
+
+    def kill(self, is_silent: bool = False) -> dict[str, Any]:
+        if is_silent:
+            self._context.firewall.silence_address(self.plan.listen.address)
+        return super().kill()
 
     def fetch_json(self, path: str) -> Any:
         connection = http.client.HTTPConnection("127.0.0.1", self.plan.status_port, HTTP_TIMEOUT_S)

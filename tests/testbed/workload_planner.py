@@ -1,6 +1,6 @@
 """Plans the clients: their uploads, their Zipf-distributed reads, and the final reads."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from itertools import cycle
 from random import Random
 
@@ -11,9 +11,9 @@ from testbed.scenario import ClientClass, ReaderClass
 
 
 def plan_clients(context: PlanningContext) -> tuple[ClientPlan, ...]:
-    host_indexes = cycle(context.hosts.client_indexes)
+    host_indexes = _generate_hosts(context)
     uploaders = [
-        _plan_uploader(context, client_class, f"{client_class.name}-{index}", next(host_indexes))
+        _plan_uploader(context, client_class, index, next(host_indexes))
         for client_class in context.scenario.clients
         for index in range(client_class.count)
     ]
@@ -51,6 +51,16 @@ def plan_verifiers(
     return tuple(verifiers)
 
 
+def _generate_hosts(context: PlanningContext) -> Iterator[int]:
+    """Yields each uploader's host. Dedicated hosts come first, while one is left to share."""
+    indexes = context.hosts.client_indexes
+    flags = [c.dedicated_host for c in context.scenario.clients for _ in range(c.count)]
+    dedicated_count = min(sum(flags), len(indexes) - (not all(flags)))
+    shared_hosts = cycle(indexes[dedicated_count:])
+    dedicated_hosts = cycle(indexes[:dedicated_count] or indexes)
+    return (next(dedicated_hosts if is_dedicated else shared_hosts) for is_dedicated in flags)
+
+
 def _assign_final_reads(
     context: PlanningContext, clients: Sequence[ClientPlan]
 ) -> dict[int, list[Read]]:
@@ -76,8 +86,9 @@ def _list_uploads(clients: Sequence[ClientPlan], host: int) -> list[Upload]:
 
 
 def _plan_uploader(
-    context: PlanningContext, client_class: ClientClass, name: str, host: int
+    context: PlanningContext, client_class: ClientClass, client_index: int, host: int
 ) -> ClientPlan:
+    name = f"{client_class.name}-{client_index}"
     random = context.create_random(name)
     upload_names = [f"{name}.{index}" for index in range(client_class.upload_count)]
     schedule = [(at_s, False) for at_s in client_class.fetch_at_s]
@@ -88,7 +99,7 @@ def _plan_uploader(
         host=host,
         address=context.allocator.allocate_address(host),
         link=context.draw_link(client_class.link, random),
-        start_s=client_class.start_s.draw_value(random),
+        start_s=client_class.start_s.draw_value(random) + client_index * client_class.start_step_s,
         balance=client_class.balance,
         attempt_count=client_class.attempt_count,
         secret=context.create_random(f"secret/{name}").randbytes(32).hex(),
@@ -105,6 +116,9 @@ def _plan_uploader(
         repeat_at_s=client_class.repeat_at_s,
         max_price=client_class.max_price,
         concurrent_source_mbit=client_class.concurrent_source_mbit,
+        bwlimit_mbit=client_class.bwlimit_mbit,
+        cold=client_class.cold,
+        probes_round_trips=client_class.probe_round_trips,
         reads=tuple(
             Read(at_s, upload_name, verify=verify)
             for at_s, verify in sorted(schedule)

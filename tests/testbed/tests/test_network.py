@@ -160,6 +160,20 @@ def test_partition_cuts_open_connections(firewall, direction, can_send, can_rece
     dial(PEER, NODE).close()
 
 
+def test_silent_address_neither_ends_nor_refuses_connections(firewall):
+    server = Endpoint(NODE.address, 10010)
+    with socket.create_server((server.address, server.port)) as listener:
+        peer_socket = dial(PEER, server)
+        with listener.accept()[0]:
+            firewall.silence_address(NODE.address)
+    peer_socket.settimeout(SILENCE_TIMEOUT_S)
+    with peer_socket, pytest.raises(TimeoutError):
+        peer_socket.recv(1)
+    with pytest.raises(TimeoutError):
+        dial(PEER, server, SILENCE_TIMEOUT_S)
+    dial(PEER, STRANGER).close()
+
+
 def test_unbound_socket_cannot_bypass_the_shaper(firewall):
     firewall.set_reachabilities({})
     with pytest.raises(ConnectionRefusedError):

@@ -32,7 +32,7 @@ def plan_scenario(name, *overrides, hosts=ONE_MACHINE):
 @pytest.mark.parametrize("path", SCENARIO_FILES, ids=lambda path: path.stem)
 def test_every_scenario_plans_only_operations_that_exist(path, hosts):
     scenario = load_scenario(path)
-    if path.stem in ("scale-idle", "scale-5000", "full-scale", "full-scale-one-core"):
+    if path.stem == "full-scale":
         hosts = create_hosts(600)
     plan = create_plan(scenario, hosts)
     classes = {"ledger": Ledger, "network": Firewall, "holders": HolderFaults}
@@ -116,11 +116,13 @@ def test_invalid_scenario_names_the_cause(override, message):
         plan_scenario("smoke", override)
 
 
-def test_scale_plan_balances_hosts_and_reads_back_every_byte():
-    plan = plan_scenario("full-scale-one-core", hosts=create_hosts(690, 10))
+def test_scale_plan_balances_hosts_and_silences_a_third_of_the_storm():
+    plan = plan_scenario("full-scale", hosts=create_hosts(690, 16))
     counts = Counter(node.host for node in plan.nodes if node.reachability == "dialable")
     assert max(counts.values()) - min(counts.values()) <= 2
-    reads = [(v.host, r) for v in plan.verifiers for r in v.reads if r.upload == "feature-0.0"]
-    assert set(Counter(host for host, _ in reads).values()) == {2}
-    ranges = sorted((read.offset, read.offset + read.length) for _, read in reads)
-    assert [begin for begin, _ in ranges] + [80 * 10**9] == [0] + [end for _, end in ranges]
+    assert [c.name for c in plan.clients if c.host <= 2] == ["feature-0", "studio-0"]
+    kills = [action for action in plan.actions if action.operation == "kill"]
+    silent_names = {action.target for action in kills if action.arguments}
+    silent_hosts = {node.host for node in plan.nodes if node.name in silent_names}
+    assert silent_names == {node.name for node in plan.nodes if node.host in silent_hosts}
+    assert len(kills) - len(silent_names) == 1000 <= 2 * len(silent_names)
