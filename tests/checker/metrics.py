@@ -9,6 +9,7 @@ from checker.ingest_metrics import measure_ingest
 from checker.node_metrics import measure_nodes
 from checker.percentiles import compute_percentiles
 from checker.record import Json, get_end_s, get_error_code
+from checker.repair_metrics import measure_repair_transfers
 from checker.replication import find_lost_addresses, list_copies, measure_repair_s
 from checker.run import Run
 from checker.storm_metrics import measure_storm
@@ -35,7 +36,7 @@ def compute_metrics(run: Run) -> Json:
         "transfers": list_transfers(run.record),
         "reads": _measure_reads(run),
         "errors": Counter(f"{c['operation']} {get_error_code(c)}" for c in failures),
-        "repair": _measure_repair(run),
+        "repair": _measure_repair(run) | measure_repair_transfers(run),
         "ingest": measure_ingest(run),
         "storm": measure_storm(run),
         "peak_memory_mib": {

@@ -125,7 +125,8 @@ class FaultPlanner:
             case "kill" if fault.silent:
                 return [(0, "kill", {"is_silent": True})]
             case "kill" | "terminate":
-                return [(0, fault.kind, {}), *_list_restart_steps(fault)]
+                limits = self._draw_rate_limits(fault, random)
+                return [(0, fault.kind, {}), *_list_restart_steps(fault, **limits)]
             case "power-loss":
                 steps = _list_power_loss_steps(fault, keep_snapshot=True)
                 return steps + _list_restart_steps(fault)
@@ -143,6 +144,12 @@ class FaultPlanner:
                 return [(0, "kill", {}), (0, "set_endpoint", asdict(endpoint)), restart]
         operation, faulty, normal = self._get_setting(fault, node, random)
         return [(0, operation, faulty), *_list_recovery_steps(fault, operation, normal)]
+
+    def _draw_rate_limits(self, fault: Fault, random: Random) -> dict[str, Any]:
+        if not fault.rate_limits:
+            return {}
+        link = self._context.draw_link(random.choice(fault.rate_limits), random)
+        return {"up_mbit": link.up_mbit, "down_mbit": link.down_mbit}
 
     def _get_setting(
         self, fault: Fault, node: NodePlan, random: Random
@@ -232,11 +239,11 @@ def _list_power_loss_steps(fault: Fault, keep_snapshot: bool) -> list[Step]:
     ]
 
 
-def _list_restart_steps(fault: Fault) -> list[Step]:
+def _list_restart_steps(fault: Fault, **start_arguments: Any) -> list[Step]:
     disk_steps: dict[str, list[Step]] = {
         "intact": [],
         "old": [(-fault.backup_age_s, "back_up_disk", {}), (0, "restore_disk", {})],
         "empty": [(0, "wipe_disk", {"keep_identity": False})],
         "empty-store": [(0, "wipe_disk", {"keep_identity": True})],
     }
-    return disk_steps[fault.disk] + _list_recovery_steps(fault, "start", {})
+    return disk_steps[fault.disk] + _list_recovery_steps(fault, "start", start_arguments)

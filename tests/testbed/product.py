@@ -33,6 +33,11 @@ def _format_bwlimit(rate_mbit: float | None) -> Command:
     return ["--bwlimit", str(round(rate_mbit * 1e6 / 8))] if rate_mbit else []
 
 
+def format_rate_limits(up_mbit: float, down_mbit: float) -> Command:
+    up_rate, down_rate = (round(mbit * 1e6 / 8 / 1024) for mbit in (up_mbit, down_mbit))
+    return ["--upload-limit", f"{up_rate}K", "--download-limit", f"{down_rate}K"]
+
+
 def _build_command(*words: object) -> Command:
     return [str(word) for word in words]
 

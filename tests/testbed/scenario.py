@@ -177,6 +177,7 @@ class Fault:
     stall_s: float = 2
     direction: Direction = "both"
     link: str | None = None
+    rate_limits: tuple[str, ...] = ()
     reachability: Literal["dialable", "drop", "reject", "nat"] = "drop"
     delay_ms: int = 500
     fail_reads: bool = False

@@ -15,7 +15,7 @@ from testbed.administration import run_until_success
 from testbed.context import HostContext
 from testbed.disk import Disk
 from testbed.plan import LEDGER, Endpoint, Link, NodePlan
-from testbed.product import Command, NodeCommands
+from testbed.product import Command, NodeCommands, format_rate_limits
 from testbed.scenario import Reachability
 from testbed.segments import list_intact_records
 from testbed.system import read_process_usage
@@ -191,17 +191,22 @@ class Node(Service):
         self.plan = plan
         self._commands = commands
         self._identity_index = 0
+        self._limit_options: Command = []
         context.set_link(plan.listen.address, plan.link)
 
     def build_command(self) -> Command:
-        return self._commands.serve(self.plan, self._disk.directory, self._identity_index)
+        command = self._commands.serve(self.plan, self._disk.directory, self._identity_index)
+        return command + self._limit_options
 
     def wipe_disk(self, keep_identity: bool) -> None:
         super().wipe_disk(keep_identity)
         if not keep_identity:
             self._identity_index += 1
 
-    def start(self) -> dict[str, Any]:
+    def start(self, **rate_limits: float) -> dict[str, Any]:
+        """The node keeps its upload and download limit in later starts."""
+        if rate_limits:
+            self._limit_options = format_rate_limits(**rate_limits)
         result = super().start()
         if self.plan.is_bootstrap:
             os.setpriority(os.PRIO_PROCESS, result["pid"], BOOTSTRAP_NICE_VALUE)
