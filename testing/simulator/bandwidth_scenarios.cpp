@@ -128,7 +128,7 @@ void measure_repair(Simulation& simulation, double dropped_fraction) {
   const TimePoint start_time = simulation.world.get_time();
   const std::vector<MissingReplica> missing = list_missing_replicas(simulation, addresses);
   const size_t host_count = simulation.world.get_network().get_hosts().size();
-  const double bound_s = compute_bound_s(missing, host_count);
+  const double bound_s = compute_bound_s(simulation, missing);
   spdlog::info("{} replicas are missing; the bound is {:.0f} s", missing.size(), bound_s);
   check_repair_order(simulation, time_first_copies(simulation, missing),
                      plan_first_copies(missing, host_count));
@@ -161,7 +161,20 @@ void run_short_repair(Simulation& simulation) {
                          "the mean wait grows with the number of copies");
 }
 
-// The test bed's scenario of the same name runs this on real processes.
+// Measures the repair after the kills that have just happened, without a workload.
+void measure_idle_repair(Simulation& simulation) {
+  simulation.checker.check_events();
+  const auto missing = list_missing_replicas(simulation, simulation.checker.get_saved_addresses());
+  const double bound_s = compute_bound_s(simulation, missing);
+  const double repair_s = measure_repair_s(simulation, missing);
+  simulation.figures["bound_s"] = bound_s;
+  check_repair_time(simulation, repair_s, bound_s);
+  simulation.wait_for_repair(0s);
+  simulation.expect_that(repair_s <= to_seconds(kRepairTimeout), "repair ends within 10 minutes");
+  simulation.checker.check_repair_traffic();
+}
+
+// The test bed's scenarios of the same names run the next two on real processes.
 void run_slow_downlinks(Simulation& simulation) {
   constexpr size_t kSurvivorCount = 27;
   const std::array links = {make_link(0.5, 1.5), make_link(2, 10), make_link(10, 30)};
@@ -173,15 +186,23 @@ void run_slow_downlinks(Simulation& simulation) {
     simulation.nodes[index].host.link.latency = 20ms;
     if (index >= kSurvivorCount) simulation.nodes[index].kill_process();
   }
-  simulation.checker.check_events();
-  const auto missing = list_missing_replicas(simulation, simulation.checker.get_saved_addresses());
-  const double bound_s =
-      compute_bound_s(missing, simulation.world.get_network().get_hosts().size());
-  const double repair_s = to_seconds(simulation.wait_for_repair());
-  simulation.figures.update(
-      {{"missing_replica_count", missing.size()}, {"bound_s", bound_s}, {"repair_s", repair_s}});
-  check_repair_time(simulation, repair_s, bound_s);
-  simulation.checker.check_repair_traffic();
+  measure_idle_repair(simulation);
+}
+
+void run_section_storm(Simulation& simulation) {
+  constexpr double kRateFactor = 0.105;
+  simulation.start_network(40s);
+  simulation.run_for(4min);
+  simulation.preload_chunks(71'500);
+  for (NodeMachine& node : simulation.nodes) {
+    node.host.link = draw_test_bed_link(simulation.get_random());
+    node.host.link.up_bytes_per_second *= kRateFactor;
+    node.host.link.down_bytes_per_second *= kRateFactor;
+  }
+  for (NodeMachine* node : simulation.draw_responsive_nodes(simulation.nodes.size() / 5)) {
+    node->kill_process();
+  }
+  measure_idle_repair(simulation);
 }
 
 template <size_t PositionCount, size_t StandbyCount>
@@ -211,6 +232,9 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"slow-downlinks", "12 of 39 nodes die; a third of the others have downlinks of 1.5 Mbit/s",
      run_slow_downlinks, 39, 39,
      [](FleetOptions& options, Random&) { options.undialable_count = 0; }},
+    {"section-storm", "a fifth of a section of 470 die; links have a tenth of their rates",
+     run_section_storm, 314, 314,
+     [](FleetOptions& options, Random&) { options.world.parameters.section_depth = 0; }},
 });
 
 }  // namespace

@@ -8,7 +8,8 @@ double get_transfer_s(const NodeMachine* sender) {
   return kMaxChunkSize / sender->host.link.up_bytes_per_second;
 }
 
-double compute_bound_s(const std::vector<MissingReplica>& missing, size_t host_count) {
+double compute_bound_s(const Simulation& simulation, std::span<const MissingReplica> missing) {
+  const size_t host_count = simulation.world.get_network().get_hosts().size();
   std::vector<double> receive_s(host_count);
   std::vector<double> send_s(host_count);
   for (const MissingReplica& replica : missing) {
@@ -33,6 +34,23 @@ double compute_bound_s(const std::vector<MissingReplica>& missing, size_t host_c
     }
   }
   return std::max(std::ranges::max(receive_s), std::ranges::max(send_s));
+}
+
+double measure_repair_s(Simulation& simulation, std::span<const MissingReplica> missing) {
+  const TimePoint start_time = simulation.world.get_time();
+  auto next = missing.begin();
+  const auto is_repaired = [&] {
+    while (next != missing.end() && next->receiver->has_replica(next->address)) ++next;
+    return next == missing.end();
+  };
+  simulation.expect_that(simulation.run_until(is_repaired, 6h, 5s), "repair ends");
+  const double repair_s = to_seconds(simulation.world.get_time() - start_time);
+  const auto sent_bytes = static_cast<double>(simulation.checker.get_repair_traffic().sent_bytes);
+  simulation.figures.update(
+      {{"missing_replica_count", missing.size()},
+       {"repair_s", repair_s},
+       {"traffic_ratio", sent_bytes / static_cast<double>(missing.size() * kMaxChunkSize)}});
+  return repair_s;
 }
 
 void check_repair_time(Simulation& simulation, double repair_s, double bound_s) {

@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "placement/section_history.hpp"
 #include "placement/slot_ranking.hpp"
@@ -16,7 +17,7 @@ namespace {
 constexpr int kSectionDepth = 6;
 constexpr double kChunkCount = 52 * 40e12 / kMaxChunkSize;
 constexpr size_t kDialableCount = 20'000;
-constexpr double kDroppedNodeCount = 1'500;
+constexpr size_t kDroppedNodeCount = 1'500;
 // The sections are compared on a grid of 2^20 addresses each.
 constexpr int kSampleBitCount = 20;
 
@@ -34,7 +35,8 @@ class Section {
     record.active_mask = make_position_mask(node.options.replication.position_count);
     records_.push_back(std::make_shared<const NodeRecord>(std::move(record)));
     if (!is_dropped) surviving_records_.push_back(records_.back());
-    nodes_by_id_[node.identity.id.get_prefix()] = {&node, is_dropped};
+    nodes_by_id_[node.identity.id.get_prefix()] = {&node,
+                                                   is_dropped ? dropped_nodes.size() : kNoFailure};
     (is_dropped ? dropped_nodes : surviving_nodes).push_back(&node);
   }
 
@@ -51,14 +53,15 @@ class Section {
       sources.clear();
       for (const auto& holder : before.rank_holders(
                address.get_prefix(), placement::Scope::kPresent, parameters.get_copy_count())) {
-        const auto& [node, is_dropped] = nodes_by_id_.at(holder.node->id_prefix);
-        if (!is_dropped) sources.push_back(node);
+        const auto& [node, failure_index] = nodes_by_id_.at(holder.node->id_prefix);
+        if (failure_index == kNoFailure) sources.push_back(node);
       }
       if (sources.empty() || sources.size() >= parameters.group_size) continue;
       for (const auto& member : after.rank_holders(address.get_prefix(), placement::Scope::kPresent,
                                                    parameters.group_size)) {
         const NodeMachine* node = nodes_by_id_.at(member.node->id_prefix).first;
-        if (std::ranges::count(sources, node) == 0) missing.push_back({address, node, sources});
+        if (std::ranges::count(sources, node) > 0) continue;
+        missing.push_back({address, node, sources, find_failure_index(before, address, node)});
       }
     }
     return missing;
@@ -68,9 +71,26 @@ class Section {
   NodeList dropped_nodes;
 
  private:
+  static constexpr size_t kNoFailure = SIZE_MAX;
+
+  // Returns the failure that leaves fewer than a group of nodes nearer to `address` than `node`.
+  size_t find_failure_index(placement::SlotRanking& ranking, const ChunkAddress& address,
+                            const NodeMachine* node) const {
+    std::vector<size_t> indexes;
+    for (const auto& holder :
+         ranking.rank_holders(address.get_prefix(), placement::Scope::kPresent, 16)) {
+      const auto& [nearer, failure_index] = nodes_by_id_.at(holder.node->id_prefix);
+      if (nearer == node) break;
+      indexes.push_back(failure_index);
+    }
+    std::ranges::sort(indexes, std::greater());
+    return indexes.at(NetworkParameters().group_size - 1);
+  }
+
   std::vector<RecordPtr> records_;
   std::vector<RecordPtr> surviving_records_;
-  std::unordered_map<uint64_t, std::pair<NodeMachine*, bool>> nodes_by_id_;
+  // Each with its index in dropped_nodes, or kNoFailure.
+  boost::unordered_flat_map<uint64_t, std::pair<NodeMachine*, size_t>> nodes_by_id_;
 };
 
 // A disk of 0.5 to 8 TB gives 4 to 64 positions, but a node takes at most one per Mbit/s of uplink.
@@ -79,20 +99,36 @@ uint32_t draw_position_count(Random& random, const sim::Link& link) {
                   static_cast<uint32_t>(link.up_bytes_per_second / 125e3));
 }
 
-Section draw_worst_section(Simulation& simulation, const Storm& storm) {
+// Gives the nodes their links and weights, and returns them in the order of their failures.
+NodeList draw_nodes(Simulation& simulation, const Storm& storm) {
   NodeList nodes = simulation.list_nodes(&NodeMachine::is_reachable);
   std::ranges::shuffle(nodes, simulation.get_random());
   if (storm.spares_relayed_nodes) std::ranges::partition(nodes, &NodeMachine::is_dialable);
-  std::vector<Section> sections(1 << kSectionDepth);
-  for (size_t index = 0; index < nodes.size(); ++index) {
-    NodeMachine& node = *nodes[index];
-    node.host.link = draw_test_bed_link(simulation.get_random());
+  for (NodeMachine* node : nodes) {
+    node->host.link = draw_test_bed_link(simulation.get_random());
     if (nodes.size() > kDialableCount) {
-      node.options.replication.position_count =
-          draw_position_count(simulation.get_random(), node.host.link);
+      node->options.replication.position_count =
+          draw_position_count(simulation.get_random(), node->host.link);
     }
-    sections[node.identity.id.get_prefix() >> (64 - kSectionDepth)].add_node(
-        node, static_cast<double>(index) < kDroppedNodeCount);
+  }
+  return nodes;
+}
+
+// The input of the same storm in release 0.1.0; see released_year_one.patch.
+void describe_storm(Simulation& simulation) {
+  simulation.figures["dropped_node_count"] = kDroppedNodeCount;
+  for (const NodeMachine* node : draw_nodes(simulation, {})) {
+    const sim::Link& link = node->host.link;
+    simulation.figures["links"].push_back({to_seconds(link.latency), link.loss_fraction,
+                                           link.up_bytes_per_second, link.down_bytes_per_second});
+  }
+}
+
+Section draw_worst_section(Simulation& simulation, const Storm& storm) {
+  std::vector<Section> sections(1 << kSectionDepth);
+  for (size_t index = 0; NodeMachine * node : draw_nodes(simulation, storm)) {
+    sections[node->identity.id.get_prefix() >> (64 - kSectionDepth)].add_node(
+        *node, index++ < kDroppedNodeCount);
   }
   std::vector<ChunkAddress> samples(1 << kSampleBitCount);
   for (uint64_t index = 0; index < samples.size(); ++index) {
@@ -103,9 +139,8 @@ Section draw_worst_section(Simulation& simulation, const Storm& storm) {
   std::vector<double> bounds_s;
   bounds_s.reserve(sections.size());
   for (const Section& section : sections) {
-    bounds_s.push_back(
-        compute_bound_s(section.list_missing_replicas(samples, simulation.get_parameters()),
-                        simulation.world.get_network().get_hosts().size()));
+    bounds_s.push_back(compute_bound_s(
+        simulation, section.list_missing_replicas(samples, simulation.get_parameters())));
   }
   return sections[std::ranges::max_element(bounds_s) - bounds_s.begin()];
 }
@@ -148,6 +183,19 @@ uint64_t sum_relayed_bytes(const Section& section) {
   return byte_count;
 }
 
+// Returns the least seconds after the last of `failure_count` failures, `interval` apart, that the
+// links need if each transfer starts with the failure that calls for it.
+double compute_remaining_bound_s(const Simulation& simulation, std::vector<MissingReplica> missing,
+                                 size_t failure_count, Duration interval) {
+  double bound_s = 0;
+  for (size_t index = 0; index < failure_count; ++index) {
+    std::erase_if(missing, [&](const auto& replica) { return replica.failure_index < index; });
+    const double elapsed_s = to_seconds(interval) * static_cast<double>(failure_count - 1 - index);
+    bound_s = std::max(bound_s, compute_bound_s(simulation, missing) - elapsed_s);
+  }
+  return bound_s;
+}
+
 void run_storm(Simulation& simulation, const Storm& storm) {
   Section section = draw_worst_section(simulation, storm);
   std::ranges::partition(section.surviving_nodes, &NodeMachine::is_dialable);
@@ -162,42 +210,33 @@ void run_storm(Simulation& simulation, const Storm& storm) {
   simulation.wait_for_convergence();
   simulation.run_for(2min);
 
-  std::vector<MissingReplica> missing =
+  const std::vector<MissingReplica> missing =
       preload_affected_chunks(simulation, section, storm.year_count * kChunkCount);
-  const double bound_s =
-      compute_bound_s(missing, simulation.world.get_network().get_hosts().size());
+  const double bound_s = compute_bound_s(simulation, missing);
+  const Duration interval = storm.duration / std::ssize(section.dropped_nodes);
   spdlog::info("{} replicas will be missing; the bound is {:.0f} s", missing.size(), bound_s);
   Json& figures = simulation.figures;
   figures["section_node_count"] = nodes.size();
   figures["dropped_node_count"] = section.dropped_nodes.size();
-  figures["missing_replica_count"] = missing.size();
   figures["bound_s"] = bound_s;
+  figures["remaining_bound_s"] =
+      compute_remaining_bound_s(simulation, missing, section.dropped_nodes.size(), interval);
   const auto missing_bytes = static_cast<double>(missing.size() * kMaxChunkSize);
 
   simulation.workload = {1, 1};
   for (NodeMachine* node : section.dropped_nodes) {
-    if (storm.duration > 0s) simulation.run_for(storm.duration / std::ssize(section.dropped_nodes));
+    if (interval > 0s) simulation.run_for(interval);
     node->cut_power();
   }
-  const TimePoint start_time = simulation.world.get_time();
-  const auto is_repaired = [&] {
-    while (!missing.empty() && missing.back().receiver->has_replica(missing.back().address))
-      missing.pop_back();
-    return missing.empty();
-  };
-  simulation.expect_that(simulation.run_until(is_repaired, 6h, 5s), "repair ends");
-  const double repair_s = to_seconds(simulation.world.get_time() - start_time);
-  const double traffic_ratio =
-      static_cast<double>(simulation.checker.get_repair_traffic().sent_bytes) / missing_bytes;
-  figures["repair_s"] = repair_s;
-  figures["traffic_ratio"] = traffic_ratio;
+  const double repair_s = measure_repair_s(simulation, missing);
   if (simulation.undialable_ids.empty()) {
     check_repair_time(simulation, repair_s, bound_s);
   } else {
     figures["relayed_ratio"] = static_cast<double>(sum_relayed_bytes(section)) / missing_bytes;
     simulation.expect_that(repair_s <= to_seconds(kRepairTimeout), "repair ends within 10 minutes");
   }
-  simulation.expect_that(traffic_ratio <= 1.1, "repair moves at most 1.1 times the missing bytes");
+  simulation.expect_that(figures["traffic_ratio"] <= 1.1,
+                         "repair moves at most 1.1 times the missing bytes");
   simulation.workload = {};
   simulation.wait_for_clients();
 }
@@ -221,6 +260,8 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"year-one-instant", "the same, but they drop at once",
      [](Simulation& simulation) { run_storm(simulation, {.duration = 0s}); }, kDialableCount,
      kDialableCount, use_dialable_nodes},
+    {"year-one-links", "only prints the links of year-one, in the order of the failures",
+     describe_storm, kDialableCount, kDialableCount, use_dialable_nodes},
     {"year-one-nat", "1,500 of 30,000 nodes with unequal disks, a third of them relayed, drop",
      [](Simulation& simulation) { run_storm(simulation, {}); }, kDialableCount, kDialableCount,
      use_all_nodes},
