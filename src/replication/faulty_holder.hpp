@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "placement/chunk_list.hpp"
 #include "rpc/chunk_rpc.hpp"
 #include "rpc/forwarding_transport.hpp"
 #include "rpc/network_context.hpp"
@@ -20,6 +21,7 @@ enum class Misbehavior {
   kFalseKeys,      // Adds chunks that do not exist to its lists, and refuses them.
   kFalseKeysBusy,  // The same, but answers kBusy for them.
   kHugeCounts,
+  kEndlessFalseKeys,  // kHugeCounts and kFalseKeysBusy, with the same endless lists on each node.
   kFalsePossession,
 };
 
@@ -54,19 +56,25 @@ class FaultyHolderTransport final : public ForwardingTransport, private RequestH
   Task<Result<Message>> misbehave(IncomingRequest& request, Misbehavior misbehavior) {
     using enum Misbehavior;
     const bool is_fetch = request.method == kFetchMethod;
+    const bool is_endless = misbehavior == kEndlessFalseKeys;
     if (misbehavior == kSilence || (is_fetch && misbehavior == kSilentFetch)) {
       co_await sleep_for(context_.loop, 24h);
     }
-    if (is_fetch && (misbehavior == kEndlessBusy || misbehavior == kFalseKeysBusy)) {
+    if (is_fetch && (misbehavior == kEndlessBusy || misbehavior == kFalseKeysBusy || is_endless)) {
       co_return make_error(ErrorCode::kBusy, "busy");
+    }
+    if (is_endless && request.method == Rpc<wire::ListChunksRequest>::kMethod) {
+      co_return Message{list_false_keys(request.body).SerializeAsString(), {}};
     }
     if (is_fetch && misbehavior == kRefusal) co_return make_error(ErrorCode::kNotFound, "refused");
     CO_ASSIGN_OR_RETURN(Message response, co_await handler_->handle_request(request));
     if (is_fetch && misbehavior == kWrongBytes) {
       response.payload = Payload::make_size_only("wrong", kMiB);
     }
-    if (misbehavior == kFalseKeys || misbehavior == kFalseKeysBusy || misbehavior == kHugeCounts) {
-      falsify_lists(request.method, misbehavior == kHugeCounts ? 1'000'000 : 1, response.body);
+    if (misbehavior == kFalseKeys || misbehavior == kFalseKeysBusy) {
+      falsify_lists(request.method, 1, response.body);
+    } else if (misbehavior == kHugeCounts || is_endless) {
+      falsify_lists(request.method, 1'000'000, response.body);
     }
     if (misbehavior == kFalsePossession &&
         request.method == Rpc<wire::ProveHoldingsRequest>::kMethod) {
@@ -75,6 +83,22 @@ class FaultyHolderTransport final : public ForwardingTransport, private RequestH
       response.body = proofs.SerializeAsString();
     }
     co_return response;
+  }
+
+  // Returns a full page of addresses at the start of the first requested slot.
+  static wire::ListChunksResponse list_false_keys(std::string_view body) {
+    const auto request = *parse_message<wire::ListChunksRequest>(body);
+    const uint32_t slot = placement::ListKey{request.keys(0)}.get_slot();
+    const std::string prefix =
+        encode_big_endian(placement::SectionView().get_slot_range(slot).first) + std::string(16, 0);
+    const auto after = ChunkAddress::from_bytes(request.after_address()).value_or(ChunkAddress());
+    wire::ListChunksResponse response;
+    for (uint64_t offset = 1; offset <= kMaxListedAddressCount; ++offset) {
+      response.add_addresses(
+          prefix + encode_big_endian(decode_big_endian<uint64_t>(&after.bytes[24]) + offset));
+      response.add_sizes(kMiB);
+    }
+    return response;
   }
 
   static void falsify_lists(MethodId method, uint32_t extra_count, std::string& body) {

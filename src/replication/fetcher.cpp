@@ -9,8 +9,6 @@
 namespace larkspur::replication {
 namespace {
 
-// A transfer times out on a lack of progress, because any duration can be that of the own link.
-constexpr Duration kIdleTimeout = 20s;
 // A chunk that has another source leaves one that takes this many times the mean duration.
 constexpr int kOverdueFactor = 8;
 constexpr Duration kMinOverdueDuration = 2min;
@@ -23,6 +21,9 @@ constexpr int64_t kMaxRequestsPerSource = 4;
 constexpr Duration kMinRelayedBacklogDuration = 2min;
 constexpr Duration kRateWindow = 20s;
 constexpr double kMinBytesPerSecond = 1024;
+// Beyond this many, no more transfers run than finish in kRateWindow. More flows would overflow the
+// queue of a slow link, and starve each other until they time out.
+constexpr size_t kMinConcurrency = 4;
 
 }  // namespace
 
@@ -35,6 +36,7 @@ Fetcher::Fetcher(ReplicationContext context, ChunkStore& store, PayloadPool& poo
       sources_(sources),
       section_(section),
       recent_bytes_(kRateWindow),
+      recent_count_(kRateWindow),
       changed_(context.loop),
       tasks_(context.loop) {
   tasks_.spawn(dispatch_transfers());
@@ -69,9 +71,15 @@ std::optional<Duration> Fetcher::estimate_backlog_duration() const {
   return from_seconds(static_cast<double>(backlog_bytes) / bytes_per_second);
 }
 
+size_t Fetcher::get_concurrency_limit() const {
+  return std::max(kMinConcurrency,
+                  static_cast<size_t>(recent_count_.get_value(context_.get_time())));
+}
+
 Task<> Fetcher::dispatch_transfers() {
   while (true) {
-    while (queue_.get_needs().empty()) co_await changed_.wait();
+    while (queue_.get_needs().empty() || running_addresses_.size() >= get_concurrency_limit())
+      co_await changed_.wait();
     // A listed size could be false, so every transfer reserves the largest one.
     auto permit = co_await pool_.acquire(PayloadClass::kRepairWrite,
                                          context_.membership.get_own_record()->key, kMaxChunkSize);
@@ -122,11 +130,11 @@ std::optional<uint64_t> Fetcher::select_source(const Need& need, bool avoids_rel
     if (sources_.is_backing_off(peer) || (skips_relays && needs_relay(peer))) continue;
     const SourceTracker::Source& source = sources_.get_source(peer);
     const bool is_proven =
-        source.get_rtt().has_sample() && source.get_failure_count() == 0 && !source.busy_start;
+        source.get_rtt().has_sample() && source.get_failure_count() == 0 && !source.is_busy;
     const auto request_count = static_cast<int64_t>(running_sources_.count(peer));
     if (!is_proven && request_count > 0) continue;
     const Duration duration =
-        source.get_rtt().has_sample() ? source.get_rtt().get_smoothed_rtt() : mean_duration_;
+        (source.get_rtt().has_sample() ? source.get_rtt() : durations_).get_smoothed_rtt();
     // The second element makes nodes choose differently among untried sources.
     const std::pair key{duration * (request_count + 1),
                         peer * (section_.get_view()->own_id_prefix | 1)};
@@ -178,6 +186,7 @@ Task<Result<>> Fetcher::transfer_chunk(const Transfer& transfer, PayloadPool::Pe
   ++context_.counters.fetched_chunk_count;
   last_progress_time_ = context_.get_time();
   recent_bytes_.add_value(last_progress_time_, static_cast<double>(byte_count));
+  recent_count_.add_value(last_progress_time_, 1);
   // The other sources could all fail before the remaining holders have heard from them.
   if (transfer.need.is_endangered()) section_.announce_address(address);
   co_return {};
@@ -190,18 +199,20 @@ Task<Result<StoredChunk>> Fetcher::download_chunk(const Transfer& transfer) {
   request.set_repair_rank(compute_request_rank(need));
   const bool is_urgent = need.is_endangered() || need.get_urgency() == Urgency::kRepair;
   const TimePoint start = context_.get_time();
+  sources_.record_request(transfer.source->id);
   auto call = call_rpc(context_.transport, get_destination(*transfer.source), request,
-                       {.timeout = kIdleTimeout,
+                       {.timeout = kTransferIdleTimeout,
                         .priority = is_urgent ? Priority::kUrgentRepair : Priority::kBackground,
                         .max_response_payload_size = kMaxChunkSize,
                         .is_idle_timeout = true});
-  const Duration limit = need.sources.size() == 1
-                             ? kMaxCallDuration
-                             : std::max(kMinOverdueDuration, kOverdueFactor * mean_duration_);
+  const Duration limit =
+      need.sources.size() == 1
+          ? kMaxCallDuration
+          : std::max(kMinOverdueDuration, kOverdueFactor * durations_.get_smoothed_rtt());
   auto result = co_await run_with_timeout(context_.loop, limit, std::move(call));
   const Duration duration = context_.get_time() - start;
   // An overdue transfer counts too, so that the limit grows if the own link is the cause.
-  if (result || duration >= limit) mean_duration_ = (7 * mean_duration_ + duration) / 8;
+  if (result || duration >= limit) durations_.add_sample(duration, context_.get_time());
   if (!result && duration >= limit) result.error().timeout_phase = CallPhase::kRequest;
   CO_ASSIGN_OR_RETURN(auto reply, std::move(result));
   context_.counters.fetched_bytes += reply.payload.get_size();

@@ -40,6 +40,7 @@ class Fetcher {
     RecordPtr source;
   };
 
+  size_t get_concurrency_limit() const;
   Task<> dispatch_transfers();
   std::optional<Transfer> select_transfer() const;
   // Returns nothing if waiting for a source is better than any that takes a request now.
@@ -61,8 +62,9 @@ class Fetcher {
   Backlog unlisted_backlog_;
   std::set<ChunkAddress> running_addresses_;
   std::multiset<uint64_t> running_sources_;
-  Duration mean_duration_ = 2s;  // Of a transfer.
+  RttEstimator durations_{2s};  // Of the transfers from all sources.
   DecayingSum recent_bytes_;
+  DecayingSum recent_count_;
   TimePoint activity_start_;
   TimePoint last_progress_time_;
   Condition changed_;

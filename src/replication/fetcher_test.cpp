@@ -17,6 +17,18 @@ TEST(Fetcher, LeavesASourceThatSendsAtATinyRate) {
   EXPECT_EQ(network.count_missing_member_replicas(), 0);
 }
 
+TEST(Fetcher, BusyColludersCannotFillTheQueueWithFalseChunks) {
+  for (const size_t colluder_count : {2, 3}) {
+    TestNetwork network(16);
+    network.seed_chunks(1000);
+    for (size_t index = 0; index < colluder_count; ++index)
+      network.controls[4 + index].misbehavior = Misbehavior::kEndlessFalseKeys;
+    for (size_t index = 8; index < 11; ++index) TestNetwork::kill_node(network.nodes[index]);
+    ASSERT_GT(network.count_missing_member_replicas(), 20);
+    EXPECT_TRUE(network.wait_until_repaired()) << colluder_count << " colluders";
+  }
+}
+
 TEST(Fetcher, DoesNotWaitForAnUploadThatNeverEnds) {
   TestNetwork network(7);
   network.seed_chunks(1, 1);

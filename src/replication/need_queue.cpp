@@ -9,6 +9,8 @@ namespace {
 // Lists are read until this many needs of at least their urgency wait.
 constexpr size_t kWindowSize = 4096;
 constexpr size_t kMaxNeedCount = 8 * kWindowSize;
+// It takes 32 peers to fill the window with unconfirmed needs.
+constexpr size_t kMaxUnconfirmedCountPerPeer = kWindowSize / 32;
 // More copies make no difference to the order.
 constexpr size_t kSafeCopyCount = 5;
 
@@ -80,9 +82,24 @@ bool NeedQueue::has_room(Urgency urgency) const {
   return needs_.size() < kMaxNeedCount && std::reduce(counts.begin(), counts.end()) < kWindowSize;
 }
 
-bool NeedQueue::has_room(uint64_t peer) const {
-  const auto count = counts_by_only_source_.find(peer);
-  return count == counts_by_only_source_.end() || count->second < kWindowSize;
+std::vector<ChunkAddress> NeedQueue::evict_unconfirmed(const RemoteLists::PeerFilter& is_stalled) {
+  const bool is_full = needs_.size() >= kWindowSize;
+  std::vector<ChunkAddress> evicted;
+  if (!is_full && limited_peers_.empty()) return evicted;
+  const std::set<uint64_t> previous_peers = std::exchange(limited_peers_, {});
+  std::map<uint64_t, size_t> counts_by_peer;
+  for (const Need* need : order_) {
+    if (need->sources.size() > 1 && !std::ranges::all_of(need->sources, std::cref(is_stalled)))
+      continue;
+    const bool is_evicted =
+        is_full && ++counts_by_peer[need->sources.front()] > kMaxUnconfirmedCountPerPeer;
+    if (is_evicted) evicted.push_back(need->entry.address);
+    for (const uint64_t peer : need->sources) {
+      if (is_evicted || previous_peers.contains(peer)) limited_peers_.insert(peer);
+    }
+  }
+  for (const ChunkAddress& address : evicted) update_need(address, [](Need&) { return false; });
+  return evicted;
 }
 
 void NeedQueue::add_to_remainder(CatchUp::Remainder& remainder) const {
@@ -95,13 +112,7 @@ void NeedQueue::add_to_remainder(CatchUp::Remainder& remainder) const {
 
 void NeedQueue::add_to_totals(const Need& need, int64_t factor) {
   byte_count_ += factor * need.entry.size;
-  if (need.sources.size() != 1) {
-    counts_by_urgency_.at(std::to_underlying(need.get_urgency())) += factor;
-    return;
-  }
-  size_t& count = counts_by_only_source_[need.sources.front()];
-  count += factor;
-  if (count == 0) counts_by_only_source_.erase(need.sources.front());
+  counts_by_urgency_.at(std::to_underlying(need.get_urgency())) += factor;
 }
 
 }  // namespace larkspur::replication

@@ -41,10 +41,14 @@ class NeedQueue {
 
   const std::set<const Need*, Order>& get_needs() const { return order_; }
   Backlog get_backlog() const { return {needs_.size(), byte_count_}; }
-  // Returns whether further lists of `urgency` should be read. Needs with one source count only for
-  // that peer, so that its false lists cannot fill the window.
+  // Returns whether further lists of `urgency` should be read.
   bool has_room(Urgency urgency) const;
-  bool has_room(uint64_t peer) const;
+  // The same for the lists of `peer`.
+  bool has_room(uint64_t peer) const { return !limited_peers_.contains(peer); }
+  // Keeps false lists from filling the queue. A need is unconfirmed if it has one source, or only
+  // stalled ones. A full queue keeps a few of those per peer, and returns the addresses of the
+  // others. Their sources have no room until a later call finds no unconfirmed need of theirs.
+  std::vector<ChunkAddress> evict_unconfirmed(const RemoteLists::PeerFilter& is_stalled);
   void add_to_remainder(CatchUp::Remainder& remainder) const;
 
  private:
@@ -58,7 +62,7 @@ class NeedQueue {
   std::set<const Need*, Order> order_;
   uint64_t byte_count_ = 0;
   std::array<size_t, 3> counts_by_urgency_{};
-  std::map<uint64_t, size_t> counts_by_only_source_;
+  std::set<uint64_t> limited_peers_;
 };
 
 }  // namespace larkspur::replication

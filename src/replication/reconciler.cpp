@@ -196,11 +196,23 @@ Task<> Reconciler::run_anti_entropy() {
   }
 }
 
+// Their lists stay part of a catch-up, so no band activates for lack of room in the queue.
+void Reconciler::requeue_unconfirmed_needs() {
+  const SectionView& view = *section_.get_view();
+  std::set<uint32_t> slots;
+  for (const ChunkAddress& address : fetcher_.change_queue().evict_unconfirmed(
+           std::bind_front(&SourceTracker::is_stalled, &sources_))) {
+    slots.insert(view.get_slot(address.get_prefix()));
+  }
+  for (const uint32_t slot : slots) lists_.reopen_lists(view.get_slot_range(slot));
+}
+
 Task<> Reconciler::dispatch_rounds() {
   const auto is_usable = [this](uint64_t peer) {
     return !sources_.is_backing_off(peer) && fetcher_.get_queue().has_room(peer);
   };
   while (true) {
+    requeue_unconfirmed_needs();
     fetcher_.set_unlisted_backlog(lists_.estimate_backlog());
     const TimePoint now = context_.get_time();
     const std::optional<Urgency> urgency = lists_.find_urgency(is_usable);

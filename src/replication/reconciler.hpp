@@ -37,6 +37,7 @@ class Reconciler {
   void await_peer(uint64_t peer);
   void compare_peers_in(AddressRange range);
   Task<> run_anti_entropy();
+  void requeue_unconfirmed_needs();
   Task<> dispatch_rounds();
   Task<> run_round(ListingRound round);
   // `listings` has one result per peer of `round`. Returns false if the queue was full.

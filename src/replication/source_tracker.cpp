@@ -2,19 +2,29 @@
 
 namespace larkspur::replication {
 
+bool SourceTracker::is_stalled(uint64_t id_prefix) const {
+  const TimePoint now = context_.get_time();
+  return now - get_source(id_prefix).request_time.value_or(now) > kTransferIdleTimeout;
+}
+
+void SourceTracker::record_request(const NodeId& id) {
+  Source& source = sources_.update_health(id.get_prefix());
+  if (!source.request_time) source.request_time = context_.get_time();
+}
+
 void SourceTracker::record_transfer(const NodeId& id, Duration duration) {
   Source& source = sources_.update_health(id.get_prefix());
   source.record_success(duration, context_.get_time());
-  source.busy_start.reset();
+  source.request_time.reset();
+  source.is_busy = false;
 }
 
 void SourceTracker::record_busy(const NodeId& id, const Error& error, bool is_only_source) {
+  const bool has_failed = is_only_source && is_stalled(id.get_prefix());
   Source& source = sources_.update_health(id.get_prefix());
-  const TimePoint now = context_.get_time();
-  if (!source.busy_start) source.busy_start = now;
-  const bool has_failed = is_only_source && now - *source.busy_start > 2 * kQueryTimeout;
+  source.is_busy = true;
   source.record_error(has_failed ? Error{.code = ErrorCode::kTimeout, .is_answer = true} : error,
-                      now);
+                      context_.get_time());
 }
 
 void SourceTracker::record_failure(const NodeId& id, const Error& error) {

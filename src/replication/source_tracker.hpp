@@ -13,7 +13,8 @@ class SourceTracker {
  public:
   struct Source : PeerHealth {
     Source() : PeerHealth({kMinPeerBackoff, kMaxPeerBackoff}) {}
-    std::optional<TimePoint> busy_start;  // Since when it has refused all fetches.
+    std::optional<TimePoint> request_time;  // Of the first fetch since it last delivered a chunk.
+    bool is_busy = false;
   };
 
   explicit SourceTracker(ReplicationContext context) : context_(context) {}
@@ -28,7 +29,10 @@ class SourceTracker {
     return get_source(id_prefix).get_failure_count() > 0 && is_backing_off(id_prefix);
   }
   bool is_suspended(const NodeId& id) const { return is_suspended(id.get_prefix()); }
+  // Returns whether the peer has delivered no chunk for kTransferIdleTimeout, despite a request.
+  bool is_stalled(uint64_t id_prefix) const;
 
+  void record_request(const NodeId& id);
   void record_transfer(const NodeId& id, Duration duration);
   // A peer that stays busy fails only if it is the only source of a chunk.
   void record_busy(const NodeId& id, const Error& error, bool is_only_source);

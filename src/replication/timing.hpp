@@ -10,6 +10,8 @@ inline constexpr Duration kMaxDetectionDelay = 60s;
 
 // Of a request without a payload.
 inline constexpr Duration kQueryTimeout = 8s;
+// A transfer times out on a lack of progress, because any duration can be that of the own link.
+inline constexpr Duration kTransferIdleTimeout = 20s;
 // The least and the greatest time for which a peer that failed gets no request.
 inline constexpr Duration kMinPeerBackoff = 2s;
 inline constexpr Duration kMaxPeerBackoff = 2min;
