@@ -7,6 +7,8 @@ constexpr size_t kMaxRunningCount = 32;
 // Each dial takes an entry of a household's NAT table for a minute or more.
 constexpr double kDialsPerSecond = 12;
 constexpr double kDialBurstSize = 64;
+// This share of the transport's budget is left to probes, dial-backs and uploads.
+constexpr double kReservedDialBudget = 0.5;
 
 }  // namespace
 
@@ -97,7 +99,9 @@ void Comparer::start_due_comparisons() {
       continue;
     if (const placement::SectionNode* peer = section_.get_view()->find_peer(id_prefix)) {
       if (!context_.transport.is_connected(peer->record->key)) {
-        if (dials_.count_tokens(context_.get_time()) < 1) continue;
+        if (dials_.count_tokens(context_.get_time()) < 1 ||
+            context_.transport.get_dial_budget() < kReservedDialBudget)
+          continue;
         dials_.remove_tokens(1, context_.get_time());
       }
       running_peers_[id_prefix] = true;
