@@ -23,6 +23,7 @@ class ExpiringSet {
     if (expiry_times_.size() >= capacity_) expiry_times_.clear();
     expiry_times_[key] = now + lifetime_;
   }
+  void erase_key(uint64_t key) { expiry_times_.erase(key); }
   bool contains(uint64_t key) const {
     const auto entry = expiry_times_.find(key);
     return entry != expiry_times_.end() && entry->second > loop_.get_time();

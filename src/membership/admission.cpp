@@ -116,10 +116,14 @@ Task<> Admission::dial_candidate(RecordPtr record, Semaphore::Permit /*slot*/) {
 
 Task<Result<>> Admission::probe_with_hedge(RecordPtr record) {
   std::vector<Task<Result<>>> attempts;
-  attempts.push_back(pinger_.ping_node(record, PingKind::kProbe));
+  // A joining node next compares its store with each sibling's, over the same connection.
+  PingOptions options{.keeps_connection =
+                          !view_.known_depth && !view_.context.transport.is_connected(record->key)};
+  attempts.push_back(pinger_.ping_node(record, options));
   const Duration delay = view_.health.get_hedge_delay();
   if (!view_.health.is_delayed() && delay < kProbeTimeout / 2) {
-    attempts.push_back(pinger_.ping_node(record, PingKind::kProbe, kProbeTimeout - delay));
+    options.timeout -= delay;
+    attempts.push_back(pinger_.ping_node(record, options));
   }
   return run_hedged(view_.context.loop, delay, std::move(attempts));
 }

@@ -135,12 +135,20 @@ Task<Result<wire::DialBackResponse>> DeliveryService::dial_back(
   wire::CompleteDialBackRequest completion;
   completion.set_nonce(request.nonce());
   const Destination caller{endpoint, key};
-  const auto reply = co_await call_rpc(
-      transport_, caller, completion,
-      {.timeout = kProbeTimeout, .use_fresh_connection = true, .keeps_connection = true});
+  // The connection on which this node has just admitted the caller is as good as a new one.
+  const bool has_just_dialled =
+      std::ranges::any_of(view_.table.get_siblings(), [&](const RecordPtr& peer) {
+        return peer->key == key && view_.was_admitted_recently(peer->id.get_prefix());
+      });
+  const auto reply = co_await call_rpc(transport_, caller, completion,
+                                       {.timeout = kProbeTimeout,
+                                        .use_fresh_connection = !has_just_dialled,
+                                        .keeps_connection = true});
   if (reply) co_return wire::DialBackResponse();
   // The caller's own port may be closed, so this must not look like a dead target.
-  co_return make_error(ErrorCode::kUnavailable, "the dial-back failed: {}", reply.error().message);
+  co_return make_error(
+      is_caused_by_load(reply.error()) ? ErrorCode::kTimeout : ErrorCode::kUnavailable,
+      "the dial-back failed: {}", reply.error().message);
 }
 
 Task<Result<wire::CompleteDialBackResponse>> DeliveryService::complete_dial_back(

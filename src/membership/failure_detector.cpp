@@ -10,17 +10,15 @@ TimePoint FailureDetector::get_probe_time() const {
   const auto* check = std::get_if<Checking>(&state_);
   if (check == nullptr) return std::get<Idle>(state_).check_time;
   // Probes never overlap at a peer that lacks CPU time, because each costs it a handshake.
-  const bool may_hedge = !is_overloaded_ || check->probe_count == 1 ||
-                         (check->first_failure_time && !check->has_stalled);
-  return pending_count_ == 0 || may_hedge ? check->probe_time : TimePoint::max();
+  return pending_count_ > 0 && check->is_excused ? TimePoint::max() : check->probe_time;
 }
 
 void FailureDetector::schedule_check(TimePoint time) {
   if (auto* idle = std::get_if<Idle>(&state_)) idle->check_time = std::min(idle->check_time, time);
 }
 
-void FailureDetector::raise_suspicion(TimePoint now) {
-  schedule_check(std::max(now, suspicion_time_));
+void FailureDetector::raise_suspicion(TimePoint time) {
+  schedule_check(std::max(time, suspicion_time_));
   if (auto* idle = std::get_if<Idle>(&state_)) idle->has_suspicion = true;
 }
 
@@ -34,9 +32,10 @@ FailureDetector::Probe FailureDetector::start_probe(const Evidence& evidence) {
   const bool is_routine = !is_checking() && !std::get<Idle>(state_).has_suspicion;
   if (!is_checking()) state_ = Checking{now};
   auto& check = std::get<Checking>(state_);
+  check.is_excused = evidence.is_overloaded && (check.has_stalled || !check.first_failure_time);
   // Without signs of load, packet loss is the likely cause, which more attempts overcome.
   const bool suspects_loss =
-      check.first_failure_time && !is_overloaded_ && evidence.hedge_delay < kProbeTimeout;
+      check.first_failure_time && !evidence.is_overloaded && evidence.hedge_delay < kProbeTimeout;
   check.probe_time = now + probe_duration_.get_timeout(
                                evidence.hedge_delay / (suspects_loss ? 2 : 1), kProbeTimeout);
   ++pending_count_;
@@ -53,7 +52,7 @@ Verdict FailureDetector::finish_probe(const Probe& probe, wire::DialOutcome outc
                                       const Evidence& evidence) {
   const TimePoint now = evidence.now;
   --pending_count_;
-  if (now - probe.start_time > kProbeTimeout + kMinPause) {
+  if (now - probe.start_time > kProbeTimeout + kProbeHedgeDelay) {
     record_coverage<"failure_detector.own_pause">();
     outcome = wire::DIAL_OUTCOME_INCONCLUSIVE;
   }
@@ -67,12 +66,13 @@ Verdict FailureDetector::finish_probe(const Probe& probe, wire::DialOutcome outc
     state_ = Idle{now + kRedialDelay, true};
     return Verdict::kNone;
   }
+  check->has_stalled = outcome != wire::DIAL_OUTCOME_DROPPED;
+  check->is_excused = evidence.is_overloaded && check->has_stalled;
   // The accepted connection shows that the peer is dialable, and the message that it runs.
-  if (outcome == wire::DIAL_OUTCOME_STALLED && check->has_message) {
+  if ((outcome == wire::DIAL_OUTCOME_STALLED || check->is_excused) && check->has_message) {
     record_coverage<"failure_detector.stalled_but_alive">();
     return end_check(now);
   }
-  check->has_stalled = outcome != wire::DIAL_OUTCOME_DROPPED;
   if (!check->first_failure_time) check->first_failure_time = now;
   return judge_timeout(*check, probe, evidence);
 }
@@ -92,9 +92,10 @@ Verdict FailureDetector::judge_refusal(Checking& check, const Evidence& evidence
 Verdict FailureDetector::judge_timeout(Checking& check, const Probe& probe,
                                        const Evidence& evidence) const {
   const Duration duration = evidence.now - check.start_time;
-  if (is_overloaded_ && check.has_stalled && duration < kMaxGracePeriod && !evidence.is_confirmed) {
+  if (check.is_excused && duration < kMaxGracePeriod && !evidence.is_confirmed) {
     record_coverage<"failure_detector.overload_grace">();
-    check.probe_time = evidence.now + kProbeInterval;
+    // A routine probe may have used an open connection, on which a dead host looks the same.
+    check.probe_time = evidence.now + (probe.is_routine ? 0s : kProbeInterval);
     return Verdict::kNone;
   }
   const bool was_online = evidence.contact_time > probe.start_time;
@@ -107,14 +108,13 @@ Verdict FailureDetector::judge_timeout(Checking& check, const Probe& probe,
                                                                   : Verdict::kNone;
 }
 
-void FailureDetector::record_message(bool is_overloaded) {
-  is_overloaded_ = is_overloaded;
+void FailureDetector::record_message() {
   if (auto* check = std::get_if<Checking>(&state_)) check->has_message = true;
 }
 
 bool FailureDetector::is_suspect() const {
   const auto* check = std::get_if<Checking>(&state_);
-  return check != nullptr && check->probe_count > 1;
+  return check != nullptr && check->probe_count > 1 && !check->is_excused;
 }
 
 bool FailureDetector::is_disposable(TimePoint now) const {

@@ -18,6 +18,7 @@ class FailureDetector {
     TimePoint now;
     TimePoint contact_time;                   // When it last heard from any node.
     bool is_confirmed = false;                // Two nodes have reported the peer.
+    bool is_overloaded = false;               // The peer has announced overload, or it is delayed.
     Duration hedge_delay = kProbeHedgeDelay;  // After which its dials to any node are late.
   };
   struct Probe {
@@ -33,7 +34,7 @@ class FailureDetector {
   // Brings the next check forward to `time`. Has no effect during a check.
   void schedule_check(TimePoint time);
   // The same for a check that hearsay asks for, which must not cause a flood of dials.
-  void raise_suspicion(TimePoint now);
+  void raise_suspicion(TimePoint time);
   // Cancels a scheduled check, unless raise_suspicion asked for it.
   void cancel_routine_check();
 
@@ -41,10 +42,10 @@ class FailureDetector {
   // Requires one call for each started probe. After kAlive no check is scheduled.
   Verdict finish_probe(const Probe& probe, wire::DialOutcome outcome, const Evidence& evidence);
   // Records a message from the peer, on any connection.
-  void record_message(bool is_overloaded);
+  void record_message();
 
   bool is_checking() const { return std::holds_alternative<Checking>(state_); }
-  // Returns whether the first probe of the running check is late or has failed.
+  // Returns whether a probe of the running check is late or has failed, and not by overload.
   bool is_suspect() const;
   bool has_pending_probe() const { return pending_count_ > 0; }
   // Returns whether a new detector would behave alike, apart from its latency estimate.
@@ -62,6 +63,7 @@ class FailureDetector {
     int probe_count = 0;
     bool was_refused = false;
     bool has_stalled = false;  // The peer's host accepted a connection, but the probe timed out.
+    bool is_excused = false;   // Overload can explain all that has happened.
     bool has_message = false;
     bool is_reported = false;
   };
@@ -74,7 +76,6 @@ class FailureDetector {
   RttEstimator probe_duration_;
   TimePoint suspicion_time_;  // Hearsay starts no check before it.
   int pending_count_ = 0;
-  bool is_overloaded_ = false;
 };
 
 }  // namespace larkspur::membership

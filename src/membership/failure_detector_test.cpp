@@ -58,9 +58,20 @@ TEST_F(FailureDetectorTest, NodeThatHearsNobodyWaitsForTheGracePeriod) {
 }
 
 TEST_F(FailureDetectorTest, OverloadExcusesOnlyAPeerWhoseHostAcceptsConnections) {
-  detector.record_message(true);
+  evidence.is_overloaded = true;
   EXPECT_EQ(run_probes(wire::DIAL_OUTCOME_STALLED, 2min), Verdict::kNone);
   EXPECT_EQ(run_probes(wire::DIAL_OUTCOME_DROPPED, 1ms), Verdict::kEvict);
+}
+
+TEST_F(FailureDetectorTest, OverloadedPeerGetsNoHedgeAndIsNoSuspect) {
+  evidence.is_overloaded = true;
+  for (int probe_index = 0; probe_index < 3; ++probe_index) {
+    const auto probe = detector.start_probe(evidence);
+    EXPECT_EQ(detector.get_probe_time(), TimePoint::max());
+    advance_time(kProbeTimeout);
+    EXPECT_EQ(detector.finish_probe(probe, wire::DIAL_OUTCOME_STALLED, evidence), Verdict::kNone);
+    EXPECT_FALSE(detector.is_suspect());
+  }
 }
 
 TEST_F(FailureDetectorTest, ProbeThatSpansAnOwnPauseProvesNothing) {

@@ -1,5 +1,7 @@
 #include "membership/gossip.hpp"
 
+#include "core/coverage_probe.hpp"
+
 namespace larkspur::membership {
 namespace {
 
@@ -8,20 +10,13 @@ constexpr int kMaxBatchSize = 128;
 constexpr double kBurstCount = 8;
 // One faulty or dishonest monitor must not make the whole section dial a node.
 constexpr int kConfirmationCount = 2;
+// Refuted reports count too, so this bounds the dials that two colluders can cause in a minute.
 constexpr int kMaxReportCountPerReporter = 32;
-
-uint64_t compute_report_key(const wire::FailureReport& report) {
-  return SeededRandom(report.nonce())() ^ report.reporter_id_prefix();
-}
 
 }  // namespace
 
 Gossip::Gossip(LocalView& view, Admission& admission, RpcServer& server)
-    : view_(view),
-      admission_(admission),
-      seen_reports_(view.context.loop, 5 * kReportLifetime, 4 * dht::kMaxPeerCount),
-      woken_(view.context.loop),
-      scope_(view.context.loop) {
+    : view_(view), admission_(admission), woken_(view.context.loop), scope_(view.context.loop) {
   server.add_method(this, &Gossip::receive_gossip);
   scope_.spawn(send_news());
 }
@@ -32,25 +27,45 @@ void Gossip::spread_record(RecordPtr record) {
   woken_.notify_all();
 }
 
-void Gossip::report_failure(uint64_t subject_id_prefix) {
-  wire::FailureReport report;
-  report.set_reporter_id_prefix(view_.get_own_record()->id.get_prefix());
-  report.set_subject_id_prefix(subject_id_prefix);
-  report.set_nonce(view_.context.random());
-  if (!is_needed(report)) return;
-  add_report(report, view_.context.get_codec().sign(view_.own.get_key_pair(), report));
+void Gossip::report_failure(const NodeRecord& subject) {
+  const RecordPtr own_record = view_.get_own_record();
+  own_sequence_ = std::max(own_sequence_ + 1, own_record->sequence);
+  wire::FailureReport message;
+  message.set_reporter_id_prefix(own_record->id.get_prefix());
+  message.set_subject_id_prefix(subject.id.get_prefix());
+  message.set_sequence(own_sequence_);
+  message.set_subject_sequence(subject.sequence);
+  if (const Report report = decode_report(message, own_record->key); is_needed(report)) {
+    add_report(report, view_.context.get_codec().sign(view_.own.get_key_pair(), message));
+  }
 }
 
 bool Gossip::is_confirmed(uint64_t id_prefix) const {
-  const TimePoint min_time = view_.get_time() - kReportLifetime;
-  return std::ranges::count_if(reports_, [&](const Report& report) {
-           return report.subject_id_prefix == id_prefix && report.time > min_time;
+  return std::ranges::count_if(reports_, [&, now = view_.get_time()](const Report& report) {
+           return report.accuses(id_prefix, now);
          }) >= kConfirmationCount;
 }
 
-void Gossip::clear_reports(uint64_t id_prefix) {
-  std::erase_if(reports_,
-                [&](const Report& report) { return report.subject_id_prefix == id_prefix; });
+bool Gossip::is_confirmed_by_relays(const NodeRecord& subject) const {
+  return std::ranges::count_if(reports_, [&, now = view_.get_time()](const Report& report) {
+           return report.is_from_relay && report.subject_sequence == subject.sequence &&
+                  report.accuses(subject.id.get_prefix(), now);
+         }) >= kConfirmationCount;
+}
+
+void Gossip::refute_reports(uint64_t id_prefix) {
+  for (Report& report : reports_) report.is_refuted |= report.subject_id_prefix == id_prefix;
+}
+
+void Gossip::resend_reports(const RecordPtr& receiver) {
+  wire::GossipRequest request;
+  for (const Report& report : reports_) {
+    if (report.accuses(report.subject_id_prefix, view_.get_time()))
+      *request.add_failure_reports() = report.envelope;
+    const int count = request.failure_reports_size();
+    if (count == kMaxBatchSize || (count > 0 && &report == &reports_.back()))
+      scope_.spawn(send_request(receiver, std::exchange(request, {}).SerializeAsString()));
+  }
 }
 
 Task<Result<wire::GossipResponse>> Gossip::receive_gossip(const wire::GossipRequest& request,
@@ -65,7 +80,7 @@ Task<Result<wire::GossipResponse>> Gossip::receive_gossip(const wire::GossipRequ
     CO_ASSIGN_OR_RETURN(RecordPtr record, view_.context.records.verify_record(encoded));
     admission_.nominate_candidate(std::move(record), Admission::Source::kHearsay);
   }
-  // A report does not expire, so a stranger must not be able to replay one.
+  // A stranger must not be able to cause signature checks, or to replay a report to a new node.
   const auto is_caller = [&](const RecordPtr& peer) { return peer->key == incoming.peer_key; };
   if (!request.failure_reports().empty() &&
       std::ranges::any_of(view_.table.get_siblings(), is_caller)) {
@@ -75,41 +90,77 @@ Task<Result<wire::GossipResponse>> Gossip::receive_gossip(const wire::GossipRequ
 }
 
 void Gossip::receive_report(const wire::Signed& envelope) {
-  const auto report = parse_message<wire::FailureReport>(envelope.body());
-  const RecordPtr reporter = report ? view_.find_peer(report->reporter_id_prefix()) : nullptr;
-  if (reporter && is_needed(*report) &&
+  const auto message = parse_message<wire::FailureReport>(envelope.body());
+  const RecordPtr reporter = message ? view_.find_peer(message->reporter_id_prefix()) : nullptr;
+  if (!reporter) return;
+  const Report report = decode_report(*message, reporter->key);
+  if (is_needed(report) &&
       view_.context.get_codec().verify<wire::FailureReport>(reporter->key, envelope)) {
-    add_report(*report, envelope);
+    add_report(report, envelope);
   }
 }
 
-bool Gossip::is_needed(const wire::FailureReport& report) {
-  const uint64_t subject = report.subject_id_prefix();
-  if (seen_reports_.contains(compute_report_key(report)) || is_confirmed(subject) ||
+Gossip::Report Gossip::decode_report(const wire::FailureReport& message,
+                                     const PublicKey& reporter_key) const {
+  const RecordPtr& own_record = view_.get_own_record();
+  const uint64_t id_prefix = message.subject_id_prefix();
+  const RecordPtr subject =
+      id_prefix == own_record->id.get_prefix() ? own_record : view_.find_peer(id_prefix);
+  return {.reporter_id_prefix = message.reporter_id_prefix(),
+          .subject_id_prefix = id_prefix,
+          .sequence = message.sequence(),
+          .subject_sequence = message.subject_sequence(),
+          .expiry_time = view_.get_time() + kMaxFailureDetectionTime,
+          .is_from_relay = subject && has_relay(*subject, reporter_key)};
+}
+
+bool Gossip::is_needed(const Report& report) {
+  const uint64_t subject = report.subject_id_prefix;
+  if ((is_confirmed(subject) && !report.is_from_relay) ||
       !view_.table.get_sibling_range().contains(subject)) {
     return false;
   }
-  const TimePoint min_time = view_.get_time() - kReportLifetime;
-  std::erase_if(reports_, [&](const Report& known) { return known.time <= min_time; });
+  if (const RecordPtr peer = view_.find_peer(subject); peer && is_confirmed_by_relays(*peer))
+    return false;
+  remove_expired_reports();
+  const auto expired = expired_sequences_.find(report.reporter_id_prefix);
+  if (expired != expired_sequences_.end() && report.sequence <= expired->second) return false;
   int reporter_count = 0;
   for (const Report& known : reports_) {
-    if (known.reporter_id_prefix != report.reporter_id_prefix()) continue;
-    if (known.subject_id_prefix == subject) return false;
+    if (known.reporter_id_prefix != report.reporter_id_prefix) continue;
+    if (known.sequence == report.sequence || known.accuses(subject, view_.get_time())) return false;
     ++reporter_count;
   }
   return reporter_count < kMaxReportCountPerReporter;
 }
 
-void Gossip::add_report(const wire::FailureReport& report, wire::Signed envelope) {
-  seen_reports_.insert_key(compute_report_key(report));
-  reports_.push_back({report.reporter_id_prefix(), report.subject_id_prefix(), view_.get_time()});
+void Gossip::add_report(const Report& report, wire::Signed envelope) {
+  reports_.emplace_back(report).envelope = envelope;
   unsent_reports_.push_back(std::move(envelope));
   woken_.notify_all();
-  on_report(report.subject_id_prefix());
+  const RecordPtr own_record = view_.get_own_record();
+  if (report.is_from_relay && report.subject_id_prefix == own_record->id.get_prefix() &&
+      report.subject_sequence == own_record->sequence) {
+    record_coverage<"gossip.report_refuted">();
+    view_.own.exceed_sequence(own_record->sequence + 1);
+  }
+  on_report(report.subject_id_prefix);
+}
+
+void Gossip::remove_expired_reports() {
+  if (expired_sequences_.size() > 2 * dht::kMaxPeerCount) {
+    erase_if(expired_sequences_, [&](const auto& entry) { return !view_.find_peer(entry.first); });
+  }
+  std::erase_if(reports_, [&, now = view_.get_time()](const Report& report) {
+    if (now < report.expiry_time) return false;
+    uint64_t& sequence = expired_sequences_[report.reporter_id_prefix];
+    sequence = std::max(sequence, report.sequence);
+    return true;
+  });
 }
 
 Task<> Gossip::send_news() {
-  TokenBucket bucket(1 / to_seconds(kGossipInterval), kBurstCount, view_.get_time());
+  TokenBucket bucket(1 / to_seconds(kRedialDelay), kBurstCount, view_.get_time());
   while (true) {
     while (unsent_records_.empty() && unsent_reports_.empty()) co_await woken_.wait();
     bucket.remove_tokens(1, view_.get_time());

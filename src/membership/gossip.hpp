@@ -17,31 +17,49 @@ class Gossip {
   std::function<void(uint64_t id_prefix)> on_report;
 
   void spread_record(RecordPtr record);
-  void report_failure(uint64_t subject_id_prefix);
+  void report_failure(const NodeRecord& subject);
   // Returns whether two nodes have recently reported the node.
   bool is_confirmed(uint64_t id_prefix) const;
-  void clear_reports(uint64_t id_prefix);
+  // Returns whether two relays of the node have recently reported this very record. A node that
+  // hears such a report refutes it with a new record, as in SWIM (DSN 2002).
+  bool is_confirmed_by_relays(const NodeRecord& subject) const;
+  void refute_reports(uint64_t id_prefix);
+  // Sends the recent reports to a node that may have had no working monitor or route meanwhile.
+  void resend_reports(const RecordPtr& receiver);
 
  private:
   struct Report {
     uint64_t reporter_id_prefix;
     uint64_t subject_id_prefix;
-    TimePoint time;
+    uint64_t sequence;
+    uint64_t subject_sequence;
+    TimePoint expiry_time;
+    bool is_from_relay;
+    bool is_refuted = false;
+    wire::Signed envelope{};
+
+    bool accuses(uint64_t id_prefix, TimePoint now) const {
+      return subject_id_prefix == id_prefix && !is_refuted && now < expiry_time;
+    }
   };
 
   Task<Result<wire::GossipResponse>> receive_gossip(const wire::GossipRequest& request,
                                                     IncomingRequest& incoming);
   void receive_report(const wire::Signed& envelope);
+  Report decode_report(const wire::FailureReport& message, const PublicKey& reporter_key) const;
   // Returns whether `report` is new, and within the limits for its subject and its reporter.
-  bool is_needed(const wire::FailureReport& report);
-  void add_report(const wire::FailureReport& report, wire::Signed envelope);
+  bool is_needed(const Report& report);
+  void add_report(const Report& report, wire::Signed envelope);
+  void remove_expired_reports();
   Task<> send_news();
   Task<> send_request(RecordPtr receiver, std::string body);
 
   LocalView& view_;
   Admission& admission_;
   std::vector<Report> reports_;
-  dht::ExpiringSet seen_reports_;
+  // The highest sequence among each reporter's expired reports, so that none counts twice.
+  boost::unordered_flat_map<uint64_t, uint64_t> expired_sequences_;
+  uint64_t own_sequence_ = 0;
   std::map<uint64_t, RecordPtr> unsent_records_;
   std::vector<wire::Signed> unsent_reports_;
   Condition woken_;

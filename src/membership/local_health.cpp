@@ -6,6 +6,8 @@ namespace larkspur::membership {
 namespace {
 
 constexpr int kMinLateDialCount = 5;
+// About as many turns of the event loop as a dial and its first answer need, at both ends.
+constexpr int kTurnCountPerDial = 8;
 constexpr size_t kMaxPathCount = 8192;
 constexpr double kMinWindowSize = 2;
 constexpr uint64_t kInitialWindowSize = 8;
@@ -16,16 +18,33 @@ constexpr double kWindowDecreaseFactor = 0.8;
 
 LocalHealth::LocalHealth(EventLoop& loop)
     : loop_(loop),
+      lag_timer_(loop),
       contact_time_(loop.get_time()),
       contact_unix_time_(loop.get_unix_time()),
       dial_window_size_(kInitialWindowSize),
-      dial_slots_(loop, kInitialWindowSize) {}
+      dial_slots_(loop, kInitialWindowSize) {
+  record_lag(0s);
+}
 
 void LocalHealth::record_contact() {
   const bool was_cut_off = is_cut_off();
   contact_time_ = loop_.get_time();
   contact_unix_time_ = loop_.get_unix_time();
+  if (!std::exchange(is_measuring_lag_, true)) {
+    lag_timer_.schedule(0s, [this, time = contact_time_] { record_lag(loop_.get_time() - time); });
+  }
   if (was_cut_off) on_reconnect();
+}
+
+// A sample is capped, so that one or two pauses of the process do not count as overload.
+void LocalHealth::record_lag(Duration lag) {
+  is_measuring_lag_ = false;
+  loop_lag_.add_sample(std::min(lag, kMaxQueueingDelay / 2), loop_.get_time());
+  if (is_lagging()) overload_end_time_ = loop_.get_time() + kOverloadHoldTime;
+}
+
+bool LocalHealth::is_lagging() const {
+  return kTurnCountPerDial * loop_lag_.get_smoothed_rtt() > kMaxQueueingDelay;
 }
 
 // The monotonic clock stops while the machine is suspended, so the wall clock counts too.
@@ -65,6 +84,8 @@ Duration LocalHealth::get_hedge_delay() const {
                       : std::min(kProbeHedgeDelay + 2 * get_path_delay(), kProbeTimeout);
 }
 
-bool LocalHealth::is_delayed() const { return late_dial_count_ >= kMinLateDialCount; }
+bool LocalHealth::is_delayed() const {
+  return is_lagging() || late_dial_count_ >= kMinLateDialCount;
+}
 
 }  // namespace larkspur::membership

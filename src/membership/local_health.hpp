@@ -10,8 +10,8 @@
 namespace larkspur::membership {
 
 // Tells whether this node is itself delayed or cut off, in which case a missing answer says less
-// about the peer, as in Lifeguard (DSN 2018). Load is delay above a path's own minimum, so a long
-// path alone never counts.
+// about the peer, as in Lifeguard (DSN 2018). Load is the lag of the event loop, or a dial's
+// delay above the path's own minimum, so a long path alone never counts.
 class LocalHealth {
  public:
   explicit LocalHealth(EventLoop& loop);
@@ -30,7 +30,8 @@ class LocalHealth {
   Duration get_path_delay() const;
   // Returns the time after which a dial is late.
   Duration get_hedge_delay() const;
-  // Returns whether each of the last few dials was late, which no single slow peer explains.
+  // Returns whether the event loop lags, or each of the last few dials was late, which no single
+  // slow peer explains.
   bool is_delayed() const;
   bool is_overloaded() const { return loop_.get_time() < overload_end_time_; }
 
@@ -39,7 +40,13 @@ class LocalHealth {
   Task<Semaphore::Permit> acquire_dial_slot() { return dial_slots_.acquire(); }
 
  private:
+  void record_lag(Duration lag);
+  bool is_lagging() const;
+
   EventLoop& loop_;
+  Timer lag_timer_;
+  bool is_measuring_lag_ = false;
+  RttEstimator loop_lag_;
   TimePoint contact_time_;
   UnixTime contact_unix_time_;
   RttEstimator dial_duration_;

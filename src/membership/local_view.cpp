@@ -11,9 +11,10 @@ LocalView::LocalView(NetworkContext network_context, NodeIdentity identity, Endp
       changes(context.loop),
       own(context, std::move(identity), endpoint),
       health(context.loop),
+      overloaded_peers(context.loop, kMaxGracePeriod, dht::kMaxPeerCount),
       revocations(context.get_codec()),
       table_(own.get_record()->id.get_prefix()),
-      admissions_(context.loop, kReportLifetime, dht::kMaxPeerCount) {}
+      admissions_(context.loop, kMaxFailureDetectionTime, dht::kMaxPeerCount) {}
 
 AddressRange LocalView::get_known_range() const {
   return table.get_own_subtree(std::max(known_depth.value_or(0), table.get_depth()));
@@ -84,6 +85,7 @@ void LocalView::admit_peer(const dht::VerifiedPeer& peer) {
   table_.insert_peer(peer);
   admissions_.insert_key(record->id.get_prefix());
   if (is_new) ++admission_count;
+  on_admission(record);
   report_table_change();
   // A joining node announces itself to every sibling. An active one has moved, or was evicted.
   if (known_depth == table.get_depth() && table.is_sibling(*record) &&

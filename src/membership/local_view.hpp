@@ -12,6 +12,10 @@
 
 namespace larkspur::membership {
 
+inline bool has_relay(const NodeRecord& record, const PublicKey& relay_key) {
+  return std::ranges::count(record.route.relays, relay_key, &RelayAddress::key) > 0;
+}
+
 // What a node knows of itself and its peers: the state that the membership protocols share, and the
 // changes to the table that have side effects.
 class LocalView {
@@ -20,6 +24,7 @@ class LocalView {
 
   // Is called with a sibling's record that the rest of the section may lack.
   std::function<void(RecordPtr)> on_news = [](const RecordPtr&) {};
+  std::function<void(const RecordPtr&)> on_admission = [](const RecordPtr&) {};
   std::function<void(RecordPtr)> on_eviction = [](const RecordPtr&) {};
 
   const RecordPtr& get_own_record() const { return own.get_record(); }
@@ -56,6 +61,7 @@ class LocalView {
   ChangeNotifier changes;
   OwnRecord own;
   LocalHealth health;
+  dht::ExpiringSet overloaded_peers;  // The id prefixes of those whose last message said so.
   dht::RevocationList revocations;
   const dht::PeerTable& table = table_;
   // Discovery sets both: the depth of the subtree whose nodes it has all dialled, and that of

@@ -1,13 +1,17 @@
 #include "membership/monitor.hpp"
 
+#include <ranges>
+
 #include "core/coverage_probe.hpp"
 
 namespace larkspur::membership {
 namespace {
 
 // Two reports confirm a closed port, so the monitors of the other rings spare the handshake.
-constexpr int kDiallingRingCount = 2;
+constexpr size_t kDiallingRingCount = 2;
 constexpr double kBucketRedialFraction = 0.125;
+constexpr double kIntervalJitter = 0.125;
+constexpr size_t kMaxLookaheadCount = 16;
 // Half of the transport's concurrent dials.
 constexpr size_t kMaxProbeCount = 64;
 // Above this number no probe is hedged, so that hedges do not slow a mass failure.
@@ -37,19 +41,32 @@ std::vector<RecordPtr> Monitor::list_subjects() {
   return records;
 }
 
-void Monitor::raise_suspicion(uint64_t id_prefix) {
+void Monitor::raise_suspicion(uint64_t id_prefix, Duration delay) {
   if (!view_.find_peer(id_prefix)) return;
-  detectors_[id_prefix].raise_suspicion(view_.get_time());
+  detectors_[id_prefix].raise_suspicion(view_.get_time() + delay);
   woken_.notify_all();
 }
 
+// The section's probes of a relayed node would all be handshakes at its three relays. So only those
+// check it at once, and the others wait for their reports.
 void Monitor::handle_report(uint64_t id_prefix) {
-  if (is_subject(id_prefix) || gossip_.is_confirmed(id_prefix)) raise_suspicion(id_prefix);
+  const RecordPtr peer = view_.find_peer(id_prefix);
+  if (!peer) return;
+  if (is_subject(id_prefix) || has_relay(*peer, view_.get_own_record()->key)) {
+    raise_suspicion(id_prefix);
+  } else if (gossip_.is_confirmed(id_prefix)) {
+    raise_suspicion(id_prefix, peer->is_relayed() ? kMaxGossipTime : 0s);
+  }
 }
 
-void Monitor::record_message(uint64_t id_prefix, bool is_overloaded) {
+void Monitor::handle_admission(const RecordPtr& peer) {
+  gossip_.refute_reports(peer->id.get_prefix());
+  if (is_subject(peer->id.get_prefix())) gossip_.resend_reports(peer);
+}
+
+void Monitor::record_message(uint64_t id_prefix) {
   const auto entry = detectors_.find(id_prefix);
-  if (entry != detectors_.end()) entry->second.record_message(is_overloaded);
+  if (entry != detectors_.end()) entry->second.record_message();
 }
 
 Task<> Monitor::run_checks() {
@@ -95,12 +112,33 @@ void Monitor::select_peers() {
     detectors_[id_prefix].schedule_check(view_.get_time() +
                                          from_seconds(phase * to_seconds(kProbeInterval)));
     woken_.notify_all();
+    gossip_.resend_reports(view_.find_peer(id_prefix));
+    if (has_lost_subject) check_further_successors(find_ring_index(id_prefix));
   }
   // In a mass join the subjects change faster than they are probed.
   for (const uint64_t id_prefix : old_subjects) {
     if (!is_subject(id_prefix)) detectors_[id_prefix].cancel_routine_check();
   }
   schedule_bucket_checks();
+}
+
+// Each suspect costs a hedge delay, so a run of them is crossed by exponential search.
+void Monitor::check_further_successors(size_t ring_index) {
+  const auto siblings = view_.table.get_index().get_id_prefixes(view_.table.get_sibling_range());
+  std::vector<uint64_t> ring(siblings.begin(), siblings.end());
+  const uint64_t own_position =
+      compute_ring_position(view_.get_own_record()->id.get_prefix(), ring_index);
+  std::ranges::sort(ring, {}, [&](uint64_t id_prefix) {
+    return compute_ring_position(id_prefix, ring_index) - own_position;
+  });
+  const auto subject = std::ranges::find(ring, subjects_[ring_index]);
+  const size_t suspect_count = std::count_if(
+      ring.begin(), subject, [&](uint64_t id_prefix) { return is_suspect(id_prefix); });
+  for (const uint64_t id_prefix :
+       std::ranges::subrange(subject, ring.end()) |
+           std::views::take(std::min(3 * suspect_count, kMaxLookaheadCount))) {
+    raise_suspicion(id_prefix);
+  }
 }
 
 void Monitor::schedule_bucket_checks() {
@@ -134,7 +172,14 @@ TimePoint Monitor::start_due_probes() {
     const size_t limit = detector.has_pending_probe() && !is_subject(id_prefix)
                              ? kMaxProbeCountForHedges
                              : kMaxProbeCount;
-    if (!record || probe_count_ >= limit) continue;
+    if (!record) continue;
+    if (!is_subject(id_prefix) && !has_relay(*record, view_.get_own_record()->key) &&
+        gossip_.is_confirmed_by_relays(*record)) {
+      record_coverage<"monitor.confirmed_by_relays">();
+      view_.evict_peer(record, "two of its relays report that it has failed");
+      continue;
+    }
+    if (probe_count_ >= limit) continue;
     ++probe_count_;
     scope_.spawn(run_probe(std::move(record), detector.start_probe(get_evidence(id_prefix))));
     has_new_suspects_ |= detector.is_suspect() && is_subject(id_prefix);
@@ -143,20 +188,27 @@ TimePoint Monitor::start_due_probes() {
   return next_time;
 }
 
+// A relayed node has no port that could close, and tests its relays itself, so one ring dials it.
+PingOptions Monitor::choose_ping_options(const NodeRecord& record, bool is_routine) const {
+  const size_t ring_index = find_ring_index(record.id.get_prefix());
+  if (ring_index == subjects_.size()) {
+    return {.use_fresh_connection =
+                !is_routine || view_.context.random.generate_fraction() < kBucketRedialFraction,
+            .keeps_connection = is_routine};
+  }
+  return {.use_fresh_connection =
+              !is_routine || ring_index < (record.is_relayed() ? 1 : kDiallingRingCount),
+          .keeps_connection = true,
+          .compares_tables = true};
+}
+
 Task<> Monitor::run_probe(RecordPtr record, FailureDetector::Probe probe) {
   const uint64_t id_prefix = record->id.get_prefix();
   if (probe.is_repeated && view_.context.transport.is_connected(record->key)) {
     scope_.spawn(ping_open_connection(record));
   }
-  PingKind kind = PingKind::kProbe;
-  if (const auto subject = std::ranges::find(subjects_, id_prefix); subject != subjects_.end()) {
-    const bool needs_dial = subject - subjects_.begin() < kDiallingRingCount || !probe.is_routine;
-    kind = needs_dial ? PingKind::kSubjectProbe : PingKind::kSubjectPing;
-  } else if (probe.is_routine &&
-             view_.context.random.generate_fraction() >= kBucketRedialFraction) {
-    kind = PingKind::kOpenConnection;
-  }
-  const Result<> result = co_await pinger_.ping_node(record, kind);
+  const PingOptions options = choose_ping_options(*record, probe.is_routine);
+  const Result<> result = co_await pinger_.ping_node(record, options);
   wire::DialOutcome outcome =
       result ? wire::DIAL_OUTCOME_ANSWERED : get_dial_outcome(result.error());
   // The section's probes of a silent node occupy all call slots of its relays.
@@ -175,27 +227,32 @@ Task<> Monitor::run_probe(RecordPtr record, FailureDetector::Probe probe) {
   const auto verdict = detector.finish_probe(probe, outcome, get_evidence(id_prefix));
   has_new_suspects_ |= was_suspect != detector.is_suspect();
   if (verdict == FailureDetector::Verdict::kAlive) {
-    if (kind == PingKind::kProbe || kind == PingKind::kSubjectProbe) {
+    if (options.use_fresh_connection) {
       view_.health.record_dial(record->endpoint.address, view_.get_time() - probe.start_time);
     }
-    gossip_.clear_reports(id_prefix);
+    gossip_.refute_reports(id_prefix);
     schedule_next_check(*peer, detector);
   } else if (verdict != FailureDetector::Verdict::kNone && view_.table.is_sibling(*peer)) {
-    gossip_.report_failure(id_prefix);
+    gossip_.report_failure(*record);
   }
   if (verdict == FailureDetector::Verdict::kEvict) view_.evict_peer(peer, result.error().message);
 }
 
 // The answer tells an overloaded peer from a stopped one, and costs it no handshake.
 Task<> Monitor::ping_open_connection(RecordPtr record) {
-  std::ignore = co_await pinger_.ping_node(std::move(record), PingKind::kOpenConnection);
+  std::ignore = co_await pinger_.ping_node(std::move(record), {.use_fresh_connection = false});
 }
 
 void Monitor::schedule_next_check(const NodeRecord& record, FailureDetector& detector) {
-  const bool is_sibling = view_.table.is_sibling(record);
-  if (is_sibling && !is_subject(record.id.get_prefix())) return;
-  const Duration interval = is_sibling ? kProbeInterval : kBucketProbeInterval;
-  detector.schedule_check(view_.get_time() + view_.context.random.add_jitter(interval));
+  const uint64_t id_prefix = record.id.get_prefix();
+  if (view_.table.is_sibling(record) && !is_subject(id_prefix)) return;
+  // The first rings suffice for a single failure, so under overload the others keep only their
+  // connections.
+  const bool is_shed = find_ring_index(id_prefix) >= kDiallingRingCount &&
+                       (view_.health.is_overloaded() || view_.overloaded_peers.contains(id_prefix));
+  const Duration interval = is_subject(id_prefix) && !is_shed ? kProbeInterval : kKeepAliveInterval;
+  const double factor = 1 - kIntervalJitter * view_.context.random.generate_fraction();
+  detector.schedule_check(view_.get_time() + from_seconds(factor * to_seconds(interval)));
 }
 
 bool Monitor::is_suspect(uint64_t id_prefix) const {
@@ -205,6 +262,7 @@ bool Monitor::is_suspect(uint64_t id_prefix) const {
 
 FailureDetector::Evidence Monitor::get_evidence(uint64_t id_prefix) const {
   return {view_.get_time(), view_.health.get_contact_time(), gossip_.is_confirmed(id_prefix),
+          view_.health.is_delayed() || view_.overloaded_peers.contains(id_prefix),
           view_.health.get_hedge_delay()};
 }
 

@@ -18,24 +18,33 @@ class Monitor {
 
   // Returns the subjects. A suspect is passed over, so that its own subjects stay monitored.
   std::vector<RecordPtr> list_subjects();
-  // Checks a peer soon.
-  void raise_suspicion(uint64_t id_prefix);
+  // Checks a peer soon after `delay`.
+  void raise_suspicion(uint64_t id_prefix, Duration delay = 0s);
   // Checks a peer if the reports about it require that.
   void handle_report(uint64_t id_prefix);
-  void record_message(uint64_t id_prefix, bool is_overloaded);
+  void handle_admission(const RecordPtr& peer);
+  void record_message(uint64_t id_prefix);
 
  private:
   Task<> run_checks();
   void select_peers();
+  void check_further_successors(size_t ring_index);
   void schedule_bucket_checks();
   // Returns when the next probe is due.
   TimePoint start_due_probes();
+  PingOptions choose_ping_options(const NodeRecord& record, bool is_routine) const;
   Task<> run_probe(RecordPtr record, FailureDetector::Probe probe);
   Task<> ping_open_connection(RecordPtr record);
   void schedule_next_check(const NodeRecord& record, FailureDetector& detector);
   FailureDetector::Evidence get_evidence(uint64_t id_prefix) const;
   bool is_suspect(uint64_t id_prefix) const;
-  bool is_subject(uint64_t id_prefix) const { return std::ranges::count(subjects_, id_prefix) > 0; }
+  // Returns the ring on which the peer is the subject, or the number of subjects.
+  size_t find_ring_index(uint64_t id_prefix) const {
+    return std::ranges::find(subjects_, id_prefix) - subjects_.begin();
+  }
+  bool is_subject(uint64_t id_prefix) const {
+    return find_ring_index(id_prefix) < subjects_.size();
+  }
 
   LocalView& view_;
   Pinger& pinger_;

@@ -24,7 +24,9 @@ PartitionRecovery::PartitionRecovery(LocalView& view, Pinger& pinger, SeedList& 
   scope_.spawn(visit_bootstrap_nodes());
 }
 
+// A relayed peer is not retried, because each attempt costs its relays three handshakes.
 void PartitionRecovery::record_eviction(RecordPtr record) {
+  if (record->is_relayed()) return;
   std::erase_if(evicted_peers_, [&](const RecordPtr& peer) { return peer->id == record->id; });
   if (evicted_peers_.size() == kMaxEvictedPeerCount) evicted_peers_.erase(evicted_peers_.begin());
   if (!view_.revocations.is_revoked(record->id)) evicted_peers_.push_back(std::move(record));
@@ -43,7 +45,7 @@ Task<> PartitionRecovery::retry_evicted_peers() {
 }
 
 Task<> PartitionRecovery::retry_peer(RecordPtr record) {
-  const auto result = co_await pinger_.ping_node(record, PingKind::kProbe);
+  const auto result = co_await pinger_.ping_node(record);
   if (!result && is_temporary(result.error().code)) co_return;
   if (std::erase(evicted_peers_, record) == 0 || !result) co_return;
   record_coverage<"partition_recovery.peer_returned">();

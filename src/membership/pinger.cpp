@@ -6,11 +6,11 @@ Pinger::Pinger(LocalView& view, RpcServer& server) : view_(view) {
   server.add_method(this, &Pinger::answer_ping);
 }
 
-Task<Result<>> Pinger::ping_node(RecordPtr record, PingKind kind, Duration timeout) {
-  CO_ASSIGN_OR_RETURN(RecordPtr current, co_await send_ping(record, kind, timeout, false));
+Task<Result<>> Pinger::ping_node(RecordPtr record, PingOptions options) {
+  CO_ASSIGN_OR_RETURN(RecordPtr current, co_await send_ping(record, options, false));
   if (current->sequence < record->sequence) {
     // The node has lost its disk. Shown its higher record, it signs one that supersedes it.
-    CO_ASSIGN_OR_RETURN(current, co_await send_ping(record, kind, timeout, true));
+    CO_ASSIGN_OR_RETURN(current, co_await send_ping(record, options, true));
   }
   if (dht::has_same_route(*record, *current) || !current->has_positions()) co_return {};
   on_candidate(current);
@@ -18,22 +18,20 @@ Task<Result<>> Pinger::ping_node(RecordPtr record, PingKind kind, Duration timeo
                        current->endpoint.to_text());
 }
 
-Task<Result<RecordPtr>> Pinger::send_ping(RecordPtr record, PingKind kind, Duration timeout,
+Task<Result<RecordPtr>> Pinger::send_ping(RecordPtr record, PingOptions options,
                                           bool is_record_obsolete) {
   wire::PingRequest request;
   request.set_sender_record(view_.get_own_record()->encoded);
   request.set_receiver_sequence(record->sequence);
   if (is_record_obsolete) request.set_obsolete_record(record->encoded);
   *request.mutable_condition() = get_own_condition();
-  const bool is_subject = kind == PingKind::kSubjectProbe || kind == PingKind::kSubjectPing;
-  if (is_subject) request.set_digest_min_depth(view_.table.get_depth());
-  const CallOptions options{
-      .timeout = timeout,
-      .use_fresh_connection = kind == PingKind::kProbe || kind == PingKind::kSubjectProbe,
-      .keeps_connection = kind == PingKind::kSubjectProbe};
+  if (options.compares_tables) request.set_digest_min_depth(view_.table.get_depth());
+  const CallOptions call_options{.timeout = options.timeout,
+                                 .use_fresh_connection = options.use_fresh_connection,
+                                 .keeps_connection = options.keeps_connection};
   CO_ASSIGN_OR_RETURN(
       const auto reply,
-      co_await call_rpc(view_.context.transport, get_destination(*record), request, options));
+      co_await call_rpc(view_.context.transport, get_destination(*record), request, call_options));
   const wire::PingResponse& response = reply.body;
   RecordPtr current = record;
   if (!response.record().empty()) {
@@ -52,7 +50,7 @@ Task<Result<RecordPtr>> Pinger::send_ping(RecordPtr record, PingKind kind, Durat
   // A relayed node sees the address of a relay, or the one that it was told to dial.
   const auto observed_address = IpAddress::from_bytes(response.observed_address());
   if (observed_address && !record->is_relayed()) on_observed_address(*observed_address);
-  if (is_subject && response.has_digest() &&
+  if (options.compares_tables && response.has_digest() &&
       response.digest().fingerprint_sum() !=
           view_.compute_digest(AddressRange::from_prefix(
               record->id.get_prefix(), dht::decode_depth(response.digest().depth())))) {

@@ -7,11 +7,11 @@
 
 namespace larkspur::membership {
 
-enum class PingKind {
-  kProbe,           // On a new connection, so the answer admits the node.
-  kSubjectProbe,    // The same, but it keeps the connection for gossip, and compares the tables.
-  kSubjectPing,     // Compares digests too, but on the open connection.
-  kOpenConnection,  // The answer shows only that the node runs.
+struct PingOptions {
+  bool use_fresh_connection = true;  // Only then does the answer admit the node.
+  bool keeps_connection = false;
+  bool compares_tables = false;
+  Duration timeout = kProbeTimeout;
 };
 
 // Both ends of the Ping exchange, in which two nodes swap their records and conditions.
@@ -29,12 +29,11 @@ class Pinger {
   std::function<void(RecordPtr)> on_table_mismatch = [](const RecordPtr&) {};
 
   // Pings the node over the route in `record`, and applies the answer to the table.
-  Task<Result<>> ping_node(RecordPtr record, PingKind kind, Duration timeout = kProbeTimeout);
+  Task<Result<>> ping_node(RecordPtr record, PingOptions options = {});
 
  private:
   // Returns the node's current record.
-  Task<Result<RecordPtr>> send_ping(RecordPtr record, PingKind kind, Duration timeout,
-                                    bool is_record_obsolete);
+  Task<Result<RecordPtr>> send_ping(RecordPtr record, PingOptions options, bool is_record_obsolete);
   Task<Result<wire::PingResponse>> answer_ping(const wire::PingRequest& request,
                                                IncomingRequest& incoming);
   wire::NodeCondition get_own_condition() const;

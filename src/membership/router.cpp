@@ -75,8 +75,9 @@ struct Router::Components {
 
 void Router::Components::connect_table() {
   view.on_news = [this](RecordPtr record) { gossip.spread_record(std::move(record)); };
+  view.on_admission = [this](const RecordPtr& record) { monitor.handle_admission(record); };
   view.on_eviction = [this](RecordPtr record) {
-    if (std::ranges::count(relay_links.get_route().relays, record->key, &RelayAddress::key) > 0) {
+    if (has_relay(*view.get_own_record(), record->key)) {
       relay_links.expedite_renewal();
     }
     recovery.record_eviction(std::move(record));
@@ -98,7 +99,10 @@ void Router::Components::connect_table() {
   };
   pinger.on_message = [this](const RecordPtr& peer, const wire::NodeCondition& condition) {
     revocations.observe_count(peer, condition.revocation_count());
-    monitor.record_message(peer->id.get_prefix(), condition.is_overloaded());
+    const uint64_t id_prefix = peer->id.get_prefix();
+    view.overloaded_peers.erase_key(id_prefix);
+    if (condition.is_overloaded()) view.overloaded_peers.insert_key(id_prefix);
+    monitor.record_message(id_prefix);
     discovery.record_dense_depth(*peer, condition);
   };
   pinger.on_table_mismatch = [this](RecordPtr peer) { discovery.compare_tables(std::move(peer)); };

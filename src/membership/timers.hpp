@@ -8,10 +8,12 @@ namespace larkspur::membership {
 // Returns the longest result of Random::add_jitter.
 constexpr Duration add_max_jitter(Duration duration) { return duration * 5 / 4; }
 
-// Failure detection. A probe is a ping on a new connection.
-inline constexpr Duration kProbeInterval = 15s;
-// With its jitter, this stays below the idle timeout of a connection.
-inline constexpr Duration kBucketProbeInterval = 3 * kProbeInterval;
+inline constexpr Duration kMaxFailureDetectionTime = 60s;
+
+// Failure detection. A probe is a ping. Jitter only shortens the two intervals, the longer of which
+// stays below the idle timeout of a connection.
+inline constexpr Duration kProbeInterval = 16s;
+inline constexpr Duration kKeepAliveInterval = 56s;
 // Three round trips between two satellite links, with slack.
 inline constexpr Duration kProbeTimeout = 12s;
 // TCP's backoff can stall one handshake past any timeout, while a new one gets through.
@@ -21,15 +23,12 @@ inline constexpr Duration kRedialDelay = 500ms;
 // even if no other node reports it.
 inline constexpr Duration kReportDelay = 19s;
 inline constexpr Duration kEvictionDelay = 30s;
-// Replaces both for a peer that announced its overload and whose host accepts connections. A node
-// that is cut off keeps its table for as long.
+// Replaces both while overload explains the timeouts. A node that is cut off keeps its table for as
+// long.
 inline constexpr Duration kMaxGracePeriod = 3min;
-inline constexpr Duration kReportLifetime = 1min;
-inline constexpr Duration kGossipInterval = 500ms;
 
 // Local health.
 inline constexpr Duration kMaxSilence = 35s;
-inline constexpr Duration kMinPause = 5s;
 inline constexpr Duration kMaxQueueingDelay = 1500ms;
 // An announced overload lasts this long, because it would return with the load that it sheds.
 inline constexpr Duration kOverloadHoldTime = 2min;
@@ -71,28 +70,26 @@ inline constexpr Duration kRelayReservationLifetime = 1min;
 inline constexpr Duration kSlowRelayGracePeriod = 100s;
 inline constexpr Duration kAddressPoolLifetime = 1h;
 
-inline constexpr Duration kMaxFailureDetectionTime = 60s;
 inline constexpr int kMaxGossipHopCount = 8;
-inline constexpr Duration kMaxGossipTime = kMaxGossipHopCount * kGossipInterval;
+inline constexpr Duration kMaxGossipTime = kMaxGossipHopCount * kRedialDelay;
 inline constexpr Duration kMaxWitnessRoundTime = kWitnessDialTimeout + 3 * kSeedHedgeDelay;
 
-static_assert(add_max_jitter(kProbeInterval) +
-                      std::max(kReportDelay + kProbeHedgeDelay, 2 * kProbeTimeout) +
-                      kMaxGossipTime + kProbeTimeout <=
+// The reports reach the section, and for a relayed node so does a record that refutes them.
+static_assert(kProbeInterval + std::max(kReportDelay + kProbeHedgeDelay, 2 * kProbeTimeout) +
+                      2 * kMaxGossipTime + kProbeTimeout <=
                   kMaxFailureDetectionTime,
               "a dead or undialable node leaves the tables of its section in time");
 static_assert(add_max_jitter(kSelfCheckInterval) + 2 * kMaxWitnessRoundTime + kMaxGossipTime <=
                   kMaxFailureDetectionTime,
               "a node that only its monitors can still dial withdraws in time");
-static_assert(add_max_jitter(kBucketProbeInterval) + kEvictionDelay + kProbeTimeout <=
-                  2 * kMaxFailureDetectionTime,
+static_assert(kKeepAliveInterval + kEvictionDelay + kProbeTimeout <= 2 * kMaxFailureDetectionTime,
               "a dead node leaves all buckets within two minutes");
 static_assert(add_max_jitter(kRelayRenewalInterval) + kProbeHedgeDelay + 2 * kProbeTimeout <=
                   kRelayReservationLifetime,
               "a slow renewal ends before the reservation does");
-static_assert(add_max_jitter(kProbeInterval) + kProbeTimeout < kMaxSilence,
+static_assert(kProbeInterval + kProbeTimeout < kMaxSilence,
               "a node with one live peer never counts as cut off");
-static_assert(add_max_jitter(kProbeInterval) + kEvictionDelay < kReportLifetime,
+static_assert(kProbeInterval + kEvictionDelay < kMaxFailureDetectionTime,
               "the first report about a peer outlasts the arrival of the second");
 
 }  // namespace larkspur::membership

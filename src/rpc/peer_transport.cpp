@@ -25,6 +25,7 @@ struct PeerTransport::Attempts {
   PublicKey working_relay{};
   size_t refusal_count = 0;
   size_t busy_count = 0;
+  size_t load_failure_count = 0;
 };
 
 PeerTransport::PeerTransport(const NetworkContext& context, std::optional<KeyPair> key_pair)
@@ -174,6 +175,7 @@ Task<Delivery> PeerTransport::run_attempts(const RelayedCall& call,
   if (delivery) co_return delivery;
   // No single relay decides what the failure says about the target.
   Error error{.code = ErrorCode::kTimeout, .timeout_phase = CallPhase::kRequest};
+  if (2 * attempts.load_failure_count < relays.size()) error.timeout_phase = CallPhase::kConnect;
   if (attempts.refusal_count == relays.size()) error.code = ErrorCode::kConnectionFailed;
   if (attempts.busy_count == relays.size()) error.code = ErrorCode::kBusy;
   error.message =
@@ -217,6 +219,7 @@ Task<Delivery> PeerTransport::try_relay(RelayAddress relay, RelayedCall call, At
     if (code == ErrorCode::kConnectionFailed && delivery.error().is_answer)
       ++attempts.refusal_count;
   }
+  if (!delivery && is_caused_by_load(delivery.error())) ++attempts.load_failure_count;
   attempts.pending_relays.erase(position);
   co_return delivery;
 }

@@ -14,9 +14,7 @@ if(CMAKE_CXX_FLAGS_RELEASE MATCHES "-fsanitize")
 else()
   set(shard_count 32)
   set(shard_size 10)
-  # With relayed members the slowest cores are saturated, and the run fails: journal/relayed-nodes.md.
-  add_test(NAME simulator.SharedCoreStorm
-           COMMAND larkspur-sim run shared-core-storm --nodes 500 --relayed-nodes off)
+  add_test(NAME simulator.SharedCoreStorm COMMAND larkspur-sim run shared-core-storm --nodes 500)
   add_test(NAME simulator.nights-short COMMAND larkspur-sim run nights-short)
   foreach(scenario IN ITEMS restart-all restart-half split)
     add_test(NAME simulator.${scenario} COMMAND larkspur-sim run ${scenario} --nodes 60)

@@ -18,11 +18,12 @@ inline Task<Result<Message>> answer_with(Result<Message> answer) { co_return ans
 
 // Sends `receiver` a false report by `reporter` that `subject` has failed.
 inline void send_false_report(sim::World& world, const Member& reporter, const Member& subject,
-                              const Member& receiver) {
+                              const Member& receiver, uint64_t subject_sequence = 0) {
   wire::FailureReport report;
   report.set_reporter_id_prefix(reporter.identity.id.get_prefix());
   report.set_subject_id_prefix(subject.identity.id.get_prefix());
-  report.set_nonce(world.get_random()());
+  report.set_sequence(reporter.host.loop.get_unix_time().time_since_epoch().count());
+  report.set_subject_sequence(subject_sequence);
   const NetworkContext context = reporter.get_router().get_context();
   wire::GossipRequest request;
   *request.add_failure_reports() = context.get_codec().sign(reporter.identity.key_pair, report);
