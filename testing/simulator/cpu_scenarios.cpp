@@ -57,10 +57,10 @@ class StartRecorder {
 using CoreList = std::vector<sim::Processor*>;
 
 // The cores use the factors of `cost_factors` in turn.
-CoreList share_cores(sim::World& world, const NodeList& nodes,
-                     std::span<const double> cost_factors) {
+CoreList share_cores(sim::World& world, const NodeList& nodes, std::span<const double> cost_factors,
+                     size_t node_count_per_core = kNodeCountPerCore) {
   CoreList cores;
-  while (cores.size() * kNodeCountPerCore < nodes.size()) {
+  while (cores.size() * node_count_per_core < nodes.size()) {
     const auto scale = [factor = cost_factors[cores.size() % cost_factors.size()]](Duration cost) {
       return from_seconds(to_seconds(cost) * factor);
     };
@@ -88,14 +88,15 @@ Json summarize_dial_counts(Simulation& simulation) {
   return summarize_values(counts);
 }
 
-void run_shared_cores(Simulation& simulation) {
+CoreList start_on_shared_cores(Simulation& simulation, Duration duration,
+                               std::span<const double> cost_factors, size_t node_count_per_core) {
   // The bootstrap nodes share no core, as they have a higher priority on the real machines.
   for (NodeMachine* node : simulation.list_bootstrap_nodes()) node->start_process();
   const CoreList cores =
       share_cores(simulation.world, simulation.list_nodes(std::not_fn(&NodeMachine::is_running)),
-                  std::array{1.0});
-  StartRecorder recorder(simulation, kStartDuration);
-  simulation.run_until([&] { return recorder.advance_nodes(); }, kStartDuration + 2 * kJoinTimeout,
+                  cost_factors, node_count_per_core);
+  StartRecorder recorder(simulation, duration);
+  simulation.run_until([&] { return recorder.advance_nodes(); }, duration + 2 * kJoinTimeout,
                        250ms);
   const std::vector<double>& durations_s = recorder.get_durations_s();
   simulation.figures["start"] = {{"final_count", durations_s.size()},
@@ -107,7 +108,12 @@ void run_shared_cores(Simulation& simulation) {
   simulation.expect_that(
       recorder.advance_nodes() && std::ranges::max(durations_s) <= to_seconds(kJoinTimeout),
       "each node reaches its final state within 5 minutes");
+  return cores;
+}
 
+void run_shared_cores(Simulation& simulation) {
+  const CoreList cores =
+      start_on_shared_cores(simulation, kStartDuration, std::array{1.0}, kNodeCountPerCore);
   constexpr Duration kIdleDuration = 1min;
   simulation.run_for(2min);
   const double busy_seconds = get_mean_busy_seconds(cores);
@@ -149,6 +155,30 @@ size_t kill_nodes(Simulation& simulation, const NodeList& victims, Duration dura
   return entry_count;
 }
 
+void run_storm(Simulation& simulation, const CoreList& cores, size_t victim_count,
+               Duration duration) {
+  simulation.run_for(30s);
+
+  Json load;
+  load["before"] = measure_core_load(simulation, cores, [&] { simulation.run_for(1min); });
+  const NodeList victims = simulation.draw_responsive_nodes(victim_count);
+  size_t dead_entry_count = 0;
+  load["storm"] = measure_core_load(
+      simulation, cores, [&] { dead_entry_count = kill_nodes(simulation, victims, duration); });
+  simulation.figures["repair_s"] = to_seconds(simulation.wait_for_repair(2min));
+  simulation.run_for(2min);
+  load["after"] = measure_core_load(simulation, cores, [&] { simulation.run_for(1min); });
+  simulation.figures["core_load"] = load;
+  simulation.figures["dead_entry_count"] = dead_entry_count;
+  simulation.figures["eviction_count"] = count_evictions(simulation);
+  simulation.expect_that(count_evictions(simulation) <= dead_entry_count,
+                         "the evictions do not outnumber the entries of dead peers");
+  simulation.expect_that(load["after"]["mean"] <= 1.1 * load["before"]["mean"].get<double>(),
+                         "the cores return to within 10% of their earlier load");
+  check_lookups(simulation, measure_member_views(simulation, 2000));
+  simulation.verify_recovery();
+}
+
 // The tables of 1,000 nodes are smaller than those of 30,000, so the nodes die twice as fast. The
 // cost factors stand for the payloads, which the model does not charge for: they give the load that
 // the real machines had before their storm (journal/storm-dials.md).
@@ -170,28 +200,31 @@ void run_shared_core_storm(Simulation& simulation) {
                 });
   const CoreList cores = share_cores(simulation.world, nodes, kCostFactors);
   simulation.workload = {0.0045 * dialable_count, 0.0015 * dialable_count};
-  simulation.run_for(30s);
+  run_storm(simulation, cores, static_cast<size_t>(kKilledFraction * holder_count), kStormDuration);
+}
 
-  Json load;
-  load["before"] = measure_core_load(simulation, cores, [&] { simulation.run_for(1min); });
-  const NodeList victims =
-      simulation.draw_responsive_nodes(static_cast<size_t>(kKilledFraction * holder_count));
-  size_t dead_entry_count = 0;
-  load["storm"] = measure_core_load(simulation, cores, [&] {
-    dead_entry_count = kill_nodes(simulation, victims, kStormDuration);
-  });
-  simulation.figures["repair_s"] = to_seconds(simulation.wait_for_repair(2min));
+// The density and the rates per node of 30,000 nodes on 667 cores, with 630 chunks a second and
+// 1,500 failures. Every fourth core is slower by half.
+void run_dense_sections(Simulation& simulation) {
+  constexpr size_t kDenseNodeCountPerCore = 45;
+  constexpr double kKilledFraction = 0.05;
+  const CoreList cores = start_on_shared_cores(simulation, 14min, std::array{1.5, 1.0, 1.0, 1.0},
+                                               kDenseNodeCountPerCore);
+  const auto node_count = static_cast<double>(simulation.nodes.size());
   simulation.run_for(2min);
-  load["after"] = measure_core_load(simulation, cores, [&] { simulation.run_for(1min); });
-  simulation.figures["core_load"] = load;
-  simulation.figures["dead_entry_count"] = dead_entry_count;
-  simulation.figures["eviction_count"] = count_evictions(simulation);
-  simulation.expect_that(count_evictions(simulation) <= dead_entry_count,
-                         "the evictions do not outnumber the entries of dead peers");
-  simulation.expect_that(load["after"]["mean"] <= 1.1 * load["before"]["mean"].get<double>(),
-                         "the cores return to within 10% of their earlier load");
-  check_lookups(simulation, measure_member_views(simulation, 2000));
-  simulation.verify_recovery();
+  Json& idle = simulation.figures["idle"];
+  const Json idle_load =
+      measure_core_load(simulation, cores, [&] { idle = measure_node_load(simulation, 1min); });
+  idle["core_load"] = idle_load;
+  simulation.workload = {0.021 * node_count, 0.001 * node_count};
+  run_storm(simulation, cores, static_cast<size_t>(kKilledFraction * node_count), 10min);
+}
+
+void use_full_sections(FleetOptions& options, Random& /*random*/) {
+  constexpr size_t kSectionSize = 470;
+  const size_t node_count = options.dialable_count + options.undialable_count;
+  options.world.parameters.section_depth = std::bit_width(node_count / (2 * kSectionSize));
+  options.client_count = 1 + node_count / 30;
 }
 
 constexpr auto kScenarios = std::to_array<Scenario>({
@@ -199,6 +232,8 @@ constexpr auto kScenarios = std::to_array<Scenario>({
      20'000},
     {"shared-core-storm", "7.5% of the nodes die on shared cores that are 60 to 90% busy",
      run_shared_core_storm, 667, 667},
+    {"dense-sections", "a start and a storm in sections of 470, with 45 nodes on each slow core",
+     run_dense_sections, 314, 314, use_full_sections},
 });
 
 }  // namespace
