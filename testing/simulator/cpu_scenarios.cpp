@@ -223,7 +223,8 @@ void run_dense_sections(Simulation& simulation) {
 void use_full_sections(FleetOptions& options, Random& /*random*/) {
   constexpr size_t kSectionSize = 470;
   const size_t node_count = options.dialable_count + options.undialable_count;
-  options.world.parameters.section_depth = std::bit_width(node_count / (2 * kSectionSize));
+  options.world.parameters.section_depth =
+      static_cast<int>(std::bit_width(node_count / (2 * kSectionSize)));
   options.client_count = 1 + node_count / 30;
 }
 

@@ -90,7 +90,8 @@ TEST_F(FailureReportTest, KilledRelayedNodeIsEvictedWithoutTheSectionCallingItsR
   for (Member& member : network.members)
     count_requests(member, Rpc<wire::RequestDialBackRequest>::kMethod);
   network.members.back().running.reset();
-  ASSERT_TRUE(world.run_until([&] { return network.count_holders(network.members.back()) < 74; }, 20s));
+  ASSERT_TRUE(
+      world.run_until([&] { return network.count_holders(network.members.back()) < 74; }, 20s));
   request_count = 0;
   world.run_for(6s);
   EXPECT_EQ(network.count_invalid_entries(), 0);
