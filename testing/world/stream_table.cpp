@@ -115,7 +115,6 @@ StreamTable* StreamTable::find_table(Host& host, uint16_t port) {
 void StreamTable::receive_block(Stream& receiver, Block block, Duration downlink_delay) {
   draw_loss(block, downlink_delay - from_seconds(static_cast<double>(block.size) /
                                                  host_.link.down_bytes_per_second));
-  statistics_.received_payload_bytes += block.size;
   receiver.received_size += block.size;
   receiver.receive_end_time = host_.loop.get_time() + downlink_delay;
   if (receiver.flow) receiver.flow->progress_time = receiver.receive_end_time;
@@ -134,8 +133,11 @@ void StreamTable::receive_block(Stream& receiver, Block block, Duration downlink
     }
   };
   host_.loop.schedule_timer(
-      downlink_delay,
-      [&network = network_, &host = host_, address = receiver.peer.endpoint.address, acknowledge] {
+      downlink_delay, [&network = network_, &host = host_, address = receiver.peer.endpoint.address,
+                       acknowledge, port = port_, size = block.size] {
+        // The process sees bytes only once they have left the downlink's queue.
+        if (StreamTable* table = find_table(host, port))
+          table->statistics_.received_payload_bytes += size;
         network.send_packet(host, address, kHeaderSize, false, 0, acknowledge);
       });
 }
