@@ -17,6 +17,7 @@ from testbed import content
 from testbed.administration import observe_report, run_until_success
 from testbed.command import ObservedCommand
 from testbed.context import HostContext
+from testbed.peer_cache import write_peer_cache
 from testbed.plan import ClientPlan, Read, Upload
 from testbed.product import TEMPORARY_FAILURE_STATUS, ClientCommands, Command, format_recovery_key
 from testbed.round_trips import record_round_trips
@@ -58,6 +59,8 @@ class Client:
         self._recorder.record_event(
             "account", client=self.plan.name, account=account, deposit=self.plan.balance
         )
+        if self.plan.padded_record_count:
+            write_peer_cache(self._commands.home, self.plan.padded_record_count)
         if self.plan.cold:
             shutil.copytree(self._commands.home, self._directory / "cold-home")
         for upload in self.plan.uploads:

@@ -93,6 +93,7 @@ class ClientPlan:
     balance: int = 0
     attempt_count: int = 1
     cold: bool = False
+    padded_record_count: int = 0
     secret: str | None = None
     """An uploader's, in hexadecimal. With it, another host finds the links in the catalog."""
     uploads: tuple[Upload, ...] = ()

@@ -128,6 +128,7 @@ class ClientClass:
     concurrent_source_mbit: float | None = None
     bwlimit_mbit: float | None = None
     cold: bool = False
+    padded_record_count: int = 0
     probe_round_trips: bool = False
     start_step_s: float = 0
     dedicated_host: bool = False

@@ -149,6 +149,7 @@ def _plan_readers(
                 address=context.allocator.allocate_address(source.host),
                 link=context.draw_link(reader_class.link, random),
                 cold=reader_class.cold,
+                padded_record_count=reader_class.padded_record_count,
                 reads=_draw_reads(reader_class, _list_uploads(sources, source.host), random),
             )
         )
