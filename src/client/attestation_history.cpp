@@ -2,43 +2,39 @@
 
 #include <algorithm>
 
+#include "client/read_timers.hpp"
+
 namespace larkspur::client {
-namespace {
-
-// After this time a failing member is asked directly again.
-constexpr Duration kFailureLifetime = 30s;
-
-}  // namespace
 
 void AttestationHistory::record_attestations(const GroupView& view) {
-  if (failures_.empty()) return;
   for (const RecordPtr& member : view.list_members()) {
-    if (view.has_attestation(member->id)) failures_.erase(member->id);
+    if (view.has_attestation(member->id) && count_failures(member->id) > 0)
+      health_.update_health(member->id).record_success();
   }
 }
 
 void AttestationHistory::record_failures(const GroupView& view, TimePoint start_time) {
   // Without a majority, the client's own link may be the cause.
   if (!view.has_majority_of_quotes()) return;
-  std::erase_if(failures_, [&](const auto& entry) { return !is_recent(entry.second); });
   for (const RecordPtr& member : view.list_silent_members()) {
-    failures_.try_emplace(member->id, start_time).first->second.last_time = loop_.get_time();
+    PeerHealth& health = health_.update_health(member->id);
+    if (count_failures(member->id) == 0) health.record_success();
+    for (const TimePoint time : {start_time, loop_.get_time()})
+      health.record_error({.code = ErrorCode::kTimeout}, time);
   }
 }
 
 bool AttestationHistory::lacks_only_failing_members(const GroupView& view) const {
   const std::vector<RecordPtr> members = view.list_silent_members();
-  const auto is_failing = [&](const RecordPtr& member) {
-    const auto entry = failures_.find(member->id);
-    return entry != failures_.end() && is_recent(entry->second) &&
-           entry->second.last_time - entry->second.first_time >= kAttestationDeadline;
-  };
   return !members.empty() && view.has_majority_of_quotes() &&
-         std::ranges::all_of(members, is_failing);
+         std::ranges::all_of(
+             members, [&](const RecordPtr& member) { return count_failures(member->id) >= 2; });
 }
 
-bool AttestationHistory::is_recent(const Failures& failures) const {
-  return loop_.get_time() - failures.last_time < kFailureLifetime;
+int AttestationHistory::count_failures(const NodeId& id) const {
+  const PeerHealth& health = health_.get_health(id);
+  return health.is_backing_off(loop_.get_time() - kConditionLifetime) ? health.get_failure_count()
+                                                                      : 0;
 }
 
 }  // namespace larkspur::client

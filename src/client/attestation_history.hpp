@@ -1,8 +1,7 @@
 #pragma once
 
-#include <map>
-
 #include "client/group_view.hpp"
+#include "rpc/peer_health.hpp"
 
 namespace larkspur::client {
 
@@ -24,15 +23,14 @@ class AttestationHistory {
   bool lacks_only_failing_members(const GroupView& view) const;
 
  private:
-  struct Failures {
-    TimePoint first_time;
-    TimePoint last_time;
-  };
+  static constexpr size_t kMaxMemberCount = 4096;
 
-  bool is_recent(const Failures& failures) const;
+  // Returns the recent failures that are kAttestationDeadline apart.
+  int count_failures(const NodeId& id) const;
 
   EventLoop& loop_;
-  std::map<NodeId, Failures> failures_;
+  PeerHealthTable<NodeId> health_{kMaxMemberCount,
+                                  PeerHealth({kAttestationDeadline, kAttestationDeadline})};
 };
 
 }  // namespace larkspur::client

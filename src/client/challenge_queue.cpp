@@ -1,15 +1,13 @@
 #include "client/challenge_queue.hpp"
 
+#include "client/read_timers.hpp"
+
 namespace larkspur::client {
 namespace {
 
 constexpr uint64_t kMinCallCount = 64;
 constexpr uint64_t kMaxCallCount = 1024;
 constexpr size_t kMaxCallCountPerNode = 4;
-constexpr Duration kCallTimeout = 10s;
-// The number of concurrent calls grows by one with each faster call, and shrinks with each slower
-// one.
-constexpr Duration kTargetCallDuration = 2s;
 
 }  // namespace
 
@@ -43,7 +41,8 @@ Task<> ChallengeQueue::send_batches(RecordPtr node, NodeQueue& queue) {
     const TimePoint start_time = context_.loop.get_time();
     const auto response = co_await send_batch(node, batch);
     const uint64_t capacity = call_slots_.get_capacity();
-    const bool is_fast = context_.loop.get_time() - start_time < kTargetCallDuration;
+    // Each fast call adds a slot, and each slow one removes one.
+    const bool is_fast = context_.loop.get_time() - start_time < kProbeCallTimeout / 5;
     call_slots_.set_capacity(
         std::clamp(is_fast ? capacity + 1 : capacity - 1, kMinCallCount, kMaxCallCount));
     // The node's other challenges would only wait for the same error.
@@ -64,11 +63,11 @@ Task<Result<wire::ProveChunksResponse>> ChallengeQueue::send_batch(
     entry.set_address(challenge.address.to_bytes());
     entry.set_nonce(challenge.nonce.to_bytes());
   }
-  const TimePoint busy_deadline = context_.loop.get_time() + kCallTimeout / 2;
+  const TimePoint busy_deadline = context_.loop.get_time() + kProbeCallTimeout / 2;
   Backoff backoff(20ms, 500ms);
   while (true) {
     auto reply = co_await call_rpc(context_.transport, get_relayable_destination(node), request,
-                                   {.timeout = kCallTimeout, .priority = Priority::kClient});
+                                   {.timeout = kProbeCallTimeout, .priority = Priority::kClient});
     if (reply && reply->body.digests_size() == request.challenges_size())
       co_return std::move(reply->body);
     if (reply) {

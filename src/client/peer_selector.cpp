@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "client/read_timers.hpp"
 #include "core/check.hpp"
 #include "core/scope_exit.hpp"
 
@@ -13,8 +14,6 @@ constexpr double kInitialLimitFraction = 0.25;
 constexpr double kBusyLimitFactor = 0.7;
 constexpr Duration kBusyCheckInterval = 40ms;
 constexpr Duration kFailurePenalty = 20s;
-// After this time a slow or failed node is tried again like an unknown one.
-constexpr Duration kSampleLifetime = 5min;
 // A dial costs round trips and an entry in the router's NAT table.
 constexpr double kDialCostFactor = 1.5;
 constexpr double kTransferDialCostFactor = 1.2;

@@ -1,5 +1,6 @@
 #include "client/prober.hpp"
 
+#include "client/read_timers.hpp"
 #include "core/async.hpp"
 #include "rpc/possession.hpp"
 #include "rpc/replication_rpc.hpp"
@@ -8,9 +9,6 @@ namespace larkspur::client {
 namespace {
 
 constexpr size_t kMaxConcurrentLookupCount = 512;
-constexpr Duration kBacklogTimeout = 3s;
-constexpr Duration kSilenceLifetime = 30s;
-constexpr Duration kBacklogLifetime = 30s;
 constexpr size_t kMaxFailingNodeCount = 4096;
 constexpr uint64_t kMaxBacklogSeconds = uint64_t{100} * 365 * 86400;
 
@@ -34,7 +32,7 @@ Prober::Prober(ClientContext context, GroupLocator& locator, ChunkReader& reader
       fetch_slots_(context.loop, 1),
       lookup_slots_(context.loop, kMaxConcurrentLookupCount),
       challenges_(context, locator),
-      health_(kMaxFailingNodeCount, PeerHealth({kSilenceLifetime, kSilenceLifetime})) {}
+      health_(kMaxFailingNodeCount, PeerHealth({kConditionLifetime, kConditionLifetime})) {}
 
 Task<ChunkChallenge> Prober::prepare_challenge(Payload payload) {
   return run_offloaded(
@@ -144,7 +142,8 @@ bool Prober::is_failing(const NodeId& id) const {
 Task<std::vector<RepairBacklog>> Prober::list_backlogs(std::vector<RecordPtr> nodes) {
   std::vector<Task<Result<std::optional<RepairBacklog>>>> requests;
   for (const RecordPtr& node : nodes) {
-    auto& backlog = backlogs_.try_emplace(node->id, context_.loop, kBacklogLifetime).first->second;
+    auto& backlog =
+        backlogs_.try_emplace(node->id, context_.loop, kConditionLifetime).first->second;
     requests.push_back(backlog.get_or_load(fetch_backlog(node)));
   }
   std::vector<RepairBacklog> backlogs;
@@ -157,7 +156,7 @@ Task<std::vector<RepairBacklog>> Prober::list_backlogs(std::vector<RecordPtr> no
 Task<Result<std::optional<RepairBacklog>>> Prober::fetch_backlog(RecordPtr node) {
   const auto reply =
       co_await call_rpc(context_.transport, get_relayable_destination(node),
-                        wire::GetRepairStatusRequest(), {.timeout = kBacklogTimeout});
+                        wire::GetRepairStatusRequest(), {.timeout = kProbeCallTimeout / 3});
   if (!reply) co_return std::nullopt;
   RepairBacklog backlog{.node_id = node->id, .byte_count = reply->body.backlog_bytes()};
   if (reply->body.has_backlog_duration_s()) {
