@@ -6,6 +6,7 @@
 #include <set>
 
 #include "client/holder_search.hpp"
+#include "client/read_timers.hpp"
 #include "core/async.hpp"
 #include "core/scope_exit.hpp"
 #include "rpc/chunk_rpc.hpp"
@@ -20,19 +21,15 @@ using transfer::kBlockSize;
 constexpr size_t kMaxTransferCountPerHolder = 16;
 // With the caches and the buffers of the transport, this stays below 512 MiB.
 constexpr uint64_t kGigabitReadAheadBytes = 224 * kMiB;
-// The chunks of this much link time, and at least kMinEndCount, are the end of a download.
-constexpr Duration kEndDuration = 8s;
+// The end of a download has at least this many chunks.
 constexpr size_t kMinEndCount = 40;
-constexpr Duration kMinRangedDuration = 150ms;
-constexpr Duration kMaxWholeDuration = 10s;
+constexpr size_t kMaxUrgentCount = 4;
+constexpr double kMinUrgentDialBudget = 0.5;
 // Ranges are not relayed, so they use the reserve of the dial budget down to this share.
 constexpr double kMinRangedDialBudget = 0.1;
-// Holders that are too busy for whole chunks still serve blocks, so ranges are used for this long.
-constexpr Duration kBusyDuration = 1min;
 constexpr size_t kMaxSourceCount = 4;
+constexpr size_t kMaxUrgentSourceCount = 6;
 constexpr size_t kSectionRequestCount = 16;
-constexpr Duration kMinHedgeDelay = 200ms;
-constexpr Duration kSilentLinkHedgeDelay = 1s;
 // Hedges may add this fraction to the transfers, which bounds the bytes that they waste.
 constexpr size_t kTransferCountPerHedge = 8;
 
@@ -47,7 +44,7 @@ class ChunkReader::Fetch {
         window_(reader.window_),
         address_(address),
         changed_(context_.loop),
-        search_(context_, reader.locator_, address, changed_),
+        search_(context_, reader.locator_, address, changed_, reader.is_urgent()),
         start_time_(context_.loop.get_time()) {}
 
   Task<Result<Payload>> run(Semaphore::Permit lead, bool is_retry) {
@@ -66,7 +63,11 @@ class ChunkReader::Fetch {
             return std::pair(joined, compute_chunk_address(joined.get_bytes()));
           });
       if (hash == address_) {
-        if (suppliers_.size() == 1) suppliers_.front()->lease.record_success();
+        spdlog::debug("fetched {:016x} from {} nodes in {:.3f} s", address_.get_prefix(),
+                      suppliers_.size(), to_seconds(context_.loop.get_time() - start_time_));
+        // The duration of a small chunk says nothing about that of a full one.
+        if (suppliers_.size() == 1 && payload.get_size() > kBlockSize)
+          suppliers_.front()->lease.record_success();
         co_return std::move(payload);
       }
       if (suppliers_.size() == 1) report_wrong_bytes(*suppliers_.front());
@@ -83,15 +84,16 @@ class ChunkReader::Fetch {
   using SourcePtr = std::shared_ptr<Source>;
 
   std::vector<RecordPtr> list_candidates() const {
-    return search_.list_candidates(window_.has_spare_capacity() ||
+    return search_.list_candidates(reader_.is_urgent() || window_.has_spare_capacity() ||
                                    context_.loop.get_time() - start_time_ >= kSilentLinkHedgeDelay);
   }
 
   bool should_use_ranges() const {
     if (context_.transport.get_dial_budget() < kMinRangedDialBudget) return false;
+    // Holders that are too busy for whole chunks still serve blocks.
     if (context_.loop.get_time() < reader_.busy_end_time_) return true;
     return (window_.has_steady_rate() &&
-            window_.estimate_transfer_duration() > kMaxWholeDuration) ||
+            window_.estimate_transfer_duration() > kTailReadDuration) ||
            (reader_.is_latency_bound() &&
             reader_.holders_.get_typical_duration() >= kMinRangedDuration);
   }
@@ -103,7 +105,7 @@ class ChunkReader::Fetch {
     transfer::RangeTransfer transfer(context_.loop, changed_);
     for (size_t index = 0; index < blocks_.size(); ++index) transfer.add_block(index);
     for (size_t previous_block_count = 0;;) {
-      transfer.schedule_blocks();
+      transfer.schedule_blocks(reader_.is_urgent());
       if (has_all_blocks()) co_return {};
       if (transfer.get_flow_count() > 0) {
         if (try_add_source(transfer)) continue;
@@ -116,10 +118,11 @@ class ChunkReader::Fetch {
         previous_block_count = transfer.get_finished_count();
         search_.forget_requests();
       } else if (!search_.widen_search()) {
-        if (has_busy_holder_) reader_.busy_end_time_ = context_.loop.get_time() + kBusyDuration;
+        if (has_busy_holder_)
+          reader_.busy_end_time_ = context_.loop.get_time() + 2 * kConditionLifetime;
         co_return std::unexpected(search_.describe_failure());
       }
-      co_await changed_.wait_for(uses_ranges ? transfer::kCheckInterval : kMinHedgeDelay);
+      co_await changed_.wait_for(uses_ranges ? transfer::kCheckInterval : kMinReadHedgeDelay);
     }
   }
 
@@ -131,6 +134,17 @@ class ChunkReader::Fetch {
     return false;
   }
 
+  bool needs_another_source(const transfer::RangeTransfer& transfer) const {
+    const size_t source_count = search_.count_requests();
+    if (blocks_.size() == 1 ||
+        source_count >= (reader_.is_urgent() ? kMaxUrgentSourceCount : kMaxSourceCount))
+      return false;
+    const bool is_starting =
+        transfer.get_finished_count() == 0 &&
+        (reader_.is_urgent() || (source_count < 2 && window_.has_spare_capacity()));
+    return is_starting || transfer.needs_another_flow();
+  }
+
   bool try_add_source(transfer::RangeTransfer& transfer) {
     const bool is_late =
         context_.loop.get_time() - transfer.get_progress_time() >= compute_hedge_delay();
@@ -138,12 +152,7 @@ class ChunkReader::Fetch {
                              transfer.get_flow_count() < kSectionRequestCount &&
                              transfer.get_finished_count() == 0;
     std::shared_ptr<const void> permit;
-    if (is_late || (blocks_.size() > 1 && transfer.get_flow_count() < kMaxSourceCount &&
-                    (transfer.needs_another_flow() ||
-                     (transfer.get_flow_count() < 2 && transfer.get_finished_count() == 0 &&
-                      window_.has_spare_capacity())))) {
-      permit = window_.try_acquire_extra_flow();
-    }
+    if (is_late || needs_another_source(transfer)) permit = window_.try_acquire_extra_flow();
     if (is_late && !permit) {
       reader_.hedge_slots_.set_capacity(1 + window_.get_limit() / kTransferCountPerHedge);
       if (auto slot = reader_.hedge_slots_.try_acquire())
@@ -151,7 +160,10 @@ class ChunkReader::Fetch {
     }
     if (!permit && !is_scanning) return false;
     if (is_late) search_.widen_search();
-    auto lease = reader_.holders_.try_acquire_peer(list_candidates());
+    std::vector<RecordPtr> candidates = list_candidates();
+    // The path through a relay takes twice the round trips, and costs a volunteer another copy.
+    if (!is_late && !is_scanning) std::erase_if(candidates, std::mem_fn(&NodeRecord::is_relayed));
+    auto lease = reader_.holders_.try_acquire_peer(candidates);
     if (!lease) return false;
     ++context_.statistics.hedge_count;
     add_source(transfer, *std::move(lease), std::move(permit));
@@ -167,7 +179,7 @@ class ChunkReader::Fetch {
     if (!duration) return kSilentLinkHedgeDelay;
     // While the link has room, a hedge delays no other chunk, and the rate says little.
     const Duration typical_duration = reader_.holders_.get_typical_duration();
-    return std::max(kMinHedgeDelay,
+    return std::max(kMinReadHedgeDelay,
                     window_.has_spare_capacity() ? typical_duration * 3 / 2 : 3 * *duration);
   }
 
@@ -175,6 +187,8 @@ class ChunkReader::Fetch {
                   std::shared_ptr<const void> permit) {
     const RecordPtr node = lease.get_record();
     search_.record_request(node->id);
+    spdlog::debug("asking {} for {:016x} after {:.3f} s", node->endpoint.to_text(),
+                  address_.get_prefix(), to_seconds(context_.loop.get_time() - start_time_));
     transfer.add_flow(std::bind_front(
         &Fetch::request_block, this,
         std::make_shared<Source>(std::move(lease), reader_.flows_.acquire_flow(node->key),
@@ -212,7 +226,7 @@ class ChunkReader::Fetch {
   void record_error(Source& source, const Error& error) {
     spdlog::debug("fetch of {:016x} failed after {:.3f} s: {}", address_.get_prefix(),
                   to_seconds(source.lease.get_elapsed_time()), error.message);
-    has_busy_holder_ |= error.code == ErrorCode::kBusy && error.is_answer;
+    has_busy_holder_ |= classify_error(error) == ErrorClass::kBusy;
     source.lease.record_error(error);
     search_.record_error(source.lease.get_record()->id, error);
   }
@@ -247,6 +261,8 @@ ChunkReader::ChunkReader(ClientContext context, GroupLocator& locator, TransferW
 Task<Result<Payload>> ChunkReader::fetch_chunk(ChunkAddress address) {
   ++pending_count_;
   const ScopeExit finish([this] { --pending_count_; });
+  // The first chunk is a manifest, and the chunks that it names can be in any section.
+  if (!std::exchange(has_prefetched_routes_, true)) locator_.prefetch_routes(address);
   RetryBudget retry = context_.make_retry_budget(context_.options.read_retry_budget);
   Semaphore::Permit lead = co_await window_.acquire_lead();
   while (true) {
@@ -266,8 +282,13 @@ uint64_t ChunkReader::get_read_ahead_bytes() const {
   return window_.compute_memory_limit(kGigabitReadAheadBytes);
 }
 
+bool ChunkReader::is_urgent() const {
+  return pending_count_ <= kMaxUrgentCount && context_.loop.get_time() >= busy_end_time_ &&
+         context_.transport.get_dial_budget() >= kMinUrgentDialBudget;
+}
+
 bool ChunkReader::is_latency_bound() const {
-  return pending_count_ <= std::clamp<size_t>(window_.count_chunks(kEndDuration), kMinEndCount,
+  return pending_count_ <= std::clamp<size_t>(window_.count_chunks(kTailReadDuration), kMinEndCount,
                                               get_read_ahead_bytes() / kMaxChunkSize * 2 / 3);
 }
 

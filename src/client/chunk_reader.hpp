@@ -22,6 +22,8 @@ class ChunkReader {
 
   // Returns whether the caller waits for the pending chunks, instead of keeping the link busy.
   bool is_latency_bound() const;
+  // Returns whether they are so few that redundant dials cost less than round trips.
+  bool is_urgent() const;
 
   ClientContext context_;
   GroupLocator& locator_;
@@ -31,6 +33,7 @@ class ChunkReader {
   PeerSelector holders_;
   TimePoint busy_end_time_;
   size_t pending_count_ = 0;
+  bool has_prefetched_routes_ = false;
 };
 
 }  // namespace larkspur::client

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "client/read_timers.hpp"
+#include "dht/lookup_state.hpp"
 #include "rpc/error_class.hpp"
 
 namespace larkspur::client {
@@ -9,6 +11,8 @@ namespace {
 
 constexpr double kMinPredictionRate = 0.6;
 constexpr double kSampleWeight = 0.1;
+constexpr int kMaxPrefetchDepth = 2;
+constexpr size_t kMinWarmRecordCount = 64;
 
 }  // namespace
 
@@ -28,9 +32,47 @@ void GroupLocator::record_prediction(bool is_correct) {
   prediction_rate_ += kSampleWeight * ((is_correct ? 1 : 0) - prediction_rate_);
 }
 
-std::vector<RecordPtr> GroupLocator::guess_holders(const ChunkAddress& address) const {
-  if (prediction_rate_ < kMinPredictionRate) return {};
-  return finder_.rank_cached(address.get_prefix(), copy_count_);
+bool GroupLocator::is_cache_reliable() const { return prediction_rate_ >= kMinPredictionRate; }
+
+std::vector<RecordPtr> GroupLocator::guess_holders(const ChunkAddress& address) {
+  if (!is_cache_reliable()) return {};
+  const NetworkParameters& parameters = context_.get_parameters();
+  const Position target = address.get_prefix();
+  const TimePoint now = context_.loop.get_time();
+  Listing& listing =
+      listings_by_section_[AddressRange::from_prefix(target, parameters.section_depth)];
+  if (now >= listing.renewal_time) {
+    listing.renewal_time = now + kSampleLifetime / 2;
+    lookups_.spawn(renew_listing(target, listing));
+  }
+  if (now >= listing.expiry_time) return {};
+  std::vector<RecordPtr> guess = rank_cached_holders(address);
+  // The cache forgets a node whose call has failed, which must not let a farther one take its rank.
+  for (const RecordPtr& member :
+       rank_nodes(listing.records, target, parameters.group_size, parameters.failure_domain)) {
+    if (std::ranges::count(guess, member->id, &NodeRecord::id) == 0) return {};
+  }
+  return guess;
+}
+
+Task<> GroupLocator::renew_listing(Position target, Listing& listing) {
+  auto records = co_await finder_.find_section(target, nullptr, dht::kResponderCount);
+  if (!records) co_return;
+  listing.records = *std::move(records);
+  listing.expiry_time = context_.loop.get_time() + kSampleLifetime;
+}
+
+void GroupLocator::prefetch_routes(const ChunkAddress& address) {
+  // A cache that knows one section well names the holders in the others too.
+  if (finder_.list_cached_section(address.get_prefix()).size() >= kMinWarmRecordCount) return;
+  const int depth = std::min(context_.get_parameters().section_depth, kMaxPrefetchDepth);
+  for (Position prefix = 1; prefix < Position{1} << depth; ++prefix) {
+    lookups_.spawn(prefetch_route(address.get_prefix() ^ (prefix << (64 - depth))));
+  }
+}
+
+Task<> GroupLocator::prefetch_route(Position target) {
+  std::ignore = co_await finder_.find_nearest(target, copy_count_);
 }
 
 Task<Result<std::vector<RecordPtr>>> GroupLocator::find_neighborhood(ChunkAddress address) {

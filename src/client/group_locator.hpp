@@ -1,7 +1,10 @@
 #pragma once
 
+#include <map>
+
 #include "client/client_context.hpp"
 #include "client/queue_probe.hpp"
+#include "core/task_scope.hpp"
 #include "dht/group_finder.hpp"
 
 namespace larkspur::client {
@@ -10,15 +13,27 @@ namespace larkspur::client {
 class GroupLocator {
  public:
   GroupLocator(const ClientContext& context, GroupFinder& finder, QueueProbe& queue_probe)
-      : finder_(finder),
+      : context_(context),
+        finder_(finder),
         queue_probe_(queue_probe),
-        copy_count_(context.get_parameters().get_copy_count()) {}
+        copy_count_(context.get_parameters().get_copy_count()),
+        lookups_(context.loop) {}
 
   Task<Result<std::vector<RecordPtr>>> find_holders(ChunkAddress address,
                                                     RankingObserver on_listing = {});
-  // Returns nothing unless the cache has predicted most recent lookups. The caller must confirm a
-  // guess, by the hash of the bytes or by the members' signed views.
-  std::vector<RecordPtr> guess_holders(const ChunkAddress& address) const;
+  // Ranks the cache. The hash of the bytes confirms a source, so a reader needs no more.
+  std::vector<RecordPtr> rank_cached_holders(const ChunkAddress& address) const {
+    return finder_.rank_cached(address.get_prefix(), copy_count_);
+  }
+  // Returns whether the cache has predicted most recent lookups.
+  bool is_cache_reliable() const;
+  // Returns the cached ranking if it is reliable, and has the group that results from two
+  // independent members' recent lists of the section. Otherwise it returns nothing. It renews those
+  // lists in the background, and the members' signed views must confirm that they are still
+  // current.
+  std::vector<RecordPtr> guess_holders(const ChunkAddress& address);
+  // Starts to connect to the subtrees other than that of `address`, for the lookups that follow.
+  void prefetch_routes(const ChunkAddress& address);
   // Counts a guess that was judged without a lookup.
   void record_prediction(bool is_correct);
   // Returns every node that may have a copy: the address's whole section, nearest first.
@@ -29,10 +44,22 @@ class GroupLocator {
   void report_call_error(const NodeId& id, const Error& error);
 
  private:
+  struct Listing {
+    std::vector<RecordPtr> records;
+    TimePoint expiry_time;
+    TimePoint renewal_time;
+  };
+
+  Task<> renew_listing(Position target, Listing& listing);
+  Task<> prefetch_route(Position target);
+
+  NetworkContext context_;
   GroupFinder& finder_;
   QueueProbe& queue_probe_;
   size_t copy_count_;
   double prediction_rate_ = 0;
+  std::map<AddressRange, Listing> listings_by_section_;
+  TaskScope lookups_;
 };
 
 }  // namespace larkspur::client

@@ -6,20 +6,20 @@ namespace larkspur::client {
 namespace {
 
 constexpr size_t kMaxGuessedFailureCount = 2;
-// A node that is far from the address lists only this many others.
-constexpr size_t kUnconfirmedCandidateCount = 4;
 constexpr size_t kSectionCandidateCount = 16;
 
 }  // namespace
 
 HolderSearch::HolderSearch(const ClientContext& context, GroupLocator& locator,
-                           const ChunkAddress& address, Condition& changed)
+                           const ChunkAddress& address, Condition& changed, bool is_urgent)
     : context_(context),
       locator_(locator),
       address_(address),
       changed_(changed),
-      nodes_(locator.guess_holders(address)),
-      lookups_(context.loop) {}
+      lookups_(context.loop) {
+  if (is_urgent || locator.is_cache_reliable()) nodes_ = locator.rank_cached_holders(address);
+  if (!locator.is_cache_reliable()) start_holder_lookup();
+}
 
 std::vector<RecordPtr> HolderSearch::list_candidates(bool accepts_unconfirmed) const {
   const size_t failure_count =
@@ -28,10 +28,14 @@ std::vector<RecordPtr> HolderSearch::list_candidates(bool accepts_unconfirmed) c
                               : is_lookup_running_ && !accepts_unconfirmed) {
     return {};
   }
-  const size_t max_count = is_lookup_running_ ? kUnconfirmedCandidateCount : kSectionCandidateCount;
+  const auto section =
+      AddressRange::from_prefix(address_.get_prefix(), context_.get_parameters().section_depth);
   std::vector<RecordPtr> candidates;
   for (const RecordPtr& node : nodes_) {
-    if (candidates.size() < max_count && !errors_.contains(node->id)) candidates.push_back(node);
+    // The first listings of a lookup name only its next hops.
+    if (is_lookup_running_ && !section.contains(node->id.get_prefix())) continue;
+    if (candidates.size() < kSectionCandidateCount && !errors_.contains(node->id))
+      candidates.push_back(node);
   }
   return candidates;
 }
@@ -39,25 +43,36 @@ std::vector<RecordPtr> HolderSearch::list_candidates(bool accepts_unconfirmed) c
 bool HolderSearch::widen_search() {
   if (is_lookup_running_ || !list_candidates(false).empty()) return true;
   if (stage_ == Stage::kCache) {
-    stage_ = Stage::kLookup;
-    lookups_.spawn(
-        run_lookup(locator_.find_holders(address_, [this](std::vector<RecordPtr> ranking) {
-          // The chunk's arrival cancels the lookup before it has cached anything.
-          for (const RecordPtr& record : ranking) locator_.add_record(record);
-          nodes_ = std::move(ranking);
-          changed_.notify_all();
-        })));
+    start_holder_lookup();
   } else if (stage_ == Stage::kLookup && !lookup_error_ &&
              count_busy_members() < context_.get_parameters().get_majority()) {
     // A busy group has the chunk, and asking its section would only add to the load.
     record_coverage<"read.section_search">();
     stage_ = Stage::kSection;
+    is_lookup_running_ = true;
     lookups_.spawn(run_lookup(locator_.find_neighborhood(address_)));
   } else {
     return false;
   }
-  is_lookup_running_ = true;
   return true;
+}
+
+size_t HolderSearch::count_requests() const {
+  return std::ranges::count_if(nodes_, [&](const RecordPtr& node) {
+    const auto entry = errors_.find(node->id);
+    return entry != errors_.end() && !entry->second;
+  });
+}
+
+void HolderSearch::start_holder_lookup() {
+  stage_ = Stage::kLookup;
+  is_lookup_running_ = true;
+  lookups_.spawn(run_lookup(locator_.find_holders(address_, [this](std::vector<RecordPtr> ranking) {
+    // The chunk's arrival cancels the lookup before it has cached anything.
+    for (const RecordPtr& record : ranking) locator_.add_record(record);
+    nodes_ = std::move(ranking);
+    changed_.notify_all();
+  })));
 }
 
 void HolderSearch::forget_requests() {

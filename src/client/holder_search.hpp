@@ -11,9 +11,10 @@ namespace larkspur::client {
 // every node of the section, because a signer of a receipt can have any rank by now.
 class HolderSearch {
  public:
-  // Notifies `changed` when it has learned of further nodes.
+  // Notifies `changed` when it has learned of further nodes. With `is_urgent`, the search
+  // offers even an unreliable cache's holders, and runs the lookup meanwhile.
   HolderSearch(const ClientContext& context, GroupLocator& locator, const ChunkAddress& address,
-               Condition& changed);
+               Condition& changed, bool is_urgent);
 
   // Returns the most likely holders that were not asked yet. With `accepts_unconfirmed`, they may
   // come from a lookup that is still running, which saves round trips but can cost a dial in vain.
@@ -21,6 +22,8 @@ class HolderSearch {
   // Starts the next stage, if that is due. Returns false if no further candidate will come.
   bool widen_search();
   bool is_searching_section() const { return stage_ == Stage::kSection; }
+  // Returns how many of the present candidates were asked and have not failed.
+  size_t count_requests() const;
 
   void record_request(const NodeId& id) { errors_[id] = std::nullopt; }
   void record_error(const NodeId& id, Error error) { errors_[id] = std::move(error); }
@@ -31,6 +34,7 @@ class HolderSearch {
  private:
   enum class Stage { kCache, kLookup, kSection };
 
+  void start_holder_lookup();
   Task<> run_lookup(Task<Result<std::vector<RecordPtr>>> lookup);
   size_t count_busy_members() const;
 

@@ -1,3 +1,4 @@
+#include "core/async.hpp"
 #include "rpc/chunk_rpc.hpp"
 #include "rpc/forwarding_transport.hpp"
 #include "testing/cluster/cluster_fixture.hpp"
@@ -73,6 +74,30 @@ TEST_F(ReadTest, SlowReadersOfEveryHolderDoNotBlockAFastOne) {
   const TimePoint start_time = world.get_time();
   EXPECT_EQ(fetch(address).value_or(Payload()).get_bytes(), "file/0/0");
   EXPECT_LT(world.get_time() - start_time, 1min);
+}
+
+TEST_F(ReadTest, ABurstOfReadsFillsASlowLinkWithoutDuplicates) {
+  cluster.add_nodes(25);
+  const Chunks chunks = upload(*process, {"burst", 100});
+  world.run_for(1min);
+  for (size_t index = 0; NodeHost & node : cluster.nodes) {
+    node.host.link.up_bytes_per_second = std::array{1e6, 4e6, 50e6}.at(++index % 3);
+    node.host.link.latency = static_cast<int64_t>(5 + index) * 1ms;
+  }
+  constexpr double kRate = 2.5e6;
+  const std::string cache = process->client.export_peer_cache();
+  process = cluster.start_client(cluster.add_user(
+      {.latency = 30ms, .up_bytes_per_second = kRate, .down_bytes_per_second = kRate}));
+  process->client.import_peer_cache(cache);
+  std::vector<Task<Result<Payload>>> fetches;
+  for (const UploadedChunk& chunk : chunks)
+    fetches.push_back(process->client.fetch_chunk(chunk.address));
+  const TimePoint start_time = world.get_time();
+  if (getenv("XD")) spdlog::set_level(spdlog::level::debug);  // XX
+  for (const auto& payload : world.run_task(gather(process->context.loop, std::move(fetches))))
+    EXPECT_TRUE(payload);
+  EXPECT_LT(to_seconds(world.get_time() - start_time), 1.15 * 100 * kMiB / kRate);
+  EXPECT_LT(process->context.transport.get_statistics().received_payload_bytes, 110 * kMiB);
 }
 
 TEST_F(ReadTest, CorruptReplicasAreSkipped) {

@@ -24,8 +24,8 @@ struct LookupStatistics {
 };
 
 // Finds the nodes nearest to an address, for a participant that is not a node: a client or the
-// ledger. It caches the records that it learns, so that most lookups take one query. Lookups may
-// run concurrently; their Tasks must not outlive the GroupFinder.
+// ledger. It caches the records that it learns, so that most lookups take one round trip. Lookups
+// may run concurrently; their Tasks must not outlive the GroupFinder.
 class GroupFinder {
  public:
   explicit GroupFinder(NetworkContext context, size_t max_cached_record_count = 50'000);
@@ -43,9 +43,10 @@ class GroupFinder {
   }
   // Returns every node, syncing ones too, that two members of the target's section list as
   // siblings, in id order. `covered_range` receives the range around `target` in which no node is
-  // missing. Fails as find_nearest does.
+  // missing. Fails as find_nearest does, or if fewer than `min_listing_count` members list it.
   Task<Result<std::vector<RecordPtr>>> find_section(Position target,
-                                                    AddressRange* covered_range = nullptr);
+                                                    AddressRange* covered_range = nullptr,
+                                                    size_t min_listing_count = 1);
 
   // Ranks the cache without a query. The result is a guess: it can lack nodes and hold dead ones.
   std::vector<RecordPtr> rank_cached(Position target, size_t count,
@@ -72,8 +73,8 @@ class GroupFinder {
   LookupStatistics get_statistics() const;
 
  private:
-  class Cache;
-  std::unique_ptr<Cache> cache_;
+  struct State;
+  std::unique_ptr<State> state_;
 };
 
 }  // namespace larkspur

@@ -1,5 +1,7 @@
 #include "dht/lookup.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "core/async.hpp"
@@ -14,10 +16,6 @@ constexpr size_t kMaxFailureCount = 4096;
 constexpr size_t kMaxListingCount = 64;
 constexpr size_t kMinListingCount = 3;
 constexpr size_t kKnownRecordSlack = 4;
-constexpr size_t kSectionResponderCount = 2;
-// This share of the lookups asks the nearest nodes instead of the section's previous responders, so
-// that no two nodes answer for a section for long.
-constexpr double kResponderRenewalFraction = 1.0 / 32;
 
 // The union of the sibling lists that have arrived for one target.
 struct SectionUnion {
@@ -44,7 +42,7 @@ Task<Result<>> add_sibling_list(NetworkContext context, RecordPtr responder, Pos
       (result.listing_count == 0 || listing.range.prefix_length > result.range.prefix_length)) {
     result.range = listing.range;
   }
-  if (++result.listing_count >= kSectionResponderCount) co_return {};
+  if (++result.listing_count >= kResponderCount) co_return {};
   co_return make_error(ErrorCode::kUnavailable, "only one node has listed the section");
 }
 
@@ -58,7 +56,6 @@ class LookupRunner::Lookup {
         start_(std::move(start)),
         state_(start_.query.with_sanctions(runner.revocations_.get_sanctions(),
                                            context_.get_parameters()),
-               start_.trusts_seeds,
                [&runner](const NodeRecord& record) {
                  return runner.health_by_fingerprint_.get_health(compute_fingerprint(record))
                      .is_backing_off(runner.context_.loop.get_time());
@@ -69,23 +66,23 @@ class LookupRunner::Lookup {
       state_.add_record(start_.own_record);
       state_.set_state(start_.own_record->id, QueryState::kAsker);
     }
-    for (const RecordPtr& record : start_.seeds) {
-      if (!is_revoked(record)) state_.add_record(record);
-    }
-    const auto previous =
-        runner.responders_by_section_.find(runner.get_section(start_.query.target));
-    prefers_connected_nodes_ = context_.random.generate_fraction() >= kResponderRenewalFraction;
-    if (previous == runner.responders_by_section_.end() || start_.seeds.empty() ||
-        !prefers_connected_nodes_)
-      return;
-    for (const RecordPtr& record : previous->second) {
-      if (!is_revoked(record) && context_.transport.is_connected(record->key))
-        state_.add_preferred_record(record);
-    }
+    for (auto* records : {&start_.cached_records, &start_.seeds, &start_.independent_records})
+      erase_revoked(*records);
+    for (const RecordPtr& record : start_.cached_records) state_.add_cached_record(record);
+    for (const RecordPtr& record : start_.seeds) state_.add_record(record);
+    for (const RecordPtr& record : start_.independent_records)
+      state_.add_independent_record(record);
   }
 
   Task<Result<LookupState>> run() {
     const TimePoint deadline = context_.loop.get_time() + kLookupTimeout;
+    // The fallbacks come from the cache too, so the bootstrap nodes precede them.
+    if (!start_.cached_records.empty() && start_.independent_records.empty()) {
+      start_bootstrap_queries();
+      co_await wait_until(context_.loop, changed_, get_stall_timeout(),
+                          [this] { return has_useful_answer_ || running_count_ == 0; });
+      if (!has_useful_answer_) start_fallback();
+    }
     while (context_.loop.get_time() < deadline && listing_count_ < kMaxListingCount) {
       LookupState::Plan plan = state_.make_plan();
       if (plan.is_settled) co_return std::move(state_);
@@ -107,6 +104,15 @@ class LookupRunner::Lookup {
     return runner_.revocations_.is_revoked(record->id);
   }
 
+  void erase_revoked(std::vector<RecordPtr>& records) const {
+    std::erase_if(records, [&](const RecordPtr& record) { return is_revoked(record); });
+  }
+
+  bool is_in_section(const NodeRecord& record) const {
+    return AddressRange::from_prefix(start_.query.target, context_.get_parameters().section_depth)
+        .contains(record.id.get_prefix());
+  }
+
   Duration get_stall_timeout() const {
     // If most replies are slow, more queries would only add to the load.
     const RttEstimator& latency = runner_.latency_;
@@ -115,21 +121,28 @@ class LookupRunner::Lookup {
   }
 
   void start_queries(LookupState::Plan& plan) {
-    for (const RecordPtr& record : plan.disputed_nodes) {
+    const auto start_planned_query = [&](const RecordPtr& record) {
       start_query(record);
-      std::erase(plan.unasked_responders, record);
-    }
+      std::erase(plan.unasked_independent_nodes, record);
+      std::erase(plan.unasked_nodes, record);
+    };
+    std::ranges::for_each(plan.disputed_nodes, start_planned_query);
     // Each stall widens the search, so that many dead seeds do not cost a timeout each.
     size_t count = plan.missing_responder_count;
     if (count > 0 && !has_useful_answer_) count += stall_count_;
-    auto& responders = plan.unasked_responders;
-    for (; count > 0 && !responders.empty(); --count) {
-      auto choice = std::ranges::find_if(responders, [&](const RecordPtr& record) {
-        return prefers_connected_nodes_ && context_.transport.is_connected(record->key);
+    if (start_.is_parallel) {
+      std::ranges::for_each(plan.next_hops, start_planned_query);
+      count -= std::min(count, plan.next_hops.size());
+    }
+    for (; count > 0; --count) {
+      const std::vector<RecordPtr>& nodes = plan.unasked_independent_nodes.empty()
+                                                ? plan.unasked_nodes
+                                                : plan.unasked_independent_nodes;
+      if (nodes.empty()) return;
+      const auto connected = std::ranges::find_if(nodes, [&](const RecordPtr& record) {
+        return context_.transport.is_connected(record->key);
       });
-      if (choice == responders.end()) choice = responders.begin();
-      start_query(*choice);
-      responders.erase(choice);
+      start_planned_query(RecordPtr(connected == nodes.end() ? nodes.front() : *connected));
     }
   }
 
@@ -146,8 +159,19 @@ class LookupRunner::Lookup {
         if (state_.add_record(record) == QueryState::kUnasked) start_query(record);
       }
     }
-    ++running_count_;
-    queries_.spawn(ask_bootstrap_hosts());
+    start_bootstrap_queries();
+  }
+
+  void start_bootstrap_queries() {
+    std::vector<std::vector<Task<Result<>>>> sequences(start_.is_parallel ? kParallelQueryCount
+                                                                          : 1);
+    for (size_t index = 0; HostPort & host : shuffle_bootstrap_hosts(context_)) {
+      sequences[index++ % sequences.size()].push_back(ask_bootstrap_host(std::move(host)));
+    }
+    for (auto& attempts : sequences) {
+      ++running_count_;
+      queries_.spawn(ask_bootstrap_hosts(std::move(attempts)));
+    }
   }
 
   // Is called when no query is left and the lookup is not settled. Returns false if nothing helps.
@@ -159,6 +183,7 @@ class LookupRunner::Lookup {
       start_fallback();
       co_return true;
     }
+    if (state_.replace_state(QueryState::kCached, QueryState::kUnasked) > 0) co_return true;
     if (plan.has_responder) co_return false;
     if (state_.replace_state(QueryState::kSkipped, QueryState::kUnasked) > 0) co_return true;
     if (!std::exchange(has_busy_answer_, false)) co_return false;
@@ -201,11 +226,7 @@ class LookupRunner::Lookup {
     finish_query();
   }
 
-  Task<> ask_bootstrap_hosts() {
-    std::vector<Task<Result<>>> attempts;
-    for (HostPort& host : shuffle_bootstrap_hosts(context_)) {
-      attempts.push_back(ask_bootstrap_host(std::move(host)));
-    }
+  Task<> ask_bootstrap_hosts(std::vector<Task<Result<>>> attempts) {
     if (!attempts.empty()) {
       std::ignore = co_await run_hedged(context_.loop, get_stall_timeout(), std::move(attempts));
     }
@@ -243,13 +264,32 @@ class LookupRunner::Lookup {
       co_return std::unexpected(listing.error());
     }
     runner_.latency_.add_sample(context_.loop.get_time() - start_time, context_.loop.get_time());
-    std::erase_if(listing->records, [&](const RecordPtr& record) { return is_revoked(record); });
+    erase_revoked(listing->records);
     if (start_.own_record && listing->responder->id == start_.own_record->id) co_return Result<>();
     ++listing_count_;
     has_useful_answer_ |= listing->responder->has_positions() || !listing->records.empty();
-    state_.add_listing(*listing);
-    if (start_.on_listing) start_.on_listing(state_.get_ranking());
+    add_listing(*listing, !destination.key);
     co_return Result<>();
+  }
+
+  void add_listing(const NodeListing& listing, bool is_from_bootstrap_node) {
+    const bool is_from_member = is_in_section(*listing.responder);
+    spdlog::debug("{} listed {} {} for {:016x}", listing.responder->endpoint.to_text(),
+                  listing.records.size(), listing.is_authoritative ? "members" : "hops",
+                  start_.query.target);
+    // A node has verified its seeds itself, so it needs no independent responders.
+    if (!start_.own_record) {
+      if (is_from_member && is_from_bootstrap_node)
+        state_.add_independent_record(listing.responder);
+      for (const RecordPtr& record : listing.records) {
+        if (!is_from_member && is_in_section(*record)) state_.add_independent_record(record);
+      }
+    }
+    const bool is_independent = state_.add_listing(listing);
+    if (start_.on_responder && is_from_member && !is_from_bootstrap_node &&
+        listing.is_authoritative)
+      start_.on_responder(listing.responder, is_independent);
+    if (start_.on_listing) start_.on_listing(state_.get_ranking());
   }
 
   void finish_query() {
@@ -265,7 +305,6 @@ class LookupRunner::Lookup {
   size_t running_count_ = 0;
   size_t stall_count_ = 0;
   size_t listing_count_ = 0;
-  bool prefers_connected_nodes_ = true;
   bool has_useful_answer_ = false;
   bool has_busy_answer_ = false;
   bool was_busy_ = false;
@@ -284,24 +323,13 @@ LookupRunner::LookupRunner(NetworkContext context, const RevocationList& revocat
 
 Task<Result<LookupState>> LookupRunner::run_lookup(LookupStart start) {
   ++lookup_count_;
-  const AddressRange section = get_section(start.query.target);
   Lookup lookup(*this, std::move(start));
-  CO_ASSIGN_OR_RETURN(LookupState state, co_await lookup.run());
-  std::vector<RecordPtr> responders = state.list_responders();
-  std::erase_if(responders,
-                [&](const RecordPtr& node) { return !section.contains(node->id.get_prefix()); });
-  std::vector<RecordPtr>& preferred = responders_by_section_[section];
-  for (RecordPtr& previous : preferred) {
-    if (std::ranges::count(responders, previous->id, &NodeRecord::id) == 0)
-      responders.push_back(std::move(previous));
-  }
-  responders.resize(std::min(responders.size(), kSectionResponderCount));
-  preferred = std::move(responders);
-  co_return state;
+  co_return co_await lookup.run();
 }
 
 Task<Result<SectionListing>> LookupRunner::list_section(LookupStart start,
-                                                        std::vector<RecordPtr> known_records) {
+                                                        std::vector<RecordPtr> known_records,
+                                                        size_t min_listing_count) {
   const Position target = start.query.target;
   CO_ASSIGN_OR_RETURN(const LookupState state, co_await run_lookup(std::move(start)));
   const std::vector<RecordPtr> responders = state.list_responders();
@@ -318,9 +346,9 @@ Task<Result<SectionListing>> LookupRunner::list_section(LookupStart start,
     attempts.push_back(add_sibling_list(context_, responder, target, known_records, result));
   }
   const Result<> listed = co_await run_hedged(context_.loop, kMaxStallTimeout, std::move(attempts));
-  if (result.listing_count == 0) {
-    co_return make_error(ErrorCode::kOverloaded, "no node listed the section of {:016x}: {}",
-                         target, listed.error().message);
+  if (result.listing_count < min_listing_count) {
+    co_return make_error(ErrorCode::kOverloaded, "{} nodes listed the section of {:016x}: {}",
+                         result.listing_count, target, listed.error().message);
   }
   for (RecordPtr& record : state.get_ranking()) result.add_record(std::move(record));
   std::vector<RecordPtr> records = copy_records(result.index.get_records());
@@ -338,10 +366,6 @@ void LookupRunner::clear_failure(const NodeRecord& record) {
   const uint64_t fingerprint = compute_fingerprint(record);
   if (health_by_fingerprint_.get_health(fingerprint).get_failure_count() == 0) return;
   health_by_fingerprint_.update_health(fingerprint).record_success();
-}
-
-AddressRange LookupRunner::get_section(Position target) const {
-  return AddressRange::from_prefix(target, context_.get_parameters().section_depth);
 }
 
 }  // namespace larkspur::dht

@@ -12,13 +12,19 @@ namespace larkspur::dht {
 struct LookupStart {
   Query query;
   std::vector<RecordPtr> seeds;
+  // See the methods of LookupState with these names.
+  std::vector<RecordPtr> independent_records;
+  std::vector<RecordPtr> cached_records;
   // Tried together with the bootstrap endpoints if no seed gives a useful answer.
   std::function<std::vector<RecordPtr>()> list_fallbacks;
   // The asker's record if it is a node. It is ranked, but not asked.
   RecordPtr own_record;
-  bool trusts_seeds = false;
-  // If set, it is called with the ranking so far after each listing.
+  // Asks kParallelQueryCount nodes at each hop, so that the fastest one sets its duration.
+  bool is_parallel = false;
+  // Both are optional. They receive the ranking so far after each listing, and each member of the
+  // target's section that has answered with authority, unless it is a bootstrap node.
   std::function<void(std::vector<RecordPtr>)> on_listing;
+  std::function<void(const RecordPtr& responder, bool is_independent)> on_responder;
 };
 
 // Returns the query that finds a few nodes of the section of `target`, whatever their state.
@@ -27,8 +33,8 @@ inline Query make_member_query(Position target) {
   return {target, kCount, PositionSet::kActiveAndSyncing, FailureDomain::kNode};
 }
 
-// Runs the iterative lookups of one participant, and keeps what they share: the latency estimate,
-// the nodes that failed recently, and those that answered for each section.
+// Runs the iterative lookups of one participant, and keeps what they share: the latency estimate
+// and the nodes that failed recently.
 class LookupRunner {
  public:
   // Lookups neither ask nor return a node in `revocations`.
@@ -37,9 +43,9 @@ class LookupRunner {
   // Both fail as GroupFinder::find_nearest does.
   Task<Result<LookupState>> run_lookup(LookupStart start);
   // Returns the union of the sibling lists of two members of the target's section, in id order.
-  // Its range contains the target.
-  Task<Result<SectionListing>> list_section(LookupStart start,
-                                            std::vector<RecordPtr> known_records);
+  // Its range contains the target. Fewer than `min_listing_count` lists are kOverloaded.
+  Task<Result<SectionListing>> list_section(LookupStart start, std::vector<RecordPtr> known_records,
+                                            size_t min_listing_count = 1);
 
   // For a while, lookups ask the node only as a last resort.
   void mark_failed(const NodeRecord& record);
@@ -52,14 +58,11 @@ class LookupRunner {
   class Lookup;
 
   void clear_failure(const NodeRecord& record);
-  AddressRange get_section(Position target) const;
 
   NetworkContext context_;
   const RevocationList& revocations_;
   PeerHealthTable<uint64_t> health_by_fingerprint_;
   RttEstimator latency_;
-  // The responders of the latest lookup in each section. Asking them again saves dials.
-  std::map<AddressRange, std::vector<RecordPtr>> responders_by_section_;
   uint64_t lookup_count_ = 0;
   uint64_t query_count_ = 0;
   QueryBatcher batcher_;

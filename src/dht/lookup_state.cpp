@@ -8,7 +8,6 @@ namespace {
 using Candidate = LookupState::Candidate;
 
 constexpr size_t kFrontCount = 8;
-constexpr size_t kResponderCount = 2;
 constexpr size_t kDisputeResponderCount = 3;
 
 // How the responders other than the node itself judge it.
@@ -74,8 +73,9 @@ Candidate* LookupState::find_candidate(const NodeId& id) {
 
 // What a node says of itself is current even with a lower sequence, as after a lost disk.
 Candidate& LookupState::store_record(RecordPtr record, bool is_current) {
-  Candidate candidate{.id_prefix = record->id.get_prefix(), .is_seed = !has_listing_};
+  Candidate candidate{.id_prefix = record->id.get_prefix()};
   if (Candidate* known = find_candidate(record->id)) {
+    if (known->state == QueryState::kCached) known->state = QueryState::kUnasked;
     const bool is_newer = record->sequence > known->record->sequence && !has_current_record(*known);
     if (record == known->record || (!is_current && !is_newer)) return *known;
     candidate = *known;
@@ -98,8 +98,12 @@ Candidate& LookupState::store_record(RecordPtr record, bool is_current) {
   return *candidates_.insert(next, std::move(candidate));
 }
 
-void LookupState::add_listing(const NodeListing& listing) {
-  has_listing_ = true;
+void LookupState::add_cached_record(RecordPtr record) {
+  QueryState& state = store_record(std::move(record), false).state;
+  if (state == QueryState::kUnasked) state = QueryState::kCached;
+}
+
+bool LookupState::add_listing(const NodeListing& listing) {
   Candidate& responder = store_record(listing.responder, true);
   responder.state = QueryState::kAnswered;
   responder.is_authoritative = listing.is_authoritative;
@@ -107,9 +111,11 @@ void LookupState::add_listing(const NodeListing& listing) {
     responder.responder_bit = std::exchange(next_responder_bit_, next_responder_bit_ << 1);
   }
   const uint64_t responder_bit = responder.responder_bit;
+  const bool is_independent = responder.is_independent;
   for (const RecordPtr& record : listing.records) {
     store_record(record, false).listed_mask |= responder_bit;
   }
+  return is_independent;
 }
 
 void LookupState::set_state(const NodeId& id, QueryState state) {
@@ -131,8 +137,9 @@ std::vector<const Candidate*> LookupState::select_front() const {
   std::vector<const Candidate*> front;
   for (const Candidate& candidate : candidates_) {
     const bool can_answer = !candidate.has_failed() && candidate.state != QueryState::kStalled &&
-                            candidate.state != QueryState::kRelayed;
-    if (can_answer && (front.size() < kFrontCount || candidate.is_preferred))
+                            candidate.state != QueryState::kRelayed &&
+                            candidate.state != QueryState::kCached;
+    if (can_answer && (front.size() < kFrontCount || candidate.is_independent))
       front.push_back(&candidate);
   }
   return front;
@@ -168,21 +175,32 @@ LookupState::Plan LookupState::make_plan() const {
     const Candidate& candidate = *ranked[rank];
     if (!is_disputed(candidate, {candidate, responders})) continue;
     has_dispute = true;
-    if (candidate.state == QueryState::kUnasked) plan.disputed_nodes.push_back(candidate.record);
+    if (candidate.state == QueryState::kUnasked || candidate.state == QueryState::kCached)
+      plan.disputed_nodes.push_back(candidate.record);
   }
 
-  size_t required_count = trusts_seeds_ && !has_corrected_seeds() ? 1 : kResponderCount;
-  if (has_dispute) required_count = kDisputeResponderCount;
   plan.has_responder = responders.count > 0;
   size_t expected_count = responders.count;
-  for (const Candidate* candidate : front) {
-    plan.has_near_answer |= candidate->state == QueryState::kAnswered;
-    if (candidate->state == QueryState::kPending) ++expected_count;
-    if (candidate->state == QueryState::kUnasked)
-      plan.unasked_responders.push_back(candidate->record);
+  size_t independent_count = 0;
+  bool awaits_independent_node = false;
+  for (size_t rank = 0; rank < front.size(); ++rank) {
+    const Candidate& candidate = *front[rank];
+    plan.has_near_answer |= candidate.state == QueryState::kAnswered;
+    if (candidate.is_independent && candidate.is_authoritative) ++independent_count;
+    if (candidate.state == QueryState::kPending) {
+      ++expected_count;
+      awaits_independent_node |= candidate.is_independent;
+    }
+    if (candidate.state != QueryState::kUnasked) continue;
+    (candidate.is_independent ? plan.unasked_independent_nodes : plan.unasked_nodes)
+        .push_back(candidate.record);
+    if (!plan.has_responder && rank < kParallelQueryCount)
+      plan.next_hops.push_back(candidate.record);
   }
+  const size_t required_count = has_dispute ? kDisputeResponderCount : kResponderCount;
   plan.missing_responder_count = required_count - std::min(required_count, expected_count);
-  plan.is_settled = !has_dispute && responders.count >= required_count;
+  plan.is_settled = !has_dispute && responders.count >= required_count &&
+                    (independent_count >= kResponderCount || !awaits_independent_node);
   return plan;
 }
 
@@ -229,13 +247,6 @@ std::vector<RecordPtr> LookupState::list_nearest(size_t limit) const {
     records.push_back(candidate.record);
   }
   return records;
-}
-
-bool LookupState::has_corrected_seeds() const {
-  const auto nearest = std::span(candidates_).first(std::min(candidates_.size(), query_.count));
-  return std::ranges::any_of(nearest, [](const Candidate& candidate) {
-    return !candidate.is_seed || candidate.has_failed();
-  });
 }
 
 }  // namespace larkspur::dht

@@ -7,8 +7,14 @@
 
 namespace larkspur::dht {
 
+// A lookup needs this many responders that agree.
+inline constexpr size_t kResponderCount = 2;
+// Kademlia's alpha, for a lookup whose latency matters more than its dials.
+inline constexpr size_t kParallelQueryCount = 3;
+
 enum class QueryState {
   kUnasked,
+  kCached,  // No listing has named it. It is asked only in a dispute or as a last resort.
   kPending,
   kStalled,  // Pending for longer than the short timeout. A late reply still counts.
   kBusy,
@@ -21,28 +27,27 @@ enum class QueryState {
 
 // The decisions of one iterative lookup, without I/O.
 //
-// A responder is one of the nearest nodes, or a preferred one, that has answered with an
+// A responder is one of the nearest nodes, or an independent one, that has answered with an
 // authoritative listing. The lookup is settled when enough responders agree on the nearest nodes. A
 // node on which they disagree is asked directly, and a further responder decides, so one liar can
 // neither add a node nor hide one.
 class LookupState {
  public:
-  // With `trusts_seeds`, one responder suffices if it agrees with the seeds. A record for which
-  // `has_failed_recently` holds starts as kSkipped.
-  LookupState(const Query& query, bool trusts_seeds,
-              std::function<bool(const NodeRecord&)> has_failed_recently)
-      : query_(query),
-        trusts_seeds_(trusts_seeds),
-        has_failed_recently_(std::move(has_failed_recently)) {}
+  // A record for which `has_failed_recently` holds starts as kSkipped.
+  LookupState(const Query& query, std::function<bool(const NodeRecord&)> has_failed_recently)
+      : query_(query), has_failed_recently_(std::move(has_failed_recently)) {}
 
   // Adds a record, or updates an older one, and returns the node's state.
   QueryState add_record(RecordPtr record) { return store_record(std::move(record), false).state; }
-  // Adds a node of the target's section that can be a responder although it is not among the
-  // nearest.
-  void add_preferred_record(RecordPtr record) {
-    store_record(std::move(record), false).is_preferred = true;
+  // Adds a node that neither its rank nor a member of the target's section has selected. The lookup
+  // waits for two such responders unless they stall, so a group cannot confirm itself.
+  void add_independent_record(RecordPtr record) {
+    store_record(std::move(record), false).is_independent = true;
   }
-  void add_listing(const NodeListing& listing);
+  // Adds a node as kCached. It must precede the other calls for that node.
+  void add_cached_record(RecordPtr record);
+  // Returns whether the responder is independent.
+  bool add_listing(const NodeListing& listing);
   void set_state(const NodeId& id, QueryState state);
   // Changes the state of all nodes that are in state `from`, and returns their number.
   size_t replace_state(QueryState from, QueryState to);
@@ -52,9 +57,13 @@ class LookupState {
     // Whether one of the nearest nodes has answered.
     bool has_near_answer = false;
     bool has_responder = false;
-    std::vector<RecordPtr> disputed_nodes;      // To be asked now.
-    std::vector<RecordPtr> unasked_responders;  // Nearest first.
-    size_t missing_responder_count = 0;         // Beyond those that have answered or are pending.
+    std::vector<RecordPtr> disputed_nodes;  // To be asked now.
+    // Until there is a responder: the unasked ones among the kParallelQueryCount nearest nodes.
+    std::vector<RecordPtr> next_hops;
+    // Both are nearest first.
+    std::vector<RecordPtr> unasked_independent_nodes;
+    std::vector<RecordPtr> unasked_nodes;
+    size_t missing_responder_count = 0;  // Beyond those that have answered or are pending.
   };
   Plan make_plan() const;
 
@@ -65,8 +74,6 @@ class LookupState {
   std::vector<RecordPtr> list_excluded() const;
   // Returns at most `limit` records, nearest first.
   std::vector<RecordPtr> list_nearest(size_t limit) const;
-  // Returns whether the listings changed the seeds' ranking.
-  bool has_corrected_seeds() const;
 
   struct Candidate {
     RecordPtr record;
@@ -74,8 +81,7 @@ class LookupState {
     // Nodes without a position in the query's set follow all others, as they can only give hints.
     std::pair<bool, uint64_t> order;
     QueryState state = QueryState::kUnasked;
-    bool is_seed = false;
-    bool is_preferred = false;
+    bool is_independent = false;
     bool is_authoritative = false;
     uint64_t responder_bit = 0;  // Nonzero once it has given a listing.
     uint64_t listed_mask = 0;    // The responder bits of the listings that contain it.
@@ -100,9 +106,7 @@ class LookupState {
   std::vector<const Candidate*> select_ranked(const Responders& responders) const;
 
   Query query_;
-  bool trusts_seeds_;
   std::function<bool(const NodeRecord&)> has_failed_recently_;
-  bool has_listing_ = false;
   uint64_t next_responder_bit_ = 1;
   std::vector<Candidate> candidates_;  // Sorted by `order`.
 };

@@ -75,8 +75,10 @@ std::vector<RecordPtr> RecordIndex::list_next_hops(Position target, size_t count
 }
 
 // A Fisher-Yates shuffle that ends early.
-std::vector<RecordPtr> RecordIndex::sample_dialable(Random& random, size_t count) const {
-  std::vector<uint64_t> remaining = id_prefixes_;
+std::vector<RecordPtr> RecordIndex::sample_dialable(Random& random, size_t count,
+                                                    AddressRange id_range) const {
+  const std::span<const uint64_t> id_prefixes = get_id_prefixes(id_range);
+  std::vector remaining(id_prefixes.begin(), id_prefixes.end());
   std::vector<RecordPtr> sample;
   for (; !remaining.empty() && sample.size() < count; remaining.pop_back()) {
     std::swap(remaining[random.generate_below(remaining.size())], remaining.back());

@@ -55,7 +55,8 @@ class RecordIndex {
   // Both return at most `count` nodes that are not relayed: those with the ids nearest to `target`,
   // and random ones.
   std::vector<RecordPtr> list_next_hops(Position target, size_t count) const;
-  std::vector<RecordPtr> sample_dialable(Random& random, size_t count) const;
+  std::vector<RecordPtr> sample_dialable(Random& random, size_t count,
+                                         AddressRange id_range = {}) const;
 
  private:
   size_t find_index(uint64_t id_prefix) const;

@@ -55,9 +55,16 @@ std::vector<RecordPtr> verify_records(
 
 wire::RoutingSnapshot make_snapshot(const NetworkContext& context,
                                     std::span<const RecordPtr> records) {
+  std::vector<std::string_view> encoded_records(records.size());
+  std::ranges::transform(records, encoded_records.begin(), &NodeRecord::encoded);
+  return make_snapshot(context, encoded_records);
+}
+
+wire::RoutingSnapshot make_snapshot(const NetworkContext& context,
+                                    std::span<const std::string_view> encoded_records) {
   wire::RoutingSnapshot snapshot;
   snapshot.set_version(kSnapshotVersion);
-  for (const RecordPtr& record : records) snapshot.add_records(record->encoded);
+  for (const std::string_view encoded : encoded_records) snapshot.add_records(std::string(encoded));
   snapshot.set_record_checksum(compute_record_checksum(context.network, snapshot).to_bytes());
   return snapshot;
 }
@@ -76,15 +83,28 @@ Result<wire::RoutingSnapshot> parse_snapshot(std::string_view bytes) {
   return snapshot;
 }
 
-std::vector<RecordPtr> decode_snapshot_records(const NetworkContext& context,
-                                               const wire::RoutingSnapshot& snapshot) {
-  const bool is_intact =
-      snapshot.record_checksum() == compute_record_checksum(context.network, snapshot).get_view();
+bool has_valid_checksum(const NetworkContext& context, const wire::RoutingSnapshot& snapshot) {
+  return snapshot.record_checksum() ==
+         compute_record_checksum(context.network, snapshot).get_view();
+}
+
+std::vector<RecordPtr> decode_trusted_records(const NetworkContext& context,
+                                              std::span<const std::string> encoded_records) {
   const UncheckedSignatures signatures(context.signatures);
   RecordVerifier decoder({signatures, context.network}, context.get_parameters(), 1);
-  return verify_records(
-      {context, context.network, context.transport, is_intact ? decoder : context.records},
-      snapshot.records(), snapshot.records_size());
+  std::vector<RecordPtr> records;
+  for (const std::string& encoded : encoded_records) {
+    if (auto record = decoder.verify_record(encoded)) records.push_back(*std::move(record));
+  }
+  return records;
+}
+
+std::vector<RecordPtr> decode_snapshot_records(const NetworkContext& context,
+                                               const wire::RoutingSnapshot& snapshot) {
+  const auto& records = snapshot.records();
+  return has_valid_checksum(context, snapshot)
+             ? decode_trusted_records(context, std::vector(records.begin(), records.end()))
+             : verify_records(context, records, records.size());
 }
 
 std::vector<HostPort> shuffle_bootstrap_hosts(const NetworkContext& context) {

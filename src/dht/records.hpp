@@ -32,13 +32,20 @@ std::vector<RecordPtr> verify_records(
     const NetworkContext& context,
     const google::protobuf::RepeatedPtrField<std::string>& encoded_records, size_t limit);
 
-// Returns a snapshot of the current version.
+// Both return a snapshot of the current version.
 wire::RoutingSnapshot make_snapshot(const NetworkContext& context,
                                     std::span<const RecordPtr> records);
+wire::RoutingSnapshot make_snapshot(const NetworkContext& context,
+                                    std::span<const std::string_view> encoded_records);
 // Fails with kCorruptData or kUnsupportedVersion.
 Result<wire::RoutingSnapshot> parse_snapshot(std::string_view bytes);
-// Returns the valid records. They were verified before they were stored, and whoever can forge the
-// file can replace the network file too, so a matching checksum stands in for their signatures.
+// The records were verified before they were stored, and whoever can forge the file can replace the
+// network file too, so a matching checksum stands in for their signatures.
+bool has_valid_checksum(const NetworkContext& context, const wire::RoutingSnapshot& snapshot);
+// Returns the well-formed ones of records that such a checksum covers.
+std::vector<RecordPtr> decode_trusted_records(const NetworkContext& context,
+                                              std::span<const std::string> encoded_records);
+// Returns the valid records.
 std::vector<RecordPtr> decode_snapshot_records(const NetworkContext& context,
                                                const wire::RoutingSnapshot& snapshot);
 

@@ -1,6 +1,7 @@
 #include "transfer/range_transfer.hpp"
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "core/async.hpp"
@@ -11,6 +12,8 @@ namespace {
 // About the time that a new connection needs for its dial and first block.
 constexpr Duration kFlowStartDuration = 700ms;
 constexpr Duration kMinFlowInterval = 300ms;
+// Four blocks are a round trip of 70 ms at 30 Mbit/s.
+constexpr size_t kUrgentQueueLength = 4;
 
 }  // namespace
 
@@ -24,7 +27,7 @@ void RangeTransfer::duplicate_block(size_t block_index) {
   if (count_requests(block_index) > 0) start_request(flows_.back(), block_index);
 }
 
-void RangeTransfer::schedule_blocks() {
+void RangeTransfer::schedule_blocks(bool is_urgent) {
   // A request can end before it suspends, which notifies nobody.
   do {
     while (take_result()) {
@@ -35,7 +38,10 @@ void RangeTransfer::schedule_blocks() {
                         flows_, {}, [](const Flow& flow) { return flow.requests.size(); }),
                     block_index);
     }
-    for (Flow& flow : flows_) find_work(flow);
+    for (Flow& flow : flows_) {
+      find_work(flow);
+      if (is_urgent) queue_duplicates(flow);
+    }
   } while (take_result());
 }
 
@@ -140,6 +146,32 @@ void RangeTransfer::find_work(Flow& flow) {
     }
   }
   if (overdue != nullptr) start_request(flow, overdue->block_index);
+}
+
+void RangeTransfer::queue_duplicates(Flow& flow) {
+  if (flow.finished_count == 0 ||
+      loop_.get_time() - flow.start_time >
+          kMinFlowInterval * static_cast<int64_t>(flow.finished_count + 1))
+    return;
+  while (flow.requests.size() < kUrgentQueueLength) {
+    // The latest block is behind the most requests of the flow that has finished the fewest.
+    std::map<size_t, double> delays;
+    for (const Flow& other : flows_) {
+      for (double position = 0; const Request& request : other.requests) {
+        const double delay =
+            &other == &flow ? 0 : ++position / static_cast<double>(2 * other.finished_count + 1);
+        double& min_delay = delays.try_emplace(request.block_index, delay).first->second;
+        min_delay = std::min(min_delay, delay);
+      }
+    }
+    std::erase_if(delays, [&](const auto& entry) {
+      return entry.second == 0 || count_requests(entry.first) > 1;
+    });
+    if (delays.empty()) return;
+    start_request(
+        flow,
+        std::ranges::max_element(delays, {}, &std::pair<const size_t, double>::second)->first);
+  }
 }
 
 size_t RangeTransfer::count_requests(size_t block_index) const {

@@ -30,8 +30,9 @@ class RangeTransfer {
   void add_flow(BlockRequest request);
   // Requests a running block over the flow that was just added too.
   void duplicate_block(size_t block_index);
-  // Takes the results of the ended requests, and starts new ones.
-  void schedule_blocks();
+  // Takes the results of the ended requests, and starts new ones. With `is_urgent`, a fast flow
+  // queues duplicates behind its own blocks, because stealing would idle it for a round trip.
+  void schedule_blocks(bool is_urgent = false);
 
   size_t get_flow_count() const { return flows_.size(); }
   size_t get_finished_count() const { return finished_count_; }
@@ -64,6 +65,7 @@ class RangeTransfer {
   void start_request(Flow& flow, size_t block_index);
   void move_last_request(Flow& source, Flow& target);
   void find_work(Flow& flow);
+  void queue_duplicates(Flow& flow);
   size_t count_requests(size_t block_index) const;
 
   EventLoop& loop_;

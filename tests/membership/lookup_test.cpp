@@ -44,15 +44,15 @@ class LookupTest : public RouterFixture {
   }
 };
 
-TEST_F(LookupTest, WarmClientNeedsOneSmallReply) {
+TEST_F(LookupTest, WarmClientNeedsTwoSmallReplies) {
   Client& client = network.add_client();
   ASSERT_EQ(network.measure_lookup_accuracy(client, 500), 1);
   const uint64_t query_count = client.finder.get_statistics().query_count;
   const TransportStatistics before = client.process.transport.get_statistics();
   EXPECT_EQ(network.measure_lookup_accuracy(client, 500), 1);
   const TransportStatistics after = client.process.transport.get_statistics();
-  EXPECT_LE(client.finder.get_statistics().query_count - query_count, 525);
-  EXPECT_LT((after.received_bytes - before.received_bytes) / 500, 300);
+  EXPECT_LE(client.finder.get_statistics().query_count - query_count, 2 * 525);
+  EXPECT_LT((after.received_bytes - before.received_bytes) / 500, 2 * 300);
 }
 
 TEST_F(LookupTest, ConcurrentLookupsShareCallsAndConnections) {
@@ -284,6 +284,30 @@ TEST_F(SmallNetworkLookupTest, ImportVerifiesTheRecordsOfACacheWithAWrongChecksu
   GroupFinder& finder = network.add_client().finder;
   ASSERT_TRUE(finder.import_cache(snapshot.SerializeAsString()));
   EXPECT_EQ(finder.list_cached_section(0).size(), 5);
+}
+
+TEST_F(SmallNetworkLookupTest, PartlyDecodedCacheKeepsEveryRecordInOrder) {
+  world.get_config().parameters.section_depth = 6;
+  Client& client = network.add_client();
+  const NetworkContext& context = client.process.context;
+  std::vector<RecordPtr> records;
+  while (records.size() < 2000) {
+    records.push_back(*context.records.verify_record(
+        sign_record(context.get_codec(), world.issue_identity(),
+                    {.state = NodeState::kActive, .active_mask = 1, .section_depth = 6})));
+    if (records.size() > 1) client.finder.add_record(records.back());
+  }
+  GroupFinder& imported = network.add_client().finder;
+  ASSERT_TRUE(imported.import_cache(client.finder.export_cache()));
+  for (GroupFinder* finder : {&client.finder, &imported}) {
+    finder->add_record(records[0]);
+    for (size_t index = 1; index < 20; ++index) finder->report_failure(records[index]->id);
+  }
+  for (const Position target : {Position{0}, world.get_random()(), UINT64_MAX}) {
+    EXPECT_EQ(list_ids(imported.list_cached_section(target)),
+              list_ids(client.finder.list_cached_section(target)));
+  }
+  EXPECT_TRUE(imported.export_cache() == client.finder.export_cache());
 }
 
 TEST_F(SmallNetworkLookupTest, NodeRefusesOversizedQueriesAndCallersWithoutACertificate) {
