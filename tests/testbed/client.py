@@ -193,6 +193,8 @@ class Client:
         # Without a shaper, the client's own rate limit stands in for its uplink.
         uplink_mbit = None if self._context.shaper or self._group_id else self.plan.link.up_mbit
         command = commands.put(source, upload.name, uplink_mbit)
+        if self.plan.verifies_source:
+            command.append("--verify")
         with self._probe_round_trips("put"):
             return self._run_command(command, is_expired, stdin)
 

@@ -1,4 +1,4 @@
-"""Creates a client's peer cache with the size of that of a large network; see wire::RoutingSnapshot."""
+"""Creates a client's peer cache of a large network; see wire::RoutingSnapshot."""
 
 import hashlib
 import json

@@ -105,6 +105,7 @@ class ClientPlan:
     """If set, another home with the secret saves each stream too, and reads it at this rate."""
     bwlimit_mbit: float | None = None
     probes_round_trips: bool = False
+    verifies_source: bool = False
 
 
 @dataclass(frozen=True)

@@ -128,7 +128,7 @@ class ClientClass:
     concurrent_source_mbit: float | None = None
     bwlimit_mbit: float | None = None
     cold: bool = False
-    padded_record_count: int = 0
+    verify_source: bool = False
     probe_round_trips: bool = False
     start_step_s: float = 0
     dedicated_host: bool = False
@@ -153,6 +153,7 @@ class ReaderClass:
     range_fraction: float = 0.8
     range_size: Size = DEFAULT_RANGE_SIZE
     cold: bool = False
+    padded_record_count: int = 0
 
     def __post_init__(self) -> None:
         if self.mean_interval_s == 0:

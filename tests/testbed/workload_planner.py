@@ -119,6 +119,7 @@ def _plan_uploader(
         bwlimit_mbit=client_class.bwlimit_mbit,
         cold=client_class.cold,
         probes_round_trips=client_class.probe_round_trips,
+        verifies_source=client_class.verify_source,
         reads=tuple(
             Read(at_s, upload_name, verify=verify)
             for at_s, verify in sorted(schedule)
