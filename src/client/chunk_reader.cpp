@@ -29,6 +29,7 @@ constexpr double kMinUrgentDialBudget = 0.5;
 constexpr double kMinRangedDialBudget = 0.1;
 constexpr size_t kMaxSourceCount = 4;
 constexpr size_t kMaxUrgentSourceCount = 6;
+constexpr size_t kMaxRelayedSourceCount = 3;
 constexpr size_t kSectionRequestCount = 16;
 // Hedges may add this fraction to the transfers, which bounds the bytes that they waste.
 constexpr size_t kTransferCountPerHedge = 8;
@@ -162,7 +163,10 @@ class ChunkReader::Fetch {
     if (is_late) search_.widen_search();
     std::vector<RecordPtr> candidates = list_candidates();
     // The path through a relay takes twice the round trips, and costs a volunteer another copy.
-    if (!is_late && !is_scanning) std::erase_if(candidates, std::mem_fn(&NodeRecord::is_relayed));
+    const bool has_few_sources =
+        !search_.is_lookup_running() && search_.count_requests() < kMaxRelayedSourceCount;
+    if (!is_late && !is_scanning && !has_few_sources)
+      std::erase_if(candidates, std::mem_fn(&NodeRecord::is_relayed));
     auto lease = reader_.holders_.try_acquire_peer(candidates);
     if (!lease) return false;
     ++context_.statistics.hedge_count;

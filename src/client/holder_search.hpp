@@ -21,6 +21,7 @@ class HolderSearch {
   std::vector<RecordPtr> list_candidates(bool accepts_unconfirmed) const;
   // Starts the next stage, if that is due. Returns false if no further candidate will come.
   bool widen_search();
+  bool is_lookup_running() const { return is_lookup_running_; }
   bool is_searching_section() const { return stage_ == Stage::kSection; }
   // Returns how many of the present candidates were asked and have not failed.
   size_t count_requests() const;

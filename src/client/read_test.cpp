@@ -139,6 +139,18 @@ TEST_F(ReadTest, AColdReadNeedsOnlyTheBootstrapNodeAndOneHolder) {
   EXPECT_LT(world.get_time() - start_time, 7.5 * 500ms);
 }
 
+TEST_F(ReadTest, AWarmReadDoesNotWaitForItsLookup) {
+  ASSERT_TRUE(fetch(address));
+  const std::string cache = process->client.export_peer_cache();
+  process = cluster.start_client(user);
+  process->client.import_peer_cache(cache);
+  for (NodeHost& node : cluster.nodes) node.host.link.latency = 5ms;
+  user.host.link.latency = 245ms;
+  const TimePoint start_time = world.get_time();
+  EXPECT_TRUE(fetch(address));
+  EXPECT_LT(to_seconds(world.get_time() - start_time), 4.5 * 0.5);
+}
+
 TEST_F(ReadTest, SlowHoldersAreHedged) {
   for (size_t rank = 0; rank < 2; ++rank) holders[rank]->host.link.up_bytes_per_second = 20e3;
   const TimePoint start_time = world.get_time();
