@@ -40,3 +40,18 @@ Simulated, 1,200 nodes of which 800 are dialable, 1,000 lookups each, all exact:
 
 Remembering which ranges two nodes have confirmed, instead of one trust estimate. A large file has
 80,000 addresses among 320,000 positions, so nearly every lookup would be in a new range.
+
+## Independent responders
+
+With sections, the client asked the nearest cached nodes, and an upload skipped even that if their quotes agreed. A cache with only five colluders of a
+section thus confirmed itself. In `CollusionTest` the old client paid them. Once the ledger had its census it refused their quotes, which hid
+the fault from the test's first version.
+
+| Option | Result |
+|---|---|
+| A lookup beside each chunk's quotes | Not built. By calculation, 128 responders do not stay among 256 connections, which adds 0.3 dials per chunk. |
+| Random cached members | A cache of five has no others. **Kept for a cache of 40 or more**, twice what an attacker can keep in a section. |
+| Members that another section or a bootstrap node names | **Kept for smaller caches.** It costs such a client one hop in its first lookup of a section. |
+| Two responders list the section in the background, and a guess must contain their group | **Kept.** Until the lists arrive, chunks use lookups over the same connections. |
+
+The single reply for a trusted cache is gone, so a warm lookup takes two queries again, in one round trip.

@@ -232,3 +232,8 @@ Both tightened rules pass on the final records of `shrinking-sections` (read wit
 
 `P3.repair` needed no change. `test_repair_is_required_while_one_holder_is_alive` shows that it fails for an unrepaired chunk whose only
 holder is undialable, slow or was once full, and excuses it if that holder is dead.
+
+## Independent responders
+
+`WarmClientNeedsOneSmallReply` became `WarmClientNeedsTwoSmallReplies`, with both limits doubled: one reply was the fault that `CollusionTest` shows.
+The simulator counts received payload bytes after the downlink's queue ([first-byte.md](first-byte.md)). `verify-card` now has a third of its nodes relayed.
