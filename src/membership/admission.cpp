@@ -9,6 +9,7 @@ constexpr double kDialBurstCount = 64;
 // The rest of the transport's dial budget is left to probes and transfers.
 constexpr double kMinDialBudget = 0.5;
 constexpr int kMaxAttemptCount = 3;
+constexpr int kSuccessCountPerLateDial = 11;
 
 }  // namespace
 
@@ -17,6 +18,7 @@ Admission::Admission(LocalView& view, Pinger& pinger)
       pinger_(pinger),
       health_by_fingerprint_(dht::kMaxPeerCount / 4, PeerHealth(kCandidateBackoff)),
       dial_bucket_(1 / to_seconds(kAdmissionInterval), kDialBurstCount, view.get_time()),
+      pacer_(kSuccessCountPerLateDial),
       queued_(view.context.loop),
       finished_(view.context.loop),
       scope_(view.context.loop) {
@@ -53,8 +55,16 @@ bool Admission::nominate_candidate(RecordPtr record, Source source) {
 Duration Admission::draw_dial_delay(const NodeRecord& record, Source source) const {
   Duration window = 1ms;
   if (source == Source::kHearsay) {
-    window = std::ssize(view_.table.get_siblings()) *
-             (record.has_active_positions() ? kActiveHearsayWindow : kSyncingHearsayWindow);
+    // A syncing node is normally joining, and announces itself at its own pace.
+    Duration interval = record.has_active_positions() ? kAdmissionInterval / 4 : 2 * kRedialDelay;
+    if (view_.health.is_near_overload()) {
+      // No DialPacer reacts to a single slow candidate.
+      const PeerHealth& health =
+          health_by_fingerprint_.get_health(dht::compute_fingerprint(record));
+      interval = std::max(interval,
+                          2 * kAdmissionInterval * std::min(1 + 2 * health.get_failure_count(), 7));
+    }
+    window = std::ssize(view_.table.get_siblings()) * interval;
   }
   return from_seconds(view_.context.random.generate_fraction() * to_seconds(window));
 }
@@ -69,12 +79,14 @@ Task<> Admission::dispatch_dials() {
   while (true) {
     while (queue_.empty()) co_await queued_.wait();
     Semaphore::Permit slot = co_await view_.health.acquire_dial_slot();
+    if (!view_.health.is_near_overload()) pacer_.reset();
     const TimePoint now = view_.get_time();
     const auto [dial_time, id_prefix] = *queue_.begin();
     const RecordPtr record = candidates_.at(id_prefix).record;
     const bool has_budget = view_.context.transport.get_dial_budget() >= kMinDialBudget;
-    const Duration delay = std::max({dial_time - now, dial_bucket_.get_delay(1, now),
-                                     has_budget ? Duration() : kAdmissionInterval});
+    const Duration delay =
+        std::max({dial_time - now, dial_bucket_.get_delay(1, now), pacer_.get_delay(now),
+                  has_budget ? Duration() : kAdmissionInterval});
     if (!view_.needs_dial(*record)) {
       queue_.erase(queue_.begin());
       remove_candidate(record);
@@ -83,6 +95,7 @@ Task<> Admission::dispatch_dials() {
     } else {
       queue_.erase(queue_.begin());
       dial_bucket_.remove_tokens(1, now);
+      pacer_.record_dial(now);
       scope_.spawn(dial_candidate(record, std::move(slot)));
       // The dial must reach the transport before its budget is read again.
       co_await sleep_for(view_.context.loop, 0s);
@@ -94,17 +107,15 @@ Task<> Admission::dial_candidate(RecordPtr record, Semaphore::Permit /*slot*/) {
   for (int attempt = 0; attempt < kMaxAttemptCount && view_.needs_dial(*record); ++attempt) {
     const TimePoint start_time = view_.get_time();
     const Result<> result = co_await probe_with_hedge(record);
-    // A first dial is compared with this node's shortest, but a relay adds two paths.
-    if (!record->is_relayed() && (result || is_caused_by_load(result.error()))) {
-      view_.health.record_dial(record->endpoint.address, view_.get_time() - start_time);
-    }
+    record_dial(*record, view_.get_time() - start_time, result);
     if (result) break;
     // After its own outage or pause, a node would take its table for complete without the
     // candidates that it dialled meanwhile.
     const bool was_offline = result.error().code == ErrorCode::kTimeout && attempt == 0 &&
                              (view_.health.get_contact_time() < start_time + kProbeHedgeDelay ||
                               view_.get_time() - start_time > 2 * kProbeTimeout);
-    if (result.error().code != ErrorCode::kBusy && !was_offline) break;
+    const bool may_repeat = result.error().code == ErrorCode::kBusy || was_offline;
+    if (!may_repeat || view_.health.is_near_overload()) break;
     co_await sleep_for(view_.context.loop, view_.context.random.add_jitter(kRedialDelay));
   }
   if (view_.needs_dial(*record)) {
@@ -114,6 +125,18 @@ Task<> Admission::dial_candidate(RecordPtr record, Semaphore::Permit /*slot*/) {
   remove_candidate(record);
 }
 
+void Admission::record_dial(const NodeRecord& record, Duration duration, const Result<>& result) {
+  if (!result && !is_caused_by_load(result.error())) return;
+  // A first dial is compared with this node's shortest, but a relay adds two paths.
+  if (!record.is_relayed()) view_.health.record_dial(record.endpoint.address, duration);
+  const bool is_late = duration > 2 * (kMaxQueueingDelay + view_.health.get_path_delay());
+  if (!result || (is_late && view_.suspects_overload(record.id.get_prefix()))) {
+    pacer_.record_congestion();
+  } else {
+    pacer_.record_success();
+  }
+}
+
 Task<Result<>> Admission::probe_with_hedge(RecordPtr record) {
   std::vector<Task<Result<>>> attempts;
   // A joining node next compares its store with each sibling's, over the same connection.
@@ -121,7 +144,7 @@ Task<Result<>> Admission::probe_with_hedge(RecordPtr record) {
                           !view_.known_depth && !view_.context.transport.is_connected(record->key)};
   attempts.push_back(pinger_.ping_node(record, options));
   const Duration delay = view_.health.get_hedge_delay();
-  if (!view_.health.is_delayed() && delay < kProbeTimeout / 2) {
+  if (!view_.health.is_near_overload() && delay < kProbeTimeout / 2) {
     options.timeout -= delay;
     attempts.push_back(pinger_.ping_node(record, options));
   }

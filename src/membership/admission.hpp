@@ -4,6 +4,7 @@
 #include <set>
 
 #include "core/token_bucket.hpp"
+#include "membership/dial_pacer.hpp"
 #include "membership/pinger.hpp"
 #include "rpc/peer_health.hpp"
 
@@ -37,6 +38,7 @@ class Admission {
   Task<> dispatch_dials();
   Task<> dial_candidate(RecordPtr record, Semaphore::Permit slot);
   Task<Result<>> probe_with_hedge(RecordPtr record);
+  void record_dial(const NodeRecord& record, Duration duration, const Result<>& result);
   void remove_candidate(const RecordPtr& dialled_record);
 
   LocalView& view_;
@@ -45,6 +47,7 @@ class Admission {
   std::set<std::pair<TimePoint, uint64_t>> queue_;  // Dial times and id prefixes.
   PeerHealthTable<uint64_t> health_by_fingerprint_;
   TokenBucket dial_bucket_;
+  DialPacer pacer_;
   Condition queued_;
   Condition finished_;
   TaskScope scope_;

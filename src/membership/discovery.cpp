@@ -230,7 +230,9 @@ Task<> Discovery::run_comparison(RecordPtr peer) {
            std::ranges::binary_search(listing->records, member->id, {}, &NodeRecord::id);
   });
   std::ranges::shuffle(members, view_.context.random);
-  members.resize(std::min(members.size(), kMaxOmissionCheckCount));
+  // An overloaded peer lacks many live nodes, because it admits them slowly.
+  const size_t limit = view_.suspects_overload(peer->id.get_prefix()) ? 1 : kMaxOmissionCheckCount;
+  members.resize(std::min(members.size(), limit));
   for (const RecordPtr& omitted : members) monitor_.raise_suspicion(omitted->id.get_prefix());
   nominate_candidates(std::move(listing->records), Admission::Source::kHearsay);
 }

@@ -92,10 +92,11 @@ Verdict FailureDetector::judge_refusal(Checking& check, const Evidence& evidence
 Verdict FailureDetector::judge_timeout(Checking& check, const Probe& probe,
                                        const Evidence& evidence) const {
   const Duration duration = evidence.now - check.start_time;
-  if (check.is_excused && duration < kMaxGracePeriod && !evidence.is_confirmed) {
+  if (check.is_excused && duration < kMaxGracePeriod) {
     record_coverage<"failure_detector.overload_grace">();
     // A routine probe may have used an open connection, on which a dead host looks the same.
-    check.probe_time = evidence.now + (probe.is_routine ? 0s : kProbeInterval);
+    check.probe_time = std::min(evidence.now + (probe.is_routine ? 0s : duration),
+                                check.start_time + kMaxGracePeriod);
     return Verdict::kNone;
   }
   const bool was_online = evidence.contact_time > probe.start_time;

@@ -18,7 +18,7 @@ class FailureDetector {
     TimePoint now;
     TimePoint contact_time;                   // When it last heard from any node.
     bool is_confirmed = false;                // Two nodes have reported the peer.
-    bool is_overloaded = false;               // The peer has announced overload, or it is delayed.
+    bool is_overloaded = false;               // See LocalView::suspects_overload.
     Duration hedge_delay = kProbeHedgeDelay;  // After which its dials to any node are late.
   };
   struct Probe {

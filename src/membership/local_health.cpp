@@ -36,6 +36,11 @@ void LocalHealth::record_contact() {
   if (was_cut_off) on_reconnect();
 }
 
+void LocalHealth::record_peer_condition(bool is_overloaded) {
+  overload_flags_ <<= 1;
+  overload_flags_.set(0, is_overloaded);
+}
+
 // A sample is capped, so that one or two pauses of the process do not count as overload.
 void LocalHealth::record_lag(Duration lag) {
   is_measuring_lag_ = false;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <functional>
 
@@ -20,6 +21,7 @@ class LocalHealth {
   std::function<void()> on_reconnect;
 
   void record_contact();
+  void record_peer_condition(bool is_overloaded);
   // `duration` ends with the first answer. In the first dial to a peer, the node's shortest dial to
   // any peer stands for the path's minimum.
   void record_dial(const IpAddress& address, Duration duration);
@@ -34,6 +36,12 @@ class LocalHealth {
   // slow peer explains.
   bool is_delayed() const;
   bool is_overloaded() const { return loop_.get_time() < overload_end_time_; }
+  // Returns whether most recent messages of peers have announced overload.
+  bool is_overload_widespread() const {
+    return 2 * overload_flags_.count() > overload_flags_.size();
+  }
+  // Returns whether this node is overloaded, or a peer has recently said that it is.
+  bool is_near_overload() const { return is_overloaded() || overload_flags_.any(); }
 
   // Bounds the concurrent admission dials by additive increase and multiplicative decrease.
   // Otherwise handshakes that queue for a CPU time out, and their repetitions sustain the queue.
@@ -54,6 +62,7 @@ class LocalHealth {
   boost::unordered_flat_map<uint32_t, uint32_t> path_minimums_ms_;
   int late_dial_count_ = 0;  // Consecutive.
   TimePoint overload_end_time_;
+  std::bitset<32> overload_flags_;  // Of the latest messages.
   double dial_window_size_;
   Semaphore dial_slots_;
 };

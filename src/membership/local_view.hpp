@@ -52,6 +52,11 @@ class LocalView {
   bool needs_dial(const NodeRecord& record) const;
   void admit_peer(const dht::VerifiedPeer& peer);
   bool was_admitted_recently(uint64_t id_prefix) const { return admissions_.contains(id_prefix); }
+  // Returns whether overload at either end can explain a late answer of the peer.
+  bool suspects_overload(uint64_t id_prefix) const {
+    return health.is_delayed() || health.is_overload_widespread() ||
+           overloaded_peers.contains(id_prefix);
+  }
   // Applies a peer's newer record, unless it has another route. It is no evidence that the peer is
   // alive.
   void apply_record(const RecordPtr& record);

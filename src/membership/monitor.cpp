@@ -261,8 +261,10 @@ bool Monitor::is_suspect(uint64_t id_prefix) const {
 }
 
 FailureDetector::Evidence Monitor::get_evidence(uint64_t id_prefix) const {
-  return {view_.get_time(), view_.health.get_contact_time(), gossip_.is_confirmed(id_prefix),
-          view_.health.is_delayed() || view_.overloaded_peers.contains(id_prefix),
+  // The reporters know of the peer's overload, but not of the section's probes that they cause.
+  const bool is_confirmed = gossip_.is_confirmed(id_prefix);
+  return {view_.get_time(), view_.health.get_contact_time(), is_confirmed,
+          is_confirmed ? view_.health.is_overload_widespread() : view_.suspects_overload(id_prefix),
           view_.health.get_hedge_delay()};
 }
 

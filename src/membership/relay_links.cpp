@@ -61,8 +61,9 @@ Task<> RelayLinks::renew_links() {
   for (Link& link : std::exchange(links_, {}))
     renewals.spawn(renew_link(std::move(link), slow_links));
   co_await renewals.wait_for_all();
-  if (links_.empty() && (!view_.health.is_overloaded() || view_.health.is_cut_off())) co_return;
+  if (links_.empty() && !view_.health.is_overloaded()) co_return;
   for (Link& link : slow_links) {
+    if (view_.suspects_overload(link.relay->id.get_prefix())) link.renewal_time = view_.get_time();
     if (view_.get_time() - link.renewal_time > kSlowRelayGracePeriod) continue;
     record_coverage<"relay_links.slow_relay_kept">();
     links_.push_back(std::move(link));
@@ -71,10 +72,12 @@ Task<> RelayLinks::renew_links() {
 
 Task<> RelayLinks::renew_link(Link link, std::vector<Link>& slow_links) {
   const Result<> result = co_await add_link(link.relay);
-  if (!result && result.error().code == ErrorCode::kTimeout &&
-      view_.context.transport.is_connected(link.relay->key)) {
-    slow_links.push_back(std::move(link));
-  }
+  if (result) co_return;
+  const bool is_slow =
+      view_.context.transport.is_connected(link.relay->key)
+          ? result.error().code == ErrorCode::kTimeout || result.error().code == ErrorCode::kBusy
+          : view_.health.is_near_overload() && is_caused_by_load(result.error());
+  if (is_slow) slow_links.push_back(std::move(link));
 }
 
 // After a mass failure most options are dead, so none is awaited.
@@ -93,7 +96,7 @@ Task<Result<>> RelayLinks::add_link(RecordPtr relay) {
   std::vector<Task<Result<Link>>> attempts;
   attempts.push_back(
       reserve_relay(relay, view_.context.random.generate_fraction() < kRedialFraction));
-  if (!view_.health.is_overloaded()) attempts.push_back(reserve_relay(relay, true));
+  if (!view_.health.is_near_overload()) attempts.push_back(reserve_relay(relay, true));
   const Duration hedge_delay = view_.health.get_hedge_delay();
   const Duration timeout = kProbeTimeout + view_.health.get_path_delay();
   auto link =

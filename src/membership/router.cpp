@@ -5,6 +5,7 @@
 #include "dht/group_finder.hpp"
 #include "membership/delivery_service.hpp"
 #include "membership/lookup_service.hpp"
+#include "membership/paced_transport.hpp"
 #include "membership/partition_recovery.hpp"
 #include "membership/relay_links.hpp"
 #include "membership/relay_service.hpp"
@@ -22,6 +23,7 @@ struct Router::Components {
       : transport(context, identity.key_pair),
         view(transport.make_context(), std::move(identity),
              options.advertised_endpoint.value_or(options.listen_endpoint)),
+        paced_transport(context.loop, transport, view.health),
         lookups(view.context, view.revocations),
         revocations(view, server),
         seeds(view, server),
@@ -52,6 +54,7 @@ struct Router::Components {
 
   PeerTransport transport;
   LocalView view;
+  PacedTransport paced_transport;
   dht::LookupRunner lookups;
   Revocations revocations;
   SeedList seeds;
@@ -74,6 +77,10 @@ struct Router::Components {
 };
 
 void Router::Components::connect_table() {
+  transport.is_congested = [this] {
+    return view.health.is_delayed() || view.health.is_overload_widespread() ||
+           paced_transport.is_pacing();
+  };
   view.on_news = [this](RecordPtr record) { gossip.spread_record(std::move(record)); };
   view.on_admission = [this](const RecordPtr& record) { monitor.handle_admission(record); };
   view.on_eviction = [this](RecordPtr record) {
@@ -102,6 +109,7 @@ void Router::Components::connect_table() {
     const uint64_t id_prefix = peer->id.get_prefix();
     view.overloaded_peers.erase_key(id_prefix);
     if (condition.is_overloaded()) view.overloaded_peers.insert_key(id_prefix);
+    view.health.record_peer_condition(condition.is_overloaded());
     monitor.record_message(id_prefix);
     discovery.record_dense_depth(*peer, condition);
   };
@@ -189,7 +197,10 @@ Router::Router(NetworkContext context, NodeIdentity identity, StateStore& state_
 
 Router::~Router() = default;
 
-NetworkContext Router::get_context() const { return components_->view.context; }
+NetworkContext Router::get_context() const {
+  const NetworkContext& context = components_->view.context;
+  return {context, context.network, components_->paced_transport, context.records};
+}
 
 RecordPtr Router::get_own_record() const { return components_->view.get_own_record(); }
 

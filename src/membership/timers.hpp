@@ -35,10 +35,6 @@ inline constexpr Duration kOverloadHoldTime = 2min;
 
 // Admission and discovery.
 inline constexpr Duration kAdmissionInterval = 80ms;
-// Per sibling: the window over which a section dials an active or a syncing node of which it has
-// only heard. A syncing node is normally joining, and announces itself at its own pace.
-inline constexpr Duration kActiveHearsayWindow = 20ms;
-inline constexpr Duration kSyncingHearsayWindow = 1s;
 inline constexpr Backoff kCandidateBackoff(20s, 40s);
 inline constexpr Backoff kJoinBackoff(100ms, 8s);
 inline constexpr Backoff kRefreshBackoff(250ms, 1min);
@@ -65,9 +61,9 @@ inline constexpr Duration kMaxNatTimeout = 10min;
 
 // Relays.
 inline constexpr Duration kRelayRenewalInterval = 20s;
-inline constexpr Duration kRelayReservationLifetime = 1min;
-// A relay that only times out is kept this long while another one works.
+// A relay that only times out is kept this long while another one works, or the node is overloaded.
 inline constexpr Duration kSlowRelayGracePeriod = 100s;
+inline constexpr Duration kRelayReservationLifetime = kMaxGracePeriod;
 inline constexpr Duration kAddressPoolLifetime = 1h;
 
 inline constexpr int kMaxGossipHopCount = 8;

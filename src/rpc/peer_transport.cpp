@@ -25,7 +25,7 @@ struct PeerTransport::Attempts {
   PublicKey working_relay{};
   size_t refusal_count = 0;
   size_t busy_count = 0;
-  size_t load_failure_count = 0;
+  size_t broken_path_count = 0;  // Failures that load does not explain.
 };
 
 PeerTransport::PeerTransport(const NetworkContext& context, std::optional<KeyPair> key_pair)
@@ -151,7 +151,8 @@ Task<Delivery> PeerTransport::try_relays(const RelayedCall& call, TimePoint dead
   });
   Attempts attempts{deadline, dial_back};
   const Duration hedge_delay =
-      delivery_duration_.get_timeout(kMinRelayHedgeDelay, kMaxRelayHedgeDelay);
+      is_congested() ? kMaxRelayedCallTimeout
+                     : delivery_duration_.get_timeout(kMinRelayHedgeDelay, kMaxRelayHedgeDelay);
   if (dial_back != nullptr || !call.is_transfer()) {
     co_return co_await run_attempts(call, relays, hedge_delay, attempts);
   }
@@ -175,7 +176,7 @@ Task<Delivery> PeerTransport::run_attempts(const RelayedCall& call,
   if (delivery) co_return delivery;
   // No single relay decides what the failure says about the target.
   Error error{.code = ErrorCode::kTimeout, .timeout_phase = CallPhase::kRequest};
-  if (2 * attempts.load_failure_count < relays.size()) error.timeout_phase = CallPhase::kConnect;
+  if (2 * attempts.broken_path_count > relays.size()) error.timeout_phase = CallPhase::kConnect;
   if (attempts.refusal_count == relays.size()) error.code = ErrorCode::kConnectionFailed;
   if (attempts.busy_count == relays.size()) error.code = ErrorCode::kBusy;
   error.message =
@@ -186,7 +187,8 @@ Task<Delivery> PeerTransport::run_attempts(const RelayedCall& call,
 
 Task<Delivery> PeerTransport::try_relay(RelayAddress relay, RelayedCall call, Attempts& attempts) {
   if (!call.options.is_idle_timeout) {
-    call.options.timeout = std::max<Duration>(attempts.deadline - context_.loop.get_time(), 0s);
+    call.options.timeout = attempts.deadline - context_.loop.get_time();
+    if (call.options.timeout <= 0s) co_return make_error(ErrorCode::kTimeout, "the call timed out");
   }
   const bool is_probe = call.options.use_fresh_connection;
   // The nonce makes the attempt fresh. A single-use connection only spares the NAT table.
@@ -219,7 +221,7 @@ Task<Delivery> PeerTransport::try_relay(RelayAddress relay, RelayedCall call, At
     if (code == ErrorCode::kConnectionFailed && delivery.error().is_answer)
       ++attempts.refusal_count;
   }
-  if (!delivery && is_caused_by_load(delivery.error())) ++attempts.load_failure_count;
+  if (!delivery && !is_caused_by_load(delivery.error())) ++attempts.broken_path_count;
   attempts.pending_relays.erase(position);
   co_return delivery;
 }

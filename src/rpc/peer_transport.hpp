@@ -30,6 +30,9 @@ class PeerTransport final : public ForwardingTransport {
   // Is called with the address of each direct call, before it starts.
   std::function<void(const IpAddress&)> on_call;
 
+  // While it returns true, no call tries a second relay unless the first has failed.
+  std::function<bool()> is_congested = [] { return false; };
+
   // Sets the port at which this participant is dialable, if it is.
   void set_dial_back_port(std::optional<uint16_t> port) { dial_back_port_ = port; }
   // Handles a CompleteDialBack request.

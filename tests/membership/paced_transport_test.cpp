@@ -1,0 +1,58 @@
+#include "membership/paced_transport.hpp"
+
+#include "core/async.hpp"
+#include "tests/membership/fixture.hpp"
+
+namespace larkspur::membership_sim {
+namespace {
+
+class PacedTransportTest : public RouterFixture {
+ protected:
+  void SetUp() override {
+    start_network(8);
+    for (Member& member : network.members) member.host.firewall = sim::Firewall::kStall;
+  }
+
+  // Makes 16 concurrent calls to the first `peer_count` members, and returns how many were shed.
+  size_t count_shed_calls(size_t peer_count) {
+    std::vector<Task<Result<Reply<wire::ListSectionResponse>>>> calls;
+    while (calls.size() < 16) {
+      const RecordPtr peer =
+          network.members[calls.size() % peer_count].get_router().get_own_record();
+      calls.push_back(call_rpc(transport, get_destination(*peer), wire::ListSectionRequest(),
+                               {.use_fresh_connection = true}));
+    }
+    return std::ranges::count_if(
+        world.run_task(gather(host.loop, std::move(calls))),
+        [](const auto& result) { return !result && result.error().code == ErrorCode::kBusy; });
+  }
+
+  sim::Host& host = world.add_host();
+  sim::Process process{world, host, world.generate_key_pair().public_key};
+  membership::LocalHealth health{host.loop};
+  membership::PacedTransport transport{host.loop, process.transport, health};
+};
+
+TEST_F(PacedTransportTest, ShedsCallsWhileDialsStallAndThenRecovers) {
+  health.record_peer_condition(true);
+  EXPECT_EQ(count_shed_calls(8), 0);
+  EXPECT_EQ(count_shed_calls(8), 15);
+  for (Member& member : network.members) member.host.firewall = sim::Firewall::kOpen;
+  for (int round = 0; round < 30; ++round) {
+    count_shed_calls(8);
+    world.run_for(1s);
+  }
+  EXPECT_EQ(count_shed_calls(8), 0);
+}
+
+TEST_F(PacedTransportTest, StallsWithoutAnnouncedOverloadShedNothing) {
+  for (int round = 0; round < 2; ++round) EXPECT_EQ(count_shed_calls(8), 0);
+}
+
+TEST_F(PacedTransportTest, OneStalledPeerShedsNothing) {
+  health.record_peer_condition(true);
+  for (int round = 0; round < 2; ++round) EXPECT_EQ(count_shed_calls(1), 0);
+}
+
+}  // namespace
+}  // namespace larkspur::membership_sim
