@@ -73,6 +73,7 @@ class ChunkSender {
   RttEstimator forward_durations_{3s};
   double busy_share_ = 0;       // Of the recent offers to coordinators.
   uint64_t offered_bytes_ = 0;  // One payload for each chunk.
+  TimePoint handover_time_;     // When a coordinator last took a chunk.
   // These two only count.
   Semaphore inputs_;
   Semaphore queued_chunks_;

@@ -130,9 +130,12 @@ class ChunkSender::Delivery {
     std::vector<PeerSelector::Choice> choices = sender_.pool_.list_transfer_choices(view_);
     std::erase_if(choices, [&](const auto& choice) { return !may_use_node(*choice.record); });
     // A relay's uplink is as scarce as that of a dialable holder that is only busy.
+    const bool is_overload_advancing = sender_.is_network_overloaded() &&
+                                       loop_.get_time() - sender_.handover_time_ < kMaxBusyDuration;
     const bool avoids_relays =
         job_.retry.get_retry_count() == 0 ||
-        (!job_.is_view_stale && job_.retry.get_elapsed_time() < kMaxBusyDuration);
+        (!job_.is_view_stale &&
+         (job_.retry.get_elapsed_time() < kMaxBusyDuration || is_overload_advancing));
     const auto get_preference = [&](const PeerSelector::Choice& choice) {
       const NodeId& id = choice.record->id;
       if (view_.has_receipt(id)) return view_.has_failed(id) ? 0 : 3;
@@ -170,6 +173,7 @@ class ChunkSender::Delivery {
     const bool is_busy =
         !result && result.error().is_answer && result.error().code == ErrorCode::kBusy;
     sender_.busy_share_ = std::lerp(sender_.busy_share_, is_busy ? 1.0 : 0.0, kBusyShareGain);
+    if (result) sender_.handover_time_ = loop_.get_time();
     if (result && !is_hedge && has_sent_ && chunk_.get_size() == kMaxChunkSize) {
       sender_.transfer_durations_.add_sample(transfer_duration, loop_.get_time());
     }

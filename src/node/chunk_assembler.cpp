@@ -10,7 +10,6 @@ namespace {
 using transfer::kBlockSize;
 using transfer::PartialChunk;
 
-constexpr size_t kMaxAssemblyCount = 256;
 // An assembly ends after this long without a request, or without a new block.
 constexpr Duration kResumeTimeout = 15s;
 constexpr Duration kBlockTimeout = 2min;
@@ -41,6 +40,7 @@ class ChunkAssembler::Assembly final : public IncomingRequest {
         request_end_time_(block_time_) {
     payload_size = size;
     peer_key = first_request.peer_key;
+    peer_endpoint = first_request.peer_endpoint;
   }
 
   Task<Result<Payload>> read_payload() override {
@@ -61,7 +61,7 @@ class ChunkAssembler::Assembly final : public IncomingRequest {
   }
 
   Task<> write_chunk() {
-    result_ = co_await callbacks_.write_chunk(*this, chunk_);
+    result_ = co_await race(loop_, fail_if_abandoned(), callbacks_.write_chunk(*this, chunk_));
     chunk_->abort_if_unverified();
   }
 
@@ -81,6 +81,12 @@ class ChunkAssembler::Assembly final : public IncomingRequest {
   }
 
  private:
+  // Each assembly has a request or a share of the pool, so the limits of those bound their number.
+  Task<Result<Amount>> fail_if_abandoned() {
+    while (is_admitted_ || request_count_ > 0) co_await changed_.wait();
+    co_return make_busy_error("the chunk's earlier requests were cancelled");
+  }
+
   Task<Result<>> read_block(size_t index, IncomingRequest& incoming) {
     std::optional<Result<Payload>> block;
     Task<> read = store_result(incoming.read_payload(), block, changed_);
@@ -111,8 +117,6 @@ Task<Result<std::optional<Amount>>> ChunkAssembler::receive_range(
                                      compute_sha256({request.nonce()}).get_view(),
                                      request.proof().SerializeAsString()});
   if (!assemblies_.contains(key)) {
-    if (assemblies_.size() == kMaxAssemblyCount)
-      co_return make_busy_error("too many chunks are arriving");
     assemblies_[key] =
         std::make_shared<Assembly>(loop_, incoming, request.chunk_size(), std::move(callbacks));
     scope_.spawn(run_assembly(key, assemblies_[key]));

@@ -1,24 +1,20 @@
 #pragma once
 
 #include <map>
-#include <memory>
 
-#include "core/semaphore.hpp"
-#include "core/task_scope.hpp"
-#include "node/service_context.hpp"
-#include "transfer/chunk_push.hpp"
+#include "node/distribution.hpp"
 
 namespace larkspur::node {
 
-// Forwards chunks from a coordinator to the members, and then to the standbys. The work belongs to
-// the node, not to a request, so it survives the client's disconnect. A receiver that it gives up
-// on gets the chunk by repair.
+// Owns the distributions of the chunks that this node coordinates. They belong to the node, not to
+// a request, so they survive the client's disconnect.
 class Distributor {
  public:
   // The address, and the nonce of the receipts.
   using Key = std::pair<ChunkAddress, std::string>;
 
-  explicit Distributor(ServiceContext context);
+  Distributor(ServiceContext context, RpcServer& server)
+      : context_(context), forwarder_(context, server), scope_(context.loop) {}
 
   // `request` is the client's. If `chunk` is still arriving, its blocks are forwarded as they come.
   // Has no effect if too many chunks are being forwarded.
@@ -26,25 +22,15 @@ class Distributor {
                         std::shared_ptr<transfer::PartialChunk> chunk);
   // Returns whether the chunk is being forwarded, or its receipts have not been collected yet.
   bool has_distribution(const Key& key) const { return distributions_.contains(key); }
-  // Returns the other members' attestations once they complete a majority, forwarding has ended, or
-  // `timeout` has passed. Fails with kBusy unless has_distribution(key).
+  // See Distribution::collect_receipts. Fails with kBusy unless has_distribution(key).
   Task<Result<wire::CollectReceiptsResponse>> collect_receipts(Key key, Duration timeout);
 
  private:
-  struct Distribution;
-  using DistributionPtr = std::shared_ptr<Distribution>;
-
-  Task<> run_distribution(Key key, DistributionPtr distribution);
-  Task<> forward_to_holders(ChunkAddress address, Distribution& distribution);
-  Task<> run_forward(Distribution& distribution, RecordPtr receiver);
-  Task<Result<wire::StoreChunkResponse>> send_copy(Distribution& distribution, RecordPtr receiver);
-  // Shows the receivers that every member has the chunk, which saves each one a dial.
-  Task<> confirm_chunk(const Distribution& distribution);
+  Task<> run_distribution(Key key, std::shared_ptr<Distribution> distribution);
 
   ServiceContext context_;
-  transfer::FlowTable flows_{context_.transport};
-  Semaphore extra_flow_slots_;
-  std::map<Key, DistributionPtr> distributions_;
+  Forwarder forwarder_;
+  std::map<Key, std::shared_ptr<Distribution>> distributions_;
   TaskScope scope_;
 };
 

@@ -1,77 +1,8 @@
-#include "rpc/chunk_rpc.hpp"
+#include "node/node_fixture.hpp"
 #include "rpc/possession.hpp"
-#include "testing/cluster/cluster_fixture.hpp"
-#include "transfer/chunk_push.hpp"
 
 namespace larkspur::sim {
 namespace {
-
-class NodeTest : public ClusterTest {
- protected:
-  void SetUp() override {
-    cluster.add_nodes(10);
-    holders = cluster.rank_holders(address);
-    beacon = sign_beacon(10);
-  }
-
-  wire::Signed sign_beacon(uint64_t node_count) {
-    wire::Beacon body;
-    body.set_unix_time_s(1000);
-    body.set_node_count(node_count);
-    body.set_position_count(16 * node_count);
-    return codec.sign(world.get_ledger_key_pair(), body);
-  }
-
-  template <typename Request>
-  auto call_node(const NodeHost& node, Request request, Payload request_payload = {}) {
-    request.set_address(address.to_bytes());
-    if constexpr (requires { request.beacon(); }) *request.mutable_beacon() = beacon;
-    return world.run_task(call_rpc(
-        process.transport, {get_endpoint(node.host), node.identity.key_pair.public_key}, request,
-        {.max_response_payload_size = kMaxChunkSize}, std::move(request_payload)));
-  }
-
-  auto store(const NodeHost& node, const wire::Signed& chunk_proof, const Payload& chunk_payload) {
-    wire::StoreChunkRequest request;
-    *request.mutable_proof() = chunk_proof;
-    request.set_should_forward(true);
-    return call_node(node, request, chunk_payload);
-  }
-
-  auto store_block(const NodeHost& node, size_t index, const Payload& source) {
-    wire::StoreChunkRequest request;
-    *request.mutable_proof() = proof;
-    request.set_chunk_size(kMaxChunkSize);
-    request.set_offset(index * transfer::kBlockSize);
-    return call_node(node, request,
-                     transfer::slice_payload(source, request.offset(), transfer::kBlockSize));
-  }
-
-  Result<wire::StoreChunkResponse> push_ranges(const NodeHost& node) {
-    transfer::PushOptions options{.receiver = node.get_node()->get_membership().get_own_record(),
-                                  .request = {},
-                                  .uses_ranges = true};
-    options.request.set_address(address.to_bytes());
-    *options.request.mutable_beacon() = beacon;
-    *options.request.mutable_proof() = proof;
-    transfer::FlowTable flows(process.transport);
-    transfer::PartialChunk chunk(user.host.loop, payload);
-    return world.run_task(transfer::push_chunk(process.context, flows, chunk, options));
-  }
-
-  void expect_no_copy() {
-    world.run_for(5s);
-    for (const NodeHost& node : cluster.nodes) EXPECT_FALSE(node.has_chunk(address));
-  }
-
-  Process process{world, user.host, user.account_key.public_key, std::nullopt};
-  StatementCodec codec = process.context.get_codec();
-  Payload payload = Payload::make_size_only("chunk", kMaxChunkSize);
-  ChunkAddress address = compute_chunk_address("chunk");
-  wire::Signed proof = world.issue_payment_proof(address, {250});
-  wire::Signed beacon;
-  std::vector<NodeHost*> holders;
-};
 
 TEST_F(NodeTest, RefusesAWrongHash) {
   EXPECT_EQ(get_outcome_name(store(*holders[0], proof, Payload::copy_from("other"))),
@@ -177,73 +108,6 @@ TEST_F(NodeTest, RefusesAForgedBeaconAndAnImplausibleGroup) {
   EXPECT_EQ(get_outcome_name(call_node(*holders[0], wire::GetAttestationRequest())),
             "implausible_group");
   EXPECT_FALSE(store(*holders[0], proof, payload).value().body.attestation().has_receipt());
-}
-
-TEST_F(NodeTest, AHolderForwardsFromItsDiskOnRequest) {
-  wire::StoreChunkRequest store_request;
-  *store_request.mutable_proof() = proof;
-  ASSERT_TRUE(call_node(*holders[2], store_request, payload));
-  wire::CollectReceiptsRequest request;
-  request.set_wait_ms(1000);
-  EXPECT_GE(call_node(*holders[2], request).value().body.attestations_size(), 2);
-}
-
-TEST_F(NodeTest, CountsForwardsThatSucceedAndFail) {
-  holders[3]->kill_node();
-  ASSERT_TRUE(store(*holders[0], proof, payload));
-  world.run_for(60s);
-  const ChunkServiceStatistics statistics = holders[0]->get_node()->get_status().chunk_service;
-  EXPECT_EQ(statistics.forwarded_chunk_count, 5);
-  EXPECT_EQ(statistics.failed_forward_count, 1);
-}
-
-TEST_F(NodeTest, ASlowReceiverGetsItsCopyByTheForward) {
-  holders[6]->host.link.down_bytes_per_second = 120e3;
-  ASSERT_TRUE(store(*holders[0], proof, payload));
-  world.run_for(60s);
-  EXPECT_EQ(holders[0]->get_node()->get_status().chunk_service.forwarded_chunk_count, 6);
-}
-
-TEST_F(NodeTest, TheCoordinatorSendsACopyAgainAfterAFailedForward) {
-  // The last holder refuses the forward, and its predecessor cannot offer it the chunk.
-  world.get_network().set_partition([&](const Host& source, const Host& target) {
-    return &target == &holders[6]->host && &source == &holders[5]->host;
-  });
-  const uint64_t capacity_bytes = std::exchange(holders[6]->host.disk.capacity_bytes, 1);
-  ASSERT_TRUE(store(*holders[0], proof, payload));
-  world.run_for(2s);
-  holders[6]->host.disk.capacity_bytes = capacity_bytes;
-  world.run_for(20s);
-  EXPECT_EQ(holders[0]->get_node()->get_status().replication.counters.served_bytes, kMaxChunkSize);
-  EXPECT_TRUE(holders[6]->has_chunk(address));
-}
-
-TEST_F(NodeTest, AResumedTransferSendsOnlyTheMissingBlocks) {
-  for (const size_t index : {0, 7, 15}) {
-    EXPECT_FALSE(store_block(*holders[0], index, payload).value().body.is_complete());
-  }
-  world.run_for(10s);
-  EXPECT_TRUE(push_ranges(*holders[0]).value().attestation().has_receipt());
-  EXPECT_EQ(process.transport.get_statistics().sent_payload_bytes, kMaxChunkSize);
-}
-
-TEST_F(NodeTest, AWrongBlockOfAnotherRequestCostsOneMoreTransfer) {
-  ASSERT_TRUE(store_block(*holders[0], 0, Payload::make_size_only("other", kMaxChunkSize)));
-  EXPECT_TRUE(push_ranges(*holders[0]).value().attestation().has_receipt());
-  EXPECT_EQ(process.transport.get_statistics().sent_payload_bytes, 2 * kMaxChunkSize);
-}
-
-TEST_F(NodeTest, AnAbandonedTransferReturnsItsShareOfThePool) {
-  ASSERT_TRUE(store_block(*holders[0], 0, payload));
-  EXPECT_EQ(holders[0]->get_node()->get_status().replication.pool_used_bytes, kMaxChunkSize);
-  world.run_for(20s);
-  EXPECT_EQ(holders[0]->get_node()->get_status().replication.pool_used_bytes, 0);
-}
-
-TEST_F(NodeTest, RefusesARangeThatIsNoBlockOfTheChunk) {
-  EXPECT_EQ(get_outcome_name(store_block(*holders[0], 16, payload)), "protocol_error");
-  EXPECT_EQ(get_outcome_name(store_block(*holders[0], 0, Payload::copy_from("short"))),
-            "protocol_error");
 }
 
 TEST_F(NodeTest, ServesThePartOfARangeThatLiesWithinTheChunk) {

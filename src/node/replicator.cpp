@@ -49,6 +49,10 @@ struct Replicator::Components {
     }
   }
 
+  bool is_section_peer(const PublicKey& key) const {
+    return section.get_view()->find_peer(key) != nullptr;
+  }
+
   void set_leaving(bool is_leaving) {
     state.change_values().is_leaving = is_leaving;
     bands.request_update();
@@ -82,7 +86,7 @@ struct Replicator::Components {
   PersistentState state;
   PayloadPool pool{context.loop};
   MonitoredStore store;
-  ChunkAccess access{context, store, pool};
+  ChunkAccess access{context, store, pool, std::bind_front(&Components::is_section_peer, this)};
   SourceTracker sources{context};
   SectionTracker section{context, store, state};
   Fetcher fetcher{context, store, pool, access, sources, section};
@@ -98,6 +102,12 @@ struct Replicator::Components {
   Scrubber scrubber;
   RepairService service;
 };
+
+std::vector<RecordPtr> Placement::list_holders() const {
+  std::vector<RecordPtr> holders = members;
+  std::ranges::copy(standbys, std::back_inserter(holders));
+  return holders;
+}
 
 Replicator::Replicator(NetworkContext context, Membership& membership, ChunkStore& store,
                        StateStore& state, RpcServer& server, ReplicatorOptions options)
@@ -143,6 +153,10 @@ bool Replicator::should_hold(const ChunkAddress& address) const {
   return components_->service.check_holder(address).has_value();
 }
 
+bool Replicator::is_section_peer(const PublicKey& key) const {
+  return components_->is_section_peer(key);
+}
+
 Amount Replicator::get_price() const {
   return compute_node_price(components_->space.get_owed_usage(),
                             components_->context.get_parameters());
@@ -157,7 +171,8 @@ Task<Result<Amount>> Replicator::write_chunk(ChunkAddress address, wire::Signed 
   }
   const auto on_verified = [&](Payload payload) {
     if (listener) return listener(std::move(payload));
-    components_->hinted_handoff.add_received_chunk(address, request.peer_key);
+    components_->hinted_handoff.add_received_chunk(address, request.peer_key,
+                                                   is_section_peer(request.peer_key));
   };
   co_return co_await components_->access.receive_chunk(
       address, std::move(proof), request,
@@ -175,6 +190,10 @@ Task<Result<StoredChunk>> Replicator::read_for_proof(ChunkAddress address, Publi
   if (!chunk && chunk.error().code != ErrorCode::kBusy)
     chunk.error().code = ErrorCode::kUnavailable;
   co_return chunk;
+}
+
+Task<Result<StoredChunk>> Replicator::read_for_forward(ChunkAddress address, PublicKey peer) {
+  return components_->access.read_in_class(address, peer, PayloadClass::kForwardRead, 0);
 }
 
 void Replicator::cancel_offer(const ChunkAddress& address, const PublicKey& sender_key) {
@@ -200,8 +219,7 @@ Task<> Replicator::complete_forwarding(ChunkAddress address, std::vector<NodeId>
 Task<Result<StoredChunk>> Replicator::read_chunk(ChunkAddress address, PublicKey peer,
                                                  Priority priority, size_t repair_rank) {
   // Anyone can claim a priority, so only the peers of the section get those of repair.
-  if (priority > Priority::kClient && components_->section.get_view()->find_peer(peer) == nullptr)
-    priority = Priority::kClient;
+  if (priority > Priority::kClient && !is_section_peer(peer)) priority = Priority::kClient;
   Result<StoredChunk> chunk =
       co_await components_->access.read_chunk(address, peer, priority, repair_rank);
   if (!chunk) {

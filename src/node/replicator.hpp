@@ -20,6 +20,8 @@ struct ReplicatorOptions {
 
 // The holders of an address as this node sees them, nearest first, this node included.
 struct Placement {
+  std::vector<RecordPtr> list_holders() const;
+
   std::vector<RecordPtr> members;
   std::vector<RecordPtr> standbys;
 };
@@ -50,6 +52,7 @@ class Replicator {
   Placement get_placement(const ChunkAddress& address) const;
   // Returns whether this node is a member or a standby of `address`, or will be after its catch-up.
   bool should_hold(const ChunkAddress& address) const;
+  bool is_section_peer(const PublicKey& key) const;
 
   // Verifies `proof`, admits, reads and verifies the payload of `request`, and returns the paid
   // price once the chunk is durable. If an intact copy is stored already, or arrives by another
@@ -68,6 +71,8 @@ class Replicator {
   bool has_waiting_reader() const;
   // See ChunkAccess::read_for_proof.
   Task<Result<StoredChunk>> read_for_proof(ChunkAddress address, PublicKey peer);
+  // The same for a copy that this node sends in place of the chunk's coordinator.
+  Task<Result<StoredChunk>> read_for_forward(ChunkAddress address, PublicKey peer);
   // Cancels the offer that follows the write_chunk of `sender_key`, because all holders have the
   // chunk.
   void cancel_offer(const ChunkAddress& address, const PublicKey& sender_key);

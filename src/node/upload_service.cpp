@@ -12,7 +12,10 @@ constexpr Amount kTransitPrice{-1};
 }  // namespace
 
 UploadService::UploadService(ServiceContext context, Attester& attester, RpcServer& server)
-    : context_(context), attester_(attester), distributor_(context), assembler_(context.loop) {
+    : context_(context),
+      attester_(attester),
+      distributor_(context, server),
+      assembler_(context.loop) {
   server.add_method(this, &UploadService::store_chunk);
   server.add_method(this, &UploadService::collect_receipts);
   server.add_method(this, &UploadService::confirm_chunk);
@@ -32,6 +35,7 @@ Task<Result<wire::StoreChunkResponse>> UploadService::store_chunk(
   if (auto attestation = attester_.sign_receipt(query, *price)) {
     *response.mutable_attestation() = *std::move(attestation);
   }
+  response.set_spare_forward_count(context_.forward_links.count_spare_forwards());
   const Placement placement = context_.replicator.get_placement(query.address);
   response.set_needs_confirmation(
       std::ranges::any_of(placement.members, [&](const RecordPtr& member) {
@@ -44,7 +48,8 @@ Task<Result<std::optional<Amount>>> UploadService::receive_payload(
     Distributor::Key key, const wire::StoreChunkRequest& request, IncomingRequest& incoming) {
   if (request.chunk_size() == 0) co_return co_await write_chunk(key, request, incoming, nullptr);
   // Forwarding while receiving occupies the members' pools for as long as the client sends.
-  const bool is_cut_through = request.should_forward() && request.is_urgent();
+  const bool is_cut_through = request.should_forward() && request.is_urgent() &&
+                              context_.forward_links.get_window().get_waiter_count() == 0;
   ChunkAssembler::Callbacks callbacks{
       .write_chunk =
           [=, this](IncomingRequest& whole_chunk, ChunkPtr chunk) {

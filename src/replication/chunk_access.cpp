@@ -1,12 +1,19 @@
 #include "replication/chunk_access.hpp"
 
 #include "core/async.hpp"
+#include "replication/timing.hpp"
 
 namespace larkspur::replication {
 namespace {
 
 // After this, an upload transfers the chunk again rather than wait for a sender that may trickle.
 constexpr Duration kMergeTimeout = 3s;
+// The same for repair, if the sender is no peer.
+constexpr Duration kPushTimeout = 1min;
+
+std::unexpected<Error> make_arrival_error() {
+  return make_busy_error("the chunk is arriving", kMergeTimeout);
+}
 
 PayloadClass get_read_class(Priority priority) {
   if (priority == Priority::kUrgentRepair) return PayloadClass::kUrgentRead;
@@ -24,14 +31,25 @@ Task<Result<bool>> contains_chunk(ChunkStore& store, ChunkAddress address) {
   co_return std::ranges::find(entries, address, &ChunkEntry::address) != entries.end();
 }
 
-ChunkAccess::Arrival::Arrival(ChunkAccess& access, const ChunkAddress& address)
-    : access_(access), entry_(access.arriving_addresses_.try_emplace(address).first) {
+ChunkAccess::Arrival::Arrival(ChunkAccess& access, const ChunkAddress& address, bool is_trusted)
+    : access_(access),
+      entry_(access.arriving_addresses_.try_emplace(address).first),
+      is_trusted_(is_trusted) {
   ++entry_->second.count;
+  if (is_trusted_) ++entry_->second.trusted_count;
 }
 
 ChunkAccess::Arrival::~Arrival() {
+  if (is_trusted_) --entry_->second.trusted_count;
+  if (is_push_ && !entry_->second.stored_class)
+    access_.abandoned_push_time_ = access_.context_.get_time();
   if (--entry_->second.count == 0) access_.arriving_addresses_.erase(entry_);
   access_.arrival_ended_.notify_all();
+}
+
+void ChunkAccess::Arrival::mark_as_push() {
+  is_push_ = true;
+  if (!entry_->second.push_time) entry_->second.push_time = access_.context_.get_time();
 }
 
 Task<Result<>> ChunkAccess::Arrival::store_chunk(StoredChunk chunk,
@@ -52,6 +70,20 @@ Task<Result<>> ChunkAccess::Arrival::store_chunk(StoredChunk chunk,
   co_return {};
 }
 
+bool ChunkAccess::is_arriving(const ChunkAddress& address) const {
+  const auto entry = arriving_addresses_.find(address);
+  if (entry == arriving_addresses_.end()) return false;
+  const auto is_within = [&](std::optional<TimePoint> time, Duration duration) {
+    return time && context_.get_time() - *time < duration;
+  };
+  return entry->second.trusted_count > 0 || (is_within(entry->second.push_time, kPushTimeout) &&
+                                             !is_within(abandoned_push_time_, kRepairDeadline));
+}
+
+bool ChunkAccess::has_recent_forward() const {
+  return forward_time_ && context_.get_time() - *forward_time_ < kMaxForwardingDelay;
+}
+
 Result<> ChunkAccess::check_capacity() const {
   const StoreUsage usage = store_.get_usage();
   const uint64_t required_bytes = (arriving_addresses_.size() + 1) * kMaxChunkSize;
@@ -65,23 +97,39 @@ Task<Result<Amount>> ChunkAccess::receive_chunk(ChunkAddress address, wire::Sign
                                                 PayloadClass payload_class,
                                                 std::function<void(Payload)> on_verified,
                                                 bool is_hedge) {
-  CO_ASSIGN_OR_RETURN(const Amount price, co_await verify_proof(address, proof));
+  CO_ASSIGN_OR_RETURN(const Amount price,
+                      context_.get_codec().verify_payment_proof(proof, address));
+  // A coordinator forwards a hedge's blocks at the pace of its client.
+  const bool is_trusted = !is_hedge && is_peer_(request.peer_key);
   if (!is_hedge) {
     co_await wait_until(context_.loop, arrival_ended_, kMergeTimeout,
+                        [&] { return !arriving_addresses_.contains(address); });
+  }
+  if (is_trusted && payload_class == PayloadClass::kReplicaWrite) {
+    forward_time_ = context_.get_time();
+    co_await wait_until(context_.loop, arrival_ended_, kMaxForwardingDelay / 3,
                         [&] { return !is_arriving(address); });
   }
   if (payload_class == PayloadClass::kRepairWrite && is_arriving(address)) {
-    co_return make_busy_error("the chunk is arriving", kMergeTimeout);
+    co_return make_arrival_error();
   }
-  const Arrival arrival(*this, address);
+  Arrival arrival(*this, address, is_trusted);
   if (co_await verify_stored_chunk(address)) co_return price;
 
   const StoreUsage usage = store_.get_usage();
   if (usage.stored_bytes + request.payload_size > usage.capacity_bytes) {
     co_return make_error(ErrorCode::kDiskFull, "no space for {} bytes", request.payload_size);
   }
-  CO_ASSIGN_OR_RETURN(Payload payload,
-                      co_await read_verified_payload(address, request, payload_class));
+  const bool keeps_class = is_trusted || payload_class == PayloadClass::kCoordinatorWrite;
+  CO_ASSIGN_OR_RETURN(
+      auto permit,
+      co_await admit_write(request, keeps_class ? payload_class : PayloadClass::kClientWrite));
+  if (!is_trusted && payload_class == PayloadClass::kRepairWrite) {
+    if (is_arriving(address)) co_return make_arrival_error();
+    arrival.mark_as_push();
+  }
+  CO_ASSIGN_OR_RETURN(Payload payload, co_await read_verified_payload(
+                                           address, request, std::move(permit), !is_trusted));
   on_verified(payload);
   CO_RETURN_IF_ERROR(
       co_await arrival.store_chunk({std::move(payload), proof.SerializeAsString()}, payload_class));
@@ -90,16 +138,34 @@ Task<Result<Amount>> ChunkAccess::receive_chunk(ChunkAddress address, wire::Sign
 
 Task<Result<Payload>> ChunkAccess::receive_transit_chunk(ChunkAddress address, wire::Signed proof,
                                                          IncomingRequest& request) {
-  CO_RETURN_IF_ERROR(co_await verify_proof(address, std::move(proof)));
-  co_return co_await read_verified_payload(address, request, PayloadClass::kCoordinatorWrite);
+  CO_RETURN_IF_ERROR(context_.get_codec().verify_payment_proof(proof, address));
+  CO_ASSIGN_OR_RETURN(auto permit, co_await admit_write(request, PayloadClass::kCoordinatorWrite));
+  co_return co_await read_verified_payload(address, request, std::move(permit), true);
+}
+
+Task<Result<PayloadPool::PermitPtr>> ChunkAccess::admit_write(const IncomingRequest& request,
+                                                              PayloadClass payload_class) {
+  auto permit = co_await (is_peer_(request.peer_key)
+                              ? pool_.acquire(payload_class, request.peer_key, request.payload_size)
+                              : pool_.acquire_for_subnet(payload_class, request.peer_key,
+                                                         request.peer_endpoint.address.get_subnet(),
+                                                         request.payload_size));
+  if (!permit) ++context_.counters.busy_count;
+  co_return permit;
+}
+
+Task<Result<Payload>> ChunkAccess::fail_at_preemption(const PayloadPool::Permit& permit) {
+  co_await pool_.wait_for_preemption(permit);
+  co_return make_busy_error("too many payloads arrive slowly");
 }
 
 Task<Result<Payload>> ChunkAccess::read_verified_payload(ChunkAddress address,
                                                          IncomingRequest& request,
-                                                         PayloadClass payload_class) {
-  CO_ASSIGN_OR_RETURN(auto permit, co_await admit_payload(payload_class, request.peer_key,
-                                                          request.payload_size, 0));
-  CO_ASSIGN_OR_RETURN(Payload payload, co_await request.read_payload());
+                                                         PayloadPool::PermitPtr permit,
+                                                         bool is_preemptible) {
+  Task<Result<Payload>> read = request.read_payload();
+  if (is_preemptible) read = race(context_.loop, std::move(read), fail_at_preemption(*permit));
+  CO_ASSIGN_OR_RETURN(Payload payload, co_await read);
   payload = payload.attach_resource(std::move(permit));
   CO_RETURN_IF_ERROR(co_await verify_payload(address, payload));
   co_return payload;
@@ -107,7 +173,7 @@ Task<Result<Payload>> ChunkAccess::read_verified_payload(ChunkAddress address,
 
 Task<Result<>> ChunkAccess::verify_chunk(ChunkAddress address, wire::Signed proof,
                                          Payload payload) {
-  CO_RETURN_IF_ERROR(co_await verify_proof(address, std::move(proof)));
+  CO_RETURN_IF_ERROR(context_.get_codec().verify_payment_proof(proof, address));
   co_return co_await verify_payload(address, std::move(payload));
 }
 
@@ -137,19 +203,14 @@ Task<Result<StoredChunk>> ChunkAccess::read_in_class(ChunkAddress address, Publi
   if (!permit) {
     CO_ASSIGN_OR_RETURN(const bool is_stored, co_await contains_chunk(store_, address));
     if (!is_stored) co_return make_error(ErrorCode::kNotFound, "the chunk is not stored");
-    CO_ASSIGN_OR_RETURN(permit, co_await admit_payload(payload_class, peer, kMaxChunkSize, rank));
+    auto acquired = co_await pool_.acquire(payload_class, peer, kMaxChunkSize, rank);
+    if (!acquired) ++context_.counters.busy_count;
+    CO_ASSIGN_OR_RETURN(permit, std::move(acquired));
   }
   Result<StoredChunk> chunk = co_await store_.get_chunk(address);
   pool_.shrink_permit(*permit, chunk ? chunk->payload.get_size() : 0);
   if (chunk) chunk->payload = chunk->payload.attach_resource(std::move(permit));
   co_return chunk;
-}
-
-Task<Result<Amount>> ChunkAccess::verify_proof(ChunkAddress address, wire::Signed proof) {
-  return run_offloaded(context_.loop, WorkKind::kCompute,
-                       [codec = context_.get_codec(), address, proof = std::move(proof)] {
-                         return codec.verify_payment_proof(proof, address);
-                       });
 }
 
 Task<Result<>> ChunkAccess::verify_payload(ChunkAddress address, Payload payload) {
@@ -159,14 +220,6 @@ Task<Result<>> ChunkAccess::verify_payload(ChunkAddress address, Payload payload
         return make_error(ErrorCode::kHashMismatch, "the payload does not hash to address {}",
                           address.to_hex());
       });
-}
-
-Task<Result<PayloadPool::PermitPtr>> ChunkAccess::admit_payload(PayloadClass payload_class,
-                                                                PublicKey peer, uint64_t byte_count,
-                                                                size_t rank) {
-  auto permit = co_await pool_.acquire(payload_class, peer, byte_count, rank);
-  if (!permit) ++context_.counters.busy_count;
-  co_return permit;
 }
 
 }  // namespace larkspur::replication

@@ -20,6 +20,8 @@ class ChunkAccess {
   // The concurrent transfers of one address.
   struct Transfers {
     size_t count = 0;
+    size_t trusted_count = 0;
+    std::optional<TimePoint> push_time;  // When the first push of a node that is no peer began.
     std::optional<PayloadClass> stored_class;  // Of the first one that stored the chunk.
   };
   using TransferMap = std::map<ChunkAddress, Transfers>;
@@ -28,29 +30,40 @@ class ChunkAccess {
   // Marks an address as arriving for as long as it exists.
   class Arrival {
    public:
-    Arrival(ChunkAccess& access, const ChunkAddress& address);
+    // Unless `is_trusted`, anyone may have started the transfer, so repair does not wait for it.
+    Arrival(ChunkAccess& access, const ChunkAddress& address, bool is_trusted = true);
     Arrival(const Arrival&) = delete;
     Arrival& operator=(const Arrival&) = delete;
     ~Arrival();
 
+    // Makes repair wait for this untrusted transfer for a limited time, so that the holders that
+    // hand a chunk off do not all send it. One that stores nothing suspends that for all addresses.
+    void mark_as_push();
     // Writes the verified chunk, and counts it as a new replica or as a duplicate.
     Task<Result<>> store_chunk(StoredChunk chunk, PayloadClass payload_class) const;
 
    private:
     ChunkAccess& access_;
     TransferMap::iterator entry_;
+    bool is_trusted_;
+    bool is_push_ = false;
   };
 
-  ChunkAccess(ReplicationContext context, ChunkStore& store, PayloadPool& pool)
+  using PeerPredicate = std::function<bool(const PublicKey&)>;
+
+  ChunkAccess(ReplicationContext context, ChunkStore& store, PayloadPool& pool,
+              PeerPredicate is_peer)
       : context_(context),
         store_(store),
         pool_(pool),
+        is_peer_(std::move(is_peer)),
         verification_slot_(context.loop, 1),
         arrival_ended_(context.loop) {}
 
-  bool is_arriving(const ChunkAddress& address) const {
-    return arriving_addresses_.contains(address);
-  }
+  // Returns whether a transfer is running for which repair should wait.
+  bool is_arriving(const ChunkAddress& address) const;
+  // Returns whether uploads are reaching this node.
+  bool has_recent_forward() const;
   // Fails with kDiskFull unless another chunk fits beside those that are arriving.
   Result<> check_capacity() const;
 
@@ -76,20 +89,23 @@ class ChunkAccess {
                                        size_t repair_rank = 0);
   // The same for a proof of possession. Readers cannot delay it, and the ledger's audits go first.
   Task<Result<StoredChunk>> read_for_proof(ChunkAddress address, PublicKey peer);
-
- private:
   Task<Result<StoredChunk>> read_in_class(ChunkAddress address, PublicKey peer,
                                           PayloadClass payload_class, size_t rank);
+
+ private:
+  Task<Result<PayloadPool::PermitPtr>> admit_write(const IncomingRequest& request,
+                                                   PayloadClass payload_class);
   Task<Result<Payload>> read_verified_payload(ChunkAddress address, IncomingRequest& request,
-                                              PayloadClass payload_class);
-  Task<Result<Amount>> verify_proof(ChunkAddress address, wire::Signed proof);
+                                              PayloadPool::PermitPtr permit, bool is_preemptible);
+  Task<Result<Payload>> fail_at_preemption(const PayloadPool::Permit& permit);
   Task<Result<>> verify_payload(ChunkAddress address, Payload payload);
-  Task<Result<PayloadPool::PermitPtr>> admit_payload(PayloadClass payload_class, PublicKey peer,
-                                                     uint64_t byte_count, size_t rank);
 
   ReplicationContext context_;
   ChunkStore& store_;
   PayloadPool& pool_;
+  PeerPredicate is_peer_;
+  std::optional<TimePoint> abandoned_push_time_;
+  std::optional<TimePoint> forward_time_;
   // Bounds the memory of verifications. In the pool they would wait for transfers to slow peers.
   Semaphore verification_slot_;
   TransferMap arriving_addresses_;

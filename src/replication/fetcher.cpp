@@ -107,7 +107,8 @@ std::optional<Fetcher::Transfer> Fetcher::select_transfer() const {
   const Need* waiting = nullptr;  // Neighboring addresses mostly have the same sources.
   for (const Need* need : queue_.get_needs()) {
     if ((waiting != nullptr && waiting->sources == need->sources) ||
-        running_addresses_.contains(need->entry.address))
+        running_addresses_.contains(need->entry.address) ||
+        (context_.get_time() < need->forward_deadline && access_.has_recent_forward()))
       continue;
     if (const auto source = select_source(*need, avoids_relays))
       return Transfer{*need, section_.get_view()->find_peer(*source)->record};

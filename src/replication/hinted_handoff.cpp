@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "replication/timing.hpp"
+
 namespace larkspur::replication {
 namespace {
 
@@ -33,8 +35,10 @@ void HintedHandoff::add_forwarded_chunk(const ChunkAddress& address,
       kOfferDelay);
 }
 
-void HintedHandoff::add_received_chunk(const ChunkAddress& address, const PublicKey& sender_key) {
-  enqueue_chunk({.address = address, .sender_key = sender_key}, kOfferDelay);
+void HintedHandoff::add_received_chunk(const ChunkAddress& address, const PublicKey& sender_key,
+                                       bool is_forward) {
+  enqueue_chunk({.address = address, .sender_key = sender_key},
+                is_forward ? kMaxForwardingDelay : kOfferDelay);
 }
 
 void HintedHandoff::confirm_received_chunk(const ChunkAddress& address,

@@ -20,8 +20,10 @@ class HintedHandoff {
   // Adds a chunk that this node has forwarded, and that the nodes of `receiver_ids` have stored.
   void add_forwarded_chunk(const ChunkAddress& address, std::vector<NodeId> receiver_ids);
   // Adds an upload that this node has received. Unless `sender_key` is that of a holder, there is
-  // no coordinator to rely on, and the chunk is offered to the next two holders.
-  void add_received_chunk(const ChunkAddress& address, const PublicKey& sender_key);
+  // no coordinator to rely on, and the chunk is offered to the next two holders. `is_forward` says
+  // that the sender is a node, whose other copies may wait for an uplink.
+  void add_received_chunk(const ChunkAddress& address, const PublicKey& sender_key,
+                          bool is_forward);
   // Records that all holders have the chunk of an earlier add_received_chunk.
   void confirm_received_chunk(const ChunkAddress& address, const PublicKey& sender_key);
   // Adds a chunk that this node has received after an offer, for the next two holders.

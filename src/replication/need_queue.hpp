@@ -18,7 +18,8 @@ struct Need {
   uint64_t catch_up_mask = 0;                           // The own band that waits for it, if any.
   bool is_member = false;
   bool replaces_stored_copy = false;
-  int deferral_count = 0;  // The attempts that have yielded to another transfer of the chunk.
+  int deferral_count = 0;        // The attempts that have yielded to another transfer of the chunk.
+  TimePoint forward_deadline{};  // Until then the chunk may be an upload that is being forwarded.
 
   bool is_endangered() const { return sources.size() <= 2; }
   Urgency get_urgency() const;

@@ -26,7 +26,7 @@ struct ClassLimits {
 };
 
 // In the order of PayloadClass. The senders of replicas limit their own rate.
-constexpr std::array<ClassLimits, 9> kClassLimits{{
+constexpr std::array<ClassLimits, 11> kClassLimits{{
     {2 * kMiB, 3 * kMiB, 12s, true, 2 * kMiB},
     {3 * kMiB, PayloadPool::kCapacity, 8s},
     {3 * kMiB, 7 * kMiB, 6s},
@@ -36,6 +36,8 @@ constexpr std::array<ClassLimits, 9> kClassLimits{{
     {0, 3 * kMiB, 2s, true},
     {1 * kMiB, 2 * kMiB, 100ms},
     {0, 2 * kMiB, 2s},
+    {0, PayloadPool::kCapacity, 8s},
+    {0, 8 * kMiB, 8s, true},
 }};
 
 constexpr uint64_t kCommonBytes = [] {
@@ -50,7 +52,10 @@ constexpr uint64_t kMinChargedBytes = 32 * kKiB;
 // Per class, because anyone can fill the queue of client reads.
 constexpr size_t kMaxWaiterCount = 256;
 constexpr size_t kMaxWaiterCountPerPeer = kMaxWaiterCount / 4;
+constexpr size_t kMaxWaiterCountPerSubnet = kMaxWaiterCount / 4;
 constexpr Duration kRetryDelay = 500ms;
+// A payload that has not arrived after this time is slow.
+constexpr Duration kSlowPayloadDuration = 10s;
 
 struct Demand {
   Demand(PayloadClass payload_class, const PublicKey& peer_key, uint64_t size)
@@ -61,6 +66,7 @@ struct Demand {
   size_t class_index;
   PublicKey peer;
   uint64_t byte_count;
+  std::optional<IpAddress> subnet;
 };
 
 struct Waiter {
@@ -69,6 +75,18 @@ struct Waiter {
   Condition granted;
   PayloadPool::PermitPtr permit;
 };
+
+template <typename Key>
+uint64_t get_bytes(const std::map<Key, uint64_t>& byte_counts, const Key& key) {
+  const auto entry = byte_counts.find(key);
+  return entry == byte_counts.end() ? 0 : entry->second;
+}
+
+template <typename Key>
+void subtract_bytes(std::map<Key, uint64_t>& byte_counts, const Key& key, uint64_t byte_count) {
+  byte_counts[key] -= byte_count;
+  if (byte_counts[key] == 0) byte_counts.erase(key);
+}
 
 }  // namespace
 
@@ -102,6 +120,13 @@ class PayloadPool::State : public std::enable_shared_from_this<State> {
         waiters_, [&](Waiter* waiter) { return waiter->demand.class_index == class_index; });
   }
 
+  Task<Result<PermitPtr>> acquire(Demand demand, size_t rank) {
+    PermitPtr permit = try_acquire(demand);
+    if (!permit) permit = co_await wait_for_permit(demand, rank);
+    if (permit) co_return permit;
+    co_return make_busy_error("the payload pool is full", kRetryDelay);
+  }
+
   // Returns null if the demand is refused.
   Task<PermitPtr> wait_for_permit(Demand demand, size_t rank) {
     const auto own_waiter_count = static_cast<size_t>(std::ranges::count_if(
@@ -110,7 +135,12 @@ class PayloadPool::State : public std::enable_shared_from_this<State> {
         static_cast<size_t>(std::ranges::count_if(waiters_, [&](Waiter* waiter) {
           return waiter->demand.class_index == demand.class_index;
         }));
-    if (class_waiter_count >= kMaxWaiterCount || own_waiter_count >= kMaxWaiterCountPerPeer) {
+    const auto subnet_waiter_count =
+        static_cast<size_t>(std::ranges::count_if(waiters_, [&](Waiter* waiter) {
+          return demand.subnet && waiter->demand.subnet == demand.subnet;
+        }));
+    if (class_waiter_count >= kMaxWaiterCount || subnet_waiter_count >= kMaxWaiterCountPerSubnet ||
+        own_waiter_count >= kMaxWaiterCountPerPeer) {
       co_return nullptr;
     }
     Waiter waiter{demand, rank, Condition(loop_), nullptr};
@@ -121,6 +151,20 @@ class PayloadPool::State : public std::enable_shared_from_this<State> {
     serve_waiters();
     if (!waiter.permit) co_await waiter.granted.wait_for(kMaxWait);
     co_return waiter.permit;
+  }
+
+  Task<> wait_for_preemption(Demand demand) {
+    co_await sleep_for(loop_, kSlowPayloadDuration);
+    ClassUsage& usage = classes_[demand.class_index];
+    usage.slow_bytes += demand.byte_count;
+    const ScopeExit subtract([&] { usage.slow_bytes -= demand.byte_count; });
+    const auto is_competitor = [&](Waiter* waiter) {
+      return waiter->demand.class_index == demand.class_index && waiter->demand.peer != demand.peer;
+    };
+    while (usage.slow_bytes <= std::max(demand.byte_count, usage.used_bytes / 2) ||
+           std::ranges::none_of(waiters_, is_competitor)) {
+      co_await sleep_for(loop_, kRetryDelay);
+    }
   }
 
   void release_permit(Permit& permit) {
@@ -140,9 +184,8 @@ class PayloadPool::State : public std::enable_shared_from_this<State> {
     ClassUsage& usage = classes_[permit.demand.class_index];
     permit.demand.byte_count -= byte_count;
     usage.used_bytes -= byte_count;
-    const auto entry = usage.peer_bytes.find(permit.demand.peer);
-    entry->second -= byte_count;
-    if (entry->second == 0) usage.peer_bytes.erase(entry);
+    subtract_bytes(usage.peer_bytes, permit.demand.peer, byte_count);
+    subtract_bytes(usage.subnet_bytes, permit.demand.subnet, byte_count);
     serve_waiters();
   }
 
@@ -164,6 +207,8 @@ class PayloadPool::State : public std::enable_shared_from_this<State> {
     uint64_t expected_bytes = 0;  // What the link could release within the window.
     uint64_t used_bytes = 0;
     std::map<PublicKey, uint64_t> peer_bytes{};
+    std::map<std::optional<IpAddress>, uint64_t> subnet_bytes{};
+    uint64_t slow_bytes = 0;
     bool is_congested =
         false;  // The class has headroom, and held its latest payload for over its window.
   };
@@ -180,7 +225,7 @@ class PayloadPool::State : public std::enable_shared_from_this<State> {
         static_cast<uint64_t>(usage.released_bytes.get_value(loop_.get_time()));
     const uint64_t limit =
         usage.is_congested
-            ? std::max(recent_bytes, limits.guaranteed_bytes)
+            ? std::max(recent_bytes, limits.initial_bytes)
             : std::max(std::max(recent_bytes, usage.expected_bytes) + limits.headroom_bytes,
                        limits.initial_bytes);
     if (used_bytes > limit) return false;
@@ -198,6 +243,7 @@ class PayloadPool::State : public std::enable_shared_from_this<State> {
     ClassUsage& usage = classes_[demand.class_index];
     usage.used_bytes += demand.byte_count;
     usage.peer_bytes[demand.peer] += demand.byte_count;
+    usage.subnet_bytes[demand.subnet] += demand.byte_count;
     return std::make_shared<Permit>(weak_from_this(), demand, loop_.get_time());
   }
 
@@ -205,12 +251,12 @@ class PayloadPool::State : public std::enable_shared_from_this<State> {
   Waiter* select_waiter(size_t class_index) const {
     const ClassUsage& usage = classes_[class_index];
     Waiter* selected = nullptr;
-    std::tuple<bool, size_t, uint64_t> least_key;
+    std::tuple<uint64_t, bool, size_t, uint64_t> least_key;
     for (Waiter* waiter : waiters_) {
       if (waiter->demand.class_index != class_index) continue;
-      const auto entry = usage.peer_bytes.find(waiter->demand.peer);
-      const uint64_t held_bytes = entry == usage.peer_bytes.end() ? 0 : entry->second;
-      const std::tuple key{4 * held_bytes > usage.used_bytes, waiter->rank, held_bytes};
+      const uint64_t held_bytes = get_bytes(usage.peer_bytes, waiter->demand.peer);
+      const std::tuple key{get_bytes(usage.subnet_bytes, waiter->demand.subnet),
+                           4 * held_bytes > usage.used_bytes, waiter->rank, held_bytes};
       if (selected == nullptr || key < least_key) {
         selected = waiter;
         least_key = key;
@@ -255,10 +301,20 @@ PayloadPool::PermitPtr PayloadPool::try_acquire(PayloadClass payload_class, cons
 Task<Result<PayloadPool::PermitPtr>> PayloadPool::acquire(PayloadClass payload_class,
                                                           PublicKey peer, uint64_t byte_count,
                                                           size_t rank) {
-  PermitPtr permit = try_acquire(payload_class, peer, byte_count);
-  if (!permit) permit = co_await state_->wait_for_permit({payload_class, peer, byte_count}, rank);
-  if (permit) co_return permit;
-  co_return make_busy_error("the payload pool is full", kRetryDelay);
+  return state_->acquire({payload_class, peer, byte_count}, rank);
+}
+
+Task<Result<PayloadPool::PermitPtr>> PayloadPool::acquire_for_subnet(PayloadClass payload_class,
+                                                                     PublicKey peer,
+                                                                     IpAddress subnet,
+                                                                     uint64_t byte_count) {
+  Demand demand(payload_class, peer, byte_count);
+  demand.subnet = subnet;
+  return state_->acquire(demand, 0);
+}
+
+Task<> PayloadPool::wait_for_preemption(const Permit& permit) {
+  return state_->wait_for_preemption(permit.demand);
 }
 
 void PayloadPool::shrink_permit(Permit& permit, uint64_t byte_count) {

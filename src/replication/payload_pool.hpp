@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "core/endpoint.hpp"
 #include "core/event_loop.hpp"
 #include "core/result.hpp"
 #include "core/signature.hpp"
@@ -16,15 +17,17 @@ enum class PayloadClass : uint8_t {
   kClientRead,
   kUrgentRead,
   kBackgroundRead,
-  kTransit,     // Carried between a client and another node.
-  kPossession,  // Hashed for a proof of possession, so held for no peer's link.
-  kBlockRead,   // One block of a client read, while kClientRead is full.
+  kTransit,      // Carried between a client and another node.
+  kPossession,   // Hashed for a proof of possession, so held for no peer's link.
+  kBlockRead,    // One block of a client read, while kClientRead is full.
+  kForwardRead,  // Sent in place of the chunk's coordinator.
+  kClientWrite,  // Any other write whose pace a client sets, or a node that is no peer.
 };
 
 // Bounds the memory of all chunk payloads of a node. Each class has a guaranteed share, and the
 // rest is common. A class also admits no more than it has recently completed in a few seconds, so
-// that a slow link answers kBusy instead of queueing a minute of transfers. Each of the three
-// classes that serve clients can exceed these limits by one request, so that one client cannot
+// that a slow link answers kBusy instead of queueing a minute of transfers. Each class
+// that serves clients can exceed these limits by one request, so that one client cannot
 // shut all others out.
 class PayloadPool {
   class State;
@@ -45,6 +48,13 @@ class PayloadPool {
   // that hold less than a quarter of it go first, and among those the lowest `rank`.
   Task<Result<PermitPtr>> acquire(PayloadClass payload_class, PublicKey peer, uint64_t byte_count,
                                   size_t rank = 0);
+  // The same for a sender that can have any number of keys: the `subnet` that holds the least of
+  // the class goes first.
+  Task<Result<PermitPtr>> acquire_for_subnet(PayloadClass payload_class, PublicKey peer,
+                                             IpAddress subnet, uint64_t byte_count);
+  // Runs while the payload of `permit` arrives. Returns once it must be cancelled, because another
+  // peer waits while several slow payloads hold over half of what the class uses.
+  Task<> wait_for_preemption(const Permit& permit);
   // Lowers a permit that was acquired before the payload's size was known.
   void shrink_permit(Permit& permit, uint64_t byte_count);
   // Lets kCoordinatorWrite admit what an uplink of this rate forwards within the class's window,

@@ -298,6 +298,8 @@ bool Reconciler::queue_needs(const ListingRound& round,
     const uint32_t slot = view.get_slot(address.get_prefix());
     if (reason == Reason::kShare && round.catch_up_slots.contains(slot))
       need.catch_up_mask = view.get_own_band_mask(slot);
+    if (round.has_only_shared_lists && round.catch_up_slots.empty())
+      need.forward_deadline = context_.get_time() + kMaxForwardingDelay;
     are_all_queued &= fetcher_.change_queue().add_need(std::move(need));
   }
   return are_all_queued;

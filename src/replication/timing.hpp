@@ -21,6 +21,8 @@ inline constexpr Duration kBatchDelay = 25ms;
 inline constexpr Duration kPollInterval = 1s;
 // A chunk that was being forwarded during a comparison has arrived after this time.
 inline constexpr Duration kForwardingDelay = 5s;
+// The same if the uplinks of its holders are full. Repair would only compete with the forward.
+inline constexpr Duration kMaxForwardingDelay = 30s;
 // A node compares at this interval with one of the peers whose lists uploads have changed.
 inline constexpr Duration kAntiEntropyInterval = 10s;
 // At this interval it compares with a peer regardless, and retries the chunks that it gave up.

@@ -19,7 +19,8 @@ constexpr Duration kForever = 24h;
 
 bool is_chunk_method(MethodId method) {
   return (kFetchChunk <= method && method <= kCollectReceipts) ||
-         method == Rpc<wire::ProveChunksRequest>::kMethod;
+         method == Rpc<wire::ProveChunksRequest>::kMethod ||
+         method == Rpc<wire::ForwardChunkRequest>::kMethod;
 }
 
 Duration compute_trickle_duration(size_t byte_count) {

@@ -149,41 +149,6 @@ void run_fast_get(Simulation& simulation) {
       sim::download_file(process->context.loop, process->client, std::move(shuffled)));
 }
 
-Task<> upload_after(sim::ClientProcess& process, Duration delay, sim::TestFile file,
-                    size_t& success_count) {
-  co_await sleep_for(process.context.loop, delay);
-  sim::VariantChoices variants;
-  if (co_await sim::upload_file(process.context.loop, process.client, file, variants))
-    ++success_count;
-}
-
-// Four clients offer what the nodes' uplinks can forward. After 45 s, 17 more join them.
-void run_overload(Simulation& simulation) {
-  constexpr size_t kClientCount = 21;
-  constexpr Duration kWindow = 30s;
-  for (NodeMachine& node : simulation.nodes)
-    node.host.link.up_bytes_per_second = make_link(5, 0).up_bytes_per_second;
-  start_network(simulation, CongestionControl::kBbr);
-  std::vector<std::unique_ptr<sim::ClientProcess>> processes;
-  std::vector<Task<>> uploads;
-  size_t success_count = 0;
-  for (size_t index = 0; index < kClientCount; ++index) {
-    sim::ClientProcess& process =
-        *processes.emplace_back(start_client(simulation, {.mbit_per_second = 20}));
-    const sim::TestFile file{std::to_string(index), index < 4 ? 180U : 60U};
-    uploads.emplace_back(upload_after(process, index < 4 ? 0s : 45s, file, success_count)).start();
-  }
-  for (uint64_t previous_bytes = 0; !std::ranges::all_of(uploads, &Task<>::is_done);) {
-    simulation.world.run_for(kWindow);
-    uint64_t saved_bytes = 0;
-    for (const auto& process : processes)
-      saved_bytes += process->client.get_statistics().saved_bytes;
-    simulation.figures["goodput_mbit_per_s"].push_back(
-        (saved_bytes - std::exchange(previous_bytes, saved_bytes)) / 125'000 / (kWindow / 1s));
-  }
-  simulation.expect_that(success_count == kClientCount, "every upload succeeds");
-}
-
 Task<> probe_chunk(Client& client, uint64_t content_id, size_t& replicated_count) {
   const Payload payload = make_chunk(content_id);
   const auto probe = co_await client.probe_chunk(compute_chunk_address(payload.get_bytes()),
@@ -226,8 +191,6 @@ constexpr auto kScenarios = std::to_array<Scenario>({
      adjust_options},
     {"link-bbr", "the same under BBR", run_main_job<CongestionControl::kBbr>, 200, 200,
      adjust_options},
-    {"overload", "clients offer five times what 100 uplinks of 5 Mbit/s can forward", run_overload,
-     100, 100, adjust_options},
     {"verify-card", "the probes of an 80 GB card that is read at 500 MiB/s", run_verification, 2700,
      2700},
     {"gigabit", "put and get of 10 GB at 1 Gbit/s under BBR", run_gigabit_job, 2400, 2400,

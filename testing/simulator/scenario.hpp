@@ -29,6 +29,7 @@ std::span<const Scenario> list_section_scenarios();
 std::span<const Scenario> list_night_scenarios();
 std::span<const Scenario> list_cpu_scenarios();
 std::span<const Scenario> list_slow_node_scenarios();
+std::span<const Scenario> list_overload_scenarios();
 std::span<const Scenario> list_link_scenarios();
 
 std::vector<Scenario> list_scenarios();

@@ -1,0 +1,202 @@
+#include "node/distribution.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+#include "core/async.hpp"
+#include "core/coverage_probe.hpp"
+
+namespace larkspur::node {
+namespace {
+
+constexpr Duration kGroupCheckInterval = 500ms;
+// Covers the delegate's queue and its transfer on an uplink of 5 Mbit/s.
+constexpr Duration kDelegationTimeout = 25s;
+// How long a relayed coordinator waits for a dialable holder, before it uses a receiver's relay.
+constexpr Duration kDialableHolderTimeout = 8s;
+
+}  // namespace
+
+Distribution::Distribution(ServiceContext context, Forwarder& forwarder,
+                           const ChunkAddress& address, wire::StoreChunkRequest request,
+                           std::shared_ptr<transfer::PartialChunk> chunk)
+    : context_(context),
+      forwarder_(forwarder),
+      address_(address),
+      request_(std::move(request)),
+      chunk_(std::move(chunk)),
+      changed_(context.loop) {}
+
+Task<bool> Distribution::forward_chunk() {
+  co_await forward_to_holders();
+  const bool is_verified = std::exchange(chunk_, nullptr)->get_verified_payload().has_value();
+  changed_.notify_all();
+  if (!is_verified) co_return false;
+  if (context_.replicator.should_hold(address_)) {
+    std::vector<NodeId> receiver_ids;
+    receiver_ids.reserve(receivers_.size());
+    for (const Receiver& receiver : receivers_) receiver_ids.push_back(receiver.record->id);
+    co_await context_.replicator.complete_forwarding(address_, std::move(receiver_ids));
+  }
+  if (receivers_.size() == started_ids_.size()) co_await confirm_chunk();
+  co_return true;
+}
+
+Task<wire::CollectReceiptsResponse> Distribution::collect_receipts(Duration timeout) {
+  is_collected_ = co_await wait_until(context_.loop, changed_, timeout,
+                                      [&] { return has_majority() || !chunk_; });
+  changed_.notify_all();
+  wire::CollectReceiptsResponse response;
+  response.mutable_attestations()->Add(attestations_.begin(), attestations_.end());
+  response.set_is_pending(!is_collected_);
+  response.set_send_rate_kib_per_s(context_.forward_links.get_send_rate() / kKiB);
+  co_return response;
+}
+
+Task<> Distribution::wait_until_collected(Duration timeout) {
+  co_await wait_until(context_.loop, changed_, timeout, [&] { return is_collected_; });
+}
+
+bool Distribution::needs_relay(const NodeRecord& receiver) const {
+  return receiver.is_relayed() && context_.membership.get_own_record()->is_relayed();
+}
+
+std::vector<RecordPtr> Distribution::list_first_receivers(const Placement& placement) const {
+  // Standbys wait for the majority, unless newer chunks would then overtake them in the queue.
+  const Semaphore& window = context_.forward_links.get_window();
+  const bool is_backlogged =
+      !request_.is_urgent() && started_ids_.empty() &&
+      window.get_used_count() + required_attestation_count_ * chunk_->get_size() >
+          window.get_capacity();
+  std::vector<RecordPtr> receivers = placement.members;
+  std::erase_if(receivers, [&](const RecordPtr& node) { return node->id == context_.identity.id; });
+  // Relayed holders coordinate little, so they are the best delegates, and they can send only to
+  // dialable ones. They go first, except that the first receivers are the members of a majority.
+  std::ranges::partition(receivers, &NodeRecord::is_relayed);
+  if (is_backlogged) std::ranges::copy(placement.standbys, std::back_inserter(receivers));
+  std::ranges::partition(receivers | std::views::drop(required_attestation_count_),
+                         &NodeRecord::is_relayed);
+  return receivers;
+}
+
+Task<> Distribution::forward_to_holders() {
+  TaskScope forwards(context_.loop);
+  const auto start_forwards = [&](const std::vector<RecordPtr>& receivers, bool is_urgent) {
+    for (const RecordPtr& receiver : receivers) {
+      if (receiver->id == context_.identity.id || !started_ids_.insert(receiver->id).second)
+        continue;
+      if (!receiver->is_relayed()) ++dialable_forward_count_;
+      forwards.spawn(run_forward(receiver, is_urgent));
+    }
+  };
+  // The group can change until a majority has the chunk.
+  Placement placement;
+  do {
+    placement = context_.replicator.get_placement(address_);
+    required_attestation_count_ =
+        context_.get_parameters().get_majority() -
+        std::ranges::count(placement.members, context_.identity.id, &NodeRecord::id);
+    start_forwards(list_first_receivers(placement), request_.is_urgent());
+    co_await changed_.wait_for(kGroupCheckInterval);
+  } while (!has_majority() && finished_count_ < started_ids_.size());
+  start_forwards(placement.standbys, false);
+  co_await forwards.wait_for_all();
+}
+
+Task<> Distribution::run_forward(RecordPtr receiver, bool is_urgent) {
+  // An urgent copy starts even if the window is full.
+  std::optional<Semaphore::Permit> share;
+  if (is_urgent) {
+    share = context_.forward_links.get_window()
+                .try_acquire(chunk_->get_size())
+                .value_or(Semaphore::Permit());
+  } else {
+    share = co_await acquire_uplink_or_delegate(receiver);
+  }
+  // A receiver that has the chunk reads no payload, so this call also checks a delegate's work.
+  const Forwarder::Copy copy{receiver, request_, *chunk_, [this] { return has_majority(); },
+                             !share};
+  if (!share) share.emplace();
+  const auto response = co_await forwarder_.send_copy(copy, *share);
+  ++finished_count_;
+  if (!receiver->is_relayed()) --dialable_forward_count_;
+  changed_.notify_all();
+  if (!response) {
+    ++context_.statistics.failed_forward_count;
+    co_return;
+  }
+  ++context_.statistics.forwarded_chunk_count;
+  receivers_.emplace_back(receiver, response->spare_forward_count(),
+                          response->needs_confirmation());
+  const wire::Attestation& attestation = response->attestation();
+  if (attestation.has_receipt() && attestation.ByteSizeLong() <= kMaxAttestationSize)
+    attestations_.push_back(attestation);
+}
+
+Task<std::optional<Semaphore::Permit>> Distribution::acquire_uplink_or_delegate(
+    RecordPtr receiver) {
+  Semaphore& window = context_.forward_links.get_window();
+  RecordPtr delegate;
+  if (needs_relay(*receiver)) {
+    co_await wait_until(context_.loop, changed_, kDialableHolderTimeout, [&] {
+      delegate = take_delegate(*receiver);
+      return delegate || dialable_forward_count_ == 0;
+    });
+  }
+  if (!delegate) {
+    std::optional<Semaphore::Permit> share;
+    Task<> waiter = store_result(window.acquire(chunk_->get_size()), share, changed_);
+    waiter.start();
+    while (!share) {
+      delegate = take_delegate(*receiver);
+      if (delegate) break;
+      co_await changed_.wait();
+    }
+    if (share) co_return share;
+  }
+  if (co_await delegate_copy(delegate, receiver)) co_return std::nullopt;
+  co_return co_await window.acquire(chunk_->get_size());
+}
+
+RecordPtr Distribution::take_delegate(const NodeRecord& receiver) {
+  Receiver* best = nullptr;
+  for (Receiver& candidate : receivers_) {
+    if ((candidate.record->is_relayed() && receiver.is_relayed()) ||
+        context_.forward_links.is_failing(candidate.record->id)) {
+      continue;
+    }
+    if (best == nullptr || candidate.spare_forward_count > best->spare_forward_count)
+      best = &candidate;
+  }
+  // Through a relay, the copy would take a dialable node's uplink too.
+  if (best == nullptr || (best->spare_forward_count == 0 && !needs_relay(receiver))) return nullptr;
+  if (best->spare_forward_count > 0) --best->spare_forward_count;
+  return best->record;
+}
+
+Task<bool> Distribution::delegate_copy(RecordPtr delegate, RecordPtr receiver) {
+  record_coverage<"forward.delegated">();
+  wire::ForwardChunkRequest request;
+  request.set_address(request_.address());
+  *request.mutable_beacon() = request_.beacon();
+  request.set_receiver_id(receiver->id.to_bytes());
+  const auto reply = co_await call_rpc(context_.transport, get_destination(*delegate), request,
+                                       {.timeout = kDelegationTimeout});
+  if (!reply && !reply.error().is_answer) context_.forward_links.record_abandonment(delegate->id);
+  co_return reply.has_value();
+}
+
+Task<> Distribution::confirm_chunk() {
+  wire::ConfirmChunkRequest request;
+  request.set_address(request_.address());
+  for (const wire::Attestation& attestation : attestations_)
+    *request.add_receipts() = attestation.receipt();
+  std::vector<Task<Result<Reply<wire::ConfirmChunkResponse>>>> calls;
+  for (const Receiver& receiver : receivers_) {
+    if (receiver.needs_confirmation)
+      calls.push_back(call_rpc(context_.transport, get_destination(*receiver.record), request));
+  }
+  co_await gather(context_.loop, std::move(calls));
+}
+
+}  // namespace larkspur::node

@@ -1,0 +1,132 @@
+#include "node/node_fixture.hpp"
+#include "rpc/forwarding_transport.hpp"
+
+namespace larkspur::sim {
+namespace {
+
+TEST_F(NodeTest, AHolderForwardsFromItsDiskOnRequest) {
+  wire::StoreChunkRequest store_request;
+  *store_request.mutable_proof() = proof;
+  ASSERT_TRUE(call_node(*holders[2], store_request, payload));
+  wire::CollectReceiptsRequest request;
+  request.set_wait_ms(1000);
+  EXPECT_GE(call_node(*holders[2], request).value().body.attestations_size(), 2);
+}
+
+TEST_F(NodeTest, CountsForwardsThatSucceedAndFail) {
+  holders[3]->kill_node();
+  ASSERT_TRUE(store(*holders[0], proof, payload));
+  world.run_for(60s);
+  const ChunkServiceStatistics statistics = holders[0]->get_node()->get_status().chunk_service;
+  EXPECT_EQ(statistics.forwarded_chunk_count, 5);
+  EXPECT_EQ(statistics.failed_forward_count, 1);
+}
+
+TEST_F(NodeTest, ASlowReceiverGetsItsCopyByTheForward) {
+  holders[6]->host.link.down_bytes_per_second = 120e3;
+  ASSERT_TRUE(store(*holders[0], proof, payload));
+  world.run_for(60s);
+  EXPECT_EQ(holders[0]->get_node()->get_status().chunk_service.forwarded_chunk_count, 6);
+}
+
+TEST_F(NodeTest, TheCoordinatorSendsACopyAgainAfterAFailedForward) {
+  // The last holder refuses the forward, and its predecessor cannot offer it the chunk.
+  world.get_network().set_partition([&](const Host& source, const Host& target) {
+    return &target == &holders[6]->host && &source == &holders[5]->host;
+  });
+  const uint64_t capacity_bytes = std::exchange(holders[6]->host.disk.capacity_bytes, 1);
+  ASSERT_TRUE(store(*holders[0], proof, payload));
+  world.run_for(2s);
+  holders[6]->host.disk.capacity_bytes = capacity_bytes;
+  world.run_for(20s);
+  EXPECT_EQ(holders[0]->get_node()->get_status().replication.counters.served_bytes, kMaxChunkSize);
+  EXPECT_TRUE(holders[6]->has_chunk(address));
+}
+
+// Sends no StoreChunk request, and reports its success after `delay`.
+class NonForwardingTransport final : public ForwardingTransport {
+ public:
+  NonForwardingTransport(const NetworkContext& context, Duration delay)
+      : ForwardingTransport(context.transport), context_(context), delay_(delay) {}
+
+  Task<Result<CallResult>> call(Destination destination, MethodId method, Message request,
+                                CallOptions options) override {
+    if (method != Rpc<wire::StoreChunkRequest>::kMethod)
+      co_return co_await context_.transport.call(destination, method, std::move(request), options);
+    co_await sleep_for(context_.loop, delay_);
+    wire::StoreChunkResponse response;
+    response.set_is_complete(true);
+    co_return CallResult{{response.SerializeAsString(), {}}, *destination.key};
+  }
+
+ private:
+  NetworkContext context_;
+  Duration delay_;
+};
+
+// holders[0] coordinates more chunks than its uplink of 5 Mbit/s can forward.
+class DelegationTest : public NodeTest {
+ protected:
+  static constexpr size_t kChunkCount = 12;
+
+  void stop_forwards_of_others(Duration delay) {
+    for (NodeHost& node : cluster.nodes) {
+      if (&node == holders[0]) continue;
+      node.wrapper = [delay](NetworkContext context, const NodeIdentity&) {
+        return std::make_unique<NonForwardingTransport>(context, delay);
+      };
+      node.start_node();
+    }
+    world.run_for(2min);
+  }
+
+  void store_chunks() {
+    holders[0]->host.link.up_bytes_per_second = 625e3;
+    holders[0]->host.link.congestion_control = CongestionControl::kBbr;
+    for (int index = 0; addresses.size() < kChunkCount; ++index) {
+      address = compute_chunk_address(std::to_string(index));
+      if (std::ranges::count(cluster.rank_holders(address), holders[0]) == 0) continue;
+      addresses.push_back(address);
+      while (get_outcome_name(
+                 store(*holders[0], world.issue_payment_proof(address, {250}),
+                       Payload::make_size_only(std::to_string(index), kMaxChunkSize))) == "busy") {
+      }
+    }
+    world.run_for(1min);
+    for (const ChunkAddress& stored : addresses) {
+      for (const NodeHost* holder : cluster.rank_holders(stored))
+        EXPECT_TRUE(holder->has_chunk(stored));
+    }
+  }
+
+  static size_t count_sent_copies(const NodeHost& node) {
+    return node.get_node()->get_status().transport.sent_payload_bytes / kMaxChunkSize;
+  }
+
+  std::vector<ChunkAddress> addresses;
+};
+
+TEST_F(DelegationTest, OtherHoldersSendTheWaitingCopiesAndNoneIsSentTwice) {
+  store_chunks();
+  EXPECT_LE(count_sent_copies(*holders[0]), 4 * kChunkCount);
+  size_t copy_count = 0;
+  for (const NodeHost& node : cluster.nodes) copy_count += count_sent_copies(node);
+  EXPECT_EQ(copy_count, 6 * kChunkCount);
+}
+
+TEST_F(DelegationTest, TheCoordinatorSendsTheCopiesThatADelegateOnlyClaims) {
+  stop_forwards_of_others(1ms);
+  store_chunks();
+  EXPECT_EQ(holders[0]->get_node()->get_status().chunk_service.forwarded_chunk_count,
+            6 * kChunkCount);
+  EXPECT_GT(count_sent_copies(*holders[0]), 5 * kChunkCount);
+}
+
+TEST_F(DelegationTest, ADelegateThatHangsCostsOnlyTime) {
+  stop_forwards_of_others(1h);
+  store_chunks();
+  EXPECT_EQ(holders[0]->get_node()->get_status().replication.pool_used_bytes, 0);
+}
+
+}  // namespace
+}  // namespace larkspur::sim

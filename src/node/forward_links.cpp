@@ -1,0 +1,69 @@
+#include "node/forward_links.hpp"
+
+namespace larkspur::node {
+namespace {
+
+// A shorter interval would measure how fast the socket buffers fill.
+constexpr Duration kMinSampleInterval = 900ms;
+// It exceeds the time that loss-based TCP needs for a chunk on an ordinary path, so the window
+// grows until the uplink is full.
+constexpr Duration kWindowDuration = 5s;
+constexpr uint64_t kInitialWindowSize = 6 * kMaxChunkSize;
+// The other flows fill the uplink while one dials, or waits for its receiver's disk.
+constexpr uint64_t kMinWindowSize = 4 * kMaxChunkSize;
+// A short queue keeps the uplink busy between two delegations.
+constexpr size_t kSpareQueueSize = 2;
+
+}  // namespace
+
+ForwardLinks::ForwardLinks(EventLoop& loop) : loop_(loop), window_(loop, kInitialWindowSize) {}
+
+size_t ForwardLinks::count_spare_forwards() const {
+  const size_t limit = window_.get_capacity() / kMaxChunkSize + kSpareQueueSize;
+  return limit - std::min<size_t>(
+                     limit, window_.get_used_count() / kMaxChunkSize + window_.get_waiter_count());
+}
+
+void ForwardLinks::record_success(const NodeId& peer_id) {
+  if (is_failing(peer_id)) peers_.update_health(peer_id).record_success();
+}
+
+void ForwardLinks::record_abandonment(const NodeId& peer_id) {
+  peers_.update_health(peer_id).record_error({ErrorCode::kTimeout, ""}, loop_.get_time());
+}
+
+void ForwardLinks::record_sent_bytes(uint64_t total_bytes) {
+  const Duration interval = loop_.get_time() - sample_time_;
+  if (interval < kMinSampleInterval) return;
+  const auto rate = static_cast<uint64_t>(
+      static_cast<double>(total_bytes - std::exchange(total_bytes_, total_bytes)) /
+      to_seconds(interval));
+  sample_time_ = loop_.get_time();
+  if (interval > 2 * kMinSampleInterval) return;
+  if (rate >= get_send_rate()) {
+    peak_rate_ = rate;
+    peak_time_ = sample_time_;
+  }
+  // Without a queue, the rate shows the demand and not the uplink.
+  const uint64_t size = std::max<uint64_t>(peak_rate_ * (kWindowDuration / 1s), kMinWindowSize);
+  if (size > window_.get_capacity() || window_.get_waiter_count() > 0) window_.set_capacity(size);
+}
+
+bool ForwardLinks::is_failing(const NodeId& peer_id) const {
+  return peers_.get_health(peer_id).is_backing_off(loop_.get_time());
+}
+
+bool ForwardLinks::is_overdue(const NodeId& receiver_id, TimePoint start_time) const {
+  const Duration window_duration =
+      from_seconds(static_cast<double>(window_.get_used_count()) /
+                   static_cast<double>(window_.get_capacity()) * to_seconds(kWindowDuration));
+  return is_failing(receiver_id) ||
+         loop_.get_time() - start_time >
+             std::max<Duration>(4 * std::max(durations_.get_smoothed_rtt(), window_duration), 3s);
+}
+
+uint64_t ForwardLinks::get_send_rate() const {
+  return loop_.get_time() - peak_time_ < 1h ? peak_rate_ : 0;
+}
+
+}  // namespace larkspur::node

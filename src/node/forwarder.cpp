@@ -1,0 +1,110 @@
+#include "node/forwarder.hpp"
+
+#include "core/async.hpp"
+
+namespace larkspur::node {
+namespace {
+
+constexpr size_t kMaxExtraFlowCount = 16;
+// Several coordinators can act on the same spare_forward_count.
+constexpr size_t kMaxDelegatedQueueSize = 8;
+constexpr Duration kCheckInterval = 500ms;
+// For a receiver that stays busy or silent.
+constexpr Duration kReceiverTimeout = 30s;
+
+}  // namespace
+
+Forwarder::Forwarder(ServiceContext context, RpcServer& server)
+    : context_(context), extra_flow_slots_(context.loop, kMaxExtraFlowCount) {
+  server.add_method(this, &Forwarder::forward_chunk);
+}
+
+Task<Result<wire::StoreChunkResponse>> Forwarder::send_copy(Copy copy, Semaphore::Permit& share) {
+  ForwardLinks& links = context_.forward_links;
+  const NodeId& receiver_id = copy.receiver->id;
+  const TimePoint start_time = context_.loop.get_time();
+  // A forward of an arriving chunk would measure the client's link.
+  const bool is_sample = !copy.is_delivered && copy.chunk.get_size() == kMaxChunkSize &&
+                         copy.chunk.get_verified_payload();
+  links.record_sent_bytes(context_.transport.get_statistics().sent_payload_bytes);
+  Condition finished(context_.loop);
+  std::optional<Result<wire::StoreChunkResponse>> response;
+  Task<> transfer = store_result(push_with_retries(copy), response, finished);
+  transfer.start();
+  while (!response) {
+    if (links.is_overdue(receiver_id, start_time)) {
+      share = {};
+      // Repair costs a slow receiver more than the rest of its transfer does, so a forward is
+      // abandoned only to free the pool for another upload.
+      if (copy.has_majority() && context_.replicator.has_waiting_upload()) {
+        links.record_abandonment(receiver_id);
+        response = make_error(ErrorCode::kTimeout, "the forward was overdue");
+        break;
+      }
+    }
+    co_await finished.wait_for(kCheckInterval);
+    links.record_sent_bytes(context_.transport.get_statistics().sent_payload_bytes);
+    context_.replicator.set_send_rate(links.get_send_rate());
+  }
+  if (*response) {
+    links.record_success(receiver_id);
+    if (is_sample) links.record_duration(context_.loop.get_time() - start_time);
+  }
+  co_return *std::move(response);
+}
+
+Task<Result<wire::StoreChunkResponse>> Forwarder::push_with_retries(const Copy& copy) {
+  transfer::PushOptions options{.receiver = copy.receiver,
+                                .request = copy.request,
+                                .idle_timeout = kReceiverTimeout,
+                                .uses_ranges = copy.request.is_urgent() && !copy.has_majority()};
+  // A node behind NAT has one connection, whatever the flow index.
+  if (options.uses_ranges && !copy.receiver->is_relayed()) {
+    options.try_acquire_flow = [&] {
+      auto permit = copy.has_majority() ? std::nullopt : extra_flow_slots_.try_acquire();
+      return permit ? std::make_shared<Semaphore::Permit>(*std::move(permit)) : nullptr;
+    };
+  }
+  const TimePoint busy_deadline = context_.loop.get_time() + kReceiverTimeout;
+  Backoff backoff(20ms, 1s);
+  while (true) {
+    auto response = co_await transfer::push_chunk(context_, flows_, copy.chunk, options);
+    if (response) co_return response;
+    const Error& error = response.error();
+    context_.report_call_error(copy.receiver->id, error);
+    if (error.code != ErrorCode::kBusy || context_.loop.get_time() >= busy_deadline)
+      co_return response;
+    co_await sleep_for(context_.loop, backoff.take_delay(context_.random, error.retry_delay));
+  }
+}
+
+Task<Result<wire::ForwardChunkResponse>> Forwarder::forward_chunk(
+    const wire::ForwardChunkRequest& request, IncomingRequest& incoming) {
+  CO_ASSIGN_OR_RETURN(const auto address, parse_id<ChunkAddress>(request.address(), "address"));
+  CO_ASSIGN_OR_RETURN(const auto receiver_id,
+                      parse_id<NodeId>(request.receiver_id(), "receiver_id"));
+  if (!context_.replicator.is_section_peer(incoming.peer_key))
+    co_return make_error(ErrorCode::kPermissionDenied, "the caller is no peer of this section");
+  const std::vector<RecordPtr> holders = context_.replicator.get_placement(address).list_holders();
+  const auto receiver = std::ranges::find(holders, receiver_id, &NodeRecord::id);
+  if (receiver == holders.end() || receiver_id == context_.identity.id) {
+    co_return make_error(ErrorCode::kWrongGroup, "receiver_id {} is no other holder of address {}",
+                         receiver_id.to_hex(), address.to_hex());
+  }
+  Semaphore& window = context_.forward_links.get_window();
+  if (window.get_waiter_count() >= kMaxDelegatedQueueSize)
+    co_return make_busy_error("too many copies wait for the uplink");
+  Semaphore::Permit share = co_await window.acquire(kMaxChunkSize);
+  CO_ASSIGN_OR_RETURN(const StoredChunk stored,
+                      co_await context_.replicator.read_for_forward(address, incoming.peer_key));
+  wire::StoreChunkRequest store;
+  store.set_address(request.address());
+  *store.mutable_beacon() = request.beacon();
+  CO_ASSIGN_OR_RETURN(*store.mutable_proof(), parse_message<wire::Signed>(stored.proof));
+  transfer::PartialChunk chunk(context_.loop, stored.payload);
+  const Copy copy{*receiver, store, chunk, [] { return false; }};
+  CO_RETURN_IF_ERROR(co_await send_copy(copy, share));
+  co_return wire::ForwardChunkResponse();
+}
+
+}  // namespace larkspur::node

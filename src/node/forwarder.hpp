@@ -1,0 +1,35 @@
+#pragma once
+
+#include "node/service_context.hpp"
+#include "transfer/chunk_push.hpp"
+
+namespace larkspur::node {
+
+// Sends single copies of new chunks, as their coordinator or on its behalf.
+class Forwarder {
+ public:
+  struct Copy {
+    RecordPtr receiver;
+    const wire::StoreChunkRequest& request;
+    transfer::PartialChunk& chunk;
+    // Returns whether the client has the receipts that it needs.
+    std::function<bool()> has_majority;
+    bool is_delivered = false;  // Another holder claims that the receiver has the chunk.
+  };
+
+  Forwarder(ServiceContext context, RpcServer& server);
+
+  // `share` is the copy's part of ForwardLinks::get_window, which it keeps until it is overdue.
+  Task<Result<wire::StoreChunkResponse>> send_copy(Copy copy, Semaphore::Permit& share);
+
+ private:
+  Task<Result<wire::ForwardChunkResponse>> forward_chunk(const wire::ForwardChunkRequest& request,
+                                                         IncomingRequest& incoming);
+  Task<Result<wire::StoreChunkResponse>> push_with_retries(const Copy& copy);
+
+  ServiceContext context_;
+  transfer::FlowTable flows_{context_.transport};
+  Semaphore extra_flow_slots_;
+};
+
+}  // namespace larkspur::node
