@@ -16,6 +16,8 @@ constexpr int kListenBacklog = 4096;
 constexpr size_t kV4Offset = 12;
 constexpr AddressBytes kV4Prefix = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff};
 constexpr uint64_t kUnsentMicroseconds = 20'000;
+constexpr uint64_t kBulkUnsentMicroseconds = 250'000;
+constexpr uint64_t kBulkUnsentLimit = 64 * 1024;
 constexpr uint64_t kMinUnsentLimit = 16 * 1024;
 constexpr uint64_t kMaxUnsentLimit = 512 * 1024;
 
@@ -208,8 +210,17 @@ void set_option(Socket socket, int level, int name, int value) {
   setsockopt(socket, level, name, reinterpret_cast<const char*>(&value), sizeof(value));
 }
 
-size_t compute_unsent_limit(uint64_t window_size, uint64_t round_trip_us) {
-  const uint64_t size = window_size * kUnsentMicroseconds / std::max<uint64_t>(round_trip_us, 1);
+void set_receive_low_watermark(Socket socket, size_t byte_count) {
+  set_option(socket, SOL_SOCKET, SO_RCVLOWAT, static_cast<int>(byte_count));
+}
+
+size_t compute_unsent_limit(bool is_bulk, uint64_t window_size, uint64_t round_trip_us) {
+  const auto count_bytes = [&](uint64_t duration_us) {
+    return window_size * duration_us / std::max<uint64_t>(round_trip_us, 1);
+  };
+  const uint64_t size =
+      std::max(count_bytes(kUnsentMicroseconds),
+               is_bulk ? std::min(count_bytes(kBulkUnsentMicroseconds), kBulkUnsentLimit) : 0);
   return std::bit_floor(std::clamp(size, kMinUnsentLimit, kMaxUnsentLimit));
 }
 

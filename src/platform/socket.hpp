@@ -47,6 +47,10 @@ void close_socket(Socket socket);
 SystemResult<size_t> receive_bytes(Socket socket, std::span<char> buffer);
 SystemResult<size_t> send_bytes(Socket socket, std::string_view bytes);
 
+// Makes the socket readable only once `byte_count` bytes have arrived, or it has failed or ended. A
+// system may report it earlier.
+void set_receive_low_watermark(Socket socket, size_t byte_count);
+
 SocketAddress get_local_address(Socket socket);
 // Returns and clears the socket's pending error, such as that of a refused dial.
 SystemResult<> take_socket_error(Socket socket);
@@ -69,7 +73,8 @@ class SendWindow {
  public:
   // Returns how many bytes the socket should be given now. After zero, wait until it is writable.
   // A kernel that hides its counters makes the result less exact, but never zero.
-  size_t measure_capacity(Socket socket);
+  // With `is_bulk` the result is larger on a slow path, which saves wake-ups.
+  size_t measure_capacity(Socket socket, bool is_bulk = false);
 
  private:
   size_t applied_limit_ = 0;

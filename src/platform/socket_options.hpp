@@ -21,7 +21,8 @@ void delay_acknowledgements(Socket socket);
 // An option only tunes the socket, so a kernel that refuses one is not an error.
 void set_option(Socket socket, int level, int name, int value);
 // Returns about 20 ms of the rate that a congestion window of `window_size` bytes permits.
-size_t compute_unsent_limit(uint64_t window_size, uint64_t round_trip_us);
+// With `is_bulk`, it is at least the lesser of 250 ms and 64 KiB.
+size_t compute_unsent_limit(bool is_bulk, uint64_t window_size, uint64_t round_trip_us);
 // Sets the peer of `socket`.
 SystemResult<> connect_socket(Socket socket, const SocketAddress& peer);
 

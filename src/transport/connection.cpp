@@ -112,7 +112,9 @@ Result<> Connection::receive_batch() {
       return make_error(ErrorCode::kProtocolError, "the peer sends requests but does not read");
     }
   }
-  if (!is_closed_) socket_->watch_readable();
+  if (is_closed_) return {};
+  stream_->expect_plaintext(parser_.get_remaining_data_size());
+  socket_->watch_readable();
   return {};
 }
 
@@ -198,8 +200,9 @@ Result<> Connection::send_batch() {
 
 void Connection::encrypt_bulk_items() {
   if (!send_queue_.has_long_body() && !send_queue_.has_payload()) return;
-  size_t capacity =
-      std::min(send_window_.measure_capacity(socket_->get_descriptor()), kMaxBatchSize);
+  size_t capacity = std::min(
+      send_window_.measure_capacity(socket_->get_descriptor(), send_queue_.has_bulk_payload()),
+      kMaxBatchSize);
   while (capacity > 0 && send_queue_.has_long_body()) {
     capacity -= std::min(capacity, encrypt_item(send_queue_.take_long_body(capacity)));
   }

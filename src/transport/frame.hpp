@@ -90,6 +90,8 @@ class FrameParser {
   // empty. A DataFrame views `input`, and is returned in parts if it arrives in parts. The parser
   // must not be used after an error.
   Result<std::optional<Frame>> parse_frame(std::string_view& input);
+  // Returns how many bytes of the current DataFrame have not been parsed yet.
+  size_t get_remaining_data_size() const { return remaining_data_size_; }
 
  private:
   // Returns whether `buffer_` has reached `size` bytes.

@@ -14,6 +14,14 @@ void SendQueue::add_credit(OutgoingMessage& message, size_t byte_count) {
   if (!message.is_linked()) enqueue_payload(message);
 }
 
+bool SendQueue::has_bulk_payload() const {
+  // A shorter one may be a block, which its sender cancels if another connection is faster.
+  constexpr size_t kMaxShortPayloadSize = 64 * kKiB;
+  return std::ranges::any_of(foreground_payloads_, [](const MessageList& messages) {
+    return !messages.empty() && messages.front().payload_.size() > kMaxShortPayloadSize;
+  });
+}
+
 SendItem SendQueue::take_urgent() {
   if (!control_frames_.empty()) return {.prefix = std::exchange(control_frames_, {})};
   return take_body(short_bodies_.front(), kMaxShortBodySize);

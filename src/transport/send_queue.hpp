@@ -61,6 +61,8 @@ class SendQueue {
   bool has_foreground_payload() const {
     return !foreground_payloads_[0].empty() || !foreground_payloads_[1].empty();
   }
+  // Returns whether the next foreground payload is far from its end.
+  bool has_bulk_payload() const;
 
   // Each requires that the corresponding predicate holds, and that `max_size` is positive.
   SendItem take_urgent();

@@ -3,6 +3,7 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "core/check.hpp"
@@ -13,6 +14,9 @@ namespace {
 
 // Copying fewer bytes than this costs less than a TLS record of their own.
 constexpr size_t kMaxCoalescedSize = 4 * kKiB;
+// Fewer bytes arrive in two packets. More would make Linux resize the receive buffer.
+constexpr size_t kMinLowWatermark = 3 * kKiB;
+constexpr size_t kMaxLowWatermark = 32 * kKiB;
 
 }  // namespace
 
@@ -62,11 +66,22 @@ Result<std::string_view> TlsStream::decrypt() {
   size_t size = 0;
   ERR_clear_error();
   const int status = SSL_read_ex(session_.get(), buffer.data(), buffer.size(), &size);
-  if (status == 1) return std::string_view(buffer.data(), size);
+  if (status == 1) {
+    partial_record_size_ = 0;
+    return std::string_view(buffer.data(), size);
+  }
   if (SSL_get_error(session_.get(), status) == SSL_ERROR_WANT_READ) return {};
   // The alert must not be sent on the next stream that uses the buffer.
   buffers_.outgoing_ciphertext.clear();
   return context_.take_error();
+}
+
+void TlsStream::expect_plaintext(size_t byte_count) {
+  const size_t missing_size = byte_count - std::min(byte_count, partial_record_size_);
+  const size_t watermark =
+      missing_size < kMinLowWatermark ? 1 : std::min(missing_size, kMaxLowWatermark);
+  if (std::exchange(low_watermark_, watermark) != watermark)
+    platform::set_receive_low_watermark(descriptor_, watermark);
 }
 
 void TlsStream::encrypt(std::string_view bytes) {
@@ -136,10 +151,12 @@ const BIO_METHOD* TlsStream::get_bio_method() {
 }
 
 int TlsStream::read_ciphertext(BIO* bio, char* data, size_t size, size_t* read_size) {
-  std::string_view& unread = static_cast<TlsStream*>(BIO_get_data(bio))->unread_ciphertext_;
+  TlsStream& stream = *static_cast<TlsStream*>(BIO_get_data(bio));
+  std::string_view& unread = stream.unread_ciphertext_;
   BIO_clear_retry_flags(bio);
   *read_size = unread.copy(data, size);
   unread.remove_prefix(*read_size);
+  stream.partial_record_size_ += *read_size;
   if (*read_size == 0) BIO_set_retry_read(bio);
   return *read_size > 0 ? 1 : 0;
 }

@@ -48,6 +48,9 @@ class TlsStream {
   Result<std::optional<PublicKey>> continue_handshake();
   // Returns bytes that are valid until the next call, or none at the end of the batch.
   Result<std::string_view> decrypt();
+  // Says that the peer has committed to `byte_count` more bytes. The socket then does not become
+  // readable for each packet of them, which on a slow path costs more than the bytes do.
+  void expect_plaintext(size_t byte_count);
 
   void encrypt(std::string_view bytes);
   // Writes to the socket once, keeps what it does not take, and returns the byte count.
@@ -71,6 +74,9 @@ class TlsStream {
   std::unique_ptr<ProxyHandshake> tunnel_;
   std::string_view unread_ciphertext_;
   std::string unsent_ciphertext_;
+  size_t partial_record_size_ =
+      0;  // The ciphertext that OpenSSL has read since its last plaintext.
+  size_t low_watermark_ = 1;
   size_t key_record_count_ = 0;
   bool is_blocked_ = false;
   std::optional<Error> write_error_;

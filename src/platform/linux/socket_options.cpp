@@ -71,12 +71,12 @@ size_t count_unacknowledged_bytes(Socket socket) {
   return byte_count;
 }
 
-size_t SendWindow::measure_capacity(Socket socket) {
+size_t SendWindow::measure_capacity(Socket socket, bool is_bulk) {
   tcp_info info{};
   socklen_t size = sizeof(info);
   getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
-  const size_t limit =
-      compute_unsent_limit(uint64_t{info.tcpi_snd_cwnd} * info.tcpi_snd_mss, info.tcpi_rtt);
+  const size_t limit = compute_unsent_limit(
+      is_bulk, uint64_t{info.tcpi_snd_cwnd} * info.tcpi_snd_mss, info.tcpi_rtt);
   if (std::exchange(applied_limit_, limit) != limit) {
     set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, static_cast<int>(limit));
   }

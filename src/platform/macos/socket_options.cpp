@@ -47,11 +47,12 @@ size_t count_unacknowledged_bytes(Socket socket) {
   return byte_count;
 }
 
-size_t SendWindow::measure_capacity(Socket socket) {
+size_t SendWindow::measure_capacity(Socket socket, bool is_bulk) {
   tcp_connection_info info{};
   socklen_t size = sizeof(info);
   getsockopt(socket, IPPROTO_TCP, TCP_CONNECTION_INFO, &info, &size);
-  const size_t limit = compute_unsent_limit(info.tcpi_snd_cwnd, uint64_t{info.tcpi_srtt} * 1000);
+  const size_t limit =
+      compute_unsent_limit(is_bulk, info.tcpi_snd_cwnd, uint64_t{info.tcpi_srtt} * 1000);
   if (std::exchange(applied_limit_, limit) != limit) {
     set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, static_cast<int>(limit));
   }

@@ -98,7 +98,7 @@ size_t count_unacknowledged_bytes(Socket socket) {
 
 // The send buffer bounds the bytes in flight, so it follows the kernel's estimate of the path's
 // bandwidth-delay product.
-size_t SendWindow::measure_capacity(Socket socket) {
+size_t SendWindow::measure_capacity(Socket socket, bool /*is_bulk*/) {
   ULONG backlog = 0;
   DWORD size = 0;
   WSAIoctl(socket, SIO_IDEAL_SEND_BACKLOG_QUERY, nullptr, 0, &backlog, sizeof(backlog), &size,
