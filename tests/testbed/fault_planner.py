@@ -1,7 +1,7 @@
 """Chooses the targets of each fault and expands the fault into timed actions."""
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import asdict, replace
 from random import Random
@@ -96,17 +96,18 @@ class FaultPlanner:
             for node in started
             if all(end < begin_s or end_s < begin for begin, end in self._fault_periods[node.name])
         ]
-        population = {node.name for node in started if self._is_in_population(fault, node)}
-        candidates = [n for n in available if n.name in population and _can_target(fault, n)]
-        count = _count_targets(index, fault, len(population), len(candidates))
+        population = [node for node in started if self._is_in_population(fault, node)]
+        names = {node.name for node in population}
+        candidates = [n for n in available if n.name in names and _can_target(fault, n)]
+        strata = _list_strata(index, fault, population, candidates)
         # A partition separates IP addresses, which the nodes of one host share.
         if self._context.hosts.addresses and (fault.whole_hosts or fault.kind == "partition"):
-            groups = _sample_hosts(candidates, available, count, random)
+            groups = _sample_hosts(candidates, available, sum(c for _, c in strata), random)
             hosts = {group[0].host for group in groups}
             if fault.silent and sum(map(len, groups)) < sum(n.host in hosts for n in self._nodes):
                 raise ScenarioError(f"faults[{index}] is silent, but other faults hit its hosts")
         else:
-            groups = [[node] for node in random.sample(candidates, count)]
+            groups = [[node] for nodes, count in strata for node in random.sample(nodes, count)]
         for group in groups:
             for node in group:
                 self._fault_periods[node.name].append((begin_s, end_s))
@@ -198,6 +199,25 @@ def _count_targets(index: int, fault: Fault, population_count: int, available_co
             "other faults"
         )
     return count
+
+
+def _list_strata(
+    index: int, fault: Fault, population: list[NodePlan], candidates: list[NodePlan]
+) -> list[tuple[list[NodePlan], int]]:
+    """Splits `candidates` into lists, each with the number of targets to draw from it."""
+    if fault.dialable_count is None:
+        return [(candidates, _count_targets(index, fault, len(population), len(candidates)))]
+    sizes = Counter(node.reachability == "dialable" for node in population)
+    if not sizes[True]:
+        raise ScenarioError(f"faults[{index}] has a dialable_count, but no dialable target")
+    strata = []
+    for is_dialable in sorted(sizes, reverse=True):
+        nodes = [node for node in candidates if (node.reachability == "dialable") == is_dialable]
+        share = replace(
+            fault, count=math.ceil(fault.dialable_count * sizes[is_dialable] / sizes[True])
+        )
+        strata.append((nodes, _count_targets(index, share, sizes[is_dialable], len(nodes))))
+    return strata
 
 
 def _sample_hosts(

@@ -169,6 +169,8 @@ class Fault:
     recovery_spread_s: float = 0
     count: int = 1
     fraction: float | None = None
+    dialable_count: int | None = None
+    """Hits this many dialable nodes, and the same share of the relayed ones."""
     target_class: str | None = None
     include_bootstrap: bool = False
     include_undialable: bool = False

@@ -71,6 +71,14 @@ def test_storm_kills_its_share_of_all_holders(relayed_nodes, kill_count):
     assert (killed <= dialable) == (relayed_nodes == "off")
 
 
+@pytest.mark.parametrize(("relayed_nodes", "relayed_count"), [("on", 8), ("off", 0)])
+def test_count_hits_the_same_share_of_relayed_holders(relayed_nodes, relayed_count):
+    plan = plan_scenario("crashes", f'parameters.relayed_nodes = "{relayed_nodes}"')
+    targets = {action.target for action in plan.actions if action.fault_index == 0}
+    counts = Counter(node.reachability == "dialable" for node in plan.nodes if node.name in targets)
+    assert (counts[True], counts[False]) == (16, relayed_count)
+
+
 def test_faults_do_not_overlap_on_one_node():
     fault_indexes = {}
     for action in plan_scenario("crashes").actions:
