@@ -1,5 +1,7 @@
 """Nodes behind four kinds of real NAT. The tests share a network, in order."""
 
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack
 from types import SimpleNamespace
 
@@ -10,6 +12,8 @@ from harness.namespaces import PublicNetwork
 from harness.programs import wait_until
 
 CLIP_SIZE = 6 * MIB
+UPLOAD_LIMIT = 2 * MIB
+POOL_CAPACITY = 25 * MIB
 TRANSLATIONS = {
     "port-restricted": "masquerade",
     "symmetric": "masquerade fully-random",
@@ -23,7 +27,9 @@ TRANSLATIONS = {
 def world(tmp_path_factory):
     """The dialable nodes have a 64th of the weight, so most groups have no dialable member."""
     with ExitStack() as stack:
-        network = PublicNetwork(stack, tmp_path_factory.mktemp("nat"), epoch_s=5)
+        network = PublicNetwork(
+            stack, tmp_path_factory.mktemp("nat"), {"upload_limit": str(UPLOAD_LIMIT)}, epoch_s=5
+        )
         routers, homes, nodes = {}, {}, {}
         for index, (name, translation) in enumerate(TRANSLATIONS.items(), start=1):
             routers[name] = network.internet.add_child(f"11.{index}.0")
@@ -55,7 +61,7 @@ def test_node_is_relayed_and_in_every_table(world, name):
         peer.wait_for_status(lambda status: status["peer_count"] == 9, "all peers")
 
 
-def test_nodes_serve_a_client_behind_nat_and_earn(world, tmp_path):
+def test_nodes_serve_a_client_behind_nat(world, tmp_path):
     network, home = world.network, world.homes["symmetric"]
     clip = write_random_file(tmp_path / "clip", CLIP_SIZE)
     link = network.run_client_command(home, "put", clip)["link"]
@@ -64,6 +70,36 @@ def test_nodes_serve_a_client_behind_nat_and_earn(world, tmp_path):
     statuses = [node.try_command("status").output for node in network.nodes]
     assert sum(status["relayed_payload_bytes"] for status in statuses) >= MIB
 
+
+def test_relays_keep_their_upload_limit_and_memory_budget(world, tmp_path):
+    def fetch_statuses():
+        return [node.try_command("status").output for node in world.network.nodes]
+
+    clip = write_random_file(tmp_path / "clip", CLIP_SIZE)
+    start_time, first_statuses = time.monotonic(), fetch_statuses()
+    with ThreadPoolExecutor() as executor:
+        upload = executor.submit(
+            world.network.run_client_command, world.homes["symmetric"], "put", clip
+        )
+        is_running = True
+        while is_running:
+            is_running = bool(wait([upload], timeout=0.5).not_done)
+            statuses = fetch_statuses()
+            relayed_bytes = [
+                status["relayed_payload_bytes"] - first["relayed_payload_bytes"]
+                for status, first in zip(statuses, first_statuses, strict=True)
+            ]
+            # A response is counted while it still waits in the pool for the upload limit.
+            for byte_count, status in zip(relayed_bytes, statuses, strict=True):
+                assert status["pool_used_bytes"] <= POOL_CAPACITY
+                sent_bytes = byte_count - status["pool_used_bytes"]
+                assert sent_bytes <= UPLOAD_LIMIT * (time.monotonic() - start_time + 1)
+    assert upload.result()["link"]
+    assert sum(relayed_bytes) >= CLIP_SIZE
+
+
+def test_nodes_pass_audits_and_earn(world):
+    network = world.network
     node_ids = {node.try_command("status").output["node_id"] for node in world.nodes.values()}
 
     def list_earning_nodes():

@@ -87,7 +87,13 @@ class Namespace:
 class PublicNetwork:
     """A ledger and nodes in subnets of their own, with the parameters of a public network."""
 
-    def __init__(self, stack: ExitStack, directory: Path, **parameters: object) -> None:
+    def __init__(
+        self,
+        stack: ExitStack,
+        directory: Path,
+        node_settings: Json | None = None,
+        **parameters: object,
+    ) -> None:
         self.directory = directory
         self.internet = Namespace(stack)
         self.internet.run_script("ip address add 11.0.0.1/16 dev lo")
@@ -107,7 +113,12 @@ class PublicNetwork:
         self.run_ledger_command("deposit", self.account, 10**9, "--reference", "test")
 
         self.nodes = [
-            self.start_node(self.internet, f"node-{index}", listen=f"11.0.{index}.1:7400")
+            self.start_node(
+                self.internet,
+                f"node-{index}",
+                listen=f"11.0.{index}.1:7400",
+                **(node_settings or {}),
+            )
             for index in range(1, 6)
         ]
         for node in self.nodes:
