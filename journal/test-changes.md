@@ -237,3 +237,27 @@ holder is undialable, slow or was once full, and excuses it if that holder is de
 
 `WarmClientNeedsOneSmallReply` became `WarmClientNeedsTwoSmallReplies`, with both limits doubled: one reply was the fault that `CollusionTest` shows.
 The simulator counts received payload bytes after the downlink's queue ([first-byte.md](first-byte.md)). `verify-card` now has a third of its nodes relayed.
+
+## Admission, liveness and the looser entries
+
+The checks were compared with those of `2f6a5d8` by someone who wrote none of them. The tightened rules below are that reader's own, and each has a falsified record.
+
+| Check | Compared with 0.1.0 |
+|---|---|
+| `admission.tables` | As strict: an undialable endpoint fails as before. The test bed believes a node about its sibling range; `AreSiblingsButNeverInABucket…` checks that range too. |
+| `admission.states` | **Was looser** with relays: a node could be `active` with no path, if it had once been `relayed`. That fails now. |
+| `admission.withdrawal` | As strict. It now also requires that a node whose port opens is no longer relayed or unreachable after 120 s, unless it had a stateful NAT. |
+| `admission.withdrawn_peers`, `liveness.dead_peers`, `liveness.returned_peers` | Stricter: the same limits, for the whole section and for relayed nodes too. |
+| `liveness.active` | Stricter: a node that stopped answering kept its last values for ever, and now for 60 s. |
+| `liveness.healthy_peers` | As strict for dialable peers. A relayed one is excused if each of its relays had a fault within 120 s, even at different times. `busiest-relays` and `faulty-relays` have no such excuse. |
+| `liveness.evictions`, `liveness.failed_disks`; `lookups.exact` without lost hosts | Unchanged. |
+| The simulator's table, state, signer and recipient checks | As strict, with the same 60 s, 90 s and 10 minutes. A node must also end on the right path, and an unreachable signer fails. |
+
+| Entry that was marked looser | Now |
+|---|---|
+| A replaced disk cleared a simulated NAT's mappings | **Restored**, with [the fix](routing-self-check.md#a-lost-disk-behind-a-nat-that-remembers). |
+| `NodeBehindStatefulNatStaysRelayedAfterItLosesItsState` had 3 rounds | **Restored** to 4, which fail without that fix. |
+| A fault's `count` | **Restored.** Twelve scenarios of 0.1.0 now have `dialable_count`: as many dialable victims as then, and the same share of the relayed nodes. Without relayed nodes the victims are those of `count`. The scale runs keep their totals, and a closing port can only hit a dialable node. |
+| The simulator's `close_firewall` | **Restored:** it draws a dialable node. |
+| `FaultsDoNotChangeTheCost` had no lower limit | **Restored** on 60 nodes. On 20 it was wrong: the true prices fall by 1.2%. |
+| The simulator's failed reads, `nights`, `P4.stored_rows`, the tests of `TransferWindow` | Unchanged. The first three excuse only what 0.1.0 did not have, and the last has no subject. |

@@ -106,9 +106,13 @@ def _measure_relayed_nodes(run: Run, nodes: list[Node]) -> Json:
     dialable = [node for node in unchanged if node.was_dialable]
     if not relayed or not dialable:
         return {}
-    relayed_mean, dialable_mean = (
-        _sum_maximums(run, group, "stored_bytes") / len(group) for group in (relayed, dialable)
-    )
+    # Classes differ in age and weight, so only nodes of one class are compared.
+    ratios = {}
+    for name in sorted({node.plan["class_name"] for node in relayed}):
+        groups = [[n for n in g if n.plan["class_name"] == name] for g in (relayed, dialable)]
+        if groups[1]:
+            means = [_sum_maximums(run, group, "stored_bytes") / len(group) for group in groups]
+            ratios[name] = round(means[0] / (means[1] or 1), 3)
     detections_s = (
         min(times_s) - node.plan["start_s"]
         for node in relayed
@@ -119,14 +123,17 @@ def _measure_relayed_nodes(run: Run, nodes: list[Node]) -> Json:
         )
     )
     carried_bytes = _sum_maximums(run, nodes, "relayed_payload_bytes")
+    # A relayed payload counts once. What clients send is omitted, so the share is an upper bound.
+    payload_bytes = _sum_maximums(run, nodes, "sent_payload_bytes") - carried_bytes
     stored_bytes = _sum_maximums(run, nodes, "stored_bytes")
     return {
         "relayed_s": compute_percentiles(detections_s),
         "active_s": compute_percentiles(
             filter(math.isfinite, (_measure_start_s(run, node) for node in relayed))
         ),
-        "stored_bytes_ratio": round(relayed_mean / (dialable_mean or 1), 3),
+        "stored_bytes_ratio": ratios,
         "relayed_per_stored_byte": round(carried_bytes / (stored_bytes or 1), 4),
+        "relayed_per_payload_byte": round(carried_bytes / (payload_bytes or 1), 4),
     }
 
 

@@ -28,6 +28,7 @@ STATUS_KEYS = (
     "duplicate_bytes",
     "failed_forward_count",
     "sent_bytes",
+    "sent_payload_bytes",
     "received_bytes",
     "peer_count",
     "connection_count",

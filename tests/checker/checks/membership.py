@@ -48,7 +48,7 @@ def check_undialable_states(run: Run, verdict: Verdict) -> None:
     for node in _list_undialable_nodes(run):
         values = run.observations.nodes[node.name].status[key].values
         conditions = node.conditions.list_values(end_s - SETTLING_S, end_s)
-        has_false_claim = not forbidden.isdisjoint(values)
+        has_false_claim = not forbidden.isdisjoint(values) or _joins_without_path(run, node)
         is_settled = len(conditions) == 1 and conditions[0].is_running
         if has_false_claim or is_settled or expected in values:
             verdict.require(
@@ -58,16 +58,26 @@ def check_undialable_states(run: Run, verdict: Verdict) -> None:
 
 
 def check_withdrawals(run: Run, verdict: Verdict) -> None:
-    """A node whose port closes reports it within 120 s, despite its open connections."""
+    """A node whose port closes reports it within 120 s, despite its open connections.
+
+    So does one whose port opens, unless a stateful NAT may have left it no uncontacted witness.
+    """
     key, expected = _get_undialable_status(run)
     for node in run.truth.nodes.values():
         for action in node.list_actions("set_reachability"):
             deadline_s = action["t"] + SETTLING_S
             conditions = node.conditions.list_values(action["t"], deadline_s)
             is_closed = all(c.is_running and not c.is_dialable for c in conditions)
-            if is_closed and deadline_s < run.record.timeline_end_s:
-                value = run.observations.nodes[node.name].status[key].get_value(deadline_s)
+            is_open = all(c.is_online and c.is_dialable for c in conditions)
+            if deadline_s >= run.record.timeline_end_s:
+                continue
+            status = run.observations.nodes[node.name].status
+            if is_closed:
+                value = status[key].get_value(deadline_s)
                 verdict.require(value == expected, f"{node.name} is {value} at {deadline_s:.0f} s")
+            elif is_open and not _has_had_nat(node):
+                value = status[key].get_value(deadline_s)
+                verdict.require(value != expected, f"{node.name} is {value} at {deadline_s:.0f} s")
 
 
 def check_eviction_counts(run: Run, verdict: Verdict) -> None:
@@ -201,6 +211,20 @@ def check_lookups(run: Run, verdict: Verdict) -> None:
                     mismatches.append(f"{chunk['address'][:12]} at {command['started']:.0f} s")
     if len(mismatches) > (1 - MIN_EXACT_LOOKUP_FRACTION) * verdict.case_count:
         verdict.violations += mismatches
+
+
+def _joins_without_path(run: Run, node: Node) -> bool:
+    status = run.observations.nodes[node.name].status
+    states, paths = status["state"], status["reachability"]
+    return any(
+        states.get_value(time_s) in ("syncing", "active") and paths.get_value(time_s) == "none"
+        for time_s in (*states.times, *paths.times)
+    )
+
+
+def _has_had_nat(node: Node) -> bool:
+    settings = [node.plan, *(a["arguments"] for a in node.list_actions("set_reachability"))]
+    return any(setting["reachability"] == "nat" for setting in settings)
 
 
 def _is_always_active(run: Run, node: Node, times_s: list[float], graces: Graces) -> bool:

@@ -172,6 +172,12 @@ def close_port_unnoticed(record: Record) -> None:
     add_unnoticed_fault(record, "set_reachability", reachability="drop")
 
 
+def open_port_unnoticed(record: Record) -> None:
+    for event in record.get_events("status"):
+        event["changes"].setdefault("node-0", {})["reachability"] = "relayed"
+    add_unnoticed_fault(record, "set_reachability", reachability="dialable")
+
+
 def keep_undialable_peer(record: Record) -> None:
     close_port_unnoticed(record)
     record.get_events("inventory")[-1]["t"] += 600
@@ -387,9 +393,11 @@ FALSIFICATIONS: list[tuple[str, Falsification]] = [
     ("admission.tables", update_inventories(put_relayed_node_in_bucket)),
     ("admission.tables", forbid_relayed_nodes),
     ("admission.states", update_statuses(reachability="direct")),
+    ("admission.states", update_statuses(reachability="none")),
     ("admission.states", forbid_relayed_nodes),
     ("admission.states", hide_relays),
     ("admission.withdrawal", close_port_unnoticed),
+    ("admission.withdrawal", open_port_unnoticed),
     ("admission.withdrawn_peers", keep_undialable_peer),
     ("liveness.evictions", count_early_eviction),
     ("liveness.active", update_statuses(position_count=0)),
