@@ -15,7 +15,7 @@ struct DialabilityTest : testing::Test {
   }
 
   TimePoint now;
-  Dialability state{now, wire::INBOUND_FILTER_NONE};
+  Dialability state{now, wire::NAT_VERDICT_UNKNOWN};
 };
 
 TEST_F(DialabilityTest, WithdrawsOnlyAfterTwoFailedRoundsInARow) {
@@ -30,9 +30,10 @@ TEST_F(DialabilityTest, PassOfAContactedWitnessBetweenTwoDropsShowsAStatefulNat)
   EXPECT_FALSE(state.may_use_relays(now));
   apply_rounds({kContactedPass});
   EXPECT_FALSE(state.is_dialable());
-  EXPECT_TRUE(state.may_use_relays(now));
+  EXPECT_FALSE(state.may_use_relays(now));
   apply_rounds({kDrop});
-  EXPECT_EQ(state.get_filter(), wire::INBOUND_FILTER_STATEFUL);
+  EXPECT_TRUE(state.may_use_relays(now));
+  EXPECT_EQ(state.get_nat_verdict(), wire::NAT_VERDICT_STATEFUL);
 }
 
 TEST_F(DialabilityTest, OneLostDialOfAContactedWitnessDoesNotRuleOutANat) {
@@ -44,7 +45,7 @@ TEST_F(DialabilityTest, OneLostDialOfAContactedWitnessDoesNotRuleOutANat) {
 }
 
 TEST_F(DialabilityTest, StoredNatRequiresTwoPassesByUncontactedWitnesses) {
-  state = Dialability(now, wire::INBOUND_FILTER_STATEFUL);
+  state = Dialability(now, wire::NAT_VERDICT_STATEFUL);
   EXPECT_EQ(state.choose_witnesses(), WitnessChoice::kUncontacted);
   EXPECT_FALSE(state.trusts_contact_log(now + kMaxNatTimeout - 1s));
   apply_rounds({kPass, kDrop, kPass});

@@ -65,7 +65,6 @@ void Discovery::handle_table_change() {
 }
 
 dht::LookupStart Discovery::make_start(const dht::Query& query) {
-  seeds_.stop_tracking_dials();
   dht::LookupStart start{.query = query, .own_record = view_.get_own_record()};
   start.seeds = view_.table.get_index().list_next_hops(query.target, kSeedCount);
   if (!view_.known_depth) {

@@ -73,6 +73,7 @@ class LocalView {
   // NodeCondition::dense_depth.
   std::optional<int> known_depth;
   std::optional<int> dense_depth;
+  wire::NatVerdict nat_verdict = wire::NAT_VERDICT_UNKNOWN;  // The self-check sets it.
   uint64_t admission_count = 0;
   uint64_t eviction_count = 0;
 

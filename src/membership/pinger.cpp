@@ -94,6 +94,7 @@ wire::NodeCondition Pinger::get_own_condition() const {
   condition.set_revocation_count(view_.revocations.get_envelopes().size());
   condition.set_is_overloaded(view_.health.is_overloaded());
   if (view_.dense_depth) condition.set_dense_depth(*view_.dense_depth);
+  condition.set_nat_verdict(view_.nat_verdict);
   return condition;
 }
 

@@ -112,6 +112,7 @@ void Router::Components::connect_table() {
     view.health.record_peer_condition(condition.is_overloaded());
     monitor.record_message(id_prefix);
     discovery.record_dense_depth(*peer, condition);
+    witness.record_verdict(*peer, condition.nat_verdict());
   };
   pinger.on_table_mismatch = [this](RecordPtr peer) { discovery.compare_tables(std::move(peer)); };
 }
@@ -125,16 +126,13 @@ void Router::Components::connect_reachability() {
   };
   // A round's own task must not stop the checks, so the listener handles a revocation.
   self_check.on_round = [this, update_relays] {
-    snapshot_writer.save_changed_filter();
+    snapshot_writer.save_changed_verdict();
     if (!is_revoked()) update_relays();
   };
   view.changes.add_listener([this, update_relays] {
     if (is_revoked()) update_relays();
   });
-  transport.on_call = [this](const IpAddress& address) {
-    seeds.record_dial(address);
-    rounds.record_call(address);
-  };
+  transport.on_call = [this](const IpAddress& address) { seeds.record_dial(address); };
   relay_links.on_renewal = [this] { update_reachability(); };
   view.health.on_reconnect = [this] {
     discovery.invalidate_view();

@@ -7,7 +7,7 @@ namespace {
 
 constexpr size_t kSampleSize = 12;
 constexpr size_t kSourceCount = 6;
-constexpr size_t kMaxDialledCount = 256;
+constexpr size_t kSparedWitnessCount = 3;
 
 bool is_undialable(const NodeRecord& record) {
   return record.state == NodeState::kUnreachable || record.is_relayed();
@@ -42,53 +42,32 @@ SeedList::Contact* SeedList::add_contact(RecordPtr record) {
 void SeedList::add_caller(RecordPtr record) {
   const Contact* contact = add_contact(std::move(record));
   if (contact == nullptr) return;
-  record_request(contact->record->endpoint.address);
+  if (!contact->record->is_relayed()) record_request(contact->record->endpoint.address);
   caller_added.notify_all();
 }
 
 std::optional<TimePoint> SeedList::get_contact_time(const IpAddress& address) const {
-  if (const auto time = view_.context.transport.get_last_contact_time(address)) return time;
-  const auto entry = earlier_contact_times_.find(address);
-  const bool is_recent =
-      entry != earlier_contact_times_.end() && view_.get_time() - entry->second < kMaxNatTimeout;
-  return is_recent ? std::optional(entry->second) : std::nullopt;
+  const auto contact_time = view_.context.transport.get_last_contact_time(address);
+  const auto dial = dial_times_.find(address);
+  return dial == dial_times_.end() ? contact_time : std::max(contact_time, {dial->second});
 }
 
-void SeedList::add_earlier_contact(const IpAddress& address) {
-  earlier_contact_times_[address] = view_.get_time();
+// A member contacts its section, which lies in its own half of the id space, so that half is last.
+uint64_t SeedList::get_witness_rank(const NodeRecord& record) const {
+  const uint64_t distance = record.id.get_prefix() ^ view_.get_own_record()->id.get_prefix();
+  return (~distance >> 63 << 63) | SeededRandom(distance)() >> 1;
 }
 
-void SeedList::plan_contact(const IpAddress& address) {
-  for (Contact& contact : contacts_)
-    contact.is_planned |= contact.record->endpoint.address == address;
-}
-
-std::set<IpAddress> SeedList::list_contacted_addresses() const {
-  std::set<IpAddress> addresses;
-  for (const Contact& contact : contacts_) {
-    const IpAddress& address = contact.record->endpoint.address;
-    if (contact.is_planned || get_contact_time(address)) addresses.insert(address);
-  }
-  return addresses;
-}
-
-void SeedList::record_dial(const IpAddress& address) {
-  if (!dialled_addresses_) return;
-  dialled_addresses_->insert(address);
-  if (dialled_addresses_->size() > kMaxDialledCount) stop_tracking_dials();
-}
-
-void SeedList::record_request(const IpAddress& address) {
-  has_unsolicited_request_ |= dialled_addresses_ && !dialled_addresses_->contains(address);
+void SeedList::expire_dials(Duration max_age) {
+  std::erase_if(dial_times_,
+                [&](const auto& dial) { return view_.get_time() - dial.second > max_age; });
 }
 
 bool SeedList::is_last_uncontacted(const IpAddress& address) const {
-  const Transport& transport = view_.context.transport;
-  return !transport.get_last_contact_time(address) &&
-         std::ranges::all_of(contacts_, [&](const Contact& contact) {
-           const IpAddress& other = contact.record->endpoint.address;
-           return contact.has_failed || other == address || transport.get_last_contact_time(other);
-         });
+  return !get_contact_time(address) && std::ranges::all_of(contacts_, [&](const Contact& contact) {
+    const IpAddress& other = contact.record->endpoint.address;
+    return contact.has_failed || other == address || get_contact_time(other);
+  });
 }
 
 void SeedList::mark_failed(const NodeId& id) { set_failure(id, kSeedFailureLifetime); }
@@ -136,7 +115,7 @@ Task<Result<wire::ListContactsResponse>> SeedList::list_contacts(
 }
 
 // Nodes that were contacted before come first, so that the others remain usable as witnesses.
-std::vector<RecordPtr> SeedList::select_sources(bool uses_v4) {
+std::vector<RecordPtr> SeedList::select_sources(bool uses_v4, bool spares_witnesses) {
   const Transport& transport = view_.context.transport;
   std::vector<Contact> sources = contacts_;
   // Initial nodes depend on a bootstrap node's introductions. All other nodes spare it.
@@ -146,14 +125,23 @@ std::vector<RecordPtr> SeedList::select_sources(bool uses_v4) {
        view_.table.get_index().sample_dialable(view_.context.random, kSampleSize)) {
     sources.push_back({std::move(peer)});
   }
+  if (spares_witnesses) {
+    const auto get_rank = [&](const Contact& contact) { return get_call_rank(*contact.record); };
+    // A witness that is marked as failed may only be cut off.
+    std::erase_if(sources, [&](const Contact& contact) {
+      return contact.has_failed && get_rank(contact) > 0;
+    });
+    std::ranges::sort(sources, {}, get_rank);
+    const size_t uncontacted_count = std::ranges::count_if(sources, get_rank);
+    sources.resize(sources.size() - std::min(uncontacted_count, kSparedWitnessCount));
+  }
   std::ranges::shuffle(sources, view_.context.random);
   std::ranges::sort(sources, {}, [&](const Contact& contact) {
     // Failed contacts stay in random order, so that repeated fetches try all of them.
-    if (contact.has_failed) return std::tuple(true, true, true, true, true);
+    if (contact.has_failed) return std::tuple(true, true, true, true, uint64_t{0});
     return std::tuple(false, contact.record->endpoint.address.is_v4() != uses_v4,
                       contact.is_bootstrap != is_initial_node,
-                      !transport.is_connected(contact.record->key),
-                      !transport.get_last_contact_time(contact.record->endpoint.address));
+                      !transport.is_connected(contact.record->key), get_call_rank(*contact.record));
   });
   std::vector<RecordPtr> records;
   for (Contact& source : sources) {
@@ -162,12 +150,14 @@ std::vector<RecordPtr> SeedList::select_sources(bool uses_v4) {
   return records;
 }
 
-Task<Result<>> SeedList::fetch_contacts() { return fetch_from_any(select_sources()); }
+Task<Result<>> SeedList::fetch_contacts(bool spares_witnesses) {
+  return fetch_from_any(select_sources(true, spares_witnesses));
+}
 
 Task<Result<>> SeedList::visit_bootstrap_node() { return fetch_from_any({}); }
 
 Task<bool> SeedList::confirm_own_address(IpAddress address) {
-  std::vector<RecordPtr> sources = select_sources(address.is_v4());
+  std::vector<RecordPtr> sources = select_sources(address.is_v4(), false);
   size_t missing_count = std::min<size_t>(sources.size(), 2);
   std::vector<Task<Result<>>> attempts;
   attempts.reserve(sources.size());

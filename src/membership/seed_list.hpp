@@ -2,7 +2,6 @@
 
 #include <map>
 #include <optional>
-#include <set>
 #include <vector>
 
 #include "core/condition.hpp"
@@ -21,7 +20,6 @@ class SeedList {
     bool is_bootstrap = false;
     bool has_failed = false;
     TimePoint retry_time{};  // Until then, only a newer record clears `has_failed`.
-    bool is_planned = false;
   };
 
   SeedList(LocalView& view, RpcServer& server);
@@ -36,26 +34,31 @@ class SeedList {
   const std::vector<Contact>& get_contacts() const { return contacts_; }
   std::vector<RecordPtr> list_usable_records() const;
 
-  // Returns when this process last contacted `address`, or an earlier one may have.
+  // Returns when this process last sent a packet to `address`, if within a NAT's timeout.
   std::optional<TimePoint> get_contact_time(const IpAddress& address) const;
-  void add_earlier_contact(const IpAddress& address);
-  // Notes that the self-check is about to contact `address`.
-  void plan_contact(const IpAddress& address);
-  // Returns the contacts' addresses that are contacted, or will soon be.
-  std::set<IpAddress> list_contacted_addresses() const;
+  // Uncontacted nodes become witnesses in this order, which is the same after a restart.
+  uint64_t get_witness_rank(const NodeRecord& record) const;
+  // The order in which to call nodes: 0 for contacted ones, and the first witnesses last.
+  uint64_t get_call_rank(const NodeRecord& record) const {
+    return get_contact_time(record.endpoint.address) ? 0 : ~get_witness_rank(record) | 1;
+  }
 
-  // The transport counts an inbound connection as contact too. These tell the directions apart
-  // until the node makes its first lookup.
-  void record_dial(const IpAddress& address);
-  void record_request(const IpAddress& address);
-  void stop_tracking_dials() { dialled_addresses_.reset(); }
+  // The transport logs established connections of both directions. This log has only the node's own
+  // calls, which open a NAT mapping even if they fail.
+  void record_dial(const IpAddress& address) { dial_times_[address] = view_.get_time(); }
+  bool has_dialled(const IpAddress& address) const { return dial_times_.contains(address); }
+  void expire_dials(Duration max_age);
+  void record_request(const IpAddress& address) {
+    has_unsolicited_request_ |= !has_dialled(address);
+  }
   // Returns whether a request came from an address that this node had not dialled.
   bool has_unsolicited_request() const { return has_unsolicited_request_; }
   // Returns whether no other usable contact is at an uncontacted address.
   bool is_last_uncontacted(const IpAddress& address) const;
 
   // Asks a peer, a contact or a bootstrap node for more contacts. Fails if none answers.
-  Task<Result<>> fetch_contacts();
+  // With `spares_witnesses`, a few uncontacted nodes stay so even if no other node answers.
+  Task<Result<>> fetch_contacts(bool spares_witnesses = false);
   // Asks a bootstrap node, which thereby learns of this node if it has lost its own contacts.
   Task<Result<>> visit_bootstrap_node();
   // Returns whether two nodes see this one at `address`, or the only other node does.
@@ -67,7 +70,7 @@ class SeedList {
   Task<Result<wire::ListContactsResponse>> list_contacts(const wire::ListContactsRequest& request,
                                                          IncomingRequest& incoming);
   void set_failure(const NodeId& id, Duration retry_delay);
-  std::vector<RecordPtr> select_sources(bool uses_v4 = true);
+  std::vector<RecordPtr> select_sources(bool uses_v4, bool spares_witnesses);
   // Tries `sources` and then the bootstrap nodes.
   Task<Result<>> fetch_from_any(std::vector<RecordPtr> sources);
   // These return the address at which the responder sees this node.
@@ -80,9 +83,8 @@ class SeedList {
 
   LocalView& view_;
   std::vector<Contact> contacts_;  // Oldest first.
-  std::optional<std::set<IpAddress>> dialled_addresses_{std::in_place};
+  std::map<IpAddress, TimePoint> dial_times_;
   bool has_unsolicited_request_ = false;
-  std::map<IpAddress, TimePoint> earlier_contact_times_;
   std::string last_failure_;
 };
 

@@ -11,6 +11,8 @@ constexpr std::string_view kProbingReason = "asking other nodes to dial this one
 // A dialable node counts a round as failed after reports from this many servers.
 constexpr size_t kFailureReportCount = 3;
 constexpr int kMaxInconclusiveCount = 4;
+// This many rounds ask 24 witnesses, of which some are strangers or siblings of an earlier process.
+constexpr int kMaxUnprovenRoundCount = 4;
 // A caller shortens the delay after an inconclusive check by at most this factor.
 constexpr int kMaxCallerSpeedup = 10;
 
@@ -65,15 +67,14 @@ SelfCheck::SelfCheck(LocalView& view, SeedList& seeds, WitnessRounds& rounds, Ro
       seeds_(seeds),
       rounds_(rounds),
       options_(options),
-      state_(view.get_time(), wire::INBOUND_FILTER_NONE),
+      state_(view.get_time(), wire::NAT_VERDICT_UNKNOWN),
       reason_(kProbingReason),
       expedited_(view.context.loop),
       scope_(view.context.loop) {}
 
-void SelfCheck::start_checks(std::optional<wire::InboundFilter> stored_filter) {
-  state_ = Dialability(view_.get_time(), stored_filter.value_or(wire::INBOUND_FILTER_NONE));
-  start_time_ = view_.get_time();
-  was_dialable_ = stored_filter == wire::INBOUND_FILTER_NONE;
+void SelfCheck::start_checks(wire::NatVerdict stored_verdict) {
+  state_ = Dialability(view_.get_time(), stored_verdict);
+  has_earlier_process_ = stored_verdict != wire::NAT_VERDICT_UNKNOWN;
   is_running_ = true;
   restart_checks();
 }
@@ -89,13 +90,15 @@ void SelfCheck::stop_checks() {
 }
 
 void SelfCheck::expedite_check() {
-  if (view_.get_time() - check_time_ >= kWitnessDialTimeout) expedited_.notify_all();
+  const Duration min_interval =
+      view_.health.is_overloaded() ? kSelfCheckInterval : kWitnessDialTimeout;
+  if (view_.get_time() - check_time_ >= min_interval) expedited_.notify_all();
 }
 
 void SelfCheck::set_advertised_endpoint(std::optional<Endpoint> endpoint) {
   if (endpoint == options_.advertised_endpoint) return;
   options_.advertised_endpoint = endpoint;
-  state_.reset_filter();
+  state_.forget_nat();
   restart_checks();
 }
 
@@ -107,7 +110,7 @@ bool SelfCheck::permit_witness_dial(const IpAddress& caller, const IpAddress& ta
   seeds_.record_request(caller);
   // A request to an undialable node suggests that its firewall has opened. It must check before it
   // has contacted every possible witness.
-  if (state_.get_filter() != wire::INBOUND_FILTER_NONE) expedite_check();
+  if (state_.is_undialable()) expedite_check();
   const bool needs_last_witness = state_.is_probing() && !seeds_.has_unsolicited_request() &&
                                   (!first_plan_time_ || view_.get_time() < reservation_end_time_);
   return !rounds_.is_reserved(target) &&
@@ -115,7 +118,7 @@ bool SelfCheck::permit_witness_dial(const IpAddress& caller, const IpAddress& ta
 }
 
 bool SelfCheck::may_have_contacted(const IpAddress& address) const {
-  return (was_dialable_ && view_.get_time() - start_time_ < kMaxNatTimeout) ||
+  return (has_earlier_process_ && state_.has_short_log(view_.get_time())) ||
          view_.context.transport.get_last_contact_time(address);
 }
 
@@ -129,11 +132,15 @@ Task<> SelfCheck::run_checks() {
     spdlog::debug("self-check with {} witnesses: {}, {}",
                   report.has_uncontacted_witnesses ? "uncontacted" : "contacted",
                   wire::DialOutcome_Name(report.outcome),
-                  wire::InboundFilter_Name(state_.get_filter()));
+                  wire::NatVerdict_Name(state_.get_nat_verdict()));
     if (state_.is_probing() && first_plan_time_ > check_time_ - kWitnessWaitTime) {
       delay = std::min(delay, kRedialDelay);
     }
+    if (is_inconclusive && state_.is_dialable() && view_.health.is_overloaded()) {
+      delay = kSelfCheckInterval;
+    }
     delay = view_.context.random.add_jitter(delay);
+    view_.nat_verdict = state_.get_nat_verdict();
     update_reason();
     on_round();
     if (!state_.is_probing()) {
@@ -149,11 +156,16 @@ Task<> SelfCheck::run_checks() {
 }
 
 Task<RoundReport> SelfCheck::run_round() {
+  // A dialable node calls many addresses, and only a call that is still dialling affects its
+  // rounds.
+  seeds_.expire_dials(state_.is_dialable() ? kProbeTimeout : kMaxNatTimeout);
   RoundPlan plan = co_await prepare_plan();
-  plan.has_unknown_contacts = plan.has_uncontacted_witnesses && !state_.is_dialable() &&
-                              !(state_.is_probing() && was_dialable_);
+  plan.has_unknown_contacts = plan.has_uncontacted_witnesses &&
+                              state_.get_nat_verdict() != wire::NAT_VERDICT_ABSENT &&
+                              state_.has_short_log(view_.get_time());
   RoundReport report{.has_uncontacted_witnesses = plan.has_uncontacted_witnesses &&
-                                                  state_.trusts_contact_log(view_.get_time())};
+                                                  state_.trusts_contact_log(view_.get_time()),
+                     .has_unsolicited_request = seeds_.has_unsolicited_request()};
   if (plan.attempts.empty() ||
       (!report.has_uncontacted_witnesses &&
        (state_.choose_witnesses() == WitnessChoice::kUncontacted || awaits_witness(plan)))) {
@@ -162,7 +174,13 @@ Task<RoundReport> SelfCheck::run_round() {
   const size_t failure_limit = get_failure_limit(plan);
   const Endpoint endpoint = get_checked_endpoint();
   const RoundResult result = co_await rounds_.run_round(plan, endpoint, failure_limit);
+  has_earlier_process_ |=
+      !confirmed_endpoint_ && result.remembered_verdict != wire::NAT_VERDICT_UNKNOWN;
+  if (!plan.has_uncontacted_witnesses || !result.is_proven) {
+    report.remembered_verdict = result.remembered_verdict;
+  }
   if (result.dialled_address) {
+    if (!result.is_proven && !accept_unproven_pass(result)) co_return report;
     if (!co_await confirm_address(result)) co_return report;
     confirmed_endpoint_ = {*result.dialled_address, endpoint.port};
     pass_time_ = view_.get_time();
@@ -170,6 +188,7 @@ Task<RoundReport> SelfCheck::run_round() {
   } else if (result.failure_count >= (state_.is_dialable() ? failure_limit : 1)) {
     // In a small network, a node that has not joined may get no more than a single report.
     last_failure_ = result;
+    unproven_round_count_ = 0;
     report.outcome = result.failure;
     report.has_stalled_dial = result.has_stalled_dial;
     report.has_late_report = result.late_count > 0 && result.failure_count - result.late_count < 2;
@@ -188,7 +207,12 @@ Task<RoundPlan> SelfCheck::prepare_plan() {
   const bool has_enough_witnesses =
       plan.has_uncontacted_witnesses && plan.attempts.size() >= kFailureReportCount;
   if (!has_enough_witnesses || !first_plan_time_) {
-    const auto fetched = co_await seeds_.fetch_contacts();
+    // An outage must not make a node without a verdict call its last witnesses.
+    const bool spares_witnesses =
+        has_fetched_contacts_ && state_.get_nat_verdict() == wire::NAT_VERDICT_UNKNOWN &&
+        state_.has_short_log(view_.get_time()) && !state_.may_use_relays(view_.get_time());
+    const auto fetched = co_await seeds_.fetch_contacts(spares_witnesses);
+    has_fetched_contacts_ |= fetched.has_value();
     plan = plan_round(view_, seeds_, uses_v4);
     if (state_.is_probing()) {
       reason_ = fetched ? std::string(kProbingReason)
@@ -196,6 +220,10 @@ Task<RoundPlan> SelfCheck::prepare_plan() {
                               "no other node has answered yet ({}); check the outbound "
                               "connection and the bootstrap endpoints in the network file",
                               fetched.error().message);
+    }
+    if (!fetched && spares_witnesses) {
+      inconclusive_count_ = 0;
+      co_return RoundPlan();
     }
   }
   // One or two uncontacted witnesses can stay inconclusive, and cannot make a node withdraw.
@@ -216,7 +244,10 @@ Task<RoundPlan> SelfCheck::prepare_plan() {
 }
 
 bool SelfCheck::awaits_witness(const RoundPlan& plan) const {
-  if (!state_.is_probing() || seeds_.has_unsolicited_request()) return false;
+  if (!state_.is_probing() || has_earlier_process_ || unproven_round_count_ > 0 ||
+      seeds_.has_unsolicited_request()) {
+    return false;
+  }
   // If all known nodes share this node's address, a new one would be contacted too.
   constexpr int kLocalSpeedup = 6;
   const bool is_local =
@@ -224,8 +255,17 @@ bool SelfCheck::awaits_witness(const RoundPlan& plan) const {
   return view_.get_time() - *first_plan_time_ < kWitnessWaitTime / (is_local ? kLocalSpeedup : 1);
 }
 
+bool SelfCheck::accept_unproven_pass(const RoundResult& result) {
+  record_coverage<"self_check.unproven_pass">();
+  ++unproven_round_count_;
+  if (state_.get_nat_verdict() == wire::NAT_VERDICT_STATEFUL) return false;
+  return result.remembered_verdict == wire::NAT_VERDICT_ABSENT ||
+         (unproven_round_count_ >= kMaxUnprovenRoundCount &&
+          state_.choose_witnesses() != WitnessChoice::kUncontacted);
+}
+
 size_t SelfCheck::get_failure_limit(const RoundPlan& plan) const {
-  if (state_.get_filter() != wire::INBOUND_FILTER_NONE) return 1;
+  if (state_.is_undialable()) return 1;
   // A last peer, as in a partition, suffices once nobody has reached this node for a long time.
   if (state_.is_dialable() && view_.table.get_peer_count() <= 1 &&
       view_.get_time() - pass_time_ > kMaxFailureDetectionTime) {
@@ -255,8 +295,8 @@ Endpoint SelfCheck::get_checked_endpoint() const {
 
 void SelfCheck::update_reason() {
   if (state_.is_dialable()) reason_.clear();
-  if (state_.get_filter() == wire::INBOUND_FILTER_NONE) return;
-  reason_ = describe_failure(last_failure_, state_.get_filter() == wire::INBOUND_FILTER_STATEFUL,
+  if (!state_.is_undialable()) return;
+  reason_ = describe_failure(last_failure_, state_.get_nat_verdict() == wire::NAT_VERDICT_STATEFUL,
                              get_checked_endpoint(), options_.listen_endpoint.port);
 }
 

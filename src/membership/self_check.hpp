@@ -17,8 +17,8 @@ class SelfCheck {
   // Is called after each round.
   std::function<void()> on_round;
 
-  // Checks now and then periodically. `stored_filter` is the previous process's verdict, if any.
-  void start_checks(std::optional<wire::InboundFilter> stored_filter);
+  // Checks now and then periodically. `stored_verdict` is that of the previous process.
+  void start_checks(wire::NatVerdict stored_verdict);
   // Cancels a running check, and checks now.
   void restart_checks();
   void stop_checks();
@@ -45,6 +45,8 @@ class SelfCheck {
   Task<RoundPlan> prepare_plan();
   // Returns whether a joining node should still wait for an uncontacted witness.
   bool awaits_witness(const RoundPlan& plan) const;
+  // Returns whether to count a pass that may have come through an earlier process's NAT mapping.
+  bool accept_unproven_pass(const RoundResult& result);
   size_t get_failure_limit(const RoundPlan& plan) const;
   // Returns whether a second node, or the configuration, supports the address of a passed round.
   Task<bool> confirm_address(const RoundResult& result);
@@ -57,10 +59,11 @@ class SelfCheck {
   WitnessRounds& rounds_;
   RouterOptions options_;
   Dialability state_;
-  TimePoint start_time_;
   TimePoint pass_time_;
   bool is_running_ = false;
-  bool was_dialable_ = false;  // In the previous process.
+  bool has_earlier_process_ = false;  // Whether one is known to have run at this endpoint.
+  bool has_fetched_contacts_ = false;
+  int unproven_round_count_ = 0;  // Since the last failure.
   std::optional<Endpoint> confirmed_endpoint_;
   RoundResult last_failure_;
   std::string reason_;

@@ -28,8 +28,8 @@ SnapshotWriter::SnapshotWriter(LocalView& view, SeedList& seeds, Revocations& re
   scope_.spawn(run());
 }
 
-void SnapshotWriter::save_changed_filter() {
-  if (self_check_.get_state().get_filter() != stored_filter_) woken_.notify_all();
+void SnapshotWriter::save_changed_verdict() {
+  if (self_check_.get_state().get_nat_verdict() != stored_verdict_) woken_.notify_all();
 }
 
 Task<> SnapshotWriter::run() {
@@ -38,13 +38,13 @@ Task<> SnapshotWriter::run() {
   if (!loaded && loaded.error().code != ErrorCode::kNotFound) {
     spdlog::warn("starting without the stored list of nodes: {}", loaded.error().message);
   }
-  self_check_.start_checks(has_stored_verdict_ ? std::optional(stored_filter_) : std::nullopt);
+  self_check_.start_checks(stored_verdict_);
   // The list changes fast after a start and slowly later.
   for (Backoff backoff = kSnapshotBackoff;;) {
-    if (self_check_.get_state().get_filter() == stored_filter_) {
+    if (self_check_.get_state().get_nat_verdict() == stored_verdict_) {
       co_await woken_.wait_for(backoff.take_delay(view_.context.random));
     }
-    stored_filter_ = self_check_.get_state().get_filter();
+    stored_verdict_ = self_check_.get_state().get_nat_verdict();
     const wire::RoutingSnapshot state = make_state();
     if (state.records().empty()) continue;
     const auto saved = co_await store_.save_value(kValueName, state.SerializeAsString());
@@ -58,13 +58,9 @@ Task<Result<>> SnapshotWriter::load_state() {
        dht::verify_records(view_.context, state.records(), SeedList::kCapacity)) {
     seeds_.add_contact(std::move(record));
   }
-  for (const std::string& bytes : state.contacted_addresses()) {
-    if (const auto address = IpAddress::from_bytes(bytes)) seeds_.add_earlier_contact(*address);
-  }
-  has_stored_verdict_ = state.contacted_addresses().empty();
   view_.own.supersede_record(state.own_record());
   revocations_.extend_list(state.revocations());
-  if (wire::InboundFilter_IsValid(state.inbound_filter())) stored_filter_ = state.inbound_filter();
+  if (wire::NatVerdict_IsValid(state.nat_verdict())) stored_verdict_ = state.nat_verdict();
   co_return Result<>();
 }
 
@@ -76,11 +72,7 @@ wire::RoutingSnapshot SnapshotWriter::make_state() const {
     }
   }
   wire::RoutingSnapshot state = dht::make_snapshot(view_.context, records);
-  state.set_inbound_filter(stored_filter_);
-  if (self_check_.get_state().is_probing()) {
-    for (const IpAddress& address : seeds_.list_contacted_addresses())
-      state.add_contacted_addresses(address.to_bytes());
-  }
+  state.set_nat_verdict(stored_verdict_);
   state.set_own_record(view_.get_own_record()->encoded);
   for (const wire::Signed& revocation : view_.revocations.get_envelopes()) {
     *state.add_revocations() = revocation;

@@ -17,8 +17,8 @@ class SnapshotWriter {
   SnapshotWriter(LocalView& view, SeedList& seeds, Revocations& revocations, SelfCheck& self_check,
                  StateStore& store);
 
-  // Saves now if the self-check's filter is not the stored one.
-  void save_changed_filter();
+  // Saves now if the self-check's verdict is not the stored one.
+  void save_changed_verdict();
 
  private:
   Task<> run();
@@ -30,8 +30,7 @@ class SnapshotWriter {
   Revocations& revocations_;
   SelfCheck& self_check_;
   StateStore& store_;
-  wire::InboundFilter stored_filter_ = wire::INBOUND_FILTER_NONE;
-  bool has_stored_verdict_ = false;
+  wire::NatVerdict stored_verdict_ = wire::NAT_VERDICT_UNKNOWN;
   Condition woken_;
   TaskScope scope_;
 };

@@ -4,6 +4,7 @@
 
 #include "core/hedge.hpp"
 #include "core/scope_exit.hpp"
+#include "membership/pass_evidence.hpp"
 
 namespace larkspur::membership {
 namespace {
@@ -58,12 +59,8 @@ std::vector<Option> list_options(const LocalView& view, const SeedList& seeds, b
   for (Option& option : options) {
     option.contact_time = seeds.get_contact_time(option.record->endpoint.address).value_or(kNever);
   }
-  // Ties have the same order after a restart, so that the nodes that an earlier process contacted
-  // as servers, or as siblings in its half of the id space, do not become witnesses.
-  const uint64_t own_id_prefix = view.get_own_record()->id.get_prefix();
   std::ranges::sort(options, {}, [&](const Option& option) {
-    const uint64_t distance = option.record->id.get_prefix() ^ own_id_prefix;
-    return std::tuple(option.contact_time, distance >> 63 == 0, SeededRandom(distance)());
+    return std::pair(option.contact_time, seeds.get_witness_rank(*option.record));
   });
   return options;
 }
@@ -92,14 +89,15 @@ RoundPlan plan_round(const LocalView& view, const SeedList& seeds, bool uses_v4)
     return plan_contacted_round(view, seeds, uses_v4);
   RoundPlan plan;
   const size_t witness_count = std::min({uncontacted_count, kMaxAttemptCount, options.size() - 1});
-  // The most recently contacted nodes serve, which keeps the others usable as witnesses.
   std::vector<Option> servers(options.rbegin(), options.rend() - static_cast<int>(witness_count));
   if (servers.size() > 3)
     avoid_options(servers, [](const Option& server) { return server.is_bootstrap; });
-  servers.resize(std::min(servers.size(), kMaxAttemptCount));
-  // Relays that were never contacted may be undialable initial nodes, so they come last.
-  const auto contacted_end = std::ranges::find(servers, kNever, &Option::contact_time);
-  std::shuffle(servers.begin(), contacted_end, view.context.random);
+  // An open connection saves a handshake, and an uncontacted server is lost as a witness.
+  std::ranges::shuffle(servers, view.context.random);
+  std::ranges::sort(servers, {}, [&](const Option& server) {
+    return std::pair(!view.context.transport.is_connected(server.record->key),
+                     seeds.get_call_rank(*server.record));
+  });
   for (size_t index = 0; index < witness_count; ++index) {
     plan.attempts.push_back({servers[index % servers.size()].record, options[index].record});
   }
@@ -114,10 +112,9 @@ struct WitnessRounds::Round {
   uint64_t nonce;
   std::set<IpAddress> awaited_addresses{};
   std::set<NodeId> reporting_servers{};
-  std::set<IpAddress> called_addresses{};
-  // Where the nonce of a witness arrived that knows of a recent contact.
-  std::map<PublicKey, IpAddress> unconfirmed_addresses{};
-  bool has_dropped_dial = false;
+  size_t started_count = 0;
+  size_t finished_count = 0;
+  PassEvidence evidence{};
   RoundResult result{};
 };
 
@@ -133,30 +130,22 @@ Task<RoundResult> WitnessRounds::run_round(RoundPlan plan, Endpoint endpoint,
   const ScopeExit end_round([this] { round_ = nullptr; });
   std::vector<Task<Result<>>> attempts;
   attempts.reserve(round.plan.attempts.size());
-  for (const RoundAttempt& attempt : round.plan.attempts) {
-    seeds_.plan_contact(attempt.server->endpoint.address);
-    attempts.push_back(run_attempt(attempt));
-  }
-  // When one report suffices, the next attempt waits until a dropped dial has timed out.
-  const Duration hedge_delay = kSeedHedgeDelay + (failure_limit == 1 ? kWitnessDialTimeout : 0s);
+  for (const RoundAttempt& attempt : round.plan.attempts) attempts.push_back(run_attempt(attempt));
+  // Under overload, or if one report suffices, an attempt waits for the previous dial's timeout.
+  const bool is_sequential = failure_limit == 1 || view_.health.is_overloaded();
+  const Duration hedge_delay = kSeedHedgeDelay + (is_sequential ? kWitnessDialTimeout : 0s);
   std::ignore = co_await run_hedged(view_.context.loop, hedge_delay, std::move(attempts));
-  // Unconfirmed passes count only if no dial was dropped, and it takes three to overturn a verdict.
-  if (!round.result.dialled_address && !round.has_dropped_dial &&
-      round.unconfirmed_addresses.size() >= (failure_limit == 1 ? 3 : 1)) {
-    round.result.dialled_address = round.unconfirmed_addresses.begin()->second;
+  round.result.is_proven |= round.evidence.has_proof(true);
+  if (!round.result.is_proven && round.evidence.has_dropped_dial()) {
+    round.result.dialled_address.reset();
   }
+  round.result.remembered_verdict = round.evidence.get_remembered_verdict();
   co_return round.result;
 }
 
 bool WitnessRounds::is_reserved(const IpAddress& address) const {
-  return round_ != nullptr && !round_->result.dialled_address &&
+  return round_ != nullptr && !round_->result.is_proven &&
          round_->awaited_addresses.contains(address);
-}
-
-void WitnessRounds::record_call(const IpAddress& address) {
-  if (round_ != nullptr && round_->plan.has_uncontacted_witnesses) {
-    round_->called_addresses.insert(address);
-  }
 }
 
 Task<Result<>> WitnessRounds::run_attempt(RoundAttempt attempt) {
@@ -164,7 +153,7 @@ Task<Result<>> WitnessRounds::run_attempt(RoundAttempt attempt) {
   Transport& transport = view_.context.transport;
   wire::CheckReachabilityRequest request;
   if (attempt.witness) {
-    if (transport.get_last_contact_time(attempt.witness->endpoint.address)) {
+    if (seeds_.get_contact_time(attempt.witness->endpoint.address)) {
       co_return make_undecided_error();
     }
     request.set_witness_record(attempt.witness->encoded);
@@ -179,10 +168,19 @@ Task<Result<>> WitnessRounds::run_attempt(RoundAttempt attempt) {
   const Duration path_delay = view_.health.get_path_delay();
   request.set_path_delay_ms(static_cast<uint32_t>(path_delay / 1ms));
   const TimePoint start_time = view_.get_time();
+  const size_t index = round.started_count++;
   const auto reply = co_await call_rpc(transport, get_destination(*attempt.server), request,
                                        {.timeout = 3 * (kWitnessDialTimeout + path_delay)});
   if (attempt.witness) round.awaited_addresses.erase(attempt.witness->endpoint.address);
-  if (round.result.dialled_address) co_return {};
+  if (reply) round.evidence.add_remembered_verdict(reply->body.remembered_verdict());
+  // Earlier attempts that are still running may be dropped dials. Where witnesses are scarce, one
+  // suffices, because each dial also costs its witness an uncontacted address.
+  const bool awaits_drops = index >= round.finished_count++ + PassEvidence::kDecisiveDropCount;
+  if (!awaits_drops && reply && reply->body.outcome() == wire::DIAL_OUTCOME_ANSWERED) {
+    round.result.is_proven |=
+        round.evidence.has_proof(round.plan.attempts.size() < kMaxAttemptCount);
+  }
+  if (round.result.is_proven) co_return {};
   if (reply)
     co_return apply_report(attempt, reply->body, view_.get_time() - start_time - 3 * path_delay);
   if (reply.error().code != ErrorCode::kBusy) seeds_.mark_failed(attempt.server->id);
@@ -203,7 +201,7 @@ Result<> WitnessRounds::apply_report(const RoundAttempt& attempt,
   const bool counts = is_refusal(outcome) || outcome == wire::DIAL_OUTCOME_DROPPED ||
                       (is_timeout(outcome) && !view_.health.is_delayed());
   if (!counts || !observed_address) return make_undecided_error();
-  round_->has_dropped_dial |= outcome == wire::DIAL_OUTCOME_DROPPED;
+  if (outcome == wire::DIAL_OUTCOME_DROPPED) round_->evidence.add_dropped_dial();
   RoundResult& result = round_->result;
   result.has_stalled_dial |= outcome == wire::DIAL_OUTCOME_STALLED;
   if (round_->reporting_servers.insert(attempt.server->id).second) {
@@ -220,16 +218,15 @@ Result<> WitnessRounds::apply_report(const RoundAttempt& attempt,
 Task<Result<wire::DeliverNonceResponse>> WitnessRounds::receive_nonce(
     const wire::DeliverNonceRequest& request, IncomingRequest& incoming) {
   const auto address = IpAddress::from_bytes(request.dialled_address());
+  // A concurrent call can open a stateful NAT to a witness after the round was planned.
   if (round_ != nullptr && request.nonce() == round_->nonce && address &&
-      !round_->called_addresses.contains(incoming.peer_endpoint.address) &&
+      !(round_->plan.has_uncontacted_witnesses &&
+        seeds_.has_dialled(incoming.peer_endpoint.address)) &&
       (round_->endpoint.address.is_unspecified() ? !address->is_unspecified()
                                                  : round_->endpoint.address == *address)) {
-    if (round_->plan.has_unknown_contacts &&
-        (request.has_recent_contact() || !round_->unconfirmed_addresses.empty())) {
-      round_->unconfirmed_addresses[incoming.peer_key] = *address;
-    } else {
-      round_->result.dialled_address = address;
-    }
+    round_->result.dialled_address = address;
+    round_->result.is_proven |= !round_->plan.has_unknown_contacts;
+    round_->evidence.add_pass(incoming.peer_key, request);
   }
   co_return wire::DeliverNonceResponse();
 }

@@ -21,7 +21,7 @@ struct RoundPlan {
   // Whether the witnesses are at addresses that this node has not contacted recently. Otherwise a
   // NAT mapping can let their dials pass.
   bool has_uncontacted_witnesses = false;
-  // Whether an earlier process at this address may have contacted them.
+  // Whether an earlier process may have contacted them, so that a pass needs their own statement.
   bool has_unknown_contacts = false;
 
   // Returns whether there are as many attempts as a round allows, each with a server of its own.
@@ -35,8 +35,12 @@ RoundPlan plan_round(const LocalView& view, const SeedList& seeds, bool uses_v4)
 RoundPlan plan_contacted_round(const LocalView& view, const SeedList& seeds, bool uses_v4);
 
 struct RoundResult {
-  // The address at which the nonce arrived, if it did.
+  // The address at which the nonce arrived, if it did and no dropped dial outweighs that.
   std::optional<IpAddress> dialled_address;
+  // Whether it cannot have passed through a mapping of an earlier process.
+  bool is_proven = false;
+  // What the servers and witnesses remember of a peer at this endpoint.
+  wire::NatVerdict remembered_verdict = wire::NAT_VERDICT_UNKNOWN;
   // The number of distinct servers that reported a failure, and the last such report.
   size_t failure_count = 0;
   wire::DialOutcome failure = wire::DIAL_OUTCOME_DROPPED;
@@ -58,8 +62,6 @@ class WitnessRounds {
 
   // Returns whether the running round relies on `address` staying uncontacted.
   bool is_reserved(const IpAddress& address) const;
-  // A call opens a stateful NAT to `address`, so a witness there proves nothing in this round.
-  void record_call(const IpAddress& address);
 
  private:
   struct Round;

@@ -17,6 +17,23 @@ WitnessService::WitnessService(const LocalView& view, SelfCheck& self_check, Rpc
   server.add_method(this, &WitnessService::dial_node);
 }
 
+void WitnessService::record_verdict(const NodeRecord& peer, wire::NatVerdict verdict) {
+  const RecordPtr admitted = view_.find_peer(peer.id);
+  if (!admitted || admitted->endpoint != peer.endpoint || !peer.has_positions()) return;
+  std::erase_if(verdicts_,
+                [&](const PeerVerdict& entry) { return entry.endpoint == peer.endpoint; });
+  // A relayed peer that has been dialable may yet find that it is now behind a NAT.
+  if (verdict != (peer.is_relayed() ? wire::NAT_VERDICT_STATEFUL : wire::NAT_VERDICT_ABSENT))
+    return;
+  if (verdicts_.size() == dht::kMaxPeerCount) verdicts_.erase(verdicts_.begin());
+  verdicts_.push_back({peer.endpoint, verdict});
+}
+
+wire::NatVerdict WitnessService::find_verdict(const Endpoint& endpoint) const {
+  const auto entry = std::ranges::find(verdicts_, endpoint, &PeerVerdict::endpoint);
+  return entry == verdicts_.end() ? wire::NAT_VERDICT_UNKNOWN : entry->verdict;
+}
+
 Task<Result<wire::CheckReachabilityResponse>> WitnessService::check_reachability(
     const wire::CheckReachabilityRequest& request, IncomingRequest& incoming) {
   CO_ASSIGN_OR_RETURN(RecordPtr sender,
@@ -29,6 +46,7 @@ Task<Result<wire::CheckReachabilityResponse>> WitnessService::check_reachability
   }
   wire::CheckReachabilityResponse response;
   response.set_observed_address(endpoint.address.to_bytes());
+  response.set_remembered_verdict(find_verdict(endpoint));
   if (!request.expected_address().empty() &&
       request.expected_address() != response.observed_address()) {
     response.set_outcome(wire::DIAL_OUTCOME_WRONG_ADDRESS);
@@ -90,6 +108,8 @@ Task<wire::DialOutcome> WitnessService::deliver_nonce(RecordPtr target, Endpoint
   request.set_nonce(nonce);
   request.set_dialled_address(endpoint.address.to_bytes());
   request.set_has_recent_contact(self_check_.may_have_contacted(endpoint.address));
+  request.set_has_short_log(self_check_.get_state().has_short_log(view_.get_time()));
+  request.set_remembered_verdict(find_verdict(endpoint));
   const bool was_peer = view_.find_peer(target->id) != nullptr;
   const Destination destination{endpoint, target->key};
   const auto reply =

@@ -12,7 +12,16 @@ class WitnessService {
  public:
   WitnessService(const LocalView& view, SelfCheck& self_check, RpcServer& server);
 
+  // Remembers the verdict of an admitted peer, for a later process at its endpoint without a disk.
+  void record_verdict(const NodeRecord& peer, wire::NatVerdict verdict);
+
  private:
+  struct PeerVerdict {
+    Endpoint endpoint;
+    wire::NatVerdict verdict;
+  };
+
+  wire::NatVerdict find_verdict(const Endpoint& endpoint) const;
   Task<Result<wire::CheckReachabilityResponse>> check_reachability(
       const wire::CheckReachabilityRequest& request, IncomingRequest& incoming);
   Task<Result<wire::DialNodeResponse>> dial_node(const wire::DialNodeRequest& request,
@@ -30,6 +39,7 @@ class WitnessService {
   const LocalView& view_;
   SelfCheck& self_check_;
   std::multiset<PublicKey> running_callers_;
+  std::vector<PeerVerdict> verdicts_;  // The least recently recorded first.
 };
 
 }  // namespace larkspur::membership

@@ -135,7 +135,7 @@ class Transport {
   virtual void disconnect(const PublicKey& key) = 0;
   // Closes the connections that `key` has dialled and offered, once their streams have ended.
   virtual void release_connection(const PublicKey& /*key*/) {}
-  // Returns when this transport last dialled or sent to `address`, if within the last 10 minutes.
+  // Returns when an established connection last sent to `address`, if within the last 10 minutes.
   virtual std::optional<TimePoint> get_last_contact_time(const IpAddress& address) const = 0;
 
   virtual TransportStatistics get_statistics() const = 0;

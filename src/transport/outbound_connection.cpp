@@ -14,7 +14,6 @@ void OutboundConnection::start_dial(std::optional<IpAddress> source_address) {
   ConnectionContext& context = get_context();
   dial_time_ = context.loop.get_time();
   ++context.statistics.dial_count;
-  context.contacts.record_contact(destination_.endpoint.address, *dial_time_);
   const Duration timeout = context.limits.handshake_timeout;
   timer_.schedule(timeout, [this, timeout] { close(describe_timeout(timeout)); });
 

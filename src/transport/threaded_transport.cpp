@@ -3,7 +3,6 @@
 #include <unordered_map>
 
 #include "core/check.hpp"
-#include "transport/contact_log.hpp"
 #include "transport/descriptor_budget.hpp"
 #include "transport/host_lookup.hpp"
 #include "transport/transport_thread.hpp"
@@ -19,11 +18,10 @@ class ThreadedTransport final : public Transport {
  public:
   ThreadedTransport(AsioLoop& loop, std::shared_ptr<Proxy> proxy,
                     std::vector<std::unique_ptr<TransportThread>> threads)
-      : loop_(loop), resolver_(loop, std::move(proxy)), threads_(std::move(threads)) {}
+      : resolver_(loop, std::move(proxy)), threads_(std::move(threads)) {}
 
   Task<Result<CallResult>> call(Destination destination, MethodId method, Message request,
                                 CallOptions options) override {
-    contacts_.record_contact(destination.endpoint.address, loop_.get_time());
     return assign_thread(destination.key.value_or(PublicKey{}))
         .call(destination, method, std::move(request), options);
   }
@@ -50,8 +48,9 @@ class ThreadedTransport final : public Transport {
     for (const auto& thread : threads_) thread->disconnect(key);
   }
 
-  std::optional<TimePoint> get_last_contact_time(const IpAddress& address) const override {
-    return contacts_.find_contact(address, loop_.get_time());
+  // Only a node's self-check reads the log, and this transport has no listener.
+  std::optional<TimePoint> get_last_contact_time(const IpAddress& /*address*/) const override {
+    return std::nullopt;
   }
 
   TransportStatistics get_statistics() const override {
@@ -75,12 +74,10 @@ class ThreadedTransport final : public Transport {
     return *threads_[thread_indexes_.try_emplace(key, next_index).first->second];
   }
 
-  AsioLoop& loop_;
   transport::HostResolver resolver_;
   std::vector<std::unique_ptr<TransportThread>> threads_;
   // Has an entry for each node that was ever called.
   std::unordered_map<PublicKey, size_t> thread_indexes_;
-  transport::ContactLog contacts_;
 };
 
 void divide_limits(TransportLimits& limits, size_t share_count) {

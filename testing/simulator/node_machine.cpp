@@ -50,9 +50,6 @@ void NodeMachine::cut_power() {
 void NodeMachine::replace_disk(sim::DiskContent content) {
   kill_process();
   host.disk.content = std::move(content);
-  // No self-check can detect a NAT that admits every node because of contacts that it has no log
-  // of.
-  host.earlier_contact_times.clear();
 }
 
 void NodeMachine::corrupt_replica(const ChunkAddress& address) {

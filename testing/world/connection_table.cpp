@@ -11,16 +11,11 @@ constexpr Duration kContactLifetime = 10min;
 
 }  // namespace
 
-ConnectionTable::~ConnectionTable() {
-  if (host_.firewall != Firewall::kStatefulNat) return;
-  for (const auto& [address, time] : contact_times_) host_.earlier_contact_times[address] = time;
-}
-
 bool ConnectionTable::has_nat_mapping(const IpAddress& address) const {
   const TimePoint min_time = host_.loop.get_time() - host_.nat_timeout;
-  const auto earlier = host_.earlier_contact_times.find(get_v4_bits(address));
+  const auto mapping = host_.nat_mapping_times.find(get_v4_bits(address));
   return find_contact_time(address) > min_time ||
-         (earlier != host_.earlier_contact_times.end() && earlier->second > min_time);
+         (mapping != host_.nat_mapping_times.end() && mapping->second > min_time);
 }
 
 void ConnectionTable::record_use(const PublicKey& key, const Endpoint& endpoint,
@@ -61,7 +56,13 @@ const ConnectionTable::Connection* ConnectionTable::find_connection(const Public
                                                                              : nullptr;
 }
 
+void ConnectionTable::record_packet(const IpAddress& address) {
+  if (host_.firewall != Firewall::kStatefulNat) return;
+  host_.nat_mapping_times[get_v4_bits(address)] = host_.loop.get_time();
+}
+
 void ConnectionTable::record_contact(const IpAddress& address) {
+  record_packet(address);
   const TimePoint now = host_.loop.get_time();
   contact_times_[get_v4_bits(address)] = now;
   if (now < next_prune_time_) return;

@@ -20,7 +20,6 @@ class ConnectionTable {
 
   explicit ConnectionTable(Host& host) : host_(host) {}
   ConnectionTable(const ConnectionTable&) = delete;
-  ~ConnectionTable();
 
   // Opens the connection to `key`, or restarts its idle timeout.
   void record_use(const PublicKey& key, const Endpoint& endpoint, uint32_t peer_instance,
@@ -33,6 +32,9 @@ class ConnectionTable {
   const Connection* find_connection(const PublicKey& key, uint8_t flow_index = 0) const;
   size_t count_connections() const;
 
+  // Any packet to `address` opens a NAT mapping, but only one on an established connection is a
+  // contact.
+  void record_packet(const IpAddress& address);
   void record_contact(const IpAddress& address);
   std::optional<TimePoint> find_contact_time(const IpAddress& address) const;
   // Returns whether a kStatefulNat host admits a dial from `address`.

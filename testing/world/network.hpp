@@ -71,8 +71,8 @@ struct Host {
   TimePoint uplink_free_time;
   TimePoint downlink_free_time;
   uint32_t transport_count = 0;
-  // When a kStatefulNat host last contacted each address, in any of its earlier processes.
-  std::map<uint32_t, TimePoint> earlier_contact_times;
+  // When a kStatefulNat host last sent to each address, from any of its processes.
+  std::map<uint32_t, TimePoint> nat_mapping_times;
   std::map<uint16_t, SimulatedTransport*> transports_by_port;
   std::map<uint16_t, StreamTable*> stream_tables_by_port;
 };

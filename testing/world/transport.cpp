@@ -203,8 +203,10 @@ Task<Result<CallResult>> SimulatedTransport::call(Destination destination, Metho
 
   const bool is_acknowledged =
       packet.connected_instance && network_.acknowledges_bytes(host_, destination.endpoint);
+  const IpAddress address = packet.destination.endpoint.address;
   auto result =
       co_await exchange_messages(call, std::move(packet), deadline, find_idle_timeout(options));
+  if (call.peer_instance) connections_.record_contact(address);
   if (is_pooled && (call.peer_instance || !options.use_fresh_connection)) {
     if (call.peer_instance) {
       connections_.record_use(*destination.key, destination.endpoint, *call.peer_instance,
@@ -270,7 +272,7 @@ void SimulatedTransport::send_request(const IpAddress& address, RequestPacket pa
   statistics_.dial_count += has_handshake ? 1 : 0;
   host_.loop.charge_cpu(&CpuCosts::message);
   statistics_.sent_bytes += size;
-  connections_.record_contact(address);
+  connections_.record_packet(address);
   network_.send_packet(
       host_, address, size, false, is_dial ? 2 : 0,
       [&network = network_, packet = std::move(packet)](Host& host, Duration) mutable {

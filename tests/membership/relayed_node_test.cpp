@@ -149,8 +149,7 @@ TEST_F(RelayedNodeTest, NodeBehindStatefulNatStaysRelayedAfterItLosesItsState) {
   parameters.section_depth = 2;
   start_network(180);
   Member& member = network.start_new_member(sim::Firewall::kStatefulNat);
-  // After more rounds the NAT admits nearly every node, which no witness can detect.
-  for (int round = 0; round < 3; ++round) {
+  for (int round = 0; round < 4; ++round) {
     const auto is_direct = [&] {
       return get_record(member)->has_positions() && !get_record(member)->is_relayed();
     };
