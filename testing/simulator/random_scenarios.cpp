@@ -16,6 +16,7 @@ struct Fault {
   std::string_view name;
   Undo (*apply)(Simulation&, NodeMachine&);
   bool removes_node = false;
+  bool needs_dialable_node = false;
 };
 
 Undo make_restart(NodeMachine& node) {
@@ -75,7 +76,6 @@ Undo change_address(Simulation& simulation, NodeMachine& node) {
 }
 
 Undo close_firewall(Simulation& simulation, NodeMachine& node) {
-  if (!node.is_dialable()) return [] {};
   const bool is_dropping = simulation.get_random().generate_below(2) == 0;
   return override_field(node.host.firewall,
                         is_dropping ? sim::Firewall::kDrop : sim::Firewall::kReject);
@@ -169,7 +169,7 @@ constexpr auto kFaults = std::to_array<Fault>({
     {"old disk", restore_old_disk},
     {"leave", leave_network, true},
     {"changed address", change_address},
-    {"closed firewall", close_firewall},
+    {.name = "closed firewall", .apply = close_firewall, .needs_dialable_node = true},
     {"degraded link", degrade_link},
     {"failing disk", fail_disk},
     {"stalled disk", stall_disk},
@@ -194,7 +194,9 @@ class FaultTimeline {
 
   void apply_fault(const Fault& fault) {
     NodeList candidates = simulation_.draw_responsive_nodes(SIZE_MAX);
-    std::erase_if(candidates, [&](NodeMachine* node) { return affected_nodes_.contains(node); });
+    std::erase_if(candidates, [&](NodeMachine* node) {
+      return affected_nodes_.contains(node) || (fault.needs_dialable_node && !node->is_dialable());
+    });
     if (candidates.empty() || (fault.removes_node && removable_count_ == 0)) return;
     NodeMachine* node = candidates.front();
     spdlog::info("fault: {}, drawn for {}", fault.name, node->get_name());
