@@ -45,7 +45,10 @@ Task<Result<>> inspect_node(const Context& context, NetworkFileExchange& network
   const auto repair = co_await call_rpc(context.transport, destination,
                                         wire::GetRepairStatusRequest(), kCallOptions);
   const auto own_record = context.records.verify_record(usage.record());
-  const RecordPtr record = own_record && (*own_record)->id == listed->id ? *own_record : listed;
+  // Only the node's siblings can verify its failure domain.
+  const bool is_usable = own_record && (*own_record)->id == listed->id &&
+                         get_failure_domain(**own_record) == get_failure_domain(*listed);
+  const RecordPtr record = is_usable ? *own_record : listed;
   answers.records.push_back(record);
   if (usage.has_certificate()) answers.recertified_nodes[record->id] = record;
   answers.contacts.push_back({record->id, std::string(get_state_name(record->state)),

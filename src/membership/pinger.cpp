@@ -41,6 +41,9 @@ Task<Result<RecordPtr>> Pinger::send_ping(RecordPtr record, PingOptions options,
       co_return make_error(ErrorCode::kProtocolError, "the node sent an invalid record");
   }
   view_.health.record_contact();
+  if (options.use_fresh_connection && current->is_relayed()) {
+    CO_RETURN_IF_ERROR(co_await verify_subnet(current));
+  }
   view_.own.supersede_record(response.obsolete_record());
   view_.apply_record(current);
   if (options.use_fresh_connection && dht::has_same_route(*record, *current)) {

@@ -27,6 +27,8 @@ class Pinger {
   std::function<void(const IpAddress&)> on_observed_address = [](const IpAddress&) {};
   // Is called with a subject whose sibling list differs from this node's.
   std::function<void(RecordPtr)> on_table_mismatch = [](const RecordPtr&) {};
+  // Must succeed before a relayed node is admitted.
+  std::function<Task<Result<>>(RecordPtr)> verify_subnet;
 
   // Pings the node over the route in `record`, and applies the answer to the table.
   Task<Result<>> ping_node(RecordPtr record, PingOptions options = {});

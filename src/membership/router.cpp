@@ -10,6 +10,7 @@
 #include "membership/relay_links.hpp"
 #include "membership/relay_service.hpp"
 #include "membership/snapshot_writer.hpp"
+#include "membership/subnet_check.hpp"
 #include "membership/witness_service.hpp"
 
 namespace larkspur {
@@ -32,6 +33,7 @@ struct Router::Components {
         witness(view, self_check, server),
         pinger(view, server),
         admission(view, pinger),
+        subnet_check(view, admission, server),
         gossip(view, admission, server),
         monitor(view, pinger, gossip),
         discovery(view, admission, monitor, lookups, seeds),
@@ -63,6 +65,7 @@ struct Router::Components {
   WitnessService witness;
   Pinger pinger;
   Admission admission;
+  SubnetCheck subnet_check;
   Gossip gossip;
   Monitor monitor;
   Discovery discovery;
@@ -114,6 +117,7 @@ void Router::Components::connect_table() {
     discovery.record_dense_depth(*peer, condition);
     witness.record_verdict(*peer, condition.nat_verdict());
   };
+  pinger.verify_subnet = std::bind_front(&SubnetCheck::verify_subnet, &subnet_check);
   pinger.on_table_mismatch = [this](RecordPtr peer) { discovery.compare_tables(std::move(peer)); };
 }
 

@@ -206,6 +206,52 @@ TEST_F(RelayedNodeTest, DialBackFromOutsideTheAdvertisedSubnetVerifiesNothing) {
   EXPECT_TRUE(call_on_new_connection());
 }
 
+TEST_F(RelayedNodeTest, FalseSubnetIsInNoTableAndChangesNoRanking) {
+  start_mixed_network(18);
+  Member& liar = network.members.back();
+  NodeAnnouncement announcement = *get_record(liar);
+  announcement.endpoint.address = network.members[3].host.address;
+  ++announcement.sequence;
+  const NetworkContext context = liar.get_router().get_context();
+  wire::PingRequest request;
+  request.set_sender_record(sign_record(context.get_codec(), liar.identity, announcement));
+  wire::PingResponse response;
+  response.set_record(request.sender_record());
+  liar.running->interceptor =
+      [&](IncomingRequest& incoming) -> std::optional<Task<Result<Message>>> {
+    constexpr MethodId kPing = Rpc<wire::PingRequest>::kMethod;
+    if (incoming.method == kPing) return answer_with(Message{response.SerializeAsString(), {}});
+    if (incoming.method != Rpc<wire::DeliverRequest>::kMethod) return std::nullopt;
+    const auto delivery = parse_message<wire::DeliverRequest>(incoming.body).value();
+    if (delivery.method() != kPing) return std::nullopt;
+    wire::RelayedAnswer answer;
+    answer.set_request_digest(compute_request_digest(delivery).to_bytes());
+    answer.set_body(response.SerializeAsString());
+    wire::DeliverResponse delivered;
+    *delivered.mutable_answer() = context.get_codec().sign(liar.identity.key_pair, answer);
+    return answer_with(Message{delivered.SerializeAsString(), {}});
+  };
+  for (const RecordPtr& peer : liar.get_router().list_peers()) {
+    ASSERT_TRUE(world.run_task(call_rpc(context.transport, get_destination(*peer), request)));
+  }
+  const auto is_false_record_admitted = [&] {
+    return std::ranges::any_of(network.members, [&](const Member& member) {
+      const RecordPtr peer = member.get_router().find_peer(liar.identity.id);
+      return peer && peer->endpoint.address != liar.host.address;
+    });
+  };
+  EXPECT_FALSE(world.run_until(is_false_record_admitted, 2min, 10ms));
+  std::vector<RecordPtr> honest_records = network.list_true_records();
+  std::erase(honest_records, get_record(liar));
+  Client& client = network.add_client();
+  for (int index = 0; index < 50; ++index) {
+    const Position target = world.get_random()();
+    EXPECT_EQ(list_ids(world.run_task(client.finder.find_nearest(target, 7)).value()),
+              network.rank_truly(honest_records, target, 7));
+  }
+  liar.running->interceptor = nullptr;
+}
+
 TEST_F(RelayedNodeTest, RelayCannotPoseAsAnotherCaller) {
   start_mixed_network(12);
   const Member& member = network.members.back();

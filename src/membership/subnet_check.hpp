@@ -1,0 +1,28 @@
+#pragma once
+
+#include "membership/admission.hpp"
+#include "rpc/relay_rpc.hpp"
+
+namespace larkspur::membership {
+
+// Verifies the failure domain in a relayed node's record. A dialable sibling sees it in the
+// dial-back that admits the node. A relayed one sees no connection, so it asks dialable siblings of
+// its own choice.
+class SubnetCheck {
+ public:
+  SubnetCheck(const LocalView& view, Admission& admission, RpcServer& server);
+
+  // Fails if `record` is to enter the table with a failure domain that no sibling confirms.
+  Task<Result<>> verify_subnet(RecordPtr record);
+
+ private:
+  Task<Result<>> request_confirmation(Destination sibling, RecordPtr record);
+  Task<Result<wire::ConfirmSubnetResponse>> confirm_subnet(
+      const wire::ConfirmSubnetRequest& request, IncomingRequest& incoming);
+  bool has_admitted_subnet(const NodeRecord& record) const;
+
+  const LocalView& view_;
+  Admission& admission_;
+};
+
+}  // namespace larkspur::membership
