@@ -1,0 +1,53 @@
+#include "ledger/network_fixture.hpp"
+#include "rpc/forwarding_transport.hpp"
+#include "rpc/inspection_rpc.hpp"
+
+namespace larkspur::ledger {
+namespace {
+
+// Answers the census with `record`, unless that is empty.
+class RecordReplacer final : public ForwardingTransport, RequestHandler {
+ public:
+  RecordReplacer(Transport& inner, const std::string& record)
+      : ForwardingTransport(inner), record_(record) {}
+
+  void set_handler(RequestHandler* handler) override {
+    handler_ = handler;
+    ForwardingTransport::set_handler(handler != nullptr ? this : nullptr);
+  }
+
+ private:
+  Task<Result<Message>> handle_request(IncomingRequest& request) override {
+    CO_ASSIGN_OR_RETURN(Message response, co_await handler_->handle_request(request));
+    if (request.method == Rpc<wire::GetUsageRequest>::kMethod && !record_.empty()) {
+      auto usage = parse_message<wire::GetUsageResponse>(response.body).value();
+      usage.set_record(record_);
+      response.body = usage.SerializeAsString();
+    }
+    co_return response;
+  }
+
+  const std::string& record_;
+  RequestHandler* handler_ = nullptr;
+};
+
+TEST_F(NetworkTest, CensusIgnoresOwnRecordWithAnotherSubnet) {
+  std::string record;
+  start_nodes(5);
+  start_nodes(1, [&](NetworkContext context, const NodeIdentity&) {
+    return std::make_unique<RecordReplacer>(context.transport, record);
+  });
+  const sim::NodeHost& liar = hosts.back();
+  NodeAnnouncement announcement = *liar.get_node()->get_membership().get_own_record();
+  // The state shows which record the census has kept.
+  announcement.state = NodeState::kLeaving;
+  for (const bool is_true_subnet : {true, false}) {
+    announcement.endpoint.address = (is_true_subnet ? liar : hosts.front()).host.address;
+    record = sign_record(codec, liar.identity, announcement);
+    world.run_for(8min);
+    EXPECT_EQ(get_summary(liar.identity.id).state(), is_true_subnet ? "leaving" : "active");
+  }
+}
+
+}  // namespace
+}  // namespace larkspur::ledger
