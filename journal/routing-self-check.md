@@ -40,3 +40,35 @@ be told from a node behind NAT.
   The periodic visit now introduces the visitor.
 - A lookup dialled the witness between the request and the dial-back, and a node behind NAT passed
   (1 of 600 runs). A nonce from a node to which a connection is open no longer counts.
+
+## A lost disk behind a NAT that remembers
+
+In `crashes` a node behind stateful NAT restarted with an empty disk and was `direct` for 2 minutes: its NAT still admitted every node that the
+earlier process had contacted. Five failures of the campaigns had the same root, that the node judged a pass only by its own log of contacts.
+
+| Failure | Cause | Test in `self_check_test.cpp` |
+|---|---|---|
+| `crashes` | Passes of witnesses that knew the address counted if no dial was dropped. | `PeersRememberTheNat…` |
+| `tiny-network` 7942 | In a partition a joiner called all its witnesses, and then restarted. | `JoinerBehindNatKeepsWitnesses…` |
+| `tiny-network` 2314 and 3604, `random-parameters` 3290 | One dial was dropped just before a partition healed. The next passed, which looks like NAT, and the third round had no uncontacted witness. The node had been dialable, but only that process's history counted. | `…DoesNotTakeOneFailureForANat`, `JoinerWhoseFirstRoundFails…` |
+| Five nodes with wildcard addresses restart together (6 of 100 seeds) | One had contacted all others, and waited 12 s for a witness although it had a stored verdict. | `NodesWithWildcardAddresses…` |
+
+Seed 4310 of `make routing-campaign` ended as 2314 does, with a dialable node that reported dropped dials; it was not traced further.
+
+| Option | Result |
+|---|---|
+| A node without history starts relayed, and goes direct once a stranger passes it | Rejected by argument. A new network has no relay, and in a small one a relayed node contacts everyone, so a dialable node with a new disk would stay relayed. |
+| Keep one witness uncontacted for the NAT's timeout | Sound, but every wiped node waits 10 minutes, and a member cannot avoid a sibling. |
+| Dial a second port as a control | A NAT that filters by address treats all its mappings alike, and a closed port shows nothing. |
+| The witness states whether it has heard from the address | Chosen. It needs a log of established connections: the old one also had the witness's own dropped dials, so the statement was too weak to require. |
+| Siblings remember the verdict | Chosen, for networks in which every witness has heard from it. There a wiped dialable node and a wiped node behind NAT differ in nothing but their history. |
+
+What the first drafts missed:
+
+- A witness that has lost its own disk calls everyone a stranger. One that started within 10 minutes now counts only with a second one, or where
+  witnesses are scarce and nothing suggests a NAT.
+- A packet that is lost on its way opens a mapping of which the witness knows nothing. The node calls uncontacted nodes in the reverse of the order in
+  which it uses them as witnesses, but hedging reached the fourth witness before the first three had timed out. A pass now waits for two
+  earlier attempts, and two drops outweigh it.
+
+The stored list of contacted addresses, the per-round list of calls and the count of unconfirmed passes are gone.
