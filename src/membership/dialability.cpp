@@ -110,8 +110,9 @@ Duration Dialability::apply_to_undialable(Undialable& state, const RoundReport& 
     case Filter::kProbablyStateful:
       return has_passed ? become_dialable() : conclude_nat_test(state, report, now);
     case Filter::kStateful:
-      // A concurrent call can contact a witness just before it dials, so one pass does not suffice.
+      // A witness can be wrong, so a second one must pass too, unless none is left.
       if (has_failed(report)) state.has_passed_round = false;
+      if (state.has_passed_round && !report.has_uncontacted_witnesses) return become_dialable();
       if (!has_passed) break;
       return std::exchange(state.has_passed_round, true) ? become_dialable() : 0s;
     case Filter::kAll:

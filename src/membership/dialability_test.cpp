@@ -54,6 +54,14 @@ TEST_F(DialabilityTest, StoredNatRequiresTwoPassesByUncontactedWitnesses) {
   EXPECT_TRUE(state.is_dialable());
 }
 
+TEST_F(DialabilityTest, PassOfTheLastUncontactedWitnessRefutesANat) {
+  constexpr RoundReport kNoWitness{};
+  apply_rounds({kDrop, kContactedPass, kDrop, kNoWitness, kPass});
+  EXPECT_FALSE(state.is_dialable());
+  apply_rounds({kNoWitness});
+  EXPECT_TRUE(state.is_dialable());
+}
+
 TEST_F(DialabilityTest, StalledHandshakesCountOnlyAfterTheGracePeriod) {
   constexpr RoundReport kStall{.outcome = wire::DIAL_OUTCOME_STALLED, .has_stalled_dial = true};
   apply_rounds({kPass, kStall, kStall, kStall});
