@@ -128,6 +128,8 @@ class PaymentTest : public ClusterTest {
     const Amount spent_amount = fetch_spent_amount(user);
     expect_one_payment_per_chunk(**chunks, spent_amount);
     EXPECT_LE(spent_amount.value, fault_free_cost.value * 101 / 100);
+    // Among fewer nodes, one that restarts changes the true prices by more than that.
+    if (node_count >= 60) EXPECT_GE(spent_amount.value, fault_free_cost.value * 99 / 100);
     EXPECT_EQ(std::ranges::count_if(**chunks,
                                     [&](const UploadedChunk& chunk) {
                                       return !oracle.is_possible_price(
