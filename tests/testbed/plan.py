@@ -25,6 +25,7 @@ class Link:
     loss_percent: float
     queue_ms: float
     nat_entry_count: int | None = None
+    fair_queueing: bool = False
 
 
 @dataclass(frozen=True)

@@ -29,5 +29,6 @@ class PlanningContext:
             jitter_ms=link_class.jitter_ms.draw_value(random),
             loss_percent=link_class.loss_percent.draw_value(random),
             queue_ms=link_class.queue_ms,
+            fair_queueing=link_class.fair_queueing,
             nat_entry_count=link_class.nat_entry_count,
         )

@@ -95,6 +95,7 @@ class LinkClass:
     loss_percent: Interval = ZERO
     queue_ms: float = 100
     nat_entry_count: int | None = None
+    fair_queueing: bool = False
 
 
 @dataclass(frozen=True)

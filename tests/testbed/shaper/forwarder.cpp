@@ -45,6 +45,13 @@ std::size_t get_link_index(Frame frame, std::size_t address_offset) {
   return (std::size_t{frame[address_offset + 2]} << 8) | frame[address_offset + 3];
 }
 
+// Hashes the addresses and the ports.
+std::uint64_t compute_flow_id(Frame frame) {
+  const Frame bytes =
+      frame.subspan(kSourceOffset, std::min<std::size_t>(12, frame.size() - kSourceOffset));
+  return std::hash<std::string>()({bytes.begin(), bytes.end()});
+}
+
 int open_queue(const std::string& device_name) {
   ifreq request{};
   device_name.copy(std::data(request.ifr_name), IFNAMSIZ - 1);
@@ -70,6 +77,10 @@ void Forwarder::run(const std::stop_token& stop) {
     const auto next_tick = Clock::now() + kTick;
     read_packets();
     forward_due_packets();
+    std::erase_if(fair_channels_, [this](Channel* channel) {
+      serve_fair_queue(*channel, Clock::now());
+      return !channel->has_fair_packet();
+    });
     std::this_thread::sleep_until(next_tick);
   }
 }
@@ -115,6 +126,25 @@ void Forwarder::forward_due_packets() {
 }
 
 void Forwarder::enqueue_packet(Packet packet, Channel& channel) {
+  if (!channel.has_fair_queueing()) {
+    transmit_packet(std::move(packet), channel);
+    return;
+  }
+  serve_fair_queue(channel, packet.due);
+  const std::size_t size = packet.frame.size() - kVirtioHeaderSize;
+  const std::uint64_t flow_id = compute_flow_id(packet.frame);
+  channel.add_fair_packet(std::move(packet), size, flow_id);
+  fair_channels_.insert(&channel);
+}
+
+void Forwarder::serve_fair_queue(Channel& channel, Clock::time_point now) {
+  while (auto packet = channel.take_fair_packet(now)) {
+    packet->sequence = next_sequence_++;
+    transmit_packet(*std::move(packet), channel);
+  }
+}
+
+void Forwarder::transmit_packet(Packet packet, Channel& channel) {
   const auto departure = channel.schedule_packet(
       packet.due, packet.frame.size() - kVirtioHeaderSize, is_syn(packet.frame));
   if (departure) {

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <set>
 #include <span>
 #include <stop_token>
 #include <string>
@@ -35,23 +36,18 @@ class Forwarder {
   [[nodiscard]] std::uint64_t get_late_packet_count() const { return late_packet_count_; }
 
  private:
-  struct Packet {
-    Clock::time_point due;
-    std::uint64_t sequence = 0;
-    Clock::duration read_delay{};  ///< An upper bound on its time in the kernel's queue.
-    bool passed_downlink = false;
-    std::vector<std::uint8_t> frame;
-  };
-
   static bool is_due_later(const Packet& left, const Packet& right);
   void read_packets();
   void forward_due_packets();
   void enqueue_packet(Packet packet, Channel& channel);
+  void serve_fair_queue(Channel& channel, Clock::time_point now);
+  void transmit_packet(Packet packet, Channel& channel);
   void deliver_packet(const Packet& packet);
 
   int descriptor_;
   std::span<Link> links_;
   std::vector<Packet> heap_;
+  std::set<Channel*> fair_channels_;  ///< Those in which a packet of this thread may wait.
   std::vector<std::uint8_t> read_buffer_;
   std::uint64_t next_sequence_ = 0;
   Clock::time_point last_empty_read_ = Clock::now();

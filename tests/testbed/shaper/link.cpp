@@ -7,6 +7,7 @@ namespace testbed {
 void Channel::configure(const ChannelSettings& settings, std::uint32_t seed) {
   const std::scoped_lock lock(mutex_);
   settings_ = settings;
+  has_fair_queueing_ = settings.has_fair_queueing;
   // Adjacent seeds would give a linear congruential generator correlated sequences.
   std::seed_seq sequence{seed};
   random_.seed(sequence);
@@ -36,6 +37,40 @@ std::optional<Clock::time_point> Channel::schedule_packet(Clock::time_point arri
   last_departure_ =
       std::max(last_departure_, std::max(arrival, transmitter_idle_) + settings_.latency + jitter);
   return last_departure_;
+}
+
+void Channel::add_fair_packet(Packet packet, std::size_t size, std::uint64_t flow_id) {
+  const std::scoped_lock lock(mutex_);
+  const std::uint64_t tag = std::max(last_tags_[flow_id], served_tag_) + size;
+  last_tags_[flow_id] = tag;
+  fair_queue_.emplace(tag,
+                      QueuedPacket{.packet = std::move(packet), .size = size, .flow_id = flow_id});
+  const std::chrono::duration<double> backlog(static_cast<double>(queued_bytes_) * 8 /
+                                              settings_.bits_per_second);
+  queued_bytes_ += size;
+  if (backlog <= settings_.queue_limit) return;
+  const auto entry = fair_queue_.extract(std::prev(fair_queue_.end()));
+  const QueuedPacket& dropped = entry.mapped();
+  last_tags_[dropped.flow_id] = entry.key() - dropped.size;
+  queued_bytes_ -= dropped.size;
+  ++counters_.overflow_packets;
+}
+
+std::optional<Packet> Channel::take_fair_packet(Clock::time_point now) {
+  const std::scoped_lock lock(mutex_);
+  if (fair_queue_.empty() || transmitter_idle_ > now) return std::nullopt;
+  auto entry = fair_queue_.extract(fair_queue_.begin());
+  auto& [packet, size, flow_id] = entry.mapped();
+  served_tag_ = entry.key();
+  if (last_tags_[flow_id] <= served_tag_) last_tags_.erase(flow_id);
+  queued_bytes_ -= size;
+  packet.due = std::max(packet.due, transmitter_idle_);
+  return std::move(packet);
+}
+
+bool Channel::has_fair_packet() const {
+  const std::scoped_lock lock(mutex_);
+  return !fair_queue_.empty();
 }
 
 ChannelCounters Channel::get_counters() const {

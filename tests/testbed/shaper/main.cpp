@@ -37,7 +37,8 @@ ChannelSettings parse_settings(const json& request, const char* rate_key) {
           .latency = parse_milliseconds(request.at("latency_ms")),
           .jitter = parse_milliseconds(request.at("jitter_ms")),
           .queue_limit = parse_milliseconds(request.at("queue_ms")),
-          .loss_probability = request.at("loss_percent").get<double>() / 100};
+          .loss_probability = request.at("loss_percent").get<double>() / 100,
+          .has_fair_queueing = request.at("fair_queueing").get<bool>()};
 }
 
 class Shaper {

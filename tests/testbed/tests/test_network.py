@@ -93,6 +93,16 @@ def test_full_queue_drops_the_tail(shaper):
         assert wait_for_packets(shaper, 50)["overflow_count"] >= 45
 
 
+def test_fair_queue_lets_a_sparse_flow_pass_a_backlog(shaper):
+    shaper.set_link(NODE.address, replace(LINK, up_mbit=0.08, queue_ms=30_000, fair_queueing=True))
+    with send_datagrams([bytes(972)] * 400) as receiver:
+        with socket.socket(type=socket.SOCK_DGRAM) as sender:
+            sender.bind((NODE.address, 0))
+            sender.sendto(b"sparse", (PEER.address, PEER.port))
+        assert any(receiver.recv(6) == b"sparse" for _ in range(50))
+    assert shaper.read_counters()["links"][NODE.address]["sent_bytes"] < 100_000
+
+
 def test_loss_has_the_configured_rate_and_jitter_does_not_reorder(shaper):
     shaper.set_link(NODE.address, replace(LINK, loss_percent=10, jitter_ms=20))
     with send_datagrams(index.to_bytes(2) for index in range(2000)) as receiver:
