@@ -56,6 +56,8 @@ Task<bool> Client::connect_to_nodes() {
   co_return nodes || nodes.error().code != ErrorCode::kNetworkUnreachable;
 }
 
+Task<> Client::prefetch_beacon() { std::ignore = co_await components_->beacons.get_beacon(); }
+
 Task<Semaphore::Permit> Client::acquire_upload_permit(uint64_t byte_count) {
   // Bounds the number of small chunks too, each of which has its attestations and coroutines.
   constexpr uint64_t kMinChargedSize = 256 * kKiB;

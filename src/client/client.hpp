@@ -22,6 +22,8 @@ class Client {
   // Optional. Connects to the first nodes, which a caller can overlap with its other preparations.
   // Returns whether any node answered.
   Task<bool> connect_to_nodes();
+  // Optional. Saves the first save_chunk two round trips to the ledger.
+  Task<> prefetch_beacon();
 
   // Back-pressure for the producer: acquire a permit before producing a chunk of `byte_count`
   // bytes, and keep it until save_chunk has returned.

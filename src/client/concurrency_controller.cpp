@@ -10,6 +10,7 @@ namespace {
 // One transfer sends while the other waits for a round trip.
 constexpr double kMinLimit = 2;
 constexpr double kInitialLimit = 8;
+constexpr Duration kInitialDuration = 500ms;
 constexpr Duration kTargetDelay = 30ms;
 // The bounds of the limit's change per chunk moved.
 constexpr double kIncreaseGain = 1;
@@ -18,6 +19,8 @@ constexpr double kDecreaseGain = 0.5;
 constexpr Duration kStartDuration = 3s;
 constexpr double kMinFlowWindowBytes = 8 * 1448;
 constexpr Duration kMinPathRtt = 60ms;
+constexpr Duration kDeepQueueDelay = 150ms;
+constexpr double kMaxPacedRate = 6;
 
 constexpr Duration kInstantTimeConstant = 300ms;
 constexpr Duration kSmoothedTimeConstant = 1s;
@@ -43,7 +46,8 @@ void ConcurrencyController::add_sample(const Sample& sample) {
   const double chunk_count = static_cast<double>(sample.byte_count) / kMaxChunkSize;
   const double rate = chunk_count / to_seconds(sample.interval);
   total_chunk_count_ += chunk_count;
-  if (total_chunk_count_ > 0) active_duration_ += sample.interval;
+  // A manifest is too small to show the link's rate.
+  if (total_chunk_count_ > 0.125) active_duration_ += sample.interval;
   instant_rate_ =
       std::lerp(rate, instant_rate_, compute_decay(sample.interval, kInstantTimeConstant));
   smoothed_rate_ =
@@ -53,8 +57,9 @@ void ConcurrencyController::add_sample(const Sample& sample) {
 
   const double bytes_in_flight =
       get_peak_rate() * kMaxChunkSize * to_seconds(std::max(sample.path_rtt, kMinPathRtt));
-  rate_limit_ = std::clamp(kMinLimit + bytes_in_flight / kMinFlowWindowBytes,
-                           total_chunk_count_ < 1 ? kInitialLimit : kMinLimit, max_limit_);
+  rate_limit_ =
+      std::clamp(kMinLimit + bytes_in_flight / kMinFlowWindowBytes,
+                 active_duration_ < kInitialDuration ? kInitialLimit : kMinLimit, max_limit_);
 
   // From 1 for an empty queue, through 0 at kTargetDelay, to -1.
   const double headroom =
@@ -62,6 +67,7 @@ void ConcurrencyController::add_sample(const Sample& sample) {
   // The lookups and quotes before the first transfers cause a transient queue.
   if (headroom < 0.5 && total_chunk_count_ > 2) is_starting_ = false;
   has_queue_ = headroom < 0.75;
+  has_deep_queue_ |= sample.queueing_delay > kDeepQueueDelay;
   if (headroom < 0) {
     delay_limit_ = std::max(
         std::min(delay_limit_, rate_limit_) + kDecreaseGain * headroom * chunk_count, kMinLimit);
@@ -74,6 +80,18 @@ void ConcurrencyController::add_sample(const Sample& sample) {
 
 size_t ConcurrencyController::get_limit() const {
   return static_cast<size_t>(std::lround(std::min(delay_limit_, rate_limit_)));
+}
+
+size_t ConcurrencyController::get_flow_limit() const {
+  if (is_link_full()) return 0;
+  // The rate of an underused link says nothing about the flows that it can carry.
+  if (is_link_underused() || active_duration_ < kInitialDuration)
+    return std::max(2 * get_limit(), static_cast<size_t>(kInitialLimit));
+  return std::min(get_limit() * 3 / 2, static_cast<size_t>(rate_limit_));
+}
+
+bool ConcurrencyController::needs_pacing() const {
+  return has_deep_queue_ && get_peak_rate() < kMaxPacedRate;
 }
 
 bool ConcurrencyController::is_link_full() const {

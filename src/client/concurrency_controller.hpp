@@ -29,6 +29,10 @@ class ConcurrencyController {
   void add_sample(const Sample& sample);
 
   size_t get_limit() const;
+  // Returns the number of flows up to which running transfers may add some.
+  size_t get_flow_limit() const;
+  // Returns whether the link has a deep queue, and is so slow that one flow's slow start fills it.
+  bool needs_pacing() const;
   // Both are in chunks of the maximum size per second.
   double get_rate() const { return std::max(instant_rate_, smoothed_rate_); }
   double get_peak_rate() const { return std::max(instant_rate_, peak_rate_); }
@@ -45,6 +49,7 @@ class ConcurrencyController {
   double rate_limit_;
   bool is_starting_ = true;
   bool has_queue_ = false;
+  bool has_deep_queue_ = false;
   double total_chunk_count_ = 0;
   Duration active_duration_{};
   double instant_rate_ = 0;

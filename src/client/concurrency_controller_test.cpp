@@ -55,6 +55,22 @@ TEST_F(ConcurrencyControllerTest, TheRateBoundsTheLimitIfNoQueueIsVisible) {
   EXPECT_EQ(controller.get_limit(), 2);
 }
 
+TEST_F(ConcurrencyControllerTest, ASlowLinkLosesTheInitialLimitWithinSeconds) {
+  has_fair_queueing = true;
+  link_mbit_per_second = 0.5;
+  run_for(3s);
+  EXPECT_EQ(controller.get_limit(), 2);
+  EXPECT_LE(controller.get_flow_limit(), 2);
+}
+
+TEST_F(ConcurrencyControllerTest, OnlyASlowLinkWithADeepQueueIsPaced) {
+  run_for(1min);
+  EXPECT_FALSE(controller.needs_pacing());
+  link_mbit_per_second = 20;
+  run_for(1min);
+  EXPECT_TRUE(controller.needs_pacing());
+}
+
 TEST_F(ConcurrencyControllerTest, ALongPathIsNotTakenForASlowLink) {
   rtt = 600ms;
   run_for(3min);

@@ -222,7 +222,8 @@ class ChunkSender::Delivery {
     };
     options.request.set_allows_transit(!is_listed(view_.list_members()) &&
                                        !is_listed(view_.list_standbys()));
-    options.uses_ranges |= duration > kMaxWholeDuration;
+    options.uses_ranges |= duration > kMaxWholeDuration || window_.needs_pacing();
+    options.is_paced = [this] { return window_.needs_pacing() && !window_.has_spare_capacity(); };
     options.on_progress = [this] {
       if (!schedule_.is_handed_over) record_progress(false);
     };

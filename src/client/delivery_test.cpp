@@ -76,6 +76,23 @@ TEST_F(DeliveryTest, AMemberThatHangsDuringTheLastChunkCostsAtMostFiveSeconds) {
   }
 }
 
+TEST_F(DeliveryTest, AFastStandbyCoordinatesForSlowMembers) {
+  for (int index = 0; index < 7; ++index) {
+    const double rate = index == 0 ? 12.5e6 : 125e3;
+    cluster.register_node({.up_bytes_per_second = rate}).options.uplink_bytes_per_second =
+        static_cast<uint64_t>(rate);
+  }
+  cluster.start_nodes();
+  // A slow member would need 17 s for the two copies of a majority.
+  const auto process = cluster.start_client(user);
+  const auto input = process->client.announce_input();
+  for (int index = 0; index < 12; ++index) {
+    const TimePoint start_time = world.get_time();
+    upload(*process, {std::to_string(index)});
+    EXPECT_LT(world.get_time() - start_time, 4s) << index;
+  }
+}
+
 // Sends another nonce than the client chose, so that every receipt is like a replayed one.
 class StaleNonceTransport final : public ForwardingTransport {
  public:

@@ -18,7 +18,6 @@ constexpr double kGigabitRate = 130e6 / kMaxChunkSize;
 // A slower link keeps more seconds in memory, so that a few stalled groups cannot idle it.
 constexpr Duration kMemoryDuration = 20s;
 constexpr Duration kFastMemoryDuration = 6s;
-constexpr size_t kMinFlowLimit = 4;
 // An echo per 128 KiB keeps the probes below 0.5% of a slow link.
 constexpr double kProbeCountPerChunk = 8;
 
@@ -67,9 +66,8 @@ Task<Semaphore::Permit> TransferWindow::acquire_slot(bool is_preferred) {
 }
 
 std::shared_ptr<const void> TransferWindow::try_acquire_extra_flow() {
-  const size_t flow_limit = 2 * std::max(get_limit(), kMinFlowLimit);
-  if (controller_.is_link_full() || get_waiter_count() > 0 ||
-      get_transfer_count() + extra_flows_.get_used_count() >= flow_limit ||
+  if (get_waiter_count() > 0 ||
+      get_transfer_count() + extra_flows_.get_used_count() >= controller_.get_flow_limit() ||
       transport_.get_dial_budget() <= 0) {
     return nullptr;
   }

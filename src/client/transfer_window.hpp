@@ -32,6 +32,7 @@ class TransferWindow {
     return get_transfer_count() + lead_.get_used_count() + memory_.get_used_count() > 0;
   }
   bool has_steady_rate() const { return controller_.has_steady_rate(); }
+  bool needs_pacing() const { return controller_.needs_pacing(); }
   // In bytes per second.
   double get_rate() const { return controller_.get_rate() * kMaxChunkSize; }
   // Returns whether no chunk waits, and the link could carry more.

@@ -16,7 +16,8 @@ constexpr size_t kSpareQueueSize = 2;
 
 }  // namespace
 
-ForwardLinks::ForwardLinks(EventLoop& loop) : loop_(loop), window_(loop, kInitialWindowSize) {}
+ForwardLinks::ForwardLinks(EventLoop& loop, uint64_t known_rate)
+    : loop_(loop), known_rate_(known_rate), window_(loop, kInitialWindowSize) {}
 
 size_t ForwardLinks::count_spare_forwards() const {
   const size_t limit = window_.get_capacity() / kMaxChunkSize + kSpareQueueSize;
@@ -63,7 +64,7 @@ bool ForwardLinks::is_overdue(const NodeId& receiver_id, TimePoint start_time) c
 }
 
 uint64_t ForwardLinks::get_send_rate() const {
-  return loop_.get_time() - peak_time_ < 1h ? peak_rate_ : 0;
+  return std::max(known_rate_, loop_.get_time() - peak_time_ < 1h ? peak_rate_ : 0);
 }
 
 }  // namespace larkspur::node

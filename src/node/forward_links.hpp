@@ -9,7 +9,7 @@ namespace larkspur::node {
 // What a node's forwards have shown about its uplink and about their receivers.
 class ForwardLinks {
  public:
-  explicit ForwardLinks(EventLoop& loop);
+  ForwardLinks(EventLoop& loop, uint64_t known_rate);
 
   // The bytes of the running forwards. Its capacity is some seconds of the send rate: more flows
   // would overflow the uplink's queue, and would finish later without finishing more.
@@ -28,12 +28,13 @@ class ForwardLinks {
   bool is_failing(const NodeId& peer_id) const;
   // Returns whether a forward takes unusually long, or its receiver is failing.
   bool is_overdue(const NodeId& receiver_id, TimePoint start_time) const;
-  // Returns the peak in bytes per second, which is a lower bound of the uplink. Returns 0 an hour
-  // after it, so that the estimate follows a changed link.
+  // Returns the peak in bytes per second, which is a lower bound of the uplink. Returns
+  // `known_rate` an hour after it, so that the estimate follows a changed link.
   uint64_t get_send_rate() const;
 
  private:
   EventLoop& loop_;
+  uint64_t known_rate_;
   Semaphore window_;
   RttEstimator durations_{4s};
   TimePoint sample_time_;

@@ -14,7 +14,7 @@ struct Node::Components {
         router(network_context, identity, state_store, server, options.routing),
         replicator(router.get_context(), router, chunk_store, state_store, server,
                    options.replication),
-        forward_links(network_context.loop),
+        forward_links(network_context.loop, options.uplink_bytes_per_second),
         context{router.get_context(), identity,   router,       replicator,
                 chunk_store,          statistics, forward_links},
         inspection_service(router.get_context(), router, replicator.get_store(), state_store,

@@ -16,6 +16,7 @@ namespace larkspur {
 struct NodeOptions {
   RouterOptions routing;
   ReplicatorOptions replication;
+  uint64_t uplink_bytes_per_second = 0;  // As configured or measured; 0 if unknown.
   NetworkUpdateHandler on_network_update{};
 };
 

@@ -9,6 +9,7 @@ namespace larkspur::transfer {
 namespace {
 
 constexpr size_t kMaxFlowCount = 4;
+constexpr size_t kPacedBlockCount = 2;
 
 class Push {
  public:
@@ -53,9 +54,16 @@ class Push {
     add_flow(transfer, nullptr);
     while (true) {
       CO_RETURN_IF_ERROR(check_source());
+      transfer.schedule_blocks();  // Updates the finished count.
+      const bool is_paced = options_.is_paced && options_.is_paced();
+      size_t pending_count =
+          chunk_.get_block_count() - awaited_blocks.size() - transfer.get_finished_count();
       std::erase_if(awaited_blocks, [&](size_t index) {
-        if (chunk_.has_block(index)) transfer.add_block(index);
-        return chunk_.has_block(index);
+        if (!chunk_.has_block(index) || (is_paced && pending_count >= kPacedBlockCount))
+          return false;
+        transfer.add_block(index);
+        ++pending_count;
+        return true;
       });
       transfer.schedule_blocks();
       if (response_ || transfer.get_finished_count() == chunk_.get_block_count()) co_return {};

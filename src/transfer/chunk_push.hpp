@@ -18,6 +18,9 @@ struct PushOptions {
   bool is_reversed = false;
   // Optional. Returns a permit for one more flow, or null.
   std::function<std::shared_ptr<const void>()> try_acquire_flow{};
+  // Optional. While it returns true, only two ranges are pending, which bounds the burst of TCP's
+  // slow start.
+  std::function<bool()> is_paced{};
   // Optional. Is called when a range has arrived.
   std::function<void()> on_progress{};
 };
