@@ -19,6 +19,8 @@ constexpr double kDecreaseGain = 0.5;
 constexpr Duration kStartDuration = 3s;
 constexpr double kMinFlowWindowBytes = 8 * 1448;
 constexpr Duration kMinPathRtt = 60ms;
+// Flows that are faster than a chunk in this time share connections, which hides their round trips.
+constexpr Duration kPipelineDuration = 750ms;
 constexpr Duration kDeepQueueDelay = 150ms;
 constexpr double kMaxPacedRate = 6;
 
@@ -57,9 +59,10 @@ void ConcurrencyController::add_sample(const Sample& sample) {
 
   const double bytes_in_flight =
       get_peak_rate() * kMaxChunkSize * to_seconds(std::max(sample.path_rtt, kMinPathRtt));
+  const double max_limit = std::max(max_limit_, get_peak_rate() * to_seconds(kPipelineDuration));
   rate_limit_ =
       std::clamp(kMinLimit + bytes_in_flight / kMinFlowWindowBytes,
-                 active_duration_ < kInitialDuration ? kInitialLimit : kMinLimit, max_limit_);
+                 active_duration_ < kInitialDuration ? kInitialLimit : kMinLimit, max_limit);
 
   // From 1 for an empty queue, through 0 at kTargetDelay, to -1.
   const double headroom =

@@ -3,7 +3,7 @@
 namespace larkspur::client {
 namespace {
 
-constexpr size_t kOutsiderSampleCount = 8;
+constexpr size_t kOutsiderSampleCount = 32;
 constexpr double kOutsiderCostFactor = 2;
 // With a larger dial budget, the client dials a member.
 constexpr double kMaxOutsiderDialBudget = 0.75;

@@ -26,7 +26,8 @@ struct ClientOptions {
   Duration read_retry_budget = 20s;
   // Above 1 Gbit/s, the chunks in flight in each direction may take up to this much memory.
   uint64_t max_memory_bytes = 8 * kGiB;
-  // In each direction. It must leave the transport some connections for other calls.
+  // In each direction. It must leave the transport some connections for other calls. Only a link of
+  // several Gbit/s exceeds it.
   size_t max_transfer_count = 224;
   // Called with each verified payment from the ledger, even if its save_chunk was cancelled.
   // `is_charged` is false if an earlier run paid for it.

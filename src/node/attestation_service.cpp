@@ -23,6 +23,9 @@ bool are_equal_quotes(const google::protobuf::RepeatedPtrField<wire::Attestation
 // The wait for the other members once a majority has attested. The client asks them itself if their
 // quotes could change the price.
 constexpr Duration kMinorityTimeout = 500ms;
+// Equal quotes of a majority decide the price. The wait is then only this long, and only for
+// dialable members, among which the client chooses its coordinator.
+constexpr Duration kCandidateTimeout = 250ms;
 
 }  // namespace
 
@@ -76,15 +79,14 @@ Task<Result<wire::CollectAttestationsResponse>> AttestationService::collect_atte
   };
   co_await wait_until(loop, collection.changed, kAttestationTimeout,
                       [&] { return collection.pending_members.empty() || has_majority(); });
-  // A dial-back takes about three times as long as a dial, and no further quote changes the price
-  // of a majority. The dialable members are awaited, because the client chooses its coordinator
-  // there.
+  const TimePoint majority_time = loop.get_time();
   co_await wait_until(loop, collection.changed, kMinorityTimeout, [&] {
     return collection.pending_members.empty() ||
-           (has_majority() &&
-            std::ranges::all_of(collection.pending_members, &NodeRecord::is_relayed) &&
-            are_equal_quotes(collection.response.attestations()));
+           (has_majority() && are_equal_quotes(collection.response.attestations()));
   });
+  co_await wait_until(
+      loop, collection.changed, majority_time + kCandidateTimeout - loop.get_time(),
+      [&] { return std::ranges::all_of(collection.pending_members, &NodeRecord::is_relayed); });
   co_return std::move(collection.response);
 }
 

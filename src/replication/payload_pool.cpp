@@ -225,7 +225,7 @@ class PayloadPool::State : public std::enable_shared_from_this<State> {
         static_cast<uint64_t>(usage.released_bytes.get_value(loop_.get_time()));
     const uint64_t limit =
         usage.is_congested
-            ? std::max(recent_bytes, limits.initial_bytes)
+            ? std::max({recent_bytes, usage.expected_bytes, limits.initial_bytes})
             : std::max(std::max(recent_bytes, usage.expected_bytes) + limits.headroom_bytes,
                        limits.initial_bytes);
     if (used_bytes > limit) return false;

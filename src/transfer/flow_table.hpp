@@ -25,12 +25,15 @@ class FlowTable {
   Lease acquire_flow(const PublicKey& peer) {
     const auto entry = transfer_counts_.try_emplace(peer).first;
     Counts& counts = entry->second;
+    const double min_budget =
+        ++lease_count_ > kMaxSeparateFlowCount ? kAmpleDialBudget : kMinDialBudget;
     const auto index =
-        static_cast<uint8_t>(transport_.get_dial_budget() < kMinDialBudget
+        static_cast<uint8_t>(transport_.get_dial_budget() < min_budget
                                  ? 0
                                  : std::ranges::min_element(counts) - counts.begin());
     ++counts[index];
     return {new uint8_t(index), [this, entry](const uint8_t* released_index) {
+              --lease_count_;
               --entry->second[*released_index];
               if (entry->second == Counts{}) transfer_counts_.erase(entry);
               delete released_index;
@@ -41,9 +44,13 @@ class FlowTable {
   using Counts = std::array<size_t, kMaxFlowCountPerPeer>;
 
   static constexpr double kMinDialBudget = 0.2;
+  // Beyond this many transfers, a new connection would evict one of the default 256 that is in use.
+  static constexpr size_t kMaxSeparateFlowCount = 192;
+  static constexpr double kAmpleDialBudget = 0.75;
 
   const Transport& transport_;
   std::map<PublicKey, Counts> transfer_counts_;
+  size_t lease_count_ = 0;
 };
 
 }  // namespace larkspur::transfer
