@@ -37,7 +37,7 @@ class ConcurrencyController {
   double get_rate() const { return std::max(instant_rate_, smoothed_rate_); }
   double get_peak_rate() const { return std::max(instant_rate_, peak_rate_); }
   // Returns whether bytes have moved for long enough that the rates are past TCP's slow start.
-  bool has_steady_rate() const { return active_duration_ >= 3s; }
+  bool has_steady_rate() const { return active_duration_ >= 2500ms; }
   // Returns whether the link moves clearly less than it recently did, or nothing.
   bool is_link_underused() const;
   // Returns whether the link has a queue or, if none has ever been visible, runs at its peak rate.
