@@ -59,6 +59,28 @@ Even without signatures, decoding 30,000 records added 0.31 s to a read (1.16 ag
 512 evenly spaced records, and the runs between them when it uses their section. The format is unchanged. With only four sections
 that gains nothing, but such a network cannot have 30,000 nodes.
 
+## Runs
+
+`7096fca` and `d746385` alternated three times on 32 cores. Each run had `speed-reads` and `speed-reads-cached` side by side, shortened to 34 s of reads of
+8 MiB files, with seed 41 and no faults, beside `bench_playback.py --link-mbit 400 --inputs frames --size-mib 1024 --readers mount`.
+A cell has 41 to 205 reads, so its p99 is about its maximum. The host withheld CPU from the first old run, which completed only 4 to 13
+reads per cell, and from the first and third new ones. All bytes matched.
+
+| p50 / p99, s | Before | After |
+|---|---|---|
+| Cold | 2.38 / 2.5, 1.45 / 2.4, 1.58 / 3.4 | 1.00 / 1.7, 0.95 / 1.4, 0.94 / 1.3 |
+| Warm | 1.41 / 2.8, 1.26 / 2.4, 1.16 / 2.9 | 0.72 / 1.2, 0.66 / 1.1, 0.64 / 1.3 |
+| Warm, 64 sections | 1.40 / 2.3, 1.23 / 3.3, 1.23 / 2.2 | 0.85 / 1.8, 0.77 / 1.3, 0.88 / 2.0 |
+| The same with 30,000 further records | 2.61 / 3.2, 1.41 / 3.6, 1.46 / 3.1 | 1.15 / 2.0, 0.99 / 2.3, 0.98 / 3.8 |
+| Mount, 1 GiB of frames, % of the link | 54.2, 82.7, 81.7 | 84.3, 88.4, 75.0 |
+
+So the large cache still costs 0.1 to 0.3 s there, no less than before. A profile shows the 9 MB being copied and paged in. The padding also makes
+sections of five real nodes look well known, which changes the choice of responders and stops the prefetch. The two shares were not separated.
+
+The whole `speed-reads`, once on 8 cores and before relayed sources were restored, gave 1.09 / 2.2 s for 649 cold reads and 0.73 / 1.76 s for 1,190 warm ones; it was
+stopped before its checker ran. The `link` scenarios ran once each, also before that change: `link-slow` and `link-100` on the loaded machine, the others on 8 cores.
+In `link-verify` the put took 95.4 s, rereading 13 s, and the last probes 4 s.
+
 ## The read p99 of the simulated storm
 
 It had risen from 41 to 79 s. The final check starts 100 reads at once, which needs 42 s at 20 Mbit/s. A test with 40 nodes showed that client
