@@ -1,11 +1,15 @@
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <map>
 #include <set>
 
 #include "placement/chunk_list.hpp"
 
 namespace larkspur::placement {
+
+// By the id prefix of a peer. Contiguous, because an idle node compares them all every few seconds.
+using Fingerprints = boost::container::flat_map<uint64_t, uint64_t>;
 
 // What a stored copy is to its node, from the least useful to the most.
 enum class Role : uint8_t {
@@ -43,7 +47,7 @@ class SlotIndex {
   // Returns an empty summary if there is no such list.
   ListSummary summarize_list(uint64_t id_prefix, ListKey key) const;
   // Maps each peer that has a list to the sum of the fingerprints of its lists.
-  const std::map<uint64_t, uint64_t>& get_fingerprints() const { return fingerprints_; }
+  const Fingerprints& get_fingerprints() const { return fingerprints_; }
   uint64_t get_fingerprint(uint64_t id_prefix) const;
 
  private:
@@ -76,7 +80,7 @@ class SlotIndex {
   // The greatest effect on any range since the last update. It applies to a slot's first chunks.
   Effect effect_ = Effect::kNone;
   std::array<uint64_t, kRoleCount> byte_counts_{};
-  std::map<uint64_t, uint64_t> fingerprints_;
+  Fingerprints fingerprints_;
   std::map<uint64_t, std::vector<ListSummary>> lists_by_peer_;
   std::optional<RangeSummary> current_content_;  // Of the whole store, unless a slot has an effect.
 };

@@ -50,15 +50,22 @@ void Comparer::record_announcement(uint64_t peer, uint64_t fingerprint) {
 }
 
 void Comparer::compare_next_peer(bool is_forced) {
-  const std::map<uint64_t, uint64_t>& fingerprints = section_.get_index().get_fingerprints();
+  const placement::Fingerprints& fingerprints = section_.get_index().get_fingerprints();
   if (fingerprints.empty()) return;
   const auto advance_peer = [&] {
     const auto next = fingerprints.upper_bound(routine_peer_);
     return routine_peer_ = (next == fingerprints.end() ? fingerprints.begin() : next)->first;
   };
-  for (size_t count = 0; count < fingerprints.size(); ++count) {
+  const bool has_changed = fingerprints != announced_fingerprints_;
+  for (size_t count = 0; has_changed && count < fingerprints.size(); ++count) {
     if (!is_announced(advance_peer()) && !due_peers_.contains(routine_peer_))
       return announce_lists(routine_peer_);
+  }
+  if (has_changed) {
+    const auto is_obsolete = [&](const auto& entry) { return !fingerprints.contains(entry.first); };
+    announced_fingerprints_.erase(
+        std::ranges::remove_if(announced_fingerprints_, is_obsolete).begin(),
+        announced_fingerprints_.end());
   }
   if (is_forced) request_comparison(advance_peer());
 }

@@ -45,7 +45,7 @@ class Comparer {
   Listener on_comparison_;
   std::map<uint64_t, bool> due_peers_;      // The value tells whether to announce the own lists.
   std::map<uint64_t, bool> running_peers_;  // The value tells whether to call on_comparison_.
-  std::map<uint64_t, uint64_t> announced_fingerprints_;
+  placement::Fingerprints announced_fingerprints_;
   // Until when the peers that were just compared wait, so that a burst of changes costs little.
   std::map<uint64_t, TimePoint> resume_times_;
   uint64_t routine_peer_;
