@@ -32,7 +32,24 @@ struct Answers {
   std::vector<accounting::NodeContact> contacts;
   NodeMap recertified_nodes;
   std::map<AddressRange, int64_t> section_node_counts;
+  std::vector<int64_t> band_capacities;
 };
+
+int count_bands(const NodeRecord& record) {
+  return std::popcount(record.active_mask | record.syncing_mask);
+}
+
+void summarize_bands(const NodeSnapshot& snapshot, Answers& answers) {
+  wire::Census& census = answers.census;
+  for (const NodeSnapshot::DepartedNode& node : snapshot.get_departed_nodes())
+    census.set_absent_band_count(census.absent_band_count() + count_bands(*node.record));
+  std::vector<int64_t>& capacities = answers.band_capacities;
+  if (capacities.empty()) return;
+  const auto median = capacities.begin() + std::ssize(capacities) / 2;
+  std::ranges::nth_element(capacities, median);
+  census.set_median_band_capacity_bytes(*median);
+  census.set_reachable_band_count(std::ssize(capacities));
+}
 
 Task<Result<>> inspect_node(const Context& context, NetworkFileExchange& network_files,
                             RecordPtr listed, Answers& answers) {
@@ -61,6 +78,10 @@ Task<Result<>> inspect_node(const Context& context, NetworkFileExchange& network
   census.set_capacity_bytes(census.capacity_bytes() + clamp(usage.capacity_bytes()));
   census.set_stored_bytes(census.stored_bytes() + clamp(usage.stored_bytes()));
   census.set_stored_chunk_count(census.stored_chunk_count() + clamp(usage.chunk_count()));
+  if (const int band_count = count_bands(*record)) {
+    answers.band_capacities.insert(answers.band_capacities.end(), band_count,
+                                   clamp(usage.capacity_bytes()) / band_count);
+  }
   const int64_t section_node_count = ++answers.section_node_counts[AddressRange::from_prefix(
       record->id.get_prefix(), context.get_parameters().section_depth)];
   census.set_largest_section_node_count(
@@ -165,6 +186,7 @@ Task<Result<wire::Census>> Census::run_census() {
   }
 
   store_snapshot(std::move(answers.records));
+  summarize_bands(*snapshot_, answers);
   CO_RETURN_IF_ERROR(co_await exchange_certificates(std::move(answers.recertified_nodes)));
   CO_ASSIGN_OR_RETURN(const size_t confirmed_count,
                       co_await confirm_stored_payments(context_, snapshot_));

@@ -119,6 +119,7 @@ TEST_F(NetworkTest, InterruptedRecoveryAsksOnlyRemainingNodes) {
     return call(administrator, wire::RecoverPaymentsRequest(), {.timeout = 1h});
   };
   EXPECT_THAT(recover_without(1), fails_with(ErrorCode::kUnavailable));
+  start_ledger();
   EXPECT_EQ(recover_without(3).value().scanned_node_count(), 10);
 }
 
@@ -135,6 +136,19 @@ TEST_F(NetworkTest, RecoveryReadsOnlyProofsSinceBackup) {
   uint64_t& read_count = hosts.front().host.disk.proof_read_count = 0;
   EXPECT_EQ(call(administrator, wire::RecoverPaymentsRequest())->recovered_payment_count(), 10);
   EXPECT_EQ(read_count, 10);
+}
+
+TEST_F(NetworkTest, CensusCountsAbsentBandsAndMedianCapacity) {
+  start_nodes(8);
+  hosts[0].host.disk.capacity_bytes *= 100;
+  EXPECT_EQ(get_status().census().reachable_band_count(), 32);
+  hosts[6].kill_node();
+  hosts[7].kill_node();
+  world.run_for(1min);
+  const wire::Census census = get_status().census();
+  EXPECT_EQ(census.reachable_band_count(), 24);
+  EXPECT_EQ(census.absent_band_count(), 8);
+  EXPECT_EQ(census.median_band_capacity_bytes(), hosts[1].host.disk.capacity_bytes / 4);
 }
 
 TEST_F(NetworkTest, AuditsOmitNodesAtImplausibleDistance) {

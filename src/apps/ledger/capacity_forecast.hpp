@@ -14,9 +14,11 @@ struct CapacityForecast {
   int64_t missing_capacity_bytes = 0;  // To add, so that this does not happen within a year.
 };
 
-// Assumes that payments continue at the recent rate, for chunks of the mean size so far, and that
-// all disks fill evenly. Surplus copies give way, so they do not count. Returns nothing without
-// recent payments or stored chunks.
+// Assumes that payments continue at the recent rate, for chunks of the mean size so far. Chunks
+// follow bands, not capacity, and a group's price is its median, so the cap is passed when the disk
+// of the median band reaches it. Recently absent nodes keep their share, and are assumed to be like
+// the others. Surplus copies give way, so they do not count. Returns nothing without recent
+// payments, stored chunks or bands.
 std::optional<CapacityForecast> forecast_capacity(const wire::BooksStatus& books,
                                                   const wire::Census& census,
                                                   const NetworkParameters& parameters);
