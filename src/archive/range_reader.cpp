@@ -1,11 +1,21 @@
 #include "archive/range_reader.hpp"
 
 #include "core/check.hpp"
+#include "core/utf8.hpp"
 
 namespace larkspur {
 
+Result<Payload> name_file_in_error(Result<Payload> bytes, std::string_view path) {
+  if (!bytes) {
+    bytes.error().message =
+        fmt::format("cannot read '{}': {}", escape_text(path), bytes.error().message);
+  }
+  return bytes;
+}
+
 RangeReader::RangeReader(ArchiveReader& reader, const Entry& file, uint64_t offset, uint64_t length)
     : reader_(reader),
+      file_name_(file.metadata.name),
       pieces_(reader, file, offset),
       requested_offset_(offset),
       end_offset_(offset + length),
@@ -17,7 +27,7 @@ Task<Result<Payload>> RangeReader::read_next(size_t max_read_ahead) {
   Result<Payload> bytes = co_await requested_pieces_.front().wait_for_result();
   requested_pieces_.pop_front();
   read_ahead_ = std::min(2 * read_ahead_, max_read_ahead);
-  co_return bytes;
+  co_return name_file_in_error(std::move(bytes), file_name_);
 }
 
 Task<Result<>> RangeReader::fill_read_ahead() {

@@ -6,6 +6,9 @@
 
 namespace larkspur {
 
+// Makes the error of `bytes`, if any, name the file that was being read.
+Result<Payload> name_file_in_error(Result<Payload> bytes, std::string_view path);
+
 // Reads a byte range of a file in order. The read-ahead starts small, so that a seek wastes little,
 // and doubles with each piece that is consumed.
 class RangeReader {
@@ -22,6 +25,7 @@ class RangeReader {
   Task<Result<Payload>> read_part(Slice piece, uint64_t offset, uint64_t length);
 
   ArchiveReader& reader_;
+  std::string file_name_;
   LeafCursor pieces_;
   uint64_t requested_offset_;
   uint64_t end_offset_;

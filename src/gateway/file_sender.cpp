@@ -2,6 +2,7 @@
 
 #include <boost/algorithm/string/join.hpp>
 
+#include "archive/range_reader.hpp"
 #include "core/hash.hpp"
 #include "core/scope_exit.hpp"
 #include "gateway/media_type.hpp"
@@ -109,8 +110,9 @@ Task<Result<>> FileSender::send_range(http::Connection& connection, http::Respon
   const uint64_t handle = is_probe ? playback::FileReader::kProbeHandle : files_.open_handle();
   const ScopeExit close_handle([&] { files_.close_handle(handle); });
   for (uint64_t sent_size = 0; sent_size < size;) {
-    const auto bytes =
-        co_await files_.read_some(*inode, handle, offset + sent_size, size - sent_size);
+    const auto bytes = name_file_in_error(
+        co_await files_.read_some(*inode, handle, offset + sent_size, size - sent_size),
+        file.metadata.name);
     if (sent_size == 0) {
       // Reading the first piece before the header lets its failure have a status code.
       if (!bytes) co_return co_await send_error(connection, bytes.error());

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "archive/range_reader.hpp"
 #include "gateway/responses.hpp"
 #include "gateway/zip_encoder.hpp"
 
@@ -105,8 +106,8 @@ Task<Result<>> send_members(http::Connection& connection, ArchiveReader& reader,
     uint32_t crc = update_crc32(0, target);
     const uint64_t size = metadata.type == EntryType::kFile ? item->entry.get_totals().size : 0;
     for (uint64_t offset = 0; offset < size;) {
-      CO_ASSIGN_OR_RETURN(const Payload piece,
-                          co_await pieces.read_next(kTotalReadAhead / slots.get_used_count()));
+      auto next = co_await pieces.read_next(kTotalReadAhead / slots.get_used_count());
+      CO_ASSIGN_OR_RETURN(const Payload piece, name_file_in_error(std::move(next), item->path));
       CO_RETURN_IF_ERROR(co_await connection.write_body(piece.get_bytes()));
       crc = update_crc32(crc, piece.get_bytes());
       offset += piece.get_size();

@@ -74,6 +74,12 @@ def test_full_stripe_survives_four_lost_chunks_but_not_five(network, tmp_path):
     for clip in card.iterdir():
         copy = tmp_path / "rest" / clip.name
         assert not copy.exists() if clip.name in damaged else copy.read_bytes() == clip.read_bytes()
+    clip = card / damaged.pop()
+    command = client.build_command("cat", f"{link}/{clip.name}", *NO_RETRIES)
+    process = subprocess.run(command, capture_output=True, check=False)
+    assert process.returncode != 0
+    assert clip.read_bytes().startswith(process.stdout)
+    assert clip.name.encode() in process.stderr
 
 
 def test_file_survives_the_death_of_all_holders_of_its_root(tmp_path):
