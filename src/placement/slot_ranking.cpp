@@ -111,16 +111,23 @@ Assignment SlotRanking::compute_assignment(Position target) {
         {holder.node, Reason::kShare, assignment.duties.size() < group_size});
     are_scopes_equal &= holder.node->record && holder.node->bands.syncing_mask == 0;
   }
-  if (are_scopes_equal) return assignment;
+  if (are_scopes_equal) {
+    if (assignment.duties.size() > group_size) assignment.duties[group_size].is_next_member = true;
+    return assignment;
+  }
 
   bool awaits_absent_node = false;
   for (const Holder& holder : rank_scope(Scope::kExpected, group_size)) {
     add_duty(holder.node, Reason::kMember);
     awaits_absent_node |= !holder.node->record;
   }
+  const SectionNode* next_member = nullptr;
   if (!awaits_absent_node) {
-    for (const Holder& holder : rank_scope(Scope::kPresent, group_size))
-      add_duty(holder.node, Reason::kMember);
+    const Holders holders = rank_scope(Scope::kPresent, std::min(group_size + 1, copy_count));
+    if (holders.size() > group_size) next_member = holders.back().node;
+    for (const Holder& holder : holders) {
+      if (holder.node != next_member) add_duty(holder.node, Reason::kMember);
+    }
   } else if (!view_.has_restarted) {
     for (const Holder& holder : rank_scope(Scope::kServing, kMinServedCopyCount)) {
       if (holder.node->presence != Presence::kReturning) add_duty(holder.node, Reason::kMember);
@@ -128,6 +135,7 @@ Assignment SlotRanking::compute_assignment(Position target) {
   }
   for (const Holder& holder : rank_scope(Scope::kRecent, copy_count))
     add_duty(holder.node, Reason::kRefill);
+  for (Duty& duty : assignment.duties) duty.is_next_member = duty.node == next_member;
   return assignment;
 }
 

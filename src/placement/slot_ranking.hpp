@@ -12,13 +12,14 @@ namespace larkspur::placement {
 enum class Reason : uint8_t {
   kShare,   // It would be a holder even if all remembered nodes were active.
   kMember,  // It stands in for absent or syncing nodes in the close group.
-  kRefill,  // It stands in as a standby, and needs a copy only if too few are reachable.
+  kRefill,  // It stands in as a standby. Unless it is the next member, surplus copies count.
 };
 
 struct Duty {
   const SectionNode* node = nullptr;
   Reason reason = Reason::kShare;
-  bool is_member = false;  // Now, or once its bands are active.
+  bool is_member = false;       // Now, or once its bands are active.
+  bool is_next_member = false;  // The next departure of a member makes it one.
 };
 
 // The nodes that should hold one address.

@@ -78,7 +78,11 @@ size_t Fetcher::get_concurrency_limit() const {
 
 Task<> Fetcher::dispatch_transfers() {
   while (true) {
-    while (queue_.get_needs().empty() || running_addresses_.size() >= get_concurrency_limit())
+    const auto is_running = [&](const Need* need) {
+      return running_addresses_.contains(need->entry.address);
+    };
+    while (running_addresses_.size() >= get_concurrency_limit() ||
+           std::ranges::all_of(queue_.get_needs(), is_running))
       co_await changed_.wait();
     // A listed size could be false, so every transfer reserves the largest one.
     auto permit = co_await pool_.acquire(PayloadClass::kRepairWrite,
@@ -198,7 +202,7 @@ Task<Result<StoredChunk>> Fetcher::download_chunk(const Transfer& transfer) {
   wire::FetchChunkRequest request;
   request.set_address(need.entry.address.to_bytes());
   request.set_repair_rank(compute_request_rank(need));
-  const bool is_urgent = need.is_endangered() || need.get_urgency() == Urgency::kRepair;
+  const bool is_urgent = need.is_endangered() || need.get_urgency() <= Urgency::kRepair;
   const TimePoint start = context_.get_time();
   sources_.record_request(transfer.source->id);
   auto call = call_rpc(context_.transport, get_destination(*transfer.source), request,
@@ -223,13 +227,12 @@ Task<Result<StoredChunk>> Fetcher::download_chunk(const Transfer& transfer) {
   co_return StoredChunk{std::move(reply.payload), reply.body.proof().SerializeAsString()};
 }
 
-// Orders by the number of copies, and then puts the node that would finish last first. With equal
+// Orders by the need's priority, and then puts the node that would finish last first. With equal
 // shares of the sources, the node that lacks the most would be left to fetch alone at the end.
 uint32_t Fetcher::compute_request_rank(const Need& need) const {
   constexpr uint32_t kMaxDurationS = (1 << 24) - 1;
   const double duration_s = to_seconds(estimate_backlog_duration().value_or(Duration::max()));
-  const size_t copy_count = std::min(need.sources.size(), context_.get_parameters().group_size);
-  return static_cast<uint32_t>(copy_count) * (kMaxDurationS + 1) + kMaxDurationS -
+  return need.get_priority() * (kMaxDurationS + 1) + kMaxDurationS -
          static_cast<uint32_t>(std::min<double>(duration_s, kMaxDurationS));
 }
 

@@ -15,16 +15,21 @@ constexpr size_t kMaxUnconfirmedCountPerPeer = kWindowSize / 32;
 constexpr size_t kSafeCopyCount = 5;
 
 auto get_order_key(const Need& need) {
-  return std::tuple(!need.is_member && !need.is_endangered(),
-                    std::min(need.sources.size(), kSafeCopyCount), !need.is_member,
-                    need.catch_up_mask);
+  return std::tuple(need.get_priority(), !need.is_member, need.catch_up_mask);
 }
 
 }  // namespace
 
 Urgency Need::get_urgency() const {
-  if (catch_up_mask != 0) return Urgency::kCatchUp;
+  if (catch_up_mask != 0) return is_resumption ? Urgency::kResumption : Urgency::kCatchUp;
   return is_member ? Urgency::kRepair : Urgency::kRefill;
+}
+
+uint8_t Need::get_priority() const {
+  const std::array tiers = {is_endangered(), get_urgency() == Urgency::kResumption,
+                            is_member || replaces_stored_copy, is_next_member};
+  const auto tier = static_cast<size_t>(std::ranges::find(tiers, true) - tiers.begin());
+  return static_cast<uint8_t>(tier * kSafeCopyCount + std::min(sources.size(), kSafeCopyCount));
 }
 
 bool NeedQueue::Order::operator()(const Need* left, const Need* right) const {
@@ -39,6 +44,7 @@ bool NeedQueue::add_need(Need need) {
       std::ranges::set_union(known.sources, need.sources, std::back_inserter(sources));
       need.sources = std::move(sources);
       need.catch_up_mask |= known.catch_up_mask;
+      need.is_resumption |= known.is_resumption;
       need.replaces_stored_copy |= known.replaces_stored_copy;
       need.deferral_count = known.deferral_count;
       known = std::move(need);

@@ -16,17 +16,22 @@ struct Need {
   boost::container::small_vector<uint64_t, 7> sources;  // Ascending id prefixes.
   AddressRange reach;                                   // Of its Assignment.
   uint64_t catch_up_mask = 0;                           // The own band that waits for it, if any.
+  bool is_resumption = false;                           // The node has held that band before.
   bool is_member = false;
+  bool is_next_member = false;
   bool replaces_stored_copy = false;
   int deferral_count = 0;        // The attempts that have yielded to another transfer of the chunk.
   TimePoint forward_deadline{};  // Until then the chunk may be an upload that is being forwarded.
 
   bool is_endangered() const { return sources.size() <= 2; }
   Urgency get_urgency() const;
+  // Lower values are fetched and served first.
+  uint8_t get_priority() const;
 };
 
-// The needs in the order of their fetching: endangered chunks, then members before standbys, then
-// fewest copies first, then band by band. It does no I/O.
+// The needs in the order of their fetching: endangered chunks, a resumption, and the chunks of a
+// member, the next member and a further standby; in each, fewest copies first, then band by band.
+// It does no I/O.
 class NeedQueue {
   struct Order {
     bool operator()(const Need* left, const Need* right) const;
@@ -62,7 +67,7 @@ class NeedQueue {
   NeedMap needs_;
   std::set<const Need*, Order> order_;
   uint64_t byte_count_ = 0;
-  std::array<size_t, 3> counts_by_urgency_{};
+  std::array<size_t, kUrgencyCount> counts_by_urgency_{};
   std::set<uint64_t> limited_peers_;
 };
 

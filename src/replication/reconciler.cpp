@@ -63,7 +63,12 @@ Reconciler::Reconciler(ReplicationContext context, ChunkStore& store, SectionTra
 void Reconciler::start_catch_up() {
   catch_up_.emplace(context_.get_time());
   awaits_new_peers_ = !section_.has_complete_view() || section_.get_view()->is_isolated;
-  for (const SectionNode& node : section_.get_view()->nodes) await_peer(node.id_prefix);
+  const SectionView& view = *section_.get_view();
+  const SectionNode& own = *view.find_node(view.own_id_prefix);
+  const bool has_new_bands =
+      (own.bands.syncing_mask & (~own.held_mask | own.bands.parent_mask)) != 0;
+  lists_.start_catch_up(has_new_bands ? Urgency::kCatchUp : Urgency::kResumption);
+  for (const SectionNode& node : view.nodes) await_peer(node.id_prefix);
 }
 
 uint64_t Reconciler::compute_pending_mask() const {
@@ -290,14 +295,18 @@ bool Reconciler::queue_needs(const ListingRound& round,
   for (auto& [address, need] : needs) {
     const std::optional<Reason> reason = assess_need(need, ranking);
     if (!reason) continue;
-    if (reason == Reason::kRefill && need.sources.size() >= view.parameters.get_copy_count()) {
+    // Surplus copies would not spare the next member an urgent fetch after one more departure.
+    if (reason == Reason::kRefill && !need.is_next_member &&
+        need.sources.size() >= view.parameters.get_copy_count()) {
       record_coverage<"replication.refill_counted_surplus">();
       continue;
     }
     // A band waits only for the own share, never for what the node inherits from others.
     const uint32_t slot = view.get_slot(address.get_prefix());
-    if (reason == Reason::kShare && round.catch_up_slots.contains(slot))
+    if (reason == Reason::kShare && round.catch_up_slots.contains(slot)) {
       need.catch_up_mask = view.get_own_band_mask(slot);
+      need.is_resumption = lists_.is_resuming();
+    }
     if (round.has_only_shared_lists && round.catch_up_slots.empty())
       need.forward_deadline = context_.get_time() + kMaxForwardingDelay;
     are_all_queued &= fetcher_.change_queue().add_need(std::move(need));
@@ -314,6 +323,7 @@ std::optional<Reason> Reconciler::assess_need(Need& need, placement::SlotRanking
   }
   need.reach = assignment.reach;
   need.is_member = duty->is_member;
+  need.is_next_member = duty->is_next_member;
   return duty->reason;
 }
 

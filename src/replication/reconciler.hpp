@@ -26,8 +26,9 @@ class Reconciler {
   void handle_comparison(uint64_t peer, uint64_t peer_fingerprint, uint64_t own_fingerprint);
   // Makes sure that the node gets a chunk that it did not store, now or once it must hold it.
   void expect_chunk(const ChunkAddress& address);
-  // Fetches another copy of a chunk that is corrupt or unreadable. An unreadable one is not removed
-  // first, because the error may be transient and the copy may be the last one.
+  // Fetches another copy of a chunk that is corrupt or unreadable, or that an audit has missed. An
+  // unreadable one is not removed first, because the error may be transient and the copy may be the
+  // last one.
   void replace_chunk(const ChunkAddress& address);
 
  private:

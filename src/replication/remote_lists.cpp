@@ -16,9 +16,9 @@ constexpr uint8_t kCatchUpVersionCount = 2;
 
 }  // namespace
 
-Urgency RemoteLists::List::get_urgency() const {
-  if (summary.key.get_kind() == ListKind::kRefill) return Urgency::kRefill;
-  return catch_up_count > 0 ? Urgency::kCatchUp : Urgency::kRepair;
+Urgency RemoteLists::get_urgency(const List& list) const {
+  if (list.is_refill()) return Urgency::kRefill;
+  return list.is_in_catch_up() ? catch_up_urgency_ : Urgency::kRepair;
 }
 
 uint64_t RemoteLists::compute_known_fingerprint(uint64_t peer) const {
@@ -79,7 +79,7 @@ void RemoteLists::remove_peer(uint64_t peer) {
   // A refill that counted this peer's copies may be needed now.
   std::set<ListKey> refill_keys;
   for (const List& list : entry.mapped()) {
-    if (list.get_urgency() == Urgency::kRefill) refill_keys.insert(list.get_key());
+    if (list.is_refill()) refill_keys.insert(list.get_key());
   }
   if (refill_keys.empty()) return;
   for (auto& [other_peer, lists] : lists_by_peer_) {
@@ -105,7 +105,7 @@ std::optional<Urgency> RemoteLists::find_urgency(const PeerFilter& is_usable) co
     if (!is_usable(peer)) continue;
     for (const List& list : lists) {
       if (list.state == State::kUnread)
-        urgency = std::min(urgency.value_or(Urgency::kRefill), list.get_urgency());
+        urgency = std::min(urgency.value_or(Urgency::kRefill), get_urgency(list));
     }
   }
   return urgency;
@@ -122,7 +122,7 @@ std::set<uint32_t> RemoteLists::select_slots(Urgency urgency, const PeerFilter& 
   for (const auto& [peer, lists] : lists_by_peer_) {
     if (!is_usable(peer)) continue;
     for (const List& list : lists) {
-      if (list.state != State::kUnread || list.get_urgency() != urgency) continue;
+      if (list.state != State::kUnread || get_urgency(list) != urgency) continue;
       Candidate& candidate = candidates[list.get_slot()];
       const uint32_t count = list.summary.chunk_count;
       candidate.chunk_count =
@@ -167,8 +167,8 @@ ListingRound RemoteLists::start_round(Urgency urgency, const PeerFilter& is_usab
     if (!is_usable(peer)) continue;
     for (List& list : lists) {
       // A refill counts all copies, so it also takes the lists that were read before.
-      if ((list.get_urgency() == Urgency::kRefill) != is_refill ||
-          (list.state != State::kUnread && !is_refill) || !slots.contains(list.get_slot())) {
+      if (list.is_refill() != is_refill || (list.state != State::kUnread && !is_refill) ||
+          !slots.contains(list.get_slot())) {
         continue;
       }
       list.state = State::kReading;
@@ -176,7 +176,7 @@ ListingRound RemoteLists::start_round(Urgency urgency, const PeerFilter& is_usab
       round.keys_by_peer[peer].push_back(list.get_key());
       round.fingerprints_by_peer[peer] += list.summary.fingerprint;
       round.has_only_shared_lists &= list.get_key().get_kind() == ListKind::kShared;
-      if (list.get_urgency() == Urgency::kCatchUp) round.catch_up_slots.insert(list.get_slot());
+      if (list.is_in_catch_up()) round.catch_up_slots.insert(list.get_slot());
     }
   }
   return round;
@@ -199,7 +199,7 @@ std::map<uint64_t, uint64_t> RemoteLists::list_catch_up_masks() const {
   for (const auto& [peer, lists] : lists_by_peer_) {
     uint64_t mask = 0;
     for (const List& list : lists) {
-      if (list.state == State::kRead || list.get_urgency() != Urgency::kCatchUp) continue;
+      if (list.state == State::kRead || !list.is_in_catch_up()) continue;
       mask |= index_.get_view()->get_own_band_mask(list.get_slot());
     }
     if (mask != 0) masks[peer] = mask;
@@ -211,7 +211,7 @@ Backlog RemoteLists::estimate_backlog() const {
   Backlog total;
   for (const auto& [peer, lists] : lists_by_peer_) {
     for (const List& list : lists) {
-      if (list.state == State::kRead || list.get_urgency() == Urgency::kRefill) continue;
+      if (list.state == State::kRead || list.is_refill()) continue;
       const ListSummary own = list.get_key().get_kind() == ListKind::kShared
                                   ? index_.summarize_list(peer, list.get_key())
                                   : ListSummary{};

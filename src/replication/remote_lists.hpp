@@ -8,7 +8,15 @@
 namespace larkspur::replication {
 
 // The order in which lists are read.
-enum class Urgency : uint8_t { kRepair, kCatchUp, kRefill };
+enum class Urgency : uint8_t {
+  // The catch-up of bands that the node has held before. It is short, and what the node inherits
+  // from absent nodes can take hours.
+  kResumption,
+  kRepair,
+  kCatchUp,  // That of new bands, which can take days.
+  kRefill,
+};
+inline constexpr size_t kUrgencyCount = 4;
 
 struct Backlog {
   uint64_t chunk_count = 0;
@@ -43,6 +51,9 @@ class RemoteLists {
   // Replaces a peer's lists by `summaries`, in key order. Those that have changed must be read,
   // unless the own list for the peer is equal.
   void replace_lists(uint64_t peer, std::span<const placement::ListSummary> summaries);
+  // `urgency` is kResumption or kCatchUp.
+  void start_catch_up(Urgency urgency) { catch_up_urgency_ = urgency; }
+  bool is_resuming() const { return catch_up_urgency_ == Urgency::kResumption; }
   // Makes the unread lists of `peer`, except those of a refill, part of the catch-up.
   void add_to_catch_up(uint64_t peer);
   void end_catch_up();
@@ -73,15 +84,18 @@ class RemoteLists {
 
     placement::ListKey get_key() const { return summary.key; }
     uint32_t get_slot() const { return summary.key.get_slot(); }
-    Urgency get_urgency() const;
+    bool is_refill() const { return summary.key.get_kind() == placement::ListKind::kRefill; }
+    bool is_in_catch_up() const { return catch_up_count > 0 && !is_refill(); }
   };
 
+  Urgency get_urgency(const List& list) const;
   std::set<uint32_t> select_slots(Urgency urgency, const PeerFilter& is_usable);
 
   const placement::SlotIndex& index_;
   std::map<uint64_t, std::vector<List>> lists_by_peer_;  // Each in key order.
   // For each Urgency, the own bands and the number of the slot that was taken last.
-  std::array<std::pair<uint64_t, uint32_t>, 3> cursors_{};
+  std::array<std::pair<uint64_t, uint32_t>, kUrgencyCount> cursors_{};
+  Urgency catch_up_urgency_ = Urgency::kCatchUp;
   uint32_t round_count_ = 0;
 };
 

@@ -1,5 +1,6 @@
 #include "replication/remote_lists.hpp"
 
+#include "replication/need_queue.hpp"
 #include "replication/test_network.hpp"
 
 namespace larkspur::replication {
@@ -19,6 +20,22 @@ TEST(RemoteLists, AnEarlierRoundDoesNotFinishALaterVersionOfItsList) {
   lists.finish_listing(earlier_round, 1, RemoteLists::State::kRead);
   lists.finish_listing(failed_round, 1, RemoteLists::State::kUnread);
   EXPECT_EQ(lists.find_urgency(is_usable), Urgency::kRepair);
+}
+
+// Lists are read only while the queue has room, which inherited chunks can take for hours.
+TEST(RemoteLists, AResumptionIsReadAlthoughRepairFillsTheQueue) {
+  TestNetwork network(5);
+  const placement::SlotIndex index(network.nodes[0].get_process().store);
+  RemoteLists lists(index);
+  lists.start_catch_up(Urgency::kResumption);
+  for (const uint64_t peer : {1, 2})
+    lists.replace_lists(peer, std::array{placement::ListSummary{.chunk_count = 1}});
+  lists.add_to_catch_up(2);
+  NeedQueue queue;
+  while (queue.has_room(Urgency::kRepair))
+    queue.add_need(
+        {.entry = {network.make_chunk().address}, .sources = {1, 2, 3, 4, 5}, .is_member = true});
+  EXPECT_TRUE(queue.has_room(lists.find_urgency([](uint64_t) { return true; }).value()));
 }
 
 // A listing that ends early starts again from its first chunk, and so never ends if the node

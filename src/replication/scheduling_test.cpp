@@ -65,5 +65,18 @@ TEST(NeedQueue, OrdersEndangeredChunksThenMembersThenStandbys) {
   EXPECT_EQ(numbers, (std::vector{4, 3, 2, 1}));
 }
 
+TEST(NeedQueue, OrdersAResumptionThenMembersThenNextMembersThenANewBandsStandbys) {
+  NeedQueue queue;
+  const decltype(Need::sources) sources = {1, 2, 3, 4, 5};
+  queue.add_need({.entry = {{{1}}}, .sources = sources, .catch_up_mask = 1});
+  queue.add_need({.entry = {{{2}}}, .sources = sources, .is_next_member = true});
+  queue.add_need({.entry = {{{3}}}, .sources = {1, 2, 3}, .is_member = true});
+  queue.add_need({.entry = {{{4}}}, .sources = sources, .catch_up_mask = 1, .is_resumption = true});
+  queue.add_need({.entry = {{{5}}}, .sources = {1, 2}});
+  std::vector<int> numbers;
+  for (const Need* need : queue.get_needs()) numbers.push_back(need->entry.address.bytes[0]);
+  EXPECT_EQ(numbers, (std::vector{5, 4, 3, 2, 1}));
+}
+
 }  // namespace
 }  // namespace larkspur::replication
