@@ -4,7 +4,6 @@
 
 #include "ledger/accounting/nodes.hpp"
 #include "ledger/accounting/sanctions.hpp"
-#include "ledger/copy_counter.hpp"
 #include "rpc/replication_rpc.hpp"
 
 namespace larkspur::ledger {
@@ -142,8 +141,8 @@ Task<> Auditor::repeat_challenge(accounting::OpenChallenge challenge) {
   if (is_conclusive) {
     owed_duration += compute_repeat_delay(owed_duration);
     updated.owed_duration_s = owed_duration / 1s;
-    updated.is_failed |=
-        repetition == Repetition::kUnproved || owed_duration > 2 * parameters.standby_refill_delay;
+    updated.is_failed |= repetition == Repetition::kUnproved ||
+                         std::min(age, owed_duration) > 2 * parameters.standby_refill_delay;
     updated.is_overdue =
         updated.is_failed && age >= grace_period_ && owed_duration >= grace_period_ / 2;
   }
@@ -181,12 +180,9 @@ Task<Auditor::Repetition> Auditor::judge_repetition(const accounting::OpenChalle
       co_await is_too_full_for_copy(context_.transport, holder->record, challenge.address)) {
     co_return Repetition::kSettled;
   }
-  // A standby need not fetch a chunk whose surplus copies make up the full count.
-  const CopySearch search{.sufficient_count = context_.get_parameters().get_copy_count(),
-                          .ignored_node = id};
-  const auto counts = co_await count_copies(context_, snapshot, {challenge.address}, search);
-  co_return counts.front() >= search.sufficient_count ? Repetition::kSettled
-                                                      : Repetition::kAwaitingRefill;
+  // Surplus copies are no excuse, since most chunks have them. The challenge makes a node fetch
+  // one.
+  co_return Repetition::kAwaitingRefill;
 }
 
 }  // namespace larkspur::ledger

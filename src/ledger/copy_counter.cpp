@@ -92,8 +92,7 @@ Task<> search_section(Search& search, std::vector<Tally>& tallies) {
     TaskScope queries(loop);
     for (const auto& [id, indexes] : round) {
       const RecordPtr node = snapshot->find_record(id);
-      const bool is_believed = search.ignored_node || snapshot->is_index_trusted(*node);
-      if (!is_believed || search.ignored_nodes.contains(id)) continue;
+      if (!snapshot->is_index_trusted(*node) || search.ignored_nodes.contains(id)) continue;
       Semaphore::Permit permit = co_await search.requests.acquire();
       queries.spawn(query_node(search, node, indexes, tallies, std::move(permit)));
     }
@@ -114,7 +113,6 @@ Task<std::vector<size_t>> count_copies(NetworkContext context, SnapshotPtr snaps
     sections[section].push_back({addresses[index], index});
   }
   Search shared{search, context, std::move(snapshot)};
-  if (search.ignored_node) shared.ignored_nodes.insert(*search.ignored_node);
   TaskScope searches(context.loop);
   for (auto& [section, tallies] : sections) searches.spawn(search_section(shared, tallies));
   co_await searches.wait_for_all();

@@ -8,9 +8,6 @@ namespace larkspur::ledger {
 struct CopySearch {
   size_t sufficient_count = 1;  // The search for an address ends at this many copies.
   size_t max_node_count = std::numeric_limits<size_t>::max();  // Asked per address.
-  // Counts as that node does before a refill: without its own copy, but believing every other
-  // index.
-  std::optional<NodeId> ignored_node{};
 };
 
 // Returns for each address how many nodes of `snapshot` list it in a trusted index now. It asks the

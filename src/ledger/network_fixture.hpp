@@ -10,8 +10,9 @@ namespace larkspur::ledger {
 // The ledger among running nodes.
 class NetworkTest : public LedgerTest {
  protected:
-  explicit NetworkTest(Duration epoch_duration = 1min)
-      : LedgerTest({.parameters = {.position_count = 4,
+  explicit NetworkTest(Duration epoch_duration = 1min, uint64_t seed = sim::WorldOptions().seed)
+      : LedgerTest({.seed = seed,
+                    .parameters = {.position_count = 4,
                                    .failure_domain = FailureDomain::kNode,
                                    .epoch_duration = epoch_duration}}) {
     EXPECT_EQ(get_balance(user.account_key.public_key), 0);
@@ -22,6 +23,7 @@ class NetworkTest : public LedgerTest {
     const std::string token = create_token(count);
     for (int index = 0; index < count; ++index) {
       sim::Host& host = world.add_host();
+      if (is_behind_nat(hosts.size())) host.firewall = sim::Firewall::kDrop;
       if (hosts.empty()) world.get_config().bootstrap_endpoints = {sim::get_host_port(host)};
       const NodeIdentity identity = register_node(world.generate_key_pair(), token).value();
       hosts.emplace_back(world, host, identity, wrapper).start_node();
@@ -77,6 +79,7 @@ class NetworkTest : public LedgerTest {
 
   sim::User user{world.add_host(), world.generate_key_pair()};
   std::deque<sim::NodeHost> hosts;
+  std::function<bool(size_t index)> is_behind_nat = [](size_t) { return false; };
 };
 
 }  // namespace larkspur::ledger

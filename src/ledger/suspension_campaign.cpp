@@ -5,9 +5,9 @@ namespace {
 
 constexpr size_t kHonestCount = 10;
 
-class SuspensionCampaign : public SuspensionFixture {
+class SuspensionCampaign : public SuspensionFixture, public testing::WithParamInterface<uint64_t> {
  protected:
-  SuspensionCampaign() : SuspensionFixture(24h) {}
+  SuspensionCampaign() : SuspensionFixture(24h, GetParam()) {}
 
   // Nodes 1 to 3 are off for 10 hours a day, in three time zones.
   void run_hour(size_t hour) {
@@ -20,7 +20,7 @@ class SuspensionCampaign : public SuspensionFixture {
   }
 };
 
-TEST_F(SuspensionCampaign, OnlyStoringEarnsOverThirtyDays) {
+TEST_P(SuspensionCampaign, OnlyStoringEarnsOverThirtyDays) {
   start_standby_dropper();
   upload_file("clip", 120);
   start_dishonest_node(dishonest::Behavior::kReceiptWithoutStoring);
@@ -51,7 +51,7 @@ TEST_F(SuspensionCampaign, OnlyStoringEarnsOverThirtyDays) {
 }
 
 // At year one a node gets about 530 chunks a night, and this one holds 7 of every 10.
-TEST_F(SuspensionCampaign, SlowDiskOnDslWithNightsOffPassesItsAudits) {
+TEST_P(SuspensionCampaign, SlowDiskOnDslWithNightsOffPassesItsAudits) {
   const auto earnings = run_slow_node(10, 760);
   fmt::print(stderr, "the slow node passed {} audits, failed {}, and earned {} against {}\n",
              earnings.passed_audit_count(), earnings.failed_audit_count(), earnings.earned_amount(),
@@ -59,6 +59,9 @@ TEST_F(SuspensionCampaign, SlowDiskOnDslWithNightsOffPassesItsAudits) {
   EXPECT_GT(earnings.passed_audit_count(), 10 * earnings.failed_audit_count());
   EXPECT_EQ(count_sanctions(), 0);
 }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SuspensionCampaign, testing::Values(1, 2, 3),
+                         testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace larkspur::ledger

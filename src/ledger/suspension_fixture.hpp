@@ -20,8 +20,9 @@ class DroppingTransport final : public ForwardingTransport, RequestHandler {
   }
 
   Task<Result<Message>> handle_request(IncomingRequest& request) override {
-    if (request.method == Rpc<wire::ProvePossessionRequest>::kMethod) {
-      const auto challenge = parse_message<wire::ProvePossessionRequest>(request.body).value();
+    const auto [method, body] = dishonest::unwrap_request(request.method, request.body);
+    if (method == Rpc<wire::ProvePossessionRequest>::kMethod) {
+      const auto challenge = parse_message<wire::ProvePossessionRequest>(body).value();
       if (is_dropped_(*ChunkAddress::from_bytes(challenge.address()))) {
         co_return make_error(ErrorCode::kUnavailable, "the node has no copy");
       }
@@ -47,8 +48,11 @@ inline Task<> fetch_forever(sim::Process& reader, EventLoop& loop, Destination n
 
 class SuspensionFixture : public NetworkTest {
  protected:
-  // All of the ledger's periods are scaled to a day of `day`.
-  explicit SuspensionFixture(Duration day) : NetworkTest(day) {
+  // All of the ledger's periods are scaled to a day of `day`. With a `seed`, every third node
+  // from the fourth on is behind NAT, so three consecutive seeds put each of them there.
+  explicit SuspensionFixture(Duration day, std::optional<uint64_t> seed = {})
+      : NetworkTest(day, seed.value_or(sim::WorldOptions().seed)) {
+    is_behind_nat = [seed](size_t index) { return seed && index >= 3 && (index + *seed) % 3 == 0; };
     NetworkParameters& parameters = world.get_config().parameters;
     parameters.standby_refill_delay = day / 24;
     parameters.price_floor = parameters.price_ceiling = {5000};
@@ -89,6 +93,7 @@ class SuspensionFixture : public NetworkTest {
     std::deque<sim::Process> readers;
     while (readers.size() < 16)
       readers.emplace_back(world, caller_host, world.generate_key_pair().public_key, std::nullopt);
+    EXPECT_TRUE(world.run_until([&] { return node.get_replicas().size() >= readers.size(); }, day));
     for (int index = 0; index < day_count; ++index) {
       node.kill_node();
       world.run_for(day * 10 / 24);

@@ -38,6 +38,25 @@ TEST_F(SuspensionTest, CheatersAreSuspendedWithinThreeDaysAndEarnNoMore) {
   EXPECT_GT(get_earnings(hosts[10]).earned_amount(), earned_amount);
 }
 
+// After a few nights most chunks have surplus copies.
+TEST_F(SuspensionTest, SurplusCopiesNeitherExcuseADropperNorSuspendAnHonestStandby) {
+  start_standby_dropper();
+  for (const sim::UploadedChunk& chunk : upload_file("clip", 120)) {
+    const auto has_copy = [&](const sim::NodeHost& host) { return host.has_chunk(chunk.address); };
+    const StoredChunk copy =
+        std::ranges::find_if(hosts, has_copy)->get_replicas().at(chunk.address).chunk;
+    for (size_t index = 0; index < 8; ++index)
+      ASSERT_TRUE(world.run_task(hosts[index].get_process().store.put_chunk(chunk.address, copy)));
+  }
+  // Node 8 returns as the last standby of chunks that it need not refill.
+  for (const size_t index : {8, 9}) hosts[index].kill_node();
+  world.run_for(kDay / 2);
+  hosts[8].start_node();
+  world.run_for(5 * kDay);
+  EXPECT_THAT(list_suspended_indexes(), testing::ElementsAre(10));
+  EXPECT_EQ(get_earnings(hosts[8]).failed_audit_count(), 0);
+}
+
 TEST_F(SuspensionTest, NightsOffLongAbsenceAndLostDiskSuspendNobody) {
   upload_file("clip", 120);
   world.run_for(kDay);

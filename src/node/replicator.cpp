@@ -187,6 +187,10 @@ Task<Result<Payload>> Replicator::receive_transit_chunk(ChunkAddress address, wi
 
 Task<Result<StoredChunk>> Replicator::read_for_proof(ChunkAddress address, PublicKey peer) {
   Result<StoredChunk> chunk = co_await components_->access.read_for_proof(address, peer);
+  // The ledger repeats its challenge, even to a standby that has counted surplus copies instead.
+  if (!chunk && chunk.error().code == ErrorCode::kNotFound &&
+      peer == components_->context.network.ledger_key)
+    components_->reconciler.replace_chunk(address);
   if (!chunk && chunk.error().code != ErrorCode::kBusy)
     chunk.error().code = ErrorCode::kUnavailable;
   co_return chunk;

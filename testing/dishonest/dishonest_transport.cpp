@@ -2,6 +2,7 @@
 
 #include "rpc/chunk_rpc.hpp"
 #include "rpc/forwarding_transport.hpp"
+#include "rpc/relay_rpc.hpp"
 #include "rpc/replication_rpc.hpp"
 #include "rpc/routing_rpc.hpp"
 
@@ -15,6 +16,7 @@ constexpr MethodId kStoreChunk = Rpc<wire::StoreChunkRequest>::kMethod;
 constexpr MethodId kCollectReceipts = Rpc<wire::CollectReceiptsRequest>::kMethod;
 constexpr MethodId kPushChunk = Rpc<wire::PushChunkRequest>::kMethod;
 constexpr MethodId kFindNodes = Rpc<wire::FindNodesRequest>::kMethod;
+constexpr MethodId kDeliver = Rpc<wire::DeliverRequest>::kMethod;
 constexpr Duration kForever = 24h;
 
 bool is_chunk_method(MethodId method) {
@@ -44,7 +46,8 @@ class DishonestTransport final : public ForwardingTransport, private RequestHand
   Task<Result<CallResult>> call(Destination destination, MethodId method, Message request,
                                 CallOptions options) override {
     if ((behavior_ == Behavior::kWithheldForwards && method == kStoreChunk) ||
-        (behavior_ == Behavior::kReceiptWithoutStoring && method == kFetchChunk)) {
+        (behavior_ == Behavior::kReceiptWithoutStoring && method != kDeliver &&
+         unwrap_request(method, request.body).first == kFetchChunk)) {
       co_return make_error(ErrorCode::kUnavailable, "the request was withheld");
     }
     if (behavior_ == Behavior::kTrickledBytes) {
@@ -72,11 +75,13 @@ class DishonestTransport final : public ForwardingTransport, private RequestHand
     if (behavior_ == Behavior::kReceiptWithoutStoring && request.method == kPushChunk) {
       co_return Message{wire::PushChunkResponse().SerializeAsString(), {}};
     }
-    if (!is_chunk_method(request.method)) co_return co_await handler_->handle_request(request);
-    co_await sleep_for(context_.loop, compute_request_delay(request));
-    if (behavior_ == Behavior::kEndlessBusy) {
+    const MethodId own_method =
+        request.method == kDeliver ? unwrap_request(kDeliver, request.body).first : request.method;
+    if (behavior_ == Behavior::kEndlessBusy && is_chunk_method(own_method)) {
       co_return make_busy_error("the node is busy", 100ms);
     }
+    if (!is_chunk_method(request.method)) co_return co_await handler_->handle_request(request);
+    co_await sleep_for(context_.loop, compute_request_delay(request));
     if (behavior_ == Behavior::kReceiptWithoutStoring && request.method == kStoreChunk) {
       co_return co_await forge_receipt(request);
     }
@@ -183,6 +188,15 @@ const std::map<std::string, Behavior>& get_behaviors_by_name() {
       {"trickled-bytes", Behavior::kTrickledBytes},
       {"silence", Behavior::kSilence}};
   return behaviors;
+}
+
+std::pair<MethodId, std::string> unwrap_request(MethodId method, const std::string& body) {
+  wire::RelayRequest relayed;
+  const bool is_carried =
+      (method == Rpc<wire::RelayRequest>::kMethod && relayed.ParseFromString(body)) ||
+      (method == kDeliver && relayed.mutable_request()->ParseFromString(body));
+  if (!is_carried) return {method, body};
+  return {static_cast<MethodId>(relayed.request().method()), relayed.request().body()};
 }
 
 std::unique_ptr<Transport> make_transport(NetworkContext context, const NodeIdentity& identity,

@@ -26,6 +26,9 @@ enum class Behavior {
 // Returns the behaviors by their names on the command line.
 const std::map<std::string, Behavior>& get_behaviors_by_name();
 
+// Returns the method and body of a request, or of the one that it carries to or from a relay.
+std::pair<MethodId, std::string> unwrap_request(MethodId method, const std::string& body);
+
 // Returns a transport that wraps `context.transport`, for the node of `identity`.
 std::unique_ptr<Transport> make_transport(NetworkContext context, const NodeIdentity& identity,
                                           Behavior behavior);
