@@ -186,9 +186,9 @@ void Checker::check_transfer(const Transfer& transfer) {
                 transfer.is_repair ? "repair" : "upload");
   if (transfer.is_repair) {
     repair_traffic_.sent_bytes += transfer.size;
-    if (repaired_replicas_.emplace(transfer.address, receiver->host.index).second) {
-      repair_traffic_.missing_bytes += transfer.size;
-    }
+    uint64_t& byte_count = repaired_replicas_[{transfer.address, receiver->host.index}];
+    if (byte_count == 0) repair_traffic_.missing_bytes += transfer.size;
+    byte_count += transfer.size;
   }
   // A link outage is a partition with one node on its side, and that node has evicted its peers.
   // That explains what it fetches, but not an upload to it.
@@ -307,6 +307,15 @@ void Checker::add_violation(Check check, const std::string& message) {
   violations_.push_back(
       {check, fmt::format("at {:.1f} s, {}", to_seconds(fleet_.world.get_time().time_since_epoch()),
                           message)});
+}
+
+uint64_t Checker::get_repair_bytes(const ChunkAddress& address) const {
+  uint64_t byte_count = 0;
+  for (auto entry = repaired_replicas_.lower_bound({address, 0});
+       entry != repaired_replicas_.end() && entry->first.first == address; ++entry) {
+    byte_count += entry->second;
+  }
+  return byte_count;
 }
 
 void Checker::reset_repair_traffic() {

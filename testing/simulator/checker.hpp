@@ -58,6 +58,8 @@ class Checker {
   const CallStatistics& get_upload_statistics() const { return uploads_; }
   const CallStatistics& get_read_statistics() const { return reads_; }
   const RepairTraffic& get_repair_traffic() const { return repair_traffic_; }
+  // Returns the part of RepairTraffic::sent_bytes that belongs to one chunk.
+  uint64_t get_repair_bytes(const ChunkAddress& address) const;
 
  private:
   template <typename T>
@@ -77,7 +79,8 @@ class Checker {
   CallStatistics uploads_;
   CallStatistics reads_;
   RepairTraffic repair_traffic_;
-  std::set<std::pair<ChunkAddress, size_t>> repaired_replicas_;  // With the host's index.
+  // The bytes that repair sent, by chunk and by the index of the receiving host.
+  std::map<std::pair<ChunkAddress, size_t>, uint64_t> repaired_replicas_;
 };
 
 }  // namespace larkspur::simulator

@@ -3,71 +3,24 @@
 
 #include <algorithm>
 
-#include "rpc/chunk_rpc.hpp"
-#include "rpc/forwarding_transport.hpp"
 #include "testing/simulator/links.hpp"
+#include "testing/simulator/night_meters.hpp"
+#include "testing/simulator/repair_bound.hpp"
 #include "testing/simulator/scenario.hpp"
 
 namespace larkspur::simulator {
 namespace {
 
 constexpr size_t kChunkCountPerNode = 100;  // Before replication.
-// At year one a node stores 700,000 chunks, and a day adds 0.3% to them. So in repair a preloaded
-// and an uploaded chunk each stand for this many.
-constexpr double kPreloadedChunkWeight = 1000;
-constexpr double kUploadedChunkWeight = 250;
 constexpr double kUploadsPerDayPerNode = 1.1;
-constexpr double kMeanUplinkBytesPerSecond = 14e6;
+// With fewer nodes, one departure can exceed what the links carry in 10 minutes.
+constexpr size_t kFullNodeCount = 128;
 constexpr int kTimeZoneCount = 3;
 constexpr double kReplacedSharePerDay = 0.05 / 30;
 constexpr Duration kStepDuration = 1min;
-
-// Lets a node fetch no faster than its link could carry the chunks that each one stands for.
-class ScaledRepairTransport final : public ForwardingTransport {
- public:
-  ScaledRepairTransport(NetworkContext context, const sim::Link& link,
-                        std::shared_ptr<const std::set<ChunkAddress>> preloaded_addresses)
-      : ForwardingTransport(context.transport),
-        context_(context),
-        chunk_duration_s_(kMaxChunkSize /
-                          std::min(link.down_bytes_per_second, kMeanUplinkBytesPerSecond)),
-        preloaded_addresses_(std::move(preloaded_addresses)) {}
-
-  Task<Result<CallResult>> call(Destination destination, MethodId method, Message request,
-                                CallOptions options) override {
-    if (method != Rpc<wire::FetchChunkRequest>::kMethod) {
-      return context_.transport.call(std::move(destination), method, std::move(request), options);
-    }
-    return fetch_when_due(std::move(destination), std::move(request), options);
-  }
-
- private:
-  // A refusal lets the node reconsider, as it would between two of the real chunks.
-  Task<Result<CallResult>> fetch_when_due(Destination destination, Message request,
-                                          CallOptions options) {
-    const auto address =
-        *ChunkAddress::from_bytes(parse_message<wire::FetchChunkRequest>(request.body)->address());
-    const Duration duration = from_seconds(
-        chunk_duration_s_ *
-        (preloaded_addresses_->contains(address) ? kPreloadedChunkWeight : kUploadedChunkWeight));
-    const TimePoint now = context_.loop.get_time();
-    if (now - std::exchange(request_time_, now) > kStepDuration) busy_since_ = now;
-    const Duration delay = busy_since_ + duration - now;
-    if (delay > 0s) {
-      co_await sleep_for(context_.loop, std::min(delay, kStepDuration / 2));
-      co_return make_error(ErrorCode::kBusy, "the link is occupied");
-    }
-    busy_since_ += duration;
-    co_return co_await context_.transport.call(
-        std::move(destination), Rpc<wire::FetchChunkRequest>::kMethod, std::move(request), options);
-  }
-
-  NetworkContext context_;
-  double chunk_duration_s_;
-  std::shared_ptr<const std::set<ChunkAddress>> preloaded_addresses_;
-  TimePoint request_time_;
-  TimePoint busy_since_;
-};
+// The part of each hour in which goodput is measured.
+constexpr Duration kUploadStartOffset = 30min;
+constexpr Duration kUploadEndOffset = 34min;
 
 bool has_all_bands_active(const NodeMachine* node) {
   return node->is_running() && node->get_record()->active_mask != 0 &&
@@ -80,6 +33,7 @@ class Nights {
     int day_count = 5;
     double off_share = 0.3;
     double fullness = 0.45;
+    bool measures_goodput = false;  // On the last two days.
   };
 
   Nights(Simulation& simulation, Options options) : simulation_(simulation), options_(options) {
@@ -89,49 +43,69 @@ class Nights {
     const auto node_count = static_cast<double>(simulation.nodes.size());
     simulation.preload_chunks(simulation.nodes.size() * kChunkCountPerNode);
     const auto& addresses = simulation.checker.get_saved_addresses();
-    preloaded_addresses_->insert(addresses.begin(), addresses.end());
+    scale_->preloaded_addresses.insert(addresses.begin(), addresses.end());
     const double upload_rate = kUploadsPerDayPerNode * node_count / to_seconds(24h);
     simulation.workload = {upload_rate, 10 * upload_rate};
     part_time_nodes_ =
         simulation.draw_responsive_nodes(static_cast<size_t>(options.off_share * node_count));
   }
 
-  // Returns the figures of the day.
-  Json run_day() {
+  // Returns the figures of `day`, which counts from 1.
+  Json run_day(int day) {
+    if (options_.measures_goodput && day == options_.day_count - 1)
+      goodput_meter_.emplace(simulation_, *scale_);
     plan_night();
-    const uint64_t initial_bytes = simulation_.checker.get_repair_traffic().sent_bytes;
-    max_activation_delay_ = max_repair_delay_ = 0s;
-    Amount max_price;
+    figures_ = {{"max_activation_s", 0}, {"max_median_price", 0}};
+    const uint64_t initial_count = count_repaired_replicas();
     for (Duration time{}; time < 24h; time += kStepDuration) {
       run_step();
-      if (time % 1h == 0s) max_price = std::max(max_price, get_median_price());
+      if (time % 1h == 0s) raise_figure("max_median_price", get_median_price().value);
+      if (!goodput_meter_) continue;
+      if (time % 1h == kUploadStartOffset) goodput_meter_->start_upload();
+      if (time % 1h == kUploadEndOffset)
+        figures_["goodput_shares"].push_back(goodput_meter_->finish_upload());
     }
     size_t replica_count = 0;
     for (const NodeMachine& node : simulation_.nodes)
       replica_count += node.host.disk.content.replicas.size();
     const auto chunk_count = static_cast<double>(simulation_.checker.get_saved_addresses().size());
-    const auto moved_count =
-        static_cast<double>(simulation_.checker.get_repair_traffic().sent_bytes - initial_bytes) /
-        kMaxChunkSize;
-    return {{"moved_share", moved_count / chunk_count /
-                                static_cast<double>(simulation_.get_parameters().get_copy_count())},
-            {"copies_per_chunk", static_cast<double>(replica_count) / chunk_count},
-            {"max_median_price", max_price.value},
-            {"max_activation_s", max_activation_delay_ / 1s},
-            {"max_repair_s", max_repair_delay_ / 1s}};
+    figures_["copies_per_chunk"] = static_cast<double>(replica_count) / chunk_count;
+    figures_["moved_share"] = static_cast<double>(count_repaired_replicas() - initial_count) /
+                              chunk_count /
+                              static_cast<double>(simulation_.get_parameters().get_copy_count());
+    return figures_;
   }
 
  private:
+  // The last change of the nodes.
+  struct Churn {
+    std::string_view cause;  // "departure", "return" or "replacement".
+    TimePoint time;
+  };
+
+  void raise_figure(const std::string& name, int64_t value) {
+    figures_[name] = std::max(figures_.value(name, value), value);
+  }
+
+  // Counts every transfer of a saved chunk, duplicates included.
+  uint64_t count_repaired_replicas() const {
+    uint64_t byte_count = 0;
+    for (const ChunkAddress& address : simulation_.checker.get_saved_addresses())
+      byte_count += simulation_.checker.get_repair_bytes(address);
+    return byte_count / kMaxChunkSize;
+  }
+
   void prepare_node(NodeMachine& node) {
     node.host.link = draw_test_bed_link(simulation_.get_random());
     const size_t share_bytes =
         kChunkCountPerNode * simulation_.get_parameters().get_copy_count() * kMaxChunkSize;
     node.host.disk.capacity_bytes =
         static_cast<uint64_t>(static_cast<double>(share_bytes) / options_.fullness);
-    node.wrap_transport([link = node.host.link, addresses = preloaded_addresses_](
-                            NetworkContext context, const NodeIdentity&) {
-      return std::make_unique<ScaledRepairTransport>(context, link, addresses);
-    });
+    if (options_.measures_goodput) {
+      node.host.link.congestion_control = sim::CongestionControl::kCubic;
+      node.host.link.has_fair_queueing = false;
+    }
+    scale_repair(node, scale_);
   }
 
   // The evenings of the time zones are 3 hours apart and last for one, so their nights overlap.
@@ -152,7 +126,7 @@ class Nights {
       if (!node->is_running() && std::ranges::count(joiners_, node) == 0)
         start_times_[node->host.index] = {node, now};
       node->is_running() ? node->cut_power() : node->start_process();
-      churn_time_ = now;
+      churn_ = {node->is_running() ? "return" : "departure", now};
     }
     const double replacement_rate =
         kReplacedSharePerDay * static_cast<double>(simulation_.nodes.size());
@@ -163,16 +137,22 @@ class Nights {
 
     std::erase_if(start_times_, [&](const auto& entry) {
       const auto& [node, start_time] = entry.second;
-      max_activation_delay_ = std::max(max_activation_delay_, now + kStepDuration - start_time);
+      raise_figure("max_activation_s", (now + kStepDuration - start_time) / 1s);
       return !node->is_running() || has_all_bands_active(node);
     });
     std::erase_if(joiners_, has_all_bands_active);
-    // The groups are inspected from when the promise is due until they are complete.
-    if (!churn_time_ || (now + kStepDuration - *churn_time_) % kRepairTimeout >= kStepDuration)
-      return;
-    max_repair_delay_ = std::max(max_repair_delay_, now + kStepDuration - *churn_time_);
-    if (!simulation_.checker.find_missing_replica(preloaded_addresses_->size()))
-      churn_time_.reset();
+    measure_repair();
+  }
+
+  void measure_repair() {
+    const Duration bound = missing_replicas_.compute_bound();
+    if (bound == 0s) return;
+    // The groups are complete at the end of the next step at the earliest.
+    const Duration duration = simulation_.world.get_time() + kStepDuration - churn_.time;
+    spdlog::info("{} s after a {}, the busiest link needs {} s", duration / 1s, churn_.cause,
+                 bound / 1s);
+    raise_figure(fmt::format("{}_repair_s", churn_.cause), duration / 1s);
+    raise_figure(fmt::format("{}_bound_s", churn_.cause), bound / 1s);
   }
 
   void replace_node() {
@@ -184,7 +164,7 @@ class Nights {
     joiners_.push_back(&joiner);
     std::erase_if(switch_times_, [&](const auto& entry) { return entry.second == &node; });
     std::ranges::replace(part_time_nodes_, &node, &joiner);
-    churn_time_ = simulation_.world.get_time();
+    churn_ = {"replacement", simulation_.world.get_time()};
   }
 
   Amount get_median_price() {
@@ -197,15 +177,15 @@ class Nights {
 
   Simulation& simulation_;
   Options options_;
-  std::shared_ptr<std::set<ChunkAddress>> preloaded_addresses_ =
-      std::make_shared<std::set<ChunkAddress>>();
+  std::shared_ptr<RepairScale> scale_ = std::make_shared<RepairScale>();
+  MissingReplicaTracker missing_replicas_{simulation_, *scale_};
+  std::optional<GoodputMeter> goodput_meter_;
   NodeList part_time_nodes_;
   NodeList joiners_;  // Until they have first fetched their share, which can take days.
   std::multimap<TimePoint, NodeMachine*> switch_times_;  // When each is switched off or on.
   std::map<size_t, std::pair<const NodeMachine*, TimePoint>> start_times_;  // Until it is active.
-  std::optional<TimePoint> churn_time_;  // Of the last change, until all groups are complete.
-  Duration max_activation_delay_{};
-  Duration max_repair_delay_{};
+  Churn churn_{"departure", {}};
+  Json figures_;  // Of the current day.
 };
 
 // Returns the figures of each day.
@@ -213,15 +193,16 @@ Json run_days(Simulation& simulation, Nights::Options options) {
   Nights nights(simulation, options);
   Json& days = simulation.figures["days"];
   for (int day = 1; day <= options.day_count; ++day) {
-    days.push_back(nights.run_day());
+    days.push_back(nights.run_day(day));
     spdlog::warn("day {}: {}", day, days.back().dump());
   }
   return days;
 }
 
-template <int DayCount>
+template <int DayCount, bool MeasuresGoodput = false>
 void run_nights(Simulation& simulation) {
-  const Json days = run_days(simulation, {.day_count = DayCount});
+  const Json days =
+      run_days(simulation, {.day_count = DayCount, .measures_goodput = MeasuresGoodput});
   for (size_t day = std::max(DayCount - 2, 1); day < days.size(); ++day) {
     simulation.expect_that(days[day]["max_activation_s"] <= 15min / 1s,
                            "a returning node is active within 15 minutes");
@@ -230,7 +211,24 @@ void run_nights(Simulation& simulation) {
         "the price stays at its floor");
     simulation.expect_that(days[day]["moved_share"] < days[0]["moved_share"],
                            "the daily repair falls");
+    for (const Json& share : days[day].value("goodput_shares", Json::array()))
+      simulation.expect_that(share >= 0.85, "goodput is at least 85% at every hour");
   }
+  for (size_t day = 0; day < days.size(); ++day) {
+    const double repair_s = days[day].value("departure_repair_s", 0);
+    if (repair_s <= to_seconds(kRepairTimeout)) continue;
+    check_repair_time(simulation, repair_s - to_seconds(kStepDuration),
+                      days[day]["departure_bound_s"]);
+    // On the first evening no node has surplus copies yet.
+    simulation.expect_that(day == 0 || simulation.nodes.size() < kFullNodeCount,
+                           "all groups are complete within 10 minutes of a departure");
+  }
+  for (size_t day = 7; day < days.size(); ++day) {
+    simulation.expect_that(days[day]["moved_share"] < 0.02,
+                           "the daily repair is under 2% in the second week");
+  }
+  simulation.expect_that(simulation.checker.get_read_statistics().error_counts.empty(),
+                         "no read fails");
   simulation.expect_that(simulation.checker.get_upload_statistics().error_counts.empty(),
                          "no upload fails");
 }
@@ -252,19 +250,20 @@ void use_dialable_nodes(FleetOptions& options, Random& /*random*/) { options.und
 constexpr auto kScenarios = std::to_array<Scenario>({
     {"nights",
      "five days with 30% of the nodes off each night, at year one's ratio of bytes to links",
-     run_nights<5>, 128, 128, use_dialable_nodes},
+     run_nights<5, true>, 86, 86},
+    {"nights-long", "the same for 14 days, without the hourly upload", run_nights<14>, 86, 86},
     {"nights-short", "the same for two days on 14 nodes", run_nights<2>, 14, 14,
      use_dialable_nodes},
     {"nights-most", "three days with 90% of the nodes off each night",
      [](Simulation& simulation) {
        run_degraded_nights(simulation, {.day_count = 3, .off_share = 0.9});
      },
-     128, 128, use_dialable_nodes},
+     86, 86},
     {"nights-full", "three days with disks that are 80% full",
      [](Simulation& simulation) {
        run_degraded_nights(simulation, {.day_count = 3, .fullness = 0.8});
      },
-     128, 128, use_dialable_nodes},
+     86, 86},
 });
 
 }  // namespace
