@@ -25,6 +25,7 @@ from harness.programs import Json, wait_until
 
 SETTLING_S = 150
 IDLE_S = 60
+IDLE_PERIOD_COUNT = 3
 NAT_TABLE_SIZE = 512
 # Another program in the home. It opens a connection each second until its input closes.
 COMPETITOR = """
@@ -52,12 +53,15 @@ def grow_network(network: PublicNetwork, node_count: int, position_count: int = 
 def measure_idle_nodes(network: PublicNetwork) -> Json:
     time.sleep(SETTLING_S)
     pids = [node.process.pid for node in network.nodes if node.process]
-    start_cpu_s = get_cpu_seconds(pids)
-    time.sleep(IDLE_S)
-    cpu_fraction = (get_cpu_seconds(pids) - start_cpu_s) / IDLE_S / len(pids)
+    cpu_percents = []
+    for _ in range(IDLE_PERIOD_COUNT):
+        start_cpu_s = get_cpu_seconds(pids)
+        time.sleep(IDLE_S)
+        cpu_s = get_cpu_seconds(pids) - start_cpu_s
+        cpu_percents.append(round(100 * cpu_s / IDLE_S / len(pids), 3))
     sizes_mib = [psutil.Process(pid).memory_info().rss / MIB for pid in pids]
     return {
-        "mean_cpu_percent": round(100 * cpu_fraction, 3),
+        "mean_cpu_percents": cpu_percents,
         "median_rss_mib": round(statistics.median(sizes_mib), 1),
         "max_rss_mib": round(max(sizes_mib), 1),
     }

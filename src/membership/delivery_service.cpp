@@ -10,6 +10,9 @@ namespace {
 constexpr size_t kMaxDialBackCount = 48;
 // A dial-back that queues for the budget arrives after its caller has given up, and is repeated.
 constexpr double kMinDialBudget = 0.125;
+// For a caller that a joining node has yet to admit. It exceeds the budget that an admission needs,
+// because the connection of that admission will serve both.
+constexpr double kMinJoiningDialBudget = 0.75;
 
 // These methods concern the connection on which they arrive, or would nest.
 constexpr std::array kUndeliverableMethods = {
@@ -125,9 +128,19 @@ Task<Result<wire::DialBackResponse>> DeliveryService::dial_back(
   CO_ASSIGN_OR_RETURN(const auto key, parse_id<PublicKey>(request.caller_key(), "caller_key"));
   CO_ASSIGN_OR_RETURN(const Endpoint endpoint,
                       decode_endpoint(request.ip_address(), request.port()));
+  const auto siblings = view_.table.get_siblings();
+  const auto peer = std::ranges::find(siblings, key, &NodeRecord::key);
+  const bool is_peer = peer != siblings.end();
+  // The connection on which this node has just admitted the caller is as good as a new one.
+  const bool has_just_dialled = is_peer && transport_.is_connected(key) &&
+                                view_.was_admitted_recently((*peer)->id.get_prefix());
+  const bool has_budget =
+      has_just_dialled ||
+      transport_.get_dial_budget() >=
+          (is_peer || view_.known_depth ? kMinDialBudget : kMinJoiningDialBudget);
   // The caller's hedges bring one nonce through several relays.
   const std::pair dial_back(key, request.nonce());
-  if (dial_backs_.size() == kMaxDialBackCount || transport_.get_dial_budget() < kMinDialBudget ||
+  if (dial_backs_.size() == kMaxDialBackCount || !has_budget ||
       !dial_backs_.insert(dial_back).second) {
     co_return make_busy_error("this dial-back, or too many others, are running");
   }
@@ -135,11 +148,6 @@ Task<Result<wire::DialBackResponse>> DeliveryService::dial_back(
   wire::CompleteDialBackRequest completion;
   completion.set_nonce(request.nonce());
   const Destination caller{endpoint, key};
-  // The connection on which this node has just admitted the caller is as good as a new one.
-  const bool has_just_dialled =
-      std::ranges::any_of(view_.table.get_siblings(), [&](const RecordPtr& peer) {
-        return peer->key == key && view_.was_admitted_recently(peer->id.get_prefix());
-      });
   const auto reply = co_await call_rpc(transport_, caller, completion,
                                        {.timeout = kProbeTimeout,
                                         .use_fresh_connection = !has_just_dialled,

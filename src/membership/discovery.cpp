@@ -16,6 +16,7 @@ constexpr int kMaxListingCount = 3;
 constexpr size_t kUnstableCandidateCount = 3;
 // Bounds the dials that one peer's false listing can cause.
 constexpr size_t kMaxOmissionCheckCount = 32;
+constexpr double kJoinerCheckFraction = 1.0 / 64;
 
 }  // namespace
 
@@ -26,6 +27,7 @@ Discovery::Discovery(LocalView& view, Admission& admission, Monitor& monitor,
       monitor_(monitor),
       lookups_(lookups),
       seeds_(seeds),
+      checked_omissions_(view.context.loop, kMaxGracePeriod, dht::kMaxPeerCount),
       woken_(view.context.loop),
       scope_(view.context.loop) {
   view.changes.add_listener([this] { handle_table_change(); });
@@ -225,14 +227,23 @@ Task<> Discovery::run_comparison(RecordPtr peer) {
   std::ranges::sort(listing->records, {}, &NodeRecord::id);
   std::erase_if(members, [&](const RecordPtr& member) {
     const uint64_t id_prefix = member->id.get_prefix();
+    // A joining node is missing from many tables, and all the others would probe it again and
+    // again.
+    if (!member->has_active_positions() &&
+        view_.context.random.generate_fraction() >= kJoinerCheckFraction)
+      return true;
     return !listing->range.contains(id_prefix) || view_.was_admitted_recently(id_prefix) ||
+           checked_omissions_.contains(id_prefix) ||
            std::ranges::binary_search(listing->records, member->id, {}, &NodeRecord::id);
   });
   std::ranges::shuffle(members, view_.context.random);
   // An overloaded peer lacks many live nodes, because it admits them slowly.
   const size_t limit = view_.suspects_overload(peer->id.get_prefix()) ? 1 : kMaxOmissionCheckCount;
   members.resize(std::min(members.size(), limit));
-  for (const RecordPtr& omitted : members) monitor_.raise_suspicion(omitted->id.get_prefix());
+  for (const RecordPtr& omitted : members) {
+    checked_omissions_.insert_key(omitted->id.get_prefix());
+    monitor_.raise_suspicion(omitted->id.get_prefix());
+  }
   nominate_candidates(std::move(listing->records), Admission::Source::kHearsay);
 }
 

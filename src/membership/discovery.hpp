@@ -61,6 +61,7 @@ class Discovery {
   uint64_t generation_ = 0;               // Changes when a running listing becomes insufficient.
   std::map<uint64_t, int> dense_depths_;  // Of the peers in buckets, by id prefix.
   std::bitset<kMaxSectionDepth> empty_buckets_;  // As the latest lookups found them.
+  dht::ExpiringSet checked_omissions_;
   bool is_comparing_ = false;
   Condition woken_;
   TaskScope scope_;

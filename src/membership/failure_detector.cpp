@@ -52,7 +52,8 @@ Verdict FailureDetector::finish_probe(const Probe& probe, wire::DialOutcome outc
                                       const Evidence& evidence) {
   const TimePoint now = evidence.now;
   --pending_count_;
-  if (now - probe.start_time > kProbeTimeout + kProbeHedgeDelay) {
+  const bool was_paused = now - probe.start_time > kProbeTimeout + kProbeHedgeDelay;
+  if (was_paused) {
     record_coverage<"failure_detector.own_pause">();
     outcome = wire::DIAL_OUTCOME_INCONCLUSIVE;
   }
@@ -63,7 +64,7 @@ Verdict FailureDetector::finish_probe(const Probe& probe, wire::DialOutcome outc
   if (outcome == wire::DIAL_OUTCOME_ANSWERED) return end_check(now);
   if (is_refusal(outcome)) return judge_refusal(*check, evidence);
   if (!is_timeout(outcome)) {
-    state_ = Idle{now + kRedialDelay, true};
+    state_ = Idle{now + (was_paused ? kRedialDelay : kProbeHedgeDelay), true};
     return Verdict::kNone;
   }
   check->has_stalled = outcome != wire::DIAL_OUTCOME_DROPPED;

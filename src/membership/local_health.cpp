@@ -1,18 +1,24 @@
 #include "membership/local_health.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include "membership/timers.hpp"
 
 namespace larkspur::membership {
 namespace {
 
 constexpr int kMinLateDialCount = 5;
-// About as many turns of the event loop as a dial and its first answer need, at both ends.
-constexpr int kTurnCountPerDial = 8;
+// A dial and its first answer need about a dozen turns of the event loops at both ends.
+constexpr Duration kMaxLag = kMaxQueueingDelay / 12;
 constexpr size_t kMaxPathCount = 8192;
 constexpr double kMinWindowSize = 2;
 constexpr uint64_t kInitialWindowSize = 8;
 constexpr double kMaxWindowSize = 56;
 constexpr double kWindowDecreaseFactor = 0.8;
+
+uint32_t hash_address(const IpAddress& address) {
+  return static_cast<uint32_t>(boost::hash_value(address.bytes));
+}
 
 }  // namespace
 
@@ -23,7 +29,7 @@ LocalHealth::LocalHealth(EventLoop& loop)
       contact_unix_time_(loop.get_unix_time()),
       dial_window_size_(kInitialWindowSize),
       dial_slots_(loop, kInitialWindowSize) {
-  record_lag(0s);
+  for (RttEstimator* lag : {&loop_lag_, &timer_lag_}) lag->add_sample(0s, contact_time_);
 }
 
 void LocalHealth::record_contact() {
@@ -31,7 +37,10 @@ void LocalHealth::record_contact() {
   contact_time_ = loop_.get_time();
   contact_unix_time_ = loop_.get_unix_time();
   if (!std::exchange(is_measuring_lag_, true)) {
-    lag_timer_.schedule(0s, [this, time = contact_time_] { record_lag(loop_.get_time() - time); });
+    lag_timer_.schedule(0s, [this, time = contact_time_] {
+      is_measuring_lag_ = false;
+      record_lag(loop_lag_, loop_.get_time() - time);
+    });
   }
   if (was_cut_off) on_reconnect();
 }
@@ -42,14 +51,29 @@ void LocalHealth::record_peer_condition(bool is_overloaded) {
 }
 
 // A sample is capped, so that one or two pauses of the process do not count as overload.
-void LocalHealth::record_lag(Duration lag) {
-  is_measuring_lag_ = false;
-  loop_lag_.add_sample(std::min(lag, kMaxQueueingDelay / 2), loop_.get_time());
-  if (is_lagging()) overload_end_time_ = loop_.get_time() + kOverloadHoldTime;
+void LocalHealth::record_lag(RttEstimator& estimator, Duration lag) {
+  estimator.add_sample(std::min(lag, 4 * kMaxLag), loop_.get_time());
+  if (is_lagging()) extend_overload();
 }
 
 bool LocalHealth::is_lagging() const {
-  return kTurnCountPerDial * loop_lag_.get_smoothed_rtt() > kMaxQueueingDelay;
+  return std::max(loop_lag_.get_smoothed_rtt(), timer_lag_.get_smoothed_rtt()) > kMaxLag;
+}
+
+void LocalHealth::extend_overload() {
+  if (!is_overloaded())
+    spdlog::info("this node is overloaded: {}",
+                 is_lagging() ? "it lacks CPU time" : "its dials are late");
+  overload_end_time_ = loop_.get_time() + kOverloadHoldTime;
+}
+
+void LocalHealth::record_ping(const IpAddress& address, Duration duration) {
+  const auto path = path_minimums_ms_.find(hash_address(address));
+  if (path == path_minimums_ms_.end()) return;
+  const Duration minimum = std::max<Duration>(get_path_delay(), path->second * 1ms);
+  if (duration - minimum <= kMaxQueueingDelay) return;
+  ++late_dial_count_;
+  if (is_delayed()) extend_overload();
 }
 
 // The monotonic clock stops while the machine is suspended, so the wall clock counts too.
@@ -63,14 +87,13 @@ void LocalHealth::record_dial(const IpAddress& address, Duration duration) {
   dial_duration_.add_sample(std::min(duration, kProbeTimeout), now);
   if (path_minimums_ms_.size() >= kMaxPathCount) path_minimums_ms_.clear();
   const auto duration_ms = static_cast<uint32_t>(duration / 1ms);
-  const auto [path, is_new] = path_minimums_ms_.try_emplace(
-      static_cast<uint32_t>(boost::hash_value(address.bytes)), duration_ms);
+  const auto [path, is_new] = path_minimums_ms_.try_emplace(hash_address(address), duration_ms);
   path->second = std::min(path->second, duration_ms);
   // The node's own minimum expires, so a link that has become slower for good is no load either.
   const Duration minimum = std::max<Duration>(get_path_delay(), is_new ? 0ms : path->second * 1ms);
   late_dial_count_ = duration - minimum > kMaxQueueingDelay ? late_dial_count_ + 1 : 0;
   if (is_delayed()) {
-    overload_end_time_ = now + kOverloadHoldTime;
+    extend_overload();
     dial_window_size_ = std::max(dial_window_size_ * kWindowDecreaseFactor, kMinWindowSize);
   } else if (late_dial_count_ == 0) {
     // As in TCP Hybla, a long path grows the window as fast per second as a short one.

@@ -25,6 +25,10 @@ class LocalHealth {
   // `duration` ends with the first answer. In the first dial to a peer, the node's shortest dial to
   // any peer stands for the path's minimum.
   void record_dial(const IpAddress& address, Duration duration);
+  // The same for an open connection. It counts only if it would be late even as a dial.
+  void record_ping(const IpAddress& address, Duration duration);
+  // Unlike the lag of a running loop, that of a timer includes the wait for a core.
+  void record_timer_lag(Duration lag) { record_lag(timer_lag_, lag); }
 
   TimePoint get_contact_time() const { return contact_time_; }
   bool is_cut_off() const;
@@ -48,13 +52,15 @@ class LocalHealth {
   Task<Semaphore::Permit> acquire_dial_slot() { return dial_slots_.acquire(); }
 
  private:
-  void record_lag(Duration lag);
+  void record_lag(RttEstimator& estimator, Duration lag);
+  void extend_overload();
   bool is_lagging() const;
 
   EventLoop& loop_;
   Timer lag_timer_;
   bool is_measuring_lag_ = false;
   RttEstimator loop_lag_;
+  RttEstimator timer_lag_;
   TimePoint contact_time_;
   UnixTime contact_unix_time_;
   RttEstimator dial_duration_;

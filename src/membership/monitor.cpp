@@ -10,12 +10,15 @@ namespace {
 // Two reports confirm a closed port, so the monitors of the other rings spare the handshake.
 constexpr size_t kDiallingRingCount = 2;
 constexpr double kBucketRedialFraction = 0.125;
-constexpr double kIntervalJitter = 0.125;
 constexpr size_t kMaxLookaheadCount = 16;
 // Half of the transport's concurrent dials.
 constexpr size_t kMaxProbeCount = 64;
 // Above this number no probe is hedged, so that hedges do not slow a mass failure.
 constexpr size_t kMaxProbeCountForHedges = 24;
+
+Duration draw_delay(Random& random, Duration max_delay) {
+  return from_seconds(random.generate_fraction() * to_seconds(max_delay));
+}
 
 uint64_t compute_ring_position(uint64_t id_prefix, size_t ring_index) {
   return SeededRandom(id_prefix + ring_index)();
@@ -55,7 +58,9 @@ void Monitor::handle_report(uint64_t id_prefix) {
   if (is_subject(id_prefix) || has_relay(*peer, view_.get_own_record()->key)) {
     raise_suspicion(id_prefix);
   } else if (gossip_.is_confirmed(id_prefix)) {
-    raise_suspicion(id_prefix, peer->is_relayed() ? kMaxGossipTime : 0s);
+    raise_suspicion(id_prefix, peer->is_relayed()
+                                   ? kMaxGossipTime
+                                   : draw_delay(view_.context.random, 2 * kRedialDelay));
   }
 }
 
@@ -76,8 +81,8 @@ Task<> Monitor::run_checks() {
     if (has_new_suspects_) continue;
     if (next_time == TimePoint::max()) {
       co_await woken_.wait();
-    } else {
-      co_await woken_.wait_for(next_time - view_.get_time());
+    } else if (!co_await woken_.wait_for(next_time - view_.get_time())) {
+      view_.health.record_timer_lag(view_.get_time() - next_time);
     }
   }
 }
@@ -108,9 +113,8 @@ void Monitor::select_peers() {
   });
   for (const uint64_t id_prefix : subjects_) {
     if (std::ranges::count(old_subjects, id_prefix) > 0) continue;
-    const double phase = has_lost_subject ? 0 : view_.context.random.generate_fraction();
-    detectors_[id_prefix].schedule_check(view_.get_time() +
-                                         from_seconds(phase * to_seconds(kProbeInterval)));
+    const Duration phase = draw_delay(view_.context.random, has_lost_subject ? 0s : kProbeInterval);
+    detectors_[id_prefix].schedule_check(view_.get_time() + phase);
     woken_.notify_all();
     gossip_.resend_reports(view_.find_peer(id_prefix));
     if (has_lost_subject) check_further_successors(find_ring_index(id_prefix));
@@ -229,6 +233,8 @@ Task<> Monitor::run_probe(RecordPtr record, FailureDetector::Probe probe) {
   if (verdict == FailureDetector::Verdict::kAlive) {
     if (options.use_fresh_connection) {
       view_.health.record_dial(record->endpoint.address, view_.get_time() - probe.start_time);
+    } else {
+      view_.health.record_ping(record->endpoint.address, view_.get_time() - probe.start_time);
     }
     gossip_.refute_reports(id_prefix);
     schedule_next_check(*peer, detector);
@@ -251,8 +257,8 @@ void Monitor::schedule_next_check(const NodeRecord& record, FailureDetector& det
   const bool is_shed = find_ring_index(id_prefix) >= kDiallingRingCount &&
                        (view_.health.is_overloaded() || view_.overloaded_peers.contains(id_prefix));
   const Duration interval = is_subject(id_prefix) && !is_shed ? kProbeInterval : kKeepAliveInterval;
-  const double factor = 1 - kIntervalJitter * view_.context.random.generate_fraction();
-  detector.schedule_check(view_.get_time() + from_seconds(factor * to_seconds(interval)));
+  detector.schedule_check(view_.get_time() + interval -
+                          draw_delay(view_.context.random, interval / 8));
 }
 
 bool Monitor::is_suspect(uint64_t id_prefix) const {
