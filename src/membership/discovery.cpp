@@ -245,6 +245,8 @@ Task<> Discovery::run_comparison(RecordPtr peer) {
     monitor_.raise_suspicion(omitted->id.get_prefix());
   }
   nominate_candidates(std::move(listing->records), Admission::Source::kHearsay);
+  // Tables differ for as long as overload delays admissions.
+  if (view_.health.is_near_overload()) co_await sleep_for(view_.context.loop, kProbeInterval);
 }
 
 std::vector<RecordPtr> Discovery::nominate_candidates(std::vector<RecordPtr> records,

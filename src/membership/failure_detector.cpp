@@ -35,9 +35,11 @@ FailureDetector::Probe FailureDetector::start_probe(const Evidence& evidence) {
   check.is_excused = evidence.is_overloaded && (check.has_stalled || !check.first_failure_time);
   // Without signs of load, packet loss is the likely cause, which more attempts overcome.
   const bool suspects_loss =
-      check.first_failure_time && !evidence.is_overloaded && evidence.hedge_delay < kProbeTimeout;
-  check.probe_time = now + probe_duration_.get_timeout(
-                               evidence.hedge_delay / (suspects_loss ? 2 : 1), kProbeTimeout);
+      check.first_failure_time &&
+      (!check.has_stalled || (!evidence.is_overloaded && evidence.hedge_delay < kProbeTimeout));
+  check.probe_time =
+      now + probe_duration_.get_timeout(suspects_loss ? kProbeHedgeDelay / 2 : evidence.hedge_delay,
+                                        kProbeTimeout);
   ++pending_count_;
   // The failures so far may be this node's own outage, unless it has heard a node since.
   const bool is_online =

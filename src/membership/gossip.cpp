@@ -6,6 +6,7 @@ namespace larkspur::membership {
 namespace {
 
 constexpr int kMaxBatchSize = 128;
+constexpr size_t kMaxEvictedPeerCount = 128;
 // The few records of one join pass without a delay.
 constexpr double kBurstCount = 8;
 // One faulty or dishonest monitor must not make the whole section dial a node.
@@ -53,6 +54,13 @@ bool Gossip::is_confirmed_by_relays(const NodeRecord& subject) const {
          }) >= kConfirmationCount;
 }
 
+void Gossip::record_eviction(RecordPtr record) {
+  if (!record->is_relayed()) return;
+  if (evicted_relayed_peers_.size() == kMaxEvictedPeerCount)
+    evicted_relayed_peers_.erase(evicted_relayed_peers_.begin());
+  evicted_relayed_peers_.push_back(std::move(record));
+}
+
 void Gossip::refute_reports(uint64_t id_prefix) {
   for (Report& report : reports_) report.is_refuted |= report.subject_id_prefix == id_prefix;
 }
@@ -91,8 +99,12 @@ Task<Result<wire::GossipResponse>> Gossip::receive_gossip(const wire::GossipRequ
 
 void Gossip::receive_report(const wire::Signed& envelope) {
   const auto message = parse_message<wire::FailureReport>(envelope.body());
-  const RecordPtr reporter = message ? view_.find_peer(message->reporter_id_prefix()) : nullptr;
-  if (!reporter) return;
+  if (!message) return;
+  RecordPtr reporter = view_.find_peer(message->reporter_id_prefix());
+  for (const RecordPtr& peer : evicted_relayed_peers_) {
+    if (peer->id.get_prefix() == message->reporter_id_prefix()) reporter = peer;
+  }
+  if (!reporter || view_.revocations.is_revoked(reporter->id)) return;
   const Report report = decode_report(*message, reporter->key);
   if (is_needed(report) &&
       view_.context.get_codec().verify<wire::FailureReport>(reporter->key, envelope)) {

@@ -23,6 +23,7 @@ class Gossip {
   // Returns whether two relays of the node have recently reported this very record. A node that
   // hears such a report refutes it with a new record, as in SWIM (DSN 2002).
   bool is_confirmed_by_relays(const NodeRecord& subject) const;
+  void record_eviction(RecordPtr record);
   void refute_reports(uint64_t id_prefix);
   // Sends the recent reports to a node that may have had no working monitor or route meanwhile.
   void resend_reports(const RecordPtr& receiver);
@@ -60,6 +61,8 @@ class Gossip {
   // The highest sequence among each reporter's expired reports, so that none counts twice.
   boost::unordered_flat_map<uint64_t, uint64_t> expired_sequences_;
   uint64_t own_sequence_ = 0;
+  // In a mass failure, a live reporter can be evicted because its relays have died.
+  std::vector<RecordPtr> evicted_relayed_peers_;
   std::map<uint64_t, RecordPtr> unsent_records_;
   std::vector<wire::Signed> unsent_reports_;
   Condition woken_;

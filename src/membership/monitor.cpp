@@ -13,7 +13,8 @@ constexpr double kBucketRedialFraction = 0.125;
 constexpr size_t kMaxLookaheadCount = 16;
 // Half of the transport's concurrent dials.
 constexpr size_t kMaxProbeCount = 64;
-// Above this number no probe is hedged, so that hedges do not slow a mass failure.
+// Above this number no probe of a confirmed failure is hedged, so that hedges do not slow a mass
+// failure.
 constexpr size_t kMaxProbeCountForHedges = 24;
 
 Duration draw_delay(Random& random, Duration max_delay) {
@@ -58,9 +59,10 @@ void Monitor::handle_report(uint64_t id_prefix) {
   if (is_subject(id_prefix) || has_relay(*peer, view_.get_own_record()->key)) {
     raise_suspicion(id_prefix);
   } else if (gossip_.is_confirmed(id_prefix)) {
-    raise_suspicion(id_prefix, peer->is_relayed()
-                                   ? kMaxGossipTime
-                                   : draw_delay(view_.context.random, 2 * kRedialDelay));
+    const auto is_relay = [&](const RecordPtr& other) { return has_relay(*peer, other->key); };
+    const bool awaits_relays = std::ranges::count_if(view_.table.get_siblings(), is_relay) > 1;
+    raise_suspicion(id_prefix, awaits_relays ? kMaxGossipTime
+                                             : draw_delay(view_.context.random, 2 * kRedialDelay));
   }
 }
 
@@ -173,7 +175,7 @@ TimePoint Monitor::start_due_probes() {
     if (probe_time > now) return std::min(next_time, probe_time);
     FailureDetector& detector = detectors_.at(id_prefix);
     RecordPtr record = view_.find_peer(id_prefix);
-    const size_t limit = detector.has_pending_probe() && !is_subject(id_prefix)
+    const size_t limit = detector.has_pending_probe() && gossip_.is_confirmed(id_prefix)
                              ? kMaxProbeCountForHedges
                              : kMaxProbeCount;
     if (!record) continue;
@@ -271,7 +273,8 @@ FailureDetector::Evidence Monitor::get_evidence(uint64_t id_prefix) const {
   const bool is_confirmed = gossip_.is_confirmed(id_prefix);
   return {view_.get_time(), view_.health.get_contact_time(), is_confirmed,
           is_confirmed ? view_.health.is_overload_widespread() : view_.suspects_overload(id_prefix),
-          view_.health.get_hedge_delay()};
+          is_confirmed && view_.health.is_near_overload() ? kProbeTimeout
+                                                          : view_.health.get_hedge_delay()};
 }
 
 }  // namespace larkspur::membership

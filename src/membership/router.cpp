@@ -90,6 +90,7 @@ void Router::Components::connect_table() {
     if (has_relay(*view.get_own_record(), record->key)) {
       relay_links.expedite_renewal();
     }
+    gossip.record_eviction(record);
     recovery.record_eviction(std::move(record));
   };
   view.own.on_change = [this] {
