@@ -10,8 +10,7 @@ namespace {
 constexpr size_t kMaxDialBackCount = 48;
 // A dial-back that queues for the budget arrives after its caller has given up, and is repeated.
 constexpr double kMinDialBudget = 0.125;
-// For a caller that a joining node has yet to admit. It exceeds the budget that an admission needs,
-// because the connection of that admission will serve both.
+// It exceeds the budget that an admission needs, so that dial-backs cannot starve a join.
 constexpr double kMinJoiningDialBudget = 0.75;
 
 // These methods concern the connection on which they arrive, or would nest.
@@ -130,14 +129,12 @@ Task<Result<wire::DialBackResponse>> DeliveryService::dial_back(
                       decode_endpoint(request.ip_address(), request.port()));
   const auto siblings = view_.table.get_siblings();
   const auto peer = std::ranges::find(siblings, key, &NodeRecord::key);
-  const bool is_peer = peer != siblings.end();
   // The connection on which this node has just admitted the caller is as good as a new one.
-  const bool has_just_dialled = is_peer && transport_.is_connected(key) &&
+  const bool has_just_dialled = peer != siblings.end() && transport_.is_connected(key) &&
                                 view_.was_admitted_recently((*peer)->id.get_prefix());
   const bool has_budget =
       has_just_dialled ||
-      transport_.get_dial_budget() >=
-          (is_peer || view_.known_depth ? kMinDialBudget : kMinJoiningDialBudget);
+      transport_.get_dial_budget() >= (view_.known_depth ? kMinDialBudget : kMinJoiningDialBudget);
   // The caller's hedges bring one nonce through several relays.
   const std::pair dial_back(key, request.nonce());
   if (dial_backs_.size() == kMaxDialBackCount || !has_budget ||
