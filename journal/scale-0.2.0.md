@@ -29,7 +29,7 @@ I guessed that 21 cores would carry all clients of `cubic-150` at once, 450 Mbit
 | 120 | 50 | 62% | 14 | 89.7%; 87.4% |
 
 The tunnel took 54% of a saturated core, and the nodes 30%. Larger hosts help little: between two hosts of 3 cores, plain TCP cost
-1.0 core at 56 Mbit/s each way, 1.4 at 197, and ended at 270. So the scenario now has 54 node hosts, and its fastest upload runs before the others.
+1.0 core at 56 Mbit/s each way, 1.4 at 197, and ended at 270. So the scenario now has 50 node hosts, and its fastest upload runs before the others.
 
 ## The start of one section collapsed
 

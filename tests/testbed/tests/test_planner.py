@@ -125,7 +125,7 @@ def test_invalid_scenario_names_the_cause(override, message):
 
 
 def test_scale_plan_balances_hosts_and_silences_a_third_of_the_storm():
-    plan = plan_scenario("full-scale", hosts=create_hosts(690, 16))
+    plan = plan_scenario("full-scale", hosts=create_hosts(760, 16))
     counts = Counter(node.host for node in plan.nodes if node.reachability == "dialable")
     assert max(counts.values()) - min(counts.values()) <= len(plan.scenario.nodes)
     assert [c.name for c in plan.clients if c.host <= 2] == ["feature-0", "studio-0"]
