@@ -80,6 +80,16 @@ const Assignment& SlotRanking::assign_address(Position target) {
   return assignment_;
 }
 
+bool SlotRanking::is_splitting() {
+  if (!is_splitting_) {
+    is_splitting_ = std::ranges::any_of(view_.nodes, [&](const SectionNode& node) {
+      return node.record && (node.bands.parent_mask != 0 ||
+                             node.bands.section_depth < view_.parameters.section_depth);
+    });
+  }
+  return *is_splitting_;
+}
+
 Assignment SlotRanking::compute_assignment(Position target) {
   Assignment assignment{.reach = {target, 64}};
   if (!view_.known_range.contains(target)) return assignment;
@@ -99,22 +109,14 @@ Assignment SlotRanking::compute_assignment(Position target) {
     duty->is_member |= reason == Reason::kMember;
   };
 
-  if (!is_splitting_) {
-    is_splitting_ = std::ranges::any_of(view_.nodes, [&](const SectionNode& node) {
-      return node.record && (node.bands.parent_mask != 0 ||
-                             node.bands.section_depth < view_.parameters.section_depth);
-    });
-  }
-  bool are_scopes_equal = !*is_splitting_;
+  bool are_scopes_equal = !is_splitting();
   for (const Holder& holder : rank_scope(Scope::kRemembered, copy_count)) {
+    const size_t rank = assignment.duties.size();
     assignment.duties.push_back(
-        {holder.node, Reason::kShare, assignment.duties.size() < group_size});
+        {holder.node, Reason::kShare, rank < group_size, rank == group_size});
     are_scopes_equal &= holder.node->record && holder.node->bands.syncing_mask == 0;
   }
-  if (are_scopes_equal) {
-    if (assignment.duties.size() > group_size) assignment.duties[group_size].is_next_member = true;
-    return assignment;
-  }
+  if (are_scopes_equal) return assignment;
 
   bool awaits_absent_node = false;
   for (const Holder& holder : rank_scope(Scope::kExpected, group_size)) {

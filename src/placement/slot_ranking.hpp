@@ -50,6 +50,7 @@ class SlotRanking {
   const Assignment& assign_address(Position target);
 
  private:
+  bool is_splitting();
   Assignment compute_assignment(Position target);
   std::span<const Holder> list_candidates(Position target, Scope scope);
 
