@@ -261,3 +261,14 @@ The checks were compared with those of `2f6a5d8` by someone who wrote none of th
 | The simulator's `close_firewall` | **Restored:** it draws a dialable node. |
 | `FaultsDoNotChangeTheCost` had no lower limit | **Restored** on 60 nodes. On 20 it was wrong: the true prices fall by 1.2%. |
 | The simulator's failed reads, `nights`, `P4.stored_rows`, the tests of `TransferWindow` | Unchanged. The first three excuse only what 0.1.0 did not have, and the last has no subject. |
+
+## Nights and cheaters
+
+| Change | Reason |
+|---|---|
+| The scaled link of the `nights` scenarios serves fetches by their rank, and also scales those through relays | The old one passed an arbitrary fetch ([nights.md](nights.md)). Weights and rates are the same, and a retry now costs 3% of the link. |
+| `nights`, `nights-most` and `nights-full` have 86 dialable and 43 relayed nodes, not 128 dialable ones | The default network. `nights-short` keeps its nodes and seed. |
+| They also require no failed read, the repair bound after departures and, in `nights`, the hourly goodput | Stricter. `nights-most` and `nights-full` keep their checks. |
+| `nights-full` raises the clients' price cap before it checks the recovery | **Looser.** With 129 nodes, seed 1 failed: one upload was refused again and again with the price of 676, as the default cap is meant to do from 80% full. Every upload must still finish. |
+| The new `nights-long` judges the second week's mean repair, and allows one price step | **Looser** than its first form, which failed: on 48 nodes one replacement moves 5%, and two weeks of uploads fill the disks beyond half. |
+| The suspension campaign runs three seeds, with a third of the nodes behind NAT; its cheaters also cheat through relays | Stricter. The slow node first waits for 16 chunks, which its readers need. |

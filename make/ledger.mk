@@ -15,4 +15,4 @@ test-ledger-failover: release packages-test
 # Thirty simulated days with three nodes that cheat and three that are off at night, and ten
 # with a slow node.
 suspension-campaign: release
-	build/release/test/ledger_campaign
+	seq 3 | xargs -P 3 -I SEED build/release/test/ledger_campaign --gtest_filter='*/SEED'

@@ -11,9 +11,10 @@ bench-slots: release
 sim-year-one: release
 	seq 10 | xargs -P 4 -n 1 build/release/bin/larkspur-sim run year-one --json --log-level off --seed
 
+# About 40 minutes; nights-most takes over an hour.
 sim-nights: release
 	printf '%s\n' nights nights-most nights-full | \
-	  xargs -P 3 -n 1 build/release/bin/larkspur-sim run --json --log-level off
+	  xargs -P 3 -n 1 env $(SIMULATOR) run --json --log-level off
 
 build/released/build/release/bin:
 	mkdir -p build/released

@@ -21,7 +21,7 @@ ClientMachine::ClientMachine(sim::Cluster& cluster, const sim::User& machine_use
 
 void ClientMachine::start_process() {
   if (is_running()) return;
-  process_ = cluster_.start_client(user);
+  process_ = cluster_.start_client(user, options);
   if (!peer_cache_.empty()) process_->client.import_peer_cache(peer_cache_);
   for (const uint64_t content_id : unfinished_content_ids_) {
     tasks_.spawn(run_upload(content_id, 0s));

@@ -56,6 +56,7 @@ class ClientMachine final : public TransferObserver {
 
   sim::Host& host;
   const sim::User user;
+  ClientOptions options;  // Read by start_process.
 
  private:
   struct ReadCounts {
