@@ -61,4 +61,16 @@ later. Their tails then shared packs, which were paid again, so a file with pari
 
 The first version was bound by its two thread wake-ups per chunk, in series. Batches and blocks were measured
 only together. The blocks were expected to save most of the added CPU time, and saved about a fifth of it.
-One stripe is encoded at a time, which is the next limit.
+
+I took the encoding of one stripe at a time for the next limit. That was wrong: the figures above mostly show the machine's load.
+Alternating on 8 quiet cores, from memory:
+
+| Encoder | Write, MiB/s | CPU s |
+|---|---|---|
+| 2f6a5d8, without parity | 2,718, 2,662, 2,348 | 4.2 to 4.4 |
+| One batch at a time (kept) | 1,932, 1,966, 2,094 | 5.2 to 5.5 |
+| Each batch split by columns over four threads (not kept) | 1,819, 2,080, 2,395 | 4.9 to 5.8 |
+| The multiplication left out, as a bound | 1,755, 1,999, 2,025 | 4.8 to 5.0 |
+
+So no faster encoder can gain anything. ISA-L takes 7.5% of the profile. What else separates the two releases was not isolated, because
+both are well above the 1,190 MiB/s of the fastest link.

@@ -46,6 +46,12 @@ Each was found by reading the auditor beside the retention code, and reproduced 
 | A suspended node is switched off for good | it held one of its section's 4 honored suspensions for ever | it is reinstated after 14 days of absence |
 | 4 of 10 nodes are suspended, and another one leaves | it ranked them among the 7 holders, got under 5 proofs and never finished | ranking omits them |
 
+A standby's challenge also closed while seven other copies existed, because a refill counts surplus copies. The one seed of the campaign
+passed. With three others, the dropper was suspended in hour 116 in one, and not before the other two were stopped: after a few nights
+most chunks have nine copies. Excusing only the standbys that replace a departed node was rejected. The ledger forgets departures
+when it restarts, and a part-time node remembers them for longer than it does, so honest nodes would be suspended. Now nothing
+is excused, and a challenge of the ledger makes the node fetch the chunk. The dropper is suspended in hours 53, 57 and 63.
+
 A dishonest node can claim "no space" too. It then earns nothing for those copies, like a full one; comparing
 its reported usage with a threshold would be as easy to fool, and would repeat the node's constants in the ledger.
 
