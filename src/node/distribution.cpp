@@ -104,15 +104,9 @@ Task<> Distribution::forward_to_holders() {
 }
 
 Task<> Distribution::run_forward(RecordPtr receiver, bool is_urgent) {
-  // An urgent copy starts even if the window is full.
-  std::optional<Semaphore::Permit> share;
-  if (is_urgent) {
-    share = context_.forward_links.get_window()
-                .try_acquire(chunk_->get_size())
-                .value_or(Semaphore::Permit());
-  } else {
-    share = co_await acquire_uplink_or_delegate(receiver);
-  }
+  // An urgent copy is outside the window, because its client may set its pace.
+  std::optional<Semaphore::Permit> share = Semaphore::Permit();
+  if (!is_urgent) share = co_await acquire_uplink_or_delegate(receiver);
   // A receiver that has the chunk reads no payload, so this call also checks a delegate's work.
   const Forwarder::Copy copy{receiver, request_, *chunk_, [this] { return has_majority(); },
                              !share};

@@ -1,5 +1,7 @@
+#include "node/forward_links.hpp"
 #include "node/node_fixture.hpp"
 #include "rpc/forwarding_transport.hpp"
+#include "testing/support/virtual_loop.hpp"
 
 namespace larkspur::sim {
 namespace {
@@ -105,6 +107,20 @@ class DelegationTest : public NodeTest {
 
   std::vector<ChunkAddress> addresses;
 };
+
+TEST(ForwardLinks, StalledForwardsDoNotKeepTheUplinkIdle) {
+  VirtualLoop loop;
+  node::ForwardLinks links(loop);
+  Semaphore& window = links.get_window();
+  const auto stalled = window.try_acquire(window.get_capacity());
+  Task<Semaphore::Permit> waiter = window.acquire(kMaxChunkSize);
+  waiter.start();
+  for (int second = 0; second < 3; ++second) {
+    links.record_sent_bytes(0);
+    loop.run_for(1s);
+  }
+  EXPECT_TRUE(waiter.is_done());
+}
 
 TEST_F(DelegationTest, OtherHoldersSendTheWaitingCopiesAndNoneIsSentTwice) {
   store_chunks();

@@ -14,7 +14,8 @@ void Distributor::start_forwarding(const Key& key, wire::StoreChunkRequest reque
                                    std::shared_ptr<transfer::PartialChunk> chunk) {
   if (scope_.get_task_count() >= kMaxDistributionCount) return;
   // Every client calls its last chunks urgent, so under overload they queue like the others.
-  if (context_.forward_links.get_window().get_waiter_count() > 0) request.clear_is_urgent();
+  if (chunk->get_verified_payload() && context_.forward_links.get_window().get_waiter_count() > 0)
+    request.clear_is_urgent();
   request.clear_should_forward();
   request.clear_allows_transit();
   request.clear_chunk_size();
