@@ -74,9 +74,9 @@ void PageArena::free_buffer(char* buffer, size_t size) {
   release_free_memory_over(max_retained_size_);
 }
 
-void PageArena::release_free_memory() {
+void PageArena::release_free_memory(size_t retained_size) {
   const std::scoped_lock lock(mutex_);
-  release_free_memory_over(0);
+  release_free_memory_over(retained_size);
 }
 
 void PageArena::release_free_memory_over(size_t retained_size) {

@@ -27,8 +27,8 @@ class PageArena {
   char* allocate_buffer(size_t size);
   // `size` is that of the allocation.
   void free_buffer(char* buffer, size_t size);
-  // Returns all memory above the highest buffer to the kernel.
-  void release_free_memory();
+  // Returns all memory above the highest buffer to the kernel, if it exceeds `retained_size`.
+  void release_free_memory(size_t retained_size = 0);
 
  private:
   bool make_writable_until(char* end);

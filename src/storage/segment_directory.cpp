@@ -91,7 +91,10 @@ RecordLocation NewChunk::get_location(SegmentId segment_id, uint64_t offset) con
 
 Result<std::vector<RecordLocation>> SegmentWriter::append_chunks(
     const std::vector<const NewChunk*>& chunks) {
-  PayloadBuffer allocation(kMaxRecordSize, kBlockSize);
+  const bool has_copied_payload = std::ranges::any_of(chunks, [](const NewChunk* chunk) {
+    return !can_write_without_copy(chunk->chunk.payload.get_bytes());
+  });
+  PayloadBuffer allocation(has_copied_payload ? kMaxRecordSize : kBlockSize, kBlockSize);
   const std::span<char> buffer = allocation.get_span();
   size_t buffered_size = 0;
   const auto flush = [&](std::string_view tail) -> Result<> {

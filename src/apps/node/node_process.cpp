@@ -37,7 +37,8 @@ Task<> trim_memory_periodically(EventLoop& loop) {
   while (true) {
     co_await sleep_for(loop, kMemoryTrimInterval);
     platform::trim_heap();
-    get_payload_arena().release_free_memory();
+    // Most nodes handle one chunk at a time. Clearing a new huge page costs more than that chunk.
+    get_payload_arena().release_free_memory(2 * kMiB);
   }
 }
 
