@@ -110,7 +110,7 @@ class DelegationTest : public NodeTest {
 
 TEST(ForwardLinks, StalledForwardsDoNotKeepTheUplinkIdle) {
   VirtualLoop loop;
-  node::ForwardLinks links(loop);
+  node::ForwardLinks links(loop, 0);
   Semaphore& window = links.get_window();
   const auto stalled = window.try_acquire(window.get_capacity());
   Task<Semaphore::Permit> waiter = window.acquire(kMaxChunkSize);

@@ -49,7 +49,8 @@ void ForwardLinks::record_sent_bytes(uint64_t total_bytes) {
   if (window_.get_waiter_count() > 0 && 2 * rate <= get_send_rate())
     return window_.set_capacity(std::max(window_.get_capacity(), 3 * window_.get_used_count() / 2));
   // Without a queue, the rate shows the demand and not the uplink.
-  const uint64_t size = std::max<uint64_t>(peak_rate_ * (kWindowDuration / 1s), kMinWindowSize);
+  const uint64_t size =
+      std::max<uint64_t>(get_send_rate() * (kWindowDuration / 1s), kMinWindowSize);
   if (size > window_.get_capacity() || window_.get_waiter_count() > 0) window_.set_capacity(size);
 }
 

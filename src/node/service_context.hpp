@@ -4,6 +4,7 @@
 #include "node/forward_links.hpp"
 #include "node/node_status.hpp"
 #include "node/replicator.hpp"
+#include "rpc/error_class.hpp"
 #include "rpc/network_context.hpp"
 
 namespace larkspur::node {
@@ -30,9 +31,9 @@ struct ServiceContext : NetworkContext {
     return {};
   }
 
-  // A timeout is not reported, because this node's own uplink may have caused it.
+  // A slow answer is not reported, because this node's own uplink may have caused it.
   void report_call_error(const NodeId& peer_id, const Error& error) const {
-    if (!error.is_answer && error.code == ErrorCode::kConnectionFailed) {
+    if (classify_error(error) == ErrorClass::kUnreachable) {
       membership.report_failure(peer_id);
     }
   }
