@@ -7,8 +7,8 @@ import subprocess
 import pytest
 
 from harness.devnet import Client
-from harness.footage import write_random_file
-from harness.formats import execute_sql
+from harness.footage import write_clips, write_random_file
+from harness.formats import corrupt_all_copies, execute_sql
 from harness.ledger import create_ledger_network
 
 BALANCE = 10**9
@@ -101,6 +101,32 @@ def test_verification_restores_damaged_record_at_ledger(network, client, tmp_pat
     assert client.run_command("verify", link, "--source", clip)["safe_to_erase"]
     query = "SELECT 1 FROM catalog_records WHERE value = zeroblob(80) AND account = ?"
     assert not execute_sql(network.ledger_directory / "ledger.sqlite", query, client.get_account())
+
+
+def test_outdated_copy_of_catalog_gives_no_result(network, client, tmp_path):
+    old_link = client.run_command("put", write_clips(tmp_path / "A", "1"), "--into", "Film")["link"]
+    other = Client(shutil.copytree(client.home, tmp_path / "other"))
+    other.run_command("put", write_clips(tmp_path / "B", "1"), "--into", "Film")
+    commands = [("get", "Film", tmp_path / "Film"), ("share", "Film"), ("verify", "--all")]
+    network.stop_ledgers()
+    try:
+        for command in (*commands, ("repair", "--all")):
+            outcome = client.try_command(*command, "--retry-for", 0)
+            assert outcome.exit_status == 75 and outcome.get_error_code() == "ledger_unavailable"
+        client.run_command("get", old_link, tmp_path / "copy")
+    finally:
+        network.start_ledgers()
+
+
+def test_lost_record_fails_check_of_all_uploads(network, client, tmp_path):
+    save_clip(client, tmp_path / "clip")
+    rows = execute_sql(client.home / "state.sqlite", "SELECT address FROM catalog_records")
+    damage_catalog(network, client)
+    corrupt_all_copies(network.directory, [address for (address,) in rows])
+    replace_home(client, tmp_path)
+    for command in ("verify", "repair"):
+        outcome = client.try_command(command, "--all")
+        assert outcome.exit_status == 75 and outcome.get_error_code() == "unavailable"
 
 
 def test_damaged_home_is_repaired(client, tmp_path):

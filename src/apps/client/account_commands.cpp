@@ -69,7 +69,7 @@ Result<> initialize_home(const SessionOptions& options,
 Task<Result<>> run_open_account(Session& session) {
   CO_ASSIGN_OR_RETURN(const Home home, Home::locate(session.get_options().home));
   CO_RETURN_IF_ERROR(co_await run_balance(session));
-  CO_ASSIGN_OR_RETURN(const Catalog catalog, co_await Catalog::open_for_reading(session));
+  CO_ASSIGN_OR_RETURN(const Catalog catalog, co_await Catalog::open_for_listing(session));
   const size_t upload_count = catalog.get_index().list_uploads().size();
   CommandOutput& output = session.get_report().get_output();
   const std::string kit_path = home.get_recovery_kit_path().string();

@@ -13,9 +13,9 @@ constexpr int kMaxConflictCount = 100;
 
 }  // namespace
 
-Task<Result<Catalog>> Catalog::open_for_writing(Session& session) { return open(session, true); }
+Task<Result<Catalog>> Catalog::open_synchronized(Session& session) { return open(session, true); }
 
-Task<Result<Catalog>> Catalog::open_for_reading(Session& session) { return open(session, false); }
+Task<Result<Catalog>> Catalog::open_for_listing(Session& session) { return open(session, false); }
 
 Task<Result<Catalog>> Catalog::open(Session& session, bool needs_ledger) {
   CO_ASSIGN_OR_RETURN(CatalogLog log, co_await CatalogLog::load(session));
@@ -38,6 +38,13 @@ Task<Result<Catalog>> Catalog::open(Session& session, bool needs_ledger) {
                  format_count(count, "record"));
   }
   co_return catalog;
+}
+
+Result<> Catalog::check_complete() const {
+  if (log_.get_absent_count() == 0) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "--all may have omitted uploads: no node supplies {} of the catalog",
+                    format_count(log_.get_absent_count(), "record"));
 }
 
 Task<Result<>> Catalog::apply_change(std::function<Task<Change>()> compute_change) {

@@ -14,15 +14,18 @@ class Catalog {
   using Modifier = std::function<Result<>(wire::CatalogEntry&)>;
 
   // Fails unless the ledger answers.
-  static Task<Result<Catalog>> open_for_writing(Session& session);
-  // Warns and uses the home's copy if the ledger does not answer promptly.
-  static Task<Result<Catalog>> open_for_reading(Session& session);
+  static Task<Result<Catalog>> open_synchronized(Session& session);
+  // Warns and uses the home's copy if the ledger does not answer promptly. The copy may lack an
+  // upload or give a project's earlier link, so the caller only shows it.
+  static Task<Result<Catalog>> open_for_listing(Session& session);
 
   const CatalogIndex& get_index() const { return index_; }
   bool is_synchronized() const { return is_synchronized_; }
   size_t get_unreadable_count() const {
     return log_.get_absent_count() + index_.get_undecrypted_count();
   }
+  // Fails with kUnavailable if neither the ledger nor a node has supplied some record.
+  Result<> check_complete() const;
 
   // Writes the result of `compute_change` by compare-and-swap: if another computer has changed the
   // catalog meanwhile, it updates the index and calls `compute_change` again.

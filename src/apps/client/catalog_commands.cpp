@@ -106,7 +106,7 @@ void report_upload(Session& session, const std::string& name, const std::string&
 }  // namespace
 
 Task<Result<>> run_list_uploads(Session& session, UploadState state) {
-  CO_ASSIGN_OR_RETURN(const Catalog catalog, co_await Catalog::open_for_reading(session));
+  CO_ASSIGN_OR_RETURN(const Catalog catalog, co_await Catalog::open_for_listing(session));
   CO_ASSIGN_OR_RETURN(const auto verdicts, co_await read_verdicts(session.get_state()));
   CO_ASSIGN_OR_RETURN(auto unfinished, co_await list_unfinished_uploads(session.get_state()));
   if (state != UploadState::kListed) unfinished.clear();
@@ -131,7 +131,7 @@ Task<Result<>> run_list_uploads(Session& session, UploadState state) {
 }
 
 Task<Result<>> run_rename(Session& session, std::string upload, std::string new_name) {
-  CO_ASSIGN_OR_RETURN(Catalog catalog, co_await Catalog::open_for_writing(session));
+  CO_ASSIGN_OR_RETURN(Catalog catalog, co_await Catalog::open_synchronized(session));
   CO_ASSIGN_OR_RETURN(const wire::CatalogEntry old_entry,
                       resolve_upload(catalog.get_index(), upload));
   CO_RETURN_IF_ERROR(co_await catalog.apply_change(
@@ -142,7 +142,7 @@ Task<Result<>> run_rename(Session& session, std::string upload, std::string new_
 }
 
 Task<Result<>> run_forget(Session& session, std::string upload) {
-  CO_ASSIGN_OR_RETURN(Catalog catalog, co_await Catalog::open_for_writing(session));
+  CO_ASSIGN_OR_RETURN(Catalog catalog, co_await Catalog::open_synchronized(session));
   CO_ASSIGN_OR_RETURN(const wire::CatalogEntry old_entry,
                       resolve_upload(catalog.get_index(), upload));
   CO_RETURN_IF_ERROR(

@@ -133,7 +133,7 @@ Task<Result<>> run_find(Session& session, std::string pattern) {
   TaskScope search(session.get_loop());
   search.spawn(
       forward_result(search_stored_lists(session.get_state(), folded_pattern), stored_matches));
-  CO_ASSIGN_OR_RETURN(const Catalog catalog, co_await Catalog::open_for_reading(session));
+  CO_ASSIGN_OR_RETURN(const Catalog catalog, co_await Catalog::open_for_listing(session));
   const std::vector<wire::CatalogEntry> uploads = catalog.get_index().list_uploads();
   CO_ASSIGN_OR_RETURN(Matches matches, co_await stored_matches.wait_for_result());
   const FailureList failures =

@@ -19,8 +19,12 @@ Access choose_access(const SessionOptions& options, std::string_view text) {
 Task<Result<LinkPath>> resolve_location(Session& session, std::string text) {
   auto location = parse_pasted_link(text);
   if (location || !session.has_account()) co_return location;
-  CO_ASSIGN_OR_RETURN(const Catalog catalog, co_await Catalog::open_for_reading(session));
-  co_return resolve_location(catalog.get_index(), text);
+  const Result<Catalog> catalog = co_await Catalog::open_synchronized(session);
+  if (catalog) co_return resolve_location(catalog->get_index(), text);
+  Error error = catalog.error();
+  if (error.code == ErrorCode::kLedgerUnavailable)
+    error.message += "; a name needs the ledger, but a link that `larkspur ls` lists does not";
+  co_return std::unexpected(std::move(error));
 }
 
 Result<LinkPath> resolve_location(const CatalogIndex& index, std::string_view text) {

@@ -103,7 +103,7 @@ class PutCommand {
     beacon_call.spawn(forward_result(session_.call_ledger(wire::GetBeaconRequest()),
                                      SharedResult<wire::GetBeaconResponse>(session_.get_loop())));
     beacon_call.spawn(session_.get_client().prefetch_beacon());
-    CO_ASSIGN_OR_RETURN(Catalog catalog, co_await Catalog::open_for_writing(session_));
+    CO_ASSIGN_OR_RETURN(Catalog catalog, co_await Catalog::open_synchronized(session_));
     UploadDestination destination(session_, catalog, options_.project_path, !options_.name.empty());
     CO_RETURN_IF_ERROR(co_await destination.check_project());
     // All sources are saved before any is verified, so that a wait for copies delays no upload.

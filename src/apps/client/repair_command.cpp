@@ -44,7 +44,7 @@ Task<Result<>> add_parity(Session& session, const LinkPath& location, CommandOut
                  "the upload has no parity, which only the account that saved it can "
                  "add, and only to the whole upload as its `larkspur ls` lists it");
   if (!session.has_account() || !split_path(location.path).empty()) co_return refusal;
-  CO_ASSIGN_OR_RETURN(Catalog catalog, co_await Catalog::open_for_writing(session));
+  CO_ASSIGN_OR_RETURN(Catalog catalog, co_await Catalog::open_synchronized(session));
   const auto upload = catalog.get_index().find_link(location.link.to_text());
   if (!upload) co_return refusal;
   if (upload->link() != location.link.to_text()) {
@@ -75,7 +75,7 @@ Task<Result<>> repair_upload(Session& session, const LinkPath& location, Command
 }
 
 Task<Result<>> repair_catalog(Session& session) {
-  CO_ASSIGN_OR_RETURN(const Catalog catalog, co_await Catalog::open_for_reading(session));
+  CO_ASSIGN_OR_RETURN(const Catalog catalog, co_await Catalog::open_synchronized(session));
   const std::vector<wire::CatalogEntry> uploads = catalog.get_index().list_uploads();
   const std::vector<std::string> names = list_unique_names(uploads);
   Report& report = session.get_report();
@@ -93,7 +93,8 @@ Task<Result<>> repair_catalog(Session& session) {
   }
   report.get_output().json["paid_amount"] = session.get_client().get_statistics().paid_amount.value;
   add_failures(report.get_output(), "failure", failures);
-  co_return check_no_failures(failures, "upload", "repaired");
+  CO_RETURN_IF_ERROR(check_no_failures(failures, "upload", "repaired"));
+  co_return catalog.check_complete();
 }
 
 }  // namespace

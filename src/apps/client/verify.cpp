@@ -15,7 +15,7 @@ constexpr size_t kMaxConcurrentUploadCount = 16;
 Task<Result<>> verify_source(Session& session, const VerifyOptions& options) {
   CommandOutput& output = session.get_report().get_output();
   output.json["safe_to_erase"] = false;
-  CO_ASSIGN_OR_RETURN(Catalog catalog, co_await Catalog::open_for_writing(session));
+  CO_ASSIGN_OR_RETURN(Catalog catalog, co_await Catalog::open_synchronized(session));
   CO_ASSIGN_OR_RETURN(const LinkPath location,
                       resolve_location(catalog.get_index(), *options.link));
   session.get_report().begin_list("chunks");
@@ -60,7 +60,7 @@ class CatalogVerification {
       : session_(session), options_(options), report_(report) {}
 
   Task<Result<>> verify_uploads() {
-    CO_ASSIGN_OR_RETURN(const Catalog catalog, co_await Catalog::open_for_reading(session_));
+    CO_ASSIGN_OR_RETURN(const Catalog catalog, co_await Catalog::open_synchronized(session_));
     const std::vector<wire::CatalogEntry> uploads = catalog.get_index().list_uploads();
     const std::vector<std::string> names = list_unique_names(uploads);
     uint64_t probe_count = 0;
@@ -78,12 +78,12 @@ class CatalogVerification {
     }
     co_await tasks.wait_for_all();
     CO_RETURN_IF_ERROR(outcome_);
+    CO_RETURN_IF_ERROR(catalog.check_complete());
     CO_RETURN_IF_ERROR(report_.write_file());
 
     CommandOutput& output = session_.get_report().get_output();
     output = {format_counts(totals_), describe_counts(totals_)};
-    output.json.update({{"is_synchronized", catalog.is_synchronized()},
-                        {"received_bytes", session_.get_received_bytes()}});
+    output.json["received_bytes"] = session_.get_received_bytes();
     add_failures(output, "failure", failures_);
     co_return check_no_failures(failures_, "upload", "verified");
   }
