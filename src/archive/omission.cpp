@@ -21,7 +21,7 @@ std::string describe_reason(const Omission& omission) {
       return fmt::format("is a symbolic link to '{}', which is outside the source",
                          omission.link_target);
     case OmissionReason::kEmptyMountPoint:
-      return "is an empty directory beside a mounted drive";
+      return "is an empty directory where a drive is expected";
   }
   std::unreachable();
 }

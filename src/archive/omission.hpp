@@ -11,7 +11,7 @@ enum class OmissionReason {
   kSpecialFile,      // A device, FIFO or socket.
   kSystemDirectory,  // Unreadable, and is_system_name holds.
   kExternalLink,     // The symbolic link is saved, but its target is outside the tree.
-  kEmptyMountPoint,  // An empty directory at the level where another drive is mounted.
+  kEmptyMountPoint,  // Designated by the system, or at the level of another mounted drive.
 };
 
 // A part of a source that an upload does not contain.

@@ -49,7 +49,8 @@ Result<std::vector<SourceEntry>> SourceTraversal::read_batch() {
 }
 
 std::vector<Omission> SourceTraversal::take_omissions() {
-  // Cameras create empty directories too, so only a drive at the same level marks a mount point.
+  // Cameras create empty directories too, so one that the system does not designate counts as a
+  // mount point only if a drive is mounted at the same level.
   for (const auto& [level, path] : empty_directories_) {
     if (mount_levels_.contains(level))
       omissions_.push_back({path, OmissionReason::kEmptyMountPoint, ""});
@@ -138,7 +139,12 @@ SystemResult<> SourceTraversal::enter_directory(const SourceEntry& entry, uint64
     const uint64_t parent_id = stack_.back().file_system_id;
     if (file_system_id != parent_id) mount_levels_.emplace(entry.depth, parent_id);
     if (std::ranges::all_of(names, is_system_name)) {
-      empty_directories_.emplace_back(Level(entry.depth, file_system_id), entry.relative_path);
+      if (file_system_id == parent_id &&
+          platform::is_designated_mount_point(*canonical_root_ / entry.relative_path)) {
+        omissions_.push_back({entry.relative_path, OmissionReason::kEmptyMountPoint, ""});
+      } else {
+        empty_directories_.emplace_back(Level(entry.depth, file_system_id), entry.relative_path);
+      }
     }
   }
   stack_.push_back({entry.path, entry.depth == 0 ? "" : entry.relative_path + "/", std::move(names),

@@ -36,6 +36,9 @@ SystemResult<std::vector<std::string>> list_names(const FileHandle& directory);
 // Returns whether list_names returns Unicode NFD whatever form a name was written in, as macOS does
 // on camera cards.
 bool decomposes_names(const FileHandle& directory);
+// Returns whether the system's configuration or convention reserves the directory `resolved_path`
+// for mounting a drive.
+bool is_designated_mount_point(const std::filesystem::path& resolved_path);
 // Removes a file or a tree. An absent `path` is no error.
 SystemResult<> remove_tree(const std::filesystem::path& path);
 

@@ -9,7 +9,7 @@ import pytest
 from harness.drive_image import OTHER_USER_ID, UnprivilegedClient, can_mount_image, mount_image
 from harness.footage import MIB, describe_tree, write_random_file
 from harness.fuse_drive import can_mount_drive, mount_drive
-from harness.programs import wait_until
+from harness.programs import run_json_command, wait_until
 
 pytestmark = pytest.mark.skipif(not can_mount_drive(), reason="needs root and /dev/fuse")
 needs_images = pytest.mark.skipif(not can_mount_image(), reason="needs loop devices")
@@ -52,6 +52,32 @@ def test_empty_mount_point_beside_mounted_card_denies_verdict(client, tmp_path):
         result = client.try_command(*command).output
         assert not result["safe_to_erase"] and "'B'" in result["error"]["message"]
         assert client.run_command(*command, "--exclude", "B")["safe_to_erase"]
+
+
+@pytest.mark.parametrize(
+    ("source", "setup", "is_safe"),
+    [
+        ("/run/media/user", "true", False),
+        ("/run/day 1", "mount --bind /run/fstab /etc/fstab", False),
+        ("/run/day 1", "true", True),
+        ("/run/media/CARD", "mount -t tmpfs card /run/media/CARD", True),
+    ],
+)
+def test_designated_mount_point_alone_denies_verdict(client, source, setup, is_safe):
+    script = rf"""
+        mount -t tmpfs run /run
+        printf '%s\n' 'LABEL=B /run/day\0401/B/ exfat noauto' > /run/fstab
+        mkdir -p '{source}'
+        {setup}
+        mkdir '{source}/B'
+        echo text > '{source}/notes.txt'
+        exec "$@"
+    """
+    put = client.build_command("put", source, "--verify")
+    result = run_json_command(["unshare", "--mount", "sh", "-ec", script, "sh", *put]).output
+    reasons = {item["path"]: item["reason"] for item in result["skipped"]}
+    assert reasons == ({} if is_safe else {"B": "empty_mount_point"})
+    assert result["safe_to_erase"] == is_safe
 
 
 def test_write_error_at_close_fails_the_file(client, drive, tmp_path):

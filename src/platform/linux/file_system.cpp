@@ -1,10 +1,14 @@
 #include <linux/magic.h>
+#include <mntent.h>
 #include <sys/statfs.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
+#include <climits>
 #include <fstream>
+#include <set>
 #include <sstream>
 
 #include "platform/directory.hpp"
@@ -47,6 +51,22 @@ std::filesystem::path find_mount_source(uint64_t file_system_id) {
     return unescape_mount_field(field);
   }
   return {};
+}
+
+// Resolves only the parent of each target, because a mounted share may not answer.
+std::set<std::filesystem::path> read_fstab_targets() {
+  std::set<std::filesystem::path> targets;
+  FILE* table = setmntent(_PATH_MNTTAB, "re");
+  if (table == nullptr) return targets;
+  mntent entry{};
+  std::array<char, PATH_MAX> line{};
+  while (getmntent_r(table, &entry, line.data(), line.size()) != nullptr) {
+    const auto target = (std::filesystem::path(entry.mnt_dir) / "").parent_path();
+    if (const auto parent = resolve_path(target.parent_path()); parent && target.is_absolute())
+      targets.insert(*parent / target.filename());
+  }
+  endmntent(table);
+  return targets;
 }
 
 }  // namespace
@@ -97,6 +117,21 @@ int rename_exclusively(int old_directory, const char* old_name, int new_director
 }
 
 bool decomposes_names(const FileHandle& /*directory*/) { return false; }
+
+bool is_designated_mount_point(const std::filesystem::path& resolved_path) {
+  static const std::set<std::filesystem::path> kFstabTargets = read_fstab_targets();
+  if (kFstabTargets.contains(resolved_path)) return true;
+  // The conventions are BASE/NAME and BASE/USER/NAME. On a drive that is itself mounted at or below
+  // BASE, such a path is an ordinary directory.
+  const std::filesystem::path parent = resolved_path.parent_path();
+  for (const std::filesystem::path& base : {parent, parent.parent_path()}) {
+    if (base != "/media" && base != "/mnt" && base != "/run/media") continue;
+    const auto outer = get_status(base.parent_path(), FollowLink::kYes);
+    const auto inner = get_status(parent, FollowLink::kYes);
+    return outer && inner && outer->file_system_id == inner->file_system_id;
+  }
+  return false;
+}
 
 FileSystemTraits get_file_system_traits(const FileHandle& directory) {
   const struct statfs status = describe_file_system(directory);

@@ -62,6 +62,10 @@ bool decomposes_names(const FileHandle& directory) {
   return type == "exfat" || type == "msdos" || type == "hfs" || type == "smbfs";
 }
 
+bool is_designated_mount_point(const std::filesystem::path& resolved_path) {
+  return resolved_path.parent_path() == "/Volumes";
+}
+
 FileSystemTraits get_file_system_traits(const FileHandle& directory) {
   const struct statfs status = describe_file_system(directory);
   FileSystemTraits traits{.name_rules = NameRules::kUnicode};

@@ -166,6 +166,9 @@ SystemResult<std::vector<std::string>> list_names(const FileHandle& directory) {
 
 bool decomposes_names(const FileHandle& /*directory*/) { return false; }
 
+// A directory for a drive is a junction, also while that drive is absent.
+bool is_designated_mount_point(const std::filesystem::path& /*resolved_path*/) { return false; }
+
 FileSystemTraits get_file_system_traits(const FileHandle& directory) {
   FileSystemTraits traits{.name_rules = NameRules::kWindows};
   FILE_FS_SIZE_INFORMATION sizes{};
