@@ -5,7 +5,7 @@
 #include <ranges>
 #include <sstream>
 
-#include "archive/link.hpp"
+#include "archive/path_patterns.hpp"
 #include "core/file.hpp"
 #include "core/units.hpp"
 #include "core/utf8.hpp"
@@ -21,17 +21,41 @@ constexpr std::array kIgnoredNames = {".DS_Store", kHistoryDirectoryName};
 // What the new generation of one history lists, with paths relative to the root of the tree.
 struct Draft {
   History history;
+  PathPatterns ignored;  // Relative to the root of `history`.
   std::vector<std::string> file_paths{};
   std::vector<Generation> references{};
 };
 
-// Returns the draft of the nearest history above `path`.
-Draft& find_draft(std::map<std::string, Draft>& drafts, std::string path) {
+// Unlike rsync, gitignore anchors a pattern that has a slash before its end. A negation cancels all
+// earlier patterns here, because a surplus hash is harmless and a missing one is not.
+PathPatterns convert_ignore_patterns(const std::vector<std::string>& patterns) {
+  std::vector<std::string> converted;
+  for (const std::string& pattern : patterns) {
+    const bool is_anchored = pattern.substr(0, pattern.size() - 1).contains('/');
+    converted.push_back(is_anchored ? "/" + pattern : pattern);
+    if (pattern.starts_with('!')) converted.clear();
+  }
+  converted.insert(converted.end(), kIgnoredNames.begin(), kIgnoredNames.end());
+  return PathPatterns(converted);
+}
+
+// Other programs read the ignore patterns of the latest generation only, so each repeats them.
+Draft start_draft(const History& history) {
+  std::vector<std::string> patterns = history.ignore_patterns;
+  for (const char* name : kIgnoredNames) {
+    if (std::ranges::count(patterns, name) == 0) patterns.emplace_back(name);
+  }
+  return {{.root = history.root, .generations = history.generations, .ignore_patterns = patterns},
+          convert_ignore_patterns(patterns)};
+}
+
+// Returns the prefix of the nearest history above `path`.
+std::string find_prefix(const std::map<std::string, Draft>& drafts, std::string path) {
   do {
     path.pop_back();
     path.erase(path.rfind('/') + 1);
   } while (!drafts.contains(path));
-  return drafts.at(path);
+  return path;
 }
 
 pugi::xml_node append_text(pugi::xml_node parent, const char* name, const std::string& text) {
@@ -40,7 +64,7 @@ pugi::xml_node append_text(pugi::xml_node parent, const char* name, const std::s
   return element;
 }
 
-void append_header(pugi::xml_node list, const std::string& date) {
+void append_header(pugi::xml_node list, const History& history, const std::string& date) {
   list.append_attribute("version") = "2.0";
   list.append_attribute("xmlns") = "urn:ASC:MHL:v2.0";
   const pugi::xml_node creator = list.append_child("creatorinfo");
@@ -51,7 +75,8 @@ void append_header(pugi::xml_node list, const std::string& date) {
   pugi::xml_node process = list.append_child("processinfo");
   append_text(process, "process", "transfer");
   const pugi::xml_node patterns = process.append_child("ignore");
-  for (const char* name : kIgnoredNames) append_text(patterns, "pattern", name);
+  for (const std::string& pattern : history.ignore_patterns)
+    append_text(patterns, "pattern", pattern);
 }
 
 void append_file(pugi::xml_node element, const std::string& path, const HashedFile& file,
@@ -108,7 +133,7 @@ Result<Generation> write_generation(const TreeHasher& tree, size_t prefix_size, 
                                     const std::string& date) {
   pugi::xml_document document;
   pugi::xml_node list = document.append_child("hashlist");
-  append_header(list, date);
+  append_header(list, draft.history, date);
   if (!draft.file_paths.empty()) list.append_child("hashes");
   for (const std::string& path : draft.file_paths) {
     append_file(list.last_child().append_child("hash"), path.substr(prefix_size),
@@ -138,16 +163,15 @@ Result<Generation> write_generation(const TreeHasher& tree, size_t prefix_size, 
 
 Result<WrittenGenerations> write_generations(const TreeHasher& tree, const fs::path& root,
                                              int64_t unix_time_s) {
-  std::map<std::string, Draft> drafts = {{"", {{root}}}};
-  for (const auto& [prefix, history] : tree.get_histories())
-    drafts[prefix] = {{history.root, history.generations}};
+  std::map<std::string, Draft> drafts = {{"", start_draft({root})}};
+  for (const auto& [prefix, history] : tree.get_histories()) drafts[prefix] = start_draft(history);
 
   WrittenGenerations written;
   for (const auto& [path, file] : tree.get_files()) {
-    const std::vector<std::string> names = split_path(path);
-    if (std::ranges::find_first_of(names, kIgnoredNames) != names.end()) continue;
-    (escape_text(path) == path ? find_draft(drafts, path).file_paths : written.omitted_paths)
-        .push_back(path);
+    const std::string prefix = find_prefix(drafts, path);
+    Draft& draft = drafts.at(prefix);
+    if (draft.ignored.matches(path.substr(prefix.size()))) continue;
+    (escape_text(path) == path ? draft.file_paths : written.omitted_paths).push_back(path);
   }
   // In reverse order, each history precedes those above it.
   for (auto& [prefix, draft] : drafts | std::views::reverse) {
@@ -156,7 +180,7 @@ Result<WrittenGenerations> write_generations(const TreeHasher& tree, const fs::p
     generation.path = fmt::format("{}{}/{}", prefix, kHistoryDirectoryName, generation.path);
     written.paths.push_back(root / generation.path);
     if (!prefix.empty() && escape_text(prefix) == prefix)
-      find_draft(drafts, prefix).references.push_back(generation);
+      drafts.at(find_prefix(drafts, prefix)).references.push_back(generation);
   }
   return written;
 }

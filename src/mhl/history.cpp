@@ -67,6 +67,11 @@ Result<> add_generation(History& history, const fs::path& path) {
   for (const pugi::xml_node& element : find_child(document.document_element(), "hashes")) {
     if (get_local_name(element) == "hash") add_file(history, element);
   }
+  const pugi::xml_node patterns =
+      find_child(find_child(document.document_element(), "processinfo"), "ignore");
+  if (!patterns.first_child().empty()) history.ignore_patterns.clear();
+  for (const pugi::xml_node& pattern : patterns)
+    history.ignore_patterns.emplace_back(pattern.text().get());
   const std::string name = path.filename().string();
   uint64_t sequence = history.generations.size() + 1;
   std::from_chars(name.data(), name.data() + name.size(), sequence);

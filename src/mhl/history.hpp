@@ -24,6 +24,8 @@ struct History {
   std::vector<Generation> generations{};
   // The earliest hash in each format that did not fail, by path in Normalization Form C.
   std::map<std::string, Hashes> files{};
+  // Those of the latest generation that has any, in the syntax of gitignore.
+  std::vector<std::string> ignore_patterns{};
 };
 
 // Returns kCorruptData if a generation is malformed, or is not the one that the chain file names.

@@ -1,5 +1,6 @@
 // A generation of an ASC MHL history, and after kSeparator its chain file.
 
+#include "archive/path_patterns.hpp"
 #include "core/file.hpp"
 #include "fuzz_target.hpp"
 #include "mhl/history.hpp"
@@ -13,7 +14,8 @@ constexpr std::string_view kSeparator = "<chain>";
 
 std::vector<std::string> generate_seeds() {
   const std::string generation =
-      "<hashlist><hashes><hash><path>a/b.mov</path><previousPath>c.mov</previousPath>"
+      "<hashlist><processinfo><ignore><pattern>**/[!a-c]*.mo?</pattern></ignore></processinfo>"
+      "<hashes><hash><path>a/b.mov</path><previousPath>c.mov</previousPath>"
       "<xxh64 action=\"original\">0123456789abcdef</xxh64></hash></hashes></hashlist>";
   return {generation,
           fmt::format("{}{}<ascmhldirectory><hashlist><path>0001.mhl</path><c4>{}</c4>"
@@ -34,7 +36,10 @@ bool run_input(std::string_view input) {
   const Result<History> history = read_history(root.get_path());
   check_invariant(history || history.error().code == ErrorCode::kCorruptData,
                   "a history is read or is kCorruptData");
-  return history && !history->files.empty();
+  if (!history) return false;
+  const PathPatterns ignored(history->ignore_patterns);
+  for (const auto& [path, hashes] : history->files) ignored.matches(path);
+  return !history->files.empty();
 }
 
 }  // namespace larkspur::fuzz

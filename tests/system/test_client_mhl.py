@@ -31,11 +31,13 @@ def format_hash(card, path, name="xxh64", action="original", suffix=""):
     return f'<hash><path>{path}</path><{name} action="{action}">{digest}</{name}>{suffix}</hash>'
 
 
-def add_generation(card, *hashes):
+def add_generation(card, *hashes, ignored=()):
     directory = card / "ascmhl"
     directory.mkdir(exist_ok=True)
     path = directory / f"{len(list(directory.glob('*.mhl'))) + 1:04}_CARD_2020-01-16_091500Z.mhl"
-    body = f"<hashes>{''.join(hashes)}</hashes>"
+    patterns = "".join(f"<pattern>{pattern}</pattern>" for pattern in ignored)
+    body = f"<processinfo><ignore>{patterns}</ignore></processinfo>"
+    body += f"<hashes>{''.join(hashes)}</hashes>"
     path.write_text(f'<hashlist version="2.0" xmlns="urn:ASC:MHL:v2.0">{body}</hashlist>')
     entries = "".join(
         f"<hashlist><path>{item.name}</path><c4>{compute_c4(item.read_bytes())}</c4></hashlist>"
@@ -154,3 +156,15 @@ def test_get_records_clip_that_was_damaged_before_its_upload(client, tmp_path, o
     outcome = client.try_command("get", "CARD", tmp_path / "copy", "--mhl", *options)
     assert (outcome.exit_status, outcome.get_error_code()) == (1, "hash_mismatch")
     assert list_actions(read_generations(tmp_path / "copy")[-1]) == {"clip.mov": "failed"}
+
+
+def test_get_keeps_and_applies_ignore_patterns(client, tmp_path):
+    paths = ("clip.mov", "A/Proxy/1.mp4", "Proxy/1.mp4", "A/grade.RMD")
+    card = write_clips(tmp_path / "CARD", *paths)
+    patterns = [".DS_Store", "ascmhl", "*.RMD", "Proxy/*.mp4"]
+    add_generation(card, format_hash(card, "clip.mov"), ignored=patterns)
+    client.run_command("put", card, "--into", "Film")
+    client.run_command("get", "Film", tmp_path / "copy", "--mhl")
+    generation = read_generations(tmp_path / "copy/CARD")[-1]
+    assert [item.text for item in generation.iterfind(".//{*}pattern")] == patterns
+    assert list_actions(generation) == {"clip.mov": "verified", "A/Proxy/1.mp4": "original"}
