@@ -49,6 +49,15 @@ std::string prepend_length(const std::string& text) {
   return static_cast<char>(text.size()) + text;
 }
 
+// The size includes the empty line that ends the header.
+std::optional<size_t> find_header_size(std::string_view input) {
+  for (size_t size = 0; size <= input.size(); ++size) {
+    const std::string_view header = input.substr(0, size);
+    if (header.ends_with("\r\n\r\n") || header.ends_with("\n\n")) return size;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 Result<std::string> ProxyHandshake::process_input(std::string_view bytes) {
@@ -97,10 +106,16 @@ std::string ProxyHandshake::encode_socks_request() const {
 
 Result<std::string> ProxyHandshake::read_http_response() {
   constexpr std::string_view kPrefix = "HTTP/1.";
+  // Interim responses may precede the final one (RFC 9110, 15.2).
+  while (input_.starts_with("HTTP/1.1 1")) {
+    const std::optional<size_t> size = find_header_size(input_);
+    if (!size) break;
+    input_.erase(0, *size);
+  }
   if (!kPrefix.starts_with(input_.substr(0, kPrefix.size()))) {
     return make_proxy_error("does not speak HTTP; check the scheme of its URL");
   }
-  if (!input_.contains("\r\n\r\n") && !input_.contains("\n\n")) {
+  if (!find_header_size(input_)) {
     if (input_.size() <= kMaxHttpHeaderSize) return "";
     return make_proxy_error(fmt::format("sent over {} bytes of headers", kMaxHttpHeaderSize));
   }

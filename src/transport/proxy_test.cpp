@@ -31,6 +31,12 @@ TEST(ProxyTest, HttpHandshakeSurvivesFragmentation) {
       "Proxy-Authorization: Basic dTpwdw==\r\n\r\n");
 }
 
+TEST(ProxyTest, HttpHandshakeSkipsInterimResponses) {
+  EXPECT_THAT(run_handshake(ProxyProtocol::kHttpConnect, {"host", 1},
+                            "HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 200 OK\r\n\r\n"),
+              HasSubstr("CONNECT host:1"));
+}
+
 TEST(ProxyTest, SocksHandshakeSurvivesFragmentation) {
   EXPECT_EQ(run_handshake(ProxyProtocol::kSocks5, {"host", 258}, "\5\2\1\0\5\0\0\3\2xy\0\0"s),
             "\5\2\0\2\1\1u\2pw\5\1\0\3\4host\1\2"s);

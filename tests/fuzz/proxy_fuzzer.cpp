@@ -10,7 +10,8 @@ namespace larkspur::fuzz {
 using namespace std::string_literals;
 
 std::vector<std::string> generate_seeds() {
-  return {"\2HTTP/1.1 200 OK\r\nVia: proxy\r\n\r\n", "\3\5\2\1\0\5\0\0\3\4host\0\1"s};
+  return {"\2HTTP/1.1 100\n\nHTTP/1.1 200 OK\r\nVia: proxy\r\n\r\n",
+          "\3\5\2\1\0\5\0\0\3\4host\0\1"s};
 }
 
 bool run_input(std::string_view input) {
