@@ -22,7 +22,7 @@ function(larkspur_add_fuzzer name)
   endif()
 endfunction()
 
-add_library(fuzz_cluster STATIC tapped_cluster.cpp)
+add_library(fuzz_cluster STATIC request_seeds.cpp tapped_cluster.cpp)
 target_link_libraries(fuzz_cluster PUBLIC larkspur_cluster)
 
 larkspur_add_fuzzer(catalog larkspur_client_app)

@@ -2,8 +2,9 @@
 // is answered, and the books still balance.
 
 #include "fuzz_target.hpp"
-#include "rpc/chunk_rpc.hpp"
+#include "request_seeds.hpp"
 #include "rpc/ledger_rpc.hpp"
+#include "rpc/relay_rpc.hpp"
 #include "tapped_cluster.hpp"
 
 namespace larkspur::fuzz {
@@ -44,9 +45,16 @@ Result<CallResult> send_request(TappedCluster& tapped, const MessageInput& input
                             {.timeout = 10min, .max_response_payload_size = kMaxPayloadSize}));
 }
 
+// The sender does not listen, so a dial-back passes every check and then fails to connect.
+bool is_accepted(MethodId method, const Result<CallResult>& result) {
+  return result || (method == Rpc<wire::RequestDialBackRequest>::kMethod &&
+                    (result.error().code == ErrorCode::kTimeout ||
+                     result.error().code == ErrorCode::kUnavailable));
+}
+
 }  // namespace
 
-// Returns recorded and empty requests, each with a selector for which it succeeds.
+// Returns recorded, empty and constructed requests, each with a selector for which it succeeds.
 std::vector<std::string> generate_seeds() {
   TappedCluster tapped;
   std::vector<std::string> seeds;
@@ -54,21 +62,22 @@ std::vector<std::string> generate_seeds() {
   for (uint8_t method = 1; method <= kLastPublicMethod; ++method) {
     samples.push_back(MessageInput{.method = method}.to_bytes());
   }
-  for (const std::string& sample : tapped.tap.requests.at(Rpc<wire::StoreChunkRequest>::kMethod)) {
-    // Protocol Buffers merge concatenated messages, so this is the same request with a range.
-    wire::StoreChunkRequest range;
-    range.set_chunk_size(MessageInput::from_bytes(sample)->message.payload.get_size());
-    range.set_is_urgent(true);
-    samples.push_back(sample + range.SerializeAsString());
-  }
+  std::ranges::copy(construct_requests(tapped), std::back_inserter(samples));
+  // A node accepts DialBack only from its relay, which sends it for each RequestDialBack.
+  std::map<MethodId, bool> has_seed = {{Rpc<wire::DialBackRequest>::kMethod, true}};
   for (const std::string& sample : samples) {
     MessageInput input = *MessageInput::from_bytes(sample);
     for (input.selector = 0; input.selector < 128; ++input.selector) {
-      if (!send_request(tapped, input)) continue;
+      const Result<CallResult> result = send_request(tapped, input);
+      const bool is_served = result || result.error().code != ErrorCode::kUnsupportedVersion;
+      if (is_served) has_seed[input.method] |= is_accepted(input.method, result);
+      if (!is_accepted(input.method, result)) continue;
       seeds.push_back(input.to_bytes());
       break;
     }
   }
+  for (const auto& [method, is_seeded] : has_seed)
+    check_invariant(is_seeded, fmt::format("the served method {} has a seed", method));
   return seeds;
 }
 
@@ -79,7 +88,7 @@ bool run_input(std::string_view bytes) {
   const Result<CallResult> result = send_request(tapped, *input);
   check_invariant(result || result.error().is_answer, result ? "" : result.error().message);
   if (result && input->method >= kFirstLedgerMethod) tapped.check_books();
-  return result.has_value();
+  return is_accepted(input->method, result);
 }
 
 }  // namespace larkspur::fuzz

@@ -1,8 +1,9 @@
-// Node records, certificates, beacons and payment proofs. Every signature passes, because a
-// dishonest node can sign any content.
+// Node records, certificates, beacons, sanctions and payment proofs. Every signature passes,
+// because a dishonest node can sign any content.
 
 #include "fuzz_target.hpp"
 #include "protocol/placement.hpp"
+#include "protocol/sanctions.hpp"
 
 namespace larkspur::fuzz {
 namespace {
@@ -43,8 +44,16 @@ std::vector<std::string> generate_seeds() {
   wire::PaymentProof proof;
   proof.set_address(ChunkAddress().to_bytes());
   proof.set_price(100);
-  return {sign_record(codec, {.certificate = codec.sign({}, certificate)},
-                      {{IpAddress::from_v4(1), 7400}, NodeState::kActive, 0x0f, 0xf0, 1}),
+  wire::Revocation suspension;
+  suspension.set_node_id(NodeId().to_bytes());
+  suspension.set_sequence(1);
+  suspension.set_kind(wire::SANCTION_KIND_SUSPENDED);
+  const NodeIdentity identity{.certificate = codec.sign({}, certificate)};
+  const Endpoint endpoint{IpAddress::from_v4(1), 7400};
+  const RelayRoute route{.relays = {{endpoint, {}}}, .has_address_pool = true};
+  return {sign_record(codec, identity, {endpoint, NodeState::kActive, 0x0f, 0xf0, 1}),
+          sign_record(codec, identity, {endpoint, NodeState::kActive, 1, 2, 1, 3, 1, route}),
+          codec.sign({}, suspension).SerializeAsString(),
           codec.sign({}, proof).SerializeAsString()};
 }
 
@@ -55,7 +64,9 @@ bool run_input(std::string_view input) {
     check_invariant(is_plausible_distance(0, *beacon), "distance 0 fits every density");
   }
   const bool is_proof = get_codec().verify_payment_proof(*envelope, {}).has_value();
-  return verify_and_rank_record(input) || is_proof;
+  const auto sanction = get_codec().verify_from_ledger<wire::Revocation>(*envelope);
+  const bool is_sanction = sanction && SanctionList().apply(*sanction);
+  return verify_and_rank_record(input) || is_proof || is_sanction;
 }
 
 }  // namespace larkspur::fuzz

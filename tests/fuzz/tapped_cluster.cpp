@@ -76,6 +76,10 @@ TappedCluster::TappedCluster()
   cluster.nodes[kRelayedNodeIndex].host.firewall = sim::Firewall::kDrop;
   cluster.start_nodes();
   user.emplace(cluster.add_user());
+  // A second funded account can rotate its key, and the user's requests stay valid.
+  sim::fund_account(cluster.get_database(), 0, {cluster.nodes.back().identity.key_pair.public_key},
+                    sim::Cluster::kDefaultBalance)
+      .value();
   client_ = cluster.start_client(*user, {}, wrapper);
   run_client_workload();
   run_leaving_workload();

@@ -1,0 +1,120 @@
+#include "request_seeds.hpp"
+
+#include "rpc/catalog_rpc.hpp"
+#include "rpc/chunk_rpc.hpp"
+#include "rpc/inspection_rpc.hpp"
+#include "rpc/ledger_rpc.hpp"
+#include "rpc/relay_rpc.hpp"
+#include "rpc/replication_rpc.hpp"
+
+namespace larkspur::fuzz {
+namespace {
+
+using Samples = std::vector<std::string>;
+
+template <typename Request>
+void add_request(Samples& samples, const Request& request, const Payload& payload = {}) {
+  samples.push_back(
+      MessageInput{Rpc<Request>::kMethod, 0, {request.SerializeAsString(), payload}}.to_bytes());
+}
+
+void add_chunk_requests(Samples& samples, TappedCluster& tapped) {
+  constexpr MethodId kStoreMethod = Rpc<wire::StoreChunkRequest>::kMethod;
+  const Message recorded =
+      MessageInput::from_bytes(*tapped.tap.requests.at(kStoreMethod).begin())->message;
+  auto store = parse_message<wire::StoreChunkRequest>(recorded.body).value();
+  store.set_chunk_size(recorded.payload.get_size());
+  store.set_is_urgent(true);
+  for (const bool should_forward : {false, true}) {
+    store.set_should_forward(should_forward);
+    add_request(samples, store, recorded.payload);
+  }
+
+  wire::ForwardChunkRequest forward;
+  forward.set_address(store.address());
+  *forward.mutable_beacon() = store.beacon();
+  forward.set_receiver_id(tapped.cluster.nodes[2].identity.id.to_bytes());
+  add_request(samples, forward);
+
+  wire::ConfirmChunkRequest confirmation;
+  confirmation.set_address(store.address());
+  for (const std::string& sample : tapped.tap.responses.at(kStoreMethod)) {
+    const std::string body = MessageInput::from_bytes(sample)->message.body;
+    *confirmation.add_receipts() =
+        parse_message<wire::StoreChunkResponse>(body).value().attestation().receipt();
+  }
+  add_request(samples, confirmation);
+
+  wire::PushChunkRequest push;
+  push.set_address(store.address());
+  *push.mutable_proof() = store.proof();
+  add_request(samples, push, recorded.payload);
+
+  wire::ProvePossessionRequest challenge;
+  challenge.set_address(store.address());
+  challenge.set_nonce(Digest().to_bytes());
+  add_request(samples, challenge);
+
+  wire::FindStoredChunksRequest inspection;
+  inspection.add_addresses(store.address());
+  add_request(samples, inspection);
+}
+
+void add_node_requests(Samples& samples, TappedCluster& tapped) {
+  const sim::NodeHost& relayed = tapped.cluster.nodes[TappedCluster::kRelayedNodeIndex];
+  wire::ConfirmSubnetRequest subnet;
+  subnet.set_target_record(relayed.get_record()->encoded);
+  add_request(samples, subnet);
+
+  wire::RequestDialBackRequest dial_back;
+  dial_back.set_target_key(relayed.identity.key_pair.public_key.to_bytes());
+  dial_back.set_port(1);
+  dial_back.set_nonce(1);
+  add_request(samples, dial_back);
+
+  wire::GetUsageRequest usage;
+  *usage.mutable_certificate() = tapped.cluster.nodes.front().identity.certificate;
+  add_request(samples, usage);
+}
+
+void add_ledger_requests(Samples& samples, TappedCluster& tapped) {
+  const PublicKey account_key = tapped.cluster.nodes.back().identity.key_pair.public_key;
+  wire::RegisterNodeRequest registration;
+  registration.set_invitation_token("token");
+  registration.set_payout_account(account_key.to_bytes());
+  registration.set_installation_id(Digest().to_bytes());
+  add_request(samples, registration);
+
+  wire::PutEntryRequest entry;
+  entry.set_collection(wire::COLLECTION_VARIANTS);
+  entry.set_key(Digest().to_bytes());
+  entry.set_value("value");
+  add_request(samples, entry);
+
+  wire::SyncCatalogRequest catalog;
+  catalog.add_values("record");
+  add_request(samples, catalog);
+
+  sim::World& world = tapped.cluster.world;
+  const KeyPair new_key = world.generate_key_pair();
+  wire::KeyAcceptance acceptance;
+  acceptance.set_account(account_key.to_bytes());
+  wire::RotateKeyRequest rotation;
+  rotation.set_public_key(new_key.public_key.to_bytes());
+  *rotation.mutable_acceptance() =
+      StatementCodec(sim::World::get_signatures(), world.get_config()).sign(new_key, acceptance);
+  rotation.set_catalog_value("rotation");
+  add_request(samples, rotation);
+}
+
+}  // namespace
+
+std::vector<std::string> construct_requests(TappedCluster& tapped) {
+  Samples samples;
+  add_chunk_requests(samples, tapped);
+  add_node_requests(samples, tapped);
+  add_ledger_requests(samples, tapped);
+  return samples;
+}
+
+}  // namespace larkspur::fuzz
