@@ -145,10 +145,15 @@ Task<Result<wire::DialBackResponse>> DeliveryService::dial_back(
   wire::CompleteDialBackRequest completion;
   completion.set_nonce(request.nonce());
   const Destination caller{endpoint, key};
-  const auto reply = co_await call_rpc(transport_, caller, completion,
-                                       {.timeout = kProbeTimeout,
-                                        .use_fresh_connection = !has_just_dialled,
-                                        .keeps_connection = true});
+  const auto send_nonce = [&](bool is_reused) {
+    completion.set_is_reused(is_reused);
+    return call_rpc(
+        transport_, caller, completion,
+        {.timeout = kProbeTimeout, .use_fresh_connection = !is_reused, .keeps_connection = true});
+  };
+  auto reply = co_await send_nonce(has_just_dialled);
+  if (!reply && has_just_dialled && !is_caused_by_load(reply.error()))
+    reply = co_await send_nonce(false);
   if (reply) co_return wire::DialBackResponse();
   // The caller's own port may be closed, so this must not look like a dead target.
   co_return make_error(
@@ -158,6 +163,8 @@ Task<Result<wire::DialBackResponse>> DeliveryService::dial_back(
 
 Task<Result<wire::CompleteDialBackResponse>> DeliveryService::complete_dial_back(
     const wire::CompleteDialBackRequest& request, IncomingRequest& incoming) {
+  if (request.is_reused() && !transport_.is_connected(incoming.peer_key))
+    co_return make_error(ErrorCode::kConnectionFailed, "this node is closing the connection");
   transport_.accept_dial_back(request.nonce(), incoming);
   co_return wire::CompleteDialBackResponse();
 }

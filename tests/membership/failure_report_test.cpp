@@ -1,3 +1,5 @@
+#include <ranges>
+
 #include "rpc/relay_rpc.hpp"
 #include "tests/membership/fixture.hpp"
 
@@ -73,6 +75,25 @@ TEST_F(FailureReportTest, TwoColludersCauseABoundedNumberOfProbes) {
   EXPECT_LT(transport.get_statistics().dial_count - old_dial_count, 64);
 }
 
+TEST_F(FailureReportTest, NodeThatSomeTablesLackIsNotProbedAgainAndAgain) {
+  start_network(32);
+  Member& joiner = network.start_new_member();
+  joiner.running->interceptor =
+      [&](IncomingRequest& request) -> std::optional<Task<Result<Message>>> {
+    if (request.method != Rpc<wire::PingRequest>::kMethod) return std::nullopt;
+    if (request.peer_key.get_prefix() % 4 == 0) return stay_silent(joiner.host.loop);
+    ++request_count;
+    return std::nullopt;
+  };
+  world.run_for(3min);
+  ASSERT_GT(network.count_holders(joiner), 16);
+  ASSERT_LT(network.count_holders(joiner), 30);
+  request_count = 0;
+  world.run_for(3min);
+  // Its monitors send 48 pings, and each other node at most one.
+  EXPECT_LT(request_count, 90);
+}
+
 TEST_F(FailureReportTest, SecondDeathWithinAMinuteIsReportedAgain) {
   start_network(40);
   Member& member = network.members[5];
@@ -111,6 +132,28 @@ TEST_F(FailureReportTest, RelayedNodeRefutesTheFalseReportsOfItsRelays) {
   world.run_for(30s);
   EXPECT_EQ(count_evictions(), 0);
   EXPECT_GT(subject.get_router().get_own_record()->sequence, record->sequence);
+}
+
+TEST_F(FailureReportTest, RelayedNodeDialsAgainIfTheCallerIsClosingTheReusedConnection) {
+  world.get_config().parameters.allows_relayed_nodes = true;
+  start_network(14);
+  const Member& member = network.start_new_member(sim::Firewall::kReject);
+  ASSERT_TRUE(network.wait_until_converged(30s));
+  for (Member& caller : network.members | std::views::take(14)) {
+    caller.running->interceptor = [&](IncomingRequest& request) {
+      if (request.method == Rpc<wire::CompleteDialBackRequest>::kMethod &&
+          parse_message<wire::CompleteDialBackRequest>(request.body)->is_reused()) {
+        ++request_count;
+        caller.running->process.transport.release_connection(request.peer_key);
+      }
+      return std::nullopt;
+    };
+    EXPECT_TRUE(
+        world.run_task(call_rpc(caller.get_router().get_context().transport,
+                                get_destination(*member.get_router().get_own_record()),
+                                wire::ListSectionRequest(), {.use_fresh_connection = true})));
+  }
+  EXPECT_GT(request_count, 0);
 }
 
 class MassFailureTest : public testing::TestWithParam<uint64_t> {};
