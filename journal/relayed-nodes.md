@@ -53,7 +53,7 @@ What remains: a node may always claim its /16 as a carrier's pool, so one /24 ca
 ## Saturated cores
 
 `shared-core-storm --nodes 500` loads its slowest cores to 63% without relayed nodes. With them each core has half as many members
-again, the storm saturates it, all relayed nodes lose their relays, and the network does not recover. This is unsolved.
+again, the storm saturates it, all relayed nodes lose their relays, and the network does not recover. [overload.md](overload.md) has the cause and the fix.
 
 | Change, simulated | Minutes until 20 nodes are `unreachable` |
 |---|---|

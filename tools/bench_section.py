@@ -23,9 +23,6 @@ from harness.measurement import get_cpu_seconds
 from harness.namespaces import Namespace, PublicNetwork
 from harness.programs import Json, wait_until
 
-SETTLING_S = 150
-IDLE_S = 60
-IDLE_PERIOD_COUNT = 3
 NAT_TABLE_SIZE = 512
 # Another program in the home. It opens a connection each second until its input closes.
 COMPETITOR = """
@@ -50,18 +47,15 @@ def grow_network(network: PublicNetwork, node_count: int, position_count: int = 
         node.wait_for_state("active")
 
 
-def measure_idle_nodes(network: PublicNetwork) -> Json:
-    time.sleep(SETTLING_S)
+def measure_idle_nodes(network: PublicNetwork, settling_s: int, idle_s: int) -> Json:
+    time.sleep(settling_s)
     pids = [node.process.pid for node in network.nodes if node.process]
-    cpu_percents = []
-    for _ in range(IDLE_PERIOD_COUNT):
-        start_cpu_s = get_cpu_seconds(pids)
-        time.sleep(IDLE_S)
-        cpu_s = get_cpu_seconds(pids) - start_cpu_s
-        cpu_percents.append(round(100 * cpu_s / IDLE_S / len(pids), 3))
+    start_cpu_s = get_cpu_seconds(pids)
+    time.sleep(idle_s)
+    cpu_fraction = (get_cpu_seconds(pids) - start_cpu_s) / idle_s / len(pids)
     sizes_mib = [psutil.Process(pid).memory_info().rss / MIB for pid in pids]
     return {
-        "mean_cpu_percents": cpu_percents,
+        "mean_cpu_percent": round(100 * cpu_fraction, 3),
         "median_rss_mib": round(statistics.median(sizes_mib), 1),
         "max_rss_mib": round(max(sizes_mib), 1),
     }
@@ -136,12 +130,15 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=470)
     parser.add_argument("--nat-entries", type=int, nargs="*", default=[512])
     parser.add_argument("--skip-idle", action="store_true")
+    parser.add_argument("--settling-s", type=int, default=150)
+    parser.add_argument("--idle-s", type=int, default=60)
     arguments = parser.parse_args()
     with ExitStack() as stack:
         network = PublicNetwork(stack, Path(stack.enter_context(tempfile.TemporaryDirectory())))
         grow_network(network, arguments.nodes)
         if not arguments.skip_idle:
-            print(json.dumps({"idle": measure_idle_nodes(network)}), flush=True)
+            idle = measure_idle_nodes(network, arguments.settling_s, arguments.idle_s)
+            print(json.dumps({"idle": idle}), flush=True)
         cases = enumerate(product((True, False), arguments.nat_entries), start=1)
         with ThreadPoolExecutor() as pool:
             homes = [pool.submit(measure_home, network, index, *case) for index, case in cases]
