@@ -61,3 +61,6 @@ chunk index now has each proof's time, so a node scans its index, about 40 MB, a
 before the backup on. A second index on the time would avoid that scan, but double the index for a command
 that runs once in years. The segments' modification times were no option, since repair appends old chunks to new segments and a
 node's clock is not trusted. Chunks that 0.1.0 indexed have no time, and are still read.
+
+An index on the payment time would spare each node the scan of its chunk index in `reconcile`. It was not added: SQLite scans a table
+of that shape with year one's 700,000 rows in 0.09 s of CPU, on all nodes at once, and the index would nearly double the file.

@@ -20,6 +20,7 @@ that still has the chunk, so five copies stay reachable. They are now reported a
 ## What each change gains
 
 48 nodes, a third of them relayed. Minutes, at most, for seeds 1 / 2; the first row ran only with seed 1, for two days.
+A time ends at the next departure or return, which starts a new one.
 
 | Each row adds | Activation, day 1; 2 | After a departure, day 1; 2 | After a return, day 3; 4 | Copies, day 5 |
 |---|---|---|---|---|
