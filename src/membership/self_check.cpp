@@ -124,6 +124,8 @@ bool SelfCheck::may_have_contacted(const IpAddress& address) const {
 
 Task<> SelfCheck::run_checks() {
   while (true) {
+    const TimePoint start_time = view_.get_time();
+    const int old_unproven_count = unproven_round_count_;
     const RoundReport report = co_await run_round();
     check_time_ = view_.get_time();
     const bool is_inconclusive = report.outcome == wire::DIAL_OUTCOME_INCONCLUSIVE;
@@ -133,11 +135,17 @@ Task<> SelfCheck::run_checks() {
                   report.has_uncontacted_witnesses ? "uncontacted" : "contacted",
                   wire::DialOutcome_Name(report.outcome),
                   wire::NatVerdict_Name(state_.get_nat_verdict()));
-    if (state_.is_probing() && first_plan_time_ > check_time_ - kWitnessWaitTime) {
+    const bool needs_more_passes = unproven_round_count_ > old_unproven_count &&
+                                   unproven_round_count_ < kMaxUnprovenRoundCount;
+    if (needs_more_passes ||
+        (state_.is_probing() && first_plan_time_ > check_time_ - kWitnessWaitTime)) {
       delay = std::min(delay, kRedialDelay);
     }
     if (is_inconclusive && state_.is_dialable() && view_.health.is_overloaded()) {
       delay = kSelfCheckInterval;
+    } else if (is_inconclusive && state_.is_undialable() && !view_.health.is_overloaded()) {
+      // A round among dead contacts can take a minute, which counts toward the delay.
+      delay = std::max<Duration>(delay - (check_time_ - start_time), 0s);
     }
     delay = view_.context.random.add_jitter(delay);
     view_.nat_verdict = state_.get_nat_verdict();
@@ -227,7 +235,7 @@ Task<RoundPlan> SelfCheck::prepare_plan() {
     }
   }
   // One or two uncontacted witnesses can stay inconclusive, and cannot make a node withdraw.
-  const int count_limit = state_.is_dialable() ? 1 : kMaxInconclusiveCount;
+  const int count_limit = state_.is_probing() ? kMaxInconclusiveCount : 1;
   const WitnessChoice choice = state_.choose_witnesses();
   if (choice == WitnessChoice::kContacted ||
       (choice == WitnessChoice::kPreferUncontacted && plan.attempts.size() < kFailureReportCount &&

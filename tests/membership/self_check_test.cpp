@@ -131,6 +131,36 @@ TEST_P(SelfCheckTest, NodeWithoutItsStateOrAWitnessDoesNotTakeOneFailureForANat)
 
 INSTANTIATE_TEST_SUITE_P(SmallNetwork, SelfCheckTest, testing::Range<uint64_t>(1, 5));
 
+TEST(DeadWitnessTest, NewOneInEachRoundDoesNotHideAnOpenedPort) {
+  spdlog::set_level(spdlog::level::err);
+  RouterNetwork network;
+  for (int index = 0; index < 5; ++index) network.start_new_member();
+  ASSERT_TRUE(network.wait_until_converged(30s));
+  Member& member = network.members[3];
+  member.host.firewall = sim::Firewall::kReject;
+  network.world.run_for(4min);
+  for (int index = 0; index < 5; ++index) {
+    Member& joiner = network.start_new_member();
+    network.world.run_for(55ms);
+    RouterNetwork::power_off(joiner);
+    member.host.firewall = sim::Firewall::kOpen;
+    network.world.run_for(36s);
+  }
+  EXPECT_EQ(member.get_router().get_reachability(), Reachability::kReachable);
+}
+
+TEST(RestartTest, RestartedWitnessesDoNotDelayTheDetectionOfAnOpenedPort) {
+  spdlog::set_level(spdlog::level::err);
+  RouterNetwork network;
+  for (int index = 0; index < 30; ++index) network.start_new_member();
+  Member& member = network.start_new_member(sim::Firewall::kReject);
+  network.world.run_for(3min);
+  for (int index = 0; index < 30; ++index) network.start_member(network.members[index]);
+  network.world.run_for(10s);
+  member.host.firewall = sim::Firewall::kOpen;
+  EXPECT_TRUE(network.wait_until_converged(90s));
+}
+
 TEST(RestartTest, NodesWithWildcardAddressesThatRestartTogetherAwaitNoWitness) {
   spdlog::set_level(spdlog::level::err);
   for (uint64_t seed = 1; seed <= 100; ++seed) {
