@@ -1,8 +1,12 @@
 """The figures that depend on the network's size: a node's start, idle cost and repair traffic."""
 
 import math
+from collections.abc import Callable
+from functools import partial
+from statistics import fmean
 
 from checker.ground_truth import Node
+from checker.groups import compute_group
 from checker.host_metrics import measure_hosts
 from checker.percentiles import compute_percentiles
 from checker.record import Json
@@ -106,13 +110,6 @@ def _measure_relayed_nodes(run: Run, nodes: list[Node]) -> Json:
     dialable = [node for node in unchanged if node.was_dialable]
     if not relayed or not dialable:
         return {}
-    # Classes differ in age and weight, so only nodes of one class are compared.
-    ratios = {}
-    for name in sorted({node.plan["class_name"] for node in relayed}):
-        groups = [[n for n in g if n.plan["class_name"] == name] for g in (relayed, dialable)]
-        if groups[1]:
-            means = [_sum_maximums(run, group, "stored_bytes") / len(group) for group in groups]
-            ratios[name] = round(means[0] / (means[1] or 1), 3)
     detections_s = (
         min(times_s) - node.plan["start_s"]
         for node in relayed
@@ -131,10 +128,34 @@ def _measure_relayed_nodes(run: Run, nodes: list[Node]) -> Json:
         "active_s": compute_percentiles(
             filter(math.isfinite, (_measure_start_s(run, node) for node in relayed))
         ),
-        "stored_bytes_ratio": ratios,
+        "stored_bytes_ratio": _compare_means(
+            relayed, dialable, lambda node: _sum_maximums(run, [node], "stored_bytes")
+        ),
+        "member_copy_ratio": _compare_means(relayed, dialable, partial(_count_member_copies, run)),
         "relayed_per_stored_byte": round(carried_bytes / (stored_bytes or 1), 4),
         "relayed_per_payload_byte": round(carried_bytes / (payload_bytes or 1), 4),
     }
+
+
+def _compare_means(
+    nodes: list[Node], others: list[Node], measure: Callable[[Node], float]
+) -> dict[str, float]:
+    """Returns the ratio of the means by class, because classes differ in age and weight."""
+    ratios = {}
+    for name in sorted({node.plan["class_name"] for node in nodes}):
+        values = [[measure(n) for n in g if n.plan["class_name"] == name] for g in (nodes, others)]
+        if any(values[1]):
+            ratios[name] = round(fmean(values[0]) / fmean(values[1]), 3)
+    return ratios
+
+
+def _count_member_copies(run: Run, node: Node) -> int:
+    """Counts the final copies in whose true group the node is, which excludes surplus ones."""
+    end_s = run.record.timeline_end_s
+    return sum(
+        listings.values[-1] and node in compute_group(run, address, end_s)
+        for address, listings in run.observations.nodes[node.name].chunks.items()
+    )
 
 
 def _sum_maximums(run: Run, nodes: list[Node], key: str) -> float:
