@@ -30,6 +30,13 @@ of such networks: a peer that connected once, cannot be reached now, and is stil
 - **Testing with full dialable nodes,** to force chunks onto relayed ones. A node without positions is in
   no table, so lookups had no hop. The test gives them a 64th of the weight instead.
 
+## Their share after a mass join
+
+In `mass-join` relayed nodes stored 87% of the bytes of dialable ones. The first guess, that the mean mixed founders with joiners, was wrong: among the joiners alone it
+is 78%. But a relayed joiner holds 18.8 chunks as a member, and a dialable one 19.3. With standbys both should have about 27, and they have 31.5 and 39.6.
+So the difference is in surplus copies, which dialable joiners have more of: they are reachable sooner, while fewer nodes share the chunks. The median start takes 47 s against 43 s.
+The report now has `member_copy_ratio` beside the bytes. This is one run.
+
 ## A false subnet
 
 A relayed node's address is never dialled, so it could name any subnet: a victim's, to take that node's ranks, or many for the nodes of one

@@ -72,3 +72,19 @@ What the first drafts missed:
   earlier attempts, and two drops outweigh it.
 
 The stored list of contacted addresses, the per-round list of calls and the count of unconfirmed passes are gone.
+
+Seed 9506 then showed that two outages around one pass look like a NAT, and that a single remaining witness could not undo that verdict.
+It now can (`PassOfTheLastUncontactedWitnessRefutesANat`). With none left the node stays relayed until another node joins.
+
+| Simulated at a round trip of 100 ms, medians of 21 | Before | After |
+|---|---|---|
+| A new network of 5; 10; 50 nodes is active | 2.8; 3.6; 7.3 s | 2.8; 4.3; 6.6 s |
+| A dialable joiner's verdict, in a network 11 minutes; 10 s old | 1.2; 1.0 s | 1.2; 1.7 s |
+| A joiner behind stateful NAT has relays | 10.7 s | 16.6 s, because it first finishes the third round |
+
+`crashes` passes with its original faults. Before that last change, 500 of 500 seeds of `make sim-campaign` passed, and 2,499 of 2,500 of `tiny-network`.
+In seed 1929 a joiner fetched a chunk that it did not owe, 1 s after a pause of 4 minutes, which is not the self-check's fault.
+
+Two more seeds of `make routing-campaign` noticed an opened port only after over 3 minutes, because an undialable node waited a minute after each
+inconclusive round. In 1502 the witnesses were dead: such a node now alternates with contacted ones, and counts a round's duration toward its delay.
+In 3303 they had restarted, so that their passes proved nothing: the four rounds that this needs now follow each other at once. All 1,000 runs pass since.

@@ -260,6 +260,7 @@ The checks were compared with those of `2f6a5d8` by someone who wrote none of th
 | A fault's `count` | **Restored.** Twelve scenarios of 0.1.0 now have `dialable_count`: as many dialable victims as then, and the same share of the relayed nodes. Without relayed nodes the victims are those of `count`. The scale runs keep their totals, and a closing port can only hit a dialable node. |
 | The simulator's `close_firewall` | **Restored:** it draws a dialable node. |
 | `FaultsDoNotChangeTheCost` had no lower limit | **Restored** on 60 nodes. On 20 it was wrong: the true prices fall by 1.2%. |
+| `bandwidth-short`, `-mixed` | **Still looser.** Without relayed nodes the first took 150 s for a bound of 96 s, which misses the old 1.5 times. |
 | The simulator's failed reads, `nights`, `P4.stored_rows`, the tests of `TransferWindow` | Unchanged. The first three excuse only what 0.1.0 did not have, and the last has no subject. |
 
 ## Nights and cheaters
