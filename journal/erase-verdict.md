@@ -12,7 +12,7 @@ it was uploaded. Release 0.1.0 said SAFE TO ERASE for all three.
 |---|---|---|
 | A directory without data | refuse every such `put`; deny only the verdict | The verdict, before anything is paid. A plain `put` of an empty directory was documented, so it only warns, unless that path has an unfinished upload: then the card was pulled. |
 | A link that leaves the source | deny only if its target has files; always deny | Always. A link to an unmounted card dangles, and that is the dangerous case. The test card had such a link, and four archived fixtures needed `--exclude`. |
-| An empty mount point below the source | deny for any empty directory; read `/etc/fstab`; compare with its neighbors | Cameras create empty directories, and card readers are rarely in `fstab`. It denies if a drive is mounted at the same depth of the same file system, also a ZFS or btrfs subvolume. Otherwise the output only names the root's empty directories. |
+| An empty mount point below the source | deny for any empty directory; read `/etc/fstab`; compare with its neighbors | Cameras create empty directories, and card readers are rarely in `fstab`. It denies if a drive is mounted at the same depth of the same file system, also a ZFS or btrfs subvolume. That missed a card without a mounted neighbor, so [the system's mount points](warnings-and-defaults.md) now deny too. |
 | A mount point with only `.DS_Store` | count all bytes; ignore system files | The first version counted all bytes, and said SAFE TO ERASE. |
 | The comparison fails | probe the other chunks; stop | Stop. A probe without the source downloads its chunk, so one mistyped path downloaded a whole project. |
 | A file of the MHL history is absent | ignore it; deny | Deny, unless it is excluded. An incomplete copy is what the history exists to reveal. |

@@ -95,3 +95,11 @@ show much. The routing snapshot and the replication state have no target.
 | `statement` | 1,139,023 | 1,234 |
 | `store_record` | 6,928 | 1,880 |
 | `text` | 363,998 | 1,608 |
+
+## Methods without seeds
+
+Recorded seeds cover only what the workloads send. Listing the accepted ones by method showed ten served methods without
+any: `RequestDialBack`, `DialBack`, `ConfirmSubnet`, `ProvePossession`, `ForwardChunk`, `ConfirmChunk`, `PushChunk`,
+`RegisterNode`, `PutEntry` and `RotateKey`. Most begin with the lookup of an id or address of 32 bytes, which a mutation rarely
+guesses. They now have constructed seeds, and the ordinary test fails if a served method has none. `DialBack` is reached through
+`RequestDialBack`. The administrator's methods stay unfuzzed, and so do a program's own snapshots and compressed receipts.

@@ -159,3 +159,36 @@ old and a new program may share a home and it holds nothing of value.
 The fixture's test opened every file, but the archive had no payout, revocation, variant, unfinished
 upload, history or backup, and a silently rebuilt index or an ignored peer cache would have passed.
 Two further archives add a prepaid upload and PostgreSQL's books.
+
+## Release 0.2.0
+
+A second reading covered what is new since 0.1.0. Its sources were the installed headers of ISA-L, libfuse and SQLite,
+tcp(7), Microsoft's API pages, the sources of libc++ and of the ASC's reference implementation, and excerpts of the kernel,
+the RFCs and PKWARE's APPNOTE. Nothing was run on Windows or macOS, and for macOS mostly other projects' reports were at hand.
+
+| Assumption | Source | Verdict |
+|---|---|---|
+| ASC MHL: each generation may state the default ignore patterns | `ignore.py`, `generator.py` | **Wrong**, seen: the latest generation's patterns are the history's. `get --mhl` dropped a card's own, and recorded the ignored files as originals, so that a changed sidecar would fail the next check. They are now repeated and applied. Negations are not interpreted, but only add hashes. |
+| A hash in a further format is `verified` if the known ones match; the earliest hash decides | `generator.py` | Holds. |
+| CONNECT: the first response is final | RFC 9110, 15.2 | **Wrong**: a 1xx response was a refusal. |
+| SOCKS5: any nonzero status ends the login | RFC 1929 | Holds. |
+| ISA-L: tables have 32 bytes per coefficient; inversion destroys its input; every square part of the Cauchy matrix is invertible | `erasure_code.h` | Holds. |
+| Its matrix is that of the format's page, and chunks may be shorter than a vector register | a second implementation, with chunks of 1 to 100 bytes | Holds. |
+| FUSE: a short read means the end of the file, and the kernel fills in zeros | `fuse_lowlevel.h` | Holds: a read is whole or `EIO`. |
+| `readdirplus` needs no `readdir`, and counts a lookup for all but the two dot entries | `fuse_common.h`, `fuse_lowlevel.h` | Holds. |
+| ZIP: a data descriptor has 8-byte sizes if its member has a ZIP64 field | APPNOTE 4.3.9.2 | Holds. |
+| Every reader takes a stored member with a descriptor | Java's `ZipInputStream` | Not a streaming reader. Stays: a CRC in the local header would fetch each file twice. |
+| WebDAV: no `Depth` means infinity, which may be refused | RFC 4918, 9.1 | Holds. |
+| `PROPFIND` may ignore its body | RFC 4918, 9.1 | A deviation: a requested property that does not exist should get a 404 status, and is omitted. Stays, and the gateway's page says so. |
+| SQLite: `sqlite3_stmt_readonly` is false for `BEGIN IMMEDIATE`, so the writer's lock precedes it | `sqlite3.h` | Holds. |
+| Lowering `SO_RCVLOWAT` reports the bytes that already wait; raising it does not clamp the window | `tcp_set_rcvlowat` | Holds. It clamps only above half of the receive buffer, and the limit of 32 KiB is a quarter of the default. |
+| Winsock has no `SO_RCVLOWAT` | `setsockopt` | Holds: the error is ignored, and an early wake-up is harmless. |
+| `TCP_QUICKACK` is not permanent; `TCP_MAXSEG` before `connect` is announced | tcp(7) | Holds. |
+| `TCP_USER_TIMEOUT` also ends a connection whose peer keeps its window closed | tcp(7) | Holds: the gateway's sockets, whose player may pause, do not have it. |
+| Windows: a byte beyond the end of a regular file can be locked, and closing unlocks it | `LockFileEx` | Holds, though perhaps late: a database's writer polls, and `get` says `busy`. |
+| A share refuses to flush a directory with `ERROR_INVALID_FUNCTION` | reports; libc++'s `system_error.cpp` | Holds: it maps to a code that is accepted for a directory only. |
+| The access list of a new home keeps other users out | `CreateDirectoryW` | Holds where the drive keeps such lists, so not on exFAT, which has no modes on Linux either. |
+| macOS: a file system without `F_FULLFSYNC` answers `ENOTSUP`, `EINVAL` or `ENOTTY` | libuv's survey of Apple's drivers | Holds. Only those fall back to `fsync`. |
+| A share may have no `flock` | - | Handled: `get` continues without the lock. |
+| `msync` with `MS_INVALIDATE` evicts a file's pages | fio and vmtouch do the same | Holds by that evidence. |
+| `TCP_RXT_CONNDROPTIME` on macOS and `TCP_MAXRT` on Windows bound the retransmissions | `netinet/tcp.h`; Winsock's list of options | Both exist. That their unit is the second was not confirmed. |
