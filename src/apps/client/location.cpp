@@ -8,6 +8,15 @@ namespace {
 // A longer word may be a damaged link, whose key no message may quote.
 constexpr size_t kMaxQuotedWordLength = 40;
 
+std::string_view get_first_component(std::string_view text) {
+  return text.substr(0, text.find('/'));
+}
+
+bool resembles_link(std::string_view text) {
+  const std::string_view word = get_first_component(text);
+  return text.contains("://") || (word.size() > kMaxQuotedWordLength && word.contains("lark"));
+}
+
 }  // namespace
 
 Access choose_access(const SessionOptions& options, std::string_view text) {
@@ -21,6 +30,7 @@ Task<Result<LinkPath>> resolve_location(Session& session, std::string text) {
   if (location || !session.has_account()) co_return location;
   const Result<Catalog> catalog = co_await Catalog::open_synchronized(session);
   if (catalog) co_return resolve_location(catalog->get_index(), text);
+  if (resembles_link(text)) co_return location;
   Error error = catalog.error();
   if (error.code == ErrorCode::kLedgerUnavailable)
     error.message += "; a name needs the ledger, but a link that `larkspur ls` lists does not";
@@ -30,11 +40,10 @@ Task<Result<LinkPath>> resolve_location(Session& session, std::string text) {
 Result<LinkPath> resolve_location(const CatalogIndex& index, std::string_view text) {
   auto location = parse_pasted_link(text);
   if (location) return location;
-  const std::string_view name = text.substr(0, text.find('/'));
+  const std::string_view name = get_first_component(text);
   ASSIGN_OR_RETURN(const auto upload, index.find_name(name));
   if (upload) return LinkPath::from_text(upload->link() + std::string(text.substr(name.size())));
-  if (text.contains("://") || (name.size() > kMaxQuotedWordLength && name.contains("lark")))
-    return location;
+  if (resembles_link(text)) return location;
   return make_error(ErrorCode::kInvalidLink,
                     "'{}' is neither a link nor a name that `larkspur ls` lists",
                     name.substr(0, kMaxQuotedWordLength));
