@@ -31,6 +31,18 @@ I guessed that 21 cores would carry all clients of `cubic-150` at once, 450 Mbit
 The tunnel took 54% of a saturated core, and the nodes 30%. Larger hosts help little: between two hosts of 3 cores, plain TCP cost
 1.0 core at 56 Mbit/s each way, 1.4 at 197, and ended at 270. So the scenario now has 50 node hosts, and its fastest upload runs before the others.
 
+## The headline runs
+
+Two sets of 53 hosts ran side by side. One ran 0.1.0 twice and then 0.2.0; the other 0.1.0 and then 0.2.0 twice, and once with BBR.
+So the releases did not strictly alternate: the new build was late, and I did not leave the machines idle.
+
+- The scenario was sized for 0.2.0. In all three runs, 0.1.0's upload at 300 Mbit/s was still running after 315 s, beside its other transfers, which
+  0.2.0 makes afterwards. It saved at most 140 Mbit/s in the run that I examined, on hosts that were mostly idle. Its third behind firewalls holds nothing.
+- 0.2.0 at 300 Mbit/s kept the median host 60% busy. The link was full from the first seconds, and the client sent 4.0 to 4.8% more than the file.
+- The BBR run had streams and a shortened timeline. Its one read was cut off, and a wallet report came after the ledger had stopped, so three checks
+  failed for lack of evidence, and its two slower uploads were not read back. Why BBR lost 7 points at 300 Mbit/s was not isolated.
+- The machine time ran out before `cubic-2400`. One run costs about 12 core-hours, and one of `cubic-150` 7.
+
 ## The start of one section collapsed
 
 470 nodes on 11 cores, a third relayed, started evenly within 330 s, without load or faults, at `7096fca`:
@@ -48,3 +60,45 @@ of that in the nodes. Nearly all evictions followed a handshake's timeout, half 
 
 Joins therefore get dearer as a section fills, and an even start has twice its mean load at the end. The scenarios now start
 the four quarters of their nodes in 14, 18, 28 and 40% of the time.
+
+| The same hosts' density, with that schedule within 330 s; then a host goes silent and 8 other nodes die | `462055a` | With paced admissions |
+|---|---|---|
+| Dials per second at the end of the start | 920 | 760 |
+| False evictions by 420 s | 730 | 630 |
+| Median host at 420 s | 44% | 52% |
+| After the storm | all hosts saturated, and false evictions rose; stopped | saturated for 70 s, then recovered |
+
+In both, one host of about half the median's speed never left 100%, and its nodes were evicted and readmitted without end. An idle node
+made 0.8 dials a second, where 0.1.0 had made 0.17. Those were a loop: while any two tables differed, monitors probed the omitted peers again.
+
+## The first CUBIC figures
+
+Commit `8d98381`, on virtual machines of one core: 150 nodes on 50, and 2,168 nodes in 16 sections on 120. All are dialable.
+A third of them send at 12 Mbit/s and a third at 35. Round trips are 25 to 160 ms, with 0.2 to 0.5% loss each way.
+Nothing was tuned on this mix. On 150 nodes, release 0.1.0 ran before and between the three runs, and the three clients ran at the same time.
+The larger network took 0.4 to 1.1 Gbit/s from up to ten clients; in its first run, the machines were short of CPU.
+
+| 86 s of link time; goal 90% | 150 nodes | 0.1.0 on 150 nodes | 2,168 nodes |
+|---|---|---|---|
+| `put` at 20 Mbit/s | **89.6**, 91.0, 91.5 | 73.0, 75.4, 76.7 | **82.5, 86.8, 88.0** |
+| `put` at 100 | 90.9, **89.4**, 91.0 | 70.7, 63.3, 75.8 | **85.1, 87.6, 89.8** |
+| `put` at 300 | **89.5, 88.5, 88.0** | 31.7, 30.9, 24.5 | **76.1, 87.3, 89.2** |
+| `get` at 20 | 93.8, 93.7, 94.0 | 89.5, 86.7, 88.1 | 91.2, 92.8, 92.7 |
+| `get` at 100 | 93.3, 91.9, 92.8 | 90.7, 89.1, 91.7 | 90.9, 91.5, 91.3 |
+| `get` at 300 | 91.2, 90.1, 90.5 | 82.2, 86.7, 81.3 | 90.9, **88.0, 89.8** |
+
+The first three uploads of a new network, started in the same second, reached **87.1 to 87.8%**. With BBR on the client alone,
+one `put` each reached **88.9%** of 20 Mbit/s and **89.6%** of 100.
+
+| Measure | Nodes | Goal | Result | 0.1.0 |
+|---|---|---|---|---|
+| `put` of 15 minutes at 100 Mbit/s, three at once | 2,168 | 93% | **92.7, 92.8**, 93.0% | |
+| `verify --source` of those 11 GB | 2,168 | | 77 s on two cores; the other two were stopped unfinished | |
+| 32 MiB at 100 Mbit/s: median; slowest of 16; three series | 2,168 | 6 s; 8 s | **7.0, 7.1, 6.6 s; 21.3, 12.6, 10.3 s** | |
+| Slowest of 30 puts at `--bwlimit 20Mbit` while 7.5% of the nodes die | 2,168 | 85% | **83.1%**; median 86.6 | |
+| `put` at a `--bwlimit` of 0.52, 1 and 5 Mbit/s; the worst of three at once | 150 | 85% | 92, 88, 93% | failed, 47%, 80% (one run) |
+| `get`, likewise | 150 | 85% | 98% each | failed at 0.52 and 1 |
+| Added round trip behind a 500 ms queue, p95, at 100 and at 20 Mbit/s | 2,168 | 100 ms | 73-90 ms; **121-132 ms** | |
+| Client's CPU per GiB at 300 Mbit/s, with the kernel's: `put`; `get` | 150 | no more | **11.4-12.2 s**; 15.9-16.4 s | 11.0-11.9 s; 15.6-17.4 s |
+| Client's peak memory | both | 512 MiB | 451 MiB | 417 MiB |
+| CPU of all nodes per saved chunk | 2,168 | 40 ms | **130-165 ms** | |

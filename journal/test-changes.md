@@ -273,3 +273,12 @@ The checks were compared with those of `2f6a5d8` by someone who wrote none of th
 | `nights-full` raises the clients' price cap before it checks the recovery | **Looser.** With 129 nodes, seed 1 failed: one upload was refused again and again with the price of 676, as the default cap is meant to do from 80% full. Every upload must still finish. |
 | The new `nights-long` judges the second week's mean repair, and allows one price step | **Looser** than its first form, which failed: on 48 nodes one replacement moves 5%, and two weeks of uploads fill the disks beyond half. |
 | The suspension campaign runs three seeds, with a third of the nodes behind NAT; its cheaters also cheat through relays | Stricter. The slow node first waits for 16 chunks, which its readers need. |
+
+## The scenarios for many machines
+
+Not yet checked by a second reader.
+
+| Change | Reason |
+|---|---|
+| `full-scale`, `one-section` and `two-sections` replace `full-scale`, `full-scale-one-core`, `storm-one-core`, `scale-idle` and `scale-5000` | They add CUBIC, silent hosts, whole reads of 80 GB, a doubled load and three required checks. The storm is 1,500 of all 30,000 holders. |
+| The rehearsals' start takes 600 s and slows down, with 39 nodes a host | **Changed after three failed runs** with 330 s and 43 nodes a host, which was a faster start than the full size's. It now equals that. [Those runs](scale-0.2.0.md#the-start-of-one-section-collapsed) led to fixes. |
