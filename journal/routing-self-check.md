@@ -82,7 +82,9 @@ It now can (`PassOfTheLastUncontactedWitnessRefutesANat`). With none left the no
 | A dialable joiner's verdict, in a network 11 minutes; 10 s old | 1.2; 1.0 s | 1.2; 1.7 s |
 | A joiner behind stateful NAT has relays | 10.7 s | 16.6 s, because it first finishes the third round |
 
-`crashes` passes with its original faults. Before that last change, 500 of 500 seeds of `make sim-campaign` passed, and 2,499 of 2,500 of `tiny-network`.
+`crashes` passes with its original faults. A later run with `dialable_count`, on a saturated machine, passed admission but failed `liveness.active`, `P1.group`,
+`P3.destinations` and `P5.silence`. Its nodes dialled 1 to 3 siblings a second, so the median one was active only after 142 s, not 61, and the faults hit an incomplete network.
+Before that last change, 500 of 500 seeds of `make sim-campaign` passed, and 2,499 of 2,500 of `tiny-network`.
 In seed 1929 a joiner fetched a chunk that it did not owe, 1 s after a pause of 4 minutes, which is not the self-check's fault.
 
 Two more seeds of `make routing-campaign` noticed an opened port only after over 3 minutes, because an undialable node waited a minute after each
