@@ -1,5 +1,7 @@
 """The files of every release stay readable, and those of a newer one are refused unchanged."""
 
+import base64
+import fcntl
 import hashlib
 import json
 import re
@@ -8,21 +10,24 @@ import socket
 import ssl
 import subprocess
 import tarfile
-from contextlib import ExitStack
+import tempfile
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
 
 import pytest
 
 from harness.devnet import Client, fetch_node_page, list_stored_addresses
-from harness.footage import describe_tree, write_clips
+from harness.footage import MIB, describe_tree, write_clips
 from harness.formats import (
     BOOKS_DUMP_NAME,
     PREPAID_CONTENT,
     abandon_address,
+    corrupt_all_copies,
     derive_home_key,
     execute_sql,
     write_state_file,
 )
-from harness.ledger import create_ledger_network
+from harness.ledger import LedgerNetwork
 from harness.postgresql import load_dump, query_database, run_postgresql
 from harness.programs import REPOSITORY, build_command, run_json_command
 
@@ -43,11 +48,26 @@ def archive_name():
     return "0.1.0-prepaid.tar.xz"
 
 
+@contextmanager
+def reserve_subnet(endpoint):
+    """Yields the addresses of the /24 of `endpoint`, once no concurrent test run uses them."""
+    prefix = endpoint.rpartition(".")[0]
+    with Path(tempfile.gettempdir(), f"larkspur-{prefix}.lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        yield [f"{prefix}.{host}" for host in range(1, 255)]
+
+
 @pytest.fixture
 def network(archive_name, tmp_path):
-    """An archived network, not yet started, on new loopback addresses."""
+    """An archived network, not yet started, on new loopback addresses unless those are signed."""
     with ExitStack() as stack:
-        network = stack.enter_context(create_ledger_network(tmp_path))
+        archive = stack.enter_context(tarfile.open(FIXTURE_DIRECTORY / archive_name))
+        archived = json.load(archive.extractfile("ledger/network.json"))
+        is_signed = "signature" in archived
+        subnet = (
+            stack.enter_context(reserve_subnet(archived["bootstrap"][0])) if is_signed else None
+        )
+        network = LedgerNetwork(tmp_path, stack, 1, {}, addresses=subnet)
         addresses = json.loads(network.network_file.read_text())
 
         def replace_addresses(document):
@@ -55,9 +75,8 @@ def network(archive_name, tmp_path):
             document["ledger"]["endpoints"] = addresses["ledger"]["endpoints"]
 
         shutil.rmtree(network.ledger_directory)
-        with tarfile.open(FIXTURE_DIRECTORY / archive_name) as archive:
-            archive.extractall(tmp_path)
-        for path in tmp_path.glob("*/network.json"):
+        archive.extractall(tmp_path)
+        for path in [] if is_signed else tmp_path.glob("*/network.json"):
             update_json_file(path, replace_addresses)
         if (tmp_path / BOOKS_DUMP_NAME).exists():
             url = stack.enter_context(run_postgresql())
@@ -86,7 +105,7 @@ def test_archived_network_opens_whole(network, client, expected, tmp_path):
     # A node that has lost its index reads the segments alone.
     (network.get_data_directory(0) / "chunks/index.sqlite").unlink()
     network.start_ledgers()
-    invitations = [row | {"position_limit": 64} for row in expected["invitations"]["invitations"]]
+    invitations = [{"position_limit": 64} | row for row in expected["invitations"]["invitations"]]
     assert network.run_command("invitations")["invitations"] == invitations
     network.add_nodes(len(expected["node_ids"]))
     check_nodes(network, expected)
@@ -133,11 +152,14 @@ def check_peer_cache(client, link):
 
 def assert_uploads(client, expected_uploads):
     """Ignores the order, and the members that release 0.1.0 did not print."""
+
+    def normalize_entries(entries):
+        return sorted(
+            json.dumps(entry | {"id": 0, "verdict": 0}, sort_keys=True) for entry in entries
+        )
+
     entries = client.run_command("ls")["entries"]
-    uploads = [
-        {key: entry[key] for key in entry if key not in ("id", "verdict")} for entry in entries
-    ]
-    assert sorted(uploads, key=str) == sorted(expected_uploads, key=str)
+    assert normalize_entries(entries) == normalize_entries(expected_uploads)
 
 
 def check_client(client, expected, directory):
@@ -156,10 +178,13 @@ def check_client(client, expected, directory):
     recovered.run_command("init", "--network", client.home / "network.json", "--recovery-key", kit)
     saved_uploads = [upload for upload in expected["uploads"] if upload["state"] == "saved"]
     assert_uploads(recovered, saved_uploads)
-    # The data chunks keep their addresses. The parity, the manifest and its mirror are new.
+    # The data chunks keep their addresses. A link of version 1 gains parity, manifest and mirror.
     put = ("put", copy, "--verify", "--exclude", "dangling")
     upgraded = client.run_command(*put)
-    assert (upgraded["link"][:5], upgraded["paid_chunk_count"]) == ("lark2", 3)
+    if link.startswith("lark1"):
+        assert (upgraded["link"][:5], upgraded["paid_chunk_count"]) == ("lark2", 3)
+    else:
+        assert (upgraded["link"], upgraded["paid_chunk_count"]) == (link, 0)
     repeated = recovered.run_command(*put)
     assert (repeated["link"], repeated["paid_amount"]) == (upgraded["link"], 0)
 
@@ -184,6 +209,47 @@ def test_archived_prepaid_chunk_is_saved_without_payment(network, client, tmp_pa
     assert (result["chunk_count"], result["paid_chunk_count"]) == (4, 3)
     assert client.get_balance() == balance - result["paid_amount"]
     assert [upload["state"] for upload in list_uploads()] == ["saved"]
+
+
+@pytest.mark.parametrize("archive_name", ["0.2.0.tar.xz"])
+def test_archived_catalog_books_and_network_file_keep_their_meaning(
+    network, client, expected, tmp_path
+):
+    network.start_ledgers()
+    network.add_nodes(3, "--monthly-traffic-limit", "100T")
+    for query, output in expected["catalog"].items():
+        assert client.run_command(*query.split()) == output
+    client.run_command("get", "Project/Day/B", tmp_path / "B")
+    assert json.loads(json.dumps(describe_tree(tmp_path / "B"))) == expected["project_tree"]
+    published = network.run_command("publish", "--param", "price_ceiling=2000")
+    assert (published["sequence"], published["is_new"]) == (1, False)
+
+    account = Client(network.directory / "frozen").get_account()
+    network.run_command("transfer", client.get_account(), account, 1, "--reference", "GIFT")
+    network.run_command("deposit", client.get_account(), 10**6, "--reference", "CLIENT")
+    assert client.get_balance() == expected["wallet"]["balance"]
+    (tmp_path / "prepaid.bin").write_bytes(PREPAID_CONTENT)
+    result = client.run_command("put", tmp_path / "prepaid.bin")
+    assert result["paid_chunk_count"] < result["chunk_count"]
+
+
+@pytest.mark.parametrize("archive_name", ["0.2.0.tar.xz"])
+def test_archived_parity_and_mirror_rebuild_lost_chunks(network, client, expected, tmp_path):
+    link = expected["shared_link"]
+    manifest_address = base64.urlsafe_b64decode(link.removeprefix("lark2"))[:32]
+    query = "SELECT address FROM saved_chunks WHERE size < ? ORDER BY size DESC"
+    pack_address = execute_sql(client.home / "state.sqlite", query, MIB)[0][0]
+    corrupt_all_copies(network.directory, [manifest_address, pack_address])
+    network.start_ledgers()
+    network.add_nodes(3)
+    outcome = client.try_command("get", link, tmp_path / "MISC", "--retry-for", 0)
+    outcome.require_success()
+    assert all(address.hex() in outcome.stderr for address in (manifest_address, pack_address))
+    tree = {
+        str(Path("MISC", path)): list(entry)
+        for path, entry in describe_tree(tmp_path / "MISC").items()
+    }
+    assert tree == {path: entry for path, entry in expected["tree"].items() if "MISC" in path}
 
 
 def test_repair_adds_parity_to_archived_upload(network, client, expected, tmp_path):
@@ -369,7 +435,7 @@ def test_newer_devnet_is_refused(tmp_path):
 
 def test_newer_link_is_refused(client, expected):
     link = expected["link"].replace("lark1", f"lark{NEWER_VERSION}", 1)
-    assert_version_error(client.try_command("ls", link))
+    assert_version_error(client.try_command("ls", link, "--retry-for", 0))
 
 
 def test_newer_protocol_is_refused(network):
