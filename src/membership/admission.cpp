@@ -57,13 +57,7 @@ Duration Admission::draw_dial_delay(const NodeRecord& record, Source source) con
   if (source == Source::kHearsay) {
     // A syncing node is normally joining, and announces itself at its own pace.
     Duration interval = record.has_active_positions() ? kAdmissionInterval / 4 : 2 * kRedialDelay;
-    if (view_.health.is_near_overload()) {
-      // No DialPacer reacts to a single slow candidate.
-      const PeerHealth& health =
-          health_by_fingerprint_.get_health(dht::compute_fingerprint(record));
-      interval = std::max(interval,
-                          2 * kAdmissionInterval * std::min(1 + 2 * health.get_failure_count(), 7));
-    }
+    if (view_.health.is_near_overload()) interval = std::max(interval, kAdmissionInterval);
     window = std::ssize(view_.table.get_siblings()) * interval;
   }
   return from_seconds(view_.context.random.generate_fraction() * to_seconds(window));
@@ -131,7 +125,7 @@ void Admission::record_dial(const NodeRecord& record, Duration duration, const R
   if (!record.is_relayed()) view_.health.record_dial(record.endpoint.address, duration);
   const bool is_late = duration > 2 * (kMaxQueueingDelay + view_.health.get_path_delay());
   if (!result || (is_late && view_.suspects_overload(record.id.get_prefix()))) {
-    pacer_.record_congestion();
+    pacer_.record_congestion(view_.get_time() - duration, view_.get_time());
   } else {
     pacer_.record_success();
   }

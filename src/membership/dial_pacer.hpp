@@ -14,26 +14,31 @@ namespace larkspur::membership {
 // it.
 class DialPacer {
  public:
-  explicit DialPacer(int success_count) : decrease_factor_(std::exp2(-1.0 / success_count)) {}
+  explicit DialPacer(int success_count) : success_count_(success_count) {}
 
   bool is_active() const { return interval_ > 0s; }
   Duration get_delay(TimePoint now) const { return std::max(dial_time_ + interval_, now) - now; }
 
   void reset() { interval_ = 0s; }
   void record_dial(TimePoint time) { dial_time_ = time; }
+  // At a long interval successes are rare, so each counts for more, and recovery takes seconds.
   void record_success() {
-    interval_ = interval_ > kAdmissionInterval
-                    ? from_seconds(to_seconds(interval_) * decrease_factor_)
-                    : 0s;
+    const double weight = std::max(1.0, to_seconds(interval_) / to_seconds(kRedialDelay));
+    const double factor = interval_ > kAdmissionInterval ? std::exp2(-weight / success_count_) : 0;
+    interval_ = from_seconds(to_seconds(interval_) * factor);
   }
-  void record_congestion() {
+  // As in TCP, dials that started before the last increase of the interval cause no further one.
+  void record_congestion(TimePoint start_time, TimePoint now) {
+    if (start_time < increase_time_) return;
+    increase_time_ = now;
     interval_ = std::clamp(2 * interval_, 2 * kAdmissionInterval, kProbeHedgeDelay);
   }
 
  private:
-  double decrease_factor_;
+  int success_count_;
   Duration interval_{};
   TimePoint dial_time_;
+  TimePoint increase_time_;
 };
 
 }  // namespace larkspur::membership

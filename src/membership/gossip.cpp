@@ -187,9 +187,9 @@ Task<> Gossip::send_news() {
     const std::string body = request.SerializeAsString();
     for (RecordPtr& receiver : list_receivers())
       scope_.spawn(send_request(std::move(receiver), body));
-    // A message costs more than the news in it, so an overloaded node sends larger batches.
-    co_await sleep_for(view_.context.loop, view_.health.is_overloaded()
-                                               ? view_.health.get_hedge_delay()
+    // A message costs more than the news in it, so a delayed node sends larger batches.
+    co_await sleep_for(view_.context.loop, view_.health.is_delayed()
+                                               ? kProbeHedgeDelay
                                                : bucket.get_delay(1, view_.get_time()));
   }
 }

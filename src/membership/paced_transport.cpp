@@ -51,7 +51,7 @@ Task<Result<CallResult>> PacedTransport::call_with_dial(Destination destination,
              !stalled_peers_.contains(key_prefix)) {
     // Each peer counts once, so that one stopped process does not slow the dials to all others.
     stalled_peers_.insert_key(key_prefix);
-    pacer_.record_congestion();
+    pacer_.record_congestion(now + delay, loop_.get_time());
   }
   co_return result;
 }

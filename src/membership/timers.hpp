@@ -31,7 +31,7 @@ inline constexpr Duration kMaxGracePeriod = 3min;
 inline constexpr Duration kMaxSilence = 35s;
 inline constexpr Duration kMaxQueueingDelay = 1500ms;
 // An announced overload lasts this long, because it would return with the load that it sheds.
-inline constexpr Duration kOverloadHoldTime = 2min;
+inline constexpr Duration kOverloadHoldTime = 1min;
 
 // Admission and discovery.
 inline constexpr Duration kAdmissionInterval = 80ms;

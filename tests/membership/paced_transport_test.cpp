@@ -35,10 +35,11 @@ class PacedTransportTest : public RouterFixture {
 
 TEST_F(PacedTransportTest, ShedsCallsWhileDialsStallAndThenRecovers) {
   health.record_peer_condition(true);
-  EXPECT_EQ(count_shed_calls(8), 0);
-  EXPECT_EQ(count_shed_calls(8), 15);
+  EXPECT_EQ(count_shed_calls(1), 0);
+  EXPECT_EQ(count_shed_calls(2), 0);
+  EXPECT_EQ(count_shed_calls(3), 8);
   for (Member& member : network.members) member.host.firewall = sim::Firewall::kOpen;
-  for (int round = 0; round < 30; ++round) {
+  for (int round = 0; round < 5; ++round) {
     count_shed_calls(8);
     world.run_for(1s);
   }
@@ -51,7 +52,7 @@ TEST_F(PacedTransportTest, StallsWithoutAnnouncedOverloadShedNothing) {
 
 TEST_F(PacedTransportTest, OneStalledPeerShedsNothing) {
   health.record_peer_condition(true);
-  for (int round = 0; round < 2; ++round) EXPECT_EQ(count_shed_calls(1), 0);
+  for (int round = 0; round < 3; ++round) EXPECT_EQ(count_shed_calls(1), 0);
 }
 
 }  // namespace
