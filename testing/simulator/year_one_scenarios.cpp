@@ -34,7 +34,6 @@ class Section {
     NodeRecord record{.id = node.identity.id};
     record.active_mask = make_position_mask(node.options.replication.position_count);
     records_.push_back(std::make_shared<const NodeRecord>(std::move(record)));
-    if (!is_dropped) surviving_records_.push_back(records_.back());
     nodes_by_id_[node.identity.id.get_prefix()] = {&node,
                                                    is_dropped ? dropped_nodes.size() : kNoFailure};
     (is_dropped ? dropped_nodes : surviving_nodes).push_back(&node);
@@ -43,25 +42,31 @@ class Section {
   // Returns what the storm leaves to repair of the chunks at the ascending `addresses`.
   std::vector<MissingReplica> list_missing_replicas(std::span<const ChunkAddress> addresses,
                                                     const NetworkParameters& parameters) const {
-    const auto view_before = placement::make_listed_view(records_, parameters);
-    const auto view_after = placement::make_listed_view(surviving_records_, parameters);
-    placement::SlotRanking before(view_before);
-    placement::SlotRanking after(view_after);
+    const auto view = placement::make_listed_view(records_, parameters);
+    placement::SlotRanking ranking(view);
+    const auto rank_nodes = [&](const ChunkAddress& address, size_t count) {
+      return ranking.rank_holders(address.get_prefix(), placement::Scope::kPresent, count);
+    };
     std::vector<MissingReplica> missing;
     NodeList sources;
     for (const ChunkAddress& address : addresses) {
       sources.clear();
-      for (const auto& holder : before.rank_holders(
-               address.get_prefix(), placement::Scope::kPresent, parameters.get_copy_count())) {
+      for (const auto& holder : rank_nodes(address, parameters.get_copy_count())) {
         const auto& [node, failure_index] = nodes_by_id_.at(holder.node->id_prefix);
         if (failure_index == kNoFailure) sources.push_back(node);
       }
       if (sources.empty() || sources.size() >= parameters.group_size) continue;
-      for (const auto& member : after.rank_holders(address.get_prefix(), placement::Scope::kPresent,
-                                                   parameters.group_size)) {
-        const NodeMachine* node = nodes_by_id_.at(member.node->id_prefix).first;
-        if (std::ranges::count(sources, node) > 0) continue;
-        missing.push_back({address, node, sources, find_failure_index(before, address, node)});
+      // A node becomes a member with the failure that leaves fewer than a group of nearer nodes.
+      std::vector<size_t> nearer_indexes;
+      for (const auto& holder : rank_nodes(address, kRankedNodeCount)) {
+        const auto& [node, failure_index] = nodes_by_id_.at(holder.node->id_prefix);
+        if (failure_index == kNoFailure && std::ranges::count(sources, node) == 0) {
+          std::ranges::sort(nearer_indexes, std::greater());
+          const size_t promotion_index = nearer_indexes[parameters.group_size - 1];
+          if (promotion_index == kNoFailure) break;
+          missing.push_back({address, node, sources, promotion_index});
+        }
+        nearer_indexes.push_back(failure_index);
       }
     }
     return missing;
@@ -72,23 +77,9 @@ class Section {
 
  private:
   static constexpr size_t kNoFailure = SIZE_MAX;
-
-  // Returns the failure that leaves fewer than a group of nodes nearer to `address` than `node`.
-  size_t find_failure_index(placement::SlotRanking& ranking, const ChunkAddress& address,
-                            const NodeMachine* node) const {
-    std::vector<size_t> indexes;
-    for (const auto& holder :
-         ranking.rank_holders(address.get_prefix(), placement::Scope::kPresent, 16)) {
-      const auto& [nearer, failure_index] = nodes_by_id_.at(holder.node->id_prefix);
-      if (nearer == node) break;
-      indexes.push_back(failure_index);
-    }
-    std::ranges::sort(indexes, std::greater());
-    return indexes.at(NetworkParameters().group_size - 1);
-  }
+  static constexpr size_t kRankedNodeCount = 24;  // A group of them always survives.
 
   std::vector<RecordPtr> records_;
-  std::vector<RecordPtr> surviving_records_;
   // Each with its index in dropped_nodes, or kNoFailure.
   boost::unordered_flat_map<uint64_t, std::pair<NodeMachine*, size_t>> nodes_by_id_;
 };
@@ -148,17 +139,17 @@ Section draw_worst_section(Simulation& simulation, const Storm& storm) {
 // A whole section would take 99 GB, so this stores only the chunks that will need repair.
 std::vector<MissingReplica> preload_affected_chunks(Simulation& simulation, const Section& section,
                                                     double chunk_count) {
-  constexpr size_t kBatchSize = 1 << 18;
+  constexpr size_t kMaxBatchSize = 1 << 21;
   std::vector<MissingReplica> missing;
-  for (size_t count = 0; static_cast<double>(count) < chunk_count / (1 << kSectionDepth);
-       count += kBatchSize) {
-    std::vector<std::pair<ChunkAddress, uint64_t>> contents(kBatchSize);
+  for (auto count = static_cast<size_t>(chunk_count) >> kSectionDepth; count > 0;) {
+    std::vector<std::pair<ChunkAddress, uint64_t>> contents(std::min(count, kMaxBatchSize));
+    count -= contents.size();
     for (auto& [address, content_id] : contents) {
       content_id = simulation.create_content_id();
       address = compute_chunk_address(make_chunk(content_id).get_bytes());
     }
     std::ranges::sort(contents, {}, [](const auto& content) { return content.first.get_prefix(); });
-    std::vector<ChunkAddress> addresses(kBatchSize);
+    std::vector<ChunkAddress> addresses(contents.size());
     std::ranges::transform(contents, addresses.begin(),
                            [](const auto& content) { return content.first; });
     for (MissingReplica& replica :
