@@ -35,6 +35,7 @@ Fetcher::Fetcher(ReplicationContext context, ChunkStore& store, PayloadPool& poo
       access_(access),
       sources_(sources),
       section_(section),
+      queue_(context.get_own_id().get_prefix()),
       recent_bytes_(kRateWindow),
       recent_count_(kRateWindow),
       changed_(context.loop),

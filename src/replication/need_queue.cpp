@@ -34,7 +34,10 @@ uint8_t Need::get_priority() const {
 
 bool NeedQueue::Order::operator()(const Need* left, const Need* right) const {
   const auto order = get_order_key(*left) <=> get_order_key(*right);
-  return std::is_eq(order) ? left->entry.address < right->entry.address : std::is_lt(order);
+  const auto get_distance = [&](const Need* need) {
+    return std::pair(need->entry.address.get_prefix() ^ own_id_prefix, need->entry.address);
+  };
+  return std::is_eq(order) ? get_distance(left) < get_distance(right) : std::is_lt(order);
 }
 
 bool NeedQueue::add_need(Need need) {

@@ -34,10 +34,15 @@ struct Need {
 // It does no I/O.
 class NeedQueue {
   struct Order {
+    uint64_t own_id_prefix;
     bool operator()(const Need* left, const Need* right) const;
   };
 
  public:
+  // Equal needs are ordered by XOR distance from `own_id_prefix`. So the nodes that lack the same
+  // chunks fetch different ones first, and can then supply each other.
+  explicit NeedQueue(uint64_t own_id_prefix) : order_(Order{own_id_prefix}) {}
+
   // Merges `need` with one of the same address. Returns false if the queue is full.
   bool add_need(Need need);
   // Calls `update` for a need if it exists, or for all, and removes those for which it returns

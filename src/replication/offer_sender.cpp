@@ -8,7 +8,6 @@ namespace larkspur::replication {
 namespace {
 
 constexpr size_t kMaxConcurrentPeerCount = 8;
-constexpr Duration kOfferTimeout = 8s;
 constexpr Duration kPushTimeout = 60s;
 
 }  // namespace
@@ -37,7 +36,7 @@ Task<> OfferSender::offer_to_peer(PeerOffers offers, OfferKind kind) {
   wire::OfferChunksRequest request;
   for (const auto& [address, result] : offers.chunks) request.add_addresses(address.to_bytes());
   const auto reply = co_await call_rpc(context_.transport, get_destination(*offers.peer), request,
-                                       {.timeout = kOfferTimeout});
+                                       {.timeout = kQueryTimeout});
   if (!reply) peers_.record_failure(offers.peer->id, reply.error());
   if (!reply || reply->body.answers_size() != request.addresses_size()) co_return;
 
