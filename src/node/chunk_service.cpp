@@ -72,6 +72,9 @@ Task<Result<Reply<wire::FetchChunkResponse>>> ChunkService::fetch_chunk(
     if (request.offset() == 0) ++context_.statistics.served_chunk_count;
     co_return Reply<wire::FetchChunkResponse>{{}, std::move(payload)};
   }
+  if (incoming.priority > Priority::kClient && !request.is_busy_retry()) {
+    CO_RETURN_IF_ERROR(context_.replicator.check_spare_link());
+  }
   CO_ASSIGN_OR_RETURN(StoredChunk chunk,
                       co_await context_.replicator.read_chunk(
                           address, incoming.peer_key, incoming.priority, request.repair_rank()));

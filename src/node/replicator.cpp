@@ -237,6 +237,8 @@ Task<Result<StoredChunk>> Replicator::read_chunk(ChunkAddress address, PublicKey
   co_return chunk;
 }
 
+Result<> Replicator::check_spare_link() const { return components_->fetcher.check_spare_link(); }
+
 Task<Result<std::string>> Replicator::verify_stored_chunk(ChunkAddress address) {
   return components_->access.verify_stored_chunk(address);
 }

@@ -90,6 +90,8 @@ class Replicator {
   // Among waiting repair reads, the lowest `repair_rank` goes first.
   Task<Result<StoredChunk>> read_chunk(ChunkAddress address, PublicKey peer, Priority priority,
                                        size_t repair_rank = 0);
+  // See Fetcher::check_spare_link.
+  Result<> check_spare_link() const;
   // Hashes the stored copy and returns its serialized proof. Fails as ChunkStore::get_chunk does,
   // or with kTimeout.
   Task<Result<std::string>> verify_stored_chunk(ChunkAddress address);

@@ -72,6 +72,13 @@ std::optional<Duration> Fetcher::estimate_backlog_duration() const {
   return from_seconds(static_cast<double>(backlog_bytes) / bytes_per_second);
 }
 
+Result<> Fetcher::check_spare_link() const {
+  const bool is_slow = durations_.get_smoothed_rtt() > kTransferIdleTimeout / 2 &&
+                       context_.get_time() - last_progress_time_ < kMaxPeerBackoff;
+  if (!is_slow) return {};
+  return make_busy_error("the node needs its slow link for its own repair", kMaxPeerBackoff);
+}
+
 size_t Fetcher::get_concurrency_limit() const {
   return std::max(kMinConcurrency,
                   static_cast<size_t>(recent_count_.get_value(context_.get_time())));
@@ -125,15 +132,17 @@ std::optional<Fetcher::Transfer> Fetcher::select_transfer() const {
 std::optional<uint64_t> Fetcher::select_source(const Need& need, bool avoids_relays) const {
   std::optional<uint64_t> best_source;
   std::pair best_key{Duration::max(), uint64_t{0}};
-  const auto needs_relay = [&](uint64_t peer) {
-    return section_.get_view()->find_peer(peer)->record->is_relayed();
+  const auto is_last_resort = [&](uint64_t peer) {
+    return sources_.has_declined(peer) ||
+           (avoids_relays && section_.get_view()->find_peer(peer)->record->is_relayed());
   };
-  const auto is_direct = [&](uint64_t peer) {
-    return !needs_relay(peer) && !sources_.is_suspended(peer);
-  };
-  const bool skips_relays = avoids_relays && std::ranges::any_of(need.sources, is_direct);
+  const bool has_alternative = std::ranges::any_of(need.sources, [&](uint64_t peer) {
+    const bool is_unavailable =
+        sources_.is_suspended(peer) || (sources_.is_stalled(peer) && sources_.is_backing_off(peer));
+    return !is_last_resort(peer) && !is_unavailable;
+  });
   for (const uint64_t peer : need.sources) {
-    if (sources_.is_backing_off(peer) || (skips_relays && needs_relay(peer))) continue;
+    if (sources_.is_backing_off(peer) || (has_alternative && is_last_resort(peer))) continue;
     const SourceTracker::Source& source = sources_.get_source(peer);
     const bool is_proven =
         source.get_rtt().has_sample() && source.get_failure_count() == 0 && !source.is_busy;
@@ -203,6 +212,8 @@ Task<Result<StoredChunk>> Fetcher::download_chunk(const Transfer& transfer) {
   wire::FetchChunkRequest request;
   request.set_address(need.entry.address.to_bytes());
   request.set_repair_rank(compute_request_rank(need));
+  request.set_is_busy_retry(need.sources.size() == 1 ||
+                            sources_.has_declined(transfer.source->id.get_prefix()));
   const bool is_urgent = need.is_endangered() || need.get_urgency() <= Urgency::kRepair;
   const TimePoint start = context_.get_time();
   sources_.record_request(transfer.source->id);

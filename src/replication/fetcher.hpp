@@ -33,6 +33,9 @@ class Fetcher {
   Backlog get_backlog() const;
   // Returns the time for the backlog at the recent rate, unless there was no recent transfer.
   std::optional<Duration> estimate_backlog_duration() const;
+  // Fails with kBusy while the own transfers are so slow that peers should prefer other sources. A
+  // full uplink would drop the requests and acknowledgements of those transfers.
+  Result<> check_spare_link() const;
 
  private:
   struct Transfer {

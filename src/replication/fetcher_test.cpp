@@ -29,6 +29,40 @@ TEST(Fetcher, BusyColludersCannotFillTheQueueWithFalseChunks) {
   }
 }
 
+TEST(Fetcher, RunsFewTransfersOnASlowDownlink) {
+  TestNetwork network(12);
+  network.seed_chunks(100);
+  TestNetwork::Machine& joiner = network.register_machine();
+  joiner.host.link.down_bytes_per_second = 187'500;
+  joiner.start_node();
+  network.world.run_for(2min);
+  EXPECT_EQ(joiner.get_replicator().get_status().pool_used_bytes, 4 * kMiB);
+  EXPECT_GE(joiner.get_replicas().size(), 16);
+}
+
+TEST(Fetcher, ANodeWithSlowTransfersServesOnlyChunksWithoutAnotherSource) {
+  TestNetwork network(5);
+  TestNetwork::Machine& slow_node = network.nodes[4];
+  network.seed_chunks(200);
+  slow_node.kill_node();
+  for (size_t index = 0; index < 100; ++index)
+    slow_node.get_replicas().erase(network.addresses[index]);
+  const TestNetwork::Chunk chunk = network.make_chunk();
+  slow_node.get_replicas()[chunk.address] = {{chunk.payload, chunk.proof.SerializeAsString()}};
+  slow_node.host.link.down_bytes_per_second = 187'500;
+  slow_node.start_node();
+  network.world.run_for(90s);
+
+  for (size_t index = 0; index < 4; ++index)
+    network.nodes[index].get_replicas().at(chunk.address).is_unreadable = true;
+  const uint64_t served_bytes = get_counters(slow_node).served_bytes;
+  network.start_new_nodes(1);
+  EXPECT_TRUE(
+      network.wait_until([&] { return network.nodes.back().get_replicas().size() == 201; }, 30s));
+  // The other nodes replace their unreadable copies too.
+  EXPECT_LE(get_counters(slow_node).served_bytes - served_bytes, 5 * kMiB);
+}
+
 TEST(Fetcher, DoesNotWaitForAnUploadThatNeverEnds) {
   TestNetwork network(7);
   network.seed_chunks(1, 1);

@@ -7,6 +7,7 @@
 
 #include "core/condition.hpp"
 #include "core/scope_exit.hpp"
+#include "protocol/types.hpp"
 #include "replication/decaying_sum.hpp"
 
 namespace larkspur::replication {
@@ -23,6 +24,9 @@ struct ClassLimits {
   // Is added to the released bytes, so that the limit also grows if lossy paths, and not the node's
   // link, hold each payload for about `window`.
   uint64_t headroom_bytes = 0;
+  // The least limit for kFastLinkDuration after a whole chunk has passed quickly. Slow transfers
+  // are then due to their peers, which must not leave the node's link idle.
+  uint64_t fast_link_bytes = 0;
 };
 
 // In the order of PayloadClass. The senders of replicas limit their own rate.
@@ -31,7 +35,7 @@ constexpr std::array<ClassLimits, 11> kClassLimits{{
     {3 * kMiB, PayloadPool::kCapacity, 8s},
     {3 * kMiB, 7 * kMiB, 6s},
     {2 * kMiB, 4 * kMiB, 4s, true},
-    {2 * kMiB, 2 * kMiB, 2s},
+    {2 * kMiB, 2 * kMiB, 2s, false, 0, 5 * kMiB},
     {1 * kMiB, 1 * kMiB, 1s},
     {0, 3 * kMiB, 2s, true},
     {1 * kMiB, 2 * kMiB, 100ms},
@@ -53,6 +57,7 @@ constexpr uint64_t kMinChargedBytes = 32 * kKiB;
 constexpr size_t kMaxWaiterCount = 256;
 constexpr size_t kMaxWaiterCountPerPeer = kMaxWaiterCount / 4;
 constexpr size_t kMaxWaiterCountPerSubnet = kMaxWaiterCount / 4;
+constexpr Duration kFastLinkDuration = 2min;
 constexpr Duration kRetryDelay = 500ms;
 // A payload that has not arrived after this time is slow.
 constexpr Duration kSlowPayloadDuration = 10s;
@@ -172,6 +177,10 @@ class PayloadPool::State : public std::enable_shared_from_this<State> {
     const TimePoint now = loop_.get_time();
     classes_[class_index].is_congested = kClassLimits[class_index].headroom_bytes > 0 &&
                                          now - permit.grant_time > kClassLimits[class_index].window;
+    if (permit.demand.byte_count == kMaxChunkSize &&
+        now - permit.grant_time < kClassLimits[class_index].window) {
+      classes_[class_index].fast_link_deadline = now + kFastLinkDuration;
+    }
     // A transfer that ends by its timeout is no evidence of throughput.
     if (now - permit.grant_time < 2 * kClassLimits[class_index].window) {
       classes_[class_index].released_bytes.add_value(now,
@@ -206,6 +215,7 @@ class PayloadPool::State : public std::enable_shared_from_this<State> {
     DecayingSum released_bytes;
     uint64_t expected_bytes = 0;  // What the link could release within the window.
     uint64_t used_bytes = 0;
+    TimePoint fast_link_deadline{};
     std::map<PublicKey, uint64_t> peer_bytes{};
     std::map<std::optional<IpAddress>, uint64_t> subnet_bytes{};
     uint64_t slow_bytes = 0;
@@ -228,7 +238,8 @@ class PayloadPool::State : public std::enable_shared_from_this<State> {
             ? std::max({recent_bytes, usage.expected_bytes, limits.initial_bytes})
             : std::max(std::max(recent_bytes, usage.expected_bytes) + limits.headroom_bytes,
                        limits.initial_bytes);
-    if (used_bytes > limit) return false;
+    const bool is_link_fast = loop_.get_time() < usage.fast_link_deadline;
+    if (used_bytes > std::max(limit, is_link_fast ? limits.fast_link_bytes : 0)) return false;
     if (used_bytes <= limits.guaranteed_bytes) return true;
     uint64_t common_bytes = 0;
     for (size_t index = 0; index < classes_.size(); ++index) {

@@ -46,6 +46,16 @@ TEST_F(PayloadPoolTest, EveryClassKeepsAShareWithinTheCapacity) {
   EXPECT_EQ(pool.get_used_bytes(), PayloadPool::kCapacity);
 }
 
+TEST_F(PayloadPoolTest, TwoSlowReceiversCannotIdleALinkThatWasRecentlyFast) {
+  EXPECT_EQ(fill_class(PayloadClass::kUrgentRead).size(), 2);
+  loop.run_for(1min);
+  auto permits = fill_class(PayloadClass::kUrgentRead);
+  EXPECT_EQ(permits.size(), 5);
+  loop.run_for(2min);
+  permits.clear();
+  EXPECT_EQ(fill_class(PayloadClass::kUrgentRead).size(), 2);
+}
+
 TEST_F(PayloadPoolTest, AnswersBusyAfterABoundedWait) {
   const auto permits = fill_class(PayloadClass::kClientRead);
   const Error error = loop.run_task(pool.acquire(PayloadClass::kClientRead, {}, kMiB)).error();

@@ -66,7 +66,7 @@ TEST(NeedQueue, OrdersEndangeredChunksThenMembersThenStandbys) {
 }
 
 TEST(NeedQueue, OrdersAResumptionThenMembersThenNextMembersThenANewBandsStandbys) {
-  NeedQueue queue;
+  NeedQueue queue(0);
   const decltype(Need::sources) sources = {1, 2, 3, 4, 5};
   queue.add_need({.entry = {{{1}}}, .sources = sources, .catch_up_mask = 1});
   queue.add_need({.entry = {{{2}}}, .sources = sources, .is_next_member = true});
@@ -76,6 +76,18 @@ TEST(NeedQueue, OrdersAResumptionThenMembersThenNextMembersThenANewBandsStandbys
   std::vector<int> numbers;
   for (const Need* need : queue.get_needs()) numbers.push_back(need->entry.address.bytes[0]);
   EXPECT_EQ(numbers, (std::vector{5, 4, 3, 2, 1}));
+}
+
+TEST(NeedQueue, NodesThatLackTheSameChunksStartWithDifferentOnes) {
+  std::set<ChunkAddress> first_addresses;
+  for (uint64_t id_prefix = 0; id_prefix < 4; ++id_prefix) {
+    NeedQueue queue(id_prefix);
+    for (Need need{.sources = {8, 9}}; need.entry.address.bytes[7] < 4;
+         ++need.entry.address.bytes[7])
+      queue.add_need(need);
+    first_addresses.insert((*queue.get_needs().begin())->entry.address);
+  }
+  EXPECT_EQ(first_addresses.size(), 4);
 }
 
 }  // namespace

@@ -23,6 +23,8 @@ void SourceTracker::record_busy(const NodeId& id, const Error& error, bool is_on
   const bool has_failed = is_only_source && is_stalled(id.get_prefix());
   Source& source = sources_.update_health(id.get_prefix());
   source.is_busy = true;
+  if (error.retry_delay >= kMaxPeerBackoff)
+    source.decline_deadline = context_.get_time() + kMaxPeerBackoff;
   source.record_error(has_failed ? Error{.code = ErrorCode::kTimeout, .is_answer = true} : error,
                       context_.get_time());
 }

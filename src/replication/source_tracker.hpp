@@ -15,6 +15,7 @@ class SourceTracker {
     Source() : PeerHealth({kMinPeerBackoff, kMaxPeerBackoff}) {}
     std::optional<TimePoint> request_time;  // Of the first fetch since it last delivered a chunk.
     bool is_busy = false;
+    TimePoint decline_deadline;
   };
 
   explicit SourceTracker(ReplicationContext context) : context_(context) {}
@@ -31,6 +32,10 @@ class SourceTracker {
   bool is_suspended(const NodeId& id) const { return is_suspended(id.get_prefix()); }
   // Returns whether the peer has delivered no chunk for kTransferIdleTimeout, despite a request.
   bool is_stalled(uint64_t id_prefix) const;
+  // Returns whether the peer has asked for a long pause, which yields to a lack of other sources.
+  bool has_declined(uint64_t id_prefix) const {
+    return context_.get_time() < get_source(id_prefix).decline_deadline;
+  }
 
   void record_request(const NodeId& id);
   void record_transfer(const NodeId& id, Duration duration);
