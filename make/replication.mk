@@ -1,5 +1,5 @@
 # Placement and repair; see docs/design/replication.md.
-.PHONY: bench-slots sim-year-one sim-nights test-upgrade
+.PHONY: bench-slots bench-storm-memory sim-year-one sim-released-year-one sim-nights test-upgrade
 
 RELEASED_COMMIT := 2f6a5d8
 RELEASED_BIN ?= build/released/build/release/bin
@@ -7,9 +7,23 @@ RELEASED_BIN ?= build/released/build/release/bin
 bench-slots: release
 	build/release/bin/slots_benchmark
 
-# Each seed takes about 15 minutes and 4 GB.
+# Needs root, and 25 GB of memory and disk.
+bench-storm-memory: release packages-test
+	$(PYTHON) tools/bench_storm_memory.py $(BENCH_OPTIONS)
+
+# Each seed takes 5 to 15 minutes and up to 4 GB. Example: make sim-year-one YEAR_ONE=year-one-nat
+YEAR_ONE ?= year-one
 sim-year-one: release
-	seq 10 | xargs -P 4 -n 1 build/release/bin/larkspur-sim run year-one --json --log-level off --seed
+	seq 10 | xargs -P 4 -n 1 env $(SIMULATOR) run $(YEAR_ONE) --json --log-level off --seed
+
+# The same ten storms in the simulator of release 0.1.0.
+sim-released-year-one: release
+	mkdir -p build/released-sim
+	git archive $(RELEASED_COMMIT) | tar -x -C build/released-sim
+	patch -d build/released-sim -p 1 < testing/simulator/released_year_one.patch
+	cd build/released-sim && cmake --preset release && ninja -C build/release larkspur-sim
+	seq 10 | xargs -P 4 -I SEED sh -c '$(SIMULATOR) run year-one-links --json --log-level off --seed SEED | \
+	  build/released-sim/build/release/bin/larkspur-sim run year-one --json --log-level off --seed SEED'
 
 # About 40 minutes; nights-most takes over an hour.
 sim-nights: release
