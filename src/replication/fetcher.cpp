@@ -17,6 +17,8 @@ constexpr int kMaxDeferralCount = 1min / kPollInterval;
 // A source gets as many requests as it serves in this time, from 1 to kMaxRequestsPerSource.
 constexpr Duration kSourceWindow = 6s;
 constexpr int64_t kMaxRequestsPerSource = 4;
+// A source that is busy this many times in a row no longer keeps a chunk from a last resort.
+constexpr int kMaxBusyCount = 10;
 // A transfer between two relayed nodes also loads a relay, which only a long backlog justifies.
 constexpr Duration kMinRelayedBacklogDuration = 2min;
 constexpr Duration kRateWindow = 20s;
@@ -73,7 +75,7 @@ std::optional<Duration> Fetcher::estimate_backlog_duration() const {
 }
 
 Result<> Fetcher::check_spare_link() const {
-  const bool is_slow = durations_.get_smoothed_rtt() > kTransferIdleTimeout / 2 &&
+  const bool is_slow = durations_.get_min_rtt() > kRateWindow / int{kMinConcurrency} &&
                        context_.get_time() - last_progress_time_ < kMaxPeerBackoff;
   if (!is_slow) return {};
   return make_busy_error("the node needs its slow link for its own repair", kMaxPeerBackoff);
@@ -137,15 +139,14 @@ std::optional<uint64_t> Fetcher::select_source(const Need& need, bool avoids_rel
            (avoids_relays && section_.get_view()->find_peer(peer)->record->is_relayed());
   };
   const bool has_alternative = std::ranges::any_of(need.sources, [&](uint64_t peer) {
-    const bool is_unavailable =
-        sources_.is_suspended(peer) || (sources_.is_stalled(peer) && sources_.is_backing_off(peer));
-    return !is_last_resort(peer) && !is_unavailable;
+    return !is_last_resort(peer) && !sources_.is_suspended(peer) &&
+           !(sources_.is_backing_off(peer) && sources_.get_source(peer).busy_count > kMaxBusyCount);
   });
   for (const uint64_t peer : need.sources) {
     if (sources_.is_backing_off(peer) || (has_alternative && is_last_resort(peer))) continue;
     const SourceTracker::Source& source = sources_.get_source(peer);
     const bool is_proven =
-        source.get_rtt().has_sample() && source.get_failure_count() == 0 && !source.is_busy;
+        source.get_rtt().has_sample() && source.get_failure_count() == 0 && source.busy_count == 0;
     const auto request_count = static_cast<int64_t>(running_sources_.count(peer));
     if (!is_proven && request_count > 0) continue;
     const Duration duration =
@@ -229,7 +230,8 @@ Task<Result<StoredChunk>> Fetcher::download_chunk(const Transfer& transfer) {
   auto result = co_await run_with_timeout(context_.loop, limit, std::move(call));
   const Duration duration = context_.get_time() - start;
   // An overdue transfer counts too, so that the limit grows if the own link is the cause.
-  if (result || duration >= limit) durations_.add_sample(duration, context_.get_time());
+  if (result ? result->payload.get_size() == kMaxChunkSize : duration >= limit)
+    durations_.add_sample(duration, context_.get_time());
   if (!result && duration >= limit) result.error().timeout_phase = CallPhase::kRequest;
   CO_ASSIGN_OR_RETURN(auto reply, std::move(result));
   context_.counters.fetched_bytes += reply.payload.get_size();

@@ -65,7 +65,7 @@ class Fetcher {
   Backlog unlisted_backlog_;
   std::set<ChunkAddress> running_addresses_;
   std::multiset<uint64_t> running_sources_;
-  RttEstimator durations_{2s};  // Of the transfers from all sources.
+  RttEstimator durations_{2s};  // Of whole chunks, from all sources.
   DecayingSum recent_bytes_;
   DecayingSum recent_count_;
   TimePoint activity_start_;

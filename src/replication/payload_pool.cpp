@@ -24,8 +24,8 @@ struct ClassLimits {
   // Is added to the released bytes, so that the limit also grows if lossy paths, and not the node's
   // link, hold each payload for about `window`.
   uint64_t headroom_bytes = 0;
-  // The least limit for kFastLinkDuration after a whole chunk has passed quickly. Slow transfers
-  // are then due to their peers, which must not leave the node's link idle.
+  // Up to this, the limit is at least half of the bytes that have recently passed within `window`.
+  // Slow transfers are then due to their peers, which must not leave the node's link idle.
   uint64_t fast_link_bytes = 0;
 };
 
@@ -57,7 +57,6 @@ constexpr uint64_t kMinChargedBytes = 32 * kKiB;
 constexpr size_t kMaxWaiterCount = 256;
 constexpr size_t kMaxWaiterCountPerPeer = kMaxWaiterCount / 4;
 constexpr size_t kMaxWaiterCountPerSubnet = kMaxWaiterCount / 4;
-constexpr Duration kFastLinkDuration = 2min;
 constexpr Duration kRetryDelay = 500ms;
 // A payload that has not arrived after this time is slow.
 constexpr Duration kSlowPayloadDuration = 10s;
@@ -179,7 +178,7 @@ class PayloadPool::State : public std::enable_shared_from_this<State> {
                                          now - permit.grant_time > kClassLimits[class_index].window;
     if (permit.demand.byte_count == kMaxChunkSize &&
         now - permit.grant_time < kClassLimits[class_index].window) {
-      classes_[class_index].fast_link_deadline = now + kFastLinkDuration;
+      classes_[class_index].fast_bytes.add_value(now, kMaxChunkSize);
     }
     // A transfer that ends by its timeout is no evidence of throughput.
     if (now - permit.grant_time < 2 * kClassLimits[class_index].window) {
@@ -215,7 +214,7 @@ class PayloadPool::State : public std::enable_shared_from_this<State> {
     DecayingSum released_bytes;
     uint64_t expected_bytes = 0;  // What the link could release within the window.
     uint64_t used_bytes = 0;
-    TimePoint fast_link_deadline{};
+    DecayingSum fast_bytes{2min};
     std::map<PublicKey, uint64_t> peer_bytes{};
     std::map<std::optional<IpAddress>, uint64_t> subnet_bytes{};
     uint64_t slow_bytes = 0;
@@ -238,8 +237,9 @@ class PayloadPool::State : public std::enable_shared_from_this<State> {
             ? std::max({recent_bytes, usage.expected_bytes, limits.initial_bytes})
             : std::max(std::max(recent_bytes, usage.expected_bytes) + limits.headroom_bytes,
                        limits.initial_bytes);
-    const bool is_link_fast = loop_.get_time() < usage.fast_link_deadline;
-    if (used_bytes > std::max(limit, is_link_fast ? limits.fast_link_bytes : 0)) return false;
+    const auto fast_bytes = static_cast<uint64_t>(usage.fast_bytes.get_value(loop_.get_time()));
+    if (used_bytes > std::max(limit, std::min(fast_bytes / 2, limits.fast_link_bytes)))
+      return false;
     if (used_bytes <= limits.guaranteed_bytes) return true;
     uint64_t common_bytes = 0;
     for (size_t index = 0; index < classes_.size(); ++index) {

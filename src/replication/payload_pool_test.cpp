@@ -48,10 +48,11 @@ TEST_F(PayloadPoolTest, EveryClassKeepsAShareWithinTheCapacity) {
 
 TEST_F(PayloadPoolTest, TwoSlowReceiversCannotIdleALinkThatWasRecentlyFast) {
   EXPECT_EQ(fill_class(PayloadClass::kUrgentRead).size(), 2);
+  for (int round = 0; round < 10; ++round) fill_class(PayloadClass::kUrgentRead);
   loop.run_for(1min);
   auto permits = fill_class(PayloadClass::kUrgentRead);
   EXPECT_EQ(permits.size(), 5);
-  loop.run_for(2min);
+  loop.run_for(10min);
   permits.clear();
   EXPECT_EQ(fill_class(PayloadClass::kUrgentRead).size(), 2);
 }

@@ -16,13 +16,13 @@ void SourceTracker::record_transfer(const NodeId& id, Duration duration) {
   Source& source = sources_.update_health(id.get_prefix());
   source.record_success(duration, context_.get_time());
   source.request_time.reset();
-  source.is_busy = false;
+  source.busy_count = 0;
 }
 
 void SourceTracker::record_busy(const NodeId& id, const Error& error, bool is_only_source) {
   const bool has_failed = is_only_source && is_stalled(id.get_prefix());
   Source& source = sources_.update_health(id.get_prefix());
-  source.is_busy = true;
+  ++source.busy_count;
   if (error.retry_delay >= kMaxPeerBackoff)
     source.decline_deadline = context_.get_time() + kMaxPeerBackoff;
   source.record_error(has_failed ? Error{.code = ErrorCode::kTimeout, .is_answer = true} : error,

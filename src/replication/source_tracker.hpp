@@ -14,7 +14,7 @@ class SourceTracker {
   struct Source : PeerHealth {
     Source() : PeerHealth({kMinPeerBackoff, kMaxPeerBackoff}) {}
     std::optional<TimePoint> request_time;  // Of the first fetch since it last delivered a chunk.
-    bool is_busy = false;
+    int busy_count = 0;                     // Since then too.
     TimePoint decline_deadline;
   };
 
