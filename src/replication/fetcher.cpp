@@ -99,9 +99,8 @@ Task<> Fetcher::dispatch_transfers() {
                                          context_.membership.get_own_record()->key, kMaxChunkSize);
     std::optional<Transfer> transfer;
     // After a pause, the view may lack the nodes that have joined meanwhile.
-    const bool is_view_stale = !context_.membership.has_complete_view() &&
-                               context_.membership.get_own_record()->has_active_positions();
-    if (permit && access_.check_capacity() && !is_view_stale) transfer = select_transfer();
+    if (permit && access_.check_capacity() && section_.has_complete_view())
+      transfer = select_transfer();
     if (!transfer) {
       if (permit) pool_.shrink_permit(*std::exchange(*permit, nullptr), 0);
       co_await changed_.wait_for(kPollInterval / 4);

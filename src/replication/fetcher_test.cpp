@@ -57,10 +57,34 @@ TEST(Fetcher, ANodeWithSlowTransfersServesOnlyChunksWithoutAnotherSource) {
     network.nodes[index].get_replicas().at(chunk.address).is_unreadable = true;
   const uint64_t served_bytes = get_counters(slow_node).served_bytes;
   network.start_new_nodes(1);
-  EXPECT_TRUE(
-      network.wait_until([&] { return network.nodes.back().get_replicas().size() == 201; }, 30s));
+  network.world.run_for(90s);
+  EXPECT_EQ(network.nodes.back().get_replicas().size(), 201);
   // The other nodes replace their unreadable copies too.
   EXPECT_LE(get_counters(slow_node).served_bytes - served_bytes, 5 * kMiB);
+}
+
+TEST(Fetcher, APausedJoinerFetchesNothingByItsOldView) {
+  TestNetwork network(6);
+  network.seed_chunks(400);
+  TestNetwork::Machine& joiner = network.register_machine();
+  joiner.host.link.down_bytes_per_second = 20e6;
+  joiner.start_node();
+  ASSERT_TRUE(network.wait_until([&] { return joiner.get_replicas().size() > 20; }, 20s));
+  joiner.host.loop.set_paused(true);
+  // The transfers that are running may finish.
+  const uint64_t started_count = get_counters(joiner).fetched_chunk_count +
+                                 joiner.get_replicator().get_status().pool_used_bytes / kMiB;
+  network.world.run_for(3min);
+  joiner.host.link.latency = 200ms;
+  joiner.host.loop.set_paused(false);
+  const size_t request_count = network.count_requests<wire::FetchChunkRequest>();
+  network.world.run_for(10ms);
+  while (!joiner.get_node()->get_membership().has_complete_view()) {
+    ASSERT_LE(network.count_requests<wire::FetchChunkRequest>(),
+              std::max(request_count, started_count));
+    network.world.run_for(10ms);
+  }
+  EXPECT_TRUE(network.wait_until_active(5min));
 }
 
 TEST(Fetcher, DoesNotWaitForAnUploadThatNeverEnds) {

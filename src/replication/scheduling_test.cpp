@@ -51,7 +51,7 @@ TEST_F(CatchUpTest, ChunksDelayOnlyTheirBandsAndNotIfTheirOnlySourceHasFailed) {
 }
 
 TEST(NeedQueue, OrdersEndangeredChunksThenMembersThenStandbys) {
-  NeedQueue queue;
+  NeedQueue queue(0);
   const auto add_need = [&](uint8_t number, decltype(Need::sources) sources, bool is_member) {
     queue.add_need({.entry = {{{number}}}, .sources = std::move(sources), .is_member = is_member});
   };
