@@ -19,8 +19,8 @@ constexpr Duration kSourceWindow = 6s;
 constexpr int64_t kMaxRequestsPerSource = 4;
 // A source that is busy this many times in a row no longer keeps a chunk from a last resort.
 constexpr int kMaxBusyCount = 10;
-// A transfer between two relayed nodes also loads a relay, which only a long backlog justifies.
-constexpr Duration kMinRelayedBacklogDuration = 2min;
+// A transfer between two relayed nodes also loads a relay, which only this long a wait justifies.
+constexpr Duration kMaxDirectWait = 2min;
 constexpr Duration kRateWindow = 20s;
 constexpr double kMinBytesPerSecond = 1024;
 // Beyond this many, no more transfers run than finish in kRateWindow. More flows would overflow the
@@ -113,17 +113,18 @@ Task<> Fetcher::dispatch_transfers() {
 }
 
 std::optional<Fetcher::Transfer> Fetcher::select_transfer() const {
-  const bool avoids_relays =
-      context_.membership.get_own_record()->is_relayed() &&
-      estimate_backlog_duration().value_or(context_.get_time() - activity_start_) <
-          kMinRelayedBacklogDuration;
+  const TimePoint now = context_.get_time();
+  const bool is_relayed = context_.membership.get_own_record()->is_relayed();
+  const Duration remaining = estimate_backlog_duration().value_or(now - activity_start_);
   const Need* waiting = nullptr;  // Neighboring addresses mostly have the same sources.
   for (const Need* need : queue_.get_needs()) {
     if ((waiting != nullptr && waiting->sources == need->sources) ||
         running_addresses_.contains(need->entry.address) ||
         (context_.get_time() < need->forward_deadline && access_.has_recent_forward()))
       continue;
-    if (const auto source = select_source(*need, avoids_relays))
+    // Judged by `remaining` alone, a repair would slow down as it shrinks, and never end in time.
+    const Duration age = need->get_urgency() == Urgency::kRepair ? now - need->queue_time : 0s;
+    if (const auto source = select_source(*need, is_relayed && age + remaining < kMaxDirectWait))
       return Transfer{*need, section_.get_view()->find_peer(*source)->record};
     waiting = need;
   }

@@ -41,8 +41,8 @@ TEST(Fetcher, RunsFewTransfersOnASlowDownlink) {
 }
 
 TEST(Fetcher, ANodeWithSlowTransfersServesOnlyChunksWithoutAnotherSource) {
-  TestNetwork network(5);
-  TestNetwork::Machine& slow_node = network.nodes[4];
+  TestNetwork network(6);
+  TestNetwork::Machine& slow_node = network.nodes[5];
   network.seed_chunks(200);
   slow_node.kill_node();
   for (size_t index = 0; index < 100; ++index)
@@ -53,14 +53,14 @@ TEST(Fetcher, ANodeWithSlowTransfersServesOnlyChunksWithoutAnotherSource) {
   slow_node.start_node();
   network.world.run_for(90s);
 
-  for (size_t index = 0; index < 4; ++index)
+  for (size_t index = 0; index < 5; ++index)
     network.nodes[index].get_replicas().at(chunk.address).is_unreadable = true;
   const uint64_t served_bytes = get_counters(slow_node).served_bytes;
   network.start_new_nodes(1);
   network.world.run_for(90s);
   EXPECT_EQ(network.nodes.back().get_replicas().size(), 201);
   // The other nodes replace their unreadable copies too.
-  EXPECT_LE(get_counters(slow_node).served_bytes - served_bytes, 5 * kMiB);
+  EXPECT_LE(get_counters(slow_node).served_bytes - served_bytes, 6 * kMiB);
 }
 
 TEST(Fetcher, APausedJoinerFetchesNothingByItsOldView) {

@@ -22,6 +22,7 @@ struct Need {
   bool replaces_stored_copy = false;
   int deferral_count = 0;        // The attempts that have yielded to another transfer of the chunk.
   TimePoint forward_deadline{};  // Until then the chunk may be an upload that is being forwarded.
+  TimePoint queue_time{};
 
   bool is_endangered() const { return sources.size() <= 2; }
   Urgency get_urgency() const;

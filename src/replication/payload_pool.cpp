@@ -36,7 +36,7 @@ constexpr std::array<ClassLimits, 11> kClassLimits{{
     {3 * kMiB, 7 * kMiB, 6s},
     {2 * kMiB, 4 * kMiB, 4s, true},
     {2 * kMiB, 2 * kMiB, 2s, false, 0, 5 * kMiB},
-    {1 * kMiB, 1 * kMiB, 1s},
+    {1 * kMiB, 1 * kMiB, 1s, false, 0, 2 * kMiB},
     {0, 3 * kMiB, 2s, true},
     {1 * kMiB, 2 * kMiB, 100ms},
     {0, 2 * kMiB, 2s},

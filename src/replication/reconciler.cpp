@@ -115,7 +115,9 @@ void Reconciler::expect_chunk(const ChunkAddress& address) {
 void Reconciler::replace_chunk(const ChunkAddress& address) {
   const SectionView& view = *section_.get_view();
   placement::SlotRanking ranking(view);
-  Need need{.entry = {address, kMaxChunkSize}, .replaces_stored_copy = true};
+  Need need{.entry = {address, kMaxChunkSize},
+            .replaces_stored_copy = true,
+            .queue_time = context_.get_time()};
   if (!assess_need(need, ranking)) return;
   for (const placement::Duty& duty : ranking.assign_address(address.get_prefix()).duties) {
     if (view.find_peer(duty.node->id_prefix) != nullptr)
@@ -309,6 +311,7 @@ bool Reconciler::queue_needs(const ListingRound& round,
     }
     if (round.has_only_shared_lists && round.catch_up_slots.empty())
       need.forward_deadline = context_.get_time() + kMaxForwardingDelay;
+    need.queue_time = context_.get_time();
     are_all_queued &= fetcher_.change_queue().add_need(std::move(need));
   }
   return are_all_queued;

@@ -31,7 +31,7 @@ TEST(RemoteLists, AResumptionIsReadAlthoughRepairFillsTheQueue) {
   for (const uint64_t peer : {1, 2})
     lists.replace_lists(peer, std::array{placement::ListSummary{.chunk_count = 1}});
   lists.add_to_catch_up(2);
-  NeedQueue queue;
+  NeedQueue queue(0);
   while (queue.has_room(Urgency::kRepair))
     queue.add_need(
         {.entry = {network.make_chunk().address}, .sources = {1, 2, 3, 4, 5}, .is_member = true});

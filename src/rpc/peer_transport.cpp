@@ -15,6 +15,10 @@ constexpr Duration kMaxRelayHedgeDelay = 5s;
 constexpr size_t kRelayHealthCapacity = 256;
 constexpr MethodId kFirstLedgerMethod = Rpc<wire::GetBeaconRequest>::kMethod;
 
+bool is_repair_transfer(const RelayedCall& call) {
+  return call.is_transfer() && call.options.priority > Priority::kClient;
+}
+
 }  // namespace
 
 // The attempts of one call at the relays of its destination.
@@ -145,9 +149,14 @@ Task<Delivery> PeerTransport::try_relays(const RelayedCall& call, TimePoint dead
                                          PendingDialBack* dial_back) {
   std::vector<RelayAddress> relays = call.destination.route.relays;
   std::ranges::shuffle(relays, context_.random);
+  // Repair sends many chunks over one path, so it tries each relay and then takes the fastest.
   std::ranges::sort(relays, {}, [&](const RelayAddress& relay) {
-    return std::pair(relay_health_.get_health(relay.key).is_backing_off(context_.loop.get_time()),
-                     !is_connected(relay.key));
+    const PeerHealth& health = relay_health_.get_health(relay.key);
+    const bool is_timed =
+        dial_back == nullptr && is_repair_transfer(call) && health.get_rtt().has_sample();
+    return std::tuple(health.is_backing_off(context_.loop.get_time()),
+                      is_timed ? health.get_rtt().get_smoothed_rtt() : Duration{},
+                      !is_connected(relay.key));
   });
   Attempts attempts{deadline, dial_back};
   const Duration hedge_delay =
@@ -191,6 +200,7 @@ Task<Delivery> PeerTransport::try_relay(RelayAddress relay, RelayedCall call, At
     if (call.options.timeout <= 0s) co_return make_error(ErrorCode::kTimeout, "the call timed out");
   }
   const bool is_probe = call.options.use_fresh_connection;
+  const bool is_timed = attempts.dial_back == nullptr && is_repair_transfer(call);
   // The nonce makes the attempt fresh. A single-use connection only spares the NAT table.
   call.options.use_fresh_connection &= !call.options.keeps_connection && !is_connected(relay.key);
   attempts.pending_relays.push_back(relay.key);
@@ -211,7 +221,8 @@ Task<Delivery> PeerTransport::try_relay(RelayAddress relay, RelayedCall call, At
   const auto position = std::ranges::find(attempts.pending_relays, relay.key);
   if (delivery) {
     attempts.working_relay = relay.key;
-    relay_health_.update_health(relay.key).record_success();
+    PeerHealth& health = relay_health_.update_health(relay.key);
+    is_timed && *delivery ? health.record_success(now - start_time, now) : health.record_success();
     std::for_each(attempts.pending_relays.begin(), position, record_failure);
   } else if (const ErrorCode code = delivery.error().code; code == ErrorCode::kBusy) {
     ++attempts.busy_count;
