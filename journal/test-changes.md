@@ -282,3 +282,9 @@ Not yet checked by a second reader.
 |---|---|
 | `full-scale`, `one-section` and `two-sections` replace `full-scale`, `full-scale-one-core`, `storm-one-core`, `scale-idle` and `scale-5000` | They add CUBIC, silent hosts, whole reads of 80 GB, a doubled load and three required checks. The storm is 1,500 of all 30,000 holders. |
 | The rehearsals' start takes 600 s and slows down, with 39 nodes a host | **Changed after three failed runs** with 330 s and 43 nodes a host, which was a faster start than the full size's. It now equals that. [Those runs](scale-0.2.0.md#the-start-of-one-section-collapsed) led to fixes. |
+
+## Quotes of colluding members
+
+`CollusionTest.ColludersQuotesDoNotConfirmAGuess` failed after other changes had shifted its random ids. The client had ranked the true
+group, but a colluder was a member of it, and the test forbade every colluder's quote. A member's signed quote counts by design.
+The test now forbids the quotes of colluders outside the true group.

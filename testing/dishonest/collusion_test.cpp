@@ -10,19 +10,21 @@ namespace {
 
 // Gives a client the answers of five nodes that claim to be their whole section, and so the group
 // of each of its addresses. Toward other nodes they are honest. The test fails if the client offers
-// the ledger one of their quotes.
+// the ledger the quote of one that is not in the true group. A member may quote what it likes.
 class CollusionTransport final : public ForwardingTransport {
  public:
-  CollusionTransport(const NetworkContext& context, std::vector<NodeHost*> colluders)
+  CollusionTransport(const NetworkContext& context, Cluster& cluster,
+                     std::vector<NodeHost*> colluders)
       : ForwardingTransport(context.transport),
         context_(context),
+        cluster_(cluster),
         colluders_(std::move(colluders)) {
     for (const NodeHost* colluder : colluders_) records_.push_back(colluder->get_record());
   }
 
   Task<Result<CallResult>> call(Destination destination, MethodId method, Message request,
                                 CallOptions options) override {
-    for (const std::string& quote : forged_quotes_)
+    for (const std::string& quote : outsider_quotes_)
       EXPECT_FALSE(request.body.contains(quote)) << "method " << method;
     auto result = co_await ForwardingTransport::call(destination, method, request, options);
     const auto responder = std::ranges::find(records_, destination.endpoint, &NodeRecord::endpoint);
@@ -57,21 +59,25 @@ class CollusionTransport final : public ForwardingTransport {
     for (const RecordPtr& member :
          rank_nodes(records_, address.get_prefix(), 5, FailureDomain::kNode))
       quote.add_group(member->id.to_bytes());
+    std::vector<NodeHost*> true_group = cluster_.rank_holders(address);
+    true_group.resize(5);
     wire::CollectAttestationsResponse response;
     for (const NodeHost* colluder : colluders_) {
       quote.set_node_id(colluder->identity.id.to_bytes());
       wire::Attestation& attestation = *response.add_attestations();
       attestation.set_record(colluder->get_record()->encoded);
       *attestation.mutable_quote() = context_.get_codec().sign(colluder->identity.key_pair, quote);
-      forged_quotes_.push_back(attestation.quote().body());
+      if (std::ranges::count(true_group, colluder) == 0)
+        outsider_quotes_.push_back(attestation.quote().body());
     }
     return response.SerializeAsString();
   }
 
   NetworkContext context_;
+  Cluster& cluster_;
   std::vector<NodeHost*> colluders_;
   std::vector<RecordPtr> records_;
-  std::vector<std::string> forged_quotes_;
+  std::vector<std::string> outsider_quotes_;
 };
 
 // The client's cache has every node outside the first section, and only the colluders inside it.
@@ -92,9 +98,10 @@ class CollusionTest : public ClusterTest {
       }
       cached_records.push_back(node.get_record());
     }
-    process = cluster.start_client(user, {}, [=](NetworkContext context, const NodeIdentity&) {
-      return std::make_unique<CollusionTransport>(context, colluders);
-    });
+    process =
+        cluster.start_client(user, {}, [=, this](NetworkContext context, const NodeIdentity&) {
+          return std::make_unique<CollusionTransport>(context, cluster, colluders);
+        });
     process->client.import_peer_cache(
         dht::make_snapshot(process->context, cached_records).SerializeAsString());
   }
