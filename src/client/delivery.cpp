@@ -69,8 +69,12 @@ class ChunkSender::Delivery {
     conditions.missing_receipt_count =
         sender_.context_.get_parameters().get_majority() - view_.list_receipts().size();
     if (sender_.has_copy_budget()) conditions.unused_member_count = list_copy_receivers().size();
+    // A slow link that moves blocks at its full rate can seem underused between two of them.
+    const Duration block_timeout =
+        std::min(window_.estimate_link_duration() / 2, conditions.transfer_timeout);
     conditions.transfer_timeout =
-        std::max(kMinUrgentHedgeDelay, kFirstBlockRoundTripCount * window_.estimate_path_rtt());
+        std::max({kMinUrgentHedgeDelay, kFirstBlockRoundTripCount * window_.estimate_path_rtt(),
+                  block_timeout});
     return conditions;
   }
 

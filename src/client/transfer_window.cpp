@@ -97,8 +97,7 @@ std::optional<Duration> TransferWindow::estimate_transfer_duration() const {
 Duration TransferWindow::estimate_queue_delay() const {
   // The rate of the first seconds is too low, and a delayed payment would then idle the link.
   if (!controller_.has_steady_rate()) return 0s;
-  return from_seconds(static_cast<double>(get_waiter_count()) /
-                      std::max(controller_.get_peak_rate(), 0.01));
+  return estimate_link_duration() * static_cast<int64_t>(get_waiter_count());
 }
 
 size_t TransferWindow::get_waiter_count() const {

@@ -46,6 +46,10 @@ class TransferWindow {
   // Estimates how long a transfer takes at an equal share of the rate. Returns nothing if the link
   // has been silent for seconds.
   std::optional<Duration> estimate_transfer_duration() const;
+  // Estimates how long the link needs for one chunk at its peak rate.
+  Duration estimate_link_duration() const {
+    return from_seconds(1 / std::max(controller_.get_peak_rate(), 0.01));
+  }
   // Estimates how long acquire_slot would wait now.
   Duration estimate_queue_delay() const;
   Duration estimate_path_rtt() const { return probe_.estimate_path_rtt(); }
