@@ -41,6 +41,7 @@ class ChunkSender {
   Semaphore::Permit announce_input() { return *inputs_.try_acquire(); }
   // Makes one attempt, and succeeds once view.is_saved(). Returns whether it sent the payload.
   Task<Result<bool>> send_chunk(Job job);
+  Task<> wait_for_memory_stall() const { return window_.wait_for_memory_stall(); }
   Duration estimate_queue_delay() const { return window_.estimate_queue_delay(); }
 
  private:

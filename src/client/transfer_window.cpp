@@ -18,6 +18,8 @@ constexpr double kGigabitRate = 130e6 / kMaxChunkSize;
 // A slower link keeps more seconds in memory, so that a few stalled groups cannot idle it.
 constexpr Duration kMemoryDuration = 20s;
 constexpr Duration kFastMemoryDuration = 6s;
+constexpr Duration kStallCheckInterval = 1s;
+constexpr int kStallRoundTripCount = 4;
 // An echo per 128 KiB keeps the probes below 0.5% of a slow link.
 constexpr double kProbeCountPerChunk = 8;
 
@@ -75,6 +77,14 @@ std::shared_ptr<const void> TransferWindow::try_acquire_extra_flow() {
   if (!permit) return nullptr;
   slot_acquired_.notify_all();
   return std::make_shared<Semaphore::Permit>(*std::move(permit));
+}
+
+Task<> TransferWindow::wait_for_memory_stall() const {
+  co_await sleep_for(loop_, kStallCheckInterval + kStallRoundTripCount * estimate_path_rtt());
+  while (memory_.get_waiter_count() == 0 || lead_.get_waiter_count() > 0 ||
+         count_chunks(kMemoryDuration / 2) < kGigabitMemoryBytes / kMaxChunkSize) {
+    co_await sleep_for(loop_, kStallCheckInterval);
+  }
 }
 
 size_t TransferWindow::count_chunks(Duration duration) const {

@@ -25,6 +25,9 @@ class TransferWindow {
   // Returns a permit for a further flow of a running transfer, or null if other chunks need the
   // link.
   std::shared_ptr<const void> try_acquire_extra_flow();
+  // Returns after the usual time of a few dials at the earliest, once a fast link lacks chunks
+  // because the memory is full.
+  Task<> wait_for_memory_stall() const;
 
   size_t get_limit() const { return slots_.get_capacity(); }
   size_t get_transfer_count() const { return slots_.get_used_count(); }

@@ -2,12 +2,15 @@
 
 #include <algorithm>
 
+#include "core/async.hpp"
 #include "core/scope_exit.hpp"
 
 namespace larkspur::client {
 namespace {
 
 constexpr size_t kNonceSize = 12;
+// The other variants are kept for groups that fail.
+constexpr int kMaxSlowGroupCount = 3;
 constexpr Duration kMinBatchDelay = 10ms;
 constexpr Duration kMaxBatchDelay = 20s;
 
@@ -78,7 +81,7 @@ Task<Result<SavedChunk>> Uploader::run_upload(ChunkUpload& upload,
     }
     upload.get_view().set_nonce(nonce);
     if (std::holds_alternative<ChunkUpload::Quoting>(state)) {
-      CO_RETURN_IF_ERROR(co_await request_quotes(upload, job.retry));
+      CO_RETURN_IF_ERROR(co_await request_quotes(upload, job));
     } else if (const auto* paying = std::get_if<ChunkUpload::Paying>(&state)) {
       if (paying->agreement) co_await queue_entry.wait_for_payment_turn(upload.get_view());
       co_await request_payment(upload, job.may_pay);
@@ -101,18 +104,29 @@ Task<Result<SavedChunk>> Uploader::run_upload(ChunkUpload& upload,
   co_return saved;
 }
 
-Task<Result<>> Uploader::request_quotes(ChunkUpload& upload, const RetryBudget& retry) {
+Task<Result<>> Uploader::request_quotes(ChunkUpload& upload, const ChunkUpload::Context& job) {
   GroupView& view = upload.get_view();
   CO_ASSIGN_OR_RETURN(VerifiedBeacon beacon, co_await beacons_.get_beacon_for_quotes());
   view.set_beacon(std::move(beacon));
-  Result<Agreement> agreement = co_await quoter_.request_agreement(view, retry);
+  Task<Result<Agreement>> round = quoter_.request_agreement(view, job.retry);
+  bool is_abandoned = false;
+  if (job.may_pay && upload.get_content().get_reference().variant < kMaxSlowGroupCount)
+    round = race(context_.loop, std::move(round), abandon_slow_group(is_abandoned));
+  Result<Agreement> agreement = co_await round;
   if (agreement) {
     const Result<> acceptance = costs_.check_price(agreement->price);
     if (!acceptance) agreement = std::unexpected(acceptance.error());
   }
-  const bool is_final = !agreement && quoter_.is_outcome_final(view);
+  const bool is_final = !agreement && (is_abandoned || quoter_.is_outcome_final(view));
   upload.handle_quotes(std::move(agreement), is_final);
   co_return {};
+}
+
+// A slow group would also hold the chunk's memory until its receipts, and so idle a fast link.
+Task<Result<Agreement>> Uploader::abandon_slow_group(bool& is_abandoned) {
+  co_await sender_.wait_for_memory_stall();
+  is_abandoned = true;
+  co_return make_error(ErrorCode::kUnavailable, "the group's quotes are late");
 }
 
 Task<> Uploader::request_payment(ChunkUpload& upload, bool may_pay) {

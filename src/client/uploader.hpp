@@ -25,7 +25,8 @@ class Uploader {
 
  private:
   Task<Result<SavedChunk>> run_upload(ChunkUpload& upload, const ChunkUpload::Context& job);
-  Task<Result<>> request_quotes(ChunkUpload& upload, const RetryBudget& retry);
+  Task<Result<>> request_quotes(ChunkUpload& upload, const ChunkUpload::Context& job);
+  Task<Result<Agreement>> abandon_slow_group(bool& is_abandoned);
   Task<> request_payment(ChunkUpload& upload, bool may_pay);
 
   ClientContext context_;
