@@ -125,6 +125,11 @@ Job make_fast_job(size_t nat_entry_count) {
 
 template <size_t NatEntryCount, CongestionControl Algorithm = CongestionControl::kBbr>
 void run_fast_put(Simulation& simulation) {
+  // As with the setting `uplink`. Otherwise a new network's nodes all seem equally fast.
+  for (NodeMachine& node : simulation.nodes) {
+    node.options.uplink_bytes_per_second =
+        static_cast<uint64_t>(node.host.link.up_bytes_per_second);
+  }
   start_network(simulation, Algorithm);
   const Job job = make_fast_job(NatEntryCount);
   const auto process = start_client(simulation, job);
