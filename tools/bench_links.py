@@ -16,7 +16,7 @@ from collections import defaultdict
 from pathlib import Path
 
 TESTS = Path(__file__).resolve().parent.parent / "tests"
-RUNS = {
+RUNS: dict[str, tuple[str, list[str]]] = {
     "relayed": ("link-100", []),
     "dialable": ("link-100", ['parameters.relayed_nodes="off"']),
     "short": ("link-short", []),
