@@ -17,6 +17,8 @@ namespace {
 // A faster transfer gains nothing from ranges, and a slower one should be able to resume.
 constexpr Duration kMinRangedDuration = 250ms;
 constexpr Duration kMaxWholeDuration = 10s;
+// One flow fills a link that needs this long for a chunk, and further ones would starve each other.
+constexpr Duration kOneFlowDuration = 3s;
 constexpr Duration kMinHedgeDelay = 6s;
 constexpr Duration kMinUrgentHedgeDelay = 1s;
 // A dial, the admission, and the slow start of one block.
@@ -203,8 +205,13 @@ class ChunkSender::Delivery {
     transfer::PushOptions options{
         .receiver = std::move(receiver), .request = {}, .uses_ranges = is_urgent};
     options.request.set_is_urgent(is_urgent);
-    if (is_urgent && !options.receiver->is_relayed())
-      options.try_acquire_flow = [this] { return window_.try_acquire_extra_flow(); };
+    if (is_urgent && !options.receiver->is_relayed()) {
+      options.try_acquire_flow = [this] {
+        return window_.estimate_link_duration() < kOneFlowDuration
+                   ? window_.try_acquire_extra_flow()
+                   : nullptr;
+      };
+    }
     has_sent_ = true;
     return options;
   }
