@@ -46,6 +46,10 @@ first night, and after a single outage would copy a tenth of every store in vain
 A returning node inherits hours of chunks on its first mornings. Keeping it out of its groups until it has them would meet the
 letter of the repair promise, but add no copy, and a syncing node enlarges the others' share.
 
+On day 10 of `nights-long --nodes 48`, groups were incomplete for hours. A replay showed that a joiner had activated all its bands through
+the catch-up's timeout of 5 minutes without progress, its only use until then. In the model one chunk can take 280 s and be preempted;
+a real node would finish several a second. The model still has that flaw, and so overstates the delay after a replacement.
+
 ## The simulator's speed
 
 Five days of 129 nodes are 56 million node-seconds. One run each, on a loaded machine:
