@@ -231,3 +231,16 @@ def test_reads_continue_and_put_fails_without_ledger(network, tmp_path):
     assert (tmp_path / "copy").read_bytes() == content
     outcome = client.try_command("put", "-", "--retry-for", 0, stdin=b"new")
     assert (outcome.exit_status, outcome.get_error_code()) == (75, "ledger_unavailable")
+
+
+def test_put_that_starts_in_a_ledger_outage_waits(network, tmp_path):
+    network.start_ledgers()
+    network.add_nodes(NODE_COUNT)
+    client = network.create_client("client", BALANCE)
+    network.stop_ledgers()
+    (tmp_path / "clip").write_bytes(b"new")
+    with client.start_command("put", tmp_path / "clip") as put:
+        with pytest.raises(subprocess.TimeoutExpired):
+            put.wait(17)  # One call to the ledger lasts 15 s.
+        network.start_ledgers()
+        assert put.wait(60) == 0

@@ -93,8 +93,15 @@ class PutCommand {
     co_return {};
   }
 
+  // An answer of the nodes shows that the network file is right, so the command then waits through
+  // an outage of the ledger.
+  Task<> connect_to_nodes() {
+    if (co_await session_.get_client().connect_to_nodes())
+      session_.get_retry_policy().record_success();
+  }
+
   Task<Result<>> save_sources() {
-    auto connection = session_.get_client().connect_to_nodes();
+    auto connection = connect_to_nodes();
     connection.start();
     session_.get_progress().start_phase("connecting");
     // A ledger answers this without its database. That first success makes the other calls wait

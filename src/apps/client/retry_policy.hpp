@@ -49,6 +49,9 @@ class RetryPolicy {
     }
   }
 
+  // Counts an answer from outside run_with_retries.
+  void record_success();
+
   // Returns the error that is being retried, if nothing has succeeded since.
   const std::optional<Error>& get_delay_reason() const { return delay_reason_; }
   // Returns the announcement of the delay while the computer is offline.
@@ -57,7 +60,6 @@ class RetryPolicy {
  private:
   static constexpr Duration kRetryDelay = 2s;
 
-  void record_success();
   bool should_retry(const Error& error, Duration start_time);
   Task<> monitor_connectivity(OfflineProbe is_offline);
 
