@@ -14,6 +14,7 @@ constexpr Duration kMaxLanRtt = 10ms;
 constexpr Duration kMinForwardTimeout = 6s;
 constexpr Duration kOverloadForwardTimeout = 30s;
 constexpr Duration kMaxForwardTimeout = 1min;
+constexpr Duration kTrialInterval = 4s;
 constexpr double kMaxBusyShare = 0.25;
 
 }  // namespace
@@ -72,6 +73,14 @@ bool ChunkSender::has_urgent_tail() const {
 bool ChunkSender::has_copy_budget() const {
   return context_.transport.get_statistics().sent_payload_bytes <
          offered_bytes_ + offered_bytes_ / 4 + 4 * kMaxChunkSize;
+}
+
+bool ChunkSender::try_admit_transfer(const Job& job) {
+  const bool has_failed = job.is_view_stale && job.retry.get_retry_count() > 0;
+  if ((!has_failed && has_copy_budget()) || context_.delays.has_recent_progress()) return true;
+  if (context_.loop.get_time() < trial_time_) return false;
+  trial_time_ = context_.loop.get_time() + kTrialInterval;
+  return true;
 }
 
 Task<> ChunkSender::poll_members(GroupView& view, const RetryBudget& retry) {

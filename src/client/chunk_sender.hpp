@@ -62,6 +62,9 @@ class ChunkSender {
   bool has_urgent_tail() const;
   // Returns whether hedges have added less than a quarter to the bytes sent.
   bool has_copy_budget() const;
+  // A circuit breaker: while no chunk gets saved, it admits only an occasional transfer of a chunk
+  // whose group has failed, or beyond that budget.
+  bool try_admit_transfer(const Job& job);
   // Asks the members without a receipt whether they have the chunk by now.
   Task<> poll_members(GroupView& view, const RetryBudget& retry);
 
@@ -75,6 +78,7 @@ class ChunkSender {
   double busy_share_ = 0;       // Of the recent offers to coordinators.
   uint64_t offered_bytes_ = 0;  // One payload for each chunk.
   TimePoint handover_time_;     // When a coordinator last took a chunk.
+  TimePoint trial_time_;        // When the circuit breaker admits the next transfer.
   // These two only count.
   Semaphore inputs_;
   Semaphore queued_chunks_;

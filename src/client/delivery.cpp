@@ -161,6 +161,7 @@ class ChunkSender::Delivery {
       slot = co_await window_.acquire_slot(is_hedge || job_.retry.get_retry_count() > 0 ||
                                            needs_relayed_member(view_));
       choices = list_coordinator_choices();
+      if (!sender_.try_admit_transfer(job_)) choices.clear();
     }
     job_.queue_entry.leave_queue();
     if (choices.empty() || view_.is_saved()) {

@@ -93,6 +93,34 @@ TEST_F(DeliveryTest, AFastStandbyCoordinatesForSlowMembers) {
   }
 }
 
+// Makes every transfer fail once its payload has been sent.
+class CorruptingTransport final : public ForwardingTransport {
+ public:
+  using ForwardingTransport::ForwardingTransport;
+
+  Task<Result<CallResult>> call(Destination destination, MethodId method, Message request,
+                                CallOptions options) override {
+    if (const size_t size = request.payload.get_size(); size > 0)
+      request.payload = Payload::make_size_only("wrong", size);
+    return ForwardingTransport::call(destination, method, std::move(request), options);
+  }
+};
+
+TEST_F(DeliveryTest, ChunksAreRarelySentAgainWhileNoneGetsSaved) {
+  cluster.add_nodes(8);
+  const auto process =
+      cluster.start_client(user, {}, [](NetworkContext context, const NodeIdentity&) {
+        return std::make_unique<CorruptingTransport>(context.transport);
+      });
+  auto task = upload_file(user.host.loop, process->client, {"file", 16}, variants);
+  task.start();
+  world.run_for(20s);
+  const uint64_t sent_bytes = process->context.transport.get_statistics().sent_payload_bytes;
+  world.run_for(40s);
+  ASSERT_FALSE(task.is_done());
+  EXPECT_LT(process->context.transport.get_statistics().sent_payload_bytes, sent_bytes + 25 * kMiB);
+}
+
 // Sends another nonce than the client chose, so that every receipt is like a replayed one.
 class StaleNonceTransport final : public ForwardingTransport {
  public:
