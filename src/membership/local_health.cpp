@@ -71,8 +71,13 @@ void LocalHealth::record_ping(const IpAddress& address, Duration duration) {
   const auto path = path_minimums_ms_.find(hash_address(address));
   if (path == path_minimums_ms_.end()) return;
   const Duration minimum = std::max<Duration>(get_path_delay(), path->second * 1ms);
-  if (duration - minimum <= kMaxQueueingDelay) return;
-  ++late_dial_count_;
+  if (duration - minimum > kMaxQueueingDelay) record_late_answer(duration);
+}
+
+// A call that overlapped a prompt dial does not count, because the slow ones among concurrent calls
+// always end in a row.
+void LocalHealth::record_late_answer(Duration duration) {
+  if (loop_.get_time() - duration >= prompt_dial_time_) ++late_dial_count_;
   if (is_delayed()) extend_overload();
 }
 
@@ -91,11 +96,16 @@ void LocalHealth::record_dial(const IpAddress& address, Duration duration) {
   path->second = std::min(path->second, duration_ms);
   // The node's own minimum expires, so a link that has become slower for good is no load either.
   const Duration minimum = std::max<Duration>(get_path_delay(), is_new ? 0ms : path->second * 1ms);
-  late_dial_count_ = duration - minimum > kMaxQueueingDelay ? late_dial_count_ + 1 : 0;
+  const bool is_late = duration - minimum > kMaxQueueingDelay;
+  if (is_late) {
+    record_late_answer(duration);
+  } else {
+    late_dial_count_ = 0;
+    prompt_dial_time_ = now;
+  }
   if (is_delayed()) {
-    extend_overload();
     dial_window_size_ = std::max(dial_window_size_ * kWindowDecreaseFactor, kMinWindowSize);
-  } else if (late_dial_count_ == 0) {
+  } else if (!is_late) {
     // As in TCP Hybla, a long path grows the window as fast per second as a short one.
     const double increase = std::max(1.0, to_seconds(get_path_delay()));
     dial_window_size_ = std::min(dial_window_size_ + increase, kMaxWindowSize);

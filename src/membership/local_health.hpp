@@ -53,6 +53,7 @@ class LocalHealth {
 
  private:
   void record_lag(RttEstimator& estimator, Duration lag);
+  void record_late_answer(Duration duration);
   void extend_overload();
   bool is_lagging() const;
 
@@ -67,6 +68,7 @@ class LocalHealth {
   // The shortest dial on each path, in ms, by a hash of the address. A collision misjudges a dial.
   boost::unordered_flat_map<uint32_t, uint32_t> path_minimums_ms_;
   int late_dial_count_ = 0;  // Consecutive.
+  TimePoint prompt_dial_time_;
   TimePoint overload_end_time_;
   std::bitset<32> overload_flags_;  // Of the latest messages.
   double dial_window_size_;

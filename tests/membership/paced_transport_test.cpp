@@ -46,6 +46,16 @@ TEST_F(PacedTransportTest, ShedsCallsWhileDialsStallAndThenRecovers) {
   EXPECT_EQ(count_shed_calls(8), 0);
 }
 
+TEST_F(PacedTransportTest, DistantPeersAmongConcurrentDialsAreNoOverload) {
+  health.record_dial(IpAddress::from_v4(1), 100ms);
+  world.run_for(4s);
+  for (uint32_t index = 10; index < 20; ++index) health.record_dial(IpAddress::from_v4(index), 5s);
+  EXPECT_FALSE(health.is_overloaded());
+  world.run_for(5s);
+  for (uint32_t index = 20; index < 30; ++index) health.record_dial(IpAddress::from_v4(index), 5s);
+  EXPECT_TRUE(health.is_overloaded());
+}
+
 TEST_F(PacedTransportTest, StallsWithoutAnnouncedOverloadShedNothing) {
   for (int round = 0; round < 2; ++round) EXPECT_EQ(count_shed_calls(8), 0);
 }
