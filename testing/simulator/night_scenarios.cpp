@@ -200,16 +200,12 @@ Json run_days(Simulation& simulation, Nights::Options options) {
   return days;
 }
 
-template <int DayCount, bool MeasuresGoodput = false>
-void run_nights(Simulation& simulation) {
-  const Json days =
-      run_days(simulation, {.day_count = DayCount, .measures_goodput = MeasuresGoodput});
-  for (size_t day = std::max(DayCount - 2, 1); day < days.size(); ++day) {
+void check_days(Simulation& simulation, const Json& days, Amount max_price) {
+  for (size_t day = std::max(days.size() - 2, 1UZ); day < days.size(); ++day) {
     simulation.expect_that(days[day]["max_activation_s"] <= 15min / 1s,
                            "a returning node is active within 15 minutes");
-    simulation.expect_that(
-        days[day]["max_median_price"] == simulation.get_parameters().price_floor.value,
-        "the price stays at its floor");
+    simulation.expect_that(days[day]["max_median_price"] <= max_price.value,
+                           fmt::format("the median price is at most {}", max_price.value));
     simulation.expect_that(days[day]["moved_share"] < days[0]["moved_share"],
                            "the daily repair falls");
     for (const Json& share : days[day].value("goodput_shares", Json::array()))
@@ -230,12 +226,20 @@ void run_nights(Simulation& simulation) {
                          "no upload fails");
 }
 
+template <int DayCount, bool MeasuresGoodput = false>
+void run_nights(Simulation& simulation) {
+  const Json days =
+      run_days(simulation, {.day_count = DayCount, .measures_goodput = MeasuresGoodput});
+  check_days(simulation, days, simulation.get_parameters().price_floor);
+}
+
 // One replacement moves a node's share twice, which can alone exceed 2%, so the mean is judged.
 void run_two_weeks(Simulation& simulation) {
   const Json days = run_days(simulation, {.day_count = 14});
   // The uploads fill the disks beyond half, where the price has its first step.
   const Amount max_price =
       compute_node_price({.stored_bytes = 1, .capacity_bytes = 2}, simulation.get_parameters());
+  check_days(simulation, days, max_price);
   double mean_moved_share = 0;
   for (size_t day = 7; day < days.size(); ++day) {
     mean_moved_share += days[day]["moved_share"].get<double>() / 7;
