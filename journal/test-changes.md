@@ -276,8 +276,6 @@ The checks were compared with those of `2f6a5d8` by someone who wrote none of th
 
 ## The scenarios for many machines
 
-Not yet checked by a second reader.
-
 | Change | Reason |
 |---|---|
 | `full-scale`, `one-section` and `two-sections` replace `full-scale`, `full-scale-one-core`, `storm-one-core`, `scale-idle` and `scale-5000` | They add CUBIC, silent hosts, whole reads of 80 GB, a doubled load and three required checks. The storm is 1,500 of all 30,000 holders. |
@@ -288,3 +286,27 @@ Not yet checked by a second reader.
 `CollusionTest.ColludersQuotesDoNotConfirmAGuess` failed after other changes had shifted its random ids. The client had ranked the true
 group, but a colluder was a member of it, and the test forbade every colluder's quote. A member's signed quote counts by design.
 The test now forbids the quotes of colluders outside the true group.
+
+## A second reader's verdicts on the changes since `7096fca`
+
+The reader wrote none of these changes, and read the difference of every test, scenario and check.
+
+| Change | Verdict |
+|---|---|
+| `dialable_count` in 12 scenarios | Stricter: the old number of dialable victims, and relayed ones besides. `mass-join` now kills more founders than a chunk has copies; a chunk that loses all is counted, not judged. |
+| `admission.states`, `admission.withdrawal` | Stricter, each with a falsified record. No check requires a node to go direct after it had a stateful NAT. |
+| `PassOfAContactedWitness…` expects relays one round later | As strict. It still fixes the round, and now forbids the early use that left dialable nodes relayed. The scenarios' 120 s are unchanged. |
+| `WarmClientNeedsTwoSmallReplies` | Looser, and right: one reply let colluders confirm their own group. The limits per reply are the same. |
+| The simulator counts bytes after the downlink's queue, and a contact only once connected | Right: a process sees neither sooner. No limit changed. |
+| `verify-card`, `link-reno` and the simulated `overload` have relayed nodes; `shared-core-storm` runs with them in CI | As strict or stricter. `overload` also has 32 clients for 21, and a limit on goodput. `verify-card` has not finished at its new default size. |
+| `member_copy_ratio` | A figure, not a check. The ratio of bytes, which is lower, is still reported. |
+| `nights-long`: the week's mean, and one price step | Looser than its failed first form. One step was the goal all along. The goal for repair holds only as a mean: days 9 and 10 moved 4.9 and 6.0%. |
+| The same commit dropped that scenario's checks of activation, of the repair bound, and of failed reads and uploads | **Looser without a reason; restored.** The recorded run had violated none of them. |
+| `nights-full` raises the price cap | Looser, and right: `price_too_high` is a documented end of an upload, which the simulated user retried for ever. The limit on a call's duration still finds a hang. It shows recovery only for clients that accept the price, and the failed size has not been run again. |
+| The scenarios for many machines | Stricter in checks and faults. **Looser** in three ways: the rehearsals start more slowly and less densely than the runs that failed; the storm takes 5% where the one-core scenarios took 7.5%; and no card is read back whole. Nothing shows that the fast start now works on real machines. |
+| `OnlyMembersAttest`, the forecast's and the failure detector's tests, the tests moved out of `node_test.cpp` | As strict or stricter. |
+| `ColludersQuotesDoNotConfirmAGuess` lets a true member quote | Right. It still fails when `guess_holders` skips the section's listing, which the reader tried. |
+| The new `test_relays_keep_their_upload_limit_and_memory_budget` | **Weak.** All relays together carried 17 MiB, less than one pool, and the busiest 39% of its allowance. With the limit off they carried 5 KB, so neither upper bound has been seen to fail. It shows only that limited relays work. |
+
+`mass-failure` has two more uploads of 200 MiB, which is this reader's own change. Parity had rebuilt all six chunks that one run lost, so
+the required `P2.errors` had no case. Its seed, faults, limits and other uploads are the same, and there is more to repair.
