@@ -97,11 +97,11 @@ class RelayTest : public ClusterTest {
   }
 
   template <typename Request>
-  std::string_view call_first_node(const Request& request) {
+  std::string_view call_first_node(const Request& request, Payload payload = {}) {
     const auto process = cluster.start_client(user);
     const RecordPtr node = cluster.nodes[0].get_node()->get_membership().get_own_record();
-    return get_outcome_name(
-        world.run_task(call_rpc(process->context.transport, get_destination(*node), request)));
+    return get_outcome_name(world.run_task(call_rpc(
+        process->context.transport, get_destination(*node), request, {}, std::move(payload))));
   }
 };
 
@@ -141,6 +141,17 @@ TEST_F(RelayTest, MethodsThatTrustTheirConnectionAreNotDelivered) {
     request.set_method(method);
     EXPECT_EQ(call_first_node(request), "invalid_argument");
   }
+}
+
+TEST_F(RelayTest, TheTargetSignsNoAnswerIfARelayChangedThePayloadSize) {
+  cluster.add_nodes(5);
+  wire::DeliverRequest request;
+  request.set_method(Rpc<wire::StoreChunkRequest>::kMethod);
+  request.set_payload_digest(compute_sha256({std::string_view("chunk")}).to_bytes());
+  request.set_payload_size(5);
+  // The handler refuses the empty request without reading the payload.
+  EXPECT_EQ(call_first_node(request, Payload::copy_from("chunk")), "success");
+  EXPECT_EQ(call_first_node(request, Payload::copy_from("longer chunk")), "hash_mismatch");
 }
 
 TEST_F(RelayTest, TheTargetNeedsASignedRecord) {

@@ -35,7 +35,7 @@ class DeliveredRequest final : public IncomingRequest {
     payload_size = outer.payload_size;
     peer_key = caller_key;
     peer_endpoint = outer.peer_endpoint;
-    if (payload_digest_.empty() != (payload_size == 0)) relay_result = make_corruption_error();
+    if (payload_size != request.payload_size()) relay_result = make_corruption_error();
   }
 
   Task<Result<Payload>> read_payload() override {

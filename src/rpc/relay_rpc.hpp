@@ -26,7 +26,7 @@ inline Digest compute_request_digest(const wire::DeliverRequest& request) {
   return compute_sha256({encode_big_endian(request.method()), encode_size(request.body()),
                          request.body(), encode_size(request.nonce()), request.nonce(),
                          encode_size(request.payload_digest()), request.payload_digest(),
-                         request.caller_key()});
+                         encode_big_endian(request.payload_size()), request.caller_key()});
 }
 
 }  // namespace larkspur

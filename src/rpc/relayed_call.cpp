@@ -33,6 +33,7 @@ Task<Delivery> call_through_relay(NetworkContext context, Destination relay, Rel
   inner.set_body(std::move(call.request.body));
   inner.set_nonce(context.random.generate_bytes(kRelayNonceSize));
   inner.set_payload_digest(co_await compute_payload_digest(context.loop, call.request.payload));
+  inner.set_payload_size(call.request.payload.get_size());
   if (caller_key_pair != nullptr) inner.set_caller_key(caller_key_pair->public_key.to_bytes());
   const Digest request_digest = compute_request_digest(inner);
   if (caller_key_pair != nullptr) {
