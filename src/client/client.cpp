@@ -100,6 +100,10 @@ Task<Result<ChunkProbe>> Client::probe_chunk(ChunkAddress address,
   return components_->prober.probe_chunk(address, challenge);
 }
 
+client::DelayLog::Entry Client::record_ledger_wait() {
+  return {components_->delays, client::make_ledger_delay_reason()};
+}
+
 std::optional<Error> Client::get_delay_reason() const {
   const client::DelayLog& delays = components_->delays;
   if (auto reason = delays.get_reason(); reason || delays.has_recent_progress()) return reason;

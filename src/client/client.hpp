@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "client/delay_log.hpp"
 #include "client/types.hpp"
 #include "core/payload.hpp"
 #include "core/semaphore.hpp"
@@ -75,6 +76,8 @@ class Client {
   // Once no operation has finished for seconds, returns the latest error of the one that has been
   // delayed longest, or else the low rate of the running transfers.
   std::optional<Error> get_delay_reason() const;
+  // Makes a ledger call outside this class a delay reason for the lifetime of the result.
+  client::DelayLog::Entry record_ledger_wait();
   // The delay reason for a caller that sees no progress. Returns nothing if no chunk is pending.
   std::optional<Error> describe_pending_chunks() const;
   ClientStatistics get_statistics() const;

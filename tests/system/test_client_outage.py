@@ -90,6 +90,20 @@ def test_verify_waits_for_replication_and_says_why(network, tmp_path):
         assert json.loads(process.communicate()[0])["safe_to_erase"]
 
 
+def test_catalog_call_says_that_it_waits_for_a_silent_ledger(network, tmp_path):
+    link = network.client.run_command("put", write_random_file(tmp_path / "clip", 100))["link"]
+    ledger_pid = network.run_command("status")["ledger"]["pid"]
+    command = network.client.build_command("rename", link, "take-1", "--progress", "json", "--json")
+    os.kill(ledger_pid, signal.SIGSTOP)
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:
+        delay = next(filter(None, (json.loads(line)["delay"] for line in process.stderr)), None)
+        os.kill(ledger_pid, signal.SIGCONT)
+        process.communicate()
+    # A call that has timed out has another message.
+    assert delay == {"code": "ledger_unavailable", "message": "the ledger has not answered yet"}
+    assert process.returncode == 0
+
+
 def test_upload_survives_outage_and_says_why_it_waits(network, tmp_path):
     client = network.client
     balance = client.get_balance()

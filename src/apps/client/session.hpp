@@ -72,9 +72,9 @@ class Session final : public ChunkSource {
 
   template <typename Request>
   Task<Result<ResponseOf<Request>>> call_ledger(Request request) {
-    return retry_policy_.run_with_retries([this, request] {
-      return ledger_->call(request, limit_to_retry_duration(kLedgerTimeout));
-    });
+    const auto delay = client_->record_ledger_wait();
+    co_return co_await retry_policy_.run_with_retries(
+        [&] { return ledger_->call(request, limit_to_retry_duration(kLedgerTimeout)); });
   }
   Task<Result<Payload>> fetch_chunk(ChunkAddress address) override;
   Task<Result<>> restore_chunk(ChunkAddress address, Payload chunk) override;
