@@ -310,3 +310,9 @@ The reader wrote none of these changes, and read the difference of every test, s
 
 `mass-failure` has two more uploads of 200 MiB, which is this reader's own change. Parity had rebuilt all six chunks that one run lost, so
 the required `P2.errors` had no case. Its seed, faults, limits and other uploads are the same, and there is more to repair.
+
+## NAT mappings of a changed address
+
+`random-parameters` seed 6962 failed admission at `bcfdc73`: a node behind NAT got a new public address, then lost its disk. Witnesses that had never
+heard from the new address could dial it, because the simulator kept the old address's mappings. A real mapping includes the public address.
+The simulator now clears them when the address changes, and still keeps them when the disk is lost.

@@ -17,6 +17,8 @@ Host& Network::add_host(uint64_t seed) {
 void Network::assign_new_address(Host& host) {
   host.address = IpAddress::from_v4((kFirstSubnet + hosts_by_subnet_.size()) << 8 | 1);
   hosts_by_subnet_.push_back(&host);
+  // A NAT mapping includes the public address.
+  host.nat_mapping_times.clear();
 }
 
 void Network::assign_address_in_subnet(Host& host, const Host& neighbor) {
