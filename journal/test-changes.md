@@ -316,3 +316,9 @@ the required `P2.errors` had no case. Its seed, faults, limits and other uploads
 `random-parameters` seed 6962 failed admission at `bcfdc73`: a node behind NAT got a new public address, then lost its disk. Witnesses that had never
 heard from the new address could dial it, because the simulator kept the old address's mappings. A real mapping includes the public address.
 The simulator now clears them when the address changes, and still keeps them when the disk is lost.
+
+## Relays that restart at once
+
+In `clock-skew` seed 4687 at `bcfdc73`, the three nodes that restart with empty disks were the three relays of one node. It had no relay for 3 s, its peers
+evicted it, and a copy went to the next rank. The ground truth called the node reachable throughout, because the relays restart in no time. It now
+counts no relay that is still probing, as it counts no dead one.

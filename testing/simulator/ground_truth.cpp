@@ -101,7 +101,9 @@ void GroundTruth::update_stability() {
 bool GroundTruth::has_working_path(const NodeMachine& node) const {
   const auto is_working = [&](const RelayAddress& address) {
     const NodeMachine& relay = *fleet_.find_node(address.key);
+    // A relay that is probing has restarted, and lost its reservations.
     return relay.is_alive() && relay.is_dialable() &&
+           relay.get_record()->state != NodeState::kProbing &&
            address.endpoint == sim::get_endpoint(relay.host);
   };
   const RecordPtr record = node.get_record();
