@@ -31,6 +31,15 @@ TEST_F(NodeTest, ASlowReceiverGetsItsCopyByTheForward) {
   EXPECT_EQ(holders[0]->get_node()->get_status().chunk_service.forwarded_chunk_count, 6);
 }
 
+TEST_F(NodeTest, AnOverdueForwardEndsOnceItsReceiverIsDisplaced) {
+  holders[6]->host.link.down_bytes_per_second = 10e3;
+  ASSERT_TRUE(store(*holders[0], proof, payload));
+  world.run_for(1s);
+  while (std::ranges::count(cluster.rank_holders(address), holders[6]) > 0) cluster.add_nodes(1);
+  world.run_for(30s);
+  EXPECT_EQ(holders[0]->get_node()->get_status().chunk_service.failed_forward_count, 1);
+}
+
 TEST_F(NodeTest, TheCoordinatorSendsACopyAgainAfterAFailedForward) {
   // The last holder refuses the forward, and its predecessor cannot offer it the chunk.
   world.get_network().set_partition([&](const Host& source, const Host& target) {
@@ -108,10 +117,11 @@ class DelegationTest : public NodeTest {
   std::vector<ChunkAddress> addresses;
 };
 
-TEST(ForwardLinks, StalledForwardsDoNotKeepTheUplinkIdle) {
+TEST(ForwardLinks, TheWindowGrowsOnlyWhileItsForwardsAreStalled) {
   VirtualLoop loop;
   node::ForwardLinks links(loop, 0);
   Semaphore& window = links.get_window();
+  const uint64_t initial_capacity = window.get_capacity();
   const auto stalled = window.try_acquire(window.get_capacity());
   Task<Semaphore::Permit> waiter = window.acquire(kMaxChunkSize);
   waiter.start();
@@ -120,6 +130,8 @@ TEST(ForwardLinks, StalledForwardsDoNotKeepTheUplinkIdle) {
     loop.run_for(1s);
   }
   EXPECT_TRUE(waiter.is_done());
+  links.record_sent_bytes(500 * kKiB);
+  EXPECT_LE(window.get_capacity(), initial_capacity);
 }
 
 TEST_F(DelegationTest, OtherHoldersSendTheWaitingCopiesAndNoneIsSentTwice) {

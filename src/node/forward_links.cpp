@@ -17,7 +17,10 @@ constexpr size_t kSpareQueueSize = 2;
 }  // namespace
 
 ForwardLinks::ForwardLinks(EventLoop& loop, uint64_t known_rate)
-    : loop_(loop), known_rate_(known_rate), window_(loop, kInitialWindowSize) {}
+    : loop_(loop),
+      known_rate_(known_rate),
+      window_(loop, kInitialWindowSize),
+      window_size_(kInitialWindowSize) {}
 
 size_t ForwardLinks::count_spare_forwards() const {
   const size_t limit = window_.get_capacity() / kMaxChunkSize + kSpareQueueSize;
@@ -41,17 +44,25 @@ void ForwardLinks::record_sent_bytes(uint64_t total_bytes) {
       to_seconds(interval));
   sample_time_ = loop_.get_time();
   if (interval > 2 * kMinSampleInterval) return;
-  if (rate >= get_send_rate()) {
+  latest_rate_ = rate;
+  if (rate >= get_peak_rate()) {
     peak_rate_ = rate;
     peak_time_ = sample_time_;
   }
-  // Dead or slow receivers hold the window, while the uplink has room.
-  if (window_.get_waiter_count() > 0 && 2 * rate <= get_send_rate())
-    return window_.set_capacity(std::max(window_.get_capacity(), 3 * window_.get_used_count() / 2));
   // Without a queue, the rate shows the demand and not the uplink.
-  const uint64_t size =
-      std::max<uint64_t>(get_send_rate() * (kWindowDuration / 1s), kMinWindowSize);
-  if (size > window_.get_capacity() || window_.get_waiter_count() > 0) window_.set_capacity(size);
+  const bool has_queue = window_.get_waiter_count() > 0;
+  const uint64_t size = std::max<uint64_t>(peak_rate_ * (kWindowDuration / 1s), kMinWindowSize);
+  if (size > window_size_ || has_queue) window_size_ = size;
+  // Dead receivers can hold the whole window. The rate of a full uplink varies by over a half.
+  const bool is_stalled = has_queue && 8 * rate <= peak_rate_;
+  window_.set_capacity(is_stalled
+                           ? std::max(window_size_, window_.get_used_count() + kMinWindowSize / 2)
+                           : window_size_);
+}
+
+bool ForwardLinks::is_uplink_busy() const {
+  return window_.get_waiter_count() > 0 || (2 * latest_rate_ > get_peak_rate() &&
+                                            2 * window_.get_used_count() >= window_.get_capacity());
 }
 
 bool ForwardLinks::is_failing(const NodeId& peer_id) const {
@@ -67,8 +78,10 @@ bool ForwardLinks::is_overdue(const NodeId& receiver_id, TimePoint start_time) c
              std::max<Duration>(4 * std::max(durations_.get_smoothed_rtt(), window_duration), 3s);
 }
 
-uint64_t ForwardLinks::get_send_rate() const {
-  return std::max(known_rate_, loop_.get_time() - peak_time_ < 1h ? peak_rate_ : 0);
+uint64_t ForwardLinks::get_send_rate() const { return std::max(known_rate_, get_peak_rate()); }
+
+uint64_t ForwardLinks::get_peak_rate() const {
+  return loop_.get_time() - peak_time_ < 1h ? peak_rate_ : 0;
 }
 
 }  // namespace larkspur::node

@@ -24,6 +24,8 @@ class ForwardLinks {
   // Is called about twice a second while chunks are being forwarded, with the transport's count.
   void record_sent_bytes(uint64_t total_bytes);
 
+  // Returns whether the running forwards use most of the uplink.
+  bool is_uplink_busy() const;
   // Returns whether a recent transfer that involved the peer was abandoned.
   bool is_failing(const NodeId& peer_id) const;
   // Returns whether a forward takes unusually long, or its receiver is failing.
@@ -33,12 +35,16 @@ class ForwardLinks {
   uint64_t get_send_rate() const;
 
  private:
+  uint64_t get_peak_rate() const;
+
   EventLoop& loop_;
   uint64_t known_rate_;
   Semaphore window_;
+  uint64_t window_size_;  // The capacity of `window_` unless its forwards have stalled.
   RttEstimator durations_{4s};
   TimePoint sample_time_;
   uint64_t total_bytes_ = 0;
+  uint64_t latest_rate_ = 0;
   uint64_t peak_rate_ = 0;
   TimePoint peak_time_;
   PeerHealthTable<NodeId> peers_{64, PeerHealth({10s, 5min})};

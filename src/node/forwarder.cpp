@@ -34,9 +34,13 @@ Task<Result<wire::StoreChunkResponse>> Forwarder::send_copy(Copy copy, Semaphore
   while (!response) {
     if (links.is_overdue(receiver_id, start_time)) {
       share = {};
+      if (const auto holder = find_other_holder(copy.request.address(), receiver_id); !holder)
+        co_return std::unexpected(holder.error());
       // Repair costs a slow receiver more than the rest of its transfer does, so a forward is
-      // abandoned only to free the pool for another upload.
-      if (copy.has_majority() && context_.replicator.has_waiting_upload()) {
+      // abandoned only to free the pool for another upload, and only if the uplink could carry
+      // that.
+      if (copy.has_majority() && context_.replicator.has_waiting_upload() &&
+          !links.is_uplink_busy()) {
         links.record_abandonment(receiver_id);
         response = make_error(ErrorCode::kTimeout, "the forward was overdue");
         break;
@@ -78,6 +82,16 @@ Task<Result<wire::StoreChunkResponse>> Forwarder::push_with_retries(const Copy& 
   }
 }
 
+Result<RecordPtr> Forwarder::find_other_holder(std::string_view encoded_address,
+                                               const NodeId& id) const {
+  ASSIGN_OR_RETURN(const auto address, parse_id<ChunkAddress>(encoded_address, "address"));
+  const std::vector<RecordPtr> holders = context_.replicator.get_placement(address).list_holders();
+  const auto holder = std::ranges::find(holders, id, &NodeRecord::id);
+  if (holder != holders.end() && id != context_.identity.id) return *holder;
+  return make_error(ErrorCode::kWrongGroup, "node {} is no other holder of address {}", id.to_hex(),
+                    address.to_hex());
+}
+
 Task<Result<wire::ForwardChunkResponse>> Forwarder::forward_chunk(
     const wire::ForwardChunkRequest& request, IncomingRequest& incoming) {
   CO_ASSIGN_OR_RETURN(const auto address, parse_id<ChunkAddress>(request.address(), "address"));
@@ -85,12 +99,7 @@ Task<Result<wire::ForwardChunkResponse>> Forwarder::forward_chunk(
                       parse_id<NodeId>(request.receiver_id(), "receiver_id"));
   if (!context_.replicator.is_section_peer(incoming.peer_key))
     co_return make_error(ErrorCode::kPermissionDenied, "the caller is no peer of this section");
-  const std::vector<RecordPtr> holders = context_.replicator.get_placement(address).list_holders();
-  const auto receiver = std::ranges::find(holders, receiver_id, &NodeRecord::id);
-  if (receiver == holders.end() || receiver_id == context_.identity.id) {
-    co_return make_error(ErrorCode::kWrongGroup, "receiver_id {} is no other holder of address {}",
-                         receiver_id.to_hex(), address.to_hex());
-  }
+  CO_ASSIGN_OR_RETURN(const RecordPtr receiver, find_other_holder(request.address(), receiver_id));
   Semaphore& window = context_.forward_links.get_window();
   if (window.get_waiter_count() >= kMaxDelegatedQueueSize)
     co_return make_busy_error("too many copies wait for the uplink");
@@ -102,7 +111,7 @@ Task<Result<wire::ForwardChunkResponse>> Forwarder::forward_chunk(
   *store.mutable_beacon() = request.beacon();
   CO_ASSIGN_OR_RETURN(*store.mutable_proof(), parse_message<wire::Signed>(stored.proof));
   transfer::PartialChunk chunk(context_.loop, stored.payload);
-  const Copy copy{*receiver, store, chunk, [] { return false; }};
+  const Copy copy{receiver, store, chunk, [] { return false; }};
   CO_RETURN_IF_ERROR(co_await send_copy(copy, share));
   co_return wire::ForwardChunkResponse();
 }

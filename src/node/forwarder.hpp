@@ -25,6 +25,7 @@ class Forwarder {
  private:
   Task<Result<wire::ForwardChunkResponse>> forward_chunk(const wire::ForwardChunkRequest& request,
                                                          IncomingRequest& incoming);
+  Result<RecordPtr> find_other_holder(std::string_view encoded_address, const NodeId& id) const;
   Task<Result<wire::StoreChunkResponse>> push_with_retries(const Copy& copy);
 
   ServiceContext context_;
