@@ -62,25 +62,28 @@ with one block, which cost 3 points. The pacing starts only once a queue of 150 
 
 At 0.5 Mbit/s the client kept 8 transfers and 7 further flows for 17 s, and nodes ended the starved ones. The initial limit now lasts
 half a second. 8 MiB reached 81% under CUBIC, where parity and headers leave 85%. The 66% before it overlapped the network's start.
-16 MiB under Reno did not gain: 78%, against 80%.
+16 MiB under Reno did not gain: 78%, against 80%. Its trace still had ten further flows within two seconds, and four of six transfers
+were ended. With no further flows on a link that one fills, it reached 84%.
 
 ## Absent nodes
 
 With 70% of the nodes away, four puts sent 1.37 to 1.89 times their size. Each retry raised the copy budget, a relay read payloads that its target
 refused, and nodes that knew they were no holders accepted chunks in transit. The last also failed seed 8091 of `clock-skew`.
-With all three changed, one run had 1.26 to 1.53, and passed.
+With all three changed, one run had 1.26 to 1.53 and passed, but the next had up to 1.77 and failed. Retries still went to groups that could not
+give a majority. A circuit breaker now admits one such transfer in 4 s while nothing gets saved: 1.26 to 1.32.
 
 ## Slow groups at 1 Gbit/s
 
 In `slow-third` a chunk spent 1.6 s on quotes, 1.0 s in transfer and 1.5 s on receipts, but 384 MiB allow 3.2 s in all. More memory would pass
 the 512 MiB limit, and standard input cannot be read again. So a chunk whose quotes are late while memory idles the link takes its next variant.
-The two uploads went from 61 and 76% on 3,000 nodes to 99% on 1,000.
+The two uploads went from 61 and 76% to 98 and 99%.
 
 ## Ten gigabits with the default NAT table
 
 Further flows evicted coordinators from the 256 connections: only 101 were in use, at 1.3 Gbit/s. Transfers now share connections once there are
 192 of them and dials are scarce. That also took 1 Gbit/s under CUBIC from 49 to 59% for 20 s, together with the other changes of that day.
-On 4,000 nodes that start without a known rate, 80 GB reached 3.7 Gbit/s. Under CUBIC the rate stayed between 0.3 and 0.9 Gbit/s for 750 s:
+On 4,000 nodes that start without a known rate, 80 GB reached 3.7 Gbit/s, and 5.5 on 1,500 that know their uplinks.
+The 8 Gbit/s of the first ten seconds of a trial were a false lead: the burst of dials was not yet spent. Under CUBIC the rate stayed between 0.3 and 0.9 Gbit/s for 750 s:
 224 flows of 3 Mbit/s are the bound.
 
 ## The simulator against real processes
@@ -90,6 +93,7 @@ Reno, seconds for an equal number of chunks. The simulator has no process start,
 | | 32 MiB at 100 Mbit/s | 1 GiB at 100 | 205 MiB at 20 | 50 MiB at 5 | 16 MiB at 1 | 16 MiB at 0.5 |
 |---|---|---|---|---|---|---|
 | Simulated | 6.5 | 94.3 | 95.2 | 93.6 | 155 | 306 |
-| Real | 7.0 | 95.1 | 100.0 | 98.6 | 159 | 344 |
+| Real | 7.0 | 95.1 | 98.0 | 97.3 | 157 | 318 |
 
-The last four real figures are from one run on a saturated machine. The simulator is 1 to 11% too fast, most where a queue holds four packets.
+The last four real figures are from one run on a shared machine. The simulator is 1 to 7% too fast. It did not show the starved flows at 0.5 Mbit/s,
+nor the loss under BBR.
