@@ -313,9 +313,10 @@ the required `P2.errors` had no case. Its seed, faults, limits and other uploads
 
 ## NAT mappings of a changed address
 
-`random-parameters` seed 6962 failed admission at `bcfdc73`: a node behind NAT got a new public address, then lost its disk. Witnesses that had never
-heard from the new address could dial it, because the simulator kept the old address's mappings. A real mapping includes the public address.
-The simulator now clears them when the address changes, and still keeps them when the disk is lost.
+`random-parameters` seed 6962 failed admission at `bcfdc73`: a node behind NAT got a new public address, then lost its disk. The first guess blamed the
+simulator, which kept the old address's mappings. It now clears them, as a real NAT does, but the seed still failed. The cause was in the product: peers
+remembered the NAT only by the endpoint in the old record. They now remember it by the node's id too. A node that gets a new address and, before its
+record has spread, a new identity as well can still pass as dialable while its mappings last.
 
 ## Relays that restart at once
 

@@ -20,17 +20,22 @@ WitnessService::WitnessService(const LocalView& view, SelfCheck& self_check, Rpc
 void WitnessService::record_verdict(const NodeRecord& peer, wire::NatVerdict verdict) {
   const RecordPtr admitted = view_.find_peer(peer.id);
   if (!admitted || admitted->endpoint != peer.endpoint || !peer.has_positions()) return;
-  std::erase_if(verdicts_,
-                [&](const PeerVerdict& entry) { return entry.endpoint == peer.endpoint; });
+  std::erase_if(verdicts_, [&](const PeerVerdict& entry) {
+    return entry.endpoint == peer.endpoint || entry.id_prefix == peer.id.get_prefix();
+  });
   // A relayed peer that has been dialable may yet find that it is now behind a NAT.
   if (verdict != (peer.is_relayed() ? wire::NAT_VERDICT_STATEFUL : wire::NAT_VERDICT_ABSENT))
     return;
   if (verdicts_.size() == dht::kMaxPeerCount) verdicts_.erase(verdicts_.begin());
-  verdicts_.push_back({peer.endpoint, verdict});
+  verdicts_.push_back({peer.id.get_prefix(), peer.endpoint, verdict});
 }
 
-wire::NatVerdict WitnessService::find_verdict(const Endpoint& endpoint) const {
-  const auto entry = std::ranges::find(verdicts_, endpoint, &PeerVerdict::endpoint);
+// A node that was behind a NAT may have a new address that its record did not name yet.
+wire::NatVerdict WitnessService::find_verdict(const NodeId& id, const Endpoint& endpoint) const {
+  const auto entry = std::ranges::find_if(verdicts_, [&](const PeerVerdict& candidate) {
+    return candidate.endpoint == endpoint || (candidate.id_prefix == id.get_prefix() &&
+                                              candidate.verdict == wire::NAT_VERDICT_STATEFUL);
+  });
   return entry == verdicts_.end() ? wire::NAT_VERDICT_UNKNOWN : entry->verdict;
 }
 
@@ -46,7 +51,7 @@ Task<Result<wire::CheckReachabilityResponse>> WitnessService::check_reachability
   }
   wire::CheckReachabilityResponse response;
   response.set_observed_address(endpoint.address.to_bytes());
-  response.set_remembered_verdict(find_verdict(endpoint));
+  response.set_remembered_verdict(find_verdict(sender->id, endpoint));
   if (!request.expected_address().empty() &&
       request.expected_address() != response.observed_address()) {
     response.set_outcome(wire::DIAL_OUTCOME_WRONG_ADDRESS);
@@ -109,7 +114,7 @@ Task<wire::DialOutcome> WitnessService::deliver_nonce(RecordPtr target, Endpoint
   request.set_dialled_address(endpoint.address.to_bytes());
   request.set_has_recent_contact(self_check_.may_have_contacted(endpoint.address));
   request.set_has_short_log(self_check_.get_state().has_short_log(view_.get_time()));
-  request.set_remembered_verdict(find_verdict(endpoint));
+  request.set_remembered_verdict(find_verdict(target->id, endpoint));
   const bool was_peer = view_.find_peer(target->id) != nullptr;
   const Destination destination{endpoint, target->key};
   const auto reply =

@@ -17,11 +17,12 @@ class WitnessService {
 
  private:
   struct PeerVerdict {
+    uint64_t id_prefix;
     Endpoint endpoint;
     wire::NatVerdict verdict;
   };
 
-  wire::NatVerdict find_verdict(const Endpoint& endpoint) const;
+  wire::NatVerdict find_verdict(const NodeId& id, const Endpoint& endpoint) const;
   Task<Result<wire::CheckReachabilityResponse>> check_reachability(
       const wire::CheckReachabilityRequest& request, IncomingRequest& incoming);
   Task<Result<wire::DialNodeResponse>> dial_node(const wire::DialNodeRequest& request,

@@ -162,6 +162,24 @@ TEST_F(RelayedNodeTest, NodeBehindStatefulNatStaysRelayedAfterItLosesItsState) {
   }
 }
 
+TEST_F(RelayedNodeTest, NodeBehindStatefulNatStaysRelayedAfterANewAddressAndALostState) {
+  start_network(34);
+  Member& member = network.start_new_member(sim::Firewall::kStatefulNat);
+  const auto is_direct = [&] {
+    return get_record(member)->has_positions() && !get_record(member)->is_relayed();
+  };
+  ASSERT_FALSE(world.run_until(is_direct, 100s, 1s));
+  // The node has contacted every peer from its new address, but none has its new record.
+  member.running.reset();
+  const auto mapping_times = member.host.nat_mapping_times;
+  world.get_network().assign_new_address(member.host);
+  member.host.nat_mapping_times = mapping_times;
+  member.host.disk.content = {};
+  network.start_member(member);
+  EXPECT_FALSE(world.run_until(is_direct, 100s, 1s));
+  EXPECT_TRUE(get_record(member)->is_relayed());
+}
+
 TEST_F(RelayedNodeTest, HedgedRequestsCauseOneDialBack) {
   start_network(14);
   const Member& member = network.start_new_member(sim::Firewall::kReject);
