@@ -103,3 +103,14 @@ any: `RequestDialBack`, `DialBack`, `ConfirmSubnet`, `ProvePossession`, `Forward
 `RegisterNode`, `PutEntry` and `RotateKey`. Most begin with the lookup of an id or address of 32 bytes, which a mutation rarely
 guesses. They now have constructed seeds, and the ordinary test fails if a served method has none. `DialBack` is reached through
 `RequestDialBack`. The administrator's methods stay unfuzzed, and so do a program's own snapshots and compressed receipts.
+
+The five targets for wire messages then ran together for three minutes from an empty corpus at `93f761e6`, at low priority and
+load averages of 40 to 120. They found nothing, and `response` again ran too few inputs to show much.
+
+| Target | Inputs | Edges |
+|---|---|---|
+| `connection` | 39,759 | 3,147 |
+| `frame` | 958,530 | 227 |
+| `request` | 49,093 | 49,159 |
+| `response` | 1,481 | 48,811 |
+| `statement` | 12,181,088 | 1,525 |
