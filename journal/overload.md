@@ -37,12 +37,17 @@ The changes of one row were not measured apart. "Start" is `dense-sections` with
 | 5. Hearsay is dialled over a longer time | | | 2,133; 3,429 |
 | 6. Admissions slow down at a twelfth of late dials, not a fifth | passes, 85-90% (4 seeds) | | 946; 4,750 |
 | 7. A peer that another table omits is probed once in 3 minutes, a joiner rarely. Late timers and pings announce overload | | | **0; 0** |
+| 8. The interval doubles once per round trip, and shrinks faster. Most of step 5 is removed. Overload is held for 1 minute, not 2 | passes | | 44 |
+| 9. A late dial that overlapped a prompt one is no own overload | passes, 83-90% (5 seeds) | | |
 
 - **A window cannot do it.** Admissions already had one, down to two dials. 470 nodes with two dials each end up waiting at the
   slowest few, for longer than the timeout. Only an interval gets below one dial per node.
 - **Step 7 was the cause, and steps 5 and 6 were wrong guesses.** Tables differ for as long as any node admits slowly. Each ping then started a
   comparison, and each comparison probed up to 32 omitted peers: the slowest nodes again. I found it on real processes, where a
   node with `--nat-entries 512` stuck at 174 of 470 peers, and the siblings that had admitted it made 3 dials a second.
+- **Steps 4 and 6 broke real joins,** which no simulation showed. One burst of late dials raised the interval to its limit of 4 s for minutes:
+  a distant node of `slow-nodes-fail` admitted 0.3 peers a second. And 173 nodes there announced overload in their first 30 s, because
+  the slow ones among concurrent dials end in a row. Steps 8 and 9 correct that, at the price of the 44 evictions.
 - **Two relays that cannot reach a node may both be honest,** while its third relay works. So the node refutes their reports with a new
   record, and siblings wait 4 s for that.
 - **Not built:** a listener that serves the newest connection first. It would keep some goodput at any load, but closing an old
@@ -52,6 +57,10 @@ The changes of one row were not measured apart. "Start" is `dense-sections` with
 
 A joiner keeps the connection of each admission. The dial-back and the comparison of stores then use it. In the storm's start that took
 the handshakes for dial-backs from 25,236 to 6,772, those for comparisons from 22,851 to 0, and the whole cost from 1,248 to 948.
+The first version also sent a nonce on a connection that the caller was closing, which the simulated transport does not model, and
+`relay-failures` evicted a healthy node. The caller now refuses that nonce.
+
+The open connections are NAT entries. With the default `nat_entries`, a join fills a table of 512.
 
 ## Mass failure
 
@@ -66,6 +75,7 @@ of probes, so they never had two reports. `MassFailureTest` stops 70% of 120 rou
 | Also: no wait for dead relays' reports; an evicted relayed node's reports count; suspects keep their hedges (16 seeds) | 48-60 |
 
 The late tables were those of single nodes that had no live monitor, or no live relay, while the reports passed.
+On a machine without free CPU time the scenario still fails: most nodes announce overload, so paused ones get 3 minutes.
 
 ## Replayed reports
 
