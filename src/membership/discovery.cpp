@@ -225,11 +225,11 @@ Task<> Discovery::run_comparison(RecordPtr peer) {
   auto listing = co_await dht::query_section(view_.context, peer, view_.table.get_depth(), members);
   if (!listing) co_return;
   std::ranges::sort(listing->records, {}, &NodeRecord::id);
+  const bool is_overloaded = view_.suspects_overload(peer->id.get_prefix());
   std::erase_if(members, [&](const RecordPtr& member) {
     const uint64_t id_prefix = member->id.get_prefix();
-    // A joining node is missing from many tables, and all the others would probe it again and
-    // again.
-    if (!member->has_active_positions() &&
+    // Under overload a joining node is missing from many tables for minutes.
+    if (is_overloaded && !member->has_active_positions() &&
         view_.context.random.generate_fraction() >= kJoinerCheckFraction)
       return true;
     return !listing->range.contains(id_prefix) || view_.was_admitted_recently(id_prefix) ||
@@ -238,7 +238,7 @@ Task<> Discovery::run_comparison(RecordPtr peer) {
   });
   std::ranges::shuffle(members, view_.context.random);
   // An overloaded peer lacks many live nodes, because it admits them slowly.
-  const size_t limit = view_.suspects_overload(peer->id.get_prefix()) ? 1 : kMaxOmissionCheckCount;
+  const size_t limit = is_overloaded ? 1 : kMaxOmissionCheckCount;
   members.resize(std::min(members.size(), limit));
   for (const RecordPtr& omitted : members) {
     checked_omissions_.insert_key(omitted->id.get_prefix());

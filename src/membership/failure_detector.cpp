@@ -102,6 +102,9 @@ Verdict FailureDetector::judge_timeout(Checking& check, const Probe& probe,
                                 check.start_time + kMaxGracePeriod);
     return Verdict::kNone;
   }
+  // Without hedges, one stall in a burst of load would evict a peer that others reported wrongly.
+  if (check.has_stalled && !probe.is_repeated && evidence.hedge_delay >= kProbeTimeout)
+    return Verdict::kNone;
   const bool was_online = evidence.contact_time > probe.start_time;
   if (probe.is_decisive || (evidence.is_confirmed && was_online)) {
     if (!evidence.is_confirmed) record_coverage<"failure_detector.unconfirmed_eviction">();

@@ -46,6 +46,13 @@ TEST_F(FailureDetectorTest, ReportsOfOthersEvictOnlyWithAnOwnFailure) {
   EXPECT_EQ(run_probes(wire::DIAL_OUTCOME_DROPPED, 1ms), Verdict::kEvict);
 }
 
+TEST_F(FailureDetectorTest, OneUnhedgedStallDoesNotEvict) {
+  evidence.is_confirmed = true;
+  evidence.hedge_delay = kProbeTimeout;
+  EXPECT_EQ(run_probes(wire::DIAL_OUTCOME_STALLED, 1ms), Verdict::kNone);
+  EXPECT_EQ(run_probes(wire::DIAL_OUTCOME_STALLED, 1ms), Verdict::kEvict);
+}
+
 TEST_F(FailureDetectorTest, OneRefusalDoesNotEvict) {
   EXPECT_EQ(run_probes(wire::DIAL_OUTCOME_REJECTED, 1ms), Verdict::kNone);
   EXPECT_EQ(run_probes(wire::DIAL_OUTCOME_REJECTED, 1ms), Verdict::kEvict);
