@@ -118,7 +118,10 @@ void BandController::update_bands() {
   const uint64_t stale_mask = has_complete_view ? 0 : target_mask & ~pending_mask_;
   if (!has_complete_view) bands_.parent_mask = 0;  // They have no catch-up.
   pending_mask_ = (pending_mask_ | new_mask | stale_mask) & target_mask;
-  if ((new_mask | stale_mask) != 0) {
+  // A running catch-up restarts too, because it forgets the chunks of each peer that is evicted.
+  const bool has_lost_view =
+      std::exchange(had_complete_view_, has_complete_view) && !has_complete_view;
+  if ((new_mask | stale_mask) != 0 || has_lost_view) {
     is_catch_up_running_ = false;
     activation_time_ = context_.get_time();
   }

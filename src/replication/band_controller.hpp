@@ -42,6 +42,7 @@ class BandController {
   // The syncing bands, and after a pause or an outage the active ones, until they have caught up.
   uint64_t pending_mask_ = 0;
   bool is_catch_up_running_ = false;
+  bool had_complete_view_ = false;  // At the previous update.
   TimePoint activation_time_;
   Condition update_requested_;
   TaskScope tasks_;

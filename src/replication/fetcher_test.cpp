@@ -87,6 +87,25 @@ TEST(Fetcher, APausedJoinerFetchesNothingByItsOldView) {
   EXPECT_TRUE(network.wait_until_active(5min));
 }
 
+TEST(Fetcher, AJoinerFinishesItsCatchUpAfterALongPauseOrOutage) {
+  for (const bool is_pause : {true, false}) {
+    SCOPED_TRACE(is_pause ? "pause" : "outage");
+    TestNetwork network(6);
+    network.seed_chunks(400);
+    TestNetwork::Machine& joiner = network.register_machine();
+    joiner.host.link.down_bytes_per_second = 2e6;
+    joiner.start_node();
+    ASSERT_TRUE(network.wait_until([&] { return joiner.get_replicas().size() > 20; }, 1min));
+    joiner.host.is_online = false;
+    joiner.host.loop.set_paused(is_pause);
+    network.world.run_for(7min);
+    joiner.host.is_online = true;
+    joiner.host.loop.set_paused(false);
+    ASSERT_TRUE(network.wait_until_active(10min));
+    EXPECT_EQ(joiner.get_replicas().size(), 400);
+  }
+}
+
 TEST(Fetcher, DoesNotWaitForAnUploadThatNeverEnds) {
   TestNetwork network(7);
   network.seed_chunks(1, 1);
