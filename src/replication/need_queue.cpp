@@ -50,6 +50,7 @@ bool NeedQueue::add_need(Need need) {
       need.is_resumption |= known.is_resumption;
       need.replaces_stored_copy |= known.replaces_stored_copy;
       need.deferral_count = known.deferral_count;
+      need.forward_deadline = std::min(need.forward_deadline, known.forward_deadline);
       need.queue_time = known.queue_time;
       known = std::move(need);
       return true;

@@ -78,6 +78,13 @@ TEST(NeedQueue, OrdersAResumptionThenMembersThenNextMembersThenANewBandsStandbys
   EXPECT_EQ(numbers, (std::vector{5, 4, 3, 2, 1}));
 }
 
+TEST(NeedQueue, ARepeatedListingDoesNotExtendTheWaitForAForward) {
+  NeedQueue queue(0);
+  queue.add_need({.sources = {1, 2}, .forward_deadline = TimePoint(30s)});
+  queue.add_need({.sources = {3}, .forward_deadline = TimePoint(40s)});
+  EXPECT_EQ((*queue.get_needs().begin())->forward_deadline, TimePoint(30s));
+}
+
 TEST(NeedQueue, NodesThatLackTheSameChunksStartWithDifferentOnes) {
   std::set<ChunkAddress> first_addresses;
   for (uint64_t id_prefix = 0; id_prefix < 4; ++id_prefix) {
