@@ -9,8 +9,8 @@
 
 namespace larkspur::membership {
 
-// Decides, without I/O, when to probe one peer, and when to report and evict it. Only a failed
-// probe of this node evicts; the reports of others merely decide how many it takes.
+// Decides, without I/O, when to probe one peer, and when to report and evict it. It evicts only
+// after a failed probe of this node; the reports of others merely decide how many it takes.
 class FailureDetector {
  public:
   // What the node knows apart from its probes of this peer.

@@ -7,7 +7,7 @@
 namespace larkspur::membership {
 
 // Floods new records and failure reports through the section: each node passes on to its subjects
-// what is new to it. Both are signed, and neither admits or evicts a peer by itself.
+// what is new to it. Both are signed. A record admits no peer, and only relays' reports evict one.
 class Gossip {
  public:
   Gossip(LocalView& view, Admission& admission, RpcServer& server);
