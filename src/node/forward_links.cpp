@@ -8,9 +8,11 @@ constexpr Duration kMinSampleInterval = 900ms;
 // It exceeds the time that loss-based TCP needs for a chunk on an ordinary path, so the window
 // grows until the uplink is full.
 constexpr Duration kWindowDuration = 5s;
+// The peak includes bytes that only filled the socket buffers.
+constexpr uint64_t kMeanPercentOfPeak = 70;
 constexpr uint64_t kInitialWindowSize = 6 * kMaxChunkSize;
 // The other flows fill the uplink while one dials, or waits for its receiver's disk.
-constexpr uint64_t kMinWindowSize = 4 * kMaxChunkSize;
+constexpr uint64_t kMinWindowSize = 3 * kMaxChunkSize;
 // A short queue keeps the uplink busy between two delegations.
 constexpr size_t kSpareQueueSize = 2;
 
@@ -51,7 +53,8 @@ void ForwardLinks::record_sent_bytes(uint64_t total_bytes) {
   }
   // Without a queue, the rate shows the demand and not the uplink.
   const bool has_queue = window_.get_waiter_count() > 0;
-  const uint64_t size = std::max<uint64_t>(peak_rate_ * (kWindowDuration / 1s), kMinWindowSize);
+  const uint64_t size = std::max<uint64_t>(
+      peak_rate_ * kMeanPercentOfPeak / 100 * (kWindowDuration / 1s), kMinWindowSize);
   if (size > window_size_ || has_queue) window_size_ = size;
   // Dead receivers can hold the whole window. The rate of a full uplink varies by over a half.
   const bool is_stalled = has_queue && 8 * rate <= peak_rate_;
