@@ -86,6 +86,13 @@ On 4,000 nodes that start without a known rate, 80 GB reached 3.7 Gbit/s, and 5.
 The 8 Gbit/s of the first ten seconds of a trial were a false lead: the burst of dials was not yet spent. Under CUBIC the rate stayed between 0.3 and 0.9 Gbit/s for 750 s:
 224 flows of 3 Mbit/s are the bound.
 
+## BBR and the storm: open
+
+With BBR everywhere, a real put at 300 Mbit/s held only 83% in its steady state. In `speed-storm`, which uses BBR, the 30 puts reached 60 to 81%
+and 71 to 81%, with 70 to 98% of the CPUs busy. A guess: BBR's standing queue, or a late probe, lowers the limit until gaps idle the link.
+With the limit held at 2 s of the rate or more, one run reached 80 to 86%, but it had more idle CPU, and its one traced client stayed
+above that floor. So the floor was not kept. Alternating runs on a quiet machine would decide it.
+
 ## The simulator against real processes
 
 Reno, seconds for an equal number of chunks. The simulator has no process start, manifest or catalog, and faster fiber.
