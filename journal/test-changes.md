@@ -323,3 +323,9 @@ record has spread, a new identity as well can still pass as dialable while its m
 In `clock-skew` seed 4687 at `bcfdc73`, the three nodes that restart with empty disks were the three relays of one node. It had no relay for 3 s, its peers
 evicted it, and a copy went to the next rank. The ground truth called the node reachable throughout, because the relays restart in no time. It now
 counts no relay that is still probing, as it counts no dead one.
+
+## Copies that arrive late
+
+`IndexOfSuspendedNodeOrFailedDiskIsNoCopy` tests which indexes the census believes. It assumed that all copies exist 10 s after an upload. At `3936827`
+six of 480 arrived between 10 and 15 s, within the 30 s that forwarding may take, and the test failed. It now waits up to those 30 s until the six
+working nodes, the suspended one too, hold every chunk, and then expects the same histogram. That is looser in time and as strict about the census.

@@ -85,7 +85,11 @@ TEST_F(HealthTest, IndexOfSuspendedNodeOrFailedDiskIsNoCopy) {
   change_books(accounting::append_sanction, hosts[1].identity.id, wire::SANCTION_KIND_SUSPENDED);
   hosts[2].host.disk.is_failing = true;
   upload_file("later", kChunkCount);
-  world.run_for(10s);
+  const auto has_all_chunks = [](const auto& host) {
+    return std::ssize(host.get_replicas()) == ptrdiff_t{2} * kChunkCount;
+  };
+  ASSERT_TRUE(
+      world.run_until([&] { return std::ranges::count_if(hosts, has_all_chunks) == 6; }, 30s, 1s));
   EXPECT_THAT(get_status().census().copy_histogram(),
               ElementsAre(0, 0, 0, 0, 0, 2 * kChunkCount, 0, 0));
 }
