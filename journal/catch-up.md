@@ -39,3 +39,10 @@ forge. So every differing peer is asked for its own list, about 200 bytes per mi
 source only for what it listed. False counts could keep a bisection going for ever, so each count
 must be backed by the next level. A chunk that only one peer lists delays activation by 20 s, and
 one that several list by 5 minutes.
+
+## An outage during a catch-up
+
+An active node restarted its catch-up when it lost its view, because that made its bands pending. A joiner's bands were pending already, so nothing
+restarted. Offline for 7 minutes, it evicted its sources, which dropped their lists, and on its return it activated with 26 of its 400 chunks. The
+first guess was a pause, after which the 5-minute stall timeout would be due, but that case passed. Now each loss of the view restarts the catch-up.
+Pauses and outages of 20 s to 15 minutes among 3, 6 and 12 nodes (48 simulated cases) all activate with the whole share.
