@@ -18,7 +18,7 @@ reach only dialable ones. Headers and acknowledgements leave about 115 Mbit/s.
 | Holders claim the remaining copies when their uplink is free | The best balance, but a reservation and two more requests per copy. Not built. |
 | **A star whose waiting copies are delegated** | Nothing changes while the coordinator's uplink has room. |
 
-A node keeps 5 s of its peak send rate in flight, at least four chunks, and queues the rest. A receiver's answer says how many copies
+A node keeps 3.5 s of its peak send rate in flight, at least three chunks, and queues the rest. A receiver's answer says how many copies
 it could start soon, and the coordinator gives it queued ones. Relayed receivers go first, because they are the idle ones.
 The coordinator trusts no delegate: it then sends its own `StoreChunk`, which a receiver that has the chunk answers without reading the payload.
 
@@ -33,9 +33,10 @@ The coordinator trusts no delegate: it then sends its own `StoreChunk`, which a 
 | Repair waits 30 s for a queued copy, a forward waits for a running repair, 3 admitted chunks | 265 | 79% | 4.52; 1.80; 0.34 | 4; 90 |
 | No relayed coordinator while an overloaded network takes other chunks | 261 | 90% | 4.27; 1.74; 0 | 1; 35 |
 | A window of 4 chunks | 257 | 91% | 4.41; 1.62; 0 | 2; 64 |
-| **The window grows while the node sends under half of its peak** | 273 | 91% | 4.49; 1.54; 0 | 3; 76 |
+| The window grows while the node sends under half of its peak | 273 | 91% | 4.49; 1.54; 0 | 3; 76 |
 
-The last change costs time here. It stays, because dead receivers could otherwise hold a whole window for 16 s.
+These rows kept 5 s of the peak in flight. The last change was against dead receivers, which could hold a whole window for 16 s.
+Another seed gave it 86%, so differences of a few points are noise.
 
 Not kept, each against the row with a window of 3 that it varied: a window of 2 with a longer queue at delegates (298 s, 73% against 265 s, 79%),
 relayed standbys before all dialable members (268 s, 79%), and 2 admitted chunks (298 s, 88% against 261 s, 90%).
@@ -51,17 +52,30 @@ Real processes, one run each of `overload`:
 | Failed forwards; duplicates, MiB | 705; 121 | 167; 11 |
 | The largest node, MiB | 43.5 | 39.4 |
 
+Later runs, each alone on 8 cores: the worst 30 s, and when the last chunk was saved.
+
+| Window | `overload` | `overload-disks` | 21 clients, no relayed nodes | `link-100` |
+|---|---|---|---|---|
+| It grows below half of the peak | fails P3 and P5; relayed nodes send 0.2 Mbit/s | fails, 78% | fails, 75%, on a shared machine | |
+| It grows only while below an eighth; nothing is abandoned on a busy uplink | 84%, 349 s; fails, as P3 is undecided for one chunk | 81%, 347 s | 83%, 290 s | 90.3% |
+| **And 3.5 s and 3 chunks instead of 5 s and 4** | 89.6%, 320 s | 81%, 333 s | 89.4%, 296 s | 90.1% |
+
+`link-300` put 60% and 62% of its link with the last two. It was not run without a window, so that cause is not excluded.
+With the second, on a shared machine, `overload-churn` failed with 65%, while repair sent 1.2 GB.
+
 ## What remains
 
-The windows had 92 to 100 Mbit/s for two minutes. The peak is the start of the surge, when the queues fill with copies
-of chunks that are already saved. The lowest windows are the last ones, in which half of the uploads end. Dialable nodes sent 4.4 to 4.5 Mbit/s
-without headers, which is their link. Relayed ones sent 2.9 to 3.2: a coordinator starts four copies itself before any receiver can take one.
+The windows have 93 to 100 Mbit/s for 160 s. The peak is the start of the surge, when the queues fill with copies
+of chunks that are already saved. The lowest windows are the last ones, in which half of the uploads end. Dialable nodes send 4.4 Mbit/s
+without headers, and relayed ones 3.6: a coordinator starts three copies itself before any receiver can take one.
 
 In `overload-disks`, a fifteenth of the nodes stop storing and so stop forwarding, and repair takes another 5% of the uplinks. That bounds
 the goodput at about 89% of the earlier one.
 
 ## Wrong guesses
 
+- The simulator's send rate is smooth, so it passed the growing window. A real rate counts bytes when the socket takes them. One low sample
+  enlarged the window, which emptied the queue, without which it never shrank. Nothing was delegated any more.
 - The queue alone should have helped. But hinted handoff and anti-entropy took a queued copy for a lost one, and sent a seventh of all copies, often twice.
 - The remaining dip, 90 s into the surge, looked like a queue that drains. A trace showed that chunks which had been refused for 45 s
   all moved to relayed coordinators at once.

@@ -48,3 +48,16 @@ and 300 processes on 8 cores take three times that. Functions of a few instructi
 
 The wrong guess was that a wake-up per packet was most of the cost. The test bed's shaper passes segments in batches, so it may hide that gain.
 Reaching 40 ms needs fewer dials or a cheaper handshake than OpenSSL 3.0's. Neither was built.
+
+## On loopback
+
+| `make bench`, three alternating runs on 32 idle cores | `387c949` | 0.1.0 |
+|---|---|---|
+| `--nodes 6 --standby-count 0`: put; get; second get, MiB/s | 291-380; 443-662; 822-1,049 | 340-391; 290-912; 1,082-1,273 |
+| Nodes' CPU, s per GiB put; a node's peak, MiB | 17.1-19.8; 39 | 17.3-18.6; 38 |
+| The client's peak, MiB | 1,931 | 411 |
+| `--nodes 100 --mib 256`: put; nodes' CPU | 233-259; 38-42 | 296-345; 31 |
+
+With 6 nodes the CPU time is unchanged.
+With 100 it is about a quarter higher, for a put of one second that follows the nodes' start. That difference was not isolated.
+The client's larger peak is its window, which above 1 Gbit/s follows the rate.
