@@ -86,3 +86,11 @@ On a machine without free CPU time the scenario still fails: most nodes announce
 | A sequence per reporter | Chosen. A receiver keeps reports for a minute, refuted ones too, and then the highest sequence. |
 
 A node that joined later can be shown each old report once. All reports count toward 32 a minute for each reporter.
+
+## Open
+
+One run each on real processes, on machines of 8 cores. `absent-holders` and `mass-join` pass.
+
+- `partitions` evicts one healthy node in the burst after the partition heals. It was three before a confirmed stall got a second probe.
+- `slow-nodes-fail` has two nodes that are not fully active in time. Their self-checks ended after 43 and 71 s, and neither
+  announced overload. The cause is not isolated.
