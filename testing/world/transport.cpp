@@ -58,6 +58,12 @@ std::unexpected<Error> make_timeout_error(const auto& call, bool is_dial, bool i
   return error;
 }
 
+bool may_reuse_connection(const Endpoint& endpoint, const Destination& destination,
+                          const CallOptions& options) {
+  return (endpoint == destination.endpoint || !destination.may_dial) &&
+         !options.use_fresh_connection;
+}
+
 }  // namespace
 
 struct SimulatedTransport::OutgoingCall final : Stream {
@@ -184,9 +190,7 @@ Task<Result<CallResult>> SimulatedTransport::call(Destination destination, Metho
   const bool is_pooled = destination.key && keeps_connection(options);
   if (is_pooled && options.flow_index == 0 && handler_ != nullptr)
     packet.serving_caller_instance = instance_;
-  if (connection != nullptr &&
-      (connection->endpoint == destination.endpoint || !destination.may_dial) &&
-      !options.use_fresh_connection) {
+  if (connection != nullptr && may_reuse_connection(connection->endpoint, destination, options)) {
     packet.connected_instance = connection->peer_instance;
     call.peer.endpoint = packet.destination.endpoint = destination.endpoint = connection->endpoint;
   } else if (!destination.may_dial) {
@@ -207,11 +211,11 @@ Task<Result<CallResult>> SimulatedTransport::call(Destination destination, Metho
   auto result =
       co_await exchange_messages(call, std::move(packet), deadline, find_idle_timeout(options));
   if (call.peer_instance) connections_.record_contact(address);
-  if (is_pooled && (call.peer_instance || !options.use_fresh_connection)) {
-    if (call.peer_instance) {
-      connections_.record_use(*destination.key, destination.endpoint, *call.peer_instance,
-                              options.flow_index);
-    } else if (is_acknowledged && !result && result.error().code == ErrorCode::kTimeout) {
+  if (is_pooled && call.peer_instance) {
+    connections_.record_use(*destination.key, destination.endpoint, *call.peer_instance,
+                            options.flow_index);
+  } else if (is_pooled && !options.use_fresh_connection) {
+    if (is_acknowledged && !result && result.error().code == ErrorCode::kTimeout) {
       connections_.record_silence(*destination.key, deadline - options.timeout);
     } else {
       connections_.close_connection(*destination.key, options.flow_index);
