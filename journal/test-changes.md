@@ -329,3 +329,9 @@ counts no relay that is still probing, as it counts no dead one.
 `IndexOfSuspendedNodeOrFailedDiskIsNoCopy` tests which indexes the census believes. It assumed that all copies exist 10 s after an upload. At `3936827`
 six of 480 arrived between 10 and 15 s, within the 30 s that forwarding may take, and the test failed. It now waits up to those 30 s until the six
 working nodes, the suspended one too, hold every chunk, and then expects the same histogram. That is looser in time and as strict about the census.
+
+## Too few relayed reads
+
+`FaultyRelayTest.CostsOnlyTime` requires over 50 relayed reads, to show that relays were exercised. At `3936827` its four cases had 53, 57, 69 and 46,
+so the last failed, with every byte right and in time. Adding the calls that faulty relays lost gave 47, and was dropped. The reader now has a quarter
+fewer connections and dials, and relays 98 to 176 calls. Every limit is unchanged, so the case is harder.

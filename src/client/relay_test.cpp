@@ -71,12 +71,12 @@ class RelayTest : public ClusterTest {
   static constexpr size_t kNodeCount = 70;
   static constexpr size_t kChunkCount = 500;
 
-  // The client may dial 30 nodes at once and then 0.75 a second.
-  std::unique_ptr<ClientProcess> start_limited_client() {
-    return cluster.start_client(user, {}, [](NetworkContext context, const NodeIdentity&) {
-      return std::make_unique<NatLimitedTransport>(
-          context.loop, context.transport,
-          NatLimits{.connection_count = 20, .dial_count_per_window = 120});
+  // By default, the client may dial 30 nodes at once and then 0.75 a second.
+  std::unique_ptr<ClientProcess> start_limited_client(NatLimits limits = {
+                                                          .connection_count = 20,
+                                                          .dial_count_per_window = 120}) {
+    return cluster.start_client(user, {}, [limits](NetworkContext context, const NodeIdentity&) {
+      return std::make_unique<NatLimitedTransport>(context.loop, context.transport, limits);
     });
   }
 
@@ -88,7 +88,8 @@ class RelayTest : public ClusterTest {
     EXPECT_EQ(fetch_spent_amount(user), sum_prices(chunks));
     // Connected nodes coordinate for the uploader, so only its lookups and retries need relays.
     EXPECT_LT(uploader->context.transport.get_statistics().dial_count, kChunkCount / 5);
-    const auto reader = start_limited_client();
+    // With the uploader's limits, a reader has a connected holder of nine chunks in ten.
+    const auto reader = start_limited_client({.connection_count = 15, .dial_count_per_window = 90});
     EXPECT_EQ(get_outcome_name(world.run_task(
                   download_file(user.host.loop, reader->client, list_addresses(chunks)))),
               "success");
