@@ -335,3 +335,15 @@ working nodes, the suspended one too, hold every chunk, and then expects the sam
 `FaultyRelayTest.CostsOnlyTime` requires over 50 relayed reads, to show that relays were exercised. At `3936827` its four cases had 53, 57, 69 and 46,
 so the last failed, with every byte right and in time. Adding the calls that faulty relays lost gave 47, and was dropped. The reader now has a quarter
 fewer connections and dials, and relays 98 to 176 calls. Every limit is unchanged, so the case is harder.
+
+## The second reader's verdicts on the last changes
+
+| Change | Verdict |
+|---|---|
+| A new address clears the simulated NAT's mappings | Right, and it hid nothing: replayed on `bcfdc73`, seed 6962 fails with it, and passes with the product's fix. |
+| A probing relay is no working path | Looser, and right: nobody could reach that node. Seed 4687 passes with an identical trace. |
+| `IndexOfSuspendedNodeOrFailedDiskIsNoCopy` waits up to 30 s | Looser in time, which was not its subject, and within the product's bound. It now also asserts every copy. |
+| The reader of `FaultyRelayTest` has fewer connections | As strict: a harder workload under the same limits. |
+| `ShedsCallsWhileDialsStall…` | It follows a changed mechanism, still with exact counts, and allows 5 s for the recovery instead of 30. |
+| `section-storm` starts over 150 s instead of 40, and restarts over 60 s instead of 30 | A gentler setup. The storm, the links, the 640 s after it and the limit are the same. |
+| `year-one` stores exactly its share of chunks | Right: it had rounded up to a batch, by under 1%. |
