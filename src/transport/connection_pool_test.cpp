@@ -1,4 +1,4 @@
-#include <linux/filter.h>
+#include <netinet/in.h>
 #include <sys/socket.h>
 
 #include "transport/raw_peer_fixture.hpp"
@@ -109,10 +109,10 @@ TEST_F(ConnectionPoolTest, RedialsPeerThatRestarted) {
 TEST_F(ConnectionPoolTest, DropsConnectionWhoseRequestIsNotAcknowledged) {
   const Peer client = start_peer();
   const auto peer = connect_to_raw_peer(client);
-  sock_filter drop_packet = BPF_STMT(BPF_RET | BPF_K, 0);
-  const sock_fprog filter{.len = 1, .filter = &drop_packet};
-  ASSERT_EQ(
-      setsockopt(peer->get_descriptor(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof(filter)), 0);
+  // The peer's kernel drops each segment, because its TTL is below this minimum.
+  const int min_ttl = 255;
+  ASSERT_EQ(setsockopt(peer->get_descriptor(), IPPROTO_IP, IP_MINTTL, &min_ttl, sizeof(min_ttl)),
+            0);
   EXPECT_THAT(call(client, raw_destination, kEcho, {}, make_options(30ms)),
               fails_with(ErrorCode::kTimeout, "request timed out"));
   EXPECT_EQ(client->get_statistics().connection_count, 0);
