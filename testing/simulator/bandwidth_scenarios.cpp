@@ -166,11 +166,11 @@ void measure_idle_repair(Simulation& simulation) {
   simulation.checker.check_events();
   const auto missing = list_missing_replicas(simulation, simulation.checker.get_saved_addresses());
   const double bound_s = compute_bound_s(simulation, missing);
-  const double repair_s = measure_repair_s(simulation, missing);
-  simulation.figures["bound_s"] = bound_s;
+  // `missing` gives only the bound: it ignores relayed nodes that are about to replace their relays.
+  const double repair_s = to_seconds(simulation.wait_for_repair());
+  simulation.figures.update(
+      {{"missing_replica_count", missing.size()}, {"bound_s", bound_s}, {"repair_s", repair_s}});
   check_repair_time(simulation, repair_s, bound_s);
-  simulation.wait_for_repair(0s);
-  simulation.expect_that(repair_s <= to_seconds(kRepairTimeout), "repair ends within 10 minutes");
   simulation.checker.check_repair_traffic();
 }
 
