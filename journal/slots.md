@@ -94,9 +94,8 @@ I expected the slow uplinks to bound the storm, and planned to have sources repo
 instead the downlink of one dsl node that inherits a few large ranges, and repair keeps that link full from detection to the end.
 So nothing more was built.
 
-Real nodes with 0.5 Mbit/s up and 1.5 down receive about a fifth less while they also serve as sources, probably because the full uplink
-drops acknowledgements. With an MTU of 9,000 they received under half, and `slow-downlinks` took 1.75 times its bound. A source with a long
-backlog could refuse chunks that others have. That was not tried: where uplinks are the bound, it would leave some idle.
+Real nodes on slow links [were slower](repair-on-slow-links.md). With an MTU of 9,000 they received under half of their rate, and
+`slow-downlinks` took 1.75 times its bound.
 
 ## Stalls found by reading
 
@@ -113,6 +112,8 @@ and 29 s without.
 | A changed list counted as read although reading it had failed (unit test only) | The round of its previous version finished it | A list belongs to its last round |
 | An upload that never ends blocked the repair of its chunk | A fetch yields to an arriving copy | It yields for a minute. A push still yields without a bound |
 | A source that trickles held a chunk for 10 minutes (modelled by a delayed call) | An idle timeout alone | A chunk with another source leaves after 8 mean durations, and at least 2 minutes |
+| Busy colluders that list the same false chunks filled the queue. In the test it took three; two were not enough | Only needs with one source counted per peer | A full queue keeps 128 needs per peer whose sources have all stalled, and returns the rest to their lists. It would take 32 colluders |
+| A joiner that had been paused fetched by its old view | Only active nodes waited for a complete view | All do |
 
 ## When a copy may go
 

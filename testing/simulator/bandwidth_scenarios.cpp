@@ -166,7 +166,8 @@ void measure_idle_repair(Simulation& simulation) {
   simulation.checker.check_events();
   const auto missing = list_missing_replicas(simulation, simulation.checker.get_saved_addresses());
   const double bound_s = compute_bound_s(simulation, missing);
-  // `missing` gives only the bound: it ignores relayed nodes that are about to replace their relays.
+  // `missing` gives only the bound: it ignores relayed nodes that are about to replace their
+  // relays.
   const double repair_s = to_seconds(simulation.wait_for_repair());
   simulation.figures.update(
       {{"missing_replica_count", missing.size()}, {"bound_s", bound_s}, {"repair_s", repair_s}});
