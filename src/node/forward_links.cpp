@@ -5,8 +5,7 @@ namespace {
 
 // A shorter interval would measure how fast the socket buffers fill.
 constexpr Duration kMinSampleInterval = 900ms;
-// It exceeds the time that loss-based TCP needs for a chunk on an ordinary path, so the window
-// grows until the uplink is full.
+// The window of a slow uplink, which a few flows fill. Further copies are better delegated.
 constexpr Duration kWindowDuration = 5s;
 // The peak includes bytes that only filled the socket buffers.
 constexpr uint64_t kMeanPercentOfPeak = 70;
@@ -15,6 +14,17 @@ constexpr uint64_t kInitialWindowSize = 6 * kMaxChunkSize;
 constexpr uint64_t kMinWindowSize = 3 * kMaxChunkSize;
 // A short queue keeps the uplink busy between two delegations.
 constexpr size_t kSpareQueueSize = 2;
+// Beyond the rate of a few flows, each flow is limited by its path. This exceeds the time that
+// loss-based TCP needs for a chunk on a lossy path, so the window grows until the uplink is full.
+constexpr uint64_t kFewFlowsRate = 1'250'000;
+constexpr Duration kLossyChunkDuration = 15s;
+
+uint64_t compute_window_size(uint64_t peak_rate) {
+  const uint64_t excess_rate = peak_rate - std::min(peak_rate, kFewFlowsRate);
+  return std::max<uint64_t>({kMinWindowSize,
+                             peak_rate * kMeanPercentOfPeak / 100 * (kWindowDuration / 1s),
+                             excess_rate * (kLossyChunkDuration / 1s)});
+}
 
 }  // namespace
 
@@ -53,8 +63,7 @@ void ForwardLinks::record_sent_bytes(uint64_t total_bytes) {
   }
   // Without a queue, the rate shows the demand and not the uplink.
   const bool has_queue = window_.get_waiter_count() > 0;
-  const uint64_t size = std::max<uint64_t>(
-      peak_rate_ * kMeanPercentOfPeak / 100 * (kWindowDuration / 1s), kMinWindowSize);
+  const uint64_t size = compute_window_size(peak_rate_);
   if (size > window_size_ || has_queue) window_size_ = size;
   // Dead receivers can hold the whole window. The rate of a full uplink varies by over a half.
   const bool is_stalled = has_queue && 8 * rate <= peak_rate_;
