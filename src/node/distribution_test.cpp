@@ -134,6 +134,21 @@ TEST(ForwardLinks, TheWindowGrowsOnlyWhileItsForwardsAreStalled) {
   EXPECT_LE(window.get_capacity(), initial_capacity);
 }
 
+TEST(ForwardLinks, SlowFlowsFillAFastUplink) {
+  constexpr uint64_t kFlowRate = 300'000;
+  constexpr uint64_t kUplinkRate = 12'500'000;
+  VirtualLoop loop;
+  node::ForwardLinks links(loop, 0);
+  uint64_t sent_bytes = 0;
+  for (int second = 0; second < 20; ++second) {
+    sent_bytes += std::min<uint64_t>(links.get_window().get_capacity() / kMaxChunkSize * kFlowRate,
+                                     kUplinkRate);
+    loop.run_for(1s);
+    links.record_sent_bytes(sent_bytes);
+  }
+  EXPECT_EQ(links.get_send_rate(), kUplinkRate);
+}
+
 TEST_F(DelegationTest, OtherHoldersSendTheWaitingCopiesAndNoneIsSentTwice) {
   store_chunks();
   EXPECT_LE(count_sent_copies(*holders[0]), 4 * kChunkCount);
