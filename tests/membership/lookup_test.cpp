@@ -120,10 +120,11 @@ TEST_F(LookupTest, SlowOrBlackHoledNearestNodesKeepTheirRankAndCostNoTimeout) {
     ASSERT_TRUE(world.run_task(client.finder.find_nearest(client.process.context.random(), 1)));
     sim::Host& slow = find_member(expected[1]).host;
     slow.link.latency = 500ms;
-    world.get_network().set_partition([&client, blocked = &find_member(expected[0]).host](
-                                          const sim::Host& source, const sim::Host& destination) {
-      return &source == &client.host && &destination == blocked;
-    });
+    world.get_network().set_partition(
+        [client_host = &client.host, blocked = &find_member(expected[0]).host](
+            const sim::Host& source, const sim::Host& destination) {
+          return &source == client_host && &destination == blocked;
+        });
     const TimePoint start_time = world.get_time();
     EXPECT_EQ(look_up(client, target), expected);
     EXPECT_LT(world.get_time() - start_time, 3s);
