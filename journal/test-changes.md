@@ -347,3 +347,7 @@ fewer connections and dials, and relays 98 to 176 calls. Every limit is unchange
 | `ShedsCallsWhileDialsStall…` | It follows a changed mechanism, still with exact counts, and allows 5 s for the recovery instead of 30. |
 | `section-storm` starts over 150 s instead of 40, and restarts over 60 s instead of 30 | A gentler setup. The storm, the links, the 640 s after it and the limit are the same. |
 | `year-one` stores exactly its share of chunks | Right: it had rounded up to a batch, by under 1%. |
+| The simulated `slow-downlinks` and `section-storm` time the repair of every group again | As strict: the rule of `7096fca`, with the same limits. |
+
+`P3.restart_traffic` now counts a store that shrank as having gained nothing, which is this reader's own change. In `nightly-absences`, a node deleted 8 MiB of
+surplus copies 100 s after its restart. Its limit became negative, so it failed with 0.3 MB received, as it would have with none. The check passes on that record now.

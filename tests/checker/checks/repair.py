@@ -147,7 +147,8 @@ def _check_restart(run: Run, verdict: Verdict, node: Node, start_s: float) -> No
         return
     status = run.observations.nodes[node.name].status["stored_bytes"]
     kept_bytes = status.get_value(start_s) or 0
-    missed_bytes = (status.get_value(last["t"] + RESTART_WINDOW_S) or 0) - kept_bytes
+    # A deletion of surplus copies can shrink the store, which must not make the limit negative.
+    missed_bytes = max(0, (status.get_value(last["t"] + RESTART_WINDOW_S) or 0) - kept_bytes)
     address = node.conditions.get_value(start_s).address
     received_bytes, sent_bytes = (
         _get_counter(last, address, key) - _get_counter(first, address, key)
