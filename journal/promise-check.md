@@ -226,3 +226,64 @@ Seeds 0 to 9,999 at `3613f69`, with the defaults: 9,995 pass. None of the five f
 
 At the same commit, `year-one-nat` repaired in 215, 290, 535, 370, 145 and 420 s with seeds 1, 2, 3, 5, 6 and 8. Seeds 4, 7, 9 and 10 were
 stopped after 11 minutes of wall time on a busy machine, without a result. Seed 7 had been the slowest before, with 565 s.
+
+## The final check of release 0.2.0
+
+Another reader, who had written none of the product, listed the promises from the design, the README and the guides before reading the sections above.
+[test-changes.md](test-changes.md) has that reader's verdicts on the changed tests.
+
+| Promise | Judged by |
+|---|---|
+| P1, P3, P4: receipts are durable, standbys get their copies and nothing is paid twice, whoever coordinates or forwards | new: `forwarder-failures` |
+| P5 with P1 to P4: overload only delays an upload, also while nodes and clients fail | new: `overload-churn` |
+| A node behind NAT never passes as dialable, even if its witnesses lose their state too; an old disk catches up; a restart needs no ledger; a waiting upload says why | new: `nat-restarts` |
+| P2; no slow, full or dishonest node fails an upload; the recovery kit brings back every link; no two copies share a subnet; only proved copies are deleted; detection in 60 s; the limits on memory | the older scenarios |
+| `SAFE TO ERASE`, privacy, `get` never overwrites, `leave`, rate limits, payouts, restore and failover, suspensions, splits, the upgrade, P3 at year one | not here; only system tests and simulations |
+
+### Two rounds before the last fixes
+
+Twelve scenarios and 10,000 seeds ran at `bcfdc73`, where 4 scenarios and 9,996 seeds passed. Then 16 of 21 scenarios passed at `91dcdf7`.
+
+| Finding | Cause |
+|---|---|
+| `overload`: 15 uploads outlasted the run. `overload-disks`: 78% of the peak | Relayed nodes sent 0.2 of their 5 Mbit/s. On real rate samples the forwarding window only grew, so nothing was delegated. The simulator had not shown it. Fixed. |
+| `faulty-relays` seed 6805: one chunk failed for 14 minutes | A relay changed the payload's size, and the node signed its refusal, so the client kept trusting that relay. Fixed. |
+| `nat-restarts`: 14 s without a reason | The catalog's call did not report its wait for the ledger. Fixed. |
+| `absent-holders`: an upload sent 1.78 times its size | It repeated transfers while no chunk was saved. Fixed. |
+| `slow-nodes-fail`: `P1.group` for 3 chunks | One relayed node on a path of 1.4 s synced for 150 s, so the next rank signed. Improved, but see below. |
+| `random-parameters` 6962, `tiny-network` 1924, `clock-skew` 4687 | A NAT verdict was lost with a changed address; a forward outlived its receiver's rank; an error in the ground truth. All were fixed. |
+| `mass-join`: a dead node in three tables for 102 s | Not isolated by the reader. It did not recur. |
+| `mass-failure` had no failed read; `interrupted-blocks` left one chunk undecided | Parity rebuilt every lost chunk; a corrupt copy was found in the last second. |
+
+### The runs at `3936827`
+
+One run each, alone on a machine of 4 or 8 cores. `churn-storm` had 20 machines without shaping, and `speed-storm` 16 with rate limits; neither had added delay.
+
+Passed: `churn-storm`, `speed-storm`, `crashes`, `heavy-churn`, `mass-failure`, `mass-join`, `mass-restart`, `shrinking-sections`, `dishonest-nodes`, `withheld-quotes`,
+`refused-quotes`, `disk-faults`, `resumed-uploads`, `interrupted-blocks`, `link-last-chunks`, `two-homes`, `once-full-nodes`, `distant-signer`, `unreachable-signers`,
+`relay-failures`, `overloaded-nodes-fail`, `overload` (85% of its peak), `overload-disks` (87%), `forwarder-failures` and `nat-restarts`. With `relayed_nodes` off:
+`smoke`, `crashes`, `unreachable-signers`, and `overload` with 21 clients (89.9%). Not run: `host-power-loss` and the other scenarios for many machines.
+The median upload of `speed-storm` had 89% of its link, but **the slowest had 49%**, which no check judges.
+
+| Promise | Result | Cases |
+|---|---|---|
+| P1 | held | 53,872 of receipts, 51,831 groups, 140,091 signed copies on disk, 2,254 receipts before a restart, 10,276 reads |
+| P2 | held | 10,261 reads with right bytes, and 10 with a documented error |
+| P3 | held where decided | 51,710 chunks repaired in time, and 35 undecided. `mass-failure` killed every holder of 32 |
+| P4 | held | 51,777 chunks paid once at the agreed price, by 503 clients |
+| P5 | held with the defaults, but for one run's goodput | 1,019 of 1,046 uploads ended, none with an error. The other 27 are in the first row below |
+
+| Not passed | What happened |
+|---|---|
+| `overload` with `relayed_nodes` off | 27 of 32 uploads were still running at 360 s, which leaves P3 undecided for 34 chunks. Goodput was steady at 71 of a nominal 83 Mbit/s, and the workload, sized for 150 holders, needs 73. |
+| `overload-churn` | `P5.goodput`: from a peak of 92 Mbit/s to 62, and it stayed near 65 after the faults. Every upload succeeded. Not isolated. |
+| `partitions` | 17 evictions of healthy peers and one copy beyond the standbys. The cores were 98% busy around the end of the first partition; in an earlier round, nodes sent 6,000 SYNs a second during it. It failed in all three rounds, and had passed at `c3942de`. |
+| `slow-nodes-fail` | Two distant nodes still synced some bands at 126 and 143 s. It too failed in all rounds, and had passed at `c3942de`. |
+| `absent-holders` | Five copies went beyond the standbys. Three are explained by a relayed node that no relay reached for 46 s, and that the checker counts as reachable. |
+| `slow-links` | Three nodes listed a dead relayed node for up to 76 s. It had been evicted, and had announced new relays 3 s before it died. |
+| `hung-disks` | One node withdrew after 61 s. Two did after 44 s by their logs, but their status samples came late. |
+| `smoke` | P3 is undecided for a chunk whose corrupt copy was found in the last second. |
+| `slow-downlinks` | Its limit of 345 s is undecided for one chunk: the inventory that has it was written 0.1 s later. |
+| `nightly-absences` | `P3.restart_traffic`, through an error in the checker. |
+
+All 18 broken builds failed their checks, and the intact build passed them. The simulator passed seeds 0 to 19,999, twice those of `make sim-campaign`.
