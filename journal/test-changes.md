@@ -351,3 +351,6 @@ fewer connections and dials, and relays 98 to 176 calls. Every limit is unchange
 
 `P3.restart_traffic` now counts a store that shrank as having gained nothing, which is this reader's own change. In `nightly-absences`, a node deleted 8 MiB of
 surplus copies 100 s after its restart. Its limit became negative, so it failed with 0.3 MB received, as it would have with none. The check passes on that record now.
+
+Another reader confirmed that change, and these three: the uploads added to `mass-failure` only add cases; `DropsConnectionWhoseRequestIsNotAcknowledged`
+drops segments by `IP_MINTTL`, which needs no root; and `SlowOrBlackHoled…` no longer leaves a dangling callback. No assertion changed.
