@@ -80,3 +80,18 @@ the goodput at about 89% of the earlier one.
 - The remaining dip, 90 s into the surge, looked like a queue that drains. A trace showed that chunks which had been refused for 45 s
   all moved to relayed coordinators at once.
 - A run on a machine with 16 GiB fell to zero goodput. The stores are in memory and need 19 GB, so the kernel was killing processes.
+
+## The window on fast uplinks
+
+A window of 3.5 s of the peak rate cannot grow while one lossy flow needs longer than that for a chunk. Now it also covers 15 s of the rate beyond 1.25 MB/s,
+which leaves the slow uplinks of `overload` as they were. One run each of `link-300`, on a machine that builds saturated, so none is valid:
+
+| Window | Rate in the middle, MB/s of 37.5 | Whole put |
+|---|---|---|
+| `bcfdc73`: in effect none | 33 to 34 | stopped after 45 s |
+| `3936827`: 3.5 s | 23 | 55% |
+| `5fcf7cb`: with the 15 s | 30 to 35 | 64% |
+
+So the window caused the low rate, but the last run lost most of its gain in a tail of 30 s at 4.5 MB/s, with idle cores. Its cause is not isolated;
+dsl nodes that now take too many copies are the first thing to check. Flows under about 2.3 Mbit/s still do not start the growth without a burst.
+The headline runs at `203e590` preceded both windows.

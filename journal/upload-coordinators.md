@@ -104,3 +104,15 @@ Reno, seconds for an equal number of chunks. The simulator has no process start,
 
 The last four real figures are from one run on a shared machine. The simulator is 1 to 7% too fast. It did not show the starved flows at 0.5 Mbit/s,
 nor the loss under BBR.
+
+## The storm
+
+With saturated CPUs, the slowest put of `speed-storm` reached 60 and 71%. A floor on the transfer limit of 2 s of the delivered rate seemed to help.
+Both then ran in turn on 32 otherwise idle cores, cut to 180 s and one final read. The first run of each outlasted the benchmark's timeout and gave no figure.
+
+| At `3936827` | Slowest put, % | Median, % |
+|---|---|---|
+| Without the floor | 80.5, 80.9 | 86.6, 86.3 |
+| With it | 82.6, 74.0 | 87.2, 85.3 |
+
+The floor gains nothing, and was dropped.
