@@ -71,6 +71,48 @@ the four quarters of their nodes in 14, 18, 28 and 40% of the time.
 In both, one host of about half the median's speed never left 100%, and its nodes were evicted and readmitted without end. An idle node
 made 0.8 dials a second, where 0.1.0 had made 0.17. Those were a loop: while any two tables differed, monitors probed the omitted peers again.
 
+## Rehearsals
+
+With that loop fixed, the start lengthened to the full size's 600 s, 39 nodes a core instead of 43, and an MTU of 60,000. Those four
+changes were not measured apart, and the start within 330 s has not run again. An MTU of 1,500 would need about as many cores again for the tunnel alone.
+
+| Commit | Scenario, seeds | Result |
+|---|---|---|
+| `f1cb5c3` | `one-section`: 23, 231; 232 with 31 nodes a core | passed |
+| `f1cb5c3` | `two-sections`: 241 | passed |
+| `f1cb5c3` | `two-sections`: 24 | **`lookups.exact`**, 1 of 266: a member was still syncing 100 s after its start |
+| `39368272` | `one-section`: 23, 231; `two-sections`: 24, 241 | passed |
+
+Between them, `c29ca5e` ended slow admissions after a short overload; the slowest join fell from 137 to 82 s. The first `verify` comes only
+80 s after the last start, so that check has little margin. A silent host is the hardest moment: at `f1cb5c3` it took the others to 99% for 30 s.
+
+## A quarter of the full size
+
+The full size needs about 720 core-hours and an hour, which were not left when the rehearsals had passed. `quarter-scale` has its density, timeline
+and load per host. It ran at `77ab5f77` on 192 node hosts; the 8 with bootstrap nodes had 2 cores. Each host sent an empty datagram to every other
+one each 20 s, which keeps the tunnel's paths open. Nodes registered at their first start. Cards were streams, of which only ranges were read back.
+
+![The run with 7,500 nodes](images/scale-7500.png)
+
+| Phase | Median host busy; busiest | Cores that the nodes used | Dials per second and node |
+|---|---|---|---|
+| End of the start | 64%; 100% | 57 | 1.2 |
+| Idle | 25%; 66% | 15 | 0.21 |
+| Uploads, before the storm | 47%; 88% | 33 | 0.46 |
+| The storm's worst 30 s, after a host went silent | 60%; 99% | 46 | 0.79 |
+| Twice the uploads | 72%; 100% | 50 | 0.67 |
+
+- **The slowest hosts are the limit**, at well over twice the median's load. The two whose nodes joined late were at 100% then. In the peak, a few nodes were
+  missing from single status samples, within the checker's grace period.
+- **Most CPU is not the nodes'.** They had under 40% of a host's busy time under load. In the profiles of smaller runs the rest was mostly the tunnel, and a
+  joining node spent half of its own time in cryptography and TLS. This run was not profiled.
+- **A host was lost about a minute into the start**, before any log had been copied. The record therefore says that its nodes never ran, and the checker counts
+  evictions before the first fault. The other 191 hosts' logs name that host in all 643 of them. I left the check as it is: excusing every eviction
+  after such a loss would switch it off for the whole run. The record would need each eviction's subject.
+- **Relays carried 60 to 100 MiB/s of the 80 GB read's 118**, and almost nothing of the uploads. My guess is that the client's dial budget makes it prefer
+  connected relays to dialable holders. That was not isolated.
+- The checker followed 2% of the addresses, and took under two minutes.
+
 ## The first CUBIC figures
 
 Commit `8d98381`, on virtual machines of one core: 150 nodes on 50, and 2,168 nodes in 16 sections on 120. All are dialable.
