@@ -263,7 +263,7 @@ Passed: `churn-storm`, `speed-storm`, `crashes`, `heavy-churn`, `mass-failure`, 
 `refused-quotes`, `disk-faults`, `resumed-uploads`, `interrupted-blocks`, `link-last-chunks`, `two-homes`, `once-full-nodes`, `distant-signer`, `unreachable-signers`,
 `relay-failures`, `overloaded-nodes-fail`, `overload` (85% of its peak), `overload-disks` (87%), `forwarder-failures` and `nat-restarts`. With `relayed_nodes` off:
 `smoke`, `crashes`, `unreachable-signers`, and `overload` with 21 clients (89.9%). Not run: `host-power-loss` and the other scenarios for many machines.
-The median upload of `speed-storm` had 89% of its link, but **the slowest had 49%**, which no check judges.
+The median upload of `speed-storm` had 89% of its link, but **the slowest had 49%**, which no check judges: one chunk's transfer crawled for a minute. Not isolated.
 
 | Promise | Result | Cases |
 |---|---|---|
@@ -287,3 +287,8 @@ The median upload of `speed-storm` had 89% of its link, but **the slowest had 49
 | `nightly-absences` | `P3.restart_traffic`, through an error in the checker. |
 
 All 18 broken builds failed their checks, and the intact build passed them. The simulator passed seeds 0 to 19,999, twice those of `make sim-campaign`.
+
+### After the last fix
+
+`5fcf7cb` changed the forwarding window, so `overload` (88% of its peak), `overload-disks` (86%), `forwarder-failures`, `crashes`, `heavy-churn` and
+seeds 0 to 2,999 ran once more. All passed. The other runs were not repeated.
