@@ -354,3 +354,8 @@ surplus copies 100 s after its restart. Its limit became negative, so it failed 
 
 Another reader confirmed that change, and these three: the uploads added to `mass-failure` only add cases; `DropsConnectionWhoseRequestIsNotAcknowledged`
 drops segments by `IP_MINTTL`, which needs no root; and `SlowOrBlackHoled…` no longer leaves a dangling callback. No assertion changed.
+
+## The count of a grace period
+
+`test_report_counts_the_uses_of_a_grace_period` failed once: its falsification makes relayed nodes unreachable, and that run had a chunk with only relayed holders.
+It now requires exactly one use by the failed read, and a total that adds those chunks. Not yet checked by a second reader.

@@ -173,7 +173,10 @@ def test_report_counts_the_uses_of_a_grace_period(copied_directory):
     fail_read_after_faults(("set_reachability", {"reachability": "drop"}), time_s=230)(record)
     report = create_report(Run(record))
     assert report["checks"]["P1.retrievable"]["status"] == "passed"
-    assert report["grace_periods"]["handoff"] == {"bound_s": 180, "case_count": 1}
+    assert report["checks"]["P1.retrievable"]["grace_counts"] == {"handoff": 1}
+    # The falsification forbids relays, so a chunk with only relayed holders needs the period too.
+    chunk_count = report["checks"]["P1.handoff"]["grace_counts"].get("handoff", 0)
+    assert report["grace_periods"]["handoff"] == {"bound_s": 180, "case_count": 1 + chunk_count}
 
 
 def test_earlier_overload_excuses_no_failed_upload(copied_directory, monkeypatch):
