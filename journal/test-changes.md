@@ -358,4 +358,5 @@ drops segments by `IP_MINTTL`, which needs no root; and `SlowOrBlackHoled…` no
 ## The count of a grace period
 
 `test_report_counts_the_uses_of_a_grace_period` failed once: its falsification makes relayed nodes unreachable, and that run had a chunk with only relayed holders.
-It now requires exactly one use by the failed read, and a total that adds those chunks. Not yet checked by a second reader.
+It now requires exactly one use by the failed read, and a total that adds those chunks. A second reader found it as strict about the read,
+but their number unbounded, so the record now bounds it.

@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 
 from checker.books import Payment
+from checker.copies import has_reachable_copy
 from checker.goodput import Window
 from checker.record import Record, RecordError, get_end_s
 from checker.report import CHECKS, create_report, run_check
@@ -171,11 +172,20 @@ def test_destroyed_chunk_excuses_a_read_that_names_it(copied_directory):
 def test_report_counts_the_uses_of_a_grace_period(copied_directory):
     record = Record(copied_directory)
     fail_read_after_faults(("set_reachability", {"reachability": "drop"}), time_s=230)(record)
-    report = create_report(Run(record))
+    run = Run(record)
+    report = create_report(run)
     assert report["checks"]["P1.retrievable"]["status"] == "passed"
     assert report["checks"]["P1.retrievable"]["grace_counts"] == {"handoff": 1}
     # The falsification forbids relays, so a chunk with only relayed holders needs the period too.
     chunk_count = report["checks"]["P1.handoff"]["grace_counts"].get("handoff", 0)
+    assert chunk_count <= sum(
+        not all(
+            has_reachable_copy(run, address, time_s)
+            for time_s in run.observations.round_times_s
+            if time_s > chunk.saved_s + record.sampling["inventory_interval_s"]
+        )
+        for address, chunk in run.chunks.items()
+    )
     assert report["grace_periods"]["handoff"] == {"bound_s": 180, "case_count": 1 + chunk_count}
 
 
