@@ -360,3 +360,7 @@ drops segments by `IP_MINTTL`, which needs no root; and `SlowOrBlackHoled…` no
 `test_report_counts_the_uses_of_a_grace_period` failed once: its falsification makes relayed nodes unreachable, and that run had a chunk with only relayed holders.
 It now requires exactly one use by the failed read, and a total that adds those chunks. A second reader found it as strict about the read,
 but their number unbounded, so the record now bounds it.
+
+## The price cap of `nights-full`
+
+The raised price cap is undone, so the recovery is judged with the clients' defaults again. That form failed on 129 nodes with seed 1, and has not been rerun.

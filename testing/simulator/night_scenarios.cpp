@@ -260,13 +260,6 @@ void run_degraded_nights(Simulation& simulation, Nights::Options options) {
   simulation.expect_that(
       simulation.run_until([&] { return !simulation.checker.find_unconverged_node(); }, 72h, 10min),
       "all nodes become active");
-  // The default cap refuses groups that are 80% full, with or without nights.
-  for (ClientMachine& client : simulation.clients) {
-    if (options.fullness < 0.8) break;
-    client.options.max_price = simulation.get_parameters().price_ceiling;
-    client.kill_process();
-    client.start_process();
-  }
   simulation.verify_recovery();
 }
 
