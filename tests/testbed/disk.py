@@ -4,6 +4,7 @@ import shutil
 import struct
 from pathlib import Path
 from random import Random
+from typing import Any
 
 from testbed.errors import RunError
 from testbed.product import IDENTITY_FILE_PATTERNS, SEGMENT_FILE_PATTERN
@@ -71,12 +72,12 @@ class Disk:
             else:
                 path.unlink()
 
-    def corrupt_segments(self, count: int, random: Random) -> list[dict[str, object]]:
+    def corrupt_segments(self, count: int, random: Random) -> list[dict[str, Any]]:
         """Inverts up to `count` short runs of stored bytes, and describes each."""
         paths = sorted(self.directory.glob(SEGMENT_FILE_PATTERN))
         # Preallocated space is zeros, and holds no replica.
         contents = {path: path.read_bytes().rstrip(b"\0") for path in paths}
-        corruptions: list[dict[str, object]] = []
+        corruptions: list[dict[str, Any]] = []
         for path in random.choices(paths, k=count) if paths else []:
             with path.open("r+b") as file:
                 if content := contents[path]:

@@ -25,6 +25,7 @@ from testbed.plan import HOLDERS, LEDGER, NETWORK, Action, ClientPlan, Plan
 from testbed.product import LEDGER_DATABASE_NAME, LedgerCommands, NodeCommands
 from testbed.recorder import Recorder
 from testbed.sampler import Sampler
+from testbed.scenario import EXPECTED_REPAIR_S
 from testbed.service import Ledger, Node, Service
 from testbed.shaper import Shaper
 from testbed.system import run_program
@@ -107,6 +108,7 @@ class HostRunner:
         end_s = self._recorder.get_elapsed_s()
         sampler.sample_status()
         sampler.sample_inventories()
+        self._observe_pending_repairs(sampler)
         # Beside the reads, because the other hosts stop at a fixed time after the timeline.
         self._threads.append(self._recorder.start_thread(partial(_report_accounts, clients)))
         self._run_final_reads(verifiers)
@@ -241,6 +243,20 @@ class HostRunner:
             fault_index=action.fault_index,
             result=result or {},
         )
+
+    def _observe_pending_repairs(self, sampler: Sampler) -> None:
+        """Samples until each corrupted copy that was dropped is replaced, or its deadline is over.
+
+        No plan can know when a node detects a corruption, so `duration_s` cannot allow for it.
+        """
+        scenario = self._plan.scenario
+        interval_s = scenario.sampling.inventory_interval_s
+        timeout_s = (scenario.expected_repair_s or EXPECTED_REPAIR_S) + interval_s
+        while not self._plan.hosts and sampler.has_pending_repair(timeout_s):
+            if self._recorder.aborted.wait(interval_s):
+                return
+            sampler.sample_status()
+            sampler.sample_inventories()
 
     def _run_final_reads(self, verifiers: Sequence[Client]) -> None:
         deadline_s = self._recorder.get_elapsed_s() + self._plan.scenario.final_reads.timeout_s

@@ -55,6 +55,8 @@ class Sampler:
         self._statuses: dict[str, dict[str, Any]] = {service.name: {} for service in services}
         self._peers: dict[str, set[tuple[str, str]]] = {node.name: set() for node in self._nodes}
         self._chunks: dict[str, set[str]] = {node.name: set() for node in self._nodes}
+        # By node and address: when a corrupted copy was first seen dropped, until it is replaced.
+        self._drop_times_s: dict[str, dict[str, float]] = {node.name: {} for node in self._nodes}
 
     def watch_processes(self) -> None:
         """Records unplanned exits, and each start's identity and store before repair alters it."""
@@ -91,6 +93,16 @@ class Sampler:
             by_name = {node.name: item for node, item in zip(nodes, inventories, strict=True)}
         self._recorder.record_event("inventory", nodes=by_name)
 
+    def has_pending_repair(self, timeout_s: float) -> bool:
+        """Whether a live node dropped a corrupted copy in the last `timeout_s`, and lacks it."""
+        begin_s = self._recorder.get_elapsed_s() - timeout_s
+        return any(
+            time_s > begin_s
+            for node in self._nodes
+            if node.can_answer
+            for time_s in self._drop_times_s[node.name].values()
+        )
+
     def _record_start(self, node: Node) -> bool:
         try:
             node_id = node.can_answer and node.fetch_json("/status")["node_id"]
@@ -119,6 +131,11 @@ class Sampler:
             "chunks_added": sorted(chunks - self._chunks[node.name]),
             "chunks_removed": sorted(self._chunks[node.name] - chunks),
         }
+        dropped = node.corrupted_addresses.intersection(inventory["chunks_removed"])
+        drop_times_s = self._drop_times_s[node.name]
+        drop_times_s |= dict.fromkeys(dropped, self._recorder.get_elapsed_s())
+        for address in inventory["chunks_added"]:
+            drop_times_s.pop(address, None)
         self._chunks[node.name] = chunks
         if node.plan.records_peer_table:
             inventory["peers_added"] = sorted(peers - self._peers[node.name])

@@ -49,6 +49,7 @@ DEFAULT_CAPACITY = Size(100 << 30)
 DEFAULT_NODE_START_S = Interval(0, 10)
 DEFAULT_RANGE_SIZE = Size(1 << 20)
 DEFAULT_CLOCK_OFFSET_S = Interval(-7200, 7200)
+EXPECTED_REPAIR_S = 120
 
 
 @dataclass(frozen=True)

@@ -36,6 +36,7 @@ class Service:
         self.name = name
         self.is_paused = False
         self.start_count = 0
+        self.corrupted_addresses: set[str] = set()
         self._context = context
         self._operations = operations
         self._disk = Disk(work / "data" / name, work / "faults" / name, context.paths.tools)
@@ -121,7 +122,10 @@ class Service:
         self._disk.wipe(keep_identity)
 
     def corrupt_replicas(self, count: int, seed: int) -> dict[str, Any]:
-        return {"corruptions": self._disk.corrupt_segments(count, Random(seed))}
+        corruptions = self._disk.corrupt_segments(count, Random(seed))
+        for corruption in corruptions:
+            self.corrupted_addresses.update(filter(None, corruption["addresses"]))
+        return {"corruptions": corruptions}
 
     def read_usage(self) -> dict[str, float]:
         process = self._process

@@ -16,9 +16,9 @@ from checker.replication import (
 )
 from checker.run import Run
 from checker.verdict import Verdict
+from testbed.scenario import EXPECTED_REPAIR_S
 
 PROMISED_REPAIR_S = 600
-EXPECTED_REPAIR_S = 120
 ISOLATION_FRACTION = 0.4
 """Nodes that lose more of their co-holders wait 5 minutes for them."""
 VIEW_RECOVERY_S = 60
