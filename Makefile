@@ -24,13 +24,14 @@ packages-%:
 test: test-unit
 	chrt --idle 0 $(MAKE) sanitize >build/sanitize.log 2>&1 & \
 	  $(MAKE) test-system; status=$$?; wait; exit $$status
-	$(MAKE) test-sanitize
+	$(MAKE) test-faults-quick test-sanitize
 
 test-unit: release packages-test
 	ctest --preset release --parallel $(JOBS)
 
 test-system: release packages-test
-	$(PYTHON) -m pytest -q --numprocesses $$((($(JOBS) + 3) / 4)) --dist loadfile
+	$(PYTHON) -m pytest -q --numprocesses $$((($(JOBS) + 3) / 4)) --dist loadfile \
+	  --ignore tests/faults
 
 test-sanitize: sanitize
 	ctest --preset sanitize --parallel $(JOBS)

@@ -4,7 +4,16 @@ from pathlib import Path
 
 import pytest
 
-CLONE_NEWNET = 0x40000000
+from harness.fault_test import BrokenPromiseError
+from harness.namespaces import CLONE_NEWNET
+
+
+def pytest_collection_modifyitems(items):
+    """A `known_bug` may fail by its verdict alone, and may pass, since some bugs need chance."""
+    for item in items:
+        for marker in item.iter_markers("known_bug"):
+            reason = marker.args[0] if marker.args else "known bug"
+            item.add_marker(pytest.mark.xfail(reason=reason, raises=BrokenPromiseError))
 
 
 @pytest.fixture

@@ -12,17 +12,18 @@ MIB = 1 << 20
 TIME_RESOLUTION_NS = 100 if IS_WINDOWS_CLIENT else 1
 
 
-def write_random_file(path: Path, byte_count: int) -> Path:
-    """Writes new, incompressible bytes."""
+def write_random_file(path: Path, byte_count: int = 5000, seed: int | None = None) -> Path:
+    """Writes incompressible bytes, which are new unless `seed` is given."""
+    generate_bytes = os.urandom if seed is None else random.Random(seed).randbytes
+    path.parent.mkdir(parents=True, exist_ok=True)
     with path.open("wb") as file:
         for offset in range(0, byte_count, 16 * MIB):
-            file.write(os.urandom(min(16 * MIB, byte_count - offset)))
+            file.write(generate_bytes(min(16 * MIB, byte_count - offset)))
     return path
 
 
 def write_clips(root: Path, *relative_paths: str, size: int = 1000) -> Path:
     for relative_path in relative_paths:
-        (root / relative_path).parent.mkdir(parents=True, exist_ok=True)
         write_random_file(root / relative_path, size)
     return root
 

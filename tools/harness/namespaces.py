@@ -3,6 +3,8 @@
 miniupnpd refuses reserved external addresses, so the isolated internet uses 11.0.0.0/8.
 """
 
+import ctypes
+import socket
 import subprocess
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager
@@ -14,6 +16,7 @@ from harness.node_process import NodeProcess
 from harness.programs import Json, build_command, run_json_command
 
 LAN_ADDRESS = "192.168.7.2"
+CLONE_NEWNET = 0x40000000
 
 
 @contextmanager
@@ -48,6 +51,20 @@ class Namespace:
 
     def start_process(self, *command: object, **options: Any) -> subprocess.Popen[bytes]:
         return self.stack.enter_context(_run_process([*self.launcher, *command], **options))
+
+    def create_socket(self, kind: int = socket.SOCK_STREAM) -> socket.socket:
+        """Returns an IPv4 socket that belongs to this namespace."""
+        libc = ctypes.CDLL(None, use_errno=True)
+        with (
+            Path("/proc/thread-self/ns/net").open() as original,
+            Path(f"/proc/{self.pid}/ns/net").open() as target,
+        ):
+            if libc.setns(target.fileno(), CLONE_NEWNET) != 0:
+                raise OSError(ctypes.get_errno(), "setns failed")
+            try:
+                return socket.socket(socket.AF_INET, kind)
+            finally:
+                libc.setns(original.fileno(), CLONE_NEWNET)
 
     def add_child(self, subnet: str) -> "Namespace":
         """Returns a namespace at `subnet`.2, whose interface `wan` has this one as its gateway."""

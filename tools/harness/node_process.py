@@ -42,6 +42,9 @@ class NodeProcess:
     def try_command(self, *arguments: object) -> Outcome:
         return run_json_command(self.build_command(*arguments))
 
+    def is_running(self) -> bool:
+        return self.process is not None and self.process.poll() is None
+
     def start(self) -> None:
         with self.log_path.open("ab") as log:
             self.process = subprocess.Popen(self.build_command(), stdout=log, stderr=log)

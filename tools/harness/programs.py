@@ -42,10 +42,12 @@ def build_command(program: str, *arguments: object) -> list[str]:
     return [str(PROGRAM_DIRECTORY / program), *map(str, arguments)]
 
 
-def run_json_command(command: list[str], stdin: bytes = b"") -> Outcome:
+def run_json_command(
+    command: list[str], stdin: bytes = b"", timeout_s: float = COMMAND_TIMEOUT_S
+) -> Outcome:
     """Runs `command` with --json, whatever its exit status."""
     process = subprocess.run(
-        [*command, "--json"], input=stdin, capture_output=True, timeout=COMMAND_TIMEOUT_S
+        [*command, "--json"], input=stdin, capture_output=True, timeout=timeout_s
     )
     stderr = process.stderr.decode(errors="replace")
     return Outcome(process.returncode, json.loads(process.stdout or "{}"), stderr)
@@ -56,11 +58,13 @@ def run_program(program: str, *arguments: object) -> Json:
     return run_json_command(build_command(program, *arguments)).require_success()
 
 
-def wait_until(predicate: Callable[[], T], timeout_s: float, description: str) -> T:
+def wait_until(
+    predicate: Callable[[], T], timeout_s: float, description: str, interval_s: float = 0.1
+) -> T:
     """Returns the first true value of `predicate`, or raises TimeoutError."""
     deadline = time.monotonic() + timeout_s
     while not (value := predicate()):
         if time.monotonic() > deadline:
             raise TimeoutError(f"not within {timeout_s} s: {description}")
-        time.sleep(0.1)
+        time.sleep(interval_s)
     return value

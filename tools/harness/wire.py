@@ -18,6 +18,10 @@ def create_tls_context(path: Path) -> ssl.SSLContext:
     """Writes a new key and certificate to `path`."""
     command = ["openssl", "req", "-x509", "-newkey", "ed25519", "-noenc", "-subj", "/CN=peer"]
     path.write_bytes(subprocess.check_output([*command, "-keyout", "-"], stderr=subprocess.DEVNULL))
+    return load_tls_context(path)
+
+
+def load_tls_context(path: Path) -> ssl.SSLContext:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname = False
     context.verify_mode = ssl.CERT_NONE
@@ -26,13 +30,17 @@ def create_tls_context(path: Path) -> ssl.SSLContext:
     return context
 
 
+def get_server_name(network_file: Path) -> str:
+    network_id = json.loads(network_file.read_text())["network_id"]
+    return f"{network_id[:32]}.{network_id[32:]}"
+
+
 def open_connection(
     context: ssl.SSLContext, network_file: Path, endpoint: str, source_host: str = "127.0.0.1"
 ) -> ssl.SSLSocket:
-    network_id = json.loads(network_file.read_text())["network_id"]
     host, port = endpoint.rsplit(":", 1)
     connection = socket.create_connection((host, int(port)), 60, (source_host, 0))
-    return context.wrap_socket(connection, server_hostname=f"{network_id[:32]}.{network_id[32:]}")
+    return context.wrap_socket(connection, server_hostname=get_server_name(network_file))
 
 
 def encode_request(

@@ -1,0 +1,94 @@
+"""P2: after a write error on exFAT, the repeated `get` succeeds with a corrupt file.
+
+The output is exfat-fuse or ntfs-3g on a loop device. Its image is on a FUSE file system
+that answers the write of one marked block of the clip with EIO, once. In the control, the fault is
+the same, but the drive is mounted again between the two commands.
+"""
+
+import multiprocessing
+import os
+import subprocess
+from contextlib import ExitStack, contextmanager
+
+import pytest
+
+from harness.devnet import run_devnet
+from harness.drive_image import FORMAT_COMMANDS, MOUNT_COMMANDS
+from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
+from harness.faulty_disk import serve_unwritable_image
+from harness.footage import MIB, write_random_file
+from harness.programs import wait_until
+
+CLIP_SIZE = 30 * MIB
+FAULT_OFFSET = 10 * MIB
+IMAGE_SIZE = 100 * MIB
+
+
+def run_tool(*command):
+    return subprocess.check_output(list(map(str, command)), text=True)
+
+
+@pytest.mark.known_bug
+@pytest.mark.parametrize("file_system", ["exfat", "ntfs"])
+def test_get_retry_trusts_fuse_device_cache(stack, directory, file_system):
+    devnet = stack.enter_context(
+        run_devnet(directory / "network", 3, group_size=3, standby_count=0)
+    )
+    expected = write_random_file(directory / "A001/clip.mov", CLIP_SIZE).read_bytes()
+    link = devnet.client.run_command("put", directory / "A001")["link"]
+    image_path, fault_path = directory / "image", directory / "fault"
+    fuse_directory, drive = directory / "fuse", directory / "drive"
+    fuse_directory.mkdir()
+    drive.mkdir()
+    image_path.touch()
+    os.truncate(image_path, IMAGE_SIZE)
+    run_tool(*FORMAT_COMMANDS[file_system], image_path)
+    marker = expected[FAULT_OFFSET : FAULT_OFFSET + 32]
+    with ExitStack() as cleanup:
+        server = multiprocessing.Process(
+            target=serve_unwritable_image, args=(fuse_directory, image_path, marker, fault_path)
+        )
+        server.start()
+        cleanup.callback(server.join)
+        cleanup.callback(server.terminate)
+        wait_until(fuse_directory.is_mount, 30, "the image is served")
+        output_path = drive / "A001/clip.mov"
+        with mount_drive(fuse_directory / "image", file_system, drive):
+            fault_path.touch()
+            outcomes = [devnet.client.try_command("get", link, output_path.parent)]
+            require_condition(not fault_path.exists(), "one write has failed")
+            if outcomes[0].exit_status != 0 and not IS_CONTROL:
+                outcomes.append(devnet.client.try_command("get", link, output_path.parent))
+        if outcomes[0].exit_status != 0 and IS_CONTROL:
+            with mount_drive(fuse_directory / "image", file_system, drive):
+                outcomes.append(devnet.client.try_command("get", link, output_path.parent))
+        results = ", then ".join(
+            f"exit status {outcome.exit_status} ({outcome.get_error_code()})"
+            for outcome in outcomes
+        )
+        with mount_drive(fuse_directory / "image", file_system, drive):
+            if not output_path.exists():
+                assert_no_bug(
+                    outcomes[-1].exit_status == 0, f"{results}; the file has no final name"
+                )
+                return
+            actual = output_path.read_bytes()
+        wrong_count = sum(
+            actual[offset : offset + 4096] != expected[offset : offset + 4096]
+            for offset in range(0, CLIP_SIZE, 4096)
+        )
+        assert_no_bug(
+            wrong_count > 0,
+            f"one EIO on {file_system}: {results}; "
+            f"clip.mov has {wrong_count} wrong blocks of 4 KiB on the disk",
+        )
+
+
+@contextmanager
+def mount_drive(image_path, file_system, mount_point):
+    with ExitStack() as cleanup:
+        device = run_tool("losetup", "--find", "--show", image_path).strip()
+        cleanup.callback(run_tool, "losetup", "--detach", device)
+        run_tool(*MOUNT_COMMANDS[file_system], device, mount_point)
+        cleanup.callback(run_tool, "umount", mount_point)
+        yield

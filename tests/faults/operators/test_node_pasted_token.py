@@ -1,0 +1,20 @@
+"""A token that is pasted with an extra or missing character is accepted or called malformed."""
+
+import subprocess
+
+import pytest
+
+from harness.devnet import run_devnet
+from harness.fault_test import assert_no_bug
+from harness.node_process import prepare_extra_node
+
+
+@pytest.mark.known_bug
+def test_node_pasted_token(stack, directory):
+    devnet = stack.enter_context(run_devnet(directory / "network", 3))
+    for name, template in {"nbsp": "{}\u00a0", "period": "{}.", "truncated": "{:.35}"}.items():
+        node = prepare_extra_node(devnet, directory / name)
+        node.settings |= {"invite": template.format(node.settings["invite"]), "port_mapping": "off"}
+        command = node.build_command("init", "--config", directory / f"{name}.toml")
+        result = subprocess.run(command, capture_output=True, text=True, timeout=120)
+        assert_no_bug("unknown on this network" in result.stderr, f"{name}: {result.stderr}")

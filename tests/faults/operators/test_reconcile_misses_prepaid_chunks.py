@@ -1,0 +1,54 @@
+"""P4: chunks that were prepaid before a restore and are sent after `reconcile` are in the books.
+
+The upload's transfers stall meanwhile. In the control, it ends before the restore.
+"""
+
+import json
+import subprocess
+import time
+
+import pytest
+
+from harness.administration import restore_in_place
+from harness.fault_network import BALANCE, start_network
+from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome, require_condition
+from harness.footage import MIB, write_random_file
+from harness.ledger import NODE_PORT
+from harness.programs import wait_until
+
+PAYLOAD_FILTER_SCRIPT = f"""
+add table inet faults
+add chain inet faults input {{ type filter hook input priority 0; }}
+add rule inet faults input tcp dport {NODE_PORT} meta length > 8000 drop
+"""
+
+
+@pytest.mark.known_bug
+def test_reconcile_misses_prepaid_chunks(stack, directory):
+    network = start_network(stack, directory)
+    client = network.create_client("client", BALANCE)
+    backup = network.create_backup()
+    clip = write_random_file(directory / "clip", 20 * MIB)
+    if not IS_CONTROL:
+        subprocess.run(["nft", "-f", "-"], input=PAYLOAD_FILTER_SCRIPT, text=True, check=True)
+    process = client.start_command("put", clip, "--verify")
+    if IS_CONTROL:
+        process.wait(120)
+    wait_until(lambda: client.get_balance() < BALANCE, 60, "the upload has paid")
+    time.sleep(1.5)
+    restore_in_place(network, backup)
+    outcome = network.try_command("reconcile", "--no-payouts")
+    if not IS_CONTROL:
+        subprocess.run(["nft", "delete table inet faults"], check=True)
+    output = json.loads(process.communicate(timeout=400)[0])
+    require_condition(output.get("safe_to_erase"), f"the upload is safe to erase: {output}")
+    link = output["link"]
+    price = sum(chunk["price"] for chunk in client.run_command("receipts", link)["chunks"])
+    time.sleep(15)
+    network.run_command("status")
+    debit = BALANCE - client.get_balance()
+    assert_no_bug(
+        outcome.exit_status == 0 and debit != price,
+        f"reconcile: {describe_outcome(outcome)}; the saved chunks cost {price}, the books debit "
+        f"{debit}",
+    )

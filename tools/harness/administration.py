@@ -1,0 +1,39 @@
+"""The administrator's procedures of the guides: restoring the books, and upgrading."""
+
+import os
+import shutil
+from pathlib import Path
+
+from harness import programs
+from harness.ledger import LedgerNetwork
+
+CURRENT_PROGRAM_DIRECTORY = programs.PROGRAM_DIRECTORY
+
+
+def restore_in_place(network: LedgerNetwork, backup: Path, *serve_arguments: object) -> None:
+    """Follows steps 1 and 2 of "Restore" in docs/guide/administrator.md."""
+    network.stop_ledgers()
+    for path in network.ledger_directory.glob("ledger.sqlite*"):
+        path.unlink()
+    network.run_command("restore", backup)
+    network.start_ledgers(*serve_arguments)
+
+
+def restore_on_empty_disk(network: LedgerNetwork, backup: Path) -> None:
+    """Restores `backup` after the loss of the ledger's whole directory."""
+    network.stop_ledgers()
+    shutil.rmtree(network.ledger_directory)
+    restore_in_place(network, backup)
+
+
+def select_released_programs() -> None:
+    programs.PROGRAM_DIRECTORY = Path(os.environ["RELEASED_BIN"])
+
+
+def stop_for_upgrade(network: LedgerNetwork) -> None:
+    """Stops all processes, and selects the checkout's programs for their next start."""
+    for node in network.nodes:
+        node.stop()
+        node.command[0] = str(CURRENT_PROGRAM_DIRECTORY / "larkspur-node")
+    network.stop_ledgers()
+    programs.PROGRAM_DIRECTORY = CURRENT_PROGRAM_DIRECTORY

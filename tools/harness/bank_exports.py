@@ -1,0 +1,41 @@
+"""Imports bank exports, and compares the credited amounts with the expected ones."""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+from harness.fault_test import assert_no_bug
+from harness.ledger import create_ledger_network
+
+UNITS_PER_EURO = 10_000_000
+
+
+@dataclass(frozen=True)
+class ImportCase:
+    """Bank exports for one new account. CODE in `exports` stands for its payment code."""
+
+    name: str
+    exports: tuple[str, ...]
+    expected_euros: int
+    encoding: str = "utf-8"
+    arguments: tuple[str, ...] = ()
+
+
+def check_imports(directory: Path, cases: list[ImportCase]) -> None:
+    """Fails if a case credits too much, or too little although each import exits with 0."""
+    failures = []
+    with create_ledger_network(directory, currency="EUR") as network:
+        network.start_ledgers()
+        for index, case in enumerate(cases):
+            client = network.create_client(f"client{index}")
+            code = client.run_command("wallet", "balance")["payment_code"]
+            path, statuses = directory / "export.csv", []
+            for text in case.exports:
+                path.write_bytes(text.replace("CODE", code).encode(case.encoding))
+                outcome = network.try_command("deposit", "--csv", path, *case.arguments)
+                statuses.append(outcome.exit_status)
+            euros = client.get_balance() / UNITS_PER_EURO
+            summary = f"{case.name}: EUR {euros:.2f} for {case.expected_euros}, status {statuses}"
+            print(summary)
+            if euros > case.expected_euros or (euros < case.expected_euros and not any(statuses)):
+                failures.append(summary)
+    assert_no_bug(failures, "; ".join(failures) or "all cases are credited or refused")
