@@ -75,10 +75,10 @@ Task<Result<wire::RotateKeyResponse>> CatalogService::rotate_key(
   CO_ASSIGN_OR_RETURN(const auto acceptance, context_.get_codec().verify<wire::KeyAcceptance>(
                                                  new_key, request.acceptance()));
   CO_ASSIGN_OR_RETURN(const auto account, parse_id<PublicKey>(acceptance.account(), "account"));
-  CO_ASSIGN_OR_RETURN(
-      const OwnedRecord record,
-      co_await context_.write_books(accounting::rotate_catalog_key, incoming.peer_key,
-                                    AccountId{account}, new_key, request.catalog_value()));
+  CO_ASSIGN_OR_RETURN(const OwnedRecord record,
+                      co_await context_.write_books(
+                          accounting::rotate_catalog_key, incoming.peer_key, AccountId{account},
+                          new_key, request.catalog_value(), context_.get_parameters().price_floor));
   wire::RotateKeyResponse response;
   *response.mutable_proof() = sign_proof(context_, record);
   co_return response;

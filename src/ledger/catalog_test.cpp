@@ -17,14 +17,22 @@ class CatalogTest : public LedgerTest {
     return call(caller, request);
   }
 
-  Result<wire::RotateKeyResponse> rotate_key(const PublicKey& caller, const KeyPair& new_key) {
+  Result<wire::RotateKeyResponse> rotate_key(const PublicKey& caller, const KeyPair& new_key,
+                                             const std::string& value_suffix = "") {
     wire::KeyAcceptance acceptance;
     acceptance.set_account(payer.to_bytes());
     wire::RotateKeyRequest request;
     request.set_public_key(new_key.public_key.to_bytes());
     *request.mutable_acceptance() = codec.sign(new_key, acceptance);
-    request.set_catalog_value(new_key.public_key.to_bytes());
+    request.set_catalog_value(new_key.public_key.to_bytes() + value_suffix);
     return call(caller, request);
+  }
+
+  Result<wire::FreezeAccountResponse> assign_key(const PublicKey& new_key) {
+    wire::FreezeAccountRequest request;
+    request.set_account(AccountId{payer}.to_text());
+    request.set_new_key(AccountId{new_key}.to_text());
+    return call(administrator, request);
   }
 };
 
@@ -102,6 +110,41 @@ TEST_F(CatalogTest, RotationTakesNeitherAnotherAccountNorItsKey) {
   EXPECT_THAT(rotate_key(other.public_key, world.generate_key_pair()),
               fails_with(ErrorCode::kPermissionDenied));
   EXPECT_EQ(get_balance(payer), kBalance);
+}
+
+TEST_F(CatalogTest, RepeatedRotationChargesAnotherValueLikeAnyRecord) {
+  const KeyPair second = world.generate_key_pair();
+  ASSERT_THAT(rotate_key(payer, second), succeeds());
+  set_frozen(payer, true);
+  EXPECT_THAT(rotate_key(payer, second), succeeds());
+  EXPECT_THAT(rotate_key(payer, second, "other"), fails_with(ErrorCode::kAccountFrozen));
+  EXPECT_EQ(sync_catalog(second.public_key, {})->records_size(), 1);
+}
+
+TEST_F(CatalogTest, FrozenAccountTakesOnlyAssignedKey) {
+  const KeyPair owner = world.generate_key_pair();
+  set_frozen(payer, true);
+  EXPECT_THAT(rotate_key(payer, owner), fails_with(ErrorCode::kAccountFrozen));
+  EXPECT_THAT(assign_key(payer), fails_with(ErrorCode::kAlreadyExists));
+  ASSERT_THAT(assign_key(owner.public_key), succeeds());
+  EXPECT_THAT(assign_key(owner.public_key), succeeds());
+  EXPECT_THAT(rotate_key(payer, world.generate_key_pair()),
+              fails_with(ErrorCode::kPermissionDenied));
+  EXPECT_THAT(rotate_key(payer, owner), succeeds());
+  EXPECT_EQ(sync_catalog(owner.public_key, {})->records_size(), 1);
+  EXPECT_THAT(call(owner.public_key, make_batch(1)), succeeds());
+}
+
+TEST_F(CatalogTest, AssignedKeyUndoesRotationsOfThief) {
+  const KeyPair thief = world.generate_key_pair();
+  const KeyPair owner = world.generate_key_pair();
+  ASSERT_THAT(rotate_key(payer, thief), succeeds());
+  ASSERT_THAT(assign_key(owner.public_key), succeeds());
+  EXPECT_THAT(rotate_key(payer, owner), succeeds());
+  EXPECT_THAT(rotate_key(payer, thief), fails_with(ErrorCode::kPermissionDenied));
+  EXPECT_THAT(sync_catalog(thief.public_key, {}), fails_with(ErrorCode::kPermissionDenied));
+  EXPECT_THAT(assign_key(thief.public_key), fails_with(ErrorCode::kAlreadyExists));
+  EXPECT_EQ(get_balance(owner.public_key), kBalance);
 }
 
 }  // namespace

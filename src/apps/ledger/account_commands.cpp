@@ -12,6 +12,10 @@ struct AccountOptions {
   std::string account;
 };
 
+struct FreezeOptions : AccountOptions {
+  std::optional<std::string> new_key;
+};
+
 struct LabelOptions : AccountOptions {
   std::string label;
 };
@@ -28,10 +32,14 @@ struct ListOptions {
 };
 
 template <bool kIsFrozen>
-Result<CommandOutput> run_freeze(const AdminOptions& admin, const AccountOptions& options) {
+Result<CommandOutput> run_freeze(const AdminOptions& admin, const FreezeOptions& options) {
   wire::FreezeAccountRequest request;
   request.set_account(options.account);
   request.set_is_frozen(kIsFrozen);
+  if (options.new_key) {
+    ASSIGN_OR_RETURN(const AccountId new_key, AccountId::from_text(*options.new_key));
+    request.set_new_key(new_key.to_text());
+  }
   ASSIGN_OR_RETURN(const auto response, call_ledger(admin, request));
   return make_record_output({{"account", response.account()}, {"is_frozen", kIsFrozen}});
 }
@@ -106,8 +114,13 @@ void add_account_commands(CommandLine& command_line) {
   add_transfer_command(command_line);
   require_account(command_line.add_command("freeze", "Stop an account's payments and payouts",
                                            "3b6a...", run_freeze<true>));
-  require_account(command_line.add_command(
+  const auto unfreeze = require_account(command_line.add_command(
       "unfreeze", "Allow an account's payments and payouts again", "3b6a...", run_freeze<false>));
+  unfreeze.command
+      .add_option(
+          "--key", unfreeze.options.new_key,
+          "Also disable all its secrets but the one for which `larkspur key rotate` has named KEY")
+      ->type_name("KEY");
   const auto label = require_account(
       command_line.add_command("label", "Name an account's owner in lists and payouts",
                                "3b6a... 'Harbour Films'", run_label));

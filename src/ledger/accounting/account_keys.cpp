@@ -39,6 +39,16 @@ Result<> check_rotation_allowed(Connection& connection, const AccountId& account
                     account.to_text());
 }
 
+Result<> add_new_key(Connection& connection, const AccountKey& key) {
+  RETURN_IF_ERROR(check_rotation_allowed(connection, key.account));
+  ASSIGN_OR_RETURN(const AccountKey existing, look_up_key(connection, key.public_key));
+  ASSIGN_OR_RETURN(const auto other_account, find_account(connection, existing.account.to_text()));
+  if (other_account) {
+    return make_error(ErrorCode::kAlreadyExists, "the new key already belongs to an account");
+  }
+  return record_key(connection, key);
+}
+
 }  // namespace
 
 Result<AccountKey> resolve_caller(Connection& connection, const PublicKey& public_key) {
@@ -53,8 +63,8 @@ Result<AccountKey> resolve_caller(Connection& connection, const PublicKey& publi
                     "--recovery-key` with the new recovery kit, or repeat an interrupted rotation");
 }
 
-Result<AccountKey> rotate_key(Connection& connection, const PublicKey& caller,
-                              const AccountId& account, const PublicKey& new_key) {
+Result<bool> rotate_key(Connection& connection, const PublicKey& caller, const AccountId& account,
+                        const PublicKey& new_key) {
   ASSIGN_OR_RETURN(const AccountKey old_key, look_up_key(connection, caller));
   if (old_key.account != account) {
     return make_error(ErrorCode::kPermissionDenied, "the caller is no key of account {}",
@@ -62,21 +72,29 @@ Result<AccountKey> rotate_key(Connection& connection, const PublicKey& caller,
   }
   const AccountKey next_key{account, new_key, old_key.generation + 1};
   ASSIGN_OR_RETURN(const AccountKey existing, look_up_key(connection, new_key));
-  if (existing.account == account && existing.generation == next_key.generation) {
-    return resolve_caller(connection, new_key);
+  if (existing.account == account && existing.generation > old_key.generation) {
+    RETURN_IF_ERROR(resolve_caller(connection, new_key));
+    return false;
   }
   RETURN_IF_ERROR(resolve_caller(connection, caller));
-  RETURN_IF_ERROR(check_rotation_allowed(connection, account));
   if (next_key.generation > kMaxGeneration) {
     return make_error(ErrorCode::kPermissionDenied,
                       "the account has reached the limit of {} key rotations", kMaxGeneration);
   }
-  ASSIGN_OR_RETURN(const auto other_account, find_account(connection, existing.account.to_text()));
-  if (other_account) {
-    return make_error(ErrorCode::kAlreadyExists, "the new key already belongs to an account");
-  }
-  RETURN_IF_ERROR(record_key(connection, next_key));
-  return next_key;
+  ASSIGN_OR_RETURN(const auto state, find_account(connection, account.to_text()));
+  if (state && state->is_frozen) RETURN_IF_ERROR(check_spendable(*state, {}));
+  RETURN_IF_ERROR(add_new_key(connection, next_key));
+  return true;
+}
+
+Result<> assign_key(Connection& connection, const AccountId& account, const PublicKey& new_key) {
+  ASSIGN_OR_RETURN(const int64_t generation,
+                   connection.query_integer(
+                       "SELECT COALESCE(MAX(generation), 0) FROM account_keys WHERE account = $1",
+                       {account.to_text()}));
+  ASSIGN_OR_RETURN(const AccountKey existing, look_up_key(connection, new_key));
+  if (generation > 0 && existing.account == account && existing.generation == generation) return {};
+  return add_new_key(connection, {account, new_key, generation + 1});
 }
 
 Result<> record_key(Connection& connection, const AccountKey& key) {

@@ -14,9 +14,14 @@ struct AccountKey {
 // Returns the account for which `public_key` acts, or kPermissionDenied if the key was replaced.
 Result<AccountKey> resolve_caller(Connection& connection, const PublicKey& public_key);
 
-// Makes `new_key` the credential of `account` instead of `caller`. A repeated call has no effect.
-Result<AccountKey> rotate_key(Connection& connection, const PublicKey& caller,
-                              const AccountId& account, const PublicKey& new_key);
+// Makes `new_key` the credential of `account` instead of `caller`, and returns false if it is that
+// already. Fails with kAccountFrozen, because a frozen account's `caller` may be stolen.
+Result<bool> rotate_key(Connection& connection, const PublicKey& caller, const AccountId& account,
+                        const PublicKey& new_key);
+
+// For the administrator: makes `new_key` the credential, whichever key is that now. A repeated call
+// has no effect.
+Result<> assign_key(Connection& connection, const AccountId& account, const PublicKey& new_key);
 
 // Has no effect if the books know `key`. The key with the highest generation is the credential.
 Result<> record_key(Connection& connection, const AccountKey& key);

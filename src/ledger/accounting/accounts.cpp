@@ -1,5 +1,6 @@
 #include "ledger/accounting/accounts.hpp"
 
+#include "ledger/accounting/account_keys.hpp"
 #include "ledger/accounting/text.hpp"
 #include "protocol/payment_code.hpp"
 #include "rpc/transport.hpp"
@@ -99,6 +100,11 @@ Result<> check_spendable(const Account& account, Amount amount) {
 Result<wire::FreezeAccountResponse> freeze_account(Connection& connection,
                                                    const wire::FreezeAccountRequest& request) {
   ASSIGN_OR_RETURN(const std::string name, resolve_account(connection, request.account()));
+  if (request.has_new_key()) {
+    ASSIGN_OR_RETURN(const AccountId account, AccountId::from_text(name));
+    ASSIGN_OR_RETURN(const AccountId new_key, AccountId::from_text(request.new_key()));
+    RETURN_IF_ERROR(assign_key(connection, account, new_key.key));
+  }
   RETURN_IF_ERROR(connection.execute("UPDATE accounts SET is_frozen = $1 WHERE account = $2",
                                      {request.is_frozen(), name}));
   wire::FreezeAccountResponse response;

@@ -90,11 +90,16 @@ Result<bool> store_catalog_value(Connection& connection, const AccountId& accoun
 
 Result<OwnedRecord> rotate_catalog_key(Connection& connection, const PublicKey& caller,
                                        const AccountId& account, const PublicKey& new_key,
-                                       const std::string& value) {
+                                       const std::string& value, Amount price_floor) {
   RETURN_IF_ERROR(check_value_size(value, kMaxRotationValueSize));
-  ASSIGN_OR_RETURN(const AccountKey owner, rotate_key(connection, caller, account, new_key));
+  ASSIGN_OR_RETURN(const bool is_new_key, rotate_key(connection, caller, account, new_key));
+  ASSIGN_OR_RETURN(const AccountKey owner, resolve_caller(connection, new_key));
   const OwnedRecord record{owner, compute_chunk_address(value)};
-  RETURN_IF_ERROR(append_record(connection, account.to_text(), record.address, value));
+  if (is_new_key) {
+    RETURN_IF_ERROR(append_record(connection, account.to_text(), record.address, value));
+  } else {
+    RETURN_IF_ERROR(store_catalog_value(connection, account, value, price_floor, true));
+  }
   return record;
 }
 

@@ -21,11 +21,12 @@ struct CatalogSync {
 Result<CatalogSync> sync_catalog(Connection& connection, const PublicKey& caller,
                                  const wire::SyncCatalogRequest& request, Amount price_floor);
 
-// Calls rotate_key and appends `value`. It works for a frozen account and beyond the quota, so that
-// the holder of a stolen key cannot prevent it.
+// Calls rotate_key and appends `value`. The call that changes the key works beyond the quota, so
+// that the holder of a stolen key cannot prevent it. Any other new `value` counts against the
+// quota.
 Result<OwnedRecord> rotate_catalog_key(Connection& connection, const PublicKey& caller,
                                        const AccountId& account, const PublicKey& new_key,
-                                       const std::string& value);
+                                       const std::string& value, Amount price_floor);
 
 // Records the addresses and key rotations that the books lack after a restore.
 Result<> recover_catalog_records(Connection& connection, const std::vector<OwnedRecord>& records);
