@@ -62,5 +62,25 @@ TEST_P(MigrationTest, KnowsEarlierReferencesAndReversesOneThatWasCreditedTwice) 
 
 INSTANTIATE_TEST_SUITE_P(, MigrationTest, testing::Bool());
 
+TEST_F(LedgerTest, MigrationFindsSpentEarningsInJournal) {
+  database = *Database::from_url(sql::create_test_database());
+  const std::string name = AccountId{payer}.to_text();
+  const std::string other = AccountId{administrator}.to_text();
+  const std::string escrow(accounting::kEscrowAccount);
+  const std::vector<accounting::Transfer> transfers = {
+      {1, TransferKind::kEarnings, escrow, name, {500}, "recovered"},
+      {2, TransferKind::kTransfer, name, other, {400}, "gift"},
+      {3, TransferKind::kDeposit, std::string(accounting::kDepositsAccount), name, {9000}, "bank"},
+      {4, TransferKind::kEarnings, escrow, name, {30}, "recovered"}};
+  change_books(accounting::create_tables, 2);
+  change_books(accounting::insert_books_row, world.get_config().id, 2);
+  change_books(accounting::create_account, accounting::kPayoutsAccount);
+  change_books(accounting::post_transfers, transfers);
+  EXPECT_THAT(sim::check_books(*database), succeeds());
+  ASSERT_THAT(upgrade_books(*database), succeeds());
+  start_ledger();
+  EXPECT_EQ(call(administrator, wire::PreviewPayoutRequest()).value().items().at(0).amount(), 130);
+}
+
 }  // namespace
 }  // namespace larkspur::ledger

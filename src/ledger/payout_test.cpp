@@ -192,5 +192,30 @@ TEST_F(PayoutTest, RestoredBooksPreviewNoPayout) {
               fails_with(ErrorCode::kPermissionDenied));
 }
 
+TEST_F(PayoutTest, DepositDoesNotReplaceEarningsThatWereSpentOrTransferred) {
+  run_epoch({100, 100});
+  ASSERT_EQ(call(get_account(0), make_batch(1)).value().balance(), 200);
+  wire::TransferRequest transfer;
+  transfer.set_source_account(AccountId{get_account(1)}.to_text());
+  transfer.set_destination_account(AccountId{get_account(0)}.to_text());
+  transfer.set_amount(450);
+  transfer.set_reference("gift");
+  ASSERT_THAT(call(administrator, transfer), succeeds());
+  ASSERT_THAT(deposit(get_account(1), 9000, "deposit"), succeeds());
+  ASSERT_THAT(call(get_account(1), make_batch(1)), succeeds());
+  EXPECT_EQ(export_payout("first").payout().total_amount(), 200 + 50);
+}
+
+TEST_F(PayoutTest, CorrectedDepositLeavesEarningsPayable) {
+  run_epoch({100});
+  ASSERT_THAT(deposit(get_account(0), 600, "bank-1"), succeeds());
+  ASSERT_THAT(call(get_account(0), make_batch(2)), succeeds());
+  wire::ReverseDepositRequest reversal;
+  reversal.set_reference("bank-1");
+  ASSERT_THAT(call(administrator, reversal), succeeds());
+  ASSERT_THAT(deposit(get_account(0), 700, "bank-1"), succeeds());
+  EXPECT_EQ(export_payout("first").payout().total_amount(), 1000);
+}
+
 }  // namespace
 }  // namespace larkspur::ledger

@@ -18,7 +18,7 @@ inline constexpr std::string_view kUserAccountCondition = "account NOT LIKE 'sys
 
 struct Account {
   Amount balance;
-  // The earnings less the payouts. Only this part of the balance is paid out.
+  // The earnings that are neither spent nor paid out. Only this part of the balance is paid out.
   Amount unpaid_earnings{};
   bool is_frozen = false;
 };

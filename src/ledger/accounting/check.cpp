@@ -22,12 +22,6 @@ constexpr std::array kJournalRules = {
         UNION ALL SELECT credit_account, 0, amount FROM journal
         UNION ALL SELECT debit_account, 0, -amount FROM journal) AS postings
       GROUP BY account)"},
-    Rule{"unpaid earnings of account", R"(
-      SELECT account, SUM(stored), SUM(posted) FROM (
-        SELECT account, unpaid_earnings AS stored, 0 AS posted FROM accounts
-        UNION ALL SELECT credit_account, 0, amount FROM journal WHERE kind = 'earnings'
-        UNION ALL SELECT debit_account, 0, -amount FROM journal WHERE kind = 'payout') AS postings
-      GROUP BY account)"},
     Rule{"amount of payment entry", R"(
       SELECT id, SUM(stored), SUM(paid) FROM (
         SELECT id, amount AS stored, 0 AS paid FROM journal WHERE kind = 'payment'
@@ -45,6 +39,14 @@ constexpr std::array kJournalRules = {
              (SELECT SUM(amount) FROM journal
               WHERE kind = 'earnings' AND reference <> 'recovered'))"},
 };
+
+// "{}" stands for the spent earnings, which a backup of an earlier format version lacks.
+constexpr std::string_view kEarningsQuery = R"(
+  SELECT account, SUM(stored), SUM(posted) FROM (
+    SELECT account, unpaid_earnings + {} AS stored, 0 AS posted FROM accounts
+    UNION ALL SELECT credit_account, 0, amount FROM journal WHERE kind = 'earnings'
+    UNION ALL SELECT debit_account, 0, -amount FROM journal WHERE kind = 'payout') AS postings
+  GROUP BY account)";
 
 constexpr std::array kPayoutRules = {
     Rule{"total of payout", R"(
@@ -86,7 +88,13 @@ Result<wire::CheckBooksResponse> check_books(Connection& connection) {
     response.add_problems(fmt::format("deposits are {}, but balances, escrow and payouts are {}",
                                       totals.deposits(), accounted));
   }
-  for (const auto rules : {std::span<const Rule>(kJournalRules), {kPayoutRules}}) {
+  ASSIGN_OR_RETURN(const int64_t version,
+                   connection.query_integer("SELECT format_version FROM books"));
+  const std::string earnings_query =
+      fmt::format(kEarningsQuery, version < 3 ? "0" : "spent_earnings");
+  const std::array earnings_rules = {Rule{"unpaid and spent earnings of account", earnings_query}};
+  for (const auto rules :
+       {std::span<const Rule>(kJournalRules), {earnings_rules}, {kPayoutRules}}) {
     ASSIGN_OR_RETURN(const auto problems, apply_rules(connection, rules));
     response.mutable_problems()->Add(problems.begin(), problems.end());
   }

@@ -1,6 +1,7 @@
 #include "ledger/accounting/deposits.hpp"
 
 #include "ledger/accounting/references.hpp"
+#include "ledger/accounting/spent_earnings.hpp"
 #include "ledger/accounting/text.hpp"
 
 namespace larkspur::accounting {
@@ -154,6 +155,7 @@ Result<wire::TransferResponse> record_transfer(Connection& connection,
     ASSIGN_OR_RETURN(const Account source, get_account(connection, transfer.debit_account));
     RETURN_IF_ERROR(check_spendable({.balance = source.balance}, transfer.amount));
     RETURN_IF_ERROR(post_with_reference(connection, transfer));
+    RETURN_IF_ERROR(deduct_spent_earnings(connection, transfer.debit_account));
   }
   ASSIGN_OR_RETURN(*response.mutable_source(),
                    summarize_account(connection, transfer.debit_account));

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "ledger/accounting/journal.hpp"
+#include "ledger/accounting/spent_earnings.hpp"
 
 namespace larkspur::accounting {
 namespace {
@@ -194,6 +195,9 @@ Result<BatchOutcome> charge_batch(Connection& connection, const PaymentBatch& ba
     rows.reserve(new_payments.size());
     for (const Payment& payment : new_payments) rows.push_back({entry_id, payment.address});
     RETURN_IF_ERROR(connection.insert_rows("INSERT INTO unconfirmed_payments VALUES {}", rows));
+    if (account.unpaid_earnings > Amount{}) {
+      RETURN_IF_ERROR(deduct_spent_earnings(connection, batch.payer.to_text()));
+    }
   }
   RETURN_IF_ERROR(insert_tags(connection, new_tags));
   return BatchOutcome{index.list_payments(batch.orders), account.balance - total};
@@ -224,6 +228,9 @@ Result<std::vector<Payment>> recover_payments(Connection& connection,
     RETURN_IF_ERROR(insert_payments(connection, entry, "recovered"));
   }
   if (!refunds.empty()) RETURN_IF_ERROR(post_transfers(connection, refunds));
+  for (const auto& [key, entry] : entries) {
+    RETURN_IF_ERROR(deduct_spent_earnings(connection, key.first.to_text()));
+  }
   RETURN_IF_ERROR(insert_tags(connection, tags));
   return recovered;
 }

@@ -1,6 +1,7 @@
 #include "ledger/accounting/restore.hpp"
 
 #include "ledger/accounting/check.hpp"
+#include "ledger/accounting/spent_earnings.hpp"
 
 namespace larkspur::accounting {
 namespace {
@@ -54,8 +55,7 @@ Result<> copy_books(Connection& source, Connection& destination) {
   RETURN_IF_ERROR(clear_destination(destination));
   ASSIGN_OR_RETURN(const int64_t version, get_format_version(source));
   RETURN_IF_ERROR(create_tables(destination, version));
-  RETURN_IF_ERROR(destination.execute("INSERT INTO books VALUES ($1, $2, 0, 0, 0, 0, 'none')",
-                                      {NetworkId(), kIncompleteCopyVersion}));
+  RETURN_IF_ERROR(insert_books_row(destination, NetworkId(), kIncompleteCopyVersion));
   ASSIGN_OR_RETURN(const auto names, list_tables(destination));
   for (const std::string_view name : names) {
     if (name != "books") RETURN_IF_ERROR(copy_table(source, destination, name));
@@ -126,6 +126,7 @@ Result<wire::FinishRestoreResponse> finish_restore(Connection& connection,
   ASSIGN_OR_RETURN(const auto problems, check_payouts(connection));
   if (!problems.empty()) return refuse(problems.front());
   RETURN_IF_ERROR(connection.execute("UPDATE books SET restore_state = 'none'"));
+  RETURN_IF_ERROR(deduct_all_spent_earnings(connection));
   return wire::FinishRestoreResponse();
 }
 

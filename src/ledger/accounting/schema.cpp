@@ -5,6 +5,7 @@
 #include "ledger/accounting/accounts.hpp"
 #include "ledger/accounting/catalog.hpp"
 #include "ledger/accounting/references.hpp"
+#include "ledger/accounting/spent_earnings.hpp"
 
 namespace larkspur::accounting {
 namespace {
@@ -175,10 +176,27 @@ Result<> convert_version_1_rows(Connection& connection) {
   return migrate_catalog_entries(connection);
 }
 
+constexpr std::array kVersion3Tables = {
+    Table{"checkpoints", R"(
+      number BIGINT NOT NULL,
+      id BIGINT NOT NULL,
+      unix_time_s BIGINT NOT NULL,
+      PRIMARY KEY (number, id))"},
+};
+
+constexpr std::array kVersion3Statements = {
+    "ALTER TABLE accounts ADD COLUMN spent_earnings BIGINT NOT NULL DEFAULT 0",
+};
+
+Result<> convert_version_2_rows(Connection& connection) {
+  return migrate_spent_earnings(connection);
+}
+
 // The element at index i leads to version i + 1.
 constexpr std::array kMigrations = {
     Migration{kVersion1Tables, kVersion1Statements},
     Migration{kVersion2Tables, kVersion2Statements, convert_version_1_rows},
+    Migration{kVersion3Tables, kVersion3Statements, convert_version_2_rows},
 };
 static_assert(std::ssize(kMigrations) == kFormatVersion);
 
@@ -227,10 +245,17 @@ Result<> upgrade_books(Connection& connection) {
 
 Result<bool> has_books(Connection& connection) { return connection.has_table("books"); }
 
+Result<> insert_books_row(Connection& connection, const NetworkId& network_id,
+                          int64_t format_version) {
+  return connection.execute(
+      "INSERT INTO books (network_id, format_version, commit_count, last_journal_id, "
+      "payment_count, backup_unix_time_s, restore_state) VALUES ($1, $2, 0, 0, 0, 0, 'none')",
+      {network_id, format_version});
+}
+
 Result<> create_books(Connection& connection, const NetworkId& network_id) {
   RETURN_IF_ERROR(create_tables(connection, kFormatVersion));
-  RETURN_IF_ERROR(connection.execute("INSERT INTO books VALUES ($1, $2, 0, 0, 0, 0, 'none')",
-                                     {network_id, kFormatVersion}));
+  RETURN_IF_ERROR(insert_books_row(connection, network_id, kFormatVersion));
   for (const std::string_view account : {kDepositsAccount, kEscrowAccount, kPayoutsAccount}) {
     RETURN_IF_ERROR(create_account(connection, account));
   }

@@ -16,7 +16,7 @@ using sql::Connection;
 // The most rows in one page of a list.
 inline constexpr int kPageSize = 1000;
 
-inline constexpr int64_t kFormatVersion = 2;
+inline constexpr int64_t kFormatVersion = 3;
 // Marks a copy that is still being written. No release serves it.
 inline constexpr int64_t kIncompleteCopyVersion = -1;
 
@@ -31,6 +31,8 @@ Result<int64_t> get_format_version(Connection& connection);
 Result<> upgrade_books(Connection& connection);
 
 Result<bool> has_books(Connection& connection);
+Result<> insert_books_row(Connection& connection, const NetworkId& network_id,
+                          int64_t format_version);
 Result<> create_books(Connection& connection, const NetworkId& network_id);
 // Fails with kUnsupportedVersion unless this program can use or upgrade that `format_version`.
 Result<> check_format_version(int64_t version);
