@@ -56,6 +56,7 @@ struct Replicator::Components {
   void set_leaving(bool is_leaving) {
     state.change_values().is_leaving = is_leaving;
     bands.request_update();
+    if (departure) departure->request_check();
     update_departure();
   }
 
@@ -265,6 +266,7 @@ ReplicationStatus Replicator::get_status() const {
   const Components& parts = *components_;
   const Backlog backlog = parts.fetcher.get_backlog();
   const bool is_leaving = parts.state.get_values().is_leaving;
+  const auto verdict_age = parts.departure.and_then(&retention::Departure::get_verdict_age);
   ReplicationStatus status{
       .state_reason = parts.bands.get_state_reason(),
       .backlog_chunk_count = backlog.chunk_count,
@@ -273,7 +275,9 @@ ReplicationStatus Replicator::get_status() const {
       .pool_used_bytes = parts.pool.get_used_bytes(),
       .has_disk_failed = parts.store.get_failure().has_value(),
       .is_leaving = is_leaving,
-      .is_safe_to_switch_off = parts.departure && parts.departure->is_complete(),
+      .is_safe_to_switch_off = verdict_age.has_value(),
+      .leave_verdict_age = verdict_age,
+      .is_leave_blocked = parts.departure && parts.departure->lacks_holders(),
       .is_handing_off = !parts.handoff.is_complete(),
       .owed_bytes = parts.space.get_owed_usage().stored_bytes,
       .counters = parts.counters,

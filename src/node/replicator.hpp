@@ -107,7 +107,7 @@ class Replicator {
 
   ReplicationStatus get_status() const;
   // Withdraws all positions and hands the chunks off, until is_safe_to_switch_off. Persisted: a
-  // restarted node continues to leave.
+  // restarted node continues to leave. A further call has the verdict checked again.
   void start_leaving();
   // Takes up the positions again.
   void cancel_leaving();

@@ -40,7 +40,7 @@ Task<> OfferSender::offer_to_peer(PeerOffers offers, OfferKind kind) {
   if (!reply) peers_.record_failure(offers.peer->id, reply.error());
   if (!reply || reply->body.answers_size() != request.addresses_size()) co_return;
 
-  bool can_push = true;
+  bool can_push = kind != OfferKind::kQuery;
   for (int index = 0; index < request.addresses_size(); ++index) {
     const auto& [address, result] = offers.chunks[index];
     const wire::OfferAnswer answer = reply->body.answers(index);

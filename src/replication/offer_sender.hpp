@@ -18,7 +18,8 @@ struct OfferResult {
   std::vector<NodeId> answered_ids;  // Those, and the full targets of a fresh upload.
 };
 
-enum class OfferKind { kFreshUpload, kHandoff };
+// kQuery pushes nothing, so its result tells what the targets had before.
+enum class OfferKind { kFreshUpload, kHandoff, kQuery };
 
 // Offers chunks to peers, and pushes those that they lack. It needs only outbound connections.
 class OfferSender {

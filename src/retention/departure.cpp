@@ -5,15 +5,39 @@
 #include "core/backoff.hpp"
 
 namespace larkspur::retention {
+namespace {
+
+// Covers two checks and the delay between them.
+constexpr Duration kVerdictLifetime = 3 * replication::kHandoffInterval;
+constexpr int kSampleAttemptCount = 3;
+
+}  // namespace
 
 Departure::Departure(replication::ReplicationContext context, ChunkStore& store,
                      HoldingVerifier& verifier, replication::OfferSender& sender)
-    : context_(context), store_(store), verifier_(verifier), sender_(sender), tasks_(context.loop) {
+    : context_(context),
+      store_(store),
+      verifier_(verifier),
+      sender_(sender),
+      monitor_(context, store, verifier, sender),
+      check_requested_(context.loop),
+      tasks_(context.loop) {
   tasks_.spawn(run_passes());
 }
 
+std::optional<Duration> Departure::get_verdict_age() const {
+  const auto age = verdict_age_.transform(&Stopwatch::get_elapsed_time);
+  return age > kVerdictLifetime ? std::nullopt : age;
+}
+
 std::string Departure::describe_progress() const {
-  if (is_complete()) return "all chunks are handed off: it is safe to switch off";
+  if (get_verdict_age()) return "all chunks are handed off: it is safe to switch off";
+  if (lacks_holders()) {
+    return fmt::format(
+        "cannot hand chunks off: that takes active nodes in {} other failure domains, and there "
+        "are {}; keep the node running",
+        context_.get_parameters().group_size, holder_count_);
+  }
   if (last_unproved_count_ > 0) {
     return fmt::format(
         "handing chunks off: {} are not yet proved by {} other holders; keep the node running",
@@ -27,8 +51,8 @@ Task<> Departure::run_passes() {
   std::vector<Interval> intervals;
   for (Backoff delay(replication::kMinPeerBackoff, replication::kHandoffInterval);;) {
     // The first delay lets the other holders learn that this node has withdrawn.
-    co_await sleep_for(context_.loop, delay.take_delay(context_.random));
-    if (is_complete_ && !co_await verify_sample()) restart_checks();
+    if (!is_check_requested_) co_await check_requested_.wait_for(delay.take_delay(context_.random));
+    is_check_requested_ = false;
     if (std::exchange(needs_full_pass_, false)) {
       intervals = {Interval{}};
       checked_count_ = 0;
@@ -37,7 +61,30 @@ Task<> Departure::run_passes() {
     for (const Interval& interval : std::exchange(intervals, {}))
       co_await verify_interval(interval, intervals);
     last_unproved_count_ = unproved_count_;
-    is_complete_ = intervals.empty() && !needs_full_pass_;
+    if (!intervals.empty() || needs_full_pass_) continue;
+    const bool had_verdict = verdict_age_.has_value();
+    co_await update_verdict();
+    if (had_verdict && !verdict_age_) delay.reset();
+  }
+}
+
+Task<> Departure::update_verdict() {
+  const Stopwatch age(context_.loop);
+  const bool is_sample_proved = co_await verify_sample();
+  if (!is_sample_proved) verdict_age_.reset();
+  const auto addresses = co_await monitor_.find_unconfirmed_chunks();
+  verdict_age_.reset();
+  if (!addresses || needs_full_pass_) co_return;
+  if (addresses->empty() && is_sample_proved) {
+    verdict_age_ = age;
+    holder_count_ = SIZE_MAX;
+  }
+  last_unproved_count_ = addresses->size();
+  for (std::span remaining(*addresses); !remaining.empty();) {
+    const auto batch = remaining.first(std::min(remaining.size(), kMaxProvedAddressCount));
+    remaining = remaining.subspan(batch.size());
+    unproved_count_ += co_await hand_off_chunks({batch.begin(), batch.end()});
+    last_unproved_count_ = unproved_count_ + remaining.size();
   }
 }
 
@@ -49,7 +96,27 @@ Task<bool> Departure::verify_sample() {
   if (!entries) co_return false;
   std::vector<ChunkAddress> addresses(entries->size());
   std::ranges::transform(*entries, addresses.begin(), &ChunkEntry::address);
-  co_return co_await hand_off_chunks(std::move(addresses)) == 0;
+  // The indexes are asked first, because a failed proof removes a corrupt copy from them.
+  auto offers = co_await make_offers(addresses, context_.get_parameters().get_copy_count());
+  if (!offers || !(co_await monitor_.query_holders(*std::move(offers))).empty()) {
+    monitor_.forget_confirmations();
+    co_return false;
+  }
+  for (int attempt = 0; attempt < kSampleAttemptCount; ++attempt) {
+    co_await remove_proved_addresses(addresses);
+    if (addresses.empty()) co_return true;
+    verdict_age_.reset();
+    co_await sleep_for(context_.loop, replication::kMinPeerBackoff);
+  }
+  // The holders list chunks that they cannot prove, so their indexes confirm nothing.
+  restart_checks();
+  co_return false;
+}
+
+Task<> Departure::remove_proved_addresses(std::vector<ChunkAddress>& addresses) {
+  const HoldingVerifier::Lock lock(verifier_, addresses);
+  for (const ChunkAddress& address : co_await verifier_.verify_holdings(lock))
+    std::erase(addresses, address);
 }
 
 Task<> Departure::verify_interval(Interval interval, std::vector<Interval>& remaining) {
@@ -72,22 +139,27 @@ Task<> Departure::verify_interval(Interval interval, std::vector<Interval>& rema
   }
 }
 
+Task<Result<std::vector<replication::Offer>>> Departure::make_offers(
+    std::span<const ChunkAddress> addresses, size_t target_count) {
+  std::vector<replication::Offer> offers;
+  for (const ChunkAddress& address : addresses) {
+    CO_ASSIGN_OR_RETURN(auto holders, co_await verifier_.find_other_holders(address));
+    holder_count_ = holders.size();
+    holders.resize(std::min(holders.size(), target_count));
+    offers.push_back({address, std::move(holders)});
+  }
+  co_return offers;
+}
+
 // A standby stands in for a member that fails, so that one such member cannot prevent leaving.
 Task<size_t> Departure::hand_off_chunks(std::vector<ChunkAddress> addresses) {
   const NetworkParameters& parameters = context_.get_parameters();
   for (const size_t target_count :
        {size_t{0}, parameters.group_size, parameters.get_copy_count()}) {
-    std::vector<replication::Offer> offers;
-    for (size_t index = 0; target_count > 0 && index < addresses.size(); ++index) {
-      auto holders = co_await verifier_.find_other_holders(addresses[index]);
-      if (!holders) co_return addresses.size();
-      holders->resize(std::min(holders->size(), target_count));
-      offers.push_back({addresses[index], *std::move(holders)});
-    }
-    co_await sender_.send_offers(std::move(offers), replication::OfferKind::kHandoff);
-    const HoldingVerifier::Lock lock(verifier_, addresses);
-    for (const ChunkAddress& address : co_await verifier_.verify_holdings(lock))
-      std::erase(addresses, address);
+    auto offers = co_await make_offers(addresses, target_count);
+    if (!offers) break;
+    co_await sender_.send_offers(*std::move(offers), replication::OfferKind::kHandoff);
+    co_await remove_proved_addresses(addresses);
     if (addresses.empty()) break;
   }
   co_return addresses.size();

@@ -1,12 +1,12 @@
 #pragma once
 
 #include "core/task_scope.hpp"
-#include "replication/offer_sender.hpp"
-#include "retention/holding_verifier.hpp"
+#include "retention/copy_monitor.hpp"
 
 namespace larkspur::retention {
 
 // Has the other holders prove every chunk of a leaving node, and sends them those that they lack.
+// Its verdict then rests on a check that they still have them, which expires and is repeated.
 // It exists from the withdrawal of the node's positions until the node stays after all.
 class Departure {
  public:
@@ -16,9 +16,18 @@ class Departure {
   // Call when a write that began before the withdrawal has ended.
   void restart_checks() {
     needs_full_pass_ = true;
-    is_complete_ = false;
+    verdict_age_.reset();
   }
-  bool is_complete() const { return is_complete_; }
+  // Starts the next pass without its delay.
+  void request_check() {
+    is_check_requested_ = true;
+    check_requested_.notify_all();
+  }
+  // Returns the time since the start of the check on which the verdict rests, or nothing while it
+  // is not safe to switch off.
+  std::optional<Duration> get_verdict_age() const;
+  // Returns whether the other nodes are too few to prove a chunk.
+  bool lacks_holders() const { return holder_count_ < context_.get_parameters().group_size; }
   // Describes the progress, for the operator.
   std::string describe_progress() const;
 
@@ -30,11 +39,17 @@ class Departure {
   };
 
   Task<> run_passes();
-  // Returns whether the holders still prove one random batch. The operator may read the verdict
-  // days after the last pass, when an outage has made this node's copies the last ones.
+  // Renews or withdraws the verdict. It sends no chunk before that, which would hide a loss.
+  Task<> update_verdict();
+  // Returns whether the holders still prove one random batch.
   Task<bool> verify_sample();
+  // Removes those of `addresses` that their holders prove.
+  Task<> remove_proved_addresses(std::vector<ChunkAddress>& addresses);
   // Appends the parts of `interval` that have an unproved chunk to `remaining`.
   Task<> verify_interval(Interval interval, std::vector<Interval>& remaining);
+  // Returns an offer of each of `addresses` to its nearest `target_count` other holders.
+  Task<Result<std::vector<replication::Offer>>> make_offers(std::span<const ChunkAddress> addresses,
+                                                            size_t target_count);
   // Returns how many of `addresses` remain unproved after they were offered to their holders.
   Task<size_t> hand_off_chunks(std::vector<ChunkAddress> addresses);
 
@@ -42,11 +57,15 @@ class Departure {
   ChunkStore& store_;
   HoldingVerifier& verifier_;
   replication::OfferSender& sender_;
+  CopyMonitor monitor_;
+  size_t holder_count_ = SIZE_MAX;  // Of the last chunk that was offered.
   uint64_t checked_count_ = 0;
   uint64_t unproved_count_ = 0;                  // In the running pass.
   std::optional<uint64_t> last_unproved_count_;  // In the last complete pass.
   bool needs_full_pass_ = true;
-  bool is_complete_ = false;
+  bool is_check_requested_ = false;
+  std::optional<Stopwatch> verdict_age_;
+  Condition check_requested_;
   TaskScope tasks_;
 };
 

@@ -11,17 +11,23 @@ namespace {
 
 // Covers the reading of kMaxProvedAddressCount chunks from a busy disk, or the transfer of one.
 constexpr Duration kProofTimeout = 30s;
+// Leaves time to read the own copies after the slowest answer.
+constexpr Duration kProofLifetime = kProofTimeout + 10s;
 constexpr size_t kMaxConcurrentHolderCount = 16;
 
 }  // namespace
 
 HoldingVerifier::Lock::Lock(HoldingVerifier& verifier, std::vector<ChunkAddress> locked_addresses)
-    : addresses(std::move(locked_addresses)), verifier_(verifier) {
+    : addresses(std::move(locked_addresses)), verifier_(verifier), age_(verifier.context_.loop) {
   verifier_.locked_addresses_.insert(addresses.begin(), addresses.end());
 }
 
 HoldingVerifier::Lock::~Lock() {
   for (const ChunkAddress& address : addresses) verifier_.locked_addresses_.extract(address);
+}
+
+bool HoldingVerifier::Lock::have_proofs_expired() const {
+  return age_.get_elapsed_time() > kProofLifetime;
 }
 
 HoldingVerifier::HoldingVerifier(replication::ReplicationContext context,
@@ -31,17 +37,30 @@ HoldingVerifier::HoldingVerifier(replication::ReplicationContext context,
   server.add_method(this, &HoldingVerifier::handle_prove_holdings);
 }
 
+// A suspended node is in no group, so it neither displaces a holder nor counts as one.
+std::vector<RecordPtr> HoldingVerifier::select_other_nodes(std::vector<RecordPtr> records) const {
+  const std::vector<NodeId> suspended_ids = context_.membership.list_suspended();
+  std::erase_if(records, [&](const RecordPtr& record) {
+    return record->id == context_.get_own_id() || !record->has_active_positions() ||
+           std::ranges::count(suspended_ids, record->id) > 0;
+  });
+  return records;
+}
+
+Task<Result<std::vector<RecordPtr>>> HoldingVerifier::list_other_nodes(AddressRange section) {
+  CO_ASSIGN_OR_RETURN(listed_records_, co_await context_.membership.find_section(section.first));
+  listed_section_ = section;
+  listing_time_ = context_.get_time();
+  co_return select_other_nodes(listed_records_);
+}
+
 Task<Result<std::vector<RecordPtr>>> HoldingVerifier::find_other_holders(ChunkAddress address) {
-  Membership& membership = context_.membership;
+  const Membership& membership = context_.membership;
   const Position target = address.get_prefix();
   const NetworkParameters& parameters = context_.get_parameters();
-  // A suspended node is in no group, so it neither displaces a holder nor counts as one.
   const auto rank_holders = [&](std::vector<RecordPtr> records) {
-    const std::vector<NodeId> suspended_ids = membership.list_suspended();
-    std::erase_if(records, [&](const RecordPtr& record) {
-      return std::ranges::count(suspended_ids, record->id) > 0;
-    });
-    return rank_nodes(records, target, parameters.get_copy_count(), parameters.failure_domain);
+    return rank_nodes(select_other_nodes(std::move(records)), target, parameters.get_copy_count(),
+                      parameters.failure_domain);
   };
   if (membership.get_own_record()->has_positions() &&
       membership.get_known_range().contains(target)) {
@@ -50,11 +69,7 @@ Task<Result<std::vector<RecordPtr>>> HoldingVerifier::find_other_holders(ChunkAd
   const auto section = AddressRange::from_prefix(target, parameters.section_depth);
   if (listed_section_ != section ||
       context_.get_time() - listing_time_ > replication::kHandoffInterval) {
-    CO_ASSIGN_OR_RETURN(listed_records_, co_await membership.find_section(target));
-    std::erase_if(listed_records_,
-                  [&](const RecordPtr& record) { return record->id == context_.get_own_id(); });
-    listed_section_ = section;
-    listing_time_ = context_.get_time();
+    CO_RETURN_IF_ERROR(co_await list_other_nodes(section));
   }
   co_return rank_holders(listed_records_);
 }
@@ -82,21 +97,35 @@ Task<std::vector<ChunkAddress>> HoldingVerifier::verify_holdings(const Lock& loc
     co_await calls.wait_until_fewer_than(kMaxConcurrentHolderCount);
     calls.spawn(request_proofs(request.first, std::move(request.second), proofs_by_address));
   }
-  co_await calls.wait_for_all();
 
+  // Proofs are checked as they arrive, so that a silent holder does not let the others expire.
   std::vector<ChunkAddress> proved_addresses;
-  for (const auto& [address, proofs] : proofs_by_address) {
-    if (proofs.size() < required_count) continue;
-    auto payload = co_await load_payload(address, proofs);
-    if (!payload) continue;
-    const Digest content_digest =
-        co_await compute_content_digest(empty_request.nonce(), *std::move(payload));
-    const size_t valid_count = std::ranges::count_if(proofs, [&](const Proof& proof) {
-      return proof.digest == compute_possession_digest(content_digest, proof.holder->id).get_view();
-    });
-    if (valid_count >= required_count) proved_addresses.push_back(address);
+  std::map<ChunkAddress, size_t> checked_counts;
+  while (true) {
+    const size_t running_count = calls.get_task_count();
+    for (const auto& [address, proofs] : proofs_by_address) {
+      if (proofs.size() < required_count || std::ranges::count(proved_addresses, address) > 0 ||
+          std::exchange(checked_counts[address], proofs.size()) == proofs.size())
+        continue;
+      if (co_await verify_proofs(address, empty_request.nonce(), proofs))
+        proved_addresses.push_back(address);
+    }
+    if (running_count == 0 || proved_addresses.size() == lock.addresses.size())
+      co_return proved_addresses;
+    co_await calls.wait_until_fewer_than(running_count);
   }
-  co_return proved_addresses;
+}
+
+Task<bool> HoldingVerifier::verify_proofs(ChunkAddress address, std::string nonce,
+                                          std::vector<Proof> proofs) {
+  auto payload = co_await load_payload(address, proofs);
+  if (!payload) co_return false;
+  const Digest content_digest =
+      co_await compute_content_digest(std::move(nonce), *std::move(payload));
+  const size_t valid_count = std::ranges::count_if(proofs, [&](const Proof& proof) {
+    return proof.digest == compute_possession_digest(content_digest, proof.holder->id).get_view();
+  });
+  co_return valid_count >= context_.get_parameters().group_size;
 }
 
 Task<> HoldingVerifier::request_proofs(RecordPtr holder, wire::ProveHoldingsRequest request,

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "core/stopwatch.hpp"
 #include "replication/chunk_access.hpp"
 #include "replication/source_tracker.hpp"
 #include "rpc/replication_rpc.hpp"
@@ -21,18 +22,25 @@ class HoldingVerifier {
     Lock& operator=(const Lock&) = delete;
     ~Lock();
 
+    // Returns whether the proofs are too old for a deletion. Their age counts from before the
+    // requests, because an answer can wait in a socket while this process is paused.
+    bool have_proofs_expired() const;
+
     const std::vector<ChunkAddress> addresses;  // At most kMaxProvedAddressCount.
 
    private:
     HoldingVerifier& verifier_;
+    Stopwatch age_;
   };
 
   HoldingVerifier(replication::ReplicationContext context, replication::ChunkAccess& access,
                   replication::SourceTracker& peers, RpcServer& server);
 
+  // Asks the network for the other nodes that can be holders in `section`.
+  Task<Result<std::vector<RecordPtr>>> list_other_nodes(AddressRange section);
   // Returns the members and then the standbys of `address` as they are without this node.
   Task<Result<std::vector<RecordPtr>>> find_other_holders(ChunkAddress address);
-  // Returns the addresses of `lock` whose copies may go while it is held.
+  // Returns the addresses of `lock` whose copies may go until its proofs expire.
   Task<std::vector<ChunkAddress>> verify_holdings(const Lock& lock);
 
  private:
@@ -44,8 +52,11 @@ class HoldingVerifier {
 
   Task<Result<wire::ProveHoldingsResponse>> handle_prove_holdings(
       const wire::ProveHoldingsRequest& request, IncomingRequest& incoming);
+  std::vector<RecordPtr> select_other_nodes(std::vector<RecordPtr> records) const;
   bool can_prove(const ChunkAddress& address) const;
   Task<> request_proofs(RecordPtr holder, wire::ProveHoldingsRequest request, ProofMap& proofs);
+  // Returns whether group_size of `proofs` are valid.
+  Task<bool> verify_proofs(ChunkAddress address, std::string nonce, std::vector<Proof> proofs);
   // Reads the own copy, or fetches one from the holders of `proofs` if it is unreadable.
   Task<Result<Payload>> load_payload(ChunkAddress address, std::span<const Proof> proofs);
   Task<Digest> compute_content_digest(std::string nonce, Payload payload);

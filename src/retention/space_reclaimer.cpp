@@ -5,10 +5,20 @@
 namespace larkspur::retention {
 namespace {
 
-// After this many batches in a row without a proof, the rest would fail for the same reason.
+// After this many batches in a row without a deletion, the rest would fail for the same reason.
 constexpr int kMaxFailureCount = 4;
 
+bool is_timeout(const Result<>& result) {
+  return !result && result.error().code == ErrorCode::kTimeout;
+}
+
 }  // namespace
+
+bool SpaceReclaimer::has_usable_view() const {
+  const Membership& membership = context_.membership;
+  return membership.get_reachability() == Reachability::kReachable &&
+         (!membership.get_own_record()->has_positions() || membership.has_complete_view());
+}
 
 Task<> SpaceReclaimer::delete_chunks(placement::Role role, uint64_t target_bytes) {
   std::vector<AddressRange> slots = section_.get_index().list_slots(role);
@@ -42,18 +52,27 @@ Task<> SpaceReclaimer::delete_chunks(placement::Role role, uint64_t target_bytes
 Task<bool> SpaceReclaimer::delete_batch(std::vector<ChunkAddress> addresses, placement::Role role,
                                         uint64_t target_bytes) {
   const HoldingVerifier::Lock lock(verifier_, std::move(addresses));
-  const std::vector<ChunkAddress> proved_addresses = co_await verifier_.verify_holdings(lock);
-  for (const ChunkAddress& address : proved_addresses) {
-    if (store_.get_usage().stored_bytes <= target_bytes) break;
+  bool has_deleted = false;
+  for (const ChunkAddress& address : co_await verifier_.verify_holdings(lock)) {
+    if (store_.get_usage().stored_bytes <= target_bytes || lock.have_proofs_expired() ||
+        !has_usable_view())
+      break;
     const placement::ViewPtr view = section_.get_view();
     if (get_own_role(*view, placement::SlotRanking(*view).assign_address(address.get_prefix())) >
         role)
       continue;
-    if (!co_await store_.remove_chunk(address)) continue;
+    Result<> result = co_await store_.remove_chunk(address);
+    if (is_timeout(result)) {
+      // The removal may still run, so the lock is held until a later write has ended.
+      while (is_timeout(result)) result = co_await store_.probe_disk();
+      break;
+    }
+    if (!result) continue;
+    has_deleted = true;
     ++context_.counters.deleted_chunk_count;
     reconciler_.expect_chunk(address);
   }
-  co_return !proved_addresses.empty();
+  co_return has_deleted;
 }
 
 }  // namespace larkspur::retention

@@ -17,11 +17,13 @@ class SpaceReclaimer {
         reconciler_(reconciler),
         verifier_(verifier) {}
 
+  // Returns false while the node is cut off, and after a pause until it has its peers again.
+  bool has_usable_view() const;
   // Deletes copies in `role` until at most `target_bytes` are stored.
   Task<> delete_chunks(placement::Role role, uint64_t target_bytes);
 
  private:
-  // Returns whether the holders have proved any of `addresses`.
+  // Returns whether it has deleted any of `addresses`.
   Task<bool> delete_batch(std::vector<ChunkAddress> addresses, placement::Role role,
                           uint64_t target_bytes);
 

@@ -138,6 +138,15 @@ def test_upload_limit_holds(devnet, link, node, tmp_path):
     node.try_command("leave").require_success()
 
 
+def test_leave_works_on_a_full_disk(link, node, small_disk):
+    node.settings["capacity"] = "16M"
+    node.start()
+    node.wait_for_status(lambda status: status["stored_bytes"] > MIB, "a stored chunk")
+    with pytest.raises(OSError, match=f"Errno {errno.ENOSPC}"):
+        write_random_file(small_disk / "filler", 48 * MIB)
+    assert node.try_command("leave").require_success()["is_safe_to_switch_off"]
+
+
 def test_free_space_limit_holds_and_full_disk_does_not_prevent_a_start(link, node, small_disk):
     node.settings["min_free_space"] = "36M"
     node.start()

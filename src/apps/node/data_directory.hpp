@@ -21,6 +21,10 @@ inline constexpr std::string_view kUplinkFileName = "uplink";
 inline constexpr std::string_view kIntentFileName = "intent";
 inline constexpr std::string_view kLeaveIntent = "leave";
 inline constexpr std::string_view kStayIntent = "stay";
+// The node creates the file with this word, so that the command needs no free space.
+inline constexpr std::string_view kNoIntent = "none";
+// The node may run as another user than the command.
+inline constexpr FileMode kIntentFileMode = 0644;
 
 // Returns the identity in the data directory, or nothing if this is a first start: the directory is
 // missing or empty, and `config` has an invitation and no node id. Every other directory without an

@@ -43,12 +43,22 @@ Task<> trim_memory_periodically(EventLoop& loop) {
 }
 
 // The file also applies at the start, because the node may have stopped before it saved its state.
+// Each run of `leave` changes its modification time.
 Task<> follow_intent_file(EventLoop& loop, Node& node, std::filesystem::path path) {
-  while (true) {
-    const auto intent = co_await run_offloaded(loop, WorkKind::kBlockingIo,
-                                               [path] { return read_file(path, kKiB); });
-    const bool is_leaving = intent && node.get_status().replication.is_leaving;
-    if (intent == kLeaveIntent && !is_leaving) node.start_leaving();
+  std::ignore = co_await run_offloaded(loop, WorkKind::kBlockingIo, [path] {
+    return is_absent(path) ? write_file(path, kNoIntent, Overwrite::kNo, kIntentFileMode)
+                           : Result<>();
+  });
+  for (std::filesystem::file_time_type previous_time;;) {
+    const auto [write_time, intent] = co_await run_offloaded(loop, WorkKind::kBlockingIo, [path] {
+      std::error_code ignored_error;
+      return std::pair{std::filesystem::last_write_time(path, ignored_error),
+                       read_file(path, kKiB)};
+    });
+    const bool is_rewritten = std::exchange(previous_time, write_time) != write_time;
+    const bool is_leaving =
+        intent && intent != kNoIntent && node.get_status().replication.is_leaving;
+    if (intent == kLeaveIntent && (!is_leaving || is_rewritten)) node.start_leaving();
     if (intent == kStayIntent && is_leaving) node.cancel_leaving();
     co_await sleep_for(loop, kIntentPollInterval);
   }

@@ -12,8 +12,18 @@ namespace {
 
 constexpr Duration kEarningsTimeout = 2s;
 constexpr Duration kProgressInterval = 10s;
-// The node may run as another user than the command.
-constexpr mode_t kIntentFileMode = 0644;
+// `leave` waits this long for a group of other nodes, which may only be restarting.
+constexpr Duration kMaxBlockedDuration = 60s;
+
+// A full disk has no room for the temporary file of write_file, but keeps the block of the old one.
+Result<> write_intent(const std::filesystem::path& path, std::string_view intent) {
+  Result<> replaced = write_file(path, intent, Overwrite::kYes, kIntentFileMode);
+  if (replaced || replaced.error().code != ErrorCode::kDiskFull || is_absent(path)) return replaced;
+  ASSIGN_OR_RETURN(const File file, File::open(path, FileAccess::kUpdate));
+  RETURN_IF_ERROR(file.write_at(0, intent));
+  RETURN_IF_ERROR(file.set_size(intent.size()));
+  return file.sync();
+}
 
 std::string describe_state(const ReportedStatus& status) {
   return std::string(get_state_name(status.state)) +
@@ -82,13 +92,18 @@ Result<CommandOutput> leave_network(const NodeConfig& config, const LeaveOptions
   }
   const StatusClient client(config);
   RETURN_IF_ERROR(client.fetch_status());
-  RETURN_IF_ERROR(write_file(config.data_directory / kIntentFileName,
-                             options.is_cancellation ? kStayIntent : kLeaveIntent, Overwrite::kYes,
-                             kIntentFileMode));
+  const auto start_time = std::chrono::steady_clock::now();
+  RETURN_IF_ERROR(write_intent(config.data_directory / kIntentFileName,
+                               options.is_cancellation ? kStayIntent : kLeaveIntent));
 
+  // Only a check that began after this command counts. Release 0.2.0 reports no age.
   const auto is_done = [&](const ReportedStatus& status) {
-    return options.is_cancellation ? !status.is_leaving : status.is_safe_to_switch_off;
+    if (options.is_cancellation) return !status.is_leaving;
+    return status.is_safe_to_switch_off &&
+           from_seconds(status.json.value("leave_verdict_age_seconds", 0.0)) <=
+               std::chrono::steady_clock::now() - start_time;
   };
+  Duration blocked_duration{};
   for (Duration remaining = options.timeout;; remaining -= kProgressInterval) {
     ASSIGN_OR_RETURN(const ReportedStatus status,
                      client.wait_for_status(std::min(remaining, kProgressInterval), is_done));
@@ -99,12 +114,18 @@ Result<CommandOutput> leave_network(const NodeConfig& config, const LeaveOptions
                                : "Other nodes hold all of this node's chunks. It is safe "
                                  "to switch it off and delete its data directory."};
     }
-    if (remaining <= kProgressInterval) {
+    const std::string state = status.is_safe_to_switch_off
+                                  ? "leaving: checking the other holders again"
+                                  : describe_state(status);
+    blocked_duration =
+        status.json.value("is_leave_blocked", false) ? blocked_duration + kProgressInterval : 0s;
+    const bool is_blocked = blocked_duration >= kMaxBlockedDuration;
+    if (is_blocked || remaining <= kProgressInterval) {
       return CommandOutput{status.json, "",
-                           Error{ErrorCode::kTimeout, "do not switch the node off yet; it is " +
-                                                          describe_state(status)}};
+                           Error{is_blocked ? ErrorCode::kUnavailable : ErrorCode::kTimeout,
+                                 "do not switch the node off yet; it is " + state}};
     }
-    spdlog::info("the node is {}", describe_state(status));
+    spdlog::info("the node is {}", state);
   }
 }
 

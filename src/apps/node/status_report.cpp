@@ -142,6 +142,7 @@ std::string_view get_reachability_name(const NodeRecord& record) {
 Json format_status(const NodeStatus& status, const ProcessStatus& process) {
   const NodeRecord& record = *status.record;
   const std::optional<Earnings>& earnings = process.earnings;
+  const std::optional<Duration>& verdict_age = status.replication.leave_verdict_age;
   Json positions = Json::array();
   // Positions are padded to the length of an address, so that the two can be compared.
   for (const Position position : list_active_positions(record)) {
@@ -166,6 +167,8 @@ Json format_status(const NodeStatus& status, const ProcessStatus& process) {
       {"is_handing_off", status.replication.is_handing_off},
       {"has_disk_failed", status.replication.has_disk_failed},
       {"is_leaving", status.replication.is_leaving},
+      {"is_leave_blocked", status.replication.is_leave_blocked},
+      {"leave_verdict_age_seconds", verdict_age ? Json(to_seconds(*verdict_age)) : Json()},
       {"is_safe_to_switch_off", status.replication.is_safe_to_switch_off}};
   for (const Figure& figure : list_figures(status, process)) json[figure.key] = figure.value;
   const auto reported = ReportedStatus::from_json(json);

@@ -1,0 +1,131 @@
+// No copy is given up on proofs that have become old or false.
+#include "replication/test_network.hpp"
+
+namespace larkspur::replication {
+namespace {
+
+using Machine = TestNetwork::Machine;
+
+// A node that has deleted the first chunk of a proved batch.
+class RunningDeletion : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    network.seed_chunks(300);
+    machine.host.disk.sync_latency = 500ms;
+    set_fullness(machine, 0.99);
+    ASSERT_TRUE(
+        network.world.run_until([&] { return machine.get_replicas().size() < 300; }, 1min, 50ms));
+  }
+
+  TestNetwork network{7};
+  Machine& machine = network.nodes[6];
+};
+
+TEST_F(RunningDeletion, EndsAfterAPause) {
+  machine.host.loop.set_paused(true);
+  for (size_t index = 0; index < 6; ++index) TestNetwork::kill_node(network.nodes[index]);
+  network.world.run_for(2min);
+  machine.host.loop.set_paused(false);
+  network.world.run_for(2min);
+  EXPECT_GE(machine.get_replicas().size(), 298);
+}
+
+TEST_F(RunningDeletion, EndsAfterASuspendThatStopsMonotonicTime) {
+  for (size_t index = 0; index < 5; ++index) TestNetwork::kill_node(network.nodes[index]);
+  machine.host.loop.set_clock_offset(1h);
+  network.world.run_for(2min);
+  EXPECT_GE(machine.get_replicas().size(), 298);
+}
+
+TEST_F(RunningDeletion, EndsAfterAStallOfTheDisk) {
+  machine.host.disk.is_stalled = true;
+  for (size_t index = 3; index < 6; ++index) TestNetwork::kill_node(network.nodes[index]);
+  network.world.run_for(3min);
+  machine.host.disk.is_stalled = false;
+  network.world.run_for(2min);
+  EXPECT_GE(machine.get_replicas().size(), 298);
+}
+
+// A node with a slow uplink that may switch off.
+class LeaveVerdict : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    network.seed_chunks(1000);
+    leaver.host.link.up_bytes_per_second = 2e6;
+    leaver.get_replicator().start_leaving();
+    ASSERT_TRUE(wait_for_verdict(true, 5min));
+  }
+
+  bool wait_for_verdict(bool expected, Duration timeout) {
+    return network.world.run_until([&] { return is_safe_to_switch_off(leaver) == expected; },
+                                   timeout, 100ms);
+  }
+
+  // Expects that the verdict is withdrawn, and returns only with five intact copies of each chunk.
+  void expect_new_handoff() {
+    ASSERT_TRUE(wait_for_verdict(false, 50s));
+    ASSERT_TRUE(wait_for_verdict(true, 3h));
+    for (const ChunkAddress& address : network.addresses) {
+      ASSERT_GE(std::ranges::count_if(network.rank_holders(address),
+                                      [&](const Machine* holder) {
+                                        return holder->has_chunk(address) &&
+                                               !holder->get_replicas().at(address).is_corrupt;
+                                      }),
+                5);
+    }
+  }
+
+  void restart_other_nodes(const std::function<void(Machine&)>& change_disk) {
+    for (size_t index = 0; index < 6; ++index) {
+      network.nodes[index].kill_node();
+      change_disk(network.nodes[index]);
+      network.nodes[index].start_node();
+    }
+  }
+
+  TestNetwork network{7};
+  Machine& leaver = network.nodes[6];
+};
+
+TEST_F(LeaveVerdict, IsWithdrawnIfTheHoldersRestartWithEmptyDisks) {
+  restart_other_nodes([](Machine& machine) { machine.get_replicas().clear(); });
+  expect_new_handoff();
+}
+
+TEST_F(LeaveVerdict, IsWithdrawnForOneLostChunk) {
+  leaver.host.link.up_bytes_per_second = 20e3;
+  restart_other_nodes(
+      [&](Machine& machine) { machine.get_replicas().erase(network.addresses.front()); });
+  expect_new_handoff();
+}
+
+TEST_F(LeaveVerdict, IsWithdrawnIfTheListedCopiesAreCorrupt) {
+  for (size_t index = 0; index < 6; ++index) {
+    for (auto& [address, replica] : network.nodes[index].get_replicas()) replica.is_corrupt = true;
+  }
+  expect_new_handoff();
+}
+
+TEST_F(LeaveVerdict, ExpiresDuringASuspend) {
+  leaver.host.loop.set_clock_offset(1h);
+  EXPECT_FALSE(is_safe_to_switch_off(leaver));
+  EXPECT_TRUE(wait_for_verdict(true, 2min));
+}
+
+TEST_F(LeaveVerdict, IsCheckedAgainOnRequest) {
+  network.world.run_for(5min);
+  leaver.get_replicator().start_leaving();
+  network.world.run_for(2s);
+  EXPECT_LE(leaver.get_replicator().get_status().leave_verdict_age.value(), 2s);
+}
+
+TEST_F(LeaveVerdict, NamesALackOfOtherNodes) {
+  for (size_t index = 4; index < 6; ++index) TestNetwork::kill_node(network.nodes[index]);
+  network.world.run_for(3min);
+  const ReplicationStatus status = leaver.get_replicator().get_status();
+  EXPECT_TRUE(status.is_leave_blocked);
+  EXPECT_TRUE(status.state_reason.contains("5 other failure domains, and there are 4"));
+}
+
+}  // namespace
+}  // namespace larkspur::replication

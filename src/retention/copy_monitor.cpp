@@ -1,0 +1,99 @@
+#include "retention/copy_monitor.hpp"
+
+#include <algorithm>
+
+#include "core/scope_exit.hpp"
+#include "placement/slot_ranking.hpp"
+
+namespace larkspur::retention {
+namespace {
+
+constexpr size_t kMaxUnconfirmedCount = 65'536;
+// After a check of all chunks, the next one waits for this many times its duration.
+constexpr int kFullCheckDelayFactor = 20;
+
+std::pair<NodeId, uint64_t> get_version(const RecordPtr& record) {
+  return {record->id, record->sequence};
+}
+
+}  // namespace
+
+Task<Result<std::vector<ChunkAddress>>> CopyMonitor::find_unconfirmed_chunks() {
+  const TimePoint start_time = context_.get_time();
+  if (start_time >= full_check_time_) forget_confirmations();
+  const bool is_full_check = confirmed_views_.empty();
+  bool is_finished = false;
+  const ScopeExit discard_partial_result([&] {
+    if (!is_finished) forget_confirmations();
+  });
+  std::vector<ChunkAddress> addresses;
+  for (std::optional<ChunkAddress> after; addresses.size() < kMaxUnconfirmedCount;) {
+    CO_ASSIGN_OR_RETURN(const auto entries, co_await store_.list_chunks({}, after, 1));
+    is_finished = entries.empty();
+    if (is_finished) break;
+    const auto section = AddressRange::from_prefix(entries.front().address.get_prefix(),
+                                                   context_.get_parameters().section_depth);
+    CO_RETURN_IF_ERROR(co_await check_section(section, addresses));
+    after.emplace().bytes.fill(0xff);
+    std::ranges::copy(encode_big_endian(section.get_last()), after->bytes.begin());
+  }
+  const TimePoint now = context_.get_time();
+  if (is_full_check) full_check_time_ = now + kFullCheckDelayFactor * (now - start_time);
+  unconfirmed_addresses_ = addresses;
+  co_return addresses;
+}
+
+Task<Result<>> CopyMonitor::check_section(AddressRange section,
+                                          std::vector<ChunkAddress>& addresses) {
+  CO_ASSIGN_OR_RETURN(auto records, co_await verifier_.list_other_nodes(section));
+  const placement::SectionView view =
+      placement::make_listed_view(std::move(records), context_.get_parameters());
+  const placement::SectionView confirmed_view = std::exchange(confirmed_views_[section], view);
+  const bool has_confirmations = !confirmed_view.nodes.empty();
+  // A node with another record may have restarted with an empty disk.
+  const auto get_node_version = [](const auto& node) { return get_version(node.record); };
+  if (has_confirmations && unconfirmed_addresses_.empty() &&
+      std::ranges::equal(view.nodes, confirmed_view.nodes, {}, get_node_version, get_node_version))
+    co_return {};
+
+  placement::SlotRanking ranking(view);
+  placement::SlotRanking confirmed_ranking(confirmed_view);
+  const auto rank_holders = [&](placement::SlotRanking& slot_ranking, const ChunkAddress& address) {
+    std::vector<RecordPtr> holders;
+    for (const auto& holder : slot_ranking.rank_holders(
+             address.get_prefix(), placement::Scope::kServing, view.parameters.get_copy_count()))
+      holders.push_back(holder.node->record);
+    return holders;
+  };
+  std::vector<replication::Offer> offers;
+  for (std::optional<ChunkAddress> after; addresses.size() < kMaxUnconfirmedCount;) {
+    CO_ASSIGN_OR_RETURN(
+        const auto entries,
+        co_await store_.list_chunks(section, after, kMaxOfferedAddressCount - offers.size()));
+    for (const auto& [address, size] : entries) {
+      after = address;
+      std::vector<RecordPtr> holders = rank_holders(ranking, address);
+      if (!has_confirmations || std::ranges::binary_search(unconfirmed_addresses_, address) ||
+          !std::ranges::equal(holders, rank_holders(confirmed_ranking, address), {}, get_version,
+                              get_version))
+        offers.push_back({address, std::move(holders)});
+    }
+    if (entries.empty() || offers.size() >= kMaxOfferedAddressCount / 2)
+      std::ranges::copy(co_await query_holders(std::exchange(offers, {})),
+                        std::back_inserter(addresses));
+    if (entries.empty()) break;
+  }
+  co_return {};
+}
+
+Task<std::vector<ChunkAddress>> CopyMonitor::query_holders(std::vector<replication::Offer> offers) {
+  const auto results = co_await sender_.send_offers(offers, replication::OfferKind::kQuery);
+  std::vector<ChunkAddress> addresses;
+  for (size_t index = 0; index < offers.size(); ++index) {
+    if (results[index].stored_count < context_.get_parameters().group_size)
+      addresses.push_back(offers[index].address);
+  }
+  co_return addresses;
+}
+
+}  // namespace larkspur::retention

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "replication/offer_sender.hpp"
+#include "retention/holding_verifier.hpp"
+
+namespace larkspur::retention {
+
+// Finds the stored chunks that fewer than group_size other holders list in their indexes. Proving a
+// whole store takes days, and this tells within seconds whether those proofs still hold: it asks
+// about the chunks whose holders have changed or restarted, and about all as often as that is
+// cheap.
+class CopyMonitor {
+ public:
+  CopyMonitor(replication::ReplicationContext context, ChunkStore& store, HoldingVerifier& verifier,
+              replication::OfferSender& sender)
+      : context_(context), store_(store), verifier_(verifier), sender_(sender) {}
+
+  // Returns those chunks in address order. If they are very many, later calls return the rest.
+  Task<Result<std::vector<ChunkAddress>>> find_unconfirmed_chunks();
+  // Has the next call ask about all chunks.
+  void forget_confirmations() { confirmed_views_.clear(); }
+  // Returns the addresses of `offers` that fewer than group_size of their targets list.
+  Task<std::vector<ChunkAddress>> query_holders(std::vector<replication::Offer> offers);
+
+ private:
+  // Appends the unconfirmed chunks of `section` to `addresses`.
+  Task<Result<>> check_section(AddressRange section, std::vector<ChunkAddress>& addresses);
+
+  replication::ReplicationContext context_;
+  ChunkStore& store_;
+  HoldingVerifier& verifier_;
+  replication::OfferSender& sender_;
+  // By section. The holders in each view have confirmed its chunks, except unconfirmed_addresses_.
+  std::map<AddressRange, placement::SectionView> confirmed_views_;
+  std::vector<ChunkAddress> unconfirmed_addresses_;
+  TimePoint full_check_time_;  // When all chunks are due again.
+};
+
+}  // namespace larkspur::retention
