@@ -1,5 +1,7 @@
 #include "core/utf8.hpp"
 
+#include <utf8proc.h>
+
 #include <boost/locale/utf.hpp>
 
 #include "core/bytes.hpp"
@@ -21,6 +23,21 @@ bool is_utf8(std::string_view bytes) {
       return false;
   }
   return true;
+}
+
+std::string decode_legacy_text(std::string_view bytes) {
+  // Windows-1252 equals the first 256 code points, except for these, from 0x80.
+  constexpr std::u16string_view kReplacements = u"€\x81‚ƒ„…†‡ˆ‰Š‹Œ\x8dŽ\x8f\x90‘’“”•–—˜™š›œ\x9džŸ";
+  if (is_utf8(bytes)) return std::string(bytes);
+  std::string text;
+  for (const unsigned char byte : bytes) {
+    const bool is_replaced = byte >= 0x80 && byte < 0x80 + kReplacements.size();
+    std::array<utf8proc_uint8_t, 4> encoded{};
+    const auto size =
+        utf8proc_encode_char(is_replaced ? kReplacements[byte - 0x80] : byte, encoded.data());
+    text.append(encoded.begin(), encoded.begin() + size);
+  }
+  return text;
 }
 
 std::string escape_text(std::string_view bytes) {

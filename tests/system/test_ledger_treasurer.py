@@ -70,6 +70,38 @@ def test_other_reference_columns_credit_no_row_again(network, tmp_path):
     assert client.get_balance() == EURO
 
 
+def import_row(network, row, reference_column="Transaction ID"):
+    export = network.directory / "bank.csv"
+    export.write_text(f"Date,{reference_column},Text,Amount\n{row}\n")
+    (deposit,) = network.try_command("deposit", "--csv", export).output["deposits"]
+    return deposit["status"]
+
+
+def test_row_that_may_be_a_manual_deposit_is_held_back(network):
+    client = network.create_client("client")
+    account = client.get_account()
+    network.run_command("deposit", account, "EUR 5", "--reference", "mine")
+    assert import_row(network, f"2020-01-02,T1,{account},5.00") == "refused"
+    assert import_row(network, f"02/01/2020,T2,{account},5.00") == "refused"
+    assert import_row(network, f"2099-01-02,T3,{account},5.00") == "new"
+    network.run_command("deposit", account, "EUR 5", "--reference", "T2")
+    assert import_row(network, f"02/01/2020,T2,{account},5.00") == "recorded"
+    network.run_command("reverse", "--reference", "mine")
+    assert import_row(network, f"2020-01-02,T1,{account},5.00") == "new"
+    assert client.get_balance() == 15 * EURO
+    network.run_command("check")
+
+
+@pytest.mark.parametrize(
+    ("column", "expected_status"), [("Reference", "refused"), ("Transaction ID", "recorded")]
+)
+def test_only_a_unique_id_identifies_a_changed_row(network, column, expected_status):
+    account = network.create_client("client").get_account()
+    assert import_row(network, f"2020-01-02,M1,{account},5.00", column) == "new"
+    assert import_row(network, f"2020-01-02,M1,{account},5.00", column) == "recorded"
+    assert import_row(network, f"2020-02-01,M1,{account},5.00", column) == expected_status
+
+
 def test_label_stays_text_in_spreadsheet(network):
     network.run_command("label", network.create_client("client").get_account(), '=A1&"x", Åsa')
     (row,) = csv.DictReader(io.StringIO(get_text(network, "accounts", "--csv")))

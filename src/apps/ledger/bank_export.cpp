@@ -2,10 +2,13 @@
 
 #include <fmt/format.h>
 
+#include <chrono>
 #include <map>
 #include <regex>
 
 #include "apps/ledger/csv_table.hpp"
+#include "apps/ledger/export_currency.hpp"
+#include "apps/ledger/transfer_marks.hpp"
 #include "core/hash.hpp"
 #include "core/unicode.hpp"
 #include "ledger/accounting/references.hpp"
@@ -21,41 +24,22 @@ constexpr auto kAmountColumns =
 constexpr auto kReferenceColumns =
     std::to_array<std::string_view>({"transaction id", "bank reference", "transaction reference",
                                      "reference", "id", "referenz", "référence"});
-constexpr auto kCurrencyColumns =
-    std::to_array<std::string_view>({"currency", "währung", "waehrung", "devise"});
-constexpr auto kDirectionColumns =
-    std::to_array<std::string_view>({"debit/credit", "credit/debit", "CdtDbtInd", "d/c",
-                                     "direction", "soll/haben", "af bij", "type"});
-constexpr auto kDebitColumns =
-    std::to_array<std::string_view>({"debit", "debit amount", "paid out", "money out"});
-constexpr auto kDebitMarks =
-    std::to_array<std::string_view>({"debit", "dbit", "d", "dr", "out", "soll", "s", "af"});
-constexpr auto kStatusColumns =
-    std::to_array<std::string_view>({"status", "state", "transaction status", "statut"});
-constexpr auto kCompletedMarks = std::to_array<std::string_view>(
-    {"", "completed", "complete", "booked", "book", "posted", "settled", "cleared", "paid",
-     "success", "successful", "succeeded", "executed", "gebucht", "abgeschlossen", "terminé"});
+// Other reference columns may hold the payer's text, or a row number.
+constexpr auto kUniqueIdColumns =
+    std::to_array<std::string_view>({"transaction id", "bank reference"});
+constexpr std::string_view kTotalWords = "*total* sum *summe balance *saldo kontostand solde";
 constexpr std::string_view kHexDigits = "0123456789abcdef";
 
 struct Columns {
   size_t amount = 0;
   std::vector<size_t> references{};
-  std::optional<size_t> currency{};
-  std::optional<size_t> direction{};
-  std::optional<size_t> debit_amount{};
-  std::optional<size_t> status{};
 };
 
 std::optional<Columns> find_columns(const CsvRow& header, const BankExportFormat& format) {
   const auto amount = format.amount_column.empty() ? header.find_column(kAmountColumns)
                                                    : header.find_column(format.amount_column);
   if (!amount) return std::nullopt;
-  Columns columns{*amount,
-                  {},
-                  header.find_column(kCurrencyColumns),
-                  header.find_column(kDirectionColumns),
-                  header.find_column(kDebitColumns),
-                  header.find_column(kStatusColumns)};
+  Columns columns{*amount};
   for (const std::string& name : format.reference_columns) {
     const auto index = header.find_column(name);
     if (!index) return std::nullopt;
@@ -87,20 +71,9 @@ void find_accounts(std::string_view cell, std::map<std::string, std::string>& ac
   }
 }
 
-bool is_incoming(const CsvRow& row, const Columns& columns) {
-  const std::string amount = clean_pasted_text(row.get_cell(columns.amount));
-  const std::string direction =
-      columns.direction ? fold_case(row.get_cell(*columns.direction)) : "";
-  if (columns.debit_amount &&
-      row.get_cell(*columns.debit_amount).find_first_of("123456789") != std::string::npos)
-    return false;
-  return amount.find_first_of("-(") == std::string::npos &&
-         std::ranges::count(kDebitMarks, direction) == 0;
-}
-
 // A spreadsheet saves 50.00 as 50, so a bare integer alone does not say what it counts.
 Result<BareNumber> detect_bare_number(const CsvTable& table, const Columns& columns,
-                                      const Currency& currency) {
+                                      bool has_currency_column, const Currency& currency) {
   const auto is_bare = [&](const CsvRow& row) {
     const std::string cell = row.get_cell(columns.amount);
     const auto as_units = parse_amount(cell, currency);
@@ -108,7 +81,7 @@ Result<BareNumber> detect_bare_number(const CsvTable& table, const Columns& colu
            as_units != parse_amount(cell, currency, BareNumber::kCurrency);
   };
   if (currency.code.empty() || table.rows.empty()) return BareNumber::kUnits;
-  if (columns.currency || table.header.cells[columns.amount].contains(currency.code) ||
+  if (has_currency_column || table.header.cells[columns.amount].contains(currency.code) ||
       !std::ranges::all_of(table.rows, is_bare)) {
     return BareNumber::kCurrency;
   }
@@ -117,16 +90,6 @@ Result<BareNumber> detect_bare_number(const CsvTable& table, const Columns& colu
       "its amounts are whole numbers, which could count {} or the smallest unit; pass "
       "--amounts-in currency or --amounts-in units",
       currency.code);
-}
-
-// Fails if the name of the amount column has another currency, as "Amount (USD)" may.
-Result<> check_header_currency(const std::string& name, const Currency& currency) {
-  static const std::regex kRemark(R"([(\[](?:in )?([A-Z]{3}|€|£|¥|\$)[)\]])");
-  std::smatch match;
-  if (!std::regex_search(name, match, kRemark) || parse_amount("1 " + match.str(1), currency))
-    return {};
-  return make_error(ErrorCode::kCorruptData,
-                    "its amounts are in {}, which is not the network's currency", match.str(1));
 }
 
 // Returns whether `reference` is a payer's text or a placeholder such as NOTPROVIDED. Either recurs
@@ -146,53 +109,109 @@ std::string compute_row_reference(const CsvRow& row) {
   return "row:" + compute_sha256({trim_text(text)}).to_hex();
 }
 
+std::map<std::string, std::string> find_accounts(const CsvRow& row) {
+  std::map<std::string, std::string> accounts;
+  for (size_t index = 0; index < row.cells.size(); ++index) {
+    find_accounts(row.get_cell(index), accounts);
+  }
+  return accounts;
+}
+
+// Returns the earliest time for which a date at the start of a cell can stand, or 0 without a date.
+int64_t find_min_unix_time_s(const CsvRow& row) {
+  static const std::regex kDate(R"((\d{4}|\d\d?)([-./])(\d\d?)\2(\d{4}|\d\d?)(?!\d))");
+  std::vector<std::chrono::sys_seconds> times;
+  const auto add_date = [&](int year, int month, int day) {
+    const auto date = std::chrono::year(year < 100 ? 2000 + year : year) / month / day;
+    if (date.ok()) times.emplace_back(std::chrono::sys_days(date));
+  };
+  for (const std::string& cell : row.cells) {
+    std::smatch match;
+    if (!std::regex_search(cell, match, kDate, std::regex_constants::match_continuous)) continue;
+    const int first = std::stoi(match[1]);
+    const int second = std::stoi(match[3]);
+    const int third = std::stoi(match[4]);
+    if (match.length(1) == 4) {
+      add_date(first, second, third);
+    } else {
+      add_date(third, second, first);
+      if (match[2] != ".") add_date(third, first, second);
+    }
+  }
+  return times.empty() ? 0 : std::ranges::min(times).time_since_epoch().count();
+}
+
 class RowReader {
  public:
-  RowReader(Columns columns, Currency currency, BareNumber bare_number, size_t column_count)
+  RowReader(const CsvRow& header, Columns columns, const TransferMarks& marks, Currency currency,
+            BareNumber bare_number)
       : columns_(std::move(columns)),
+        marks_(marks),
         currency_(std::move(currency)),
         bare_number_(bare_number),
-        column_count_(column_count) {}
+        column_count_(header.cells.size()),
+        // A list of account, amount and reference has nothing else to tell two transfers apart.
+        has_unique_references_(
+            column_count_ == 3 ||
+            std::ranges::count(columns_.references,
+                               header.find_column(kUniqueIdColumns).value_or(column_count_)) > 0) {}
 
-  // Returns nothing for an outgoing transfer, a total or a note.
-  std::optional<BankRow> read_row(const CsvRow& row) {
+  void read_row(const CsvRow& row, BankExport& result) {
+    const auto accounts = find_accounts(row);
+    const auto direction = marks_.get_direction(row);
     if (std::ranges::any_of(std::span(row.cells).subspan(std::min(column_count_, row.cells.size())),
                             [](const std::string& cell) { return !cell.empty(); })) {
-      return BankRow{
-          row.number,
-          refuse_row("it has more cells than the header; is a comma or semicolon not quoted?")};
+      result.rows.push_back(
+          {row.number,
+           refuse_row("it has more cells than the header; is a comma or semicolon not quoted?")});
+    } else if (accounts.empty() && is_note(row)) {
+      result.note_row_numbers.push_back(row.number);
+    } else if (!direction) {
+      result.rows.push_back({row.number, std::unexpected(direction.error())});
+    } else if (*direction == Direction::kOutgoing) {
+      result.outgoing_row_numbers.push_back(row.number);
+    } else if (accounts.size() == 1) {
+      result.rows.push_back({row.number, make_deposit(row, accounts.begin()->second)});
+    } else {
+      result.rows.push_back(
+          {row.number, refuse_row(accounts.empty() ? "it has no valid payment code or account"
+                                                   : "it names several accounts")});
     }
-    if (!is_incoming(row, columns_)) return std::nullopt;
-    std::map<std::string, std::string> accounts;
-    for (const std::string& cell : row.cells) find_accounts(cell, accounts);
-    std::string reference;
-    for (const size_t index : columns_.references) reference += row.get_cell(index) + " ";
-    if (accounts.size() == 1)
-      return BankRow{row.number, make_deposit(row, accounts.begin()->second, reference)};
-    if (accounts.empty() && trim_text(reference).empty()) return std::nullopt;
-    return BankRow{row.number,
-                   refuse_row(accounts.empty() ? "it has no valid payment code or account"
-                                               : "it names several accounts")};
   }
 
  private:
+  std::string join_reference(const CsvRow& row) const {
+    std::string reference;
+    for (const size_t index : columns_.references) reference += row.get_cell(index) + " ";
+    return reference;
+  }
+
+  // A note has no amount, or nothing but an amount, or calls itself a total and has no id.
+  bool is_note(const CsvRow& row) const {
+    const auto has_digits = [](const std::string& cell) {
+      return cell.find_first_of("0123456789") != std::string::npos;
+    };
+    const bool has_id = columns_.references.size() == 1 && has_digits(join_reference(row));
+    if (!has_digits(row.get_cell(columns_.amount))) return !has_id;
+    const auto names_total = [&](const std::string& cell) {
+      return !has_digits(cell) && has_listed_word(cell, kTotalWords);
+    };
+    return !has_id && (std::ranges::any_of(row.cells, names_total) ||
+                       std::ranges::count(row.cells, "") + 1 == std::ssize(row.cells));
+  }
+
   static std::unexpected<Error> refuse_row(std::string_view reason) {
     return make_error(ErrorCode::kCorruptData, "{}", reason);
   }
 
-  Result<wire::DepositRequest> make_deposit(const CsvRow& row, const std::string& account,
-                                            std::string_view reference) {
+  Result<wire::DepositRequest> make_deposit(const CsvRow& row, const std::string& account) {
+    const std::string reference = join_reference(row);
     wire::DepositRequest deposit;
     deposit.set_account(account);
     ASSIGN_OR_RETURN(*deposit.mutable_reference(), accounting::parse_reference(reference));
     deposit.set_alternative_reference(compute_row_reference(row));
-    const std::string status = columns_.status ? row.get_cell(*columns_.status) : "";
-    if (std::ranges::count(kCompletedMarks, fold_case(status)) == 0) {
-      return refuse_row(
-          fmt::format("its status '{}' is not that of a completed transfer; if the money has "
-                      "arrived, empty that cell",
-                      status));
-    }
+    deposit.set_may_repeat_reference(!has_unique_references_);
+    deposit.set_min_unix_time_s(find_min_unix_time_s(row));
     if (columns_.references.size() == 1 && may_recur(deposit.reference())) {
       return refuse_row(
           "its reference is the payer's text or a placeholder; name the column of the bank's "
@@ -207,44 +226,65 @@ class RowReader {
     if (!is_new)
       return refuse_row(fmt::format("it has the same reference as row {}", earlier->second));
 
-    if (columns_.currency && !parse_amount("1 " + row.get_cell(*columns_.currency), currency_)) {
-      return refuse_row(
-          fmt::format("its currency {} is not the network's", row.get_cell(*columns_.currency)));
-    }
-    ASSIGN_OR_RETURN(const Amount amount,
-                     parse_amount(row.get_cell(columns_.amount), currency_, bare_number_));
+    ASSIGN_OR_RETURN(const Amount amount, parse_cell_amount(row.get_cell(columns_.amount)));
     deposit.set_amount(amount.value);
     return deposit;
   }
 
+  // A spreadsheet may add decimal places to a number of units, which must not make it currency.
+  Result<Amount> parse_cell_amount(const std::string& cell) const {
+    const std::string text = clean_pasted_text(cell);
+    if (bare_number_ == BareNumber::kCurrency || currency_.code.empty() ||
+        text.find_first_not_of("0123456789+.,' ") != std::string::npos) {
+      return parse_amount(text, currency_, bare_number_);
+    }
+    // "50.00" could also be the currency, in a file that has both.
+    const auto units = parse_amount(text, {});
+    if (units) return units;
+    return refuse_row(fmt::format("its amount '{}' is not a plain whole number of units", text));
+  }
+
   Columns columns_;
+  const TransferMarks& marks_;
   Currency currency_;
   BareNumber bare_number_;
   size_t column_count_;
+  bool has_unique_references_;
   std::map<std::string, size_t> row_numbers_;  // By reference key.
 };
 
 }  // namespace
 
-Result<std::vector<BankRow>> parse_bank_export(std::string_view text,
-                                               const BankExportFormat& format,
-                                               const Currency& currency) {
+Result<BankExport> parse_bank_export(std::string_view text, const BankExportFormat& format,
+                                     const Currency& currency) {
   const auto is_header = [&](const CsvRow& row) { return find_columns(row, format).has_value(); };
   ASSIGN_OR_RETURN(const CsvTable table,
                    CsvTable::parse(text, is_header,
                                    "columns for the amount and the reference; name them with "
                                    "--amount-column and --reference-column"));
   const Columns columns = *find_columns(table.header, format);
-  RETURN_IF_ERROR(check_header_currency(table.header.cells[columns.amount], currency));
-  ASSIGN_OR_RETURN(
-      const BareNumber bare_number,
-      format.bare_number ? *format.bare_number : detect_bare_number(table, columns, currency));
-  RowReader reader(columns, currency, bare_number, table.header.cells.size());
-  std::vector<BankRow> rows;
-  for (const CsvRow& row : table.rows) {
-    if (auto incoming = reader.read_row(row)) rows.push_back(std::move(*incoming));
+  if (currency.code.empty() && format.bare_number == BareNumber::kCurrency) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--amounts-in currency needs a network that names a currency");
   }
-  return rows;
+  const TransferMarks marks(table, columns.amount, columns.references, currency,
+                            format.accepted_cells);
+  const bool has_currency_column = marks.has_column(ColumnRole::kCurrency);
+  RETURN_IF_ERROR(check_export_currency(table, columns.amount, has_currency_column, currency));
+  ASSIGN_OR_RETURN(const BareNumber bare_number,
+                   format.bare_number
+                       ? *format.bare_number
+                       : detect_bare_number(table, columns, has_currency_column, currency));
+  BankExport result;
+  for (const CsvRow& row : table.preamble) {
+    if (find_accounts(row).empty()) continue;
+    result.rows.push_back(
+        {row.number, make_error(ErrorCode::kCorruptData, "it stands above the header in row {}",
+                                table.header.number)});
+  }
+  RowReader reader(table.header, columns, marks, currency, bare_number);
+  for (const CsvRow& row : table.rows) reader.read_row(row, result);
+  return result;
 }
 
 }  // namespace larkspur::ledger_app

@@ -4,6 +4,7 @@
 
 #include <regex>
 
+#include "apps/ledger/csv_table.hpp"
 #include "protocol/payment_code.hpp"
 
 namespace larkspur::ledger_app {
@@ -20,7 +21,7 @@ std::vector<std::string> describe_rows(const std::string& text,
       parse_bank_export(std::regex_replace(text, std::regex("@"), code), format, {"EUR", 100});
   if (!rows) return {rows.error().message};
   std::vector<std::string> lines;
-  for (const auto& [number, deposit] : *rows) {
+  for (const auto& [number, deposit] : rows->rows) {
     lines.push_back(deposit
                         ? fmt::format("{} {} {}", number, deposit->reference(), deposit->amount())
                         : deposit.error().message);
@@ -81,6 +82,84 @@ TEST(BankExportTest, RefusesReferenceThatLaterTransfersRepeat) {
 TEST(BankExportTest, SepaTagIsNoRoundedNumber) {
   EXPECT_THAT(describe_rows("id,text,amount\nA1 ABWE+Lee,@,5.00\n"),
               ElementsAre("2 A1 ABWE+Lee 500"));
+}
+
+TEST(BankExportTest, HoldsBackUnknownMarkInAnyColumnUntilItIsAccepted) {
+  for (const std::string mark :
+       {"Tapahtumalaji=Otto", "Valuta=SEK", "Info=Umsatz vorgemerkt", "Type=D",
+        "Type=Transfer sent", "Type=Payment", "Status=not completed", "Ccy=752", "Details=DEBIT",
+        "Debit/Credit=1", "X=$", "X=-"}) {
+    const size_t index = mark.find('=');
+    const std::string text = fmt::format("id,text,amount,{}\nA1,@,5.00,{}\n", mark.substr(0, index),
+                                         mark.substr(index + 1));
+    EXPECT_THAT(describe_rows(text), ElementsAre(HasSubstr("--accept '" + mark + "'")));
+    EXPECT_THAT(describe_rows(text, {.accepted_cells = {mark + "x"}}),
+                ElementsAre(HasSubstr("--accept")));
+    EXPECT_THAT(describe_rows(text, {.accepted_cells = {mark}}), ElementsAre("2 A1 500"));
+  }
+}
+
+TEST(BankExportTest, NeutralTypeIsInDoubtBesideIncomingOnes) {
+  EXPECT_THAT(describe_rows("id,text,amount,type\nA1,@,5.00,Transfer\n"), ElementsAre("2 A1 500"));
+  EXPECT_THAT(describe_rows("id,text,amount,type\nA1,@,5.00,Transfer\nA2,@,6.00,Deposit\n"),
+              ElementsAre(HasSubstr("outgoing"), "3 A2 600"));
+}
+
+TEST(BankExportTest, OrdinaryExportsNeedNoOption) {
+  EXPECT_THAT(
+      describe_rows(
+          "Auftragskonto;Buchungstag;Buchungstext;Verwendungszweck;Referenz;"
+          "Beguenstigter/Zahlungspflichtiger;BIC (SWIFT-Code);Betrag;W\xe4hrung;Info\n"
+          "DE02;08.01.27;GUTSCHR. UEBERWEISUNG;@;A1;M\xfcller;BYLADEMM;5,00;EUR;Umsatz gebucht\n"),
+      ElementsAre("2 A1 500"));
+  EXPECT_THAT(
+      describe_rows(
+          "Date,TimeZone,Name,Type,Status,Currency,Amount,Transaction ID,Note,Balance Impact\n"
+          "1/8/2027,CET,Lee,General Payment,Completed,EUR,5.00,A1,@,Credit\n"
+          "1/8/2027,CET,Kim,Express Checkout,Completed,EUR,-5.00,A2,@,Debit\n"),
+      ElementsAre("2 A1 500"));
+}
+
+TEST(BankExportTest, RefusesAnotherCurrencyAnywhereAboveTheRows) {
+  EXPECT_THAT(describe_rows("Currency;USD\nid;text;amount\nA1;@;5.00\n"),
+              ElementsAre(HasSubstr("USD")));
+  EXPECT_THAT(describe_rows("id,text,Amount (\xa3)\nA1,@,5.00\n"), ElementsAre(HasSubstr("£")));
+  EXPECT_THAT(describe_rows("id,text,amount,Balance CHF\nA1,@,5.00,9\n"),
+              ElementsAre(HasSubstr("CHF")));
+  EXPECT_THAT(describe_rows("id,text,amount_usd\nA1,@,5.00\n", {.amount_column = "amount_usd"}),
+              ElementsAre(HasSubstr("another currency")));
+}
+
+TEST(BankExportTest, AccountsForEveryRow) {
+  const auto result = parse_bank_export(
+      "date,id,text,amount\n2027-01-02,A1,rent,-5.00\n2027-01-03,,RF9001,5.00\n"
+      "2027-01-04,A3,gift,\"5,-\"\n2027-01-31,,Closing balance,5.00\n",
+      {}, {"EUR", 100});
+  ASSERT_TRUE(result);
+  EXPECT_THAT(result->outgoing_row_numbers, ElementsAre(2));
+  EXPECT_THAT(result->rows, ElementsAre(testing::Field(&BankRow::number, 3),
+                                        testing::Field(&BankRow::number, 4)));
+  EXPECT_THAT(result->note_row_numbers, ElementsAre(5));
+}
+
+TEST(BankExportTest, RefusesRowsThatTheHeaderDoesNotDescribe) {
+  EXPECT_THAT(describe_rows("id;text;amount\nA1;\"Dune @;5.00\nA2;@ Dune\";7.00\n"),
+              ElementsAre(HasSubstr("row 2: a quotation mark joins")));
+  EXPECT_THAT(
+      describe_rows("id,text,amount,balance\nA1,@,5.00,9\nid,text,balance,amount\nA2,@,900,5\n"),
+      ElementsAre(HasSubstr("row 3 is a header")));
+  EXPECT_THAT(describe_rows("A1,@,5.00\nid,text,amount\nA2,@,6.00\n"),
+              ElementsAre(HasSubstr("above the header"), "3 A2 600"));
+}
+
+TEST(BankExportTest, DecimalPlacesDoNotTurnUnitsIntoCurrency) {
+  EXPECT_THAT(describe_rows("account,amount,reference\n@,5000.00,A1\n@,EUR 5.00,A2\n",
+                            {.bare_number = BareNumber::kUnits}),
+              ElementsAre(HasSubstr("whole number of units"), "3 A2 500"));
+}
+
+TEST(BankExportTest, TextCellHasNoFormulaUnderAnyDelimiter) {
+  EXPECT_EQ(format_text_cell("a;=1;b| +2\t\"@c"), "\"a;'=1;b|' +2\t'\"\"@c\"");
 }
 
 }  // namespace

@@ -1,12 +1,15 @@
 #include "apps/ledger/csv_table.hpp"
 
 #include <csv.h>
+#include <fmt/format.h>
 
 #include <cctype>
+#include <regex>
 
 #include "core/bytes.hpp"
 #include "core/scope_exit.hpp"
 #include "core/unicode.hpp"
+#include "core/utf8.hpp"
 
 namespace larkspur::ledger_app {
 namespace {
@@ -14,9 +17,7 @@ namespace {
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
 std::string normalize_column_name(std::string_view text) {
-  std::string name = fold_case(clean_pasted_text(text.substr(0, text.find_first_of("(["))));
-  std::erase_if(name, [](unsigned char byte) { return byte < 0x80 && std::isalnum(byte) == 0; });
-  return name;
+  return fmt::to_string(fmt::join(split_words(text.substr(0, text.find_first_of("(["))), ""));
 }
 
 // The last of `rows` is the one being read.
@@ -53,11 +54,24 @@ ParsedRows split_rows(std::string_view text, char delimiter) {
   return parsed;
 }
 
+// A cell may have line breaks, but with them it cannot have the delimiters of a whole row.
+bool has_joined_rows(const CsvRow& row, size_t column_count, char delimiter) {
+  return std::ranges::any_of(row.cells, [&](const std::string& cell) {
+    const size_t delimiter_count = std::ranges::count(cell, delimiter);
+    return cell.find_first_of("\r\n") != std::string::npos &&
+           row.cells.size() + delimiter_count + 1 >= 2 * column_count;
+  });
+}
+
 }  // namespace
+
+std::string CsvRow::get_cell(size_t index) const {
+  return index < cells.size() ? decode_legacy_text(cells[index]) : "";
+}
 
 std::optional<size_t> CsvRow::find_column(std::span<const std::string_view> names) const {
   std::vector<std::string> columns(cells.size());
-  std::ranges::transform(cells, columns.begin(), normalize_column_name);
+  std::ranges::transform(cells, columns.begin(), normalize_column_name, decode_legacy_text);
   for (const std::string_view name : names) {
     const auto found = std::ranges::find(columns, normalize_column_name(name));
     if (found != columns.end()) return found - columns.begin();
@@ -81,19 +95,68 @@ Result<CsvTable> CsvTable::parse(std::string_view text,
       return make_error(ErrorCode::kCorruptData, "row {}: a quotation mark is not closed",
                         parsed.rows.size());
     }
-    CsvTable table{*header, {}};
+    CsvTable table{*header, {}, {parsed.rows.begin(), header}};
     std::copy_if(header, parsed.rows.end(), std::back_inserter(table.rows), [&](const CsvRow& row) {
       return row.cells != header->cells && !std::ranges::all_of(row.cells, &std::string::empty);
     });
+    for (const CsvRow& row : table.rows) {
+      if (is_header(row)) {
+        return make_error(ErrorCode::kCorruptData,
+                          "row {} is a header that differs from row {}; split the file there",
+                          row.number, header->number);
+      }
+      if (has_joined_rows(row, header->cells.size(), delimiter)) {
+        return make_error(ErrorCode::kCorruptData,
+                          "row {}: a quotation mark joins it with later rows; remove that mark",
+                          row.number);
+      }
+    }
     return table;
   }
   return make_error(ErrorCode::kCorruptData, "no row is a header with {}", expected_header);
 }
 
+std::vector<std::string> split_words(std::string_view text) {
+  std::vector<std::string> words(1);
+  for (const unsigned char byte : fold_case(clean_pasted_text(text))) {
+    if (byte >= 0x80 || std::isalnum(byte) != 0) {
+      words.back() += static_cast<char>(byte);
+    } else {
+      words.emplace_back();
+    }
+  }
+  std::erase(words, "");
+  return words;
+}
+
+bool is_listed(std::string_view word, std::string_view list) {
+  while (!list.empty()) {
+    std::string_view entry = list.substr(0, list.find(' '));
+    list.remove_prefix(std::min(entry.size() + 1, list.size()));
+    const bool allows_prefix = entry.starts_with('*');
+    const bool allows_suffix = entry.ends_with('*');
+    entry.remove_prefix(allows_prefix ? 1 : 0);
+    entry.remove_suffix(allows_suffix ? 1 : 0);
+    if (allows_prefix ? (allows_suffix ? word.contains(entry) : word.ends_with(entry))
+                      : (allows_suffix ? word.starts_with(entry) : word == entry)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool has_listed_word(std::string_view text, std::string_view list) {
+  return std::ranges::any_of(split_words(text),
+                             [&](const std::string& word) { return is_listed(word, list); });
+}
+
 std::string format_text_cell(std::string_view text) {
   const auto first_byte = static_cast<unsigned char>(text.empty() ? 'a' : text.front());
   const bool starts_with_letter = first_byte >= 0x80 || std::isalpha(first_byte) != 0;
-  const std::string content = (starts_with_letter ? "" : "'") + std::string(text);
+  // With another delimiter than the comma, the quotes do not enclose a cell and protect nothing.
+  static const std::regex kInnerFormula(R"(([;\t|])(?=[ "]*[-=+@]))");
+  const std::string content =
+      (starts_with_letter ? "" : "'") + std::regex_replace(std::string(text), kInnerFormula, "$1'");
   std::string cell(csv_write(nullptr, 0, content.data(), content.size()), '\0');
   csv_write(cell.data(), cell.size(), content.data(), content.size());
   return cell;

@@ -53,9 +53,10 @@ Result<std::vector<wire::DepositOutcome>> import_rows(AdminClient& client,
   return outcomes;
 }
 
-CommandOutput describe_import(std::span<const BankRow> rows,
+CommandOutput describe_import(const BankExport& bank_export,
                               std::span<const wire::DepositOutcome> outcomes, bool is_dry_run,
                               const Currency& currency) {
+  const std::vector<BankRow>& rows = bank_export.rows;
   Json summary = {{"is_dry_run", is_dry_run}};
   for (int status = 0; status < std::ssize(kStatusNames); ++status) {
     summary[fmt::format("{}_count", kStatusNames.at(status))] =
@@ -84,9 +85,13 @@ CommandOutput describe_import(std::span<const BankRow> rows,
                         format_amount({deposit.amount()}, currency), outcome.account(),
                         deposit.reference());
   }
+  summary["outgoing_count"] = bank_export.outgoing_row_numbers.size();
+  summary["note_count"] = bank_export.note_row_numbers.size();
   summary["new_amount"] = new_amount;
   CommandOutput output = make_record_output(summary, currency);
   output.json["deposits"] = std::move(entries);
+  output.json["outgoing_rows"] = bank_export.outgoing_row_numbers;
+  output.json["note_rows"] = bank_export.note_row_numbers;
   output.text.insert(0, text);
   if (const int64_t refused_count = summary["refused_count"]; refused_count > 0) {
     output.error =
@@ -100,13 +105,13 @@ CommandOutput describe_import(std::span<const BankRow> rows,
 
 Result<CommandOutput> import_file(AdminClient& client, const DepositOptions& options) {
   ASSIGN_OR_RETURN(const std::string text, read_file(options.csv_path, kMaxCsvSize));
-  const auto rows = parse_bank_export(text, options.format, client.get_currency());
-  if (!rows) {
-    return make_error(rows.error().code, "'{}': {}", options.csv_path.string(),
-                      rows.error().message);
+  const auto parsed = parse_bank_export(text, options.format, client.get_currency());
+  if (!parsed) {
+    return make_error(parsed.error().code, "'{}': {}", options.csv_path.string(),
+                      parsed.error().message);
   }
-  ASSIGN_OR_RETURN(const auto outcomes, import_rows(client, *rows, options.is_dry_run));
-  return describe_import(*rows, outcomes, options.is_dry_run, client.get_currency());
+  ASSIGN_OR_RETURN(const auto outcomes, import_rows(client, parsed->rows, options.is_dry_run));
+  return describe_import(*parsed, outcomes, options.is_dry_run, client.get_currency());
 }
 
 Result<CommandOutput> run_deposit(const AdminOptions& admin, const DepositOptions& options) {
@@ -159,6 +164,11 @@ void add_csv_options(CLI::App& command, CLI::Option* csv, DepositOptions& option
       .add_option("--reference-column", options.format.reference_columns,
                   "The column with the bank's unique id, or several that are unique together")
       ->type_name("NAME")
+      ->needs(csv);
+  command
+      .add_option("--accept", options.format.accepted_cells,
+                  "A value, or a whole column, that does not put a transfer in doubt")
+      ->type_name("COLUMN[=VALUE]")
       ->needs(csv);
   add_parsed_option(command, "--amounts-in", options.format.bare_number, parse_bare_number,
                     "What a whole number in the file counts")

@@ -1,5 +1,6 @@
 #include "ledger/accounting/deposits.hpp"
 
+#include "ledger/accounting/imported_rows.hpp"
 #include "ledger/accounting/references.hpp"
 #include "ledger/accounting/spent_earnings.hpp"
 #include "ledger/accounting/text.hpp"
@@ -49,15 +50,25 @@ Result<wire::DepositOutcome> apply_deposit(Connection& connection,
   ASSIGN_OR_RETURN(auto earlier, find_by_reference(connection, transfer.kind, transfer.reference));
   const std::string& alternative = request.alternative_reference();
   RETURN_IF_ERROR(validate_text(alternative, "alternative_reference"));
-  if (earlier.empty() && !alternative.empty()) {
-    ASSIGN_OR_RETURN(earlier, find_by_reference(connection, transfer.kind, alternative));
+  bool is_unknown_row = false;
+  if (!alternative.empty()) {
+    ASSIGN_OR_RETURN(auto same_rows, find_by_reference(connection, transfer.kind, alternative));
+    is_unknown_row = same_rows.empty();
+    if (!is_unknown_row &&
+        std::ranges::none_of(earlier, std::bind_front(has_same_effect, transfer))) {
+      earlier = std::move(same_rows);
+    }
   }
   if (request.undoes_reversal())
     std::erase_if(earlier, std::mem_fn(&ReferencedTransfer::is_reversed));
   ASSIGN_OR_RETURN(const wire::DepositStatus status, compare_with_earlier(transfer, earlier));
   if (status == wire::DEPOSIT_STATUS_NEW) {
     RETURN_IF_ERROR(validate_amount(connection, transfer.amount));
+    if (is_unknown_row) RETURN_IF_ERROR(check_manual_deposits(connection, request, transfer));
     RETURN_IF_ERROR(post_with_reference(connection, transfer, alternative));
+  } else if (is_unknown_row) {
+    std::erase_if(earlier, std::not_fn(std::bind_front(has_same_effect, transfer)));
+    RETURN_IF_ERROR(link_imported_row(connection, request, earlier.back()));
   }
   wire::DepositOutcome outcome;
   outcome.set_status(status);

@@ -61,6 +61,13 @@ Result<> post_with_reference(Connection& connection, const Transfer& transfer,
   return connection.insert_rows(kInsertReferences, rows);
 }
 
+Result<> add_reference(Connection& connection, const ReferencedTransfer& entry,
+                       std::string_view reference) {
+  const std::vector<sql::Row> rows = {{get_kind_name(entry.kind), compute_reference_key(reference),
+                                       entry.journal_id, entry.is_reversed}};
+  return connection.insert_rows(kInsertReferences, rows);
+}
+
 Result<> post_reversal(Connection& connection, const ReferencedTransfer& entry,
                        int64_t unix_time_s) {
   const Transfer reversal{unix_time_s,          TransferKind::kReversal,

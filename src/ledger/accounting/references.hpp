@@ -27,6 +27,9 @@ Result<std::vector<ReferencedTransfer>> find_by_reference(Connection& connection
 // Posts `transfer` so that find_by_reference finds it, also under any `alternative_reference`.
 Result<> post_with_reference(Connection& connection, const Transfer& transfer,
                              std::string_view alternative_reference = "");
+// Makes find_by_reference find `entry` under `reference` too, which must be new.
+Result<> add_reference(Connection& connection, const ReferencedTransfer& entry,
+                       std::string_view reference);
 Result<> post_reversal(Connection& connection, const ReferencedTransfer& entry,
                        int64_t unix_time_s);
 

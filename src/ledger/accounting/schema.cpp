@@ -185,6 +185,7 @@ constexpr std::array kVersion3Tables = {
 };
 
 constexpr std::array kVersion3Statements = {
+    "CREATE INDEX journal_references_entries ON journal_references (journal_id)",
     "ALTER TABLE accounts ADD COLUMN spent_earnings BIGINT NOT NULL DEFAULT 0",
 };
 

@@ -3,13 +3,10 @@
 In the control the same rows are in UTF-8, under a column name that the import knows.
 """
 
-import pytest
-
 from harness.bank_exports import ImportCase, check_imports
 from harness.fault_test import IS_CONTROL
 
 
-@pytest.mark.known_bug
 def test_csv_credits_foreign_currency(directory):
     encoding = "utf-8" if IS_CONTROL else "cp1252"
     german = (

@@ -3,8 +3,6 @@
 In the control the same rows use the column names and marks that the import knows.
 """
 
-import pytest
-
 from harness.bank_exports import ImportCase, check_imports
 from harness.fault_test import IS_CONTROL
 
@@ -19,7 +17,6 @@ DEBIT_MARKS = [
 ]
 
 
-@pytest.mark.known_bug
 def test_csv_credits_outgoing_and_pending(directory):
     cases = []
     for index, pair in enumerate(DEBIT_MARKS):

@@ -4,15 +4,12 @@ The export has the bank's unique "ID" and the payer's "Reference"; the import se
 In the control the id column is named explicitly, and the quotation marks are escaped.
 """
 
-import pytest
-
 from harness.bank_exports import ImportCase, check_imports
 from harness.fault_test import IS_CONTROL
 
 HEADER = "Date,ID,Description,Reference,Amount\n"
 
 
-@pytest.mark.known_bug
 def test_csv_drops_incoming_silently(directory):
     arguments = ("--reference-column", "ID") if IS_CONTROL else ()
     standing_order = (

@@ -2,13 +2,10 @@
 10,000,000 times the amount is credited. In the control the cell has no ".00".
 """
 
-import pytest
-
 from harness.bank_exports import ImportCase, check_imports
 from harness.fault_test import IS_CONTROL
 
 
-@pytest.mark.known_bug
 def test_csv_units_read_as_euros(directory):
     cell = "50000000" if IS_CONTROL else "50000000.00"
     export = f"reference,account,amount\nT1,CODE,{cell}\n"

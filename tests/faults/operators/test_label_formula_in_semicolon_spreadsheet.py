@@ -6,8 +6,6 @@ In the control, the label has no semicolon.
 import re
 import subprocess
 
-import pytest
-
 from harness.devnet import Client
 from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, log_message
@@ -33,7 +31,6 @@ def list_formulas(path):
     return re.findall('table:formula="([^"]*)"', path.with_suffix(".fods").read_text())
 
 
-@pytest.mark.known_bug
 def test_label_formula_in_semicolon_spreadsheet(stack, directory):
     parameters = {"epoch_s": 1, "price_floor": 10**8, "price_ceiling": 10**9}
     network = start_network(stack, directory, 7, ("--audit-interval", "0.05s"), **parameters)

@@ -3,13 +3,10 @@
 In the control, the manual entry has the bank's id as its reference.
 """
 
-import pytest
-
 from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 
 
-@pytest.mark.known_bug
 def test_manual_deposit_credited_again(stack, directory):
     network = start_network(stack, directory, 0, currency="EUR")
     client = network.create_client("client")

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "apps/ledger/csv_table.hpp"
+#include "protocol/currency.hpp"
+
+namespace larkspur::ledger_app {
+
+enum class Direction { kIncoming, kOutgoing };
+
+// What a column of a bank export says about a transfer.
+enum class ColumnRole {
+  kAmount,
+  kDebitAmount,
+  kCurrency,
+  kStatus,
+  kDirection,
+  kType,
+  kDescription,
+  kUnknown
+};
+
+// Reads the marks of a bank export: the cells that state a transfer's direction, currency or
+// status. Any column of unknown meaning may hold marks, and a mark must be understood or accepted
+// before its row is credited. So a word that the lists lack causes a question, and never a credit.
+class TransferMarks {
+ public:
+  // Each of `accepted_cells` is "COLUMN=VALUE", or "COLUMN" for all its values.
+  TransferMarks(const CsvTable& table, size_t amount_index,
+                std::span<const size_t> reference_indexes, Currency currency,
+                std::span<const std::string> accepted_cells);
+
+  // Fails with kCorruptData, which names the cell, unless `row` is outgoing, or is incoming,
+  // completed and in the network's currency.
+  Result<Direction> get_direction(const CsvRow& row) const;
+
+  bool has_column(ColumnRole role) const { return std::ranges::count(roles_, role) > 0; }
+
+ private:
+  bool is_outgoing_mark(size_t index, const std::string& cell) const;
+  bool is_harmless_mark(size_t index, const std::string& cell) const;
+  bool is_accepted(size_t index, const std::string& cell) const;
+  Error describe_doubt(size_t index, const std::string& cell) const;
+
+  CsvRow header_;
+  Currency currency_;
+  std::span<const std::string> accepted_cells_;
+  std::vector<ColumnRole> roles_;
+  // By column: whether some row is marked as incoming there, so that other words may mean outgoing.
+  std::vector<bool> has_incoming_marks_;
+  // Whether outgoing amounts are negative or in another column, so that the amounts show direction.
+  bool has_directed_amounts_ = false;
+};
+
+}  // namespace larkspur::ledger_app
