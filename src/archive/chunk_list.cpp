@@ -93,12 +93,11 @@ Task<Result<ChunkList>> list_chunks(EventLoop& loop, ChunkSource& source, LinkPa
   co_return ChunkList{{addresses.begin(), addresses.end()}, std::move(manifest_error)};
 }
 
-Task<Result<std::map<ChunkAddress, Slice>>> find_slices(EventLoop& loop, ChunkSource& source,
-                                                        LinkPath location,
-                                                        std::set<ChunkAddress> addresses) {
-  std::map<ChunkAddress, Slice> slices;
+Task<Result<SliceMap>> find_slices(EventLoop& loop, ChunkSource& source, LinkPath location,
+                                   std::set<ChunkAddress> addresses) {
+  SliceMap slices;
   const auto add_slice = [&](const ChunkAddress& address, const Slice& slice) {
-    if (addresses.contains(address)) slices.try_emplace(address, slice);
+    if (addresses.contains(address)) slices.try_emplace({slice.get_stripe_key(), address}, slice);
   };
   ChunkWalk walk(loop, source, add_slice, {});
   CO_RETURN_IF_ERROR(co_await walk.visit_location(std::move(location)));

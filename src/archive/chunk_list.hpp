@@ -21,10 +21,12 @@ using FileVisitor = std::function<void(const TreeEntry& file, const std::vector<
 Task<Result<ChunkList>> list_chunks(EventLoop& loop, ChunkSource& source, LinkPath location,
                                     FileVisitor on_file = {});
 
-// Returns for those of `addresses` that list_chunks lists the slice that ChunkLoader::rebuild_chunk
-// needs.
-Task<Result<std::map<ChunkAddress, Slice>>> find_slices(EventLoop& loop, ChunkSource& source,
-                                                        LinkPath location,
-                                                        std::set<ChunkAddress> addresses);
+// By Slice::get_stripe_key and address, so the members of a stripe are consecutive.
+using SliceMap = std::map<std::pair<CipherKey, ChunkAddress>, Slice>;
+
+// Returns for those of `addresses` that list_chunks lists the slices that
+// ChunkLoader::rebuild_chunk can use: one for each stripe of which the chunk is a member.
+Task<Result<SliceMap>> find_slices(EventLoop& loop, ChunkSource& source, LinkPath location,
+                                   std::set<ChunkAddress> addresses);
 
 }  // namespace larkspur

@@ -10,6 +10,7 @@ namespace {
 constexpr size_t kManifestCacheSize = 32;
 constexpr size_t kDataCacheSize = 64;
 constexpr size_t kConcurrentDecoderCount = 2;
+constexpr size_t kMaxRememberedChunkCount = 100'000;
 // A read must not depend on the ledger, which storing a chunk needs.
 constexpr Duration kStoreTimeout = 15s;
 
@@ -33,7 +34,7 @@ Task<Result<Payload>> ChunkLoader::read_manifest_chunk(Slice block) {
 }
 
 Task<Result<Payload>> ChunkLoader::read_data_chunk(const Slice& piece) {
-  return data_chunks_.read_value(piece.chunk, load_chunk(piece));
+  return data_chunks_.read_value({piece.chunk, piece.get_stripe_key()}, load_chunk(piece));
 }
 
 void ChunkLoader::prefetch_manifest_chunk(const Slice& block) {
@@ -69,7 +70,7 @@ Task<Result<Payload>> ChunkLoader::load_chunk(Slice slice) {
   const ChunkAddress address = slice.chunk.address;
   Result<Payload> stored = co_await source_.fetch_chunk(address);
   if (!stored && is_missing_chunk(stored.error().code) && (slice.mirror || slice.stripe)) {
-    CO_ASSIGN_OR_RETURN(stored, co_await rebuild_chunk(slice, address));
+    CO_ASSIGN_OR_RETURN(stored, co_await rebuild_from_any_stripe(slice));
     spdlog::warn("no node delivered chunk {}, so it was rebuilt", address.to_hex());
     const Result<> outcome =
         co_await run_with_timeout(loop_, kStoreTimeout, source_.restore_chunk(address, *stored));
@@ -80,6 +81,40 @@ Task<Result<Payload>> ChunkLoader::load_chunk(Slice slice) {
   }
   if (!stored) co_return stored;
   co_return apply_variant(*stored, slice.chunk.variant);
+}
+
+Task<Result<Payload>> ChunkLoader::rebuild_from_any_stripe(Slice slice) {
+  const ChunkAddress address = slice.chunk.address;
+  Result<Payload> chunk = co_await rebuild_chunk(slice, address);
+  if (failed_addresses_.size() + rebuilt_slices_.size() >= kMaxRememberedChunkCount) {
+    failed_addresses_.clear();
+    rebuilt_slices_.clear();
+  }
+  if (chunk) {
+    rebuilt_slices_.insert_or_assign(address, slice);
+    co_return chunk;
+  }
+  failed_addresses_.insert(address);
+  const auto other = rebuilt_slices_.find(address);
+  if (other == rebuilt_slices_.end() || other->second.get_stripe_key() == slice.get_stripe_key()) {
+    co_return chunk;
+  }
+  co_return co_await rebuild_chunk(other->second, address);
+}
+
+size_t ChunkLoader::count_recovered_chunks() const {
+  return std::ranges::count_if(failed_addresses_, [&](const ChunkAddress& address) {
+    return rebuilt_slices_.contains(address);
+  });
+}
+
+Task<Result<>> ChunkLoader::restore_manifest_chunk(Slice block) {
+  CO_ASSIGN_OR_RETURN(const Payload chunk, co_await read_manifest_chunk(block));
+  CO_RETURN_IF_ERROR(co_await source_.restore_chunk(block.chunk.address,
+                                                    apply_variant(chunk, block.chunk.variant)));
+  if (!block.mirror) co_return {};
+  co_return co_await source_.restore_chunk(
+      block.mirror->address, apply_variant(apply_mirror(chunk), block.mirror->variant));
 }
 
 Task<Result<Payload>> ChunkLoader::rebuild_from_copy(ChunkReference copy, ChunkReference missing) {

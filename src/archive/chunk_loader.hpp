@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "archive/result_cache.hpp"
 #include "archive/stripe_decoder.hpp"
 #include "core/task_scope.hpp"
@@ -26,8 +28,16 @@ class ChunkLoader {
   // of a `slice` that has a mirror, or else a member of the stripe of `slice`.
   Task<Result<Payload>> rebuild_chunk(Slice slice, ChunkAddress address);
 
+  // Stores the chunk of `block` and its mirror again, under their existing payments.
+  Task<Result<>> restore_manifest_chunk(Slice block);
+
+  // Counts the chunks that one stripe could not rebuild and another has rebuilt. A read that has
+  // failed may succeed once this has grown.
+  size_t count_recovered_chunks() const;
+
  private:
   Task<Result<Payload>> load_chunk(Slice slice);
+  Task<Result<Payload>> rebuild_from_any_stripe(Slice slice);
   Task<Result<Payload>> rebuild_from_copy(ChunkReference copy, ChunkReference missing);
   Task<Result<DecodedChunks>> rebuild_from_stripe(Slice block, ChunkAddress missing);
 
@@ -37,7 +47,10 @@ class ChunkLoader {
   Semaphore decoder_slots_;
   ResultCache<ChunkReference, Payload> manifest_chunks_;
   ResultCache<CipherKey, DecodedChunks> decoded_stripes_;
-  ResultCache<ChunkReference, Payload> data_chunks_;
+  // By the key of the stripe block too, because a load may fail with one stripe but not another.
+  ResultCache<std::pair<ChunkReference, CipherKey>, Payload> data_chunks_;
+  std::set<ChunkAddress> failed_addresses_;
+  std::map<ChunkAddress, Slice> rebuilt_slices_;
   TaskScope prefetches_;
 };
 

@@ -28,15 +28,24 @@ class TreeComparison {
         on_progress_(std::move(on_progress)),
         visit_(std::move(visit)),
         visit_piece_(std::move(visit_piece)),
-        window_(loop_, reader.get_source()) {}
+        result_(loop_),
+        window_(loop_, reader.get_source()),
+        tasks_(loop_) {}
 
-  // Merges the two walks, which have the same order.
+  // Ends at the first error, because the visitor of a later piece may wait for the failed one.
   Task<Result<FailureList>> compare_root(Entry root) {
+    tasks_.spawn(forward_result(merge_walks(std::move(root)), result_));
+    return result_.wait_for_result();
+  }
+
+ private:
+  // The two walks have the same order.
+  Task<Result<FailureList>> merge_walks(Entry root) {
     SourceWalker walker(loop_, source_, WalkMode::kEvictCaches);
     TreeCursor cursor(reader_, std::move(root));
     CO_ASSIGN_OR_RETURN(auto local, co_await walker.read_next());
     CO_ASSIGN_OR_RETURN(auto stored, co_await cursor.read_next());
-    while ((local || stored) && !error_) {
+    while (local || stored) {
       const int order = compare_positions(local, stored);
       CO_RETURN_IF_ERROR(co_await compare_next(order, local, stored));
       if (order <= 0) {
@@ -49,7 +58,6 @@ class TreeComparison {
     co_return co_await finish();
   }
 
- private:
   struct OpenFile {
     SourceEntry local;
     std::string path;
@@ -92,7 +100,7 @@ class TreeComparison {
     }
     const auto file = std::make_shared<OpenFile>(local, stored.path);
     LeafCursor pieces(reader_, stored.entry);
-    while (!file->differs && !error_) {
+    while (!file->differs) {
       CO_ASSIGN_OR_RETURN(const auto piece, co_await pieces.read_next());
       if (!piece) break;
       co_await window_.start_task(piece->span.slice, check_piece(file, *piece));
@@ -103,7 +111,7 @@ class TreeComparison {
   Task<> check_piece(std::shared_ptr<OpenFile> file, Leaf piece) {
     const Result<bool> is_equal = co_await compare_piece(file->local, piece);
     if (!is_equal) {
-      if (!error_) error_ = is_equal.error();
+      result_.set_result(std::unexpected(is_equal.error()));
     } else if (*is_equal) {
       on_progress_(piece.span.slice.length);
     } else if (!std::exchange(file->differs, true)) {
@@ -122,8 +130,7 @@ class TreeComparison {
   }
 
   Task<Result<FailureList>> finish() {
-    if (!error_) co_await window_.wait_for_all();
-    if (error_) co_return std::unexpected(*error_);
+    co_await window_.wait_for_all();
     CO_RETURN_IF_ERROR(co_await source_.check_unchanged(loop_));
     co_return std::move(differences_);
   }
@@ -135,8 +142,9 @@ class TreeComparison {
   ChunkVisitor visit_;
   PieceVisitor visit_piece_;
   FailureList differences_;
-  std::optional<Error> error_;
+  SharedResult<FailureList> result_;
   PieceWindow window_;
+  TaskScope tasks_;
 };
 
 }  // namespace

@@ -6,8 +6,6 @@
 namespace larkspur {
 namespace {
 
-constexpr size_t kMaxPathDepth = 16;
-
 // Names that differ only in letter case could not both be restored to a card's file system.
 auto find_child(const std::vector<Entry>& children, std::string_view name) {
   return std::ranges::find(children, fold_case(name),
@@ -33,11 +31,12 @@ std::string format_numbered_name(const Metadata& metadata, int number) {
 Task<Result<GraftPoint>> GraftPoint::open(ArchiveReader& reader, std::optional<Link> root,
                                           std::string root_name, std::string path) {
   const std::vector<std::string> names = split_path(path);
-  if (names.size() > kMaxPathDepth || !is_valid_name(root_name) ||
-      !std::ranges::all_of(names, is_valid_name)) {
+  if (names.size() > kMaxProjectPathDepth || !is_valid_name(root_name) ||
+      !std::ranges::all_of(names,
+                           [](const auto& name) { return is_valid_name(name, kMaxNameSize); })) {
     co_return make_error(ErrorCode::kInvalidArgument,
                          "'{}{}' is not a name followed by at most {} names of directories",
-                         root_name, path, kMaxPathDepth);
+                         root_name, path, kMaxProjectPathDepth);
   }
   GraftPoint point;
   point.root_ = root;
@@ -89,7 +88,7 @@ Task<Result<LinkPath>> GraftPoint::add_entry(WriteContext context, Entry entry) 
       co_return LinkPath{*root_, path_prefix_ + sibling->metadata.name};
     entry.metadata.name = format_numbered_name(original, number);
   }
-  if (!is_valid_name(entry.metadata.name)) {
+  if (!is_valid_name(entry.metadata.name, kMaxNameSize)) {
     co_return make_error(ErrorCode::kAlreadyExists,
                          "'{}' exists, and is too long for a number to be added", original.name);
   }

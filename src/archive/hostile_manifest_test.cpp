@@ -22,7 +22,9 @@ class HostileManifestTest : public ArchiveTest {
   std::string_view restore_root(const Entry& root) {
     std::filesystem::remove_all(output);
     const Link link{get_sole_record(store_block(encrypt_entry_block(secret_key, {&root, 1})))};
-    return get_outcome(restore(link));
+    const Result<FailureList> failures = restore(link);
+    if (failures && failures->count > 0) return get_error_name(failures->listed.front().error.code);
+    return get_outcome(failures);
   }
 };
 
@@ -44,7 +46,7 @@ TEST_F(HostileManifestTest, RefusesPathTraversal) {
                                           "../escaped",
                                           source / "escaped",
                                           std::string("a\0b", 3),
-                                          std::string(256, 'n')};
+                                          std::string(kMaxNameSize + 1, 'n')};
   for (const std::string& name : names) {
     EXPECT_EQ(restore_root(make_directory("root", {make_file(name)})), "invalid_manifest") << name;
   }
@@ -119,6 +121,31 @@ TEST_F(HostileManifestTest, RefusesSetUserIdBit) {
   Entry file = make_file("program");
   file.metadata.mode = 04755;
   EXPECT_EQ(restore_root(file), "invalid_manifest");
+}
+
+TEST_F(HostileManifestTest, MalformedEntryHidesNoOtherEntry) {
+  const Entry empty_link{.metadata = {.name = "b", .type = EntryType::kSymbolicLink}};
+  const Entry card = make_directory("card", {make_file("a"), empty_link, make_file("c")});
+  EXPECT_EQ(restore_root(make_directory("root", {card, make_file("later")})), "invalid_manifest");
+  EXPECT_EQ(restored.failures.count, 1);
+  for (const char* path : {"card/a", "card/c", "later"}) {
+    EXPECT_TRUE(std::filesystem::exists(output / path)) << path;
+  }
+}
+
+TEST_F(HostileManifestTest, ReadsNameThatWasSavedTwice) {
+  EXPECT_EQ(restore_root(make_directory("root", {make_file("a"), make_file("a"), make_file("b")})),
+            "ok");
+  EXPECT_EQ(restored.file_count, 2);
+}
+
+TEST_F(HostileManifestTest, ShortensLongNamesToDistinctOnes) {
+  const std::string stem(760, 'n');
+  const Entry card = make_directory(stem, {make_file(stem + "1.mov"), make_file(stem + "2.mov")});
+  EXPECT_EQ(restore_root(make_directory("root", {card})), "ok");
+  EXPECT_EQ(restored.file_count, 2);
+  ASSERT_EQ(restored.renamed.size(), 3);
+  EXPECT_THAT(restored.renamed.back().output_name, testing::EndsWith(".mov"));
 }
 
 }  // namespace

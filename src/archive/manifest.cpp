@@ -8,7 +8,8 @@
 namespace larkspur {
 namespace {
 
-constexpr size_t kMaxNameSize = 255;
+// Keeps a record below the 64 KiB that its header can declare.
+constexpr size_t kMaxLinkTargetSize = 60 * kKiB;
 constexpr uint8_t kFormatVersion = 2;
 // The version, and the size of the whole record in two bytes.
 constexpr size_t kRecordHeaderSize = 3;
@@ -131,13 +132,8 @@ Result<std::vector<Span>> decode_spans(const auto& parent, const Slice& enclosin
 }
 
 Result<Metadata> decode_metadata(const wire::ManifestEntry& message) {
-  if (message.type() > std::to_underlying(EntryType::kSymbolicLink) || message.mode() > 0777 ||
-      message.modification_time_ns() >= kNanosecondsPerSecond) {
-    return make_manifest_error("an entry has a malformed type, mode or modification time");
-  }
-  if (!is_valid_name(message.name())) {
-    return make_manifest_error("the bytes {} are not a file name",
-                               encode_hex(message.name().substr(0, kMaxNameSize)));
+  if (message.type() > std::to_underlying(EntryType::kSymbolicLink)) {
+    return make_manifest_error("an entry has the unknown type {}", message.type());
   }
   Metadata metadata{.name = message.name(),
                     .type = static_cast<EntryType>(message.type()),
@@ -146,10 +142,8 @@ Result<Metadata> decode_metadata(const wire::ManifestEntry& message) {
   if (message.has_modification_time_s()) {
     metadata.modification_time = {message.modification_time_s(), message.modification_time_ns()};
   }
-  const bool is_link = metadata.type == EntryType::kSymbolicLink;
-  if (is_link == metadata.link_target.empty() || metadata.link_target.contains('\0') ||
-      (is_link && message.spans_size() > 0)) {
-    return make_manifest_error("an entry has a malformed symbolic link target");
+  if (metadata.type == EntryType::kSymbolicLink && message.spans_size() > 0) {
+    return make_manifest_error("a symbolic link has content");
   }
   return metadata;
 }
@@ -183,11 +177,49 @@ Result<Message> parse_plaintext(std::string_view bytes) {
   return make_manifest_error("malformed {}", message.GetTypeName());
 }
 
+// Malformed metadata is a defect of the entry, so that the other records of its block stay
+// readable.
+Result<Entry> decrypt_record(const Slice& record, std::string_view chunk) {
+  ASSIGN_OR_RETURN(const std::string_view bytes, get_slice_bytes(record, chunk));
+  ASSIGN_OR_RETURN(const uint32_t size, decrypt_record_header(record.key, bytes));
+  const Payload plaintext = apply_keystream(record.key, bytes.substr(0, size));
+  ASSIGN_OR_RETURN(const auto message, parse_plaintext<wire::ManifestEntry>(
+                                           plaintext.get_bytes().substr(kRecordHeaderSize)));
+  if (message.height() > kMaxHeight) {
+    return make_manifest_error("index height {} exceeds {}", message.height(), kMaxHeight);
+  }
+  Entry entry{.height = message.height(), .record = record};
+  ASSIGN_OR_RETURN(entry.metadata, decode_metadata(message));
+  ASSIGN_OR_RETURN(entry.spans, decode_spans(message, record, entry.metadata.type));
+  if (const Result<> result = check_metadata(entry.metadata); !result) {
+    entry.defect = result.error();
+    entry.metadata = {.name = "invalid"};
+  }
+  return entry;
+}
+
 }  // namespace
 
-bool is_valid_name(std::string_view name) {
-  return !name.empty() && name.size() <= kMaxNameSize && name != "." && name != ".." &&
+bool is_valid_name(std::string_view name, size_t max_size) {
+  return !name.empty() && name.size() <= max_size && name != "." && name != ".." &&
          !name.contains('/') && !name.contains('\0');
+}
+
+Result<> check_metadata(const Metadata& metadata) {
+  if (!is_valid_name(metadata.name, kMaxNameSize)) {
+    return make_manifest_error("the bytes {} are not a file name",
+                               encode_hex(metadata.name.substr(0, kMaxNameSize)));
+  }
+  if (metadata.mode > 0777 ||
+      metadata.modification_time.value_or(FileTime()).nanoseconds >= kNanosecondsPerSecond) {
+    return make_manifest_error("'{}' has a malformed mode or modification time", metadata.name);
+  }
+  const std::string& target = metadata.link_target;
+  if ((metadata.type == EntryType::kSymbolicLink) == target.empty() || target.contains('\0') ||
+      target.size() > kMaxLinkTargetSize) {
+    return make_manifest_error("'{}' has a malformed symbolic link target", metadata.name);
+  }
+  return {};
 }
 
 Totals Entry::get_totals() const { return sum_totals(spans); }
@@ -271,7 +303,7 @@ Result<std::vector<Entry>> decrypt_entry_block(const Slice& block, std::string_v
     ASSIGN_OR_RETURN(const uint32_t size, decrypt_record_header(key, bytes.substr(offset)));
     ASSIGN_OR_RETURN(
         entries.emplace_back(),
-        decrypt_entry({block.chunk, block.offset + offset, size, key, block.mirror}, chunk));
+        decrypt_record({block.chunk, block.offset + offset, size, key, block.mirror}, chunk));
     RETURN_IF_ERROR(
         add_checked_totals(sum, sum_totals({&entries.back(), 1}), EntryType::kDirectory));
   }
@@ -303,17 +335,8 @@ Result<Stripe> decrypt_stripe_block(const Slice& block, std::string_view chunk) 
 }
 
 Result<Entry> decrypt_entry(const Slice& record, std::string_view chunk) {
-  ASSIGN_OR_RETURN(const std::string_view bytes, get_slice_bytes(record, chunk));
-  ASSIGN_OR_RETURN(const uint32_t size, decrypt_record_header(record.key, bytes));
-  const Payload plaintext = apply_keystream(record.key, bytes.substr(0, size));
-  ASSIGN_OR_RETURN(const auto message, parse_plaintext<wire::ManifestEntry>(
-                                           plaintext.get_bytes().substr(kRecordHeaderSize)));
-  if (message.height() > kMaxHeight) {
-    return make_manifest_error("index height {} exceeds {}", message.height(), kMaxHeight);
-  }
-  Entry entry{.height = message.height(), .record = record};
-  ASSIGN_OR_RETURN(entry.metadata, decode_metadata(message));
-  ASSIGN_OR_RETURN(entry.spans, decode_spans(message, record, entry.metadata.type));
+  ASSIGN_OR_RETURN(Entry entry, decrypt_record(record, chunk));
+  if (entry.defect) return std::unexpected(*entry.defect);
   return entry;
 }
 

@@ -15,7 +15,12 @@ namespace larkspur {
 inline constexpr uint64_t kPieceSize = kMaxChunkSize;
 // An entry block ends with the first record that reaches this size.
 inline constexpr size_t kMaxEntryBlockSize = 256 * kKiB;
-inline constexpr size_t kMaxTreeDepth = 256;
+// Of a source, of the path at which it is added to a project, and so of any manifest.
+inline constexpr size_t kMaxSourceDepth = 256;
+inline constexpr size_t kMaxProjectPathDepth = 16;
+inline constexpr size_t kMaxTreeDepth = kMaxProjectPathDepth + 1 + kMaxSourceDepth;
+// In bytes. The 255 characters of exFAT and NTFS take up to 765, and FUSE allows 1,024.
+inline constexpr size_t kMaxNameSize = 1024;
 inline constexpr uint64_t kMaxEntryCount = 100'000'000;
 
 // In a record that is being written: the chunk that will hold the record, whose address depends on
@@ -32,6 +37,9 @@ struct Slice {
   // chunk, or the stripe block of a data chunk.
   std::optional<ChunkReference> mirror{};
   std::shared_ptr<const Slice> stripe{};
+
+  // Returns the key of the stripe block, or zeros without one.
+  CipherKey get_stripe_key() const { return stripe ? stripe->key : CipherKey(); }
 
   // Compares the bytes that the slices name, not their redundancy.
   bool operator==(const Slice& other) const {
@@ -82,7 +90,7 @@ struct FileTime {
 };
 
 // Returns whether `name` can be one component of a path.
-bool is_valid_name(std::string_view name);
+bool is_valid_name(std::string_view name, size_t max_size = 255);
 
 struct Metadata {
   std::string name;
@@ -92,11 +100,16 @@ struct Metadata {
   std::string link_target;
 };
 
+// The rules for one entry, which writer and reader share. Returns kInvalidManifest.
+Result<> check_metadata(const Metadata& metadata);
+
 struct Entry {
   Metadata metadata;
   uint32_t height = 0;
   std::vector<Span> spans;
   Slice record;  // Where the entry itself is stored.
+  // Why the record's metadata was refused. Only its totals are valid then.
+  std::optional<Error> defect{};
 
   // Excludes the entry itself.
   Totals get_totals() const;

@@ -11,9 +11,11 @@ constexpr size_t kPackSize = 512 * kKiB;
 // Upper bounds of the encoded sizes, without names. A span includes the reference to its stripe.
 constexpr size_t kSpanOverhead = 232;
 constexpr size_t kEntryOverhead = 40;
-constexpr size_t kMaxNameSize = 255;
-static_assert(kPackSize + kIndexSpanCount * (kSpanOverhead + kMaxNameSize) <= kMaxChunkSize);
-// A record, with a link target of at most 4 KiB, is below 64 KiB.
+// Only names of over 255 bytes make an index block reach this before it is full.
+constexpr size_t kMaxIndexNameSize = kIndexSpanCount * 255;
+static_assert(kPackSize + kIndexSpanCount * kSpanOverhead + kMaxIndexNameSize + kMaxNameSize <=
+              kMaxChunkSize);
+// A record is below 64 KiB.
 static_assert(kPackSize + kMaxEntryBlockSize + 64 * kKiB <= kMaxChunkSize);
 
 Task<Result<Stripe>> resolve_stripe(const WrittenStripe& written) {
@@ -32,12 +34,29 @@ Task<Result<Stripe>> resolve_stripe(const WrittenStripe& written) {
 }  // namespace
 
 Task<Result<>> ManifestWriter::add_entry(Metadata metadata, size_t depth) {
+  CO_RETURN_IF_ERROR(check_metadata(metadata));
   CO_RETURN_IF_ERROR(co_await close_entries_from(depth));
+  if (depth > kMaxTreeDepth) {
+    co_return make_manifest_error("the tree would exceed the limit of {} levels", kMaxTreeDepth);
+  }
+  if (depth > 0) {
+    CO_RETURN_IF_ERROR(count_entries(1));
+    if (metadata.name <= std::exchange(open_entries_.back().last_child_name, metadata.name)) {
+      co_return make_manifest_error("the name '{}' is repeated or out of order", metadata.name);
+    }
+  }
   open_entries_.push_back({.metadata = std::move(metadata)});
   co_return {};
 }
 
+Result<> ManifestWriter::count_entries(uint64_t count) {
+  entry_count_ += count;
+  if (entry_count_ <= kMaxEntryCount) return {};
+  return make_manifest_error("the tree would exceed the limit of {} entries", kMaxEntryCount);
+}
+
 Task<Result<>> ManifestWriter::add_stored_entry(Entry entry, size_t depth) {
+  CO_RETURN_IF_ERROR(count_entries(entry.get_totals().entry_count));
   CO_RETURN_IF_ERROR(co_await add_entry(std::move(entry.metadata), depth));
   auto& levels = open_entries_.back().levels;
   levels.resize(entry.height + 1);
@@ -95,7 +114,11 @@ Task<Result<>> ManifestWriter::add_span(size_t height, PendingSpan span) {
   auto& levels = open_entries_.back().levels;
   if (height == levels.size()) levels.emplace_back();
   levels[height].push_back(std::move(span));
-  if (levels[height].size() < kIndexSpanCount) co_return {};
+  size_t name_size = 0;
+  if (open_entries_.back().metadata.type == EntryType::kDirectory) {
+    for (const PendingSpan& pending : levels[height]) name_size += pending.span.first_name.size();
+  }
+  if (levels[height].size() < kIndexSpanCount && name_size < kMaxIndexNameSize) co_return {};
   CO_RETURN_IF_ERROR(co_await flush_level(height));
   // A full block ends its chunk, so a random read fetches little besides the block that it needs.
   co_await close_pack();

@@ -20,7 +20,7 @@ class ManifestWriter {
         pack_chunk_(loop),
         pack_mirror_(loop) {}
 
-  // The first entry is the root, at depth 0.
+  // The first entry is the root, at depth 0. Returns kInvalidManifest for what a reader refuses.
   Task<Result<>> add_entry(Metadata metadata, size_t depth);
   // Adds an entry of any stored manifest, whose spans stay as they are.
   Task<Result<>> add_stored_entry(Entry entry, size_t depth);
@@ -50,8 +50,10 @@ class ManifestWriter {
     std::vector<std::vector<PendingSpan>> levels{1};
     std::vector<PendingEntry> children;
     size_t children_size = 0;
+    std::string last_child_name{};
   };
 
+  Result<> count_entries(uint64_t count);
   Task<Result<>> close_entries_from(size_t depth);
   Task<Result<PendingEntry>> close_entry();
   Task<Result<>> add_span(size_t height, PendingSpan span);
@@ -69,6 +71,7 @@ class ManifestWriter {
   ChunkWriter& chunks_;
   CipherKey secret_key_;
   std::vector<OpenEntry> open_entries_;  // From the root to the most recent entry.
+  uint64_t entry_count_ = 0;             // Without the root.
   std::string pack_;
   PendingChunk pack_chunk_;
   PendingChunk pack_mirror_;

@@ -22,6 +22,13 @@ std::string describe_reason(const Omission& omission) {
                          omission.link_target);
     case OmissionReason::kEmptyMountPoint:
       return "is an empty directory where a drive is expected";
+    case OmissionReason::kRepeatedName:
+      return "is listed more than once by its directory, and only one of the entries can be read";
+    case OmissionReason::kReparsePoint:
+      return fmt::format("is an NTFS reparse point that the driver shows only as a link to '{}'",
+                         omission.link_target);
+    case OmissionReason::kHome:
+      return "is the home of this command, with its secret";
   }
   std::unreachable();
 }
@@ -29,8 +36,9 @@ std::string describe_reason(const Omission& omission) {
 }  // namespace
 
 std::string_view get_omission_name(OmissionReason reason) {
-  constexpr std::array kNames = {"excluded", "special_file", "system_directory", "external_link",
-                                 "empty_mount_point"};
+  constexpr std::array kNames = {
+      "excluded",          "special_file",  "system_directory", "external_link",
+      "empty_mount_point", "repeated_name", "reparse_point",    "home"};
   return kNames.at(std::to_underlying(reason));
 }
 
@@ -48,6 +56,15 @@ bool is_system_name(std::string_view name) {
       ".Spotlight-V100", ".TemporaryItems", ".fseventsd", "System Volume Information",
       "lost+found"};
   return name.starts_with(".Trash") || std::ranges::count(kNames, name) > 0;
+}
+
+bool is_drive_metadata(std::string_view path) {
+  const std::string_view first_name = path.substr(0, path.find('/'));
+  const std::string_view last_name = path.substr(path.rfind('/') + 1);
+  const bool has_user_files =
+      first_name.starts_with(".Trash") || first_name.starts_with('$') || first_name == "lost+found";
+  return is_system_name(first_name) && (!has_user_files || last_name == "desktop.ini" ||
+                                        last_name.starts_with("._") || is_system_name(last_name));
 }
 
 }  // namespace larkspur

@@ -6,11 +6,15 @@
 #include <array>
 
 #include "archive/path_patterns.hpp"
+#include "core/hash.hpp"
 #include "core/unicode.hpp"
 #include "core/utf8.hpp"
 
 namespace larkspur {
 namespace {
+
+constexpr size_t kMaxNameLength = 255;
+constexpr size_t kMaxExtensionSize = 16;
 
 // Windows ignores an extension, and spaces before it, when it looks for a device.
 bool is_device_name(std::string_view name) {
@@ -29,9 +33,35 @@ bool is_forbidden_on_windows(std::string_view name, size_t index) {
          (index == 0 && is_device_name(name));
 }
 
+bool is_continuation_byte(char byte) { return (byte & 0xc0) == 0x80; }
+
+size_t measure_name(std::string_view name, NameUnit unit) {
+  if (unit == NameUnit::kByte || !is_utf8(name)) return name.size();
+  const auto starts_surrogate_pair = [](char byte) { return (byte & 0xf0) == 0xf0; };
+  return name.size() - std::ranges::count_if(name, is_continuation_byte) +
+         std::ranges::count_if(name, starts_surrogate_pair);
+}
+
+// Drivers refuse a name with many different errors, so any but those of the disk is a refusal.
+Result<bool> accepts_name(const File& directory, std::string_view suffix) {
+  const std::string name = fmt::format("{}probe{}", kPartialPrefix, suffix);
+  const std::filesystem::path path = directory.get_path() / name;
+  const auto result = platform::create_child_directory(directory.get_handle(), name, 0700);
+  if (result || result.error() == std::errc::file_exists) {
+    RETURN_IF_ERROR(describe_failure(platform::remove_tree(path), "remove", path));
+    return true;
+  }
+  if (!suffix.empty() && result.error() != std::errc::io_error &&
+      !platform::is_disk_full(result.error())) {
+    return false;
+  }
+  return make_file_error(result.error(), "create an entry in", directory.get_path());
+}
+
 }  // namespace
 
 std::string get_output_name(std::string_view name, platform::NameRules rules) {
+  if (name == kStagingDirectoryName) return fmt::format("%2E{}", name.substr(1));
   if (rules == platform::NameRules::kAnyBytes) return std::string(name);
   const bool is_text = is_utf8(name);
   std::string output_name;
@@ -42,6 +72,38 @@ std::string get_output_name(std::string_view name, platform::NameRules rules) {
     output_name += is_escaped ? fmt::format("%{:02X}", byte) : std::string(1, name[index]);
   }
   return output_name;
+}
+
+std::string get_output_name(std::string_view name, const NameLimits& limits) {
+  std::string output_name = get_output_name(name, limits.rules);
+  if (measure_name(output_name, limits.unit) <= kMaxNameLength) return output_name;
+  std::string suffix = "~" + compute_sha256({name}).to_hex().substr(0, 16);
+  if (const size_t dot = output_name.rfind('.');
+      dot != std::string::npos && output_name.size() - dot <= kMaxExtensionSize) {
+    suffix += output_name.substr(dot);
+  }
+  size_t size = kMaxNameLength - suffix.size();
+  while (size > 0 && is_continuation_byte(output_name[size])) --size;
+  return output_name.substr(0, size) + suffix;
+}
+
+Result<NameLimits> probe_name_limits(const File& directory) {
+  using platform::NameRules;
+  NameLimits limits{platform::get_file_system_traits(directory.get_handle()).name_rules};
+  RETURN_IF_ERROR(accepts_name(directory, ""));
+  if (limits.rules != NameRules::kWindows) {
+    ASSIGN_OR_RETURN(const bool is_accepted, accepts_name(directory, "?"));
+    if (!is_accepted) limits.rules = NameRules::kWindows;
+  }
+  if (limits.rules == NameRules::kAnyBytes) {
+    ASSIGN_OR_RETURN(const bool is_accepted, accepts_name(directory, "\xe9-"));
+    if (!is_accepted) limits.rules = NameRules::kUnicode;
+  }
+  std::string long_suffix;
+  while (long_suffix.size() <= 2 * kMaxNameLength) long_suffix += "東";
+  ASSIGN_OR_RETURN(const bool is_accepted, accepts_name(directory, long_suffix));
+  if (is_accepted) limits.unit = NameUnit::kUtf16;
+  return limits;
 }
 
 }  // namespace larkspur

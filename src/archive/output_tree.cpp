@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "archive/output_name.hpp"
 #include "core/unicode.hpp"
 
 namespace larkspur {
@@ -42,16 +41,55 @@ Result<> check_creation(const platform::SystemResult<>& result, const fs::path& 
                     path.string());
 }
 
+Result<File> open_for_lookup(const File& parent, const std::string& name) {
+  fs::path path = name == "." ? parent.get_path() : parent.get_path() / name;
+  ASSIGN_OR_RETURN(
+      auto handle,
+      describe_failure(platform::open_for_lookup(parent.get_handle(), name), "open", path));
+  return File(std::move(handle), std::move(path));
+}
+
+// Returns the name that the partial file `staged_name` has outside the StagingArea.
+std::string format_sibling_name(std::string_view staged_name) {
+  return fmt::format("{}{}", kPartialPrefix, staged_name.substr(staged_name.rfind('/') + 1));
+}
+
+// After a failed write-back the page cache holds bytes that no later sync writes to the disk.
+Result<> evict_pages(const File& file) {
+  return describe_failure(platform::evict_cached_pages(file.get_handle()), "write",
+                          file.get_path());
+}
+
 }  // namespace
 
 Result<std::shared_ptr<OutputTree>> OutputTree::open(StagingArea staging) {
-  auto tree = std::make_shared<OutputTree>(std::move(staging));
-  if (tree->staging_.is_tree()) RETURN_IF_ERROR(tree->journal_.load_records(tree->staging_.lock));
+  ASSIGN_OR_RETURN(const platform::FileStatus status, staging.base.get_status());
+  auto tree = std::make_shared<OutputTree>(std::move(staging), status.file_system_id);
+  const StagingArea& area = tree->staging_;
+  if (area.is_tree()) {
+    // After a crash, only these entries show that the other ones belong to an unfinished restore.
+    ASSIGN_OR_RETURN(const File directory,
+                     open_child(area.base, area.name, FileAccess::kDirectory));
+    RETURN_IF_ERROR(tree->sync_file(directory));
+    RETURN_IF_ERROR(tree->sync_file(area.base));
+    RETURN_IF_ERROR(tree->journal_.load_records(area.lock));
+  }
+  if (area.is_resumed || area.has_output) RETURN_IF_ERROR(tree->evict_device_caches());
   return tree;
 }
 
-OutputTree::OutputTree(StagingArea staging)
+// A user who may not open the device relies on sync_file, which leaves no doubtful file behind.
+Result<> OutputTree::evict_device_caches() {
+  if (!traits_.has_user_space_driver) return {};
+  const auto paths = platform::list_cached_devices(staging_.base.get_handle());
+  if (!paths || paths->empty()) return {};
+  const Result<File> device = File::open(paths->front(), FileAccess::kReadRegular);
+  return device ? evict_pages(*device) : Result<>();
+}
+
+OutputTree::OutputTree(StagingArea staging, uint64_t file_system_id)
     : staging_(std::move(staging)),
+      file_system_id_(file_system_id),
       traits_(platform::get_file_system_traits(staging_.base.get_handle())),
       decomposes_names_(platform::decomposes_names(staging_.base.get_handle())) {
   // One file is not worth waiting for the writes of other programs.
@@ -59,25 +97,38 @@ OutputTree::OutputTree(StagingArea staging)
 }
 
 std::string OutputTree::get_stored_name(std::string_view manifest_name) const {
-  std::string name = get_output_name(manifest_name, traits_.name_rules);
-  return decomposes_names_ ? normalize_unicode(name) : name;
+  return decomposes_names_ ? normalize_unicode(manifest_name) : std::string(manifest_name);
+}
+
+Result<std::string> OutputTree::find_stored_name(const std::string& path) const {
+  ASSIGN_OR_RETURN(const Location location, locate_path(path));
+  return location.name;
+}
+
+Result<std::string> OutputTree::choose_name(const File& directory,
+                                            std::string_view manifest_name) const {
+  if (is_portable_name(manifest_name)) return get_stored_name(manifest_name);
+  ASSIGN_OR_RETURN(const platform::FileStatus status, directory.get_status());
+  const uint64_t id = status.file_system_id;
+  const std::scoped_lock lock(name_mutex_);
+  if (!name_limits_.contains(id)) {
+    ASSIGN_OR_RETURN(const File staging, open_for_lookup(staging_.base, staging_.name));
+    ASSIGN_OR_RETURN(const NameLimits limits,
+                     probe_name_limits(id == file_system_id_ ? staging : directory));
+    name_limits_[id] = limits;
+  }
+  return get_stored_name(get_output_name(manifest_name, name_limits_[id]));
 }
 
 Result<OutputTree::Location> OutputTree::locate_path(const std::string& path) const {
-  const auto descend = [](const File& parent, const std::string& name) -> Result<File> {
-    fs::path child_path = name == "." ? parent.get_path() : parent.get_path() / name;
-    ASSIGN_OR_RETURN(
-        auto handle,
-        describe_failure(platform::open_for_lookup(parent.get_handle(), name), "open", child_path));
-    return File(std::move(handle), std::move(child_path));
-  };
-  ASSIGN_OR_RETURN(File base, descend(staging_.base, "."));
+  ASSIGN_OR_RETURN(File base, open_for_lookup(staging_.base, "."));
   Location location{std::move(base), staging_.is_tree() ? "." : staging_.root_name};
   for (const auto component : std::views::split(path, '/')) {
     if (location.name != ".") {
-      ASSIGN_OR_RETURN(location.directory, descend(location.directory, location.name));
+      ASSIGN_OR_RETURN(location.directory, open_for_lookup(location.directory, location.name));
     }
-    location.name = get_stored_name({component.begin(), component.end()});
+    ASSIGN_OR_RETURN(location.name,
+                     choose_name(location.directory, {component.begin(), component.end()}));
   }
   return location;
 }
@@ -87,18 +138,66 @@ Result<File> OutputTree::open_published(const std::string& path, FileAccess acce
   return open_child(location.directory, location.name, access);
 }
 
-Result<File> OutputTree::open_partial(const std::string& path) const {
-  return open_writable(staging_.base, staging_.get_partial_name(path), is_resumed());
+OutputTree::TargetPointer OutputTree::make_target(const std::string& path, const Entry& file,
+                                                  bool is_on_other_drive, bool is_published) const {
+  std::string name = staging_.get_partial_name(path, file);
+  if (is_on_other_drive) name = format_sibling_name(name);
+  return std::make_shared<Target>(path, file.metadata, file.get_totals().size, is_on_other_drive,
+                                  is_published, std::move(name));
 }
 
-Result<> OutputTree::check_published_size(const std::string& path, uint64_t size) const {
-  ASSIGN_OR_RETURN(const Location location, locate_path(path));
-  const fs::path full_path = location.get_path();
-  ASSIGN_OR_RETURN(const auto status,
-                   describe_failure(platform::get_status(full_path, platform::FollowLink::kNo),
-                                    "examine", full_path));
-  if (status.type == platform::FileType::kRegular && status.size == size) return {};
-  return make_conflict_error(path);
+Result<OutputTree::Location> OutputTree::locate_partial(const Target& target) const {
+  ASSIGN_OR_RETURN(Location location, locate_path(target.is_on_other_drive ? target.path : ""));
+  location.name = target.partial_name;
+  if (target.is_on_other_drive && !target.is_published) {
+    const std::scoped_lock lock(sibling_mutex_);
+    sibling_partials_.insert(location.get_path());
+  }
+  return location;
+}
+
+Result<File> OutputTree::open_partial(const Target& target, FileAccess access) const {
+  ASSIGN_OR_RETURN(const Location location, locate_partial(target));
+  return open_child(location.directory, location.name, access);
+}
+
+Result<> OutputTree::examine_target(const TargetPointer& target) const {
+  if (is_resumed() || target->is_on_other_drive) RETURN_IF_ERROR(examine_partial(*target));
+  return target->is_published ? examine_published(*target) : Result<>();
+}
+
+Result<> OutputTree::examine_partial(Target& target) const {
+  ASSIGN_OR_RETURN(const Location location, locate_partial(target));
+  // An earlier run may have made the file read-only. If this fails, an open reports it.
+  std::ignore = platform::make_writable(location.directory.get_handle(), location.name);
+  const Result<File> file = open_child(location.directory, location.name, FileAccess::kReadRegular);
+  if (!file && file.error().code == ErrorCode::kNotFound) return {};
+  if (!file) return std::unexpected(file.error());
+  target.had_partial = true;
+  return evict_pages(*file);
+}
+
+Result<> OutputTree::examine_published(Target& target) const {
+  ASSIGN_OR_RETURN(const Location location, locate_path(target.path));
+  const fs::path path = location.get_path();
+  ASSIGN_OR_RETURN(
+      const auto status,
+      describe_failure(platform::get_status(path, platform::FollowLink::kNo), "examine", path));
+  if (status.type != platform::FileType::kRegular) return make_conflict_error(target.path);
+  if (status.size == target.size) {
+    if (target.size == 0) return {};
+    ASSIGN_OR_RETURN(const File file, open_published(target.path, FileAccess::kReadRegular));
+    return evict_pages(file);
+  }
+  if (status.size > 0 || !target.had_partial || !traits_.has_user_space_driver) {
+    return make_conflict_error(target.path);
+  }
+  ASSIGN_OR_RETURN(const File partial, open_partial(target, FileAccess::kReadRegular));
+  ASSIGN_OR_RETURN(const platform::FileStatus partial_status, partial.get_status());
+  if (partial_status.size != target.size) return make_conflict_error(target.path);
+  // An earlier run was killed in platform::rename_child, which had only reserved the name.
+  target.is_published = false;
+  return remove_path(path);
 }
 
 std::unexpected<Error> OutputTree::make_conflict_error(const std::string& path) const {
@@ -108,14 +207,22 @@ std::unexpected<Error> OutputTree::make_conflict_error(const std::string& path) 
                     (staging_.base.get_path() / (staging_.root_name + path)).string());
 }
 
-Result<OutputTree::ExistingBytes> OutputTree::read_existing(const std::string& path,
-                                                            Version version, uint64_t offset,
+Result<std::string> OutputTree::read_published(const std::string& path, size_t max_size) const {
+  ASSIGN_OR_RETURN(const File file, open_published(path, FileAccess::kReadRegular));
+  ASSIGN_OR_RETURN(const platform::FileStatus status, file.get_status());
+  if (status.type != platform::FileType::kRegular || status.size > max_size) {
+    return make_conflict_error(path);
+  }
+  RETURN_IF_ERROR(evict_pages(file));
+  return file.read_to_end(max_size);
+}
+
+Result<OutputTree::ExistingBytes> OutputTree::read_existing(const TargetPointer& target,
+                                                            uint64_t offset,
                                                             const Slice& slice) const {
-  ASSIGN_OR_RETURN(const File file, version == Version::kPartial
-                                        ? open_partial(path)
-                                        : open_published(path, FileAccess::kReadRegular));
-  // After a failed write-back the page cache holds bytes that no later sync writes to the disk.
-  std::ignore = platform::evict_cached_pages(file.get_handle(), offset, slice.length);
+  ASSIGN_OR_RETURN(const File file, target->is_published
+                                        ? open_published(target->path, FileAccess::kReadRegular)
+                                        : open_partial(*target, FileAccess::kReadRegular));
   PayloadBuffer buffer(slice.length);
   ASSIGN_OR_RETURN(const size_t count, file.read_at(offset, buffer.get_span()));
   const Payload bytes = std::move(buffer).to_payload().get_slice(0, count);
@@ -123,62 +230,125 @@ Result<OutputTree::ExistingBytes> OutputTree::read_existing(const std::string& p
                        !is_all_zeros(bytes.get_bytes())};
 }
 
-Result<> OutputTree::write_piece(const File& file, const Piece& piece) {
+Result<> OutputTree::write_partial(const TargetPointer& target, const Piece& piece) {
+  if (!target->partial) {
+    // Pieces of an existing file may have been counted as intact, so it must not be created again.
+    const bool exists = target->had_partial || !staging_.is_tree();
+    ASSIGN_OR_RETURN(target->partial,
+                     open_partial(*target, exists ? FileAccess::kUpdate : FileAccess::kCreate));
+  }
+  const File& file = *target->partial;
   const std::string_view bytes = piece.bytes.get_bytes();
   if (staging_.is_tree()) journal_.add_piece(piece.slice, bytes);
-  return piece.replaces_data ? file.write_at(piece.offset, bytes)
-                             : write_sparsely(file, piece.offset, bytes);
-}
-
-Result<> OutputTree::write_partial(const std::string& path, const Piece& piece) {
-  ASSIGN_OR_RETURN(File file, open_partial(path));
-  RETURN_IF_ERROR(write_piece(file, piece));
+  RETURN_IF_ERROR(piece.replaces_data ? file.write_at(piece.offset, bytes)
+                                      : write_sparsely(file, piece.offset, bytes));
   // Starting the writeback now overlaps it with the download. The final sync reports any failure.
   if (piece.slice.length == kPieceSize) {
     platform::start_writeback(file.get_handle(), piece.offset, kPieceSize);
   }
-  return file.close();
+  return {};
 }
 
-Result<> OutputTree::finish_partial(const std::string& path, const Metadata& metadata,
-                                    uint64_t size, const Piece& last_piece) {
-  ASSIGN_OR_RETURN(File file, open_partial(path));
-  RETURN_IF_ERROR(write_piece(file, last_piece));
+Result<> OutputTree::finish_partial(const TargetPointer& target, const Piece& last_piece) {
+  RETURN_IF_ERROR(write_partial(target, last_piece));
+  File file = *std::exchange(target->partial, std::nullopt);
   ASSIGN_OR_RETURN(const platform::FileStatus status, file.get_status());
-  if (status.size != size) RETURN_IF_ERROR(file.set_size(size));
-  RETURN_IF_ERROR(metadata_writer_.set_file_metadata(file, metadata));
-  RETURN_IF_ERROR(sync_entry(file));
+  if (status.size != target->size) RETURN_IF_ERROR(file.set_size(target->size));
+  RETURN_IF_ERROR(metadata_writer_.set_file_metadata(file, target->metadata));
+  RETURN_IF_ERROR(target->is_on_other_drive ? sync_file(file) : sync_entry(file));
   return file.close();
 }
 
-Result<> OutputTree::sync_entry(const File& file) const {
-  return traits_.can_sync_at_once ? Result<>() : file.sync();
+Result<> OutputTree::sync_file(const File& file) {
+  if (!platform::get_file_system_traits(file.get_handle()).has_user_space_driver)
+    return file.sync();
+  // The failed write may be one of any partial file, so no later sync may vouch for a file.
+  const std::scoped_lock lock(sync_mutex_);
+  if (!drive_outcome_) return drive_outcome_;
+  drive_outcome_ = file.sync();
+  if (drive_outcome_) return {};
+  has_drive_failed_ = true;
+  if (!staging_.remove_partial_files() || !remove_sibling_partials()) {
+    drive_outcome_.error().message += "; mount the drive again before you repeat the command";
+  }
+  return drive_outcome_;
 }
 
-Result<> OutputTree::publish_partial(const std::string& path) const {
-  ASSIGN_OR_RETURN(const Location location, locate_path(path));
-  return check_creation(
-      platform::rename_child(staging_.base.get_handle(), staging_.get_partial_name(path),
-                             location.directory.get_handle(), location.name, Overwrite::kNo),
-      location.get_path());
+Result<> OutputTree::remove_sibling_partials() const {
+  const std::scoped_lock lock(sibling_mutex_);
+  for (const fs::path& path : sibling_partials_) {
+    RETURN_IF_ERROR(remove_path(path));
+  }
+  return {};
+}
+
+Result<> OutputTree::sync_entry(const File& file) {
+  ASSIGN_OR_RETURN(const platform::FileStatus status, file.get_status());
+  if (traits_.can_sync_at_once && status.file_system_id == file_system_id_) return {};
+  return sync_file(file);
+}
+
+Result<> OutputTree::publish_partial(const TargetPointer& target) {
+  ASSIGN_OR_RETURN(const Location partial, locate_partial(*target));
+  ASSIGN_OR_RETURN(const Location location, locate_path(target->path));
+  const auto result =
+      platform::rename_child(partial.directory.get_handle(), partial.name,
+                             location.directory.get_handle(), location.name, Overwrite::kNo);
+  // A bind mount, a project quota or a union refuses a rename within one file system.
+  if (!result && result.error() == std::errc::cross_device_link && !target->is_on_other_drive) {
+    RETURN_IF_ERROR(copy_to_other_drive(target));
+    RETURN_IF_ERROR(publish_partial(target));
+    return remove_path(partial.get_path());
+  }
+  if (!result && is_absent(partial.get_path())) {
+    return make_error(ErrorCode::kIoError,
+                      "the partial file of '{}' was removed; repeat the command",
+                      location.get_path().string());
+  }
+  const std::scoped_lock lock(sibling_mutex_);
+  sibling_partials_.erase(partial.get_path());
+  return check_creation(result, location.get_path());
+}
+
+Result<> OutputTree::copy_to_other_drive(const TargetPointer& target) {
+  ASSIGN_OR_RETURN(const File source, open_partial(*target, FileAccess::kReadRegular));
+  target->is_on_other_drive = true;
+  target->had_partial = false;
+  target->partial_name = format_sibling_name(target->partial_name);
+  ASSIGN_OR_RETURN(const Location copy, locate_partial(*target));
+  RETURN_IF_ERROR(remove_path(copy.get_path()));
+  for (uint64_t offset = 0; offset < target->size; offset += kPieceSize) {
+    PayloadBuffer buffer(std::min(kPieceSize, target->size - offset));
+    ASSIGN_OR_RETURN(const size_t count, source.read_at(offset, buffer.get_span()));
+    if (count < buffer.get_span().size()) {
+      return make_error(ErrorCode::kIoError, "'{}' was truncated", source.get_path().string());
+    }
+    RETURN_IF_ERROR(
+        write_partial(target, {.offset = offset, .bytes = std::move(buffer).to_payload()}));
+  }
+  return finish_partial(target, {});
 }
 
 Result<> OutputTree::create_directory(const std::string& path, const Metadata& metadata) const {
+  if ((metadata.mode & 0700) != 0700) RETURN_IF_ERROR(staging_.mark_protected(path));
   ASSIGN_OR_RETURN(const Location location, locate_path(path));
   return check_creation(platform::create_child_directory(location.directory.get_handle(),
                                                          location.name, metadata.mode | 0700),
                         location.get_path());
 }
 
-Result<OutputTree::NameSet> OutputTree::list_names(const std::string& path) const {
+Result<OutputTree::Listing> OutputTree::enter_existing_directory(const std::string& path,
+                                                                 const Metadata& metadata) const {
   ASSIGN_OR_RETURN(const File directory, open_published(path, FileAccess::kDirectory));
   ASSIGN_OR_RETURN(const auto names, describe_failure(platform::list_names(directory.get_handle()),
                                                       "list", directory.get_path()));
-  NameSet stored_names;
-  for (const std::string& name : names) {
-    stored_names.insert(decomposes_names_ ? normalize_unicode(name) : name);
+  ASSIGN_OR_RETURN(const platform::FileStatus status, directory.get_status());
+  Listing listing{.is_on_other_drive = status.file_system_id != file_system_id_};
+  for (const std::string& name : names) listing.names.insert(get_stored_name(name));
+  if ((metadata.mode & 0700) != 0700) {
+    ASSIGN_OR_RETURN(listing.is_protected, staging_.lift_protection(path, directory));
   }
-  return stored_names;
+  return listing;
 }
 
 Result<> OutputTree::create_symbolic_link(const std::string& path, const Metadata& metadata,
@@ -197,15 +367,16 @@ Result<> OutputTree::finish_directory(const std::string& path, const Metadata& m
 Result<> OutputTree::sync_all() {
   RETURN_IF_ERROR(journal_.write_records(staging_.lock));
   const File& base = staging_.base;
-  if (!traits_.can_sync_at_once) return base.sync();
+  if (!traits_.can_sync_at_once) return sync_file(base);
   return describe_failure(platform::sync_file_system(base.get_handle()), "sync", base.get_path());
 }
 
 Result<> OutputTree::remove_staging() {
-  // NFS, FUSE and Windows keep a removed file in its directory while it is open.
+  // NFS, FUSE and Windows keep a removed file in its directory while it is open. No content was
+  // written through this handle.
   std::ignore = staging_.lock.close();
   const fs::path path = staging_.base.get_path() / staging_.name;
-  return describe_failure(platform::remove_tree(path), "remove", path);
+  return remove_path(path);
 }
 
 }  // namespace larkspur

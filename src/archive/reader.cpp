@@ -170,22 +170,39 @@ void LeafCursor::prefetch_blocks() {
   }
 }
 
-Task<Result<std::optional<Entry>>> DirectoryCursor::read_next() {
+Task<Result<std::optional<Entry>>> DirectoryCursor::read_record() {
   while (remaining_entries_.empty()) {
     CO_ASSIGN_OR_RETURN(const auto leaf, co_await blocks_.read_next());
     if (!leaf) co_return std::nullopt;
     CO_ASSIGN_OR_RETURN(block_, co_await reader_.read_entry_block(leaf->span));
-    const auto first = std::ranges::find_if(
-        *block_, [&](const Entry& entry) { return entry.metadata.name >= first_name_; });
+    const auto first = std::ranges::find_if(*block_, [&](const Entry& entry) {
+      return first_name_.empty() || (!entry.defect && entry.metadata.name >= first_name_);
+    });
     remaining_entries_ = {first, block_->end()};
   }
   Entry entry = remaining_entries_.front();
   remaining_entries_ = remaining_entries_.subspan(1);
-  if (entry.metadata.name <= previous_name_) {
-    co_return make_manifest_error("the names in a directory are repeated or out of order");
-  }
-  previous_name_ = entry.metadata.name;
   co_return entry;
+}
+
+Task<Result<std::optional<Entry>>> DirectoryCursor::read_next() {
+  while (true) {
+    CO_ASSIGN_OR_RETURN(auto entry, co_await read_record());
+    if (!entry) co_return std::nullopt;
+    if (entry->defect) co_return std::unexpected(*entry->defect);
+    const Metadata& metadata = entry->metadata;
+    if (metadata.name > previous_name_) {
+      previous_name_ = metadata.name;
+      previous_type_ = metadata.type;
+      previous_totals_ = entry->get_totals();
+      co_return entry;
+    }
+    // Up to release 0.2.0, a name that a damaged card lists twice was opened and saved twice.
+    if (metadata.name != previous_name_ || metadata.type != previous_type_ ||
+        entry->get_totals() != previous_totals_) {
+      co_return make_manifest_error("the names in a directory are repeated or out of order");
+    }
+  }
 }
 
 Task<Result<std::optional<TreeEntry>>> TreeCursor::read_next() {

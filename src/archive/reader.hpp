@@ -93,12 +93,16 @@ class DirectoryCursor {
   Task<Result<std::optional<Entry>>> read_next();
 
  private:
+  Task<Result<std::optional<Entry>>> read_record();
+
   ArchiveReader& reader_;
   std::string first_name_;
   LeafCursor blocks_;
   EntryBlock block_;
   std::span<const Entry> remaining_entries_;
   std::string previous_name_;
+  EntryType previous_type_ = EntryType::kFile;
+  Totals previous_totals_;
 };
 
 struct TreeEntry {

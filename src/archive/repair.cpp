@@ -49,31 +49,44 @@ Task<Result<Link>> add_stored_tree(TreeWriter& writer, ArchiveReader& reader, En
   co_return co_await writer.finish_manifest();
 }
 
+// Returns the addresses that it has stored. Stripes overlap, so a chunk that one has rebuilt may be
+// the one that another lacked.
+Task<Result<std::set<ChunkAddress>>> restore_slices(EventLoop& loop, ChunkSource& source,
+                                                    const SliceMap& slices) {
+  ChunkLoader loader(loop, source);
+  std::set<ChunkAddress> restored;
+  for (bool has_progressed = true; std::exchange(has_progressed, false);) {
+    for (const auto& [key, slice] : slices) {
+      const ChunkAddress& address = key.second;
+      if (restored.contains(address)) continue;
+      const Result<Payload> chunk = co_await loader.rebuild_chunk(slice, address);
+      if (!chunk && is_missing_chunk(chunk.error().code)) continue;
+      if (!chunk) co_return std::unexpected(chunk.error());
+      CO_RETURN_IF_ERROR(co_await source.restore_chunk(address, *chunk));
+      restored.insert(address);
+      has_progressed = true;
+    }
+  }
+  co_return restored;
+}
+
 }  // namespace
 
 Task<Result<std::vector<ChunkAddress>>> restore_missing_chunks(EventLoop& loop, ChunkSource& source,
                                                                LinkPath location,
                                                                std::set<ChunkAddress> missing) {
-  CO_ASSIGN_OR_RETURN(const auto slices,
-                      co_await find_slices(loop, source, std::move(location), std::move(missing)));
-  // The members of a stripe are consecutive, so that they share one decoding.
-  std::multimap<CipherKey, ChunkAddress> addresses;
-  for (const auto& [address, slice] : slices) {
-    addresses.emplace(slice.stripe ? slice.stripe->key : CipherKey(), address);
+  CO_ASSIGN_OR_RETURN(SliceMap slices, co_await find_slices(loop, source, location, missing));
+  std::set<ChunkAddress> lost;
+  for (const auto& [key, slice] : slices) lost.insert(key.second);
+  if (!location.path.empty()) {
+    // Another part of the link may have the same chunk in another stripe.
+    CO_ASSIGN_OR_RETURN(SliceMap others,
+                        co_await find_slices(loop, source, {location.link, ""}, lost));
+    slices.merge(others);
   }
-  ChunkLoader loader(loop, source);
-  std::vector<ChunkAddress> lost;
-  for (const auto& [key, address] : addresses) {
-    const Result<Payload> chunk = co_await loader.rebuild_chunk(slices.at(address), address);
-    if (chunk) {
-      CO_RETURN_IF_ERROR(co_await source.restore_chunk(address, *chunk));
-    } else if (is_missing_chunk(chunk.error().code)) {
-      lost.push_back(address);
-    } else {
-      co_return std::unexpected(chunk.error());
-    }
-  }
-  co_return lost;
+  CO_ASSIGN_OR_RETURN(const auto restored, co_await restore_slices(loop, source, slices));
+  for (const ChunkAddress& address : restored) lost.erase(address);
+  co_return std::vector(lost.begin(), lost.end());
 }
 
 Task<Result<Link>> rewrite_tree(WriteContext context, ArchiveReader& reader, Entry root) {

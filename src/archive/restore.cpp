@@ -3,7 +3,9 @@
 #include "archive/omission.hpp"
 #include "archive/output_tree.hpp"
 #include "archive/piece_window.hpp"
+#include "archive/sparse_size.hpp"
 #include "core/async.hpp"
+#include "platform/process.hpp"
 
 namespace larkspur {
 namespace {
@@ -11,19 +13,27 @@ namespace {
 // Complete files wait this long, or for this many others, to share their sync.
 constexpr Duration kPublishInterval = 2s;
 constexpr size_t kPublishBatchSize = 4096;
+constexpr size_t kMaxKeptFileSize = 16 * kMiB;
+
+// At least two, because the pieces of the walk's current file may wait for those of earlier ones.
+size_t choose_open_file_count() {
+  return std::clamp<size_t>(platform::get_descriptor_limit() / 16, 2, 512);
+}
 
 bool is_confined_to_one_path(ErrorCode code) {
   return is_missing_chunk(code) || code == ErrorCode::kAlreadyExists ||
-         code == ErrorCode::kIoError || code == ErrorCode::kNotFound;
+         code == ErrorCode::kIoError || code == ErrorCode::kNotFound ||
+         code == ErrorCode::kInvalidManifest;
 }
 
-Result<std::vector<PathFailure>> publish_files(OutputTree& output,
-                                               const std::vector<std::string>& paths) {
+Result<std::vector<PathFailure>> publish_files(
+    OutputTree& output, const std::vector<OutputTree::TargetPointer>& targets) {
   RETURN_IF_ERROR(output.sync_all());
+  RETURN_IF_ERROR(output.check_lock());
   std::vector<PathFailure> failures;
-  for (const std::string& path : paths) {
-    if (auto result = output.publish_partial(path); !result) {
-      failures.push_back({path, result.error()});
+  for (const auto& target : targets) {
+    if (auto result = output.publish_partial(target); !result) {
+      failures.push_back({target->path, result.error()});
     }
   }
   return failures;
@@ -38,6 +48,7 @@ class Restorer {
         options_(std::move(options)),
         result_(loop_),
         publish_due_(loop_),
+        descriptors_(loop_, choose_open_file_count()),
         window_(loop_, reader.get_source()),
         tasks_(loop_) {}
 
@@ -49,18 +60,17 @@ class Restorer {
 
  private:
   struct OpenFile {
-    std::string path;
-    Metadata metadata;
-    uint64_t size = 0;
+    OutputTree::TargetPointer target;
     uint64_t remaining_size = 0;
     // Threads that write one file at once only spin on its lock in the kernel.
     Semaphore writer;
-    bool is_published = false;
+    std::optional<Semaphore::Permit> descriptor{};
     bool has_failed = false;
   };
   struct Directory {
     std::string path;
     Metadata metadata;
+    bool was_protected = false;
   };
 
   // Calls a method of the OutputTree on a worker thread.
@@ -73,9 +83,15 @@ class Restorer {
   }
 
   void report_failure(std::string path, Error error) {
-    if (is_confined_to_one_path(error.code)) {
+    if (error.code == ErrorCode::kAlreadyExists && is_drive_metadata(path)) {
+      if (summary_.warnings.empty()) {
+        summary_.warnings.push_back(
+            fmt::format("the destination keeps its own system files, such as '{}'", path));
+      }
+    } else if (is_confined_to_one_path(error.code) && !output_->has_drive_failed()) {
       summary_.failures.add_failure(std::move(path), std::move(error));
     } else {
+      has_ended_ = true;
       result_.set_result(std::unexpected(std::move(error)));
     }
   }
@@ -102,23 +118,28 @@ class Restorer {
 
   Task<Result<>> start_entry(const TreeEntry& item) {
     const Metadata& metadata = item.entry.metadata;
-    listed_names_.resize(item.depth);
-    const bool is_listed = item.depth == 0 ? output_->had_root() : claim_name(item);
-    if (metadata.type == EntryType::kDirectory) return enter_directory(item, is_listed);
-    if (metadata.type == EntryType::kSymbolicLink) {
-      return call_output(&OutputTree::create_symbolic_link, item.path, metadata, is_listed);
+    listings_.resize(item.depth);
+    bool is_listed = output_->had_root();
+    if (item.depth > 0) {
+      CO_ASSIGN_OR_RETURN(is_listed, co_await claim_name(item));
     }
-    return start_file(item, is_listed);
+    if (metadata.type == EntryType::kDirectory) co_return co_await enter_directory(item, is_listed);
+    if (metadata.type == EntryType::kFile) co_return co_await start_file(item, is_listed);
+    co_return co_await call_output(&OutputTree::create_symbolic_link, item.path, metadata,
+                                   is_listed);
   }
 
   // Returns whether the entry's name existed before this run. Of two entries that get the same
   // stored name, only the first can be the existing one.
-  bool claim_name(const TreeEntry& item) {
-    const std::string name = output_->get_stored_name(item.entry.metadata.name);
+  Task<Result<bool>> claim_name(const TreeEntry& item) {
+    std::string name = output_->get_stored_name(item.entry.metadata.name);
+    if (!is_portable_name(item.entry.metadata.name)) {
+      CO_ASSIGN_OR_RETURN(name, co_await call_output(&OutputTree::find_stored_name, item.path));
+    }
     if (name != item.entry.metadata.name && ++renamed_count_ <= FailureList::kMaxListedCount) {
       summary_.renamed.push_back({item.path, name});
     }
-    return listed_names_.back().erase(name) > 0;
+    co_return listings_.back().names.erase(name) > 0;
   }
 
   Task<Result<>> enter_directory(const TreeEntry& item, bool is_listed) {
@@ -128,30 +149,52 @@ class Restorer {
     if (is_listed && !is_root && is_system_name(metadata.name) && item.entry.spans.empty()) {
       co_return {};
     }
-    OutputTree::NameSet names;
+    OutputTree::Listing listing;
     if (is_listed || is_root) {
-      CO_ASSIGN_OR_RETURN(names, co_await call_output(&OutputTree::list_names, item.path));
+      CO_ASSIGN_OR_RETURN(listing, co_await call_output(&OutputTree::enter_existing_directory,
+                                                        item.path, metadata));
+      // The user's own directory stays writable.
+      if (!listing.is_protected) metadata.mode |= 0700;
     } else {
       CO_RETURN_IF_ERROR(co_await call_output(&OutputTree::create_directory, item.path, metadata));
+      listing.is_on_other_drive = listings_.back().is_on_other_drive;
     }
-    // The user's own directory stays writable.
-    if (is_listed && (options_.is_update || !output_->is_resumed())) metadata.mode |= 0700;
-    listed_names_.push_back(std::move(names));
-    directories_.push_back({item.path, std::move(metadata)});
+    directories_.push_back({item.path, std::move(metadata), is_listed && listing.is_protected});
+    listings_.push_back(std::move(listing));
+    co_return {};
+  }
+
+  Task<Result<>> check_kept_file(const TreeEntry& item) {
+    CO_ASSIGN_OR_RETURN(
+        const std::string existing,
+        co_await call_output(&OutputTree::read_published, item.path, kMaxKeptFileSize));
+    std::string stored;
+    for (LeafCursor pieces(reader_, item.entry);;) {
+      CO_ASSIGN_OR_RETURN(const auto piece, co_await pieces.read_next());
+      if (!piece) break;
+      CO_ASSIGN_OR_RETURN(const Payload bytes, co_await reader_.read_piece(piece->span.slice));
+      stored += bytes.get_bytes();
+    }
+    if (existing != stored && !options_.is_extension(existing, stored)) {
+      co_return output_->make_conflict_error(item.path);
+    }
+    options_.on_progress(stored.size());
+    ++summary_.file_count;
+    ++summary_.existing_file_count;
     co_return {};
   }
 
   Task<Result<>> start_file(const TreeEntry& item, bool is_published) {
     const uint64_t size = item.entry.get_totals().size;
-    if (is_published && options_.is_update && options_.kept.matches(item.path)) {
-      options_.on_progress(size);
-      co_return {};
+    if (is_published && size <= kMaxKeptFileSize && options_.kept.matches(item.path)) {
+      co_return co_await check_kept_file(item);
     }
-    if (is_published) {
-      CO_RETURN_IF_ERROR(co_await call_output(&OutputTree::check_published_size, item.path, size));
+    const auto target = output_->make_target(
+        item.path, item.entry, item.depth > 0 && listings_.back().is_on_other_drive, is_published);
+    if (is_published || output_->is_resumed() || target->is_on_other_drive) {
+      CO_RETURN_IF_ERROR(co_await call_output(&OutputTree::examine_target, target));
     }
-    const auto file = std::make_shared<OpenFile>(item.path, item.entry.metadata, size, size,
-                                                 Semaphore(loop_, 1), is_published);
+    const auto file = std::make_shared<OpenFile>(target, size, Semaphore(loop_, 1));
     if (size == 0) co_await window_.start_task({}, restore_piece(file, {}));
     LeafCursor pieces(reader_, item.entry);
     while (!file->has_failed) {
@@ -163,10 +206,11 @@ class Restorer {
   }
 
   Task<> restore_piece(std::shared_ptr<OpenFile> file, Leaf leaf) {
-    const Result<> result = co_await (file->is_published ? check_published_piece(*file, leaf)
-                                                         : complete_piece(*file, leaf));
+    const Result<> result =
+        co_await (file->target->is_published ? check_published_piece(*file, leaf)
+                                             : complete_piece(*file, leaf));
     if (!result && !std::exchange(file->has_failed, true)) {
-      report_failure(file->path, result.error());
+      report_failure(file->target->path, result.error());
     }
   }
 
@@ -179,10 +223,9 @@ class Restorer {
 
   // Size and time prove nothing: after a power loss, a file may have both and consist of zeros.
   Task<Result<>> check_published_piece(OpenFile& file, const Leaf& leaf) {
-    if (file.size > 0) {
-      CO_ASSIGN_OR_RETURN(const auto existing,
-                          co_await examine_piece(file, OutputTree::Version::kPublished, leaf));
-      if (!existing.is_known_intact) co_return output_->make_conflict_error(file.path);
+    if (file.target->size > 0) {
+      CO_ASSIGN_OR_RETURN(const auto existing, co_await examine_piece(file, leaf));
+      if (!existing.is_known_intact) co_return output_->make_conflict_error(file.target->path);
     }
     if (count_piece(file, leaf)) {
       ++summary_.file_count;
@@ -191,12 +234,10 @@ class Restorer {
     co_return {};
   }
 
-  Task<Result<OutputTree::ExistingBytes>> examine_piece(const OpenFile& file,
-                                                        OutputTree::Version version,
-                                                        const Leaf& leaf) {
+  Task<Result<OutputTree::ExistingBytes>> examine_piece(const OpenFile& file, const Leaf& leaf) {
     const Slice& slice = leaf.span.slice;
-    CO_ASSIGN_OR_RETURN(auto existing, co_await call_output(&OutputTree::read_existing, file.path,
-                                                            version, leaf.offset, slice));
+    CO_ASSIGN_OR_RETURN(auto existing, co_await call_output(&OutputTree::read_existing, file.target,
+                                                            leaf.offset, slice));
     if (!existing.is_known_intact && existing.bytes.get_size() == slice.length) {
       CO_ASSIGN_OR_RETURN(existing.is_known_intact,
                           co_await reader_.compare_piece(slice, existing.bytes));
@@ -207,27 +248,26 @@ class Restorer {
   // Also finishes the file if this is its last missing piece.
   Task<Result<>> complete_piece(OpenFile& file, const Leaf& leaf) {
     const Slice& slice = leaf.span.slice;
-    // A short file is written by the call that finishes it, which saves opening it twice.
+    // A short file is written by the call that finishes it, so it never stays open.
     OutputTree::Piece last_piece;
-    if (slice.length < file.size || slice.length == kPieceSize) {
+    if (slice.length < file.target->size || slice.length == kPieceSize) {
       CO_RETURN_IF_ERROR(co_await write_piece(file, leaf));
     } else if (slice.length > 0) {
       CO_ASSIGN_OR_RETURN(last_piece, co_await fetch_missing_piece(file, leaf));
     }
     if (!count_piece(file, leaf)) co_return {};
-    CO_RETURN_IF_ERROR(co_await call_output(&OutputTree::finish_partial, file.path, file.metadata,
-                                            file.size, std::move(last_piece)));
-    unpublished_paths_.push_back(file.path);
-    if (unpublished_paths_.size() == kPublishBatchSize) publish_due_.notify_all();
+    CO_RETURN_IF_ERROR(
+        co_await call_output(&OutputTree::finish_partial, file.target, std::move(last_piece)));
+    unpublished_files_.push_back(file.target);
+    if (unpublished_files_.size() == kPublishBatchSize) publish_due_.notify_all();
     co_return {};
   }
 
   // Returns an empty piece if the partial file already has the right bytes.
   Task<Result<OutputTree::Piece>> fetch_missing_piece(const OpenFile& file, const Leaf& leaf) {
     OutputTree::Piece piece{.offset = leaf.offset, .slice = leaf.span.slice};
-    if (output_->is_resumed()) {
-      CO_ASSIGN_OR_RETURN(const auto existing,
-                          co_await examine_piece(file, OutputTree::Version::kPartial, leaf));
+    if (file.target->had_partial) {
+      CO_ASSIGN_OR_RETURN(const auto existing, co_await examine_piece(file, leaf));
       if (existing.is_known_intact) co_return OutputTree::Piece();
       piece.replaces_data = existing.has_data;
     }
@@ -239,25 +279,31 @@ class Restorer {
     CO_ASSIGN_OR_RETURN(auto piece, co_await fetch_missing_piece(file, leaf));
     if (piece.bytes.get_size() == 0) co_return {};
     const Semaphore::Permit permit = co_await file.writer.acquire();
-    co_return co_await call_output(&OutputTree::write_partial, file.path, std::move(piece));
+    if (!file.descriptor) file.descriptor = co_await descriptors_.acquire();
+    co_return co_await call_output(&OutputTree::write_partial, file.target, std::move(piece));
   }
 
   Task<Result<RestoreResult>> publish_until_finished() {
-    while (!is_walk_finished_ || !unpublished_paths_.empty()) {
+    while (!is_walk_finished_ || !unpublished_files_.empty()) {
       co_await wait_until(loop_, publish_due_, kPublishInterval, [&] {
-        return is_walk_finished_ || unpublished_paths_.size() >= kPublishBatchSize;
+        return is_walk_finished_ || unpublished_files_.size() >= kPublishBatchSize;
       });
-      if (unpublished_paths_.empty()) continue;
-      const size_t path_count = unpublished_paths_.size();
+      if (unpublished_files_.empty()) continue;
+      // A single file has no other mark of being unfinished than its partial name.
+      if (directories_.empty()) options_.on_commit();
+      const size_t path_count = unpublished_files_.size();
       CO_ASSIGN_OR_RETURN(
           const auto failures,
-          co_await call_output(publish_files, std::exchange(unpublished_paths_, {})));
+          co_await call_output(publish_files, std::exchange(unpublished_files_, {})));
       summary_.file_count += path_count - failures.size();
       for (const auto& [path, error] : failures) report_failure(path, error);
     }
-    if (summary_.failures.count == 0) CO_RETURN_IF_ERROR(co_await finish_directories());
+    bool is_complete = summary_.failures.count == 0 && !has_ended_;
+    if (is_complete && options_.on_files_restored)
+      is_complete = co_await options_.on_files_restored();
+    CO_RETURN_IF_ERROR(co_await finish_directories(is_complete));
     CO_RETURN_IF_ERROR(co_await call_output(&OutputTree::sync_all));
-    summary_.warnings = output_->list_warnings();
+    std::ranges::move(output_->list_warnings(), std::back_inserter(summary_.warnings));
     if (renamed_count_ > 0) {
       const RenamedPath& first = summary_.renamed.front();
       summary_.warnings.push_back(
@@ -268,18 +314,26 @@ class Restorer {
   }
 
   // Comes last, because creating an entry changes its directory's time and needs write permission.
-  Task<Result<>> finish_directories() {
-    if (directories_.empty()) co_return co_await call_output(&OutputTree::remove_staging);
+  // An incomplete restore only protects again what it has made writable.
+  Task<Result<>> finish_directories(bool is_complete) {
+    if (is_complete && directories_.empty()) co_return co_await remove_staging();
     for (; !directories_.empty(); directories_.pop_back()) {
       const Directory& directory = directories_.back();
+      if (!is_complete && !directory.was_protected) continue;
       // Until only the root is left, an interrupted restore can resume.
-      if (directory.path.empty()) {
-        CO_RETURN_IF_ERROR(co_await call_output(&OutputTree::remove_staging));
+      if (is_complete && directory.path.empty()) {
+        CO_RETURN_IF_ERROR(co_await call_output(&OutputTree::sync_all));
+        CO_RETURN_IF_ERROR(co_await remove_staging());
       }
       CO_RETURN_IF_ERROR(
           co_await call_output(&OutputTree::finish_directory, directory.path, directory.metadata));
     }
     co_return {};
+  }
+
+  Task<Result<>> remove_staging() {
+    options_.on_commit();
+    return call_output(&OutputTree::remove_staging);
   }
 
   EventLoop& loop_;
@@ -291,13 +345,25 @@ class Restorer {
   uint64_t renamed_count_ = 0;
   std::vector<Directory> directories_;
   // For each directory above the walk's position: the entries that it had before this run.
-  std::vector<OutputTree::NameSet> listed_names_;
-  std::vector<std::string> unpublished_paths_;
+  std::vector<OutputTree::Listing> listings_;
+  std::vector<OutputTree::TargetPointer> unpublished_files_;
   bool is_walk_finished_ = false;
+  bool has_ended_ =
+      false;  // By an error, which cancels the tasks only in a later turn of the loop.
   Condition publish_due_;
+  Semaphore descriptors_;
   PieceWindow window_;
   TaskScope tasks_;
 };
+
+Task<Result<std::shared_ptr<OutputTree>>> open_output(EventLoop& loop,
+                                                      const StagingRequest& request) {
+  return run_offloaded(loop, WorkKind::kBlockingIo,
+                       [request]() -> Result<std::shared_ptr<OutputTree>> {
+                         ASSIGN_OR_RETURN(auto staging, StagingArea::open(request));
+                         return OutputTree::open(std::move(staging));
+                       });
+}
 
 }  // namespace
 
@@ -305,14 +371,15 @@ Task<Result<RestoreResult>> restore_tree(ArchiveReader& reader, Entry root,
                                          std::filesystem::path output_path,
                                          RestoreOptions options) {
   CO_ASSIGN_OR_RETURN(const Totals totals, co_await sum_included(reader, root, options.included));
-  auto open_output = [output_path, root, totals,
-                      is_update = options.is_update]() -> Result<std::shared_ptr<OutputTree>> {
-    ASSIGN_OR_RETURN(auto staging, StagingArea::open(output_path, root, totals, is_update));
-    return OutputTree::open(std::move(staging));
-  };
-  CO_ASSIGN_OR_RETURN(auto output, co_await run_offloaded(reader.get_loop(), WorkKind::kBlockingIo,
-                                                          std::move(open_output)));
-  Restorer restorer(reader, std::move(output), std::move(options));
+  StagingRequest request{std::move(output_path), root, totals, options.is_update, options.argument};
+  auto output = co_await open_output(reader.get_loop(), request);
+  if (!output && output.error().code == ErrorCode::kDiskFull) {
+    request.totals.size -=
+        std::min(totals.size, co_await sum_zero_pieces(reader, root, options.included));
+    output = co_await open_output(reader.get_loop(), request);
+  }
+  if (!output) co_return std::unexpected(output.error());
+  Restorer restorer(reader, *std::move(output), std::move(options));
   co_return co_await restorer.restore_root(std::move(root));
 }
 

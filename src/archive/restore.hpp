@@ -11,8 +11,17 @@ struct RestoreOptions {
   // Adds to an existing output. An existing file is kept, and is a failure if its content differs.
   bool is_update = false;
   PathPatterns included;
-  PathPatterns kept;  // With `is_update`, the existing files that may have any content.
+  // The small files that may exist with other content, if `is_extension` holds for that.
+  PathPatterns kept;
+  std::function<bool(std::string_view existing, std::string_view stored)> is_extension{};
+  // See StagingRequest.
+  std::string argument{};
   ProgressCallback on_progress = [](uint64_t /*byte_count*/) {};
+  // Runs once all files have their names, while all directories are still writable. If it returns
+  // false, the restore stays unfinished, so that it can be resumed.
+  std::function<Task<bool>()> on_files_restored{};
+  // Precedes the last, short step. A restore that is cancelled in it cannot be resumed.
+  std::function<void()> on_commit = [] {};
 };
 
 // An entry whose name the destination does not allow.
@@ -33,7 +42,7 @@ struct RestoreResult {
 };
 
 // Durably writes `root` to `output_path`, or resumes an earlier attempt. An error, such as a full
-// disk or an invalid manifest, ends the restore at once.
+// disk, ends the restore at once.
 Task<Result<RestoreResult>> restore_tree(ArchiveReader& reader, Entry root,
                                          std::filesystem::path output_path, RestoreOptions options);
 

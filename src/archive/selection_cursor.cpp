@@ -42,7 +42,10 @@ Task<Result<Totals>> sum_included(ArchiveReader& reader, Entry root, PathPattern
   while (true) {
     const auto item = co_await cursor.read_next();
     if (!item) {
-      if (!is_missing_chunk(item.error().code)) co_return std::unexpected(item.error());
+      const ErrorCode code = item.error().code;
+      if (!is_missing_chunk(code) && code != ErrorCode::kInvalidManifest) {
+        co_return std::unexpected(item.error());
+      }
       is_complete = false;
     } else if (!*item) {
       break;

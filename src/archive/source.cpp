@@ -6,6 +6,19 @@
 #include "core/async.hpp"
 
 namespace larkspur {
+namespace {
+
+// Returns the path of `directory` relative to `root`, or "" unless both exist and it is below.
+std::string find_inner_path(const std::filesystem::path& root,
+                            const std::filesystem::path& directory) {
+  const auto outer = platform::resolve_path(root);
+  const auto inner = platform::resolve_path(directory);
+  if (!outer || !inner) return "";
+  const std::filesystem::path path = inner->lexically_relative(*outer);
+  return path.empty() || *path.begin() == ".." ? "" : path.generic_string();
+}
+
+}  // namespace
 
 SourceWalker::SourceWalker(EventLoop& loop, const SourceSnapshot& snapshot, WalkMode mode)
     : loop_(loop),
@@ -27,7 +40,20 @@ Task<Result<std::optional<SourceEntry>>> SourceWalker::read_next() {
 }
 
 Task<Result<SourceSnapshot>> SourceSnapshot::scan_tree(EventLoop& loop, std::filesystem::path root,
-                                                       PathPatterns excluded) {
+                                                       PathPatterns excluded,
+                                                       std::filesystem::path home) {
+  std::string home_path;
+  if (!home.empty()) {
+    home_path = co_await run_offloaded(loop, WorkKind::kBlockingIo,
+                                       [root, home] { return find_inner_path(root, home); });
+  }
+  if (home_path == ".") {
+    co_return make_error(ErrorCode::kSourceUnreadable,
+                         "'{}' is the home of this command, which changes while it runs",
+                         root.string());
+  }
+  const bool omits_home = !home_path.empty() && !excluded.matches(home_path, true);
+  if (omits_home) excluded.add_path(home_path);
   SourceSnapshot snapshot;
   snapshot.root_ = std::move(root);
   snapshot.excluded_ = std::move(excluded);
@@ -46,8 +72,10 @@ Task<Result<SourceSnapshot>> SourceSnapshot::scan_tree(EventLoop& loop, std::fil
     snapshot.fingerprints_.push_back(entry->fingerprint);
   }
   snapshot.resolved_root_ = walker.traversal_->get_resolved_root();
-  snapshot.empty_children_ = walker.traversal_->list_empty_children();
-  snapshot.omissions_ = walker.traversal_->take_omissions();
+  snapshot.findings_ = walker.traversal_->take_findings();
+  for (Omission& omission : snapshot.findings_.omissions) {
+    if (omits_home && omission.path == home_path) omission.reason = OmissionReason::kHome;
+  }
   co_return snapshot;
 }
 

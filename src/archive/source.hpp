@@ -16,9 +16,10 @@ namespace larkspur {
 class SourceSnapshot {
  public:
   // The error for unreadable entries names all of them, up to a limit, so that a user can mend them
-  // at once and before anything is paid.
+  // at once and before anything is paid. The directory `home` is omitted if it is in the tree.
   static Task<Result<SourceSnapshot>> scan_tree(EventLoop& loop, std::filesystem::path root,
-                                                PathPatterns excluded = {});
+                                                PathPatterns excluded = {},
+                                                std::filesystem::path home = {});
 
   const std::filesystem::path& get_root() const { return root_; }
   // Returns the absolute path of the root, without symbolic links.
@@ -34,10 +35,8 @@ class SourceSnapshot {
   uint64_t get_file_count() const { return file_count_; }
   // Returns the total size of the files' tails.
   uint64_t get_tail_size() const { return tail_size_; }
-  // Returns the names of the root's empty directories.
-  const std::vector<std::string>& get_empty_children() const { return empty_children_; }
-  // An omitted directory stands for all of its entries.
-  const std::vector<Omission>& get_omissions() const { return omissions_; }
+  const SourceFindings& get_findings() const { return findings_; }
+  const std::vector<Omission>& get_omissions() const { return findings_.omissions; }
 
   // Returns kSourceChanged unless `entry` equals the one at `index` of the scan.
   Result<> check_entry(size_t index, const SourceEntry& entry) const;
@@ -53,8 +52,7 @@ class SourceSnapshot {
   uint64_t file_count_ = 0;
   uint64_t tail_size_ = 0;
   std::vector<uint64_t> fingerprints_;
-  std::vector<Omission> omissions_;
-  std::vector<std::string> empty_children_;
+  SourceFindings findings_;
   bool has_user_data_ = false;
 };
 

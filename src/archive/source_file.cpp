@@ -89,8 +89,11 @@ Result<> CacheEvictor::evict_file(const SourceEntry& file) {
     return make_unreadable_error(file.path, result.error());
   }
   if (!evicted_file_system_ids_.insert(status->file_system_id).second) return {};
-  const std::filesystem::path device_path = platform::find_cached_device(input.get_handle());
-  return device_path.empty() ? Result<>() : evict_device(file, device_path);
+  const auto devices = platform::list_cached_devices(input.get_handle());
+  if (!devices && devices.error() == std::errc::not_supported) return {};
+  if (!devices) return make_unreadable_error(file.path, devices.error());
+  for (const std::filesystem::path& path : *devices) RETURN_IF_ERROR(evict_device(file, path));
+  return {};
 }
 
 }  // namespace larkspur

@@ -32,6 +32,7 @@ Result<Payload> read_source_uncached(const SourceEntry& file, uint64_t offset, s
 
 // Empties the caches that an uncached read can still hit: a file system may silently buffer such a
 // read, and a driver in user space reads its device through the page cache.
+// It passes over a cache that cannot be emptied, which SourceFindings::cached_path reports.
 class CacheEvictor {
  public:
   Result<> evict_file(const SourceEntry& file);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "archive/link.hpp"
 #include "core/unicode.hpp"
 
 namespace larkspur {
@@ -13,6 +14,8 @@ using platform::FollowLink;
 using platform::SystemResult;
 
 constexpr size_t kBatchSize = 256;
+// The longest name of exFAT and NTFS. The name of a root must also fit into a catalog record.
+constexpr size_t kMaxRootNameSize = 765;
 constexpr uint64_t kMaxNamedUnreadableCount = 50;
 // Bounds the time to count omitted files, because a link may lead to a whole server.
 constexpr uint64_t kMaxOmittedEntryCount = 100'000;
@@ -48,38 +51,48 @@ Result<std::vector<SourceEntry>> SourceTraversal::read_batch() {
   return std::exchange(batch_, {});
 }
 
-std::vector<Omission> SourceTraversal::take_omissions() {
+SourceFindings SourceTraversal::take_findings() {
+  std::ranges::sort(empty_directories_);
   // Cameras create empty directories too, so one that the system does not designate counts as a
   // mount point only if a drive is mounted at the same level.
   for (const auto& [level, path] : empty_directories_) {
-    if (mount_levels_.contains(level))
-      omissions_.push_back({path, OmissionReason::kEmptyMountPoint, ""});
+    if (mount_levels_.contains(level)) {
+      findings_.omissions.push_back({path, OmissionReason::kEmptyMountPoint, ""});
+    } else if (std::ranges::none_of(split_path(path), is_system_name)) {
+      findings_.empty_directories.push_back(path);
+    }
   }
-  return std::move(omissions_);
+  return std::move(findings_);
 }
 
-std::vector<std::string> SourceTraversal::list_empty_children() const {
-  std::vector<std::string> names;
-  for (const auto& [level, path] : empty_directories_) {
-    if (level.first == 1) names.push_back(path);
+// The walk sees neither the mounts in excluded paths nor a bind mount of the same file system.
+void SourceTraversal::find_mount_levels() {
+  for (const fs::path& path : platform::list_mount_points()) {
+    const fs::path relative = path.lexically_relative(*canonical_root_);
+    if (relative.empty() || relative == "." || *relative.begin() == "..") continue;
+    // The walk cannot enter a parent that cannot be examined either.
+    if (const auto parent = platform::get_status(path.parent_path(), FollowLink::kNo)) {
+      mount_levels_.emplace(std::distance(relative.begin(), relative.end()),
+                            parent->file_system_id);
+    }
   }
-  return names;
 }
 
 Result<> SourceTraversal::visit_root() {
   const SystemResult<fs::path> resolved = platform::resolve_path(root_);
   if (!resolved) return make_unreadable_error(root_.string(), resolved.error());
   canonical_root_ = *resolved;
+  if (mode_ == WalkMode::kInspect) find_mount_levels();
   const std::string name = platform::get_entry_name(*resolved);
-  return visit_entry(
-      {.path = root_.string(), .metadata = {.name = is_valid_name(name) ? name : "root"}});
+  return visit_entry({.path = root_.string(),
+                      .metadata = {.name = is_valid_name(name, kMaxRootNameSize) ? name : "root"}});
 }
 
 Result<> SourceTraversal::visit_entry(SourceEntry entry) {
-  if (entry.depth > kMaxTreeDepth || ++entry_count_ > kMaxEntryCount) {
+  if (entry.depth > kMaxSourceDepth || ++entry_count_ > kMaxEntryCount) {
     return make_error(ErrorCode::kSourceUnreadable,
                       "'{}' exceeds the limit of {} directory levels or {} entries", entry.path,
-                      kMaxTreeDepth, kMaxEntryCount);
+                      kMaxSourceDepth, kMaxEntryCount);
   }
   const bool is_root = entry.depth == 0;
   const auto status =
@@ -98,6 +111,12 @@ Result<> SourceTraversal::visit_entry(SourceEntry entry) {
   }
   if (const auto result = examine_entry(entry, *status); !result) {
     return handle_unreadable(entry, result.error());
+  }
+  if (!check_metadata(entry.metadata)) {
+    return make_error(ErrorCode::kSourceUnreadable,
+                      "'{}' has a name of over {} bytes, or a malformed time or link target; "
+                      "--exclude leaves a path out",
+                      entry.path, kMaxNameSize);
   }
   if (mode_ == WalkMode::kEvictCaches && status->type == FileType::kRegular) {
     RETURN_IF_ERROR(cache_evictor_.evict_file(entry));
@@ -120,35 +139,60 @@ SystemResult<> SourceTraversal::examine_entry(SourceEntry& entry,
   if (status.type == FileType::kSymbolicLink) {
     metadata.type = EntryType::kSymbolicLink;
     ASSIGN_OR_RETURN(metadata.link_target, platform::read_symbolic_link(entry.path));
-    if (mode_ == WalkMode::kInspect && is_external_link(entry)) {
-      add_omission(entry, OmissionReason::kExternalLink);
-    }
+    if (mode_ == WalkMode::kInspect) inspect_link(entry);
     return {};
   }
   entry.size = status.size;
-  if (mode_ == WalkMode::kInspect) {
-    RETURN_IF_ERROR(platform::open_file(entry.path, FileAccess::kReadRegular));
-  }
+  return mode_ == WalkMode::kInspect ? inspect_file(entry, status.file_system_id)
+                                     : SystemResult<>();
+}
+
+SystemResult<> SourceTraversal::inspect_file(const SourceEntry& file, uint64_t file_system_id) {
+  ASSIGN_OR_RETURN(const auto handle, platform::open_file(file.path, FileAccess::kReadRegular));
+  if (!inspected_file_system_ids_.insert(file_system_id).second) return {};
+  const auto devices = platform::list_cached_devices(handle);
+  if (devices) return {};
+  if (devices.error() != std::errc::not_supported) return std::unexpected(devices.error());
+  findings_.cached_path = file.path;
   return {};
+}
+
+void SourceTraversal::inspect_link(const SourceEntry& link) {
+  const std::string& target = link.metadata.link_target;
+  const bool is_dangling = !platform::get_status(link.path, FollowLink::kYes);
+  // These are the targets that ntfs-3g gives to an unknown tag and to a junction to another drive.
+  if (is_dangling && (target.starts_with("unsupported reparse ") || target.contains(".NTFS-3G/"))) {
+    add_omission(link, OmissionReason::kReparsePoint);
+  } else if (is_external_link(link)) {
+    add_omission(link, OmissionReason::kExternalLink);
+  } else if (is_dangling) {
+    findings_.dangling_links.push_back(link.relative_path);
+  }
 }
 
 SystemResult<> SourceTraversal::enter_directory(const SourceEntry& entry, uint64_t file_system_id) {
   ASSIGN_OR_RETURN(auto names, list_stored_names(entry.path));
   std::ranges::sort(names, std::greater());
+  const std::string prefix = entry.depth == 0 ? "" : entry.relative_path + "/";
+  for (size_t index = 1; index < names.size() && mode_ == WalkMode::kInspect; ++index) {
+    if (names[index] == names[index - 1] && !excluded_.matches(prefix + names[index])) {
+      findings_.omissions.push_back({prefix + names[index], OmissionReason::kRepeatedName, ""});
+    }
+  }
+  names.erase(std::ranges::unique(names).begin(), names.end());
   if (mode_ == WalkMode::kInspect && entry.depth > 0) {
     const uint64_t parent_id = stack_.back().file_system_id;
     if (file_system_id != parent_id) mount_levels_.emplace(entry.depth, parent_id);
     if (std::ranges::all_of(names, is_system_name)) {
       if (file_system_id == parent_id &&
           platform::is_designated_mount_point(*canonical_root_ / entry.relative_path)) {
-        omissions_.push_back({entry.relative_path, OmissionReason::kEmptyMountPoint, ""});
+        findings_.omissions.push_back({entry.relative_path, OmissionReason::kEmptyMountPoint, ""});
       } else {
         empty_directories_.emplace_back(Level(entry.depth, file_system_id), entry.relative_path);
       }
     }
   }
-  stack_.push_back({entry.path, entry.depth == 0 ? "" : entry.relative_path + "/", std::move(names),
-                    file_system_id});
+  stack_.push_back({entry.path, prefix, std::move(names), file_system_id});
   return {};
 }
 
@@ -192,10 +236,10 @@ bool SourceTraversal::is_external_link(const SourceEntry& link) const {
 
 void SourceTraversal::add_omission(const SourceEntry& entry, OmissionReason reason) {
   if (mode_ != WalkMode::kInspect) return;
-  omissions_.push_back({entry.relative_path, reason, entry.metadata.link_target});
+  findings_.omissions.push_back({entry.relative_path, reason, entry.metadata.link_target});
   count_files(entry.path,
               reason == OmissionReason::kExternalLink ? FollowLink::kYes : FollowLink::kNo,
-              omissions_.back());
+              findings_.omissions.back());
 }
 
 void SourceTraversal::count_files(const fs::path& path, FollowLink follow_link,
@@ -205,6 +249,7 @@ void SourceTraversal::count_files(const fs::path& path, FollowLink follow_link,
     ++omission.file_count;
     omission.size += status->size;
   }
+  if (!status) omission.is_lower_bound = true;
   if (!status || status->type != FileType::kDirectory) return;
   const auto names = omitted_entry_count_ < kMaxOmittedEntryCount
                          ? list_stored_names(path)

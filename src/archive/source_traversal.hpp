@@ -19,6 +19,16 @@ enum class WalkMode {
   kEvictCaches,
 };
 
+// What WalkMode::kInspect finds besides the entries. Paths are relative to the root.
+struct SourceFindings {
+  // An omitted directory stands for all of its entries.
+  std::vector<Omission> omissions;
+  std::vector<std::string> empty_directories;  // The shallowest first.
+  std::vector<std::string> dangling_links;
+  // The full path of a file whose reads come through a cache that cannot be bypassed.
+  std::optional<std::string> cached_path;
+};
+
 // Lists a tree, each directory before its entries and those in byte order of their names. Only the
 // root is resolved if it is a symbolic link. Blocks.
 class SourceTraversal {
@@ -28,11 +38,9 @@ class SourceTraversal {
 
   // Returns no entries at the end.
   Result<std::vector<SourceEntry>> read_batch();
-  // These three are for a traversal that has ended.
+  // These two are for a traversal that has ended.
   const std::filesystem::path& get_resolved_root() const { return *canonical_root_; }
-  std::vector<Omission> take_omissions();
-  // Returns the names of the root's empty directories.
-  std::vector<std::string> list_empty_children() const;
+  SourceFindings take_findings();
 
  private:
   // A depth in the tree, and the id of a file system.
@@ -54,6 +62,9 @@ class SourceTraversal {
   Result<> handle_unreadable(const SourceEntry& entry, std::error_code error);
   Result<> check_all_readable() const;
 
+  void find_mount_levels();
+  platform::SystemResult<> inspect_file(const SourceEntry& file, uint64_t file_system_id);
+  void inspect_link(const SourceEntry& link);
   bool is_external_link(const SourceEntry& link) const;
   void add_omission(const SourceEntry& entry, OmissionReason reason);
   void count_files(const std::filesystem::path& path, platform::FollowLink follow_link,
@@ -68,7 +79,8 @@ class SourceTraversal {
   std::vector<SourceEntry> batch_;
   CacheEvictor cache_evictor_;
 
-  std::vector<Omission> omissions_;
+  SourceFindings findings_;
+  std::set<uint64_t> inspected_file_system_ids_;
   std::set<Level> mount_levels_;  // Of the directories on which a file system is mounted.
   std::vector<std::pair<Level, std::string>> empty_directories_;
   uint64_t omitted_entry_count_ = 0;

@@ -4,6 +4,7 @@
 
 #include "archive/link.hpp"
 #include "archive/omission.hpp"
+#include "archive/output_name.hpp"
 #include "core/hash.hpp"
 #include "core/units.hpp"
 
@@ -12,8 +13,17 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr std::string_view kHexadecimalDigits = "0123456789abcdef";
+
 std::string compute_short_hash(std::string_view first, std::string_view second) {
   return compute_sha256({first, second}).to_hex().substr(0, 32);
+}
+
+// The keys derive from the content.
+std::string compute_content_hash(std::string_view path, const Entry& file) {
+  std::string keys;
+  for (const Span& span : file.spans) keys += span.slice.key.get_view();
+  return compute_short_hash(compute_short_hash(keys, ""), path);
 }
 
 // The root of a new drive is not literally empty.
@@ -21,7 +31,9 @@ bool is_unused_directory(const fs::path& path) {
   const auto directory = platform::open_file(path, FileAccess::kDirectory);
   if (!directory) return false;
   const auto names = platform::list_names(*directory);
-  return names && std::ranges::all_of(*names, is_system_name);
+  return names && std::ranges::all_of(*names, [](const std::string& name) {
+           return is_system_name(name) || name == kStagingDirectoryName;
+         });
 }
 
 Result<> check_free_space(const fs::path& path, const Totals& totals) {
@@ -49,9 +61,7 @@ Result<> ensure_child_directory(const File& directory, const std::string& name) 
 // subdirectory that is named after the first digit of its own name.
 Result<> create_staging_directory(const File& base, const std::string& name) {
   RETURN_IF_ERROR(ensure_child_directory(base, name));
-  // After a crash, only this entry shows that the other ones belong to an unfinished restore.
-  RETURN_IF_ERROR(base.sync());
-  for (const char digit : std::string_view("0123456789abcdef")) {
+  for (const char digit : kHexadecimalDigits) {
     RETURN_IF_ERROR(ensure_child_directory(base, fmt::format("{}/{}", name, digit)));
   }
   return {};
@@ -61,6 +71,57 @@ Result<> create_staging_directory(const File& base, const std::string& name) {
 Result<> lock_if_supported(const File& file) {
   Result<> result = file.lock();
   return !result && result.error().code == ErrorCode::kBusy ? result : Result<>();
+}
+
+std::string format_marker_name(std::string_view kind, std::string_view value) {
+  return fmt::format("{}/{}-{}", kStagingDirectoryName, kind, compute_short_hash(value, ""));
+}
+
+bool has_marker(const fs::path& base_path, std::string_view kind, std::string_view value) {
+  return platform::get_status(base_path / format_marker_name(kind, value),
+                              platform::FollowLink::kNo)
+      .has_value();
+}
+
+Result<> add_marker(const File& base, std::string_view kind, std::string_view value) {
+  ASSIGN_OR_RETURN(File marker,
+                   open_child(base, format_marker_name(kind, value), FileAccess::kCreate));
+  return marker.close();
+}
+
+// Returns whether it has changed the mode. If it may not, that matters only once an entry is
+// created.
+Result<bool> grant_owner_access(const File& directory) {
+  ASSIGN_OR_RETURN(const platform::FileStatus status, directory.get_status());
+  return (status.mode & 0700) != 0700 &&
+         platform::set_mode(directory.get_handle(), status.mode | 0700);
+}
+
+// Records whose restore this is.
+Result<> add_owner_markers(const File& base, const StagingRequest& request) {
+  RETURN_IF_ERROR(add_marker(base, "owner", Link{request.root.record}.to_text()));
+  return request.argument.empty() ? Result<>() : add_marker(base, "owner", request.argument);
+}
+
+Result<> check_output_reusable(const StagingRequest& request, bool is_tree, bool is_own) {
+  const fs::path& path = request.output_path;
+  if (is_tree ? request.is_update || is_own || is_unused_directory(path)
+              : (request.is_update || is_own) && path.has_filename()) {
+    return {};
+  }
+  return make_error(ErrorCode::kAlreadyExists,
+                    "'{}' already exists, and is never overwritten; the output path names the "
+                    "new {} itself, not its parent directory, and --update {} an existing one",
+                    path.string(), is_tree ? "directory" : "file", is_tree ? "adds to" : "checks");
+}
+
+// The lock is a writable regular file, because neither Windows nor NFS locks anything else.
+Result<File> open_lock(const File& base, const std::string& name) {
+  // An earlier run may have made a partial file read-only. If this fails, the open reports it.
+  std::ignore = platform::make_writable(base.get_handle(), name);
+  ASSIGN_OR_RETURN(File lock, open_child(base, name, FileAccess::kCreate));
+  RETURN_IF_ERROR(lock_if_supported(lock));
+  return lock;
 }
 
 }  // namespace
@@ -73,14 +134,12 @@ Result<File> open_child(const File& directory, const std::string& name, FileAcce
   return File(std::move(handle), std::move(path));
 }
 
-Result<File> open_writable(const File& directory, const std::string& name, bool is_resumed) {
-  // An earlier run may have made the file read-only just before it was interrupted.
-  if (is_resumed) std::ignore = platform::make_writable(directory.get_handle(), name);
-  return open_child(directory, name, FileAccess::kCreate);
+Result<> remove_path(const fs::path& path) {
+  return describe_failure(platform::remove_tree(path), "remove", path);
 }
 
-Result<StagingArea> StagingArea::open(const fs::path& output_path, const Entry& root,
-                                      const Totals& totals, bool is_update) {
+Result<StagingArea> StagingArea::open(const StagingRequest& request) {
+  const auto& [output_path, root, totals, is_update, argument] = request;
   const bool is_tree = root.metadata.type == EntryType::kDirectory;
   const bool has_output = !is_absent(output_path);
   if (output_path.empty() || (!is_tree && !has_output && !output_path.has_filename())) {
@@ -90,37 +149,74 @@ Result<StagingArea> StagingArea::open(const fs::path& output_path, const Entry& 
   const fs::path parent_path = get_parent_directory(output_path);
   const fs::path base_path = is_tree ? output_path : parent_path;
   const std::string root_name = is_tree ? "" : output_path.filename().string();
-  // The manifest cannot contain this name, because the name depends on the manifest's hash.
+  const std::string link = Link{root.record}.to_text();
+  const std::string prefix(kPartialPrefix);
   const std::string name =
-      ".larkspur-partial-" + compute_short_hash(Link{root.record}.to_text(), root_name);
-  const bool is_resumed = !is_absent(base_path / name);
-  const bool can_reuse_output = is_tree
-                                    ? is_update || is_resumed || is_unused_directory(output_path)
-                                    : is_update && !root_name.empty();
-  if (has_output && !can_reuse_output) {
-    return make_error(ErrorCode::kAlreadyExists,
-                      "'{}' already exists, and is never overwritten; the output path names the "
-                      "new {} itself, not its parent directory{}",
-                      output_path.string(), is_tree ? "directory" : "file",
-                      is_tree ? ", and --update adds to an existing one" : "");
-  }
+      is_tree ? std::string(kStagingDirectoryName) : prefix + compute_content_hash(root_name, root);
+  // Up to release 0.2.0, the name identified the link.
+  const std::string old_name = prefix + compute_short_hash(link, root_name);
+  const bool has_old_name = is_absent(base_path / name) && !is_absent(base_path / old_name);
+  const bool is_resumed = has_old_name || !is_absent(base_path / name);
+  const bool is_own = is_tree ? has_old_name || has_marker(base_path, "owner", link) ||
+                                    has_marker(base_path, "owner", argument)
+                              : is_resumed;
+  if (has_output) RETURN_IF_ERROR(check_output_reusable(request, is_tree, is_own));
   RETURN_IF_ERROR(ensure_directory(parent_path, 0777));
   if (!is_resumed && !(is_update && has_output)) {
     RETURN_IF_ERROR(check_free_space(has_output ? output_path : parent_path, totals));
   }
   RETURN_IF_ERROR(ensure_directory(base_path, root.metadata.mode | 0700));
   ASSIGN_OR_RETURN(File base, File::open(base_path, FileAccess::kDirectory));
+  if (has_old_name) RETURN_IF_ERROR(rename_sibling(old_name, base_path / name, Overwrite::kNo));
+  bool is_protected = is_tree && (root.metadata.mode & 0700) != 0700;
+  if (is_protected && has_output) {
+    ASSIGN_OR_RETURN(is_protected, grant_owner_access(base));
+  }
   if (is_tree) RETURN_IF_ERROR(create_staging_directory(base, name));
-  // The lock is a writable regular file, because neither Windows nor NFS locks anything else.
-  ASSIGN_OR_RETURN(File lock, open_writable(base, is_tree ? name + "/journal" : name, is_resumed));
-  RETURN_IF_ERROR(lock_if_supported(lock));
-  return StagingArea{std::move(base), root_name, name, std::move(lock), is_resumed, has_output};
+  ASSIGN_OR_RETURN(File lock, open_lock(base, is_tree ? name + "/journal" : name));
+  StagingArea area{std::move(base), root_name, name, std::move(lock), is_resumed, has_output};
+  if (is_tree) RETURN_IF_ERROR(add_owner_markers(area.base, request));
+  if (is_protected) RETURN_IF_ERROR(area.mark_protected(""));
+  return area;
 }
 
-std::string StagingArea::get_partial_name(const std::string& path) const {
+std::string StagingArea::get_partial_name(const std::string& path, const Entry& file) const {
   if (!is_tree()) return name;
-  const std::string hash = compute_short_hash(path, "");
+  const std::string hash = compute_content_hash(path, file);
   return fmt::format("{}/{}/{}", name, hash.front(), hash);
+}
+
+Result<> StagingArea::check_lock() const {
+  const auto held = platform::get_status(lock.get_handle());
+  const auto named = platform::get_status(lock.get_path(), platform::FollowLink::kNo);
+  if (held && named && held->file_id == named->file_id) return {};
+  return make_error(ErrorCode::kIoError,
+                    "'{}' was removed or became unreadable while it was in use; repeat the command",
+                    (base.get_path() / name).string());
+}
+
+Result<> StagingArea::remove_partial_files() const {
+  if (!is_tree()) return remove_path(lock.get_path());
+  for (const char digit : kHexadecimalDigits) {
+    ASSIGN_OR_RETURN(const File directory,
+                     open_child(base, fmt::format("{}/{}", name, digit), FileAccess::kDirectory));
+    ASSIGN_OR_RETURN(const auto names,
+                     describe_failure(platform::list_names(directory.get_handle()), "list",
+                                      directory.get_path()));
+    for (const std::string& child : names)
+      RETURN_IF_ERROR(remove_path(directory.get_path() / child));
+  }
+  return {};
+}
+
+Result<> StagingArea::mark_protected(const std::string& path) const {
+  return add_marker(base, "protected", path);
+}
+
+Result<bool> StagingArea::lift_protection(const std::string& path, const File& directory) const {
+  ASSIGN_OR_RETURN(const bool has_changed, grant_owner_access(directory));
+  if (has_changed) RETURN_IF_ERROR(mark_protected(path));
+  return has_marker(base.get_path(), "protected", path);
 }
 
 }  // namespace larkspur

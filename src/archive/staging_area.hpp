@@ -8,17 +8,35 @@
 
 namespace larkspur {
 
-// Where a restore keeps its partial files. The name identifies the link, so a later run resumes.
+struct StagingRequest {
+  std::filesystem::path output_path;
+  Entry root;
+  Totals totals;
+  bool is_update = false;
+  // What the user has called `root`. It stays the same when a project gets a new link.
+  std::string argument;
+};
+
+// Where a restore keeps its partial files. Their names identify their content, so a later run
+// resumes them, also under another link. A tree's area has markers, which are empty files.
 struct StagingArea {
   // Blocks. Unless `is_update`, returns kAlreadyExists if `output_path` is neither absent, an empty
-  // directory for a tree, nor an unfinished restore of `root`, and kDiskFull if `totals` cannot
-  // fit. Returns kBusy if another process restores `root` there.
-  static Result<StagingArea> open(const std::filesystem::path& output_path, const Entry& root,
-                                  const Totals& totals, bool is_update);
+  // directory for a tree, nor an unfinished restore of `root` or `argument`, and kDiskFull if
+  // `totals` cannot fit. Returns kBusy if another process uses the area.
+  static Result<StagingArea> open(const StagingRequest& request);
 
   bool is_tree() const { return root_name.empty(); }
   // Returns the path below `base` of the partial file for the entry at `path`.
-  std::string get_partial_name(const std::string& path) const;
+  std::string get_partial_name(const std::string& path, const Entry& file) const;
+  // Fails if the area was removed, after which another process may have created its names again.
+  Result<> check_lock() const;
+  Result<> remove_partial_files() const;
+
+  // Records that the directory at `path` is writable only until the restore has finished.
+  Result<> mark_protected(const std::string& path) const;
+  // Makes the existing `directory` at `path` writable. Returns whether it is marked as protected,
+  // as it then is unless it was writable already.
+  Result<bool> lift_protection(const std::string& path, const File& directory) const;
 
   File base;              // The output directory of a tree; otherwise the output path's parent.
   std::string root_name;  // The output path's name in `base`; empty for a tree.
@@ -30,7 +48,7 @@ struct StagingArea {
 
 // Opens an entry of `directory` without following a symbolic link.
 Result<File> open_child(const File& directory, const std::string& name, FileAccess access);
-// Opens or creates a partial file.
-Result<File> open_writable(const File& directory, const std::string& name, bool is_resumed);
+// Removes a file or a tree. An absent `path` is no error.
+Result<> remove_path(const std::filesystem::path& path);
 
 }  // namespace larkspur

@@ -58,9 +58,11 @@ Task<Result<Link>> add_tree(EventLoop& loop, TreeWriter& writer, const SourceSna
 }
 
 Task<Result<Link>> add_stream(EventLoop& loop, TreeWriter& writer,
-                              std::shared_ptr<const File> input, std::string name) {
+                              std::shared_ptr<const File> input, std::string name,
+                              std::optional<uint64_t> expected_size) {
   co_await writer.add_entry({.name = std::move(name), .mode = 0644}, 0, 0, nullptr);
   bool is_first_piece = true;
+  uint64_t total_size = 0;
   for (uint32_t size = kPieceSize; size == kPieceSize; is_first_piece = false) {
     CO_ASSIGN_OR_RETURN(PayloadBuffer piece,
                         co_await run_offloaded(loop, WorkKind::kBlockingIo,
@@ -71,6 +73,13 @@ Task<Result<Link>> add_stream(EventLoop& loop, TreeWriter& writer,
           ErrorCode::kSourceUnreadable,
           "{} is empty, as if the command that writes it had failed; nothing was saved",
           input->get_path().string());
+    }
+    total_size += size;
+    if (expected_size &&
+        (size < kPieceSize ? total_size != *expected_size : total_size > *expected_size)) {
+      co_return make_error(ErrorCode::kSourceChanged, "{} has {}{} bytes, but --size is {}",
+                           input->get_path().string(), size < kPieceSize ? "" : "at least ",
+                           total_size, *expected_size);
     }
     if (size > 0) co_await writer.add_stream_piece(std::move(piece));
   }
@@ -88,10 +97,10 @@ Task<Result<Link>> write_tree(WriteContext context, const SourceSnapshot& snapsh
 }
 
 Task<Result<Link>> write_stream(WriteContext context, std::shared_ptr<const File> input,
-                                std::string name) {
+                                std::string name, std::optional<uint64_t> expected_size) {
   TreeWriter writer(context, nullptr);
   co_return co_await writer.run_task(
-      add_stream(context.loop, writer, std::move(input), std::move(name)));
+      add_stream(context.loop, writer, std::move(input), std::move(name), expected_size));
 }
 
 uint64_t estimate_max_chunk_count(const SourceSnapshot& snapshot) {

@@ -18,25 +18,55 @@ namespace fs = std::filesystem;
 // The standard's default.
 constexpr std::array kIgnoredNames = {".DS_Store", kHistoryDirectoryName};
 
+struct IgnoreRule {
+  PathPatterns pattern;
+  bool is_negated = false;
+};
+
 // What the new generation of one history lists, with paths relative to the root of the tree.
 struct Draft {
   History history;
-  PathPatterns ignored;  // Relative to the root of `history`.
+  std::vector<IgnoreRule> ignore_rules;  // Relative to the root of `history`.
   std::vector<std::string> file_paths{};
   std::vector<Generation> references{};
 };
 
-// Unlike rsync, gitignore anchors a pattern that has a slash before its end. A negation cancels all
-// earlier patterns here, because a surplus hash is harmless and a missing one is not.
-PathPatterns convert_ignore_patterns(const std::vector<std::string>& patterns) {
-  std::vector<std::string> converted;
+std::vector<IgnoreRule> convert_ignore_patterns(std::vector<std::string> patterns) {
+  // No negation may bring in the history itself, whose chain file is about to change.
+  patterns.emplace_back(kHistoryDirectoryName);
+  std::vector<IgnoreRule> rules;
   for (const std::string& pattern : patterns) {
-    const bool is_anchored = pattern.substr(0, pattern.size() - 1).contains('/');
-    converted.push_back(is_anchored ? "/" + pattern : pattern);
-    if (pattern.starts_with('!')) converted.clear();
+    if (pattern.starts_with('#')) continue;
+    const bool is_negated = pattern.starts_with('!');
+    rules.push_back({PathPatterns({pattern.substr(is_negated ? 1 : 0)}, PatternSyntax::kGitignore),
+                     is_negated});
   }
-  converted.insert(converted.end(), kIgnoredNames.begin(), kIgnoredNames.end());
-  return PathPatterns(converted);
+  return rules;
+}
+
+// As in gitignore, the last matching rule decides, and none brings back a path below an ignored
+// directory.
+bool is_ignored(const std::vector<IgnoreRule>& rules, std::string_view path,
+                bool is_directory = false) {
+  const size_t separator = path.rfind('/');
+  if (separator != path.npos && is_ignored(rules, path.substr(0, separator), true)) return true;
+  for (const IgnoreRule& rule : rules | std::views::reverse) {
+    if (rule.pattern.matches(path, is_directory)) return !rule.is_negated;
+  }
+  return false;
+}
+
+// A symbolic link of the upload could lead to the history of any other directory.
+Result<> check_history_directory(const fs::path& path) {
+  if (is_absent(path)) return {};
+  ASSIGN_OR_RETURN(
+      const auto status,
+      describe_failure(platform::get_status(path, platform::FollowLink::kNo), "examine", path));
+  if (status.type == platform::FileType::kDirectory && is_absent(path / kChainFileName)) return {};
+  return make_error(ErrorCode::kAlreadyExists,
+                    "no ASC MHL was written, because '{}' is a symbolic link or a file, or has "
+                    "another letter case",
+                    path.string());
 }
 
 // Other programs read the ignore patterns of the latest generation only, so each repeats them.
@@ -80,12 +110,12 @@ void append_header(pugi::xml_node list, const History& history, const std::strin
 }
 
 void append_file(pugi::xml_node element, const std::string& path, const HashedFile& file,
-                 const Hashes& expected, const std::string& date) {
+                 const ExpectedHashes& expected, const std::string& date) {
   pugi::xml_node path_element = append_text(element, "path", path);
   path_element.append_attribute("size") = std::to_string(file.size).c_str();
   path_element.append_attribute("lastmodificationdate") =
       format_utc_time(file.modification_time_s).c_str();
-  const char* action = std::ranges::includes(file.hashes, expected) ? "verified" : "failed";
+  const char* action = find_mismatch(file, expected) ? "failed" : "verified";
   for (const auto& [format, hash] : file.hashes) {
     pugi::xml_node hash_element = append_text(element, get_format_name(format), hash);
     hash_element.append_attribute("action") = expected.empty() ? "original" : action;
@@ -152,6 +182,8 @@ Result<Generation> write_generation(const TreeHasher& tree, size_t prefix_size, 
   generation.path = format_generation_name(generation.sequence, history.root, date);
   const fs::path directory = history.root / kHistoryDirectoryName;
   RETURN_IF_ERROR(ensure_directory(directory, 0777));
+  // A crash must not leave a generation without a chain file, which is a damaged history.
+  if (history.generations.empty()) RETURN_IF_ERROR(write_chain(history));
   ASSIGN_OR_RETURN(generation.c4,
                    write_document(directory / generation.path, document, Overwrite::kNo));
   history.generations.push_back(generation);
@@ -163,6 +195,8 @@ Result<Generation> write_generation(const TreeHasher& tree, size_t prefix_size, 
 
 Result<WrittenGenerations> write_generations(const TreeHasher& tree, const fs::path& root,
                                              int64_t unix_time_s) {
+  if (!tree.get_histories().contains(""))
+    RETURN_IF_ERROR(check_history_directory(root / kHistoryDirectoryName));
   std::map<std::string, Draft> drafts = {{"", start_draft({root})}};
   for (const auto& [prefix, history] : tree.get_histories()) drafts[prefix] = start_draft(history);
 
@@ -170,7 +204,9 @@ Result<WrittenGenerations> write_generations(const TreeHasher& tree, const fs::p
   for (const auto& [path, file] : tree.get_files()) {
     const std::string prefix = find_prefix(drafts, path);
     Draft& draft = drafts.at(prefix);
-    if (draft.ignored.matches(path.substr(prefix.size()))) continue;
+    if (is_ignored(draft.ignore_rules, path.substr(prefix.size()))) continue;
+    // The operating system keeps changing these, which would later count as damage.
+    if (is_drive_metadata(path) && tree.find_expected_hashes(path).empty()) continue;
     (escape_text(path) == path ? draft.file_paths : written.omitted_paths).push_back(path);
   }
   // In reverse order, each history precedes those above it.

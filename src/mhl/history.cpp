@@ -61,12 +61,39 @@ void add_file(History& history, const pugi::xml_node& element) {
   }
 }
 
+Result<std::string> read_document(const fs::path& path) {
+  ASSIGN_OR_RETURN(
+      const auto status,
+      describe_failure(platform::get_status(path, platform::FollowLink::kNo), "examine", path));
+  if (status.type != platform::FileType::kRegular)
+    return make_history_error(path, "is no regular file");
+  return read_file(path, kMaxDocumentSize);
+}
+
+// `parent` is the root of a chain file, or the element <references>.
+std::vector<Generation> list_generations(const pugi::xml_node& parent) {
+  std::vector<Generation> generations;
+  for (const pugi::xml_node& element : parent) {
+    generations.push_back({.path = read_path(find_child(element, "path")),
+                           .c4 = std::string(trim_text(find_child(element, "c4").text().get()))});
+  }
+  return generations;
+}
+
+Result<std::vector<Generation>> parse_chain(const fs::path& path, std::string_view text) {
+  ASSIGN_OR_RETURN(const pugi::xml_document document,
+                   parse_document(path, text, "ascmhldirectory"));
+  return list_generations(document.document_element());
+}
+
 Result<> add_generation(History& history, const fs::path& path) {
-  ASSIGN_OR_RETURN(const std::string text, read_file(path, kMaxDocumentSize));
+  ASSIGN_OR_RETURN(const std::string text, read_document(path));
   ASSIGN_OR_RETURN(const pugi::xml_document document, parse_document(path, text, "hashlist"));
   for (const pugi::xml_node& element : find_child(document.document_element(), "hashes")) {
     if (get_local_name(element) == "hash") add_file(history, element);
   }
+  std::ranges::move(list_generations(find_child(document.document_element(), "references")),
+                    std::back_inserter(history.references));
   const pugi::xml_node patterns =
       find_child(find_child(document.document_element(), "processinfo"), "ignore");
   if (!patterns.first_child().empty()) history.ignore_patterns.clear();
@@ -80,12 +107,12 @@ Result<> add_generation(History& history, const fs::path& path) {
 }
 
 Result<> check_chain(const History& history, const fs::path& path) {
-  ASSIGN_OR_RETURN(const std::string text, read_file(path, kMaxDocumentSize));
-  ASSIGN_OR_RETURN(const pugi::xml_document document,
-                   parse_document(path, text, "ascmhldirectory"));
-  for (const pugi::xml_node& element : document.document_element()) {
-    const std::string name = read_path(find_child(element, "path"));
-    const std::string_view c4 = trim_text(find_child(element, "c4").text().get());
+  if (is_absent(path)) {
+    return history.generations.empty() ? Result<>() : make_history_error(path, "is absent");
+  }
+  ASSIGN_OR_RETURN(const std::string text, read_document(path));
+  ASSIGN_OR_RETURN(const auto generations, parse_chain(path, text));
+  for (const auto& [sequence, name, c4] : generations) {
     if (std::ranges::find(history.generations, c4, &Generation::c4) == history.generations.end()) {
       return make_history_error(path,
                                 fmt::format("names '{}', which is absent or was changed", name));
@@ -112,10 +139,19 @@ Result<History> read_history(const fs::path& root) {
 
   History history{root};
   for (const fs::path& path : paths) RETURN_IF_ERROR(add_generation(history, path));
-  if (const fs::path chain = directory / kChainFileName; !is_absent(chain)) {
-    RETURN_IF_ERROR(check_chain(history, chain));
-  }
+  RETURN_IF_ERROR(check_chain(history, directory / kChainFileName));
   return history;
+}
+
+bool extends_chain(std::string_view chain, std::string_view earlier_chain) {
+  const auto generations = parse_chain(kChainFileName, chain);
+  const auto earlier_generations = parse_chain(kChainFileName, earlier_chain);
+  if (!generations || !earlier_generations) return false;
+  return std::ranges::all_of(*earlier_generations, [&](const Generation& earlier) {
+    return std::ranges::any_of(*generations, [&](const Generation& generation) {
+      return generation.c4 == earlier.c4 && generation.path == earlier.path;
+    });
+  });
 }
 
 }  // namespace larkspur::mhl

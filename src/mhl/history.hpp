@@ -26,10 +26,15 @@ struct History {
   std::map<std::string, Hashes> files{};
   // Those of the latest generation that has any, in the syntax of gitignore.
   std::vector<std::string> ignore_patterns{};
+  // The generations of nested histories that any generation refers to, with paths below `root`.
+  std::vector<Generation> references{};
 };
 
-// Returns kCorruptData if a generation is malformed, or is not the one that the chain file names.
-// Blocks.
+// Returns kCorruptData if a generation is malformed, or is not the one that the chain file names,
+// and if there is no chain file. Follows no symbolic link. Blocks.
 Result<History> read_history(const std::filesystem::path& root);
+
+// Returns whether both are chain files, and `chain` names every generation of `earlier_chain`.
+bool extends_chain(std::string_view chain, std::string_view earlier_chain);
 
 }  // namespace larkspur::mhl

@@ -1,7 +1,7 @@
 #include "mhl/tree_hasher.hpp"
 
-#include <set>
-
+#include "archive/link.hpp"
+#include "archive/output_name.hpp"
 #include "core/async.hpp"
 #include "core/file.hpp"
 #include "core/unicode.hpp"
@@ -12,10 +12,36 @@ namespace {
 // Few concurrent reads keep a hard disk nearly sequential.
 constexpr size_t kConcurrentReadCount = 4;
 
+// Returns each form that `get` may have given `path` on some drive.
+std::vector<std::string> list_output_paths(const std::string& path) {
+  using enum platform::NameRules;
+  std::vector<std::string> paths;
+  for (const auto rules : {kAnyBytes, kWindows}) {
+    for (const NameUnit unit : {NameUnit::kUtf16, NameUnit::kByte}) {
+      std::string output_path;
+      for (const std::string& name : split_path(path)) {
+        output_path +=
+            (output_path.empty() ? "" : "/") + get_output_name(name, NameLimits{rules, unit});
+      }
+      paths.push_back(normalize_unicode(output_path));
+    }
+  }
+  return paths;
+}
+
 }  // namespace
 
+std::optional<ExpectedHashes::value_type> find_mismatch(const HashedFile& file,
+                                                        const ExpectedHashes& expected) {
+  for (const auto& hash : expected) {
+    if (file.hashes.at(hash.first) != hash.second) return hash;
+  }
+  return std::nullopt;
+}
+
 Task<Result<>> TreeHasher::read_histories() {
-  std::set<std::string> normalized_paths;
+  FileMap files;
+  std::vector<SourceEntry> links;
   std::vector<SourceEntry> empty_files;
   SourceWalker walker(loop_, source_);
   while (true) {
@@ -29,17 +55,63 @@ Task<Result<>> TreeHasher::read_histories() {
                           co_await run_offloaded(loop_, WorkKind::kBlockingIo, std::move(read)));
       continue;
     }
-    normalized_paths.insert(normalize_unicode(path));
-    if (entry->metadata.type == EntryType::kFile && entry->size == 0) empty_files.push_back(*entry);
+    if (entry->metadata.type == EntryType::kSymbolicLink) {
+      links.push_back(*entry);
+      continue;
+    }
+    files[normalize_unicode(path)] = path;
+    if (entry->size == 0) empty_files.push_back(*entry);
   }
+  if (!histories_.empty()) co_await resolve_links(std::move(links), files);
+  locate_listed_files(files);
+  locate_references();
   for (const SourceEntry& file : empty_files) co_await add_piece(file, 0, {});
+  co_return {};
+}
+
+// Other programs hash the target of a symbolic link.
+Task<> TreeHasher::resolve_links(std::vector<SourceEntry> links, FileMap& files) {
+  for (const SourceEntry& link : links) {
+    const auto resolved = co_await run_offloaded(
+        loop_, WorkKind::kBlockingIo, [path = link.path] { return platform::resolve_path(path); });
+    if (!resolved) continue;
+    const auto target = files.find(normalize_unicode(
+        resolved->lexically_relative(source_.get_resolved_root()).generic_string()));
+    if (target != files.end()) files.emplace(normalize_unicode(link.relative_path), target->second);
+  }
+}
+
+void TreeHasher::locate_listed_files(const FileMap& files) {
   for (const auto& [prefix, history] : histories_) {
-    for (const auto& [path, hashes] : history.files) {
-      if (!normalized_paths.contains(normalize_unicode(prefix) + path))
-        absent_paths_.push_back(prefix + path);
+    for (const auto& [listed_path, hashes] : history.files) {
+      const std::string path = prefix + listed_path;
+      auto file = files.find(normalize_unicode(prefix) + listed_path);
+      if (file == files.end()) {
+        for (const std::string& output_path : list_output_paths(path)) {
+          if (files.contains(output_path)) file = files.find(output_path);
+        }
+      }
+      if (file == files.end()) {
+        absent_paths_.push_back(path);
+      } else if (file->second != path) {
+        aliases_.emplace(file->second, path);
+      }
     }
   }
-  co_return {};
+}
+
+// The files of a card are listed only in its own history, which vanishes with the card. A
+// generation is sought by its hash, because the card's directory may have been renamed.
+void TreeHasher::locate_references() {
+  std::set<std::string> known_ids;
+  for (const auto& [prefix, history] : histories_) {
+    for (const Generation& generation : history.generations) known_ids.insert(generation.c4);
+  }
+  for (const auto& [prefix, history] : histories_) {
+    for (const Generation& reference : history.references) {
+      if (known_ids.insert(reference.c4).second) absent_paths_.push_back(prefix + reference.path);
+    }
+  }
 }
 
 Task<> TreeHasher::add_piece(const SourceEntry& file, uint64_t offset, Payload bytes) {
@@ -94,8 +166,16 @@ Task<Result<>> TreeHasher::read_files(ProgressCallback on_progress) {
   co_return outcome;
 }
 
-Hashes TreeHasher::find_expected_hashes(const std::string& path) const {
-  Hashes expected;
+ExpectedHashes TreeHasher::find_expected_hashes(const std::string& path) const {
+  ExpectedHashes expected;
+  add_listed_hashes(path, expected);
+  for (auto [alias, end] = aliases_.equal_range(path); alias != end; ++alias) {
+    add_listed_hashes(alias->second, expected);
+  }
+  return expected;
+}
+
+void TreeHasher::add_listed_hashes(const std::string& path, ExpectedHashes& expected) const {
   for (size_t length = path.size(); length-- > 0;) {
     if (length > 0 && path[length - 1] != '/') continue;
     const auto history = histories_.find(path.substr(0, length));
@@ -104,16 +184,13 @@ Hashes TreeHasher::find_expected_hashes(const std::string& path) const {
     if (file != history->second.files.end())
       expected.insert(file->second.begin(), file->second.end());
   }
-  return expected;
 }
 
 uint64_t TreeHasher::compare_files(FailureList& differences) const {
   uint64_t match_count = 0;
   for (const auto& [path, file] : files_) {
-    const Hashes expected = find_expected_hashes(path);
-    const auto mismatch = std::ranges::find_if(
-        expected, [&](const auto& hash) { return file.hashes.at(hash.first) != hash.second; });
-    if (mismatch != expected.end()) {
+    const ExpectedHashes expected = find_expected_hashes(path);
+    if (const auto mismatch = find_mismatch(file, expected)) {
       const auto& [format, hash] = *mismatch;
       differences.add_failure(path,
                               {ErrorCode::kSourceChanged,
@@ -126,9 +203,10 @@ uint64_t TreeHasher::compare_files(FailureList& differences) const {
   return match_count;
 }
 
-void TreeHasher::add_absent_files(FailureList& differences) const {
+void TreeHasher::add_absent_files(FailureList& differences, const PathPatterns& included) const {
   for (const std::string& path : absent_paths_) {
     if (source_.get_excluded().matches(path)) continue;
+    if (!included.is_empty() && !included.matches(path)) continue;
     differences.add_failure(
         path, {ErrorCode::kSourceChanged, "is in the ASC MHL history, but not in the source"});
   }

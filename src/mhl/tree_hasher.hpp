@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "archive/chunk_io.hpp"
 #include "archive/failure_list.hpp"
 #include "archive/source.hpp"
@@ -13,6 +15,13 @@ struct HashedFile {
   int64_t modification_time_s = 0;
   Hashes hashes{};
 };
+
+// Histories may contradict each other, so one format can have several hashes.
+using ExpectedHashes = std::set<std::pair<HashFormat, std::string>>;
+
+// Returns an expected hash that `file` does not have.
+std::optional<ExpectedHashes::value_type> find_mismatch(const HashedFile& file,
+                                                        const ExpectedHashes& expected);
 
 // Hashes the files of a local tree with XXH64 and in the formats of the tree's histories. Paths are
 // relative to the root of the tree.
@@ -30,13 +39,14 @@ class TreeHasher {
   // By the prefix that the paths of a history's files have in the tree, such as "" or "A001/".
   const std::map<std::string, History>& get_histories() const { return histories_; }
   const std::map<std::string, HashedFile>& get_files() const { return files_; }
-  // Returns the hashes in the histories above `path`. For one format, the nearest history counts.
-  Hashes find_expected_hashes(const std::string& path) const;
+  // Returns the hashes in all histories above `path`, also under other paths of the same file.
+  ExpectedHashes find_expected_hashes(const std::string& path) const;
 
   // Adds the hashed files that differ from a history, and returns the number of those that match.
   uint64_t compare_files(FailureList& differences) const;
-  // Adds the files of the histories that the tree neither has nor excludes.
-  void add_absent_files(FailureList& differences) const;
+  // Adds the files and nested histories that a history names, but the tree neither has nor
+  // excludes. With patterns in `included`, only those that match.
+  void add_absent_files(FailureList& differences, const PathPatterns& included = {}) const;
 
  private:
   struct OpenFile {
@@ -46,6 +56,13 @@ class TreeHasher {
     Condition advanced;
   };
 
+  // By the path in Normalization Form C: the path of the regular file that it names or leads to.
+  using FileMap = std::map<std::string, std::string>;
+
+  Task<> resolve_links(std::vector<SourceEntry> links, FileMap& files);
+  void locate_listed_files(const FileMap& files);
+  void locate_references();
+  void add_listed_hashes(const std::string& path, ExpectedHashes& expected) const;
   // Sets `outcome` only if it fails.
   Task<> read_piece(SourceEntry file, uint64_t offset, const ProgressCallback& on_progress,
                     Result<>& outcome);
@@ -54,6 +71,8 @@ class TreeHasher {
   const SourceSnapshot& source_;
   std::map<std::string, History> histories_;
   std::vector<std::string> absent_paths_;
+  // The other paths under which histories list a file.
+  std::multimap<std::string, std::string> aliases_;
   std::map<std::string, OpenFile> open_files_;
   std::map<std::string, HashedFile> files_;
 };

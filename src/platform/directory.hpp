@@ -27,7 +27,9 @@ SystemResult<> make_writable(const FileHandle& directory, const std::string& nam
 
 enum class Overwrite { kNo, kYes };
 
-// Atomic. With Overwrite::kNo it fails with file_exists if `new_name` exists.
+// With Overwrite::kNo it fails with file_exists if `new_name` exists. Atomic, except on a file
+// system without an exclusive rename: there a crash may leave both names, or `new_name` as an empty
+// file.
 SystemResult<> rename_child(const FileHandle& old_directory, const std::string& old_name,
                             const FileHandle& new_directory, const std::string& new_name,
                             Overwrite overwrite);
@@ -39,6 +41,8 @@ bool decomposes_names(const FileHandle& directory);
 // Returns whether the system's configuration or convention reserves the directory `resolved_path`
 // for mounting a drive.
 bool is_designated_mount_point(const std::filesystem::path& resolved_path);
+// Returns resolved paths. On Windows there are none, because a mount point is a link there.
+std::vector<std::filesystem::path> list_mount_points();
 // Removes a file or a tree. An absent `path` is no error.
 SystemResult<> remove_tree(const std::filesystem::path& path);
 
@@ -49,6 +53,9 @@ struct FileSystemTraits {
   NameRules name_rules = NameRules::kAnyBytes;
   // sync_file_system makes all files durable, which is faster than syncing each one.
   bool can_sync_at_once = false;
+  // A driver in user space may report a failed write at the sync of any file, and keep answering
+  // reads with the bytes that it has not written.
+  bool has_user_space_driver = false;
   // Each is absent if the file system has no fixed total.
   std::optional<uint64_t> free_size;
   std::optional<uint64_t> free_inode_count;

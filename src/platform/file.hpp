@@ -7,6 +7,7 @@
 #include <string_view>
 #include <tuple>
 #include <utility>
+#include <vector>
 
 #include "platform/system_result.hpp"
 
@@ -70,6 +71,7 @@ struct FileStatus {
   Timestamp change_time;  // Constant on a file system that does not record it.
   uint64_t file_system_id = 0;
   uint64_t link_count = 0;
+  uint64_t file_id = 0;  // On FAT and FUSE it is constant only while the file is open.
 };
 
 SystemResult<FileHandle> open_file(const std::filesystem::path& path, FileAccess access,
@@ -108,9 +110,11 @@ void start_writeback(const FileHandle& file, uint64_t offset, uint64_t size);
 // Writes the modified pages of the range, and drops the range from the page cache, except for pages
 // that a process maps. A `size` of 0 extends to the end of the file.
 SystemResult<> evict_cached_pages(const FileHandle& file, uint64_t offset = 0, uint64_t size = 0);
-// Returns the device or image that the driver of `file` reads through the page cache, or an empty
-// path. Such a driver, like ntfs-3g, answers even FileAccess::kReadUncached from that cache.
-std::filesystem::path find_cached_device(const FileHandle& file);
+// Returns the devices and images through whose page cache the bytes of `file` come even with
+// FileAccess::kReadUncached, the nearest first: that of a driver like ntfs-3g, and the file of a
+// loop device. Fails with not_supported if they come through a cache that no file stands for, such
+// as that of a file server.
+SystemResult<std::vector<std::filesystem::path>> list_cached_devices(const FileHandle& file);
 
 // Takes an exclusive advisory lock until the file is closed. Returns false if another handle has
 // it. Only on Linux and macOS can `file` be a directory.

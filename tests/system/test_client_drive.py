@@ -46,7 +46,7 @@ def test_empty_mount_point_beside_mounted_card_denies_verdict(client, tmp_path):
         (drive.mount_point / "MISC").mkdir()
         write_random_file(drive.mount_point / "clip.mov", 1000)
         media = drive.mount_point.parent
-        command = ["put", media, "--verify"]
+        command = ["put", media, "--verify", "--trust-cache"]
         command += [f"--exclude=/{path.name}" for path in media.iterdir() if not path.is_mount()]
         (media / "B").mkdir()
         result = client.try_command(*command).output

@@ -22,6 +22,22 @@ bool has_json_flag(std::span<const char* const> arguments) {
   return false;
 }
 
+// CLI11 reads "[a,b]" as a list, "{}" as an empty one, and "++" and "%%" as separators, but each
+// can be a file name. A trailing NUL, which no argument has, hides such a word from the parser.
+void mask_reserved_word(std::string& word) {
+  if (word.ends_with(']') || word == "{}" || word == "++" || word == "%%") word += '\0';
+}
+
+void unmask_option_values(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    option->transform([](std::string value) {
+      std::erase(value, '\0');
+      return value;
+    });
+  }
+  for (CLI::App* subcommand : command.get_subcommands({})) unmask_option_values(*subcommand);
+}
+
 // Returns the arguments in CLI11's reverse order, with `help COMMAND` as `COMMAND --help`.
 std::vector<std::string> prepare_arguments(int argument_count, const char* const* arguments) {
   std::vector<std::string> words(arguments + 1, arguments + argument_count);
@@ -29,6 +45,7 @@ std::vector<std::string> prepare_arguments(int argument_count, const char* const
     words.erase(words.begin());
     words.emplace_back("--help");
   }
+  std::ranges::for_each(words, mask_reserved_word);
   std::ranges::reverse(words);
   return words;
 }
@@ -87,6 +104,7 @@ int Program::run(int argument_count, char** arguments,
 }
 
 Result<CommandOutput> Program::parse_and_run(int argument_count, const char* const* arguments) {
+  unmask_option_values(root_);
   try {
     root_.parse(prepare_arguments(argument_count, arguments));
   } catch (const CLI::CallForHelp&) {

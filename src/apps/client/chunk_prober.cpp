@@ -36,9 +36,20 @@ ChunkProber::ChunkProber(Session& session, bool should_list, Duration settle_dur
 Task<> ChunkProber::start_probe(ChunkAddress address, std::optional<Payload> chunk) {
   if (error_ || !results_.try_emplace(address).second) co_return;
   std::optional<ChunkChallenge> challenge;
+  if (const auto unused = unused_challenges_.extract(address)) challenge = unused.mapped();
+  if (chunk && has_second_round_) {
+    const ChunkChallenge second = co_await session_.get_client().prepare_challenge(*chunk);
+    unused_challenges_[address] = second;
+  }
   if (chunk) challenge = co_await session_.get_client().prepare_challenge(*std::move(chunk));
   co_await probes_.wait_until_fewer_than(kMaxConcurrentProbeCount);
   probes_.spawn(run_probe(address, challenge));
+}
+
+void ChunkProber::start_second_round(Duration settle_duration) {
+  settle_deadline_ = session_.get_loop().get_time() + settle_duration;
+  results_.clear();
+  summary_ = {};
 }
 
 Task<Result<ProbeSummary>> ChunkProber::wait_for_summary() {

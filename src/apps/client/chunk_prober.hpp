@@ -38,6 +38,10 @@ class ChunkProber {
   std::set<ChunkAddress> take_missing_addresses();
   // From now on, each finished probe advances the session's progress.
   void enable_progress() { has_progress_ = true; }
+  // From now on, a chunk that start_probe is given also yields a challenge for a second round.
+  void enable_second_round() { has_second_round_ = true; }
+  // Forgets all results, so that start_probe probes each chunk again. No probe may be running.
+  void start_second_round(Duration settle_duration);
 
  private:
   Task<> run_probe(ChunkAddress address, std::optional<ChunkChallenge> challenge);
@@ -51,6 +55,8 @@ class ChunkProber {
   TimePoint settle_deadline_;
   size_t waiting_count_ = 0;
   bool has_progress_ = false;
+  bool has_second_round_ = false;
+  std::map<ChunkAddress, ChunkChallenge> unused_challenges_;
   std::map<ChunkAddress, std::optional<ChunkCopies>> results_;  // Of the started probes.
   ProbeSummary summary_;
   std::optional<Error> error_;

@@ -21,6 +21,8 @@ namespace {
 
 constexpr const char* kLinkDescription =
     "A link or a name in the catalog, optionally followed by /PATH";
+constexpr const char* kTrustCacheDescription =
+    "Accept a source whose file server or driver may answer from its cache";
 
 Result<std::string> parse_name(std::string_view text) {
   if (is_valid_name(text)) return std::string(text);
@@ -97,6 +99,9 @@ class CommandLine : public CommandBuilder {
     put.add_flag("--verify", put_.should_verify,
                  "Then reread the source, and fail unless it is safe to erase")
         ->excludes(dry_run);
+    put.add_flag("--trust-cache", put_.trusts_cache, kTrustCacheDescription)->needs("--verify");
+    add_size_option(put, "--size", put_.stream_size,
+                    "Fail unless standard input has exactly this size");
     add_transfer_options(put);
   }
 
@@ -172,6 +177,7 @@ class CommandLine : public CommandBuilder {
     add_pattern_option(verify, "--exclude", verify_.excluded,
                        "Skip the matching paths of the source")
         ->needs(source);
+    verify.add_flag("--trust-cache", verify_.trusts_cache, kTrustCacheDescription)->needs(source);
     verify
         .add_flag("--all", verify_.checks_all,
                   "Verify every upload of the catalog, in place of LINK")

@@ -47,6 +47,15 @@ Task<Result<>> compare_source(Session& session, ChunkProber& prober, mhl::TreeHa
       first.error.message);
 }
 
+Result<> check_replicated(const Session& session, const TreeProbe& probe) {
+  RETURN_IF_ERROR(probe.check_complete());
+  if (probe.chunks.under_replicated_count == 0) return {};
+  return make_error(ErrorCode::kUnderReplicated,
+                    "fewer than {} holders proved possession of {}; verify again later",
+                    session.get_network().parameters.group_size,
+                    format_count(probe.chunks.under_replicated_count, "chunk"));
+}
+
 Task<Result<>> check_upload(Session& session, ChunkProber& prober, const LinkPath& location,
                             const SourceSnapshot& source, CommandOutput& output) {
   CO_RETURN_IF_ERROR(check_self_contained(source));
@@ -69,12 +78,7 @@ Task<Result<>> check_upload(Session& session, ChunkProber& prober, const LinkPat
   }
   record_file_hashes(session.get_state(), std::move(hashes));
 
-  CO_RETURN_IF_ERROR(probe->check_complete());
-  if (probe->chunks.under_replicated_count == 0) co_return {};
-  co_return make_error(ErrorCode::kUnderReplicated,
-                       "fewer than {} holders proved possession of {}; verify again later",
-                       session.get_network().parameters.group_size,
-                       format_count(probe->chunks.under_replicated_count, "chunk"));
+  co_return check_replicated(session, *probe);
 }
 
 Task<> publish_verdict(Session& session, Catalog& catalog, const LinkPath& location,
@@ -95,21 +99,67 @@ Task<> publish_verdict(Session& session, Catalog& catalog, const LinkPath& locat
     spdlog::warn("`ls` on other computers will not show this verdict: {}", result.error().message);
 }
 
+// Returns nullopt for an omission that does not deny the verdict.
+std::optional<std::string_view> find_remedy(OmissionReason reason) {
+  switch (reason) {
+    case OmissionReason::kExternalLink:
+      return "save its target as a source, and --exclude the link";
+    case OmissionReason::kEmptyMountPoint:
+      return "mount its card, or --exclude it";
+    case OmissionReason::kRepeatedName:
+      return "the file system may be damaged, so recover the other entry, or --exclude the name";
+    case OmissionReason::kReparsePoint:
+      return "save it from Windows, or --exclude it";
+    case OmissionReason::kHome:
+      return "keep the recovery kit elsewhere, and --exclude the home";
+    case OmissionReason::kExcluded:
+    case OmissionReason::kSpecialFile:
+    case OmissionReason::kSystemDirectory:
+      return std::nullopt;
+  }
+  std::unreachable();
+}
+
+// Adds all `paths` under `key`, and the line "The NOUN 'PATH' PREDICATE." for the first ones.
+void report_paths(const std::vector<std::string>& paths, const char* key, std::string_view noun,
+                  std::string_view predicate, CommandOutput& output) {
+  Json& items = output.json[key] = Json::array();
+  for (const std::string& path : paths) set_name_member(items.emplace_back(), "path", path);
+  for (const std::string& path : paths | std::views::take(kMaxDescribedOmissionCount)) {
+    output.text += fmt::format("The {} '{}' {}.\n", noun, escape_text(path), predicate);
+  }
+  if (paths.size() > kMaxDescribedOmissionCount) {
+    output.text += fmt::format("The same holds for {} more, which --json lists.\n",
+                               paths.size() - kMaxDescribedOmissionCount);
+  }
+}
+
 }  // namespace
 
+Task<Result<SourceSnapshot>> scan_source_tree(Session& session, std::string path,
+                                              std::vector<std::string> excluded) {
+  CO_ASSIGN_OR_RETURN(const Home home, Home::locate(session.get_options().home));
+  co_return co_await SourceSnapshot::scan_tree(session.get_loop(), path, PathPatterns(excluded),
+                                               get_parent_directory(home.get_state_path()));
+}
+
+Result<> check_uncached(const SourceSnapshot& source) {
+  const auto& path = source.get_findings().cached_path;
+  if (!path) return {};
+  return make_error(
+      ErrorCode::kSourceUnreadable,
+      "cannot read '{}' from its device: a file server or driver in between has a cache "
+      "that cannot be bypassed; verify the drive where it is mounted directly, or "
+      "accept that cache with --trust-cache",
+      *path);
+}
+
 Result<> check_self_contained(const SourceSnapshot& source) {
-  const auto& omissions = source.get_omissions();
-  const auto link = std::ranges::find(omissions, OmissionReason::kExternalLink, &Omission::reason);
-  if (link != omissions.end()) {
-    return make_error(ErrorCode::kSourceUnreadable,
-                      "in '{}', {}; save its target as a source, and --exclude the link",
-                      source.get_root().string(), describe_omission(*link));
-  }
-  const auto mount_point =
-      std::ranges::find(omissions, OmissionReason::kEmptyMountPoint, &Omission::reason);
-  if (mount_point != omissions.end()) {
-    return make_error(ErrorCode::kSourceUnreadable, "in '{}', {}; mount its card, or --exclude it",
-                      source.get_root().string(), describe_omission(*mount_point));
+  for (const Omission& omission : source.get_omissions()) {
+    if (const auto remedy = find_remedy(omission.reason)) {
+      return make_error(ErrorCode::kSourceUnreadable, "in '{}', {}; {}", source.get_root().string(),
+                        describe_omission(omission), *remedy);
+    }
   }
   const bool is_single_file = source.get_entry_count() == source.get_file_count();
   if (source.has_user_data() || is_single_file) return {};
@@ -146,22 +196,46 @@ void report_source(const SourceSnapshot& source, CommandOutput& output) {
     output.text += fmt::format("Skipped: {} more, which --json lists\n",
                                items.size() - kMaxDescribedOmissionCount);
   }
-  for (const std::string& name :
-       source.get_empty_children() | std::views::take(kMaxDescribedOmissionCount)) {
-    output.text += fmt::format("The directory '{}' is empty.\n", escape_text(name));
-  }
+  // Nothing tells these from the mount point of an absent card, or from a link into one.
+  const SourceFindings& findings = source.get_findings();
+  report_paths(findings.empty_directories, "empty_directories", "directory", "is empty", output);
+  report_paths(findings.dangling_links, "dangling_links", "symbolic link", "has no target", output);
 }
 
-Task<Result<>> check_safe_to_erase(Session& session, Catalog& catalog, ChunkProber& prober,
-                                   LinkPath location, const SourceSnapshot& source,
-                                   CommandOutput& output) {
-  Result<> result = co_await check_upload(session, prober, location, source, output);
-  if (result) result = co_await catalog.replicate_link(location.link);
-  co_await publish_verdict(session, catalog, location, source, result.has_value());
+EraseVerdict::EraseVerdict(Session& session, Catalog& catalog, LinkPath location,
+                           const SourceSnapshot& source, const Options& options)
+    : session_(session),
+      catalog_(catalog),
+      location_(std::move(location)),
+      source_(source),
+      options_(options),
+      prober_(session, options.lists_chunks, options.settle_duration) {
+  if (options.is_reported_later) prober_.enable_second_round();
+}
+
+Task<Result<>> EraseVerdict::check_source(CommandOutput& output) {
+  Result<> result = co_await check_upload(session_, prober_, location_, source_, output);
+  if (result && !options_.trusts_cache) result = check_uncached(source_);
+  if (result) result = co_await catalog_.replicate_link(location_.link);
+  co_await publish_verdict(session_, catalog_, location_, source_, result.has_value());
   if (!result) co_return result;
   // This comes last, because a camera or another program may have written to the source meanwhile.
-  result = co_await source.check_unchanged(session.get_loop());
-  if (!result) co_await publish_verdict(session, catalog, location, source, false);
+  co_return co_await confirm_unchanged();
+}
+
+Task<Result<>> EraseVerdict::confirm_holders(CommandOutput& output) {
+  prober_.start_second_round(options_.settle_duration);
+  const Result<TreeProbe> probe = co_await probe_tree(session_, prober_, location_);
+  if (probe) output.json.update(format_counts(probe->chunks));
+  const Result<> result =
+      probe ? check_replicated(session_, *probe) : std::unexpected(probe.error());
+  if (!result) co_await publish_verdict(session_, catalog_, location_, source_, false);
+  co_return result;
+}
+
+Task<Result<>> EraseVerdict::confirm_unchanged() {
+  const Result<> result = co_await source_.check_unchanged(session_.get_loop());
+  if (!result) co_await publish_verdict(session_, catalog_, location_, source_, false);
   co_return result;
 }
 

@@ -4,6 +4,7 @@
 
 #include "apps/client/location.hpp"
 #include "apps/client/path_output.hpp"
+#include "archive/output_name.hpp"
 #include "archive/restore.hpp"
 #include "core/units.hpp"
 #include "mhl/generation_writer.hpp"
@@ -12,10 +13,12 @@ namespace larkspur::client_app {
 namespace {
 
 // Reads the output back from its device, compares it with its histories, and records the result.
-Task<Result<>> write_mhl_generation(Session& session, const std::string& output_path) {
+Task<Result<>> write_mhl_generation(Session& session, const std::string& output_path,
+                                    const PathPatterns& included, CommandOutput& output) {
   EventLoop& loop = session.get_loop();
   CO_ASSIGN_OR_RETURN(const SourceSnapshot tree,
-                      co_await SourceSnapshot::scan_tree(loop, output_path));
+                      co_await SourceSnapshot::scan_tree(
+                          loop, output_path, PathPatterns({fmt::format("{}*", kPartialPrefix)})));
   session.get_progress().start_phase("hashing", tree.get_size());
   mhl::TreeHasher hasher(loop, tree);
   CO_RETURN_IF_ERROR(co_await hasher.read_histories());
@@ -29,9 +32,9 @@ Task<Result<>> write_mhl_generation(Session& session, const std::string& output_
                  escape_text(written.omitted_paths.front()));
   }
 
-  CommandOutput& output = session.get_report().get_output();
   FailureList differences;
   output.json["mhl_verified_count"] = hasher.compare_files(differences);
+  hasher.add_absent_files(differences, included);
   set_name_member(output.json, "mhl", written.paths.back().string());
   output.text += fmt::format("Wrote '{}'.\n", escape_text(written.paths.back().string()));
   add_failures(output, "difference", differences);
@@ -40,9 +43,18 @@ Task<Result<>> write_mhl_generation(Session& session, const std::string& output_
                        format_count(differences.count, "file"), differences.listed.front().path);
 }
 
+// Puts any error into `output`. Returns false if the same command may still write the generation.
+Task<bool> try_mhl_generation(Session& session, const std::string& output_path,
+                              const PathPatterns& included, CommandOutput& output) {
+  const Result<> result = co_await write_mhl_generation(session, output_path, included, output);
+  if (result) co_return true;
+  output.error = result.error();
+  const ErrorCode code = result.error().code;
+  co_return code == ErrorCode::kHashMismatch || code == ErrorCode::kCorruptData;
+}
+
 Result<> report_restore(Session& session, const RestoreResult& restored,
-                        const std::string& output_path) {
-  const uint64_t size = session.get_progress().get_completed();
+                        const std::string& output_path, uint64_t size) {
   CommandOutput& output = session.get_report().get_output();
   output.json = {{"bytes", size},
                  {"file_count", restored.file_count},
@@ -71,6 +83,24 @@ Result<> report_restore(Session& session, const RestoreResult& restored,
   return {};
 }
 
+// A file that its own stripe could not complete may share the lost chunk with a later file.
+Task<Result<RestoreResult>> restore_with_all_stripes(Session& session, const Entry& root,
+                                                     uint64_t size, const std::string& output_path,
+                                                     const RestoreOptions& options) {
+  const ChunkLoader& loader = session.get_reader().get_chunk_loader();
+  std::optional<uint64_t> existing_file_count;
+  while (true) {
+    const size_t recovered_count = loader.count_recovered_chunks();
+    session.get_progress().start_phase("fetching", size);
+    CO_ASSIGN_OR_RETURN(RestoreResult restored,
+                        co_await restore_tree(session.get_reader(), root, output_path, options));
+    if (!existing_file_count) existing_file_count = restored.existing_file_count;
+    restored.existing_file_count = *existing_file_count;
+    if (restored.failures.count == 0 || loader.count_recovered_chunks() <= recovered_count)
+      co_return restored;
+  }
+}
+
 }  // namespace
 
 Task<Result<>> run_get(Session& session, std::string link, GetOptions options) {
@@ -87,7 +117,10 @@ Task<Result<>> run_get(Session& session, std::string link, GetOptions options) {
       .included = PathPatterns(options.included),
       // Each verification of a copy extends its chain file.
       .kept = PathPatterns({fmt::format("{}/{}", mhl::kHistoryDirectoryName, mhl::kChainFileName)}),
-      .on_progress = progress.get_callback()};
+      .is_extension = mhl::extends_chain,
+      .argument = link,
+      .on_progress = progress.get_callback(),
+      .on_commit = [&] { session.defer_stop_signal(); }};
   CO_ASSIGN_OR_RETURN(Totals totals,
                       co_await sum_included(session.get_reader(), root, restore_options.included));
   if (options.writes_mhl && !options.included.empty()) {
@@ -98,13 +131,23 @@ Task<Result<>> run_get(Session& session, std::string link, GetOptions options) {
     CO_ASSIGN_OR_RETURN(
         totals, co_await sum_included(session.get_reader(), root, restore_options.included));
   }
-  progress.start_phase("fetching", totals.size);
+  std::optional<uint64_t> fetched_size;
+  CommandOutput mhl_output;
+  const auto write_mhl = [&]() -> Task<bool> {
+    fetched_size = progress.get_completed();
+    return try_mhl_generation(session, options.output_path, restore_options.included, mhl_output);
+  };
+  if (options.writes_mhl) restore_options.on_files_restored = write_mhl;
   CO_ASSIGN_OR_RETURN(const RestoreResult restored,
-                      co_await restore_tree(session.get_reader(), std::move(root),
-                                            options.output_path, std::move(restore_options)));
-  CO_RETURN_IF_ERROR(report_restore(session, restored, options.output_path));
-  if (!options.writes_mhl) co_return {};
-  co_return co_await write_mhl_generation(session, options.output_path);
+                      co_await restore_with_all_stripes(session, root, totals.size,
+                                                        options.output_path, restore_options));
+  CO_RETURN_IF_ERROR(report_restore(session, restored, options.output_path,
+                                    fetched_size.value_or(progress.get_completed())));
+  CommandOutput& output = session.get_report().get_output();
+  if (!mhl_output.json.empty()) output.json.update(mhl_output.json);
+  output.text += mhl_output.text;
+  if (mhl_output.error) co_return std::unexpected(*mhl_output.error);
+  co_return {};
 }
 
 }  // namespace larkspur::client_app

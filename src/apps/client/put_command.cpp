@@ -18,6 +18,9 @@ Result<> check_options(const PutOptions& options) {
   if (has_stream && options.should_verify) {
     return make_error(ErrorCode::kInvalidArgument, "--verify cannot reread standard input");
   }
+  if (options.stream_size && !has_stream) {
+    return make_error(ErrorCode::kInvalidArgument, "--size needs the PATH -");
+  }
   if (options.paths.size() > 1 && (has_stream || !options.name.empty())) {
     return make_error(ErrorCode::kInvalidArgument,
                       "--name and the PATH - need a single PATH, but there are {}",
@@ -29,6 +32,11 @@ Result<> check_options(const PutOptions& options) {
 // Returns whether every later source would wait for the same error.
 bool is_outage(ErrorCode code) {
   return code == ErrorCode::kNetworkUnreachable || code == ErrorCode::kLedgerUnavailable;
+}
+
+bool is_input_regular_file() {
+  const auto status = File::open_standard_input().get_status();
+  return status && status->type == platform::FileType::kRegular;
 }
 
 class PutCommand {
@@ -70,13 +78,17 @@ class PutCommand {
   Task<Result<>> scan_source(PutJob& job) {
     Source& source = job.source = {.path = job.argument,
                                    .name = options_.name.empty() ? "stdin" : options_.name};
+    source.stream_size = options_.stream_size;
     if (job.argument == "-") co_return {};
     CO_ASSIGN_OR_RETURN(source.snapshot,
-                        co_await SourceSnapshot::scan_tree(session_.get_loop(), job.argument,
-                                                           PathPatterns(options_.excluded)));
+                        co_await scan_source_tree(session_, job.argument, options_.excluded));
     source.path = source.snapshot->get_resolved_root().string();
     if (options_.name.empty()) source.name = source.snapshot->get_name();
     report_source(*source.snapshot, job.output);
+    if (const Result<> uncached = check_uncached(*source.snapshot);
+        !uncached && options_.should_verify && !options_.trusts_cache) {
+      log_warning(job, uncached.error());
+    }
 
     const Result<> self_contained = check_self_contained(*source.snapshot);
     if (self_contained) co_return {};
@@ -116,7 +128,26 @@ class PutCommand {
     // All sources are saved before any is verified, so that a wait for copies delays no upload.
     CO_RETURN_IF_ERROR(co_await run_step("reading", &PutCommand::save_job, destination));
     if (!options_.should_verify) co_return {};
-    co_return co_await run_step("verifying", &PutCommand::verify_job, destination);
+    // The verdicts refer to `catalog`.
+    const ScopeExit release_verdicts([&] { verdicts_.clear(); });
+    CO_RETURN_IF_ERROR(co_await run_step("verifying", &PutCommand::verify_job, destination));
+    co_return co_await confirm_verdicts();
+  }
+
+  // All verdicts are printed at the end, which may be hours after the first was reached.
+  Task<Result<>> confirm_verdicts() {
+    for (auto& [job, verdict] : verdicts_) {
+      if (job->has_failed() || job == verdicts_.rbegin()->first) continue;
+      const Result<> result = co_await verdict.confirm_holders(job->output);
+      record_failure(*job, result);
+      if (!result && is_outage(result.error().code)) co_return result;
+    }
+    for (auto& [job, verdict] : verdicts_) {
+      if (job->has_failed()) continue;
+      if (verdicts_.size() > 1) record_failure(*job, co_await verdict.confirm_unchanged());
+      job->is_finished = !job->has_failed();
+    }
+    co_return {};
   }
 
   // Runs `step` for each job that has not failed. Fails only in an outage.
@@ -144,23 +175,33 @@ class PutCommand {
       CO_ASSIGN_OR_RETURN(job.location,
                           co_await upload_source(session_, job.source, destination, job.output));
     }
+    if (job.argument == "-" && !options_.stream_size && !options_.is_dry_run &&
+        !is_input_regular_file()) {
+      session_.get_progress().clear_line();
+      spdlog::warn(
+          "standard input ended after {} bytes, which are saved; a pipe does not tell whether "
+          "its writer had finished, so check that program's status, or pass --size",
+          job.output.json.value("bytes", uint64_t{0}));
+    }
     job.is_finished = !options_.should_verify;
     co_return {};
   }
 
   Task<Result<>> verify_job(PutJob& job, UploadDestination& destination) {
     const Duration retry_duration = session_.get_options().retry_duration.value_or(0s);
-    ChunkProber prober(session_, false, std::max(kNewUploadSettleDuration, retry_duration));
-    const Result<> result =
-        co_await check_safe_to_erase(session_, destination.get_catalog(), prober, *job.location,
-                                     *job.source.snapshot, job.output);
-    job.is_finished = result.has_value();
-    co_return result;
+    const EraseVerdict::Options options{
+        .trusts_cache = options_.trusts_cache,
+        .settle_duration = std::max(kNewUploadSettleDuration, retry_duration),
+        .is_reported_later = &job != &jobs_.back()};
+    const auto [verdict, is_new] = verdicts_.try_emplace(
+        &job, session_, destination.get_catalog(), *job.location, *job.source.snapshot, options);
+    return verdict->second.check_source(job.output);
   }
 
   Session& session_;
   const PutOptions& options_;
   std::vector<PutJob> jobs_;
+  std::map<PutJob*, EraseVerdict> verdicts_;
 };
 
 }  // namespace

@@ -13,6 +13,8 @@ struct PutOptions {
   std::vector<std::string> excluded;
   bool is_dry_run = false;
   bool should_verify = false;
+  bool trusts_cache = false;
+  std::optional<uint64_t> stream_size;
 };
 
 // Saves the sources one after another. The failure of one does not stop the others.

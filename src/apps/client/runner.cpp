@@ -14,6 +14,7 @@ namespace {
 // One thread encrypts and hashes about 600 MiB/s.
 constexpr int kMaxComputeThreadCount = 8;
 constexpr size_t kBlockingIoThreadCount = 6;
+constexpr Duration kDeferredStopTimeout = 60s;
 
 // Leaves a core to the loop and the transport, whose latency otherwise starves the pipeline.
 size_t choose_compute_thread_count() {
@@ -21,9 +22,11 @@ size_t choose_compute_thread_count() {
                     kMaxComputeThreadCount);
 }
 
-Task<Result<>> wait_for_stop(AsioLoop& loop, StopSignal stop_signal, int& number) {
+Task<Result<>> wait_for_stop(Session& session, StopSignal stop_signal, int& number) {
+  AsioLoop& loop = session.get_loop();
   number = co_await loop.wait_for_stop_signal();
   if (stop_signal == StopSignal::kSucceeds) co_return {};
+  if (session.is_stop_deferred()) co_await sleep_for(loop, kDeferredStopTimeout);
   co_return make_error(ErrorCode::kInterrupted, "stopped by signal {}; the same command resumes",
                        number);
 }
@@ -44,8 +47,8 @@ Result<CommandOutput> run_command(const SessionOptions& options, Access access,
     task = run_with_diagnosis(*session, std::move(task));
   }
   int signal_number = 0;
-  const Result<> result =
-      loop.run_task(race(loop, wait_for_stop(loop, stop_signal, signal_number), std::move(task)));
+  const Result<> result = loop.run_task(
+      race(loop, wait_for_stop(*session, stop_signal, signal_number), std::move(task)));
   loop.run_task(session->close());
   const int exit_status = session->get_report().finish(result);
   if (signal_number == SIGINT && !result) platform::exit_by_signal(SIGINT);

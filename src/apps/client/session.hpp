@@ -67,6 +67,10 @@ class Session final : public ChunkSource {
     payment_observer_ = std::move(observer);
   }
 
+  // For a command's last step, after which it could not be resumed: lets that step finish.
+  void defer_stop_signal() { is_stop_deferred_ = true; }
+  bool is_stop_deferred() const { return is_stop_deferred_; }
+
   // See RetryPolicy::enable_offline_wait.
   void enable_offline_wait();
 
@@ -100,6 +104,7 @@ class Session final : public ChunkSource {
   NetworkConfig network_;
   std::optional<Amount> max_total_;
   TimePoint start_time_;
+  bool is_stop_deferred_ = false;
   SystemRandom random_;
   std::shared_ptr<Proxy> proxy_;
   std::optional<std::filesystem::path> peer_cache_path_;

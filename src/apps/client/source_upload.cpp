@@ -117,7 +117,8 @@ class Upload {
     if (source_.snapshot) return write_tree(context, *source_.snapshot);
     if (source_.stored_root)
       return rewrite_tree(context, session_.get_reader(), *source_.stored_root);
-    return write_stream(context, std::make_shared<File>(File::open_standard_input()), source_.name);
+    return write_stream(context, std::make_shared<File>(File::open_standard_input()), source_.name,
+                        source_.stream_size);
   }
 
   Task<Result<>> count_chunks(CountingSink& sink) {

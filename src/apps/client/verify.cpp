@@ -20,12 +20,13 @@ Task<Result<>> verify_source(Session& session, const VerifyOptions& options) {
                       resolve_location(catalog.get_index(), *options.link));
   session.get_report().begin_list("chunks");
   CO_ASSIGN_OR_RETURN(const SourceSnapshot source,
-                      co_await SourceSnapshot::scan_tree(session.get_loop(), *options.source,
-                                                         PathPatterns(options.excluded)));
+                      co_await scan_source_tree(session, *options.source, options.excluded));
   report_source(source, output);
-  ChunkProber prober(session, true, session.get_options().retry_duration.value_or(0s));
-  const Result<> result =
-      co_await check_safe_to_erase(session, catalog, prober, location, source, output);
+  EraseVerdict verdict(session, catalog, location, source,
+                       {.trusts_cache = options.trusts_cache,
+                        .lists_chunks = true,
+                        .settle_duration = session.get_options().retry_duration.value_or(0s)});
+  const Result<> result = co_await verdict.check_source(output);
   output.json["safe_to_erase"] = result.has_value();
   output.text += format_verdict_line(result.has_value(), source);
   co_return result;

@@ -11,6 +11,7 @@ struct VerifyOptions {
   bool checks_all = false;
   std::optional<std::string> source;
   std::vector<std::string> excluded;
+  bool trusts_cache = false;
   std::optional<uint64_t> sample_size;  // In chunks of each upload.
   std::optional<std::string> report_path;
 };

@@ -17,6 +17,11 @@
 namespace larkspur::platform {
 namespace {
 
+// These are not in <linux/magic.h>.
+constexpr uint32_t kLustreMagic = 0x0bd00bd0;
+constexpr uint32_t kVirtualBoxShareMagic = 0x786f4256;
+constexpr uint32_t kZfsMagic = 0x2fc12fc1;
+
 struct statfs describe_file_system(const FileHandle& file) {
   struct statfs status{};
   fstatfs(get_descriptor(file), &status);
@@ -36,9 +41,12 @@ std::string unescape_mount_field(std::string field) {
   return field;
 }
 
+std::string format_device_id(uint64_t id) {
+  return std::to_string(major(id)) + ":" + std::to_string(minor(id));
+}
+
 std::filesystem::path find_mount_source(uint64_t file_system_id) {
-  const std::string id =
-      std::to_string(major(file_system_id)) + ":" + std::to_string(minor(file_system_id));
+  const std::string id = format_device_id(file_system_id);
   std::ifstream mounts("/proc/self/mountinfo");
   for (std::string line; std::getline(mounts, line);) {
     // The id is the third field, and the source is the second after the separator "-".
@@ -99,16 +107,35 @@ SystemResult<> evict_cached_pages(const FileHandle& file, uint64_t offset, uint6
   return {};
 }
 
-std::filesystem::path find_cached_device(const FileHandle& file) {
+SystemResult<std::vector<std::filesystem::path>> list_cached_devices(const FileHandle& file) {
   const SystemResult<FileStatus> status = get_status(file);
-  if (!status || !has_type(describe_file_system(file), {FUSE_SUPER_MAGIC})) return {};
-  std::filesystem::path source = find_mount_source(status->file_system_id);
-  // The source of other drivers is a server, a directory or the character device /dev/fuse.
-  std::error_code ignored;
-  const auto type = std::filesystem::status(source, ignored);
-  if (!source.is_absolute() || is_directory(type) || is_character_file(type)) return {};
-  // A container may lack the device's file, and then cannot evict its cache.
-  return exists(type) || source.native().starts_with("/dev/") ? source : std::filesystem::path();
+  if (!status) return std::unexpected(status.error());
+  struct statfs file_system{};
+  if (fstatfs(get_descriptor(file), &file_system) != 0) return get_last_error();
+  if (has_type(file_system,
+               {NFS_SUPER_MAGIC, CIFS_SUPER_MAGIC, SMB2_SUPER_MAGIC, V9FS_MAGIC, CEPH_SUPER_MAGIC,
+                AFS_FS_MAGIC, AFS_SUPER_MAGIC, kLustreMagic, kVirtualBoxShareMagic, kZfsMagic})) {
+    return make_failure(std::errc::not_supported);
+  }
+  std::vector<std::filesystem::path> paths;
+  uint64_t device_id = status->file_system_id;
+  if (has_type(file_system, {FUSE_SUPER_MAGIC})) {
+    const std::filesystem::path source = find_mount_source(status->file_system_id);
+    struct stat device{};
+    const bool exists = source.is_absolute() && stat(source.c_str(), &device) == 0;
+    // The source of other drivers is a server, a directory or the character device /dev/fuse.
+    if (!exists || (!S_ISBLK(device.st_mode) && !S_ISREG(device.st_mode))) {
+      return make_failure(std::errc::not_supported);
+    }
+    paths.push_back(source);
+    device_id = device.st_rdev;
+  }
+  std::ifstream loop_file("/sys/dev/block/" + format_device_id(device_id) + "/loop/backing_file");
+  if (std::string image; std::getline(loop_file, image)) {
+    if (access(image.c_str(), R_OK) != 0) return make_failure(std::errc::not_supported);
+    paths.emplace_back(image);
+  }
+  return paths;
 }
 
 int rename_exclusively(int old_directory, const char* old_name, int new_directory,
@@ -133,6 +160,17 @@ bool is_designated_mount_point(const std::filesystem::path& resolved_path) {
   return false;
 }
 
+std::vector<std::filesystem::path> list_mount_points() {
+  std::vector<std::filesystem::path> paths;
+  std::ifstream mounts("/proc/self/mountinfo");
+  for (std::string line; std::getline(mounts, line);) {
+    std::string field;
+    std::istringstream(line) >> field >> field >> field >> field >> field;
+    paths.emplace_back(unescape_mount_field(field));
+  }
+  return paths;
+}
+
 FileSystemTraits get_file_system_traits(const FileHandle& directory) {
   const struct statfs status = describe_file_system(directory);
   FileSystemTraits traits;
@@ -141,11 +179,13 @@ FileSystemTraits get_file_system_traits(const FileHandle& directory) {
     traits.name_rules = NameRules::kWindows;
   }
   // syncfs(2) does not reach a FUSE driver or an SMB server, and on FAT and exFAT it does not flush
-  // the drive's cache.
-  traits.can_sync_at_once = has_type(status, {EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC,
-                                              TMPFS_MAGIC, OVERLAYFS_SUPER_MAGIC});
+  // the drive's cache. On an overlay it reports no failed write.
+  traits.can_sync_at_once =
+      has_type(status, {EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC, TMPFS_MAGIC});
+  traits.has_user_space_driver = has_type(status, {FUSE_SUPER_MAGIC});
   if (status.f_blocks > 0) traits.free_size = status.f_bavail * status.f_frsize;
-  if (status.f_files > 0) traits.free_inode_count = status.f_ffree;
+  // FUSE drivers invent their counts of inodes: `rclone mount` reports that none is free.
+  if (status.f_files > 0 && !traits.has_user_space_driver) traits.free_inode_count = status.f_ffree;
   return traits;
 }
 

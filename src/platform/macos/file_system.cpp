@@ -17,6 +17,10 @@ struct statfs describe_file_system(const FileHandle& file) {
   return status;
 }
 
+bool is_fuse(const struct statfs& status) {
+  return std::string_view(status.f_fstypename).contains("fuse");
+}
+
 }  // namespace
 
 // Pages that are already cached are still used, so evict_cached_pages must precede the reads.
@@ -50,7 +54,13 @@ SystemResult<> evict_cached_pages(const FileHandle& file, uint64_t offset, uint6
 }
 
 // The system's drivers read file content from the raw device.
-std::filesystem::path find_cached_device(const FileHandle& /*file*/) { return {}; }
+SystemResult<std::vector<std::filesystem::path>> list_cached_devices(const FileHandle& file) {
+  const struct statfs status = describe_file_system(file);
+  if ((status.f_flags & MNT_LOCAL) == 0 || is_fuse(status)) {
+    return make_failure(std::errc::not_supported);
+  }
+  return {};
+}
 
 int rename_exclusively(int old_directory, const char* old_name, int new_directory,
                        const char* new_name) {
@@ -66,9 +76,19 @@ bool is_designated_mount_point(const std::filesystem::path& resolved_path) {
   return resolved_path.parent_path() == "/Volumes";
 }
 
+std::vector<std::filesystem::path> list_mount_points() {
+  std::vector<struct statfs> mounts(std::max(getfsstat(nullptr, 0, MNT_NOWAIT), 0));
+  const auto size = static_cast<int>(mounts.size() * sizeof(struct statfs));
+  mounts.resize(std::max(getfsstat(mounts.data(), size, MNT_NOWAIT), 0));
+  std::vector<std::filesystem::path> paths;
+  for (const struct statfs& status : mounts) paths.emplace_back(status.f_mntonname);
+  return paths;
+}
+
 FileSystemTraits get_file_system_traits(const FileHandle& directory) {
   const struct statfs status = describe_file_system(directory);
-  FileSystemTraits traits{.name_rules = NameRules::kUnicode};
+  FileSystemTraits traits{.name_rules = NameRules::kUnicode,
+                          .has_user_space_driver = is_fuse(status)};
   if (status.f_blocks > 0) traits.free_size = status.f_bavail * status.f_bsize;
   return traits;
 }

@@ -10,6 +10,35 @@
 #include "system_call.hpp"
 
 namespace larkspur::platform {
+namespace {
+
+// For NFS and the many FUSE file systems that have no exclusive rename. Only the creation of an
+// entry is exclusive there, also among the computers of a share.
+SystemResult<> rename_by_creation(int source, const char* old_name, int destination,
+                                  const char* new_name) {
+  struct stat status{};
+  if (fstatat(destination, new_name, &status, AT_SYMLINK_NOFOLLOW) == 0) {
+    return make_failure(std::errc::file_exists);
+  }
+  if (errno != ENOENT || fstatat(source, old_name, &status, AT_SYMLINK_NOFOLLOW) != 0) {
+    return get_last_error();
+  }
+  // A directory can replace nothing but an empty directory.
+  if (S_ISDIR(status.st_mode)) return check_call(renameat(source, old_name, destination, new_name));
+  if (linkat(source, old_name, destination, new_name, 0) == 0) {
+    return check_call(unlinkat(source, old_name, 0));
+  }
+  if (errno == EEXIST) return get_last_error();
+  if (const auto reservation = open_at(destination, new_name, O_WRONLY | O_CREAT | O_EXCL, 0600);
+      !reservation) {
+    return std::unexpected(reservation.error());
+  }
+  const SystemResult<> result = check_call(renameat(source, old_name, destination, new_name));
+  if (!result) unlinkat(destination, new_name, 0);
+  return result;
+}
+
+}  // namespace
 
 SystemResult<FileHandle> open_child(const FileHandle& directory, const std::string& name,
                                     FileAccess access) {
@@ -51,11 +80,7 @@ SystemResult<> rename_child(const FileHandle& old_directory, const std::string& 
   if (overwrite == Overwrite::kNo) {
     const int status = rename_exclusively(source, old_name.c_str(), destination, new_name.c_str());
     if (status == 0 || (errno != EINVAL && errno != ENOTSUP)) return check_call(status);
-    // NFS and many FUSE file systems have no exclusive rename, so the check is a step of its own.
-    struct stat existing{};
-    if (fstatat(destination, new_name.c_str(), &existing, AT_SYMLINK_NOFOLLOW) == 0) {
-      return make_failure(std::errc::file_exists);
-    }
+    return rename_by_creation(source, old_name.c_str(), destination, new_name.c_str());
   }
   return check_call(renameat(source, old_name.c_str(), destination, new_name.c_str()));
 }

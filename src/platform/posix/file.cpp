@@ -54,7 +54,8 @@ FileStatus convert_status(const struct stat& status) {
           .modification_time = convert_time(status.*kModificationTime),
           .change_time = convert_time(status.*kChangeTime),
           .file_system_id = static_cast<uint64_t>(status.st_dev),
-          .link_count = status.st_nlink};
+          .link_count = status.st_nlink,
+          .file_id = status.st_ino};
 }
 
 }  // namespace
@@ -144,7 +145,8 @@ void allow_holes(const FileHandle& /*file*/) {}
 SystemResult<> set_mode(const FileHandle& file, FileMode mode) {
   if (fchmod(get_descriptor(file), mode) != 0) return get_last_error();
   const SystemResult<FileStatus> status = get_status(file);
-  if (status && status->mode != mode) return make_failure(std::errc::not_supported);
+  if (!status) return std::unexpected(status.error());
+  if (status->mode != mode) return make_failure(std::errc::not_supported);
   return {};
 }
 

@@ -38,7 +38,10 @@ SystemResult<FileHandle> open_without_link(const FileHandle& directory, const st
   auto file =
       open_relative(directory, name, access, disposition, options | FILE_OPEN_REPARSE_POINT);
   FILE_BASIC_INFO basic{};
-  if (file) GetFileInformationByHandleEx(get_handle(*file), FileBasicInfo, &basic, sizeof(basic));
+  if (file &&
+      !GetFileInformationByHandleEx(get_handle(*file), FileBasicInfo, &basic, sizeof(basic))) {
+    return get_last_error();
+  }
   if ((basic.FileAttributes & FILE_ATTRIBUTE_REPARSE_POINT) == 0) return file;
   if (is_link(*file)) return make_windows_failure(ERROR_STOPPED_ON_SYMLINK);
   // The content of any other reparse point comes from its filter driver.
@@ -168,6 +171,8 @@ bool decomposes_names(const FileHandle& /*directory*/) { return false; }
 
 // A directory for a drive is a junction, also while that drive is absent.
 bool is_designated_mount_point(const std::filesystem::path& /*resolved_path*/) { return false; }
+
+std::vector<std::filesystem::path> list_mount_points() { return {}; }
 
 FileSystemTraits get_file_system_traits(const FileHandle& directory) {
   FileSystemTraits traits{.name_rules = NameRules::kWindows};

@@ -105,8 +105,11 @@ FileHandle open_standard_input() {
 
 bool is_link(const FileHandle& file) {
   FILE_ATTRIBUTE_TAG_INFO information{};
-  GetFileInformationByHandleEx(get_handle(file), FileAttributeTagInfo, &information,
-                               sizeof(information));
+  // A reparse point whose tag is unknown must not be followed.
+  if (!GetFileInformationByHandleEx(get_handle(file), FileAttributeTagInfo, &information,
+                                    sizeof(information))) {
+    return true;
+  }
   return (information.FileAttributes & FILE_ATTRIBUTE_REPARSE_POINT) != 0 &&
          IsReparseTagNameSurrogate(information.ReparseTag);
 }
@@ -120,10 +123,12 @@ SystemResult<FileStatus> get_status(const FileHandle& file) {
       !GetFileInformationByHandleEx(handle, FileBasicInfo, &basic, sizeof(basic))) {
     return get_last_error();
   }
-  FileStatus status{.modification_time = convert_time(basic.LastWriteTime),
-                    .change_time = convert_time(basic.ChangeTime),
-                    .file_system_id = information.dwVolumeSerialNumber,
-                    .link_count = information.nNumberOfLinks};
+  FileStatus status{
+      .modification_time = convert_time(basic.LastWriteTime),
+      .change_time = convert_time(basic.ChangeTime),
+      .file_system_id = information.dwVolumeSerialNumber,
+      .link_count = information.nNumberOfLinks,
+      .file_id = uint64_t{information.nFileIndexHigh} << 32 | information.nFileIndexLow};
   if ((basic.FileAttributes & FILE_ATTRIBUTE_REPARSE_POINT) != 0 && is_link(file)) {
     status.type = FileType::kSymbolicLink;
     status.mode = 0777;
@@ -208,7 +213,12 @@ SystemResult<> evict_cached_pages(const FileHandle& /*file*/, uint64_t /*offset*
   return {};
 }
 
-std::filesystem::path find_cached_device(const FileHandle& /*file*/) { return {}; }
+SystemResult<std::vector<std::filesystem::path>> list_cached_devices(const FileHandle& file) {
+  // The final path of a file on a mapped drive names its server too.
+  if (get_final_path(file).starts_with(LR"(\\?\UNC\)"))
+    return make_failure(std::errc::not_supported);
+  return {};
+}
 
 // Locks are mandatory, so this locks a byte beyond the end of any file.
 SystemResult<bool> try_lock(const FileHandle& file) {

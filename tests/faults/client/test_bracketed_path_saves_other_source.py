@@ -5,14 +5,11 @@ In the control, the argument is './[Day01]'.
 
 import os
 
-import pytest
-
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug, log_message
 from harness.footage import write_random_file
 
 
-@pytest.mark.known_bug
 def test_bracketed_path_saves_other_source(stack, directory):
     devnet = stack.enter_context(run_devnet(directory / "network", 7))
     write_random_file(directory / "drive/[Day01]/original.mov")

@@ -3,8 +3,6 @@
 In the control, the card has no such directory.
 """
 
-import pytest
-
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import write_random_file
@@ -12,7 +10,6 @@ from harness.footage import write_random_file
 VOLUME_FILE = "System Volume Information/IndexerVolumeGuid"
 
 
-@pytest.mark.known_bug
 def test_card_cannot_be_fetched_to_new_drive(stack, directory):
     devnet = stack.enter_context(
         run_devnet(directory / "network", 3, group_size=3, standby_count=0)

@@ -6,8 +6,6 @@ In the control, the directory entry is not duplicated.
 import subprocess
 from pathlib import Path
 
-import pytest
-
 from harness.devnet import run_devnet
 from harness.drive_image import mount_image
 from harness.fault_test import IS_CONTROL, assert_no_bug, log_message, require_condition
@@ -22,7 +20,6 @@ def find_entry_set(image, name):
     return image.index(b"\xc1\x00" + name.encode("utf-16-le")) - 2 * ENTRY_SIZE
 
 
-@pytest.mark.known_bug
 def test_duplicate_name_makes_upload_unreadable(stack, directory):
     devnet = stack.enter_context(run_devnet(directory / "network", 7))
     with mount_image(directory / "drive", "exfat") as drive:

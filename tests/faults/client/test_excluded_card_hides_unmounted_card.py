@@ -5,14 +5,11 @@ In the control, nothing is excluded.
 
 import subprocess
 
-import pytest
-
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import write_random_file
 
 
-@pytest.mark.known_bug
 def test_excluded_card_hides_unmounted_card(stack, directory):
     devnet = stack.enter_context(run_devnet(directory / "network", 7))
     shoot = write_random_file(directory / "shoot/report.txt").parent

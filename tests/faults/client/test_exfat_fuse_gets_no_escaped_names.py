@@ -3,15 +3,12 @@
 In the control, the name has no forbidden byte.
 """
 
-import pytest
-
 from harness.devnet import run_devnet
 from harness.drive_image import mount_image
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import write_random_file
 
 
-@pytest.mark.known_bug
 def test_exfat_fuse_gets_no_escaped_names(stack, directory):
     devnet = stack.enter_context(
         run_devnet(directory / "network", 3, group_size=3, standby_count=0)

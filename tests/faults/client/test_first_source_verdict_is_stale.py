@@ -7,14 +7,11 @@ import json
 import os
 import subprocess
 
-import pytest
-
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.footage import MIB, write_random_file
 
 
-@pytest.mark.known_bug
 def test_first_source_verdict_is_stale(stack, directory):
     devnet = stack.enter_context(run_devnet(directory / "network", 7))
     first, last = directory / "SOUND", directory / "B001"

@@ -7,15 +7,12 @@ import contextlib
 import os
 import signal
 
-import pytest
-
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.footage import MIB, write_random_file
 from harness.programs import wait_until
 
 
-@pytest.mark.known_bug
 def test_get_mhl_does_not_resume(stack, directory):
     devnet = stack.enter_context(
         run_devnet(directory / "network", 3, group_size=3, standby_count=0)

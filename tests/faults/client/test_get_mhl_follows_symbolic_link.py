@@ -3,8 +3,6 @@
 In the control, the symbolic link has another name.
 """
 
-import pytest
-
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import write_random_file
@@ -14,7 +12,6 @@ def read_directory(path):
     return {child.name: child.read_bytes() for child in path.iterdir()}
 
 
-@pytest.mark.known_bug
 def test_get_mhl_follows_symbolic_link(stack, directory):
     devnet = stack.enter_context(
         run_devnet(directory / "network", 3, group_size=3, standby_count=0)

@@ -8,8 +8,6 @@ import multiprocessing
 import os
 import time
 
-import pytest
-
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import write_random_file
@@ -37,7 +35,6 @@ def mount_share(share, mount_point):
     return mount_point
 
 
-@pytest.mark.known_bug
 def test_get_overwrites_on_share(stack, directory):
     client = start_network(stack, directory).create_client("client", BALANCE)
     share = directory / "share"

@@ -5,8 +5,6 @@ A preloaded library reports the same values.
 
 import subprocess
 
-import pytest
-
 from harness.devnet import run_devnet
 from harness.fault_test import assert_no_bug, describe_outcome
 from harness.footage import MIB, write_random_file
@@ -32,7 +30,6 @@ WRAP(fstatfs, int, statfs, f_type = FUSE_SUPER_MAGIC)
 """
 
 
-@pytest.mark.known_bug
 def test_get_rclone_mount_inodes(stack, directory, monkeypatch):
     client = stack.enter_context(run_devnet(directory / "network", 5)).client
     clip = write_random_file(directory / "card/A001.mov", 2 * MIB + 19)

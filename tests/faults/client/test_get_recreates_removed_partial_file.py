@@ -3,8 +3,6 @@
 In the control, the partial file is not removed.
 """
 
-import pytest
-
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.footage import MIB, write_random_file
@@ -13,7 +11,6 @@ from harness.programs import wait_until
 CLIP_SIZE = 60 * MIB
 
 
-@pytest.mark.known_bug
 def test_get_recreates_removed_partial_file(stack, directory):
     devnet = stack.enter_context(
         run_devnet(directory / "network", 3, group_size=3, standby_count=0)

@@ -28,7 +28,6 @@ def run_tool(*command):
     return subprocess.check_output(list(map(str, command)), text=True)
 
 
-@pytest.mark.known_bug
 @pytest.mark.parametrize("file_system", ["exfat", "ntfs"])
 def test_get_retry_trusts_fuse_device_cache(stack, directory, file_system):
     devnet = stack.enter_context(

@@ -10,8 +10,6 @@ import os
 import subprocess
 from contextlib import suppress
 
-import pytest
-
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 from harness.firewalled_cluster import FirewalledCluster
 from harness.footage import MIB
@@ -26,7 +24,6 @@ def get_partial_size(directory):
     return 0
 
 
-@pytest.mark.known_bug
 def test_interrupted_get_cannot_resume(directory):
     cluster = FirewalledCluster(directory)
     for _ in range(5):

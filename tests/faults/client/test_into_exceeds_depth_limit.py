@@ -3,14 +3,11 @@
 In the control, the tree has 250 levels.
 """
 
-import pytest
-
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import write_random_file
 
 
-@pytest.mark.known_bug
 def test_into_exceeds_depth_limit(stack, directory):
     devnet = stack.enter_context(run_devnet(directory / "network", 7))
     client = devnet.client

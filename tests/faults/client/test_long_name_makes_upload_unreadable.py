@@ -12,7 +12,6 @@ from harness.fault_test import IS_CONTROL, assert_no_bug, log_message
 from harness.footage import MIB, write_random_file
 
 
-@pytest.mark.known_bug
 @pytest.mark.parametrize("file_system", ["exfat", "ntfs"])
 def test_long_name_makes_upload_unreadable(stack, directory, file_system):
     devnet = stack.enter_context(run_devnet(directory / "network", 7))

@@ -3,14 +3,11 @@
 In the control, the card gets no history of its own.
 """
 
-import pytest
-
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import write_random_file
 
 
-@pytest.mark.known_bug
 def test_mhl_inner_history_hides_damage(stack, directory):
     devnet = stack.enter_context(run_devnet(directory / "network", 7))
     # A second account stands in for the offload tool, so the first never stores the intact clip.

@@ -5,14 +5,11 @@ In the control, the card stays in the source.
 
 import shutil
 
-import pytest
-
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.footage import write_random_file
 
 
-@pytest.mark.known_bug
 def test_mhl_missing_card_safe_to_erase(stack, directory):
     devnet = stack.enter_context(run_devnet(directory / "network", 7))
     # A second account writes the histories, so the first never stores the removed card.

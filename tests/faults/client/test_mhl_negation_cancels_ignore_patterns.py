@@ -6,8 +6,6 @@ The card's history ignores `*.log` except `!keep.log`. In the control, it has no
 import hashlib
 from xml.etree import ElementTree
 
-import pytest
-
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 from harness.footage import write_random_file
@@ -41,7 +39,6 @@ def write_history(clip, patterns):
     )
 
 
-@pytest.mark.known_bug
 def test_mhl_negation_cancels_ignore_patterns(stack, directory):
     client = start_network(stack, directory).create_client("client", BALANCE)
     clip = write_random_file(directory / "card/clip.mov")

@@ -8,8 +8,6 @@ import os
 import struct
 import subprocess
 
-import pytest
-
 from harness.devnet import run_devnet
 from harness.drive_image import mount_image
 from harness.fault_test import (
@@ -24,7 +22,6 @@ from harness.footage import MIB, write_random_file
 IO_REPARSE_TAG_CLOUD_6 = 0x9000601A
 
 
-@pytest.mark.known_bug
 def test_ntfs_reparse_file_safe_to_erase(stack, directory):
     devnet = stack.enter_context(run_devnet(directory / "network", 7))
     with mount_image(directory / "drive", "ntfs") as drive:

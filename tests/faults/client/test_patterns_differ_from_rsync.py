@@ -3,14 +3,11 @@
 The expected sets are those of rsync. In the control, the patterns have no `**`.
 """
 
-import pytest
-
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import write_random_file
 
 
-@pytest.mark.known_bug
 def test_patterns_differ_from_rsync(stack, directory):
     devnet = stack.enter_context(run_devnet(directory / "network", 7))
     client = devnet.client

@@ -2,14 +2,11 @@
 
 import subprocess
 
-import pytest
-
 from harness.devnet import run_devnet
 from harness.fault_test import assert_no_bug
 from harness.footage import MIB, write_random_file
 
 
-@pytest.mark.known_bug
 def test_put_source_contains_home(stack, directory):
     devnet = stack.enter_context(run_devnet(directory / "network", 5))
     source = write_random_file(directory / "user/A001.mov", 2 * MIB + 19).parent

@@ -3,15 +3,12 @@
 In the control, they have mode 0755.
 """
 
-import pytest
-
 from harness.devnet import run_devnet
 from harness.drive_image import UnprivilegedClient
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import write_random_file
 
 
-@pytest.mark.known_bug
 def test_read_only_card_blocks_mhl_and_update(stack, directory):
     devnet = stack.enter_context(
         run_devnet(directory / "network", 3, group_size=3, standby_count=0)

@@ -4,8 +4,6 @@ A001 has 10 data chunks and 1 parity chunk. The grown card has 60 and 2. All cop
 chunks are lost. In the control, the project has only the grown card.
 """
 
-import pytest
-
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.footage import MIB, write_random_file
@@ -14,7 +12,6 @@ from harness.formats import corrupt_all_copies
 NO_RETRIES = ("--retry-for", 0)
 
 
-@pytest.mark.known_bug
 def test_shared_chunk_uses_first_stripe_only(stack, directory):
     devnet = stack.enter_context(
         run_devnet(directory / "network", 3, group_size=3, standby_count=0)

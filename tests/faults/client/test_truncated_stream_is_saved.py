@@ -6,14 +6,11 @@ In the control, the producer succeeds.
 import json
 import subprocess
 
-import pytest
-
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import MIB, write_random_file
 
 
-@pytest.mark.known_bug
 def test_truncated_stream_is_saved(stack, directory):
     client = start_network(stack, directory).create_client("client", BALANCE)
     clip = write_random_file(directory / "clip", 6 * MIB)

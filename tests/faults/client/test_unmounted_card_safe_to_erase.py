@@ -5,14 +5,11 @@ In the control, the card is mounted.
 
 import subprocess
 
-import pytest
-
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import write_random_file
 
 
-@pytest.mark.known_bug
 def test_unmounted_card_safe_to_erase(stack, directory):
     client = start_network(stack, directory).create_client("client", BALANCE)
     shoot = write_random_file(directory / "shoot/A/a1.mov").parents[1]

@@ -6,14 +6,11 @@ In the control, Day02 is a plain directory.
 import subprocess
 from contextlib import ExitStack
 
-import pytest
-
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import write_random_file
 
 
-@pytest.mark.known_bug
 def test_update_fails_across_mount_point(stack, directory):
     devnet = stack.enter_context(
         run_devnet(directory / "network", 3, group_size=3, standby_count=0)

@@ -6,15 +6,12 @@ One byte of the card changes below all caches. In the control, the source is the
 import os
 import subprocess
 
-import pytest
-
 from harness.drive_image import mount_image
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome, require_condition
 from harness.footage import MIB, write_random_file
 
 
-@pytest.mark.known_bug
 def test_verdict_reads_fuse_cache(stack, directory):
     client = start_network(stack, directory).create_client("client", BALANCE)
     drive = stack.enter_context(mount_image(directory / "drive", "ext4"))
