@@ -51,6 +51,8 @@ struct SaveOptions {
   std::function<std::optional<Amount>(const ChunkAddress&)> find_saved_chunk{};
   // Is called once the chunk is paid, which fixes its variant.
   std::function<void(const ChunkReference&, Amount price)> on_final_address{};
+  // Is awaited before a chunk that its group lacks is sent. An error fails the chunk.
+  std::function<Task<Result<>>(const ChunkAddress&)> prepare_transfer{};
 };
 
 struct PaymentStatus {

@@ -59,6 +59,9 @@ CatalogService::CatalogService(const Context& context, RpcServer& server) : cont
 
 Task<Result<wire::SyncCatalogResponse>> CatalogService::sync_catalog(
     const wire::SyncCatalogRequest& request, IncomingRequest& incoming) {
+  // This precedes the transaction, so that a new holder sees all changes of the previous one.
+  const bool has_lease =
+      leases_.apply_request(incoming.peer_key, request, context_.loop.get_time());
   const Amount floor = context_.get_parameters().price_floor;
   auto transaction =
       request.values().empty()
@@ -66,6 +69,7 @@ Task<Result<wire::SyncCatalogResponse>> CatalogService::sync_catalog(
           : context_.write_books(accounting::sync_catalog, incoming.peer_key, request, floor);
   CO_ASSIGN_OR_RETURN(accounting::CatalogSync sync, co_await transaction);
   if (sync.first_record) *sync.response.mutable_proof() = sign_proof(context_, *sync.first_record);
+  sync.response.set_is_lease_refused(!has_lease);
   co_return std::move(sync.response);
 }
 

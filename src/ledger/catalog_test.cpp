@@ -147,5 +147,25 @@ TEST_F(CatalogTest, AssignedKeyUndoesRotationsOfThief) {
   EXPECT_EQ(get_balance(owner.public_key), kBalance);
 }
 
+TEST_F(CatalogTest, LeaseExcludesOtherWritersUntilItsReleaseOrExpiry) {
+  const auto request_lease = [&](uint64_t id, bool releases_lease = false) {
+    wire::SyncCatalogRequest request;
+    request.set_lease_id(id);
+    request.set_releases_lease(releases_lease);
+    return !call(payer, request).value().is_lease_refused();
+  };
+  EXPECT_TRUE(request_lease(1));
+  request_lease(2, true);
+  for (int renewal_count = 0; renewal_count < 3; ++renewal_count) {
+    world.run_for(kCatalogLeaseDuration / 2);
+    EXPECT_FALSE(request_lease(2));
+    EXPECT_TRUE(request_lease(1));
+  }
+  request_lease(1, true);
+  EXPECT_TRUE(request_lease(2));
+  world.run_for(kCatalogLeaseDuration);
+  EXPECT_TRUE(request_lease(3));
+}
+
 }  // namespace
 }  // namespace larkspur::ledger

@@ -5,6 +5,7 @@
 
 namespace larkspur {
 
+inline constexpr Duration kCatalogLeaseDuration = 15s;
 inline constexpr size_t kMaxCatalogValueSize = 2 * kKiB;
 inline constexpr int kMaxCatalogBatchSize = 200;
 static_assert(kMaxCatalogBatchSize * kMaxCatalogValueSize < kMaxBodySize);

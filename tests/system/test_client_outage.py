@@ -34,7 +34,9 @@ def test_outages_have_named_errors(network, tmp_path):
     os.kill(network.run_command("status")["ledger"]["pid"], signal.SIGKILL)
     outcome = client.try_command("put", source, "--retry-for", 0)
     assert (outcome.exit_status, outcome.get_error_code()) == (75, "ledger_unavailable")
-    listing = client.run_command("ls", "--retry-for", 0)
+    outcome = client.try_command("ls", "--retry-for", 0)
+    assert (outcome.exit_status, outcome.get_error_code()) == (75, "ledger_unavailable")
+    listing = outcome.output
     assert (listing["entries"][0]["link"], listing["is_synchronized"]) == (link, False)
     client.run_command("get", link, tmp_path / "copy")
     assert describe_tree(tmp_path / "copy") == describe_tree(source)

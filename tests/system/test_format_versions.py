@@ -351,7 +351,7 @@ def set_catalog_version(path):
     command = ["openssl", "enc", "-aes-256-ctr", "-K", key.hex(), "-iv", bytes(16).hex()]
     ciphertext = subprocess.check_output(command, input=plaintext)
     # Only a home that has been upgraded can receive a newer record.
-    Client(path.parent).run_command("ls", "--retry-for", 0)
+    assert Client(path.parent).try_command("ls", "--retry-for", 0).output["entries"]
     record = tag + ciphertext
     execute_sql(
         path,

@@ -3,6 +3,7 @@
 #include <cstdio>
 
 #include "apps/cli/standard_error.hpp"
+#include "platform/process.hpp"
 
 namespace larkspur {
 namespace {
@@ -15,9 +16,10 @@ std::string terminate_line(std::string text) {
   return text;
 }
 
-void print_line(const std::string& text) {
-  const std::string line = terminate_line(text);
-  std::fwrite(line.data(), 1, line.size(), stdout);
+// stdio would drop the rest of the line if a signal interrupts a blocked write.
+bool print_line(const std::string& text) {
+  return std::fflush(stdout) == 0 && std::ferror(stdout) == 0 &&
+         platform::write_standard_stream(platform::StandardStream::kOutput, terminate_line(text));
 }
 
 // Waits for a blocked stderr only if the user could not learn of the error otherwise.
@@ -54,12 +56,8 @@ int print_result(Result<CommandOutput> result, bool is_json) {
     output.json["error"] = format_error(*error);
   }
   flush_standard_error();
-  if (!is_json) {
-    print_line(output.text);
-  } else if (!output.json.is_null()) {
-    print_line(format_json(output.json));
-  }
-  const bool is_written = std::fflush(stdout) == 0 && std::ferror(stdout) == 0;
+  if (is_json) output.text = output.json.is_null() ? "" : format_json(output.json);
+  const bool is_written = print_line(output.text);
   if (error) return print_error(*error, is_json && is_written);
   if (is_written) return EXIT_SUCCESS;
   return print_error({ErrorCode::kIoError, "cannot write to standard output"}, false);

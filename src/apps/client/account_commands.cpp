@@ -1,5 +1,6 @@
 #include "apps/client/account_commands.hpp"
 
+#include "apps/client/key_rotation.hpp"
 #include "apps/client/location.hpp"
 #include "apps/client/path_output.hpp"
 #include "apps/client/upload_log.hpp"
@@ -46,30 +47,10 @@ void add_evidence_item(Session& session, const ChunkEvidence& chunk) {
                   chunk.quotes.statements_size(), chunk.receipts.statements_size()));
 }
 
-}  // namespace
-
-Result<> initialize_home(const SessionOptions& options,
-                         const std::filesystem::path& recovery_key_file) {
-  if (options.network_file.empty() && (recovery_key_file.empty() || recovery_key_file == "-")) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "init requires --network FILE, or a recovery kit as --recovery-key FILE");
-  }
-  std::optional<Secret> secret;
-  if (!recovery_key_file.empty()) {
-    ASSIGN_OR_RETURN(secret, Secret::from_file(recovery_key_file));
-  }
-  ASSIGN_OR_RETURN(const NetworkConfig network,
-                   options.network_file.empty() ? read_recovery_kit_network(recovery_key_file)
-                                                : NetworkConfig::from_file(options.network_file));
-  ASSIGN_OR_RETURN(const Home home, Home::locate(options.home));
-  RETURN_IF_ERROR(home.initialize(network, secret));
-  return StateDatabase::rename_if_corrupt(home.get_state_path());
-}
-
-Task<Result<>> run_open_account(Session& session) {
+Task<Result<>> report_account(Session& session) {
   CO_ASSIGN_OR_RETURN(const Home home, Home::locate(session.get_options().home));
   CO_RETURN_IF_ERROR(co_await run_balance(session));
-  CO_ASSIGN_OR_RETURN(const Catalog catalog, co_await Catalog::open_for_listing(session));
+  CO_ASSIGN_OR_RETURN(const Catalog catalog, co_await Catalog::open_synchronized(session));
   const size_t upload_count = catalog.get_index().list_uploads().size();
   CommandOutput& output = session.get_report().get_output();
   const std::string kit_path = home.get_recovery_kit_path().string();
@@ -81,10 +62,45 @@ Task<Result<>> run_open_account(Session& session) {
   co_return {};
 }
 
+}  // namespace
+
+Result<> initialize_home(const SessionOptions& options,
+                         const std::filesystem::path& recovery_key_file) {
+  if (options.network_file.empty() && (recovery_key_file.empty() || recovery_key_file == "-")) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "init requires --network FILE, or a recovery kit as --recovery-key FILE");
+  }
+  std::optional<RecoveryKit> kit;
+  if (!recovery_key_file.empty()) {
+    ASSIGN_OR_RETURN(kit, RecoveryKit::from_file(recovery_key_file));
+  }
+  ASSIGN_OR_RETURN(const NetworkConfig network,
+                   options.network_file.empty() ? read_recovery_kit_network(recovery_key_file)
+                                                : NetworkConfig::from_file(options.network_file));
+  ASSIGN_OR_RETURN(const Home home, Home::locate(options.home));
+  RETURN_IF_ERROR(home.initialize(network, kit));
+  return StateDatabase::rename_if_corrupt(home.get_state_path());
+}
+
+Task<Result<>> run_open_account(Session& session) {
+  Result<> result = co_await report_account(session);
+  if (result || result.error().code != ErrorCode::kPermissionDenied) co_return result;
+  CO_RETURN_IF_ERROR(co_await resume_rotation(session, result.error()));
+  Progress progress(session.get_loop(), ProgressMode::kNone);
+  CO_ASSIGN_OR_RETURN(const auto rotated, Session::open(session.get_loop(), progress,
+                                                        session.get_options(), Access::kAccount));
+  result = co_await report_account(*rotated);
+  session.get_report().get_output() = rotated->get_report().get_output();
+  co_await rotated->close();
+  co_return result;
+}
+
 Result<CommandOutput> export_key(const SessionOptions& options) {
   ASSIGN_OR_RETURN(const Home home, Home::locate(options.home));
-  ASSIGN_OR_RETURN(const Secret secret, home.read_secret());
-  return CommandOutput{{{"recovery_key", secret.to_recovery_key()}}, secret.to_recovery_key()};
+  ASSIGN_OR_RETURN(const RecoveryKit kit, home.read_secrets());
+  std::string keys = kit.secret.to_recovery_key();
+  for (const Secret& pending : kit.pending_secrets) keys += " " + pending.to_pending_key();
+  return CommandOutput{{{"recovery_key", keys}}, keys};
 }
 
 Task<Result<>> run_balance(Session& session) {

@@ -10,6 +10,16 @@ namespace {
 constexpr Duration kReadRequestTimeout = 5s;
 // Each conflict is the success of another writer.
 constexpr int kMaxConflictCount = 100;
+constexpr Duration kLeasePollInterval = 250ms;
+// A writer continues without the lease if its holder changes nothing for this long.
+constexpr Duration kLeaseWaitTimeout = 2min;
+
+Task<> renew_lease(EventLoop& loop, const CatalogLog& log, uint64_t lease_id) {
+  while (true) {
+    co_await sleep_for(loop, kCatalogLeaseDuration / 3);
+    co_await log.update_lease(lease_id, false);
+  }
+}
 
 }  // namespace
 
@@ -20,18 +30,24 @@ Task<Result<Catalog>> Catalog::open_for_listing(Session& session) { return open(
 Task<Result<Catalog>> Catalog::open(Session& session, bool needs_ledger) {
   CO_ASSIGN_OR_RETURN(CatalogLog log, co_await CatalogLog::load(session));
   Catalog catalog(session, std::move(log));
-  const Result<> synchronized = co_await catalog.log_.synchronize(
-      needs_ledger ? std::nullopt : std::optional(kReadRequestTimeout));
+  const bool is_retried = needs_ledger || session.get_options().retry_duration;
+  catalog.synchronization_ = co_await catalog.log_.synchronize(
+      is_retried ? std::nullopt : std::optional(kReadRequestTimeout));
   CO_RETURN_IF_ERROR(catalog.index_.add_records(catalog.log_.take_new_records()));
-  catalog.is_synchronized_ = synchronized.has_value();
+  if (catalog.synchronization_) {
+    catalog.replication_ =
+        co_await catalog.log_.replicate_backlog(catalog.index_.list_link_records());
+  } else if (needs_ledger ||
+             catalog.synchronization_.error().code == ErrorCode::kPermissionDenied) {
+    co_return std::unexpected(catalog.synchronization_.error());
+  }
   session.get_progress().clear_line();
-  if (!synchronized) {
-    if (needs_ledger || synchronized.error().code == ErrorCode::kPermissionDenied) {
-      co_return std::unexpected(synchronized.error());
-    }
-    spdlog::warn(
-        "uploads from other computers may be missing: the ledger's catalog was not read: {}",
-        synchronized.error().message);
+  if (!catalog.replication_) {
+    Error& error = catalog.replication_.error();
+    error = {
+        ErrorCode::kUnavailable,
+        "the nodes may lack links of the catalog, which a later command stores: " + error.message};
+    spdlog::warn("{}", error.message);
   }
   if (const size_t count = catalog.get_unreadable_count(); count > 0) {
     spdlog::warn("uploads may be missing: {} of the catalog cannot be read",
@@ -40,11 +56,55 @@ Task<Result<Catalog>> Catalog::open(Session& session, bool needs_ledger) {
   co_return catalog;
 }
 
+Result<> Catalog::check_listing() const {
+  if (!synchronization_) {
+    const Error& error = synchronization_.error();
+    return make_error(
+        error.code == ErrorCode::kTimeout ? ErrorCode::kLedgerUnavailable : error.code,
+        "uploads from other computers may be missing: the ledger's catalog was not read: {}",
+        error.message);
+  }
+  if (log_.get_absent_count() > 0) {
+    return make_error(ErrorCode::kUnavailable,
+                      "uploads may be missing: no node supplies {} of the catalog",
+                      format_count(log_.get_absent_count(), "record"));
+  }
+  if (index_.get_undecrypted_count() == 0 || index_.has_all_replaced_keys()) return {};
+  return make_error(
+      ErrorCode::kCorruptData,
+      "uploads may be missing: this secret does not decrypt {} of the catalog; use the newest "
+      "recovery kit, or run `larkspur key rotate` if somebody else may have the secret",
+      format_count(index_.get_undecrypted_count(), "record"));
+}
+
 Result<> Catalog::check_complete() const {
-  if (log_.get_absent_count() == 0) return {};
-  return make_error(ErrorCode::kUnavailable,
-                    "--all may have omitted uploads: no node supplies {} of the catalog",
-                    format_count(log_.get_absent_count(), "record"));
+  RETURN_IF_ERROR(check_listing());
+  return replication_;
+}
+
+Task<Result<>> Catalog::wait_for_lease(uint64_t lease_id) {
+  EventLoop& loop = session_->get_loop();
+  for (TimePoint change_time = loop.get_time();
+       loop.get_time() - change_time < kLeaseWaitTimeout;) {
+    const uint64_t revision = index_.get_last_revision();
+    CO_ASSIGN_OR_RETURN(const bool has_lease, co_await log_.try_acquire_lease(lease_id));
+    CO_RETURN_IF_ERROR(index_.add_records(log_.take_new_records()));
+    if (has_lease) break;
+    if (index_.get_last_revision() != revision) change_time = loop.get_time();
+    co_await sleep_for(loop, kLeasePollInterval);
+  }
+  co_return {};
+}
+
+Task<Result<>> Catalog::apply_paid_change(std::function<Task<Change>()> compute_change) {
+  const uint64_t lease_id = SystemRandom()();
+  CO_RETURN_IF_ERROR(co_await wait_for_lease(lease_id));
+  TaskScope renewal(session_->get_loop());
+  renewal.spawn(renew_lease(session_->get_loop(), log_, lease_id));
+  const Result<> result = co_await apply_change(std::move(compute_change));
+  renewal.cancel_all();
+  co_await log_.update_lease(lease_id, true);
+  co_return result;
 }
 
 Task<Result<>> Catalog::apply_change(std::function<Task<Change>()> compute_change) {
@@ -79,7 +139,8 @@ Task<Result<>> Catalog::replicate_link(Link link) {
   // Another computer may have forgotten the upload since the previous request.
   CO_RETURN_IF_ERROR(index_.add_records(log_.take_new_records()));
   CO_RETURN_IF_ERROR(get_upload(link.to_text()));
-  co_return {};
+  CO_ASSIGN_OR_RETURN(const Home home, Home::locate(session_->get_options().home));
+  co_return home.ensure_recovery_kit();
 }
 
 Result<wire::CatalogEntry> Catalog::get_upload(const std::string& link) const {

@@ -13,23 +13,29 @@ class Catalog {
   using Change = Result<std::optional<wire::CatalogEntry>>;
   using Modifier = std::function<Result<>(wire::CatalogEntry&)>;
 
+  // Both also store on the nodes the links that an interrupted command, or release 0.1.0, did not.
   // Fails unless the ledger answers.
   static Task<Result<Catalog>> open_synchronized(Session& session);
-  // Warns and uses the home's copy if the ledger does not answer promptly. The copy may lack an
-  // upload or give a project's earlier link, so the caller only shows it.
+  // Uses the home's copy if the ledger does not answer promptly. The copy may lack an upload or
+  // give a project's earlier link, so the caller only shows it, and ends with check_listing.
   static Task<Result<Catalog>> open_for_listing(Session& session);
 
   const CatalogIndex& get_index() const { return index_; }
-  bool is_synchronized() const { return is_synchronized_; }
+  bool is_synchronized() const { return synchronization_.has_value(); }
   size_t get_unreadable_count() const {
     return log_.get_absent_count() + index_.get_undecrypted_count();
   }
-  // Fails with kUnavailable if neither the ledger nor a node has supplied some record.
+  // Fails if the index may lack an upload.
+  Result<> check_listing() const;
+  // Also fails if the nodes may lack a link.
   Result<> check_complete() const;
 
   // Writes the result of `compute_change` by compare-and-swap: if another computer has changed the
   // catalog meanwhile, it updates the index and calls `compute_change` again.
   Task<Result<>> apply_change(std::function<Task<Change>()> compute_change);
+  // The same for a `compute_change` that pays for chunks. It waits for the catalog's lease, so that
+  // concurrent writers do not each pay again.
+  Task<Result<>> apply_paid_change(std::function<Task<Change>()> compute_change);
   // Applies `modify` to the listed upload that has `link` or has replaced it.
   Task<Result<>> modify_upload(std::string link, Modifier modify);
   // Returns once the recovery key leads to the listed `link` even if the home is lost and the
@@ -41,13 +47,15 @@ class Catalog {
       : session_(&session), log_(std::move(log)), index_(session.get_secret()) {}
 
   static Task<Result<Catalog>> open(Session& session, bool needs_ledger);
+  Task<Result<>> wait_for_lease(uint64_t lease_id);
   Task<Change> compute_modification(const std::string& link, const Modifier& modify) const;
   Result<wire::CatalogEntry> get_upload(const std::string& link) const;
 
   Session* session_;
   CatalogLog log_;
   CatalogIndex index_;
-  bool is_synchronized_ = false;
+  Result<> synchronization_;
+  Result<> replication_;
 };
 
 }  // namespace larkspur::client_app

@@ -24,6 +24,17 @@ std::string describe_verdict(const wire::Verdict& verdict) {
                      format_local_time(verdict.unix_time_s()));
 }
 
+// A project's later link has all content of an earlier one, so a bad result still applies to it.
+void inherit_verdicts(const CatalogIndex& index, std::map<std::string, wire::Verdict>& verdicts) {
+  for (const auto& [link, verdict] : std::map(verdicts)) {
+    if (verdict.result() == "intact" || verdict.result() == "safe_to_erase") continue;
+    const auto upload = index.find_link(link);
+    if (!upload) continue;
+    wire::Verdict& latest = verdicts[upload->link()];
+    if (verdict.unix_time_s() > latest.unix_time_s()) latest = verdict;
+  }
+}
+
 void add_saved_item(Session& session, const wire::CatalogEntry& entry, UploadState state,
                     std::string title) {
   constexpr std::array kStateNames = {"saved", "forgotten", "replaced"};
@@ -107,7 +118,8 @@ void report_upload(Session& session, const std::string& name, const std::string&
 
 Task<Result<>> run_list_uploads(Session& session, UploadState state) {
   CO_ASSIGN_OR_RETURN(const Catalog catalog, co_await Catalog::open_for_listing(session));
-  CO_ASSIGN_OR_RETURN(const auto verdicts, co_await read_verdicts(session.get_state()));
+  CO_ASSIGN_OR_RETURN(auto verdicts, co_await read_verdicts(session.get_state()));
+  inherit_verdicts(catalog.get_index(), verdicts);
   CO_ASSIGN_OR_RETURN(auto unfinished, co_await list_unfinished_uploads(session.get_state()));
   if (state != UploadState::kListed) unfinished.clear();
   std::vector<wire::CatalogEntry> uploads = catalog.get_index().list_uploads(state);
@@ -126,8 +138,9 @@ Task<Result<>> run_list_uploads(Session& session, UploadState state) {
     add_saved_item(session, entry, state, names[index]);
   }
   for (const UnfinishedUpload& upload : unfinished) add_unfinished_item(session, upload);
-  if (uploads.empty() && unfinished.empty()) report.get_output().text = "No uploads.";
-  co_return {};
+  if (uploads.empty() && unfinished.empty() && catalog.check_listing())
+    report.get_output().text = "No uploads.";
+  co_return catalog.check_listing();
 }
 
 Task<Result<>> run_rename(Session& session, std::string upload, std::string new_name) {

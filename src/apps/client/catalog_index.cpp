@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "core/hash.hpp"
 #include "core/unicode.hpp"
@@ -75,6 +76,11 @@ std::string compute_upload_id(const wire::CatalogEntry& entry) {
   return compute_sha256({entry.link()}).to_hex().substr(0, kUploadIdLength);
 }
 
+bool has_upload_id(std::string_view name) {
+  const std::string_view id = name.substr(name.rfind('@') + 1);
+  return name.contains('@') && id.size() == kUploadIdLength && decode_hex(id);
+}
+
 std::vector<std::string> list_unique_names(const std::vector<wire::CatalogEntry>& uploads) {
   std::map<std::string_view, size_t> name_counts;
   for (const wire::CatalogEntry& entry : uploads) ++name_counts[entry.name()];
@@ -86,7 +92,8 @@ std::vector<std::string> list_unique_names(const std::vector<wire::CatalogEntry>
   return names;
 }
 
-CatalogIndex::CatalogIndex(const Secret& secret) : catalog_keys_{secret.derive_catalog_key()} {
+CatalogIndex::CatalogIndex(const Secret& secret)
+    : generation_(secret.get_generation()), catalog_keys_{secret.derive_catalog_key()} {
   if (secret.rotated_key) catalog_keys_.push_back(Secret{secret.key}.derive_catalog_key());
 }
 
@@ -103,7 +110,8 @@ Result<> CatalogIndex::add_records(std::map<ChunkAddress, std::string> records) 
       }
       ASSIGN_OR_RETURN(wire::CatalogEntry entry, parse_entry(*plaintext));
       if (const auto key = CipherKey::from_bytes(entry.previous_catalog_key())) {
-        catalog_keys_.push_back(*key);
+        if (std::ranges::count(catalog_keys_, *key) == 0) catalog_keys_.push_back(*key);
+        replacing_records_.insert(address);
       } else {
         add_entry(address, std::move(entry));
       }
@@ -118,11 +126,26 @@ void CatalogIndex::add_entry(const ChunkAddress& address, wire::CatalogEntry ent
     auto& successor = successors_[entry.replaced_link()];
     successor = std::max(successor, {entry.revision(), entry.link()});
     entry.clear_replaced_link();
+    replacing_records_.insert(address);
+  }
+  if (entry.has_charge()) {
+    Amount& amount = counted_charges_[entry.charge().token()];
+    amount = std::max(amount, Amount{entry.charge().amount()});
+    entry.clear_charge();
   }
   Item& item = items_[entry.link()];
-  if (std::pair(entry.revision(), address) > std::pair(item.entry.revision(), item.address)) {
-    item = {address, std::move(entry)};
+  const std::pair record(entry.revision(), address);
+  item.first_record = std::min(item.first_record.value_or(record), record);
+  if (record > std::pair(item.entry.revision(), item.address)) {
+    item.address = address;
+    item.entry = std::move(entry);
   }
+}
+
+std::set<ChunkAddress> CatalogIndex::list_link_records() const {
+  std::set<ChunkAddress> addresses = replacing_records_;
+  for (const Item& item : items_ | std::views::values) addresses.insert(item.first_record->second);
+  return addresses;
 }
 
 const wire::CatalogEntry* CatalogIndex::find_successor(const wire::CatalogEntry& entry) const {
@@ -165,11 +188,19 @@ Result<std::optional<wire::CatalogEntry>> CatalogIndex::find_name(std::string_vi
   std::vector<wire::CatalogEntry> matches = list_uploads();
   const bool has_exact_match =
       std::ranges::find(matches, name, &wire::CatalogEntry::name) != matches.end();
+  // Each addition gives a project a new link, but a repeated command has the ID of an earlier one.
+  const std::string id =
+      folded_name.contains('@') ? folded_name.substr(folded_name.rfind('@') + 1) : "";
+  std::set<std::string> identified_links;
+  for (const auto& [link, item] : items_) {
+    if (id.empty() || compute_upload_id(item.entry) != id) continue;
+    if (const auto upload = find_link(link)) identified_links.insert(upload->link());
+  }
   std::erase_if(matches, [&](const wire::CatalogEntry& entry) {
     if (has_exact_match) return entry.name() != name;
     const std::string candidate = fold_case(clean_pasted_text(entry.name()));
-    return !folded_name.starts_with(candidate) ||
-           (folded_name != candidate && folded_name != candidate + "@" + compute_upload_id(entry));
+    return folded_name != candidate &&
+           (folded_name != candidate + "@" + id || !identified_links.contains(entry.link()));
   });
   if (matches.size() > 1) return make_ambiguity_error(name, matches);
   if (matches.empty()) return std::nullopt;

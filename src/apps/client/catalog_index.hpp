@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "apps/client/secret.hpp"
@@ -13,6 +14,8 @@ std::string encrypt_catalog_entry(const CipherKey& catalog_key, wire::CatalogEnt
 
 // Returns the ID in "NAME@ID", which tells apart uploads of one name and does not reveal the link.
 std::string compute_upload_id(const wire::CatalogEntry& entry);
+// Returns whether `name` has the form "NAME@ID".
+bool has_upload_id(std::string_view name);
 // Returns "NAME" for each of `uploads`, or "NAME@ID" if several have that name.
 std::vector<std::string> list_unique_names(const std::vector<wire::CatalogEntry>& uploads);
 
@@ -30,6 +33,15 @@ class CatalogIndex {
   Result<> add_records(std::map<ChunkAddress, std::string> records);
   size_t get_undecrypted_count() const { return undecrypted_records_.size(); }
   uint64_t get_last_revision() const { return last_revision_; }
+  // Returns whether the secret was rotated, and all its earlier keys are known. A record that does
+  // not decrypt was then written under none of the owner's secrets, but by a thief.
+  bool has_all_replaced_keys() const {
+    return generation_ > 0 && std::ssize(catalog_keys_) > generation_;
+  }
+  // Returns, by the token of a wire::UploadCharge, how much of it the entries' costs include.
+  const std::map<int64_t, Amount>& get_counted_charges() const { return counted_charges_; }
+  // Returns the records that add or replace a link, or lead to an earlier key.
+  std::set<ChunkAddress> list_link_records() const;
 
   // Returns the oldest upload first.
   std::vector<wire::CatalogEntry> list_uploads(UploadState state = UploadState::kListed) const;
@@ -38,7 +50,8 @@ class CatalogIndex {
   // Returns the listed upload that has `link` or has replaced it.
   std::optional<wire::CatalogEntry> find_link(const std::string& link) const;
   // Finds the listed upload "NAME" or "NAME@ID". Without an exact match, it ignores letter case
-  // and what pasting changes. Fails with kInvalidArgument if several uploads match.
+  // and what pasting changes. ID may be that of an earlier link. Fails with kInvalidArgument if
+  // several uploads match.
   Result<std::optional<wire::CatalogEntry>> find_name(std::string_view name) const;
   // Returns the address of the record that counts for the known `link`.
   const ChunkAddress& get_record_address(const std::string& link) const {
@@ -49,13 +62,17 @@ class CatalogIndex {
   struct Item {
     ChunkAddress address;
     wire::CatalogEntry entry;
+    std::optional<std::pair<uint64_t, ChunkAddress>> first_record;  // With its revision.
   };
 
   void add_entry(const ChunkAddress& address, wire::CatalogEntry entry);
   // Returns the entry that has replaced `entry`, or null.
   const wire::CatalogEntry* find_successor(const wire::CatalogEntry& entry) const;
 
+  int generation_;
   std::vector<CipherKey> catalog_keys_;
+  std::map<int64_t, Amount> counted_charges_;
+  std::set<ChunkAddress> replacing_records_;  // Each replaces a link or a key.
   std::map<ChunkAddress, std::string> undecrypted_records_;
   std::map<std::string, Item> items_;  // By link.
   // By replaced link: the revision and the link of the replacement.

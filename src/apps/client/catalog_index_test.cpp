@@ -91,5 +91,14 @@ TEST(CatalogIndex, FindsNameAsTypedAndRefusesAmbiguousOne) {
   EXPECT_EQ(index.find_name(qualified_name).value().value().link(), "b");
 }
 
+TEST(CatalogIndex, IdOfEarlierLinkFindsProject) {
+  CatalogIndex index(kSecret);
+  const auto first = make_entry(1, "a", "Film");
+  for (const auto& entry : {first, make_entry(2, "b", "Film"), make_entry(3, "c", "Film", "a")})
+    add_entry(index, entry);
+  EXPECT_EQ(index.find_name("Film@" + compute_upload_id(first)).value().value().link(), "c");
+  EXPECT_FALSE(index.find_name("Other@" + compute_upload_id(first)).value());
+}
+
 }  // namespace
 }  // namespace larkspur::client_app

@@ -11,6 +11,9 @@ using sqlite::Row;
 constexpr Duration kFetchRetryInterval = 10min;
 constexpr Duration kRecordFetchTimeout = 8s;
 constexpr size_t kMaxConcurrentFetchCount = 64;
+constexpr Duration kBacklogStoreTimeout = 15s;
+// Each needs a request to the ledger, which admits 64 of one key.
+constexpr size_t kBacklogBatchSize = 16;
 
 // An empty `value` keeps the stored one.
 Result<> write_record(Database& database, const ChunkAddress& address, std::string_view value,
@@ -60,6 +63,11 @@ Result<> CatalogLog::read_home(Database& database) {
         cursor_.set_sequence(row.get_integer(0));
         cursor_.set_digest(std::string(row.get_bytes(1)));
         fetch_unix_time_s_ = row.get_integer(2);
+      }));
+  RETURN_IF_ERROR(
+      database.for_each_row("SELECT address FROM replicated_records", {}, [&](const Row& row) {
+        if (const auto address = ChunkAddress::from_bytes(row.get_bytes(0)))
+          replicated_addresses_.insert(*address);
       }));
   return database.for_each_row(
       "SELECT address, value, is_at_ledger FROM catalog_records", {}, [&](const Row& row) {
@@ -135,9 +143,9 @@ Task<Result<bool>> CatalogLog::append_if_current(std::string value) {
   wire::SyncCatalogRequest request;
   request.add_values(value);
   request.set_is_conditional(true);
-  CO_ASSIGN_OR_RETURN(wire::Signed proof, co_await exchange_records(std::move(request)));
-  if (proof.body().empty()) co_return false;
-  unused_proofs_[compute_chunk_address(value)] = std::move(proof);
+  CO_ASSIGN_OR_RETURN(const auto response, co_await exchange_records(std::move(request)));
+  if (!response.has_proof()) co_return false;
+  unused_proofs_[compute_chunk_address(value)] = response.proof();
   co_return true;
 }
 
@@ -145,26 +153,80 @@ Task<Result<>> CatalogLog::replicate_record(ChunkAddress address) {
   if (!unused_proofs_.contains(address)) {
     wire::SyncCatalogRequest request;
     request.add_values(records_.at(address));
-    CO_ASSIGN_OR_RETURN(unused_proofs_[address], co_await exchange_records(std::move(request)));
+    CO_ASSIGN_OR_RETURN(const auto response, co_await exchange_records(std::move(request)));
+    unused_proofs_[address] = response.proof();
   }
   wire::Signed proof = std::move(unused_proofs_.extract(address).mapped());
-  co_return co_await store_record_on_nodes(*session_, records_.at(address), std::move(proof));
+  co_return co_await store_record(address, std::move(proof));
 }
 
-Task<Result<wire::Signed>> CatalogLog::exchange_records(wire::SyncCatalogRequest request,
-                                                        std::optional<Duration> request_timeout) {
-  wire::Signed proof;
+Task<Result<>> CatalogLog::store_record(ChunkAddress address, wire::Signed proof) {
+  CO_RETURN_IF_ERROR(
+      co_await store_record_on_nodes(*session_, records_.at(address), std::move(proof)));
+  replicated_addresses_.insert(address);
+  // If this write is lost, a later command stores the record again.
+  session_->get_state().submit_mutation([address](Database& database) {
+    return database.execute("INSERT OR IGNORE INTO replicated_records VALUES (?)", {address});
+  });
+  co_return {};
+}
+
+Task<Result<>> CatalogLog::store_backlog_record(ChunkAddress address) {
+  // Several of these run at once, so none advances the cursor.
+  wire::SyncCatalogRequest request;
+  *request.mutable_after() = cursor_;
+  request.add_values(records_.at(address));
+  CO_ASSIGN_OR_RETURN(const auto response, co_await session_->call_ledger(request));
+  co_return co_await store_record(address, response.proof());
+}
+
+Task<Result<>> CatalogLog::replicate_backlog(std::set<ChunkAddress> addresses) {
+  std::erase_if(addresses, [&](const ChunkAddress& address) {
+    return replicated_addresses_.contains(address);
+  });
+  EventLoop& loop = session_->get_loop();
+  while (!addresses.empty()) {
+    std::vector<Task<Result<>>> stores;
+    while (!addresses.empty() && stores.size() < kBacklogBatchSize) {
+      const ChunkAddress address = addresses.extract(addresses.begin()).value();
+      stores.push_back(run_with_timeout(loop, kBacklogStoreTimeout, store_backlog_record(address)));
+    }
+    for (const Result<>& result : co_await gather(loop, std::move(stores)))
+      CO_RETURN_IF_ERROR(result);
+  }
+  co_return {};
+}
+
+Task<Result<bool>> CatalogLog::try_acquire_lease(uint64_t lease_id) {
+  wire::SyncCatalogRequest request;
+  request.set_lease_id(lease_id);
+  CO_ASSIGN_OR_RETURN(const auto response, co_await exchange_records(std::move(request)));
+  co_return !response.is_lease_refused();
+}
+
+Task<> CatalogLog::update_lease(uint64_t lease_id, bool releases_lease) const {
+  wire::SyncCatalogRequest request;
+  *request.mutable_after() = cursor_;
+  request.set_lease_id(lease_id);
+  request.set_releases_lease(releases_lease);
+  std::ignore = co_await run_with_timeout(session_->get_loop(), kCatalogLeaseDuration / 3,
+                                          session_->call_ledger(request));
+}
+
+Task<Result<wire::SyncCatalogResponse>> CatalogLog::exchange_records(
+    wire::SyncCatalogRequest request, std::optional<Duration> request_timeout) {
+  std::optional<wire::SyncCatalogResponse> first_page;
   for (bool has_more = true; has_more; request.Clear()) {
     *request.mutable_after() = cursor_;
     auto call = session_->call_ledger(request);
     if (request_timeout)
       call = run_with_timeout(session_->get_loop(), *request_timeout, std::move(call));
     CO_ASSIGN_OR_RETURN(wire::SyncCatalogResponse page, co_await call);
-    if (page.has_proof()) proof = page.proof();
+    if (!first_page) first_page = page;
     has_more = page.has_more();
     CO_RETURN_IF_ERROR(co_await apply_page(std::move(page)));
   }
-  co_return proof;
+  co_return *std::move(first_page);
 }
 
 Task<Result<>> CatalogLog::apply_page(wire::SyncCatalogResponse page) {

@@ -31,6 +31,13 @@ class CatalogLog {
   // Returns once the ledger has the known record `address` intact, and a majority of its group has
   // signed receipts.
   Task<Result<>> replicate_record(ChunkAddress address);
+  // Stores on nodes those of the known `addresses` that this home has not stored yet. It does not
+  // wait through an outage.
+  Task<Result<>> replicate_backlog(std::set<ChunkAddress> addresses);
+  // Takes the catalog's lease, unless another writer has it, and reads the new records.
+  Task<Result<bool>> try_acquire_lease(uint64_t lease_id);
+  // Renews or releases the lease. If that fails, it expires.
+  Task<> update_lease(uint64_t lease_id, bool releases_lease) const;
 
  private:
   explicit CatalogLog(Session& session) : session_(&session) {}
@@ -38,10 +45,12 @@ class CatalogLog {
   Result<> read_home(sqlite::Database& database);
   // Returns whether `value` matches `address`.
   bool add_record(const ChunkAddress& address, const std::string& value);
-  // Sends `request` and reads all pages. Returns the proof in the first response.
-  Task<Result<wire::Signed>> exchange_records(wire::SyncCatalogRequest request,
-                                              std::optional<Duration> request_timeout = {});
+  // Sends `request` and reads all pages. Returns the first one.
+  Task<Result<wire::SyncCatalogResponse>> exchange_records(
+      wire::SyncCatalogRequest request, std::optional<Duration> request_timeout = {});
   Task<Result<>> apply_page(wire::SyncCatalogResponse page);
+  Task<Result<>> store_record(ChunkAddress address, wire::Signed proof);
+  Task<Result<>> store_backlog_record(ChunkAddress address);
   Task<> fetch_absent_records();
   Task<> fetch_absent_record(ChunkAddress address);
 
@@ -51,7 +60,8 @@ class CatalogLog {
   Records new_records_;
   std::set<ChunkAddress> absent_addresses_;
   int64_t fetch_unix_time_s_ = 0;  // When nodes were last asked for all of `absent_addresses_`.
-  std::set<ChunkAddress> addresses_at_ledger_;  // Of the records that the ledger has intact.
+  std::set<ChunkAddress> addresses_at_ledger_;   // Of the records that the ledger has intact.
+  std::set<ChunkAddress> replicated_addresses_;  // For which this home has seen receipts.
   std::map<ChunkAddress, wire::Signed> unused_proofs_;
 };
 

@@ -20,8 +20,8 @@ using Matches = std::map<std::string, wire::FileList>;
 
 // `names` has the case-folded name of each of the `encoded_files`, followed by '/'. Most lists have
 // no match, and are never decoded.
-wire::FileList select_files(const std::string& folded_pattern, std::string_view names,
-                            std::string_view encoded_files) {
+Result<wire::FileList> select_files(const std::string& folded_pattern, std::string_view names,
+                                    std::string_view encoded_files) {
   std::vector<int> indexes;
   for (int index = 0; names.contains('/'); ++index) {
     const std::string_view name = names.substr(0, names.find('/'));
@@ -30,10 +30,10 @@ wire::FileList select_files(const std::string& folded_pattern, std::string_view 
   }
   wire::FileList selected;
   if (indexes.empty()) return selected;
-  const auto list = parse_message<wire::FileList>(encoded_files).value_or(wire::FileList());
-  for (const int index : indexes) {
-    if (index < list.files_size()) *selected.add_files() = list.files(index);
-  }
+  ASSIGN_OR_RETURN(const auto list, parse_message<wire::FileList>(encoded_files));
+  if (indexes.back() >= list.files_size())
+    return make_error(ErrorCode::kCorruptData, "a stored list has fewer files than names");
+  for (const int index : indexes) *selected.add_files() = list.files(index);
   return selected;
 }
 
@@ -42,8 +42,9 @@ Task<Result<Matches>> search_stored_lists(StateDatabase& state, const std::strin
     Matches matches;
     RETURN_IF_ERROR(database.for_each_row(
         "SELECT link, names, files FROM file_lists", {}, [&](const sqlite::Row& row) {
-          matches.emplace(row.get_bytes(0),
-                          select_files(folded_pattern, row.get_bytes(1), row.get_bytes(2)));
+          // A damaged list is read again from its manifest.
+          if (auto files = select_files(folded_pattern, row.get_bytes(1), row.get_bytes(2)))
+            matches.emplace(row.get_bytes(0), *std::move(files));
         }));
     return matches;
   });
@@ -156,12 +157,13 @@ Task<Result<>> run_find(Session& session, std::string pattern) {
       return database.execute("DELETE FROM file_lists WHERE link = ?", {unlisted_link});
     });
   }
-  if (!has_match) {
+  if (!has_match && failures.count == 0 && catalog.check_listing()) {
     report.get_output().text =
         fmt::format("No file name matches '{}'. To find a part of a name, use '*PART*'.\n",
                     escape_text(pattern));
   }
   add_failures(report.get_output(), "failure", failures);
+  CO_RETURN_IF_ERROR(catalog.check_listing());
   co_return check_no_failures(failures, "upload", "searched");
 }
 

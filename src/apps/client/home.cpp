@@ -1,8 +1,7 @@
 #include "apps/client/home.hpp"
 
-#include <cstdlib>
+#include <spdlog/spdlog.h>
 
-#include "apps/client/pasted_text.hpp"
 #include "core/file.hpp"
 #include "core/random.hpp"
 #include "platform/process.hpp"
@@ -12,40 +11,33 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kRecoveryKit = R"(Larkspur recovery kit
-
-Keep a copy of this file away from this computer. Without the recovery key, the list of your
-uploads, their links and your balance are lost with the computer, and nobody can restore them.
-Anyone who has the key can read all your footage and spend your balance.
-
-Recovery key: {}
-Account:      {}
-
-On a new computer, run:
-
-    larkspur init --recovery-key recovery-kit.txt
-
-It uses the network file below. If you have a newer one, add --network network.json.
-
-{})";
-constexpr size_t kMaxRecoveryKitSize = 2 * kMiB;
-
 Result<> write_secret(const fs::path& path, const Secret& secret, Overwrite overwrite) {
   return write_file(path, secret.to_recovery_key() + "\n", overwrite);
 }
 
-}  // namespace
-
-Result<NetworkConfig> read_recovery_kit_network(const fs::path& path) {
-  ASSIGN_OR_RETURN(const std::string text, read_file(path, kMaxRecoveryKitSize));
-  const size_t start = std::min(text.find('{'), text.size());
-  const std::string json = unwrap_lines(text.substr(start));
-  auto network = NetworkConfig::from_json(json.substr(0, json.rfind('}') + 1));
-  if (network || network.error().code == ErrorCode::kUnsupportedVersion) return network;
-  return make_error(ErrorCode::kInvalidNetworkFile,
-                    "'{}' does not end with an intact network file; add --network FILE",
-                    path.string());
+Result<RecoveryKit> read_home_secrets(const fs::path& path) {
+  auto kit = RecoveryKit::from_file(path);
+  if (!kit && kit.error().code == ErrorCode::kInvalidRecoveryKey)
+    kit.error().message += "; `larkspur init --recovery-key FILE` repairs the home";
+  return kit;
 }
+
+void add_pending_secrets(RecoveryKit& kit, const RecoveryKit& other) {
+  if (other.secret != kit.secret) return;
+  for (const Secret& secret : other.pending_secrets) {
+    if (!kit.contains_secret(secret)) kit.pending_secrets.push_back(secret);
+  }
+}
+
+// Returns nullopt if `path` is absent or damaged.
+Result<std::optional<RecoveryKit>> read_if_intact(const fs::path& path) {
+  if (is_absent(path)) return std::nullopt;
+  auto kit = RecoveryKit::from_file(path);
+  if (!kit && kit.error().code == ErrorCode::kInvalidRecoveryKey) return std::nullopt;
+  return kit;
+}
+
+}  // namespace
 
 Result<Home> Home::locate(const fs::path& directory) {
   if (!directory.empty()) return Home(directory);
@@ -57,7 +49,7 @@ Result<Home> Home::locate(const fs::path& directory) {
 }
 
 Result<> Home::initialize(const NetworkConfig& network,
-                          std::optional<Secret> recovered_secret) const {
+                          const std::optional<RecoveryKit>& recovered) const {
   if (!is_absent(get_network_path())) {
     const auto current = read_network();
     if (!current && current.error().code == ErrorCode::kUnsupportedVersion) {
@@ -69,55 +61,108 @@ Result<> Home::initialize(const NetworkConfig& network,
                         directory_.string(), current->id.to_hex(), network.id.to_hex());
     }
     // A recovery kit holds the file of its day, which the next command updates again.
-    if (current && current->sequence > 0 && *current != network && !recovered_secret) {
+    if (current && current->sequence > 0 && *current != network && !recovered) {
       RETURN_IF_ERROR(current->check_update(network));
     }
   }
   RETURN_IF_ERROR(ensure_directory(directory_));
-  ASSIGN_OR_RETURN(const Secret secret, ensure_secret(recovered_secret));
-  RETURN_IF_ERROR(write_file(get_network_path(), network.to_json(), Overwrite::kYes, 0644));
-  const AccountId account = secret.derive_account_id();
-  return write_file(
-      get_recovery_kit_path(),
-      fmt::format(kRecoveryKit, secret.to_recovery_key(), account.to_text(), network.to_json()),
-      Overwrite::kYes);
+  ASSIGN_OR_RETURN(std::optional<Secret> secret, select_secret(recovered));
+  if (!secret) secret = Secret{SystemRandom().generate_id<CipherKey>()};
+  // Of two concurrent calls with different secrets, one fails here.
+  if (!has_secret()) RETURN_IF_ERROR(write_secret(get_secret_path(), *secret, Overwrite::kNo));
+
+  RecoveryKit kit = collect_secrets(*secret);
+  if (recovered) add_pending_secrets(kit, *recovered);
+  RETURN_IF_ERROR(replace_secret_file(get_recovery_kit_path(), kit, kit.to_text(network)));
+  RETURN_IF_ERROR(replace_secret_file(get_secret_path(), kit, secret->to_recovery_key() + "\n"));
+  return write_file(get_network_path(), network.to_json(), Overwrite::kYes, 0644);
 }
 
-Result<Secret> Home::ensure_secret(std::optional<Secret> recovered_secret) const {
-  if (is_absent(get_secret_path())) {
-    if (!is_absent(get_recovery_kit_path())) {
-      // The kit may be the last copy of this home's secret.
-      ASSIGN_OR_RETURN(const Secret kit_secret, Secret::from_file(get_recovery_kit_path()));
-      RETURN_IF_ERROR(write_secret(get_secret_path(), kit_secret, Overwrite::kNo));
-    } else if (!recovered_secret && !is_absent(get_state_path())) {
-      return make_error(ErrorCode::kNotInitialized,
-                        "home '{}' has lost its secret; pass --recovery-key FILE",
-                        directory_.string());
-    } else {
-      const Secret secret =
-          recovered_secret.value_or(Secret{SystemRandom().generate_id<CipherKey>()});
-      RETURN_IF_ERROR(write_secret(get_secret_path(), secret, Overwrite::kNo));
-    }
+Result<std::optional<Secret>> Home::select_secret(
+    const std::optional<RecoveryKit>& recovered) const {
+  ASSIGN_OR_RETURN(auto newest, read_if_intact(get_secret_path()));
+  ASSIGN_OR_RETURN(const auto kit, read_if_intact(get_recovery_kit_path()));
+  if (newest && kit && newest->secret.key != kit->secret.key) {
+    return make_error(ErrorCode::kAlreadyExists,
+                      "'{}' is the recovery kit of another account than this home's, and is never "
+                      "overwritten; move it out of the home, and use it with another --home",
+                      get_recovery_kit_path().string());
   }
+  if (!newest || (kit && kit->secret.get_generation() > newest->secret.get_generation()))
+    newest = kit;
+  if (!recovered) {
+    if (newest) return newest->secret;
+    for (const fs::path& path : {get_secret_path(), get_recovery_kit_path()}) {
+      if (!is_absent(path)) RETURN_IF_ERROR(read_home_secrets(path));
+    }
+    if (is_absent(get_state_path())) return std::nullopt;
+    return make_error(ErrorCode::kNotInitialized,
+                      "home '{}' has lost its secret; pass --recovery-key FILE",
+                      directory_.string());
+  }
+  if (newest && recovered->secret.key != newest->secret.key) {
+    return make_error(
+        ErrorCode::kAlreadyExists,
+        "home '{}' has another secret, which is never overwritten; use another --home",
+        directory_.string());
+  }
+  if (newest && recovered->contains_secret(newest->secret)) return newest->secret;
+  if (newest && recovered->secret.get_generation() < newest->secret.get_generation()) {
+    return make_error(ErrorCode::kAlreadyExists,
+                      "`larkspur key rotate` has replaced this recovery key, and home '{}' "
+                      "already has a newer one; keep a copy of '{}' instead",
+                      directory_.string(), get_recovery_kit_path().string());
+  }
+  return recovered->secret;
+}
+
+RecoveryKit Home::collect_secrets(const Secret& secret) const {
+  RecoveryKit kit{secret};
+  // An unreadable file is not lost: replace_secret_file keeps it or fails.
+  if (const auto next = RecoveryKit::from_file(get_secret_path("next", secret)))
+    kit.pending_secrets.push_back(next->secret);
+  if (const auto existing = RecoveryKit::from_file(get_recovery_kit_path()))
+    add_pending_secrets(kit, *existing);
+  return kit;
+}
+
+Result<> Home::replace_secret_file(const fs::path& path, const RecoveryKit& kept,
+                                   const std::string& text) const {
+  ASSIGN_OR_RETURN(const auto existing, read_if_intact(path));
+  if (existing) {
+    std::vector<Secret> secrets = existing->pending_secrets;
+    secrets.push_back(existing->secret);
+    for (const Secret& secret : secrets) {
+      if (kept.contains_secret(secret)) continue;
+      RETURN_IF_ERROR(write_secret(get_secret_path("replaced", secret), secret, Overwrite::kYes));
+    }
+  } else if (!is_absent(path)) {
+    const std::string name = path.filename().string();
+    const std::string new_name =
+        "corrupt-" + encode_hex(SystemRandom().generate_bytes(4)) + "-" + name;
+    RETURN_IF_ERROR(rename_sibling(name, directory_ / new_name, Overwrite::kNo));
+    spdlog::warn("'{}' is corrupt and was renamed to '{}'", path.string(), new_name);
+  }
+  RETURN_IF_ERROR(write_file(path, text, Overwrite::kYes));
+  if (!existing || path != get_secret_path()) return {};
+  const fs::path next_path = get_secret_path("next", existing->secret);
+  std::error_code ignored;
+  if (const auto next = RecoveryKit::from_file(next_path); next && next->secret == kept.secret)
+    fs::remove(next_path, ignored);
+  return {};
+}
+
+Result<> Home::ensure_recovery_kit() const {
   ASSIGN_OR_RETURN(const Secret secret, read_secret());
-  if (recovered_secret.value_or(secret) == secret) return secret;
-  if (recovered_secret->key == secret.key) {
-    if (recovered_secret->get_generation() < secret.get_generation()) {
-      return make_error(ErrorCode::kAlreadyExists,
-                        "`larkspur key rotate` has replaced this recovery key, and home '{}' "
-                        "already has a newer one; keep a copy of '{}' instead",
-                        directory_.string(), get_recovery_kit_path().string());
-    }
-    RETURN_IF_ERROR(write_secret(get_secret_path("replaced", secret), secret, Overwrite::kYes));
-    RETURN_IF_ERROR(write_secret(get_secret_path(), *recovered_secret, Overwrite::kYes));
-    std::error_code ignored;
-    const fs::path next_path = get_secret_path("next", secret);
-    if (Secret::from_file(next_path) == *recovered_secret) fs::remove(next_path, ignored);
-    return *recovered_secret;
-  }
-  return make_error(ErrorCode::kAlreadyExists,
-                    "home '{}' has another secret, which is never overwritten; use another --home",
-                    directory_.string());
+  ASSIGN_OR_RETURN(const auto kit, read_if_intact(get_recovery_kit_path()));
+  if (kit && kit->contains_secret(secret)) return {};
+  ASSIGN_OR_RETURN(const NetworkConfig network, read_network());
+  RETURN_IF_ERROR(initialize(network, std::nullopt));
+  spdlog::warn(
+      "'{}' lacked this home's secret and was written again; copy it to a safe place AWAY FROM "
+      "THIS COMPUTER",
+      get_recovery_kit_path().string());
+  return {};
 }
 
 fs::path Home::get_secret_path(std::string_view role, const Secret& secret) const {
@@ -133,7 +178,10 @@ Result<Secret> Home::prepare_next_secret() const {
     rotated_key.bytes[0] = secret.get_generation() + 1;
     RETURN_IF_ERROR(write_secret(path, {secret.key, rotated_key}, Overwrite::kNo));
   }
-  return Secret::from_file(path);
+  ASSIGN_OR_RETURN(const RecoveryKit next, RecoveryKit::from_file(path));
+  ASSIGN_OR_RETURN(const NetworkConfig network, read_network());
+  RETURN_IF_ERROR(initialize(network, std::nullopt));
+  return next.secret;
 }
 
 bool Home::has_secret() const { return !is_absent(get_secret_path()); }
@@ -148,7 +196,13 @@ Result<> Home::check_initialized(const fs::path& path) const {
 
 Result<Secret> Home::read_secret() const {
   RETURN_IF_ERROR(check_initialized(get_secret_path()));
-  return Secret::from_file(get_secret_path());
+  ASSIGN_OR_RETURN(const RecoveryKit kit, read_home_secrets(get_secret_path()));
+  return kit.secret;
+}
+
+Result<RecoveryKit> Home::read_secrets() const {
+  ASSIGN_OR_RETURN(const Secret secret, read_secret());
+  return collect_secrets(secret);
 }
 
 Result<NetworkConfig> Home::read_network() const {

@@ -3,15 +3,12 @@
 #include <filesystem>
 #include <optional>
 
-#include "apps/client/secret.hpp"
-#include "protocol/network_config.hpp"
+#include "apps/client/recovery_kit.hpp"
 
 namespace larkspur::client_app {
 
-// Returns the network file at the end of a recovery kit.
-Result<NetworkConfig> read_recovery_kit_network(const std::filesystem::path& path);
-
-// The files of a client's home directory. All methods block.
+// The files of a client's home directory. All methods block. No method discards a secret, and after
+// a crash at any point the recovery kit has every secret that the ledger may accept.
 class Home {
  public:
   // An empty `directory` selects larkspur in the user's data directory.
@@ -20,14 +17,19 @@ class Home {
   // Creates the files that are missing, with `recovered_secret` or a new one, and updates the
   // network file. Returns kAlreadyExists if the home has another account or network. A rotated
   // secret of the same account replaces the home's, which stays in a file of its own.
-  Result<> initialize(const NetworkConfig& network, std::optional<Secret> recovered_secret) const;
+  Result<> initialize(const NetworkConfig& network,
+                      const std::optional<RecoveryKit>& recovered) const;
 
-  // Returns a rotated secret, which is durable before the ledger learns of it. Until it has
-  // replaced the home's secret, every call returns the same one.
+  // Returns a rotated secret, which is durable, also in the recovery kit, before the ledger learns
+  // of it. Until it has replaced the home's secret, every call returns the same one.
   Result<Secret> prepare_next_secret() const;
+  // Writes the recovery kit again, with a warning, if it lacks the home's secret. Returns
+  // kAlreadyExists if it is the kit of another account.
+  Result<> ensure_recovery_kit() const;
 
   bool has_secret() const;
-  // Both return kNotInitialized if the file is missing.
+  // These return kNotInitialized if the file is missing.
+  Result<RecoveryKit> read_secrets() const;
   Result<Secret> read_secret() const;
   Result<NetworkConfig> read_network() const;
 
@@ -43,7 +45,13 @@ class Home {
   // Returns the path of a further secret, which depends on the home's `secret`.
   std::filesystem::path get_secret_path(std::string_view role, const Secret& secret) const;
   Result<> check_initialized(const std::filesystem::path& path) const;
-  Result<Secret> ensure_secret(std::optional<Secret> recovered_secret) const;
+  // Returns the secret that initialize gives the home, or nullopt for a home without any.
+  Result<std::optional<Secret>> select_secret(const std::optional<RecoveryKit>& recovered) const;
+  RecoveryKit collect_secrets(const Secret& secret) const;
+  // Writes `text`, which has the secrets `kept`. Any other secret in `path` stays in a file of its
+  // own, and so does a damaged content.
+  Result<> replace_secret_file(const std::filesystem::path& path, const RecoveryKit& kept,
+                               const std::string& text) const;
 
   std::filesystem::path directory_;
 };

@@ -1,5 +1,7 @@
 #include "apps/client/key_rotation.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include "apps/client/catalog.hpp"
 
 namespace larkspur::client_app {
@@ -33,11 +35,7 @@ wire::RotateKeyRequest make_request(const Session& session, const Secret& new_se
   return request;
 }
 
-}  // namespace
-
-Task<Result<>> run_rotate_key(Session& session) {
-  CO_ASSIGN_OR_RETURN(const Home home, Home::locate(session.get_options().home));
-  CO_ASSIGN_OR_RETURN(const Secret new_secret, home.prepare_next_secret());
+Task<Result<>> rotate_secret(Session& session, const Home& home, const Secret& new_secret) {
   const wire::RotateKeyRequest request = make_request(session, new_secret);
   CO_ASSIGN_OR_RETURN(const auto response, co_await session.call_ledger(request));
   // The home changes its secret last, so that a repeated command completes this rotation instead of
@@ -46,13 +44,42 @@ Task<Result<>> run_rotate_key(Session& session) {
       co_await store_record_on_nodes(session, request.catalog_value(), response.proof());
   if (!stored) {
     co_return make_error(stored.error().code,
-                         "the old secret is disabled, but there is no new recovery kit until you "
-                         "repeat `larkspur key rotate` in this home: {}",
-                         stored.error().message);
+                         "the old secret is disabled, so copy '{}' away from this computer now, "
+                         "and repeat `larkspur key rotate`: {}",
+                         home.get_recovery_kit_path().string(), stored.error().message);
   }
-  CO_RETURN_IF_ERROR(home.initialize(session.get_network(), new_secret));
+  co_return home.initialize(session.get_network(), RecoveryKit{new_secret});
+}
 
+}  // namespace
+
+Task<Result<>> resume_rotation(Session& session, Error refusal) {
+  CO_ASSIGN_OR_RETURN(const Home home, Home::locate(session.get_options().home));
+  CO_ASSIGN_OR_RETURN(const RecoveryKit kit, home.read_secrets());
+  for (const Secret& secret : kit.pending_secrets) {
+    const Result<> result = co_await rotate_secret(session, home, secret);
+    if (result || result.error().code != ErrorCode::kPermissionDenied) co_return result;
+  }
+  co_return std::unexpected(std::move(refusal));
+}
+
+Task<Result<>> run_rotate_key(Session& session) {
+  CO_ASSIGN_OR_RETURN(const Home home, Home::locate(session.get_options().home));
+  CO_ASSIGN_OR_RETURN(const Secret new_secret, home.prepare_next_secret());
   const std::string kit_path = home.get_recovery_kit_path().string();
+  spdlog::info("'{}' now has the new secret; keep a copy of it even if this command fails",
+               kit_path);
+  if (Result<> result = co_await rotate_secret(session, home, new_secret); !result) {
+    if (result.error().code == ErrorCode::kAccountFrozen ||
+        result.error().code == ErrorCode::kPermissionDenied) {
+      result.error().message += fmt::format(
+          "; if the account is yours and you have no kit that can rotate it, ask the treasurer to "
+          "run `larkspur-ledger unfreeze {} --key {}`, then repeat this command in this home",
+          session.get_account().to_text(),
+          AccountId{new_secret.derive_account_key_pair().public_key}.to_text());
+    }
+    co_return result;
+  }
   session.get_report().get_output() = {
       {{"account", session.get_account().to_text()}, {"recovery_kit", kit_path}},
       fmt::format(kAdvice, kit_path)};

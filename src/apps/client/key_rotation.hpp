@@ -8,4 +8,8 @@ namespace larkspur::client_app {
 // same command completes the rotation.
 Task<Result<>> run_rotate_key(Session& session);
 
+// For a home whose secret the ledger refuses: completes the rotation to one of its pending secrets.
+// Returns `refusal` if the ledger accepts none. `session` keeps the old secret.
+Task<Result<>> resume_rotation(Session& session, Error refusal);
+
 }  // namespace larkspur::client_app

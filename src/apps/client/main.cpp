@@ -9,7 +9,7 @@ int main(int argument_count, char** arguments) {
   larkspur::client_app::add_commands(program);
   larkspur::client_app::add_linux_commands(program);
   return program.run(argument_count, arguments, [](std::string_view argument) {
-    return larkspur::client_app::parse_pasted_link(argument) ||
+    return larkspur::client_app::may_disclose_key(argument) ||
            larkspur::client_app::has_proxy_password(argument);
   });
 }

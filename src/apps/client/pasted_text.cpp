@@ -30,6 +30,16 @@ Result<LinkPath> parse_pasted_link(std::string_view text) {
   return LinkPath::from_text(text.substr(0, text.find_last_not_of('\r') + 1));
 }
 
+bool may_disclose_key(std::string_view argument) {
+  constexpr size_t kMinWordLength = 40;
+  if (parse_pasted_link(argument)) return true;
+  const std::string text = fold_case(clean_pasted_token(argument));
+  return std::ranges::any_of(std::views::split(text, '/'), [](const auto& range) {
+    const std::string_view word(range.begin(), range.end());
+    return word.contains("lark") && word.size() - word.find("lark") >= kMinWordLength;
+  });
+}
+
 std::string unwrap_lines(std::string_view text) {
   std::string joined;
   for (const auto range : std::views::split(text, '\n')) {

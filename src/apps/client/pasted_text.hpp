@@ -14,4 +14,7 @@ Result<LinkPath> parse_pasted_link(std::string_view text);
 // Joins the lines of `text`, without the quotation marks and soft line breaks of a mail program.
 std::string unwrap_lines(std::string_view text);
 
+// Returns whether `argument` may disclose a link or a recovery key, even a damaged one.
+bool may_disclose_key(std::string_view argument);
+
 }  // namespace larkspur::client_app

@@ -26,5 +26,14 @@ TEST(PastedText, DecodesPathOnlyInUrl) {
   EXPECT_EQ(parse_pattern("https://example.org/x{}").error().code, ErrorCode::kInvalidLink);
 }
 
+TEST(PastedText, RecognizesKeyInOptionAndDamagedLink) {
+  const std::string word(60, 'A');
+  for (const std::string& argument :
+       {"--into=lark2" + word + "/Day01", "lark2?" + word,
+        "--recovery-key=LARKSPUR-SECRET-1" + word, "--into=http://host/lark2" + word})
+    EXPECT_TRUE(may_disclose_key(argument)) << argument;
+  EXPECT_FALSE(may_disclose_key("--home=/home/user/.local/share/larkspur/" + word));
+}
+
 }  // namespace
 }  // namespace larkspur::client_app

@@ -1,24 +1,20 @@
 #include "apps/client/report.hpp"
 
-#include <cerrno>
-#include <cstdio>
-
 #include "apps/cli/command_output.hpp"
 #include "core/utf8.hpp"
 #include "platform/process.hpp"
 
 namespace larkspur::client_app {
-namespace {
-
-// print_result reports a failed write, because the error flag of stdout stays set.
-void write_output(const std::string& text) { std::ignore = write_standard_output(text); }
-
-}  // namespace
 
 Result<> write_standard_output(std::string_view bytes) {
-  if (std::fwrite(bytes.data(), 1, bytes.size(), stdout) == bytes.size()) return {};
+  const auto written = platform::write_standard_stream(platform::StandardStream::kOutput, bytes);
+  if (written) return {};
   platform::exit_if_pipe_is_broken();
-  return make_system_error(errno, "cannot write to standard output");
+  return make_system_error(written.error(), "cannot write to standard output");
+}
+
+void Report::write_output(const std::string& text) {
+  if (write_result_) write_result_ = write_standard_output(text);
 }
 
 void Report::begin_list(const std::string& key) {
@@ -38,11 +34,13 @@ void Report::add_item(const Json& item, const std::string& line) {
 int Report::finish(const Result<>& result) {
   progress_.stop();
   if (!result) output_.error = Error{result.error().code, escape_text(result.error().message)};
+  if (!output_.error && !write_result_) output_.error = write_result_.error();
   if (!is_json_ || !has_list_) return print_result(std::move(output_), is_json_);
   if (const auto& error = output_.error) {
     output_.json["error"] = format_error(*error);
   }
   write_output(output_.json.empty() ? "]}\n" : "]," + format_json(output_.json).substr(1) + "\n");
+  if (!output_.error && !write_result_) output_.error = write_result_.error();
   return print_result(CommandOutput{.error = output_.error}, false);
 }
 

@@ -26,6 +26,10 @@ class Report {
   int finish(const Result<>& result);
 
  private:
+  // Writes nothing after a failure, so that the output has no gap.
+  void write_output(const std::string& text);
+
+  Result<> write_result_;
   bool is_json_;
   Progress& progress_;
   CommandOutput output_;

@@ -2,16 +2,16 @@
 
 #include "apps/client/pasted_text.hpp"
 #include "archive/word_codec.hpp"
-#include "core/file.hpp"
 
 namespace larkspur::client_app {
 namespace {
 
 constexpr WordCodec kCodec{"recovery key",
-                           "LARKSPUR-SECRET-",
+                           kRecoveryKeyPrefix,
                            {CipherKey::kSize, 2 * CipherKey::kSize},
                            ErrorCode::kInvalidRecoveryKey};
-constexpr size_t kMaxFileSize = 2 * kMiB;
+constexpr std::string_view kPendingKeyPrefix = "LARKSPUR-PENDING-";
+constexpr size_t kMaxKeyLength = 128;
 
 // Decodes the recovery key at the start of `text`.
 Result<Secret> decode_recovery_key(std::string_view text) {
@@ -42,19 +42,20 @@ Result<Secret> Secret::from_text(std::string_view text) {
                     kCodec.prefix);
 }
 
-Result<Secret> Secret::from_file(const std::filesystem::path& path) {
-  // The message omits the path, which would disclose a key that was given in its place.
-  if (path.string().contains(kCodec.prefix)) {
-    return make_error(
-        ErrorCode::kInvalidArgument,
-        "expected the path of a file that holds the recovery key, not the key itself");
+std::vector<Secret> Secret::find_pending_secrets(std::string_view text) const {
+  const std::string line = unwrap_lines(text);
+  std::vector<Secret> secrets;
+  for (size_t start = line.find(kPendingKeyPrefix); start != line.npos;
+       start = line.find(kPendingKeyPrefix, start + 1)) {
+    const auto found = decode_recovery_key(
+        std::string(kCodec.prefix) + line.substr(start + kPendingKeyPrefix.size(), kMaxKeyLength));
+    if (found && found->key == key) secrets.push_back(*found);
   }
-  ASSIGN_OR_RETURN(const std::string text,
-                   path == "-" ? File::open_standard_input().read_to_end(kMaxFileSize)
-                               : read_file(path, kMaxFileSize));
-  auto secret = from_text(text);
-  if (secret) return secret;
-  return make_error(secret.error().code, "'{}': {}", path.string(), secret.error().message);
+  return secrets;
+}
+
+std::string Secret::to_pending_key() const {
+  return to_recovery_key().replace(0, kCodec.prefix.size(), kPendingKeyPrefix);
 }
 
 std::string Secret::to_recovery_key() const {

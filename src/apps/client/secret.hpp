@@ -1,13 +1,15 @@
 #pragma once
 
-#include <filesystem>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "archive/cipher.hpp"
 #include "core/signature.hpp"
 
 namespace larkspur::client_app {
+
+inline constexpr std::string_view kRecoveryKeyPrefix = "LARKSPUR-SECRET-";
 
 // All that a filmmaker must keep: every other key derives from it.
 struct Secret {
@@ -19,9 +21,11 @@ struct Secret {
 
   // Finds the recovery key anywhere in `text`, such as a recovery kit or the JSON of `key export`.
   static Result<Secret> from_text(std::string_view text);
-  // The path "-" is standard input.
-  static Result<Secret> from_file(const std::filesystem::path& path);
   std::string to_recovery_key() const;
+  // The text form of a rotated secret that may not be in use yet. from_text ignores it.
+  std::string to_pending_key() const;
+  // Returns the intact pending keys of this account in `text`.
+  std::vector<Secret> find_pending_secrets(std::string_view text) const;
 
   // Returns the number of rotations that led to this secret.
   int get_generation() const { return rotated_key ? rotated_key->bytes[0] : 0; }

@@ -39,9 +39,23 @@ constexpr std::string_view kVersion2 = R"(
   CREATE TABLE file_hashes (fingerprint BLOB PRIMARY KEY, xxh64 TEXT NOT NULL) WITHOUT ROWID;
 )";
 
+constexpr std::string_view kVersion3 = R"(
+  CREATE TABLE replicated_records (address BLOB PRIMARY KEY) WITHOUT ROWID;
+  CREATE TABLE upload_chunks (
+    upload_id INTEGER NOT NULL, address BLOB NOT NULL,
+    PRIMARY KEY (upload_id, address)) WITHOUT ROWID;
+  INSERT INTO upload_chunks
+    SELECT id, address FROM unfinished_uploads JOIN saved_chunks ON upload_id = id
+    UNION SELECT id, address FROM unfinished_uploads JOIN prepaid_chunks ON upload_id = id;
+  ALTER TABLE unfinished_uploads ADD COLUMN token INTEGER;
+  UPDATE unfinished_uploads SET token = random();
+  ALTER TABLE prepaid_chunks ADD COLUMN payer_id INTEGER;
+  UPDATE prepaid_chunks SET payer_id = upload_id;
+)";
+
 Result<sqlite::Database> open_database(const std::filesystem::path& path) {
   ASSIGN_OR_RETURN(auto database, sqlite::Database::open(path, {.busy_timeout = 60s}));
-  RETURN_IF_ERROR(database.apply_migrations({kVersion1, kVersion2}));
+  RETURN_IF_ERROR(database.apply_migrations({kVersion1, kVersion2, kVersion3}));
   return database;
 }
 

@@ -17,6 +17,10 @@ class StateDatabaseTest : public testing::Test {
         .value();
   }
 
+  int64_t collect_amount(const UploadLog& log) {
+    return loop.run_task(log.collect_charge({})).value().amount();
+  }
+
   VirtualLoop loop;
   TemporaryDirectory directory;
   std::filesystem::path path = directory.get_path() / "state.sqlite";
@@ -82,6 +86,39 @@ TEST_F(StateDatabaseTest, FailedCommitFailsEveryMutationOfItsGroup) {
 TEST_F(StateDatabaseTest, RefusesNewerVersion) {
   ASSERT_TRUE(sqlite::Database::open(path)->execute_script("PRAGMA user_version = 1000"));
   EXPECT_EQ(StateDatabase::open(loop, path).error().code, ErrorCode::kUnsupportedVersion);
+}
+
+TEST_F(StateDatabaseTest, OneSharedChunkMergesNoUpload) {
+  const UploadLog other = begin_upload("/other");
+  for (const ChunkAddress& address : {saved, prepaid, ChunkAddress()})
+    other.record_payment(address, {100}, true);
+  EXPECT_EQ(collect_amount(other), 300);
+  const UploadLog log = begin_upload("/card");
+  ASSERT_TRUE(loop.run_task(log.record_saved_chunk(saved, 7, {})));
+  EXPECT_EQ(collect_amount(log), 0);
+  ASSERT_TRUE(loop.run_task(log.finish_upload()));
+  EXPECT_EQ(collect_amount(other), 300);
+}
+
+TEST_F(StateDatabaseTest, StreamMergesEarlierAttemptButNoRunningOne) {
+  const UploadLog first = begin_upload("-", 0);
+  const UploadLog concurrent = begin_upload("-", 0);
+  first.record_payment(saved, {100}, true);
+  concurrent.record_payment(saved, {100}, false);
+  EXPECT_EQ(collect_amount(concurrent), 0);
+  const UploadLog later = begin_upload("-", 0);
+  later.record_payment(saved, {100}, false);
+  EXPECT_EQ(collect_amount(later), 100);
+}
+
+TEST_F(StateDatabaseTest, UnansweredChargeCountsOnceAfterSeveralInterruptions) {
+  begin_upload("/card").record_payment(prepaid, {100}, false);
+  for (int run_index = 0; run_index < 2; ++run_index) {
+    const UploadLog log = begin_upload("/card");
+    log.record_payment(prepaid, {100}, false);
+    ASSERT_TRUE(loop.run_task(log.record_transfer(prepaid)));
+    EXPECT_EQ(collect_amount(log), 100);
+  }
 }
 
 }  // namespace

@@ -39,6 +39,10 @@ Result<wire::CatalogEntry> UploadDestination::find_project() {
   if (!project) {
     ASSIGN_OR_RETURN(project, index.find_name(*project_name_));
   }
+  if (!project && has_upload_id(*project_name_)) {
+    return make_error(ErrorCode::kNotFound, "no upload has the name and ID '{}'; see `larkspur ls`",
+                      *project_name_);
+  }
   if (!project) project.emplace().set_name(*project_name_);
   project_link_ = project->link();
   return *project;
@@ -62,12 +66,29 @@ Task<Result<LinkPath>> UploadDestination::add_source(const SavedSource& source) 
   return project_name_ ? add_to_project(source) : add_upload(source);
 }
 
+Task<Result<wire::UploadCharge>> UploadDestination::collect_charge(
+    const SavedSource& source) const {
+  return source.log.collect_charge(catalog_.get_index().get_counted_charges());
+}
+
+Amount UploadDestination::add_charge(wire::CatalogEntry& entry,
+                                     const wire::UploadCharge& charge) const {
+  const auto& counted_charges = catalog_.get_index().get_counted_charges();
+  const auto counted = counted_charges.find(charge.token());
+  const Amount amount =
+      Amount{charge.amount()} - (counted == counted_charges.end() ? Amount() : counted->second);
+  if (amount <= Amount()) return {};
+  entry.set_cost(entry.cost() + amount.value);
+  *entry.mutable_charge() = charge;
+  return amount;
+}
+
 Task<Catalog::Change> UploadDestination::compute_upload_entry(const SavedSource& source,
-                                                              Amount paid_amount) {
+                                                              const wire::UploadCharge& charge) {
   const std::string link = source.link.to_text();
   std::optional<wire::CatalogEntry> entry = catalog_.get_index().find_link(link);
   const bool needs_name = !entry || (renames_upload_ && entry->name() != source.name);
-  if (!needs_name && (paid_amount == Amount() || entry->link() != link)) co_return std::nullopt;
+  if (!needs_name && entry->link() != link) co_return std::nullopt;
   if (!entry || entry->link() != link) {
     entry.emplace().set_link(link);
     entry->set_unix_time_s(to_unix_seconds(session_.get_loop().get_unix_time()));
@@ -76,30 +97,38 @@ Task<Catalog::Change> UploadDestination::compute_upload_entry(const SavedSource&
   }
   if (needs_name) entry->set_name(source.name);
   // Two homes that save one source at the same time may both count a chunk that one has paid for.
-  entry->set_cost(std::min(entry->cost() + paid_amount.value, source.total_price.value));
+  const int64_t max_cost = std::max({source.total_price.value, entry->cost(), charge.amount()});
+  if (add_charge(*entry, charge) == Amount() && !needs_name) co_return std::nullopt;
+  entry->set_cost(std::min(entry->cost(), max_cost));
   co_return entry;
 }
 
 Task<Result<LinkPath>> UploadDestination::add_upload(const SavedSource& source) {
-  CO_ASSIGN_OR_RETURN(const Amount paid_amount, co_await source.log.read_paid_amount());
+  CO_ASSIGN_OR_RETURN(const wire::UploadCharge charge, co_await collect_charge(source));
   CO_RETURN_IF_ERROR(
-      co_await catalog_.apply_change([&] { return compute_upload_entry(source, paid_amount); }));
+      co_await catalog_.apply_change([&] { return compute_upload_entry(source, charge); }));
   co_return LinkPath{source.link, ""};
 }
 
 Task<Result<LinkPath>> UploadDestination::replace_upload(const SavedSource& source) {
   const std::string old_link = source.replaced_link->to_text();
-  CO_ASSIGN_OR_RETURN(const Amount paid_amount, co_await source.log.read_paid_amount());
+  CO_ASSIGN_OR_RETURN(const wire::UploadCharge charge, co_await collect_charge(source));
   const auto replace_link = [&](wire::CatalogEntry& entry) -> Result<> {
     if (entry.link() != old_link) {
       return make_error(ErrorCode::kBusy, "another command has just given '{}' a new link",
                         entry.name());
     }
+    add_charge(entry, charge);
+    // A repeated `put` of the same files has the same new link, and a link has only one entry.
+    if (const auto other = catalog_.get_index().find_link(source.link.to_text());
+        other && other->link() != old_link) {
+      if (other->name() != entry.name() || other->link() != source.link.to_text()) return {};
+      entry.set_cost(entry.cost() + other->cost());
+    }
     entry.set_replaced_link(old_link);
     entry.set_link(source.link.to_text());
     // `source` does not count the chunks of the files that already had parity.
     entry.set_chunk_count(std::max(entry.chunk_count(), source.chunk_count));
-    entry.set_cost(entry.cost() + paid_amount.value);
     return {};
   };
   CO_RETURN_IF_ERROR(co_await catalog_.modify_upload(old_link, replace_link));
@@ -113,8 +142,8 @@ Task<Catalog::Change> UploadDestination::compute_project_entry(const SavedSource
   CO_ASSIGN_OR_RETURN(const GraftPoint point,
                       co_await open_project(session_, project, directory_path_));
   CO_ASSIGN_OR_RETURN(location, co_await point.add_entry(source.context, root));
-  CO_ASSIGN_OR_RETURN(const Amount paid_amount, co_await source.log.read_paid_amount());
-  project.set_cost(project.cost() + paid_amount.value);
+  CO_ASSIGN_OR_RETURN(const wire::UploadCharge charge, co_await collect_charge(source));
+  const Amount paid_amount = add_charge(project, charge);
   if (location.link.to_text() == project.link()) {
     co_return paid_amount == Amount() ? std::nullopt : std::optional(project);
   }
@@ -132,7 +161,7 @@ Task<Result<LinkPath>> UploadDestination::add_to_project(const SavedSource& sour
   CO_ASSIGN_OR_RETURN(Entry root, co_await session_.get_reader().open_entry({source.link, ""}));
   root.metadata.name = source.name;
   LinkPath location;
-  CO_RETURN_IF_ERROR(co_await catalog_.apply_change(
+  CO_RETURN_IF_ERROR(co_await catalog_.apply_paid_change(
       [&] { return compute_project_entry(source, root, location); }));
   project_link_ = location.link.to_text();
   co_return location;

@@ -39,7 +39,11 @@ class UploadDestination {
   Task<Result<LinkPath>> add_upload(const SavedSource& source);
   Task<Result<LinkPath>> replace_upload(const SavedSource& source);
   Task<Result<LinkPath>> add_to_project(const SavedSource& source);
-  Task<Catalog::Change> compute_upload_entry(const SavedSource& source, Amount paid_amount);
+  Task<Catalog::Change> compute_upload_entry(const SavedSource& source,
+                                             const wire::UploadCharge& charge);
+  Task<Result<wire::UploadCharge>> collect_charge(const SavedSource& source) const;
+  // Adds to the cost of `entry` the part of `charge` that no entry has yet, and returns that part.
+  Amount add_charge(wire::CatalogEntry& entry, const wire::UploadCharge& charge) const;
   // Stores the project with `root` in it, and sets `location` to that of `root`.
   Task<Catalog::Change> compute_project_entry(const SavedSource& source, const Entry& root,
                                               LinkPath& location);

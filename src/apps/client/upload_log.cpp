@@ -1,6 +1,9 @@
 #include "apps/client/upload_log.hpp"
 
+#include <set>
+
 #include "apps/client/evidence_dictionary.hpp"
+#include "core/random.hpp"
 
 namespace larkspur::client_app {
 namespace {
@@ -36,36 +39,94 @@ bool decode_statements(Database& database, const ChunkAddress& address, std::str
   return bytes && statements.ParseFromString(*bytes);
 }
 
-Result<> mark_successor(Database& database, const ChunkAddress& address, int64_t upload_id) {
-  return database.execute(
-      "UPDATE unfinished_uploads SET successor_id = ?2 WHERE id != ?2 AND id IN"
-      " (SELECT upload_id FROM saved_chunks WHERE address = ?1"
-      "  UNION ALL SELECT upload_id FROM prepaid_chunks WHERE address = ?1)",
-      {address, upload_id});
-}
-
 Result<> add_paid_amount(Database& database, int64_t upload_id, Amount amount) {
   return database.execute(
       "UPDATE unfinished_uploads SET paid_amount = paid_amount + ? WHERE id = ?",
       {amount.value, upload_id});
 }
 
+Result<> remove_upload(Database& database, int64_t upload_id) {
+  RETURN_IF_ERROR(database.execute("DELETE FROM unfinished_uploads WHERE id = ?", {upload_id}));
+  RETURN_IF_ERROR(database.execute("DELETE FROM upload_chunks WHERE upload_id = ?", {upload_id}));
+  return database.execute("DELETE FROM prepaid_chunks WHERE upload_id = ?", {upload_id});
+}
+
 }  // namespace
 
+// What the mutations of one run share.
+struct UploadLog::Run {
+  // Returns the id of the upload's row. Another process may have finished or merged the previous
+  // one.
+  Result<int64_t> ensure_row(Database& database) const {
+    ASSIGN_OR_RETURN(auto id, database.query_integer(
+                                  "SELECT id FROM unfinished_uploads WHERE source = ? AND size = ?",
+                                  {Blob{upload.source}, upload.size}));
+    if (id) return *id;
+    ASSIGN_OR_RETURN(
+        id, database.query_integer(
+                "INSERT INTO unfinished_uploads (source, name, unix_time_s, size, token)"
+                " VALUES (?, ?, ?, ?, random()) RETURNING id",
+                {Blob{upload.source}, Blob{upload.name}, upload.unix_time_s, upload.size}));
+    return *id;
+  }
+
+  // Returns the id of the upload's row.
+  Result<int64_t> add_chunk(Database& database, const ChunkAddress& address) const {
+    ASSIGN_OR_RETURN(const int64_t id, ensure_row(database));
+    RETURN_IF_ERROR(
+        database.execute("INSERT OR IGNORE INTO upload_chunks VALUES (?, ?)", {id, address}));
+    return id;
+  }
+
+  // Returns the id of the upload's row.
+  Result<int64_t> merge_attempts(Database& database,
+                                 std::map<int64_t, Amount> counted_charges) const {
+    ASSIGN_OR_RETURN(const int64_t id, ensure_row(database));
+    for (const auto& [other_id, chunk_count] : similar_chunk_counts) {
+      std::optional<Amount> amount;
+      RETURN_IF_ERROR(database.for_each_row(
+          "SELECT paid_amount, token FROM unfinished_uploads WHERE id = ?2"
+          " AND ?3 = (SELECT count(*) FROM upload_chunks WHERE upload_id = ?2)"
+          " AND (?3 = 0 AND size = 0 OR ?3 BETWEEN 1 AND 2 * (SELECT count(*) FROM upload_chunks "
+          "AS own JOIN "
+          "upload_chunks AS other"
+          "  USING (address) WHERE own.upload_id = ?1 AND other.upload_id = ?2))",
+          {id, other_id, chunk_count}, [&](const Row& row) {
+            amount = Amount{row.get_integer(0)} - counted_charges[row.get_integer(1)];
+          }));
+      if (!amount) continue;
+      RETURN_IF_ERROR(add_paid_amount(database, id, *amount));
+      RETURN_IF_ERROR(remove_upload(database, other_id));
+    }
+    return id;
+  }
+
+  // A stream's source has a zero byte and a random suffix, which make its row unique.
+  UnfinishedUpload upload;
+  // By id, for the other uploads of the same size or path: their chunk count when this run began.
+  std::map<int64_t, int64_t> similar_chunk_counts{};
+};
+
 Task<Result<UploadLog>> UploadLog::begin_upload(StateDatabase& state, UnfinishedUpload upload) {
-  return state.run_query([log = UploadLog(state), upload](Database& database) mutable {
+  if (upload.source == "-") upload.source += '\0' + SystemRandom().generate_bytes(8);
+  co_await state.wait_for_commits();
+  co_return co_await state.run_query([log = UploadLog(state), upload](Database& database) mutable {
     return database.run_transaction([&]() -> Result<UploadLog> {
-      ASSIGN_OR_RETURN(
-          const auto id,
-          database.query_integer(
-              "INSERT INTO unfinished_uploads (source, name, unix_time_s, size) VALUES (?, ?, ?, ?)"
-              " ON CONFLICT DO UPDATE SET name = excluded.name RETURNING id",
-              {Blob{upload.source}, Blob{upload.name}, upload.unix_time_s, upload.size}));
-      log.upload_id_ = *id;
+      const auto run = std::make_shared<Run>(upload);
+      log.run_ = run;
+      ASSIGN_OR_RETURN(const int64_t id, run->ensure_row(database));
+      RETURN_IF_ERROR(database.execute("UPDATE unfinished_uploads SET name = ? WHERE id = ?",
+                                       {Blob{upload.name}, id}));
+      RETURN_IF_ERROR(database.for_each_row(
+          "SELECT id, (SELECT count(*) FROM upload_chunks WHERE upload_id = id)"
+          " FROM unfinished_uploads WHERE id != ? AND (source = ? OR size = ?)",
+          {id, Blob{upload.source}, upload.size}, [&](const Row& row) {
+            run->similar_chunk_counts[row.get_integer(0)] = row.get_integer(1);
+          }));
       RETURN_IF_ERROR(database.for_each_row(
           "SELECT address, price FROM saved_chunks JOIN unfinished_uploads ON id = upload_id"
           " WHERE id = ? AND abs(unix_time_s - ?) < ?",
-          {*id, upload.unix_time_s, kMaxReceiptAge / 1s}, [&](const Row& row) {
+          {id, upload.unix_time_s, kMaxReceiptAge / 1s}, [&](const Row& row) {
             if (const auto address = ChunkAddress::from_bytes(row.get_bytes(0))) {
               log.earlier_chunks_.emplace(*address, Amount{row.get_integer(1)});
             }
@@ -82,37 +143,47 @@ std::optional<Amount> UploadLog::find_saved_chunk(const ChunkAddress& address) c
 }
 
 void UploadLog::record_payment(const ChunkAddress& address, Amount price, bool is_charged) const {
-  auto insert = [id = upload_id_, unattributed = unattributed_addresses_, address, price,
-                 is_charged](Database& database) -> Result<> {
-    RETURN_IF_ERROR(mark_successor(database, address, id));
-    if (is_charged) {
-      RETURN_IF_ERROR(add_paid_amount(database, id, price));
-    } else {
-      ASSIGN_OR_RETURN(
-          const auto is_known,
-          database.query_integer("SELECT 1 FROM prepaid_chunks WHERE address = ?1"
-                                 " UNION ALL SELECT 1 FROM saved_chunks WHERE address = ?1",
-                                 {address}));
-      if (!is_known) unattributed->insert(address);
-    }
-    return database.execute("INSERT OR REPLACE INTO prepaid_chunks VALUES (?, ?, ?)",
-                            {address, id, price.value});
+  auto insert = [run = run_, address, price, is_charged](Database& database) -> Result<> {
+    ASSIGN_OR_RETURN(const int64_t id, run->add_chunk(database, address));
+    // payer_id is null while no upload has the charge, and 0 if the chunk was saved before.
+    ASSIGN_OR_RETURN(
+        const auto payer_id,
+        database.query_integer(
+            "INSERT INTO prepaid_chunks VALUES (?1, ?2, ?3, (SELECT 0 FROM saved_chunks WHERE "
+            "address = ?1))"
+            " ON CONFLICT DO UPDATE SET upload_id = ?2, price = ?3 RETURNING coalesce(payer_id, 0)",
+            {address, id, price.value}));
+    if (!is_charged) return {};
+    // A concurrent upload of the same chunk may have taken this charge for its own.
+    RETURN_IF_ERROR(add_paid_amount(database, *payer_id, Amount() - price));
+    RETURN_IF_ERROR(add_paid_amount(database, id, price));
+    return database.execute("UPDATE prepaid_chunks SET payer_id = ? WHERE address = ?",
+                            {id, address});
   };
   state_->submit_mutation(std::move(insert));
 }
 
+Task<Result<>> UploadLog::record_transfer(const ChunkAddress& address) const {
+  auto update = [run = run_, address](Database& database) -> Result<> {
+    ASSIGN_OR_RETURN(const int64_t id, run->ensure_row(database));
+    ASSIGN_OR_RETURN(const auto price,
+                     database.query_integer("UPDATE prepaid_chunks SET payer_id = ? WHERE address "
+                                            "= ? AND payer_id IS NULL RETURNING price",
+                                            {id, address}));
+    if (!price) return {};
+    return add_paid_amount(database, id, {*price});
+  };
+  return state_->submit_mutation(std::move(update)).wait_for_result();
+}
+
 Task<Result<>> UploadLog::record_saved_chunk(const ChunkAddress& address, size_t size,
                                              SavedChunk chunk) const {
-  auto insert = [id = upload_id_, unattributed = unattributed_addresses_, address, size,
+  auto insert = [run = run_, address, size,
                  chunk = std::move(chunk)](Database& database) -> Result<> {
     ASSIGN_OR_RETURN(const std::string quotes, encode_statements(database, address, chunk.quotes));
     ASSIGN_OR_RETURN(const std::string receipts,
                      encode_statements(database, address, chunk.receipts));
-    RETURN_IF_ERROR(mark_successor(database, address, id));
-    // A chunk that was paid but unsaved was charged to a run that ended before the ledger's answer.
-    if (unattributed->erase(address) > 0 && chunk.is_sent && !chunk.is_charged) {
-      RETURN_IF_ERROR(add_paid_amount(database, id, chunk.price));
-    }
+    ASSIGN_OR_RETURN(const int64_t id, run->add_chunk(database, address));
     // Only the run that paid has the quotes, so a later run must not erase them.
     RETURN_IF_ERROR(database.execute(
         "INSERT INTO saved_chunks VALUES (?, ?, ?, ?, ?, ?, ?) ON CONFLICT DO UPDATE SET"
@@ -125,22 +196,26 @@ Task<Result<>> UploadLog::record_saved_chunk(const ChunkAddress& address, size_t
   return state_->submit_mutation(std::move(insert)).wait_for_result();
 }
 
-Task<Result<Amount>> UploadLog::read_paid_amount() const {
-  return state_->run_query([id = upload_id_](Database& database) -> Result<Amount> {
-    ASSIGN_OR_RETURN(
-        const auto sum,
-        database.query_integer(
-            "SELECT sum(paid_amount) FROM unfinished_uploads WHERE ? IN (id, successor_id)", {id}));
-    return Amount{sum.value_or(0)};
-  });
+Task<Result<wire::UploadCharge>> UploadLog::collect_charge(
+    std::map<int64_t, Amount> counted_charges) const {
+  const auto charge = std::make_shared<wire::UploadCharge>();
+  auto collect = [run = run_, charge,
+                  counted_charges = std::move(counted_charges)](Database& database) -> Result<> {
+    ASSIGN_OR_RETURN(const int64_t id, run->merge_attempts(database, counted_charges));
+    return database.for_each_row("SELECT token, paid_amount FROM unfinished_uploads WHERE id = ?",
+                                 {id}, [&](const Row& row) {
+                                   charge->set_token(row.get_integer(0));
+                                   charge->set_amount(row.get_integer(1));
+                                 });
+  };
+  CO_RETURN_IF_ERROR(co_await state_->submit_mutation(std::move(collect)).wait_for_result());
+  co_return *charge;
 }
 
 Task<Result<>> UploadLog::finish_upload() const {
-  auto remove = [id = upload_id_](Database& database) -> Result<> {
-    RETURN_IF_ERROR(
-        database.execute("DELETE FROM unfinished_uploads WHERE ? IN (id, successor_id)", {id}));
-    return database.execute(
-        "DELETE FROM prepaid_chunks WHERE upload_id NOT IN (SELECT id FROM unfinished_uploads)");
+  auto remove = [run = run_](Database& database) -> Result<> {
+    ASSIGN_OR_RETURN(const int64_t id, run->merge_attempts(database, {}));
+    return remove_upload(database, id);
   };
   return state_->submit_mutation(remove).wait_for_result();
 }
@@ -154,7 +229,8 @@ Task<Result<std::vector<UnfinishedUpload>>> list_unfinished_uploads(StateDatabas
         " (SELECT sum(price) FROM prepaid_chunks WHERE upload_id = id)"
         " FROM unfinished_uploads WHERE size > 0 OR paid_amount > 0 ORDER BY id",
         {}, [&](const Row& row) {
-          uploads.push_back({.source = std::string(row.get_bytes(0)),
+          const std::string_view source = row.get_bytes(0);
+          uploads.push_back({.source = std::string(source.substr(0, source.find('\0'))),
                              .name = std::string(row.get_bytes(1)),
                              .unix_time_s = row.get_integer(2),
                              .size = static_cast<uint64_t>(row.get_integer(3)),

@@ -2,7 +2,6 @@
 
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -26,7 +25,7 @@ struct UnfinishedUpload {
 };
 
 // Records one upload. An unfinished upload with the same source path and size is continued; the
-// size tells apart the cards that are mounted on one path.
+// size tells apart the cards that are mounted on one path. Each stream is a new upload.
 class UploadLog {
  public:
   static Task<Result<UploadLog>> begin_upload(StateDatabase& state, UnfinishedUpload upload);
@@ -36,23 +35,27 @@ class UploadLog {
   std::optional<Amount> find_saved_chunk(const ChunkAddress& address) const;
 
   void record_payment(const ChunkAddress& address, Amount price, bool is_charged) const;
+  // Returns once the payment of a chunk that is about to be sent is durable. If the home has no
+  // charge for it, a run of this upload ended before the ledger's answer, so it adds that charge.
+  Task<Result<>> record_transfer(const ChunkAddress& address) const;
   Task<Result<>> record_saved_chunk(const ChunkAddress& address, size_t size,
                                     SavedChunk chunk) const;
-  // Returns what this upload has paid in all its runs, with the uploads that it took over.
-  Task<Result<Amount>> read_paid_amount() const;
-  // Also removes the unfinished uploads from which this one took over chunks, such as an attempt
-  // from another path or before a file changed.
+  // Both first merge into this upload its earlier attempts from another path or before a file
+  // changed: the unfinished uploads of the same size or path that have been idle since this run
+  // began, and at least half of whose chunks it has.
+  //
+  // Returns what this upload has paid in all its runs. `counted_charges` is from the CatalogIndex.
+  Task<Result<wire::UploadCharge>> collect_charge(std::map<int64_t, Amount> counted_charges) const;
   Task<Result<>> finish_upload() const;
 
  private:
+  struct Run;
+
   explicit UploadLog(StateDatabase& state) : state_(&state) {}
 
   StateDatabase* state_;
-  int64_t upload_id_ = 0;
+  std::shared_ptr<const Run> run_;
   std::map<ChunkAddress, Amount> earlier_chunks_;
-  // The paid chunks for which the home has no charge. Only mutations use the set.
-  std::shared_ptr<std::set<ChunkAddress>> unattributed_addresses_ =
-      std::make_shared<std::set<ChunkAddress>>();
 };
 
 Task<Result<std::vector<UnfinishedUpload>>> list_unfinished_uploads(StateDatabase& state);

@@ -61,12 +61,14 @@ Task<Result<ChunkReference>> SavingSink::save_chunk(ChunkAddress address, Payloa
   const SaveOptions options{
       .variants = variants_,
       .find_saved_chunk = std::bind_front(&UploadLog::find_saved_chunk, &log_),
-      .on_final_address = [&](const ChunkReference& reference, Amount price) {
-        // The payment observer has not seen a proof that came from the nodes.
-        if (!prepaid_chunks_.contains(reference.address))
-          record_payment(reference.address, price, false);
-        on_paid(reference);
-      }};
+      .on_final_address =
+          [&](const ChunkReference& reference, Amount price) {
+            // The payment observer has not seen a proof that came from the nodes.
+            if (!prepaid_chunks_.contains(reference.address))
+              record_payment(reference.address, price, false);
+            on_paid(reference);
+          },
+      .prepare_transfer = std::bind_front(&UploadLog::record_transfer, &log_)};
   CO_ASSIGN_OR_RETURN(SavedChunk saved,
                       co_await session_.get_retry_policy().run_with_retries(
                           [&] { return session_.get_client().save_chunk(address, chunk, options); },

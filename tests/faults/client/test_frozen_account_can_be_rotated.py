@@ -5,15 +5,12 @@ In the control, the copy does not rotate the secret.
 
 import shutil
 
-import pytest
-
 from harness.devnet import Client
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 from harness.footage import write_random_file
 
 
-@pytest.mark.known_bug
 def test_frozen_account_can_be_rotated(stack, directory):
     network = start_network(stack, directory)
     owner = network.create_client("owner", BALANCE)

@@ -2,14 +2,11 @@
 
 import shutil
 
-import pytest
-
 from harness.devnet import run_devnet
 from harness.fault_test import assert_no_bug, describe_outcome
 from harness.footage import MIB, write_random_file
 
 
-@pytest.mark.known_bug
 def test_init_damaged_secret(stack, directory):
     client = stack.enter_context(run_devnet(directory / "network", 5)).client
     link = client.run_command("put", write_random_file(directory / "clip.braw", MIB + 19))["link"]

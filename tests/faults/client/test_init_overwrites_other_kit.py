@@ -3,13 +3,10 @@
 In the control, the home has no secret.key when the kit is moved there.
 """
 
-import pytest
-
 from harness.devnet import Client, run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug
 
 
-@pytest.mark.known_bug
 def test_init_overwrites_other_kit(stack, directory):
     devnet = stack.enter_context(
         run_devnet(directory / "network", 3, group_size=3, standby_count=0)

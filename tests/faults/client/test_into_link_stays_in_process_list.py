@@ -6,14 +6,11 @@ In the control, the option and the link are two arguments.
 import time
 from pathlib import Path
 
-import pytest
-
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.footage import MIB, write_random_file
 
 
-@pytest.mark.known_bug
 def test_into_link_stays_in_process_list(stack, directory):
     devnet = stack.enter_context(
         run_devnet(directory / "network", 3, group_size=3, standby_count=0)

@@ -5,8 +5,6 @@ SIGKILL follows the replacement of secret.key. In the control, the rotation is n
 
 import shutil
 
-import pytest
-
 from harness.devnet import Client, run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import write_random_file
@@ -14,7 +12,6 @@ from harness.footage import write_random_file
 MAX_ATTEMPT_COUNT = 30
 
 
-@pytest.mark.known_bug
 def test_killed_rotation_leaves_dead_kit(stack, directory):
     devnet = stack.enter_context(run_devnet(directory / "network", 7))
     client = devnet.client

@@ -3,14 +3,11 @@
 In the control, the ledger stays up.
 """
 
-import pytest
-
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 from harness.footage import write_random_file
 
 
-@pytest.mark.known_bug
 def test_stale_find_succeeds(stack, directory):
     network = start_network(stack, directory)
     desktop = network.create_client("desktop", BALANCE)

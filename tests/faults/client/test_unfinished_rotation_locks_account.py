@@ -5,14 +5,11 @@ In the control, the nodes stay up, so the rotation succeeds.
 
 import shutil
 
-import pytest
-
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 from harness.footage import write_random_file
 
 
-@pytest.mark.known_bug
 def test_unfinished_rotation_locks_account(stack, directory):
     network = start_network(stack, directory)
     client = network.create_client("client", BALANCE)

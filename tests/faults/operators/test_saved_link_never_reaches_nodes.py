@@ -12,8 +12,6 @@ import time
 from contextlib import closing
 from pathlib import Path
 
-import pytest
-
 from harness.administration import restore_in_place, select_released_programs, stop_for_upgrade
 from harness.devnet import Client
 from harness.fault_network import wait_for_active_nodes
@@ -40,7 +38,6 @@ def list_saved_names(client: Client) -> set[str]:
     return {entry["name"] for entry in entries if entry["state"] == "saved"}
 
 
-@pytest.mark.known_bug
 def test_saved_link_never_reaches_nodes(directory):
     paths = [write_random_file(directory / name, 1000) for name in ("old", "interrupted")]
     select_released_programs()

@@ -6,8 +6,6 @@ In the control, there is no signal.
 
 import signal
 
-import pytest
-
 from harness.fault_network import FaultNetwork
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import MIB, write_random_file
@@ -16,7 +14,6 @@ from harness.programs import wait_until
 BALANCE = 10**6
 
 
-@pytest.mark.known_bug
 def test_interrupted_into_doubles_project_cost(stack, directory):
     network = FaultNetwork(directory, stack)
 

@@ -3,8 +3,6 @@
 Six homes of one account each add one file. In the control, they run one after another.
 """
 
-import pytest
-
 from harness.fault_network import FaultNetwork
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import write_random_file
@@ -15,7 +13,6 @@ BALANCE = 10**6
 EXPECTED_AMOUNT = 600
 
 
-@pytest.mark.known_bug
 def test_into_conflict_pays_for_each_retry(stack, directory):
     network = FaultNetwork(directory, stack)
     network.start_proxied_ledger()

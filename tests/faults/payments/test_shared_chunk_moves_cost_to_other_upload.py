@@ -6,15 +6,12 @@ In the control, the cards have no chunk in common.
 
 import os
 
-import pytest
-
 from harness.fault_network import FaultNetwork
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import MIB, write_random_file
 from harness.programs import wait_until
 
 
-@pytest.mark.known_bug
 def test_shared_chunk_moves_cost_to_other_upload(stack, directory):
     network = FaultNetwork(directory, stack)
     network.start_ledgers()

@@ -10,7 +10,6 @@ import json
 import os
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
 from nacl.signing import SigningKey
 
 from harness.fault_test import IS_CONTROL, assert_no_bug
@@ -31,7 +30,6 @@ MAX_EXPECTED_BYTES = (1 << 20) + 100 * RECORD_SIZE
 ADDRESSES = [f"127.10.{index}.1" for index in range(6)]
 
 
-@pytest.mark.known_bug
 def test_repeated_rotation_bypasses_catalog_quota(directory, stack):
     network = LedgerNetwork(directory, stack, 1, {}, addresses=ADDRESSES)
     network.start_ledgers()

@@ -1,0 +1,19 @@
+# Concurrent `put --into` paid for each conflict
+
+**Found by:** an independent tester (a model), payments.
+
+**Symptom:** Six concurrent additions paid 6,600 instead of 3,600.
+
+**Cause:** Each attempt of the compare-and-swap paid for a new root and mirror first.
+
+**Fix:** Additions take turns under an advisory lease of 15 s in the ledger's memory, which the holder renews.
+The compare-and-swap stays, so a lost lease costs two chunks and no addition: that takes a restart of the
+ledger, writers on two ledger processes or of an earlier release, or a holder that is stuck for 2 minutes.
+
+**Cost:** Three added wire fields, and two more round trips for an addition. After a killed addition, the next
+one waits up to 15 s.
+
+**Tests:** `tests/faults/payments/test_into_conflict_pays_for_each_retry.py`,
+`CatalogTest.LeaseExcludesOtherWritersUntilItsReleaseOrExpiry`.
+
+**Rejected:** Swapping before paying: the link depends on the variants, which only the payment fixes.

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <vector>
+
+#include "apps/client/secret.hpp"
+#include "protocol/network_config.hpp"
+
+namespace larkspur::client_app {
+
+// The secrets of a recovery kit, or of the output of `key export`.
+struct RecoveryKit {
+  Secret secret;
+  // Of unfinished rotations. The ledger may already have replaced `secret` by one of them.
+  std::vector<Secret> pending_secrets{};
+
+  // The path "-" is standard input.
+  static Result<RecoveryKit> from_file(const std::filesystem::path& path);
+  std::string to_text(const NetworkConfig& network) const;
+  bool contains_secret(const Secret& other) const;
+};
+
+// Returns the network file in a recovery kit.
+Result<NetworkConfig> read_recovery_kit_network(const std::filesystem::path& path);
+
+}  // namespace larkspur::client_app
