@@ -49,7 +49,7 @@ def test_slow_relayed_holder_unreadable(directory):
 
     for node in others:
         node.stop_process()
-        shutil.rmtree(node.directory / "chunks")
+        shutil.rmtree(node.data_directory / "chunks")
     for node in others:
         node.start()
     wait_until(
