@@ -78,6 +78,7 @@ struct Replicator::Components {
       response.set_backlog_duration_s(std::chrono::ceil<std::chrono::seconds>(*duration).count());
     }
     response.set_has_spare_space(space.has_spare_space());
+    response.set_has_member_space(space.has_member_space());
     response.set_is_handing_off(!handoff.is_complete());
     co_return response;
   }

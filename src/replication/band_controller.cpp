@@ -36,6 +36,17 @@ BandController::BandController(ReplicationContext context, PersistentState& stat
   tasks_.spawn(run_updates());
 }
 
+size_t BandController::count_kept_bands() const {
+  return band_count_ - std::min(band_count_, state_.get_values().released_position_count);
+}
+
+void BandController::set_kept_band_count(size_t count) {
+  PersistentState::Values& values = state_.change_values();
+  values.position_count = band_count_;
+  values.released_position_count = band_count_ - std::min(band_count_, count);
+  request_update();
+}
+
 Result<> BandController::check_ready() const {
   if (context_.membership.get_reachability() != Reachability::kReachable) {
     return make_error(ErrorCode::kSyncing, "{}", context_.membership.get_reachability_reason());
@@ -47,7 +58,11 @@ Result<> BandController::check_ready() const {
   }
   if (get_target_mask() == 0)
     return make_error(ErrorCode::kSyncing, "the disk is too full for any position");
-  if (section_.get_view()->is_isolated) {
+  if (!can_fetch_)
+    return make_error(
+        ErrorCode::kSyncing,
+        "all downloads from other nodes fail; check the connection, its firewall and its MTU");
+  if (section_.get_view()->is_isolated || reconciler_.is_in_minority()) {
     return make_error(
         ErrorCode::kSyncing,
         "isolated: many nodes of the section are missing; waiting up to {} minutes for them",
@@ -91,7 +106,11 @@ std::string BandController::get_state_reason() const {
 
 Task<> BandController::run_updates() {
   co_await state_.wait_until_loaded();
-  reconciler_.set_standby_enabled(!state_.get_values().declines_standby_copies);
+  const PersistentState::Values& values = state_.get_values();
+  // The bands that a lower setting removes are those that were released.
+  if (values.position_count > band_count_)
+    set_kept_band_count(values.position_count - values.released_position_count);
+  reconciler_.set_standby_enabled(!values.declines_standby_copies);
   while (true) {
     update_bands();
     // A catch-up that has nothing to fetch ends within a few round trips.
@@ -109,6 +128,9 @@ void BandController::update_bands() {
     bands_ = {.parent_mask = depth == bands_.section_depth + 1 ? bands_.active_mask : 0,
               .section_depth = depth};
   }
+  // A node that cannot fetch its chunks leaves its ranks to nodes that can.
+  can_fetch_ = reconciler_.can_fetch();
+  if (!can_fetch_) bands_.active_mask = bands_.parent_mask = 0;
   const uint64_t new_mask = target_mask & ~bands_.active_mask & ~bands_.syncing_mask;
   bands_.active_mask &= target_mask;
   bands_.parent_mask &= target_mask;
@@ -136,7 +158,7 @@ void BandController::update_bands() {
 uint64_t BandController::get_target_mask() const {
   const PersistentState::Values& values = state_.get_values();
   if (values.is_leaving || store_.get_failure()) return 0;
-  return make_position_mask(band_count_ - std::min(band_count_, values.released_position_count));
+  return make_position_mask(count_kept_bands());
 }
 
 void BandController::advance_catch_up() {
@@ -144,7 +166,7 @@ void BandController::advance_catch_up() {
   const SectionNode* own = view.find_node(view.own_id_prefix);
   if (pending_mask_ == 0 || own == nullptr || own->bands != bands_) return;
   if (!std::exchange(is_catch_up_running_, true)) reconciler_.start_catch_up();
-  if (view.is_isolated || !context_.membership.has_complete_view()) return;
+  if (view.is_isolated || !can_fetch_ || !context_.membership.has_complete_view()) return;
 
   const uint64_t ready_mask = pending_mask_ & ~reconciler_.compute_pending_mask();
   const bool is_batch_due = ready_mask == pending_mask_ ||

@@ -17,6 +17,11 @@ class BandController {
   // Call after a change of the persistent state or of the disk's health.
   void request_update() { update_requested_.notify_all(); }
 
+  // Returns the number of bands that are not released.
+  size_t count_kept_bands() const;
+  // Releases or takes back bands, so that `count` are kept, or all if there are fewer.
+  void set_kept_band_count(size_t count);
+
   // Fails with kSyncing, and a message for the operator, if the node may not attest at all.
   Result<> check_ready() const;
   // Returns false if the node may lack chunks near `target` because it has not asked for them yet.
@@ -43,6 +48,7 @@ class BandController {
   uint64_t pending_mask_ = 0;
   bool is_catch_up_running_ = false;
   bool had_complete_view_ = false;  // At the previous update.
+  bool can_fetch_ = true;
   TimePoint activation_time_;
   Condition update_requested_;
   TaskScope tasks_;

@@ -8,14 +8,59 @@
 namespace larkspur::replication {
 namespace {
 
-// The waits for too few peers to have all copies of a chunk, for a minority, and for anything.
+using placement::SectionNode;
+using placement::SectionView;
+using placement::SlotRanking;
+
+// The waits for too few peers to have all copies of a chunk, for a minority, and for sources that
+// corroborate each other.
 constexpr Duration kStragglerTimeout = 2s;
 constexpr Duration kMinorityTimeout = 20s;
 constexpr Duration kStallTimeout = 5min;
 static_assert(2 * kQueryTimeout + kMinPeerBackoff < kMinorityTimeout, "each peer is asked twice");
 static_assert(kMaxDetectionDelay < kStallTimeout && kStallTimeout < kRepairDeadline);
 
+std::vector<uint64_t> rank_other_holders(const SectionView& view, SlotRanking& ranking,
+                                         Position target) {
+  const size_t copy_count = view.parameters.get_copy_count();
+  std::vector<uint64_t> peers;
+  for (const auto& holder :
+       ranking.rank_holders(target, placement::Scope::kServing, copy_count + 1)) {
+    if (holder.node->id_prefix != view.own_id_prefix && peers.size() < copy_count)
+      peers.push_back(holder.node->id_prefix);
+  }
+  return peers;
+}
+
+// Returns those of the own bands in `mask` with a position of whose holders too few have answered
+// to include one copy of each chunk that is on a whole group.
+uint64_t find_uncovered_bands(const SectionView& view, uint64_t mask,
+                              const std::set<uint64_t>& silent_peers) {
+  const BandLayout layout(view.own_id_prefix, view.parameters.section_depth,
+                          view.parameters.slot_count);
+  SlotRanking ranking(view);
+  uint64_t uncovered_mask = 0;
+  for (const Position position : layout.list_positions(mask)) {
+    std::vector<uint64_t> holders = rank_other_holders(view, ranking, position);
+    const size_t quorum = std::min(view.parameters.get_majority(), holders.size() / 2 + 1);
+    // Every position has the same number of holders.
+    if (holders.empty() || silent_peers.size() + quorum <= holders.size()) break;
+    std::erase_if(holders, [&](uint64_t peer) { return silent_peers.contains(peer); });
+    if (holders.size() < quorum)
+      uncovered_mask |= uint64_t{1} << layout.find_nearest(position, mask).band;
+  }
+  return uncovered_mask;
+}
+
 }  // namespace
+
+bool is_holder_majority(const SectionView& view, SlotRanking& ranking, Position target,
+                        std::span<const uint64_t> peers) {
+  const std::vector<uint64_t> holders = rank_other_holders(view, ranking, target);
+  const size_t count = std::ranges::count_if(
+      holders, [&](uint64_t holder) { return std::ranges::binary_search(peers, holder); });
+  return 2 * count > holders.size();
+}
 
 void CatchUp::await_peer(uint64_t peer, TimePoint now) {
   awaited_peers_[peer] = false;
@@ -24,31 +69,59 @@ void CatchUp::await_peer(uint64_t peer, TimePoint now) {
 
 void CatchUp::record_comparison(uint64_t peer, bool has_succeeded, TimePoint now) {
   if (!std::exchange(awaited_peers_.at(peer), true)) answer_time_ = progress_time_ = now;
-  if (has_succeeded) remove_peer(peer);
+  if (has_succeeded) awaited_peers_.erase(peer);
 }
 
-uint64_t CatchUp::compute_pending_mask(TimePoint now, const Remainder& remainder, size_t peer_count,
-                                       size_t majority) const {
-  if (now - progress_time_ >= kStallTimeout) {
-    record_coverage<"replication.catch_up_stalled">();
-    return 0;
+void CatchUp::remove_peer(uint64_t peer) {
+  awaited_peers_.erase(peer);
+  failed_peers_.erase(peer);
+  node_counts_.erase(peer);
+}
+
+bool CatchUp::is_stalled(TimePoint now) const { return now - progress_time_ >= kStallTimeout; }
+
+bool CatchUp::is_in_minority(const SectionView& view) const {
+  const size_t present_count = std::ranges::count_if(
+      view.nodes, [](const SectionNode& node) { return node.record && node.held_mask != 0; });
+  int vote_margin = 0;
+  for (const auto& [peer, node_count] : node_counts_) {
+    if (node_count > 0)
+      vote_margin += placement::is_mass_absence(present_count, node_count) ? 1 : -1;
   }
+  return vote_margin > 0;
+}
+
+uint64_t CatchUp::compute_pending_mask(TimePoint now, const Remainder& remainder,
+                                       const SectionView& view) const {
+  if (is_in_minority(view)) return ~uint64_t{0};
+  if (is_stalled(now)) record_coverage<"replication.catch_up_stalled">();
+  const size_t peer_count =
+      std::ranges::count_if(view.nodes, &RecordPtr::operator bool, &SectionNode::record) - 1;
   size_t tolerated_count =
       peer_count == 0 || now - answer_time_ < kStragglerTimeout ? 0 : (peer_count - 1) / 2;
   if (now - answer_time_ < kMinorityTimeout)
-    tolerated_count = std::min(tolerated_count, majority - 1);
+    tolerated_count = std::min(tolerated_count, view.parameters.get_majority() - 1);
 
   uint64_t mask = remainder.corroborated_mask;
-  uint64_t silent_mask = awaited_peers_.empty() ? 0 : ~uint64_t{0};
-  size_t silent_count = awaited_peers_.size();
+  uint64_t silent_mask = 0;
+  std::set<uint64_t> silent_peers;
+  const auto add_silent_peer = [&](uint64_t peer, uint64_t peer_mask) {
+    silent_mask |= peer_mask;
+    if (peer_mask != 0) silent_peers.insert(peer);
+  };
+  for (const auto& [peer, has_failed] : awaited_peers_) add_silent_peer(peer, ~uint64_t{0});
+  for (const auto& [peer, peer_mask] : failed_peers_) add_silent_peer(peer, peer_mask);
   for (const auto& [peer, peer_mask] : remainder.masks_by_peer) {
-    const bool has_failed = failed_peers_.contains(peer);
-    (has_failed ? silent_mask : mask) |= peer_mask;
-    if (has_failed) ++silent_count;
+    if (is_stalled(now) || failed_peers_.contains(peer)) {
+      add_silent_peer(peer, peer_mask);
+    } else {
+      mask |= peer_mask;
+    }
   }
-  if (silent_count > tolerated_count) return mask | silent_mask;
-  if (silent_count > 0) record_coverage<"replication.silent_peer_skipped">();
-  return mask;
+  if (silent_peers.empty() || silent_peers.size() > tolerated_count) return mask | silent_mask;
+  record_coverage<"replication.silent_peer_skipped">();
+  const uint64_t own_mask = view.find_node(view.own_id_prefix)->get_band_mask();
+  return mask | find_uncovered_bands(view, own_mask & silent_mask & ~mask, silent_peers);
 }
 
 }  // namespace larkspur::replication

@@ -3,19 +3,24 @@
 #include <map>
 #include <set>
 
-#include "core/time.hpp"
+#include "placement/slot_ranking.hpp"
 
 namespace larkspur::replication {
 
+// Returns whether most of the other holders of `target` are among the ascending `peers`. A chunk
+// that those list exists, even if some nodes lie.
+bool is_holder_majority(const placement::SectionView& view, placement::SlotRanking& ranking,
+                        Position target, std::span<const uint64_t> peers);
+
 // Decides when bands have caught up: once the peers have been compared, their lists read and the
-// missing chunks fetched, except for as many silent peers as the time without progress allows. It
-// does no I/O. Peers are named by their id prefix.
+// missing chunks fetched. Time excuses only silent peers, and only where enough other holders have
+// answered. It does no I/O. Peers are named by their id prefix.
 class CatchUp {
  public:
   // The work that remains, as masks of own bands.
   struct Remainder {
-    std::map<uint64_t, uint64_t> masks_by_peer;  // Unread lists, and chunks with one source.
-    uint64_t corroborated_mask = 0;              // Chunks with several sources.
+    std::map<uint64_t, uint64_t> masks_by_peer;  // Unread lists, and chunks that may not exist.
+    uint64_t corroborated_mask = 0;              // The other chunks.
   };
 
   explicit CatchUp(TimePoint now) : answer_time_(now), progress_time_(now) {}
@@ -25,18 +30,29 @@ class CatchUp {
   // Records the end of a comparison. Only the first one with each peer restarts the timeouts, or
   // peers that recover one by one would delay the bands for as long as that takes.
   void record_comparison(uint64_t peer, bool has_succeeded, TimePoint now);
-  void remove_peer(uint64_t peer) { awaited_peers_.erase(peer); }
-  // Records that a peer did not supply a list or a chunk.
-  void record_failure(uint64_t peer) { failed_peers_.insert(peer); }
-  void record_progress(TimePoint now) { progress_time_ = now; }
+  // Records the node_count of a peer's answer.
+  void record_node_count(uint64_t peer, size_t node_count) { node_counts_[peer] = node_count; }
+  void remove_peer(uint64_t peer);
+  // Records that a peer did not supply a list, or a chunk that it may have for `band_mask`.
+  void record_failure(uint64_t peer, uint64_t band_mask = 0) { failed_peers_[peer] |= band_mask; }
+  void record_progress(uint64_t source, TimePoint now) {
+    failed_peers_.erase(source);
+    progress_time_ = now;
+  }
+  // Returns whether nothing has arrived for so long that all sources count as failed.
+  bool is_stalled(TimePoint now) const;
+  // Returns whether most peers with a history expect far more nodes than `view` has. So a node
+  // without a history of its own is isolated together with its peers.
+  bool is_in_minority(const placement::SectionView& view) const;
 
-  // Returns the bands that have not caught up. A saved chunk has at least `majority` copies.
-  uint64_t compute_pending_mask(TimePoint now, const Remainder& remainder, size_t peer_count,
-                                size_t majority) const;
+  // Returns the bands that have not caught up.
+  uint64_t compute_pending_mask(TimePoint now, const Remainder& remainder,
+                                const placement::SectionView& view) const;
 
  private:
-  std::map<uint64_t, bool> awaited_peers_;  // The value tells whether a comparison has failed.
-  std::set<uint64_t> failed_peers_;
+  std::map<uint64_t, bool> awaited_peers_;     // The value tells whether a comparison has failed.
+  std::map<uint64_t, uint64_t> failed_peers_;  // With the bands of the chunks that were given up.
+  std::map<uint64_t, size_t> node_counts_;
   TimePoint answer_time_;
   TimePoint progress_time_;
 };

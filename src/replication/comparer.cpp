@@ -120,10 +120,11 @@ void Comparer::start_due_comparisons() {
 
 Task<> Comparer::run_comparison(RecordPtr peer, bool should_announce) {
   const uint64_t id_prefix = peer->id.get_prefix();
-  const bool has_succeeded = (co_await compare_lists(peer, should_announce)).has_value();
+  const Result<size_t> node_count = co_await compare_lists(peer, should_announce);
+  const bool has_succeeded = node_count.has_value();
   if (running_peers_.at(id_prefix)) {
     if (has_succeeded) resume_times_[id_prefix] = context_.get_time() + kForwardingDelay;
-    on_comparison_(id_prefix, has_succeeded);
+    on_comparison_(id_prefix, node_count);
   }
   if (!has_succeeded) {
     co_await sleep_for(context_.loop, context_.random.add_jitter(kPollInterval / 4));
@@ -133,7 +134,7 @@ Task<> Comparer::run_comparison(RecordPtr peer, bool should_announce) {
   changed_.notify_all();
 }
 
-Task<Result<>> Comparer::compare_lists(RecordPtr peer, bool should_announce) {
+Task<Result<size_t>> Comparer::compare_lists(RecordPtr peer, bool should_announce) {
   CO_RETURN_IF_ERROR(co_await section_.update_index());
   const uint64_t id_prefix = peer->id.get_prefix();
   const placement::ViewPtr view = section_.get_view();
@@ -150,11 +151,11 @@ Task<Result<>> Comparer::compare_lists(RecordPtr peer, bool should_announce) {
   request.set_band_mask(view->find_node(view->own_id_prefix)->get_band_mask());
   request.set_known_fingerprint(lists_.compute_known_fingerprint(id_prefix));
   if (should_announce) request.set_own_fingerprint(section_.get_index().get_fingerprint(id_prefix));
-  CO_ASSIGN_OR_RETURN(const auto summaries, co_await client_.compare_lists(peer, request, view));
+  CO_ASSIGN_OR_RETURN(const auto comparison, co_await client_.compare_lists(peer, request, view));
   CO_RETURN_IF_ERROR(check_view());
   if (should_announce) record_announcement(id_prefix, request.own_fingerprint());
-  if (summaries) lists_.replace_lists(id_prefix, *summaries);
-  co_return {};
+  if (comparison.summaries) lists_.replace_lists(id_prefix, *comparison.summaries);
+  co_return comparison.node_count;
 }
 
 }  // namespace larkspur::replication

@@ -26,6 +26,12 @@ constexpr double kMinBytesPerSecond = 1024;
 // Beyond this many, no more transfers run than finish in kRateWindow. More flows would overflow the
 // queue of a slow link, and starve each other until they time out.
 constexpr size_t kMinConcurrency = 4;
+// The node cannot fetch once this many transfers in a row have failed, over this time.
+constexpr size_t kMaxFailureCount = 16;
+constexpr Duration kMaxFailureDuration = 3min;
+static_assert(kMaxDetectionDelay + kMaxFailureDuration + placement::kReturnTimeout +
+                  kRetryInterval <
+              kRepairDeadline);
 
 }  // namespace
 
@@ -79,6 +85,18 @@ Result<> Fetcher::check_spare_link() const {
                        context_.get_time() - last_progress_time_ < kMaxPeerBackoff;
   if (!is_slow) return {};
   return make_busy_error("the node needs its slow link for its own repair", kMaxPeerBackoff);
+}
+
+bool Fetcher::is_failing() const {
+  const TimePoint limit_time = context_.get_time() - kMaxFailureDuration;
+  if (failure_count_ < kMaxFailureCount || first_failure_time_ > limit_time) return false;
+  const placement::SectionView& view = *section_.get_view();
+  placement::SlotRanking ranking(view);
+  return queue_.has_need([&](const Need& need) {
+    return need.queue_time <= limit_time &&
+           is_holder_majority(view, ranking, need.entry.address.get_prefix(),
+                              {need.sources.data(), need.sources.size()});
+  });
 }
 
 size_t Fetcher::get_concurrency_limit() const {
@@ -168,7 +186,7 @@ Task<> Fetcher::run_transfer(Transfer transfer, PayloadPool::PermitPtr permit) {
   const Result<> stored = co_await transfer_chunk(transfer, std::move(permit));
   if (stored) {
     queue_.update_need(address, [](Need&) { return false; });
-    listeners_.on_progress();
+    listeners_.on_progress(transfer.source->id.get_prefix());
   } else if (classify_error(stored.error()) == ErrorClass::kLocal) {
     co_await sleep_for(context_.loop, kPollInterval);
   } else {
@@ -200,6 +218,7 @@ Task<Result<>> Fetcher::transfer_chunk(const Transfer& transfer, PayloadPool::Pe
   chunk->payload = chunk->payload.attach_resource(std::move(permit));
   CO_RETURN_IF_ERROR(co_await arrival.store_chunk(*std::move(chunk), PayloadClass::kRepairWrite));
   ++context_.counters.fetched_chunk_count;
+  failure_count_ = 0;
   last_progress_time_ = context_.get_time();
   recent_bytes_.add_value(last_progress_time_, static_cast<double>(byte_count));
   recent_count_.add_value(last_progress_time_, 1);
@@ -252,13 +271,14 @@ uint32_t Fetcher::compute_request_rank(const Need& need) const {
 
 void Fetcher::record_error(const Transfer& transfer, const Error& error) {
   const uint64_t peer = transfer.source->id.get_prefix();
+  const bool has_refused = classify_error(error) == ErrorClass::kRejected;
   const auto keep_unless_only_source = [&](const Need& need) {
     if (need.sources.size() > 1 || need.sources.front() != peer) return true;
     record_coverage<"replication.need_given_up">();
-    listeners_.on_give_up(need.entry.address, peer);
+    listeners_.on_give_up(need.entry.address, peer, has_refused);
     return false;
   };
-  if (classify_error(error) == ErrorClass::kRejected) {
+  if (has_refused) {
     queue_.update_need(transfer.need.entry.address, [&](Need& need) {
       if (!keep_unless_only_source(need)) return false;
       need.sources.erase(std::ranges::remove(need.sources, peer).begin(), need.sources.end());
@@ -270,6 +290,7 @@ void Fetcher::record_error(const Transfer& transfer, const Error& error) {
     sources_.record_busy(transfer.source->id, error, transfer.need.sources.size() == 1);
   } else {
     sources_.record_failure(transfer.source->id, error);
+    if (failure_count_++ == 0) first_failure_time_ = context_.get_time();
   }
   if (sources_.is_suspended(peer)) queue_.update_needs(keep_unless_only_source);
 }

@@ -14,9 +14,10 @@ namespace larkspur::replication {
 class Fetcher {
  public:
   struct Listeners {
-    std::function<void()> on_progress;
-    // A need was removed because none of its sources supplies it. The last one is `source`.
-    std::function<void(const ChunkAddress&, uint64_t source)> on_give_up;
+    std::function<void(uint64_t source)> on_progress;
+    // A need was removed because none of its sources supplies it. The last one is `source`, which
+    // `has_refused` if it said that it lacks the chunk.
+    std::function<void(const ChunkAddress&, uint64_t source, bool has_refused)> on_give_up;
   };
 
   Fetcher(ReplicationContext context, ChunkStore& store, PayloadPool& pool, ChunkAccess& access,
@@ -36,6 +37,9 @@ class Fetcher {
   // Fails with kBusy while the own transfers are so slow that peers should prefer other sources. A
   // full uplink would drop the requests and acknowledgements of those transfers.
   Result<> check_spare_link() const;
+  // Returns whether all transfers have failed for minutes, although most holders of a chunk list
+  // it.
+  bool is_failing() const;
 
  private:
   struct Transfer {
@@ -70,6 +74,9 @@ class Fetcher {
   DecayingSum recent_count_;
   TimePoint activity_start_;
   TimePoint last_progress_time_;
+  // Both count since the last transfer that succeeded, and neither counts a busy source.
+  size_t failure_count_ = 0;
+  TimePoint first_failure_time_;
   Condition changed_;
   TaskScope tasks_;
 };

@@ -25,13 +25,17 @@ Task<Result<ResponseOf<Request>>> ListClient::query_peer(RecordPtr peer, Request
   co_return std::move(reply->body);
 }
 
-Task<Result<std::optional<std::vector<ListSummary>>>> ListClient::compare_lists(
-    RecordPtr peer, wire::CompareListsRequest request, placement::ViewPtr view) {
+Task<Result<ListClient::Comparison>> ListClient::compare_lists(RecordPtr peer,
+                                                               wire::CompareListsRequest request,
+                                                               placement::ViewPtr view) {
   request.set_first_key(ListKey::from_slot(view->get_slot(view->known_range.first), {}).value);
+  request.set_known_prefix_length(view->known_range.prefix_length);
+  size_t node_count = 0;
   const uint32_t last_slot = view->get_slot(view->known_range.get_last());
   std::optional summaries = std::vector<ListSummary>();
   for (bool has_next_page = true; has_next_page;) {
     CO_ASSIGN_OR_RETURN(const auto response, co_await query_peer(peer, request));
+    node_count = response.node_count();
     if (response.is_unchanged()) {
       summaries.reset();
       break;
@@ -52,15 +56,20 @@ Task<Result<std::optional<std::vector<ListSummary>>>> ListClient::compare_lists(
     }
   }
   ++context_.counters.reconciliation_count;
-  co_return summaries;
+  co_return Comparison{std::move(summaries), node_count};
 }
 
 Task<Result<ListClient::Listing>> ListClient::list_missing_chunks(RecordPtr peer,
                                                                   std::vector<ListKey> keys,
+                                                                  Position first_position,
                                                                   placement::ViewPtr view) {
   wire::ListChunksRequest request;
   request.set_section_depth(view->parameters.section_depth);
   for (const ListKey key : keys) request.add_keys(key.value);
+  if (first_position != 0) {
+    request.set_after_address(encode_big_endian(first_position) +
+                              std::string(ChunkAddress::kSize - sizeof(Position), '\0'));
+  }
   Listing listing;
   while (!listing.is_complete && listing.missing_entries.size() < kMaxMissingCount) {
     CO_ASSIGN_OR_RETURN(const auto response, co_await query_peer(peer, request));
@@ -78,6 +87,7 @@ Task<Result<ListClient::Listing>> ListClient::list_missing_chunks(RecordPtr peer
         co_return reject_answer(peer->id, "the address list is malformed");
       }
       entries.push_back({*address, response.sizes(index)});
+      listing.last_position = address->get_prefix();
       request.set_after_address(response.addresses(index));
     }
     listing.fingerprint = response.fingerprint();

@@ -10,22 +10,28 @@ namespace larkspur::replication {
 // the peer.
 class ListClient {
  public:
+  struct Comparison {
+    // In key order. Absent if the request's known_fingerprint is current.
+    std::optional<std::vector<placement::ListSummary>> summaries;
+    size_t node_count = 0;  // See CompareListsResponse.
+  };
   struct Listing {
     std::vector<ChunkEntry> missing_entries;
     bool is_complete = false;
-    uint64_t fingerprint = 0;  // The sum over the lists, if the listing is complete.
+    Position last_position = 0;  // Of the last listed address.
+    uint64_t fingerprint = 0;    // The sum over the lists, if the listing is complete.
   };
 
   ListClient(ReplicationContext context, ChunkStore& store, SourceTracker& sources)
       : context_(context), store_(store), sources_(sources) {}
 
-  // Returns the summaries in the known range of `view`, in key order, or nothing if the request's
-  // known_fingerprint is current.
-  Task<Result<std::optional<std::vector<placement::ListSummary>>>> compare_lists(
-      RecordPtr peer, wire::CompareListsRequest request, placement::ViewPtr view);
-  // Returns the first chunks of the lists of `keys` that the own store lacks.
+  // Returns only summaries in the known range of `view`.
+  Task<Result<Comparison>> compare_lists(RecordPtr peer, wire::CompareListsRequest request,
+                                         placement::ViewPtr view);
+  // Returns the first chunks of the lists of `keys`, from `first_position`, that the own store
+  // lacks.
   Task<Result<Listing>> list_missing_chunks(RecordPtr peer, std::vector<placement::ListKey> keys,
-                                            placement::ViewPtr view);
+                                            Position first_position, placement::ViewPtr view);
 
  private:
   template <typename Request>

@@ -17,13 +17,19 @@ constexpr Duration kMaxTickDelay = 500ms;
 // Bounds the time for which a lack of CPU time can hide a stalled disk.
 constexpr int kMaxTickCount = 180;
 
-template <typename T>
-bool is_disk_fault(const Result<T>& result) {
-  return !result &&
-         (result.error().code == ErrorCode::kIoError || result.error().code == ErrorCode::kTimeout);
-}
-
 }  // namespace
+
+// A lack of space that the capacity does not show, as from a quota or a lack of inodes, is a fault
+// too, because SpaceManager would release nothing for it.
+template <typename T>
+bool MonitoredStore::is_disk_fault(const Result<T>& result) const {
+  if (result) return false;
+  const ErrorCode code = result.error().code;
+  const StoreUsage usage = store_.get_usage();
+  return code == ErrorCode::kIoError || code == ErrorCode::kTimeout ||
+         (code == ErrorCode::kDiskFull &&
+          usage.stored_bytes + 2 * kMaxChunkSize <= usage.capacity_bytes);
+}
 
 template <typename T>
 Task<Result<T>> MonitoredStore::run_operation(Task<Result<T>> operation) {
@@ -50,7 +56,7 @@ Task<Result<>> MonitoredStore::put_chunk(ChunkAddress address, StoredChunk chunk
   Result<> result = co_await run_operation(store_.put_chunk(address, std::move(chunk)));
   if (result) failed_write_count_ = 0;
   // A timeout is left to the probe, which waits behind the same writes.
-  if (!result && result.error().code == ErrorCode::kIoError) ++failed_write_count_;
+  if (is_disk_fault(result) && result.error().code != ErrorCode::kTimeout) ++failed_write_count_;
   listeners_.on_write();
   co_return result;
 }

@@ -48,6 +48,8 @@ class MonitoredStore final : public ChunkStore {
   Task<Result<T>> run_operation(Task<Result<T>> operation);
   template <typename T>
   Task<Result<T>> run_read(ChunkAddress address, Task<Result<T>> read);
+  template <typename T>
+  bool is_disk_fault(const Result<T>& result) const;
   // Returns the error of a probe that is still running.
   Task<Result<>> wait_for_stall();
   void start_diagnosis();

@@ -113,11 +113,19 @@ std::vector<ChunkAddress> NeedQueue::evict_unconfirmed(const RemoteLists::PeerFi
   return evicted;
 }
 
-void NeedQueue::add_to_remainder(CatchUp::Remainder& remainder) const {
+bool NeedQueue::has_need(const std::function<bool(const Need&)>& predicate) const {
+  return std::ranges::any_of(needs_, predicate, &NeedMap::value_type::second);
+}
+
+void NeedQueue::add_to_remainder(CatchUp::Remainder& remainder,
+                                 const std::function<bool(const Need&)>& is_corroborated) const {
   for (const auto& [address, need] : needs_) {
-    if (need.catch_up_mask == 0) continue;
-    (need.sources.size() == 1 ? remainder.masks_by_peer[need.sources.front()]
-                              : remainder.corroborated_mask) |= need.catch_up_mask;
+    if ((need.catch_up_mask & ~remainder.corroborated_mask) == 0) continue;
+    if (is_corroborated(need)) {
+      remainder.corroborated_mask |= need.catch_up_mask;
+    } else {
+      for (const uint64_t peer : need.sources) remainder.masks_by_peer[peer] |= need.catch_up_mask;
+    }
   }
 }
 

@@ -61,7 +61,10 @@ class NeedQueue {
   // stalled ones. A full queue keeps a few of those per peer, and returns the addresses of the
   // others. Their sources have no room until a later call finds no unconfirmed need of theirs.
   std::vector<ChunkAddress> evict_unconfirmed(const RemoteLists::PeerFilter& is_stalled);
-  void add_to_remainder(CatchUp::Remainder& remainder) const;
+  // Both visit the needs in address order.
+  bool has_need(const std::function<bool(const Need&)>& predicate) const;
+  void add_to_remainder(CatchUp::Remainder& remainder,
+                        const std::function<bool(const Need&)>& is_corroborated) const;
 
  private:
   using NeedMap = std::map<ChunkAddress, Need>;

@@ -27,6 +27,7 @@ std::string encode_values(const PersistentState::Values& values) {
   state.set_is_leaving(values.is_leaving);
   state.set_released_position_count(static_cast<uint32_t>(values.released_position_count));
   state.set_declines_standby_copies(values.declines_standby_copies);
+  state.set_position_count(static_cast<uint32_t>(values.position_count));
   return state.SerializeAsString();
 }
 
@@ -39,8 +40,11 @@ Result<PersistentState::Values> decode_values(const Result<std::string>& encoded
                       "version {}",
                       state.version(), kFormatVersion);
   }
-  PersistentState::Values values{
-      {}, state.is_leaving(), state.released_position_count(), state.declines_standby_copies()};
+  PersistentState::Values values{{},
+                                 state.is_leaving(),
+                                 state.released_position_count(),
+                                 state.declines_standby_copies(),
+                                 state.position_count()};
   for (const wire::RememberedNode& node : state.nodes()) {
     const auto depth = static_cast<int>(std::min<uint32_t>(node.section_depth(), kMaxSectionDepth));
     values.nodes.push_back({node.id_prefix(), node.failure_domain(), node.held_mask(), depth,

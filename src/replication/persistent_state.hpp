@@ -16,6 +16,7 @@ class PersistentState {
     bool is_leaving = false;
     size_t released_position_count = 0;
     bool declines_standby_copies = false;
+    size_t position_count = 0;  // From which released_position_count was taken, or 0 if unknown.
   };
 
   // Loads the values from the loop. Changes are saved only afterwards.

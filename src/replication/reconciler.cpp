@@ -35,7 +35,9 @@ Reconciler::Reconciler(ReplicationContext context, ChunkStore& store, SectionTra
       client_(context, store, sources),
       lists_(section.get_index()),
       comparer_(context, section, sources, client_, lists_,
-                [this](uint64_t peer, bool has_succeeded) {
+                [this](uint64_t peer, const Result<size_t>& node_count) {
+                  const bool has_succeeded = node_count.has_value();
+                  if (catch_up_ && has_succeeded) catch_up_->record_node_count(peer, *node_count);
                   lists_changed_.notify_all();
                   if (!catch_up_ || !catch_up_->is_awaited(peer)) return;
                   catch_up_->record_comparison(peer, has_succeeded, context_.get_time());
@@ -45,17 +47,19 @@ Reconciler::Reconciler(ReplicationContext context, ChunkStore& store, SectionTra
       rounds_(context.loop),
       tasks_(context.loop) {
   section.set_listener(std::bind_front(&Reconciler::apply_change, this));
-  fetcher.set_listeners({.on_progress =
-                             [this] {
-                               if (catch_up_) catch_up_->record_progress(context_.get_time());
-                             },
-                         .on_give_up =
-                             [this](const ChunkAddress& address, uint64_t source) {
-                               const SectionView& view = *section_.get_view();
-                               add_range(failed_ranges_,
-                                         view.get_slot_range(view.get_slot(address.get_prefix())));
-                               if (catch_up_) catch_up_->record_failure(source);
-                             }});
+  fetcher.set_listeners(
+      {.on_progress =
+           [this](uint64_t source) {
+             if (catch_up_) catch_up_->record_progress(source, context_.get_time());
+           },
+       .on_give_up =
+           [this](const ChunkAddress& address, uint64_t source, bool has_refused) {
+             const SectionView& view = *section_.get_view();
+             const uint32_t slot = view.get_slot(address.get_prefix());
+             add_range(failed_ranges_, view.get_slot_range(slot));
+             if (catch_up_)
+               catch_up_->record_failure(source, has_refused ? 0 : view.get_own_band_mask(slot));
+           }});
   tasks_.spawn(dispatch_rounds());
   tasks_.spawn(run_anti_entropy());
 }
@@ -68,18 +72,36 @@ void Reconciler::start_catch_up() {
   const bool has_new_bands =
       (own.bands.syncing_mask & (~own.held_mask | own.bands.parent_mask)) != 0;
   lists_.start_catch_up(has_new_bands ? Urgency::kCatchUp : Urgency::kResumption);
+  // The bands also wait for what repair has found earlier, and has queued or given up.
+  retry_failed_ranges();
+  placement::SlotRanking ranking(view);
+  fetcher_.change_queue().update_needs([&](Need& need) {
+    const std::optional<Reason> reason = assess_need(need, ranking);
+    if (reason == Reason::kShare) add_to_catch_up(need);
+    return reason.has_value();
+  });
   for (const SectionNode& node : view.nodes) await_peer(node.id_prefix);
+}
+
+void Reconciler::add_to_catch_up(Need& need) const {
+  const SectionView& view = *section_.get_view();
+  need.catch_up_mask = view.get_own_band_mask(view.get_slot(need.entry.address.get_prefix()));
+  need.is_resumption = lists_.is_resuming();
 }
 
 uint64_t Reconciler::compute_pending_mask() const {
   if (!catch_up_) return 0;
   if (awaits_new_peers_) return ~uint64_t{0};
   CatchUp::Remainder remainder{lists_.list_catch_up_masks()};
-  fetcher_.get_queue().add_to_remainder(remainder);
-  const size_t node_count = std::ranges::count_if(section_.get_view()->nodes,
-                                                  &RecordPtr::operator bool, &SectionNode::record);
-  return catch_up_->compute_pending_mask(context_.get_time(), remainder, node_count - 1,
-                                         context_.get_parameters().get_majority());
+  const SectionView& view = *section_.get_view();
+  const bool is_stalled = catch_up_->is_stalled(context_.get_time());
+  placement::SlotRanking ranking(view);
+  fetcher_.get_queue().add_to_remainder(remainder, [&](const Need& need) {
+    return is_stalled ? is_holder_majority(view, ranking, need.entry.address.get_prefix(),
+                                           {need.sources.data(), need.sources.size()})
+                      : need.sources.size() > 1;
+  });
+  return catch_up_->compute_pending_mask(context_.get_time(), remainder, view);
 }
 
 void Reconciler::end_catch_up() {
@@ -158,7 +180,10 @@ void Reconciler::update_peers(const placement::ViewChange& change) {
       if (catch_up_) catch_up_->remove_peer(peer);
     } else if (const SectionNode* known = change.get_previous_view().find_node(peer);
                known == nullptr || !known->record) {
-      if (catch_up_ && awaits_new_peers_) await_peer(peer);
+      // A holder that enters the table late may have chunks that no other peer has listed.
+      if (catch_up_ && (awaits_new_peers_ ||
+                        section_.get_view()->find_peer(peer)->record->has_active_positions()))
+        await_peer(peer);
       // A peer that this node had evicted may not have noticed, and then announces nothing.
       if (known != nullptr) comparer_.request_comparison(peer);
     }
@@ -195,11 +220,15 @@ Task<> Reconciler::run_anti_entropy() {
     co_await sleep_for(context_.loop, context_.random.add_jitter(kAntiEntropyInterval));
     const bool is_retry_due = round % (kRetryInterval / kAntiEntropyInterval) == 0;
     if (co_await section_.update_index()) comparer_.compare_next_peer(is_retry_due);
-    if (!is_retry_due) continue;
-    for (const AddressRange range : std::exchange(failed_ranges_, {})) {
-      lists_.reopen_lists(range);
-      lists_changed_.notify_all();
-    }
+    if (is_in_minority()) compare_peers_in({});
+    if (is_retry_due) retry_failed_ranges();
+  }
+}
+
+void Reconciler::retry_failed_ranges() {
+  for (const AddressRange range : std::exchange(failed_ranges_, {})) {
+    lists_.reopen_lists(range);
+    lists_changed_.notify_all();
   }
 }
 
@@ -251,6 +280,7 @@ Task<> Reconciler::run_round(ListingRound round) {
   calls.reserve(round.keys_by_peer.size());
   for (const auto& [peer, keys] : round.keys_by_peer) {
     calls.push_back(client_.list_missing_chunks(section_.get_view()->find_peer(peer)->record, keys,
+                                                round.first_positions_by_peer[peer],
                                                 section_.get_view()));
   }
   const auto listings = co_await gather(context_.loop, std::move(calls));
@@ -275,7 +305,7 @@ Task<> Reconciler::run_round(ListingRound round) {
       state = kObsolete;
       comparer_.request_comparison(peer);
     }
-    lists_.finish_listing(round, peer, state);
+    lists_.finish_listing(round, peer, state, result && are_all_queued ? result->last_position : 0);
     if (!result && catch_up_) catch_up_->record_failure(peer);
   }
   lists_changed_.notify_all();
@@ -305,10 +335,7 @@ bool Reconciler::queue_needs(const ListingRound& round,
     }
     // A band waits only for the own share, never for what the node inherits from others.
     const uint32_t slot = view.get_slot(address.get_prefix());
-    if (reason == Reason::kShare && round.catch_up_slots.contains(slot)) {
-      need.catch_up_mask = view.get_own_band_mask(slot);
-      need.is_resumption = lists_.is_resuming();
-    }
+    if (reason == Reason::kShare && round.catch_up_slots.contains(slot)) add_to_catch_up(need);
     if (round.has_only_shared_lists && round.catch_up_slots.empty())
       need.forward_deadline = context_.get_time() + kMaxForwardingDelay;
     need.queue_time = context_.get_time();

@@ -17,6 +17,11 @@ class Reconciler {
   // Returns the bands that have not caught up since start_catch_up.
   uint64_t compute_pending_mask() const;
   void end_catch_up();
+  // See CatchUp::is_in_minority and Fetcher::is_failing.
+  bool is_in_minority() const {
+    return catch_up_ && catch_up_->is_in_minority(*section_.get_view());
+  }
+  bool can_fetch() const { return !fetcher_.is_failing(); }
 
   void set_standby_enabled(bool is_enabled);
   bool is_standby_enabled() const { return is_standby_enabled_; }
@@ -38,6 +43,8 @@ class Reconciler {
   void await_peer(uint64_t peer);
   void compare_peers_in(AddressRange range);
   Task<> run_anti_entropy();
+  void retry_failed_ranges();
+  void add_to_catch_up(Need& need) const;
   void requeue_unconfirmed_needs();
   Task<> dispatch_rounds();
   Task<> run_round(ListingRound round);

@@ -51,6 +51,10 @@ void RemoteLists::replace_lists(uint64_t peer, std::span<const ListSummary> summ
         list.state = known.state;
         list.round_number = known.round_number;
       }
+      if (known.get_key() == summary.key && known.next_position != 0) {
+        list.next_position = known.next_position;
+        list.has_stale_part = known.has_stale_part || !is_same;
+      }
       if (is_same || known.state != State::kRead)
         list.catch_up_count = std::max(list.catch_up_count, known.catch_up_count);
     }
@@ -62,8 +66,9 @@ void RemoteLists::add_to_catch_up(uint64_t peer) {
   if (entry == lists_by_peer_.end()) return;
   for (List& list : entry->second) {
     // The chunks of a running round would not count as part of the catch-up.
-    if (list.state == State::kReading) list.state = State::kUnread;
-    if (list.state != State::kRead) list.catch_up_count = kCatchUpVersionCount;
+    if (list.state == State::kRead) continue;
+    list.reopen();
+    list.catch_up_count = kCatchUpVersionCount;
   }
 }
 
@@ -84,7 +89,7 @@ void RemoteLists::remove_peer(uint64_t peer) {
   if (refill_keys.empty()) return;
   for (auto& [other_peer, lists] : lists_by_peer_) {
     for (List& list : lists) {
-      if (refill_keys.contains(list.get_key())) list.state = State::kUnread;
+      if (refill_keys.contains(list.get_key())) list.reopen();
     }
   }
 }
@@ -94,7 +99,7 @@ void RemoteLists::reopen_lists(AddressRange range) {
   for (auto& [peer, lists] : lists_by_peer_) {
     auto list = std::ranges::lower_bound(lists, view.get_slot(range.first), {}, &List::get_slot);
     for (; list != lists.end() && list->get_slot() <= view.get_slot(range.get_last()); ++list) {
-      list->state = State::kUnread;
+      list->reopen();
     }
   }
 }
@@ -163,6 +168,16 @@ ListingRound RemoteLists::start_round(Urgency urgency, const PeerFilter& is_usab
   const std::set<uint32_t> slots = select_slots(urgency, is_usable);
   const bool is_refill = urgency == Urgency::kRefill;
   ListingRound round{.number = ++round_count_};
+  // The lists of a refill continue together.
+  std::map<uint32_t, Position> refill_positions;
+  for (const auto& [peer, lists] : lists_by_peer_) {
+    if (!is_refill || !is_usable(peer)) continue;
+    for (const List& list : lists) {
+      if (!list.is_refill() || list.state != State::kUnread) continue;
+      Position& position = refill_positions.try_emplace(list.get_slot(), UINT64_MAX).first->second;
+      position = std::min(position, list.next_position);
+    }
+  }
   for (auto& [peer, lists] : lists_by_peer_) {
     if (!is_usable(peer)) continue;
     for (List& list : lists) {
@@ -171,6 +186,11 @@ ListingRound RemoteLists::start_round(Urgency urgency, const PeerFilter& is_usab
           !slots.contains(list.get_slot())) {
         continue;
       }
+      if (list.state == State::kRead) list.next_position = refill_positions[list.get_slot()];
+      const Position slot_position = index_.get_view()->get_slot_range(list.get_slot()).first;
+      Position& position =
+          round.first_positions_by_peer.try_emplace(peer, list.next_position).first->second;
+      position = std::min(position, std::max(list.next_position, slot_position));
       list.state = State::kReading;
       list.round_number = round.number;
       round.keys_by_peer[peer].push_back(list.get_key());
@@ -182,14 +202,22 @@ ListingRound RemoteLists::start_round(Urgency urgency, const PeerFilter& is_usab
   return round;
 }
 
-void RemoteLists::finish_listing(const ListingRound& round, uint64_t peer, State state) {
+void RemoteLists::finish_listing(const ListingRound& round, uint64_t peer, State state,
+                                 Position last_position) {
   const auto entry = lists_by_peer_.find(peer);
   if (entry == lists_by_peer_.end()) return;
   for (const ListKey key : round.keys_by_peer.at(peer)) {
     for (List& list : std::ranges::equal_range(entry->second, key, {}, &List::get_key)) {
       if (list.state != State::kReading || list.round_number != round.number) continue;
       list.state = state;
-      if (state == State::kObsolete && list.catch_up_count > 0) --list.catch_up_count;
+      if (state == State::kUnread) {
+        list.next_position = std::max(list.next_position, last_position);
+        continue;
+      }
+      list.next_position = 0;
+      if (std::exchange(list.has_stale_part, false) && state == State::kRead)
+        list.state = State::kUnread;
+      if (list.state != State::kRead && list.catch_up_count > 0) --list.catch_up_count;
     }
   }
 }

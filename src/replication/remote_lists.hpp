@@ -27,7 +27,8 @@ struct Backlog {
 struct ListingRound {
   uint32_t number = 0;
   std::map<uint64_t, std::vector<placement::ListKey>> keys_by_peer;
-  std::map<uint64_t, uint64_t> fingerprints_by_peer;  // The sums over those lists.
+  std::map<uint64_t, uint64_t> fingerprints_by_peer;     // The sums over those lists.
+  std::map<uint64_t, Position> first_positions_by_peer;  // Earlier rounds have read up to these.
   std::set<uint32_t> catch_up_slots;
   bool has_only_shared_lists = true;
 };
@@ -66,8 +67,9 @@ class RemoteLists {
   std::optional<Urgency> find_urgency(const PeerFilter& is_usable) const;
   // Takes the next slots, by own band, in which those peers have an unread list of `urgency`.
   ListingRound start_round(Urgency urgency, const PeerFilter& is_usable);
-  // Ends the part of `peer` in a round.
-  void finish_listing(const ListingRound& round, uint64_t peer, State state);
+  // Ends the part of `peer` in a round. Lists that stay kUnread are continued at `last_position`.
+  void finish_listing(const ListingRound& round, uint64_t peer, State state,
+                      Position last_position = 0);
 
   // Maps each peer to the own bands for which it has an unread list of the catch-up.
   std::map<uint64_t, uint64_t> list_catch_up_masks() const;
@@ -80,7 +82,16 @@ class RemoteLists {
     State state = State::kUnread;
     // How many more versions of the list the catch-up waits for. Uploads can change it endlessly.
     uint8_t catch_up_count = 0;
-    uint32_t round_number = 0;  // Only the last round that has taken the list finishes it.
+    // Whether the part before next_position was read in an earlier version, and is due again.
+    bool has_stale_part = false;
+    uint32_t round_number = 0;   // Only the last round that has taken the list finishes it.
+    Position next_position = 0;  // Where the reading of a list continues that takes several rounds.
+
+    void reopen() {
+      state = State::kUnread;
+      has_stale_part = false;
+      next_position = 0;
+    }
 
     placement::ListKey get_key() const { return summary.key; }
     uint32_t get_slot() const { return summary.key.get_slot(); }

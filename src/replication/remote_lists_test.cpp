@@ -38,8 +38,6 @@ TEST(RemoteLists, AResumptionIsReadAlthoughRepairFillsTheQueue) {
   EXPECT_TRUE(queue.has_room(lists.find_urgency([](uint64_t) { return true; }).value()));
 }
 
-// A listing that ends early starts again from its first chunk, and so never ends if the node
-// declines the chunks that it lacks.
 TEST(RemoteLists, ARoundTakesNoMoreFromItsOnlyPeerThanOneListingReturns) {
   TestNetwork network(5);
   const placement::SlotIndex index(network.nodes[0].get_process().store);
@@ -52,6 +50,28 @@ TEST(RemoteLists, ARoundTakesNoMoreFromItsOnlyPeerThanOneListingReturns) {
   lists.replace_lists(1, summaries);
   const ListingRound round = lists.start_round(Urgency::kRepair, [](uint64_t) { return true; });
   EXPECT_LT(round.keys_by_peer.at(1).size() * kChunkCount, kMaxListedAddressCount);
+}
+
+// Starting again would never get past the chunks that the node declines.
+TEST(RemoteLists, ALongListIsContinuedAndItsStartIsReadAgainOnlyAfterAChange) {
+  TestNetwork network(5);
+  const placement::SlotIndex index(network.nodes[0].get_process().store);
+  RemoteLists lists(index);
+  const auto is_usable = [](uint64_t) { return true; };
+  const auto read_part = [&](RemoteLists::State state, Position last_position) {
+    const ListingRound round = lists.start_round(Urgency::kRepair, is_usable);
+    lists.finish_listing(round, 1, state, last_position);
+    return round.first_positions_by_peer.at(1);
+  };
+  using enum RemoteLists::State;
+  lists.replace_lists(1, std::array{placement::ListSummary{.chunk_count = 10'000}});
+  EXPECT_EQ(read_part(kUnread, 100), 0);
+  EXPECT_EQ(read_part(kUnread, 200), 100);
+  lists.replace_lists(1, std::array{placement::ListSummary{.chunk_count = 10'001}});
+  EXPECT_EQ(read_part(kRead, 300), 200);
+  EXPECT_EQ(read_part(kUnread, 150), 0);
+  EXPECT_EQ(read_part(kRead, 300), 150);
+  EXPECT_EQ(lists.find_urgency(is_usable), std::nullopt);
 }
 
 }  // namespace

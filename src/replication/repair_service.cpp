@@ -14,6 +14,17 @@ Result<> check_count(int count, size_t limit, std::string_view field_name) {
                     limit);
 }
 
+// Returns the node_count of a CompareListsResponse.
+size_t count_expected_nodes(const placement::SectionView& view, AddressRange range, TimePoint now) {
+  const placement::SectionNode* own = view.find_node(view.own_id_prefix);
+  if (own == nullptr || own->held_mask == 0) return 0;
+  return std::ranges::count_if(view.nodes, [&](const placement::SectionNode& node) {
+    return range.contains(node.id_prefix) &&
+           (node.record ? node.record->has_active_positions()
+                        : now < node.change_time + placement::kIsolationTimeout);
+  });
+}
+
 template <typename T>
 Task<Result<T>> run_with_permit(Semaphore& semaphore, Task<Result<T>> task) {
   const Semaphore::Permit permit = co_await semaphore.acquire();
@@ -62,6 +73,11 @@ Result<uint64_t> RepairService::identify_peer(const PublicKey& key, uint32_t sec
 Task<Result<wire::CompareListsResponse>> RepairService::handle_compare_lists(
     const wire::CompareListsRequest& request, IncomingRequest& incoming) {
   wire::CompareListsResponse response;
+  const auto caller_range = AddressRange::from_prefix(
+      context_.get_own_id().get_prefix(),
+      static_cast<int>(std::min<uint32_t>(request.known_prefix_length(), kMaxSectionDepth)));
+  response.set_node_count(
+      count_expected_nodes(*section_.get_view(), caller_range, context_.get_time()));
   if (store_.get_usage().chunk_count == 0 && request.own_fingerprint() == 0) co_return response;
   CO_RETURN_IF_ERROR(
       identify_peer(incoming.peer_key, request.section_depth(), request.band_mask()));

@@ -17,7 +17,10 @@ class CatchUpTest : public testing::Test {
     }
   }
   uint64_t get_pending_mask(Duration time) const {
-    return catch_up.compute_pending_mask(TimePoint(time), remainder, kPeerCount, 3);
+    placement::SectionView view{.own_id_prefix = kPeerCount};
+    for (uint64_t peer = 0; peer <= kPeerCount; ++peer)
+      view.nodes.push_back({.id_prefix = peer, .record = std::make_shared<const NodeRecord>()});
+    return catch_up.compute_pending_mask(TimePoint(time), remainder, view);
   }
 
   CatchUp catch_up{TimePoint()};
@@ -37,10 +40,10 @@ TEST_F(CatchUpTest, PeersThatRecoverOneByOneDoNotRestartTheTimeout) {
   EXPECT_EQ(get_pending_mask(20s), 0);
 }
 
-TEST_F(CatchUpTest, ASilentMajorityIsSkippedOnlyAfterMinutes) {
+TEST_F(CatchUpTest, ASilentMajorityIsNeverSkipped) {
   compare_all_but(50);
   EXPECT_NE(get_pending_mask(4min), 0);
-  EXPECT_EQ(get_pending_mask(5min), 0);
+  EXPECT_NE(get_pending_mask(24h), 0);
 }
 
 TEST_F(CatchUpTest, ChunksDelayOnlyTheirBandsAndNotIfTheirOnlySourceHasFailed) {

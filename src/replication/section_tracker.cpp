@@ -10,10 +10,12 @@ namespace {
 // A view costs CPU in proportion to its nodes, so the least time between two grows with them.
 constexpr Duration kViewIntervalPerNode = 3ms;
 
-// An absence is saved again only once it has doubled.
+// An absence is saved again only once it has doubled, or no longer counts toward isolation.
 bool is_same_presence(placement::RememberedNode left, const placement::RememberedNode& right) {
   const bool are_both_absent = left.absence_duration > 0s && right.absence_duration > 0s;
-  if (are_both_absent && left.absence_duration < 2 * right.absence_duration) {
+  const bool has_expired = left.absence_duration >= placement::kIsolationTimeout &&
+                           right.absence_duration < placement::kIsolationTimeout;
+  if (are_both_absent && !has_expired && left.absence_duration < 2 * right.absence_duration) {
     left.absence_duration = right.absence_duration;
   }
   return left == right;

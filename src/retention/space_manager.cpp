@@ -24,6 +24,8 @@ static_assert(kRetakeBandBelow < kRetakeStandbyBelow && kRetakeStandbyBelow < kR
               kReclaimFrom < kRefuseQuotesFrom);
 
 constexpr size_t kNeighborSampleSize = 9;
+// Copies are often provable one attempt later, when their new holders have fetched them.
+constexpr size_t kToleratedAttemptCount = 2;
 
 // One more chunk is included, so that a disk with no room for it counts as full even when empty.
 double get_fullness(const StoreUsage& usage) {
@@ -61,7 +63,13 @@ Result<> SpaceManager::check_free_space() const {
 }
 
 bool SpaceManager::has_spare_space() const {
-  return get_fullness(get_owed_usage()) < kSpareSpaceBelow;
+  return get_fullness(get_owed_usage()) < kSpareSpaceBelow && has_member_space();
+}
+
+bool SpaceManager::has_member_space() const {
+  return failed_attempt_count_ <= kToleratedAttemptCount &&
+         get_fullness(get_usage_without({kDistant, kSurplus, kRefilledStandby, kStandby})) <
+             kSpareSpaceBelow;
 }
 
 StoreUsage SpaceManager::get_owed_usage() const {
@@ -87,62 +95,96 @@ Task<> SpaceManager::run_checks() {
     if (!is_nearly_full())
       co_await nearly_full_.wait_for(context_.random.add_jitter(replication::kAntiEntropyInterval));
     if (!is_nearly_full()) {
+      failed_attempt_count_ = 0;
       retake_released_ranges();
       continue;
     }
-    const bool has_usable_view =
-        !context_.membership.get_own_record()->has_positions() ||
-        (context_.membership.has_complete_view() && !section_.get_view()->is_isolated);
-    const bool has_released = has_usable_view && !state_.get_values().is_leaving &&
-                              context_.membership.get_reachability() == Reachability::kReachable &&
-                              co_await reduce_usage();
+    const bool has_released =
+        reclaimer_.has_usable_view() && !state_.get_values().is_leaving && co_await reduce_usage();
     if (!is_nearly_full()) continue;
     // The neighbors learn of a released band within seconds, and then prove its chunks.
-    co_await sleep_for(context_.loop, context_.random.add_jitter(
-                                          has_released ? replication::kForwardingDelay
-                                                       : replication::kAntiEntropyInterval));
+    co_await sleep_for(
+        context_.loop,
+        context_.random.add_jitter(has_released && failed_attempt_count_ <= kToleratedAttemptCount
+                                       ? replication::kForwardingDelay
+                                       : replication::kAntiEntropyInterval));
   }
 }
 
 Task<bool> SpaceManager::reduce_usage() {
+  const bool had_no_room = get_fullness(store_.get_usage()) >= 1;
+  const uint64_t deleted_count = context_.counters.deleted_chunk_count;
+  if (!co_await delete_optional_copies()) co_return false;
+  const bool has_failed = had_no_room && context_.counters.deleted_chunk_count == deleted_count;
+  failed_attempt_count_ = has_failed ? failed_attempt_count_ + 1 : 0;
+  if (!is_nearly_full() || bands_.count_kept_bands() == 0) co_return false;
+
+  // Copies in place of absent nodes count only once they leave no room, since those often return.
+  StoreUsage usage =
+      get_usage_without({kDistant, kSurplus, kRefilledStandby, kStandby, kSubstituteMember});
+  if (had_no_room) usage.stored_bytes += section_.get_index().get_byte_count(kSubstituteMember);
+  // Whatever keeps the node from making room, its groups must be complete within kRepairDeadline.
+  const size_t overdue_count =
+      failed_attempt_count_ - std::min(failed_attempt_count_, kToleratedAttemptCount);
+  if (get_fullness(usage) < kReclaimDownTo && overdue_count == 0) co_return false;
+  if (!co_await have_neighbors_spare_space(had_no_room)) {
+    failed_attempt_count_ = std::min(failed_attempt_count_, kToleratedAttemptCount + 1);
+    co_return false;
+  }
+  spdlog::warn("releasing a position: {} are stored, {} are required, and the capacity is {}",
+               format_size(store_.get_usage().stored_bytes), format_size(usage.stored_bytes),
+               format_size(usage.capacity_bytes));
+  release_bands(std::max<size_t>(overdue_count, 1));
+  co_return true;
+}
+
+Task<Result<>> SpaceManager::delete_optional_copies() {
   const auto limit_bytes = static_cast<uint64_t>(
       kReclaimDownTo * static_cast<double>(store_.get_usage().capacity_bytes));
   const uint64_t target_bytes = limit_bytes - std::min<uint64_t>(limit_bytes, kMaxChunkSize);
   for (const placement::Role role : {kDistant, kSurplus, kRefilledStandby, kStandby}) {
-    if (!co_await section_.update_index()) co_return false;
+    CO_RETURN_IF_ERROR(co_await section_.update_index());
     if (role == kRefilledStandby) {
       // Surplus copies that cannot be proved yet are no reason to give up needed ones.
       if (!is_nearly_full() ||
           get_fullness(get_usage_without({kDistant, kSurplus})) < kReclaimDownTo)
-        co_return false;
+        co_return {};
       set_standby_enabled(false);
     }
     co_await reclaimer_.delete_chunks(role, target_bytes);
   }
-  if (!is_nearly_full() || !co_await section_.update_index()) co_return false;
-  const StoreUsage usage =
-      get_usage_without({kDistant, kSurplus, kRefilledStandby, kStandby, kSubstituteMember});
-  if (get_fullness(usage) < kReclaimDownTo || !co_await have_neighbors_spare_space())
-    co_return false;
-  spdlog::warn("releasing a position: {} are owed and the capacity is {}",
-               format_size(usage.stored_bytes), format_size(usage.capacity_bytes));
-  ++state_.change_values().released_position_count;
-  bands_.request_update();
-  co_return true;
+  co_return co_await section_.update_index();
+}
+
+void SpaceManager::release_bands(size_t count) {
+  bands_.set_kept_band_count(bands_.count_kept_bands() -
+                             std::min(count, bands_.count_kept_bands()));
+  release_capacity_bytes_ = store_.get_usage().capacity_bytes;
+  if (std::exchange(has_retaken_bands_, false))
+    retake_time_ = context_.get_time() + retake_delay_.take_delay();
 }
 
 void SpaceManager::retake_released_ranges() {
   if (get_fullness(get_usage_without({kDistant, kSurplus})) < kRetakeStandbyBelow)
     set_standby_enabled(true);
-  const RecordPtr record = context_.membership.get_own_record();
-  const double growth_factor = kRetakeBandBelow / get_fullness(get_owed_usage());
-  const size_t released_count = state_.get_values().released_position_count;
-  if (growth_factor <= 1 || record->syncing_mask != 0 || released_count == 0) return;
-  // The owed bytes grow in proportion to the bands.
-  const double fitting_count = std::popcount(record->active_mask) * (growth_factor - 1);
-  state_.change_values().released_position_count -=
-      std::clamp<size_t>(static_cast<size_t>(fitting_count), 1, released_count);
-  bands_.request_update();
+  const size_t kept_count = bands_.count_kept_bands();
+  if (state_.get_values().released_position_count == 0 ||
+      context_.membership.get_own_record()->active_mask != make_position_mask(kept_count))
+    return;
+  const StoreUsage usage = get_usage_without({kDistant, kSurplus, kRefilledStandby});
+  const bool has_grown =
+      usage.capacity_bytes > release_capacity_bytes_ + release_capacity_bytes_ / 4;
+  if (context_.get_time() < retake_time_ && !has_grown) return;
+  // The required bytes grow in proportion to the bands. Without a band, only trying one tells.
+  size_t fitting_count = kept_count + 1;
+  if (kept_count > 0) {
+    const double fullness = get_fullness(usage);
+    const double band_fullness = fullness / static_cast<double>(kept_count);
+    if (fullness >= kRetakeBandBelow || fullness + band_fullness >= kRetakeStandbyBelow) return;
+    fitting_count = std::max(fitting_count, static_cast<size_t>(kRetakeBandBelow / band_fullness));
+  }
+  has_retaken_bands_ = true;
+  bands_.set_kept_band_count(fitting_count);
 }
 
 void SpaceManager::set_standby_enabled(bool is_enabled) {
@@ -151,7 +193,7 @@ void SpaceManager::set_standby_enabled(bool is_enabled) {
   reconciler_.set_standby_enabled(is_enabled);
 }
 
-Task<bool> SpaceManager::have_neighbors_spare_space() {
+Task<bool> SpaceManager::have_neighbors_spare_space(bool is_urgent) {
   const placement::SectionView& view = *section_.get_view();
   std::vector<RecordPtr> peers;
   for (const placement::SectionNode& node : view.nodes) {
@@ -167,8 +209,10 @@ Task<bool> SpaceManager::have_neighbors_spare_space() {
         call_rpc(context_.transport, get_destination(*peer), wire::GetRepairStatusRequest()));
   }
   const size_t spare_count = std::ranges::count_if(
-      co_await gather(context_.loop, std::move(calls)),
-      [](const auto& reply) { return reply && reply->body.has_spare_space(); });
+      co_await gather(context_.loop, std::move(calls)), [&](const auto& reply) {
+        return reply &&
+               (reply->body.has_spare_space() || (is_urgent && reply->body.has_member_space()));
+      });
   co_return 3 * spare_count >= sample.size();
 }
 

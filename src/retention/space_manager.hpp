@@ -1,12 +1,14 @@
 #pragma once
 
+#include "core/backoff.hpp"
 #include "replication/band_controller.hpp"
 #include "retention/space_reclaimer.hpp"
 
 namespace larkspur::retention {
 
 // Decides what a nearly full node gives up, in this order: surplus copies, standby copies, and then
-// one band at a time. It takes them back only at a much lower fullness.
+// bands, for as long as it cannot store what they require. It takes them back only at a much lower
+// fullness.
 class SpaceManager {
  public:
   SpaceManager(replication::ReplicationContext context, ChunkStore& store,
@@ -18,7 +20,9 @@ class SpaceManager {
   void notify_usage_change();
   // Fails with kNetworkFull if only the reserve for paid chunks and repair is left.
   Result<> check_free_space() const;
+  // See GetRepairStatusResponse.
   bool has_spare_space() const;
+  bool has_member_space() const;
   // Returns the usage with only the owed bytes: those of the own share.
   StoreUsage get_owed_usage() const;
 
@@ -29,9 +33,12 @@ class SpaceManager {
   Task<> run_checks();
   // Returns whether it has released a band.
   Task<bool> reduce_usage();
+  Task<Result<>> delete_optional_copies();
+  void release_bands(size_t count);
   void retake_released_ranges();
   void set_standby_enabled(bool is_enabled);
-  Task<bool> have_neighbors_spare_space();
+  // With `is_urgent`, the space of their standby copies counts too.
+  Task<bool> have_neighbors_spare_space(bool is_urgent);
 
   replication::ReplicationContext context_;
   ChunkStore& store_;
@@ -40,6 +47,12 @@ class SpaceManager {
   SpaceReclaimer& reclaimer_;
   replication::Reconciler& reconciler_;
   replication::BandController& bands_;
+  size_t failed_attempt_count_ = 0;  // The attempts in a row that have made no room for a chunk.
+  // Bands that did not fit again wait for retake_time_, unless the capacity grows.
+  bool has_retaken_bands_ = false;
+  Backoff retake_delay_{1h, 7 * 24h};
+  TimePoint retake_time_;
+  uint64_t release_capacity_bytes_ = 0;
   Condition nearly_full_;
   TaskScope tasks_;
 };

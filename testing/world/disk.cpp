@@ -162,7 +162,8 @@ Result<> SimulatedStore::add_replica(const ChunkAddress& address, StoredChunk ch
     if (stored->second.is_corrupt) stored->second.write_time = loop_.get_time();
     stored->second.is_corrupt = stored->second.is_unreadable = false;
   } else {
-    if (stored_bytes_ + size > disk_.capacity_bytes) return make_system_error(ENOSPC, "write");
+    if (disk_.is_over_quota || stored_bytes_ + size > disk_.capacity_bytes)
+      return make_system_error(ENOSPC, "write");
     // A copy, because the writer's payload owns a pool permit.
     chunk.payload = Payload::make_size_only(chunk.payload.get_bytes(), size);
     disk_.content.replicas[address] = {.chunk = std::move(chunk), .write_time = loop_.get_time()};

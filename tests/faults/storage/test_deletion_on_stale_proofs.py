@@ -9,8 +9,6 @@ import shutil
 import signal
 import time
 
-import pytest
-
 from harness.cluster import Cluster
 from harness.cluster_node import get_read_bytes, scan_segments
 from harness.fault_test import IS_CONTROL, assert_no_bug, log_message
@@ -20,7 +18,6 @@ from harness.programs import wait_until
 PAUSE_S = 120
 
 
-@pytest.mark.known_bug
 def test_deletion_on_stale_proofs(directory):
     cluster = Cluster(directory)
     node, *other_nodes = [cluster.add_node() for _ in range(7)]

@@ -8,8 +8,6 @@ the data directory if it succeeds, and a client reads the file. In the control t
 import shutil
 import time
 
-import pytest
-
 from harness.cluster import Cluster
 from harness.cluster_node import get_read_bytes
 from harness.fault_test import IS_CONTROL, assert_no_bug, log_message
@@ -18,7 +16,6 @@ from harness.programs import wait_until
 from harness.selected_chunks import upload_selected_chunks
 
 
-@pytest.mark.known_bug
 def test_leave_verdict_survives_outage(directory):
     cluster = Cluster(directory)
     other_nodes = [cluster.add_node() for _ in range(6)]
