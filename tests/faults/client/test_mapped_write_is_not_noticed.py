@@ -1,0 +1,46 @@
+"""`put` succeeds although its file is changed through `mmap` during the upload.
+
+In the control, the file is changed with `pwrite`.
+"""
+
+import json
+import mmap
+import os
+import subprocess
+
+import pytest
+
+from harness.devnet import run_devnet
+from harness.fault_test import IS_CONTROL, assert_no_bug, log_message, require_condition
+from harness.footage import MIB, write_random_file
+from harness.programs import wait_until
+
+
+@pytest.mark.known_bug
+def test_mapped_write_is_not_noticed(stack, directory):
+    devnet = stack.enter_context(
+        run_devnet(directory / "network", 3, group_size=3, standby_count=0)
+    )
+    client = devnet.client
+    path = write_random_file(directory / "render.mov", 8 * MIB)
+    with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+        # Until the next write-back, further stores to this page update neither mtime nor ctime.
+        mapping[0] = 1
+        process = client.start_command("put", path, "--bwlimit", "2M")
+        wait_until(
+            lambda: any(entry["saved_bytes"] for entry in client.run_command("ls")["entries"]),
+            60,
+            "put saves a chunk",
+        )
+        if IS_CONTROL:
+            os.pwrite(file.fileno(), bytes([2]), 0)
+        else:
+            mapping[0] = 2
+        require_condition(process.poll() is None, "put is running after the change")
+    output = json.loads(process.communicate(timeout=120)[0])
+    if process.returncode != 0:
+        log_message(f"put fails with {output['error']['code']}")
+        return
+    saved = subprocess.check_output(client.build_command("cat", output["link"]))
+    is_different = saved != path.read_bytes()
+    assert_no_bug(is_different, f"put succeeds; the upload differs from its source: {is_different}")
