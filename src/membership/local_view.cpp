@@ -38,7 +38,11 @@ std::vector<RecordPtr> LocalView::rank_members(const dht::Query& request) const 
   if (!range.contains(query.target)) {
     return table.get_index().rank_records(query, context.get_parameters().section_depth);
   }
-  std::vector<RecordPtr> nearest = query.rank_candidates(table.get_index().get_records(range));
+  const std::span<const RecordPtr> peers = table.get_index().get_records(range);
+  std::vector<RecordPtr> nearest = query.rank_candidates(peers);
+  // If this node displaces an address pool, the pool's other subnets rank again.
+  const auto has_address_pool = [](const RecordPtr& peer) { return peer->route.has_address_pool; };
+  if (std::ranges::any_of(nearest, has_address_pool)) nearest = dht::copy_records(peers);
   nearest.push_back(get_own_record());
   return query.rank_candidates(nearest);
 }

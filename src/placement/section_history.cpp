@@ -15,12 +15,8 @@ constexpr Duration kMaxReturnGap = 45s;
 
 SectionNode make_node(RecordPtr record, FailureDomain failure_domain) {
   SectionNode node{.id_prefix = record->id.get_prefix(), .bands = record->get_bands()};
-  const IpAddress subnet = get_failure_domain(*record);
-  // An IPv6 subnet has only zeros after bit 48, so the set lowest bit marks an IPv4 subnet.
-  const uint64_t subnet_key = subnet.is_v4()
-                                  ? decode_big_endian<uint64_t>(&subnet.bytes[8]) << 1 | 1
-                                  : decode_big_endian<uint64_t>(subnet.bytes.data());
-  node.failure_domain = failure_domain == FailureDomain::kNode ? node.id_prefix : subnet_key;
+  node.failure_domain =
+      failure_domain == FailureDomain::kNode ? node.id_prefix : get_failure_domain_key(*record);
   node.held_mask = node.bands.active_mask | node.bands.parent_mask;
   node.record = std::move(record);
   return node;

@@ -59,7 +59,10 @@ SlotRanking::Holders SlotRanking::rank_holders(Position target, Scope scope, siz
                     return true;
                   }
                   const auto shares_domain = [&](const Holder& nearer) {
-                    return nearer.node->failure_domain == candidate.node->failure_domain;
+                    const uint64_t domain = candidate.node->failure_domain;
+                    return view_.parameters.failure_domain == FailureDomain::kNode
+                               ? nearer.node->failure_domain == domain
+                               : do_failure_domains_overlap(nearer.node->failure_domain, domain);
                   };
                   if (std::ranges::none_of(holders, shares_domain)) holders.push_back(candidate);
                   return holders.size() < count;

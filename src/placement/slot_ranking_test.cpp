@@ -27,6 +27,28 @@ void change_section(TestSection& section) {
   section.update_view(random.generate_below(8) == 0 ? 30min : 20s);
 }
 
+TEST(SlotRanking, AnAddressPoolAndItsSubnetsExcludeEachOther) {
+  for (const auto& addresses : {std::array{"11.5.0.2", "11.5.9.9", "11.6.0.2"},
+                                std::array{"2001:db8:1::2", "2001:db8:9::9", "2001:db9:1::2"}}) {
+    TestSection section(addresses.size());
+    for (size_t index = 0; index < addresses.size(); ++index) {
+      NodeRecord record = *section.records[index];
+      record.endpoint.address = IpAddress::from_text(addresses.at(index)).value_or(IpAddress());
+      record.route.has_address_pool = index == 0;
+      section.records[index] = std::make_shared<const NodeRecord>(std::move(record));
+    }
+    SlotRanking ranking(*section.update_view());
+    for (int step = 0; step < 50; ++step) {
+      const Position target = section.random();
+      const auto records = rank_nodes(section.records, target, 3, FailureDomain::kSubnet);
+      EXPECT_EQ(records.size(), 2);
+      EXPECT_EQ(std::ranges::count(records, section.records.back()), 1);
+      EXPECT_TRUE(std::ranges::equal(records, ranking.rank_holders(target, Scope::kPresent, 3), {},
+                                     {}, [](const auto& holder) { return holder.node->record; }));
+    }
+  }
+}
+
 TEST(SlotRanking, EqualsRankNodesForAnyWeightsAndDepths) {
   TestSection section(60);
   for (size_t step = 0; step < 300; ++step) {

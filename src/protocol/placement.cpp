@@ -14,6 +14,22 @@ IpAddress get_failure_domain(const NodeRecord& record) {
   return get_failure_domain(record.endpoint.address, record.route);
 }
 
+uint64_t get_failure_domain_key(const NodeRecord& record) {
+  const IpAddress domain = get_failure_domain(record);
+  // An IPv6 subnet has only zeros after bit 48, so the set lowest bit marks an IPv4 subnet.
+  return domain.is_v4() ? decode_big_endian<uint64_t>(&domain.bytes[8]) << 1 | 1
+                        : decode_big_endian<uint64_t>(domain.bytes.data());
+}
+
+bool do_failure_domains_overlap(uint64_t left_key, uint64_t right_key) {
+  const auto get_pool_key = [](uint64_t key) {
+    const bool is_v4 = key >> 33 == 0xffff;
+    return key | (is_v4 ? 0x1'ffffU : 0xffff'ffffU);
+  };
+  return left_key == right_key || get_pool_key(left_key) == right_key ||
+         left_key == get_pool_key(right_key);
+}
+
 std::vector<Position> list_active_positions(const NodeRecord& record) {
   const auto list_positions = [&](int depth, uint64_t mask) {
     return BandLayout(record.id.get_prefix(), depth, record.slot_count).list_positions(mask);
@@ -77,7 +93,8 @@ std::vector<RecordPtr> rank_nodes(std::span<const RecordPtr> candidates, Positio
     std::ranges::pop_heap(entries, is_farther);
     const Entry& entry = entries.back();
     const auto shares_subnet = [&](const RecordPtr& nearer) {
-      return get_failure_domain(*nearer) == get_failure_domain(**entry.record);
+      return do_failure_domains_overlap(get_failure_domain_key(*nearer),
+                                        get_failure_domain_key(**entry.record));
     };
     if (failure_domain == FailureDomain::kNode || std::ranges::none_of(ranking, shares_subnet)) {
       ranking.push_back(*entry.record);

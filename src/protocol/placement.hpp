@@ -19,6 +19,10 @@ enum class PositionSet { kActive, kActiveAndSyncing };
 AddressRange get_section(const NodeRecord& record);
 // Returns the subnet of which a chunk has at most one holder, under FailureDomain::kSubnet.
 IpAddress get_failure_domain(const NodeRecord& record);
+// Returns the same as a number, which nodes store.
+uint64_t get_failure_domain_key(const NodeRecord& record);
+// Returns whether two domains share an address: they are equal, or one is the pool of the other.
+bool do_failure_domains_overlap(uint64_t left_key, uint64_t right_key);
 
 std::vector<Position> list_active_positions(const NodeRecord& record);
 // During a split, a position that the node has at both depths counts twice.
@@ -31,8 +35,8 @@ std::optional<uint64_t> compute_distance(const NodeRecord& record, Position targ
                                          PositionSet set);
 
 // Returns at most `count` of `candidates`, nearest to `target` first, ties in node id order. It
-// omits a node without a position in `set`, and a node that shares its failure domain with a nearer
-// one. `candidates` has at most one record per node.
+// omits a node without a position in `set`, and a node whose failure domain overlaps that of a
+// nearer ranked one. `candidates` has at most one record per node.
 //
 // With `count` = get_copy_count(), the first group_size nodes are the close group and the rest are
 // its standbys.
