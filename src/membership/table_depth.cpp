@@ -13,6 +13,13 @@ constexpr size_t kAlwaysDenseSize = 4 * kMinSectionSize;
 
 bool is_dense(AddressRange range, std::span<const RecordPtr> members,
               const NetworkParameters& parameters, size_t min_size) {
+  // Buckets and lookups lead only to dialable nodes, so other nodes must list a subtree without
+  // any.
+  if (std::ranges::none_of(members, [&](const RecordPtr& member) {
+        return !member->is_relayed() && range.contains(member->id.get_prefix());
+      })) {
+    return false;
+  }
   const size_t min_active_count = 2 * parameters.get_copy_count();
   size_t node_count = 0;
   size_t active_count = 0;

@@ -66,6 +66,30 @@ TEST_F(SectionTest, SiblingTakesOverAShrunkSectionAndReturnsIt) {
   }
 }
 
+TEST_F(SectionTest, ASectionWithoutADialableNodeSharesItsSiblingsTable) {
+  section_depth = 1;
+  world.get_config().parameters.allows_relayed_nodes = true;
+  const auto section =
+      AddressRange::from_prefix(network.start_new_member().identity.id.get_prefix(), 1);
+  std::vector<Member*> last_dialable;
+  for (int index = 0; index < 100; ++index) {
+    Member& member = network.add_member();
+    if (!section.contains(member.identity.id.get_prefix())) {
+      if (last_dialable.size() < 3) {
+        last_dialable.push_back(&member);
+      } else {
+        member.host.firewall = sim::Firewall::kDrop;
+      }
+    }
+    network.start_member(member);
+  }
+  ASSERT_TRUE(world.run_until([&] { return network.has_final_states() && has_depth(1); }, 4min));
+  for (Member* member : last_dialable) member->running.reset();
+  world.run_for(3min);
+  EXPECT_FALSE(world.run_until([&] { return !has_depth(0); }, 1min));
+  EXPECT_EQ(network.measure_lookup_accuracy(network.add_client(), 100), 1);
+}
+
 TEST_F(SectionTest, TablesSplitOnlyAfterTheLastBandHasMoved) {
   start_network(100);
   section_depth = 1;
