@@ -31,6 +31,10 @@ constexpr size_t kMaxSourceCount = 4;
 constexpr size_t kMaxUrgentSourceCount = 6;
 constexpr size_t kMaxRelayedSourceCount = 3;
 constexpr size_t kSectionRequestCount = 16;
+// The running block requests to a node behind NAT start at this number, and become fewer if they
+// take longer than this. A long queue at its uplink would cost the node its relays.
+constexpr uint64_t kInitialBlockCount = 2;
+constexpr Duration kMaxRelayedBlockDuration = 3s;
 // Hedges may add this fraction to the transfers, which bounds the bytes that they waste.
 constexpr size_t kTransferCountPerHedge = 8;
 
@@ -81,6 +85,7 @@ class ChunkReader::Fetch {
     PeerSelector::Lease lease;
     transfer::FlowTable::Lease flow;
     std::shared_ptr<const void> permit;
+    std::shared_ptr<Semaphore> block_slots;
   };
   using SourcePtr = std::shared_ptr<Source>;
 
@@ -196,7 +201,7 @@ class ChunkReader::Fetch {
     transfer.add_flow(std::bind_front(
         &Fetch::request_block, this,
         std::make_shared<Source>(std::move(lease), reader_.flows_.acquire_flow(node->key),
-                                 std::move(permit))));
+                                 std::move(permit), reader_.get_block_slots(*node))));
   }
 
   Task<Result<>> request_block(SourcePtr source, size_t index) {
@@ -209,6 +214,10 @@ class ChunkReader::Fetch {
       request.set_length(kBlockSize);
       request.set_is_busy_retry(context_.loop.get_time() < reader_.busy_end_time_);
     }
+    Semaphore* const slots = is_range ? source->block_slots.get() : nullptr;
+    Semaphore::Permit slot;
+    if (slots != nullptr) slot = co_await slots->acquire();
+    const TimePoint request_time = context_.loop.get_time();
     auto reply = co_await call_rpc(
         context_.transport, is_range ? get_destination(*node) : get_relayable_destination(node),
         request,
@@ -216,6 +225,18 @@ class ChunkReader::Fetch {
          .max_response_payload_size = is_range ? kBlockSize : kMaxChunkSize,
          .flow_index = *source->flow,
          .is_idle_timeout = true});
+    if (slots != nullptr && reply) {
+      const bool is_fast = context_.loop.get_time() - request_time < kMaxRelayedBlockDuration;
+      const uint64_t capacity = slots->get_capacity();
+      slots->set_capacity(is_fast ? capacity + 1 : std::max<uint64_t>(capacity - 1, 1));
+    }
+    if (slots != nullptr && !reply && reply.error().code == ErrorCode::kBusy &&
+        slots->get_used_count() > 1) {
+      // The path may be busy with this reader's own blocks, which an error would cancel.
+      slots->set_capacity(slots->get_used_count() - 1);
+      slot = {};
+      co_return co_await request_block(source, index);
+    }
     if (!reply) {
       reader_.locator_.report_call_error(node->id, reply.error());
       record_error(*source, reply.error());
@@ -280,6 +301,15 @@ Task<Result<Payload>> ChunkReader::fetch_chunk(ChunkAddress address) {
     }
     CO_RETURN_IF_ERROR(co_await wait_before_retry(context_, retry, std::move(payload).error()));
   }
+}
+
+std::shared_ptr<Semaphore> ChunkReader::get_block_slots(const NodeRecord& node) {
+  if (!node.is_relayed()) return nullptr;
+  std::erase_if(block_slots_, [](const auto& entry) { return entry.second.expired(); });
+  std::shared_ptr<Semaphore> slots = block_slots_[node.id].lock();
+  if (!slots)
+    block_slots_[node.id] = slots = std::make_shared<Semaphore>(context_.loop, kInitialBlockCount);
+  return slots;
 }
 
 uint64_t ChunkReader::get_read_ahead_bytes() const {

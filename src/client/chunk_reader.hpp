@@ -24,6 +24,9 @@ class ChunkReader {
   bool is_latency_bound() const;
   // Returns whether they are so few that redundant dials cost less than round trips.
   bool is_urgent() const;
+  // Returns what limits the running block requests to a node behind NAT, or null for another node.
+  // A relay reserves a whole chunk for each request, and so takes only a few at once.
+  std::shared_ptr<Semaphore> get_block_slots(const NodeRecord& node);
 
   ClientContext context_;
   GroupLocator& locator_;
@@ -31,6 +34,7 @@ class ChunkReader {
   transfer::FlowTable flows_{context_.transport};
   Semaphore hedge_slots_;
   PeerSelector holders_;
+  std::map<NodeId, std::weak_ptr<Semaphore>> block_slots_;
   TimePoint busy_end_time_;
   size_t pending_count_ = 0;
   bool has_prefetched_routes_ = false;

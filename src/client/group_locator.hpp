@@ -36,8 +36,14 @@ class GroupLocator {
   void prefetch_routes(const ChunkAddress& address);
   // Counts a guess that was judged without a lookup.
   void record_prediction(bool is_correct);
-  // Returns every node that may have a copy: the address's whole section, nearest first.
+  // Together they return every node that may have a copy: the address's whole section, nearest
+  // first, and the sources outside its tables.
   Task<Result<std::vector<RecordPtr>>> find_neighborhood(ChunkAddress address);
+  Task<Result<std::vector<RecordPtr>>> find_sources(ChunkAddress address) {
+    return finder_.find_sources(address);
+  }
+  // Returns whether find_sources may succeed although a lookup has just failed.
+  bool has_unranked_responder() const { return !finder_.list_unranked_responders().empty(); }
 
   void add_record(RecordPtr record);
   bool may_attest(const NodeId& id) const { return finder_.may_attest(id); }

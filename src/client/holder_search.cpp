@@ -37,20 +37,22 @@ std::vector<RecordPtr> HolderSearch::list_candidates(bool accepts_unconfirmed) c
     if (candidates.size() < kSectionCandidateCount && !errors_.contains(node->id))
       candidates.push_back(node);
   }
+  const size_t limit = candidates.size() + kSectionCandidateCount;
+  for (const RecordPtr& source : sources_) {
+    if (candidates.size() < limit && !errors_.contains(source->id)) candidates.push_back(source);
+  }
   return candidates;
 }
 
 bool HolderSearch::widen_search() {
-  if (is_lookup_running_ || !list_candidates(false).empty()) return true;
+  if (is_lookup_running_ || is_source_search_running_ || !list_candidates(false).empty())
+    return true;
   if (stage_ == Stage::kCache) {
     start_holder_lookup();
-  } else if (stage_ == Stage::kLookup && !lookup_error_ &&
+  } else if (stage_ == Stage::kLookup && (!lookup_error_ || locator_.has_unranked_responder()) &&
              count_busy_members() < context_.get_parameters().get_majority()) {
-    // A busy group has the chunk, and asking its section would only add to the load.
-    record_coverage<"read.section_search">();
-    stage_ = Stage::kSection;
-    is_lookup_running_ = true;
-    lookups_.spawn(run_lookup(locator_.find_neighborhood(address_)));
+    // A member is busy only for a chunk that it has, so asking the section would only add load.
+    start_section_search();
   } else {
     return false;
   }
@@ -58,10 +60,32 @@ bool HolderSearch::widen_search() {
 }
 
 size_t HolderSearch::count_requests() const {
-  return std::ranges::count_if(nodes_, [&](const RecordPtr& node) {
+  const auto is_asked = [&](const RecordPtr& node) {
     const auto entry = errors_.find(node->id);
     return entry != errors_.end() && !entry->second;
-  });
+  };
+  return std::ranges::count_if(nodes_, is_asked) + std::ranges::count_if(sources_, is_asked);
+}
+
+void HolderSearch::start_section_search() {
+  record_coverage<"read.section_search">();
+  stage_ = Stage::kSection;
+  is_source_search_running_ = true;
+  lookups_.spawn(find_sources());
+  if (lookup_error_) return;
+  is_lookup_running_ = true;
+  lookups_.spawn(run_lookup(locator_.find_neighborhood(address_)));
+}
+
+Task<> HolderSearch::find_sources() {
+  auto sources = co_await locator_.find_sources(address_);
+  is_source_search_running_ = false;
+  changed_.notify_all();
+  if (sources) {
+    sources_ = *std::move(sources);
+  } else if (!lookup_error_) {
+    lookup_error_ = sources.error();
+  }
 }
 
 void HolderSearch::start_holder_lookup() {

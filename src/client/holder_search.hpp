@@ -8,7 +8,8 @@
 namespace larkspur::client {
 
 // One pass over the nodes that may have a chunk: the cached holders, those of a lookup, and last
-// every node of the section, because a signer of a receipt can have any rank by now.
+// every node and every source of the section, because a signer of a receipt can have any rank by
+// now, or none.
 class HolderSearch {
  public:
   // Notifies `changed` when it has learned of further nodes. With `is_urgent`, the search
@@ -37,6 +38,8 @@ class HolderSearch {
 
   void start_holder_lookup();
   Task<> run_lookup(Task<Result<std::vector<RecordPtr>>> lookup);
+  void start_section_search();
+  Task<> find_sources();
   size_t count_busy_members() const;
 
   const ClientContext& context_;
@@ -47,6 +50,8 @@ class HolderSearch {
   bool is_lookup_running_ = false;
   std::vector<RecordPtr> nodes_;  // Nearest first.
   std::vector<RecordPtr> members_;
+  bool is_source_search_running_ = false;
+  std::vector<RecordPtr> sources_;
   // The nodes that were asked. A request that is still running has no error.
   std::map<NodeId, std::optional<Error>> errors_;
   std::optional<Error> lookup_error_;

@@ -21,6 +21,8 @@ struct Prober::Round {
   std::vector<RecordPtr> nodes{};           // The members and standbys.
   ChunkProbe probe{};
   std::map<NodeId, Error> errors{};  // Of those members and standbys that could not be asked.
+  bool has_silent_node = false;      // Whether any other node could not be asked.
+  bool has_claim = false;            // Whether a node claims the chunk that none has supplied.
 };
 
 Prober::Prober(ClientContext context, GroupLocator& locator, ChunkReader& reader,
@@ -42,17 +44,20 @@ Task<ChunkChallenge> Prober::prepare_challenge(Payload payload) {
       });
 }
 
+Task<Result<std::optional<ChunkChallenge>>> Prober::fetch_challenge(ChunkAddress address) {
+  fetch_slots_.set_capacity(reader_.get_read_ahead_bytes() / kMaxChunkSize);
+  const Semaphore::Permit slot = co_await fetch_slots_.acquire();
+  Result<Payload> fetched = co_await reader_.fetch_chunk(address);
+  if (fetched) co_return co_await prepare_challenge(*std::move(fetched));
+  if (fetched.error().code == ErrorCode::kUnavailable) co_return std::nullopt;
+  co_return std::unexpected(std::move(fetched).error());
+}
+
 Task<Result<ChunkProbe>> Prober::probe_chunk(ChunkAddress address,
                                              std::optional<ChunkChallenge> challenge) {
-  if (!challenge) {
-    fetch_slots_.set_capacity(reader_.get_read_ahead_bytes() / kMaxChunkSize);
-    const Semaphore::Permit slot = co_await fetch_slots_.acquire();
-    Result<Payload> fetched = co_await reader_.fetch_chunk(address);
-    if (fetched) {
-      challenge = co_await prepare_challenge(*std::move(fetched));
-    } else if (fetched.error().code != ErrorCode::kUnavailable) {
-      co_return std::unexpected(std::move(fetched).error());
-    }
+  const bool is_given = challenge.has_value();
+  if (!is_given) {
+    CO_ASSIGN_OR_RETURN(challenge, co_await fetch_challenge(address));
   }
   RetryBudget retry = context_.make_retry_budget(context_.options.read_retry_budget);
   std::map<NodeId, Error> previous_errors;
@@ -63,6 +68,17 @@ Task<Result<ChunkProbe>> Prober::probe_chunk(ChunkAddress address,
       previous_errors.clear();
       CO_RETURN_IF_ERROR(co_await wait_before_retry(context_, retry, result.error()));
       continue;
+    }
+    if (round.has_claim) {
+      CO_ASSIGN_OR_RETURN(challenge, co_await fetch_challenge(address));
+      if (challenge) continue;
+    }
+    // The chunk's holder may be restarting, if it has just supplied the chunk or is silent.
+    if (round.probe.holders.empty() && round.errors.empty() &&
+        (round.has_silent_node || (challenge && !is_given))) {
+      Error error{ErrorCode::kUnavailable,
+                  fmt::format("no node has proved chunk {} yet", address.to_hex())};
+      if (co_await wait_before_retry(context_, retry, std::move(error))) continue;
     }
     // An error counts against its node only if it repeats after a successful lookup, because an
     // outage of the client's own link causes the same errors.
@@ -105,10 +121,13 @@ Task<Result<>> Prober::run_round(Round& round) {
     (is_member ? round.probe.group : round.probe.standbys).push_back(node->id);
   }
   co_await challenge_nodes(round, round.nodes);
-  if (round.challenge && round.probe.holders.empty()) {
-    CO_ASSIGN_OR_RETURN(auto neighborhood, co_await locator_.find_neighborhood(round.address));
-    co_await challenge_nodes(round, std::move(neighborhood));
+  if (!round.probe.holders.empty()) co_return {};
+  CO_ASSIGN_OR_RETURN(auto nodes, co_await locator_.find_neighborhood(round.address));
+  CO_ASSIGN_OR_RETURN(const auto sources, co_await locator_.find_sources(round.address));
+  for (const RecordPtr& source : sources) {
+    if (std::ranges::count(nodes, source->id, &NodeRecord::id) == 0) nodes.push_back(source);
   }
+  co_await challenge_nodes(round, std::move(nodes));
   co_return {};
 }
 
@@ -123,6 +142,7 @@ Task<> Prober::challenge_nodes(Round& round, std::vector<RecordPtr> nodes) {
     Result<std::string> digest = co_await digests[index].wait_for_result();
     if (digest && is_failing(id)) health_.update_health(id).record_success();
     if (digest && !digest->empty() && !round.challenge) {
+      round.has_claim = true;
       digest =
           make_error(ErrorCode::kUnavailable, "node {} claims the chunk, but did not supply it",
                      nodes[index]->endpoint.to_text());
@@ -131,6 +151,8 @@ Task<> Prober::challenge_nodes(Round& round, std::vector<RecordPtr> nodes) {
       round.probe.holders.push_back(id);
     } else if (!digest && std::ranges::count(round.nodes, id, &NodeRecord::id) > 0) {
       round.errors.emplace(id, digest.error());
+    } else if (!digest) {
+      round.has_silent_node = true;
     }
   }
 }

@@ -22,6 +22,8 @@ class Prober {
  private:
   struct Round;
 
+  // Returns nothing if no node supplies the chunk.
+  Task<Result<std::optional<ChunkChallenge>>> fetch_challenge(ChunkAddress address);
   Task<Result<>> run_round(Round& round);
   Task<> challenge_nodes(Round& round, std::vector<RecordPtr> nodes);
   bool is_failing(const NodeId& id) const;

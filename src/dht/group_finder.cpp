@@ -5,12 +5,16 @@
 #include "dht/lookup.hpp"
 #include "dht/record_cache.hpp"
 #include "dht/responder_table.hpp"
+#include "dht/source_coverage.hpp"
+#include "dht/source_finder.hpp"
 
 namespace larkspur {
 namespace {
 
 constexpr size_t kSeedSlack = 8;
 constexpr size_t kFallbackCount = 8;
+// A source learns of a new directory node only with its next lookup.
+constexpr size_t kAskedDirectoryCount = dht::kDirectoryCount + 2;
 // Further concurrent lookups are a bulk transfer, whose parallel dials would fill a slow link.
 constexpr size_t kMaxParallelLookupCount = 8;
 
@@ -88,6 +92,7 @@ struct GroupFinder::State {
   dht::LookupRunner runner;
   dht::RecordCache cache;
   dht::ResponderTable responders;
+  dht::SourceFinder sources{context, revocations};
   size_t running_count = 0;
 };
 
@@ -120,6 +125,32 @@ Task<Result<std::vector<RecordPtr>>> GroupFinder::find_section(Position target,
   for (const RecordPtr& record : listing.records) add_record(record);
   if (covered_range != nullptr) *covered_range = listing.range;
   co_return std::move(listing.records);
+}
+
+Task<Result<std::vector<RecordPtr>>> GroupFinder::find_sources(ChunkAddress address) {
+  const auto find_directories = [&](int depth) {
+    return find_nearest(AddressRange::from_prefix(address.get_prefix(), depth).first,
+                        kAskedDirectoryCount, PositionSet::kActiveAndSyncing);
+  };
+  const int depth = state_->context.get_parameters().section_depth;
+  auto ranked = co_await find_directories(depth);
+  // The nodes can have a newer network file.
+  if (ranked && std::ranges::count(*ranked, depth + 1, &NodeRecord::section_depth) > 0)
+    ranked = co_await find_directories(depth + 1);
+  const std::vector<RecordPtr> unranked = list_unranked_responders();
+  if (!ranked && unranked.empty()) co_return ranked;
+  std::vector<RecordPtr> directories = std::move(ranked).value_or(std::vector<RecordPtr>());
+  std::ranges::copy(unranked, std::back_inserter(directories));
+  CO_ASSIGN_OR_RETURN(auto sources,
+                      co_await state_->sources.list_sources(std::move(directories), address));
+  for (const RecordPtr& record : unranked) {
+    if (std::ranges::count(sources, record->id, &NodeRecord::id) == 0) sources.push_back(record);
+  }
+  co_return sources;
+}
+
+std::vector<RecordPtr> GroupFinder::list_unranked_responders() const {
+  return state_->runner.list_unranked_responders();
 }
 
 std::vector<RecordPtr> GroupFinder::rank_cached(Position target, size_t count,

@@ -48,6 +48,12 @@ class GroupFinder {
                                                     AddressRange* covered_range = nullptr,
                                                     size_t min_listing_count = 1);
 
+  // Returns the nodes that may have the chunk although its section does not list them: the
+  // announced sources, and list_unranked_responders(). They count toward no group.
+  Task<Result<std::vector<RecordPtr>>> find_sources(ChunkAddress address);
+  // Returns the nodes without positions that have recently answered a lookup, even a failed one.
+  std::vector<RecordPtr> list_unranked_responders() const;
+
   // Ranks the cache without a query. The result is a guess: it can lack nodes and hold dead ones.
   std::vector<RecordPtr> rank_cached(Position target, size_t count,
                                      PositionSet set = PositionSet::kActive) const;

@@ -22,11 +22,6 @@ struct SectionUnion {
   RecordIndex index;
   AddressRange range;
   size_t listing_count = 0;
-
-  void add_record(RecordPtr record) {
-    const RecordPtr known = index.find_record(record->id);
-    if (!known || known->sequence < record->sequence) index.insert_record(std::move(record));
-  }
 };
 
 // Succeeds once `result` has enough lists.
@@ -36,7 +31,7 @@ Task<Result<>> add_sibling_list(NetworkContext context, RecordPtr responder, Pos
       result.listing_count > 0 ? copy_records(result.index.get_records()) : known_records;
   CO_ASSIGN_OR_RETURN(SectionListing listing,
                       co_await query_section(context, std::move(responder), 0, std::move(records)));
-  for (RecordPtr& record : listing.records) result.add_record(std::move(record));
+  for (RecordPtr& record : listing.records) result.index.insert_if_newer(std::move(record));
   // The smaller range counts, so that one liar cannot hide other sections.
   if (listing.range.contains(target) &&
       (result.listing_count == 0 || listing.range.prefix_length > result.range.prefix_length)) {
@@ -267,6 +262,10 @@ class LookupRunner::Lookup {
     erase_revoked(listing->records);
     if (start_.own_record && listing->responder->id == start_.own_record->id) co_return Result<>();
     ++listing_count_;
+    if (!listing->responder->has_positions()) {
+      runner_.unranked_responders_.add_responder(*listing->responder, destination.endpoint,
+                                                 context_.loop.get_time());
+    }
     has_useful_answer_ |= listing->responder->has_positions() || !listing->records.empty();
     add_listing(*listing, !destination.key);
     co_return Result<>();
@@ -350,11 +349,18 @@ Task<Result<SectionListing>> LookupRunner::list_section(LookupStart start,
     co_return make_error(ErrorCode::kOverloaded, "{} nodes listed the section of {:016x}: {}",
                          result.listing_count, target, listed.error().message);
   }
-  for (RecordPtr& record : state.get_ranking()) result.add_record(std::move(record));
+  for (RecordPtr& record : state.get_ranking()) result.index.insert_if_newer(std::move(record));
   std::vector<RecordPtr> records = copy_records(result.index.get_records());
   std::erase_if(records,
                 [&](const RecordPtr& record) { return revocations_.is_revoked(record->id); });
   co_return SectionListing{result.range, std::move(records)};
+}
+
+std::vector<RecordPtr> LookupRunner::list_unranked_responders() const {
+  std::vector<RecordPtr> records = unranked_responders_.list_records(context_.loop.get_time());
+  std::erase_if(records,
+                [&](const RecordPtr& record) { return revocations_.is_revoked(record->id); });
+  return records;
 }
 
 void LookupRunner::mark_failed(const NodeRecord& record) {

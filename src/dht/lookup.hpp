@@ -5,6 +5,7 @@
 #include "dht/lookup_state.hpp"
 #include "dht/revocation_list.hpp"
 #include "dht/section_listing.hpp"
+#include "dht/unranked_responders.hpp"
 #include "rpc/peer_health.hpp"
 
 namespace larkspur::dht {
@@ -47,6 +48,8 @@ class LookupRunner {
   Task<Result<SectionListing>> list_section(LookupStart start, std::vector<RecordPtr> known_records,
                                             size_t min_listing_count = 1);
 
+  // See UnrankedResponders. No revoked node is among them.
+  std::vector<RecordPtr> list_unranked_responders() const;
   // For a while, lookups ask the node only as a last resort.
   void mark_failed(const NodeRecord& record);
 
@@ -62,6 +65,7 @@ class LookupRunner {
   NetworkContext context_;
   const RevocationList& revocations_;
   PeerHealthTable<uint64_t> health_by_fingerprint_;
+  UnrankedResponders unranked_responders_;
   RttEstimator latency_;
   uint64_t lookup_count_ = 0;
   uint64_t query_count_ = 0;

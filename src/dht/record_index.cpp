@@ -21,6 +21,11 @@ void RecordIndex::insert_record(RecordPtr record) {
   records_.insert(records_.begin() + index, std::move(record));
 }
 
+void RecordIndex::insert_if_newer(RecordPtr record) {
+  const RecordPtr known = find_record(record->id);
+  if (!known || known->sequence < record->sequence) insert_record(std::move(record));
+}
+
 void RecordIndex::erase_record(uint64_t id_prefix) {
   const RecordPtr record = find_record(id_prefix);
   if (!record) return;

@@ -38,6 +38,7 @@ class RecordIndex {
  public:
   // Replaces the record of the same node.
   void insert_record(RecordPtr record);
+  void insert_if_newer(RecordPtr record);
   // Has no effect unless the node is present.
   void erase_record(uint64_t id_prefix);
 

@@ -17,12 +17,14 @@ uint64_t get_fingerprint(const RecordPtr& record) { return compute_fingerprint(*
 }  // namespace
 
 Task<Result<SectionListing>> query_section(NetworkContext context, RecordPtr responder,
-                                           int min_depth, std::vector<RecordPtr> known_records) {
+                                           int min_depth, std::vector<RecordPtr> known_records,
+                                           std::optional<ChunkAddress> source_address) {
   std::vector<RecordPtr> records = std::move(known_records);
   records.resize(std::min(records.size(), kMaxPeerCount));
   for (size_t page = 0; page <= kMaxPeerCount / kPageSize; ++page) {
     wire::ListSectionRequest request;
     request.set_min_depth(min_depth);
+    if (source_address) request.set_source_address(source_address->to_bytes());
     for (const RecordPtr& record : records) request.add_known_fingerprints(get_fingerprint(record));
     CO_ASSIGN_OR_RETURN(auto reply,
                         co_await call_rpc(context.transport, get_relayable_destination(responder),

@@ -13,9 +13,11 @@ struct SectionListing {
   std::vector<RecordPtr> records;
 };
 
-// Returns `responder` and its siblings, limited to its subtree of depth `min_depth`.
+// Returns `responder` and its siblings, limited to its subtree of depth `min_depth`. With
+// `source_address`, it returns the sources that the responder lists for that chunk instead.
 Task<Result<SectionListing>> query_section(NetworkContext context, RecordPtr responder,
-                                           int min_depth, std::vector<RecordPtr> known_records);
+                                           int min_depth, std::vector<RecordPtr> known_records,
+                                           std::optional<ChunkAddress> source_address = {});
 
 // `records` are those of the responder's subtree of `depth`.
 Result<wire::ListSectionResponse> encode_section(const wire::ListSectionRequest& request, int depth,

@@ -66,6 +66,7 @@ class DeliveredRequest final : public IncomingRequest {
 DeliveryService::DeliveryService(const LocalView& view, PeerTransport& transport, RpcServer& server)
     : view_(view), transport_(transport), server_(server) {
   server.add_method(this, &DeliveryService::deliver_request);
+  server.add_method(this, &DeliveryService::get_delivery_status);
   server.add_method(this, &DeliveryService::dial_back);
   server.add_method(this, &DeliveryService::complete_dial_back);
 }
@@ -82,6 +83,9 @@ Task<Result<Reply<wire::DeliverResponse>>> DeliveryService::deliver_request(
                       identify_caller(request, digest, incoming.peer_key));
   DeliveredRequest delivered(view_.context.loop, incoming, request, caller_key);
   CO_RETURN_IF_ERROR(delivered.relay_result);
+  std::erase_if(deliveries_, [](const auto& entry) { return entry.second.expired(); });
+  const auto delivery = std::make_shared<const Digest>(digest);
+  deliveries_[digest] = delivery;
   Result<Message> response = co_await server_.handle_request(delivered);
   CO_RETURN_IF_ERROR(delivered.relay_result);
   Reply<wire::DeliverResponse> reply;
@@ -89,7 +93,7 @@ Task<Result<Reply<wire::DeliverResponse>>> DeliveryService::deliver_request(
   answer.set_request_digest(digest.to_bytes());
   if (response) {
     answer.set_body(std::move(response->body));
-    reply.payload = std::move(response->payload);
+    reply.payload = response->payload.attach_resource(delivery);
     answer.set_payload_digest(co_await compute_payload_digest(view_.context.loop, reply.payload));
   } else {
     answer.set_body(response.error().message);
@@ -98,6 +102,16 @@ Task<Result<Reply<wire::DeliverResponse>>> DeliveryService::deliver_request(
   }
   *reply.body.mutable_answer() = view_.context.get_codec().sign(view_.own.get_key_pair(), answer);
   co_return reply;
+}
+
+Task<Result<wire::GetDeliveryStatusResponse>> DeliveryService::get_delivery_status(
+    const wire::GetDeliveryStatusRequest& request, IncomingRequest& /*incoming*/) {
+  CO_ASSIGN_OR_RETURN(const auto digest,
+                      parse_id<Digest>(request.request_digest(), "request_digest"));
+  const auto entry = deliveries_.find(digest);
+  wire::GetDeliveryStatusResponse response;
+  response.set_is_running(entry != deliveries_.end() && !entry->second.expired());
+  co_return response;
 }
 
 // The anonymous callers of one relay share a key for their limits. It is not the relay's own, which

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "membership/local_view.hpp"
@@ -17,6 +18,8 @@ class DeliveryService {
  private:
   Task<Result<Reply<wire::DeliverResponse>>> deliver_request(const wire::DeliverRequest& request,
                                                              IncomingRequest& incoming);
+  Task<Result<wire::GetDeliveryStatusResponse>> get_delivery_status(
+      const wire::GetDeliveryStatusRequest& request, IncomingRequest& incoming);
   Result<PublicKey> identify_caller(const wire::DeliverRequest& request, const Digest& digest,
                                     const PublicKey& relay_key) const;
   Task<Result<wire::DialBackResponse>> dial_back(const wire::DialBackRequest& request,
@@ -28,6 +31,8 @@ class DeliveryService {
   PeerTransport& transport_;
   RpcServer& server_;
   std::set<std::pair<PublicKey, uint64_t>> dial_backs_;  // The running ones, by caller and nonce.
+  // By request digest. Each expires when its response has been sent.
+  std::map<Digest, std::weak_ptr<const void>> deliveries_;
 };
 
 }  // namespace larkspur::membership

@@ -4,8 +4,9 @@
 
 namespace larkspur::membership {
 
-LookupService::LookupService(const LocalView& view, SeedList& seeds, RpcServer& server)
-    : view_(view), seeds_(seeds) {
+LookupService::LookupService(const LocalView& view, SeedList& seeds, SourceDirectory& sources,
+                             RpcServer& server)
+    : view_(view), seeds_(seeds), sources_(sources) {
   server.add_method(this, &LookupService::find_nodes);
   server.add_method(this, &LookupService::list_section);
 }
@@ -39,6 +40,12 @@ dht::NodeListing LookupService::answer_query(const dht::Query& query) const {
 
 Task<Result<wire::ListSectionResponse>> LookupService::list_section(
     const wire::ListSectionRequest& request, IncomingRequest& /*incoming*/) {
+  if (!request.source_address().empty()) {
+    CO_ASSIGN_OR_RETURN(const auto address,
+                        parse_id<ChunkAddress>(request.source_address(), "source_address"));
+    co_return dht::encode_section(request, view_.context.get_parameters().section_depth,
+                                  sources_.handle_search(address));
+  }
   // A node without peers knows no more than its own section.
   const int own_depth = view_.table.get_peer_count() == 0
                             ? view_.context.get_parameters().section_depth

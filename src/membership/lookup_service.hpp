@@ -2,13 +2,16 @@
 
 #include "dht/find_nodes.hpp"
 #include "membership/seed_list.hpp"
+#include "membership/source_directory.hpp"
 
 namespace larkspur::membership {
 
 // Answers FindNodes and ListSection from the table and the own record, and from nothing else.
+// Only a request for sources gets those of the SourceDirectory.
 class LookupService {
  public:
-  LookupService(const LocalView& view, SeedList& seeds, RpcServer& server);
+  LookupService(const LocalView& view, SeedList& seeds, SourceDirectory& sources,
+                RpcServer& server);
 
  private:
   Task<Result<wire::FindNodesResponse>> find_nodes(const wire::FindNodesRequest& request,
@@ -19,6 +22,7 @@ class LookupService {
 
   const LocalView& view_;
   SeedList& seeds_;
+  SourceDirectory& sources_;
 };
 
 }  // namespace larkspur::membership

@@ -45,6 +45,11 @@ class Membership {
   // Lists the section of `target`, as GroupFinder::find_section does. It works in every state, and
   // a repetition transfers only the changed records.
   virtual Task<Result<std::vector<RecordPtr>>> find_section(Position target) = 0;
+  // Returns the nodes to which a source of `section` announces itself. This node can be among them.
+  virtual Task<Result<std::vector<RecordPtr>>> find_directories(AddressRange section) = 0;
+  // Fills the table of a reachable node that has never had positions, so that it leads lookups to
+  // the other nodes. Otherwise it has no effect.
+  virtual void start_table() = 0;
   // Returns null unless the node is in the table.
   virtual RecordPtr find_peer(const NodeId& id) const = 0;
   // Returns the table, without the own record, in id order.

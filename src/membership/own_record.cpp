@@ -1,5 +1,7 @@
 #include "membership/own_record.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include "core/check.hpp"
 #include "dht/records.hpp"
 
@@ -12,9 +14,11 @@ constexpr uint64_t kMaxSequenceIncrement = 1'000'000;
 }  // namespace
 
 OwnRecord::OwnRecord(NetworkContext context, NodeIdentity identity, Endpoint endpoint)
-    : context_(context),
-      identity_(std::move(identity)),
-      record_(sign_announcement({.endpoint = endpoint})) {}
+    : context_(context), identity_(std::move(identity)) {
+  auto record = sign_announcement({.endpoint = endpoint});
+  check_invariant(record.has_value(), "the own certificate is valid");
+  record_ = *std::move(record);
+}
 
 void OwnRecord::set_route(Endpoint endpoint, RelayRoute route) {
   NodeAnnouncement announcement = *record_;
@@ -43,19 +47,19 @@ void OwnRecord::supersede_record(std::string_view encoded) {
   }
 }
 
-RecordPtr OwnRecord::sign_announcement(NodeAnnouncement announcement) const {
+Result<RecordPtr> OwnRecord::sign_announcement(NodeAnnouncement announcement) const {
   const int64_t clock = context_.loop.get_unix_time().time_since_epoch().count();
   announcement.sequence = std::max<uint64_t>(announcement.sequence, std::max<int64_t>(clock, 0)) +
                           1 + context_.random.generate_below(kMaxSequenceIncrement);
-  auto record =
-      context_.records.verify_record(sign_record(context_.get_codec(), identity_, announcement));
-  check_invariant(record.has_value(), "the own certificate and position masks are valid");
-  return *std::move(record);
+  return context_.records.verify_record(sign_record(context_.get_codec(), identity_, announcement));
 }
 
 void OwnRecord::replace_record(const NodeAnnouncement& announcement) {
   if (announcement == static_cast<const NodeAnnouncement&>(*record_)) return;
-  record_ = sign_announcement(announcement);
+  // Its addresses come from peers, so an invalid one is not a bug of this program.
+  auto record = sign_announcement(announcement);
+  if (!record) return spdlog::error("keeping the previous record: {}", record.error().message);
+  record_ = *std::move(record);
   on_change();
 }
 

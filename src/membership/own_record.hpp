@@ -30,7 +30,7 @@ class OwnRecord {
   void supersede_record(std::string_view encoded);
 
  private:
-  RecordPtr sign_announcement(NodeAnnouncement announcement) const;
+  Result<RecordPtr> sign_announcement(NodeAnnouncement announcement) const;
   void replace_record(const NodeAnnouncement& announcement);
 
   NetworkContext context_;

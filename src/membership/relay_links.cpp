@@ -142,7 +142,7 @@ std::vector<RecordPtr> RelayLinks::select_relays(std::vector<RecordPtr> options)
                           : other->id == option->id;
     };
     if (selected.size() < kOptionCount && !option->is_relayed() &&
-        option->id != view_.get_own_record()->id &&
+        is_valid_destination(option->endpoint) && option->id != view_.get_own_record()->id &&
         !relay_health_.get_health(option->key).is_backing_off(view_.get_time()) &&
         std::ranges::none_of(links_, fails_together, &Link::relay) &&
         std::ranges::none_of(selected, fails_together)) {

@@ -37,7 +37,8 @@ struct Router::Components {
         gossip(view, admission, server),
         monitor(view, pinger, gossip),
         discovery(view, admission, monitor, lookups, seeds),
-        lookup_service(view, seeds, server),
+        sources(view, pinger, server),
+        lookup_service(view, seeds, sources, server),
         recovery(view, pinger, seeds, discovery),
         relay_links(view, discovery, seeds),
         relay_service(view, self_check, server),
@@ -69,6 +70,7 @@ struct Router::Components {
   Gossip gossip;
   Monitor monitor;
   Discovery discovery;
+  SourceDirectory sources;
   LookupService lookup_service;
   PartitionRecovery recovery;
   RelayLinks relay_links;
@@ -246,6 +248,21 @@ Task<Result<std::vector<RecordPtr>>> Router::find_section(Position target) {
                                                        target, std::move(known_records)));
   components_->last_section_listing = listing.records;
   co_return std::move(listing.records);
+}
+
+Task<Result<std::vector<RecordPtr>>> Router::find_directories(AddressRange section) {
+  constexpr auto kSet = PositionSet::kActiveAndSyncing;
+  if (has_complete_view() && get_known_range().contains(section.first))
+    co_return rank_nearest(section.first, dht::kDirectoryCount, kSet);
+  const auto ranked = co_await find_nearest(section.first, dht::kDirectoryCount, kSet);
+  std::vector<RecordPtr> unranked = components_->lookups.list_unranked_responders();
+  if ((ranked && !ranked->empty()) || unranked.empty()) co_return ranked;
+  co_return unranked;
+}
+
+void Router::start_table() {
+  if (get_reachability() == Reachability::kReachable && components_->view.get_table_version() == 0)
+    components_->discovery.join_section();
 }
 
 RecordPtr Router::find_peer(const NodeId& id) const { return components_->view.find_peer(id); }

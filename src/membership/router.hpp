@@ -57,6 +57,8 @@ class Router final : public Membership {
   Task<Result<std::vector<RecordPtr>>> find_nearest(Position target, size_t count,
                                                     PositionSet set) override;
   Task<Result<std::vector<RecordPtr>>> find_section(Position target) override;
+  Task<Result<std::vector<RecordPtr>>> find_directories(AddressRange section) override;
+  void start_table() override;
   RecordPtr find_peer(const NodeId& id) const override;
   std::vector<RecordPtr> list_peers() const override;
   std::vector<NodeId> list_suspended() const override;

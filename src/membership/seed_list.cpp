@@ -1,6 +1,7 @@
 #include "membership/seed_list.hpp"
 
 #include "core/hedge.hpp"
+#include "rpc/address_scope.hpp"
 
 namespace larkspur::membership {
 namespace {
@@ -16,7 +17,9 @@ bool is_undialable(const NodeRecord& record) {
 }  // namespace
 
 SeedList::SeedList(LocalView& view, RpcServer& server)
-    : caller_added(view.context.loop), view_(view) {
+    : caller_added(view.context.loop),
+      view_(view),
+      guesses_address_(view.get_own_record()->endpoint.address.is_unspecified()) {
   server.add_method(this, &SeedList::list_contacts);
 }
 
@@ -91,7 +94,7 @@ std::vector<RecordPtr> SeedList::list_usable_records() const {
 
 Task<Result<wire::ListContactsResponse>> SeedList::list_contacts(
     const wire::ListContactsRequest& request, IncomingRequest& incoming) {
-  adopt_first_address(request.dialled_address());
+  adopt_dialled_address(request, incoming);
   Random& random = view_.context.random;
   auto records = view_.table.get_index().sample_dialable(random, kSampleSize);
   // The initial nodes of a network have no peers yet, so they are introduced to each other.
@@ -212,7 +215,7 @@ Task<Result<IpAddress>> SeedList::fetch_from_host(HostPort host, bool uses_v4) {
   co_return make_error(ErrorCode::kNetworkUnreachable, "{} did not answer", host.to_text());
 }
 
-Task<Result<IpAddress>> SeedList::fetch_from(Destination destination) {
+Task<Result<IpAddress>> SeedList::fetch_from(Destination destination, bool may_repeat) {
   wire::ListContactsRequest request;
   request.set_sender_record(view_.get_own_record()->encoded);
   request.set_dialled_address(destination.endpoint.address.to_bytes());
@@ -240,19 +243,41 @@ Task<Result<IpAddress>> SeedList::fetch_from(Destination destination) {
   if (contact == nullptr) co_return make_error(ErrorCode::kWrongPeer, "this node dialled itself");
   contact->is_bootstrap |= !destination.key;
   contact->has_failed = contact->record->is_relayed();
-  // The responder can introduce this node only by a record that has an address.
-  if (adopt_first_address(response.observed_address()))
-    std::ignore = co_await fetch_from(destination);
-  co_return IpAddress::from_bytes(response.observed_address()).value_or(IpAddress());
+  const IpAddress observed =
+      IpAddress::from_bytes(response.observed_address()).value_or(IpAddress());
+  // The responder introduces this node only by a record with the address that it sees.
+  if (may_repeat && guess_own_address(observed, destination.endpoint.address))
+    std::ignore = co_await fetch_from(destination, false);
+  co_return observed;
 }
 
-// The address is only a guess, which lets initial nodes reach each other. The self-check confirms
-// or replaces it before the record gets positions.
-bool SeedList::adopt_first_address(std::string_view address_bytes) {
-  const Endpoint endpoint = view_.get_own_record()->endpoint;
-  const auto address = IpAddress::from_bytes(address_bytes);
-  if (!endpoint.address.is_unspecified() || !address || address->is_unspecified()) return false;
-  view_.own.set_route({*address, endpoint.port}, {});
+// A caller need not be a node that this one has chosen, so it can supply only the first guess. A
+// bootstrap node also calls itself, at whatever address its host's own name has there.
+void SeedList::adopt_dialled_address(const wire::ListContactsRequest& request,
+                                     const IncomingRequest& incoming) {
+  const RecordPtr own_record = view_.get_own_record();
+  const auto address = IpAddress::from_bytes(request.dialled_address());
+  if (address && own_record->endpoint.address.is_unspecified() &&
+      incoming.peer_key != own_record->key &&
+      view_.identify_node(request.sender_record(), incoming.peer_key)) {
+    guess_own_address(*address, incoming.peer_endpoint.address);
+  }
+}
+
+// The guess lets initial nodes reach each other. The self-check confirms or replaces it before the
+// record gets positions.
+bool SeedList::guess_own_address(const IpAddress& address, const IpAddress& reporter_address) {
+  const RecordPtr own_record = view_.get_own_record();
+  const IpAddress& old_address = own_record->endpoint.address;
+  const auto is_host_local = [](const IpAddress& other) {
+    return get_address_scope(other) == AddressScope::kHost;
+  };
+  if (!guesses_address_ || own_record->state != NodeState::kProbing || address.is_unspecified() ||
+      address == old_address || (is_host_local(address) && !is_host_local(reporter_address)) ||
+      (old_address.is_v4() && !old_address.is_unspecified() && !address.is_v4())) {
+    return false;
+  }
+  view_.own.set_route({address, own_record->endpoint.port}, {});
   return true;
 }
 

@@ -76,12 +76,15 @@ class SeedList {
   // These return the address at which the responder sees this node.
   Task<Result<IpAddress>> fetch_from_node(RecordPtr record);
   Task<Result<IpAddress>> fetch_from_host(HostPort host, bool uses_v4);
-  Task<Result<IpAddress>> fetch_from(Destination destination);
+  Task<Result<IpAddress>> fetch_from(Destination destination, bool may_repeat = true);
   Task<Result<>> count_observer(RecordPtr record, IpAddress address, size_t& missing_count);
-  // Returns false, and changes nothing, unless the own record still has a wildcard address.
-  bool adopt_first_address(std::string_view address_bytes);
+  void adopt_dialled_address(const wire::ListContactsRequest& request,
+                             const IncomingRequest& incoming);
+  // Returns whether the own record has taken `address`, which the node at `reporter_address` sees.
+  bool guess_own_address(const IpAddress& address, const IpAddress& reporter_address);
 
   LocalView& view_;
+  bool guesses_address_;           // Whether the configured address is a wildcard.
   std::vector<Contact> contacts_;  // Oldest first.
   std::map<IpAddress, TimePoint> dial_times_;
   bool has_unsolicited_request_ = false;

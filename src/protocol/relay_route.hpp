@@ -36,11 +36,15 @@ inline IpAddress get_failure_domain(const IpAddress& address, const RelayRoute& 
   return route.has_address_pool ? get_address_pool(address) : address.get_subnet();
 }
 
+inline bool is_valid_destination(const Endpoint& endpoint) {
+  return !endpoint.address.is_unspecified() && endpoint.port != 0;
+}
+
 // Converts two message fields to an endpoint that can be dialled.
 inline Result<Endpoint> decode_endpoint(std::string_view ip_address, uint32_t port) {
   const auto address = IpAddress::from_bytes(ip_address);
-  if (!address || address->is_unspecified() || port == 0 ||
-      port > std::numeric_limits<uint16_t>::max()) {
+  if (!address || port > std::numeric_limits<uint16_t>::max() ||
+      !is_valid_destination({*address, static_cast<uint16_t>(port)})) {
     return make_error(ErrorCode::kProtocolError, "ip_address is invalid, or port {} is", port);
   }
   return Endpoint{*address, static_cast<uint16_t>(port)};

@@ -4,6 +4,7 @@
 
 #include "core/backoff.hpp"
 #include "core/coverage_probe.hpp"
+#include "replication/stored_sections.hpp"
 
 namespace larkspur::replication {
 namespace {
@@ -70,20 +71,7 @@ Task<Result<std::vector<AddressRange>>> Handoff::list_sections() {
   std::optional<AddressRange> served_range;
   if (context_.membership.get_own_record()->has_positions())
     served_range = context_.membership.get_known_range();
-  std::vector<AddressRange> ranges;
-  for (std::optional<ChunkAddress> after; store_.get_usage().chunk_count > 0;) {
-    CO_ASSIGN_OR_RETURN(const auto entries, co_await store_.list_chunks({}, after, 1));
-    if (entries.empty()) break;
-    const Position position = entries.front().address.get_prefix();
-    const bool is_served = served_range && served_range->contains(position);
-    if (!is_served)
-      ranges.push_back(
-          AddressRange::from_prefix(position, context_.get_parameters().section_depth));
-    after = ChunkAddress::from_bytes(
-        encode_big_endian((is_served ? *served_range : ranges.back()).get_last()) +
-        std::string(ChunkAddress::kSize - sizeof(Position), '\xff'));
-  }
-  co_return ranges;
+  return list_stored_sections(store_, context_.get_parameters().section_depth, served_range);
 }
 
 Task<Result<>> Handoff::follow_changes(AddressRange range, Section& section) {

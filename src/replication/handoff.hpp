@@ -6,12 +6,14 @@
 
 #include "replication/offer_sender.hpp"
 #include "replication/section_tracker.hpp"
+#include "replication/source_announcer.hpp"
 
 namespace larkspur::replication {
 
 // Pushes the chunks that no peer can fetch from this node: those outside its known range, and all
 // while it has no positions. It lists their sections periodically, and offers each chunk to the
-// nodes that have become its members since.
+// nodes that have become its members since. That can take days, so readers find the node meanwhile
+// through its SourceAnnouncer.
 class Handoff {
  public:
   Handoff(ReplicationContext context, ChunkStore& store, OfferSender& sender);
@@ -49,6 +51,7 @@ class Handoff {
   ReplicationContext context_;
   ChunkStore& store_;
   OfferSender& sender_;
+  SourceAnnouncer announcer_{context_, store_, sender_};
   std::map<AddressRange, Section> sections_;
   bool is_complete_ = false;
   TaskScope tasks_;

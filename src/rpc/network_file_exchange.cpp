@@ -2,10 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
+#include "core/hedge.hpp"
+#include "core/task_scope.hpp"
+
 namespace larkspur {
 namespace {
 
 constexpr Duration kTimeout = 5s;
+constexpr Duration kHedgeDelay = 1s;
 
 }  // namespace
 
@@ -32,16 +36,33 @@ Task<Result<>> NetworkFileExchange::exchange_with_node(Destination destination) 
 }
 
 Task<> NetworkFileExchange::fetch_update(LedgerClient& ledger) {
+  // With an old file no lookup may succeed, so the callers' budgets leave no time for timeouts.
+  Condition ledger_failed(context_.loop);
+  TaskScope fallback(context_.loop);
+  fallback.spawn(ask_bootstrap_nodes(ledger_failed));
   const auto response = co_await ledger.call(make_request(), kTimeout);
   if (response && adopt_if_newer(response->sequence(), response->file())) co_return;
+  ledger_failed.notify_all();
+  co_await fallback.wait_for_all();
+}
+
+Task<> NetworkFileExchange::ask_bootstrap_nodes(Condition& ledger_failed) {
+  co_await ledger_failed.wait_for(2 * kHedgeDelay);
   std::vector<HostPort> hosts = context_.network.bootstrap_endpoints;
+  if (hosts.empty()) co_return;
   std::ranges::shuffle(hosts, context_.random);
-  for (const HostPort& host : hosts) {
-    const auto endpoints = co_await context_.transport.resolve_host(host);
-    for (const Endpoint& endpoint : endpoints.value_or(std::vector<Endpoint>())) {
-      if (co_await exchange_with_node({endpoint, std::nullopt})) co_return;
-    }
+  std::vector<Task<Result<>>> attempts;
+  attempts.reserve(hosts.size());
+  for (HostPort& host : hosts) attempts.push_back(exchange_with_host(std::move(host)));
+  std::ignore = co_await run_hedged(context_.loop, kHedgeDelay, std::move(attempts));
+}
+
+Task<Result<>> NetworkFileExchange::exchange_with_host(HostPort host) {
+  CO_ASSIGN_OR_RETURN(const auto endpoints, co_await context_.transport.resolve_host(host));
+  for (const Endpoint& endpoint : endpoints) {
+    if (co_await exchange_with_node({endpoint, std::nullopt})) co_return {};
   }
+  co_return make_error(ErrorCode::kNetworkUnreachable, "{} did not answer", host.to_text());
 }
 
 Task<Result<wire::ExchangeNetworkFileResponse>> NetworkFileExchange::answer_exchange(

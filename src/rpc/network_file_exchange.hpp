@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "core/condition.hpp"
 #include "rpc/ledger_client.hpp"
 #include "rpc/network_context.hpp"
 
@@ -31,6 +32,8 @@ class NetworkFileExchange {
   Task<> fetch_update(LedgerClient& ledger);
 
  private:
+  Task<> ask_bootstrap_nodes(Condition& ledger_failed);
+  Task<Result<>> exchange_with_host(HostPort host);
   Task<Result<wire::ExchangeNetworkFileResponse>> answer_exchange(
       const wire::ExchangeNetworkFileRequest& request, IncomingRequest& incoming);
   wire::ExchangeNetworkFileRequest make_request() const;

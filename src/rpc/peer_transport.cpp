@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kMinRelayHedgeDelay = 1s;
 // A probe must have time for a second relay.
 constexpr Duration kMaxRelayHedgeDelay = 5s;
+constexpr Duration kTransferHedgeDelay = kMaxRelayedCallTimeout / 2;
 constexpr size_t kRelayHealthCapacity = 256;
 constexpr MethodId kFirstLedgerMethod = Rpc<wire::GetBeaconRequest>::kMethod;
 
@@ -27,6 +28,7 @@ struct PeerTransport::Attempts {
   PendingDialBack* dial_back;
   std::vector<PublicKey> pending_relays{};  // In the order of their start.
   PublicKey working_relay{};
+  TimePoint hedge_time{};  // A transfer that is known to progress is not sent again before it.
   size_t refusal_count = 0;
   size_t busy_count = 0;
   size_t broken_path_count = 0;  // Failures that load does not explain.
@@ -56,15 +58,31 @@ Task<Result<CallResult>> PeerTransport::call(Destination destination, MethodId m
   return call_after_scope_check({std::move(destination), method, std::move(request), options});
 }
 
-Task<Result<CallResult>> PeerTransport::call_after_scope_check(RelayedCall call) {
-  for (size_t index = 0; !has_network_scope_ && index < context_.network.bootstrap_endpoints.size();
-       ++index) {
-    const auto endpoints = co_await resolve_host(context_.network.bootstrap_endpoints[index]);
-    for (const Endpoint& endpoint : endpoints.value_or(std::vector<Endpoint>())) {
-      network_scope_ = std::min(network_scope_, get_address_scope(endpoint.address));
+// A hosts file or split-horizon DNS gives a bootstrap node's name a local address on its own host
+// or LAN. So a name lowers the scope only if all names do.
+Task<> PeerTransport::update_network_scope() {
+  AddressScope literal_scope = AddressScope::kGlobal;
+  std::optional<AddressScope> name_scope;
+  bool is_complete = true;
+  for (const HostPort& host : std::vector(context_.network.bootstrap_endpoints)) {
+    const auto endpoints = co_await resolve_host(host);
+    is_complete &= endpoints.has_value();
+    if (!endpoints) continue;
+    AddressScope scope = AddressScope::kGlobal;
+    for (const Endpoint& endpoint : *endpoints)
+      scope = std::min(scope, get_address_scope(endpoint.address));
+    if (IpAddress::from_text(host.host)) {
+      literal_scope = std::min(literal_scope, scope);
+    } else {
+      name_scope = std::max(name_scope.value_or(scope), scope);
     }
-    has_network_scope_ |= endpoints && index + 1 == context_.network.bootstrap_endpoints.size();
   }
+  network_scope_ = std::min(literal_scope, name_scope.value_or(AddressScope::kGlobal));
+  has_network_scope_ = is_complete;
+}
+
+Task<Result<CallResult>> PeerTransport::call_after_scope_check(RelayedCall call) {
+  if (!has_network_scope_) co_await update_network_scope();
   if (get_address_scope(call.destination.endpoint.address) < network_scope_) {
     co_return make_error(ErrorCode::kConnectionFailed,
                          "{} is a local address, but the bootstrap nodes have none like it",
@@ -172,7 +190,7 @@ Task<Delivery> PeerTransport::try_relays(const RelayedCall& call, TimePoint dead
   std::ranges::iter_swap(relays.begin(),
                          std::ranges::find(relays, attempts.working_relay, &RelayAddress::key));
   attempts = {deadline, nullptr};
-  co_return co_await run_attempts(call, relays, kMaxRelayedCallTimeout / 2, attempts);
+  co_return co_await run_attempts(call, relays, kTransferHedgeDelay, attempts);
 }
 
 Task<Delivery> PeerTransport::run_attempts(const RelayedCall& call,
@@ -195,6 +213,9 @@ Task<Delivery> PeerTransport::run_attempts(const RelayedCall& call,
 }
 
 Task<Delivery> PeerTransport::try_relay(RelayAddress relay, RelayedCall call, Attempts& attempts) {
+  while (!attempts.pending_relays.empty() && context_.loop.get_time() < attempts.hedge_time)
+    co_await sleep_for(context_.loop, kMinRelayHedgeDelay);
+  call.on_progress = [&] { attempts.hedge_time = context_.loop.get_time() + kTransferHedgeDelay; };
   if (!call.options.is_idle_timeout) {
     call.options.timeout = attempts.deadline - context_.loop.get_time();
     if (call.options.timeout <= 0s) co_return make_error(ErrorCode::kTimeout, "the call timed out");

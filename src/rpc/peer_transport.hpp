@@ -46,6 +46,7 @@ class PeerTransport final : public ForwardingTransport {
     std::optional<IpAddress> source_address{};
   };
 
+  Task<> update_network_scope();
   Task<Result<CallResult>> call_after_scope_check(RelayedCall call);
   Task<Result<CallResult>> call_relayed_node(RelayedCall call);
   Task<Result<CallResult>> call_connected_node(const RelayedCall& call, TimePoint deadline);

@@ -18,6 +18,7 @@ LARKSPUR_DEFINE_RPC(CompleteDialBack, 13);
 LARKSPUR_DEFINE_RPC(ConfirmSubnet, 14);
 LARKSPUR_DEFINE_RPC(Relay, 26);
 LARKSPUR_DEFINE_RPC(Deliver, 27);
+LARKSPUR_DEFINE_RPC(GetDeliveryStatus, 28);
 
 inline Digest compute_request_digest(const wire::DeliverRequest& request) {
   const auto encode_size = [](const std::string& field) {

@@ -5,6 +5,53 @@
 #include "rpc/relay_rpc.hpp"
 
 namespace larkspur {
+namespace {
+
+constexpr Duration kStatusInterval = kMaxRelayedCallTimeout / 6;
+// Between relay and target. The connections to all its relays share the target's link.
+constexpr Duration kMinIdleTimeout = 30s;
+
+uint64_t count_payload_bytes(const Transport& transport) {
+  const TransportStatistics statistics = transport.get_statistics();
+  return statistics.sent_payload_bytes + statistics.received_payload_bytes;
+}
+
+// The idle timeout of a transfer with a node behind NAT. The relay stores a payload before it
+// forwards it, so the caller sees only its own part of the path, and asks the target about the
+// other. Returns once neither has progressed for kMaxRelayedCallTimeout.
+Task<Result<Reply<wire::RelayResponse>>> wait_for_stall(NetworkContext context, Destination relay,
+                                                        const RelayedCall& call,
+                                                        Digest request_digest) {
+  wire::GetDeliveryStatusRequest request;
+  request.set_request_digest(request_digest.to_bytes());
+  const RelayedCall status_call{call.destination,
+                                Rpc<wire::GetDeliveryStatusRequest>::kMethod,
+                                {request.SerializeAsString(), {}},
+                                {.timeout = kMaxRelayedCallTimeout - kStatusInterval,
+                                 .flow_index = call.options.flow_index,
+                                 .is_idle_timeout = true}};
+  for (TimePoint progress_time = context.loop.get_time();
+       context.loop.get_time() - progress_time < kMaxRelayedCallTimeout;) {
+    const uint64_t byte_count = count_payload_bytes(context.transport);
+    co_await sleep_for(context.loop, kStatusInterval);
+    const Delivery status = co_await call_through_relay(context, relay, status_call);
+    if (!status && !status.error().is_answer && status.error().code == ErrorCode::kTimeout)
+      co_return std::unexpected(status.error());
+    const bool is_running = status && *status &&
+                            parse_message<wire::GetDeliveryStatusResponse>((*status)->message.body)
+                                .value_or(wire::GetDeliveryStatusResponse())
+                                .is_running();
+    if (is_running) call.on_progress();
+    if (is_running || count_payload_bytes(context.transport) != byte_count)
+      progress_time = context.loop.get_time();
+  }
+  auto error = make_error(ErrorCode::kTimeout, "the transfer through relay {} has stalled",
+                          relay.endpoint.to_text());
+  error.error().timeout_phase = CallPhase::kRequest;
+  co_return error;
+}
+
+}  // namespace
 
 Task<std::string> compute_payload_digest(EventLoop& loop, Payload payload) {
   if (payload.get_size() == 0) co_return std::string();
@@ -21,12 +68,12 @@ Task<Delivery> call_through_relay(NetworkContext context, Destination relay, Rel
   } else {
     request.set_target_record(call.destination.record->encoded);
   }
+  request.set_is_idle_timeout(call.options.is_idle_timeout && call.destination.is_relayed());
+  const bool has_hidden_progress = request.is_idle_timeout() && call.is_transfer();
+  if (has_hidden_progress) call.options.timeout = std::max(call.options.timeout, kMinIdleTimeout);
   request.set_timeout_ms(static_cast<uint32_t>(call.options.timeout / 1ms));
-  if (call.options.is_idle_timeout && call.destination.is_relayed()) {
-    // The relay stores a payload before it forwards it, so only the relay sees the progress.
-    request.set_is_idle_timeout(true);
-    call.options.timeout = kMaxRelayedCallTimeout;
-  }
+  if (request.is_idle_timeout())
+    call.options.timeout = has_hidden_progress ? kMaxCallDuration : kMaxRelayedCallTimeout;
   request.set_expects_payload(call.options.max_response_payload_size > 0);
   wire::DeliverRequest& inner = *request.mutable_request();
   inner.set_method(call.method);
@@ -43,8 +90,13 @@ Task<Delivery> call_through_relay(NetworkContext context, Destination relay, Rel
     *inner.mutable_caller_proof() = context.get_codec().sign(*caller_key_pair, proof);
   }
 
-  CO_ASSIGN_OR_RETURN(auto reply, co_await call_rpc(context.transport, relay, request, call.options,
-                                                    std::move(call.request.payload)));
+  auto relayed =
+      call_rpc(context.transport, relay, request, call.options, std::move(call.request.payload));
+  if (has_hidden_progress) {
+    relayed = race(context.loop, std::move(relayed),
+                   wait_for_stall(context, relay, call, request_digest));
+  }
+  CO_ASSIGN_OR_RETURN(auto reply, co_await relayed);
   auto answer = context.get_codec().verify<wire::RelayedAnswer>(target_key, reply.body.answer());
   const std::string payload_digest = co_await compute_payload_digest(context.loop, reply.payload);
   if (!answer || answer->request_digest() != request_digest.get_view() ||

@@ -14,6 +14,8 @@ struct RelayedCall {
   MethodId method = 0;
   Message request;
   CallOptions options;
+  // Is called whenever a node behind NAT confirms that its transfer with the relay is running.
+  std::function<void()> on_progress = [] {};
 };
 
 // The target's answer, or the reason why the relay did not bring one.

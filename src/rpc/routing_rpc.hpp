@@ -13,5 +13,6 @@ LARKSPUR_DEFINE_RPC(DialNode, 5);
 LARKSPUR_DEFINE_RPC(DeliverNonce, 6);
 LARKSPUR_DEFINE_RPC(ListSection, 7);
 LARKSPUR_DEFINE_RPC(Gossip, 8);
+LARKSPUR_DEFINE_RPC(AnnounceSource, 9);
 
 }  // namespace larkspur

@@ -1,0 +1,214 @@
+// Reads of chunks whose only holder has no rank.
+#include "core/async.hpp"
+#include "replication/test_network.hpp"
+#include "rpc/peer_transport.hpp"
+#include "testing/cluster/delaying_transport.hpp"
+
+namespace larkspur::replication {
+namespace {
+
+using Machine = TestNetwork::Machine;
+
+// As for a store so large that the handoff has not come to the chunk yet.
+void disable_handoff(Machine& machine) {
+  machine.wrapper = sim::make_delaying_wrapper(Rpc<wire::OfferChunksRequest>::kMethod, 24h);
+}
+
+void restart_node(Machine& machine) {
+  machine.kill_node();
+  machine.start_node();
+}
+
+ChunkAddress store_chunk(TestNetwork& network, const Machine& holder, AddressRange range = {}) {
+  TestNetwork::Chunk chunk = network.make_chunk();
+  while (!range.contains(chunk.address.get_prefix())) chunk = network.make_chunk();
+  EXPECT_TRUE(network.world.run_task(holder.get_process().store.put_chunk(
+      chunk.address, {chunk.payload, chunk.proof.SerializeAsString()})));
+  return network.addresses.emplace_back(chunk.address);
+}
+
+// Reads with a new client, which has no peer cache.
+testing::AssertionResult read_chunk(TestNetwork& network, const ChunkAddress& address) {
+  const auto process =
+      network.start_client({network.world.add_host(), network.world.generate_key_pair()});
+  const auto payload = network.world.run_task(process->client.fetch_chunk(address));
+  if (payload) return testing::AssertionSuccess();
+  return testing::AssertionFailure() << payload.error().message;
+}
+
+// A network in which one leaving node has the only copy of a chunk.
+class LeavingSource : public testing::TestWithParam<sim::Firewall> {
+ protected:
+  LeavingSource() {
+    disable_handoff(holder);
+    holder.host.firewall = GetParam();
+    restart_node(holder);
+    network.world.run_for(2min);
+    holder.get_node()->start_leaving();
+    address = store_chunk(network, holder);
+    network.world.run_for(10s);
+  }
+
+  TestNetwork network{20};
+  Machine& holder = network.nodes[9];
+  ChunkAddress address;
+};
+
+TEST_P(LeavingSource, IsReadAndProbedButInNoTable) {
+  EXPECT_TRUE(read_chunk(network, address));
+  network.world.run_for(40min);
+  EXPECT_TRUE(read_chunk(network, address));
+  const auto process = network.start_client(network.add_user());
+  const ChunkProbe probe = network.world.run_task(process->client.probe_chunk(address)).value();
+  EXPECT_EQ(probe.holders, std::vector{holder.identity.id});
+  for (const Machine& machine : network.nodes) {
+    EXPECT_EQ(machine.has_chunk(address), &machine == &holder);
+    EXPECT_FALSE(machine.get_node()->get_membership().find_peer(holder.identity.id));
+  }
+}
+
+TEST_P(LeavingSource, IsReadAfterAllNodesHaveRestarted) {
+  for (Machine& machine : network.nodes) restart_node(machine);
+  network.world.run_for(2min);
+  EXPECT_TRUE(read_chunk(network, address));
+}
+
+TEST_P(LeavingSource, IsReadAfterItsDirectoryNodesHaveRestartedOrFailed) {
+  for (Machine* machine : network.rank_holders({})) restart_node(*machine);
+  network.world.run_for(1min);
+  EXPECT_TRUE(read_chunk(network, address));
+  for (Machine* machine : network.rank_holders({})) {
+    if (machine != &network.nodes.front()) TestNetwork::kill_node(*machine);
+  }
+  restart_node(network.nodes.front());
+  network.world.run_for(2min);
+  EXPECT_TRUE(read_chunk(network, address));
+}
+
+INSTANTIATE_TEST_SUITE_P(Firewalls, LeavingSource,
+                         testing::Values(sim::Firewall::kOpen, sim::Firewall::kDrop));
+
+TEST(Source, IsReadWhileNoNodeHasPositions) {
+  TestNetwork network(8);
+  for (const Machine& machine : network.nodes) machine.get_node()->start_leaving();
+  const ChunkAddress address = store_chunk(network, network.nodes.back());
+  network.world.run_for(2min);
+  EXPECT_TRUE(read_chunk(network, address));
+  for (Machine& machine : network.nodes) restart_node(machine);
+  network.world.run_for(2min);
+  EXPECT_TRUE(read_chunk(network, address));
+}
+
+TEST(Source, TheLastNodeIsReadAlthoughItHasNoWitnessAndNoAddress) {
+  TestNetwork network(5);
+  for (Machine& machine : network.nodes) machine.kill_node();
+  Machine& holder = network.nodes.front();
+  holder.options.routing.listen_endpoint.address = {};
+  holder.start_node();
+  const ChunkAddress address = store_chunk(network, holder);
+  network.world.run_for(1min);
+  ASSERT_EQ(holder.get_record()->state, NodeState::kProbing);
+  EXPECT_TRUE(read_chunk(network, address));
+}
+
+TEST(Source, BootstrapNodesThatRestartWithoutPositionsStillLeadToTheOthers) {
+  TestNetwork network(10);
+  for (size_t index = 0; index < 3; ++index) network.nodes[index].get_node()->start_leaving();
+  network.world.run_for(10s);
+  for (size_t index = 0; index < 3; ++index) restart_node(network.nodes[index]);
+  network.world.run_for(1min);
+  EXPECT_TRUE(read_chunk(network, store_chunk(network, network.nodes.back())));
+}
+
+TEST(Source, AnActiveNodeOfAnotherSectionIsRead) {
+  TestNetwork network(100,
+                      {.parameters = {.section_depth = 1, .failure_domain = FailureDomain::kNode}});
+  Machine& holder = network.nodes[50];
+  disable_handoff(holder);
+  restart_node(holder);
+  const auto other_section = AddressRange::from_prefix(~holder.identity.id.get_prefix(), 1);
+  const ChunkAddress address = store_chunk(network, holder, other_section);
+  network.world.run_for(1min);
+  for (const Machine& machine : network.nodes)
+    ASSERT_EQ(machine.get_node()->get_sibling_range().prefix_length, 1);
+  EXPECT_TRUE(read_chunk(network, address));
+}
+
+TEST(Source, AnUnreachableNodePushesASearchedChunkFirst) {
+  TestNetwork network(
+      8, {.parameters = {.failure_domain = FailureDomain::kNode, .allows_relayed_nodes = false}});
+  Machine& holder = network.nodes.back();
+  holder.host.firewall = sim::Firewall::kDrop;
+  holder.host.link.up_bytes_per_second = 1e6;
+  restart_node(holder);
+  for (int index = 0; index < 2000; ++index) store_chunk(network, holder);
+  const ChunkAddress address = std::ranges::max(network.addresses);
+  network.world.run_for(1min);
+  ASSERT_EQ(holder.get_record()->state, NodeState::kUnreachable);
+  std::ignore = read_chunk(network, address);
+  network.world.run_for(30s);
+  EXPECT_TRUE(read_chunk(network, address));
+}
+
+// The rate of the holder's uplink in KiB/s.
+class SlowRelayedSource : public testing::TestWithParam<int> {
+ protected:
+  void SetUp() override {
+    disable_handoff(holder);
+    holder.host.firewall = sim::Firewall::kDrop;
+    restart_node(holder);
+    holder.get_node()->start_leaving();
+    for (int index = 0; index < 6; ++index) store_chunk(network, holder);
+    network.world.run_for(2min);
+    ASSERT_TRUE(holder.get_record()->is_relayed());
+    holder.host.link.up_bytes_per_second = GetParam() * 1024.0;
+    process = network.start_client(network.add_user());
+  }
+
+  uint64_t count_sent_bytes() const {
+    return holder.get_process().transport.get_statistics().sent_payload_bytes;
+  }
+
+  TestNetwork network{8};
+  Machine& holder = network.nodes.back();
+  std::unique_ptr<sim::ClientProcess> process;
+};
+
+TEST_P(SlowRelayedSource, SendsEachChunkOfAReadAboutOnce) {
+  std::vector<Task<Result<Payload>>> fetches;
+  fetches.reserve(network.addresses.size());
+  for (const ChunkAddress& address : network.addresses)
+    fetches.push_back(process->client.fetch_chunk(address));
+  for (const auto& payload :
+       network.world.run_task(gather(process->context.loop, std::move(fetches))))
+    EXPECT_TRUE(payload) << payload.error().message;
+  EXPECT_LT(count_sent_bytes(), 7 * kMiB);
+}
+
+TEST_P(SlowRelayedSource, SendsAWholeChunkOnceHoweverLongThatTakes) {
+  PeerTransport transport(process->context);
+  // Together they take over a minute.
+  const size_t chunk_count = GetParam() / 16;
+  std::vector<Task<Result<Reply<wire::FetchChunkResponse>>>> calls;
+  for (const ChunkAddress& address : std::span(network.addresses).first(chunk_count)) {
+    wire::FetchChunkRequest request;
+    request.set_address(address.to_bytes());
+    calls.push_back(call_rpc(transport, get_destination(*holder.get_record()), request,
+                             {.priority = Priority::kClient,
+                              .max_response_payload_size = kMaxChunkSize,
+                              .is_idle_timeout = true}));
+  }
+  size_t success_count = 0;
+  for (const auto& reply :
+       network.world.run_task(gather(process->context.loop, std::move(calls)))) {
+    if (reply) ++success_count;
+    EXPECT_TRUE(reply || reply.error().code == ErrorCode::kBusy) << reply.error().message;
+  }
+  EXPECT_GT(success_count, 0);
+  EXPECT_EQ(count_sent_bytes(), success_count * kMiB);
+}
+
+INSTANTIATE_TEST_SUITE_P(Rates, SlowRelayedSource, testing::Values(16, 64));
+
+}  // namespace
+}  // namespace larkspur::replication
