@@ -21,7 +21,8 @@ NODE_COUNT = 12
 
 def reject_client_connections(nodes):
     addresses = ", ".join(node["endpoint"].partition(":")[0] for node in nodes)
-    rule = f"ip saddr {CLIENT_ADDRESS} ip daddr {{ {addresses} }} meta l4proto tcp reject with tcp reset"
+    rule = f"ip saddr {CLIENT_ADDRESS} ip daddr {{ {addresses} }}"
+    rule += " meta l4proto tcp reject with tcp reset"
     table = f"table ip test {{ chain output {{ type filter hook output priority 0; {rule}; }}; }}"
     subprocess.run(["nft", table], check=True)
 
