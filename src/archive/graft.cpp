@@ -1,6 +1,7 @@
 #include "archive/graft.hpp"
 
 #include "archive/manifest_writer.hpp"
+#include "archive/same_content.hpp"
 #include "core/unicode.hpp"
 
 namespace larkspur {
@@ -12,12 +13,31 @@ auto find_child(const std::vector<Entry>& children, std::string_view name) {
                            [](const Entry& child) { return fold_case(child.metadata.name); });
 }
 
-// Keys derive from the content, whereas a block's address also depends on the root's name and time.
-bool has_same_content(const Entry& left, const Entry& right) {
-  const auto get_key = [](const Span& span) { return span.slice.key; };
-  return left.metadata.type == right.metadata.type &&
-         std::ranges::equal(left.spans, right.spans, {}, get_key, get_key);
-}
+// Keeps the chunks of a manifest in memory, in the variants that the link `expected` names.
+class ReplaySink final : public ChunkSink {
+ public:
+  explicit ReplaySink(const Link& expected) : record_(expected.record) {}
+
+  Task<Semaphore::Permit> reserve_chunk() override { co_return Semaphore::Permit(); }
+
+  Task<Result<ChunkReference>> store_chunk(ChunkAddress address, Payload chunk,
+                                           ReferenceCallback /*on_paid*/) override {
+    ChunkReference reference{address, 0};
+    for (const ChunkReference& named : {record_.chunk, record_.mirror.value_or(record_.chunk)}) {
+      if (compute_chunk_address(apply_variant(chunk, named.variant).get_bytes()) == named.address) {
+        reference = named;
+      }
+    }
+    chunks_[reference.address] = apply_variant(chunk, reference.variant);
+    co_return reference;
+  }
+
+  const std::map<ChunkAddress, Payload>& get_chunks() const { return chunks_; }
+
+ private:
+  Slice record_;
+  std::map<ChunkAddress, Payload> chunks_;
+};
 
 // Returns, for example, "A001 (2)" or "clip (2).mov".
 std::string format_numbered_name(const Metadata& metadata, int number) {
@@ -39,10 +59,12 @@ Task<Result<GraftPoint>> GraftPoint::open(ArchiveReader& reader, std::optional<L
                          root_name, path, kMaxProjectPathDepth);
   }
   GraftPoint point;
+  point.reader_ = &reader;
   point.root_ = root;
   std::optional<Entry> existing;
   if (root) {
     CO_ASSIGN_OR_RETURN(existing, co_await reader.open_entry({*root, ""}));
+    point.blocks_[root->record.chunk.address] = root->record;
   }
   CO_RETURN_IF_ERROR(
       co_await point.enter_directory(reader, std::exchange(existing, {}), root_name));
@@ -70,10 +92,12 @@ Task<Result<>> GraftPoint::enter_directory(ArchiveReader& reader, std::optional<
     co_return make_error(ErrorCode::kAlreadyExists, "'{}' exists and is not a directory", name);
   }
   directories_.push_back({entry.metadata});
+  for (const Span& span : entry.spans) blocks_[span.slice.chunk.address] = span.slice;
   DirectoryCursor cursor(reader, entry);
   while (true) {
     CO_ASSIGN_OR_RETURN(auto child, co_await cursor.read_next());
     if (!child) co_return {};
+    blocks_[child->record.chunk.address] = child->record;
     directories_.back().children.push_back(std::move(*child));
   }
 }
@@ -84,8 +108,16 @@ Task<Result<LinkPath>> GraftPoint::add_entry(WriteContext context, Entry entry) 
   for (int number = 2;; ++number) {
     const auto sibling = find_child(siblings, entry.metadata.name);
     if (sibling == siblings.end()) break;
-    if (has_same_content(*sibling, entry))
+    // An earlier copy that can no longer be read is no reason to omit this one.
+    const Result<bool> is_same = co_await has_same_content(*reader_, *sibling, entry);
+    if (!is_same && !is_missing_chunk(is_same.error().code))
+      co_return std::unexpected(is_same.error());
+    if (is_same && *is_same) {
+      for (const auto& [address, block] : blocks_) {
+        CO_RETURN_IF_ERROR(co_await reader_->get_chunk_loader().restore_manifest_chunk(block));
+      }
       co_return LinkPath{*root_, path_prefix_ + sibling->metadata.name};
+    }
     entry.metadata.name = format_numbered_name(original, number);
   }
   if (!is_valid_name(entry.metadata.name, kMaxNameSize)) {
@@ -94,6 +126,19 @@ Task<Result<LinkPath>> GraftPoint::add_entry(WriteContext context, Entry entry) 
   }
   CO_ASSIGN_OR_RETURN(const Link link, co_await write_directories(context, entry));
   co_return LinkPath{link, path_prefix_ + entry.metadata.name};
+}
+
+Task<Result<bool>> GraftPoint::restore_addition(const CipherKey& secret_key, Entry entry,
+                                                Link expected) const {
+  ReplaySink sink(expected);
+  CO_ASSIGN_OR_RETURN(
+      const LinkPath location,
+      co_await add_entry({reader_->get_loop(), sink, secret_key}, std::move(entry)));
+  if (location.link != expected) co_return false;
+  for (const auto& [address, chunk] : sink.get_chunks()) {
+    CO_RETURN_IF_ERROR(co_await reader_->get_source().restore_chunk(address, chunk));
+  }
+  co_return true;
 }
 
 Task<Result<Link>> GraftPoint::write_directories(const WriteContext& context,

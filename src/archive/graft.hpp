@@ -11,14 +11,19 @@ class GraftPoint {
  public:
   // Without a `root`, the tree is a new directory `root_name`. A name in `path` matches an existing
   // directory in any letter case, and otherwise creates one. Fails with kAlreadyExists if it names
-  // a file.
+  // a file. `reader` must outlive the result.
   static Task<Result<GraftPoint>> open(ArchiveReader& reader, std::optional<Link> root,
                                        std::string root_name, std::string path);
 
   // Returns the tree's link and the path of `entry` in it. It replaces nothing: if another content
   // has the entry's name, the entry becomes "NAME (2)". If the directory has the same content under
-  // one of those names, the tree stays as it is.
+  // one of those names, the tree stays as it is, and the chunks that lead there are stored again.
   Task<Result<LinkPath>> add_entry(WriteContext context, Entry entry) const;
+
+  // Stores the directories of `expected` again, at no cost, if adding `entry` here has produced
+  // that link. Returns whether it has.
+  Task<Result<bool>> restore_addition(const CipherKey& secret_key, Entry entry,
+                                      Link expected) const;
 
  private:
   struct Directory {
@@ -30,6 +35,8 @@ class GraftPoint {
                                  std::string name);
   Task<Result<Link>> write_directories(const WriteContext& context, const Entry& new_entry) const;
 
+  ArchiveReader* reader_ = nullptr;
+  std::map<ChunkAddress, Slice> blocks_;  // One in each chunk from which `directories_` were read.
   std::optional<Link> root_;
   std::vector<Directory> directories_;  // From the root downward.
   std::string path_prefix_;

@@ -98,6 +98,8 @@ struct Metadata {
   uint32_t mode = 0;                          // The nine permission bits.
   std::optional<FileTime> modification_time;  // Absent for a stream.
   std::string link_target;
+
+  bool operator==(const Metadata&) const = default;
 };
 
 // The rules for one entry, which writer and reader share. Returns kInvalidManifest.

@@ -20,7 +20,7 @@ class ArchiveReader {
       : loop_(loop), source_(source), chunks_(loop, source, std::move(on_block)) {}
 
   EventLoop& get_loop() const { return loop_; }
-  const ChunkSource& get_source() const { return source_; }
+  ChunkSource& get_source() const { return source_; }
   ChunkLoader& get_chunk_loader() { return chunks_; }
 
   // Does not follow symbolic links. Returns kNotFound if the tree has no such path.
@@ -40,7 +40,7 @@ class ArchiveReader {
 
  private:
   EventLoop& loop_;
-  const ChunkSource& source_;
+  ChunkSource& source_;
   ChunkLoader chunks_;
   // A gateway looks up many names in the same few blocks.
   std::deque<std::pair<Slice, EntryBlock>> recent_blocks_;

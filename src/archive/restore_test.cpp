@@ -5,6 +5,7 @@
 #include "archive/archive_fixture.hpp"
 #include "archive/chunk_list.hpp"
 #include "archive/compare.hpp"
+#include "core/async.hpp"
 #include "core/hash.hpp"
 
 namespace larkspur {
@@ -37,6 +38,10 @@ std::vector<std::string> list_paths(const FailureList& failures) {
   for (const PathFailure& failure : failures.listed) paths.push_back(failure.path);
   std::ranges::sort(paths);
   return paths;
+}
+
+Task<> wait_if(bool should_wait, Condition& condition) {
+  if (should_wait) co_await condition.wait();
 }
 
 class RestoreTest : public ArchiveTest {
@@ -251,6 +256,85 @@ TEST_F(RestoreTest, ComparisonFindsEveryKindOfDifference) {
   fs::create_symlink("clip", source / "link");
   EXPECT_THAT(list_differences(link),
               ElementsAre("added", "clip", "grown", "link", "packed", "removed", "retyped"));
+}
+
+TEST_F(RestoreTest, ComparisonEndsAtAnErrorWhileOtherPiecesWait) {
+  create_file("a", 2 * kMiB);
+  for (const char* name : {"b", "c"}) create_file(name, 10);
+  const Link link = write_source(source).value();
+  remove_piece(link, "b", 0);
+  const SourceSnapshot snapshot = loop.run_task(SourceSnapshot::scan_tree(loop, source)).value();
+  Condition never_notified(loop);
+  const auto visit_piece = [&](const SourceEntry& file, uint64_t /*offset*/,
+                               const Payload& /*bytes*/) {
+    return wait_if(file.size > kMiB, never_notified);
+  };
+  ArchiveReader reader(loop, network);
+  auto comparison =
+      compare_tree(reader, *open_entry(link), snapshot, [](uint64_t) {}, {}, visit_piece);
+  EXPECT_EQ(get_outcome(loop.run_task(run_with_timeout(loop, 1h, std::move(comparison)))),
+            "unavailable");
+}
+
+TEST_F(RestoreTest, RemovedPartialFileGetsNoName) {
+  create_file("clip", 4 * kMiB);
+  for (const fs::path& path : {source, source / "clip"}) {
+    const Link link = write_source(path).value();
+    bool is_removed = false;
+    const auto remove_partial_file = [&](uint64_t /*byte_count*/) {
+      for (const auto& entry : fs::recursive_directory_iterator(directory.get_path())) {
+        if (!is_removed && entry.path().string().contains(".larkspur-partial-") &&
+            entry.is_regular_file() && entry.file_size() >= kMiB) {
+          is_removed = fs::remove(entry);
+        }
+      }
+    };
+    const Result<FailureList> failures = restore(link, {.on_progress = remove_partial_file});
+    ASSERT_TRUE(is_removed);
+    EXPECT_TRUE(!failures || failures->count == 1);
+    const fs::path clip = path == source ? output / "clip" : output;
+    EXPECT_FALSE(fs::exists(clip));
+    EXPECT_EQ(restore(link).value().count, 0);
+    EXPECT_EQ(describe_path(clip), describe_path(source / "clip"));
+    fs::remove_all(output);
+  }
+}
+
+TEST_F(RestoreTest, OnlyTheSameArgumentResumesUnderAnotherLink) {
+  create_file("a", 9 * kMiB);
+  create_file("empty", 0);
+  const Link link = write_source(source).value();
+  create_file("b", kMiB);
+  const Link grown = write_source(source).value();
+  auto chunk = remove_piece(link, "a", 4);
+  ASSERT_EQ(restore(link, {.argument = "Film"}).value().count, 1);
+  network.chunks.insert(std::move(chunk));
+  EXPECT_EQ(get_outcome(restore(grown, {.argument = "Other"})), "already_exists");
+  network.fetch_count = 0;
+  EXPECT_EQ(restore(grown, {.argument = "Film"}).value().count, 0);
+  EXPECT_EQ(network.fetch_count, 3);
+  EXPECT_EQ(describe_tree(output), describe_tree(source));
+}
+
+TEST_F(RestoreTest, UnfinishedLastStepResumesAndProtectsDirectories) {
+  create_file("clips/a", 10);
+  for (const fs::path& path : {source, source / "clips"}) fs::permissions(path, fs::perms{0555});
+  const Link link = write_source(source).value();
+  ASSERT_TRUE(restore(link, {.on_files_restored = []() -> Task<bool> { co_return false; }}));
+  EXPECT_EQ(fs::status(output / "clips").permissions(), fs::perms{0755});
+  for (const bool is_update : {false, true}) {
+    EXPECT_EQ(restore(link, {.is_update = is_update}).value().count, 0);
+    EXPECT_EQ(describe_tree(output), describe_tree(source));
+  }
+  for (const fs::path& path : {source, source / "clips", output, output / "clips"}) {
+    fs::permissions(path, fs::perms{0755});
+  }
+}
+
+TEST_F(RestoreTest, UploadMayContainAStagingDirectory) {
+  const std::string bytes = create_file(".larkspur-partial-tree/journal", 10);
+  EXPECT_EQ(restore(write_source(source).value()).value().count, 0);
+  EXPECT_EQ(read_file(output / "%2Elarkspur-partial-tree/journal", kKiB), bytes);
 }
 
 }  // namespace

@@ -206,3 +206,61 @@ def test_get_honors_the_umask_and_keeps_holes(client, tmp_path):
     modes = {path.stat().st_mode & 0o777 for path in (copy, *copy.rglob("*"))}
     is_sparse = (copy / "clips/sparse.mov").stat().st_blocks * 512 < MIB
     assert (modes, is_sparse) == ({0o750}, True)
+
+
+@needs_images
+@pytest.mark.parametrize("file_system", ["exfat", "ext4", "ntfs"])
+def test_ordinary_card_is_safe_to_erase_and_returns_identical(client, tmp_path, file_system):
+    long_name = "夕" * (80 if file_system == "ext4" else 251)
+    empty_paths = ["DCIM", "PRIVATE/M4ROOT/SUB", "PRIVATE/M4ROOT/THMBNL"]
+    with mount_image(tmp_path / "drive", file_system) as image:
+        card = image.mount_point / long_name
+        for path in empty_paths:
+            (card / path).mkdir(parents=True)
+        save_card(client, card, ["PRIVATE/M4ROOT/CLIP/1.mov", f"{long_name}.mov"], MIB + 1)
+        image.remount()
+        assert client.run_command("put", image.mount_point, "--verify")["safe_to_erase"]
+        result = client.run_command("put", card, "--verify", "--into", "Film")
+        assert (result["safe_to_erase"], result["path"]) == (True, long_name)
+        assert [item["path"] for item in result["empty_directories"]] == empty_paths
+        location = f"Film/{long_name}"
+        assert not client.run_command("get", location, image.mount_point / "copy")["renamed"]
+        assert describe_tree(image.mount_point / "copy") == describe_tree(card)
+        client.run_command("get", location, tmp_path / "copy")
+        assert set(get_contents(tmp_path / "copy").values()) == set(get_contents(card).values())
+
+
+@needs_images
+@pytest.mark.parametrize("file_system", ["exfat", "ntfs"])
+def test_refused_names_are_escaped_also_on_a_second_drive(client, tmp_path, file_system):
+    card = tmp_path / "card"
+    names = ["take 1:2/a?.mov", os.fsdecode(b"caf\xe9.mov"), ":" * 200 + ".mov"]
+    with mount_image(tmp_path / "drive", file_system) as image:
+        day = image.mount_point.name
+        link = save_card(client, card, [f"{day}/{name}" for name in names], MIB + 1)
+        for existing_count in (0, 3):
+            result = client.run_command("get", link, image.mount_point.parent, "--update")
+            assert (result["file_count"], result["existing_file_count"]) == (3, existing_count)
+        assert set(get_contents(image.mount_point).values()) == set(get_contents(card).values())
+        assert not list(image.mount_point.rglob(".larkspur-partial-*"))
+
+
+def test_update_adds_files_below_a_bind_mount(client, tmp_path):
+    card, copy, other = tmp_path / "card", tmp_path / "copy", tmp_path / "other"
+    link = save_card(client, card, ["day/clips/a.mov"], 2 * MIB + 1)
+    for path in (copy / "day", other):
+        path.mkdir(parents=True)
+    script = 'mount --bind "$0/other" "$0/copy/day" && exec "$@"'
+    get = client.build_command("get", link, copy, "--update")
+    run_json_command(["unshare", "--mount", "sh", "-c", script, tmp_path, *get]).require_success()
+    assert describe_tree(other) == describe_tree(card / "day")
+
+
+def test_sparse_file_fits_a_smaller_drive(client, tmp_path):
+    clip = write_random_file(tmp_path / "clip.mov", MIB)
+    os.truncate(clip, 64 * MIB)
+    (tmp_path / "disk").mkdir()
+    script = 'mount -t tmpfs -o size=4m none "$0/disk" && "$@" && cmp "$0/clip.mov" "$0/disk/copy"'
+    link = client.run_command("put", clip)["link"]
+    get = client.build_command("get", link, tmp_path / "disk/copy")
+    subprocess.run(["unshare", "--mount", "sh", "-c", script, tmp_path, *get], check=True)

@@ -168,3 +168,50 @@ def test_get_keeps_and_applies_ignore_patterns(client, tmp_path):
     generation = read_generations(tmp_path / "copy/CARD")[-1]
     assert [item.text for item in generation.iterfind(".//{*}pattern")] == patterns
     assert list_actions(generation) == {"clip.mov": "verified", "A/Proxy/1.mp4": "original"}
+
+
+def test_history_without_chain_file_denies_verdict(client, tmp_path):
+    card = write_clips(tmp_path / "CARD", "clip.mov")
+    add_generation(card, format_hash(card, "clip.mov"))
+    (card / "ascmhl/ascmhl_chain.xml").unlink()
+    assert client.try_command("put", card, "--verify").get_error_code() == "corrupt_data"
+
+
+def test_referenced_card_may_be_renamed_but_not_lose_its_history(client, tmp_path):
+    card, copy = write_clips(tmp_path / "day/A001", "clip.mov"), tmp_path / "copy"
+    add_generation(card, format_hash(card, "clip.mov"))
+    client.run_command("get", client.run_command("put", card.parent)["link"], copy, "--mhl")
+    (copy / "A001").rename(copy / "A")
+    assert list_differences(client, copy) == []
+    (copy / "A/ascmhl").rename(tmp_path / "history")
+    (path,) = list_differences(client, copy)
+    assert path.startswith("A001/ascmhl/0002_")
+
+
+def test_listed_symbolic_link_is_judged_by_its_target(client, tmp_path):
+    card = write_clips(tmp_path / "CARD", "a.mov", "other.mov")
+    add_generation(card, format_hash(card, "a.mov", "md5"))
+    (card / "a.mov").rename(card / "moved.mov")
+    for target, expected in (("moved.mov", []), ("other.mov", ["other.mov"]), ("none", ["a.mov"])):
+        (card / "a.mov").unlink(missing_ok=True)
+        (card / "a.mov").symlink_to(target)
+        assert list_differences(client, card) == expected
+
+
+def test_get_names_listed_clip_that_the_upload_lacks(client, tmp_path):
+    card = write_clips(tmp_path / "CARD", "a.mov", "b.wav")
+    add_generation(card, format_hash(card, "a.mov"), format_hash(card, "b.wav"))
+    client.run_command("put", card, "--exclude", "b.wav")
+    client.run_command("get", "CARD", tmp_path / "clips", "--mhl", "--include", "*.mov")
+    outcome = client.try_command("get", "CARD", tmp_path / "copy", "--mhl")
+    assert outcome.get_error_code() == "hash_mismatch"
+    assert [item["path"] for item in outcome.output["differences"]] == ["b.wav"]
+
+
+def test_update_refuses_chain_that_lacks_a_generation_of_the_upload(client, tmp_path):
+    card, copy = write_clips(tmp_path / "CARD", "a.mov"), tmp_path / "copy"
+    add_generation(card, format_hash(card, "a.mov"))
+    client.run_command("get", client.run_command("put", card)["link"], copy)
+    add_generation(card, format_hash(card, "a.mov", action="verified"))
+    outcome = client.try_command("get", client.run_command("put", card)["link"], copy, "--update")
+    assert [item["path"] for item in outcome.output["failures"]] == ["ascmhl/ascmhl_chain.xml"]

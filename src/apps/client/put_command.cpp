@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "apps/client/erase_verdict.hpp"
+#include "apps/client/project_replay.hpp"
 #include "apps/client/put_report.hpp"
 #include "core/scope_exit.hpp"
 #include "core/utf8.hpp"
@@ -124,7 +125,7 @@ class PutCommand {
     beacon_call.spawn(session_.get_client().prefetch_beacon());
     CO_ASSIGN_OR_RETURN(Catalog catalog, co_await Catalog::open_synchronized(session_));
     UploadDestination destination(session_, catalog, options_.project_path, !options_.name.empty());
-    CO_RETURN_IF_ERROR(co_await destination.check_project());
+    CO_RETURN_IF_ERROR(co_await check_project(destination));
     // All sources are saved before any is verified, so that a wait for copies delays no upload.
     CO_RETURN_IF_ERROR(co_await run_step("reading", &PutCommand::save_job, destination));
     if (!options_.should_verify) co_return {};
@@ -132,6 +133,18 @@ class PutCommand {
     const ScopeExit release_verdicts([&] { verdicts_.clear(); });
     CO_RETURN_IF_ERROR(co_await run_step("verifying", &PutCommand::verify_job, destination));
     co_return co_await confirm_verdicts();
+  }
+
+  // A part of the project's manifest that is lost may be one that these sources have produced.
+  Task<Result<>> check_project(UploadDestination& destination) {
+    const Result<> result = co_await destination.check_project();
+    if (result || !is_missing_chunk(result.error().code)) co_return result;
+    for (const PutJob& job : jobs_) {
+      if (job.has_failed()) continue;
+      CO_RETURN_IF_ERROR(co_await replay_addition(session_, destination.get_catalog().get_index(),
+                                                  job.source, *options_.project_path));
+    }
+    co_return co_await destination.check_project();
   }
 
   // All verdicts are printed at the end, which may be hours after the first was reached.
@@ -195,7 +208,14 @@ class PutCommand {
         .is_reported_later = &job != &jobs_.back()};
     const auto [verdict, is_new] = verdicts_.try_emplace(
         &job, session_, destination.get_catalog(), *job.location, *job.source.snapshot, options);
-    return verdict->second.check_source(job.output);
+    const Result<> result = co_await verdict->second.check_source(job.output);
+    if (options_.project_path && job.output.json.value("difference_count", 0) > 0) {
+      job.output.text += fmt::format(
+          "The project keeps this doubtful copy as '{}'. A different copy of the source gets a "
+          "number after that name.\n",
+          escape_text(job.location->path));
+    }
+    co_return result;
   }
 
   Session& session_;

@@ -5,8 +5,6 @@ In the control, the card is saved without --into.
 
 import base64
 
-import pytest
-
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import write_random_file
@@ -16,7 +14,6 @@ NO_RETRIES = ("--retry-for", 0)
 MIRROR_OFFSET = 71
 
 
-@pytest.mark.known_bug
 def test_repeated_put_into_skips_project_manifest(stack, directory):
     devnet = stack.enter_context(
         run_devnet(directory / "network", 3, group_size=3, standby_count=0)
@@ -39,4 +36,8 @@ def test_repeated_put_into_skips_project_manifest(stack, directory):
         f"mirror lost: put exits with {first_put.exit_status}, then {missing_count} missing; "
         f"root and mirror lost: put error {second_put.get_error_code()}, "
         f"get error {get.get_error_code()}",
+    )
+    assert_no_bug(
+        second_put.exit_status != 0 or second_put.output["paid_amount"] > 0 or get.exit_status != 0,
+        f"root and mirror lost: put prints {second_put.output}, get error {get.get_error_code()}",
     )

@@ -1,0 +1,91 @@
+#include "apps/client/project_replay.hpp"
+
+#include "apps/client/upload_sinks.hpp"
+#include "archive/graft.hpp"
+
+namespace larkspur::client_app {
+namespace {
+
+// Keeps variant 0 of the chunks that follow the data, among which is the root of the manifest.
+class RootKeepingSink final : public ChunkSink {
+ public:
+  explicit RootKeepingSink(ChunkSink& sink) : sink_(sink) {}
+
+  Task<Semaphore::Permit> reserve_chunk() override { return sink_.reserve_chunk(); }
+  void end_input() override { has_input_ended_ = true; }
+
+  Task<Result<ChunkReference>> store_chunk(ChunkAddress address, Payload chunk,
+                                           ReferenceCallback on_paid) override {
+    const bool is_kept = has_input_ended_;
+    const auto reference = co_await sink_.store_chunk(address, chunk, std::move(on_paid));
+    if (reference && is_kept) chunks_[reference->address] = chunk;
+    co_return reference;
+  }
+
+  Result<Entry> decrypt_root(const Link& link) const {
+    return decrypt_entry(link.record, chunks_.at(link.record.chunk.address).get_bytes());
+  }
+
+ private:
+  ChunkSink& sink_;
+  bool has_input_ended_ = false;
+  std::map<ChunkAddress, Payload> chunks_;
+};
+
+// Returns the entries whose links have `size` bytes more than those that they replaced.
+std::vector<wire::CatalogEntry> list_additions(const CatalogIndex& index, uint64_t size) {
+  std::vector<wire::CatalogEntry> additions;
+  for (const UploadState state : {UploadState::kReplaced, UploadState::kListed}) {
+    for (const wire::CatalogEntry& entry : index.list_uploads(state)) {
+      const auto replaced = index.find_entry(entry.replaced_link());
+      if (entry.size() == (replaced ? replaced->size() : 0) + size) additions.push_back(entry);
+    }
+  }
+  return additions;
+}
+
+Task<Result<bool>> restore_addition(Session& session, const wire::CatalogEntry& addition,
+                                    std::string directory_path, Entry root) {
+  CO_ASSIGN_OR_RETURN(const Link link, Link::from_text(addition.link()));
+  std::optional<Link> replaced_link;
+  if (!addition.replaced_link().empty()) {
+    CO_ASSIGN_OR_RETURN(replaced_link, Link::from_text(addition.replaced_link()));
+  }
+  CO_ASSIGN_OR_RETURN(const GraftPoint point,
+                      co_await GraftPoint::open(session.get_reader(), replaced_link,
+                                                addition.name(), std::move(directory_path)));
+  co_return co_await point.restore_addition(session.get_secret().derive_archive_key(),
+                                            std::move(root), link);
+}
+
+}  // namespace
+
+Task<Result<>> replay_addition(Session& session, const CatalogIndex& index, const Source& source,
+                               const std::string& project_path) {
+  const std::vector<wire::CatalogEntry> additions = list_additions(index, source.get_size());
+  if (!source.snapshot || additions.empty()) co_return {};
+  CO_ASSIGN_OR_RETURN(const auto variants, co_await load_variant_policy(session));
+  CountingSink counter(session, variants, 0);
+  RootKeepingSink sink(counter);
+  session.get_progress().start_phase("counting", source.get_size());
+  const WriteContext context{session.get_loop(), sink, session.get_secret().derive_archive_key(),
+                             session.get_progress().get_callback()};
+  const Result<Link> link = co_await write_tree(context, *source.snapshot);
+  if (counter.get_unpaid_count() > 0) co_return {};
+  if (!link) co_return std::unexpected(link.error());
+  CO_ASSIGN_OR_RETURN(Entry root, sink.decrypt_root(*link));
+  root.metadata.name = source.name;
+  const std::string directory_path =
+      project_path.substr(std::min(project_path.find('/'), project_path.size()));
+  for (const wire::CatalogEntry& addition : additions) {
+    const Result<bool> result = co_await restore_addition(session, addition, directory_path, root);
+    // The addition of another source may have a lost predecessor, or a file at this path.
+    if (result || is_missing_chunk(result.error().code) ||
+        result.error().code == ErrorCode::kAlreadyExists)
+      continue;
+    co_return std::unexpected(result.error());
+  }
+  co_return {};
+}
+
+}  // namespace larkspur::client_app

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "archive/reader.hpp"
+
+namespace larkspur {
+
+// Returns whether two stored entries of one secret are equal but for their own names, modes and
+// times, even if their tails are packed differently.
+Task<Result<bool>> has_same_content(ArchiveReader& reader, Entry left, Entry right);
+
+}  // namespace larkspur
