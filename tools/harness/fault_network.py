@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import shutil
 import sqlite3
 import subprocess
@@ -126,11 +127,13 @@ class FaultNetwork(LedgerNetwork):
         self._stack.callback(process.kill)
         return process
 
+    def read_stderr(self, process: subprocess.Popen[bytes]) -> bytes:
+        descriptor = self._stderr_files[process.pid].fileno()
+        return os.pread(descriptor, os.fstat(descriptor).st_size, 0)
+
     def wait_for_outcome(self, process: subprocess.Popen[bytes], timeout_s: float = 300) -> Outcome:
         output, _ = process.communicate(timeout=timeout_s)
-        stderr_file = self._stderr_files[process.pid]
-        stderr_file.seek(0)
-        stderr = stderr_file.read().decode(errors="replace")
+        stderr = self.read_stderr(process).decode(errors="replace")
         return Outcome(process.returncode, json.loads(output or "{}"), stderr)
 
 

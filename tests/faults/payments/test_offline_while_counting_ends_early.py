@@ -37,7 +37,7 @@ def test_offline_while_counting_ends_early(stack, directory):
         client, "put", path, "--progress", "json", "--bind-address", CLIENT_ADDRESS
     )
     phase = b'"saving"' if IS_CONTROL else b'"counting"'
-    wait_until(lambda: phase in os.pread(process.stderr_file.fileno(), MIB, 0), 90, str(phase))
+    wait_until(lambda: phase in network.read_stderr(process), 90, str(phase))
     subprocess.run(["nft", "-f", "-"], input=DROP_RULES.encode(), check=True)
     start_time = time.monotonic()
     with contextlib.suppress(subprocess.TimeoutExpired):
