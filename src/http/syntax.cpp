@@ -96,6 +96,18 @@ std::optional<int64_t> parse_http_date(const std::string& text) {
   return std::nullopt;
 }
 
+std::string_view trim_url_end(std::string_view url) {
+  constexpr std::array<std::string_view, 12> kSuffixes = {" ",      "\t",     "\r",     "\n",
+                                                          "\u00a0", "\u200b", "\u200e", "\u200f",
+                                                          "\u202c", "\u2060", "\u3000", "\ufeff"};
+  for (size_t previous_size = 0; std::exchange(previous_size, url.size()) != url.size();) {
+    for (const std::string_view suffix : kSuffixes) {
+      if (url.ends_with(suffix)) url.remove_suffix(suffix.size());
+    }
+  }
+  return url;
+}
+
 std::string encode_percent(std::string_view bytes) {
   std::string text;
   for (const char byte : bytes) {

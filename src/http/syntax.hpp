@@ -34,6 +34,9 @@ std::optional<std::string> format_http_date(int64_t unix_time_s);
 // Returns the Unix time in seconds of a date in any of HTTP's three formats.
 std::optional<int64_t> parse_http_date(const std::string& text);
 
+// Removes the white space and invisible characters that a page or mail adds after a URL.
+std::string_view trim_url_end(std::string_view url);
+
 // Encodes every byte but the unreserved ASCII characters.
 std::string encode_percent(std::string_view bytes);
 std::optional<std::string> decode_percent(std::string_view text);

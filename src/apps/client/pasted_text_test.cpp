@@ -26,6 +26,25 @@ TEST(PastedText, DecodesPathOnlyInUrl) {
   EXPECT_EQ(parse_pattern("https://example.org/x{}").error().code, ErrorCode::kInvalidLink);
 }
 
+TEST(PastedText, KeepsEveryCharacterOfThePath) {
+  for (const std::string path : {"a \u2013 b", "a  b", "\u201cb\u201d", "\uff21", "a\u200cb",
+                                 "a<b>/c", "a<b>", "a -> b", "\u2764\ufe0f"}) {
+    for (const std::string& pattern :
+         {"{}/" + path, "<{}>/" + path, "<{}/" + path + ">.", "http://host/{}/" + path + "\u00a0\n",
+          "<http://host/{}/>" + path, "127.0.0.1:8080/{}/" + path + "?format=zip"}) {
+      EXPECT_EQ(parse_pattern(pattern).value().path, path) << pattern;
+    }
+  }
+}
+
+TEST(PastedText, RefusesTextThatMayBePartOfThePath) {
+  for (const auto* pattern :
+       {"http://host/{}/#1 selects", "http://host/{}/Why?", "<{}/Day>2",
+        "http://host/{}/Who? Me/a.mov", "http://host/{}/100%", "<{}> /Press"}) {
+    EXPECT_FALSE(parse_pattern(pattern)) << pattern;
+  }
+}
+
 TEST(PastedText, RecognizesKeyInOptionAndDamagedLink) {
   const std::string word(60, 'A');
   for (const std::string& argument :

@@ -3,14 +3,11 @@
 In the control, the link is in parentheses instead of angle brackets.
 """
 
-import pytest
-
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug, log_message
 from harness.footage import write_random_file
 
 
-@pytest.mark.known_bug
 def test_bracketed_link_shares_whole_upload(stack, directory):
     devnet = stack.enter_context(
         run_devnet(directory / "network", 3, group_size=3, standby_count=0)
