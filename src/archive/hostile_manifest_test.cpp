@@ -75,6 +75,36 @@ TEST_F(HostileManifestTest, RefusesExponentialTree) {
   EXPECT_LE(network.fetch_count, 3);
 }
 
+TEST_F(HostileManifestTest, RefusesPaddedIndexAndRecord) {
+  for (const size_t size : {kMaxNameSize, size_t{50'000}}) {
+    const std::string_view expected = size == kMaxNameSize ? "ok" : "invalid_manifest";
+    Entry root = make_directory("root", {make_file("a")});
+    root.spans[0].first_name = std::string(size, 'a');
+    EXPECT_EQ(restore_root(root), expected);
+    root.spans = {{.slice = store_block(encrypt_index_block(secret_key, root.spans)),
+                   .totals = root.get_totals()}};
+    root.height = 1;
+    EXPECT_EQ(restore_root(root), expected);
+  }
+}
+
+Task<> count_entries(TreeCursor& cursor, size_t& entry_count) {
+  while ((co_await cursor.read_next()).value()) ++entry_count;
+}
+
+TEST_F(HostileManifestTest, TraversalOfCachedBlocksYieldsToTheLoop) {
+  const Entry root = make_directory("root", {make_directory("a", {make_file("b")})});
+  ArchiveReader reader(loop, network);
+  size_t entry_count = 0;
+  TreeCursor first(reader, root);
+  loop.run_task(count_entries(first, entry_count));
+  ASSERT_EQ(std::exchange(entry_count, 0), 3);
+  TreeCursor second(reader, root);
+  Task<> traversal = count_entries(second, entry_count);
+  traversal.start();
+  EXPECT_EQ(entry_count, 1);
+}
+
 TEST_F(HostileManifestTest, RefusesIndexThatContainsItself) {
   // The block's key is chosen freely, so a span inside the block can refer to the block.
   const Span cycle{.slice = {.length = 48, .key = secret_key}, .totals = {.size = 1}};

@@ -14,6 +14,9 @@ constexpr uint8_t kFormatVersion = 2;
 // The version, and the size of the whole record in two bytes.
 constexpr size_t kRecordHeaderSize = 3;
 constexpr size_t kMaxBlockEntryCount = 8192;
+// Of a span with its name and its stripe, and of a stripe's member. Both leave room for new fields.
+constexpr size_t kMaxSpanSize = 2 * kMaxNameSize;
+constexpr size_t kMaxStripeMemberSize = 256;
 constexpr uint32_t kMaxHeight = 8;
 constexpr uint64_t kMaxSize = uint64_t{1} << 60;
 constexpr uint32_t kNanosecondsPerSecond = 1'000'000'000;
@@ -177,6 +180,13 @@ Result<Message> parse_plaintext(std::string_view bytes) {
   return make_manifest_error("malformed {}", message.GetTypeName());
 }
 
+// Many entries can share one block, so its padding would multiply the work that the totals bound.
+Result<> check_block_size(size_t size, size_t max_size) {
+  if (size <= max_size) return {};
+  return make_manifest_error("a block has {} bytes, but its content needs at most {}", size,
+                             max_size);
+}
+
 // Malformed metadata is a defect of the entry, so that the other records of its block stay
 // readable.
 Result<Entry> decrypt_record(const Slice& record, std::string_view chunk) {
@@ -188,6 +198,8 @@ Result<Entry> decrypt_record(const Slice& record, std::string_view chunk) {
   if (message.height() > kMaxHeight) {
     return make_manifest_error("index height {} exceeds {}", message.height(), kMaxHeight);
   }
+  RETURN_IF_ERROR(check_block_size(size, message.name().size() + message.link_target().size() +
+                                             (message.spans_size() + 1) * kMaxSpanSize));
   Entry entry{.height = message.height(), .record = record};
   ASSIGN_OR_RETURN(entry.metadata, decode_metadata(message));
   ASSIGN_OR_RETURN(entry.spans, decode_spans(message, record, entry.metadata.type));
@@ -287,6 +299,7 @@ Result<std::vector<Span>> decrypt_index_block(const Slice& block, std::string_vi
   ASSIGN_OR_RETURN(const std::string_view bytes, get_slice_bytes(block, chunk));
   ASSIGN_OR_RETURN(const auto message, parse_plaintext<wire::ManifestIndex>(
                                            apply_keystream(block.key, bytes).get_bytes()));
+  RETURN_IF_ERROR(check_block_size(bytes.size(), message.spans_size() * kMaxSpanSize));
   return decode_spans(message, block, type);
 }
 
@@ -320,6 +333,8 @@ Result<Stripe> decrypt_stripe_block(const Slice& block, std::string_view chunk) 
     return make_manifest_error("a stripe of {} data and {} parity chunks is malformed",
                                message.data_size(), message.parity_size());
   }
+  RETURN_IF_ERROR(check_block_size(
+      bytes.size(), (message.data_size() + message.parity_size()) * kMaxStripeMemberSize));
   Stripe stripe{.data_count = static_cast<size_t>(message.data_size()), .key = *key};
   uint32_t parity_size = 0;
   for (const wire::ManifestChunk& member : message.data()) {

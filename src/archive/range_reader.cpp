@@ -13,40 +13,40 @@ Result<Payload> name_file_in_error(Result<Payload> bytes, std::string_view path)
   return bytes;
 }
 
-RangeReader::RangeReader(ArchiveReader& reader, const Entry& file, uint64_t offset, uint64_t length)
+RangeReader::RangeReader(ArchiveReader& reader, Entry file, uint64_t offset, uint64_t length)
     : reader_(reader),
-      file_name_(file.metadata.name),
-      pieces_(reader, file, offset),
+      file_(std::move(file)),
+      offset_(offset),
       requested_offset_(offset),
       end_offset_(offset + length),
-      reads_(reader.get_loop()) {}
+      pieces_(reader) {}
 
 Task<Result<Payload>> RangeReader::read_next(size_t max_read_ahead) {
-  CO_RETURN_IF_ERROR(co_await fill_read_ahead());
-  if (requested_pieces_.empty()) co_return Payload();
-  Result<Payload> bytes = co_await requested_pieces_.front().wait_for_result();
-  requested_pieces_.pop_front();
-  read_ahead_ = std::min(2 * read_ahead_, max_read_ahead);
-  co_return name_file_in_error(std::move(bytes), file_name_);
+  if (const Result<> result = co_await fill_read_ahead(); !result) {
+    leaves_.reset();
+    if (pieces_.is_empty()) co_return std::unexpected(result.error());
+  }
+  if (pieces_.is_empty()) co_return Payload();
+  CO_ASSIGN_OR_RETURN(const Payload piece,
+                      name_file_in_error(co_await pieces_.read_first(), file_.metadata.name));
+  pieces_.pop_first();
+  pieces_.set_window(std::min(2 * pieces_.get_window(), max_read_ahead));
+  Payload bytes = piece.get_slice(offset_ - first_piece_offset_, end_offset_ - offset_);
+  first_piece_offset_ += piece.get_size();
+  offset_ += bytes.get_size();
+  co_return bytes;
 }
 
 Task<Result<>> RangeReader::fill_read_ahead() {
-  while (requested_pieces_.size() < read_ahead_ && requested_offset_ < end_offset_) {
-    CO_ASSIGN_OR_RETURN(const auto piece, co_await pieces_.read_next());
+  if (!leaves_ && pieces_.is_empty()) leaves_.emplace(reader_, file_, requested_offset_);
+  while (leaves_ && !pieces_.is_full() && requested_offset_ < end_offset_) {
+    CO_ASSIGN_OR_RETURN(const auto piece, co_await leaves_->read_next());
     check_invariant(piece.has_value(), "the pieces of a file cover its size");
-    const uint64_t start = std::exchange(
-        requested_offset_, std::min(piece->offset + piece->span.totals.size, end_offset_));
-    requested_pieces_.emplace_back(reader_.get_loop());
-    reads_.spawn(forward_result(
-        read_part(piece->span.slice, start - piece->offset, requested_offset_ - start),
-        requested_pieces_.back()));
+    if (pieces_.is_empty()) first_piece_offset_ = piece->offset;
+    requested_offset_ = piece->offset + piece->span.totals.size;
+    pieces_.push_piece(piece->span.slice);
   }
   co_return {};
-}
-
-Task<Result<Payload>> RangeReader::read_part(Slice piece, uint64_t offset, uint64_t length) {
-  CO_ASSIGN_OR_RETURN(const Payload plaintext, co_await reader_.read_piece(piece));
-  co_return plaintext.get_slice(offset, length);
 }
 
 }  // namespace larkspur

@@ -1,8 +1,6 @@
 #pragma once
 
-#include <deque>
-
-#include "archive/reader.hpp"
+#include "archive/piece_queue.hpp"
 
 namespace larkspur {
 
@@ -14,7 +12,7 @@ Result<Payload> name_file_in_error(Result<Payload> bytes, std::string_view path)
 class RangeReader {
  public:
   // The range must lie within `file`.
-  RangeReader(ArchiveReader& reader, const Entry& file, uint64_t offset, uint64_t length);
+  RangeReader(ArchiveReader& reader, Entry file, uint64_t offset, uint64_t length);
 
   // Returns the next bytes, which are empty only at the end of the range. `max_read_ahead`
   // counts pieces.
@@ -22,16 +20,16 @@ class RangeReader {
 
  private:
   Task<Result<>> fill_read_ahead();
-  Task<Result<Payload>> read_part(Slice piece, uint64_t offset, uint64_t length);
 
   ArchiveReader& reader_;
-  std::string file_name_;
-  LeafCursor pieces_;
+  Entry file_;
+  // At `requested_offset_`. After an error it is absent until the queue is empty.
+  std::optional<LeafCursor> leaves_;
+  uint64_t offset_;
+  uint64_t first_piece_offset_ = 0;  // Of the queue.
   uint64_t requested_offset_;
   uint64_t end_offset_;
-  size_t read_ahead_ = 1;
-  std::deque<SharedResult<Payload>> requested_pieces_;
-  TaskScope reads_;
+  PieceQueue pieces_;
 };
 
 }  // namespace larkspur

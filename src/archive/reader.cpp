@@ -74,6 +74,8 @@ Task<Result<std::optional<Entry>>> ArchiveReader::find_child(const Entry& direct
 }
 
 Task<Result<std::vector<Span>>> ArchiveReader::read_index_block(Span span, EntryType type) {
+  // A traversal of cached blocks must not occupy the loop.
+  co_await sleep_for(loop_, 0s);
   CO_ASSIGN_OR_RETURN(const Payload chunk, co_await chunks_.read_manifest_chunk(span.slice));
   CO_ASSIGN_OR_RETURN(auto spans, decrypt_index_block(span.slice, chunk.get_bytes(), type));
   CO_RETURN_IF_ERROR(check_totals(sum_totals(spans), span.totals));
@@ -81,6 +83,7 @@ Task<Result<std::vector<Span>>> ArchiveReader::read_index_block(Span span, Entry
 }
 
 Task<Result<EntryBlock>> ArchiveReader::read_entry_block(Span span) {
+  co_await sleep_for(loop_, 0s);
   const auto recent =
       std::ranges::find(recent_blocks_, span.slice, &std::pair<Slice, EntryBlock>::first);
   EntryBlock block = recent == recent_blocks_.end() ? nullptr : recent->second;

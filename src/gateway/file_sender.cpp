@@ -90,7 +90,8 @@ Task<Result<>> FileSender::send_file(http::Connection& connection, const http::R
 Task<Result<playback::InodePtr>> FileSender::make_inode(LinkPath location, const Entry& file) {
   // A link to a single file reveals no directory.
   Entry directory{.metadata = {.type = EntryType::kDirectory}, .record = file.record};
-  if (std::vector<std::string> names = split_path(location.path); !names.empty()) {
+  if (std::vector<std::string> names = split_path(location.path);
+      !names.empty() && file.record != location.link.record) {
     names.pop_back();
     location.path = boost::join(names, "/");
     CO_ASSIGN_OR_RETURN(directory, co_await reader_.open_entry(location));

@@ -8,7 +8,7 @@ namespace larkspur::gateway {
 // Answers GET and HEAD of files, with ranges and preconditions. Its responses share a read-ahead.
 class FileSender {
  public:
-  explicit FileSender(ArchiveReader& reader) : reader_(reader), files_(reader) {}
+  FileSender(ArchiveReader& reader, playback::FileReader& files) : reader_(reader), files_(files) {}
 
   // `file` is the entry at `location`.
   Task<Result<>> send_file(http::Connection& connection, const http::Request& request,
@@ -20,7 +20,7 @@ class FileSender {
                             const LinkPath& location, const Entry& file, uint64_t offset);
 
   ArchiveReader& reader_;
-  playback::FileReader files_;
+  playback::FileReader& files_;
 };
 
 }  // namespace larkspur::gateway

@@ -46,11 +46,18 @@ std::string render_entry_start(const std::vector<std::string>& path, bool is_dir
 }
 
 // Returns a title and the remedy.
-std::pair<std::string, std::string> explain_status(unsigned status) {
+std::pair<std::string, std::string> explain_status(unsigned status, std::optional<ErrorCode> code) {
+  if (code == ErrorCode::kUnsupportedVersion) {
+    return {"This needs a newer version of Larkspur",
+            "If the link was copied correctly, upgrade <code>larkspur</code> on the computer that "
+            "runs the gateway."};
+  }
   switch (status) {
     case 400:
       return {"This address cannot be opened",
-              "Copy the whole link again: mail programs often cut a long one."};
+              code == ErrorCode::kInvalidLink
+                  ? "Copy the whole link again: mail programs often cut a long one."
+                  : ""};
     case 404:
       return {"No such file",
               "The link is intact. Check the path after it, including its letter case."};
@@ -58,10 +65,12 @@ std::pair<std::string, std::string> explain_status(unsigned status) {
       return {"The footage cannot be read",
               "Ask its owner to run <code>larkspur verify</code> on the link."};
     case 503:
-      return {
-          "The footage is unavailable at the moment",
-          "Reload this page in a minute. If that does not help, check the internet connection of "
-          "the computer that runs the gateway."};
+      return {"The footage is unavailable at the moment",
+              "Reload this page in a minute. If that does not help, run <code>larkspur "
+              "doctor</code> on "
+              "the computer that runs the gateway. If that finds no fault, ask the link's owner "
+              "whether "
+              "it belongs to another network, and to run <code>larkspur verify</code> on it."};
     default:
       return {http::get_status_text(status), ""};
   }
@@ -77,8 +86,8 @@ std::string render_home_page() {
 }
 
 std::string render_error_page(unsigned status, const std::string& message,
-                              std::string_view parent_url) {
-  const auto [title, remedy] = explain_status(status);
+                              std::optional<ErrorCode> code, std::string_view parent_url) {
+  const auto [title, remedy] = explain_status(status, code);
   const std::string parent_link =
       parent_url.empty()
           ? ""
@@ -90,6 +99,7 @@ std::string render_error_page(unsigned status, const std::string& message,
 
 std::string render_player_page(const std::vector<std::string>& path, const Entry& file) {
   const auto& time = file.metadata.modification_time;
+  const auto [outage_title, outage_remedy] = explain_status(503, ErrorCode::kUnavailable);
   return render_entry_start(path, false) +
          fmt::format(
              R"(<p>{0}{1}</p><{2} id="player" src="?format=raw" preload="metadata" controls>)"
@@ -99,10 +109,13 @@ std::string render_player_page(const std::vector<std::string>& path, const Entry
              R"(<input id="address" aria-label="Address of the clip" readonly></section>)"
              R"(<section id="interrupted" hidden><h2>Playback was interrupted</h2>)"
              R"(<a href="">Reload the page</a> to try again.</section>)"
+             R"(<section id="unavailable" hidden><h2>{4}</h2>{5}</section>)"
+             R"(<p id="sound-only" hidden>The clip has no picture that this browser can show.</p>)"
              R"(<script type="module" src="/player.js"></script>{3})",
              format_size(file.get_totals().size),
              time ? ", " + format_local_time(time->seconds) : "",
-             get_kind(file.metadata) == "audio" ? "audio" : "video", kPageEnd);
+             get_kind(file.metadata) == "audio" ? "audio" : "video", kPageEnd, outage_title,
+             outage_remedy);
 }
 
 std::string DirectoryPageRenderer::render_start() {
@@ -138,6 +151,12 @@ std::string DirectoryPageRenderer::render_item(const Entry& entry) {
 std::string DirectoryPageRenderer::render_end() {
   return fmt::format(R"(</table><p class="summary">{} {}, {} in all</p>{})", row_count_,
                      row_count_ == 1 ? "entry" : "entries", format_size(total_size_), kPageEnd);
+}
+
+std::string DirectoryPageRenderer::render_failure(const Error& error) {
+  return fmt::format(R"(</table><h2>This list is incomplete</h2><p class="message">{}.</p>)"
+                     R"(<a href="">Reload the page</a> to try again.{})",
+                     render_name(error.message), kPageEnd);
 }
 
 }  // namespace larkspur::gateway

@@ -9,8 +9,9 @@
 namespace larkspur::gateway {
 
 std::string render_home_page();
+// `code` selects the advice.
 std::string render_error_page(unsigned status, const std::string& message,
-                              std::string_view parent_url);
+                              std::optional<ErrorCode> code = {}, std::string_view parent_url = "");
 
 std::string render_player_page(const std::vector<std::string>& path, const Entry& file);
 
@@ -22,6 +23,7 @@ class DirectoryPageRenderer final : public ListingRenderer {
   std::string render_start() override;
   std::string render_item(const Entry& entry) override;
   std::string render_end() override;
+  std::string render_failure(const Error& error) override;
 
  private:
   std::vector<std::string> path_;

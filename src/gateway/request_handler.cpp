@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <boost/algorithm/string/replace.hpp>
+
 #include "gateway/assets.hpp"
 #include "gateway/media_type.hpp"
 #include "gateway/pages.hpp"
@@ -62,7 +64,20 @@ Task<Result<>> RequestHandler::serve_home(http::Connection& connection,
   if (!text) return connection.write_response(make_page_response(200), render_home_page());
   const auto location = parse_link_(*text);
   if (!location) return send_error(connection, location.error());
-  return send_status(connection, 303, "", {{"Location", format_url(*location)}});
+  return redirect_to_pasted_link(connection, *location);
+}
+
+// White space after a path was selected by accident, unless a name really ends with it.
+Task<Result<>> RequestHandler::redirect_to_pasted_link(http::Connection& connection,
+                                                       LinkPath location) {
+  if (const size_t size = http::trim_url_end(location.path).size(); size < location.path.size()) {
+    const auto entry = co_await reader_.open_entry(location);
+    if (!entry && entry.error().code != ErrorCode::kNotFound) {
+      co_return co_await send_error(connection, entry.error());
+    }
+    if (!entry) location.path.resize(size);
+  }
+  co_return co_await send_status(connection, 303, "", {{"Location", format_url(location)}});
 }
 
 Task<Result<>> RequestHandler::serve_link(http::Connection& connection,
@@ -83,7 +98,9 @@ Task<Result<>> RequestHandler::serve_link(http::Connection& connection,
     co_return co_await send_error(connection, entry.error(), format_url({.link = location->link}));
   }
   if (request.method == "PROPFIND") {
-    co_return co_await send_properties(connection, request, reader_, format_url(*location), *entry);
+    std::string url = boost::replace_all_copy(http::encode_percent(*path), "%2F", "/");
+    if (url.ends_with('/')) url.pop_back();
+    co_return co_await send_properties(connection, request, reader_, std::move(url), *entry);
   }
   if (entry->metadata.type == EntryType::kDirectory) {
     co_return co_await serve_directory(connection, request, *location, *entry);
@@ -111,9 +128,10 @@ Task<Result<>> RequestHandler::serve_directory(http::Connection& connection,
 
 Task<Result<>> RequestHandler::serve_page(http::Connection& connection, const LinkPath& location,
                                           const Entry& entry) {
-  CO_ASSIGN_OR_RETURN(const Entry root, co_await reader_.open_entry({.link = location.link}));
+  const auto root = co_await reader_.open_entry({.link = location.link});
+  if (!root) co_return co_await send_error(connection, root.error());
   std::vector<std::string> names = split_path(location.path);
-  names.insert(names.begin(), root.metadata.name);
+  names.insert(names.begin(), root->metadata.name);
   if (entry.metadata.type == EntryType::kFile) {
     co_return co_await connection.write_response(make_page_response(200),
                                                  render_player_page(names, entry));

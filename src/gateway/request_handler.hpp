@@ -13,13 +13,18 @@ class RequestHandler final : public http::Handler {
   using LinkParser = Result<LinkPath> (*)(std::string_view text);
 
   RequestHandler(ArchiveReader& reader, LinkParser parse_link)
-      : reader_(reader), parse_link_(parse_link), files_(reader), archives_(reader) {}
+      : reader_(reader),
+        parse_link_(parse_link),
+        file_reader_(reader),
+        files_(reader, file_reader_),
+        archives_(reader, file_reader_) {}
 
   Task<Result<>> handle_request(http::Connection& connection, http::Request request) override;
   Task<Result<>> send_refusal(http::Connection& connection, Error error) override;
 
  private:
   Task<Result<>> serve_home(http::Connection& connection, const http::Request& request);
+  Task<Result<>> redirect_to_pasted_link(http::Connection& connection, LinkPath location);
   Task<Result<>> serve_link(http::Connection& connection, const http::Request& request);
   Task<Result<>> serve_directory(http::Connection& connection, const http::Request& request,
                                  const LinkPath& location, const Entry& directory);
@@ -29,6 +34,7 @@ class RequestHandler final : public http::Handler {
 
   ArchiveReader& reader_;
   LinkParser parse_link_;
+  playback::FileReader file_reader_;
   FileSender files_;
   ZipSender archives_;
 };

@@ -11,7 +11,7 @@ namespace {
 // No stored file has the media type of a script, so 'self' admits only the gateway's own.
 constexpr std::string_view kPagePolicy =
     "default-src 'none'; style-src 'unsafe-inline'; script-src 'self'; media-src 'self'; "
-    "img-src data:; form-action 'self'; frame-ancestors 'none'";
+    "connect-src 'self'; img-src data:; form-action 'self'; frame-ancestors 'none'";
 
 }  // namespace
 
@@ -37,17 +37,17 @@ http::Header make_disposition_header(std::string_view disposition, std::string_v
 }
 
 Task<Result<>> send_status(http::Connection& connection, unsigned status,
-                           const std::string& message, std::optional<http::Header> header,
-                           std::string_view parent_url) {
+                           const std::string& message, std::optional<http::Header> header) {
   http::Response response = make_page_response(status);
   if (header) response.headers.push_back(*header);
-  return connection.write_response(std::move(response),
-                                   render_error_page(status, message, parent_url));
+  return connection.write_response(std::move(response), render_error_page(status, message));
 }
 
 Task<Result<>> send_error(http::Connection& connection, const Error& error,
                           std::string_view parent_url) {
-  return send_status(connection, http::get_error_status(error.code), error.message, {}, parent_url);
+  const unsigned status = http::get_error_status(error.code);
+  return connection.write_response(
+      make_page_response(status), render_error_page(status, error.message, error.code, parent_url));
 }
 
 std::string compute_entity_tag(const Entry& file) {
@@ -55,10 +55,12 @@ std::string compute_entity_tag(const Entry& file) {
                      compute_sha256({Link{file.record}.to_text()}).to_hex().substr(0, 32));
 }
 
-// A camera's clock may be ahead, and Last-Modified must not be later than Date.
+// A camera's clock may be ahead, and Last-Modified must not be later than Date. The current time
+// cannot replace it, because a validator must not change.
 std::optional<int64_t> get_modification_time(const Entry& file, UnixTime now) {
-  return file.metadata.modification_time.transform(
-      [&](const FileTime& time) { return std::min(time.seconds, to_unix_seconds(now)); });
+  const auto& time = file.metadata.modification_time;
+  if (!time || time->seconds > to_unix_seconds(now)) return std::nullopt;
+  return time->seconds;
 }
 
 }  // namespace larkspur::gateway

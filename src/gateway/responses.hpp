@@ -16,12 +16,11 @@ http::Header make_disposition_header(std::string_view disposition, std::string_v
 
 // Both send a page with advice and a way back, which is `parent_url` unless that is empty.
 Task<Result<>> send_status(http::Connection& connection, unsigned status,
-                           const std::string& message, std::optional<http::Header> header = {},
-                           std::string_view parent_url = "");
+                           const std::string& message, std::optional<http::Header> header = {});
 Task<Result<>> send_error(http::Connection& connection, const Error& error,
                           std::string_view parent_url = "");
 
-// The validators of a file. The time is in Unix seconds.
+// The validators of a file. The time is in Unix seconds, and absent if it is after `now`.
 std::string compute_entity_tag(const Entry& file);
 std::optional<int64_t> get_modification_time(const Entry& file, UnixTime now);
 

@@ -10,7 +10,8 @@ inline constexpr const char* kAllowedMethods = "GET, HEAD, OPTIONS, PROPFIND";
 
 Task<Result<>> send_options(http::Connection& connection);
 
-// Answers PROPFIND of `entry`, whose percent-encoded `url` has no final slash, with all properties.
+// Answers PROPFIND of `entry`, whose percent-encoded `url` has no final slash. A client ignores
+// entries outside the URL that it asked for, so `url` must be spelled as in `request`.
 // Symbolic links are omitted, because WebDAV has none.
 Task<Result<>> send_properties(http::Connection& connection, const http::Request& request,
                                ArchiveReader& reader, std::string url, Entry entry);

@@ -1,10 +1,8 @@
 #include "gateway/zip_sender.hpp"
 
-#include <zlib.h>
+#include <set>
 
-#include <deque>
-
-#include "archive/range_reader.hpp"
+#include "core/scope_exit.hpp"
 #include "gateway/responses.hpp"
 #include "gateway/zip_encoder.hpp"
 
@@ -12,36 +10,38 @@ namespace larkspur::gateway {
 namespace {
 
 constexpr uint64_t kMaxArchiveCount = 8;
-// In pieces, shared by all archives.
-constexpr size_t kTotalReadAhead = 224;
+// In pieces, shared by all archives. It leaves 96 MiB to players.
+constexpr size_t kTotalReadAhead = 128;
 // The central directory stays in memory. It is about half of the bytes that are not contents.
 constexpr uint64_t kMaxHeaderBytes = 256 * kMiB;
-// A third of the format's limit, because a backslash becomes three bytes.
-constexpr size_t kMaxPathSize = 21'000;
+// The format's limit, less the slash after a directory.
+constexpr size_t kMaxNameLength = 0xfffe;
+constexpr size_t kMaxWithheldSize = 256 * kKiB;
 
-uint32_t update_crc32(uint32_t crc, std::string_view bytes) {
-  return static_cast<uint32_t>(crc32_z(crc, get_unsigned_data(bytes), bytes.size()));
+std::string get_member_name(const Entry& root, const TreeEntry& item) {
+  return ZipEncoder::get_member_name(root.metadata.name + (item.path.empty() ? "" : "/") +
+                                     item.path);
 }
 
-std::string start_member(ZipEncoder& encoder, const Entry& root, const TreeEntry& item) {
-  const Metadata& metadata = item.entry.metadata;
-  const uint64_t size = metadata.type == EntryType::kFile           ? item.entry.get_totals().size
-                        : metadata.type == EntryType::kSymbolicLink ? metadata.link_target.size()
-                                                                    : 0;
-  return encoder.start_member(root.metadata.name + (item.path.empty() ? "" : "/") + item.path,
-                              metadata, size);
-}
-
-// Reads only the manifest.
+// Reads only the manifest. Refuses a tree that an archive cannot hold.
 Task<Result<uint64_t>> compute_archive_size(ArchiveReader& reader, const Entry& root) {
   ZipEncoder encoder;
   TreeCursor cursor(reader, root);
+  const std::string replacement = ZipEncoder::get_member_name("\\");
+  std::set<std::string> ambiguous_names;
   for (uint64_t header_bytes = 0;;) {
     CO_ASSIGN_OR_RETURN(const auto item, co_await cursor.read_next());
     if (!item) break;
-    header_bytes += 2 * start_member(encoder, root, *item).size();
-    encoder.finish_member(0);
-    if (header_bytes > kMaxHeaderBytes || item->path.size() > kMaxPathSize) {
+    const std::string name = get_member_name(root, *item);
+    if (name.contains(replacement) && !ambiguous_names.insert(name).second) {
+      co_return make_error(ErrorCode::kInvalidArgument,
+                           "two entries would be named '{}' in a ZIP archive, which cannot have a "
+                           "backslash in a name; download them one by one, or with `larkspur get`",
+                           name);
+    }
+    header_bytes += 2 * encoder.start_member(name, item->entry).size();
+    encoder.finish_member();
+    if (header_bytes > kMaxHeaderBytes || name.size() > kMaxNameLength) {
       co_return make_error(
           ErrorCode::kInvalidArgument,
           "the directory has too many files or too long paths for one ZIP archive; "
@@ -52,74 +52,36 @@ Task<Result<uint64_t>> compute_archive_size(ArchiveReader& reader, const Entry& 
   co_return encoder.get_size();
 }
 
-// Reads the pieces of all files of a tree in order, with a read-ahead that crosses files.
-class PieceStream {
+// Withholds the start of a response, so that a failure of the first reads can have a status code.
+class DeferredResponse {
  public:
-  PieceStream(ArchiveReader& reader, const Entry& root)
-      : reader_(reader), tree_(reader, root), reads_(reader.get_loop()) {}
+  DeferredResponse(http::Connection& connection, http::Response header)
+      : connection_(connection), header_(std::move(header)) {}
 
-  // The tree must have a further piece.
-  Task<Result<Payload>> read_next(size_t read_ahead) {
-    while (pieces_.size() < read_ahead) {
-      CO_ASSIGN_OR_RETURN(const auto leaf, co_await find_next_leaf());
-      if (!leaf) break;
-      reads_.spawn(forward_result(reader_.read_piece(leaf->span.slice),
-                                  pieces_.emplace_back(reader_.get_loop())));
-    }
-    const SharedResult<Payload> piece = pieces_.front();
-    pieces_.pop_front();
-    co_return co_await piece.wait_for_result();
+  Task<Result<>> write_body(std::string bytes) {
+    if (!header_) co_return co_await connection_.write_body(bytes);
+    withheld_bytes_ += bytes;
+    if (withheld_bytes_.size() < std::min<uint64_t>(kMaxWithheldSize, *header_->content_length))
+      co_return {};
+    CO_RETURN_IF_ERROR(co_await connection_.write_header(*std::exchange(header_, std::nullopt)));
+    co_return co_await connection_.write_body(std::exchange(withheld_bytes_, {}));
+  }
+
+  Task<Result<>> report_error(Error error) {
+    if (header_) co_return co_await send_error(connection_, error);
+    co_return std::unexpected(std::move(error));
   }
 
  private:
-  Task<Result<std::optional<Leaf>>> find_next_leaf() {
-    while (true) {
-      if (file_) {
-        CO_ASSIGN_OR_RETURN(auto leaf, co_await file_->read_next());
-        if (leaf) co_return leaf;
-      }
-      CO_ASSIGN_OR_RETURN(const auto item, co_await tree_.read_next());
-      if (!item) co_return std::nullopt;
-      if (item->entry.metadata.type == EntryType::kFile) file_.emplace(reader_, item->entry);
-    }
-  }
-
-  ArchiveReader& reader_;
-  TreeCursor tree_;
-  std::optional<LeafCursor> file_;
-  std::deque<SharedResult<Payload>> pieces_;
-  TaskScope reads_;
+  http::Connection& connection_;
+  std::optional<http::Response> header_;  // Until it is sent.
+  std::string withheld_bytes_;
 };
-
-Task<Result<>> send_members(http::Connection& connection, ArchiveReader& reader, const Entry& root,
-                            const Semaphore& slots) {
-  ZipEncoder encoder;
-  TreeCursor cursor(reader, root);
-  PieceStream pieces(reader, root);
-  while (true) {
-    CO_ASSIGN_OR_RETURN(const auto item, co_await cursor.read_next());
-    if (!item) co_return co_await connection.write_body(encoder.finish_archive());
-    const Metadata& metadata = item->entry.metadata;
-    const std::string target =
-        metadata.type == EntryType::kSymbolicLink ? metadata.link_target : "";
-    CO_RETURN_IF_ERROR(co_await connection.write_body(start_member(encoder, root, *item) + target));
-    uint32_t crc = update_crc32(0, target);
-    const uint64_t size = metadata.type == EntryType::kFile ? item->entry.get_totals().size : 0;
-    for (uint64_t offset = 0; offset < size;) {
-      auto next = co_await pieces.read_next(kTotalReadAhead / slots.get_used_count());
-      CO_ASSIGN_OR_RETURN(const Payload piece, name_file_in_error(std::move(next), item->path));
-      CO_RETURN_IF_ERROR(co_await connection.write_body(piece.get_bytes()));
-      crc = update_crc32(crc, piece.get_bytes());
-      offset += piece.get_size();
-    }
-    CO_RETURN_IF_ERROR(co_await connection.write_body(encoder.finish_member(crc)));
-  }
-}
 
 }  // namespace
 
-ZipSender::ZipSender(ArchiveReader& reader)
-    : reader_(reader), slots_(reader.get_loop(), kMaxArchiveCount) {}
+ZipSender::ZipSender(ArchiveReader& reader, playback::FileReader& files)
+    : reader_(reader), files_(files), slots_(reader.get_loop(), kMaxArchiveCount) {}
 
 Task<Result<>> ZipSender::send_archive(http::Connection& connection, const http::Request& request,
                                        const Entry& directory) {
@@ -137,9 +99,47 @@ Task<Result<>> ZipSender::send_archive(http::Connection& connection, const http:
   response.headers.push_back(
       make_disposition_header("attachment", directory.metadata.name + ".zip"));
   response.content_length = *size;
-  CO_RETURN_IF_ERROR(co_await connection.write_header(std::move(response)));
-  if (request.method == "HEAD") co_return {};
-  co_return co_await send_members(connection, reader_, directory, slots_);
+  if (request.method == "HEAD") co_return co_await connection.write_header(std::move(response));
+  co_return co_await send_members(connection, std::move(response), directory);
+}
+
+Task<Result<>> ZipSender::send_members(http::Connection& connection, http::Response response,
+                                       const Entry& root) {
+  DeferredResponse output(connection, std::move(response));
+  ZipEncoder encoder;
+  const auto stream = streams_.emplace(streams_.end(), reader_, root);
+  const ScopeExit remove_stream([&] {
+    streams_.erase(stream);
+    if (streams_.empty()) files_.set_reserved_bytes(0);
+  });
+  while (true) {
+    const auto next = co_await stream->read_entry();
+    if (!next) co_return co_await output.report_error(next.error());
+    if (!*next) co_return co_await output.write_body(encoder.finish_archive());
+    const Entry& entry = (*next)->entry;
+    CO_RETURN_IF_ERROR(
+        co_await output.write_body(encoder.start_member(get_member_name(root, **next), entry)));
+    const uint64_t size = entry.metadata.type == EntryType::kFile ? entry.get_totals().size : 0;
+    for (uint64_t offset = 0; offset < size;) {
+      assign_windows();
+      const Result<Payload> piece = co_await stream->read_piece();
+      if (!piece) co_return co_await output.report_error(piece.error());
+      CO_RETURN_IF_ERROR(co_await output.write_body(encoder.encode_content(piece->get_bytes())));
+      offset += piece->get_size();
+    }
+    CO_RETURN_IF_ERROR(co_await output.write_body(encoder.finish_member()));
+  }
+}
+
+// It also shrinks the window of a download that is paused.
+void ZipSender::assign_windows() {
+  size_t total_window = 0;
+  for (PieceStream& stream : streams_) {
+    const size_t window = std::min(stream.get_window_demand(), kTotalReadAhead / streams_.size());
+    stream.set_window(window);
+    total_window += window;
+  }
+  files_.set_reserved_bytes(total_window * kPieceSize);
 }
 
 }  // namespace larkspur::gateway

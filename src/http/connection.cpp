@@ -48,10 +48,8 @@ Result<Request> convert_request(const beast::request_header<>& header) {
   return request;
 }
 
-// A client that expects "100 Continue" sends no body before it gets an answer.
 bool is_body_readable(const Parser& parser) {
-  return parser.content_length().value_or(0) <= kMaxBodySize &&
-         parser.get().count(beast::field::expect) == 0;
+  return parser.content_length().value_or(0) <= kMaxBodySize;
 }
 
 }  // namespace
@@ -59,8 +57,22 @@ bool is_body_readable(const Parser& parser) {
 template <typename T>
 Task<Result<T>> Connection::wait_for_peer(Duration timeout, Task<Result<T>> operation) {
   stall_time_ = loop_.get_time();
-  const ScopeExit end_stall([this] { stall_time_.reset(); });
+  const ScopeExit end_stall([this] {
+    stall_time_.reset();
+    progress_time_ = loop_.get_time();
+  });
   co_return co_await run_with_timeout(loop_, timeout, std::move(operation));
+}
+
+std::optional<TimePoint> Connection::get_stall_time() const {
+  return !stall_time_ && socket_->has_peer_closed() ? progress_time_ : stall_time_;
+}
+
+Task<> Connection::wait_for_abandonment(Duration timeout) {
+  do {
+    co_await sleep_for(loop_, timeout / 10);
+  } while (stall_time_ || loop_.get_time() - progress_time_ < timeout ||
+           !socket_->has_peer_closed());
 }
 
 Task<Result<Request>> Connection::read_request() {
@@ -80,6 +92,12 @@ Task<Result<Request>> Connection::parse_request() {
     if (error != beast::error::need_more || input_.size() > kMaxHeaderSize) {
       co_return make_error(ErrorCode::kInvalidArgument, "malformed request: {}", error.message());
     }
+    // Such a client sends no body before it gets an answer.
+    if (parser.is_header_done() && parser.get().version() >= 11 &&
+        parser.get().erase(beast::field::expect) > 0) {
+      CO_RETURN_IF_ERROR(co_await send_bytes("HTTP/1.1 100 Continue\r\n\r\n"));
+      stall_time_ = loop_.get_time();
+    }
     CO_RETURN_IF_ERROR(co_await receive_bytes());
   }
   const auto& message = parser.get();
@@ -87,7 +105,9 @@ Task<Result<Request>> Connection::parse_request() {
   is_keep_alive_ = message.keep_alive() && parser.is_done();
   is_head_ = message.method() == beast::verb::head;
   can_chunk_ = message.version() >= 11;
-  co_return convert_request(message);
+  CO_ASSIGN_OR_RETURN(Request request, convert_request(message));
+  if (parser.is_done()) request.body = message.body();
+  co_return request;
 }
 
 Task<Result<>> Connection::write_header(Response response) {

@@ -16,7 +16,7 @@ class Connection {
   Connection(EventLoop& loop, std::unique_ptr<Socket> socket)
       : loop_(loop), socket_(std::move(socket)) {}
 
-  // Discards a small body, and leaves a large one unread. Returns kInvalidArgument for a malformed
+  // Reads a small body, and leaves a large one unread. Returns kInvalidArgument for a malformed
   // request or an oversized header.
   Task<Result<Request>> read_request();
   Task<Result<>> write_header(Response response);
@@ -30,9 +30,13 @@ class Connection {
   Task<> close_gracefully();
 
   bool is_keep_alive() const { return is_keep_alive_; }
-  // Returns since when the connection awaits a request or the peer's reading, if it does.
-  std::optional<TimePoint> get_stall_time() const { return stall_time_; }
+  // Returns since when the connection awaits a request or the peer's reading, or has sent nothing
+  // to a peer that has closed its side.
+  std::optional<TimePoint> get_stall_time() const;
   Task<> wait_for_reset() { return socket_->wait_for_reset(); }
+  // Returns once a handler has sent nothing for `timeout` to a peer that has closed its side. Only
+  // sending would show whether that peer is gone.
+  Task<> wait_for_abandonment(Duration timeout);
 
  private:
   template <typename T>
@@ -46,6 +50,7 @@ class Connection {
   std::unique_ptr<Socket> socket_;
   std::string input_;
   std::optional<TimePoint> stall_time_;
+  TimePoint progress_time_ = loop_.get_time();
   bool is_keep_alive_ = false;
   bool is_head_ = false;
   bool can_chunk_ = false;

@@ -16,6 +16,8 @@ struct Request {
   std::string host;
   // By lower-case name. The lines of a repeated header are joined by commas.
   std::map<std::string, std::string> headers;
+  // Absent if it is too large to be read.
+  std::optional<std::string> body;
 
   // Returns an empty string if the header is absent.
   std::string get_header(const std::string& lower_case_name) const {

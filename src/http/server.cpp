@@ -74,6 +74,8 @@ Task<> Server::serve_connection(std::list<Slot>::iterator slot) {
   TaskScope tasks(loop_);
   tasks.spawn(notify_after(serve_requests(slot->connection), slot->done));
   tasks.spawn(notify_after(slot->connection.wait_for_reset(), slot->done));
+  tasks.spawn(notify_after(slot->connection.wait_for_abandonment(options_.abandonment_timeout),
+                           slot->done));
   co_await slot->done.wait_for_result();
   tasks.cancel_all();
   slots_.erase(slot);

@@ -29,6 +29,8 @@ struct ServerOptions {
   std::string allowed_hosts_setting;
   // At this bound a new connection replaces the one that has waited longest for its peer.
   size_t max_connection_count = 128;
+  // See Connection::wait_for_abandonment.
+  Duration abandonment_timeout = 60s;
 };
 
 // An HTTP/1.1 server on an event loop, with bounded memory.

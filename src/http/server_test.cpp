@@ -27,7 +27,8 @@ class HttpServerTest : public testing::Test, public Handler {
       started.set_result({});
       co_await sleep_for(loop, 1h);
     }
-    co_return co_await connection.write_response({}, "<" + request.query + ">");
+    co_return co_await connection.write_response(
+        {}, request.body.value_or("") + "<" + request.query + ">");
   }
 
   Task<Result<>> send_refusal(Connection& connection, Error error) override {
@@ -101,6 +102,41 @@ TEST_F(HttpServerTest, AResetCancelsTheHandler) {
   stream.socket().set_option(tcp::socket::linger(true, 0));
   stream.socket().close();
   EXPECT_TRUE(loop.run_task(run_with_timeout(loop, 20s, cancelled.wait_for_result())));
+}
+
+TEST_F(HttpServerTest, AnErrorEventWithoutAnErrorDoesNotCancelTheHandler) {
+  tcp::iostream stream = send_bytes("GET /?a HTTP/1.0\r\n");
+  stream.socket().set_option(tcp::no_delay(true));
+  ASSERT_EQ(send(stream.socket().native_handle(), "!", 1, MSG_OOB), 1);
+  EXPECT_FALSE(loop.run_task(run_with_timeout(loop, 200ms, started.wait_for_result())));
+  stream << "\r\n";
+  EXPECT_THAT(read_to_end(std::move(stream)), EndsWith("<a>"));
+}
+
+TEST_F(HttpServerTest, ANewConnectionReplacesOneThatItsPeerHasClosed) {
+  for (int count = 0; count < 2; ++count) send_bytes("GET /stalled HTTP/1.0\r\n\r\n");
+  EXPECT_EQ(fetch_path("/?c"), "<c>");
+}
+
+TEST_F(HttpServerTest, ASilentHandlerEndsAfterItsPeerHasClosed) {
+  tasks.cancel_all();
+  server = Server::create(loop, *this, {.endpoint = {"127.0.0.1", 0}, .abandonment_timeout = 1s})
+               .value();
+  SetUp();
+  send_bytes("GET /stalled HTTP/1.0\r\n\r\n");
+  EXPECT_TRUE(loop.run_task(run_with_timeout(loop, 20s, cancelled.wait_for_result())));
+}
+
+TEST_F(HttpServerTest, AsksForTheBodyOfAClientThatExpectsIt) {
+  tcp::iostream stream = send_bytes(
+      "PROPFIND /?a HTTP/1.1\r\nHost: localhost\r\nContent-Length: 3\r\nConnection: close\r\n"
+      "Expect: 100-continue\r\n\r\n");
+  ASSERT_EQ(
+      loop.run_task(run_offloaded(loop, WorkKind::kBlockingIo, [&] { return stream.peek(); })),
+      'H');
+  stream << "xml";
+  EXPECT_THAT(read_to_end(std::move(stream)),
+              AllOf(StartsWith("HTTP/1.1 100"), EndsWith("xml<a>")));
 }
 
 TEST_F(HttpServerTest, RefusesThePortOfAnotherServer) {

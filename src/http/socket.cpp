@@ -14,6 +14,9 @@ namespace asio = boost::asio;
 using asio::ip::tcp;
 using boost::system::error_code;
 
+// Urgent data raises the event of an error for as long as it is unread.
+constexpr Duration kFalseEventDelay = 100ms;
+
 template <typename AsioSocket>
 Task<> wait_for_event(EventLoop& loop, AsioSocket& socket, tcp::socket::wait_type event) {
   // The handler outlives a cancelled Task.
@@ -64,11 +67,20 @@ class TcpSocket final : public Socket {
     std::ignore = socket_.shutdown(tcp::socket::shutdown_send, ignored);
   }
 
+  // An event is only a hint: Asio can deliver one of a closed socket to the next that is opened.
   Task<> wait_for_reset() override {
-    return wait_for_event(loop_, socket_, tcp::socket::wait_error);
+    while (true) {
+      co_await wait_for_event(loop_, socket_, tcp::socket::wait_error);
+      if (!platform::take_socket_error(get_descriptor())) co_return;
+      co_await sleep_for(loop_, kFalseEventDelay);
+    }
   }
 
+  bool has_peer_closed() override { return platform::has_peer_closed(get_descriptor()); }
+
  private:
+  platform::Socket get_descriptor() { return socket_.native_handle(); }
+
   EventLoop& loop_;
   tcp::socket socket_;
 };

@@ -23,6 +23,8 @@ class Socket {
   virtual void shut_down_sending() = 0;
   // Returns if the peer resets the connection. Some systems report that only to send_some.
   virtual Task<> wait_for_reset() = 0;
+  // Returns whether the peer has ended its output. It may or may not still be reading.
+  virtual bool has_peer_closed() = 0;
 };
 
 class Listener {

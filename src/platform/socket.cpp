@@ -201,6 +201,10 @@ bool is_established(Socket socket) {
   return poll_socket(socket, POLLOUT | kPeerClosedEvent, 0) == POLLOUT;
 }
 
+bool has_peer_closed(Socket socket) {
+  return (poll_socket(socket, POLLOUT | kPeerClosedEvent, 0) & ~POLLOUT) != 0;
+}
+
 bool wait_for_socket(Socket socket, Readiness readiness, int timeout_ms) {
   return poll_socket(socket, readiness == Readiness::kReadable ? POLLIN : POLLIN | POLLOUT,
                      timeout_ms) != 0;

@@ -59,6 +59,9 @@ bool is_failed_dial_exceptional();
 // Returns whether the TCP handshake has finished and the peer has not closed its side. The kernel
 // knows that even if neither process has run since the dial.
 bool is_established(Socket socket);
+// Returns whether the connection has failed or, where the system tells, the peer has closed its
+// side.
+bool has_peer_closed(Socket socket);
 // Returns how many bytes that the socket took await the peer's acknowledgement.
 size_t count_unacknowledged_bytes(Socket socket);
 

@@ -100,6 +100,7 @@ void FileReader::record_read(const PiecePtr& piece, uint64_t handle, uint64_t of
   current.handle = handle;
   current.read_time = reader_.get_loop().get_time();
   current.stream.record_read(piece, compute_window(current));
+  limit_read_ahead();
   evict_readers();
 }
 
@@ -108,16 +109,47 @@ uint64_t FileReader::compute_window(const Reader& current) const {
   std::vector<uint64_t> demands;
   for (const Reader& reader : readers_) {
     if (&reader == &current) continue;
-    if (current.read_time - reader.read_time <= kMaxActiveAge || reader.stream.is_starved()) {
+    if (is_active(reader)) {
       demands.push_back(reader.stream.get_window_demand());
     }
   }
   std::ranges::sort(demands, std::greater());
-  uint64_t window = kTotalWindow;
+  uint64_t window = get_total_window();
   for (; !demands.empty(); demands.pop_back()) {
     window -= std::min<uint64_t>(demands.back(), window / (demands.size() + 1));
   }
   return window;
+}
+
+void FileReader::set_reserved_bytes(uint64_t byte_count) {
+  if (std::exchange(reserved_bytes_, byte_count) < byte_count) limit_read_ahead();
+}
+
+uint64_t FileReader::get_committed_bytes() const {
+  uint64_t total_bytes = 0;
+  for (const Reader& reader : readers_) total_bytes += reader.stream.get_committed_bytes();
+  return total_bytes;
+}
+
+uint64_t FileReader::get_total_window() const { return kTotalWindow - reserved_bytes_; }
+
+bool FileReader::is_active(const Reader& reader) const {
+  return reader_.get_loop().get_time() - reader.read_time <= kMaxActiveAge ||
+         reader.stream.is_starved();
+}
+
+// A stream keeps what it fetched under a larger share, so the excess is taken back: from inactive
+// streams first, and from the largest first.
+void FileReader::limit_read_ahead() {
+  const auto get_rank = [this](const Reader& reader) {
+    const uint64_t byte_count = reader.stream.get_committed_bytes();
+    return std::pair(byte_count > 0 && !is_active(reader), byte_count);
+  };
+  while (get_committed_bytes() > get_total_window()) {
+    ReadStream& stream = std::ranges::max_element(readers_, {}, get_rank)->stream;
+    const uint64_t byte_count = stream.get_committed_bytes();
+    stream.shrink_window(byte_count - std::min(byte_count, kPieceSize));
+  }
 }
 
 void FileReader::evict_readers() {

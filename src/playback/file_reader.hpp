@@ -20,6 +20,12 @@ class FileReader {
   uint64_t open_handle() { return ++handle_count_; }
   void close_handle(uint64_t handle);
 
+  // Deducts what others read ahead in this process from the total read-ahead, of which it must
+  // leave a part.
+  void set_reserved_bytes(uint64_t byte_count);
+  // Returns the read-ahead of all streams.
+  uint64_t get_committed_bytes() const;
+
   // Returns from 1 to `max_size` bytes at `offset`, which must lie within the file.
   Task<Result<Payload>> read_some(InodePtr file, uint64_t handle, uint64_t offset,
                                   uint64_t max_size);
@@ -46,11 +52,15 @@ class FileReader {
   // Returns whether a stream has started at `offset`, and has read after `time`.
   bool has_parallel_stream(TimePoint time, const Inode& file, uint64_t offset) const;
   uint64_t compute_window(const Reader& current) const;
+  uint64_t get_total_window() const;
+  bool is_active(const Reader& reader) const;
+  void limit_read_ahead();
   void evict_readers();
 
   ArchiveReader& reader_;
   PieceCache cache_;
   uint64_t handle_count_ = 0;
+  uint64_t reserved_bytes_ = 0;
   std::list<Reader> readers_;  // The most recently used first.
 };
 

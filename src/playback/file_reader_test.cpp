@@ -113,6 +113,19 @@ TEST_F(FileReaderTest, ClosingAFileEndsItsReadAhead) {
   EXPECT_LE(slow_link.byte_count, byte_count + 11 * kMiB);
 }
 
+TEST_F(FileReaderTest, PausedStreamsShareWhatOthersLeaveOfTheReadAhead) {
+  constexpr uint64_t kWindow = 16 * kMiB;
+  save_files(2, 32 * kMiB);
+  reader.set_reserved_bytes(224 * kMiB - kWindow);
+  read_file(0, 0, 4 * kMiB);
+  loop.run_for(1min);
+  EXPECT_LT(slow_link.byte_count, kWindow + 6 * kMiB);
+  read_file(1, 0, 4 * kMiB);
+  loop.run_for(1min);
+  EXPECT_LE(reader.get_committed_bytes(), kWindow);
+  read_file(0, 4 * kMiB);
+}
+
 Task<> read_part(FileReader& reader, InodePtr file, uint64_t offset, uint64_t size) {
   EXPECT_TRUE(co_await reader.read_range(file, reader.open_handle(), offset, size));
 }

@@ -81,6 +81,19 @@ uint64_t ReadStream::get_window_demand() const {
   return is_at_end_ ? get_distance(position_, items_.size() - 1) : compute_full_window(read_bytes_);
 }
 
+uint64_t ReadStream::get_committed_bytes() const {
+  return std::max(get_distance(position_, items_.size() - 1), is_at_end_ ? 0 : window_);
+}
+
+void ReadStream::shrink_window(uint64_t max_window) {
+  window_ = std::min(window_, max_window);
+  while (get_distance(position_, items_.size() - 1) > max_window) {
+    prefetcher_.cancel_all();
+    items_.pop_back();
+    is_at_end_ = false;
+  }
+}
+
 void ReadStream::append_piece(const PiecePtr& piece) {
   items_.push_back({piece, items_.back().end_weight + get_weight(*piece)});
 }
@@ -94,6 +107,7 @@ void ReadStream::cancel_prefetch() {
   while (count < items_.size() && items_[count].piece->is_fetched) ++count;
   prefetcher_.cancel_all();
   items_.resize(count);
+  window_ = 0;
   is_at_end_ = false;
 }
 
@@ -118,7 +132,8 @@ Task<> ReadStream::prefetch_files() {
 Task<Result<>> ReadStream::prefetch_file(InodePtr file, uint64_t offset) {
   LeafCursor leaves(reader_, file->entry, offset);
   while (true) {
-    while (get_distance(position_, items_.size() - 1) >= window_) co_await moved_.wait();
+    while (get_distance(position_, items_.size() - 1) + kPieceSize > window_)
+      co_await moved_.wait();
     CO_ASSIGN_OR_RETURN(const auto leaf, co_await leaves.read_next());
     if (!leaf) co_return {};
     is_at_end_ = !cache_.find_piece(*file, leaf->offset) && is_end_(*file, leaf->offset);

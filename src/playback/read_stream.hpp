@@ -25,9 +25,13 @@ class ReadStream {
   void record_read(const PiecePtr& piece, uint64_t max_window);
   // Cancels the fetches after the position, until the next record_read.
   void cancel_prefetch();
+  // Discards the pieces beyond `max_window` bytes, until the next record_read.
+  void shrink_window(uint64_t max_window);
 
   // Returns how much of an unlimited window the stream would use.
   uint64_t get_window_demand() const;
+  // Returns how far the stream is ahead, or will be without a further read.
+  uint64_t get_committed_bytes() const;
   uint64_t get_read_bytes() const { return read_bytes_; }
   uint64_t get_held_bytes() const { return get_distance(0, items_.size() - 1); }
   // Returns whether a read of this stream is waiting for the network.

@@ -23,15 +23,21 @@ Task<PortProbe> probe_port(AsioLoop& loop, Endpoint endpoint,
   Condition is_ready(loop);
   const auto notify = [&] { is_ready.notify_all(); };
   WatchedSocket socket(loop, *descriptor, notify, notify);
-  socket.watch_writable();
-  if (!co_await is_ready.wait_for(timeout)) co_return PortProbe{PortState::kSilent};
-  if (const auto result = platform::take_socket_error(*descriptor); !result) {
-    co_return classify_failure(result.error());
-  }
+  // An event is only a hint: Asio can deliver one of a closed socket to the next that is opened.
+  do {
+    socket.watch_writable();
+    if (!co_await is_ready.wait_for(deadline - loop.get_time()))
+      co_return PortProbe{PortState::kSilent};
+    if (const auto result = platform::take_socket_error(*descriptor); !result) {
+      co_return classify_failure(result.error());
+    }
+  } while (!platform::wait_for_socket(*descriptor, platform::Readiness::kReadableOrWritable, 0));
   PortProbe probe{PortState::kOpen};
   if (request.empty() || !platform::send_bytes(*descriptor, request)) co_return probe;
-  socket.watch_readable();
-  co_await is_ready.wait_for(deadline - loop.get_time());
+  do {
+    socket.watch_readable();
+  } while (co_await is_ready.wait_for(deadline - loop.get_time()) &&
+           !platform::wait_for_socket(*descriptor, platform::Readiness::kReadable, 0));
   probe.response.resize(4 * kKiB);
   probe.response.resize(platform::receive_bytes(*descriptor, probe.response).value_or(0));
   co_return probe;

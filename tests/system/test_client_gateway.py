@@ -5,7 +5,6 @@ import os
 import socket
 import time
 from contextlib import closing
-from email.utils import parsedate_to_datetime
 
 import pytest
 from selenium.webdriver.common.by import By
@@ -77,8 +76,9 @@ def test_preconditions(site):
 
 
 def test_last_modified_is_never_in_the_future(site):
-    headers = site.send_request("/notes/empty")[1]
-    assert parsedate_to_datetime(headers["Last-Modified"]) <= parsedate_to_datetime(headers["Date"])
+    status, headers, _ = site.send_request("/notes/empty")
+    assert (status, headers["Last-Modified"]) == (200, None)
+    assert site.send_request("/notes/empty", If_Unmodified_Since=headers["Date"])[0] == 200
 
 
 def test_whole_url_as_target_names_the_host(site):

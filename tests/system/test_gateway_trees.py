@@ -64,6 +64,35 @@ def test_webdav_describes_resources_as_file_managers_expect(site):
         assert site.send_request("/MISC/-dash", method)[0] == 405
 
 
+@pytest.mark.parametrize("suffix", ["./CLIP001/", "//CLIP001/", "/./CLIP001", "/%43LIP001/"])
+def test_rclone_lists_every_spelling_of_a_directory(site, suffix):
+    url = f"http://{site.address}/{site.link}{suffix}"
+    listing = run_tool("rclone", "lsf", "--config=", "--webdav-url", url, ":webdav:")
+    assert set(listing.decode().splitlines()) == set(list_times(site.root / "CLIP001"))
+
+
+def test_webdav_gives_each_requested_property_a_status(site):
+    def find_properties(content):
+        body = f'<a:propfind xmlns:a="DAV:" xmlns="urn:x">{content}</a:propfind>'
+        response = run_tool("curl", "-f", "-X", "PROPFIND", "-d", body, site.get_url("MISC/-dash"))
+        return {
+            element.tag: (group.findtext("{DAV:}status", "").split()[1], element.text)
+            for group in ElementTree.fromstring(response).iter("{DAV:}propstat")
+            for element in group.findall("{DAV:}prop/*")
+        }
+
+    size = str((site.root / "MISC/-dash").stat().st_size)
+    assert find_properties("<a:prop><a:getcontentlength/><getetag/></a:prop>") == {
+        "{DAV:}getcontentlength": ("200", size),
+        "{urn:x}getetag": ("404", None),
+    }
+    assert find_properties("<a:propname/>")["{DAV:}getcontentlength"] == ("200", None)
+    assert find_properties("<a:allprop/>")["{DAV:}getcontentlength"] == ("200", size)
+    with pytest.raises(subprocess.CalledProcessError) as refusal:
+        find_properties("<a:prop>")
+    assert b"400" in refusal.value.stderr
+
+
 def test_zip_archive_restores_the_tree(site, tmp_path):
     status, headers, body = site.send_request("/?format=zip")
     assert (status, headers.get_filename()) == (200, "Karte ä.zip")

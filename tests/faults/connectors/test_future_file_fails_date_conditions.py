@@ -7,15 +7,12 @@ import os
 import time
 import urllib.request
 
-import pytest
-
 from harness.connectors import run_gateway, send_request
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug, log_message
 from harness.footage import write_random_file  # fmt: skip
 
 
-@pytest.mark.known_bug
 def test_future_file_fails_date_conditions(directory):
     clip = write_random_file(directory / "clip.mov", 100_000, 1)
     modification_time = time.time() + (-7200 if IS_CONTROL else 7200)

@@ -11,8 +11,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import pytest
-
 from harness.connectors import run_gateway, run_server
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug
@@ -77,7 +75,6 @@ def download_with_pause(connection, path):
     return received_size, int(response.headers["Content-Length"])
 
 
-@pytest.mark.known_bug
 def test_nginx_drops_paused_player(directory):
     write_random_file(directory / "card/clip.mov", 48 * MIB, 1)
     with (

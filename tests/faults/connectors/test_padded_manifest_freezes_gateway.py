@@ -14,7 +14,6 @@ import struct
 import subprocess
 import time
 
-import pytest
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
 from harness import wire
@@ -154,7 +153,6 @@ def create_manifest():
     return bytes(chunk), "lark1" + word.decode().rstrip("=")
 
 
-@pytest.mark.known_bug
 def test_padded_manifest_freezes_gateway(directory):
     chunk, link = create_manifest()
     with (

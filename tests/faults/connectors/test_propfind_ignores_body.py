@@ -5,15 +5,12 @@ In the control, it asks for a property that exists.
 
 import http.client
 
-import pytest
-
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import write_random_file
 from harness.gateway import serve_source
 
 
-@pytest.mark.known_bug
 def test_propfind_ignores_body(stack, directory):
     client = start_network(stack, directory).create_client("client", BALANCE)
     name = "getcontentlength" if IS_CONTROL else "quota-used-bytes"

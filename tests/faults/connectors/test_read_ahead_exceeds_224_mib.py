@@ -9,8 +9,6 @@ import re
 import subprocess
 import time
 
-import pytest
-
 from harness.connectors import run_gateway
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug
@@ -30,7 +28,6 @@ def count_received_mib():
     return int(re.search(r"bytes (\d+)", rules)[1]) // MIB
 
 
-@pytest.mark.known_bug
 def test_read_ahead_exceeds_224_mib(directory):
     for index, size_mib in enumerate(SIZES_MIB):
         write_random_file(directory / f"project/{index}/clip.mov", size_mib * MIB, index)

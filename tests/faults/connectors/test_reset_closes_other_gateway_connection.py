@@ -11,8 +11,6 @@ import struct
 from collections import Counter
 from contextlib import closing
 
-import pytest
-
 from harness.connectors import run_gateway
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug
@@ -37,7 +35,6 @@ def reset_connection(connection):
     connection.close()
 
 
-@pytest.mark.known_bug
 def test_reset_closes_other_gateway_connection(directory):
     # Distinct extensions prevent read-ahead, so that each request waits for its decryption.
     names = [f"clip.{index}" for index in range(FILE_COUNT)]

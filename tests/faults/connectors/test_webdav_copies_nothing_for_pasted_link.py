@@ -7,15 +7,12 @@ The control uses the canonical link.
 
 import subprocess
 
-import pytest
-
 from harness.connectors import run_gateway, send_request
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import write_random_file  # fmt: skip
 
 
-@pytest.mark.known_bug
 def test_webdav_copies_nothing_for_pasted_link(directory):
     card = directory / "card"
     for index in range(3):

@@ -8,8 +8,6 @@ speed. The control omits the outage.
 import http.client
 import time
 
-import pytest
-
 from harness.connectors import run_gateway, signal_nodes
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug
@@ -27,7 +25,6 @@ def open_url(address, path):
     return connection.getresponse()
 
 
-@pytest.mark.known_bug
 def test_zip_aborts_after_outage_has_ended(directory):
     write_random_file(directory / "card/clip.mov", 290 * MIB, 1)
     with (

@@ -7,14 +7,11 @@ archive creates. The control uses an underscore in place of U+FF3C.
 import io
 import zipfile
 
-import pytest
-
 from harness.connectors import run_gateway, send_request
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug, log_message
 
 
-@pytest.mark.known_bug
 def test_zip_has_duplicate_member_names(directory):
     card = directory / "card"
     card.mkdir()

@@ -5,15 +5,12 @@ In the control, `jar` reads the same archive from a file, by its central directo
 
 import subprocess
 
-import pytest
-
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.footage import write_random_file
 from harness.gateway import serve_source
 
 
-@pytest.mark.known_bug
 def test_zip_refused_by_streaming_reader(stack, directory):
     client = start_network(stack, directory).create_client("client", BALANCE)
     with serve_source(client, write_random_file(directory / "card/clip.mov").parent) as site:
