@@ -169,7 +169,11 @@ Result<> ensure_directory(const fs::path& path, FileMode mode) {
   const auto exists = [&] {
     return has_directory_type(platform::get_status(path, platform::FollowLink::kYes));
   };
-  if (exists()) return {};
+  if (exists()) {
+    // Its creator may have been killed before the sync. The parent may be read-only or unreadable.
+    std::ignore = sync_directory(get_parent_directory(path));
+    return {};
+  }
   // A trailing separator makes parent_path() the directory itself.
   if (!path.has_filename() && path.has_relative_path()) {
     return ensure_directory(path.parent_path(), mode);

@@ -7,8 +7,6 @@
 namespace larkspur::placement {
 namespace {
 
-// A loss of more nodes at once is more often a restart or a partition than their end.
-constexpr size_t kMassAbsencePercent = 40;
 // A smaller loss counts as a restart only while nodes keep returning, at most kMaxReturnGap apart.
 constexpr size_t kRestartPercent = 10;
 constexpr Duration kMaxReturnGap = 45s;
@@ -154,7 +152,7 @@ void SectionHistory::classify_nodes(TimePoint now, SectionView& view) {
     if (is_before(now, node.change_time + kReturnTimeout)) ++awaited_count;
     if (is_before(now, node.change_time + kIsolationTimeout)) ++missing_count;
   }
-  view.is_isolated = 100 * missing_count > kMassAbsencePercent * (present_count + missing_count);
+  view.is_isolated = is_mass_absence(present_count, present_count + missing_count);
 
   const size_t limit_percent =
       is_before(now, return_deadline_) ? kRestartPercent : kMassAbsencePercent;

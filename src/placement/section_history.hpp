@@ -17,9 +17,11 @@ inline constexpr Duration kIsolationTimeout = 5min;
 inline constexpr Duration kMaxAbsence = 72h;
 static_assert(kJoinerTimeout < kReturnTimeout && kReturnTimeout < kIsolationTimeout);
 
-// A loss of over 40% of the nodes at once is more often a restart or a partition than their end.
+// A loss of more nodes at once is more often a restart or a partition than their end.
+inline constexpr size_t kMassAbsencePercent = 40;
+
 constexpr bool is_mass_absence(size_t present_count, size_t expected_count) {
-  return 100 * present_count < 60 * expected_count;
+  return 100 * present_count < (100 - kMassAbsencePercent) * expected_count;
 }
 
 // A node that has held chunks, as it is stored across restarts.

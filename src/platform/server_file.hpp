@@ -19,6 +19,8 @@ SystemResult<size_t> write_gathered(const FileHandle& file, uint64_t offset, std
 SystemResult<> punch_hole(const FileHandle& file, uint64_t offset, uint64_t size);
 // Returns the first offset at or after `offset` that is not in a hole.
 SystemResult<std::optional<uint64_t>> find_data(const FileHandle& file, uint64_t offset);
+// Returns the first offset at or after `offset` that is in a hole, or else the size of the file.
+SystemResult<uint64_t> find_hole(const FileHandle& file, uint64_t offset);
 
 // Returns whether `path` leads to the open `file`.
 bool is_same_file(const FileHandle& file, const std::filesystem::path& path);

@@ -54,6 +54,8 @@ struct StoreUsage {
   uint64_t stored_bytes = 0;
   // The configured capacity, lowered to what the file system can hold above its free-space reserve.
   uint64_t capacity_bytes = 0;
+  // Rises whenever the store has lost or found chunks that no operation has named.
+  uint64_t recovery_count = 0;
 };
 
 // A node's chunks. It verifies no payment proof. A chunk is visible to every method only once it

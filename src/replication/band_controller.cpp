@@ -137,7 +137,12 @@ void BandController::update_bands() {
   bands_.syncing_mask = target_mask & ~bands_.active_mask;
   // A node that was paused or cut off may have been evicted and missed uploads.
   const bool has_complete_view = context_.membership.has_complete_view();
-  const uint64_t stale_mask = has_complete_view ? 0 : target_mask & ~pending_mask_;
+  uint64_t stale_mask = has_complete_view ? 0 : target_mask & ~pending_mask_;
+  if (const uint64_t count = store_.get_usage().recovery_count;
+      std::exchange(recovery_count_, count) != count) {
+    stale_mask = target_mask;
+    reconciler_.reopen_lists();
+  }
   if (!has_complete_view) bands_.parent_mask = 0;  // They have no catch-up.
   pending_mask_ = (pending_mask_ | new_mask | stale_mask) & target_mask;
   // A running catch-up restarts too, because it forgets the chunks of each peer that is evicted.

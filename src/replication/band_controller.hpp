@@ -49,6 +49,7 @@ class BandController {
   bool is_catch_up_running_ = false;
   bool had_complete_view_ = false;  // At the previous update.
   bool can_fetch_ = true;
+  uint64_t recovery_count_ = 0;  // Of the store, at the previous update.
   TimePoint activation_time_;
   Condition update_requested_;
   TaskScope tasks_;

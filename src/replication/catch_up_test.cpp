@@ -1,4 +1,5 @@
 // No timeout lets a node attest that does not know whether it has its chunks.
+#include "replication/persistent_state.hpp"
 #include "replication/test_network.hpp"
 
 namespace larkspur::replication {
@@ -146,6 +147,23 @@ TEST(CatchUp, EndsAlthoughThreeColludersListFalseChunks) {
   network.start_new_nodes(1);
   EXPECT_TRUE(network.wait_until_active(7min));
   EXPECT_EQ(network.count_missing_member_replicas(), 0);
+}
+
+TEST(Absence, KeepsGrowingAcrossFrequentRestarts) {
+  TestNetwork network(5);
+  TestNetwork::kill_node(network.nodes[4]);
+  Machine& machine = network.nodes[3];
+  for (int restart = 0; restart < 4; ++restart) {
+    network.world.run_for(40min);
+    machine.kill_node();
+    machine.start_node();
+  }
+  const auto values =
+      network.world.run_task(PersistentState::read_values(machine.get_process().store));
+  ASSERT_TRUE(values);
+  EXPECT_GT(std::ranges::max(values->nodes, {}, &placement::RememberedNode::absence_duration)
+                .absence_duration,
+            100min);
 }
 
 }  // namespace

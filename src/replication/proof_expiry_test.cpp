@@ -127,5 +127,18 @@ TEST_F(LeaveVerdict, NamesALackOfOtherNodes) {
   EXPECT_TRUE(status.state_reason.contains("5 other failure domains, and there are 4"));
 }
 
+TEST(Leaving, IsNotDelayedByJoinersOnSlowLinks) {
+  TestNetwork network(8);
+  network.seed_chunks(200);
+  for (int index = 0; index < 4; ++index) {
+    Machine& joiner = network.register_machine();
+    joiner.host.link.down_bytes_per_second = 65'536;
+    joiner.start_node();
+  }
+  network.world.run_for(20s);
+  network.nodes[7].get_replicator().start_leaving();
+  EXPECT_TRUE(network.wait_until([&] { return is_safe_to_switch_off(network.nodes[7]); }, 40s));
+}
+
 }  // namespace
 }  // namespace larkspur::replication

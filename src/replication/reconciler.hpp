@@ -17,6 +17,8 @@ class Reconciler {
   // Returns the bands that have not caught up since start_catch_up.
   uint64_t compute_pending_mask() const;
   void end_catch_up();
+  // Has all lists read again, because the store has lost chunks that it had when they were read.
+  void reopen_lists() { lists_.reopen_lists({}); }
   // See CatchUp::is_in_minority and Fetcher::is_failing.
   bool is_in_minority() const {
     return catch_up_ && catch_up_->is_in_minority(*section_.get_view());

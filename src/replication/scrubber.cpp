@@ -54,8 +54,8 @@ Task<bool> Scrubber::read_next_chunk() {
   if (entries && entries->empty()) entries = co_await store_.list_chunks({}, std::nullopt, 1);
   if (!entries || entries->empty()) co_return false;
   const ChunkEntry entry = entries->front();
-  const auto chunk = co_await access_.read_chunk(
-      entry.address, context_.membership.get_own_record()->key, Priority::kBackground);
+  const auto chunk =
+      co_await access_.read_for_proof(entry.address, context_.membership.get_own_record()->key);
   if (!chunk && chunk.error().code == ErrorCode::kBusy) co_return false;
   context_.counters.scrubbed_bytes += entry.size;
   cursor_ = entry.address;

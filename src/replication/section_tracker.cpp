@@ -10,12 +10,17 @@ namespace {
 // A view costs CPU in proportion to its nodes, so the least time between two grows with them.
 constexpr Duration kViewIntervalPerNode = 3ms;
 
-// An absence is saved again only once it has doubled, or no longer counts toward isolation.
+constexpr Duration kAbsenceSaveInterval = 15min;
+
+// An absence is saved again only once it has doubled, has grown by kAbsenceSaveInterval, or no
+// longer counts toward isolation.
 bool is_same_presence(placement::RememberedNode left, const placement::RememberedNode& right) {
   const bool are_both_absent = left.absence_duration > 0s && right.absence_duration > 0s;
   const bool has_expired = left.absence_duration >= placement::kIsolationTimeout &&
                            right.absence_duration < placement::kIsolationTimeout;
-  if (are_both_absent && !has_expired && left.absence_duration < 2 * right.absence_duration) {
+  if (are_both_absent && !has_expired &&
+      left.absence_duration <
+          right.absence_duration + std::min(right.absence_duration, kAbsenceSaveInterval)) {
     left.absence_duration = right.absence_duration;
   }
   return left == right;
@@ -60,6 +65,7 @@ Task<> SectionTracker::run_updates() {
     is_update_requested_ = false;
     ++started_update_count_;
     if (context_.get_time() >= get_next_view_time()) update_view();
+    if (context_.get_time() >= save_time_ + kAbsenceSaveInterval) save_nodes();
     std::set<uint64_t> gaining_peers;
     update_result_ = co_await index_.update_slots(history_.get_view(), gaining_peers);
     listener_(placement::ViewChange(std::exchange(view_, history_.get_view()), history_.get_view()),
@@ -91,7 +97,12 @@ void SectionTracker::update_view() {
   history_.update_view(view_time_, membership.get_own_record(), membership.list_peers(),
                        membership.get_known_range(), context_.get_parameters(),
                        membership.list_suspended());
-  std::vector<placement::RememberedNode> nodes = history_.list_remembered_nodes(view_time_);
+  save_nodes();
+}
+
+void SectionTracker::save_nodes() {
+  save_time_ = context_.get_time();
+  std::vector<placement::RememberedNode> nodes = history_.list_remembered_nodes(save_time_);
   if (!std::ranges::equal(nodes, state_.get_values().nodes, is_same_presence)) {
     state_.change_values().nodes = std::move(nodes);
   }

@@ -35,6 +35,7 @@ class SectionTracker {
   Task<> run_updates();
   TimePoint get_next_view_time() const;
   void update_view();
+  void save_nodes();
 
   ReplicationContext context_;
   PersistentState& state_;
@@ -47,6 +48,7 @@ class SectionTracker {
   bool has_table_changed_ = true;
   bool is_update_requested_ = false;
   TimePoint view_time_;
+  TimePoint save_time_;
   uint64_t started_update_count_ = 0;
   uint64_t finished_update_count_ = 0;
   Result<> update_result_;

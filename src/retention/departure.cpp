@@ -27,7 +27,9 @@ Departure::Departure(replication::ReplicationContext context, ChunkStore& store,
 
 std::optional<Duration> Departure::get_verdict_age() const {
   const auto age = verdict_age_.transform(&Stopwatch::get_elapsed_time);
-  return age > kVerdictLifetime ? std::nullopt : age;
+  return age > kVerdictLifetime || store_.get_usage().recovery_count != recovery_count_
+             ? std::nullopt
+             : age;
 }
 
 std::string Departure::describe_progress() const {
@@ -53,6 +55,9 @@ Task<> Departure::run_passes() {
     // The first delay lets the other holders learn that this node has withdrawn.
     if (!is_check_requested_) co_await check_requested_.wait_for(delay.take_delay(context_.random));
     is_check_requested_ = false;
+    if (const uint64_t count = store_.get_usage().recovery_count;
+        std::exchange(recovery_count_, count) != count)
+      restart_checks();
     if (std::exchange(needs_full_pass_, false)) {
       intervals = {Interval{}};
       checked_count_ = 0;

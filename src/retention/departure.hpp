@@ -59,6 +59,7 @@ class Departure {
   replication::OfferSender& sender_;
   CopyMonitor monitor_;
   size_t holder_count_ = SIZE_MAX;  // Of the last chunk that was offered.
+  uint64_t recovery_count_ = 0;     // Of the store, when the last full pass began.
   uint64_t checked_count_ = 0;
   uint64_t unproved_count_ = 0;                  // In the running pass.
   std::optional<uint64_t> last_unproved_count_;  // In the last complete pass.

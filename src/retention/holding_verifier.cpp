@@ -143,8 +143,7 @@ Task<> HoldingVerifier::request_proofs(RecordPtr holder, wire::ProveHoldingsRequ
 
 Task<Result<Payload>> HoldingVerifier::load_payload(ChunkAddress address,
                                                     std::span<const Proof> proofs) {
-  auto chunk = co_await access_.read_chunk(address, context_.membership.get_own_record()->key,
-                                           Priority::kBackground);
+  auto chunk = co_await access_.read_for_proof(address, context_.membership.get_own_record()->key);
   if (chunk) co_return std::move(chunk->payload);
   if (chunk.error().code != ErrorCode::kIoError) co_return std::unexpected(chunk.error());
   record_coverage<"retention.unreadable_copy_fetched">();
@@ -183,7 +182,7 @@ Task<Result<wire::ProveHoldingsResponse>> HoldingVerifier::handle_prove_holdings
     CO_ASSIGN_OR_RETURN(const auto address, parse_id<ChunkAddress>(bytes, "addresses"));
     std::string& digest = *response.add_digests();
     if (!can_prove(address)) continue;
-    auto chunk = co_await access_.read_chunk(address, incoming.peer_key, Priority::kBackground);
+    auto chunk = co_await access_.read_for_proof(address, incoming.peer_key);
     if (!chunk && chunk.error().code == ErrorCode::kBusy) co_return std::unexpected(chunk.error());
     if (!chunk) continue;
     const Digest content_digest =

@@ -10,8 +10,9 @@
 namespace larkspur::storage {
 namespace {
 
+constexpr const char* kIndexFileName = "index.sqlite";
 // Far more than one change of the index needs.
-constexpr uint64_t kMaxListedErasureBytes = kMiB;
+constexpr uint64_t kMaxHiddenBytes = kMiB;
 
 // For steps whose failure costs only disk space.
 void log_failure(const Result<>& result) {
@@ -29,12 +30,14 @@ Result<std::unique_ptr<BlockingStore>> BlockingStore::open(SegmentStoreOptions o
       !probe && probe.error().code == ErrorCode::kInvalidDataDirectory) {
     return std::unexpected(probe.error());
   }
-  ASSIGN_OR_RETURN(auto index, recover_index(options.directory / "index.sqlite", segments));
+  ASSIGN_OR_RETURN(auto index, recover_index(options.directory / kIndexFileName, segments));
   auto store =
       std::make_unique<BlockingStore>(std::move(options), std::move(segments), std::move(index));
+  log_failure(store->index_->remove_hidden_records());
   log_failure(store->collect_garbage());
-  ASSIGN_OR_RETURN(const auto segment_sizes, store->segments_.list_segments());
-  for (const auto& [id, size] : segment_sizes) log_failure(store->segments_.remove_if_empty(id));
+  ASSIGN_OR_RETURN(store->segment_sizes_, store->segments_.list_segments());
+  for (const auto& [id, size] : store->segment_sizes_)
+    log_failure(store->segments_.remove_if_empty(id));
   RETURN_IF_ERROR(store->refresh_capacity());
   return store;
 }
@@ -45,6 +48,7 @@ BlockingStore::BlockingStore(SegmentStoreOptions options, SegmentDirectory segme
 
 std::vector<Result<>> BlockingStore::put_chunks(const std::vector<NewChunk>& chunks) {
   const std::scoped_lock lock(write_mutex_);
+  if (const auto checked = check_index(); !checked) return {chunks.size(), checked};
   if (const auto updated = update_capacity(); !updated) return {chunks.size(), updated};
 
   // For each distinct address: whether it is written now, or why it is refused.
@@ -81,27 +85,77 @@ Result<std::string> BlockingStore::get_proof(const ChunkAddress& address) {
 
 Result<> BlockingStore::remove_chunk(const ChunkAddress& address) {
   const std::scoped_lock lock(write_mutex_);
+  RETURN_IF_ERROR(check_index());
   ASSIGN_OR_RETURN(const auto location, index_->find_record(address));
   return location ? remove_record(*location) : Result<>();
 }
 
 Result<> BlockingStore::probe_disk() {
-  if (index_->is_corrupt()) {
-    return make_error(ErrorCode::kIoError,
-                      "the chunk index is corrupt; restart the node to rebuild it");
-  }
+  ASSIGN_OR_RETURN(const bool is_corrupt, query_index([](ChunkIndex& index) -> Result<bool> {
+                     return index.is_corrupt();
+                   }));
+  if (is_corrupt)
+    return make_error(ErrorCode::kIoError, "the chunk index is corrupt, and will be rebuilt");
   return segments_.probe_disk();
 }
 
 Result<> BlockingStore::refresh_capacity() {
   const std::scoped_lock lock(write_mutex_);
-  const Result<> unlisted = unlist_erased_records();
-  RETURN_IF_ERROR(update_capacity());
-  return unlisted;
+  return update_capacity();
+}
+
+Result<> BlockingStore::maintain_index() {
+  const std::scoped_lock lock(write_mutex_);
+  RETURN_IF_ERROR(segments_.check_attached());
+  if (index_) index_->verify_next_rows();
+  if (!index_ || index_->is_corrupt()) RETURN_IF_ERROR(rebuild_index());
+  RETURN_IF_ERROR(update_segments());
+  return index_->remove_hidden_records();
 }
 
 StoreUsage BlockingStore::get_usage() const {
-  return {index_->get_chunk_count(), index_->get_byte_count(), capacity_bytes_};
+  const std::shared_lock lock(index_mutex_);
+  if (!index_) return last_usage_;
+  return {index_->get_chunk_count(), index_->get_byte_count(), capacity_bytes_, recovery_count_};
+}
+
+bool BlockingStore::may_contain(const ChunkAddress& address) const {
+  const std::shared_lock lock(index_mutex_);
+  return !index_ || index_->may_contain(address.get_prefix());
+}
+
+Result<> BlockingStore::check_index() const {
+  if (index_) return {};
+  return make_error(ErrorCode::kIoError, "the chunk index is being rebuilt");
+}
+
+Result<> BlockingStore::rebuild_index() {
+  // During an outage of the disk, a scan would miss intact records.
+  if (auto probe = segments_.probe_disk(); !probe && probe.error().code != ErrorCode::kDiskFull)
+    return probe;
+  const StoreUsage usage = get_usage();
+  std::unique_lock lock(index_mutex_);
+  last_usage_ = usage;
+  std::unique_ptr<ChunkIndex> index = std::move(index_);
+  lock.unlock();
+  index.reset();
+  writer_.reset();
+  ASSIGN_OR_RETURN(index, recover_index(options_.directory / kIndexFileName, segments_));
+  lock.lock();
+  index_ = std::move(index);
+  ++recovery_count_;
+  return {};
+}
+
+Result<> BlockingStore::update_segments() {
+  ASSIGN_OR_RETURN(const bool has_changed, follow_segments(*index_, segments_, segment_sizes_));
+  if (writer_ && segment_sizes_[writer_->get_id()] != writer_->get_size()) writer_.reset();
+  if (has_changed) {
+    spdlog::warn("segment files were lost or have returned; {} chunks are stored now",
+                 index_->get_chunk_count());
+    ++recovery_count_;
+  }
+  return {};
 }
 
 template <typename T>
@@ -110,7 +164,8 @@ Result<T> BlockingStore::read_or_discard(const ChunkAddress& address, ReadMethod
   // proves corruption.
   std::unique_lock lock(write_mutex_, std::defer_lock);
   while (true) {
-    ASSIGN_OR_RETURN(const auto location, map_to_disk_error(index_->find_record(address)));
+    ASSIGN_OR_RETURN(const auto location,
+                     query_index([&](ChunkIndex& index) { return index.find_record(address); }));
     if (!location) return make_not_stored_error(address);
     Result<T> result = (segments_.*read)(*location);
     if (result || result.error().code != ErrorCode::kCorruptData) return result;
@@ -120,17 +175,31 @@ Result<T> BlockingStore::read_or_discard(const ChunkAddress& address, ReadMethod
     }
     spdlog::warn("removing corrupt chunk {} of segment {:016x}: {}", address.to_hex(),
                  std::to_underlying(location->segment_id), result.error().message);
-    RETURN_IF_ERROR(map_to_disk_error(forget_if_missing(location->segment_id)));
-    RETURN_IF_ERROR(map_to_disk_error(remove_record(*location)));
+    RETURN_IF_ERROR(map_to_disk_error(discard_record(*location)));
     return result;
   }
 }
 
-// A missing segment may return, as on a union of disks, and the next start must then scan it.
-Result<> BlockingStore::forget_if_missing(SegmentId id) {
-  if (!segments_.is_missing(id)) return {};
-  if (writer_ && writer_->get_id() == id) writer_.reset();
-  return index_->forget_indexed_size(id);
+// Repair skips what is listed, so the other records that the same damage has taken are unlisted
+// too.
+Result<> BlockingStore::discard_record(const RecordLocation& location) {
+  RETURN_IF_ERROR(update_segments());
+  ASSIGN_OR_RETURN(const auto current, index_->find_record(location.address));
+  if (current != location) return {};
+  if (!segments_.read_proof(location)) {
+    const auto is_neighbor = [&](const RecordLocation& other) {
+      return other.segment_id == location.segment_id && other != location;
+    };
+    ASSIGN_OR_RETURN(const bool has_lost_others,
+                     hide_erased_records(*index_, segments_, is_neighbor));
+    if (has_lost_others) ++recovery_count_;
+  }
+  Result<> removed = remove_record(location);
+  if (!removed && index_->find_record(location.address).value_or(std::nullopt) == location) {
+    index_->hide_record(location);
+    return {};
+  }
+  return removed;
 }
 
 Result<> BlockingStore::update_capacity() {
@@ -141,7 +210,7 @@ Result<> BlockingStore::update_capacity() {
     return make_system_error(error.value(), fmt::format("cannot get the free space of '{}'",
                                                         options_.directory.string()));
   }
-  const uint64_t usable_bytes = index_->get_byte_count() + free_bytes;
+  const uint64_t usable_bytes = get_usage().stored_bytes + free_bytes;
   capacity_bytes_ = std::min(options_.capacity_bytes,
                              usable_bytes - std::min(usable_bytes, options_.min_free_bytes));
   return {};
@@ -162,7 +231,7 @@ Result<bool> BlockingStore::admit_chunk(const NewChunk& chunk, uint64_t& admitte
 }
 
 Result<> BlockingStore::append_chunks(const std::vector<const NewChunk*>& chunks) {
-  if (!writer_) {
+  if (!writer_ || writer_->is_truncated()) {
     ASSIGN_OR_RETURN(writer_, segments_.create_segment());
   }
   const uint64_t committed_size = writer_->get_size();
@@ -187,31 +256,20 @@ void BlockingStore::close_segment() {
 }
 
 // The index changes first, so that it never lists an erased record. Only if it has no space for
-// that does the record go first. Another program may take the freed space, so the erased records
-// are few, and are unlisted as soon as possible: repair would take them for copies.
+// that does the record go first. Another program may take the freed space, so few records are
+// erased that way.
 Result<> BlockingStore::remove_record(const RecordLocation& location) {
   if (const auto removed = index_->remove_record(location); !removed) {
-    uint64_t erased_bytes = 0;
-    for (const RecordLocation& erased : listed_erasures_) erased_bytes += erased.get_record_size();
-    if (removed.error().code != ErrorCode::kDiskFull || erased_bytes >= kMaxListedErasureBytes) {
+    if (removed.error().code != ErrorCode::kDiskFull ||
+        index_->get_hidden_size() >= kMaxHiddenBytes) {
       return removed;
     }
     RETURN_IF_ERROR(segments_.erase_record(location));
-    if (std::ranges::count(listed_erasures_, location) == 0) listed_erasures_.push_back(location);
-    RETURN_IF_ERROR(unlist_erased_records());
+    index_->hide_record(location);
+    RETURN_IF_ERROR(index_->remove_hidden_records());
   }
   RETURN_IF_ERROR(collect_garbage());
   return update_capacity();
-}
-
-Result<> BlockingStore::unlist_erased_records() {
-  for (; !listed_erasures_.empty(); listed_erasures_.pop_back()) {
-    // The chunk may have been removed, or stored again, since.
-    const RecordLocation& erased = listed_erasures_.back();
-    ASSIGN_OR_RETURN(const auto current, index_->find_record(erased.address));
-    if (current == erased) RETURN_IF_ERROR(index_->remove_record(erased));
-  }
-  return {};
 }
 
 Result<> BlockingStore::collect_garbage() {

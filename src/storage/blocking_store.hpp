@@ -4,6 +4,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <shared_mutex>
 #include <vector>
 
 #include "storage/chunk_index.hpp"
@@ -42,11 +43,21 @@ class BlockingStore {
   Result<> remove_chunk(const ChunkAddress& address);
   Result<> probe_disk();
 
-  ChunkIndex& get_index() { return *index_; }
+  // Calls `query` with the index. Fails with kIoError while that is being rebuilt.
+  template <typename Query>
+  std::invoke_result_t<Query, ChunkIndex&> query_index(Query query) const {
+    const std::shared_lock lock(index_mutex_);
+    RETURN_IF_ERROR(check_index());
+    return map_to_disk_error(query(*index_));
+  }
+  // Returns false only if the chunk is not stored. Does not block.
+  bool may_contain(const ChunkAddress& address) const;
 
-  // Updates the capacity from the free space of the file system, and completes the removals for
-  // which the index had no space.
+  // Updates the capacity from the free space of the file system.
   Result<> refresh_capacity();
+  // Verifies a part of the index, rebuilds it if it is corrupt, makes it follow the segment files,
+  // and completes the removals for which it had no space.
+  Result<> maintain_index();
   // Does not block.
   StoreUsage get_usage() const;
 
@@ -57,24 +68,30 @@ class BlockingStore {
   template <typename T>
   Result<T> read_or_discard(const ChunkAddress& address, ReadMethod<T> read);
 
+  // Expects either mutex to be held.
+  Result<> check_index() const;
   // These expect write_mutex_ to be held.
-  Result<> forget_if_missing(SegmentId id);
+  Result<> discard_record(const RecordLocation& location);
+  Result<> rebuild_index();
+  Result<> update_segments();
   Result<> update_capacity();
   Result<bool> admit_chunk(const NewChunk& chunk, uint64_t& admitted_bytes);
   Result<> append_chunks(const std::vector<const NewChunk*>& chunks);
   void close_segment();
   Result<> remove_record(const RecordLocation& location);
-  Result<> unlist_erased_records();
   Result<> collect_garbage();
 
   const SegmentStoreOptions options_;
   const SegmentDirectory segments_;
-  const std::unique_ptr<ChunkIndex> index_;
+  // Null during a rebuild, in which the usage is last_usage_. Both change under both mutexes.
+  std::unique_ptr<ChunkIndex> index_;
+  StoreUsage last_usage_;
+  mutable std::shared_mutex index_mutex_;
+  std::atomic<uint64_t> recovery_count_ = 0;
   std::atomic<uint64_t> capacity_bytes_ = 0;
   std::mutex write_mutex_;
   std::optional<SegmentWriter> writer_;
-  // Records that were erased to make space for the index, which still lists them.
-  std::vector<RecordLocation> listed_erasures_;
+  std::map<SegmentId, uint64_t> segment_sizes_;  // For follow_segments.
   // Only the next process tries these again: a bad sector must not delay every write.
   std::vector<RecordLocation> failed_erasures_;
 };

@@ -4,41 +4,34 @@
 #include <limits>
 #include <utility>
 
+#include "storage/index_database.hpp"
+
 namespace larkspur::storage {
 namespace {
 
-constexpr size_t kCacheSize = kMiB;
-
-constexpr std::string_view kSchema = R"(
-  CREATE TABLE segments (id INTEGER PRIMARY KEY, indexed_size INTEGER NOT NULL);
-  CREATE TABLE chunks (
-    address BLOB PRIMARY KEY, segment_id INTEGER NOT NULL, offset INTEGER NOT NULL,
-    proof_size INTEGER NOT NULL, payload_size INTEGER NOT NULL) WITHOUT ROWID;
-  CREATE TABLE garbage (
-    address BLOB NOT NULL, segment_id INTEGER, offset INTEGER, proof_size INTEGER NOT NULL,
-    payload_size INTEGER NOT NULL, PRIMARY KEY (segment_id, offset)) WITHOUT ROWID)";
-
-// The time is 0, which stands for unknown, in the rows of version 1.
-constexpr std::string_view kAddPaymentTime =
-    "ALTER TABLE chunks ADD COLUMN payment_unix_time_s INTEGER NOT NULL DEFAULT 0";
+// A read error may be transient.
+constexpr int kMaxFailedVerificationCount = 3;
 
 ChunkAddress get_address(const sqlite::Row& row) {
   return ChunkAddress::from_bytes(row.get_bytes(0)).value_or(ChunkAddress{});
 }
 
+RecordLocation get_location(const sqlite::Row& row) {
+  return {get_address(row), static_cast<SegmentId>(row.get_integer(1)),
+          static_cast<uint64_t>(row.get_integer(2)), static_cast<uint32_t>(row.get_integer(3)),
+          static_cast<uint32_t>(row.get_integer(4))};
+}
+
 }  // namespace
 
 Result<std::unique_ptr<ChunkIndex>> ChunkIndex::open(const std::filesystem::path& path) {
-  ASSIGN_OR_RETURN(auto database, sqlite::Database::open(path, {.is_commit_durable = false,
-                                                                .is_exclusive = true,
-                                                                .cache_size = kCacheSize}));
-  RETURN_IF_ERROR(database.apply_migrations({kSchema, kAddPaymentTime}));
-  ASSIGN_OR_RETURN(const auto is_intact,
-                   database.query_integer("SELECT quick_check = 'ok' FROM pragma_quick_check(1)"));
-  if (is_intact != 1) {
-    return make_error(ErrorCode::kCorruptData, "'{}' failed its integrity check", path.string());
-  }
-  return std::make_unique<ChunkIndex>(std::move(database));
+  ASSIGN_OR_RETURN(auto database, open_index_database(path));
+  auto index = std::make_unique<ChunkIndex>(std::move(database));
+  RETURN_IF_ERROR(index->database_.for_each_row(
+      "SELECT address FROM chunks", {},
+      [&](const auto& row) { index->prefixes_.add_prefix(get_address(row).get_prefix()); }));
+  RETURN_IF_ERROR(index->load_totals());
+  return index;
 }
 
 ChunkIndex::ChunkIndex(sqlite::Database database)
@@ -50,7 +43,7 @@ Result<std::optional<RecordLocation>> ChunkIndex::find_record(const ChunkAddress
   const std::scoped_lock lock(mutex_);
   ASSIGN_OR_RETURN(const auto locations,
                    select_locations("SELECT * FROM chunks WHERE address = ?", {address}));
-  if (locations.empty()) return std::nullopt;
+  if (locations.empty() || hidden_records_.contains(address)) return std::nullopt;
   return locations.front();
 }
 
@@ -66,46 +59,80 @@ Result<RangeSummary> ChunkIndex::summarize_range(AddressRange range) {
   return summaries_.summarize_range(range);
 }
 
+Result<std::vector<RecordLocation>> ChunkIndex::find_records(const RecordFilter& filter) {
+  const std::scoped_lock lock(mutex_);
+  std::vector<RecordLocation> locations;
+  RETURN_IF_ERROR(database_.for_each_row("SELECT * FROM chunks", {}, [&](const sqlite::Row& row) {
+    const RecordLocation location = get_location(row);
+    if (filter(location) && !hidden_records_.contains(location.address))
+      locations.push_back(location);
+  }));
+  return locations;
+}
+
 Result<> ChunkIndex::add_records(SegmentId segment_id, uint64_t indexed_size,
                                  const std::vector<RecordLocation>& locations) {
   const std::scoped_lock lock(mutex_);
+  RETURN_IF_ERROR(move_hidden_to_garbage());
   RangeSummary added;
-  RETURN_IF_ERROR(database_.run_transaction([&]() -> Result<> {
+  RETURN_IF_ERROR(run_transaction([&]() -> Result<> {
+    RETURN_IF_ERROR(
+        database_.execute("INSERT INTO segments VALUES (?1, ?2, ?2) ON CONFLICT DO UPDATE "
+                          "SET checksum = checksum - indexed_size + ?2, indexed_size = ?2",
+                          {std::to_underlying(segment_id), indexed_size}));
     for (const RecordLocation& location : locations) {
       ASSIGN_OR_RETURN(const bool is_replacement, move_to_garbage(location.address));
-      RETURN_IF_ERROR(database_.execute(
-          "INSERT INTO chunks VALUES (?, ?, ?, ?, ?, ?)",
-          {location.address, std::to_underlying(segment_id), location.offset, location.proof_size,
-           location.payload_size, location.payment_unix_time_s}));
+      RETURN_IF_ERROR(
+          change_row("INSERT INTO chunks VALUES (?, ?, ?, ?, ?, ?) RETURNING *",
+                     {location.address, std::to_underlying(segment_id), location.offset,
+                      location.proof_size, location.payload_size, location.payment_unix_time_s},
+                     1));
       summaries_.invalidate_address(location.address);
       prefixes_.add_prefix(location.address.get_prefix());
       if (!is_replacement) added += RangeSummary{1, location.payload_size};
     }
-    return database_.execute("REPLACE INTO segments VALUES (?, ?)",
-                             {std::to_underlying(segment_id), indexed_size});
+    return {};
   }));
   chunk_count_ += added.chunk_count;
   byte_count_ += added.byte_count;
   return {};
 }
 
-Result<> ChunkIndex::forget_indexed_size(SegmentId segment_id) {
+void ChunkIndex::hide_record(const RecordLocation& location) {
   const std::scoped_lock lock(mutex_);
-  return database_.execute("DELETE FROM segments WHERE id = ?", {std::to_underlying(segment_id)});
+  if (!hidden_records_.emplace(location.address, location).second) return;
+  summaries_.invalidate_address(location.address);
+  --chunk_count_;
+  byte_count_ -= location.payload_size;
+}
+
+Result<> ChunkIndex::remove_hidden_records() {
+  const std::scoped_lock lock(mutex_);
+  return move_hidden_to_garbage();
+}
+
+uint64_t ChunkIndex::get_hidden_size() {
+  const std::scoped_lock lock(mutex_);
+  uint64_t size = 0;
+  for (const auto& [address, location] : hidden_records_) size += location.get_record_size();
+  return size;
 }
 
 Result<> ChunkIndex::remove_record(const RecordLocation& location) {
   const std::scoped_lock lock(mutex_);
   RETURN_IF_ERROR(database_.execute_script("PRAGMA synchronous = FULL"));
-  const auto result = database_.run_transaction([&] { return move_to_garbage(location.address); });
-  if (result.value_or(false)) {
+  bool was_listed = false;
+  Result<> result = run_transaction([&]() -> Result<> {
+    ASSIGN_OR_RETURN(was_listed, move_to_garbage(location.address));
+    return {};
+  });
+  if (result && was_listed) {
     summaries_.invalidate_address(location.address);
     --chunk_count_;
     byte_count_ -= location.payload_size;
   }
   RETURN_IF_ERROR(database_.execute_script("PRAGMA synchronous = NORMAL"));
-  if (!result) return std::unexpected(result.error());
-  return {};
+  return result;
 }
 
 Result<std::vector<RecordLocation>> ChunkIndex::list_garbage() {
@@ -132,6 +159,7 @@ Result<std::map<SegmentId, uint64_t>> ChunkIndex::retain_segments(
       retained_sizes[file->first] = row.get_integer(1);
     }
   }));
+  if (lost_ids.empty()) return retained_sizes;
   RETURN_IF_ERROR(database_.run_transaction([&]() -> Result<> {
     for (const int64_t id : lost_ids) {
       RETURN_IF_ERROR(database_.execute("DELETE FROM segments WHERE id = ?", {id}));
@@ -139,29 +167,36 @@ Result<std::map<SegmentId, uint64_t>> ChunkIndex::retain_segments(
     return database_.execute(
         "DELETE FROM chunks WHERE segment_id NOT IN (SELECT id FROM segments)");
   }));
-  RETURN_IF_ERROR(database_.for_each_row("SELECT address FROM chunks", {}, [&](const auto& row) {
-    prefixes_.add_prefix(get_address(row).get_prefix());
-  }));
+  if (database_.get_changed_row_count() > 0) RETURN_IF_ERROR(load_totals());
+  return retained_sizes;
+}
+
+Result<> ChunkIndex::load_totals() {
+  verifier_ = {};
+  summaries_.invalidate_all();
   ASSIGN_OR_RETURN(const RangeSummary total, summaries_.summarize_range({}));
   chunk_count_ = total.chunk_count;
   byte_count_ = total.byte_count;
-  return retained_sizes;
+  return {};
+}
+
+void ChunkIndex::verify_next_rows() {
+  const std::scoped_lock lock(mutex_);
+  failed_verification_count_ =
+      verifier_.verify_next_rows(database_) ? 0 : failed_verification_count_ + 1;
 }
 
 bool ChunkIndex::is_corrupt() {
   const std::scoped_lock lock(mutex_);
-  return database_.has_reported_corruption();
+  return database_.has_reported_corruption() ||
+         failed_verification_count_ >= kMaxFailedVerificationCount;
 }
 
 Result<std::vector<RecordLocation>> ChunkIndex::select_locations(
     std::string_view sql, const sqlite::Parameters& parameters) {
   std::vector<RecordLocation> locations;
-  RETURN_IF_ERROR(database_.for_each_row(sql, parameters, [&](const sqlite::Row& row) {
-    locations.push_back({get_address(row), static_cast<SegmentId>(row.get_integer(1)),
-                         static_cast<uint64_t>(row.get_integer(2)),
-                         static_cast<uint32_t>(row.get_integer(3)),
-                         static_cast<uint32_t>(row.get_integer(4))});
-  }));
+  RETURN_IF_ERROR(database_.for_each_row(
+      sql, parameters, [&](const sqlite::Row& row) { locations.push_back(get_location(row)); }));
   return locations;
 }
 
@@ -179,11 +214,44 @@ Result<std::vector<ChunkEntry>> ChunkIndex::select_entries(AddressRange range,
       "SELECT address, payload_size FROM chunks WHERE address > ? AND address <= ? "
       "AND (payment_unix_time_s = 0 OR payment_unix_time_s >= ?) ORDER BY address LIMIT ?",
       {sqlite::Blob{lower_bound}, sqlite::Blob{upper_bound}, min_unix_time_s,
-       std::min<size_t>(limit, std::numeric_limits<int64_t>::max())},
+       std::min<size_t>(limit, std::numeric_limits<int32_t>::max()) + hidden_records_.size()},
       [&](const sqlite::Row& row) {
-        entries.push_back({get_address(row), static_cast<uint32_t>(row.get_integer(1))});
+        const ChunkAddress address = get_address(row);
+        if (entries.size() < limit && !hidden_records_.contains(address))
+          entries.push_back({address, static_cast<uint32_t>(row.get_integer(1))});
       }));
   return entries;
+}
+
+Result<> ChunkIndex::run_transaction(const std::function<Result<>()>& body) {
+  IndexVerifier previous_verifier = verifier_;
+  Result<> result = database_.run_transaction(body);
+  if (!result) verifier_ = std::move(previous_verifier);
+  return result;
+}
+
+Result<> ChunkIndex::change_row(std::string_view sql, const sqlite::Parameters& parameters,
+                                int sign) {
+  int64_t segment_id = 0;
+  int64_t checksum = 0;
+  RETURN_IF_ERROR(database_.for_each_row(sql, parameters, [&](const sqlite::Row& row) {
+    segment_id = row.get_integer(1);
+    checksum = sign * compute_row_checksum(row);
+    verifier_.record_change(row.get_bytes(0), checksum);
+  }));
+  return database_.execute("UPDATE segments SET checksum = checksum + ? WHERE id = ?",
+                           {checksum, segment_id});
+}
+
+Result<> ChunkIndex::move_hidden_to_garbage() {
+  if (hidden_records_.empty()) return {};
+  RETURN_IF_ERROR(run_transaction([&]() -> Result<> {
+    for (const auto& [address, location] : hidden_records_)
+      RETURN_IF_ERROR(move_to_garbage(address));
+    return {};
+  }));
+  hidden_records_.clear();
+  return {};
 }
 
 // Returns whether the address had a record.
@@ -193,7 +261,7 @@ Result<bool> ChunkIndex::move_to_garbage(const ChunkAddress& address) {
                         "payload_size FROM chunks WHERE address = ?",
                         {address}));
   if (database_.get_changed_row_count() == 0) return false;
-  RETURN_IF_ERROR(database_.execute("DELETE FROM chunks WHERE address = ?", {address}));
+  RETURN_IF_ERROR(change_row("DELETE FROM chunks WHERE address = ? RETURNING *", {address}, -1));
   return true;
 }
 

@@ -8,6 +8,7 @@
 #include <optional>
 #include <vector>
 
+#include "storage/index_verifier.hpp"
 #include "storage/prefix_filter.hpp"
 #include "storage/record_format.hpp"
 #include "storage/sqlite/database.hpp"
@@ -15,11 +16,13 @@
 
 namespace larkspur::storage {
 
+using RecordFilter = std::function<bool(const RecordLocation&)>;
+
 // Maps chunk addresses to records. Blocking and thread-safe. Only remove_record syncs: the segments
 // restore any other transaction that a power loss undoes.
 class ChunkIndex {
  public:
-  // Returns kCorruptData if the database fails its integrity check.
+  // Fails if the database is damaged.
   static Result<std::unique_ptr<ChunkIndex>> open(const std::filesystem::path& path);
   explicit ChunkIndex(sqlite::Database database);
 
@@ -28,24 +31,33 @@ class ChunkIndex {
                                               const std::optional<ChunkAddress>& after,
                                               size_t limit, int64_t min_unix_time_s = 0);
   Result<RangeSummary> summarize_range(AddressRange range);
+  // Reads the whole index.
+  Result<std::vector<RecordLocation>> find_records(const RecordFilter& filter);
 
   // Adds the records of one segment up to `indexed_size`. A record that one replaces is garbage.
   Result<> add_records(SegmentId segment_id, uint64_t indexed_size,
                        const std::vector<RecordLocation>& locations);
-  // Makes the next retain_segments forget the segment.
-  Result<> forget_indexed_size(SegmentId segment_id);
   // Durably makes the current record of a chunk garbage.
   Result<> remove_record(const RecordLocation& location);
+
+  // Unlists an erased record without a write, so also on a full disk. Its row stays until
+  // remove_hidden_records.
+  void hide_record(const RecordLocation& location);
+  Result<> remove_hidden_records();
+  // Returns the sum of the sizes of the hidden records.
+  uint64_t get_hidden_size();
 
   // Garbage is the records that must still be erased from their segments.
   Result<std::vector<RecordLocation>> list_garbage();
   Result<> forget_garbage(const RecordLocation& location);
 
   // Forgets each segment, with its records, that `file_sizes` lacks or lists as shorter than its
-  // indexed size. Returns the indexed sizes of the others. Call it once, before any other method.
+  // indexed size. Returns the indexed sizes of the others.
   Result<std::map<SegmentId, uint64_t>> retain_segments(
       const std::map<SegmentId, uint64_t>& file_sizes);
 
+  // Continues the verification of the rows, whose result is_corrupt reports.
+  void verify_next_rows();
   bool is_corrupt();
 
   // None of these blocks.
@@ -61,10 +73,19 @@ class ChunkIndex {
   Result<std::vector<ChunkEntry>> select_entries(AddressRange range,
                                                  const std::optional<ChunkAddress>& after,
                                                  size_t limit, int64_t min_unix_time_s);
+  Result<> load_totals();
+  // Runs `body`, which may call change_row, as one transaction.
+  Result<> run_transaction(const std::function<Result<>()>& body);
+  // Runs a statement that returns the row of `chunks` that it inserts (`sign` 1) or deletes (-1).
+  Result<> change_row(std::string_view sql, const sqlite::Parameters& parameters, int sign);
   Result<bool> move_to_garbage(const ChunkAddress& address);
+  Result<> move_hidden_to_garbage();
 
   std::mutex mutex_;
   sqlite::Database database_;
+  IndexVerifier verifier_;
+  int failed_verification_count_ = 0;  // In a row.
+  std::map<ChunkAddress, RecordLocation> hidden_records_;
   SummaryTree summaries_;
   // Also has the chunks that were removed since the index was opened.
   PrefixFilter prefixes_;

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <fstream>
+
 #include "core/hash.hpp"
 #include "storage/sqlite/database.hpp"
 #include "storage/store_fixture.hpp"
@@ -16,9 +18,12 @@ class CorruptionTest : public StoreFixture {
     segment_path = list_segments().at(0);
   }
 
+  // The change passes the checksums, as one from before their introduction does.
   void execute_on_index(const std::string& sql) {
     store.reset();
-    ASSERT_TRUE(sqlite::Database::open(index_path).value().execute_script(sql));
+    ASSERT_TRUE(sqlite::Database::open(index_path)
+                    .value()
+                    .execute_script(sql + "; UPDATE segments SET checksum = NULL"));
   }
 
   const NewChunk first = make_chunk(1);
@@ -126,7 +131,7 @@ TEST_F(CorruptionTest, DamagedIndexIsRebuilt) {
   }
 }
 
-TEST_F(CorruptionTest, IndexDamagedWhileOpenIsAFailedDiskUntilRestart) {
+TEST_F(CorruptionTest, IndexDamagedWhileOpenIsAFailedDiskUntilItIsRebuilt) {
   // Enough rows that the page cache does not hold them all.
   std::vector<NewChunk> chunks;
   for (uint64_t seed = 10; seed < 25'000; ++seed) chunks.push_back(make_chunk(seed, 8));
@@ -136,8 +141,21 @@ TEST_F(CorruptionTest, IndexDamagedWhileOpenIsAFailedDiskUntilRestart) {
   EXPECT_EQ(loop.run_task(store->list_chunks({}, {}, chunks.size())).error().code,
             ErrorCode::kIoError);
   EXPECT_EQ(loop.run_task(store->probe_disk()).error().code, ErrorCode::kIoError);
+  loop.run_for(15s);
+  EXPECT_TRUE(loop.run_task(store->probe_disk()));
+  EXPECT_EQ(list_chunks().size(), chunks.size() + 3);
   reopen_store();
   EXPECT_EQ(store->get_usage().chunk_count, chunks.size() + 3);
+
+  // SQLite does not notice this damage.
+  const ChunkAddress address = list_chunks().at(100).address;
+  const std::string content = read_file(index_path, 64 * kMiB).value();
+  for (size_t offset = 0;
+       (offset = content.find(address.get_view(), offset + 1)) != std::string::npos;)
+    overwrite_bytes(index_path, offset, "\xff");
+  loop.run_for(2min);
+  EXPECT_TRUE(loop.run_task(store->get_chunk(address)));
+  EXPECT_EQ(store->get_usage().recovery_count, 1);
 }
 
 TEST_F(CorruptionTest, WrongIndexEntryDestroysNoOtherRecord) {
@@ -158,7 +176,7 @@ TEST_F(CorruptionTest, InterruptedRemovalIsCompleted) {
 }
 
 TEST_F(CorruptionTest, NewerIndexFormatIsRefused) {
-  execute_on_index("PRAGMA user_version = 3");
+  execute_on_index("PRAGMA user_version = 4");
   EXPECT_EQ(SegmentStore::open(loop, options).error().code, ErrorCode::kUnsupportedVersion);
 }
 
@@ -170,6 +188,84 @@ TEST_F(CorruptionTest, NewerRecordFormatIsRefused) {
       {*decode_hex(segment_path.stem().string()), encode_big_endian(uint64_t{0}), fields});
   overwrite_bytes(segment_path, 0, "LKCH" + checksum.to_bytes().substr(0, 16) + fields);
   EXPECT_EQ(SegmentStore::open(loop, options).error().code, ErrorCode::kUnsupportedVersion);
+}
+
+TEST_F(CorruptionTest, NoFlippedBitOfTheIndexHidesAChunkOrPreventsAChange) {
+  options.sync_segment = [](const File&) { return Result<>(); };
+  store.reset();
+  const std::string content = read_file(index_path, kMiB).value();
+  const std::string segment = read_file(segment_path, kMiB).value();
+  SeededRandom random(1);
+  for (size_t offset = 0; offset < content.size() && !HasFailure(); ++offset) {
+    const bool is_selected = offset == 18 || offset == 47 || (offset >= 60 && offset < 64);
+    if (!is_selected && (content[offset] == 0 || random.generate_below(12) != 0)) continue;
+    SCOPED_TRACE(offset);
+    std::string damaged = content;
+    damaged[offset] = static_cast<char>(damaged[offset] ^ 1 << random.generate_below(8));
+    store.reset();
+    std::ofstream(index_path) << damaged;
+    overwrite_bytes(segment_path, 0, segment);
+    ASSERT_NO_FATAL_FAILURE(reopen_store());
+    expect_exact_content({first, middle, last});
+    EXPECT_TRUE(remove_chunk(middle));
+  }
+}
+
+TEST_F(CorruptionTest, ChangesDuringAVerificationAreNoCorruption) {
+  std::vector<NewChunk> chunks;
+  for (uint64_t seed = 10; seed < 9000; ++seed) chunks.push_back(make_chunk(seed, 8));
+  ASSERT_EQ(put_concurrently(chunks), std::vector<Result<>>(chunks.size()));
+  for (size_t index = 0; index < 20; ++index) {
+    ASSERT_TRUE(remove_chunk(chunks[index]));
+    ASSERT_TRUE(put_chunk(make_chunk(10'000 + index)));
+    loop.run_for(5s);
+  }
+  EXPECT_EQ(store->get_usage().recovery_count, 0);
+}
+
+TEST_F(CorruptionTest, IndexOfVersion2IsMigratedWithoutAScan) {
+  store.reset();
+  ASSERT_TRUE(sqlite::Database::open(index_path)
+                  .value()
+                  .execute_script("ALTER TABLE segments DROP COLUMN checksum; PRAGMA user_version "
+                                  "= 2; PRAGMA application_id = 0"));
+  options.sync_segment = [](const File& file) {
+    EXPECT_NE(file.get_path().extension(), ".segment");
+    return Result<>();
+  };
+  for (int start = 0; start < 2; ++start) {
+    reopen_store();
+    expect_exact_content({first, middle, last});
+  }
+}
+
+TEST_F(CorruptionTest, RunningStoreFollowsASegmentThatIsLostAndRestoredInSteps) {
+  const std::string content = read_file(segment_path, kMiB).value();
+  std::filesystem::remove(segment_path);
+  loop.run_for(11s);
+  expect_exact_content({});
+  EXPECT_EQ(store->get_usage().recovery_count, 1);
+  const size_t part_size = record_size + 5000;
+  ASSERT_TRUE(write_file(segment_path, content.substr(0, part_size), Overwrite::kNo));
+  loop.run_for(11s);
+  expect_exact_content({first});
+  overwrite_bytes(segment_path, part_size, content.substr(part_size));
+  loop.run_for(11s);
+  expect_exact_content({first, middle, last});
+}
+
+TEST_F(CorruptionTest, AppendDoesNotConcealATruncation) {
+  std::filesystem::resize_file(segment_path, record_size);
+  ASSERT_TRUE(put_chunk(make_chunk(4)));
+  loop.run_for(11s);
+  expect_exact_content({first, make_chunk(4)});
+}
+
+TEST_F(CorruptionTest, ReadOfAnOverwrittenRecordUnlistsItsOverwrittenNeighbors) {
+  overwrite_bytes(segment_path, 0, std::string(2 * record_size, 0));
+  EXPECT_EQ(get_chunk(first).error().code, ErrorCode::kCorruptData);
+  expect_exact_content({last});
+  EXPECT_EQ(store->get_usage().recovery_count, 1);
 }
 
 }  // namespace

@@ -38,5 +38,36 @@ TEST_F(FullIndexTest, ErasesLittleAndThenListsOnlyReadableChunks) {
   for (size_t index = 1; index < chunks.size(); ++index) expect_readable(chunks[index]);
 }
 
+TEST_F(FullIndexTest, NeverListsAnErasedChunk) {
+  const std::vector chunks = {make_chunk(1), make_chunk(2)};
+  ASSERT_EQ(put_concurrently(chunks), std::vector<Result<>>(2));
+  {
+    set_index_disk_full(true);
+    const ScopeExit restore([] { set_index_disk_full(false); });
+    EXPECT_FALSE(remove_chunk(chunks[0]));
+    expect_exact_content({chunks[1]});
+    ASSERT_NO_FATAL_FAILURE(reopen_store());
+    expect_exact_content({chunks[1]});
+    store.reset();
+  }
+  reopen_store();
+  expect_exact_content({chunks[1]});
+  ASSERT_TRUE(put_chunk(chunks[0]));
+  expect_exact_content(chunks);
+}
+
+TEST_F(FullIndexTest, IsRebuiltInMemory) {
+  ASSERT_TRUE(put_chunk(make_chunk(1)));
+  {
+    set_index_disk_full(true);
+    const ScopeExit restore([] { set_index_disk_full(false); });
+    ASSERT_NO_FATAL_FAILURE(reopen_without_index());
+  }
+  ASSERT_TRUE(put_chunk(make_chunk(2)));
+  expect_exact_content({make_chunk(1), make_chunk(2)});
+  reopen_store();
+  expect_exact_content({make_chunk(1), make_chunk(2)});
+}
+
 }  // namespace
 }  // namespace larkspur::storage

@@ -14,12 +14,13 @@ constexpr size_t kRecordsPerTransaction = 8192;
 class SegmentIndexer {
  public:
   SegmentIndexer(ChunkIndex& index, const SegmentDirectory& segments, SegmentId id,
-                 uint64_t file_size)
+                 uint64_t file_size, bool may_grow)
       : index_(index),
         segments_(segments),
         id_(id),
         file_size_(file_size),
-        readable_size_(file_size) {}
+        readable_size_(file_size),
+        may_grow_(may_grow) {}
 
   Result<> index_from(uint64_t offset) {
     ASSIGN_OR_RETURN(garbage_, index_.list_garbage());
@@ -54,6 +55,10 @@ class SegmentIndexer {
       // Each later read verifies the record.
       return !listed_copy;
     }
+    if (may_grow_) {
+      note_read_error(location.offset, chunk.error());
+      return false;
+    }
     spdlog::warn("discarding a copy of chunk {}: {}", location.address.to_hex(),
                  chunk.error().message);
     RETURN_IF_ERROR(segments_.erase_record(location));
@@ -75,37 +80,105 @@ class SegmentIndexer {
   SegmentId id_;
   uint64_t file_size_;
   uint64_t readable_size_;
+  bool may_grow_;  // Another program may be restoring the file, so a torn record is not erased.
   std::vector<RecordLocation> garbage_;
   std::vector<RecordLocation> locations_;
 };
 
-Result<std::unique_ptr<ChunkIndex>> update_index(const std::filesystem::path& index_path,
-                                                 const SegmentDirectory& segments) {
-  ASSIGN_OR_RETURN(auto index, ChunkIndex::open(index_path));
+Result<> update_index(ChunkIndex& index, const SegmentDirectory& segments) {
   ASSIGN_OR_RETURN(const auto file_sizes, segments.list_segments());
-  ASSIGN_OR_RETURN(auto indexed_sizes, index->retain_segments(file_sizes));
+  ASSIGN_OR_RETURN(auto indexed_sizes, index.retain_segments(file_sizes));
+  // The index lags behind the holes after a crash on a full disk, or if it is an older copy.
+  std::map<SegmentId, std::map<uint64_t, uint64_t>> extents_by_segment;
+  for (const auto& [id, indexed_size] : indexed_sizes) {
+    if (auto extents = segments.list_extents(id)) extents_by_segment[id] = *std::move(extents);
+  }
+  RETURN_IF_ERROR(hide_erased_records(index, segments, [&](const RecordLocation& location) {
+    const auto& extents = extents_by_segment[location.segment_id];
+    const auto extent = extents.lower_bound(location.offset + location.get_record_size());
+    return extent == extents.end() || extent->second > location.offset;
+  }));
   for (const auto& [id, file_size] : file_sizes) {
     if (indexed_sizes[id] == file_size) continue;
     spdlog::info("indexing {} bytes of segment {:016x}", file_size - indexed_sizes[id],
                  std::to_underlying(id));
-    RETURN_IF_ERROR(SegmentIndexer(*index, segments, id, file_size).index_from(indexed_sizes[id]));
+    RETURN_IF_ERROR(
+        SegmentIndexer(index, segments, id, file_size, false).index_from(indexed_sizes[id]));
   }
-  return index;
+  return {};
+}
+
+Result<std::unique_ptr<ChunkIndex>> open_empty_index(const std::filesystem::path& index_path) {
+  for (const std::string& path : {index_path.string() + "-wal", index_path.string()}) {
+    std::error_code error;
+    std::filesystem::remove(path, error);
+    if (error) return make_system_error(error.value(), fmt::format("cannot delete '{}'", path));
+  }
+  return ChunkIndex::open(index_path);
 }
 
 }  // namespace
 
 Result<std::unique_ptr<ChunkIndex>> recover_index(const std::filesystem::path& index_path,
                                                   const SegmentDirectory& segments) {
-  auto index = update_index(index_path, segments);
-  if (index || index.error().code != ErrorCode::kCorruptData) return index;
-  spdlog::warn("rebuilding the chunk index: {}", index.error().message);
-  for (const std::string& path : {index_path.string() + "-wal", index_path.string()}) {
-    std::error_code error;
-    std::filesystem::remove(path, error);
-    if (error) return make_system_error(error.value(), fmt::format("cannot delete '{}'", path));
+  using enum ErrorCode;
+  auto index = ChunkIndex::open(index_path);
+  if (!index && (index.error().code == kUnsupportedVersion || index.error().code == kBusy))
+    return index;
+  // SQLite reports damage with almost any code, such as that of a read-only database.
+  if (!index && index.error().code != kDiskFull) {
+    spdlog::warn("rebuilding the chunk index: {}", index.error().message);
+    index = open_empty_index(index_path);
   }
-  return update_index(index_path, segments);
+  const Result<> updated = index ? update_index(**index, segments) : std::unexpected(index.error());
+  if (updated) return index;
+  if (index && updated.error().code != kDiskFull) return std::unexpected(updated.error());
+  spdlog::warn("keeping the chunk index in memory until the next start: {}",
+               updated.error().message);
+  ASSIGN_OR_RETURN(auto memory_index, ChunkIndex::open(":memory:"));
+  RETURN_IF_ERROR(update_index(*memory_index, segments));
+  return memory_index;
+}
+
+Result<bool> follow_segments(ChunkIndex& index, const SegmentDirectory& segments,
+                             std::map<SegmentId, uint64_t>& file_sizes) {
+  ASSIGN_OR_RETURN(auto current_sizes, segments.list_segments());
+  const uint64_t previous_count = index.get_chunk_count();
+  ASSIGN_OR_RETURN(auto indexed_sizes, index.retain_segments(current_sizes));
+  const uint64_t retained_count = index.get_chunk_count();
+  for (auto& [id, file_size] : current_sizes) {
+    if (indexed_sizes[id] == file_size || file_sizes[id] == file_size) continue;
+    const Result<> indexed =
+        SegmentIndexer(index, segments, id, file_size, true).index_from(indexed_sizes[id]);
+    if (indexed) continue;
+    spdlog::warn("cannot index segment {:016x}: {}", std::to_underlying(id),
+                 indexed.error().message);
+    file_size = 0;  // The next call tries again.
+  }
+  file_sizes = std::move(current_sizes);
+  return retained_count != previous_count || retained_count != index.get_chunk_count();
+}
+
+Result<bool> hide_erased_records(ChunkIndex& index, const SegmentDirectory& segments,
+                                 const RecordFilter& is_suspect) {
+  ASSIGN_OR_RETURN(auto locations, index.find_records(is_suspect));
+  std::ranges::sort(locations, {}, [](const RecordLocation& location) {
+    return std::pair(location.segment_id, location.offset);
+  });
+  bool has_hidden_record = false;
+  std::optional<SegmentId> unreadable_id;  // Each bad sector can take seconds.
+  for (const RecordLocation& location : locations) {
+    if (location.segment_id == unreadable_id) continue;
+    const auto proof = segments.read_proof(location);
+    if (proof) continue;
+    if (proof.error().code == ErrorCode::kCorruptData) {
+      index.hide_record(location);
+      has_hidden_record = true;
+    } else {
+      unreadable_id = location.segment_id;
+    }
+  }
+  return has_hidden_record;
 }
 
 }  // namespace larkspur::storage

@@ -132,6 +132,11 @@ Result<> SegmentWriter::truncate(uint64_t size) {
   return {};
 }
 
+bool SegmentWriter::is_truncated() const {
+  const auto status = file_.get_status();
+  return status && status->size < size_;
+}
+
 Result<std::map<SegmentId, uint64_t>> SegmentDirectory::list_segments() const {
   std::map<SegmentId, uint64_t> sizes;
   try {
@@ -145,9 +150,18 @@ Result<std::map<SegmentId, uint64_t>> SegmentDirectory::list_segments() const {
   return sizes;
 }
 
-bool SegmentDirectory::is_missing(SegmentId id) const {
-  const auto file = open_segment(id, FileAccess::kRead);
-  return !file && file.error().code == ErrorCode::kNotFound;
+Result<std::map<uint64_t, uint64_t>> SegmentDirectory::list_extents(SegmentId id) const {
+  ASSIGN_OR_RETURN(const File file, open_segment(id, FileAccess::kRead));
+  std::map<uint64_t, uint64_t> extents;
+  for (uint64_t end = 0;;) {
+    ASSIGN_OR_RETURN(const auto start, describe_failure(platform::find_data(file.get_handle(), end),
+                                                        "seek in", file.get_path()));
+    if (!start) return extents;
+    ASSIGN_OR_RETURN(end, describe_failure(platform::find_hole(file.get_handle(), *start),
+                                           "seek in", file.get_path()));
+    if (end <= *start) return extents;
+    extents[end] = *start;
+  }
 }
 
 Result<SegmentWriter> SegmentDirectory::create_segment() const {

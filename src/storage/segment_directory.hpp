@@ -43,6 +43,8 @@ class SegmentWriter {
   Result<std::vector<RecordLocation>> append_chunks(const std::vector<const NewChunk*>& chunks);
   Result<> truncate(uint64_t size);
 
+  // Returns whether another program has shortened the file. An append would conceal that.
+  bool is_truncated() const;
   SegmentId get_id() const { return id_; }
   uint64_t get_size() const { return size_; }
 
@@ -63,10 +65,11 @@ class SegmentDirectory {
       : directory_(std::move(directory)), sync_(std::move(sync)) {}
 
   Result<> check_attached() const { return directory_.check_attached(); }
-  bool is_missing(SegmentId id) const;
 
   // Returns the size of each segment.
   Result<std::map<SegmentId, uint64_t>> list_segments() const;
+  // Maps the end of each range of a segment that is not a hole to its start.
+  Result<std::map<uint64_t, uint64_t>> list_extents(SegmentId id) const;
   Result<SegmentWriter> create_segment() const;
   // Deletes the segment file if all of it is a hole.
   Result<> remove_if_empty(SegmentId id) const;

@@ -64,7 +64,7 @@ Task<Result<StoredChunk>> SegmentStore::get_chunk(ChunkAddress address) {
 }
 
 Task<Result<std::string>> SegmentStore::get_proof(ChunkAddress address) {
-  if (!store_->get_index().may_contain(address.get_prefix())) {
+  if (!store_->may_contain(address)) {
     co_return storage::make_not_stored_error(address);
   }
   co_return co_await readers_.run([store = store_, address] { return store->get_proof(address); });
@@ -79,14 +79,15 @@ Task<Result<std::vector<ChunkEntry>>> SegmentStore::list_chunks(AddressRange ran
                                                                 std::optional<ChunkAddress> after,
                                                                 size_t limit) {
   return readers_.run([store = store_, range, after, limit] {
-    return map_to_disk_error(store->get_index().list_chunks(range, after, limit));
+    return store->query_index([&](auto& index) { return index.list_chunks(range, after, limit); });
   });
 }
 
 Task<Result<std::vector<ChunkEntry>>> SegmentStore::list_paid_since(
     int64_t min_unix_time_s, AddressRange range, std::optional<ChunkAddress> after, size_t limit) {
   return readers_.run([store = store_, min_unix_time_s, range, after, limit] {
-    return map_to_disk_error(store->get_index().list_chunks(range, after, limit, min_unix_time_s));
+    return store->query_index(
+        [&](auto& index) { return index.list_chunks(range, after, limit, min_unix_time_s); });
   });
 }
 
@@ -96,8 +97,9 @@ Task<Result<std::vector<RangeSummary>>> SegmentStore::summarize_ranges(
       [store = store_, ranges = std::move(ranges)]() -> Result<std::vector<RangeSummary>> {
         std::vector<RangeSummary> summaries;
         for (const AddressRange& range : ranges) {
-          ASSIGN_OR_RETURN(const auto summary,
-                           map_to_disk_error(store->get_index().summarize_range(range)));
+          ASSIGN_OR_RETURN(const auto summary, store->query_index([&](auto& index) {
+            return index.summarize_range(range);
+          }));
           summaries.push_back(summary);
         }
         return summaries;
@@ -139,8 +141,11 @@ Task<> SegmentStore::commit_next_batch() {
 Task<> SegmentStore::refresh_capacity_periodically() {
   while (true) {
     co_await sleep_for(loop_, kCapacityRefreshInterval);
-    const auto result =
-        co_await writer_.run([store = store_] { return store->refresh_capacity(); });
+    const auto result = co_await writer_.run([store = store_] {
+      const Result<> maintained = store->maintain_index();
+      const Result<> refreshed = store->refresh_capacity();
+      return maintained ? refreshed : maintained;
+    });
     if (!result) spdlog::warn("chunk store: {}", result.error().message);
   }
 }

@@ -24,6 +24,7 @@ class SummaryTree {
   Result<RangeSummary> summarize_range(AddressRange range);
   // Call this when the chunk at `address` is added or removed.
   void invalidate_address(const ChunkAddress& address);
+  void invalidate_all() { root_ = {}; }
 
  private:
   struct Node {

@@ -147,6 +147,25 @@ def test_leave_works_on_a_full_disk(link, node, small_disk):
     assert node.try_command("leave").require_success()["is_safe_to_switch_off"]
 
 
+def test_read_only_disk_serves_its_chunks(link, node, small_disk):
+    node.start()
+    node.wait_for_status(lambda status: status["chunk_count"], "a stored chunk")
+    assert node.stop() == 0
+    subprocess.run(["mount", "-o", "remount,ro", small_disk], check=True)
+    node.settings["status_listen"] = node.status_url.removeprefix("http://")
+    node.start()
+    node.wait_for_status(lambda status: status["chunk_count"], "a listed chunk")
+
+
+def test_start_syncs_the_names_of_existing_directories(node, tmp_path):
+    node.settings["data_dir"] = tmp_path / "parent/data"
+    node.data_directory.mkdir(parents=True)
+    trace = tmp_path / "trace"
+    node.launcher = ["strace", "-f", "-y", "-o", str(trace), "-e", "trace=fsync"]
+    node.try_command("init", "--config", tmp_path / "etc/larkspur/node.toml", "--uplink", "100Mbit").require_success()
+    assert f"<{node.data_directory.parent}>" in trace.read_text()
+
+
 def test_free_space_limit_holds_and_full_disk_does_not_prevent_a_start(link, node, small_disk):
     node.settings["min_free_space"] = "36M"
     node.start()

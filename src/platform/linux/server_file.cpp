@@ -37,6 +37,12 @@ SystemResult<std::optional<uint64_t>> find_data(const FileHandle& file, uint64_t
   return get_last_error();
 }
 
+SystemResult<uint64_t> find_hole(const FileHandle& file, uint64_t offset) {
+  const off_t hole_offset = lseek(get_descriptor(file), static_cast<off_t>(offset), SEEK_HOLE);
+  if (hole_offset < 0) return get_last_error();
+  return hole_offset;
+}
+
 bool is_same_file(const FileHandle& file, const std::filesystem::path& path) {
   struct stat opened{};
   struct stat named{};

@@ -8,15 +8,12 @@ are isolated.
 
 import os
 
-import pytest
-
 from harness.fault_test import IS_CONTROL, BrokenPromiseError, log_message
 from harness.firewalled_cluster import FirewalledCluster
 from harness.footage import MIB
 from harness.programs import wait_until
 
 
-@pytest.mark.known_bug
 def test_minority_joiners_sign_receipts(directory):
     cluster = FirewalledCluster(directory)
     nodes = [cluster.add_node() for _ in range(21 if IS_CONTROL else 18)]

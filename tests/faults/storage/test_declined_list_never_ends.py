@@ -11,8 +11,6 @@ import itertools
 import signal
 import time
 
-import pytest
-
 from harness.cluster import GROUP_SIZE, Cluster
 from harness.fault_test import IS_CONTROL, assert_no_bug, log_message
 from harness.footage import MIB
@@ -43,7 +41,6 @@ def select_ranges(cluster):
     return max(candidates, key=lambda candidate: len(candidate[1]))
 
 
-@pytest.mark.known_bug
 def test_declined_list_never_ends(directory):
     cluster = Cluster(directory, slot_count=SLOT_COUNT)
     for _ in range(7):

@@ -7,8 +7,6 @@ uploaded. In the control the inodes stay free.
 import itertools
 import time
 
-import pytest
-
 from harness.cluster import Cluster
 from harness.fault_test import IS_CONTROL, BrokenPromiseError, log_message
 from harness.faulty_disk import mount_tmpfs
@@ -26,7 +24,6 @@ def exhaust_inodes(directory):
             return
 
 
-@pytest.mark.known_bug
 def test_enospc_with_free_blocks(directory):
     cluster = Cluster(directory)
     for _ in range(7):

@@ -7,8 +7,6 @@ ENOSPC. A file is then uploaded. In the control the program fills the disk once 
 import threading
 import time
 
-import pytest
-
 from harness.cluster import Cluster
 from harness.fault_test import IS_CONTROL, assert_no_bug, log_message
 from harness.faulty_disk import fill_disk, mount_small_disk
@@ -18,7 +16,6 @@ REPAIR_TIMEOUT_S = 630
 RETRY_INTERVAL_S = 0.002
 
 
-@pytest.mark.known_bug
 def test_full_disk_never_hands_off(directory):
     cluster = Cluster(directory)
     other_nodes = [cluster.add_node() for _ in range(11)]

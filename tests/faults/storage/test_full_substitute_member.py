@@ -7,8 +7,6 @@ of the 16 nodes are killed. In the control that node has 2 GiB too.
 import signal
 import time
 
-import pytest
-
 from harness.cluster import GROUP_SIZE, Cluster
 from harness.fault_test import IS_CONTROL, BrokenPromiseError, log_message
 from harness.footage import MIB
@@ -17,7 +15,6 @@ REPAIR_TIMEOUT_S = 630
 FAILED_INDICES = range(3, 11)
 
 
-@pytest.mark.known_bug
 def test_full_substitute_member(directory):
     cluster = Cluster(directory)
     for _ in range(16):
