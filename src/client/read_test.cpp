@@ -93,7 +93,6 @@ TEST_F(ReadTest, ABurstOfReadsFillsASlowLinkWithoutDuplicates) {
   for (const UploadedChunk& chunk : chunks)
     fetches.push_back(process->client.fetch_chunk(chunk.address));
   const TimePoint start_time = world.get_time();
-  if (getenv("XD")) spdlog::set_level(spdlog::level::debug);  // XX
   for (const auto& payload : world.run_task(gather(process->context.loop, std::move(fetches))))
     EXPECT_TRUE(payload);
   EXPECT_LT(to_seconds(world.get_time() - start_time), 1.15 * 100 * kMiB / kRate);
@@ -224,6 +223,17 @@ TEST_F(ReadTest, AChunkWhoseHoldersCannotBeAskedIsNotMissing) {
   const auto probe = world.run_task(process->client.probe_chunk(address, challenge));
   ASSERT_FALSE(probe);
   EXPECT_TRUE(is_temporary(probe.error().code));
+}
+
+TEST_F(ReadTest, AProbeWaitsForASilentHolderOutsideTheGroup) {
+  const Host* const holder = &move_last_copy_to_farthest_node().host;
+  const TimePoint end_time = world.get_time() + 15s;
+  world.get_network().set_partition(
+      [this, holder, end_time](const Host& source, const Host& target) {
+        return (&source == holder || &target == holder) && world.get_time() < end_time;
+      });
+  const auto probe = world.run_task(process->client.probe_chunk(address, challenge));
+  EXPECT_FALSE(probe.value().holders.empty());
 }
 
 // Makes the ledger's beacon describe a network in which every real node is implausibly far.

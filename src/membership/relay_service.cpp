@@ -35,9 +35,12 @@ size_t RelayService::count_reservations() const {
 Task<Result<wire::ReserveRelayResponse>> RelayService::reserve_relay(
     const wire::ReserveRelayRequest& request, IncomingRequest& incoming) {
   CO_RETURN_IF_ERROR(view_.identify_node(request.sender_record(), incoming.peer_key));
+  // A leaving node remains a relay only while no other node can be one.
+  const bool is_replaceable =
+      view_.get_own_record()->state == NodeState::kLeaving &&
+      !std::ranges::all_of(view_.table.get_index().get_records(), &NodeRecord::is_relayed);
   if (!view_.context.get_parameters().allows_relayed_nodes ||
-      !self_check_.get_state().is_dialable() ||
-      view_.get_own_record()->state == NodeState::kLeaving) {
+      !self_check_.get_state().is_dialable() || is_replaceable) {
     co_return make_error(ErrorCode::kUnavailable, "this node does not serve as a relay");
   }
   std::erase_if(reservations_, [&](const auto& entry) {

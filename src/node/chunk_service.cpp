@@ -56,6 +56,9 @@ Task<Result<Payload>> ChunkService::read_range(ChunkAddress address,
     if (payload) co_return transfer::slice_payload(*payload, offset, length);
     if (!may_copy || payload.error().code != ErrorCode::kBusy) co_return payload;
   }
+  // A reader keeps waiting for a busy group, so a node must not be busy for a chunk that it lacks.
+  if (co_await replication::contains_chunk(replicator.get_store(), address) == false)
+    co_return make_error(ErrorCode::kUnavailable, "the chunk is not stored");
   CO_ASSIGN_OR_RETURN(auto permit, co_await replicator.reserve_block(incoming.peer_key, length));
   CO_ASSIGN_OR_RETURN(const StoredChunk chunk,
                       co_await replicator.read_for_proof(address, incoming.peer_key));
@@ -68,17 +71,6 @@ Task<Result<Payload>> ChunkService::read_range(ChunkAddress address,
 Task<Result<Reply<wire::FetchChunkResponse>>> ChunkService::fetch_chunk(
     const wire::FetchChunkRequest& request, IncomingRequest& incoming) {
   CO_ASSIGN_OR_RETURN(const auto address, parse_id<ChunkAddress>(request.address(), "address"));
-  auto reply = co_await serve_chunk(address, request, incoming);
-  // A reader keeps waiting for a busy group, so a node must not be busy for a chunk that it lacks.
-  if (!reply && reply.error().code == ErrorCode::kBusy &&
-      co_await replication::contains_chunk(context_.replicator.get_store(), address) == false) {
-    co_return make_error(ErrorCode::kUnavailable, "the node does not have the chunk");
-  }
-  co_return reply;
-}
-
-Task<Result<Reply<wire::FetchChunkResponse>>> ChunkService::serve_chunk(
-    ChunkAddress address, const wire::FetchChunkRequest& request, const IncomingRequest& incoming) {
   if (request.length() > 0) {
     CO_ASSIGN_OR_RETURN(Payload payload, co_await read_range(address, request, incoming));
     if (request.offset() == 0) ++context_.statistics.served_chunk_count;

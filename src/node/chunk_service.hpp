@@ -15,9 +15,6 @@ class ChunkService {
 
   Task<Result<Reply<wire::FetchChunkResponse>>> fetch_chunk(const wire::FetchChunkRequest& request,
                                                             IncomingRequest& incoming);
-  Task<Result<Reply<wire::FetchChunkResponse>>> serve_chunk(ChunkAddress address,
-                                                            const wire::FetchChunkRequest& request,
-                                                            const IncomingRequest& incoming);
   // The concurrent ranges of one chunk and reader share one disk read and one share of the pool.
   Task<Result<Payload>> read_shared_chunk(ChunkAddress address, const IncomingRequest& incoming);
   // Slow readers can hold all shares for whole chunks for minutes. A block is then copied out of

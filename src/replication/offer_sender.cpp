@@ -33,6 +33,8 @@ Task<std::vector<OfferResult>> OfferSender::send_offers(std::vector<Offer> offer
 }
 
 Task<> OfferSender::offer_to_peer(PeerOffers offers, OfferKind kind) {
+  // The members of a chunk then get it at different times, and the later ones from the first.
+  if (kind == OfferKind::kHandoff) std::ranges::shuffle(offers.chunks, context_.random);
   wire::OfferChunksRequest request;
   for (const auto& [address, result] : offers.chunks) request.add_addresses(address.to_bytes());
   const auto reply = co_await call_rpc(context_.transport, get_destination(*offers.peer), request,

@@ -85,6 +85,12 @@ TEST_P(LeavingSource, IsReadAfterItsDirectoryNodesHaveRestartedOrFailed) {
   EXPECT_TRUE(read_chunk(network, address));
 }
 
+TEST_P(LeavingSource, IsReadWhileAllNodesAreLeaving) {
+  for (const Machine& machine : network.nodes) machine.get_node()->start_leaving();
+  network.world.run_for(5min);
+  EXPECT_TRUE(read_chunk(network, address));
+}
+
 INSTANTIATE_TEST_SUITE_P(Firewalls, LeavingSource,
                          testing::Values(sim::Firewall::kOpen, sim::Firewall::kDrop));
 
@@ -148,6 +154,19 @@ TEST(Source, AnUnreachableNodePushesASearchedChunkFirst) {
   std::ignore = read_chunk(network, address);
   network.world.run_for(30s);
   EXPECT_TRUE(read_chunk(network, address));
+}
+
+TEST(Source, ItsHandoffKeepsTheBandwidthBoundOfRepair) {
+  TestNetwork network(12);
+  Machine& holder = network.nodes.back();
+  holder.get_node()->start_leaving();
+  network.world.run_for(10s);
+  holder.host.is_online = false;
+  for (int index = 0; index < 300; ++index) store_chunk(network, holder);
+  holder.host.link.up_bytes_per_second = kMiB;
+  holder.host.is_online = true;
+  restart_node(holder);
+  EXPECT_TRUE(network.wait_until_repaired(300s * 13 / 10 + 1min));
 }
 
 // The rate of the holder's uplink in KiB/s.

@@ -7,8 +7,6 @@ names in random order, so the test starts several networks at once.
 
 import time
 
-import pytest
-
 from harness.fault_test import IS_CONTROL, BrokenPromiseError, log_message
 from harness.name_server import NameServer
 from harness.programs import wait_until
@@ -18,7 +16,6 @@ NETWORK_COUNT = 5
 JOIN_TIMEOUT_S = 180
 
 
-@pytest.mark.known_bug
 def test_bootstrap_node_adopts_loopback_address(stack, directory):
     networks = []
     for network_index in range(NETWORK_COUNT):

@@ -10,8 +10,6 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.firewalled_cluster import FirewalledCluster
 from harness.footage import MIB
@@ -20,7 +18,6 @@ from harness.programs import run_json_command, wait_until
 FILE_COUNT = 8
 
 
-@pytest.mark.known_bug
 def test_leaving_holders_are_not_asked(directory):
     cluster = FirewalledCluster(directory)
     holders = [cluster.add_node() for _ in range(3)]

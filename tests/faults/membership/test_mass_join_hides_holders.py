@@ -8,8 +8,6 @@ runs a minute later. No node fails. In the control the network has section_depth
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from harness.fault_test import IS_CONTROL, assert_no_bug, log_message
 from harness.programs import wait_until
 from harness.routed_network import RoutedNetwork
@@ -18,7 +16,6 @@ FILE_COUNT = 30
 READ_COUNT = 6
 
 
-@pytest.mark.known_bug
 def test_mass_join_hides_holders(stack, directory):
     network = RoutedNetwork(stack, directory, section_depth=0 if IS_CONTROL else 1)
     identities = network.register_identities(43)

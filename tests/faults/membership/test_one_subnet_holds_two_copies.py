@@ -7,8 +7,6 @@ A dialable node and a relayed one are in 11.5.0.0/24. The relayed node's NAT has
 import json
 import time
 
-import pytest
-
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.footage import MIB, write_random_file
 from harness.namespaces import PublicNetwork
@@ -19,7 +17,6 @@ def list_chunks(namespace, node):
     return set(json.loads(page)["addresses"])
 
 
-@pytest.mark.known_bug
 def test_one_subnet_holds_two_copies(stack, directory):
     network = PublicNetwork(stack, directory, {"positions": 16, "status_listen": "127.0.0.1:0"})
     router = network.internet.add_child("11.5.0")

@@ -6,8 +6,6 @@ In the control one of the three survives.
 
 import time
 
-import pytest
-
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.programs import wait_until
 from harness.routed_network import RoutedNetwork
@@ -15,7 +13,6 @@ from harness.routed_network import RoutedNetwork
 MAX_CHANGE_COUNT = 20
 
 
-@pytest.mark.known_bug
 def test_relayed_section_depth_livelock(stack, directory):
     network = RoutedNetwork(stack, directory, section_depth=1, slot_count=64)
     identities = network.register_identities(41)

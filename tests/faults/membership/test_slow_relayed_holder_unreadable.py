@@ -10,8 +10,6 @@ import shutil
 import subprocess
 import time
 
-import pytest
-
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.firewalled_cluster import FirewalledCluster
 from harness.footage import MIB
@@ -23,7 +21,6 @@ MAX_SENT_MIB = 2.25 * FILE_MIB
 TIMEOUT_S = 1200
 
 
-@pytest.mark.known_bug
 def test_slow_relayed_holder_unreadable(directory):
     cluster = FirewalledCluster(directory)
     others = [cluster.add_node() for _ in range(4)]

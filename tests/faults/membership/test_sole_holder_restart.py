@@ -7,8 +7,6 @@ file.
 
 import time
 
-import pytest
-
 from harness.fault_test import IS_CONTROL, BrokenPromiseError, log_message
 from harness.programs import wait_until
 from harness.routed_network import RoutedNetwork
@@ -16,7 +14,6 @@ from harness.routed_network import RoutedNetwork
 RECOVERY_TIMEOUT_S = 240
 
 
-@pytest.mark.known_bug
 def test_sole_holder_restart(stack, directory):
     network = RoutedNetwork(stack, directory)
     survivor, *others = [network.add_node() for _ in range(5)]

@@ -14,7 +14,6 @@ import subprocess
 import threading
 import time
 
-import pytest
 from nacl.signing import SigningKey
 
 from harness import wire
@@ -80,7 +79,6 @@ def accept_connections(context: ssl.SSLContext, listener: socket.socket) -> None
         threading.Thread(target=serve_connection, args=arguments, daemon=True).start()
 
 
-@pytest.mark.known_bug
 def test_relay_with_port_zero_aborts_nodes(directory, stack):
     rules = f"""table ip test {{
         chain output {{ type nat hook output priority -100;

@@ -6,14 +6,11 @@ the link for 240 s. In the control one node stays.
 
 import time
 
-import pytest
-
 from harness.cluster import Cluster
 from harness.fault_test import IS_CONTROL, BrokenPromiseError, log_message
 from harness.footage import MIB
 
 
-@pytest.mark.known_bug
 def test_all_holders_leaving_unreadable(directory):
     cluster = Cluster(directory)
     nodes = [cluster.add_node() for _ in range(5)]

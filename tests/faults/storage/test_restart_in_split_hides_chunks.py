@@ -10,8 +10,6 @@ import itertools
 import signal
 import time
 
-import pytest
-
 from harness.cluster import Cluster
 from harness.fault_test import IS_CONTROL, assert_no_bug, log_message
 from harness.footage import MIB
@@ -22,7 +20,6 @@ MIN_SECTION_SIZE = 38
 OBSERVATION_S = 300
 
 
-@pytest.mark.known_bug
 def test_restart_in_split_hides_chunks(directory):
     cluster = Cluster(directory, slot_count=16)
     sections = []
