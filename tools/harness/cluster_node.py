@@ -31,6 +31,10 @@ class ClusterNode(NodeProcess):
     def status_url(self) -> str:
         return f"http://{self.settings['status_listen']}"
 
+    def build_command(self, *arguments: object) -> list[str]:
+        program, *words = super().build_command(*arguments)
+        return [f"{program}-dishonest" if "behavior" in self.settings else program, *words]
+
     def start_process(self, **settings: object) -> None:
         self.settings |= settings
         self.start()
@@ -93,6 +97,15 @@ def scan_segments(node: ClusterNode) -> set[str]:
             if hashlib.sha256(payload).digest() == header[28:]:
                 addresses.add(header[28:].hex())
     return addresses
+
+
+def corrupt_chunks(node: ClusterNode, size: int) -> None:
+    """Overwrites the first block of each stored chunk of `size` bytes."""
+    for path in node.data_directory.glob("chunks/*.segment"):
+        with path.open("r+b") as file:
+            while header := file.read(BLOCK_SIZE):
+                if header.startswith(b"LKCH") and int.from_bytes(header[24:28]) == size:
+                    file.write(bytes(BLOCK_SIZE))
 
 
 def get_read_bytes(node: ClusterNode) -> int:

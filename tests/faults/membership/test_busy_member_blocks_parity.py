@@ -9,25 +9,13 @@ import time
 
 import pytest
 
+from harness.cluster_node import corrupt_chunks
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.firewalled_cluster import FirewalledCluster
 from harness.footage import MIB
 from harness.programs import wait_until
 
-BLOCK_SIZE = 4096
 TAIL_SIZE = 300_000
-
-
-def corrupt_tail_chunk(node):
-    for path in node.data_directory.glob("chunks/*.segment"):
-        data = path.read_bytes()
-        for offset in range(0, len(data), BLOCK_SIZE):
-            if data[offset : offset + 4] == b"LKCH" and data[
-                offset + 24 : offset + 28
-            ] == TAIL_SIZE.to_bytes(4, "big"):
-                with path.open("r+b") as file:
-                    file.seek(offset + BLOCK_SIZE)
-                    file.write(bytes(BLOCK_SIZE))
 
 
 @pytest.mark.known_bug
@@ -45,20 +33,16 @@ def test_busy_member_blocks_parity(directory):
         "every chunk has 5 copies",
         0.5,
     )
-    nodes[-1].stop()
+    nodes[-1].stop_process()
     if not IS_CONTROL:
-        nodes[-1].command[:1] = [
-            str(PROGRAM_DIRECTORY / "larkspur-node-dishonest"),
-            "--behavior=endless-busy",
-        ]
-        nodes[-1].start()
+        nodes[-1].start_process(behavior="endless-busy")
         cluster.wait_until_active()
     for node in nodes:
-        corrupt_tail_chunk(node)
+        corrupt_chunks(node, TAIL_SIZE)
     start_time = time.monotonic()
-    exit_status, output = client.try_command("get", link, cluster.directory / "copy")
+    outcome = client.try_command("get", link, cluster.directory / "copy")
     assert_no_bug(
-        exit_status != 0,
-        f"get exits with {exit_status} after {time.monotonic() - start_time:.0f} s: "
-        f"{output.get('error')}",
+        outcome.exit_status != 0,
+        f"get exits with {outcome.exit_status} after {time.monotonic() - start_time:.0f} s: "
+        f"{outcome.output.get('error')}",
     )

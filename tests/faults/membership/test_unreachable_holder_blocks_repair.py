@@ -9,25 +9,13 @@ import time
 
 import pytest
 
+from harness.cluster_node import corrupt_chunks
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.firewalled_cluster import FirewalledCluster
 from harness.footage import MIB
 from harness.programs import wait_until
 
-BLOCK_SIZE = 4096
 TAIL_SIZE = 300_000
-
-
-def corrupt_tail_chunk(node):
-    for path in node.data_directory.glob("chunks/*.segment"):
-        data = path.read_bytes()
-        for offset in range(0, len(data), BLOCK_SIZE):
-            if data[offset : offset + 4] == b"LKCH" and data[
-                offset + 24 : offset + 28
-            ] == TAIL_SIZE.to_bytes(4, "big"):
-                with path.open("r+b") as file:
-                    file.seek(offset + BLOCK_SIZE)
-                    file.write(bytes(BLOCK_SIZE))
 
 
 @pytest.mark.known_bug
@@ -48,11 +36,11 @@ def test_unreachable_holder_blocks_repair(directory):
     if not IS_CONTROL:
         cluster.set_cut_pairs(list_partition_pairs([client], nodes[-1:]))
     for node in nodes:
-        corrupt_tail_chunk(node)
+        corrupt_chunks(node, TAIL_SIZE)
     start_time = time.monotonic()
-    exit_status, output = client.try_command("repair", link)
+    outcome = client.try_command("repair", link)
     assert_no_bug(
-        exit_status != 0,
-        f"repair exits with {exit_status} after {time.monotonic() - start_time:.0f} s: "
-        f"{output.get('error')}",
+        outcome.exit_status != 0,
+        f"repair exits with {outcome.exit_status} after {time.monotonic() - start_time:.0f} s: "
+        f"{outcome.output.get('error')}",
     )
