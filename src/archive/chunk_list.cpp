@@ -80,6 +80,49 @@ class ChunkWalk {
   ArchiveReader reader_;
 };
 
+// Remembers the addresses whose fetch has failed.
+class RecordingSource final : public ChunkSource {
+ public:
+  explicit RecordingSource(ChunkSource& source) : source_(source) {}
+
+  Task<Result<Payload>> fetch_chunk(ChunkAddress address) override {
+    Result<Payload> chunk = co_await source_.fetch_chunk(address);
+    if (!chunk) failed_addresses_.insert(address);
+    co_return chunk;
+  }
+  Task<Result<>> restore_chunk(ChunkAddress address, Payload chunk) override {
+    failed_addresses_.erase(address);
+    return source_.restore_chunk(address, std::move(chunk));
+  }
+
+  const std::set<ChunkAddress>& get_failed_addresses() const { return failed_addresses_; }
+
+ private:
+  ChunkSource& source_;
+  std::set<ChunkAddress> failed_addresses_;
+};
+
+using BlockSet = std::set<std::pair<ChunkAddress, CipherKey>>;
+
+// Reads those directories of `link` that are available, and have a block that is not yet `visited`.
+Task<Result<>> visit_new_directories(ArchiveReader& reader, Link link, BlockSet& visited) {
+  Result<Entry> root = co_await reader.open_entry({link, ""});
+  if (!root && is_missing_chunk(root.error().code)) co_return {};
+  if (!root) co_return std::unexpected(root.error());
+  TreeCursor cursor(reader, *std::move(root));
+  while (true) {
+    const auto item = co_await cursor.read_next();
+    if (!item && is_missing_chunk(item.error().code)) continue;
+    if (!item) co_return std::unexpected(item.error());
+    if (!*item) co_return {};
+    const Entry& entry = (*item)->entry;
+    if (entry.metadata.type != EntryType::kDirectory) continue;
+    const size_t visited_count = visited.size();
+    for (const Span& span : entry.spans) visited.emplace(span.slice.chunk.address, span.slice.key);
+    if (visited.size() == visited_count) cursor.skip_directory();
+  }
+}
+
 }  // namespace
 
 Task<Result<ChunkList>> list_chunks(EventLoop& loop, ChunkSource& source, LinkPath location,
@@ -88,9 +131,12 @@ Task<Result<ChunkList>> list_chunks(EventLoop& loop, ChunkSource& source, LinkPa
   const auto add_address = [&](const ChunkAddress& address, const Slice& /*slice*/) {
     addresses.insert(address);
   };
-  ChunkWalk walk(loop, source, add_address, std::move(on_file));
+  RecordingSource recorder(source);
+  ChunkWalk walk(loop, recorder, add_address, std::move(on_file));
   CO_ASSIGN_OR_RETURN(auto manifest_error, co_await walk.visit_location(std::move(location)));
-  co_return ChunkList{{addresses.begin(), addresses.end()}, std::move(manifest_error)};
+  co_return ChunkList{{addresses.begin(), addresses.end()},
+                      std::move(manifest_error),
+                      recorder.get_failed_addresses()};
 }
 
 Task<Result<SliceMap>> find_slices(EventLoop& loop, ChunkSource& source, LinkPath location,
@@ -101,6 +147,23 @@ Task<Result<SliceMap>> find_slices(EventLoop& loop, ChunkSource& source, LinkPat
   };
   ChunkWalk walk(loop, source, add_slice, {});
   CO_RETURN_IF_ERROR(co_await walk.visit_location(std::move(location)));
+  co_return slices;
+}
+
+Task<Result<SliceMap>> list_replaced_chunks(EventLoop& loop, ChunkSource& source, Link link,
+                                            std::vector<Link> earlier_links) {
+  SliceMap slices;
+  ArchiveReader reader(loop, source, [&](const Slice& block) {
+    slices.try_emplace({CipherKey(), block.chunk.address}, block);
+    if (block.mirror) slices.try_emplace({CipherKey(), block.mirror->address}, block);
+  });
+  BlockSet visited;
+  CO_RETURN_IF_ERROR(co_await visit_new_directories(reader, link, visited));
+  const SliceMap current = std::exchange(slices, {});
+  for (const Link& earlier : earlier_links) {
+    CO_RETURN_IF_ERROR(co_await visit_new_directories(reader, earlier, visited));
+  }
+  std::erase_if(slices, [&](const auto& item) { return current.contains(item.first); });
   co_return slices;
 }
 

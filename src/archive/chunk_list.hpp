@@ -11,6 +11,7 @@ struct ChunkList {
   std::vector<ChunkAddress> addresses;  // Distinct and sorted.
   // Why a manifest chunk could not be read. It is listed, but the chunks below it are unknown.
   std::optional<Error> manifest_error;
+  std::set<ChunkAddress> unfetched_addresses;  // The manifest chunks that no node has supplied.
 };
 
 // Receives a file and those of its pieces that the manifest still names.
@@ -28,5 +29,10 @@ using SliceMap = std::map<std::pair<CipherKey, ChunkAddress>, Slice>;
 // ChunkLoader::rebuild_chunk can use: one for each stripe of which the chunk is a member.
 Task<Result<SliceMap>> find_slices(EventLoop& loop, ChunkSource& source, LinkPath location,
                                    std::set<ChunkAddress> addresses);
+
+// Returns the chunks of the directories that only the `earlier_links` of the project `link` have,
+// and their mirrors. Links that were shared before an addition lead through them.
+Task<Result<SliceMap>> list_replaced_chunks(EventLoop& loop, ChunkSource& source, Link link,
+                                            std::vector<Link> earlier_links);
 
 }  // namespace larkspur

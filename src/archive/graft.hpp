@@ -25,6 +25,9 @@ class GraftPoint {
   Task<Result<bool>> restore_addition(const CipherKey& secret_key, Entry entry,
                                       Link expected) const;
 
+  // Makes the link differ from that of another tree with the same entries.
+  void set_root_time(FileTime time) { directories_.front().metadata.modification_time = time; }
+
  private:
   struct Directory {
     Metadata metadata;

@@ -1,11 +1,13 @@
 #include "archive/repair.hpp"
 
-#include "archive/chunk_list.hpp"
 #include "archive/range_reader.hpp"
 #include "archive/tree_writer.hpp"
 
 namespace larkspur {
 namespace {
+
+// Beyond one for each stored chunk. More failures than that are an outage, not a bad group.
+constexpr size_t kMaxFailedChunkCount = 4;
 
 Task<Result<PayloadBuffer>> read_stored_pieces(ArchiveReader& reader, std::vector<FilePiece> pieces,
                                                uint32_t size) {
@@ -49,28 +51,40 @@ Task<Result<Link>> add_stored_tree(TreeWriter& writer, ArchiveReader& reader, En
   co_return co_await writer.finish_manifest();
 }
 
-// Returns the addresses that it has stored. Stripes overlap, so a chunk that one has rebuilt may be
-// the one that another lacked.
+}  // namespace
+
+// Stripes overlap, so a chunk that one has rebuilt may be the one that another lacked.
 Task<Result<std::set<ChunkAddress>>> restore_slices(EventLoop& loop, ChunkSource& source,
                                                     const SliceMap& slices) {
   ChunkLoader loader(loop, source);
   std::set<ChunkAddress> restored;
+  std::map<ChunkAddress, Error> errors;
   for (bool has_progressed = true; std::exchange(has_progressed, false);) {
     for (const auto& [key, slice] : slices) {
       const ChunkAddress& address = key.second;
       if (restored.contains(address)) continue;
       const Result<Payload> chunk = co_await loader.rebuild_chunk(slice, address);
       if (!chunk && is_missing_chunk(chunk.error().code)) continue;
-      if (!chunk) co_return std::unexpected(chunk.error());
-      CO_RETURN_IF_ERROR(co_await source.restore_chunk(address, *chunk));
+      Result<> result;
+      if (chunk) {
+        result = co_await source.restore_chunk(address, *chunk);
+      } else {
+        result = std::unexpected(chunk.error());
+      }
+      if (!result) {
+        errors.insert_or_assign(address, result.error());
+        if (errors.size() > kMaxFailedChunkCount + restored.size())
+          co_return std::unexpected(result.error());
+        continue;
+      }
+      errors.erase(address);
       restored.insert(address);
       has_progressed = true;
     }
   }
+  if (!errors.empty()) co_return std::unexpected(errors.begin()->second);
   co_return restored;
 }
-
-}  // namespace
 
 Task<Result<std::vector<ChunkAddress>>> restore_missing_chunks(EventLoop& loop, ChunkSource& source,
                                                                LinkPath location,

@@ -2,11 +2,16 @@
 
 #include <set>
 
-#include "archive/reader.hpp"
+#include "archive/chunk_list.hpp"
 #include "archive/writer.hpp"
 
 // Gives a stored upload its full redundancy, without its source.
 namespace larkspur {
+
+// Rebuilds and stores as many of the chunks of `slices` as it can, and returns their addresses. An
+// error of one chunk, other than too many missing ones, is returned after the others are stored.
+Task<Result<std::set<ChunkAddress>>> restore_slices(EventLoop& loop, ChunkSource& source,
+                                                    const SliceMap& slices);
 
 // Rebuilds the `missing` data, parity and manifest chunks of `location`, and stores them again.
 // Returns those that too many other chunks are missing for.

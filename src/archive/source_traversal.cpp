@@ -149,6 +149,7 @@ SystemResult<> SourceTraversal::examine_entry(SourceEntry& entry,
 
 SystemResult<> SourceTraversal::inspect_file(const SourceEntry& file, uint64_t file_system_id) {
   ASSIGN_OR_RETURN(const auto handle, platform::open_file(file.path, FileAccess::kReadRegular));
+  RETURN_IF_ERROR(platform::track_mapped_writes(handle));
   if (!inspected_file_system_ids_.insert(file_system_id).second) return {};
   const auto devices = platform::list_cached_devices(handle);
   if (devices) return {};

@@ -107,6 +107,9 @@ FileMode get_umask();
 SystemResult<> sync_durably(const FileHandle& file);
 // Starts to write the range to the device, so that a later sync has less to do.
 void start_writeback(const FileHandle& file, uint64_t offset, uint64_t size);
+// Makes the next store through a mapping update the file's times, which Linux does only for a page
+// that is not modified already.
+SystemResult<> track_mapped_writes(const FileHandle& file);
 // Writes the modified pages of the range, and drops the range from the page cache, except for pages
 // that a process maps. A `size` of 0 extends to the end of the file.
 SystemResult<> evict_cached_pages(const FileHandle& file, uint64_t offset = 0, uint64_t size = 0);

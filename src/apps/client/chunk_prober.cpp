@@ -11,6 +11,8 @@ constexpr size_t kMaxConcurrentProbeCount = 8192;
 constexpr Duration kMinSettleInterval = 1s;
 constexpr Duration kMaxSettleInterval = 30s;
 constexpr int kWaitedTimePerInterval = 8;
+// More doubtful chunks than this are an outage, which is worth a wait rather than their rebuilding.
+constexpr size_t kMaxDoubtfulCount = 1024;
 
 Json format_node_ids(const std::vector<NodeId>& ids) {
   Json array = Json::array();
@@ -64,7 +66,7 @@ std::optional<ChunkCopies> ChunkProber::find_result(const ChunkAddress& address)
 }
 
 std::set<ChunkAddress> ChunkProber::take_missing_addresses() {
-  std::set<ChunkAddress> missing;
+  std::set<ChunkAddress> missing = std::exchange(doubtful_addresses_, {});
   for (const auto& [address, copies] : results_) {
     if (copies && copies->count == 0) missing.insert(address);
   }
@@ -73,16 +75,32 @@ std::set<ChunkAddress> ChunkProber::take_missing_addresses() {
   return missing;
 }
 
+Task<Result<std::optional<ChunkProbe>>> ChunkProber::try_probe(
+    ChunkAddress address, std::optional<ChunkChallenge> challenge) {
+  Result<ChunkProbe> probe = co_await session_.get_client().probe_chunk(address, challenge);
+  if (probe) co_return *std::move(probe);
+  const ErrorCode code = probe.error().code;
+  if (!collects_doubtful_ || !is_temporary(code) || code == ErrorCode::kLedgerUnavailable ||
+      code == ErrorCode::kNetworkUnreachable || doubtful_addresses_.size() >= kMaxDoubtfulCount) {
+    co_return std::unexpected(probe.error());
+  }
+  doubtful_addresses_.insert(address);
+  co_return std::nullopt;
+}
+
 Task<> ChunkProber::run_probe(ChunkAddress address, std::optional<ChunkChallenge> challenge) {
   EventLoop& loop = session_.get_loop();
   const TimePoint start_time = loop.get_time();
   while (!error_) {
     const auto probe = co_await session_.get_retry_policy().run_with_retries(
-        [&] { return session_.get_client().probe_chunk(address, challenge); });
+        [&] { return try_probe(address, challenge); });
     if (!probe) {
       error_ = probe.error();
-    } else if (is_replicated(*probe) || loop.get_time() >= settle_deadline_) {
-      add_result(address, *probe);
+      failed_address_ = address;
+    } else if (!*probe) {
+      co_return;
+    } else if (is_replicated(**probe) || loop.get_time() >= settle_deadline_) {
+      add_result(address, **probe);
       co_return;
     } else {
       co_await wait_for_replication(start_time);

@@ -34,8 +34,13 @@ class ChunkProber {
   const ProbeSummary& get_summary() const { return summary_; }
   // Returns nullopt unless a probe of `address` has finished.
   std::optional<ChunkCopies> find_result(const ChunkAddress& address) const;
-  // Returns the addresses without a holder, which start_probe then probes again.
+  // Returns the addresses without a holder and the doubtful ones, which start_probe then probes
+  // again.
   std::set<ChunkAddress> take_missing_addresses();
+  // While set, a chunk whose holders cannot all be asked is doubtful, instead of being an error.
+  void set_collects_doubtful(bool value) { collects_doubtful_ = value; }
+  // Returns the chunk whose probe has caused the error of wait_for_summary.
+  const ChunkAddress& get_failed_address() const { return failed_address_; }
   // From now on, each finished probe advances the session's progress.
   void enable_progress() { has_progress_ = true; }
   // From now on, a chunk that start_probe is given also yields a challenge for a second round.
@@ -45,6 +50,9 @@ class ChunkProber {
 
  private:
   Task<> run_probe(ChunkAddress address, std::optional<ChunkChallenge> challenge);
+  // Returns nullopt for a doubtful chunk.
+  Task<Result<std::optional<ChunkProbe>>> try_probe(ChunkAddress address,
+                                                    std::optional<ChunkChallenge> challenge);
   // Sleeps before a repeated probe, and shows the reason in the progress meanwhile.
   Task<> wait_for_replication(TimePoint first_probe_time);
   bool is_replicated(const ChunkProbe& probe) const;
@@ -59,7 +67,10 @@ class ChunkProber {
   std::map<ChunkAddress, ChunkChallenge> unused_challenges_;
   std::map<ChunkAddress, std::optional<ChunkCopies>> results_;  // Of the started probes.
   ProbeSummary summary_;
+  bool collects_doubtful_ = false;
+  std::set<ChunkAddress> doubtful_addresses_;
   std::optional<Error> error_;
+  ChunkAddress failed_address_;
   TaskScope probes_;
 };
 

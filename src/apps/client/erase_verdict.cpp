@@ -1,7 +1,5 @@
 #include "apps/client/erase_verdict.hpp"
 
-#include <spdlog/spdlog.h>
-
 #include <ranges>
 
 #include "apps/client/path_output.hpp"
@@ -15,8 +13,6 @@ namespace larkspur::client_app {
 namespace {
 
 constexpr size_t kMaxDescribedOmissionCount = 20;
-// The verdict does not depend on its own record, so a silent ledger must not delay it for long.
-constexpr Duration kVerdictRecordTimeout = 10s;
 
 Task<Result<>> compare_source(Session& session, ChunkProber& prober, mhl::TreeHasher& hasher,
                               LinkPath location, const SourceSnapshot& source,
@@ -83,20 +79,8 @@ Task<Result<>> check_upload(Session& session, ChunkProber& prober, const LinkPat
 
 Task<> publish_verdict(Session& session, Catalog& catalog, const LinkPath& location,
                        const SourceSnapshot& source, bool is_safe) {
-  const auto upload = catalog.get_index().find_link(location.link.to_text());
-  if (!upload) co_return;
-  const wire::Verdict verdict = record_verdict(session, upload->link(), location.path,
-                                               is_safe ? "safe_to_erase" : "not_safe_to_erase",
-                                               is_safe ? source.get_omissions().size() : 0);
-  const auto set_verdict = [&](wire::CatalogEntry& entry) -> Result<> {
-    *entry.mutable_verdict() = verdict;
-    return {};
-  };
-  const Result<> result =
-      co_await run_with_timeout(session.get_loop(), kVerdictRecordTimeout,
-                                catalog.modify_upload(upload->link(), set_verdict));
-  if (!result)
-    spdlog::warn("`ls` on other computers will not show this verdict: {}", result.error().message);
+  return record_verdict(session, catalog, location, is_safe ? "safe_to_erase" : "not_safe_to_erase",
+                        is_safe ? source.get_omissions().size() : 0);
 }
 
 // Returns nullopt for an omission that does not deny the verdict.
@@ -217,6 +201,7 @@ Task<Result<>> EraseVerdict::check_source(CommandOutput& output) {
   Result<> result = co_await check_upload(session_, prober_, location_, source_, output);
   if (result && !options_.trusts_cache) result = check_uncached(source_);
   if (result) result = co_await catalog_.replicate_link(location_.link);
+  if (result) result = co_await source_.check_unchanged(session_.get_loop());
   co_await publish_verdict(session_, catalog_, location_, source_, result.has_value());
   if (!result) co_return result;
   // This comes last, because a camera or another program may have written to the source meanwhile.

@@ -1,5 +1,6 @@
 #include "apps/client/repair_command.hpp"
 
+#include "apps/client/earlier_links.hpp"
 #include "apps/client/location.hpp"
 #include "apps/client/path_output.hpp"
 #include "apps/client/source_upload.hpp"
@@ -15,7 +16,10 @@ namespace {
 Task<Result<TreeProbe>> restore_chunks(Session& session, const LinkPath& location,
                                        CommandOutput& output) {
   ChunkProber prober(session, false, 0s);
+  // Rebuilding a chunk needs no proof of its loss.
+  prober.set_collects_doubtful(true);
   CO_ASSIGN_OR_RETURN(TreeProbe probe, co_await probe_tree(session, prober, location));
+  prober.set_collects_doubtful(false);
   uint64_t restored_count = 0;
   if (const std::set<ChunkAddress> missing = prober.take_missing_addresses(); !missing.empty()) {
     session.get_progress().start_phase("rebuilding");
@@ -32,8 +36,7 @@ Task<Result<TreeProbe>> restore_chunks(Session& session, const LinkPath& locatio
   output.text +=
       fmt::format("Stored {} again, at no cost.\n", format_count(restored_count, "lost chunk"));
   report_probe(probe, output);
-  if (session.has_account())
-    record_verdict(session, location.link.to_text(), location.path, probe.chunks.get_result());
+  co_await record_probe_verdict(session, location, probe.chunks);
   co_return probe;
 }
 
@@ -74,8 +77,21 @@ Task<Result<>> repair_upload(Session& session, const LinkPath& location, Command
   co_return co_await add_parity(session, location, output);
 }
 
+// Repairs what leads to `upload`: its catalog record on the nodes, and its earlier links.
+Task<Result<>> repair_references(Session& session, Catalog& catalog,
+                                 const wire::CatalogEntry& upload, const Link& link) {
+  CO_ASSIGN_OR_RETURN(const SliceMap missing,
+                      co_await probe_earlier_links(session, catalog.get_index(), upload));
+  CO_ASSIGN_OR_RETURN(const auto restored,
+                      co_await restore_slices(session.get_loop(), session, missing));
+  CO_RETURN_IF_ERROR(co_await catalog.replicate_link(link));
+  if (restored.size() == missing.size()) co_return {};
+  co_return make_error(ErrorCode::kUnavailable, "{} of its earlier links cannot be rebuilt now",
+                       format_count(missing.size() - restored.size(), "chunk"));
+}
+
 Task<Result<>> repair_catalog(Session& session) {
-  CO_ASSIGN_OR_RETURN(const Catalog catalog, co_await Catalog::open_synchronized(session));
+  CO_ASSIGN_OR_RETURN(Catalog catalog, co_await Catalog::open_synchronized(session));
   const std::vector<wire::CatalogEntry> uploads = catalog.get_index().list_uploads();
   const std::vector<std::string> names = list_unique_names(uploads);
   Report& report = session.get_report();
@@ -84,7 +100,12 @@ Task<Result<>> repair_catalog(Session& session) {
   for (size_t index = 0; index < uploads.size(); ++index) {
     CO_ASSIGN_OR_RETURN(const LinkPath location, LinkPath::from_text(uploads[index].link()));
     CommandOutput output;
-    const Result<> result = co_await repair_upload(session, location, output);
+    Result<> result = co_await repair_upload(session, location, output);
+    if (result || result.error().code != ErrorCode::kNetworkUnreachable) {
+      const Result<> references =
+          co_await repair_references(session, catalog, uploads[index], location.link);
+      if (result) result = references;
+    }
     set_name_member(output.json, "name", names[index]);
     report.add_item(output.json, fmt::format("'{}':\n{}", escape_text(names[index]), output.text));
     if (result) continue;

@@ -9,6 +9,8 @@
 namespace larkspur::client_app {
 namespace {
 
+constexpr int kMaxListingCount = 5;
+
 Digest compute_fingerprint(const std::vector<Slice>& pieces) {
   std::string ranges;
   for (const Slice& piece : pieces) {
@@ -28,6 +30,17 @@ void count_results(const ChunkProber& prober, const std::vector<ChunkAddress>& a
     if (!copies->is_replicated)
       ++(copies->count == 0 ? counts.missing_count : counts.under_replicated_count);
   }
+}
+
+// Returns whether the holders prove a manifest chunk that could not be fetched a moment ago.
+Task<Result<bool>> has_returned_chunk(ChunkProber& prober, const ChunkList& list) {
+  for (const ChunkAddress& address : list.unfetched_addresses)
+    co_await prober.start_probe(address, {});
+  CO_RETURN_IF_ERROR(co_await prober.wait_for_summary());
+  co_return std::ranges::any_of(list.unfetched_addresses, [&](const ChunkAddress& address) {
+    const std::optional<ChunkCopies> copies = prober.find_result(address);
+    return copies && copies->count > 0;
+  });
 }
 
 }  // namespace
@@ -83,8 +96,19 @@ Task<Result<TreeProbe>> probe_tree(Session& session, ChunkProber& prober, LinkPa
                            {.is_complete = listed_size == size}});
     file_addresses.emplace_back(addresses.begin(), addresses.end());
   };
-  CO_ASSIGN_OR_RETURN(const ChunkList list, co_await list_chunks(session.get_loop(), session,
-                                                                 std::move(location), add_file));
+  // A failed fetch may be an outage. Only the holders' answers show that the manifest is damaged.
+  ChunkList list;
+  for (int listing_count = 1;; ++listing_count) {
+    CO_ASSIGN_OR_RETURN(list,
+                        co_await list_chunks(session.get_loop(), session, location, add_file));
+    if (!list.manifest_error) break;
+    if (options.shows_progress) session.get_progress().start_phase("probing");
+    CO_ASSIGN_OR_RETURN(const bool has_returned, co_await has_returned_chunk(prober, list));
+    if (!has_returned) break;
+    if (listing_count == kMaxListingCount) co_return std::unexpected(*list.manifest_error);
+    probe.files.clear();
+    file_addresses.clear();
+  }
 
   std::vector<ChunkAddress> sample;
   std::ranges::sample(list.addresses, std::back_inserter(sample),
@@ -96,7 +120,14 @@ Task<Result<TreeProbe>> probe_tree(Session& session, ChunkProber& prober, LinkPa
     prober.enable_progress();
   }
   for (const ChunkAddress& address : sample) co_await prober.start_probe(address, {});
-  CO_ASSIGN_OR_RETURN(probe.summary, co_await prober.wait_for_summary());
+  Result<ProbeSummary> summary = co_await prober.wait_for_summary();
+  for (size_t index = 0; !summary && index < probe.files.size(); ++index) {
+    if (!std::ranges::binary_search(file_addresses[index], prober.get_failed_address())) continue;
+    summary.error().message +=
+        fmt::format("; so '{}' was not checked", probe.files[index].get_shown_path());
+    break;
+  }
+  CO_ASSIGN_OR_RETURN(probe.summary, summary);
 
   probe.manifest_error = list.manifest_error;
   probe.chunks.is_complete = !list.manifest_error;

@@ -152,8 +152,9 @@ Task<Catalog::Change> UploadDestination::compute_project_entry(const SavedSource
   project.set_unix_time_s(to_unix_seconds(session_.get_loop().get_unix_time()));
   project.set_size(project.size() + source.size);
   project.set_chunk_count(project.chunk_count() + source.chunk_count);
-  // A verdict on the whole project does not cover the new source.
-  if (project.verdict().path().empty()) project.clear_verdict();
+  // A verdict on the whole project does not cover the new source, but its damage remains.
+  if (project.verdict().path().empty() && project.verdict().result() != "damaged")
+    project.clear_verdict();
   co_return project;
 }
 

@@ -3,16 +3,23 @@
 #include <map>
 #include <string>
 
-#include "apps/client/session.hpp"
+#include "apps/client/catalog.hpp"
+#include "apps/client/tree_probe.hpp"
 #include "core/hash.hpp"
 #include "wire/home.pb.h"
 
 // What the home keeps of the verifications that it has run.
 namespace larkspur::client_app {
 
-// Replaces the verdict of `link` by one of the present time, and returns that.
-wire::Verdict record_verdict(Session& session, const std::string& link, const std::string& path,
-                             std::string_view result, uint64_t skipped_count = 0);
+// Sets the verdict that `ls` shows for the upload of `location`, if it is listed. A good `result`
+// counts only if that part has not grown since its link. "damaged" stays until a result that is not
+// sampled covers its path, and like a verdict on a source it is also recorded in the catalog.
+Task<> record_verdict(Session& session, Catalog& catalog, LinkPath location, std::string result,
+                      uint64_t skipped_count = 0, bool is_sampled = false);
+Task<> record_probe_verdict(Session& session, Catalog& catalog, LinkPath location,
+                            const ChunkCounts& chunks);
+// As above, if the session has an account.
+Task<> record_probe_verdict(Session& session, LinkPath location, ChunkCounts chunks);
 // By link.
 Task<Result<std::map<std::string, wire::Verdict>>> read_verdicts(StateDatabase& state);
 

@@ -1,5 +1,6 @@
 #include "apps/client/verify.hpp"
 
+#include "apps/client/earlier_links.hpp"
 #include "apps/client/erase_verdict.hpp"
 #include "apps/client/location.hpp"
 #include "apps/client/path_output.hpp"
@@ -43,8 +44,7 @@ Task<Result<>> verify_link(Session& session, const VerifyOptions& options,
   report_probe(probe, output);
   Json& files = output.json["files"] = Json::array();
   for (const ProbedFile& file : probe.files) files.push_back(format_file(file));
-  if (session.has_account())
-    record_verdict(session, location.link.to_text(), location.path, probe.chunks.get_result());
+  co_await record_probe_verdict(session, location, probe.chunks);
   if (options.report_path) {
     // The argument may be the link, which the report must not reveal.
     const auto root = co_await session.get_reader().open_entry(location);
@@ -61,7 +61,7 @@ class CatalogVerification {
       : session_(session), options_(options), report_(report) {}
 
   Task<Result<>> verify_uploads() {
-    CO_ASSIGN_OR_RETURN(const Catalog catalog, co_await Catalog::open_synchronized(session_));
+    CO_ASSIGN_OR_RETURN(Catalog catalog, co_await Catalog::open_synchronized(session_));
     const std::vector<wire::CatalogEntry> uploads = catalog.get_index().list_uploads();
     const std::vector<std::string> names = list_unique_names(uploads);
     uint64_t probe_count = 0;
@@ -74,7 +74,7 @@ class CatalogVerification {
 
     TaskScope tasks(session_.get_loop());
     for (size_t index = 0; index < uploads.size() && outcome_; ++index) {
-      tasks.spawn(keep_first_error(verify_upload(uploads[index], names[index])));
+      tasks.spawn(keep_first_error(verify_upload(catalog, uploads[index], names[index])));
       co_await tasks.wait_until_fewer_than(kMaxConcurrentUploadCount);
     }
     co_await tasks.wait_for_all();
@@ -95,8 +95,19 @@ class CatalogVerification {
     if (outcome_) outcome_ = result;
   }
 
+  Task<Result<>> verify_earlier_links(const Catalog& catalog, const wire::CatalogEntry& upload) {
+    CO_ASSIGN_OR_RETURN(const SliceMap missing,
+                        co_await probe_earlier_links(session_, catalog.get_index(), upload));
+    if (missing.empty()) co_return {};
+    co_return make_error(
+        ErrorCode::kUnavailable,
+        "no node proved possession of {} of its earlier links; run `larkspur repair --all`",
+        format_count(missing.size(), "chunk"));
+  }
+
   // An upload whose holders cannot be asked is "not_checked", and does not stop the others.
-  Task<Result<>> verify_upload(const wire::CatalogEntry& upload, const std::string& name) {
+  Task<Result<>> verify_upload(Catalog& catalog, const wire::CatalogEntry& upload,
+                               const std::string& name) {
     CO_ASSIGN_OR_RETURN(const LinkPath location, LinkPath::from_text(upload.link()));
     ChunkProber prober(session_, false, 0s);
     prober.enable_progress();
@@ -108,7 +119,14 @@ class CatalogVerification {
     const TreeProbe probe =
         probed.value_or(TreeProbe{.chunks = {.chunk_count = upload.chunk_count()}});
     const ChunkCounts& chunks = probe.chunks;
-    if (probed) record_verdict(session_, upload.link(), "", chunks.get_result());
+    if (probed) {
+      const Semaphore::Permit permit = co_await catalog_lock_.acquire();
+      co_await record_probe_verdict(session_, catalog, location, chunks);
+    }
+    if (result) {
+      const Result<> earlier = co_await verify_earlier_links(catalog, upload);
+      if (!earlier) failures_.add_failure(name, earlier.error());
+    }
     totals_ += chunks;
 
     Json item;
@@ -127,6 +145,7 @@ class CatalogVerification {
   const VerifyOptions& options_;
   VerificationReport& report_;
   Result<> outcome_;
+  Semaphore catalog_lock_{session_.get_loop(), 1};
   ChunkCounts totals_;
   FailureList failures_;
 };

@@ -95,6 +95,11 @@ void start_writeback(const FileHandle& file, uint64_t offset, uint64_t size) {
                   SYNC_FILE_RANGE_WRITE);
 }
 
+SystemResult<> track_mapped_writes(const FileHandle& file) {
+  return check_call(sync_file_range(get_descriptor(file), 0, 0,
+                                    SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE));
+}
+
 SystemResult<> evict_cached_pages(const FileHandle& file, uint64_t offset, uint64_t size) {
   constexpr unsigned kWriteAndWait =
       SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;

@@ -39,6 +39,9 @@ SystemResult<> sync_durably(const FileHandle& file) {
 // macOS starts to write each completed cluster of pages by itself.
 void start_writeback(const FileHandle& /*file*/, uint64_t /*offset*/, uint64_t /*size*/) {}
 
+// macOS updates the times only when it writes the page.
+SystemResult<> track_mapped_writes(const FileHandle& /*file*/) { return {}; }
+
 SystemResult<> evict_cached_pages(const FileHandle& file, uint64_t offset, uint64_t size) {
   const SystemResult<FileStatus> status = get_status(file);
   if (!status) return std::unexpected(status.error());

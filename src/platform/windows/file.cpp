@@ -206,6 +206,9 @@ SystemResult<> sync_durably(const FileHandle& file) {
 // The cache manager's lazy writer starts within a second.
 void start_writeback(const FileHandle& /*file*/, uint64_t /*offset*/, uint64_t /*size*/) {}
 
+// Windows has no such call. FileAccess::kReadUncached fails while a writable mapping exists.
+SystemResult<> track_mapped_writes(const FileHandle& /*file*/) { return {}; }
+
 // Windows has no such call, and needs none: FILE_FLAG_NO_BUFFERING writes the modified pages of the
 // range and then reads the device, and the pages of a failed write stay modified.
 SystemResult<> evict_cached_pages(const FileHandle& /*file*/, uint64_t /*offset*/,

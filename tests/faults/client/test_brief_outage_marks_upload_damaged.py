@@ -8,8 +8,6 @@ import base64
 import json
 import subprocess
 
-import pytest
-
 from harness.devnet import list_stored_addresses, run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import write_random_file
@@ -27,7 +25,6 @@ def reject_client_connections(nodes):
     subprocess.run(["nft", table], check=True)
 
 
-@pytest.mark.known_bug
 def test_brief_outage_marks_upload_damaged(stack, directory):
     devnet = stack.enter_context(
         run_devnet(directory / "network", NODE_COUNT, group_size=3, standby_count=0)

@@ -4,8 +4,6 @@ The triggers are an addition to the project, and a sample that omits the lost ch
 In the control, neither runs.
 """
 
-import pytest
-
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.footage import MIB, write_random_file
@@ -24,7 +22,6 @@ def record_damage(client):
     require_condition(get_verdict(client) == "damaged", "a full verify records 'damaged'")
 
 
-@pytest.mark.known_bug
 def test_damaged_verdict_is_replaced(stack, directory):
     devnet = stack.enter_context(
         run_devnet(directory / "network", 3, group_size=3, standby_count=0)

@@ -3,14 +3,11 @@
 In the control, the first directory is not verified again after the addition.
 """
 
-import pytest
-
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.footage import write_random_file
 
 
-@pytest.mark.known_bug
 def test_earlier_link_verdict_covers_project(stack, directory):
     devnet = stack.enter_context(
         run_devnet(directory / "network", 3, group_size=3, standby_count=0)

@@ -6,8 +6,6 @@ In the control, no card is added after `share`.
 
 import base64
 
-import pytest
-
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import write_random_file
@@ -16,7 +14,6 @@ from harness.formats import corrupt_all_copies
 NO_RETRIES = ("--retry-for", 0)
 
 
-@pytest.mark.known_bug
 def test_repair_all_skips_shared_links(stack, directory):
     devnet = stack.enter_context(
         run_devnet(directory / "network", 3, group_size=3, standby_count=0)

@@ -6,8 +6,6 @@ In the control, there is no rule.
 
 import subprocess
 
-import pytest
-
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.footage import MIB, write_random_file
@@ -24,7 +22,6 @@ def reject_client_connections(endpoint):
     subprocess.run(["nft", table], check=True)
 
 
-@pytest.mark.known_bug
 def test_unreachable_holder_stops_repair(stack, directory):
     devnet = stack.enter_context(run_devnet(directory / "network", 7))
     client = devnet.client
