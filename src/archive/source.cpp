@@ -4,6 +4,7 @@
 
 #include "archive/link.hpp"
 #include "core/async.hpp"
+#include "core/hash.hpp"
 
 namespace larkspur {
 namespace {
@@ -69,6 +70,7 @@ Task<Result<SourceSnapshot>> SourceSnapshot::scan_tree(EventLoop& loop, std::fil
     }
     snapshot.file_count_ += entry->metadata.type == EntryType::kFile ? 1 : 0;
     snapshot.tail_size_ += entry->size % kPieceSize;
+    snapshot.anchor_count_ += is_pack_anchor(entry->metadata.name, entry->size) ? 1 : 0;
     snapshot.fingerprints_.push_back(entry->fingerprint);
   }
   snapshot.resolved_root_ = walker.traversal_->get_resolved_root();
@@ -92,6 +94,12 @@ Task<Result<>> SourceSnapshot::check_unchanged(EventLoop& loop) const {
     if (!entry) co_return make_changed_error({.path = root_.string()});
     CO_RETURN_IF_ERROR(check_entry(index, *entry));
   }
+}
+
+bool is_pack_anchor(std::string_view name, uint64_t size) {
+  constexpr uint64_t kMeanAnchorDistance = 32 * kMiB;
+  const Digest digest = compute_sha256({encode_big_endian(size), name});
+  return digest.get_prefix() % kMeanAnchorDistance < size % kPieceSize;
 }
 
 }  // namespace larkspur

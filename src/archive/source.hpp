@@ -35,6 +35,7 @@ class SourceSnapshot {
   uint64_t get_file_count() const { return file_count_; }
   // Returns the total size of the files' tails.
   uint64_t get_tail_size() const { return tail_size_; }
+  uint64_t get_anchor_count() const { return anchor_count_; }
   const SourceFindings& get_findings() const { return findings_; }
   const std::vector<Omission>& get_omissions() const { return findings_.omissions; }
 
@@ -51,6 +52,7 @@ class SourceSnapshot {
   uint64_t size_ = 0;
   uint64_t file_count_ = 0;
   uint64_t tail_size_ = 0;
+  uint64_t anchor_count_ = 0;
   std::vector<uint64_t> fingerprints_;
   SourceFindings findings_;
   bool has_user_data_ = false;
@@ -72,5 +74,9 @@ class SourceWalker {
   std::shared_ptr<SourceTraversal> traversal_;
   std::vector<SourceEntry> batch_;  // In reverse order.
 };
+
+// An anchor starts a new pack, whatever precedes it. An added or resized file therefore shifts
+// the packs only up to the next anchor, and a second upload does not pay for the later ones.
+bool is_pack_anchor(std::string_view name, uint64_t size);
 
 }  // namespace larkspur

@@ -19,14 +19,6 @@ constexpr uint64_t kStripeRestartSize = 2 * kGiB;
 
 // A tail that does not fit is split between two packs, unless that would save less than this.
 constexpr uint32_t kMinSplitSize = 16 * kKiB;
-constexpr uint64_t kMeanAnchorDistance = 32 * kMiB;
-
-// An anchor starts a new pack, whatever precedes it. An added or resized file therefore shifts
-// the packs only up to the next anchor, and a second upload does not pay for the later ones.
-bool is_pack_anchor(std::string_view name, uint64_t size) {
-  const Digest digest = compute_sha256({encode_big_endian(size), name});
-  return digest.get_prefix() % kMeanAnchorDistance < size % kPieceSize;
-}
 
 Task<Result<PayloadBuffer>> return_piece(PayloadBuffer piece) { co_return piece; }
 

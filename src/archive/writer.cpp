@@ -104,8 +104,10 @@ Task<Result<Link>> write_stream(WriteContext context, std::shared_ptr<const File
 }
 
 uint64_t estimate_max_chunk_count(const SourceSnapshot& snapshot) {
-  // Anchors and unfilled packs add about 3% to the tails.
-  const uint64_t data_count = (snapshot.get_size() + snapshot.get_tail_size() / 4) / kPieceSize + 3;
+  // Anchors and unfilled packs add about 3% to the tails, unless many files share an anchor's name.
+  const uint64_t unused_size =
+      std::max(snapshot.get_tail_size() / 4, snapshot.get_anchor_count() * kPieceSize);
+  const uint64_t data_count = (snapshot.get_size() + unused_size) / kPieceSize + 3;
   // Any other pack or stripe, and any manifest chunk or mirror but the last, covers at least this
   // many steps.
   constexpr uint64_t kMinStepsPerChunk = 24;

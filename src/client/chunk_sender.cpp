@@ -16,12 +16,28 @@ constexpr Duration kOverloadForwardTimeout = 30s;
 constexpr Duration kMaxForwardTimeout = 1min;
 constexpr Duration kTrialInterval = 4s;
 constexpr double kMaxBusyShare = 0.25;
+constexpr Duration kKeptLeadLifetime = 5s;
 
 }  // namespace
 
+ChunkSender::QueueEntry::QueueEntry(ChunkSender& sender, const ChunkAddress& base_address)
+    : sender_(sender), count_(*sender.queued_chunks_.try_acquire()), base_address_(base_address) {
+  if (auto kept = sender.kept_leads_.extract(base_address)) failed_lead_ = std::move(kept.mapped());
+}
+
 Task<> ChunkSender::QueueEntry::wait_for_payment_turn(const GroupView& view) {
-  lead_ = {};
-  lead_ = co_await sender_.window_.acquire_lead(needs_relayed_member(view));
+  if (!lead_) lead_ = co_await sender_.window_.acquire_lead(needs_relayed_member(view));
+}
+
+void ChunkSender::QueueEntry::record_failed_delivery() {
+  if (!failed_lead_) failed_lead_ = sender_.window_.overcommit_lead();
+}
+
+void ChunkSender::QueueEntry::keep_lead_for_retry() {
+  if (!failed_lead_) return;
+  sender_.kept_leads_[base_address_] = *std::move(failed_lead_);
+  sender_.kept_lead_timer_.schedule(kKeptLeadLifetime,
+                                    [&leads = sender_.kept_leads_] { leads.clear(); });
 }
 
 void ChunkSender::QueueEntry::leave_queue() {
@@ -39,14 +55,14 @@ ChunkSender::ChunkSender(ClientContext context, GroupCaller& caller, Coordinator
       inputs_(context.loop, std::numeric_limits<uint32_t>::max()),
       queued_chunks_(context.loop, std::numeric_limits<uint32_t>::max()) {}
 
-Task<Result<bool>> ChunkSender::send_chunk(Job job) {
+Task<Result<>> ChunkSender::refresh_view(const Job& job) {
   if (job.is_view_stale) {
     job.queue_entry.leave_queue();
     CO_RETURN_IF_ERROR(co_await caller_.look_up_group(job.view, job.retry));
     if (job.payload.get_size() > kMaxSmallChunkSize || job.retry.get_retry_count() > 0)
       co_await poll_members(job.view, job.retry);
   }
-  co_return co_await run_delivery(job);
+  co_return {};
 }
 
 bool ChunkSender::needs_relayed_member(const GroupView& view) {

@@ -12,18 +12,28 @@ class ChunkSender {
   // A chunk's position in the queue for the client's link, from before its quotes.
   class QueueEntry {
    public:
-    explicit QueueEntry(ChunkSender& sender)
-        : sender_(sender), count_(*sender.queued_chunks_.try_acquire()) {}
+    QueueEntry(ChunkSender& sender, const ChunkAddress& base_address);
 
     // Returns once the link will take the chunk within seconds, so that an interrupted upload has
-    // paid for little that is not saved.
+    // paid for little that is not saved. A chunk whose quotes have expired keeps its turn.
     Task<> wait_for_payment_turn(const GroupView& view);
+    void release_payment_turn() { lead_ = {}; }
     void leave_queue();
+    // From now on the chunk counts toward the lead until it is saved, so that failures admit no
+    // further payments.
+    void record_failed_delivery();
+    // Passes that share of the lead to the next entry of the chunk, if one comes within seconds.
+    void keep_lead_for_retry();
+    // Counts how often each coordinator has failed this chunk, other than by being busy.
+    int& get_failure_count(const NodeId& id) { return failure_counts_[id]; }
 
    private:
     ChunkSender& sender_;
     Semaphore::Permit count_;
-    Semaphore::Permit lead_;
+    std::optional<Semaphore::Permit> lead_;
+    ChunkAddress base_address_;
+    std::optional<Semaphore::Permit> failed_lead_;
+    std::map<NodeId, int> failure_counts_;
   };
 
   struct Job {
@@ -39,8 +49,10 @@ class ChunkSender {
 
   // See Client::announce_input.
   Semaphore::Permit announce_input() { return *inputs_.try_acquire(); }
+  // Looks up the group and its receipts again if job.is_view_stale.
+  Task<Result<>> refresh_view(const Job& job);
   // Makes one attempt, and succeeds once view.is_saved(). Returns whether it sent the payload.
-  Task<Result<bool>> send_chunk(Job job);
+  Task<Result<bool>> run_delivery(const Job& job);
   Task<> wait_for_memory_stall() const { return window_.wait_for_memory_stall(); }
   Duration estimate_queue_delay() const { return window_.estimate_queue_delay(); }
 
@@ -53,7 +65,6 @@ class ChunkSender {
   // queued chunks, so that it is not among an upload's last ones.
   static bool needs_relayed_member(const GroupView& view);
 
-  Task<Result<bool>> run_delivery(const Job& job);
   // Returns whether the nodes' links are the bottleneck, so that a further route only adds load.
   bool is_network_overloaded() const;
   Duration compute_forward_timeout() const;
@@ -82,6 +93,8 @@ class ChunkSender {
   // These two only count.
   Semaphore inputs_;
   Semaphore queued_chunks_;
+  std::map<ChunkAddress, Semaphore::Permit> kept_leads_;
+  Timer kept_lead_timer_{context_.loop};
 };
 
 }  // namespace larkspur::client

@@ -5,6 +5,13 @@
 #include "core/coverage_probe.hpp"
 
 namespace larkspur::client {
+namespace {
+
+// Each takes seconds. So many in a row have a common cause, such as a ledger that refuses all
+// quotes.
+constexpr int kMaxTimeoutCount = 16;
+
+}  // namespace
 
 ChunkUpload::ChunkUpload(Context context, const ChunkAddress& address, Payload payload)
     : context_(context), content_(address, std::move(payload), context.options.variants) {
@@ -34,8 +41,9 @@ void ChunkUpload::handle_payment(Result<PaymentOutcome> outcome) {
 }
 
 void ChunkUpload::handle_comparison(const Result<>& other_groups) {
-  const Error error = std::get<ComparingGroups>(state_).error;
-  if (other_groups && content_.advance_variant()) {
+  const auto [error, is_timeout] = std::get<ComparingGroups>(state_);
+  if (other_groups && is_timeout) ++timeout_count_;
+  if (other_groups && timeout_count_ < kMaxTimeoutCount && content_.advance_variant()) {
     record_coverage<"upload.next_variant">();
     start_variant();
   } else if (other_groups) {
@@ -97,18 +105,20 @@ void ChunkUpload::handle_unpaid_chunk(const Paying& paying, const Error& ledger_
     return;
   }
   if (paying.agreement) view_->clear_quotes();
+  const bool is_final = error.code == ErrorCode::kPriceTooHigh ||
+                        (error.code == ErrorCode::kUnavailable && paying.is_final) ||
+                        error.code == ErrorCode::kNetworkFull;
   const bool is_persistent =
-      error.code == ErrorCode::kPriceTooHigh ||
-      context_.retry.get_elapsed_time() >= AttestationHistory::kAttestationDeadline ||
-      (error.code == ErrorCode::kUnavailable && paying.is_final);
+      is_final || context_.retry.get_elapsed_time() >= AttestationHistory::kAttestationDeadline;
   if (is_persistent && error.code != ErrorCode::kNetworkUnreachable) {
-    state_ = ComparingGroups{error};
+    state_ = ComparingGroups{error, !is_final};
   } else {
     retry_from(Quoting{}, error);
   }
 }
 
 void ChunkUpload::start_delivery() {
+  final_payment_ = {*view_->get_payment(), false, view_->get_address()};
   if (const auto& callback = context_.options.on_final_address) {
     callback(content_.get_reference(), view_->get_payment()->price);
   }

@@ -35,6 +35,7 @@ class ChunkUpload {
   // Find out whether other groups have an acceptable price, while this one has `error`.
   struct ComparingGroups {
     Error error;
+    bool is_timeout = false;
   };
   // Bring the payload to a majority of the group.
   struct Delivering {
@@ -62,6 +63,8 @@ class ChunkUpload {
   const VariantCursor& get_content() const { return content_; }
   // A change of the variant replaces the view.
   GroupView& get_view() { return *view_; }
+  // Returns the payment once it has fixed the variant.
+  const std::optional<PaymentOutcome>& get_final_payment() const { return final_payment_; }
   Duration take_retry_delay() { return std::exchange(retry_delay_, 0s); }
 
   // `agreement` is an error if the group has no price, or one above the cap.
@@ -86,6 +89,8 @@ class ChunkUpload {
   std::optional<GroupView> view_;
   State state_;
   SavedChunk saved_;
+  std::optional<PaymentOutcome> final_payment_;
+  int timeout_count_ = 0;  // Of the variants that were left only because their time had passed.
   Duration retry_delay_{};
 };
 

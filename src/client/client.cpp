@@ -76,6 +76,16 @@ Task<Result<SavedChunk>> Client::save_paid_chunk(ChunkAddress address, Payload p
   return components_->uploader.save_paid_chunk(address, std::move(payload), std::move(proof));
 }
 
+void Client::stop_payments() { components_->uploader.get_payer().stop_payments(); }
+
+Task<> Client::settle_payments(Duration timeout) {
+  return components_->uploader.get_payer().settle_payments(timeout);
+}
+
+Amount Client::get_unconfirmed_amount() const {
+  return components_->uploader.get_payer().get_unconfirmed_amount();
+}
+
 Task<Result<CostEstimate>> Client::estimate_cost(uint64_t chunk_count) {
   return components_->costs.estimate_cost(chunk_count);
 }

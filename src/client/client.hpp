@@ -36,7 +36,8 @@ class Client {
 
   // Returns once a majority of the group of one of the chunk's variants has signed receipts.
   // `payload` is variant 0, and `address` its SHA-256. A chunk that is already paid, as any
-  // variant, is not paid again, nor a saved one sent again.
+  // variant, is not paid again, nor a saved one sent again. After a failure, a repeated call
+  // keeps the address that it has passed to SaveOptions::on_final_address.
   //
   // kNoAgreement means that the chunk is unpaid, and that no variant's group can take it. The other
   // errors are kOverloaded, kNetworkFull, kNetworkUnreachable, kUnavailable, kLedgerUnavailable,
@@ -48,8 +49,16 @@ class Client {
   Task<Result<SavedChunk>> save_paid_chunk(ChunkAddress address, Payload payload,
                                            std::optional<wire::Signed> proof = {});
 
+  // Sends no further payment to the ledger.
+  void stop_payments();
+  // Waits until the ledger has answered the payments that were sent, so that the statistics have
+  // them.
+  Task<> settle_payments(Duration timeout);
+  // Returns the sum of the payments that were sent, and that the ledger has not answered.
+  Amount get_unconfirmed_amount() const;
+
   // Estimates the cost of `chunk_count` unpaid chunks from free quotes. Fails with kPriceTooHigh if
-  // most sampled groups exceed the price cap.
+  // all sampled groups exceed the price cap.
   Task<Result<CostEstimate>> estimate_cost(uint64_t chunk_count);
   // Asks the ledger whether any variant of a chunk is paid. It costs nothing.
   Task<Result<PaymentStatus>> find_payment(ChunkAddress address, Payload payload,

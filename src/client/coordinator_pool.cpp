@@ -12,6 +12,8 @@ constexpr double kUnresponsiveCostFactor = 16;
 constexpr double kStandbyCostFactor = 1.3;
 // In bytes per second. It is about the harmonic mean of volunteers' uplinks.
 constexpr uint64_t kDefaultSendRate = 3 * kMiB;
+// A rate is an unsigned claim. It counts up to this multiple of the next highest one.
+constexpr uint64_t kMaxRateFactor = 8;
 
 }  // namespace
 
@@ -42,9 +44,19 @@ std::vector<PeerSelector::Choice> CoordinatorPool::list_transfer_choices(const G
         standby, kStandbyCostFactor * (view.has_failed(standby->id) ? kUnresponsiveCostFactor : 1));
   }
   const uint64_t byte_count = (context_.get_parameters().group_size - 1) * kMaxChunkSize;
-  for (PeerSelector::Choice& choice : choices) {
+  const auto get_rate = [&](const PeerSelector::Choice& choice) {
     const uint64_t rate = send_rates_[choice.record->id];
-    choice.service_duration = Duration(1s) * byte_count / (rate > 0 ? rate : kDefaultSendRate);
+    return rate > 0 ? rate : kDefaultSendRate;
+  };
+  std::vector<uint64_t> rates{kDefaultSendRate};
+  std::ranges::transform(choices, std::back_inserter(rates), get_rate);
+  std::ranges::sort(rates, std::greater());
+  for (PeerSelector::Choice& choice : choices) {
+    // An unresponsive node has reported no rate, and must not seem faster than those that have.
+    const uint64_t rate = choice.cost_factor >= kUnresponsiveCostFactor
+                              ? rates.back()
+                              : std::min(get_rate(choice), kMaxRateFactor * rates[1]);
+    choice.service_duration = Duration(1s) * byte_count / rate;
   }
   return choices;
 }

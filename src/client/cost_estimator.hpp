@@ -11,8 +11,10 @@ class CostEstimator {
 
   // Fails with kPriceTooHigh above the price cap.
   Result<> check_price(Amount price) const;
-  // Succeeds if most groups of the network currently agree on a price within the cap, so that a
-  // chunk's failure to get one is specific to its group.
+  // The same for the price of a chunk, which also counts as a sample.
+  Result<> accept_price(Amount price);
+  // Succeeds if most groups of the network currently answer, and some agree on a price within the
+  // cap, so that a chunk's failure to get one is specific to its group.
   Task<Result<>> check_other_groups() { return other_groups_.get_or_load(sample_other_groups()); }
 
   // See Client::estimate_cost.
@@ -20,11 +22,15 @@ class CostEstimator {
 
  private:
   Task<Result<>> sample_other_groups();
+  std::vector<Amount> list_acceptable_prices(const Quoter::PriceSample& sample) const;
+  // Extends `sample` until it has an acceptable price, and returns those.
+  Task<Result<std::vector<Amount>>> find_acceptable_prices(Quoter::PriceSample sample);
   Task<Result<Amount>> fetch_balance();
 
   ClientContext context_;
   Quoter& quoter_;
   CachedResult<void> other_groups_;
+  bool has_accepted_price_ = false;  // Since the last sample.
 };
 
 }  // namespace larkspur::client

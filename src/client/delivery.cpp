@@ -1,4 +1,4 @@
-// One attempt of ChunkSender::send_chunk, which runs the routes that its RouteSchedule starts.
+// One attempt of ChunkSender::run_delivery, which runs the routes that its RouteSchedule starts.
 
 #include <spdlog/spdlog.h>
 
@@ -144,11 +144,14 @@ class ChunkSender::Delivery {
          (job_.retry.get_elapsed_time() < kMaxBusyDuration || is_overload_advancing));
     const auto get_preference = [&](const PeerSelector::Choice& choice) {
       const NodeId& id = choice.record->id;
-      if (view_.has_receipt(id)) return view_.has_failed(id) ? 0 : 3;
-      return choice.record->is_relayed() && avoids_relays ? 1 : 2;
+      if (view_.has_receipt(id) && !view_.has_failed(id)) return std::pair(0, 3);
+      // No estimate of a node's speed may select it again before the others have had their turn.
+      const int turn = -job_.queue_entry.get_failure_count(id);
+      if (view_.has_receipt(id)) return std::pair(turn, 0);
+      return std::pair(turn, choice.record->is_relayed() && avoids_relays ? 1 : 2);
     };
     if (choices.empty()) return choices;
-    const int best_preference = get_preference(std::ranges::max(choices, {}, get_preference));
+    const auto best_preference = get_preference(std::ranges::max(choices, {}, get_preference));
     std::erase_if(choices,
                   [&](const auto& choice) { return get_preference(choice) < best_preference; });
     return choices;
@@ -196,6 +199,8 @@ class ChunkSender::Delivery {
       lease.record_success();
       sender_.pool_.add_node(coordinator);
     } else {
+      if (result.error().code != ErrorCode::kBusy)
+        ++job_.queue_entry.get_failure_count(coordinator->id);
       lease.record_error(result.error());
       view_.add_error(coordinator->id, result.error());
     }

@@ -93,6 +93,19 @@ std::vector<NodeStatement> Payer::take_quotes(const ChunkAddress& address) {
   return entry ? std::move(entry.mapped()) : std::vector<NodeStatement>();
 }
 
+Task<> Payer::settle_payments(Duration timeout) {
+  co_await wait_until(context_.loop, order_released_, timeout,
+                      [&] { return get_unconfirmed_amount() == Amount(); });
+}
+
+Amount Payer::get_unconfirmed_amount() const {
+  Amount amount = reserved_amount_;
+  for (const auto& order : queue_) {
+    if (order->agreement) amount -= order->agreement->price;
+  }
+  return amount;
+}
+
 bool Payer::fits_limit(Amount amount) const {
   const std::optional<Amount>& limit = context_.options.max_total;
   return !limit || context_.statistics.paid_amount + reserved_amount_ + amount <= *limit;

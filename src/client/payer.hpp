@@ -29,6 +29,10 @@ class Payer {
   // Returns the quotes of this Payer's charge for `address`, once. They are kept until then,
   // because the call that paid may fail or be cancelled before a later one saves the chunk.
   std::vector<NodeStatement> take_quotes(const ChunkAddress& address);
+  // These are the methods of Client.
+  void stop_payments() { dispatcher_.cancel_all(); }
+  Task<> settle_payments(Duration timeout);
+  Amount get_unconfirmed_amount() const;
 
  private:
   struct Order : PaymentOrder {

@@ -173,5 +173,82 @@ TEST_F(PaymentTest, TheEstimateIsFreeAndCloseToTheCost) {
   EXPECT_NEAR(estimate.expected_amount.value, cost.value, 0.2 * static_cast<double>(cost.value));
 }
 
+// While `is_failing`, it answers each StoreChunk request in place of the node.
+class RefusingTransport final : public ForwardingTransport {
+ public:
+  RefusingTransport(Transport& inner, const bool& is_failing)
+      : ForwardingTransport(inner), is_failing_(is_failing) {}
+
+  Task<Result<CallResult>> call(Destination destination, MethodId method, Message request,
+                                CallOptions options) override {
+    if (is_failing_ && method == Rpc<wire::StoreChunkRequest>::kMethod)
+      co_return std::unexpected(Error{.code = ErrorCode::kDiskFull, .is_answer = true});
+    co_return co_await ForwardingTransport::call(destination, method, std::move(request), options);
+  }
+
+ private:
+  const bool& is_failing_;
+};
+
+TransportWrapper refuse_transfers(const bool& is_failing) {
+  return [&is_failing](NetworkContext context, const NodeIdentity&) {
+    return std::make_unique<RefusingTransport>(context.transport, is_failing);
+  };
+}
+
+TEST_F(PaymentTest, PaymentsStopWhileTransfersFail) {
+  cluster.add_nodes(8);
+  bool is_failing = true;
+  const auto process = cluster.start_client(user, {}, refuse_transfers(is_failing));
+  auto task = upload_file(user.host.loop, process->client, {"file", 200}, variants);
+  task.start();
+  world.run_for(1min);
+  EXPECT_LE(process->client.get_statistics().paid_chunk_count, 64);
+  is_failing = false;
+  ASSERT_TRUE(world.run_until([&] { return task.is_done(); }, 5min));
+  expect_one_payment_per_chunk(task.await_resume().value(), fetch_spent_amount(user));
+}
+
+// The ledger may have been restored, and would then accept another variant.
+TEST_F(PaymentTest, ARepeatedCallKeepsItsAddressWithoutAskingTheLedger) {
+  cluster.add_nodes(8);
+  bool is_failing = true;
+  std::vector<ChunkAddress> paid_addresses;
+  const auto process =
+      cluster.start_client(user,
+                           {.on_chunk_paid = [&](const ChunkAddress& address, Amount,
+                                                 bool) { paid_addresses.push_back(address); }},
+                           refuse_transfers(is_failing));
+  ASSERT_FALSE(try_upload(*process, {"file"}));
+  is_failing = false;
+  const Chunks chunks = upload(*process, {"file"});
+  EXPECT_EQ(paid_addresses, std::vector{chunks.at(0).address});
+}
+
+TEST_F(PaymentTest, AnUploadSucceedsWhileHalfOfTheGroupsAreTooExpensive) {
+  add_nodes(12, {82, 10});
+  for (int run_index = 0; run_index < 10; ++run_index) {
+    const auto process = cluster.start_client(user);
+    EXPECT_EQ(world.run_task(process->client.estimate_cost(20)).value().expected_amount,
+              Amount{2000});
+    EXPECT_EQ(sum_prices(upload(*process, {std::to_string(run_index), 20})), Amount{2000});
+  }
+}
+
+TEST_F(PaymentTest, SettledStatisticsIncludeTheBatchesOfCancelledCalls) {
+  cluster.add_nodes(8);
+  const auto process = cluster.start_client(user);
+  Client& client = process->client;
+  {
+    auto task = upload_file(user.host.loop, client, {"file", 50}, variants);
+    task.start();
+    ASSERT_TRUE(
+        world.run_until([&] { return client.get_unconfirmed_amount() > Amount(); }, 5s, 1ms));
+  }
+  world.run_task(client.settle_payments(30s));
+  EXPECT_GT(client.get_statistics().paid_amount, Amount());
+  EXPECT_EQ(client.get_statistics().paid_amount, fetch_spent_amount(user));
+}
+
 }  // namespace
 }  // namespace larkspur::sim

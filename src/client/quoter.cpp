@@ -84,22 +84,19 @@ Task<Result<>> Quoter::ask_coordinator(GroupView& view, std::vector<PeerSelector
   co_return !result && result.error().is_answer && is_member ? Result<>() : result;
 }
 
-Task<Result<std::vector<Amount>>> Quoter::sample_prices(size_t count, PricePredicate is_enough) {
+Task<Quoter::PriceSample> Quoter::sample_prices(size_t count, PricePredicate is_enough) {
   std::vector<std::optional<Result<Amount>>> results(count);
   Condition finished(context_.loop);
   TaskScope samples(context_.loop);
   for (auto& result : results) samples.spawn(store_result(sample_price(), result, finished));
-  std::vector<Amount> prices;
-  while (!std::ranges::all_of(results, [](const auto& result) { return result.has_value(); }) &&
-         !(is_enough && is_enough(prices))) {
-    co_await finished.wait();
-    prices.clear();
+  while (true) {
+    PriceSample prices;
     for (const auto& result : results) {
-      if (result && *result) prices.push_back(**result);
+      if (result) prices.push_back(*result);
     }
+    if (prices.size() == count || (is_enough && is_enough(prices))) co_return prices;
+    co_await finished.wait();
   }
-  if (prices.empty()) co_return std::unexpected(results.front()->error());
-  co_return prices;
 }
 
 Task<Result<Amount>> Quoter::sample_price() {
@@ -111,6 +108,8 @@ Task<Result<Amount>> Quoter::sample_price() {
     const Result<Agreement> agreement = co_await request_agreement(view, retry);
     if (agreement) co_return agreement->price;
     if (retry.get_retry_count() == kMaxSampleRetryCount) {
+      if (view.has_majority_of_quotes())
+        co_return make_error(ErrorCode::kNoAgreement, "{}", agreement.error().message);
       co_return std::unexpected(to_client_error(agreement.error()));
     }
     CO_RETURN_IF_ERROR(co_await wait_before_retry(context_, retry, agreement.error()));

@@ -10,7 +10,9 @@ namespace larkspur::client {
 // Obtains the price of a group.
 class Quoter {
  public:
-  using PricePredicate = std::function<bool(const std::vector<Amount>&)>;
+  // An error is kNoAgreement if a majority of the group has quoted.
+  using PriceSample = std::vector<Result<Amount>>;
+  using PricePredicate = std::function<bool(const PriceSample&)>;
 
   Quoter(ClientContext context, GroupLocator& locator, GroupCaller& caller, BeaconSource& beacons,
          CoordinatorPool& pool);
@@ -24,9 +26,9 @@ class Quoter {
     return history_.lacks_only_failing_members(view);
   }
 
-  // Returns the prices of the groups of `count` random addresses, omitting those without one.
-  // Fails if none has a price. Ends early if `is_enough` accepts the prices so far.
-  Task<Result<std::vector<Amount>>> sample_prices(size_t count, PricePredicate is_enough = {});
+  // Returns the prices of the groups of `count` random addresses. Ends early if `is_enough` accepts
+  // the results so far.
+  Task<PriceSample> sample_prices(size_t count, PricePredicate is_enough = {});
 
  private:
   // Asks one member to collect the attestations, and a further one whenever no answer comes in

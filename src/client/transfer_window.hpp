@@ -20,6 +20,8 @@ class TransferWindow {
   // The lead is the chunks that the link will take within seconds. A chunk is paid or looked up
   // under this permit, and releases it once it has a slot. A preferred chunk passes the others.
   Task<Semaphore::Permit> acquire_lead(bool is_preferred = false);
+  // For a chunk that returns to the lead because its transfer has failed.
+  Semaphore::Permit overcommit_lead() { return lead_.overcommit_unit(); }
   // Retries are preferred, so that an outage ends within one retry budget.
   Task<Semaphore::Permit> acquire_slot(bool is_preferred);
   // Returns a permit for a further flow of a running transfer, or null if other chunks need the

@@ -31,7 +31,25 @@ Task<Result<SavedChunk>> Uploader::save_chunk(ChunkAddress address, Payload payl
   RetryBudget retry = context_.make_retry_budget(context_.options.retry_budget);
   const ChunkUpload::Context job{context_.get_parameters(), options, retry};
   ChunkUpload upload(job, address, std::move(payload));
-  co_return co_await run_upload(upload, job);
+  if (const auto payment = unsaved_payments_.find(address);
+      payment != unsaved_payments_.end() &&
+      std::holds_alternative<ChunkUpload::Quoting>(upload.get_state())) {
+    CO_RETURN_IF_ERROR(co_await resume_payment(upload, payment->second));
+  }
+  Result<SavedChunk> saved = co_await run_upload(upload, job);
+  if (saved) {
+    unsaved_payments_.erase(address);
+  } else if (upload.get_final_payment()) {
+    unsaved_payments_.emplace(address, *upload.get_final_payment());
+  }
+  co_return saved;
+}
+
+Task<Result<>> Uploader::resume_payment(ChunkUpload& upload, PaymentOutcome payment) {
+  CO_ASSIGN_OR_RETURN(VerifiedBeacon beacon, co_await beacons_.get_beacon());
+  upload.get_view().set_beacon(std::move(beacon));
+  upload.accept_payment(std::move(payment));
+  co_return {};
 }
 
 Task<Result<SavedChunk>> Uploader::save_paid_chunk(ChunkAddress address, Payload payload,
@@ -43,9 +61,8 @@ Task<Result<SavedChunk>> Uploader::save_paid_chunk(ChunkAddress address, Payload
   if (proof) {
     CO_ASSIGN_OR_RETURN(const Amount price,
                         context_.get_codec().verify_payment_proof(*proof, address));
-    CO_ASSIGN_OR_RETURN(VerifiedBeacon beacon, co_await beacons_.get_beacon());
-    upload.get_view().set_beacon(std::move(beacon));
-    upload.accept_payment({Payment{price, *std::move(proof)}, false, address});
+    CO_RETURN_IF_ERROR(
+        co_await resume_payment(upload, {Payment{price, *std::move(proof)}, false, address}));
   }
   co_return co_await run_upload(upload, job);
 }
@@ -72,7 +89,7 @@ Task<Result<SavedChunk>> Uploader::run_upload(ChunkUpload& upload,
   });
 
   const std::string nonce = context_.random.generate_bytes(kNonceSize);
-  ChunkSender::QueueEntry queue_entry(sender_);
+  ChunkSender::QueueEntry queue_entry(sender_, base_address);
   const ChunkUpload::State& state = upload.get_state();
   while (!std::holds_alternative<ChunkUpload::Saved>(state)) {
     if (const Duration delay = upload.take_retry_delay(); delay > 0s) {
@@ -83,15 +100,18 @@ Task<Result<SavedChunk>> Uploader::run_upload(ChunkUpload& upload,
     if (std::holds_alternative<ChunkUpload::Quoting>(state)) {
       CO_RETURN_IF_ERROR(co_await request_quotes(upload, job));
     } else if (const auto* paying = std::get_if<ChunkUpload::Paying>(&state)) {
-      if (paying->agreement) co_await queue_entry.wait_for_payment_turn(upload.get_view());
+      if (paying->agreement) {
+        co_await queue_entry.wait_for_payment_turn(upload.get_view());
+      } else {
+        queue_entry.release_payment_turn();
+      }
       co_await request_payment(upload, job.may_pay);
     } else if (std::holds_alternative<ChunkUpload::ComparingGroups>(state)) {
       upload.handle_comparison(co_await costs_.check_other_groups());
-    } else if (const auto* delivering = std::get_if<ChunkUpload::Delivering>(&state)) {
-      upload.handle_delivery(
-          co_await sender_.send_chunk({upload.get_view(), upload.get_content().get_payload(),
-                                       job.retry, queue_entry, delivering->is_view_stale}));
+    } else if (std::holds_alternative<ChunkUpload::Delivering>(state)) {
+      CO_RETURN_IF_ERROR(co_await deliver_chunk(upload, job, queue_entry));
     } else {
+      queue_entry.keep_lead_for_retry();
       co_return std::unexpected(std::get<ChunkUpload::Failed>(state).error);
     }
   }
@@ -104,6 +124,26 @@ Task<Result<SavedChunk>> Uploader::run_upload(ChunkUpload& upload,
   co_return saved;
 }
 
+Task<Result<>> Uploader::deliver_chunk(ChunkUpload& upload, const ChunkUpload::Context& job,
+                                       ChunkSender::QueueEntry& queue_entry) {
+  GroupView& view = upload.get_view();
+  const ChunkSender::Job delivery{
+      view, upload.get_content().get_payload(), job.retry, queue_entry,
+      std::get<ChunkUpload::Delivering>(upload.get_state()).is_view_stale};
+  const Result<> refreshed = co_await sender_.refresh_view(delivery);
+  if (refreshed && !view.is_saved() && job.options.prepare_transfer)
+    CO_RETURN_IF_ERROR(co_await job.options.prepare_transfer(view.get_address()));
+  Result<bool> is_sent;
+  if (refreshed) {
+    is_sent = co_await sender_.run_delivery(delivery);
+  } else {
+    is_sent = std::unexpected(refreshed.error());
+  }
+  if (!is_sent && job.may_pay) queue_entry.record_failed_delivery();
+  upload.handle_delivery(is_sent);
+  co_return {};
+}
+
 Task<Result<>> Uploader::request_quotes(ChunkUpload& upload, const ChunkUpload::Context& job) {
   GroupView& view = upload.get_view();
   CO_ASSIGN_OR_RETURN(VerifiedBeacon beacon, co_await beacons_.get_beacon_for_quotes());
@@ -114,7 +154,7 @@ Task<Result<>> Uploader::request_quotes(ChunkUpload& upload, const ChunkUpload::
     round = race(context_.loop, std::move(round), abandon_slow_group(is_abandoned));
   Result<Agreement> agreement = co_await round;
   if (agreement) {
-    const Result<> acceptance = costs_.check_price(agreement->price);
+    const Result<> acceptance = costs_.accept_price(agreement->price);
     if (!acceptance) agreement = std::unexpected(acceptance.error());
   }
   const bool is_final = !agreement && (is_abandoned || quoter_.is_outcome_final(view));

@@ -21,12 +21,16 @@ class Uploader {
                                            std::optional<wire::Signed> proof);
   Task<Result<PaymentStatus>> find_payment(ChunkAddress address, Payload payload,
                                            VariantPolicy policy);
+  Payer& get_payer() { return payer_; }
   bool has_running_upload() const { return !running_addresses_.empty(); }
 
  private:
   Task<Result<SavedChunk>> run_upload(ChunkUpload& upload, const ChunkUpload::Context& job);
   Task<Result<>> request_quotes(ChunkUpload& upload, const ChunkUpload::Context& job);
   Task<Result<Agreement>> abandon_slow_group(bool& is_abandoned);
+  Task<Result<>> resume_payment(ChunkUpload& upload, PaymentOutcome payment);
+  Task<Result<>> deliver_chunk(ChunkUpload& upload, const ChunkUpload::Context& job,
+                               ChunkSender::QueueEntry& queue_entry);
   Task<> request_payment(ChunkUpload& upload, bool may_pay);
 
   ClientContext context_;
@@ -36,6 +40,9 @@ class Uploader {
   ChunkSender& sender_;
   Payer payer_;
   std::set<ChunkAddress> running_addresses_;
+  // Of the failed calls, by the address of variant 0. Their callers already use the paid address,
+  // which a ledger that was restored meanwhile may not know.
+  std::map<ChunkAddress, PaymentOutcome> unsaved_payments_;
   Condition save_finished_;
 };
 

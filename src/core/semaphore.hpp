@@ -36,6 +36,9 @@ class Semaphore {
   // Fails if the units are not free or a waiter is queued.
   std::optional<Permit> try_acquire(uint64_t unit_count = 1);
 
+  // Succeeds even beyond the capacity, which then delays the waiters.
+  Permit overcommit_unit() { return {*this, 1}; }
+
   void set_capacity(uint64_t capacity);
   uint64_t get_capacity() const { return capacity_; }
   uint64_t get_used_count() const { return used_count_; }

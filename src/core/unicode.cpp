@@ -65,6 +65,12 @@ std::string fold_case(std::string_view text) {
   return folded;
 }
 
+std::string fold_each_character(std::string_view text) {
+  return map_text(normalize_unicode(text), 0, [](utf8proc_int32_t code_point, void* /*data*/) {
+    return utf8proc_tolower(utf8proc_toupper(code_point));
+  });
+}
+
 std::string clean_pasted_text(std::string_view text) {
   std::string cleaned(trim_text(map_text(text, UTF8PROC_COMPAT | UTF8PROC_IGNORE, map_to_ascii)));
   const auto repeated_spaces = std::ranges::unique(

@@ -13,6 +13,8 @@ std::string normalize_unicode(std::string_view text);
 
 // Returns the case-folded Normalization Form C, for comparisons that ignore letter case.
 std::string fold_case(std::string_view text);
+// The same, but each character stays one character: a sharp s does not become "ss".
+std::string fold_each_character(std::string_view text);
 
 // Undoes what mail programs, word processors and spreadsheets do to a line of text: applies
 // Normalization Form KC, removes invisible characters, replaces typographic dashes and quotes by

@@ -20,6 +20,10 @@ uint64_t get_physical_memory_bytes();
 // Returns the directory for the data of this user's applications, or an empty path if the
 // environment names none.
 std::filesystem::path get_user_data_directory();
+// Returns a text that all processes of the running system share, and no other computer has.
+std::string get_system_id();
+// Returns whether the permission bits let every user read the file. Windows has no such bits.
+bool is_world_readable(const std::filesystem::path& path);
 // Keeps the machine from sleeping while idle, until the process ends. Has no effect on Linux.
 void prevent_idle_sleep();
 

@@ -8,7 +8,7 @@
 // A variant is another encoding of a chunk. It has another address, and so another close group.
 namespace larkspur {
 
-inline constexpr uint8_t kVariantCount = 16;
+inline constexpr uint8_t kVariantCount = 255;
 
 struct ChunkReference {
   ChunkAddress address;

@@ -4,6 +4,7 @@
 #include <array>
 #include <list>
 #include <map>
+#include <numeric>
 
 #include "core/condition.hpp"
 #include "core/scope_exit.hpp"
@@ -160,12 +161,18 @@ class PayloadPool::State : public std::enable_shared_from_this<State> {
   Task<> wait_for_preemption(Demand demand) {
     co_await sleep_for(loop_, kSlowPayloadDuration);
     ClassUsage& usage = classes_[demand.class_index];
-    usage.slow_bytes += demand.byte_count;
-    const ScopeExit subtract([&] { usage.slow_bytes -= demand.byte_count; });
+    const auto entry =
+        usage.slow_byte_counts.insert(usage.slow_byte_counts.end(), demand.byte_count);
+    const ScopeExit remove([&] { usage.slow_byte_counts.erase(entry); });
+    // The oldest payloads stay, so that slow senders cannot keep each other from finishing.
+    const auto sum_older_bytes = [&] {
+      return std::accumulate(usage.slow_byte_counts.begin(), entry, uint64_t{0});
+    };
     const auto is_competitor = [&](Waiter* waiter) {
       return waiter->demand.class_index == demand.class_index && waiter->demand.peer != demand.peer;
     };
-    while (usage.slow_bytes <= std::max(demand.byte_count, usage.used_bytes / 2) ||
+    while (sum_older_bytes() + demand.byte_count <=
+               std::max(demand.byte_count, usage.used_bytes / 2) ||
            std::ranges::none_of(waiters_, is_competitor)) {
       co_await sleep_for(loop_, kRetryDelay);
     }
@@ -217,7 +224,7 @@ class PayloadPool::State : public std::enable_shared_from_this<State> {
     DecayingSum fast_bytes{2min};
     std::map<PublicKey, uint64_t> peer_bytes{};
     std::map<std::optional<IpAddress>, uint64_t> subnet_bytes{};
-    uint64_t slow_bytes = 0;
+    std::list<uint64_t> slow_byte_counts{};  // Of the payloads that arrive slowly, oldest first.
     bool is_congested =
         false;  // The class has headroom, and held its latest payload for over its window.
   };

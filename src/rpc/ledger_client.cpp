@@ -2,11 +2,13 @@
 
 #include "core/async.hpp"
 #include "core/backoff.hpp"
+#include "core/hedge.hpp"
 
 namespace larkspur {
 namespace {
 
 constexpr Duration kAttemptTimeout = 10s;
+constexpr Duration kHedgeDelay = 1500ms;
 constexpr Duration kMinRetryDelay = 50ms;
 constexpr Duration kMaxRetryDelay = 2s;
 
@@ -24,9 +26,10 @@ Task<Result<std::string>> LedgerClient::call_with_retries(MethodId method, std::
   size_t incompatible_count = 0;
   for (Backoff backoff(kMinRetryDelay, kMaxRetryDelay);;) {
     const size_t attempt_index = attempt_index_;
-    auto result =
-        co_await run_with_timeout(loop, std::min(kAttemptTimeout, deadline - loop.get_time()),
-                                  call_endpoint(attempt_index, method, body, kAttemptTimeout));
+    auto result = co_await run_with_timeout(
+        loop, std::min(kAttemptTimeout, deadline - loop.get_time()),
+        race(loop, call_endpoint(attempt_index, method, body, kAttemptTimeout),
+             call_other_endpoints(attempt_index, method, body)));
     if (result) co_return result;
     const Error& error = result.error();
     if (error.is_answer && !is_temporary(error.code)) co_return result;
@@ -47,12 +50,47 @@ Task<Result<std::string>> LedgerClient::call_with_retries(MethodId method, std::
   }
 }
 
+Task<Result<std::string>> LedgerClient::call_other_endpoints(size_t attempt_index, MethodId method,
+                                                             std::string body) {
+  EventLoop& loop = environment_.loop;
+  co_await sleep_for(loop, kHedgeDelay);
+  if (!transport_.is_connected(network_.ledger_key)) {
+    // The last one is the next address of the stalled host.
+    std::vector<Task<Result<Result<std::string>>>> attempts;
+    for (size_t offset = 1; offset <= network_.ledger_endpoints.size(); ++offset)
+      attempts.push_back(try_other_endpoint(attempt_index + offset, attempt_index, method, body));
+    if (auto answer = co_await run_hedged(loop, kHedgeDelay / 2, std::move(attempts)))
+      co_return *std::move(answer);
+  }
+  while (true) co_await sleep_for(loop, kAttemptTimeout);
+}
+
+Task<Result<Result<std::string>>> LedgerClient::try_other_endpoint(size_t attempt_index,
+                                                                   size_t stalled_index,
+                                                                   MethodId method,
+                                                                   std::string body) {
+  if (attempt_index - stalled_index == network_.ledger_endpoints.size()) {
+    CO_ASSIGN_OR_RETURN(const auto endpoints, co_await resolve_host(attempt_index));
+    if (endpoints.size() == 1)
+      co_return make_error(ErrorCode::kNotFound, "the host has no other address");
+  }
+  auto result = co_await call_endpoint(attempt_index, method, std::move(body), kAttemptTimeout);
+  if (!result && (!result.error().is_answer || is_temporary(result.error().code)))
+    co_return std::unexpected(result.error());
+  attempt_index_ = attempt_index;
+  co_return Result<Result<std::string>>(std::in_place, std::move(result));
+}
+
+Task<Result<std::vector<Endpoint>>> LedgerClient::resolve_host(size_t attempt_index) {
+  const std::vector<HostPort>& hosts = network_.ledger_endpoints;
+  return transport_.resolve_host(hosts[attempt_index % hosts.size()]);
+}
+
 Task<Result<std::string>> LedgerClient::call_endpoint(size_t attempt_index, MethodId method,
                                                       std::string body, Duration timeout) {
-  const std::vector<HostPort>& hosts = network_.ledger_endpoints;
-  CO_ASSIGN_OR_RETURN(const auto endpoints,
-                      co_await transport_.resolve_host(hosts[attempt_index % hosts.size()]));
-  const Endpoint endpoint = endpoints[attempt_index / hosts.size() % endpoints.size()];
+  CO_ASSIGN_OR_RETURN(const auto endpoints, co_await resolve_host(attempt_index));
+  const Endpoint endpoint =
+      endpoints[attempt_index / network_.ledger_endpoints.size() % endpoints.size()];
   CO_ASSIGN_OR_RETURN(CallResult result,
                       co_await transport_.call({endpoint, network_.ledger_key}, method,
                                                {std::move(body), {}}, {.timeout = timeout}));

@@ -33,6 +33,13 @@ class LedgerClient {
 
  private:
   Task<Result<std::string>> call_with_retries(MethodId method, std::string body, Duration timeout);
+  // Calls the addresses behind `attempt_index` if its dial stalls. Returns only an answer.
+  Task<Result<std::string>> call_other_endpoints(size_t attempt_index, MethodId method,
+                                                 std::string body);
+  // Fails unless the endpoint differs from that of `stalled_index`, and answers.
+  Task<Result<Result<std::string>>> try_other_endpoint(size_t attempt_index, size_t stalled_index,
+                                                       MethodId method, std::string body);
+  Task<Result<std::vector<Endpoint>>> resolve_host(size_t attempt_index);
   Task<Result<std::string>> call_endpoint(size_t attempt_index, MethodId method, std::string body,
                                           Duration timeout);
 

@@ -60,7 +60,8 @@ void GoodputMeter::start_upload() {
   const sim::TestFile file{fmt::format("card {}", simulation_.create_content_id()),
                            kDataChunkCount + kParityAndManifestChunkCount};
   for (size_t index = 0; index < file.chunk_count; ++index) {
-    for (int variant = 0; variant < kVariantCount; ++variant) {
+    // Later variants are too rare to change the measurement.
+    for (int variant = 0; variant < 16; ++variant) {
       scale_.unscaled_addresses.insert(
           compute_chunk_address(file.make_payload(index, variant).get_bytes()));
     }

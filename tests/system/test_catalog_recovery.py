@@ -91,10 +91,7 @@ def test_damaged_records_hide_no_link(network, client, tmp_path):
     links = {name: save_clip(client, tmp_path / name) for name in "ab"}
     damage_catalog(network, client)
     replace_home(client, tmp_path)
-    outcome = client.try_command("ls")
-    assert {entry["name"]: entry["link"] for entry in outcome.output["entries"]} == links
-    # The records of the two verdicts are lost, and no client can know that they added no link.
-    assert (outcome.exit_status, outcome.output["unreadable_record_count"]) == (75, 2)
+    assert list_links(client) == links
 
 
 def test_verification_restores_damaged_record_at_ledger(network, client, tmp_path):

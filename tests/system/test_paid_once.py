@@ -34,6 +34,11 @@ def interrupt_upload(devnet, source, victim, generator):
             os.kill(generator.choice(status["nodes"])["pid"], signal.SIGKILL)
         time.sleep(0.3 * generator.random())
         upload.kill()
+    if victim == "ledger":
+        # `up` does not restart a process that is still exiting.
+        wait_until(
+            lambda: not devnet.run_command("status")["ledger"]["pid"], 60, "the ledger has ended"
+        )
     devnet.run_command("up")
 
 

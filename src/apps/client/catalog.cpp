@@ -36,7 +36,7 @@ Task<Result<Catalog>> Catalog::open(Session& session, bool needs_ledger) {
   CO_RETURN_IF_ERROR(catalog.index_.add_records(catalog.log_.take_new_records()));
   if (catalog.synchronization_) {
     catalog.replication_ =
-        co_await catalog.log_.replicate_backlog(catalog.index_.list_link_records());
+        co_await catalog.log_.replicate_backlog(catalog.index_.get_decrypted_addresses());
   } else if (needs_ledger ||
              catalog.synchronization_.error().code == ErrorCode::kPermissionDenied) {
     co_return std::unexpected(catalog.synchronization_.error());
@@ -44,9 +44,9 @@ Task<Result<Catalog>> Catalog::open(Session& session, bool needs_ledger) {
   session.get_progress().clear_line();
   if (!catalog.replication_) {
     Error& error = catalog.replication_.error();
-    error = {
-        ErrorCode::kUnavailable,
-        "the nodes may lack links of the catalog, which a later command stores: " + error.message};
+    error = {ErrorCode::kUnavailable,
+             "the nodes may lack records of the catalog, which a later command stores: " +
+                 error.message};
     spdlog::warn("{}", error.message);
   }
   if (const size_t count = catalog.get_unreadable_count(); count > 0) {
@@ -122,8 +122,17 @@ Task<Result<>> Catalog::apply_change(std::function<Task<Change>()> compute_chang
                        kMaxConflictCount);
 }
 
+Task<Result<>> Catalog::apply_replicated_change(std::function<Task<Change>()> compute_change) {
+  CO_RETURN_IF_ERROR(co_await apply_change(std::move(compute_change)));
+  Result<> result = co_await log_.replicate_appended_records();
+  if (!result)
+    result.error().message.insert(
+        0, "the ledger has the change, and a later command stores it on the nodes: ");
+  co_return result;
+}
+
 Task<Result<>> Catalog::modify_upload(std::string link, Modifier modify) {
-  co_return co_await apply_change([&] { return compute_modification(link, modify); });
+  co_return co_await apply_replicated_change([&] { return compute_modification(link, modify); });
 }
 
 Task<Catalog::Change> Catalog::compute_modification(const std::string& link,

@@ -13,8 +13,8 @@ class Catalog {
   using Change = Result<std::optional<wire::CatalogEntry>>;
   using Modifier = std::function<Result<>(wire::CatalogEntry&)>;
 
-  // Both also store on the nodes the links that an interrupted command, or release 0.1.0, did not.
-  // Fails unless the ledger answers.
+  // Both also store on the nodes the records that an interrupted command or an earlier release did
+  // not. Fails unless the ledger answers.
   static Task<Result<Catalog>> open_synchronized(Session& session);
   // Uses the home's copy if the ledger does not answer promptly. The copy may lack an upload or
   // give a project's earlier link, so the caller only shows it, and ends with check_listing.
@@ -27,14 +27,16 @@ class Catalog {
   }
   // Fails if the index may lack an upload.
   Result<> check_listing() const;
-  // Also fails if the nodes may lack a link.
+  // Also fails if the nodes may lack a record.
   Result<> check_complete() const;
 
   // Writes the result of `compute_change` by compare-and-swap: if another computer has changed the
   // catalog meanwhile, it updates the index and calls `compute_change` again.
   Task<Result<>> apply_change(std::function<Task<Change>()> compute_change);
-  // The same for a `compute_change` that pays for chunks. It waits for the catalog's lease, so that
-  // concurrent writers do not each pay again.
+  // The same, and then stores the entry on the nodes.
+  Task<Result<>> apply_replicated_change(std::function<Task<Change>()> compute_change);
+  // apply_change for a `compute_change` that pays for chunks. It waits for the catalog's lease, so
+  // that concurrent writers do not each pay again.
   Task<Result<>> apply_paid_change(std::function<Task<Change>()> compute_change);
   // Applies `modify` to the listed upload that has `link` or has replaced it.
   Task<Result<>> modify_upload(std::string link, Modifier modify);

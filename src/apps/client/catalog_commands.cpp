@@ -147,7 +147,7 @@ Task<Result<>> run_rename(Session& session, std::string upload, std::string new_
   CO_ASSIGN_OR_RETURN(Catalog catalog, co_await Catalog::open_synchronized(session));
   CO_ASSIGN_OR_RETURN(const wire::CatalogEntry old_entry,
                       resolve_upload(catalog.get_index(), upload));
-  CO_RETURN_IF_ERROR(co_await catalog.apply_change(
+  CO_RETURN_IF_ERROR(co_await catalog.apply_replicated_change(
       [&] { return compute_renamed_entry(catalog.get_index(), old_entry.link(), new_name); }));
   report_upload(session, new_name, old_entry.link(),
                 escape_text(fmt::format("Renamed '{}' to '{}'.", old_entry.name(), new_name)));
@@ -155,6 +155,14 @@ Task<Result<>> run_rename(Session& session, std::string upload, std::string new_
 }
 
 Task<Result<>> run_forget(Session& session, std::string upload) {
+  CO_ASSIGN_OR_RETURN(const bool is_unfinished,
+                      co_await forget_unfinished_uploads(session.get_state(), upload));
+  if (is_unfinished) {
+    session.get_report().get_output() = {
+        {{"link", nullptr}},
+        "Removed the unfinished upload from the list. Its paid chunks stay paid."};
+    co_return {};
+  }
   CO_ASSIGN_OR_RETURN(Catalog catalog, co_await Catalog::open_synchronized(session));
   CO_ASSIGN_OR_RETURN(const wire::CatalogEntry old_entry,
                       resolve_upload(catalog.get_index(), upload));

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <ranges>
 
 #include "core/hash.hpp"
 #include "core/unicode.hpp"
@@ -109,9 +108,9 @@ Result<> CatalogIndex::add_records(std::map<ChunkAddress, std::string> records) 
         continue;
       }
       ASSIGN_OR_RETURN(wire::CatalogEntry entry, parse_entry(*plaintext));
+      decrypted_addresses_.insert(address);
       if (const auto key = CipherKey::from_bytes(entry.previous_catalog_key())) {
         if (std::ranges::count(catalog_keys_, *key) == 0) catalog_keys_.push_back(*key);
-        replacing_records_.insert(address);
       } else {
         add_entry(address, std::move(entry));
       }
@@ -126,7 +125,6 @@ void CatalogIndex::add_entry(const ChunkAddress& address, wire::CatalogEntry ent
     auto& successor = successors_[entry.replaced_link()];
     successor = std::max(successor, {entry.revision(), entry.link()});
     entry.clear_replaced_link();
-    replacing_records_.insert(address);
   }
   if (entry.has_charge()) {
     Amount& amount = counted_charges_[entry.charge().token()];
@@ -134,18 +132,9 @@ void CatalogIndex::add_entry(const ChunkAddress& address, wire::CatalogEntry ent
     entry.clear_charge();
   }
   Item& item = items_[entry.link()];
-  const std::pair record(entry.revision(), address);
-  item.first_record = std::min(item.first_record.value_or(record), record);
-  if (record > std::pair(item.entry.revision(), item.address)) {
-    item.address = address;
-    item.entry = std::move(entry);
+  if (std::pair(entry.revision(), address) > std::pair(item.entry.revision(), item.address)) {
+    item = {address, std::move(entry)};
   }
-}
-
-std::set<ChunkAddress> CatalogIndex::list_link_records() const {
-  std::set<ChunkAddress> addresses = replacing_records_;
-  for (const Item& item : items_ | std::views::values) addresses.insert(item.first_record->second);
-  return addresses;
 }
 
 const wire::CatalogEntry* CatalogIndex::find_successor(const wire::CatalogEntry& entry) const {

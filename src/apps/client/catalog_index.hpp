@@ -40,8 +40,7 @@ class CatalogIndex {
   }
   // Returns, by the token of a wire::UploadCharge, how much of it the entries' costs include.
   const std::map<int64_t, Amount>& get_counted_charges() const { return counted_charges_; }
-  // Returns the records that add or replace a link, or lead to an earlier key.
-  std::set<ChunkAddress> list_link_records() const;
+  const std::set<ChunkAddress>& get_decrypted_addresses() const { return decrypted_addresses_; }
 
   // Returns the oldest upload first.
   std::vector<wire::CatalogEntry> list_uploads(UploadState state = UploadState::kListed) const;
@@ -62,7 +61,6 @@ class CatalogIndex {
   struct Item {
     ChunkAddress address;
     wire::CatalogEntry entry;
-    std::optional<std::pair<uint64_t, ChunkAddress>> first_record;  // With its revision.
   };
 
   void add_entry(const ChunkAddress& address, wire::CatalogEntry entry);
@@ -72,7 +70,7 @@ class CatalogIndex {
   int generation_;
   std::vector<CipherKey> catalog_keys_;
   std::map<int64_t, Amount> counted_charges_;
-  std::set<ChunkAddress> replacing_records_;  // Each replaces a link or a key.
+  std::set<ChunkAddress> decrypted_addresses_;
   std::map<ChunkAddress, std::string> undecrypted_records_;
   std::map<std::string, Item> items_;  // By link.
   // By replaced link: the revision and the link of the replacement.

@@ -160,6 +160,12 @@ Task<Result<>> CatalogLog::replicate_record(ChunkAddress address) {
   co_return co_await store_record(address, std::move(proof));
 }
 
+Task<Result<>> CatalogLog::replicate_appended_records() {
+  while (!unused_proofs_.empty())
+    CO_RETURN_IF_ERROR(co_await replicate_record(unused_proofs_.begin()->first));
+  co_return {};
+}
+
 Task<Result<>> CatalogLog::store_record(ChunkAddress address, wire::Signed proof) {
   CO_RETURN_IF_ERROR(
       co_await store_record_on_nodes(*session_, records_.at(address), std::move(proof)));

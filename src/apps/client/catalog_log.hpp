@@ -8,8 +8,8 @@
 
 namespace larkspur::client_app {
 
-// The encrypted records of an account's catalog, as a set that only grows. The home and the ledger
-// each have all records and nodes those that add a link, so any of them restores the others.
+// The encrypted records of an account's catalog, as a set that only grows. The home, the ledger
+// and the nodes each have all records, so any of them restores the others.
 class CatalogLog {
  public:
   using Records = std::map<ChunkAddress, std::string>;
@@ -31,6 +31,8 @@ class CatalogLog {
   // Returns once the ledger has the known record `address` intact, and a majority of its group has
   // signed receipts.
   Task<Result<>> replicate_record(ChunkAddress address);
+  // The same for the records that append_if_current has added.
+  Task<Result<>> replicate_appended_records();
   // Stores on nodes those of the known `addresses` that this home has not stored yet. It does not
   // wait through an outage.
   Task<Result<>> replicate_backlog(std::set<ChunkAddress> addresses);

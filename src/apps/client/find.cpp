@@ -20,30 +20,40 @@ using Matches = std::map<std::string, wire::FileList>;
 
 // `names` has the case-folded name of each of the `encoded_files`, followed by '/'. Most lists have
 // no match, and are never decoded.
-Result<wire::FileList> select_files(const std::string& folded_pattern, std::string_view names,
+Result<wire::FileList> select_files(const std::string& pattern, std::string_view names,
                                     std::string_view encoded_files) {
-  std::vector<int> indexes;
-  for (int index = 0; names.contains('/'); ++index) {
+  const std::string folded_pattern = fold_case(pattern);
+  std::vector<bool> is_match;
+  while (names.contains('/')) {
     const std::string_view name = names.substr(0, names.find('/'));
     names.remove_prefix(name.size() + 1);
-    if (matches_glob(folded_pattern, name)) indexes.push_back(index);
+    is_match.push_back(matches_glob(folded_pattern, name));
   }
+  // These match one character of the name, which `names` may have as two.
+  const bool counts_characters = pattern.find_first_of("?[") != pattern.npos;
   wire::FileList selected;
-  if (indexes.empty()) return selected;
+  if (!counts_characters && std::ranges::count(is_match, true) == 0) return selected;
   ASSIGN_OR_RETURN(const auto list, parse_message<wire::FileList>(encoded_files));
-  if (indexes.back() >= list.files_size())
-    return make_error(ErrorCode::kCorruptData, "a stored list has fewer files than names");
-  for (const int index : indexes) *selected.add_files() = list.files(index);
+  if (std::ssize(is_match) != list.files_size())
+    return make_error(ErrorCode::kCorruptData, "a stored list's files and names differ in number");
+  const std::string character_pattern = fold_each_character(pattern);
+  for (int index = 0; index < list.files_size(); ++index) {
+    const std::string_view path = list.files(index).path();
+    if (is_match[index] ||
+        (counts_characters &&
+         matches_glob(character_pattern, fold_each_character(path.substr(path.rfind('/') + 1)))))
+      *selected.add_files() = list.files(index);
+  }
   return selected;
 }
 
-Task<Result<Matches>> search_stored_lists(StateDatabase& state, const std::string& folded_pattern) {
-  return state.run_query([folded_pattern](Database& database) -> Result<Matches> {
+Task<Result<Matches>> search_stored_lists(StateDatabase& state, const std::string& pattern) {
+  return state.run_query([pattern](Database& database) -> Result<Matches> {
     Matches matches;
     RETURN_IF_ERROR(database.for_each_row(
         "SELECT link, names, files FROM file_lists", {}, [&](const sqlite::Row& row) {
           // A damaged list is read again from its manifest.
-          if (auto files = select_files(folded_pattern, row.get_bytes(1), row.get_bytes(2)))
+          if (auto files = select_files(pattern, row.get_bytes(1), row.get_bytes(2)))
             matches.emplace(row.get_bytes(0), *std::move(files));
         }));
     return matches;
@@ -52,7 +62,7 @@ Task<Result<Matches>> search_stored_lists(StateDatabase& state, const std::strin
 
 // Reads the manifest of `link`, and stores its file list in the home.
 Task<Result<wire::FileList>> search_manifest(Session& session, const std::string& link,
-                                             const std::string& folded_pattern) {
+                                             const std::string& pattern) {
   // Concurrent searches would evict each other's chunks from the cache of a shared reader.
   ArchiveReader reader(session.get_loop(), session);
   CO_ASSIGN_OR_RETURN(LinkPath location, LinkPath::from_text(link));
@@ -75,12 +85,12 @@ Task<Result<wire::FileList>> search_manifest(Session& session, const std::string
     return database.execute("INSERT OR REPLACE INTO file_lists VALUES (?, ?, ?)",
                             {link, sqlite::Blob{names}, sqlite::Blob{files}});
   });
-  co_return select_files(folded_pattern, names, files);
+  co_return select_files(pattern, names, files);
 }
 
-Task<> search_upload(Session& session, const wire::CatalogEntry& upload,
-                     const std::string& folded_pattern, Matches& matches, FailureList& failures) {
-  if (auto files = co_await search_manifest(session, upload.link(), folded_pattern)) {
+Task<> search_upload(Session& session, const wire::CatalogEntry& upload, const std::string& pattern,
+                     Matches& matches, FailureList& failures) {
+  if (auto files = co_await search_manifest(session, upload.link(), pattern)) {
     matches[upload.link()] = std::move(*files);
   } else {
     failures.add_failure(upload.name(), files.error());
@@ -91,7 +101,7 @@ Task<> search_upload(Session& session, const wire::CatalogEntry& upload,
 // Adds the uploads that `matches` lacks. Returns those whose manifests cannot be read.
 Task<FailureList> search_new_uploads(Session& session,
                                      const std::vector<wire::CatalogEntry>& uploads,
-                                     const std::string& folded_pattern, Matches& matches) {
+                                     const std::string& pattern, Matches& matches) {
   FailureList failures;
   std::vector<const wire::CatalogEntry*> new_uploads;
   uint64_t total_size = 0;
@@ -107,7 +117,7 @@ Task<FailureList> search_new_uploads(Session& session,
     if (failures.count > 0 && failures.listed.back().error.code == ErrorCode::kNetworkUnreachable) {
       failures.add_failure(upload->name(), failures.listed.back().error);
     } else {
-      searches.spawn(search_upload(session, *upload, folded_pattern, matches, failures));
+      searches.spawn(search_upload(session, *upload, pattern, matches, failures));
     }
   }
   co_await searches.wait_for_all();
@@ -128,17 +138,14 @@ void add_file_item(Report& report, const wire::CatalogEntry& upload, const std::
 }  // namespace
 
 Task<Result<>> run_find(Session& session, std::string pattern) {
-  const std::string folded_pattern = fold_case(pattern);
   // The stored lists are searched during the round trips to the ledger.
   const SharedResult<Matches> stored_matches(session.get_loop());
   TaskScope search(session.get_loop());
-  search.spawn(
-      forward_result(search_stored_lists(session.get_state(), folded_pattern), stored_matches));
+  search.spawn(forward_result(search_stored_lists(session.get_state(), pattern), stored_matches));
   CO_ASSIGN_OR_RETURN(const Catalog catalog, co_await Catalog::open_for_listing(session));
   const std::vector<wire::CatalogEntry> uploads = catalog.get_index().list_uploads();
   CO_ASSIGN_OR_RETURN(Matches matches, co_await stored_matches.wait_for_result());
-  const FailureList failures =
-      co_await search_new_uploads(session, uploads, folded_pattern, matches);
+  const FailureList failures = co_await search_new_uploads(session, uploads, pattern, matches);
 
   Report& report = session.get_report();
   report.begin_list("entries");

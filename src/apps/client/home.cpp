@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "core/file.hpp"
+#include "apps/client/home_locks.hpp"
 #include "core/random.hpp"
 #include "platform/process.hpp"
 
@@ -13,6 +13,17 @@ namespace fs = std::filesystem;
 
 Result<> write_secret(const fs::path& path, const Secret& secret, Overwrite overwrite) {
   return write_file(path, secret.to_recovery_key() + "\n", overwrite);
+}
+
+// FAT and exFAT give every file the mode of their mount.
+Result<> check_private(const fs::path& directory) {
+  const fs::path path = directory / "init.lock";
+  ASSIGN_OR_RETURN(const LockFile probe, LockFile::acquire(path));
+  if (!platform::is_world_readable(path)) return {};
+  return make_error(ErrorCode::kPermissionDenied,
+                    "every user of this computer could read a secret in '{}'; use a --home on "
+                    "another drive, or mount this one with umask=077",
+                    directory.string());
 }
 
 Result<RecoveryKit> read_home_secrets(const fs::path& path) {
@@ -68,8 +79,11 @@ Result<> Home::initialize(const NetworkConfig& network,
   RETURN_IF_ERROR(ensure_directory(directory_));
   ASSIGN_OR_RETURN(std::optional<Secret> secret, select_secret(recovered));
   if (!secret) secret = Secret{SystemRandom().generate_id<CipherKey>()};
-  // Of two concurrent calls with different secrets, one fails here.
-  if (!has_secret()) RETURN_IF_ERROR(write_secret(get_secret_path(), *secret, Overwrite::kNo));
+  if (!has_secret()) {
+    RETURN_IF_ERROR(check_private(directory_));
+    // Of two concurrent calls with different secrets, one fails here.
+    RETURN_IF_ERROR(write_secret(get_secret_path(), *secret, Overwrite::kNo));
+  }
 
   RecoveryKit kit = collect_secrets(*secret);
   if (recovered) add_pending_secrets(kit, *recovered);

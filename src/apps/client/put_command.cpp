@@ -114,6 +114,7 @@ class PutCommand {
   }
 
   Task<Result<>> save_sources() {
+    session_.enable_offline_wait();
     auto connection = connect_to_nodes();
     connection.start();
     session_.get_progress().start_phase("connecting");

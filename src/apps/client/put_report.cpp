@@ -49,6 +49,8 @@ void report_jobs(Session& session, const PutOptions& options, const std::vector<
   CommandOutput& output = session.get_report().get_output();
   output = jobs.size() > 1 ? summarize_jobs(session, options, jobs)
                            : CommandOutput{jobs[0].output.json, jobs[0].output.text};
+  if (const Amount amount = session.get_client().get_unconfirmed_amount(); amount > Amount())
+    output.json["unconfirmed_amount"] = amount.value;
   output.json["sent_bytes"] = session.get_sent_bytes();
   output.json["elapsed_s"] = session.get_elapsed_seconds();
   if (options.should_verify) {

@@ -14,6 +14,7 @@ namespace {
 // One thread encrypts and hashes about 600 MiB/s.
 constexpr int kMaxComputeThreadCount = 8;
 constexpr size_t kBlockingIoThreadCount = 6;
+constexpr Duration kSettlementTimeout = 3s;
 constexpr Duration kDeferredStopTimeout = 60s;
 
 // Leaves a core to the loop and the transport, whose latency otherwise starves the pipeline.
@@ -27,6 +28,9 @@ Task<Result<>> wait_for_stop(Session& session, StopSignal stop_signal, int& numb
   number = co_await loop.wait_for_stop_signal();
   if (stop_signal == StopSignal::kSucceeds) co_return {};
   if (session.is_stop_deferred()) co_await sleep_for(loop, kDeferredStopTimeout);
+  // The report must include the payments that the ledger has made but not yet answered.
+  session.get_client().stop_payments();
+  co_await session.get_client().settle_payments(kSettlementTimeout);
   co_return make_error(ErrorCode::kInterrupted, "stopped by signal {}; the same command resumes",
                        number);
 }

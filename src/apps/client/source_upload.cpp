@@ -1,5 +1,6 @@
 #include "apps/client/source_upload.hpp"
 
+#include "apps/client/home_locks.hpp"
 #include "apps/client/path_output.hpp"
 #include "apps/client/upload_sinks.hpp"
 #include "archive/repair.hpp"
@@ -14,6 +15,8 @@ constexpr int64_t kEstimateMarginPercent = 10;
 
 // Of a stored tree, only the parity and the manifest are unpaid.
 constexpr uint64_t kStoredBytesPerNewChunk = 40 * kMiB;
+
+constexpr Duration kSettlementTimeout = 30s;
 
 class Upload {
  public:
@@ -41,14 +44,16 @@ class Upload {
 
   // Refuses an upload that cannot be paid in full. Only if the funds might not suffice does it read
   // the source, to learn which chunks are already paid.
-  Task<Result<>> check_funds(Amount balance) {
+  Task<Result<>> check_funds(Amount balance, const UploadDestination& destination) {
     if (!source_.snapshot && !source_.stored_root) co_return {};
     const NetworkParameters& parameters = session_.get_network().parameters;
     const std::optional<Amount> max_total = session_.get_max_total();
     const Amount budget =
         max_total ? std::min(balance, *max_total - initial_statistics_.paid_amount) : balance;
-    const uint64_t max_count = source_.snapshot ? estimate_max_chunk_count(*source_.snapshot)
-                                                : source_.get_size() / kStoredBytesPerNewChunk + 3;
+    const uint64_t project_count = destination.estimate_chunk_count();
+    const uint64_t max_count =
+        project_count + (source_.snapshot ? estimate_max_chunk_count(*source_.snapshot)
+                                          : source_.get_size() / kStoredBytesPerNewChunk + 3);
     if (std::cmp_less_equal(max_count, budget.value / parameters.price_ceiling.value)) co_return {};
     const Result<CostEstimate> cost = co_await estimate_cost(max_count);
     if (!cost) co_return co_await check_fully_paid(cost.error());
@@ -60,7 +65,10 @@ class Upload {
     const uint64_t affordable_count = std::max<int64_t>(budget.value, 0) / low_price;
     CountingSink sink(session_, variants_, affordable_count);
     const Result<> counted = co_await count_chunks(sink);
-    if (sink.get_unpaid_count() <= affordable_count) co_return counted;
+    // A source that is fully paid may already be in the project.
+    const uint64_t unpaid_count =
+        sink.get_unpaid_count() + (sink.get_unpaid_count() > 0 ? project_count : 0);
+    if (unpaid_count <= affordable_count) co_return counted;
     const bool is_limit = budget < balance;
     co_return make_error(
         is_limit ? ErrorCode::kSpendingLimit : ErrorCode::kInsufficientFunds,
@@ -68,21 +76,47 @@ class Upload {
         "nothing was charged, and --dry-run shows the whole cost",
         is_limit ? "the rest of --max-total"
                  : "the balance of account " + session_.get_account().to_text(),
-        session_.format_amount(budget), format_count(sink.get_unpaid_count(), "chunk"),
+        session_.format_amount(budget), format_count(unpaid_count, "chunk"),
         format_size(source_.get_size()), session_.format_amount({mean_price}));
   }
 
   Task<Result<LinkPath>> save_source(UploadDestination& destination) {
+    CO_ASSIGN_OR_RETURN(const auto lock, lock_source());
     const int64_t start_time = to_unix_seconds(session_.get_loop().get_unix_time());
-    CO_ASSIGN_OR_RETURN(
-        const UploadLog log,
-        co_await UploadLog::begin_upload(session_.get_state(), {.source = source_.path,
-                                                                .name = source_.name,
-                                                                .unix_time_s = start_time,
-                                                                .size = source_.get_size()}));
+    CO_ASSIGN_OR_RETURN(const UploadLog log,
+                        co_await UploadLog::begin_upload(
+                            session_.get_state(),
+                            {.source = source_.path,
+                             .name = source_.name,
+                             .unix_time_s = start_time,
+                             .size = source_.get_size()},
+                            source_.snapshot && source_.snapshot->get_entry_count() == 1 &&
+                                source_.snapshot->get_file_count() == 1));
     SavingSink sink(session_, variants_, log);
     std::optional<Link> link;
     const ScopeExit report([&] { report_upload(sink, link); });
+    Result<LinkPath> location = co_await save_and_list(destination, log, sink, link);
+    // The first error leaves other batches unanswered, and their payments belong to this source.
+    if (!location && location.error().code != ErrorCode::kLedgerUnavailable)
+      co_await session_.get_client().settle_payments(kSettlementTimeout);
+    co_return location;
+  }
+
+ private:
+  Result<std::optional<LockFile>> lock_source() const {
+    if (source_.path == "-") return std::nullopt;
+    ASSIGN_OR_RETURN(const Home home, Home::locate(session_.get_options().home));
+    const Digest id = compute_sha256({encode_big_endian(source_.get_size()), source_.path});
+    auto lock = LockFile::acquire(
+        home.get_state_path().replace_filename(fmt::format("upload-{:.16}.lock", id.to_hex())));
+    if (lock) return std::optional(*std::move(lock));
+    if (lock.error().code != ErrorCode::kBusy) return std::unexpected(lock.error());
+    return make_error(ErrorCode::kBusy, "another command of this home is saving '{}'",
+                      source_.path);
+  }
+
+  Task<Result<LinkPath>> save_and_list(UploadDestination& destination, const UploadLog& log,
+                                       SavingSink& sink, std::optional<Link>& link) {
     CO_ASSIGN_OR_RETURN(link, co_await write_source("saving", sink));
 
     const SavedSource saved{
@@ -100,12 +134,11 @@ class Upload {
       set_name_member(output_.json, "path", location.path);
       output_.text += fmt::format("Its path in the project is '{}'.\n", escape_text(location.path));
     }
-    CO_RETURN_IF_ERROR(co_await log.finish_upload());
     CO_RETURN_IF_ERROR(co_await destination.get_catalog().replicate_link(*link));
+    CO_RETURN_IF_ERROR(co_await log.finish_upload());
     co_return location;
   }
 
- private:
   WriteContext make_write_context(ChunkSink& sink) {
     return {session_.get_loop(), sink, session_.get_secret().derive_archive_key(),
             session_.get_progress().get_callback()};
@@ -164,6 +197,11 @@ class Upload {
         format_size(static_cast<uint64_t>(static_cast<double>(size) / elapsed_s)),
         session_.format_amount(statistics.paid_amount),
         format_count(statistics.paid_chunk_count, "chunk"));
+    if (const Amount amount = session_.get_client().get_unconfirmed_amount(); amount > Amount()) {
+      output_.json["unconfirmed_amount"] = amount.value;
+      output_.text += fmt::format("The ledger has not answered whether it charged another {}.\n",
+                                  session_.format_amount(amount));
+    }
     output_.text += link ? link->to_text() + "\n"
                          : fmt::format(
                                "The upload is UNFINISHED, with {} prepaid. The same command "
@@ -192,6 +230,7 @@ Task<Result<>> estimate_upload(Session& session, const Source& source,
 
 Task<Result<LinkPath>> upload_source(Session& session, const Source& source,
                                      UploadDestination& destination, CommandOutput& output) {
+  session.enable_offline_wait();
   const SharedResult<wire::OpenAccountResponse> account_result(session.get_loop());
   TaskScope account_call(session.get_loop());
   account_call.spawn(
@@ -199,7 +238,7 @@ Task<Result<LinkPath>> upload_source(Session& session, const Source& source,
   CO_ASSIGN_OR_RETURN(auto variants, co_await load_variant_policy(session));
   CO_ASSIGN_OR_RETURN(const auto account, co_await account_result.wait_for_result());
   Upload upload(session, source, std::move(variants), output);
-  CO_RETURN_IF_ERROR(co_await upload.check_funds({account.balance()}));
+  CO_RETURN_IF_ERROR(co_await upload.check_funds({account.balance()}, destination));
   co_return co_await upload.save_source(destination);
 }
 

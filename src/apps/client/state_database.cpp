@@ -2,8 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include "core/file.hpp"
+#include "apps/client/home_locks.hpp"
 #include "core/random.hpp"
+#include "platform/process.hpp"
 
 namespace larkspur::client_app {
 namespace {
@@ -60,6 +61,7 @@ Result<sqlite::Database> open_database(const std::filesystem::path& path) {
 }
 
 Result<> check_integrity(const std::filesystem::path& path) {
+  ASSIGN_OR_RETURN(const File registration, register_computer(path, platform::get_system_id()));
   ASSIGN_OR_RETURN(sqlite::Database database, open_database(path));
   ASSIGN_OR_RETURN(const auto is_intact,
                    database.query_integer("SELECT quick_check = 'ok' FROM pragma_quick_check(1)"));
@@ -89,15 +91,18 @@ Result<> StateDatabase::rename_if_corrupt(const std::filesystem::path& path) {
 
 Result<std::unique_ptr<StateDatabase>> StateDatabase::open(EventLoop& loop,
                                                            const std::filesystem::path& path) {
+  ASSIGN_OR_RETURN(File registration, register_computer(path, platform::get_system_id()));
   auto database = open_database(path);
-  if (database) return std::make_unique<StateDatabase>(loop, std::move(*database));
+  if (database)
+    return std::make_unique<StateDatabase>(loop, std::move(*database), std::move(registration));
   if (database.error().code == ErrorCode::kCorruptData)
     database.error().message += "; `larkspur init` replaces it";
   return std::unexpected(database.error());
 }
 
-StateDatabase::StateDatabase(EventLoop& loop, sqlite::Database database)
+StateDatabase::StateDatabase(EventLoop& loop, sqlite::Database database, File registration)
     : loop_(loop),
+      registration_(std::move(registration)),
       connection_(std::make_shared<Connection>(std::move(database))),
       batch_result_(loop),
       committer_(loop) {}

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "core/async.hpp"
+#include "core/file.hpp"
 #include "core/shared_result.hpp"
 #include "storage/sqlite/database.hpp"
 
@@ -21,7 +22,7 @@ class StateDatabase {
                                                      const std::filesystem::path& path);
   // Reads the whole file, and if it is corrupt makes room for a new one. Blocks.
   static Result<> rename_if_corrupt(const std::filesystem::path& path);
-  StateDatabase(EventLoop& loop, sqlite::Database database);
+  StateDatabase(EventLoop& loop, sqlite::Database database, File registration);
 
   // Adds `mutation` to the next transaction. The result is set once that is durable; the mutation
   // is applied, in call order, even if nobody awaits it.
@@ -48,6 +49,7 @@ class StateDatabase {
   Task<> commit_batches();
 
   EventLoop& loop_;
+  File registration_;
   std::shared_ptr<Connection> connection_;
   std::vector<Mutation> batch_;
   SharedResult<void> batch_result_;

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "apps/client/home_locks.hpp"
 #include "apps/client/upload_log.hpp"
 #include "testing/support/temporary_directory.hpp"
 #include "testing/support/virtual_loop.hpp"
@@ -119,6 +120,16 @@ TEST_F(StateDatabaseTest, UnansweredChargeCountsOnceAfterSeveralInterruptions) {
     ASSERT_TRUE(loop.run_task(log.record_transfer(prepaid)));
     EXPECT_EQ(collect_amount(log), 100);
   }
+}
+
+TEST_F(StateDatabaseTest, OnlyOneComputerAtATimeUsesTheDatabase) {
+  EXPECT_EQ(register_computer(path, "other").error().code, ErrorCode::kBusy);
+  state.reset();
+  {
+    const File registration = register_computer(path, "other").value();
+    EXPECT_EQ(StateDatabase::open(loop, path).error().code, ErrorCode::kBusy);
+  }
+  EXPECT_TRUE(StateDatabase::open(loop, path));
 }
 
 }  // namespace

@@ -45,6 +45,10 @@ Result<> add_paid_amount(Database& database, int64_t upload_id, Amount amount) {
       {amount.value, upload_id});
 }
 
+std::string decode_source(std::string_view stored) {
+  return std::string(stored.substr(0, stored.find('\0')));
+}
+
 Result<> remove_upload(Database& database, int64_t upload_id) {
   RETURN_IF_ERROR(database.execute("DELETE FROM unfinished_uploads WHERE id = ?", {upload_id}));
   RETURN_IF_ERROR(database.execute("DELETE FROM upload_chunks WHERE upload_id = ?", {upload_id}));
@@ -87,11 +91,10 @@ struct UploadLog::Run {
       RETURN_IF_ERROR(database.for_each_row(
           "SELECT paid_amount, token FROM unfinished_uploads WHERE id = ?2"
           " AND ?3 = (SELECT count(*) FROM upload_chunks WHERE upload_id = ?2)"
-          " AND (?3 = 0 AND size = 0 OR ?3 BETWEEN 1 AND 2 * (SELECT count(*) FROM upload_chunks "
-          "AS own JOIN "
-          "upload_chunks AS other"
-          "  USING (address) WHERE own.upload_id = ?1 AND other.upload_id = ?2))",
-          {id, other_id, chunk_count}, [&](const Row& row) {
+          " AND (source = ?4 AND (?5 OR ?3 = 0) OR size = 0 AND ?3 = 0 OR ?3 BETWEEN 1 AND 2 *"
+          "  (SELECT count(*) FROM upload_chunks AS own JOIN upload_chunks AS other"
+          "   USING (address) WHERE own.upload_id = ?1 AND other.upload_id = ?2))",
+          {id, other_id, chunk_count, Blob{upload.source}, is_file}, [&](const Row& row) {
             amount = Amount{row.get_integer(0)} - counted_charges[row.get_integer(1)];
           }));
       if (!amount) continue;
@@ -103,37 +106,40 @@ struct UploadLog::Run {
 
   // A stream's source has a zero byte and a random suffix, which make its row unique.
   UnfinishedUpload upload;
+  bool is_file = false;
   // By id, for the other uploads of the same size or path: their chunk count when this run began.
   std::map<int64_t, int64_t> similar_chunk_counts{};
 };
 
-Task<Result<UploadLog>> UploadLog::begin_upload(StateDatabase& state, UnfinishedUpload upload) {
+Task<Result<UploadLog>> UploadLog::begin_upload(StateDatabase& state, UnfinishedUpload upload,
+                                                bool is_file) {
   if (upload.source == "-") upload.source += '\0' + SystemRandom().generate_bytes(8);
   co_await state.wait_for_commits();
-  co_return co_await state.run_query([log = UploadLog(state), upload](Database& database) mutable {
-    return database.run_transaction([&]() -> Result<UploadLog> {
-      const auto run = std::make_shared<Run>(upload);
-      log.run_ = run;
-      ASSIGN_OR_RETURN(const int64_t id, run->ensure_row(database));
-      RETURN_IF_ERROR(database.execute("UPDATE unfinished_uploads SET name = ? WHERE id = ?",
-                                       {Blob{upload.name}, id}));
-      RETURN_IF_ERROR(database.for_each_row(
-          "SELECT id, (SELECT count(*) FROM upload_chunks WHERE upload_id = id)"
-          " FROM unfinished_uploads WHERE id != ? AND (source = ? OR size = ?)",
-          {id, Blob{upload.source}, upload.size}, [&](const Row& row) {
-            run->similar_chunk_counts[row.get_integer(0)] = row.get_integer(1);
-          }));
-      RETURN_IF_ERROR(database.for_each_row(
-          "SELECT address, price FROM saved_chunks JOIN unfinished_uploads ON id = upload_id"
-          " WHERE id = ? AND abs(unix_time_s - ?) < ?",
-          {id, upload.unix_time_s, kMaxReceiptAge / 1s}, [&](const Row& row) {
-            if (const auto address = ChunkAddress::from_bytes(row.get_bytes(0))) {
-              log.earlier_chunks_.emplace(*address, Amount{row.get_integer(1)});
-            }
-          }));
-      return std::move(log);
-    });
-  });
+  co_return co_await state.run_query(
+      [log = UploadLog(state), upload, is_file](Database& database) mutable {
+        return database.run_transaction([&]() -> Result<UploadLog> {
+          const auto run = std::make_shared<Run>(upload, is_file);
+          log.run_ = run;
+          ASSIGN_OR_RETURN(const int64_t id, run->ensure_row(database));
+          RETURN_IF_ERROR(database.execute("UPDATE unfinished_uploads SET name = ? WHERE id = ?",
+                                           {Blob{upload.name}, id}));
+          RETURN_IF_ERROR(database.for_each_row(
+              "SELECT id, (SELECT count(*) FROM upload_chunks WHERE upload_id = id)"
+              " FROM unfinished_uploads WHERE id != ? AND (source = ? OR size = ?)",
+              {id, Blob{upload.source}, upload.size}, [&](const Row& row) {
+                run->similar_chunk_counts[row.get_integer(0)] = row.get_integer(1);
+              }));
+          RETURN_IF_ERROR(database.for_each_row(
+              "SELECT address, price FROM saved_chunks JOIN unfinished_uploads ON id = upload_id"
+              " WHERE id = ? AND abs(unix_time_s - ?) < ?",
+              {id, upload.unix_time_s, kMaxReceiptAge / 1s}, [&](const Row& row) {
+                if (const auto address = ChunkAddress::from_bytes(row.get_bytes(0))) {
+                  log.earlier_chunks_.emplace(*address, Amount{row.get_integer(1)});
+                }
+              }));
+          return std::move(log);
+        });
+      });
 }
 
 std::optional<Amount> UploadLog::find_saved_chunk(const ChunkAddress& address) const {
@@ -229,8 +235,7 @@ Task<Result<std::vector<UnfinishedUpload>>> list_unfinished_uploads(StateDatabas
         " (SELECT sum(price) FROM prepaid_chunks WHERE upload_id = id)"
         " FROM unfinished_uploads WHERE size > 0 OR paid_amount > 0 ORDER BY id",
         {}, [&](const Row& row) {
-          const std::string_view source = row.get_bytes(0);
-          uploads.push_back({.source = std::string(source.substr(0, source.find('\0'))),
+          uploads.push_back({.source = decode_source(row.get_bytes(0)),
                              .name = std::string(row.get_bytes(1)),
                              .unix_time_s = row.get_integer(2),
                              .size = static_cast<uint64_t>(row.get_integer(3)),
@@ -239,6 +244,21 @@ Task<Result<std::vector<UnfinishedUpload>>> list_unfinished_uploads(StateDatabas
                              .prepaid_amount = {row.get_integer(6)}});
         }));
     return uploads;
+  });
+}
+
+Task<Result<bool>> forget_unfinished_uploads(StateDatabase& state, const std::string& source) {
+  return state.run_query([source](Database& database) {
+    return database.run_transaction([&]() -> Result<bool> {
+      std::vector<int64_t> ids;
+      RETURN_IF_ERROR(database.for_each_row("SELECT source, id FROM unfinished_uploads", {},
+                                            [&](const Row& row) {
+                                              if (decode_source(row.get_bytes(0)) == source)
+                                                ids.push_back(row.get_integer(1));
+                                            }));
+      for (const int64_t id : ids) RETURN_IF_ERROR(remove_upload(database, id));
+      return !ids.empty();
+    });
   });
 }
 

@@ -28,7 +28,9 @@ struct UnfinishedUpload {
 // size tells apart the cards that are mounted on one path. Each stream is a new upload.
 class UploadLog {
  public:
-  static Task<Result<UploadLog>> begin_upload(StateDatabase& state, UnfinishedUpload upload);
+  // With `is_file`, it replaces the idle uploads of its path, whatever their content.
+  static Task<Result<UploadLog>> begin_upload(StateDatabase& state, UnfinishedUpload upload,
+                                              bool is_file = false);
 
   // Returns the price of a chunk that an earlier run of this upload saved, unless the first run
   // began more than a day ago.
@@ -59,6 +61,8 @@ class UploadLog {
 };
 
 Task<Result<std::vector<UnfinishedUpload>>> list_unfinished_uploads(StateDatabase& state);
+// Returns whether the home had an unfinished upload of `source`.
+Task<Result<bool>> forget_unfinished_uploads(StateDatabase& state, const std::string& source);
 
 struct ChunkEvidence {
   ChunkAddress address;

@@ -38,7 +38,6 @@ SavingSink::SavingSink(Session& session, const VariantPolicy& variants, const Up
       log_(log),
       input_(session.get_client().announce_input()) {
   session.set_payment_observer(std::bind_front(&SavingSink::record_payment, this));
-  session.enable_offline_wait();
 }
 
 Task<Result<ChunkReference>> SavingSink::store_chunk(ChunkAddress address, Payload chunk,
@@ -58,6 +57,7 @@ Task<Result<ChunkReference>> SavingSink::store_chunk(ChunkAddress address, Paylo
 
 Task<Result<ChunkReference>> SavingSink::save_chunk(ChunkAddress address, Payload chunk,
                                                     ReferenceCallback on_paid) {
+  std::optional<ChunkReference> published;
   const SaveOptions options{
       .variants = variants_,
       .find_saved_chunk = std::bind_front(&UploadLog::find_saved_chunk, &log_),
@@ -66,7 +66,7 @@ Task<Result<ChunkReference>> SavingSink::save_chunk(ChunkAddress address, Payloa
             // The payment observer has not seen a proof that came from the nodes.
             if (!prepaid_chunks_.contains(reference.address))
               record_payment(reference.address, price, false);
-            on_paid(reference);
+            if (!published) on_paid(published.emplace(reference));
           },
       .prepare_transfer = std::bind_front(&UploadLog::record_transfer, &log_)};
   CO_ASSIGN_OR_RETURN(SavedChunk saved,
@@ -74,6 +74,11 @@ Task<Result<ChunkReference>> SavingSink::save_chunk(ChunkAddress address, Payloa
                           [&] { return session_.get_client().save_chunk(address, chunk, options); },
                           ErrorCode::kNoAgreement));
   const ChunkReference reference = saved.reference;
+  if (published != reference) {
+    co_return make_error(ErrorCode::kInternal,
+                         "chunk {} was saved under another address than the manifest names",
+                         address.to_hex());
+  }
   const Amount price = saved.price;
   if (!saved.receipts.empty()) {
     CO_RETURN_IF_ERROR(
@@ -98,11 +103,18 @@ Amount SavingSink::get_prepaid_amount() const {
 
 Task<Result<ChunkReference>> CountingSink::store_chunk(ChunkAddress address, Payload chunk,
                                                        ReferenceCallback /*on_paid*/) {
+  const auto [entry, is_first] = results_.try_emplace(address, session_.get_loop());
+  const SharedResult<ChunkReference> result = entry->second;
+  if (is_first) result.set_result(co_await count_chunk(address, std::move(chunk)));
+  co_return co_await result.wait_for_result();
+}
+
+Task<Result<ChunkReference>> CountingSink::count_chunk(ChunkAddress address, Payload chunk) {
   CO_ASSIGN_OR_RETURN(const PaymentStatus status,
                       co_await session_.get_retry_policy().run_with_retries([&] {
                         return session_.get_client().find_payment(address, chunk, variants_);
                       }));
-  if (addresses_.insert(address).second && !status.is_paid) ++unpaid_count_;
+  if (!status.is_paid) ++unpaid_count_;
   if (unpaid_count_ <= max_unpaid_count_) co_return status.reference;
   co_return make_error(ErrorCode::kInsufficientFunds, "more than {} chunks are unpaid",
                        max_unpaid_count_);

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "apps/client/session.hpp"
 #include "apps/client/upload_log.hpp"
@@ -60,17 +59,19 @@ class CountingSink final : public ChunkSink {
   Task<Result<ChunkReference>> store_chunk(ChunkAddress address, Payload chunk,
                                            ReferenceCallback on_paid) override;
 
-  uint64_t get_chunk_count() const { return addresses_.size(); }
+  uint64_t get_chunk_count() const { return results_.size(); }
   uint64_t get_unpaid_count() const { return unpaid_count_; }
 
  private:
   static constexpr uint64_t kWindowChunkCount = 256;
 
+  Task<Result<ChunkReference>> count_chunk(ChunkAddress address, Payload chunk);
+
   Session& session_;
   const VariantPolicy& variants_;
   uint64_t max_unpaid_count_;
   Semaphore window_;
-  std::set<ChunkAddress> addresses_;
+  std::map<ChunkAddress, SharedResult<ChunkReference>> results_;
   uint64_t unpaid_count_ = 0;
 };
 

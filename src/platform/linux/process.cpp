@@ -3,6 +3,7 @@
 #include <sched.h>
 
 #include <cstdlib>
+#include <fstream>
 
 namespace larkspur::platform {
 
@@ -18,6 +19,12 @@ std::filesystem::path get_user_data_directory() {
   const char* home = std::getenv("HOME");
   if (home == nullptr || *home == '\0') return {};
   return std::filesystem::path(home) / ".local/share";
+}
+
+std::string get_system_id() {
+  std::string id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> id;
+  return id;
 }
 
 // Linux has no such call: the desktop decides, and users run the command under systemd-inhibit.

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <array>
 #include <cstdlib>
 #include <mutex>
 #include <thread>
@@ -17,6 +18,13 @@ std::filesystem::path get_user_data_directory() {
   const char* home = std::getenv("HOME");
   if (home == nullptr || *home == '\0') return {};
   return std::filesystem::path(home) / "Library/Application Support";
+}
+
+std::string get_system_id() {
+  std::array<unsigned char, 16> id{};
+  const timespec timeout{.tv_sec = 5, .tv_nsec = 0};
+  gethostuuid(id.data(), &timeout);
+  return {id.begin(), id.end()};
 }
 
 // caffeinate(8) holds the power assertion until this process exits. Taking it directly would need

@@ -85,6 +85,18 @@ void exit_by_signal(int signal_number) {
   std::_Exit(128 + signal_number);
 }
 
+bool is_world_readable(const std::filesystem::path& path) {
+  using std::filesystem::perms;
+  std::error_code error;
+  perms needed = perms::others_read;
+  for (auto entry = std::filesystem::canonical(path, error); entry.has_relative_path();
+       entry = entry.parent_path()) {
+    if ((std::filesystem::status(entry, error).permissions() & needed) == perms::none) return false;
+    needed = perms::others_exec;
+  }
+  return !error;
+}
+
 void exit_if_pipe_is_broken() {
   if (errno == EPIPE) exit_by_signal(SIGPIPE);
 }

@@ -65,6 +65,15 @@ std::filesystem::path get_user_data_directory() {
 }
 
 // The state lasts as long as the calling thread, which is the main one.
+std::string get_system_id() {
+  std::string name(MAX_COMPUTERNAME_LENGTH + 1, '\0');
+  DWORD size = name.size();
+  GetComputerNameA(name.data(), &size);
+  return name;
+}
+
+bool is_world_readable(const std::filesystem::path& /*path*/) { return false; }
+
 void prevent_idle_sleep() { SetThreadExecutionState(ES_CONTINUOUS | ES_SYSTEM_REQUIRED); }
 
 bool is_terminal(StandardStream stream) {
