@@ -1,7 +1,11 @@
 """The dashboard, in Chromium."""
 
+import os
+import signal
+
 from selenium.webdriver.common.by import By
 
+from harness.devnet import run_devnet
 from harness.programs import wait_until
 
 
@@ -28,3 +32,31 @@ def test_dashboard_follows_the_node(browser, node):
 
     node.stop()
     wait_for_text(browser, "state", "Offline")
+
+
+def test_selection_survives_refreshes(browser, node):
+    node.start()
+    node.wait_for_state("active")
+    browser.get(node.status_url)
+    wait_for_text(browser, "audits-detail", "0 failed")
+    account = browser.execute_script(
+        "getSelection().selectAllChildren(document.querySelector('#details div:last-child dd'));"
+        "return getSelection().toString()"
+    )
+    details = browser.find_element(By.ID, "details")
+    previous_text = details.text
+    wait_until(lambda: details.text != previous_text, 90, "the details are refreshed")
+    assert len(account) > 20
+    assert browser.execute_script("return getSelection().toString()") == account
+
+
+def test_isolated_node_is_not_said_to_earn_nothing(browser, tmp_path):
+    with run_devnet(tmp_path / "network", 3, group_size=3, standby_count=0) as network:
+        first, *others = network.list_nodes()
+        for other in others:
+            os.kill(other["pid"], signal.SIGTERM)
+        browser.get(first["status_url"])
+        banner = browser.find_element(By.ID, "banner")
+        wait_until(lambda: banner.get_attribute("data-verdict") == "failed", 180, "a failed check")
+        assert "reduces or ends its earnings" in banner.text
+        assert "earns nothing" not in banner.text

@@ -4,6 +4,7 @@ const REFRESH_INTERVAL_MS = 3000;
 const BYTE_UNITS = ["B", "KiB", "MiB", "GiB", "TiB", "PiB"];
 const CHART_MARGIN = { left: 72, right: 4, top: 8, bottom: 22 };
 const HEALTHY_SUMMARY = "The node is reachable, stores footage and earns for holding it.";
+const FAILED_SUMMARY = "The node has a fault that reduces or ends its earnings.";
 const OFFLINE_SUMMARY = "The node does not answer. The figures below are the last ones that it reported.";
 
 let rangeSeconds = 3600;
@@ -35,16 +36,27 @@ function formatTime(unixTime, spanSeconds) {
   return time.toLocaleTimeString([], { hour: "2-digit", minute: "2-digit", hourCycle: "h23" });
 }
 
+// Both keep what has not changed, because replacing a node moves the user's selection.
+function setText(element, text) {
+  if (element.textContent !== text) element.textContent = text;
+}
+
+function setChildCount(parent, count, tagName) {
+  while (parent.children.length > count) parent.lastElementChild.remove();
+  while (parent.children.length < count) parent.append(document.createElement(tagName));
+}
+
 function showTile(id, value, detail) {
-  getElement(id).textContent = value;
-  getElement(`${id}-detail`).textContent = detail;
+  setText(getElement(id), value);
+  setText(getElement(`${id}-detail`), detail);
 }
 
 function showBanner(state, verdict, messages) {
   getElement("banner").dataset.verdict = verdict;
-  getElement("state").textContent = state;
-  getElement("state-reason").replaceChildren(...messages.map(
-    (textContent) => Object.assign(document.createElement("p"), { textContent })));
+  setText(getElement("state"), state);
+  const reason = getElement("state-reason");
+  setChildCount(reason, messages.length, "p");
+  messages.forEach((message, index) => setText(reason.children[index], message));
 }
 
 function showHealth({ state, checks, suspension_reason }) {
@@ -53,7 +65,7 @@ function showHealth({ state, checks, suspension_reason }) {
   if (problems.some((check) => check.verdict === "failed")) {
     const cause = suspension_reason ? "suspended" : "isolated";
     showBanner(state === "active" ? cause : state, "failed",
-      ["The node earns nothing at the moment.", ...messages]);
+      [FAILED_SUMMARY, ...messages]);
   } else if (problems.length > 0) {
     showBanner(state, "warning", messages);
   } else {
@@ -98,16 +110,18 @@ function showDetails(status) {
     "Price per chunk": status.price_text,
     "Payout account": status.payout_account ?? "–",
   };
-  getElement("details").replaceChildren(...Object.entries(rows).map(([label, value]) => {
-    const row = document.createElement("div");
-    row.appendChild(document.createElement("dt")).textContent = label;
-    row.appendChild(document.createElement("dd")).textContent = value;
-    return row;
-  }));
+  const details = getElement("details");
+  setChildCount(details, Object.keys(rows).length, "div");
+  Object.entries(rows).forEach(([label, value], index) => {
+    const row = details.children[index];
+    if (!row.hasChildNodes()) row.append(document.createElement("dt"), document.createElement("dd"));
+    setText(row.firstChild, label);
+    setText(row.lastChild, value);
+  });
 }
 
 function showStatus(status) {
-  getElement("node-id").textContent = status.node_id;
+  setText(getElement("node-id"), status.node_id);
   showHealth(status);
   showTile("stored", formatBytes(status.stored_bytes),
     `of ${formatBytes(status.capacity_bytes)}, in ${formatCount(status.chunk_count)} chunks`);
