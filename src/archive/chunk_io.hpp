@@ -33,6 +33,12 @@ class ChunkSource {
 
   // Returns only bytes that match `address`.
   virtual Task<Result<Payload>> fetch_chunk(ChunkAddress address) = 0;
+  // As fetch_chunk. A source that retries for long calls `on_overdue`, possibly more than once,
+  // when no node has supplied the chunk for so long that it is worth rebuilding.
+  virtual Task<Result<Payload>> fetch_redundant_chunk(ChunkAddress address,
+                                                      const std::function<void()>& /*on_overdue*/) {
+    return fetch_chunk(address);
+  }
   // Returns how many bytes of chunks a reader should keep pending to fill the link.
   virtual uint64_t get_read_ahead_bytes() const { return 224 * kMiB; }
   // Stores a lost chunk again under its existing payment. It never pays.

@@ -67,20 +67,49 @@ Task<Result<Payload>> ChunkLoader::rebuild_chunk(Slice slice, ChunkAddress addre
 }
 
 Task<Result<Payload>> ChunkLoader::load_chunk(Slice slice) {
-  const ChunkAddress address = slice.chunk.address;
-  Result<Payload> stored = co_await source_.fetch_chunk(address);
-  if (!stored && is_missing_chunk(stored.error().code) && (slice.mirror || slice.stripe)) {
-    CO_ASSIGN_OR_RETURN(stored, co_await rebuild_from_any_stripe(slice));
-    spdlog::warn("no node delivered chunk {}, so it was rebuilt", address.to_hex());
-    const Result<> outcome =
-        co_await run_with_timeout(loop_, kStoreTimeout, source_.restore_chunk(address, *stored));
-    if (!outcome) {
-      spdlog::warn("chunk {} was rebuilt but not stored again, which `larkspur repair` does: {}",
-                   address.to_hex(), outcome.error().message);
-    }
+  Task<Result<Payload>> load = slice.mirror || slice.stripe
+                                   ? fetch_or_rebuild_chunk(slice)
+                                   : source_.fetch_chunk(slice.chunk.address);
+  CO_ASSIGN_OR_RETURN(const Payload stored, co_await load);
+  co_return apply_variant(stored, slice.chunk.variant);
+}
+
+// The rebuild runs beside the retries of the fetch, so that their deadlines do not add up.
+Task<Result<Payload>> ChunkLoader::fetch_or_rebuild_chunk(Slice slice) {
+  Condition changed(loop_);
+  bool is_overdue = false;
+  const auto report_overdue = [&] {
+    is_overdue = true;
+    changed.notify_all();
+  };
+  std::optional<Result<Payload>> fetched;
+  Task<> fetch = store_result(source_.fetch_redundant_chunk(slice.chunk.address, report_overdue),
+                              fetched, changed);
+  fetch.start();
+  while (!fetched && !is_overdue) co_await changed.wait();
+  const auto is_missing = [&] { return !*fetched && is_missing_chunk(fetched->error().code); };
+  if (fetched && !is_missing()) co_return *fetched;
+
+  std::optional<Result<Payload>> rebuilt;
+  Task<> rebuild = store_result(rebuild_from_any_stripe(slice), rebuilt, changed);
+  rebuild.start();
+  while (!rebuilt || !*rebuilt) {
+    if (fetched && (*fetched || rebuilt)) co_return is_missing() ? *rebuilt : *fetched;
+    co_await changed.wait();
   }
-  if (!stored) co_return stored;
-  co_return apply_variant(*stored, slice.chunk.variant);
+  fetch = {};
+  co_await store_rebuilt_chunk(slice.chunk.address, **rebuilt);
+  co_return *rebuilt;
+}
+
+Task<> ChunkLoader::store_rebuilt_chunk(ChunkAddress address, Payload chunk) {
+  spdlog::warn("no node delivered chunk {}, so it was rebuilt", address.to_hex());
+  const Result<> outcome = co_await run_with_timeout(
+      loop_, kStoreTimeout, source_.restore_chunk(address, std::move(chunk)));
+  if (!outcome) {
+    spdlog::warn("chunk {} was rebuilt but not stored again, which `larkspur repair` does: {}",
+                 address.to_hex(), outcome.error().message);
+  }
 }
 
 Task<Result<Payload>> ChunkLoader::rebuild_from_any_stripe(Slice slice) {
@@ -126,8 +155,8 @@ Task<Result<Payload>> ChunkLoader::rebuild_from_copy(ChunkReference copy, ChunkR
 
 Task<Result<DecodedChunks>> ChunkLoader::rebuild_from_stripe(Slice block, ChunkAddress missing) {
   CO_ASSIGN_OR_RETURN(Stripe stripe, co_await read_stripe(block));
-  const Semaphore::Permit slot = co_await decoder_slots_.acquire();
-  co_return co_await decode_stripe(loop_, source_, std::move(stripe), missing);
+  Semaphore::Permit slot = co_await decoder_slots_.acquire();
+  co_return co_await decode_stripe(loop_, source_, std::move(stripe), missing, std::move(slot));
 }
 
 }  // namespace larkspur

@@ -37,6 +37,8 @@ class ChunkLoader {
 
  private:
   Task<Result<Payload>> load_chunk(Slice slice);
+  Task<Result<Payload>> fetch_or_rebuild_chunk(Slice slice);
+  Task<> store_rebuilt_chunk(ChunkAddress address, Payload chunk);
   Task<Result<Payload>> rebuild_from_any_stripe(Slice slice);
   Task<Result<Payload>> rebuild_from_copy(ChunkReference copy, ChunkReference missing);
   Task<Result<DecodedChunks>> rebuild_from_stripe(Slice block, ChunkAddress missing);

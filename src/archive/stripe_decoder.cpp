@@ -66,11 +66,13 @@ Result<DecodedChunks> compute_other_chunks(const Stripe& stripe, ReceivedChunks&
 
 class StripeDecoder {
  public:
-  StripeDecoder(EventLoop& loop, ChunkSource& source, Stripe stripe, const ChunkAddress& missing)
+  StripeDecoder(EventLoop& loop, ChunkSource& source, Stripe stripe, const ChunkAddress& missing,
+                Semaphore::Permit slot)
       : loop_(loop),
         source_(source),
         stripe_(std::make_shared<const Stripe>(std::move(stripe))),
         missing_(missing),
+        slot_(std::move(slot)),
         received_lock_(loop, 1),
         result_(loop),
         workers_(loop) {
@@ -89,14 +91,21 @@ class StripeDecoder {
 
   Task<Result<>> fetch_member(size_t index) {
     const ChunkAddress address = stripe_->members[index].chunk.address;
-    if (address == missing_) co_return count_missing_chunk();
-    const Result<Payload> stored = co_await source_.fetch_chunk(address);
+    if (address == missing_) co_return count_missing_chunk(index);
+    const Result<Payload> stored = co_await source_.fetch_redundant_chunk(
+        address, [this, index] { record_overdue_chunk(index); });
     if (stored) co_return co_await add_member(index, *stored);
-    if (is_missing_chunk(stored.error().code)) co_return count_missing_chunk();
+    if (is_missing_chunk(stored.error().code)) co_return count_missing_chunk(index);
     co_return std::unexpected(stored.error());
   }
 
-  Result<> count_missing_chunk() {
+  void record_overdue_chunk(size_t index) {
+    overdue_indexes_.insert(index);
+    if (overdue_indexes_.size() + stripe_->data_count > stripe_->members.size()) slot_ = {};
+  }
+
+  Result<> count_missing_chunk(size_t index) {
+    record_overdue_chunk(index);
     const size_t parity_count = stripe_->members.size() - stripe_->data_count;
     if (++missing_count_ <= parity_count) return {};
     return make_error(ErrorCode::kUnavailable,
@@ -124,6 +133,8 @@ class StripeDecoder {
   ChunkSource& source_;
   std::shared_ptr<const Stripe> stripe_;
   ChunkAddress missing_;
+  Semaphore::Permit slot_;
+  std::set<size_t> overdue_indexes_;
   std::shared_ptr<ReceivedChunks> received_ = std::make_shared<ReceivedChunks>();
   Semaphore received_lock_;
   size_t next_index_ = 0;
@@ -135,8 +146,8 @@ class StripeDecoder {
 }  // namespace
 
 Task<Result<DecodedChunks>> decode_stripe(EventLoop& loop, ChunkSource& source, Stripe stripe,
-                                          ChunkAddress missing) {
-  StripeDecoder decoder(loop, source, std::move(stripe), missing);
+                                          ChunkAddress missing, Semaphore::Permit slot) {
+  StripeDecoder decoder(loop, source, std::move(stripe), missing, std::move(slot));
   co_return co_await decoder.wait_for_result();
 }
 

@@ -283,7 +283,7 @@ ChunkReader::ChunkReader(ClientContext context, GroupLocator& locator, TransferW
       hedge_slots_(context.loop, 1),
       holders_(context, kMaxTransferCountPerHolder) {}
 
-Task<Result<Payload>> ChunkReader::fetch_chunk(ChunkAddress address) {
+Task<Result<Payload>> ChunkReader::fetch_chunk(ChunkAddress address, RetryFilter may_retry) {
   ++pending_count_;
   const ScopeExit finish([this] { --pending_count_; });
   // The first chunk is a manifest, and the chunks that it names can be in any section.
@@ -298,6 +298,9 @@ Task<Result<Payload>> ChunkReader::fetch_chunk(ChunkAddress address) {
       context_.statistics.fetched_bytes += payload->get_size();
       context_.delays.record_progress();
       co_return payload;
+    }
+    if (Error error = to_client_error(payload.error()); may_retry && !may_retry(error)) {
+      co_return std::unexpected(std::move(error));
     }
     CO_RETURN_IF_ERROR(co_await wait_before_retry(context_, retry, std::move(payload).error()));
   }

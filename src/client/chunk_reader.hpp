@@ -14,7 +14,7 @@ class ChunkReader {
   ChunkReader(ClientContext context, GroupLocator& locator, TransferWindow& window);
 
   // These are the methods of Client.
-  Task<Result<Payload>> fetch_chunk(ChunkAddress address);
+  Task<Result<Payload>> fetch_chunk(ChunkAddress address, RetryFilter may_retry = {});
   uint64_t get_read_ahead_bytes() const;
 
  private:

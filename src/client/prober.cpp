@@ -4,6 +4,7 @@
 #include "core/async.hpp"
 #include "rpc/possession.hpp"
 #include "rpc/replication_rpc.hpp"
+#include "rpc/routing_rpc.hpp"
 
 namespace larkspur::client {
 namespace {
@@ -20,6 +21,7 @@ struct Prober::Round {
   std::optional<ChunkChallenge> challenge;  // Absent if no node has supplied the chunk.
   std::vector<RecordPtr> nodes{};           // The members and standbys.
   ChunkProbe probe{};
+  RecordPtr dialable_holder{};
   std::map<NodeId, Error> errors{};  // Of those members and standbys that could not be asked.
   bool has_silent_node = false;      // Whether any other node could not be asked.
   bool has_claim = false;            // Whether a node claims the chunk that none has supplied.
@@ -79,6 +81,16 @@ Task<Result<ChunkProbe>> Prober::probe_chunk(ChunkAddress address,
       Error error{ErrorCode::kUnavailable,
                   fmt::format("no node has proved chunk {} yet", address.to_hex())};
       if (co_await wait_before_retry(context_, retry, std::move(error))) continue;
+    }
+    if (context_.options.has_proxy && !round.errors.empty() && round.dialable_holder &&
+        round.probe.holders.size() < context_.get_parameters().group_size) {
+      if (const Result<> result =
+              co_await proxy_check_.get_or_load(check_proxy(round.dialable_holder));
+          !result) {
+        previous_errors.clear();
+        CO_RETURN_IF_ERROR(co_await wait_before_retry(context_, retry, result.error()));
+        continue;
+      }
     }
     // An error counts against its node only if it repeats after a successful lookup, because an
     // outage of the client's own link causes the same errors.
@@ -149,12 +161,24 @@ Task<> Prober::challenge_nodes(Round& round, std::vector<RecordPtr> nodes) {
     }
     if (digest && *digest == compute_possession_digest(challenge.content_digest, id).get_view()) {
       round.probe.holders.push_back(id);
+      if (!nodes[index]->is_relayed()) round.dialable_holder = nodes[index];
     } else if (!digest && std::ranges::count(round.nodes, id, &NodeRecord::id) > 0) {
       round.errors.emplace(id, digest.error());
     } else if (!digest) {
       round.has_silent_node = true;
     }
   }
+}
+
+Task<Result<>> Prober::check_proxy(RecordPtr holder) {
+  const auto reply =
+      co_await call_rpc(context_.transport, get_destination(*holder), wire::PingRequest(),
+                        {.timeout = kProbeCallTimeout / 2, .use_fresh_connection = true});
+  if (reply || reply.error().is_answer) co_return {};
+  co_return make_error(ErrorCode::kNetworkUnreachable,
+                       "the proxy opens no further connection, so not all holders can be asked; "
+                       "raise its limit of connections ({})",
+                       reply.error().message);
 }
 
 bool Prober::is_failing(const NodeId& id) const {

@@ -26,6 +26,8 @@ class Prober {
   Task<Result<std::optional<ChunkChallenge>>> fetch_challenge(ChunkAddress address);
   Task<Result<>> run_round(Round& round);
   Task<> challenge_nodes(Round& round, std::vector<RecordPtr> nodes);
+  // Fails if the proxy opens no new connection even to `holder`, which has just answered.
+  Task<Result<>> check_proxy(RecordPtr holder);
   bool is_failing(const NodeId& id) const;
   Task<std::vector<RepairBacklog>> list_backlogs(std::vector<RecordPtr> nodes);
   Task<Result<std::optional<RepairBacklog>>> fetch_backlog(RecordPtr node);
@@ -38,6 +40,7 @@ class Prober {
   Semaphore lookup_slots_;
   ChallengeQueue challenges_;
   PeerHealthTable<NodeId> health_;
+  CachedResult<void> proxy_check_{context_.loop, 5s};
   // Never an error: a node that did not answer is not asked again for each chunk.
   std::map<NodeId, CachedResult<std::optional<RepairBacklog>>> backlogs_;
 };

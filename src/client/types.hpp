@@ -34,7 +34,12 @@ struct ClientOptions {
   std::function<void(const ChunkAddress& address, Amount price, bool is_charged)> on_chunk_paid;
   // Fetches a newer network file. It is called when the ledger states another price range.
   std::function<Task<>()> refresh_network{};
+  // A proxy that has no free tunnel fails a dial just as a dead node does.
+  bool has_proxy = false;
 };
+
+// Gets the error of each failed attempt, and returns whether another may follow.
+using RetryFilter = std::function<bool(const Error&)>;
 
 // How an account's chunks choose their variants.
 struct VariantPolicy {

@@ -15,6 +15,10 @@ constexpr uint64_t kSectorSize = 512;
 constexpr size_t kMaxRetainedEntryCount = 256;
 // The entries "." and "..".
 constexpr off_t kDotEntryCount = 2;
+// The protocol's limit. The kernel lowers it for a mount that is not root's.
+constexpr unsigned kMaxBackgroundRequestCount = 0xffff;
+// The kernel repeats a failed read-ahead at once, within the same read().
+constexpr Duration kFailureLifetime = 3s;
 
 FileSystem& get_file_system(fuse_req_t request) {
   return *static_cast<FileSystem*>(fuse_req_userdata(request));
@@ -54,6 +58,11 @@ fuse_entry_param make_entry(const InodePtr& inode) {
   return entry;
 }
 
+Result<> check_depth(const Inode& directory) {
+  if (directory.depth < kMaxTreeDepth || directory.entry.spans.empty()) return {};
+  return make_manifest_error("the tree exceeds the limit of {} levels", kMaxTreeDepth);
+}
+
 void reply_usage(fuse_req_t request, const Totals& totals) {
   struct statvfs usage{};
   usage.f_bsize = usage.f_frsize = kSectorSize;
@@ -75,9 +84,16 @@ FileSystem::FileSystem(ArchiveReader& reader, Entry root)
 
 fuse_lowlevel_ops FileSystem::get_operations() {
   fuse_lowlevel_ops operations{};
+  operations.init = [](void*, fuse_conn_info* connection) {
+    // The kernel never cancels a read-ahead, so by default 12 of unavailable chunks block all
+    // files.
+    connection->max_background = connection->congestion_threshold = kMaxBackgroundRequestCount;
+    // No signal ends the wait for an asynchronous O_DIRECT read.
+    connection->want &= ~FUSE_CAP_ASYNC_DIO;
+  };
   operations.lookup = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
     FileSystem& self = get_file_system(request);
-    self.tasks_.spawn(self.look_up_name(Request(request), self.get_inode(parent), name));
+    self.tasks_.spawn(self.look_up_name(self.make_request(request), self.get_inode(parent), name));
   };
   operations.forget = [](fuse_req_t request, fuse_ino_t number, uint64_t lookup_count) {
     get_file_system(request).forget_inode(number, lookup_count);
@@ -100,14 +116,14 @@ fuse_lowlevel_ops FileSystem::get_operations() {
                        fuse_file_info* file) {
     FileSystem& self = get_file_system(request);
     self.tasks_.spawn(
-        self.read_file(Request(request), self.get_inode(number), file->fh, offset, size));
+        self.read_file(self.make_request(request), self.get_inode(number), file->fh, offset, size));
   };
   // With the attributes in the listing, `ls -l` needs no request per file.
   operations.readdirplus = [](fuse_req_t request, fuse_ino_t number, size_t size, off_t offset,
                               fuse_file_info* file) {
     FileSystem& self = get_file_system(request);
-    self.tasks_.spawn(
-        self.read_directory(Request(request), self.get_inode(number), file->fh, offset, size));
+    self.tasks_.spawn(self.read_directory(self.make_request(request), self.get_inode(number),
+                                          file->fh, offset, size));
   };
   operations.release = [](fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
     get_file_system(request).files_.close_handle(file->fh);
@@ -126,12 +142,19 @@ fuse_lowlevel_ops FileSystem::get_operations() {
 }
 
 void FileSystem::reply_error(Request request, const Inode& inode, const Error& error) {
+  if (error.code == ErrorCode::kInterrupted) {
+    fuse_reply_err(request.release(), EINTR);
+    return;
+  }
   spdlog::warn("cannot read '{}': {}", escape_text(inode.entry.metadata.name), error.message);
   fuse_reply_err(request.release(), EIO);
 }
 
 Task<> FileSystem::look_up_name(Request request, InodePtr parent, std::string name) {
-  auto child = co_await reader_.find_child(parent->entry, name);
+  if (const Result<> result = check_depth(*parent); !result) {
+    co_return reply_error(std::move(request), *parent, result.error());
+  }
+  auto child = co_await request.run_interruptibly(reader_.find_child(parent->entry, name));
   if (!child) co_return reply_error(std::move(request), *parent, child.error());
   if (only_entry_ && only_entry_->metadata.name == name) *child = only_entry_;
   const InodePtr inode = *child ? make_child_inode(parent, std::move(**child)) : nullptr;
@@ -150,12 +173,36 @@ void FileSystem::forget_inode(fuse_ino_t number, uint64_t lookup_count) {
   if (known.lookup_count == 0 && number != FUSE_ROOT_ID) inodes_.erase(number);
 }
 
-Task<> FileSystem::read_file(Request request, InodePtr file, uint64_t handle, off_t offset,
+bool FileSystem::has_just_failed(const Inode& file, uint64_t offset) {
+  const TimePoint expiry_time = reader_.get_loop().get_time() - kFailureLifetime;
+  while (!failed_reads_.empty() && failed_reads_.front().time < expiry_time)
+    failed_reads_.pop_front();
+  return std::ranges::any_of(failed_reads_, [&](const FailedRead& read) {
+    return read.file_number == file.number && read.offset <= offset && offset < read.end_offset;
+  });
+}
+
+Task<> FileSystem::read_file(Request request, InodePtr file, uint64_t handle, uint64_t offset,
                              size_t size) {
-  const auto parts = co_await files_.read_range(file, handle, offset, size);
-  if (!parts) co_return reply_error(std::move(request), *file, parts.error());
+  const uint64_t end_offset = std::min(offset + size, file->entry.get_totals().size);
+  std::vector<Payload> parts;
+  for (; offset < end_offset; offset += parts.back().get_size()) {
+    if (has_just_failed(*file, offset)) {
+      fuse_reply_err(request.release(), EIO);
+      co_return;
+    }
+    auto part = co_await request.run_interruptibly(
+        files_.read_some(file, handle, offset, end_offset - offset));
+    if (!part && part.error().code != ErrorCode::kInterrupted) {
+      const uint64_t piece_end_offset = (offset / kPieceSize + 1) * kPieceSize;
+      failed_reads_.push_back(
+          {file->number, offset, piece_end_offset, reader_.get_loop().get_time()});
+    }
+    if (!part) co_return reply_error(std::move(request), *file, part.error());
+    parts.push_back(*std::move(part));
+  }
   std::vector<iovec> vectors;
-  for (const Payload& part : *parts) {
+  for (const Payload& part : parts) {
     vectors.push_back({const_cast<char*>(part.get_bytes().data()), part.get_bytes().size()});
   }
   fuse_reply_iov(request.release(), vectors.data(), static_cast<int>(vectors.size()));
@@ -163,6 +210,9 @@ Task<> FileSystem::read_file(Request request, InodePtr file, uint64_t handle, of
 
 Task<> FileSystem::read_directory(Request request, InodePtr directory, uint64_t handle,
                                   off_t offset, size_t size) {
+  if (const Result<> result = check_depth(*directory); !result) {
+    co_return reply_error(std::move(request), *directory, result.error());
+  }
   // An entry takes more than 128 bytes.
   std::string buffer(std::min(size, 128 * kMaxRetainedEntryCount), '\0');
   size_t used_size = 0;
@@ -170,7 +220,8 @@ Task<> FileSystem::read_directory(Request request, InodePtr directory, uint64_t 
   for (;; ++offset) {
     Result<InodePtr> child = offset == 1 && directory->parent ? directory->parent : directory;
     if (offset >= kDotEntryCount) {
-      child = co_await get_child(directory, directories_[handle], offset - kDotEntryCount);
+      child = co_await request.run_interruptibly(
+          get_child(directory, directories_[handle], offset - kDotEntryCount));
     }
     if (!child) {
       // The cursor would continue behind the unreadable entries.

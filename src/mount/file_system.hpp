@@ -5,6 +5,7 @@
 #include <map>
 #include <unordered_map>
 
+#include "mount/request.hpp"
 #include "playback/file_reader.hpp"
 
 namespace larkspur::mount {
@@ -24,12 +25,6 @@ class FileSystem {
   void cancel_requests() { tasks_.cancel_all(); }
 
  private:
-  // Fails the request unless it is released, which each reply does.
-  struct RequestCanceller {
-    void operator()(fuse_req_t request) const { fuse_reply_err(request, EIO); }
-  };
-  using Request = std::unique_ptr<fuse_req, RequestCanceller>;
-
   struct KnownInode {
     InodePtr inode;
     uint64_t lookup_count = 0;
@@ -40,14 +35,22 @@ class FileSystem {
     std::deque<InodePtr> entries;
     off_t end_offset = 0;
   };
+  struct FailedRead {
+    uint64_t file_number;
+    uint64_t offset;
+    uint64_t end_offset;
+    TimePoint time;
+  };
 
+  Request make_request(fuse_req_t request) const { return {reader_.get_loop(), request}; }
   static void reply_error(Request request, const Inode& inode, const Error& error);
   const InodePtr& get_inode(fuse_ino_t number) const { return inodes_.at(number).inode; }
 
   Task<> look_up_name(Request request, InodePtr parent, std::string name);
   void count_lookup(const InodePtr& inode);
   void forget_inode(fuse_ino_t number, uint64_t lookup_count);
-  Task<> read_file(Request request, InodePtr file, uint64_t handle, off_t offset, size_t size);
+  bool has_just_failed(const Inode& file, uint64_t offset);
+  Task<> read_file(Request request, InodePtr file, uint64_t handle, uint64_t offset, size_t size);
   Task<> read_directory(Request request, InodePtr directory, uint64_t handle, off_t offset,
                         size_t size);
   // Returns null after the last entry.
@@ -58,6 +61,7 @@ class FileSystem {
   std::optional<Entry> only_entry_;
   std::unordered_map<fuse_ino_t, KnownInode> inodes_;
   std::map<uint64_t, OpenDirectory> directories_;
+  std::deque<FailedRead> failed_reads_;  // The oldest first.
   TaskScope tasks_;
 };
 

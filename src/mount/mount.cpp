@@ -4,9 +4,12 @@
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/posix/stream_descriptor.hpp>
+#include <boost/asio/signal_set.hpp>
 
+#include "core/async.hpp"
 #include "core/scope_exit.hpp"
 #include "mount/file_system.hpp"
+#include "platform/server_process.hpp"
 
 namespace larkspur {
 namespace {
@@ -69,12 +72,21 @@ Task<Result<>> process_requests(AsioLoop& loop, fuse_session* session) {
   co_return {};
 }
 
+Task<Result<>> wait_for_signal(EventLoop& loop, boost::asio::signal_set& signals) {
+  const SharedResult<void> arrival(loop);
+  signals.async_wait([arrival](const auto&, int) { arrival.set_result({}); });
+  return arrival.wait_for_result();
+}
+
 }  // namespace
 
 Task<Result<>> serve_mount(AsioLoop& loop, ArchiveReader& reader, Entry root,
                            MountOptions options) {
   CO_RETURN_IF_ERROR(prepare_mount_point(options.directory));
   const std::string directory = std::filesystem::weakly_canonical(options.directory);
+  // Closing the terminal must unmount too, except under nohup.
+  boost::asio::signal_set hangup(loop.get_io_context());
+  if (!platform::is_signal_ignored(SIGHUP)) hangup.add(SIGHUP);
   mount::FileSystem file_system(reader, std::move(root));
   const Session session = create_session(file_system, options);
   if (!session || fuse_session_mount(session.get(), directory.c_str()) != 0) {
@@ -89,7 +101,8 @@ Task<Result<>> serve_mount(AsioLoop& loop, ArchiveReader& reader, Entry root,
     fuse_session_unmount(session.get());
   });
   spdlog::info("mounted on '{}' until Ctrl-C", directory);
-  co_return co_await process_requests(loop, session.get());
+  co_return co_await race(loop, process_requests(loop, session.get()),
+                          wait_for_signal(loop, hangup));
 }
 
 }  // namespace larkspur

@@ -39,5 +39,8 @@ SystemResult<ProcessId> start_daemon(const CommandLine& command_line,
 // the process have exited and closed their files.
 std::optional<std::string> get_start_time(ProcessId id);
 void send_signal(ProcessId id, int signal_number);
+// Returns whether the thread has a pending signal that asks it to end, or cannot be examined.
+bool is_termination_pending(ProcessId thread_id);
+bool is_signal_ignored(int signal_number);
 
 }  // namespace larkspur::platform

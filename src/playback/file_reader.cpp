@@ -55,18 +55,6 @@ Task<Result<Payload>> FileReader::read_some(InodePtr file, uint64_t handle, uint
   co_return bytes.get_slice(offset - piece->offset, max_size);
 }
 
-Task<Result<std::vector<Payload>>> FileReader::read_range(InodePtr file, uint64_t handle,
-                                                          uint64_t offset, uint64_t size) {
-  const uint64_t end_offset = std::min(offset + size, file->entry.get_totals().size);
-  std::vector<Payload> parts;
-  while (offset < end_offset) {
-    CO_ASSIGN_OR_RETURN(parts.emplace_back(),
-                        co_await read_some(file, handle, offset, end_offset - offset));
-    offset += parts.back().get_size();
-  }
-  co_return parts;
-}
-
 Task<Result<PiecePtr>> FileReader::request_piece(InodePtr file, uint64_t handle, uint64_t offset) {
   if (PiecePtr piece = cache_.find_piece(*file, offset)) co_return piece;
   // The piece must not queue behind a read-ahead that a seek has made useless, or that can wait.

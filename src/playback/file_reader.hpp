@@ -29,9 +29,6 @@ class FileReader {
   // Returns from 1 to `max_size` bytes at `offset`, which must lie within the file.
   Task<Result<Payload>> read_some(InodePtr file, uint64_t handle, uint64_t offset,
                                   uint64_t max_size);
-  // Returns consecutive parts, which total less than `size` only at the end of the file.
-  Task<Result<std::vector<Payload>>> read_range(InodePtr file, uint64_t handle, uint64_t offset,
-                                                uint64_t size);
 
  private:
   struct Reader {

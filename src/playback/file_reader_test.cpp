@@ -36,6 +36,18 @@ class SlowLink final : public ChunkSource {
   Semaphore link_;
 };
 
+Task<Result<std::vector<Payload>>> read_parts(FileReader& reader, InodePtr file, uint64_t handle,
+                                              uint64_t offset, uint64_t size) {
+  const uint64_t end_offset = std::min(offset + size, file->entry.get_totals().size);
+  std::vector<Payload> parts;
+  while (offset < end_offset) {
+    CO_ASSIGN_OR_RETURN(parts.emplace_back(),
+                        co_await reader.read_some(file, handle, offset, end_offset - offset));
+    offset += parts.back().get_size();
+  }
+  co_return parts;
+}
+
 class FileReaderTest : public ArchiveTest {
  protected:
   // The names are "100.raw", "101.raw" and so on.
@@ -59,7 +71,7 @@ class FileReaderTest : public ArchiveTest {
     const uint64_t end_offset = std::min<uint64_t>(offset + size, contents[index].size());
     for (; offset < end_offset; offset += kReadSize) {
       const auto parts =
-          loop.run_task(reader.read_range(files[index], index + 1, offset, kReadSize));
+          loop.run_task(read_parts(reader, files[index], index + 1, offset, kReadSize));
       std::string bytes;
       for (const Payload& part : parts.value()) bytes += part.get_bytes();
       EXPECT_TRUE(bytes == contents[index].substr(offset, kReadSize));
@@ -127,7 +139,7 @@ TEST_F(FileReaderTest, PausedStreamsShareWhatOthersLeaveOfTheReadAhead) {
 }
 
 Task<> read_part(FileReader& reader, InodePtr file, uint64_t offset, uint64_t size) {
-  EXPECT_TRUE(co_await reader.read_range(file, reader.open_handle(), offset, size));
+  EXPECT_TRUE(co_await read_parts(reader, file, reader.open_handle(), offset, size));
 }
 
 TEST_F(FileReaderTest, ParallelReadersFetchNoPieceTwice) {

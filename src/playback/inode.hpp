@@ -15,6 +15,7 @@ struct Inode {
   uint64_t number = 0;
   Entry entry;
   InodePtr parent;  // Null for the root.
+  size_t depth = 0;
 };
 
 InodePtr make_child_inode(const InodePtr& parent, Entry entry);

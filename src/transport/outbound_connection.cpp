@@ -1,6 +1,13 @@
 #include "transport/outbound_connection.hpp"
 
 namespace larkspur::transport {
+namespace {
+
+// Longer than a proxy needs to reach a distant node, and shorter than the timeout of a call.
+constexpr Duration kTunnelStallDuration = 700ms;
+constexpr Duration kTunnelRequestInterval = 250ms;
+
+}  // namespace
 
 OutboundConnection::OutboundConnection(ConnectionContext& context, const Destination& destination,
                                        bool is_primary, Observer observer)
@@ -8,7 +15,8 @@ OutboundConnection::OutboundConnection(ConnectionContext& context, const Destina
       destination_(destination),
       is_primary_(is_primary),
       observer_(std::move(observer)),
-      timer_(context.loop) {}
+      timer_(context.loop),
+      tunnel_timer_(context.loop) {}
 
 void OutboundConnection::start_dial(std::optional<IpAddress> source_address) {
   ConnectionContext& context = get_context();
@@ -18,8 +26,10 @@ void OutboundConnection::start_dial(std::optional<IpAddress> source_address) {
   timer_.schedule(timeout, [this, timeout] { close(describe_timeout(timeout)); });
 
   const Proxy* proxy = find_proxy();
-  const Result<int> descriptor =
-      open_dialling_socket(proxy ? proxy->get_endpoint() : destination_.endpoint, source_address);
+  if (proxy) watch_tunnel();
+  const Result<Endpoint> endpoint = proxy ? proxy->get_endpoint() : destination_.endpoint;
+  if (!endpoint) return close(endpoint.error());
+  const Result<int> descriptor = open_dialling_socket(*endpoint, source_address);
   if (descriptor) {
     open(*descriptor, TlsRole::kDialler);
   } else {
@@ -27,7 +37,29 @@ void OutboundConnection::start_dial(std::optional<IpAddress> source_address) {
   }
 }
 
+void OutboundConnection::watch_tunnel() {
+  tunnel_timer_.schedule(kTunnelStallDuration, [this] {
+    tunnel_waiter_ = nullptr;
+    if (is_closed() || get_peer_key() || has_tcp_connection()) return;
+    tunnel_waiter_ = std::make_shared<char>();
+    get_context().proxy->request_tunnel(tunnel_waiter_);
+    watch_tunnel();
+  });
+}
+
+void OutboundConnection::schedule_idle_check(Duration remaining_time) {
+  const Duration delay =
+      find_proxy() ? std::min(remaining_time, kTunnelRequestInterval) : remaining_time;
+  timer_.schedule(delay, [this, remaining_time = remaining_time - delay] {
+    if (!is_idle()) return;
+    if (remaining_time > 0s && !get_context().proxy->take_tunnel_request())
+      return schedule_idle_check(remaining_time);
+    close({ErrorCode::kConnectionFailed, "idle"});
+  });
+}
+
 Result<> OutboundConnection::on_established() {
+  tunnel_waiter_ = nullptr;
   if (destination_.key && destination_.key != get_peer_key()) {
     return make_error(ErrorCode::kWrongPeer, "the peer has key {}, expected {}",
                       get_peer_key()->to_hex(), destination_.key->to_hex());
@@ -67,7 +99,7 @@ void OutboundConnection::on_stream_ended() {
   } else if (!is_reusable() || !dial_time_) {
     return close_if_idle();
   } else if (get_peer_key()) {
-    timer_.schedule(get_context().limits.idle_timeout, close_if_idle);
+    schedule_idle_check(get_context().limits.idle_timeout);
   }
   observer_(*this);
 }

@@ -33,6 +33,8 @@ class OutboundConnection final : public CallingConnection {
   void on_stream_ended() override;
   Error describe_timeout(Duration timeout) const override;
 
+  void watch_tunnel();
+  void schedule_idle_check(Duration remaining_time);
   CallPhase get_timeout_phase(Duration timeout) const;
 
   Destination destination_;
@@ -44,6 +46,9 @@ class OutboundConnection final : public CallingConnection {
   TimePoint handshake_end_time_;
   // The handshake timeout, and later the idle timeout.
   Timer timer_;
+  Timer tunnel_timer_;
+  // See Proxy::request_tunnel.
+  std::shared_ptr<const void> tunnel_waiter_;
 };
 
 }  // namespace larkspur::transport

@@ -38,11 +38,36 @@ bool is_in_domain(const std::string& host_name, std::string_view domain) {
 
 }  // namespace
 
+Result<Endpoint> Proxy::get_endpoint() const {
+  const std::scoped_lock lock(mutex_);
+  return endpoint_;
+}
+
+void Proxy::set_endpoint(const Endpoint& endpoint) {
+  const std::scoped_lock lock(mutex_);
+  endpoint_ = endpoint;
+}
+
+void Proxy::request_tunnel(std::weak_ptr<const void> waiter) {
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(tunnel_waiters_, [](const auto& other) { return other.expired(); });
+  tunnel_waiters_.push_back(std::move(waiter));
+}
+
+bool Proxy::take_tunnel_request() {
+  const std::scoped_lock lock(mutex_);
+  bool is_requested = false;
+  for (; !is_requested && !tunnel_waiters_.empty(); tunnel_waiters_.pop_front()) {
+    is_requested = !tunnel_waiters_.front().expired();
+  }
+  return is_requested;
+}
+
 bool Proxy::is_bypassed(const std::string& host) const {
   const std::optional<IpAddress> address = IpAddress::from_text(host);
   // A proxy on another machine cannot reach the loopback addresses of this one.
-  if ((address ? transport::is_loopback(*address) : host == "localhost") &&
-      !transport::is_loopback(endpoint_.address)) {
+  if ((address ? transport::is_loopback(*address) : host == "localhost") && endpoint_ &&
+      !transport::is_loopback(endpoint_->address)) {
     return true;
   }
   return std::ranges::any_of(settings_.bypassed_hosts, [&](const std::string& entry) {
@@ -58,11 +83,11 @@ bool Proxy::is_used_for(const IpAddress& address) const {
 }
 
 std::optional<IpAddress> Proxy::assign_placeholder(const std::string& host_name) {
+  const std::scoped_lock lock(mutex_);
   if (!settings_.resolves_names || is_bypassed(host_name)) return std::nullopt;
   // In 100::/64, the discard prefix of RFC 6666.
   IpAddress placeholder{{1}};
   std::ranges::copy(compute_sha256({host_name}).get_view().substr(0, 8), &placeholder.bytes[8]);
-  const std::scoped_lock lock(mutex_);
   placeholder_names_[placeholder] = host_name;
   return placeholder;
 }

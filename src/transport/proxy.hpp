@@ -1,6 +1,8 @@
 #pragma once
 
+#include <deque>
 #include <map>
+#include <memory>
 #include <mutex>
 #include <string>
 #include <vector>
@@ -26,12 +28,13 @@ struct ProxySettings {
 // the destinations but no content. Thread-safe.
 class Proxy {
  public:
-  // `endpoint` is the address of `settings.server`.
-  Proxy(ProxySettings settings, Endpoint endpoint)
-      : settings_(std::move(settings)), endpoint_(endpoint) {}
+  // `endpoint` is the address of `settings.server`, or the error of its lookup.
+  Proxy(ProxySettings settings, Result<Endpoint> endpoint)
+      : settings_(std::move(settings)), endpoint_(std::move(endpoint)) {}
 
   const ProxySettings& get_settings() const { return settings_; }
-  const Endpoint& get_endpoint() const { return endpoint_; }
+  Result<Endpoint> get_endpoint() const;
+  void set_endpoint(const Endpoint& endpoint);
   bool is_used_for(const IpAddress& address) const;
 
   // Returns an unroutable address that stands for `host_name`, or nothing if this process must
@@ -42,12 +45,20 @@ class Proxy {
   // Returns the destination as the proxy gets it, with a name instead of its placeholder.
   HostPort get_target(const Endpoint& destination) const;
 
+  // A proxy at its limit of tunnels lets a further one wait. For as long as `waiter` exists, it
+  // asks for the closing of one idle tunnel of this process.
+  void request_tunnel(std::weak_ptr<const void> waiter);
+  // Returns whether the caller must close its idle tunnel.
+  bool take_tunnel_request();
+
  private:
+  // Needs the mutex.
   bool is_bypassed(const std::string& host) const;
 
   ProxySettings settings_;
-  Endpoint endpoint_;
   mutable std::mutex mutex_;
+  Result<Endpoint> endpoint_;
+  std::deque<std::weak_ptr<const void>> tunnel_waiters_;
   // Only the network file has names, so this stays small.
   std::map<IpAddress, std::string> placeholder_names_;
   std::map<IpAddress, std::string> resolved_names_;

@@ -62,7 +62,8 @@ TEST(ProxyTest, FailureNamesItsCause) {
 
 TEST(ProxyTest, BypassesListedHostsAndLoopback) {
   const auto parse = [](const char* text) { return *IpAddress::from_text(text); };
-  Proxy proxy({.bypassed_hosts = {".lan", "10.0.0.0/9", "fd00::1"}}, {parse("192.0.2.1"), 1});
+  Proxy proxy({.bypassed_hosts = {".lan", "10.0.0.0/9", "fd00::1"}},
+              Endpoint{parse("192.0.2.1"), 1});
   for (const char* address : {"10.127.0.1", "fd00::1", "127.0.0.5", "::1"}) {
     EXPECT_FALSE(proxy.is_used_for(parse(address))) << address;
   }

@@ -54,6 +54,7 @@ Result<CommandOutput> CommandBuilder::run_server(Access access, Duration default
                                                  const Command& command) const {
   SessionOptions options = get_session_options();
   options.retry_duration = options.retry_duration.value_or(default_retry_duration);
+  options.is_server = true;
   return run_command(options, access, command, StopSignal::kSucceeds);
 }
 

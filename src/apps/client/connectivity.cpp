@@ -6,6 +6,7 @@
 #include <ranges>
 #include <set>
 
+#include "apps/client/proxy_option.hpp"
 #include "core/async.hpp"
 #include "core/unicode.hpp"
 #include "rpc/ledger_rpc.hpp"
@@ -86,8 +87,29 @@ class ConnectivityCheck {
       probe.latency = std::unexpected(endpoints.error());
       co_return probe;
     }
-    // The resolver puts an address that this machine can route first.
-    probe.endpoint = endpoints->front();
+    Condition changed(loop_);
+    std::vector<std::optional<HostProbe>> outcomes(endpoints->size());
+    TaskScope calls(loop_);
+    for (size_t index = 0; index < outcomes.size(); ++index) {
+      probe.endpoint = (*endpoints)[index];
+      calls.spawn(store_result(probe_endpoint(probe), outcomes[index], changed));
+    }
+    while (
+        !std::ranges::all_of(outcomes, [](const auto& outcome) { return outcome.has_value(); })) {
+      co_await changed.wait();
+      for (const auto& outcome : outcomes) {
+        if (outcome && outcome->latency) co_return *outcome;
+      }
+    }
+    // The resolver puts an address that this machine can route first, but a reaction tells more.
+    co_return *std::ranges::max(outcomes, {}, [](const std::optional<HostProbe>& outcome) {
+      const ErrorCode code = outcome->latency.error().code;
+      return std::pair(has_reached_peer(*outcome), !is_temporary(code));
+    });
+  }
+
+  Task<HostProbe> probe_endpoint(HostProbe probe) {
+    probe.is_proxied = options_.proxy && options_.proxy->is_used_for(probe.endpoint->address);
     const TimePoint start_time = loop_.get_time();
     const auto answer = co_await transport_.call(
         {*probe.endpoint, probe.is_ledger ? std::optional(network_.ledger_key) : std::nullopt},
@@ -144,7 +166,10 @@ class ConnectivityCheck {
           "the network file is outdated ({}); get the current one from the network's administrator",
           error->message);
     }
-    if (options_.proxy) co_return co_await explain_proxy_failure(*options_.proxy);
+    if (const auto probe = std::ranges::find_if(probes_, &HostProbe::is_proxied);
+        probe != probes_.end()) {
+      co_return co_await explain_proxy_failure(*options_.proxy, probe->latency.error());
+    }
     std::vector<Task<PortReport>> tasks;
     for (const HostProbe& probe : probes_) {
       if (probe.endpoint) tasks.push_back(probe_ports(probe));
@@ -157,16 +182,18 @@ class ConnectivityCheck {
     co_return explain_ports(co_await gather(loop_, std::move(tasks)));
   }
 
-  Task<std::string> explain_proxy_failure(const Proxy& proxy) {
+  Task<std::string> explain_proxy_failure(const Proxy& proxy, const Error& error) {
+    const Result<Endpoint> endpoint = proxy.get_endpoint();
+    if (!endpoint) co_return endpoint.error().message;
     const std::string name = proxy.get_settings().server.to_text();
-    if ((co_await probe_port(proxy.get_endpoint())).state != PortState::kOpen) {
+    if ((co_await probe_port(*endpoint)).state != PortState::kOpen) {
       co_return fmt::format(
           "the proxy {} accepts no connection; check --proxy or ALL_PROXY, and "
           "this computer's network connection",
           name);
     }
     co_return fmt::format("no connection through the proxy works ({}); it must allow TCP ports {}",
-                          probes_.front().latency.error().message, list_ports(network_));
+                          error.message, list_ports(network_));
   }
 
   std::string explain_ports(const std::vector<PortReport>& reports) const {
@@ -223,6 +250,7 @@ class ConnectivityCheck {
 
 Task<Connectivity> check_connectivity(AsioLoop& loop, const NetworkConfig& network,
                                       TransportOptions options) {
+  if (options.proxy) co_await refresh_proxy_address(loop, *options.proxy, options.source_address);
   const auto transport = TlsTransport::create(loop, options);
   if (!transport) co_return Connectivity{.failure_cause = transport.error().message};
   ConnectivityCheck check(loop, network, options, **transport);

@@ -13,6 +13,7 @@ struct HostProbe {
   HostPort host;
   bool is_ledger = false;
   std::optional<Endpoint> endpoint;  // Absent if the name does not resolve.
+  bool is_proxied = false;
   // The time until an authenticated answer.
   Result<Duration> latency;
 };

@@ -1,6 +1,9 @@
 #include "apps/client/connectivity_monitor.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include "apps/client/connectivity.hpp"
+#include "core/utf8.hpp"
 
 namespace larkspur::client_app {
 namespace {
@@ -42,6 +45,16 @@ Task<> watch_progress(Session& session, std::optional<Diagnosis>& diagnosis) {
 }
 
 }  // namespace
+
+Task<> log_delay_causes(Session& session) {
+  while (true) {
+    co_await sleep_for(session.get_loop(), kStallDuration);
+    if (!session.get_client().get_delay_reason()) continue;
+    const Diagnosis diagnosis = co_await diagnose_session(session);
+    if (diagnosis.cause) spdlog::warn("reads are delayed: {}", escape_text(*diagnosis.cause));
+    co_await sleep_for(session.get_loop(), kCheckInterval);
+  }
+}
 
 Task<Result<>> run_with_diagnosis(Session& session, Task<Result<>> command) {
   std::optional<Diagnosis> diagnosis;

@@ -8,4 +8,7 @@ namespace larkspur::client_app {
 // error then name a local cause instead of blaming the ledger or the nodes.
 Task<Result<>> run_with_diagnosis(Session& session, Task<Result<>> command);
 
+// For a server: logs a local cause while its reads wait for the network, until it is cancelled.
+Task<> log_delay_causes(Session& session);
+
 }  // namespace larkspur::client_app

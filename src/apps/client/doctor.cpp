@@ -38,6 +38,19 @@ Result<std::string> check_hosts(std::vector<HostProbe> probes, bool is_ledger) {
                     probes.front().host.port, probes.front().latency.error().message);
 }
 
+// A host that has moved is no fault, if the network tells a client where it is.
+Task<Connectivity> check_current_network(Session& session, const TransportOptions& options) {
+  const NetworkConfig network = session.get_network();
+  Connectivity connectivity = co_await check_connectivity(session.get_loop(), network, options);
+  if (connectivity.failure_cause ||
+      (check_hosts(connectivity.probes, true) && check_hosts(connectivity.probes, false))) {
+    co_return connectivity;
+  }
+  co_await session.refresh_network();
+  if (session.get_network().sequence == network.sequence) co_return connectivity;
+  co_return co_await check_connectivity(session.get_loop(), session.get_network(), options);
+}
+
 Result<> report_checks(const std::vector<Check>& checks, CommandOutput& output) {
   Result<> result;
   for (const auto& [name, outcome] : checks) {
@@ -58,14 +71,13 @@ Task<Result<>> run_doctor(Session& session) {
   // A reader with a network file needs no home.
   if (options.network_file.empty()) checks.push_back({"home", check_home(options.home)});
   const TransportOptions probe_options = session.make_probe_options();
-  const auto [probes, failure_cause] =
-      co_await check_connectivity(session.get_loop(), session.get_network(), probe_options);
+  const auto [probes, failure_cause] = co_await check_current_network(session, probe_options);
   if (failure_cause) {
     checks.push_back(
         {"connection", make_error(ErrorCode::kNetworkUnreachable, "{}", *failure_cause)});
   } else {
     const auto& proxy = probe_options.proxy;
-    checks.push_back({"connection", proxy
+    checks.push_back({"connection", std::ranges::any_of(probes, &HostProbe::is_proxied)
                                         ? "with the proxy " + proxy->get_settings().server.to_text()
                                         : "direct"});
     checks.push_back({"ledger", check_hosts(probes, true)});

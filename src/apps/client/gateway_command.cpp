@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "apps/client/connectivity_monitor.hpp"
 #include "apps/client/pasted_text.hpp"
 #include "gateway/request_handler.hpp"
 
@@ -18,6 +19,8 @@ Task<Result<>> run_gateway(Session& session, GatewayOptions options) {
   const std::string url = fmt::format("http://{}/", server->get_endpoint().to_text());
   session.get_report().get_output().json = {{"url", url}};
   spdlog::info("serving {}LINK[/PATH]", url);
+  TaskScope monitor(session.get_loop());
+  monitor.spawn(log_delay_causes(session));
   co_await server->run_accept_loop();
   co_return {};
 }

@@ -4,9 +4,11 @@
 #include <cstdlib>
 #include <ranges>
 
+#include "core/async.hpp"
 #include "core/bytes.hpp"
 #include "core/unicode.hpp"
 #include "http/syntax.hpp"
+#include "transport/port_probe.hpp"
 #include "transport/socket.hpp"
 
 namespace larkspur::client_app {
@@ -15,6 +17,10 @@ namespace {
 constexpr uint16_t kDefaultPort = 1080;
 // SOCKS5 gives each one a length of one byte.
 constexpr size_t kMaxCredentialSize = 255;
+constexpr Duration kLookupTimeout = 10s;
+constexpr Duration kPortTimeout = 2s;
+constexpr Duration kLookupRetryDelay = 1s;
+constexpr Duration kRefreshInterval = 15s;
 
 // The name in lower case has priority, as in curl.
 std::string_view get_variable(const char* lower_case_name, const char* upper_case_name) {
@@ -44,6 +50,17 @@ Result<> parse_credentials(std::string_view text, ProxySettings& settings) {
   settings.user = *user;
   settings.password = *password;
   return {};
+}
+
+Result<std::vector<Endpoint>> look_up_proxy(const HostPort& server) {
+  auto endpoints = transport::look_up_host(server);
+  if (!endpoints) {
+    return make_error(ErrorCode::kConnectionFailed, "cannot reach the proxy: {}",
+                      endpoints.error().message);
+  }
+  // Many proxies listen only on IPv4, although their name has both kinds of address.
+  std::ranges::partition(*endpoints, &IpAddress::is_v4, &Endpoint::address);
+  return endpoints;
 }
 
 }  // namespace
@@ -89,15 +106,32 @@ Result<std::shared_ptr<Proxy>> open_proxy(const std::optional<std::string>& url)
     const std::string_view host = trim_text({range.begin(), range.end()});
     if (!host.empty()) settings.bypassed_hosts.emplace_back(host);
   }
-  const auto endpoints = transport::look_up_host(settings.server);
-  if (!endpoints) {
-    return make_error(ErrorCode::kNetworkUnreachable, "cannot reach the proxy: {}",
-                      endpoints.error().message);
+  const auto endpoints = look_up_proxy(settings.server);
+  if (endpoints) return std::make_shared<Proxy>(std::move(settings), endpoints->front());
+  return std::make_shared<Proxy>(std::move(settings), std::unexpected(endpoints.error()));
+}
+
+Task<> refresh_proxy_address(AsioLoop& loop, Proxy& proxy,
+                             std::optional<IpAddress> source_address) {
+  const auto endpoints = co_await run_with_timeout(
+      loop, kLookupTimeout,
+      run_offloaded(loop, WorkKind::kBlockingIo,
+                    std::bind_front(look_up_proxy, proxy.get_settings().server)));
+  if (!endpoints) co_return;
+  if (endpoints->size() == 1 || !proxy.get_endpoint()) proxy.set_endpoint(endpoints->front());
+  if (endpoints->size() == 1) co_return;
+  for (const Endpoint& endpoint : *endpoints) {
+    const auto probe =
+        co_await transport::probe_port(loop, endpoint, source_address, kPortTimeout, "");
+    if (probe.state == transport::PortState::kOpen) co_return proxy.set_endpoint(endpoint);
   }
-  // Many proxies listen only on IPv4, although their name has both kinds of address.
-  const auto v4 = std::ranges::find_if(*endpoints, &IpAddress::is_v4, &Endpoint::address);
-  return std::make_shared<Proxy>(std::move(settings),
-                                 v4 != endpoints->end() ? *v4 : endpoints->front());
+}
+
+Task<> follow_proxy_address(AsioLoop& loop, Proxy& proxy, std::optional<IpAddress> source_address) {
+  while (true) {
+    co_await refresh_proxy_address(loop, proxy, source_address);
+    co_await sleep_for(loop, proxy.get_endpoint() ? kRefreshInterval : kLookupRetryDelay);
+  }
 }
 
 }  // namespace larkspur::client_app

@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "transport/asio_loop.hpp"
 #include "transport/proxy.hpp"
 
 namespace larkspur::client_app {
@@ -15,7 +16,13 @@ Result<ProxySettings> parse_proxy_url(std::string_view url);
 bool has_proxy_password(std::string_view argument);
 
 // Returns the proxy of `url`, or if that is absent, of ALL_PROXY and NO_PROXY. Returns null for an
-// empty URL. Blocks to resolve the proxy's name.
+// empty URL. Blocks to resolve the proxy's name; if that fails, so do its dials.
 Result<std::shared_ptr<Proxy>> open_proxy(const std::optional<std::string>& url);
+
+// Resolves the proxy's name again, and chooses an address that accepts connections. A failed lookup
+// keeps the previous address.
+Task<> refresh_proxy_address(AsioLoop& loop, Proxy& proxy, std::optional<IpAddress> source_address);
+// Repeats that until it is cancelled.
+Task<> follow_proxy_address(AsioLoop& loop, Proxy& proxy, std::optional<IpAddress> source_address);
 
 }  // namespace larkspur::client_app

@@ -22,6 +22,24 @@ std::optional<Error> RetryPolicy::get_offline_reason() const {
                            format_duration(retry_duration_.value_or(kMaxOfflineDuration)))};
 }
 
+Task<Result<Payload>> RetryPolicy::run_fetch(
+    std::function<Task<Result<Payload>>(RetryFilter)> fetch_chunk, FetchLimits limits) {
+  std::optional<Duration> first_failure_time;
+  bool has_expired = false;
+  const auto may_retry = [&](const Error& error) {
+    const Duration now = clock_.read_elapsed_time();
+    if (!first_failure_time) first_failure_time = now;
+    const Duration age = now - *first_failure_time;
+    if (error.code == ErrorCode::kUnavailable && age >= limits.overdue_delay) limits.on_overdue();
+    has_expired = limits.timeout && age >= *limits.timeout;
+    return !has_expired;
+  };
+  // By default, one unavailable chunk does not hold up the report of the files that were restored.
+  const auto final_code = retry_duration_ ? std::nullopt : std::optional(ErrorCode::kUnavailable);
+  co_return co_await run_with_retries([&] { return fetch_chunk(may_retry); }, final_code,
+                                      [&] { return has_expired; });
+}
+
 void RetryPolicy::record_success() {
   last_success_time_ = clock_.read_elapsed_time();
   delay_reason_.reset();

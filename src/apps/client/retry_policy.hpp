@@ -3,6 +3,8 @@
 #include <optional>
 
 #include "apps/client/running_clock.hpp"
+#include "client/types.hpp"
+#include "core/payload.hpp"
 #include "core/random.hpp"
 #include "core/result.hpp"
 #include "core/task_scope.hpp"
@@ -32,15 +34,17 @@ class RetryPolicy {
   // kMaxOfflineDuration.
   void enable_offline_wait(OfflineProbe is_offline);
 
-  // `start_attempt` returns a Task of a Result. An error with `final_code` is never retried.
+  // `start_attempt` returns a Task of a Result. An error with `final_code` is never retried,
+  // and none once `has_expired` holds.
   template <typename Attempt>
   std::invoke_result_t<Attempt> run_with_retries(Attempt start_attempt,
-                                                 std::optional<ErrorCode> final_code = {}) {
+                                                 std::optional<ErrorCode> final_code = {},
+                                                 std::function<bool()> has_expired = {}) {
     const Duration start_time = clock_.read_elapsed_time();
     while (true) {
       auto result = co_await start_attempt();
       if (result) record_success();
-      if (result || result.error().code == final_code ||
+      if (result || result.error().code == final_code || (has_expired && has_expired()) ||
           !should_retry(result.error(), start_time)) {
         co_return result;
       }
@@ -48,6 +52,16 @@ class RetryPolicy {
       co_await sleep_for(loop_, random_.add_jitter(kRetryDelay));
     }
   }
+
+  // Each duration starts with the first failure of the one fetch, whatever others achieve.
+  struct FetchLimits {
+    // From then on, each attempt that finds no copy calls `on_overdue`.
+    Duration overdue_delay;
+    std::function<void()> on_overdue;
+    std::optional<Duration> timeout;
+  };
+  Task<Result<Payload>> run_fetch(std::function<Task<Result<Payload>>(RetryFilter)> fetch_chunk,
+                                  FetchLimits limits);
 
   // Counts an answer from outside run_with_retries.
   void record_success();

@@ -67,6 +67,34 @@ TEST_F(RetryPolicyTest, DoesNotCountTimeInWhichProcessWasStopped) {
   EXPECT_TRUE(run_through_outage(policy, 1h + 30s));
 }
 
+Task<> record_successes(EventLoop& loop, RetryPolicy& policy) {
+  while (true) {
+    policy.record_success();
+    co_await sleep_for(loop, 1s);
+  }
+}
+
+// Waits in a queue for a minute, and then fails once a second.
+Task<Result<Payload>> fetch_lost_chunk(EventLoop& loop, RetryFilter may_retry) {
+  const Error error{ErrorCode::kUnavailable, "lost"};
+  co_await sleep_for(loop, 1min);
+  while (may_retry(error)) co_await sleep_for(loop, 1s);
+  co_return std::unexpected(error);
+}
+
+TEST_F(RetryPolicyTest, OtherSuccessesDoNotExtendTheTimeoutOfAFetch) {
+  RetryPolicy policy(loop, random, 20s);
+  TaskScope others(loop);
+  others.spawn(record_successes(loop, policy));
+  const TimePoint start_time = loop.get_time();
+  std::vector<Duration> overdue_times;
+  EXPECT_FALSE(loop.run_task(
+      policy.run_fetch(std::bind_front(fetch_lost_chunk, std::ref(loop)),
+                       {3s, [&] { overdue_times.push_back(loop.get_time() - start_time); }, 20s})));
+  EXPECT_EQ(overdue_times.at(0), 1min + 3s);
+  EXPECT_EQ(loop.get_time() - start_time, 1min + 20s);
+}
+
 TEST_F(RetryPolicyTest, ReturnsPermanentAndFinalErrorsAtOnce) {
   RetryPolicy policy(loop, random, 1h);
   for (const ErrorCode code : {ErrorCode::kInsufficientFunds, ErrorCode::kNoAgreement}) {

@@ -70,6 +70,7 @@ Session::Session(AsioLoop& loop, Progress& progress, const SessionOptions& optio
       report_(options.is_json, progress_) {}
 
 Result<> Session::connect() {
+  if (proxy_) proxy_follower_.spawn(follow_proxy_address(loop_, *proxy_, options_.bind_address));
   const Environment environment{loop_, random_, get_ed25519_scheme()};
   // Nodes see only this key, so they cannot link chunks to the account or to other runs.
   const KeyPair random_key = environment.signatures.derive_key_pair(random_.generate_id<KeySeed>());
@@ -93,7 +94,8 @@ Result<> Session::connect() {
       8;
   options.retry_budget = limit_to_retry_duration(options.retry_budget);
   options.read_retry_budget = limit_to_retry_duration(options.read_retry_budget);
-  options.refresh_network = [this] { return network_follower_->fetch_update(); };
+  options.refresh_network = [this] { return refresh_network(); };
+  options.has_proxy = proxy_ != nullptr;
   options.on_chunk_paid = [this](const ChunkAddress& address, Amount price, bool is_charged) {
     if (payment_observer_) payment_observer_(address, price, is_charged);
   };
@@ -158,11 +160,20 @@ uint64_t Session::get_received_bytes() const {
 }
 
 Task<Result<Payload>> Session::fetch_chunk(ChunkAddress address) {
-  // By default, one unavailable chunk does not hold up the report of the files that were restored.
-  const auto final_code =
-      options_.retry_duration ? std::nullopt : std::optional(ErrorCode::kUnavailable);
-  return retry_policy_.run_with_retries([this, address] { return client_->fetch_chunk(address); },
-                                        final_code);
+  return fetch_redundant_chunk(address, [] {});
+}
+
+Task<Result<Payload>> Session::fetch_redundant_chunk(ChunkAddress address,
+                                                     const std::function<void()>& on_overdue) {
+  RetryPolicy::FetchLimits limits{.overdue_delay = Duration::max(), .on_overdue = on_overdue};
+  if (options_.retry_duration) limits.overdue_delay = ClientOptions().read_retry_budget;
+  if (options_.retry_duration && options_.is_server) {
+    limits.overdue_delay = kMinAttemptDuration;
+    limits.timeout = std::max(*options_.retry_duration, kMinAttemptDuration);
+  }
+  return retry_policy_.run_fetch(
+      [this, address](const RetryFilter&) { return client_->fetch_chunk(address); },
+      std::move(limits));
 }
 
 Task<Result<>> Session::restore_chunk(ChunkAddress address, Payload chunk) {

@@ -23,6 +23,8 @@ struct SessionOptions {
   size_t nat_entry_count = kDefaultNatEntryCount;
   std::optional<uint64_t> bandwidth_limit;
   std::optional<Duration> retry_duration;
+  // A server's reads are independent, so `retry_duration` applies to each by itself.
+  bool is_server = false;
   // As typed, because only the network file names the currency.
   std::optional<std::string> max_price;
   std::optional<std::string> max_total;
@@ -42,6 +44,8 @@ class Session final : public ChunkSource {
   AsioLoop& get_loop() const { return loop_; }
   const SessionOptions& get_options() const { return options_; }
   const NetworkConfig& get_network() const { return network_; }
+  // Asks the ledger and the bootstrap nodes for a newer network file.
+  Task<> refresh_network() { return network_follower_->fetch_update(); }
   std::string format_amount(Amount amount) const {
     return larkspur::format_amount(amount, network_.parameters.currency);
   }
@@ -81,6 +85,8 @@ class Session final : public ChunkSource {
         [&] { return ledger_->call(request, limit_to_retry_duration(kLedgerTimeout)); });
   }
   Task<Result<Payload>> fetch_chunk(ChunkAddress address) override;
+  Task<Result<Payload>> fetch_redundant_chunk(ChunkAddress address,
+                                              const std::function<void()>& on_overdue) override;
   Task<Result<>> restore_chunk(ChunkAddress address, Payload chunk) override;
   uint64_t get_read_ahead_bytes() const override { return client_->get_read_ahead_bytes(); }
 
@@ -122,6 +128,7 @@ class Session final : public ChunkSource {
   Progress& progress_;
   Report report_;
   std::optional<NetworkFollower> network_follower_;
+  TaskScope proxy_follower_{loop_};
 };
 
 }  // namespace larkspur::client_app

@@ -5,6 +5,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <iterator>
 #include <sstream>
@@ -81,5 +82,25 @@ std::optional<std::string> get_start_time(ProcessId id) {
 }
 
 void send_signal(ProcessId id, int signal_number) { kill(id, signal_number); }
+
+bool is_termination_pending(ProcessId thread_id) {
+  const auto file = open_file("/proc/" + std::to_string(thread_id) + "/status", FileAccess::kRead);
+  if (!file) return true;
+  uint64_t pending_mask = 0;
+  std::istringstream stream(read_from_start(*file));
+  for (std::string line; std::getline(stream, line);) {
+    if (line.starts_with("SigPnd:") || line.starts_with("ShdPnd:")) {
+      pending_mask |= std::stoull(line.substr(line.find(':') + 1), nullptr, 16);
+    }
+  }
+  return std::ranges::any_of(std::array{SIGHUP, SIGINT, SIGQUIT, SIGABRT, SIGKILL, SIGTERM},
+                             [&](int number) { return (pending_mask >> (number - 1) & 1) != 0; });
+}
+
+bool is_signal_ignored(int signal_number) {
+  struct sigaction action{};
+  sigaction(signal_number, nullptr, &action);
+  return action.sa_handler == SIG_IGN;
+}
 
 }  // namespace larkspur::platform

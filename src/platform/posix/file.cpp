@@ -1,5 +1,6 @@
 #include "platform/file.hpp"
 
+#include <poll.h>
 #include <sys/file.h>
 #include <unistd.h>
 
@@ -119,7 +120,12 @@ SystemResult<std::string> read_symbolic_link(const std::filesystem::path& path) 
 }
 
 SystemResult<size_t> read_some(const FileHandle& file, std::span<char> buffer) {
-  return retry_transfer([&] { return read(get_descriptor(file), buffer.data(), buffer.size()); });
+  for (pollfd request{.fd = get_descriptor(file), .events = POLLIN};; poll(&request, 1, -1)) {
+    const auto count =
+        retry_transfer([&] { return read(request.fd, buffer.data(), buffer.size()); });
+    // Another process that shares a pipe can make it non-blocking.
+    if (count || count.error() != std::errc::operation_would_block) return count;
+  }
 }
 
 SystemResult<size_t> read_some_at(const FileHandle& file, uint64_t offset, std::span<char> buffer) {

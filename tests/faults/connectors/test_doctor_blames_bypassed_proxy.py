@@ -5,13 +5,10 @@ The namespace has no route to the network. The control sets no proxy variable.
 
 import os
 
-import pytest
-
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.programs import build_command, run_json_command, run_program
 
 
-@pytest.mark.known_bug
 def test_doctor_blames_bypassed_proxy(directory):
     run_program(
         *("larkspur-ledger", "--dir", directory / "ledger", "init"),

@@ -6,13 +6,10 @@ listen on IPv4. The control gives the names only the IPv4 address.
 
 import subprocess
 
-import pytest
-
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug
 
 
-@pytest.mark.known_bug
 def test_doctor_probes_only_first_address(directory):
     with run_devnet(directory / "net", 5) as devnet:
         status = devnet.run_command("status")

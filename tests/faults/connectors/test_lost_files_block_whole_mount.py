@@ -7,8 +7,6 @@ timeout does. No reader is left, and then `cmp` reads an intact file. The contro
 import subprocess
 import time
 
-import pytest
-
 from harness.connectors import run_mount
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug
@@ -23,7 +21,6 @@ CLIP_COUNT = 12
 TIMEOUT_S = 180
 
 
-@pytest.mark.known_bug
 def test_lost_files_block_whole_mount(directory):
     mount_point = directory / "mount"
     for index in range(CLIP_COUNT):

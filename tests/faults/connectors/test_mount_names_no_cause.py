@@ -5,14 +5,11 @@ The client is in a namespace without a route to the network. The control runs `c
 
 import subprocess
 
-import pytest
-
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.programs import build_command, run_program
 
 
-@pytest.mark.known_bug
 def test_mount_names_no_cause(directory):
     with run_devnet(directory / "net", 5) as devnet:
         link = devnet.client.run_command("put", "-", stdin=b"clip")["link"]

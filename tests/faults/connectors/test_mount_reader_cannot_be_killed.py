@@ -9,8 +9,6 @@ import subprocess
 import time
 from pathlib import Path
 
-import pytest
-
 from harness.connectors import run_mount, signal_nodes
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug
@@ -28,7 +26,6 @@ def get_process_state(process):
     return "state " + Path(f"/proc/{process.pid}/stat").read_text().rsplit(")", 1)[1].split()[0]
 
 
-@pytest.mark.known_bug
 def test_mount_reader_cannot_be_killed(directory):
     mount_point = directory / "mount"
     with run_devnet(directory / "net", 5) as devnet:

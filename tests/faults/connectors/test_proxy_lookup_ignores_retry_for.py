@@ -8,8 +8,6 @@ import os
 import subprocess
 import time
 
-import pytest
-
 from harness.connectors import run_server
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug
@@ -19,7 +17,6 @@ PROXY_URL = "socks5h://proxy.test:1080"
 HOSTS_WITH_PROXY = "127.0.0.1 localhost proxy.test\n"
 
 
-@pytest.mark.known_bug
 def test_proxy_lookup_ignores_retry_for(directory):
     hosts_path = directory / "hosts"
     hosts_path.write_text(HOSTS_WITH_PROXY if IS_CONTROL else "127.0.0.1 localhost\n")

@@ -3,8 +3,6 @@
 In the control, the proxy allows 1,000 tunnels instead of 10. Needs tinyproxy.
 """
 
-import pytest
-
 from harness.connectors import run_server
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug
@@ -15,7 +13,6 @@ NODE_COUNT = 16
 PROXY_OPTIONS = ("--proxy", "http://127.0.0.1:8888", "--retry-for", 20)
 
 
-@pytest.mark.known_bug
 def test_proxy_tunnel_limit_undercounts_copies(directory):
     config_path = directory / "tinyproxy.conf"
     config_path.write_text(

@@ -1,0 +1,92 @@
+#include "archive/chunk_loader.hpp"
+
+#include "archive/archive_fixture.hpp"
+
+namespace larkspur {
+namespace {
+
+constexpr Duration kOverdueDelay = 3s;
+constexpr Duration kRetryDuration = 2min;
+
+class RetryingSource final : public ChunkSource {
+ public:
+  RetryingSource(EventLoop& loop, MemoryChunks& network) : loop_(loop), network_(network) {}
+
+  Task<Result<Payload>> fetch_chunk(ChunkAddress address) override {
+    return retry_fetch(address, [] {});
+  }
+  Task<Result<Payload>> fetch_redundant_chunk(ChunkAddress address,
+                                              const std::function<void()>& on_overdue) override {
+    return retry_fetch(address, on_overdue);
+  }
+  Task<Result<>> restore_chunk(ChunkAddress address, Payload chunk) override {
+    return network_.restore_chunk(address, std::move(chunk));
+  }
+
+ private:
+  Task<Result<Payload>> retry_fetch(ChunkAddress address, std::function<void()> on_overdue) {
+    for (const TimePoint start_time = loop_.get_time();;) {
+      auto chunk = co_await network_.fetch_chunk(address);
+      if (chunk || loop_.get_time() - start_time >= kRetryDuration) co_return chunk;
+      if (loop_.get_time() - start_time >= kOverdueDelay) on_overdue();
+    }
+  }
+
+  EventLoop& loop_;
+  MemoryChunks& network_;
+};
+
+class ChunkLoaderTest : public ArchiveTest {
+ protected:
+  // Returns the first piece of a new file, whose stripe has one parity chunk.
+  Slice save_damaged_file(size_t lost_chunk_count) {
+    create_file("clip", 3 * kMiB);
+    LeafCursor leaves(reader, open_entry(write_source(source).value(), "clip").value());
+    std::vector<Slice> pieces;
+    while (pieces.size() < lost_chunk_count) {
+      pieces.push_back(loop.run_task(leaves.read_next()).value()->span.slice);
+      lost_chunks.insert(*network.chunks.find(pieces.back().chunk.address));
+    }
+    return pieces.front();
+  }
+
+  std::string_view read_after_loss(const Slice& piece) {
+    for (const auto& [address, chunk] : lost_chunks) network.chunks.erase(address);
+    const TimePoint start_time = loop.get_time();
+    const Result<Payload> bytes = loop.run_task(reader.read_piece(piece));
+    elapsed_time = loop.get_time() - start_time;
+    return get_outcome(bytes);
+  }
+
+  RetryingSource retrying_source{loop, network};
+  ArchiveReader reader{loop, retrying_source};
+  std::map<ChunkAddress, Payload> lost_chunks;
+  Duration elapsed_time{};
+};
+
+TEST_F(ChunkLoaderTest, ALostStripeFailsAfterOneRetryDuration) {
+  EXPECT_EQ(read_after_loss(save_damaged_file(2)), "unavailable");
+  EXPECT_NEAR(to_seconds(elapsed_time), to_seconds(kRetryDuration + kOverdueDelay), 1);
+}
+
+TEST_F(ChunkLoaderTest, ARebuildWaitsNeitherForRetriesNorForLostStripes) {
+  const std::array pieces = {save_damaged_file(2), save_damaged_file(2), save_damaged_file(2)};
+  const Slice rebuildable_piece = save_damaged_file(1);
+  for (const auto& [address, chunk] : lost_chunks) network.chunks.erase(address);
+  TaskScope reads(loop);
+  for (const Slice& piece : pieces)
+    reads.spawn(forward_result(reader.read_piece(piece), SharedResult<Payload>(loop)));
+  loop.run_for(10s);
+  EXPECT_EQ(read_after_loss(rebuildable_piece), "ok");
+  EXPECT_LT(elapsed_time, kOverdueDelay + 1s);
+}
+
+TEST_F(ChunkLoaderTest, ChunksThatReturnDuringTheRebuildAreUsed) {
+  const Slice piece = save_damaged_file(3);
+  Timer outage_end(loop);
+  outage_end.schedule(1min, [this] { network.chunks.merge(lost_chunks); });
+  EXPECT_EQ(read_after_loss(piece), "ok");
+}
+
+}  // namespace
+}  // namespace larkspur
