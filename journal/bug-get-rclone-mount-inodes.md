@@ -1,0 +1,11 @@
+# `get` refused an `rclone mount`
+
+**Found by:** an independent tester (a model), reports.
+
+**Symptom:** `disk_full`, with 0 free inodes.
+
+**Cause:** FUSE drivers invent that count.
+
+**Fix:** It is ignored on FUSE.
+
+**Tests:** `tests/faults/client/test_get_rclone_mount_inodes.py`.
