@@ -2,6 +2,7 @@
 
 #include "ledger/accounting/account_keys.hpp"
 #include "ledger/accounting/journal.hpp"
+#include "ledger/accounting/restore.hpp"
 
 namespace larkspur::ledger {
 namespace {
@@ -28,7 +29,10 @@ Task<Result<wire::OpenAccountResponse>> AccountService::open_account(
   CO_ASSIGN_OR_RETURN(const std::string name, co_await read_account_name(context_, incoming));
   CO_ASSIGN_OR_RETURN(const auto account,
                       co_await context_.read_books(accounting::find_account, name));
+  CO_ASSIGN_OR_RETURN(const auto state,
+                      co_await context_.read_books(accounting::get_restore_state));
   wire::OpenAccountResponse response;
+  response.set_is_restore_pending(state != accounting::RestoreState::kNone);
   if (account) {
     response.set_balance(account->balance.value);
     response.set_is_frozen(account->is_frozen);

@@ -163,6 +163,44 @@ TEST_F(AccountTest, ReversalFreesReferenceForCorrectedDeposit) {
   EXPECT_EQ(get_balance(payer), 0);
 }
 
+TEST_F(AccountTest, RepeatedUndoOfReversalCreditsNothing) {
+  wire::ReverseDepositRequest reversal;
+  reversal.set_reference(payer.to_hex());
+  wire::DepositRequest undo;
+  undo.set_account(AccountId{payer}.to_text());
+  undo.set_amount(kBalance);
+  undo.set_reference(payer.to_hex());
+  undo.set_undoes_reversal(true);
+  for (const uint32_t number : {0, 2}) {
+    reversal.set_number(number);
+    undo.set_undone_number(number);
+    EXPECT_EQ(call(administrator, reversal).value().balance(), 0);
+    EXPECT_TRUE(call(administrator, undo).value().is_new());
+    EXPECT_EQ(call(administrator, undo).value().balance(), kBalance);
+  }
+  reversal.set_number(3);
+  ASSERT_THAT(call(administrator, reversal), succeeds());
+  for (const uint32_t number : {0, 1, 2, 4}) {
+    undo.set_undone_number(number);
+    EXPECT_FALSE(call(administrator, undo)) << number;
+  }
+  EXPECT_EQ(get_balance(payer), 0);
+}
+
+TEST_F(AccountTest, RepeatedReversalSparesCorrectedDeposit) {
+  serve_without_nodes(copy_database(*database));
+  ASSERT_THAT(deposit(payer, 50, "bank-1"), succeeds());
+  wire::ReverseDepositRequest request;
+  request.set_reference("bank-1");
+  EXPECT_THAT(call(administrator, request), fails_with(ErrorCode::kInvalidArgument));
+  request.set_account(AccountId{payer}.to_text());
+  request.set_amount(500);
+  EXPECT_THAT(call(administrator, request), fails_with(ErrorCode::kNotFound));
+  EXPECT_EQ(get_balance(payer), kBalance + 50);
+  request.set_amount(50);
+  EXPECT_EQ(call(administrator, request).value().balance(), kBalance);
+}
+
 TEST_F(AccountTest, ReversedDepositEarnsNoEntryQuota) {
   wire::ReverseDepositRequest request;
   request.set_reference(payer.to_hex());

@@ -10,7 +10,6 @@
 #include "ledger/accounting/sanctions.hpp"
 #include "ledger/accounting/status.hpp"
 #include "ledger/chunk_health.hpp"
-#include "ledger/payment_recovery.hpp"
 
 namespace larkspur::ledger {
 namespace {
@@ -55,8 +54,8 @@ Task<Result<ResponseOf<Request>>> AdminService::serve_write(const Request& reque
 }
 
 AdminService::AdminService(const Context& context, RpcServer& server, NodeRegistry& registry,
-                           Census& census)
-    : context_(context), registry_(registry), census_(census) {
+                           Census& census, PaymentRecovery& recovery)
+    : context_(context), registry_(registry), census_(census), recovery_(recovery) {
   using Self = AdminService;
   const auto add_methods = [&](auto... methods) { (server.add_method(this, methods), ...); };
   add_methods(&Self::serve_read<wire::ListInvitationsRequest, accounting::list_invitations>,
@@ -70,13 +69,12 @@ AdminService::AdminService(const Context& context, RpcServer& server, NodeRegist
               &Self::serve_write<wire::FreezeAccountRequest, accounting::freeze_account>,
               &Self::serve_write<wire::RecordPayoutRequest, accounting::record_payout>,
               &Self::serve_write<wire::ImportPayoutRequest, accounting::import_payout>,
-              &Self::serve_write<wire::FinishRestoreRequest, accounting::finish_restore>,
               &Self::serve_read<wire::PreviewPayoutRequest, accounting::preview_payout>,
               &Self::serve_write<wire::ImportDepositsRequest, accounting::import_deposits>,
               &Self::serve_write<wire::TransferRequest, accounting::record_transfer>,
               &Self::serve_write<wire::LabelAccountRequest, accounting::label_account>,
               &Self::set_payout_account, &Self::list_at_risk, &Self::revoke_node,
-              &Self::run_recovery, &Self::check_books, &Self::get_status);
+              &Self::run_recovery, &Self::finish_restore, &Self::check_books, &Self::get_status);
 }
 
 Task<Result<wire::RevokeNodeResponse>> AdminService::revoke_node(
@@ -100,8 +98,16 @@ Task<Result<wire::SetPayoutAccountResponse>> AdminService::set_payout_account(
 }
 
 Task<Result<wire::RecoverPaymentsResponse>> AdminService::run_recovery(
-    const wire::RecoverPaymentsRequest& /*request*/, IncomingRequest& /*incoming*/) {
-  return recover_payments(context_, registry_);
+    const wire::RecoverPaymentsRequest& request, IncomingRequest& /*incoming*/) {
+  return recovery_.recover_payments(request.ignores_absent_nodes());
+}
+
+Task<Result<wire::FinishRestoreResponse>> AdminService::finish_restore(
+    const wire::FinishRestoreRequest& request, IncomingRequest& /*incoming*/) {
+  // A transaction of its own, which a refusal does not roll back.
+  CO_RETURN_IF_ERROR(
+      co_await context_.write_books(accounting::expect_payout, request.last_payout_reference()));
+  co_return co_await context_.write_books(accounting::finish_restore, request);
 }
 
 Task<Result<wire::CheckBooksResponse>> AdminService::check_books(

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "ledger/census.hpp"
+#include "ledger/payment_recovery.hpp"
 #include "rpc/admin_rpc.hpp"
 
 namespace larkspur::ledger {
@@ -8,7 +9,8 @@ namespace larkspur::ledger {
 // Serves the requests of wire/admin.proto. Ledger authorizes them.
 class AdminService {
  public:
-  AdminService(const Context& context, RpcServer& server, NodeRegistry& registry, Census& census);
+  AdminService(const Context& context, RpcServer& server, NodeRegistry& registry, Census& census,
+               PaymentRecovery& recovery);
 
  private:
   // Each passes the request to `function` of the books, with the currency and the time if it
@@ -24,6 +26,8 @@ class AdminService {
       const wire::SetPayoutAccountRequest& request, IncomingRequest& incoming);
   Task<Result<wire::RecoverPaymentsResponse>> run_recovery(
       const wire::RecoverPaymentsRequest& request, IncomingRequest& incoming);
+  Task<Result<wire::FinishRestoreResponse>> finish_restore(
+      const wire::FinishRestoreRequest& request, IncomingRequest& incoming);
   Task<Result<wire::CheckBooksResponse>> check_books(const wire::CheckBooksRequest& request,
                                                      IncomingRequest& incoming);
   Task<Result<wire::GetLedgerStatusResponse>> get_status(
@@ -34,6 +38,7 @@ class AdminService {
   const Context& context_;
   NodeRegistry& registry_;
   Census& census_;
+  PaymentRecovery& recovery_;
 };
 
 }  // namespace larkspur::ledger

@@ -30,6 +30,18 @@ Task<bool> is_too_full_for_copy(Transport& transport, RecordPtr node, ChunkAddre
   co_return reply&& std::ranges::count(reply->body.answers(), wire::OFFER_ANSWER_NO_SPACE) > 0;
 }
 
+// A full member must release its bands, unless its neighbors have no space for them either.
+Task<bool> is_excused_by_fullness(Transport& transport, const Holder& holder,
+                                  const std::vector<Holder>& holders, ChunkAddress address) {
+  if (!co_await is_too_full_for_copy(transport, holder.record, address)) co_return false;
+  if (holder.role == Holder::Role::kSuspendedStandby) co_return true;
+  for (const Holder& other : holders) {
+    if (other.record->id == holder.record->id) continue;
+    if (co_await is_too_full_for_copy(transport, other.record, address)) co_return true;
+  }
+  co_return false;
+}
+
 }  // namespace
 
 Task<> Auditor::run_audits() {
@@ -56,7 +68,8 @@ Task<> Auditor::audit_sample() {
   if (!payments) co_return;
   const Duration min_age = std::min(kMinPaymentAge, context_.get_parameters().epoch_duration);
   for (const accounting::StoredPayment& payment : *payments) {
-    if (context_.get_unix_seconds() - payment.unix_time_s < min_age / 1s) continue;
+    // A payment from the future dates from a clock that was ahead.
+    if (std::abs(context_.get_unix_seconds() - payment.unix_time_s) < min_age / 1s) continue;
     if (const auto result = co_await audit_payment(payment); !result) {
       spdlog::debug("the audit of chunk {} has no result: {}", payment.address.to_hex(),
                     result.error().message);
@@ -96,8 +109,9 @@ Duration Auditor::compute_repeat_delay(Duration age) const {
 
 Task<> Auditor::repeat_challenges() {
   while (true) {
-    const auto due = co_await context_.read_books(
-        accounting::list_due_challenges, context_.get_unix_seconds(), kMaxConcurrentSampleCount);
+    const auto due =
+        co_await context_.read_books(accounting::list_due_challenges, context_.get_unix_seconds(),
+                                     grace_period_, kMaxConcurrentSampleCount);
     TaskScope repetitions(context_.loop);
     for (const auto& challenge : due.value_or(std::vector<accounting::OpenChallenge>())) {
       repetitions.spawn(repeat_challenge(challenge));
@@ -173,7 +187,11 @@ Task<Auditor::Repetition> Auditor::judge_repetition(const accounting::OpenChalle
       std::ranges::count(report->passed_nodes, id) > 0) {
     co_return Repetition::kSettled;
   }
-  if (holder->role != Holder::Role::kStandby) co_return Repetition::kUnproved;
+  if (holder->role != Holder::Role::kStandby) {
+    const bool is_excused =
+        co_await is_excused_by_fullness(context_.transport, *holder, holders, challenge.address);
+    co_return is_excused ? Repetition::kSettled : Repetition::kUnproved;
+  }
 
   // A nearly full node gives up its standby copies first. It fails their audits, but is honest.
   if (challenge.is_failed &&

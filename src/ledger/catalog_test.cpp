@@ -54,8 +54,7 @@ TEST_F(CatalogTest, CursorOfForkedLogIsResetDespiteEqualLastRecord) {
   const auto backup = copy_database(*database);
   const auto cursor = sync_catalog(payer, {"lost", "last"})->last();
   EXPECT_FALSE(sync_catalog(payer, {}, cursor)->is_reset());
-  database = backup;
-  start_ledger();
+  serve_without_nodes(backup);
   ASSERT_THAT(sync_catalog(payer, {"other", "last"}), succeeds());
   const auto page = sync_catalog(payer, {}, cursor).value();
   EXPECT_TRUE(page.is_reset());

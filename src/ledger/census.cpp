@@ -52,7 +52,7 @@ void summarize_bands(const NodeSnapshot& snapshot, Answers& answers) {
 }
 
 Task<Result<>> inspect_node(const Context& context, NetworkFileExchange& network_files,
-                            RecordPtr listed, Answers& answers) {
+                            Witnesses& witnesses, RecordPtr listed, Answers& answers) {
   const Destination destination = get_destination(*listed);
   CO_ASSIGN_OR_RETURN(const auto reply, co_await call_rpc(context.transport, destination,
                                                           wire::GetUsageRequest(), kCallOptions));
@@ -61,6 +61,8 @@ Task<Result<>> inspect_node(const Context& context, NetworkFileExchange& network
                           co_await network_files.exchange_with_node(destination);
   const auto repair = co_await call_rpc(context.transport, destination,
                                         wire::GetRepairStatusRequest(), kCallOptions);
+  // A node that cannot store a checkpoint is reachable all the same.
+  std::ignore = co_await witnesses.exchange_checkpoint(listed);
   const auto own_record = context.records.verify_record(usage.record());
   // Only the node's siblings can verify its failure domain.
   const bool is_usable = own_record && (*own_record)->id == listed->id &&
@@ -111,10 +113,11 @@ Task<Result<>> wait_for_tasks(TaskScope& scope) {
 }  // namespace
 
 Census::Census(const Context& context, NodeRegistry& registry, NetworkFileExchange& network_files,
-               PeerCacheWriter write_peer_cache)
+               Witnesses& witnesses, PeerCacheWriter write_peer_cache)
     : context_(context),
       registry_(registry),
       network_files_(network_files),
+      witnesses_(witnesses),
       write_peer_cache_(std::move(write_peer_cache)),
       runs_(context.loop) {}
 
@@ -164,7 +167,7 @@ Task<> Census::run_requested() {
 Task<Result<wire::Census>> Census::run_census() {
   Answers answers;
   const auto inspect = [&](RecordPtr record) {
-    return inspect_node(context_, network_files_, std::move(record), answers);
+    return inspect_node(context_, network_files_, witnesses_, std::move(record), answers);
   };
   // Lookups omit a node that is leaving, and can fail in an outage. The last run's nodes do not.
   NodeMap nodes;

@@ -37,7 +37,7 @@ std::optional<accounting::AuditReport> grade_answers(const Challenge& challenge,
         answer->body.digest() ==
             compute_possession_digest(challenge.nonce, record->id, copy.get_bytes()).get_view()) {
       report.passed_nodes.push_back(record->id);
-    } else if ((role == Role::kStandby && !answer) || (role == Role::kMember && is_busy(answer))) {
+    } else if (role == Role::kMember ? is_busy(answer) : !answer) {
       report.deferred_nodes.push_back(record->id);
     } else {
       report.failed_nodes.push_back(record->id);
@@ -106,10 +106,14 @@ Task<Result<std::vector<Holder>>> find_holders(const Context& context,
   if (!snapshot) co_return holders;
   const uint64_t radius =
       nearest.size() < parameters.get_copy_count() ? UINT64_MAX : *get_distance(nearest.back());
+  const uint64_t member_radius = nearest.size() < parameters.group_size
+                                     ? UINT64_MAX
+                                     : *get_distance(nearest[parameters.group_size - 1]);
   for (const RecordPtr& record : snapshot->get_neighbors(address.get_prefix())) {
     if (sanctions.is_suspended(record->id, parameters.section_depth) &&
         record->has_active_positions() && get_distance(record) <= radius) {
-      holders.push_back({record, Role::kSuspended});
+      holders.push_back({record, get_distance(record) <= member_radius ? Role::kSuspendedMember
+                                                                       : Role::kSuspendedStandby});
     }
   }
   co_return holders;

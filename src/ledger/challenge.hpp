@@ -13,7 +13,9 @@ struct Holder {
   enum class Role {
     kMember,
     kStandby,
-    kSuspended,  // It would be a member or standby. It is audited so that it can return.
+    // A suspended node is audited so that it can return.
+    kSuspendedMember,
+    kSuspendedStandby,
   };
   RecordPtr record;
   Role role = Role::kMember;

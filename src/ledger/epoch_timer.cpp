@@ -10,22 +10,30 @@ constexpr Duration kRetryDelay = 5s;
 constexpr Duration kMaxSleepDuration = 10min;
 
 // Returns the time until the next call.
-Task<Result<Duration>> advance_epoch(const Context& context) {
+Task<Result<Duration>> advance_epoch(const Context& context, Witnesses& witnesses) {
   const Duration duration = context.get_parameters().epoch_duration;
   CO_ASSIGN_OR_RETURN(const int64_t start_time,
                       co_await context.read_books(accounting::get_epoch_start_time));
+  if (start_time > context.get_unix_seconds()) {
+    CO_RETURN_IF_ERROR(
+        co_await context.write_books(accounting::clamp_epoch_starts, context.get_unix_seconds()));
+    co_return 1s;
+  }
   const Duration remaining = UnixTime(start_time * 1s + duration) - context.loop.get_unix_time();
   if (remaining > 0s) co_return std::min(remaining, kMaxSleepDuration);
+  // Old books must be recognized before they get new earnings, which no earlier payout covers.
+  CO_RETURN_IF_ERROR(co_await witnesses.check_confirmed());
   CO_RETURN_IF_ERROR(co_await context.write_books(accounting::close_epoch_if_due, duration,
                                                   context.get_unix_seconds()));
-  co_return 0s;
+  // A process whose clock is ahead of another one's would otherwise find every epoch due at once.
+  co_return duration - 1s;
 }
 
 }  // namespace
 
-Task<> run_epochs(const Context& context) {
+Task<> run_epochs(const Context& context, Witnesses& witnesses) {
   while (true) {
-    const auto delay = co_await advance_epoch(context);
+    const auto delay = co_await advance_epoch(context, witnesses);
     co_await sleep_for(context.loop, delay.value_or(kRetryDelay));
   }
 }

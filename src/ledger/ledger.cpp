@@ -8,6 +8,7 @@
 #include "ledger/auditor.hpp"
 #include "ledger/beacon_service.hpp"
 #include "ledger/catalog_service.hpp"
+#include "ledger/catch_up_gate.hpp"
 #include "ledger/epoch_timer.hpp"
 #include "ledger/network_publisher.hpp"
 #include "ledger/payment_service.hpp"
@@ -61,13 +62,15 @@ struct Ledger::Components final : RequestHandler {
         transport(network, key_pair),
         finder(transport.make_context()),
         context{transport.make_context(), key_pair, transactions, finder},
-        network_files(network, options.on_network_update),
-        census(context, registry, network_files, options.write_peer_cache),
+        network_files(context, options.on_network_update),
+        census(context, registry, network_files, witnesses, options.write_peer_cache),
         auditor(context, options, registry, beacons, census),
         background(network.loop) {
     if (!options.peer_cache.empty() && !finder.import_cache(options.peer_cache)) {
       spdlog::warn("ignoring the peer cache, which is damaged or has a newer format");
     }
+    background.spawn(witnesses.follow_nodes());
+    background.spawn(recovery.follow_books());
     background.spawn(publisher.follow_books());
     background.spawn(census.run_periodically());
     background.spawn(auditor.repeat_challenges());
@@ -75,14 +78,14 @@ struct Ledger::Components final : RequestHandler {
     background.spawn(registry.follow_revocations());
     background.spawn(beacons.follow_density());
     background.spawn(auditor.run_audits());
-    background.spawn(ledger::run_epochs(context));
+    background.spawn(ledger::run_epochs(context, witnesses));
     context.transport.set_handler(this);
   }
 
   ~Components() override { context.transport.set_handler(nullptr); }
 
   Task<Result<Message>> handle_request(IncomingRequest& request) override {
-    if (request.peer_key == administrator_key) return server.handle_request(request);
+    if (request.peer_key == administrator_key) return gate.handle_request(request);
     if (request.method >= kFirstAdminMethod) return refuse_caller();
     return admission.handle_request(request);
   }
@@ -93,16 +96,20 @@ struct Ledger::Components final : RequestHandler {
   GroupFinder finder;
   ledger::Context context;
   RpcServer server;
-  ledger::RequestAdmission admission{server};
+
   ledger::NodeRegistry registry{context, server};
   ledger::BeaconService beacons{context, server};
   NetworkFileExchange network_files;
+  ledger::Witnesses witnesses{context, network_files};
   ledger::Census census;
-  ledger::NetworkPublisher publisher{context, server, network_files, census};
+  ledger::PaymentRecovery recovery{context, registry, census, witnesses, network_files};
+  ledger::CatchUpGate gate{context, witnesses, recovery, server};
+  ledger::RequestAdmission admission{gate};
+  ledger::NetworkPublisher publisher{context, server, network_files, census, witnesses};
   ledger::AccountService accounts{context, server};
   ledger::CatalogService catalogs{context, server};
   ledger::PaymentService payments{context, server, registry, beacons, census};
-  ledger::AdminService administration{context, server, registry, census};
+  ledger::AdminService administration{context, server, registry, census, recovery};
   ledger::Auditor auditor;
   TaskScope background;
 };

@@ -26,17 +26,20 @@ MATCHER(succeeds, "") {
 }
 
 // Returns what restoring a backup of `source` gives.
-inline std::shared_ptr<Database> copy_database(Database& source) {
+inline std::shared_ptr<Database> copy_database(
+    Database& source, decltype(&accounting::copy_books) copy_rows = accounting::copy_books) {
   auto copy = *Database::from_url(sql::create_test_database());
-  EXPECT_THAT(source.run_transaction(sql::Access::kRead,
-                                     [&](sql::Connection& reader) {
-                                       return copy->run_transaction(
-                                           sql::Access::kWrite, [&](sql::Connection& writer) {
-                                             return accounting::copy_books(reader, writer);
-                                           });
-                                     }),
-              succeeds());
+  const auto copy_from = [&](sql::Connection& reader) {
+    return copy->run_transaction(
+        sql::Access::kWrite, [&](sql::Connection& writer) { return copy_rows(reader, writer); });
+  };
+  EXPECT_THAT(source.run_transaction(sql::Access::kRead, copy_from), succeeds());
   return copy;
+}
+
+// Returns what a snapshot of the disk of `source` gives.
+inline std::shared_ptr<Database> snapshot_database(Database& source) {
+  return copy_database(source, accounting::copy_tables);
 }
 
 // A ledger with five registered nodes that do not run: the tests sign their quotes. Every test ends
@@ -79,6 +82,15 @@ class LedgerTest : public testing::Test {
       return {};
     };
     EXPECT_THAT(database->run_transaction(sql::Access::kWrite, body), succeeds());
+  }
+
+  // Serves a restored `backup` although no node runs.
+  void serve_without_nodes(std::shared_ptr<Database> backup) {
+    database = std::move(backup);
+    start_ledger();
+    wire::RecoverPaymentsRequest request;
+    request.set_ignores_absent_nodes(true);
+    EXPECT_THAT(call(administrator, request, {.timeout = 1h}), succeeds());
   }
 
   std::string create_token(int64_t use_count) {

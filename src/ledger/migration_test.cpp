@@ -16,6 +16,7 @@ class MigrationTest : public LedgerTest, public testing::WithParamInterface<bool
     EXPECT_THAT(upgrade_books(*database), succeeds());
     EXPECT_THAT(upgrade_books(*database), succeeds());
     start_ledger();
+    if (GetParam()) serve_without_nodes(database);
   }
 
   Result<> write_version_1(sql::Connection& connection) {

@@ -15,6 +15,9 @@ class NetworkTest : public LedgerTest {
                     .parameters = {.position_count = 4,
                                    .failure_domain = FailureDomain::kNode,
                                    .epoch_duration = epoch_duration}}) {
+    // No restore waits for the nodes of LedgerTest, which never run.
+    change_books(&sql::Connection::execute, "UPDATE nodes SET registration_unix_time_s = 0",
+                 sql::Row());
     EXPECT_EQ(get_balance(user.account_key.public_key), 0);
     EXPECT_THAT(deposit(user.account_key.public_key, kBalance, "user"), succeeds());
   }
@@ -65,6 +68,14 @@ class NetworkTest : public LedgerTest {
   wire::NodeSummary get_summary(const NodeId& id) {
     const auto items = call(administrator, wire::ListNodesRequest()).value().items();
     return *std::ranges::find(items, id.to_bytes(), &wire::NodeSummary::node_id);
+  }
+
+  // An isolated ledger reaches no node.
+  void set_ledger_isolated(bool is_isolated) {
+    world.get_network().set_partition(
+        [&, is_isolated](const sim::Host& source, const sim::Host& target) {
+          return is_isolated && &source == &ledger_host && &target != &caller_host;
+        });
   }
 
   // Returns all running nodes, nearest to `address` first.

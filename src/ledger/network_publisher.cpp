@@ -2,6 +2,8 @@
 
 #include "core/async.hpp"
 #include "ledger/accounting/network_files.hpp"
+#include "ledger/accounting/restore.hpp"
+#include "ledger/bootstrap_files.hpp"
 
 namespace larkspur::ledger {
 namespace {
@@ -34,8 +36,8 @@ Result<NetworkConfig> apply_request(const NetworkConfig& current,
 }  // namespace
 
 NetworkPublisher::NetworkPublisher(const Context& context, RpcServer& server,
-                                   NetworkFileExchange& files, Census& census)
-    : context_(context), files_(files), census_(census) {
+                                   NetworkFileExchange& files, Census& census, Witnesses& witnesses)
+    : context_(context), files_(files), census_(census), witnesses_(witnesses) {
   files.serve_requests(server);
   server.add_method(this, &NetworkPublisher::publish_network);
 }
@@ -49,8 +51,7 @@ Task<> NetworkPublisher::follow_books() {
 
 Task<Result<wire::PublishNetworkResponse>> NetworkPublisher::publish_network(
     const wire::PublishNetworkRequest& request, IncomingRequest& /*incoming*/) {
-  // Restored books may lack a file, whose sequence number must not be used again.
-  std::ignore = co_await run_with_timeout(context_.loop, kNodeTimeout, fetch_from_nodes());
+  CO_RETURN_IF_ERROR(co_await fetch_newest_file(request));
   CO_RETURN_IF_ERROR(co_await synchronize_with_books());
   const auto changed = apply_request(context_.network, request);
   if (!changed) co_return make_error(ErrorCode::kInvalidArgument, "{}", changed.error().message);
@@ -80,6 +81,22 @@ Task<Result<>> NetworkPublisher::synchronize_with_books() {
                                           network.signed_json);
 }
 
+Task<Result<>> NetworkPublisher::fetch_newest_file(const wire::PublishNetworkRequest& request) {
+  std::vector<HostPort> hosts;
+  CO_RETURN_IF_ERROR(replace_endpoints(request.bootstrap_endpoints(), hosts));
+  std::ranges::copy(context_.network.bootstrap_endpoints, std::back_inserter(hosts));
+  const bool has_host_answered = co_await exchange_with_hosts(context_, files_, std::move(hosts));
+  const Result<> fetched =
+      co_await run_with_timeout(context_.loop, kNodeTimeout, fetch_from_nodes());
+  if (fetched || has_host_answered) co_return {};
+  CO_ASSIGN_OR_RETURN(const auto state,
+                      co_await context_.read_books(accounting::get_restore_state));
+  if (state != accounting::RestoreState::kRestored) co_return co_await witnesses_.check_confirmed();
+  co_return make_error(ErrorCode::kUnavailable,
+                       "the restored books may lack a network file, and no node has answered; name "
+                       "a running one with --bootstrap");
+}
+
 Task<Result<>> NetworkPublisher::fetch_from_nodes() {
   CO_ASSIGN_OR_RETURN(const auto nodes,
                       co_await context_.finder.find_nearest(
@@ -88,8 +105,10 @@ Task<Result<>> NetworkPublisher::fetch_from_nodes() {
   exchanges.reserve(nodes.size());
   for (const RecordPtr& node : nodes)
     exchanges.push_back(files_.exchange_with_node(get_destination(*node)));
-  co_await gather(context_.loop, std::move(exchanges));
-  co_return {};
+  for (const Result<>& result : co_await gather(context_.loop, std::move(exchanges))) {
+    if (result) co_return {};
+  }
+  co_return make_error(ErrorCode::kNetworkUnreachable, "no node has answered");
 }
 
 Task<Result<>> NetworkPublisher::check_split(int new_depth) {

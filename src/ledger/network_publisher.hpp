@@ -1,6 +1,7 @@
 #pragma once
 
 #include "ledger/census.hpp"
+#include "ledger/witnesses.hpp"
 #include "rpc/admin_rpc.hpp"
 
 namespace larkspur::ledger {
@@ -9,7 +10,7 @@ namespace larkspur::ledger {
 class NetworkPublisher {
  public:
   NetworkPublisher(const Context& context, RpcServer& server, NetworkFileExchange& files,
-                   Census& census);
+                   Census& census, Witnesses& witnesses);
 
   // Runs forever.
   Task<> follow_books();
@@ -19,12 +20,16 @@ class NetworkPublisher {
       const wire::PublishNetworkRequest& request, IncomingRequest& incoming);
   // Leaves the newer file in both this process and the books.
   Task<Result<>> synchronize_with_books();
+  // Old books may lack a file, whose sequence number must not be used again. Fails if they may be
+  // old and no node has answered. `request` may name the only bootstrap nodes that still run.
+  Task<Result<>> fetch_newest_file(const wire::PublishNetworkRequest& request);
   Task<Result<>> fetch_from_nodes();
   Task<Result<>> check_split(int new_depth);
 
   const Context& context_;
   NetworkFileExchange& files_;
   Census& census_;
+  Witnesses& witnesses_;
 };
 
 }  // namespace larkspur::ledger

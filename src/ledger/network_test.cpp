@@ -51,9 +51,12 @@ TEST_F(NetworkTest, RestoreRecoversPaymentsAndRevocations) {
   const int64_t balance = get_balance(user.account_key.public_key);
 
   database = backup;
+  set_ledger_isolated(true);
   start_ledger();
-  EXPECT_EQ(get_balance(user.account_key.public_key), kBalance);
-  EXPECT_THAT(revoke_node(nodes[0].id), fails_with(ErrorCode::kPermissionDenied));
+  EXPECT_THAT(call(user.account_key.public_key, wire::OpenAccountRequest()),
+              fails_with(ErrorCode::kUnavailable));
+  EXPECT_THAT(revoke_node(nodes[0].id), fails_with(ErrorCode::kUnavailable));
+  set_ledger_isolated(false);
   const auto recovery = call(administrator, wire::RecoverPaymentsRequest()).value();
   EXPECT_EQ(recovery.recovered_payment_count(), 600);
   EXPECT_EQ(get_balance(user.account_key.public_key), balance);

@@ -12,13 +12,25 @@ namespace {
 constexpr Duration kRevocationPollInterval = 5s;
 constexpr CallOptions kExchangeOptions{.timeout = 5s};
 
-Result<accounting::Registration> verify_registration(const StatementCodec& codec,
+// Encrypts or decrypts, so that nobody can tell which nodes share an invitation. 0 stays 0.
+uint64_t seal_invitation_prefix(const Context& context, const PublicKey& key, uint64_t value) {
+  if (value == 0) return 0;
+  return value ^
+         compute_hmac(context.key_pair.seed.get_view(), "invitation" + key.to_bytes()).get_prefix();
+}
+
+Result<accounting::Registration> verify_registration(const Context& context,
                                                      const wire::Signed& envelope) {
-  ASSIGN_OR_RETURN(const auto certificate, verify_certificate(codec, envelope));
+  ASSIGN_OR_RETURN(const auto certificate, verify_certificate(context.get_codec(), envelope));
   ASSIGN_OR_RETURN(const auto body, parse_message<wire::Certificate>(envelope.body()));
   return accounting::Registration{
-      certificate.id, certificate.key, certificate.payout_account, certificate.position_limit, "",
-      body.sequence()};
+      certificate.id,
+      certificate.key,
+      certificate.payout_account,
+      certificate.position_limit,
+      "",
+      body.sequence(),
+      seal_invitation_prefix(context, certificate.key, body.sealed_invitation())};
 }
 
 }  // namespace
@@ -57,13 +69,15 @@ Task<Result<>> NodeRegistry::adopt_certificates(std::vector<RecordPtr> records) 
   std::vector<NodeId> ids;
   ids.reserve(records.size());
   for (const RecordPtr& record : records) ids.push_back(record->id);
-  CO_RETURN_IF_ERROR(co_await find_signers(std::move(ids)));
+  // Not from `signers_`, which outlives the rows that a database loses.
+  CO_ASSIGN_OR_RETURN(auto known,
+                      co_await context_.read_books(accounting::find_registrations, std::move(ids)));
+  std::ranges::sort(known, {}, &accounting::Registration::id);
   std::vector<accounting::Registration> unknown;
   for (const RecordPtr& record : records) {
-    if (signers_.contains(record->id)) continue;
+    if (std::ranges::binary_search(known, record->id, {}, &accounting::Registration::id)) continue;
     CO_ASSIGN_OR_RETURN(const auto certificate, extract_certificate(*record));
-    CO_ASSIGN_OR_RETURN(unknown.emplace_back(),
-                        verify_registration(context_.get_codec(), certificate));
+    CO_ASSIGN_OR_RETURN(unknown.emplace_back(), verify_registration(context_, certificate));
   }
   if (unknown.empty()) co_return {};
   co_return co_await context_.write_books(accounting::recover_registrations, std::move(unknown),
@@ -85,13 +99,13 @@ Task<Result<>> NodeRegistry::exchange_certificate(RecordPtr node) {
       const auto reply,
       co_await call_rpc(context_.transport, get_destination(*node), request, kExchangeOptions));
   if (!reply.body.has_certificate()) co_return {};
-  CO_ASSIGN_OR_RETURN(const auto stored,
-                      verify_registration(context_.get_codec(), reply.body.certificate()));
+  CO_ASSIGN_OR_RETURN(const auto stored, verify_registration(context_, reply.body.certificate()));
   if (stored.certificate_sequence <= recorded.certificate_sequence) co_return {};
   co_return co_await context_.write_books(accounting::recover_payout_account, stored);
 }
 
 Task<Result<>> NodeRegistry::adopt_revocations(RecordPtr node) {
+  CO_RETURN_IF_ERROR(co_await load_revocations());
   wire::ListRevocationsRequest request;
   do {
     request.set_after_sequence(revocations_.size());
@@ -113,8 +127,16 @@ Task<Result<>> NodeRegistry::adopt_revocations(RecordPtr node) {
 Task<Result<>> NodeRegistry::load_revocations() {
   const size_t known_count = revocations_.size();
   CO_ASSIGN_OR_RETURN(auto entries,
-                      co_await context_.read_books(accounting::list_sanctions, known_count));
-  if (entries.empty()) co_return {};
+                      co_await context_.read_books(accounting::list_sanctions,
+                                                   std::max<size_t>(known_count, 1) - 1));
+  // The database has lost entries that this process has signed.
+  if (entries.empty() && known_count > 0) {
+    for (const wire::Signed& envelope : revocations_) {
+      CO_ASSIGN_OR_RETURN(entries.emplace_back(), parse_message<wire::Revocation>(envelope.body()));
+    }
+    co_return co_await context_.write_books(accounting::recover_sanctions, std::move(entries));
+  }
+  if (entries.empty() || entries.back().sequence() == known_count) co_return {};
   CO_ASSIGN_OR_RETURN(entries,
                       co_await context_.write_books(accounting::list_sanctions, known_count));
   for (const wire::Revocation& entry : entries) {
@@ -147,7 +169,7 @@ Task<Result<wire::RegisterNodeResponse>> NodeRegistry::register_node(
                                         kMaxPositionCount,
                                         request.installation_id()};
   CO_ASSIGN_OR_RETURN(
-      registration.position_limit,
+      registration,
       co_await context_.write_books(accounting::register_node, registration,
                                     accounting::compute_invitation_id(request.invitation_token()),
                                     context_.get_parameters(), context_.get_unix_seconds()));
@@ -163,6 +185,8 @@ wire::Signed NodeRegistry::sign_certificate(const accounting::Registration& regi
   certificate.set_payout_account(registration.payout_account.key.to_bytes());
   certificate.set_position_limit(registration.position_limit);
   certificate.set_sequence(registration.certificate_sequence);
+  certificate.set_sealed_invitation(
+      seal_invitation_prefix(context_, registration.key, registration.invitation_prefix));
   return context_.get_codec().sign(context_.key_pair, certificate);
 }
 

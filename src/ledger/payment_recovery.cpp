@@ -3,7 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "core/async.hpp"
-#include "ledger/accounting/restore.hpp"
+#include "ledger/accounting/checkpoints.hpp"
+#include "ledger/bootstrap_files.hpp"
 #include "ledger/catalog_service.hpp"
 #include "ledger/node_crawl.hpp"
 #include "ledger/proof_codec.hpp"
@@ -21,6 +22,21 @@ constexpr Duration kRetryDelay = 2s;
 // For the difference between the clocks of the ledger hosts.
 constexpr Duration kClockMargin = 24h;
 constexpr int64_t kMaxFailedPercent = 10;
+// How long a sufficient scan waits for its slowest nodes.
+constexpr Duration kStragglerTimeout = 30s;
+constexpr Duration kPollInterval = 5s;
+constexpr Duration kMinAttemptInterval = 200ms;
+constexpr Duration kAttemptIntervalPerNode = 2ms;
+// A put waits for 12 hours at most, but its computer may sleep over a weekend.
+constexpr Duration kRescanDuration = 7 * 24h;
+constexpr int kRescanAgeDivisor = 8;
+constexpr Duration kMinRescanInterval = 5s;
+constexpr Duration kRescanIntervalPerNode = 1s;
+
+Duration compute_rescan_interval(Duration age, int64_t node_count) {
+  return std::max(
+      {kMinRescanInterval, age / kRescanAgeDivisor, node_count * kRescanIntervalPerNode});
+}
 
 Result<std::vector<accounting::Payment>> verify_proofs(const ProofCodec& codec,
                                                        const wire::ListProofsResponse& page) {
@@ -76,61 +92,192 @@ Task<Result<std::string>> recover_page(const Context& context, const NodeRecord&
   co_return reply.body.last_address();
 }
 
-Task<Result<>> scan_node(const Context& context, NodeRegistry& registry, RecordPtr node,
-                         wire::ListProofsRequest request, wire::RecoverPaymentsResponse& totals) {
-  for (int failure_count = 0;;) {
-    const auto last_address = co_await recover_page(context, *node, request, totals);
-    if (last_address) {
-      if (*last_address <= request.after_address()) {
-        CO_RETURN_IF_ERROR(co_await registry.adopt_revocations(node));
-        CO_RETURN_IF_ERROR(co_await registry.exchange_certificate(node));
-        co_return co_await context.write_books(accounting::mark_node_reconciled, node->id);
+}  // namespace
+
+using accounting::NodeScanState;
+using accounting::RestoreState;
+using accounting::ScanState;
+
+PaymentRecovery::PaymentRecovery(const Context& context, NodeRegistry& registry,
+                                 const Census& census, Witnesses& witnesses,
+                                 NetworkFileExchange& network_files)
+    : context_(context),
+      registry_(registry),
+      census_(census),
+      witnesses_(witnesses),
+      network_files_(network_files),
+      attempt_requested_(context.loop),
+      attempt_ended_(context.loop),
+      scan_ended_(context.loop),
+      scans_(context.loop) {}
+
+Task<> PaymentRecovery::follow_books() {
+  while (true) {
+    const auto state = co_await context_.read_books(accounting::get_scan_state);
+    if (state && state->restore_state == RestoreState::kRestored) {
+      std::set<NodeId> listed_ids;
+      const Result<> result = co_await catch_up(listed_ids);
+      const std::string previous_failure =
+          std::exchange(failure_, result ? "" : result.error().message);
+      if (result) {
+        spdlog::info("the books have caught up from the nodes");
+      } else if (failure_ != previous_failure) {
+        spdlog::warn("the books cannot catch up, so no account is served: {}", failure_);
       }
-      request.set_after_address(*last_address);
-      failure_count = 0;
-    } else if (++failure_count < kMaxAttemptCount) {
-      co_await sleep_for(context.loop, context.random.add_jitter(kRetryDelay));
-    } else {
-      spdlog::warn("cannot list the proofs of node {}: {}", node->id.to_hex(),
-                   last_address.error().message);
-      co_return std::unexpected(last_address.error());
+      attempt_ended_.notify_all();
+      co_await sleep_for(context_.loop,
+                         kMinAttemptInterval + std::ssize(listed_ids) * kAttemptIntervalPerNode);
+    } else if (state && state->recovery_unix_time_s > 0) {
+      if (const auto result = co_await scan_again(*state); !result) {
+        spdlog::debug("cannot scan the nodes again: {}", result.error().message);
+      }
     }
+    co_await attempt_requested_.wait_for(kPollInterval);
   }
 }
 
-}  // namespace
+Task<> PaymentRecovery::wait_for_attempt(Duration timeout) {
+  attempt_requested_.notify_all();
+  co_await attempt_ended_.wait_for(timeout);
+}
 
-Task<Result<wire::RecoverPaymentsResponse>> recover_payments(const Context& context,
-                                                             NodeRegistry& registry) {
-  CO_ASSIGN_OR_RETURN(const int64_t backup_time,
-                      co_await context.read_books(accounting::get_backup_time));
-  if (backup_time == 0) {
-    co_return make_error(ErrorCode::kNotFound, "the books were never restored from a backup");
+Task<Result<wire::RecoverPaymentsResponse>> PaymentRecovery::recover_payments(
+    bool ignores_absent_nodes) {
+  CO_RETURN_IF_ERROR(co_await context_.write_books(
+      accounting::replace_scan_state, NodeScanState::kReported, NodeScanState::kUnscanned));
+  std::set<NodeId> listed_ids;
+  Result<> result = co_await catch_up(listed_ids);
+  CO_ASSIGN_OR_RETURN(const auto unscanned_ids,
+                      co_await context_.read_books(accounting::list_unscanned_nodes));
+  const int64_t node_count = std::ssize(listed_ids);
+  const int64_t failed_count = std::ranges::count_if(
+      listed_ids, [&](const NodeId& id) { return unscanned_ids.contains(id); });
+  if (result && 100 * failed_count > kMaxFailedPercent * node_count) {
+    result = make_error(ErrorCode::kUnavailable, "{} of {} nodes have not listed their proofs",
+                        failed_count, node_count);
   }
-  wire::ListProofsRequest request;
-  request.set_min_unix_time_s(backup_time - kClockMargin / 1s);
-  wire::RecoverPaymentsResponse totals;
-  const auto scan = [&](RecordPtr node) {
-    return run_with_timeout(context.loop, kNodeTimeout,
-                            scan_node(context, registry, std::move(node), request, totals));
-  };
+  if (!result) {
+    if (!ignores_absent_nodes) {
+      co_return make_error(result.error().code,
+                           "{}; repeat the command later, which asks only the others, or pass "
+                           "--ignore-absent-nodes to serve the books without them",
+                           result.error().message);
+    }
+    CO_ASSIGN_OR_RETURN(const ScanState state,
+                        co_await context_.read_books(accounting::get_scan_state));
+    CO_RETURN_IF_ERROR(co_await context_.write_books(
+        accounting::mark_payments_recovered, state.restore_count, context_.get_unix_seconds()));
+  }
+  if (ignores_absent_nodes && !co_await witnesses_.check_confirmed()) {
+    CO_RETURN_IF_ERROR(co_await context_.write_books(accounting::set_has_witnesses, false));
+  }
+  CO_RETURN_IF_ERROR(co_await context_.write_books(
+      accounting::replace_scan_state, NodeScanState::kScanned, NodeScanState::kReported));
+  totals_.set_scanned_node_count(node_count - failed_count);
+  totals_.set_failed_node_count(failed_count);
+  co_return std::exchange(totals_, {});
+}
+
+Task<Result<>> PaymentRecovery::find_nodes(NodeMap& nodes) {
+  co_await exchange_with_hosts(context_, network_files_, context_.network.bootstrap_endpoints);
+  co_return co_await find_all_nodes(context_, nodes);
+}
+
+Task<Result<>> PaymentRecovery::catch_up(std::set<NodeId>& listed_ids) {
+  // A checkpoint that is found during the scan would restart it.
+  CO_RETURN_IF_ERROR(co_await witnesses_.compare_books());
   NodeMap nodes;
-  CO_RETURN_IF_ERROR(co_await find_all_nodes(context, nodes));
-  const int64_t node_count = std::ssize(nodes);
-  CO_ASSIGN_OR_RETURN(const auto reconciled_ids,
-                      co_await context.read_books(accounting::list_reconciled_nodes));
-  for (const NodeId& id : reconciled_ids) nodes.erase(id);
-  const int64_t failed_count = co_await visit_nodes(context, registry, nodes, kConcurrency, scan);
-  if (node_count == 0 || 100 * failed_count > kMaxFailedPercent * node_count) {
-    co_return make_error(ErrorCode::kUnavailable,
-                         "only {} of {} nodes have listed their proofs; repeat the command later, "
-                         "which asks only the others",
-                         node_count - failed_count, node_count);
+  const Result<> search = co_await find_nodes(nodes);
+  for (const auto& [id, record] : nodes) listed_ids.insert(id);
+  for (bool needs_start = true;;) {
+    CO_ASSIGN_OR_RETURN(const ScanState state,
+                        co_await context_.read_books(accounting::get_scan_state));
+    if (needs_start) CO_RETURN_IF_ERROR(co_await start_scans(nodes, state, true));
+    const bool has_ended = co_await wait_until(context_.loop, scan_ended_, kStragglerTimeout,
+                                               [this] { return running_ids_.empty(); });
+    CO_RETURN_IF_ERROR(search);
+    const Result<> coverage = co_await context_.read_books(
+        accounting::check_scan_coverage, listed_ids,
+        static_cast<int64_t>(context_.get_parameters().get_majority()));
+    if (coverage) {
+      rescan_time_ = context_.loop.get_time() + compute_rescan_interval(0s, std::ssize(nodes));
+      CO_RETURN_IF_ERROR(co_await context_.write_books(
+          accounting::mark_payments_recovered, state.restore_count, context_.get_unix_seconds()));
+    }
+    CO_ASSIGN_OR_RETURN(const ScanState current,
+                        co_await context_.read_books(accounting::get_scan_state));
+    needs_start = current.restore_count != state.restore_count;
+    if (!needs_start && (coverage || has_ended)) co_return coverage;
   }
-  CO_RETURN_IF_ERROR(co_await context.write_books(accounting::mark_payments_recovered));
-  totals.set_scanned_node_count(node_count - failed_count);
-  totals.set_failed_node_count(failed_count);
-  co_return totals;
+}
+
+Task<Result<>> PaymentRecovery::scan_again(ScanState state) {
+  const Duration age = (context_.get_unix_seconds() - state.recovery_unix_time_s) * 1s;
+  if (age < kRescanDuration && context_.loop.get_time() >= rescan_time_) {
+    NodeMap nodes;
+    const Result<> search = co_await find_nodes(nodes);
+    rescan_time_ = context_.loop.get_time() + compute_rescan_interval(age, std::ssize(nodes));
+    CO_RETURN_IF_ERROR(co_await start_scans(std::move(nodes), state, false));
+    co_return search;
+  }
+  const SnapshotPtr snapshot = census_.get_snapshot();
+  if (std::exchange(scanned_snapshot_, snapshot).lock() == snapshot) co_return {};
+  co_return co_await start_scans({}, state, true);
+}
+
+Task<Result<>> PaymentRecovery::start_scans(NodeMap nodes, ScanState state,
+                                            bool skips_scanned_nodes) {
+  if (const SnapshotPtr snapshot = census_.get_snapshot()) {
+    for (const RecordPtr& record : snapshot->get_records()) nodes.emplace(record->id, record);
+  }
+  std::vector<RecordPtr> records;
+  for (const auto& [id, record] : nodes) records.push_back(record);
+  // In id order, the last scans would be those of all holders of a section.
+  std::ranges::shuffle(records, context_.random);
+  CO_RETURN_IF_ERROR(co_await registry_.adopt_certificates(records));
+  CO_ASSIGN_OR_RETURN(const auto unscanned_ids,
+                      co_await context_.read_books(accounting::list_unscanned_nodes));
+  for (const RecordPtr& record : records) {
+    if (skips_scanned_nodes && !unscanned_ids.contains(record->id)) continue;
+    co_await scans_.wait_until_fewer_than(kConcurrency);
+    if (running_ids_.insert(record->id).second) scans_.spawn(run_scan(record, state));
+  }
+  co_return {};
+}
+
+Task<> PaymentRecovery::run_scan(RecordPtr node, ScanState state) {
+  const Result<> result =
+      co_await run_with_timeout(context_.loop, kNodeTimeout, scan_node(node, state));
+  if (!result)
+    spdlog::warn("cannot list the proofs of node {}: {}", node->id.to_hex(),
+                 result.error().message);
+  running_ids_.erase(node->id);
+  scan_ended_.notify_all();
+}
+
+Task<Result<>> PaymentRecovery::scan_node(RecordPtr node, ScanState state) {
+  wire::ListProofsRequest request;
+  const int64_t start_time = std::min(state.backup_unix_time_s, context_.get_unix_seconds());
+  request.set_min_unix_time_s(std::max<int64_t>(start_time - kClockMargin / 1s, 0));
+  for (int failure_count = 0;;) {
+    const auto last_address = co_await recover_page(context_, *node, request, totals_);
+    if (last_address) {
+      if (*last_address <= request.after_address()) break;
+      request.set_after_address(*last_address);
+      failure_count = 0;
+    } else if (++failure_count < kMaxAttemptCount) {
+      co_await sleep_for(context_.loop, context_.random.add_jitter(kRetryDelay));
+    } else {
+      co_return std::unexpected(last_address.error());
+    }
+  }
+  CO_RETURN_IF_ERROR(co_await registry_.adopt_revocations(node));
+  CO_RETURN_IF_ERROR(co_await registry_.exchange_certificate(node));
+  // A node that cannot write has still listed its proofs, and each census repeats both exchanges.
+  std::ignore = co_await network_files_.exchange_with_node(get_destination(*node));
+  std::ignore = co_await witnesses_.exchange_checkpoint(node);
+  co_return co_await context_.write_books(accounting::mark_node_reconciled, node->id,
+                                          state.restore_count);
 }
 
 }  // namespace larkspur::ledger

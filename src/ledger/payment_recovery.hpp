@@ -1,15 +1,56 @@
 #pragma once
 
-#include "ledger/node_registry.hpp"
-#include "wire/admin.pb.h"
+#include "ledger/accounting/node_scan.hpp"
+#include "ledger/census.hpp"
+#include "ledger/witnesses.hpp"
 
 namespace larkspur::ledger {
 
-// Collects from all nodes the proofs that were issued since the restored backup, and debits their
-// payers for those that the books lack. It also recovers certificates and revocations. After an
-// interruption it skips the nodes that it has finished. It counts as complete unless more than a
-// tenth of the nodes fail; a payment is missed only if all its holders do.
-Task<Result<wire::RecoverPaymentsResponse>> recover_payments(const Context& context,
-                                                             NodeRegistry& registry);
+// Makes restored books catch up. It collects from the nodes the proofs since the backup, and
+// records the payments, catalog records, rotations, certificates and revocations that they lack.
+class PaymentRecovery {
+ public:
+  PaymentRecovery(const Context& context, NodeRegistry& registry, const Census& census,
+                  Witnesses& witnesses, NetworkFileExchange& network_files);
+
+  // Runs forever. After the first scan it scans each absent node when it returns, and for some days
+  // all nodes again, since an upload may still send chunks that it has prepaid.
+  Task<> follow_books();
+
+  // Returns when the next attempt at the first scan has ended, or after `timeout`.
+  Task<> wait_for_attempt(Duration timeout);
+  // Returns a suffix for an error message, which is empty unless the last attempt has failed.
+  std::string describe_failure() const { return failure_.empty() ? "" : ": " + failure_; }
+
+  // Scans the nodes that were not scanned since the last successful call, on any books. Reports
+  // all that this process has recovered since then.
+  Task<Result<wire::RecoverPaymentsResponse>> recover_payments(bool ignores_absent_nodes);
+
+ private:
+  Task<Result<>> find_nodes(NodeMap& nodes);
+  // Scans until the coverage suffices, and ends the state kRestored. Slow scans continue
+  // afterwards.
+  Task<Result<>> catch_up(std::set<NodeId>& listed_ids);
+  Task<Result<>> scan_again(accounting::ScanState state);
+  // Covers the nodes of the last census too, since lookups omit some.
+  Task<Result<>> start_scans(NodeMap nodes, accounting::ScanState state, bool skips_scanned_nodes);
+  Task<> run_scan(RecordPtr node, accounting::ScanState state);
+  Task<Result<>> scan_node(RecordPtr node, accounting::ScanState state);
+
+  const Context& context_;
+  NodeRegistry& registry_;
+  const Census& census_;
+  Witnesses& witnesses_;
+  NetworkFileExchange& network_files_;
+  wire::RecoverPaymentsResponse totals_;
+  std::string failure_;
+  std::set<NodeId> running_ids_;
+  std::weak_ptr<const NodeSnapshot> scanned_snapshot_;
+  TimePoint rescan_time_;
+  Condition attempt_requested_;
+  Condition attempt_ended_;
+  Condition scan_ended_;
+  TaskScope scans_;
+};
 
 }  // namespace larkspur::ledger

@@ -85,8 +85,7 @@ TEST_F(PaymentTagTest, RestoredBooksRecoverTagFromProof) {
   const wire::Signed proof = call(payer, variants[1]).value().results(0).proof();
   EXPECT_FALSE(proof.body().contains(tag));
 
-  database = backup;
-  start_ledger();
+  serve_without_nodes(backup);
   const auto payment = ProofCodec(codec, world.get_ledger_key_pair()).verify_proof(proof).value();
   change_books(accounting::recover_payments, std::vector{payment});
   const auto response = call(payer, variants[0]).value();
@@ -101,8 +100,7 @@ class RepaidContentTest : public PaymentTagTest,
   accounting::Payment pay_and_restore(size_t variant) {
     const auto backup = copy_database(*database);
     const wire::Signed proof = call(payer, variants.at(variant)).value().results(0).proof();
-    database = backup;
-    start_ledger();
+    serve_without_nodes(backup);
     return ProofCodec(codec, world.get_ledger_key_pair()).verify_proof(proof).value();
   }
 };

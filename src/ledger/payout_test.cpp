@@ -169,7 +169,7 @@ TEST_F(PayoutTest, RestoreCannotRepeatPayout) {
   const auto is_frozen = fails_with(ErrorCode::kPermissionDenied);
   EXPECT_THAT(record_payout("first"), is_frozen);
   EXPECT_THAT(finish_restore(""), is_frozen);
-  change_books(accounting::mark_payments_recovered);
+  serve_without_nodes(backup);
   EXPECT_THAT(finish_restore("second"), is_frozen);
   ASSERT_THAT(call(administrator, second), succeeds());
   EXPECT_THAT(finish_restore("second"), is_frozen);
@@ -215,6 +215,39 @@ TEST_F(PayoutTest, CorrectedDepositLeavesEarningsPayable) {
   ASSERT_THAT(call(administrator, reversal), succeeds());
   ASSERT_THAT(deposit(get_account(0), 700, "bank-1"), succeeds());
   EXPECT_EQ(export_payout("first").payout().total_amount(), 1000);
+}
+
+TEST_F(PayoutTest, EpochsContinueAfterClockWasAhead) {
+  ledger_host.loop.set_clock_offset(35 * 24h);
+  world.run_for(2 * kEpoch);
+  ledger_host.loop.set_clock_offset(0s);
+  world.run_for(kEpoch);
+  run_epoch({100});
+  EXPECT_EQ(get_balance(get_account(0)), 1000);
+}
+
+TEST_F(PayoutTest, ImportedPayoutSparesEarningsSinceRestore) {
+  const auto backup = copy_database(*database);
+  run_epoch({100});
+  const auto payout = export_payout("first");
+  serve_without_nodes(backup);
+  run_epoch({100});
+  ASSERT_THAT(call(administrator, payout), succeeds());
+  ASSERT_THAT(finish_restore("first"), succeeds());
+  EXPECT_EQ(export_payout("second").payout().total_amount(), 1000);
+}
+
+TEST_F(PayoutTest, PayoutThatIsNamedAfterRestoreHasEndedIsNotRepeated) {
+  run_epoch({100});
+  const auto backup = copy_database(*database);
+  const auto payout = export_payout("first");
+  serve_without_nodes(backup);
+  ASSERT_THAT(finish_restore(""), succeeds());
+  EXPECT_THAT(finish_restore("first"), fails_with(ErrorCode::kPermissionDenied));
+  EXPECT_THAT(record_payout("second"), fails_with(ErrorCode::kPermissionDenied));
+  ASSERT_THAT(call(administrator, payout), succeeds());
+  ASSERT_THAT(finish_restore("first"), succeeds());
+  EXPECT_EQ(export_payout("second").items_size(), 0);
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "node/node.hpp"
 
 #include "node/attestation_service.hpp"
+#include "node/checkpoint_service.hpp"
 #include "node/chunk_service.hpp"
 #include "node/inspection_service.hpp"
 #include "node/network_file_gossip.hpp"
@@ -19,6 +20,7 @@ struct Node::Components {
                 chunk_store,          statistics, forward_links},
         inspection_service(router.get_context(), router, replicator.get_store(), state_store,
                            server),
+        checkpoint_service(router.get_context(), state_store, server),
         network_file_gossip(router.get_context(), router, options.on_network_update, server) {}
 
   NodeIdentity identity;
@@ -32,6 +34,7 @@ struct Node::Components {
   node::AttestationService attestation_service{context, attester, server};
   node::ChunkService chunk_service{context, attester, server};
   node::InspectionService inspection_service;
+  node::CheckpointService checkpoint_service;
   node::NetworkFileGossip network_file_gossip;
 };
 

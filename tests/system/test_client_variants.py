@@ -75,7 +75,7 @@ def test_content_is_paid_once_whichever_variant_a_home_would_choose(tmp_path):
     assert (tmp_path / "copy").read_bytes() == content
 
 
-def test_reconcile_refunds_second_variant_and_keeps_payout_account(tmp_path):
+def test_upload_before_reconcile_pays_no_second_variant_and_keeps_payout_account(tmp_path):
     content = write_random_file(tmp_path / "clip", 30 * MIB).read_bytes()
     with run_devnet(tmp_path / "network", 7, standby_count=0) as network:
         initial_balance = network.client.get_balance()
@@ -96,13 +96,10 @@ def test_reconcile_refunds_second_variant_and_keeps_payout_account(tmp_path):
         network.run_ledger_command("reconcile", "--no-payouts")
         network.run_ledger_command("check")
 
-        # The second link's manifest names other addresses, so it and its mirror are new content.
-        manifest_amount = 2 * first["paid_amount"] // first["chunk_count"]
-        assert first["link"] != second["link"]
-        assert initial_balance - recovered.get_balance() == first["paid_amount"] + manifest_amount
-        for index, upload in enumerate((first, second)):
-            recovered.run_command("get", upload["link"], tmp_path / f"copy{index}")
-            assert (tmp_path / f"copy{index}").read_bytes() == content
+        assert (second["link"], second["paid_amount"]) == (first["link"], 0)
+        assert initial_balance - recovered.get_balance() == first["paid_amount"]
+        recovered.run_command("get", second["link"], tmp_path / "copy")
+        assert (tmp_path / "copy").read_bytes() == content
         assert network.run_ledger_command("nodes")["nodes"][0]["payout_account"] == account
 
 

@@ -75,7 +75,8 @@ class LedgerNetwork:
 
     def add_nodes(self, count: int, *arguments: object, program: str = "larkspur-node") -> None:
         """Starts more nodes, with one new payout account, and waits until they are active."""
-        payout_account = self.create_client(f"operator{len(self.nodes)}").get_account()
+        operator = Client(self.directory / f"operator{len(self.nodes)}")
+        payout_account = operator.run_command("init", "--network", self.network_file)["account"]
         token = self.run_command("invite", "--uses", count)["tokens"][0]
         indexes = range(len(self.nodes), len(self.nodes) + count)
         for index in indexes:

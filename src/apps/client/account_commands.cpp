@@ -1,5 +1,7 @@
 #include "apps/client/account_commands.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include "apps/client/key_rotation.hpp"
 #include "apps/client/location.hpp"
 #include "apps/client/path_output.hpp"
@@ -47,18 +49,43 @@ void add_evidence_item(Session& session, const ChunkEvidence& chunk) {
                   chunk.quotes.statements_size(), chunk.receipts.statements_size()));
 }
 
-Task<Result<>> report_account(Session& session) {
+void report_balance(Session& session, const wire::OpenAccountResponse& state) {
+  const std::string account = session.get_account().to_text();
+  const std::string payment_code = format_payment_code(session.get_account());
+  const bool is_known = !state.is_state_unknown();
+  if (!is_known)
+    spdlog::warn("the ledger has not caught up from the nodes, so the balance is unknown");
+  if (state.is_restore_pending())
+    spdlog::warn("the ledger is being restored, so the balance may lack a recent deposit");
+  session.get_report().get_output() = {
+      {{"account", account},
+       {"payment_code", payment_code},
+       {"balance", is_known ? Json(state.balance()) : Json()},
+       {"is_frozen", is_known ? Json(state.is_frozen()) : Json()}},
+      fmt::format(
+          "Account: {}\nPayment code: {} (the reference for a bank transfer)\nBalance: {}{}\n",
+          account, payment_code, is_known ? session.format_amount({state.balance()}) : "unknown",
+          state.is_frozen() ? " (frozen)" : "")};
+}
+
+Task<Result<>> report_account(Session& session, bool is_recovery) {
   CO_ASSIGN_OR_RETURN(const Home home, Home::locate(session.get_options().home));
-  CO_RETURN_IF_ERROR(co_await run_balance(session));
-  CO_ASSIGN_OR_RETURN(const Catalog catalog, co_await Catalog::open_synchronized(session));
-  const size_t upload_count = catalog.get_index().list_uploads().size();
+  wire::OpenAccountRequest request;
+  request.set_accepts_unknown_state(!is_recovery);
+  CO_ASSIGN_OR_RETURN(const auto state, co_await session.call_ledger(request));
+  report_balance(session, state);
+  Json upload_count;
+  if (!state.is_state_unknown()) {
+    CO_ASSIGN_OR_RETURN(const Catalog catalog, co_await Catalog::open_synchronized(session));
+    upload_count = catalog.get_index().list_uploads().size();
+  }
   CommandOutput& output = session.get_report().get_output();
   const std::string kit_path = home.get_recovery_kit_path().string();
   output.json.update({{"upload_count", upload_count}, {"recovery_kit", kit_path}});
   output.text += fmt::format(
       "Uploads: {}\n\nCopy '{}' to a safe place AWAY FROM THIS COMPUTER.\nIt is the only way to "
       "recover your uploads and balance, and anyone who has it can use both.\n",
-      upload_count, kit_path);
+      upload_count.is_null() ? "unknown" : upload_count.dump(), kit_path);
   co_return {};
 }
 
@@ -82,14 +109,14 @@ Result<> initialize_home(const SessionOptions& options,
   return StateDatabase::rename_if_corrupt(home.get_state_path());
 }
 
-Task<Result<>> run_open_account(Session& session) {
-  Result<> result = co_await report_account(session);
+Task<Result<>> run_open_account(Session& session, bool is_recovery) {
+  Result<> result = co_await report_account(session, is_recovery);
   if (result || result.error().code != ErrorCode::kPermissionDenied) co_return result;
   CO_RETURN_IF_ERROR(co_await resume_rotation(session, result.error()));
   Progress progress(session.get_loop(), ProgressMode::kNone);
   CO_ASSIGN_OR_RETURN(const auto rotated, Session::open(session.get_loop(), progress,
                                                         session.get_options(), Access::kAccount));
-  result = co_await report_account(*rotated);
+  result = co_await report_account(*rotated, is_recovery);
   session.get_report().get_output() = rotated->get_report().get_output();
   co_await rotated->close();
   co_return result;
@@ -105,17 +132,7 @@ Result<CommandOutput> export_key(const SessionOptions& options) {
 
 Task<Result<>> run_balance(Session& session) {
   CO_ASSIGN_OR_RETURN(const auto state, co_await session.call_ledger(wire::OpenAccountRequest()));
-  const std::string account = session.get_account().to_text();
-  const std::string payment_code = format_payment_code(session.get_account());
-  session.get_report().get_output() = {
-      {{"account", account},
-       {"payment_code", payment_code},
-       {"balance", state.balance()},
-       {"is_frozen", state.is_frozen()}},
-      fmt::format(
-          "Account: {}\nPayment code: {} (the reference for a bank transfer)\nBalance: {}{}\n",
-          account, payment_code, session.format_amount({state.balance()}),
-          state.is_frozen() ? " (frozen)" : "")};
+  report_balance(session, state);
   co_return {};
 }
 

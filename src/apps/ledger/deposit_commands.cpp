@@ -19,6 +19,7 @@ struct DepositOptions {
   std::string amount;
   std::string reference;
   bool undoes_reversal = false;
+  uint32_t undone_number = 0;
   std::filesystem::path csv_path;
   BankExportFormat format;
   bool is_dry_run = false;
@@ -27,6 +28,8 @@ struct DepositOptions {
 struct ReverseOptions {
   std::string reference;
   uint32_t number = 0;
+  std::string account;
+  std::string amount;
 };
 
 // Returns one outcome per row.
@@ -127,6 +130,7 @@ Result<CommandOutput> run_deposit(const AdminOptions& admin, const DepositOption
   request.set_amount(amount.value);
   request.set_reference(options.reference);
   request.set_undoes_reversal(options.undoes_reversal);
+  request.set_undone_number(options.undone_number);
   ASSIGN_OR_RETURN(const auto response, client->call(request));
   return make_record_output({{"account", response.account()},
                              {"amount", request.amount()},
@@ -141,6 +145,11 @@ Result<CommandOutput> run_reverse(const AdminOptions& admin, const ReverseOption
   wire::ReverseDepositRequest request;
   request.set_reference(options.reference);
   request.set_number(options.number);
+  request.set_account(options.account);
+  if (!options.amount.empty()) {
+    ASSIGN_OR_RETURN(const Amount amount, parse_amount(options.amount, client->get_currency()));
+    request.set_amount(amount.value);
+  }
   ASSIGN_OR_RETURN(const auto response, client->call(request));
   return make_record_output({{"account", response.account()},
                              {"amount", response.amount()},
@@ -187,8 +196,14 @@ void add_deposit_commands(CommandLine& command_line) {
   add_account_argument(command, "ACCOUNT", options.account)->excludes(csv);
   add_amount_argument(command, options.amount)->excludes(csv);
   add_reference_option(command, options.reference)->excludes(csv);
-  command.add_flag("--undo-reversal", options.undoes_reversal, "Credit a reversed deposit again")
-      ->excludes(csv);
+  auto* const undo =
+      command
+          .add_flag("--undo-reversal", options.undoes_reversal, "Credit a reversed deposit again")
+          ->excludes(csv);
+  command
+      .add_option("--number", options.undone_number,
+                  "Which reversed deposit, as given to `reverse`")
+      ->needs(undo);
   add_csv_options(command, csv, options);
 
   const auto reverse = command_line.add_command(
@@ -197,6 +212,11 @@ void add_deposit_commands(CommandLine& command_line) {
   add_reference_option(reverse.command, reverse.options.reference)->required();
   reverse.command.add_option("--number", reverse.options.number,
                              "Which deposit, from 1, if the reference has several");
+  add_account_argument(reverse.command, "--account", reverse.options.account);
+  reverse.command
+      .add_option("--amount", reverse.options.amount,
+                  "Reverse the deposit only if it has this amount and --account")
+      ->type_name("AMOUNT");
 }
 
 }  // namespace larkspur::ledger_app

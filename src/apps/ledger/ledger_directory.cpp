@@ -73,7 +73,9 @@ Result<> LedgerDirectory::copy_network(const LedgerDirectory& destination) const
     return make_error(ErrorCode::kInvalidDataDirectory, "'{}' belongs to another network",
                       destination.path_.string());
   }
-  for (const char* name : {kLedgerKeyName, kAdminKeyName, kAdminPublicKeyName}) {
+  const std::string peer_cache_name = get_peer_cache_file().filename();
+  for (const char* name :
+       {kLedgerKeyName, kAdminKeyName, kAdminPublicKeyName, peer_cache_name.c_str()}) {
     if (is_absent(path_ / name)) continue;
     RETURN_IF_ERROR(copy_file_if_missing(path_ / name, destination.path_ / name, 0600));
   }

@@ -29,6 +29,8 @@ struct ReconcileOptions {
   std::string last_payout_reference;
   bool has_no_payouts = false;
   bool skips_scan = false;
+  bool ignores_absent_nodes = false;
+  bool discards_missing_payouts = false;
 };
 
 // Every export is kept there as NUMBER_REFERENCE.csv.
@@ -45,11 +47,13 @@ std::vector<fs::path> list_exports(const AdminOptions& admin) {
   return paths;
 }
 
-int64_t find_last_exported_number(const AdminOptions& admin) {
+Result<int64_t> find_last_exported_number(const AdminOptions& admin) {
   int64_t number = 0;
   for (const fs::path& path : list_exports(admin)) {
-    const std::string name = path.filename();
-    number = std::max(number, parse_decimal(name.substr(0, name.find('_'))).value_or(0));
+    // The treasurer may keep other CSV files there.
+    ASSIGN_OR_RETURN(const std::string text, read_file(path, kMaxCsvSize));
+    const auto file = PayoutFile::from_csv(text);
+    if (file) number = std::max(number, file->payout.number());
   }
   return number;
 }
@@ -111,7 +115,8 @@ Result<CommandOutput> run_payout(const AdminOptions& admin, const PayoutOptions&
   wire::RecordPayoutRequest request;
   request.set_reference(options.reference);
   request.set_min_amount(min_amount.value);
-  request.set_last_exported_number(find_last_exported_number(admin));
+  ASSIGN_OR_RETURN(const int64_t last_exported_number, find_last_exported_number(admin));
+  request.set_last_exported_number(last_exported_number);
   ASSIGN_OR_RETURN(const auto response, client->call(request));
   const wire::Payout& payout = response.payout();
   PayoutFile file{payout, {}};
@@ -123,6 +128,15 @@ Result<CommandOutput> run_payout(const AdminOptions& admin, const PayoutOptions&
   wire::ListPayoutItemsRequest list_request;
   list_request.set_reference(payout.reference());
   ASSIGN_OR_RETURN(file.items, list_payout_items(*client, list_request));
+  // The database may have lost the payout between the requests.
+  int64_t listed_amount = 0;
+  for (const wire::PayoutItem& item : file.items) listed_amount += item.amount();
+  if (listed_amount != payout.total_amount()) {
+    return make_error(ErrorCode::kCorruptData,
+                      "the rows of payout '{}' add up to {}, not to its total {}, so nothing is "
+                      "exported; run `larkspur-ledger reconcile`",
+                      payout.reference(), listed_amount, payout.total_amount());
+  }
   const fs::path path = get_export_directory(admin) /
                         fmt::format("{:06}_{}.csv", payout.number(), payout.reference());
   CommandOutput output = describe_payout(file, path.string(), currency);
@@ -186,7 +200,9 @@ Result<CommandOutput> run_reconcile(const AdminOptions& admin, const ReconcileOp
   wire::RecoverPaymentsResponse scan;
   if (!options.skips_scan) {
     spdlog::info("collecting the payment proofs from all nodes");
-    ASSIGN_OR_RETURN(scan, client->call_long_running(wire::RecoverPaymentsRequest()));
+    wire::RecoverPaymentsRequest scan_request;
+    scan_request.set_ignores_absent_nodes(options.ignores_absent_nodes);
+    ASSIGN_OR_RETURN(scan, client->call_long_running(scan_request));
   }
   int64_t imported_amount = 0;
   for (const PayoutFile& file : files) {
@@ -195,13 +211,22 @@ Result<CommandOutput> run_reconcile(const AdminOptions& admin, const ReconcileOp
   }
   wire::FinishRestoreRequest request;
   request.set_last_payout_reference(options.last_payout_reference);
-  RETURN_IF_ERROR(client->call(request));
+  request.set_discards_missing_payouts(options.discards_missing_payouts);
+  ASSIGN_OR_RETURN(const auto finished, client->call(request));
+  const int64_t missing_count = finished.missing_payout_count();
+  if (missing_count > 0) {
+    spdlog::warn(
+        "payouts stay frozen: the nodes know of {} later payout(s). Repeat the command with their "
+        "files, or with --discard-missing-payouts if the bank has never seen them",
+        missing_count);
+  }
   return make_record_output({{"scanned_node_count", scan.scanned_node_count()},
                              {"failed_node_count", scan.failed_node_count()},
                              {"recovered_payment_count", scan.recovered_payment_count()},
                              {"recovered_amount", scan.recovered_amount()},
                              {"imported_payout_amount", imported_amount},
-                             {"is_restore_pending", false}},
+                             {"missing_payout_count", missing_count},
+                             {"is_restore_pending", missing_count > 0}},
                             client->get_currency());
 }
 
@@ -220,6 +245,11 @@ void add_reconcile_command(CommandLine& command_line) {
                     "The reference of the last payout that paid anything")
       ->type_name("ID");
   command.add_flag("--no-payouts", options.has_no_payouts, "No payout has ever paid anything");
+  command.add_flag(
+      "--ignore-absent-nodes", options.ignores_absent_nodes,
+      "Serve the books although many nodes are absent; each is scanned when it returns");
+  command.add_flag("--discard-missing-payouts", options.discards_missing_payouts,
+                   "Forget the payouts after the last one, which the bank has never seen");
   command.add_flag("--skip-scan", options.skips_scan,
                    "Do not ask the nodes again, after a run that failed later");
 }

@@ -95,9 +95,8 @@ std::string PayoutFile::to_csv(const Currency& currency) const {
 }
 
 Result<> PayoutFile::verify_reference(std::string_view file_name) const {
-  static const std::regex kDateOrNumber(
-      "([-.0-9e]|(jan|feb|ma[riy]|mrz|apr|ju[nl]|aug|sep|o[ck]t|nov|de[cz])[a-z]*)+",
-      std::regex::icase);
+  // Any one word may be a month in some language, or the exponent's letter.
+  static const std::regex kDateOrNumber("[-.0-9]*[a-z]*[-.0-9]*", std::regex::icase);
   const std::string& reference = payout.reference();
   if (reference.find_first_of("0123456789") == std::string::npos ||
       !std::regex_match(reference, kDateOrNumber)) {

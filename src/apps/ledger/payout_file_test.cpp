@@ -51,11 +51,13 @@ TEST(PayoutFileTest, DetectsReferenceThatSpreadsheetHasRewritten) {
   };
   for (const char* name : {"2027-01.csv", "000004_2027-01.csv", "payout-2027-01 (1).csv"}) {
     EXPECT_TRUE(verify("2027-01", name)) << name;
-    for (const char* reference : {"Jan-27", "2027-01-01", "01.01.2027", "46388", "2027"}) {
+    for (const char* reference : {"Jan-27", "2027-01-01", "01.01.2027", "46388", "2027", "ene-27",
+                                  "janv.-27", "1-sty-27", "tammi.27"}) {
       EXPECT_FALSE(verify(reference, name)) << reference;
     }
   }
-  EXPECT_TRUE(verify("spring-2027", "any.csv"));
+  EXPECT_TRUE(verify("spring-payout-2027", "any.csv"));
+  EXPECT_TRUE(verify("spring-2027", "000004_spring-2027.csv"));
 }
 
 TEST(PayoutFileTest, LabelStaysText) {

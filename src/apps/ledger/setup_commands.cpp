@@ -110,7 +110,8 @@ Result<CommandOutput> run_restore(const AdminOptions& admin, const BackupOptions
   RETURN_IF_ERROR(
       restore_backup(LedgerDirectory(options.backup_directory), directory, options.database_url));
   return CommandOutput{{{"is_restore_pending", true}},
-                       "Restored. Payouts are frozen. Next: `larkspur-ledger serve`, repeat the "
+                       "Restored. Payouts are frozen. Next, with the nodes running: "
+                       "`larkspur-ledger serve`, repeat the "
                        "deposits since the backup, then `larkspur-ledger reconcile`."};
 }
 

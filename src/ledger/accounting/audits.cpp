@@ -67,11 +67,12 @@ Result<> record_audit(Connection& connection, const AuditReport& report) {
 }
 
 Result<std::vector<OpenChallenge>> list_due_challenges(Connection& connection, int64_t unix_time_s,
-                                                       size_t limit) {
-  ASSIGN_OR_RETURN(const auto rows,
-                   connection.query_rows("SELECT * FROM open_challenges WHERE due_unix_time_s <= "
-                                         "$1 ORDER BY due_unix_time_s LIMIT $2",
-                                         {unix_time_s, limit}));
+                                                       Duration max_delay, size_t limit) {
+  ASSIGN_OR_RETURN(
+      const auto rows,
+      connection.query_rows("SELECT * FROM open_challenges WHERE due_unix_time_s <= "
+                            "$1 OR due_unix_time_s > $2 ORDER BY due_unix_time_s LIMIT $3",
+                            {unix_time_s, unix_time_s + 1 + max_delay / 1s, limit}));
   std::vector<OpenChallenge> challenges;
   challenges.reserve(rows.size());
   for (const sql::Row& row : rows) {

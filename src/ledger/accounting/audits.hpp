@@ -37,8 +37,9 @@ struct OpenChallenge {
   bool is_overdue = false;
 };
 
+// Includes those that are due in more than `max_delay`, which date from a clock that was ahead.
 Result<std::vector<OpenChallenge>> list_due_challenges(Connection& connection, int64_t unix_time_s,
-                                                       size_t limit);
+                                                       Duration max_delay, size_t limit);
 
 // Replaces `listed` by `updated`, unless another process has changed it. With `may_suspend`, it
 // suspends a node that has several overdue challenges.

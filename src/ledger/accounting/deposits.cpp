@@ -40,6 +40,52 @@ Result<wire::DepositStatus> compare_with_earlier(const Transfer& transfer,
                     get_kind_name(other->kind), other->amount.value, other->credit_account);
 }
 
+// Erases the reversed entries up to `number`. A later equal entry stays, since it shows that this
+// undo has been recorded already.
+Result<> erase_undone_reversals(std::vector<ReferencedTransfer>& earlier, const Transfer& transfer,
+                                size_t number) {
+  const auto is_equal = std::bind_front(has_same_effect, transfer);
+  if (number > earlier.size() || (number > 0 && !is_equal(earlier[number - 1]))) {
+    return make_error(ErrorCode::kNotFound,
+                      "reference '{}' has no deposit number {} with this account and amount",
+                      transfer.reference, number);
+  }
+  const auto first_equal = std::ranges::find_if(earlier, is_equal);
+  if (first_equal == earlier.end()) return {};
+  const int64_t undone_id = number > 0 ? earlier[number - 1].journal_id : first_equal->journal_id;
+  std::erase_if(earlier, [&](const ReferencedTransfer& entry) {
+    return entry.is_reversed && entry.journal_id <= undone_id;
+  });
+  return {};
+}
+
+// Before a restore, the reference and number of a repeated deposit may have named another one.
+Result<> check_reversal(Connection& connection, const wire::ReverseDepositRequest& request,
+                        const ReferencedTransfer& deposit) {
+  std::string account = deposit.credit_account;
+  if (!request.account().empty()) {
+    ASSIGN_OR_RETURN(account, resolve_account(connection, request.account()));
+  }
+  const std::string description =
+      fmt::format("the deposit with reference '{}' has {} units for account {}", deposit.reference,
+                  deposit.amount.value, deposit.credit_account);
+  if (account != deposit.credit_account ||
+      (request.amount() != 0 && request.amount() != deposit.amount.value)) {
+    return make_error(ErrorCode::kNotFound, "{}, so it is not the one to reverse", description);
+  }
+  if (deposit.is_reversed || (!request.account().empty() && request.amount() != 0)) return {};
+  ASSIGN_OR_RETURN(
+      const auto is_repeated,
+      connection.find_row(
+          "SELECT 1 FROM books WHERE restore_state <> 'none' AND backup_journal_id < $1",
+          {deposit.journal_id}));
+  if (!is_repeated) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "{}, but was entered after the restore and may be a corrected one; pass the "
+                    "--account and --amount of the deposit to reverse",
+                    description);
+}
+
 Result<wire::DepositOutcome> apply_deposit(Connection& connection,
                                            const wire::DepositRequest& request,
                                            int64_t unix_time_s) {
@@ -59,8 +105,9 @@ Result<wire::DepositOutcome> apply_deposit(Connection& connection,
       earlier = std::move(same_rows);
     }
   }
-  if (request.undoes_reversal())
-    std::erase_if(earlier, std::mem_fn(&ReferencedTransfer::is_reversed));
+  if (request.undoes_reversal()) {
+    RETURN_IF_ERROR(erase_undone_reversals(earlier, transfer, request.undone_number()));
+  }
   ASSIGN_OR_RETURN(const wire::DepositStatus status, compare_with_earlier(transfer, earlier));
   if (status == wire::DEPOSIT_STATUS_NEW) {
     RETURN_IF_ERROR(validate_amount(connection, transfer.amount));
@@ -83,10 +130,11 @@ Result<wire::DepositResponse> record_deposit(Connection& connection,
                                              int64_t unix_time_s) {
   ASSIGN_OR_RETURN(const auto outcome, apply_deposit(connection, request, unix_time_s));
   if (outcome.status() == wire::DEPOSIT_STATUS_REVERSED) {
-    return make_error(ErrorCode::kAlreadyExists,
-                      "the deposit with reference '{}' and this account and amount was reversed; "
-                      "pass --undo-reversal to credit it again",
-                      request.reference());
+    return make_error(
+        ErrorCode::kAlreadyExists,
+        "the deposit with reference '{}' and this account and amount was reversed; "
+        "pass --undo-reversal to credit it again, with the --number of `reverse` if that had one",
+        request.reference());
   }
   ASSIGN_OR_RETURN(const Account account, get_account(connection, outcome.account()));
   wire::DepositResponse response;
@@ -134,6 +182,7 @@ Result<wire::ReverseDepositResponse> reverse_deposit(Connection& connection,
                       index + 1);
   }
   const ReferencedTransfer& deposit = deposits[index];
+  RETURN_IF_ERROR(check_reversal(connection, request, deposit));
   if (!deposit.is_reversed) RETURN_IF_ERROR(post_reversal(connection, deposit, unix_time_s));
   ASSIGN_OR_RETURN(const Account account, get_account(connection, deposit.credit_account));
   wire::ReverseDepositResponse response;

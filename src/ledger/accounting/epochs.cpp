@@ -88,6 +88,11 @@ Result<int64_t> get_epoch_start_time(Connection& connection) {
       fmt::format("SELECT start_unix_time_s FROM epochs WHERE {}", kCurrentEpochCondition));
 }
 
+Result<> clamp_epoch_starts(Connection& connection, int64_t unix_time_s) {
+  return connection.execute("UPDATE epochs SET start_unix_time_s = $1 WHERE start_unix_time_s > $1",
+                            {unix_time_s});
+}
+
 Result<> close_epoch_if_due(Connection& connection, Duration duration, int64_t unix_time_s) {
   ASSIGN_OR_RETURN(const int64_t start_time, get_epoch_start_time(connection));
   if (unix_time_s < start_time + duration / 1s) return {};

@@ -14,6 +14,9 @@ inline constexpr std::string_view kCurrentEpochCondition =
 // Returns 0 before the first epoch, which is then due to start.
 Result<int64_t> get_epoch_start_time(Connection& connection);
 
+// Moves the starts that lie in the future, because the clock was ahead, to `unix_time_s`.
+Result<> clamp_epoch_starts(Connection& connection, int64_t unix_time_s);
+
 // If the current epoch has lasted `duration`, divides its part of the escrow by the nodes' weights
 // and starts the next one. It reads no payment. Without a passed audit it releases nothing.
 Result<> close_epoch_if_due(Connection& connection, Duration duration, int64_t unix_time_s);

@@ -1,22 +1,29 @@
 #include "ledger/accounting/nodes.hpp"
 
 #include "ledger/accounting/invitations.hpp"
+#include "ledger/accounting/node_scan.hpp"
 #include "ledger/accounting/registration_limits.hpp"
 #include "ledger/accounting/sanctions.hpp"
 
 namespace larkspur::accounting {
 namespace {
 
+uint64_t get_invitation_prefix(std::string_view invitation_id) {
+  const std::string bytes = decode_hex(invitation_id).value_or("");
+  return bytes.size() < sizeof(uint64_t) ? 0 : decode_big_endian<uint64_t>(bytes.data());
+}
+
 Result<> insert_node(Connection& connection, const Registration& registration,
-                     std::string_view invitation_id, int64_t unix_time_s) {
+                     std::string_view invitation_id, int64_t unix_time_s,
+                     NodeScanState scan_state) {
   const std::string account = registration.payout_account.to_text();
   RETURN_IF_ERROR(create_account(connection, account));
   return connection.execute(
       "INSERT INTO nodes (node_id, public_key, payout_account, invitation_id, "
-      "registration_unix_time_s, installation_id, position_limit) "
-      "VALUES ($1, $2, $3, $4, $5, $6, $7) ON CONFLICT DO NOTHING",
+      "registration_unix_time_s, installation_id, position_limit, is_reconciled) "
+      "VALUES ($1, $2, $3, $4, $5, $6, $7, $8) ON CONFLICT DO NOTHING",
       {registration.id, registration.key, account, invitation_id, unix_time_s,
-       sql::Blob{registration.installation_id}, registration.position_limit});
+       sql::Blob{registration.installation_id}, registration.position_limit, scan_state});
 }
 
 // A node whose disk is not mounted has no identity, and repeats its first registration with a new
@@ -40,24 +47,25 @@ Result<> check_new_installation(Connection& connection, const std::string& insta
 
 Result<std::vector<Registration>> find_registrations(Connection& connection,
                                                      std::span<const NodeId> ids) {
-  ASSIGN_OR_RETURN(const auto rows,
-                   connection.query_by_keys(
-                       "SELECT node_id, public_key, payout_account, "
-                       "position_limit, certificate_sequence FROM nodes WHERE node_id IN {}",
-                       sql::Row(ids.begin(), ids.end())));
+  ASSIGN_OR_RETURN(
+      const auto rows,
+      connection.query_by_keys(
+          "SELECT node_id, public_key, payout_account, "
+          "position_limit, certificate_sequence, invitation_id FROM nodes WHERE node_id IN {}",
+          sql::Row(ids.begin(), ids.end())));
   std::vector<Registration> registrations;
   for (const sql::Row& row : rows) {
     ASSIGN_OR_RETURN(const AccountId account, AccountId::from_text(row[2].get_text()));
     registrations.push_back({row[0].get_id<NodeId>(), row[1].get_id<PublicKey>(), account,
-                             static_cast<uint32_t>(row[3].get_integer()), "",
-                             row[4].get_integer()});
+                             static_cast<uint32_t>(row[3].get_integer()), "", row[4].get_integer(),
+                             get_invitation_prefix(row[5].get_text())});
   }
   return registrations;
 }
 
-Result<uint32_t> register_node(Connection& connection, const Registration& registration,
-                               std::string_view invitation_id, const NetworkParameters& parameters,
-                               int64_t unix_time_s) {
+Result<Registration> register_node(Connection& connection, const Registration& registration,
+                                   std::string_view invitation_id,
+                                   const NetworkParameters& parameters, int64_t unix_time_s) {
   ASSIGN_OR_RETURN(const auto standing, get_last_sanction(connection, registration.id));
   if (standing == wire::SANCTION_KIND_REVOKED) {
     return make_error(ErrorCode::kPermissionDenied, "node {} is revoked", registration.id.to_hex());
@@ -70,11 +78,13 @@ Result<uint32_t> register_node(Connection& connection, const Registration& regis
     Registration limited = registration;
     ASSIGN_OR_RETURN(limited.position_limit, check_registration_limits(connection, registration,
                                                                        invitation_id, parameters));
-    RETURN_IF_ERROR(insert_node(connection, limited, invitation_id, unix_time_s));
-    return limited.position_limit;
+    RETURN_IF_ERROR(
+        insert_node(connection, limited, invitation_id, unix_time_s, NodeScanState::kReported));
+    limited.invitation_prefix = get_invitation_prefix(invitation_id);
+    return limited;
   }
   if (earlier.front().payout_account == registration.payout_account) {
-    return earlier.front().position_limit;
+    return earlier.front();
   }
   return make_error(ErrorCode::kAlreadyExists, "node {} is registered with payout account {}",
                     registration.id.to_hex(), earlier.front().payout_account.to_text());
@@ -83,7 +93,18 @@ Result<uint32_t> register_node(Connection& connection, const Registration& regis
 Result<> recover_registrations(Connection& connection, std::span<const Registration> registrations,
                                int64_t unix_time_s) {
   for (const Registration& registration : registrations) {
-    RETURN_IF_ERROR(insert_node(connection, registration, "", unix_time_s));
+    ASSIGN_OR_RETURN(const auto known, find_registrations(connection, {&registration.id, 1}));
+    if (!known.empty()) continue;
+    constexpr std::string_view kStatement = R"(
+      UPDATE invitations
+      SET remaining_use_count = remaining_use_count - CASE remaining_use_count WHEN 0 THEN 0 ELSE 1 END
+      WHERE id > $1 AND id < $2 RETURNING id)";
+    const std::string prefix = fmt::format("{:016x}", registration.invitation_prefix);
+    ASSIGN_OR_RETURN(const auto invitation,
+                     connection.find_row(kStatement, {prefix, prefix + "g"}));
+    RETURN_IF_ERROR(insert_node(connection, registration,
+                                invitation ? invitation->front().get_text() : "", unix_time_s,
+                                NodeScanState::kUnscanned));
   }
   return {};
 }

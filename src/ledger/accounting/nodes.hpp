@@ -16,20 +16,22 @@ struct Registration {
   uint32_t position_limit = kMaxPositionCount;
   std::string installation_id{};  // Empty if unknown. find_registrations does not read it.
   int64_t certificate_sequence = 0;
+  uint64_t invitation_prefix = 0;  // The first 8 bytes of its invitation's id, or 0 if unknown.
 };
 
 Result<std::vector<Registration>> find_registrations(Connection& connection,
                                                      std::span<const NodeId> ids);
 
-// Records the node, opens its payout account and returns its position limit. Only a new node
+// Records the node, opens its payout account and returns what is stored. Only a new node
 // consumes its invitation. Fails with kInvalidInvitation, kAlreadyExists for another payout
 // account, kPermissionDenied if the node is revoked or exceeds a limit of its account or section,
 // or kInvalidDataDirectory if the invitation has another node at that installation.
-Result<uint32_t> register_node(Connection& connection, const Registration& registration,
-                               std::string_view invitation_id, const NetworkParameters& parameters,
-                               int64_t unix_time_s);
+Result<Registration> register_node(Connection& connection, const Registration& registration,
+                                   std::string_view invitation_id,
+                                   const NetworkParameters& parameters, int64_t unix_time_s);
 
-// Records nodes that hold a valid certificate, unless they are known. A restore can forget some.
+// Records nodes that hold a valid certificate, unless they are known, and consumes their
+// invitations.
 Result<> recover_registrations(Connection& connection, std::span<const Registration> registrations,
                                int64_t unix_time_s);
 

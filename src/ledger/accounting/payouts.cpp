@@ -53,7 +53,7 @@ Result<int64_t> get_last_number(Connection& connection, int64_t last_exported_nu
   if (number >= last_exported_number) return number;
   return make_error(ErrorCode::kCorruptData,
                     "payout {} was exported, but the books end at payout {}: they were rolled "
-                    "back; back them up, restore that backup and reconcile it",
+                    "back; run `larkspur-ledger reconcile`",
                     last_exported_number, number);
 }
 
@@ -107,6 +107,7 @@ Result<> import_payout_header(Connection& connection, const wire::Payout& payout
       const auto same_number,
       connection.find_row("SELECT 1 FROM payouts WHERE number = $1", {payout.number()}));
   if (same_number || payout.number() < 1) return make_conflict_error(payout);
+  RETURN_IF_ERROR(freeze_payouts(connection));
   return insert_payout(connection, payout);
 }
 
@@ -123,8 +124,14 @@ Result<Amount> import_item(Connection& connection, const wire::Payout& payout,
   if (stored_amount == amount.value) return Amount{};
   if (stored_amount != 0 || amount <= Amount{}) return make_conflict_error(payout);
 
-  ASSIGN_OR_RETURN(const auto account, find_account(connection, name));
-  const Amount forgotten_earnings = amount - account.value_or(Account()).unpaid_earnings;
+  ASSIGN_OR_RETURN(
+      const int64_t backup_earnings,
+      connection.query_integer("SELECT backup_earnings FROM accounts WHERE account = $1", {name}));
+  const Amount known_earnings{std::clamp<int64_t>(backup_earnings, 0, amount.value)};
+  RETURN_IF_ERROR(connection.execute(
+      "UPDATE accounts SET backup_earnings = backup_earnings - $1 WHERE account = $2",
+      {known_earnings.value, name}));
+  const Amount forgotten_earnings = amount - known_earnings;
   std::vector<Transfer> transfers;
   if (forgotten_earnings > Amount{}) {
     transfers.push_back({unix_time_s, TransferKind::kEarnings, std::string(kEscrowAccount), name,
@@ -196,15 +203,15 @@ Result<wire::ImportPayoutResponse> import_payout(Connection& connection,
                      import_item(connection, request.payout(), item, unix_time_s));
     imported += amount;
   }
-  ASSIGN_OR_RETURN(const RestoreState state, get_restore_state(connection));
-  if (imported > Amount{} && state == RestoreState::kNone) {
-    return make_error(ErrorCode::kPermissionDenied,
-                      "payout '{}' is not in the books, and no restore is pending",
-                      request.payout().reference());
-  }
   wire::ImportPayoutResponse response;
   response.set_imported_amount(imported.value);
   return response;
+}
+
+Result<> expect_payout(Connection& connection, const std::string& reference) {
+  if (reference.empty()) return {};
+  ASSIGN_OR_RETURN(const auto payout, find_payout(connection, reference));
+  return payout ? Result<>() : freeze_payouts(connection);
 }
 
 }  // namespace larkspur::accounting

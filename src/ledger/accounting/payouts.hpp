@@ -21,10 +21,13 @@ Result<wire::RecordPayoutResponse> record_payout(Connection& connection,
 Result<wire::ListPayoutItemsResponse> list_payout_items(
     Connection& connection, const wire::ListPayoutItemsRequest& request);
 
-// Records the items that a restore forgot. What an item pays beyond the account's unpaid earnings
+// Records the items that a restore forgot. What an item pays beyond the backup's unpaid earnings
 // was earned in forgotten epochs, and is released from the escrow again.
 Result<wire::ImportPayoutResponse> import_payout(Connection& connection,
                                                  const wire::ImportPayoutRequest& request,
                                                  int64_t unix_time_s);
+
+// Freezes payouts if `reference`, which the bank has seen, is not empty and not in the books.
+Result<> expect_payout(Connection& connection, const std::string& reference);
 
 }  // namespace larkspur::accounting

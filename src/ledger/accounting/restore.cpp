@@ -1,6 +1,8 @@
 #include "ledger/accounting/restore.hpp"
 
+#include "core/unicode.hpp"
 #include "ledger/accounting/check.hpp"
+#include "ledger/accounting/checkpoints.hpp"
 #include "ledger/accounting/spent_earnings.hpp"
 
 namespace larkspur::accounting {
@@ -10,9 +12,6 @@ namespace {
 constexpr size_t kRowsPerTransaction = 256 * kKiB;
 constexpr size_t kRowsPerInsert = kKiB;
 static_assert(kRowsPerTransaction % kRowsPerInsert == 0);
-
-constexpr std::string_view kForgetScanProgress =
-    "UPDATE nodes SET is_reconciled = 0 WHERE is_reconciled = 1";
 
 Result<> copy_table(Connection& source, Connection& destination, std::string_view name) {
   const std::string insert = fmt::format("INSERT INTO {} VALUES {{}}", name);
@@ -51,7 +50,7 @@ Result<> clear_destination(Connection& connection) {
 
 }  // namespace
 
-Result<> copy_books(Connection& source, Connection& destination) {
+Result<> copy_tables(Connection& source, Connection& destination) {
   RETURN_IF_ERROR(clear_destination(destination));
   ASSIGN_OR_RETURN(const int64_t version, get_format_version(source));
   RETURN_IF_ERROR(create_tables(destination, version));
@@ -61,18 +60,56 @@ Result<> copy_books(Connection& source, Connection& destination) {
     if (name != "books") RETURN_IF_ERROR(copy_table(source, destination, name));
   }
   RETURN_IF_ERROR(destination.execute("DELETE FROM books"));
-  RETURN_IF_ERROR(copy_table(source, destination, "books"));
+  return copy_table(source, destination, "books");
+}
+
+Result<> copy_books(Connection& source, Connection& destination) {
+  RETURN_IF_ERROR(copy_tables(source, destination));
   return mark_restored(destination);
 }
 
 Result<> mark_restored(Connection& connection) {
   ASSIGN_OR_RETURN(const int64_t version, get_format_version(connection));
-  if (version > 1) RETURN_IF_ERROR(connection.execute(kForgetScanProgress));
-  // Books that are still being restored lack what the older backup lacked, so they keep its time.
-  RETURN_IF_ERROR(connection.execute(
-      "UPDATE books SET backup_unix_time_s = COALESCE((SELECT unix_time_s FROM journal "
-      "WHERE id = last_journal_id), 1) WHERE restore_state = 'none'"));
+  ASSIGN_OR_RETURN(const RestoreState state, get_restore_state(connection));
+  // Books that are still being restored lack what the older backup lacked, so they keep its values.
+  if (state == RestoreState::kNone) {
+    RETURN_IF_ERROR(connection.execute(
+        "UPDATE books SET backup_unix_time_s = COALESCE((SELECT unix_time_s FROM journal "
+        "WHERE id = last_journal_id), 1)"));
+    if (version > 2) RETURN_IF_ERROR(record_backup_values(connection));
+  }
+  if (version > 1)
+    RETURN_IF_ERROR(
+        connection.execute("UPDATE nodes SET is_reconciled = 0 WHERE is_reconciled <> 0"));
+  if (version > 2)
+    RETURN_IF_ERROR(connection.execute("UPDATE books SET restore_count = restore_count + 1"));
   return connection.execute("UPDATE books SET restore_state = 'restored'");
+}
+
+Result<> record_backup_values(Connection& connection) {
+  RETURN_IF_ERROR(
+      connection.execute("UPDATE accounts SET backup_earnings = unpaid_earnings WHERE "
+                         "backup_earnings <> unpaid_earnings"));
+  RETURN_IF_ERROR(connection.execute(
+      "UPDATE books SET min_node_count = 0, backup_journal_id = last_journal_id"));
+  // The clock may have been set back since the last journal entry.
+  RETURN_IF_ERROR(connection.execute(
+      fmt::format("UPDATE books SET backup_unix_time_s = ({0}) WHERE backup_unix_time_s > ({0})",
+                  kLastCheckpointTimeQuery)));
+  // A node of the last day may be running although no census has reached it.
+  return connection.execute(R"(
+    UPDATE nodes SET was_online = CASE
+      WHEN state <> 'offline' OR (last_seen_unix_time_s = 0 AND
+        registration_unix_time_s > (SELECT backup_unix_time_s FROM books) - 86400)
+      THEN 1 ELSE 0 END)");
+}
+
+Result<> freeze_payouts(Connection& connection) {
+  ASSIGN_OR_RETURN(const RestoreState state, get_restore_state(connection));
+  if (state != RestoreState::kNone) return {};
+  ASSIGN_OR_RETURN(const int64_t backup_time, get_backup_time(connection));
+  if (backup_time == 0) RETURN_IF_ERROR(record_backup_values(connection));
+  return connection.execute("UPDATE books SET restore_state = 'payments_recovered'");
 }
 
 Result<RestoreState> get_restore_state(Connection& connection) {
@@ -86,38 +123,20 @@ Result<int64_t> get_backup_time(Connection& connection) {
   return connection.query_integer("SELECT backup_unix_time_s FROM books");
 }
 
-Result<> mark_node_reconciled(Connection& connection, const NodeId& id) {
-  return connection.execute("UPDATE nodes SET is_reconciled = 1 WHERE node_id = $1", {id});
-}
-
-Result<std::vector<NodeId>> list_reconciled_nodes(Connection& connection) {
-  ASSIGN_OR_RETURN(const auto rows,
-                   connection.query_rows("SELECT node_id FROM nodes WHERE is_reconciled = 1"));
-  std::vector<NodeId> ids;
-  ids.reserve(rows.size());
-  for (const sql::Row& row : rows) ids.push_back(row[0].get_id<NodeId>());
-  return ids;
-}
-
-Result<> mark_payments_recovered(Connection& connection) {
-  RETURN_IF_ERROR(connection.execute(kForgetScanProgress));
-  return connection.execute(
-      "UPDATE books SET restore_state = 'payments_recovered' WHERE restore_state = 'restored'");
-}
-
 Result<wire::FinishRestoreResponse> finish_restore(Connection& connection,
                                                    const wire::FinishRestoreRequest& request) {
   const auto refuse = [](std::string_view reason) {
     return make_error(ErrorCode::kPermissionDenied, "payouts stay frozen: {}", reason);
   };
+  wire::FinishRestoreResponse response;
   ASSIGN_OR_RETURN(const RestoreState state, get_restore_state(connection));
-  if (state == RestoreState::kNone) return wire::FinishRestoreResponse();
+  if (state == RestoreState::kNone) return response;
   if (state == RestoreState::kRestored) return refuse("the payments are not recovered yet");
 
-  ASSIGN_OR_RETURN(const auto row, connection.find_row("SELECT reference FROM payouts "
+  ASSIGN_OR_RETURN(const auto row, connection.find_row("SELECT reference, number FROM payouts "
                                                        "WHERE number > 0 ORDER BY number DESC"));
   const std::string last_reference = row ? row->front().get_text() : "";
-  if (last_reference != request.last_payout_reference()) {
+  if (fold_case(last_reference) != fold_case(request.last_payout_reference())) {
     return refuse(
         fmt::format("the last payout in the books is '{}', not '{}'; pass the CSV file "
                     "of every payout since the backup",
@@ -125,9 +144,17 @@ Result<wire::FinishRestoreResponse> finish_restore(Connection& connection,
   }
   ASSIGN_OR_RETURN(const auto problems, check_payouts(connection));
   if (!problems.empty()) return refuse(problems.front());
-  RETURN_IF_ERROR(connection.execute("UPDATE books SET restore_state = 'none'"));
+  ASSIGN_OR_RETURN(const int64_t min_number,
+                   connection.query_integer("SELECT min_payout_number FROM books"));
+  const int64_t missing_count = min_number - (row ? row->back().get_integer() : 0);
+  if (missing_count > 0 && !request.discards_missing_payouts()) {
+    response.set_missing_payout_count(missing_count);
+    return response;
+  }
+  RETURN_IF_ERROR(
+      connection.execute("UPDATE books SET restore_state = 'none', min_payout_number = 0"));
   RETURN_IF_ERROR(deduct_all_spent_earnings(connection));
-  return wire::FinishRestoreResponse();
+  return response;
 }
 
 }  // namespace larkspur::accounting

@@ -5,12 +5,14 @@
 
 namespace larkspur::accounting {
 
-// Payouts are frozen in every state but kNone.
+// Payouts are frozen in every state but kNone. In kRestored, no account is served either.
 enum class RestoreState { kNone, kRestored, kPaymentsRecovered };
 
 // Copies all books into an empty database, as of the snapshot of `source`. It commits `destination`
 // repeatedly, but until the caller's commit the copy cannot be served, and another one replaces it.
-// The copy keeps its format version, and is in the state kRestored however it comes to be served.
+// The copy keeps its format version.
+Result<> copy_tables(Connection& source, Connection& destination);
+// The same, but the copy is in the state kRestored however it comes to be served.
 Result<> copy_books(Connection& source, Connection& destination);
 
 Result<RestoreState> get_restore_state(Connection& connection);
@@ -18,13 +20,13 @@ Result<RestoreState> get_restore_state(Connection& connection);
 Result<int64_t> get_backup_time(Connection& connection);
 
 Result<> mark_restored(Connection& connection);
-// The progress of one scan of the nodes, which mark_payments_recovered ends.
-Result<> mark_node_reconciled(Connection& connection, const NodeId& id);
-Result<std::vector<NodeId>> list_reconciled_nodes(Connection& connection);
-Result<> mark_payments_recovered(Connection& connection);
+// Records the unpaid earnings and the online nodes of books that have just gone back in time.
+Result<> record_backup_values(Connection& connection);
+// Freezes payouts until finish_restore, for books that lack a payout.
+Result<> freeze_payouts(Connection& connection);
 
 // Allows payouts again, if the payments are recovered and the books hold every payout up to the one
-// that the administrator names as the last.
+// that the administrator names as the last, and up to the last one of a checkpoint.
 Result<wire::FinishRestoreResponse> finish_restore(Connection& connection,
                                                    const wire::FinishRestoreRequest& request);
 

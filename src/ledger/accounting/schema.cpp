@@ -5,6 +5,7 @@
 #include "ledger/accounting/accounts.hpp"
 #include "ledger/accounting/catalog.hpp"
 #include "ledger/accounting/references.hpp"
+#include "ledger/accounting/restore.hpp"
 #include "ledger/accounting/spent_earnings.hpp"
 
 namespace larkspur::accounting {
@@ -181,15 +182,34 @@ constexpr std::array kVersion3Tables = {
       number BIGINT NOT NULL,
       id BIGINT NOT NULL,
       unix_time_s BIGINT NOT NULL,
+      change_count BIGINT NOT NULL,
       PRIMARY KEY (number, id))"},
 };
 
 constexpr std::array kVersion3Statements = {
     "CREATE INDEX journal_references_entries ON journal_references (journal_id)",
     "ALTER TABLE accounts ADD COLUMN spent_earnings BIGINT NOT NULL DEFAULT 0",
+    "ALTER TABLE accounts ADD COLUMN backup_earnings BIGINT NOT NULL DEFAULT 0",
+    "ALTER TABLE nodes ADD COLUMN was_online BIGINT NOT NULL DEFAULT 0",
+    "ALTER TABLE books ADD COLUMN restore_count BIGINT NOT NULL DEFAULT 0",
+    "ALTER TABLE books ADD COLUMN recovery_unix_time_s BIGINT NOT NULL DEFAULT 0",
+    "ALTER TABLE books ADD COLUMN min_payout_number BIGINT NOT NULL DEFAULT 0",
+    "ALTER TABLE books ADD COLUMN min_node_count BIGINT NOT NULL DEFAULT 0",
+    "ALTER TABLE books ADD COLUMN has_witnesses BIGINT NOT NULL DEFAULT 0",
+    "ALTER TABLE books ADD COLUMN backup_journal_id BIGINT NOT NULL DEFAULT 0",
+    "ALTER TABLE books ADD COLUMN clock_step_count BIGINT NOT NULL DEFAULT 0",
+    "ALTER TABLE books ADD COLUMN clock_step_unix_time_s BIGINT NOT NULL DEFAULT 0",
+    "UPDATE nodes SET is_reconciled = 2 WHERE (SELECT restore_state FROM books) <> 'restored'",
+    "INSERT INTO checkpoints SELECT 0, 0, unix_time_s, 0 FROM journal, books WHERE id = "
+    "last_journal_id",
+    "CREATE INDEX accounts_frozen ON accounts (account) WHERE is_frozen = 1",
+    "CREATE INDEX invitations_revoked ON invitations (expiry_unix_time_s) WHERE is_revoked = 1",
 };
 
 Result<> convert_version_2_rows(Connection& connection) {
+  ASSIGN_OR_RETURN(const auto is_restored,
+                   connection.find_row("SELECT 1 FROM books WHERE restore_state <> 'none'"));
+  if (is_restored) RETURN_IF_ERROR(record_backup_values(connection));
   return migrate_spent_earnings(connection);
 }
 

@@ -3,16 +3,6 @@
 #include "ledger/sql/drivers.hpp"
 
 namespace larkspur::sql {
-namespace {
-
-Result<> run_body(Connection& connection, Access access, const TransactionBody& body,
-                  Duration timeout) {
-  RETURN_IF_ERROR(connection.begin_transaction(access, timeout));
-  RETURN_IF_ERROR(body(connection));
-  return connection.commit_transaction(access);
-}
-
-}  // namespace
 
 Result<std::shared_ptr<Database>> Database::from_url(const std::string& url) {
   constexpr std::string_view kSqliteScheme = "sqlite:";
@@ -33,8 +23,13 @@ Result<> Database::run_transaction(Access access, const TransactionBody& body, D
   std::unique_lock memory_lock(memory_mutex_, std::defer_lock);
   if (is_in_memory_) memory_lock.lock();
   ASSIGN_OR_RETURN(auto connection, acquire_connection());
-  auto result = run_body(*connection, access, body, timeout);
-  const bool is_reusable = result || connection->execute("ROLLBACK") || is_in_memory_;
+  Result<> result = connection->begin_transaction(access, timeout);
+  if (result) result = body(*connection);
+  const bool is_committing = result.has_value();
+  if (is_committing) result = connection->commit_transaction(access);
+  // A server that cannot confirm a commit may have been replaced.
+  const bool is_reusable =
+      result || (connection->execute("ROLLBACK") && !is_committing) || is_in_memory_;
 
   const std::scoped_lock lock(pool_mutex_);
   if (is_reusable) {

@@ -2,7 +2,9 @@
 #include <spdlog/spdlog.h>
 
 #include <array>
+#include <future>
 #include <map>
+#include <ranges>
 #include <thread>
 
 #include "ledger/sql/drivers.hpp"
@@ -25,11 +27,12 @@ constexpr int kBinaryFormat = 1;
 // Returns 1 if a failover could lose the WAL before $1. A server without any standby has no
 // failover. An asynchronous standby, or the slot of a disconnected one, could be promoted.
 // pg_basebackup, pg_receivewal and logical subscribers cannot be, although the name * in
-// synchronous_standby_names lets them confirm commits. The first two replay nothing.
+// synchronous_standby_names lets them confirm commits. The first two replay nothing. A role without
+// pg_read_all_stats reads every column as NULL, so to it each of them may be a standby.
 constexpr std::string_view kReplicationQuery = R"(
   WITH standbys AS (
     SELECT sync_state, flush_lsn FROM pg_stat_replication
-    WHERE replay_lsn IS NOT NULL AND NOT EXISTS (
+    WHERE (replay_lsn IS NOT NULL OR state IS NULL) AND NOT EXISTS (
       SELECT FROM pg_replication_slots WHERE slot_type = 'logical' AND active_pid = pid))
   SELECT COUNT(*)
   WHERE NOT EXISTS (SELECT FROM standbys
@@ -211,9 +214,10 @@ class PostgresqlConnection final : public Connection {
   Duration timeout_ = kStatementTimeout;
 };
 
-}  // namespace
+// The values of host, hostaddr and port. libpq ignores an empty one.
+using ServerAddress = std::array<std::string, 3>;
 
-Result<std::unique_ptr<Connection>> connect_to_postgresql(const std::string& url) {
+Result<std::vector<ServerAddress>> list_servers(const std::string& url) {
   // The messages of libpq's parser quote the URL or its password.
   const std::unique_ptr<PQconninfoOption, decltype(&PQconninfoFree)> parsed(
       PQconninfoParse(url.c_str(), nullptr), PQconninfoFree);
@@ -221,20 +225,44 @@ Result<std::unique_ptr<Connection>> connect_to_postgresql(const std::string& url
     return make_error(ErrorCode::kInvalidArgument,
                       "the PostgreSQL URL is malformed; percent-encode its special characters");
   }
+  constexpr std::array<std::string_view, 3> kKeywords = {"host", "hostaddr", "port"};
+  std::vector<ServerAddress> servers(1);
+  for (const PQconninfoOption* option = parsed.get(); option->keyword != nullptr; ++option) {
+    const size_t field_index = std::ranges::find(kKeywords, option->keyword) - kKeywords.begin();
+    if (field_index == kKeywords.size() || option->val == nullptr) continue;
+    for (size_t index = 0;
+         const auto value : std::views::split(std::string_view(option->val), ',')) {
+      if (index == servers.size()) servers.emplace_back();
+      std::string& field = servers[index++].at(field_index);
+      field.assign(value.begin(), value.end());
+      if (field.empty() && kKeywords.at(field_index) == "port") field = "5432";
+    }
+  }
+  return servers;
+}
+
+Result<std::unique_ptr<Connection>> connect_to_server(const std::string& url,
+                                                      const ServerAddress& server) {
   // Later entries override earlier ones, so `url` can change only those before it.
-  const std::array<const char*, 7> keywords = {"connect_timeout",
-                                               "tcp_user_timeout",
-                                               "fallback_application_name",
-                                               "dbname",
-                                               "target_session_attrs",
-                                               "options",
-                                               nullptr};
+  const std::array<const char*, 10> keywords = {"connect_timeout",
+                                                "tcp_user_timeout",
+                                                "fallback_application_name",
+                                                "dbname",
+                                                "host",
+                                                "hostaddr",
+                                                "port",
+                                                "target_session_attrs",
+                                                "options",
+                                                nullptr};
   // The timeouts end the transaction of a paused process, which would block all other writers.
-  const std::array<const char*, 7> values = {
+  const std::array<const char*, 10> values = {
       "2",
       "10000",
       "larkspur-ledger",
       url.c_str(),
+      server[0].c_str(),
+      server[1].c_str(),
+      server[2].c_str(),
       "read-write",
       "-c synchronous_commit=on -c idle_in_transaction_session_timeout=10s -c lock_timeout=15s",
       nullptr};
@@ -247,6 +275,42 @@ Result<std::unique_ptr<Connection>> connect_to_postgresql(const std::string& url
       [](void*, const char* message) { spdlog::warn("PostgreSQL: {}", trim_text(message)); },
       nullptr);
   return std::make_unique<PostgresqlConnection>(std::move(handle));
+}
+
+struct Primary {
+  std::unique_ptr<Connection> connection;
+  std::string timeline;  // 8 hexadecimal digits. Each promotion raises it.
+};
+
+Result<Primary> connect_to_primary(const std::string& url, const ServerAddress& server) {
+  ASSIGN_OR_RETURN(auto connection, connect_to_server(url, server));
+  ASSIGN_OR_RETURN(const auto rows,
+                   connection->query_rows("SELECT left(pg_walfile_name(pg_current_wal_lsn()), 8)"));
+  return Primary{std::move(connection), rows.at(0).front().get_text()};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Connection>> connect_to_postgresql(const std::string& url) {
+  ASSIGN_OR_RETURN(const auto servers, list_servers(url));
+  if (servers.size() == 1) return connect_to_server(url, {});
+  // libpq would take the first primary, which can be a replaced one that nothing has stopped.
+  std::vector<std::future<Result<Primary>>> attempts;
+  attempts.reserve(servers.size());
+  for (const ServerAddress& server : servers)
+    attempts.push_back(std::async(std::launch::async, connect_to_primary, url, server));
+  Primary newest;
+  std::string failures;
+  for (auto& attempt : attempts) {
+    auto primary = attempt.get();
+    if (!primary) {
+      failures += (failures.empty() ? "" : "; ") + primary.error().message;
+    } else if (primary->timeline > newest.timeline) {
+      newest = std::move(*primary);
+    }
+  }
+  if (!newest.connection) return make_error(ErrorCode::kUnavailable, "{}", failures);
+  return std::move(newest.connection);
 }
 
 }  // namespace larkspur::sql

@@ -48,7 +48,7 @@ def test_ledger_on_old_disk_serves_old_books(directory):
     )
     print(f"reconcile exited with {reconcile.returncode}: {reconcile.stderr.strip()}")
 
-    recovered = BoundClient("recovered", cluster.directory / "recovered", client.ip)
+    recovered = BoundClient(cluster.directory / "recovered", client.ip)
     outputs = []
     for arguments in (
         ["init", "--recovery-key", client.home / "recovery-kit.txt"],

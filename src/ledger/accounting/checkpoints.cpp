@@ -1,0 +1,175 @@
+#include "ledger/accounting/checkpoints.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <set>
+
+#include "core/hash.hpp"
+#include "ledger/accounting/restore.hpp"
+
+namespace larkspur::accounting {
+namespace {
+
+using Tags = google::protobuf::RepeatedField<uint64_t>;
+
+// A checkpoint that precedes all retained ones counts as part of the history.
+constexpr int64_t kRetainedCount = 65536;
+constexpr int64_t kMaxTagCount = 2048;
+constexpr Duration kMinClockStep = 10min;
+
+constexpr std::string_view kChangeCountQuery =
+    "SELECT last_journal_id + COALESCE((SELECT MAX(sequence) FROM sanctions), 0) FROM books";
+
+uint64_t compute_tag(const KeySeed& secret, const sql::Row& row) {
+  return compute_hmac(secret.get_view(), "checkpoint tag" + row[0].get_text()).get_prefix();
+}
+
+Result<> add_tags(Connection& connection, std::string_view query, const sql::Row& parameters,
+                  const KeySeed& secret, Tags& tags) {
+  return connection.for_each_row(fmt::format("{} LIMIT {}", query, kMaxTagCount), parameters,
+                                 [&](const sql::Row& row) {
+                                   tags.Add(compute_tag(secret, row));
+                                   return Result<>();
+                                 });
+}
+
+// Runs `statement` for each name that `query` returns and `tags` have.
+Result<> apply_tags(Connection& connection, std::string_view query, std::string_view statement,
+                    const KeySeed& secret, const Tags& tags) {
+  if (tags.empty()) return {};
+  const std::set tag_set(tags.begin(), tags.end());
+  ASSIGN_OR_RETURN(const auto rows, connection.query_rows(query));
+  for (const sql::Row& row : rows) {
+    if (tag_set.contains(compute_tag(secret, row)))
+      RETURN_IF_ERROR(connection.execute(statement, row));
+  }
+  return {};
+}
+
+// Proofs are collected by their time, so a restored ledger must learn of each step back.
+Result<> record_clock_steps(Connection& connection, int64_t step_count, int64_t unix_time_s) {
+  return connection.execute(
+      "UPDATE books SET clock_step_count = clock_step_count + $1, clock_step_unix_time_s = CASE "
+      "WHEN clock_step_count = 0 OR clock_step_unix_time_s > $2 THEN $2 ELSE "
+      "clock_step_unix_time_s END",
+      {step_count, unix_time_s});
+}
+
+Result<> adopt_clock_steps(Connection& connection, const wire::Checkpoint& checkpoint) {
+  ASSIGN_OR_RETURN(
+      const auto rows,
+      connection.query_rows("SELECT clock_step_count, clock_step_unix_time_s FROM books"));
+  const int64_t new_count = checkpoint.clock_step_count() - rows.at(0)[0].get_integer();
+  const int64_t step_time = checkpoint.clock_step_unix_time_s();
+  if (checkpoint.clock_step_count() == 0 ||
+      (new_count == 0 && step_time == rows[0][1].get_integer()))
+    return {};
+  RETURN_IF_ERROR(record_clock_steps(connection, std::max<int64_t>(new_count, 0), step_time));
+  return connection.execute(
+      "UPDATE books SET backup_unix_time_s = $1 WHERE backup_unix_time_s > $1", {step_time});
+}
+
+// Also deletes the checkpoints below `min_number`.
+Result<> insert_checkpoint(Connection& connection, const wire::Checkpoint& checkpoint,
+                           int64_t unix_time_s, int64_t min_number) {
+  RETURN_IF_ERROR(connection.execute("DELETE FROM checkpoints WHERE number < $1", {min_number}));
+  return connection.execute(
+      fmt::format("INSERT INTO checkpoints VALUES ($1, $2, $3, ({}))", kChangeCountQuery),
+      {checkpoint.number(), checkpoint.id(), unix_time_s});
+}
+
+}  // namespace
+
+Result<wire::Checkpoint> create_checkpoint(Connection& connection, int64_t id,
+                                           const KeySeed& secret, int64_t unix_time_s) {
+  ASSIGN_OR_RETURN(const int64_t last_time, connection.query_integer(kLastCheckpointTimeQuery));
+  if (unix_time_s < last_time - kMinClockStep / 1s) {
+    RETURN_IF_ERROR(record_clock_steps(connection, 1, unix_time_s));
+  }
+  constexpr std::string_view kQuery = R"(
+    SELECT (SELECT MAX(number) FROM checkpoints), (SELECT MAX(number) FROM payouts),
+           min_payout_number, (SELECT COUNT(*) FROM nodes WHERE state <> 'offline'),
+           clock_step_count, clock_step_unix_time_s
+    FROM books)";
+  ASSIGN_OR_RETURN(const auto rows, connection.query_rows(kQuery));
+  const sql::Row& row = rows.at(0);
+  wire::Checkpoint checkpoint;
+  checkpoint.set_number(row[0].get_integer() + 1);
+  checkpoint.set_id(id);
+  checkpoint.set_payout_number(std::max(row[1].get_integer(), row[2].get_integer()));
+  checkpoint.set_online_node_count(row[3].get_integer());
+  checkpoint.set_clock_step_count(row[4].get_integer());
+  checkpoint.set_clock_step_unix_time_s(row[5].get_integer());
+  RETURN_IF_ERROR(add_tags(connection, "SELECT account FROM accounts WHERE is_frozen = 1", {},
+                           secret, *checkpoint.mutable_frozen_account_tags()));
+  RETURN_IF_ERROR(add_tags(
+      connection, "SELECT id FROM invitations WHERE is_revoked = 1 AND expiry_unix_time_s > $1",
+      {unix_time_s}, secret, *checkpoint.mutable_revoked_invitation_tags()));
+  RETURN_IF_ERROR(
+      insert_checkpoint(connection, checkpoint, unix_time_s, checkpoint.number() - kRetainedCount));
+  return checkpoint;
+}
+
+Result<bool> needs_checkpoint(Connection& connection, int64_t number) {
+  ASSIGN_OR_RETURN(
+      const auto last,
+      connection.find_row(
+          "SELECT number, change_count FROM checkpoints ORDER BY number DESC LIMIT 1"));
+  if (!last || number == 0 || (*last)[0].get_integer() > number) return true;
+  ASSIGN_OR_RETURN(const int64_t change_count, connection.query_integer(kChangeCountQuery));
+  ASSIGN_OR_RETURN(const RestoreState state, get_restore_state(connection));
+  return state == RestoreState::kNone && change_count != (*last)[1].get_integer();
+}
+
+Result<bool> has_checkpoint(Connection& connection, const wire::Checkpoint& checkpoint) {
+  constexpr std::string_view kQuery = R"(
+    SELECT 1 WHERE $1 < (SELECT MIN(number) FROM checkpoints)
+                   OR EXISTS (SELECT 1 FROM checkpoints WHERE number = $1 AND id = $2))";
+  ASSIGN_OR_RETURN(const auto row,
+                   connection.find_row(kQuery, {checkpoint.number(), checkpoint.id()}));
+  return row.has_value();
+}
+
+Result<> adopt_checkpoint(Connection& connection, const wire::Checkpoint& checkpoint,
+                          const KeySeed& secret) {
+  ASSIGN_OR_RETURN(const bool is_known, has_checkpoint(connection, checkpoint));
+  if (is_known) return {};
+  spdlog::error(
+      "the books lack checkpoint {}: they are an old copy, or a second copy of them is being "
+      "served, which must be stopped. "
+      "The ledger catches up from the nodes; payouts are frozen until `larkspur-ledger reconcile`",
+      checkpoint.number());
+  ASSIGN_OR_RETURN(const RestoreState state, get_restore_state(connection));
+  RETURN_IF_ERROR(mark_restored(connection));
+  // The books may have got new entries since they went back, so their last one does not tell when.
+  if (state == RestoreState::kNone) {
+    RETURN_IF_ERROR(
+        connection.execute("UPDATE books SET backup_unix_time_s = COALESCE((SELECT "
+                           "MIN(unix_time_s) FROM checkpoints), 1)"));
+  }
+  RETURN_IF_ERROR(
+      connection.execute("UPDATE books SET min_node_count = $1, min_payout_number = "
+                         "CASE WHEN min_payout_number < $2 THEN $2 ELSE min_payout_number END",
+                         {checkpoint.online_node_count(), checkpoint.payout_number()}));
+  RETURN_IF_ERROR(apply_tags(connection, "SELECT account FROM accounts",
+                             "UPDATE accounts SET is_frozen = 1 WHERE account = $1", secret,
+                             checkpoint.frozen_account_tags()));
+  RETURN_IF_ERROR(apply_tags(connection, "SELECT id FROM invitations",
+                             "UPDATE invitations SET is_revoked = 1 WHERE id = $1", secret,
+                             checkpoint.revoked_invitation_tags()));
+  RETURN_IF_ERROR(adopt_clock_steps(connection, checkpoint));
+  ASSIGN_OR_RETURN(const int64_t backup_time, get_backup_time(connection));
+  return insert_checkpoint(connection, checkpoint, backup_time, checkpoint.number());
+}
+
+Result<bool> has_witnesses(Connection& connection) {
+  ASSIGN_OR_RETURN(const int64_t value,
+                   connection.query_integer("SELECT has_witnesses FROM books"));
+  return value != 0;
+}
+
+Result<> set_has_witnesses(Connection& connection, bool value) {
+  return connection.execute("UPDATE books SET has_witnesses = $1", {value});
+}
+
+}  // namespace larkspur::accounting

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "core/signature.hpp"
+#include "ledger/accounting/schema.hpp"
+#include "wire/checkpoint.pb.h"
+
+// The recent points in the history of the books. Books that lack a checkpoint which the ledger has
+// signed are an old copy, or have diverged from another copy. `secret` is the key of the tags.
+namespace larkspur::accounting {
+
+inline constexpr std::string_view kLastCheckpointTimeQuery =
+    "SELECT unix_time_s FROM checkpoints ORDER BY number DESC LIMIT 1";
+
+Result<wire::Checkpoint> create_checkpoint(Connection& connection, int64_t id,
+                                           const KeySeed& secret, int64_t unix_time_s);
+// Returns whether the books have a later checkpoint than `number`, or have a journal entry or
+// sanction without one. The latter does not count during a restore, so that an old copy which
+// runs by mistake, and which nobody uses, does not disturb the current books.
+Result<bool> needs_checkpoint(Connection& connection, int64_t number);
+
+Result<bool> has_checkpoint(Connection& connection, const wire::Checkpoint& checkpoint);
+// Unless the books have `checkpoint`, marks them as restored and records what it states.
+Result<> adopt_checkpoint(Connection& connection, const wire::Checkpoint& checkpoint,
+                          const KeySeed& secret);
+
+// Whether nodes store checkpoints of these books, so that a new process has to ask some.
+Result<bool> has_witnesses(Connection& connection);
+Result<> set_has_witnesses(Connection& connection, bool value);
+
+}  // namespace larkspur::accounting

@@ -1,0 +1,78 @@
+#include "ledger/accounting/node_scan.hpp"
+
+namespace larkspur::accounting {
+
+Result<ScanState> get_scan_state(Connection& connection) {
+  ASSIGN_OR_RETURN(const RestoreState state, get_restore_state(connection));
+  ASSIGN_OR_RETURN(
+      const auto rows,
+      connection.query_rows(
+          "SELECT restore_count, backup_unix_time_s, recovery_unix_time_s FROM books"));
+  const sql::Row& row = rows.at(0);
+  return ScanState{state, row[0].get_integer(), row[1].get_integer(), row[2].get_integer()};
+}
+
+Result<std::set<NodeId>> list_unscanned_nodes(Connection& connection) {
+  ASSIGN_OR_RETURN(const auto rows,
+                   connection.query_rows("SELECT node_id FROM nodes WHERE is_reconciled = $1",
+                                         {NodeScanState::kUnscanned}));
+  std::set<NodeId> ids;
+  for (const sql::Row& row : rows) ids.insert(row[0].get_id<NodeId>());
+  return ids;
+}
+
+Result<> mark_node_reconciled(Connection& connection, const NodeId& id, int64_t restore_count) {
+  return connection.execute(
+      "UPDATE nodes SET is_reconciled = $1 WHERE node_id = $2 AND $3 = (SELECT restore_count FROM "
+      "books)",
+      {NodeScanState::kScanned, id, restore_count});
+}
+
+Result<> replace_scan_state(Connection& connection, NodeScanState old_state,
+                            NodeScanState new_state) {
+  return connection.execute("UPDATE nodes SET is_reconciled = $1 WHERE is_reconciled = $2",
+                            {new_state, old_state});
+}
+
+Result<> check_scan_coverage(Connection& connection, const std::set<NodeId>& listed_ids,
+                             int64_t receipt_count) {
+  constexpr std::string_view kQuery = R"(
+    SELECT node_id, is_reconciled, was_online,
+           (SELECT COUNT(*) FROM sanctions WHERE sanctions.node_id = nodes.node_id AND kind = 0)
+    FROM nodes)";
+  ASSIGN_OR_RETURN(const auto rows, connection.query_rows(kQuery));
+  ASSIGN_OR_RETURN(const RestoreState state, get_restore_state(connection));
+  ASSIGN_OR_RETURN(int64_t min_count,
+                   connection.query_integer(
+                       "SELECT min_node_count FROM books WHERE restore_state = 'restored'"));
+  int64_t expected_count = 0;
+  int64_t scanned_count = 0;
+  for (const sql::Row& row : rows) {
+    const bool was_online = state == RestoreState::kRestored && row[2].get_integer() != 0;
+    if (row[1].get_integer() != 0) {
+      ++scanned_count;
+      ++expected_count;
+    } else if (row[3].get_integer() != 0) {
+      // A revoked node stays online in the books until the next census.
+      if (was_online) --min_count;
+    } else if (was_online || listed_ids.contains(row[0].get_id<NodeId>())) {
+      ++expected_count;
+    }
+  }
+  expected_count = std::max(expected_count, min_count);
+  const int64_t missing_count = expected_count - scanned_count;
+  if (scanned_count > 0 && (missing_count < receipt_count || 10 * missing_count <= expected_count))
+    return {};
+  return make_error(ErrorCode::kUnavailable, "only {} of {} nodes have listed their proofs",
+                    scanned_count, expected_count);
+}
+
+Result<> mark_payments_recovered(Connection& connection, int64_t restore_count,
+                                 int64_t unix_time_s) {
+  return connection.execute(
+      "UPDATE books SET restore_state = 'payments_recovered', recovery_unix_time_s = $1 "
+      "WHERE restore_state = 'restored' AND restore_count = $2",
+      {unix_time_s, restore_count});
+}
+
+}  // namespace larkspur::accounting

@@ -1,0 +1,101 @@
+#include "ledger/catch_up_gate.hpp"
+
+#include "rpc/admin_rpc.hpp"
+#include "rpc/catalog_rpc.hpp"
+#include "rpc/ledger_rpc.hpp"
+
+namespace larkspur::ledger {
+namespace {
+
+// With the wait for the witnesses, shorter than the timeout of a caller's attempt.
+constexpr Duration kRecoveryTimeout = 3s;
+
+template <typename... Requests>
+bool is_any_of(MethodId method) {
+  return ((method == Rpc<Requests>::kMethod) || ...);
+}
+
+// Nodes and readers need these, and an old answer tells them no less than none.
+bool is_always_served(MethodId method) {
+  return is_any_of<wire::GetBeaconRequest, wire::ExchangeNetworkFileRequest,
+                   wire::ListRevocationsRequest, wire::GetEarningsRequest>(method);
+}
+
+bool needs_recovered_books(MethodId method) {
+  return method < kFirstAdminMethod || is_any_of<wire::RevokeNodeRequest>(method);
+}
+
+// Registration and bookkeeping work without any node.
+bool needs_confirmed_books(MethodId method) {
+  return (needs_recovered_books(method) && !is_any_of<wire::RegisterNodeRequest>(method)) ||
+         is_any_of<wire::RecordPayoutRequest, wire::PreviewPayoutRequest,
+                   wire::FinishRestoreRequest>(method);
+}
+
+bool accepts_unknown_state(const IncomingRequest& request) {
+  if (!is_any_of<wire::OpenAccountRequest>(request.method)) return false;
+  const auto body = parse_message<wire::OpenAccountRequest>(request.body);
+  return body && body->accepts_unknown_state();
+}
+
+bool may_have_changed_books(const IncomingRequest& request, const Message& response) {
+  if (is_any_of<wire::PayRequest>(request.method)) {
+    const auto payment = parse_message<wire::PayResponse>(response.body);
+    return !payment || std::ranges::any_of(payment->results(), &wire::PaymentResult::is_charged);
+  }
+  if (is_any_of<wire::SyncCatalogRequest>(request.method)) {
+    const auto sync = parse_message<wire::SyncCatalogRequest>(request.body);
+    return !sync || !sync->values().empty();
+  }
+  if (request.method < kFirstAdminMethod) {
+    return is_any_of<wire::RegisterNodeRequest, wire::PutEntryRequest, wire::RotateKeyRequest>(
+        request.method);
+  }
+  return !is_any_of<wire::ListInvitationsRequest, wire::ListNodesRequest, wire::ListAccountsRequest,
+                    wire::ListPayoutItemsRequest, wire::PreviewPayoutRequest,
+                    wire::CheckBooksRequest, wire::GetLedgerStatusRequest, wire::ListAtRiskRequest>(
+      request.method);
+}
+
+}  // namespace
+
+Task<Result<Message>> CatchUpGate::handle_request(IncomingRequest& request) {
+  const MethodId method = request.method;
+  if (is_always_served(method)) co_return co_await inner_.handle_request(request);
+  CO_RETURN_IF_ERROR(co_await witnesses_.compare_books());
+  const Result<> check = co_await check_current(method);
+  if (!check && !accepts_unknown_state(request)) co_return std::unexpected(check.error());
+  CO_ASSIGN_OR_RETURN(Message response, co_await inner_.handle_request(request));
+  if (!check) {
+    wire::OpenAccountResponse unknown;
+    unknown.set_is_state_unknown(true);
+    response.body = unknown.SerializeAsString();
+  }
+  if (may_have_changed_books(request, response)) {
+    CO_RETURN_IF_ERROR(co_await witnesses_.store_checkpoint());
+    if (needs_recovered_books(method)) CO_RETURN_IF_ERROR(co_await check_recovered());
+  }
+  co_return response;
+}
+
+Task<Result<>> CatchUpGate::check_current(MethodId method) {
+  if (needs_confirmed_books(method)) CO_RETURN_IF_ERROR(co_await witnesses_.check_confirmed());
+  if (needs_recovered_books(method) && !co_await check_recovered()) {
+    co_await recovery_.wait_for_attempt(kRecoveryTimeout);
+    CO_RETURN_IF_ERROR(co_await check_recovered());
+  }
+
+  co_return {};
+}
+
+Task<Result<>> CatchUpGate::check_recovered() {
+  CO_ASSIGN_OR_RETURN(const auto state,
+                      co_await context_.read_books(accounting::get_restore_state));
+  if (state != accounting::RestoreState::kRestored) co_return {};
+  co_return make_error(
+      ErrorCode::kUnavailable,
+      "the ledger's books are a backup or an old copy, and are still catching up from the nodes{}",
+      recovery_.describe_failure());
+}
+
+}  // namespace larkspur::ledger

@@ -1,0 +1,178 @@
+#include "ledger/network_fixture.hpp"
+
+namespace larkspur::ledger {
+namespace {
+
+constexpr CallOptions kLongCall{.timeout = 1h};
+
+class CatchUpTest : public NetworkTest {
+ protected:
+  CatchUpTest() : NetworkTest(24h) {
+    start_nodes(14);
+    get_status();
+  }
+
+  void serve_books(std::shared_ptr<Database> books) {
+    database = std::move(books);
+    start_ledger();
+  }
+
+  Result<wire::OpenAccountResponse> open_account() {
+    return call(user.account_key.public_key, wire::OpenAccountRequest());
+  }
+  int64_t get_debit() { return kBalance - open_account().value().balance(); }
+  bool is_restore_pending() { return get_status().books().is_restore_pending(); }
+
+  Result<wire::RecordPayoutResponse> record_payout() {
+    wire::RecordPayoutRequest request;
+    request.set_reference("january");
+    return call(administrator, request);
+  }
+};
+
+TEST_F(CatchUpTest, IntactBooksAreNotTakenForOldOnes) {
+  for (int index = 0; index < 3; ++index) {
+    upload_file(fmt::format("clip {}", index), 5);
+    serve_books(snapshot_database(*database));
+  }
+  world.run_for(11min);
+  EXPECT_FALSE(is_restore_pending());
+}
+
+TEST_F(CatchUpTest, OldDiskCatchesUpBeforeItsFirstAnswer) {
+  const auto snapshot = snapshot_database(*database);
+  upload_file("clip", 5);
+  serve_books(snapshot);
+  EXPECT_EQ(get_debit(), 500);
+  EXPECT_THAT(record_payout(), fails_with(ErrorCode::kPermissionDenied));
+}
+
+TEST_F(CatchUpTest, LossOfOneDepositIsNoticed) {
+  const auto snapshot = snapshot_database(*database);
+  ASSERT_THAT(deposit(payer, 1, "lost"), succeeds());
+  serve_books(snapshot);
+  EXPECT_TRUE(is_restore_pending());
+}
+
+TEST_F(CatchUpTest, OldDiskIsNoticedAfterMoreCommitsThanItLostAndDaysLater) {
+  const auto snapshot = snapshot_database(*database);
+  upload_file("clip", 5);
+  set_ledger_isolated(true);
+  ledger_host.loop.set_clock_offset(72h);
+  serve_books(snapshot);
+  for (int index = 0; index < 20; ++index)
+    ASSERT_THAT(deposit(payer, 1, fmt::format("new {}", index)), succeeds());
+  EXPECT_THAT(open_account(), fails_with(ErrorCode::kUnavailable));
+  EXPECT_THAT(record_payout(), fails_with(ErrorCode::kUnavailable));
+  EXPECT_THAT(call(administrator, wire::PublishNetworkRequest(), kLongCall),
+              fails_with(ErrorCode::kUnavailable));
+  set_ledger_isolated(false);
+  world.run_for(1min);
+  EXPECT_EQ(get_debit(), 500);
+}
+
+TEST_F(CatchUpTest, AdministratorCanServeBooksWithoutAnyNode) {
+  set_ledger_isolated(true);
+  serve_without_nodes(database);
+  EXPECT_EQ(get_debit(), 0);
+}
+
+TEST_F(CatchUpTest, RunningLedgerServesWithoutWitnesses) {
+  set_ledger_isolated(true);
+  for (int index = 0; index < 10; ++index) {
+    ASSERT_THAT(deposit(payer, 1, fmt::format("new {}", index)), succeeds());
+    EXPECT_EQ(get_debit(), 0);
+  }
+}
+
+TEST_F(CatchUpTest, SecondRunningCopyDoesNotAnswerFromItsOwnBooks) {
+  sim::Host& host = world.add_host();
+  sim::Process process(world, host, world.get_ledger_key_pair().public_key);
+  const Ledger copy(process.context, world.get_ledger_key_pair(), snapshot_database(*database));
+  world.run_for(5s);
+  upload_file("clip", 5);
+  sim::Process caller(world, caller_host, user.account_key.public_key, std::nullopt);
+  const auto reply = world.run_task(
+      call_rpc(caller.transport, {sim::get_endpoint(host), {}}, wire::OpenAccountRequest()));
+  EXPECT_EQ(reply.value().body.balance(), kBalance - 500);
+  world.run_for(2min);
+  EXPECT_FALSE(is_restore_pending());
+}
+
+TEST_F(CatchUpTest, FreezeAndUsedOrRevokedTokensOutliveRestore) {
+  const std::string used_token = create_token(1);
+  const std::string revoked_token = create_token(1);
+  const std::string unused_token = create_token(1);
+  const auto backup = copy_database(*database);
+  hosts
+      .emplace_back(world, world.add_host(),
+                    register_node(world.generate_key_pair(), used_token).value(),
+                    sim::TransportWrapper())
+      .start_node();
+  world.run_for(1min);
+  wire::RevokeInvitationRequest request;
+  request.set_id(accounting::compute_invitation_id(revoked_token));
+  ASSERT_THAT(call(administrator, request), succeeds());
+  set_frozen(user.account_key.public_key, true);
+
+  serve_books(backup);
+  EXPECT_TRUE(open_account().value().is_frozen());
+  for (const std::string& token : {used_token, revoked_token}) {
+    EXPECT_THAT(register_node(world.generate_key_pair(), token),
+                fails_with(ErrorCode::kInvalidInvitation));
+  }
+  EXPECT_THAT(register_node(world.generate_key_pair(), unused_token), succeeds());
+}
+
+TEST_F(CatchUpTest, EvictedHoldersAreAwaitedOrScannedOnTheirReturn) {
+  const auto backup = copy_database(*database);
+  upload_file("clip", 200);
+  for (size_t index = 3; index < hosts.size(); ++index) hosts[index].kill_node();
+  world.run_for(10min);
+  serve_books(backup);
+  EXPECT_THAT(call(administrator, wire::RecoverPaymentsRequest(), kLongCall),
+              fails_with(ErrorCode::kUnavailable));
+  EXPECT_THAT(open_account(), fails_with(ErrorCode::kUnavailable));
+  serve_without_nodes(backup);
+  EXPECT_LT(get_debit(), 20'000);
+
+  ledger_host.loop.set_clock_offset(30 * 24h);
+  for (size_t index = 3; index < hosts.size(); ++index) hosts[index].start_node();
+  world.run_for(11min);
+  EXPECT_EQ(get_debit(), 20'000);
+}
+
+TEST_F(CatchUpTest, StalledNodeDoesNotDelayReconcile) {
+  const auto backup = copy_database(*database);
+  upload_file("clip", 100);
+  world.run_for(10s);
+  hosts.back().host.link.latency = 2s;
+  serve_books(backup);
+  const auto response = call(administrator, wire::RecoverPaymentsRequest(), {.timeout = 45s});
+  EXPECT_EQ(response.value().failed_node_count(), 1);
+  EXPECT_EQ(get_debit(), 10'000);
+}
+
+TEST_F(CatchUpTest, RunningLedgerRestoresLostRevocationsAndRegistrations) {
+  ASSERT_EQ(revoke_node(nodes[0].id).value().sequence(), 1);
+  change_books(&sql::Connection::execute, "DELETE FROM sanctions", sql::Row());
+  change_books(&sql::Connection::execute, "DELETE FROM nodes WHERE node_id = $1",
+               sql::Row{hosts[0].identity.id});
+  ASSERT_THAT(call(administrator, wire::RecoverPaymentsRequest(), kLongCall), succeeds());
+  EXPECT_EQ(revoke_node(nodes[1].id).value().sequence(), 2);
+  EXPECT_EQ(get_status().books().registered_node_count(), hosts.size() + nodes.size());
+}
+
+TEST_F(CatchUpTest, RecoversPaymentsAfterClockWasAheadOrBehind) {
+  ledger_host.loop.set_clock_offset(72h);
+  ASSERT_THAT(deposit(payer, 1, "last entry of the backup"), succeeds());
+  const auto backup = copy_database(*database);
+  ledger_host.loop.set_clock_offset(-72h);
+  upload_file("clip", 5);
+  ledger_host.loop.set_clock_offset(0s);
+  serve_books(backup);
+  EXPECT_EQ(get_debit(), 500);
+}
+
+}  // namespace
+}  // namespace larkspur::ledger

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "protocol/state_store.hpp"
+#include "rpc/checkpoint_rpc.hpp"
+#include "rpc/network_context.hpp"
+
+namespace larkspur::node {
+
+// Stores one checkpoint of the books for the ledger.
+class CheckpointService {
+ public:
+  CheckpointService(NetworkContext context, StateStore& state, RpcServer& server);
+
+ private:
+  Task<Result<wire::ExchangeCheckpointResponse>> exchange_checkpoint(
+      const wire::ExchangeCheckpointRequest& request, IncomingRequest& incoming);
+
+  NetworkContext context_;
+  StateStore& state_;
+  std::optional<wire::Signed> checkpoint_;  // Its body is empty if the node has stored none.
+};
+
+}  // namespace larkspur::node
