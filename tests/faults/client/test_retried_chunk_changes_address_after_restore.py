@@ -39,7 +39,7 @@ def test_retried_chunk_changes_address_after_restore(directory):
     card.write_bytes(os.urandom(48 * MIB))
     writer.run_command("put", filler)
     for node in nodes[-3:]:
-        restart_with_capacity(node, node.outcome.exit_status()["stored_bytes"] * 100 // 58)
+        restart_with_capacity(node, node.get_status()["stored_bytes"] * 100 // 58)
     cluster.wait_until_active()
     time.sleep(10)
     backup = cluster.directory / "backup"
