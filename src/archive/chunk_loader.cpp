@@ -88,7 +88,9 @@ Task<Result<Payload>> ChunkLoader::fetch_or_rebuild_chunk(Slice slice) {
   fetch.start();
   while (!fetched && !is_overdue) co_await changed.wait();
   const auto is_missing = [&] { return !*fetched && is_missing_chunk(fetched->error().code); };
-  if (fetched && !is_missing()) co_return *fetched;
+  if (fetched && (*fetched || !(is_missing() || fetched->error().code == ErrorCode::kOverloaded))) {
+    co_return *fetched;
+  }
 
   std::optional<Result<Payload>> rebuilt;
   Task<> rebuild = store_result(rebuild_from_any_stripe(slice), rebuilt, changed);

@@ -95,8 +95,8 @@ class StripeDecoder {
     const Result<Payload> stored = co_await source_.fetch_redundant_chunk(
         address, [this, index] { record_overdue_chunk(index); });
     if (stored) co_return co_await add_member(index, *stored);
-    if (is_missing_chunk(stored.error().code)) co_return count_missing_chunk(index);
-    co_return std::unexpected(stored.error());
+    if (!is_missing_chunk(stored.error().code)) network_error_ = stored.error();
+    co_return count_missing_chunk(index);
   }
 
   void record_overdue_chunk(size_t index) {
@@ -108,6 +108,7 @@ class StripeDecoder {
     record_overdue_chunk(index);
     const size_t parity_count = stripe_->members.size() - stripe_->data_count;
     if (++missing_count_ <= parity_count) return {};
+    if (network_error_) return std::unexpected(*network_error_);
     return make_error(ErrorCode::kUnavailable,
                       "no node supplies chunk {}, and its stripe lacks more chunks than the {} "
                       "that its parity can replace",
@@ -139,6 +140,8 @@ class StripeDecoder {
   Semaphore received_lock_;
   size_t next_index_ = 0;
   size_t missing_count_ = 0;
+  // The error of a member that is not known to be missing.
+  std::optional<Error> network_error_;
   SharedResult<DecodedChunks> result_;
   TaskScope workers_;
 };

@@ -95,8 +95,8 @@ Task<Result<PaymentStatus>> Client::find_payment(ChunkAddress address, Payload p
   return components_->uploader.find_payment(address, std::move(payload), std::move(policy));
 }
 
-Task<Result<Payload>> Client::fetch_chunk(ChunkAddress address) {
-  return components_->reader.fetch_chunk(address);
+Task<Result<Payload>> Client::fetch_chunk(ChunkAddress address, RetryFilter may_retry) {
+  return components_->reader.fetch_chunk(address, std::move(may_retry));
 }
 
 uint64_t Client::get_read_ahead_bytes() const { return components_->reader.get_read_ahead_bytes(); }

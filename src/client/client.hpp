@@ -70,7 +70,7 @@ class Client {
   //
   // Transfers start in call order as the link allows, so a caller keeps calls for
   // get_read_ahead_bytes() pending.
-  Task<Result<Payload>> fetch_chunk(ChunkAddress address);
+  Task<Result<Payload>> fetch_chunk(ChunkAddress address, RetryFilter may_retry = {});
   uint64_t get_read_ahead_bytes() const;
 
   // Hashes `payload`, so that a probe need not keep it in memory.

@@ -6,6 +6,8 @@ namespace larkspur::client_app {
 namespace {
 
 constexpr Duration kProbeInterval = 10s;
+// A rebuild adds to an overload, but a node that stays busy may not have the chunk at all.
+constexpr int kOverloadDelayFactor = 3;
 
 }  // namespace
 
@@ -30,7 +32,11 @@ Task<Result<Payload>> RetryPolicy::run_fetch(
     const Duration now = clock_.read_elapsed_time();
     if (!first_failure_time) first_failure_time = now;
     const Duration age = now - *first_failure_time;
-    if (error.code == ErrorCode::kUnavailable && age >= limits.overdue_delay) limits.on_overdue();
+    if ((error.code == ErrorCode::kUnavailable && age >= limits.overdue_delay) ||
+        (error.code == ErrorCode::kOverloaded &&
+         age >= kOverloadDelayFactor * limits.overdue_delay)) {
+      limits.on_overdue();
+    }
     has_expired = limits.timeout && age >= *limits.timeout;
     return !has_expired;
   };

@@ -55,7 +55,8 @@ class RetryPolicy {
 
   // Each duration starts with the first failure of the one fetch, whatever others achieve.
   struct FetchLimits {
-    // From then on, each attempt that finds no copy calls `on_overdue`.
+    // From then on, each attempt that finds no copy calls `on_overdue`. One that finds a busy
+    // node does so only later.
     Duration overdue_delay;
     std::function<void()> on_overdue;
     std::optional<Duration> timeout;

@@ -165,15 +165,14 @@ Task<Result<Payload>> Session::fetch_chunk(ChunkAddress address) {
 
 Task<Result<Payload>> Session::fetch_redundant_chunk(ChunkAddress address,
                                                      const std::function<void()>& on_overdue) {
-  RetryPolicy::FetchLimits limits{.overdue_delay = Duration::max(), .on_overdue = on_overdue};
-  if (options_.retry_duration) limits.overdue_delay = ClientOptions().read_retry_budget;
+  RetryPolicy::FetchLimits limits{.overdue_delay = ClientOptions().read_retry_budget,
+                                  .on_overdue = on_overdue};
   if (options_.retry_duration && options_.is_server) {
     limits.overdue_delay = kMinAttemptDuration;
     limits.timeout = std::max(*options_.retry_duration, kMinAttemptDuration);
   }
-  return retry_policy_.run_fetch(
-      [this, address](const RetryFilter&) { return client_->fetch_chunk(address); },
-      std::move(limits));
+  return retry_policy_.run_fetch(std::bind_front(&Client::fetch_chunk, &*client_, address),
+                                 std::move(limits));
 }
 
 Task<Result<>> Session::restore_chunk(ChunkAddress address, Payload chunk) {

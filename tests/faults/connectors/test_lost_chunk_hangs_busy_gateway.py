@@ -12,8 +12,6 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from harness.connectors import run_gateway, run_mount, send_request
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug
@@ -50,7 +48,6 @@ def read_mounted_file(path, expected_path):
     return status, b"", time.monotonic() - start_time
 
 
-@pytest.mark.known_bug
 def test_lost_chunk_hangs_busy_gateway(directory):
     card = directory / "card"
     rebuildable = write_random_file(card / "rebuildable.mov", 3 * MIB, 1)

@@ -8,8 +8,6 @@ The control loses no chunk.
 import os
 import time
 
-import pytest
-
 from harness.connectors import run_mount
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug
@@ -24,7 +22,6 @@ RETRY_DURATION_S = 30
 MAX_READ_DURATION_S = RETRY_DURATION_S + 35
 
 
-@pytest.mark.known_bug
 def test_mount_read_outlasts_retry_for(directory):
     clip = write_random_file(directory / "clip.mov", 3 * MIB, 1)
     options = ["--retry-for", f"{RETRY_DURATION_S}s"]
