@@ -40,9 +40,13 @@ postgresql:
     checkpoint: fast
   parameters:
     unix_socket_directories: ""
+    ssl: "on"
+    # These paths are relative to the data directory.
+    ssl_cert_file: ../larkspur.crt
+    ssl_key_file: ../larkspur.key
   pg_hba:
-    - host all all samenet scram-sha-256
-    - host replication replicator samenet scram-sha-256
+    - hostssl all all samenet scram-sha-256
+    - hostssl replication replicator samenet scram-sha-256
   authentication:
     superuser:
       username: postgres

@@ -6,10 +6,12 @@ import pwd
 import re
 import secrets
 import shutil
+import ssl
 import subprocess
 import tempfile
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
+from http.client import HTTPException, HTTPSConnection
 from pathlib import Path
 from typing import Any
 
@@ -17,7 +19,7 @@ import psutil
 import psycopg2
 
 from harness.daemon import Daemon, kill_process_tree
-from harness.network import choose_loopback_addresses, fetch_json
+from harness.network import choose_loopback_addresses
 from harness.programs import REPOSITORY, wait_until
 
 BIN_DIRECTORY = Path("/usr/lib/postgresql/15/bin")
@@ -112,7 +114,10 @@ class DatabaseHost:
             "ADDRESS": self.address,
             "DIRECTORY": str(root / self.name),
         }
+        self.tls_context = ssl.create_default_context(cafile=root / "larkspur.crt")
         options = {"cwd": root, **_get_user_options(self.group_id)}
+        copy_files = "mkdir $0 && cp larkspur.crt larkspur.key $0 && cp larkspur.key $0/etcd.key"
+        subprocess.run(["sh", "-c", copy_files, self.name], check=True, **options)
         self._etcd = Daemon(
             ["etcd", "--data-dir", f"{self.name}/etcd"],
             log_directory / f"{self.name}-etcd.log",
@@ -141,9 +146,12 @@ class DatabaseHost:
 
     def fetch_roles(self) -> dict[str, str]:
         """Maps each role to its running host's name, as this Patroni sees it if it answers."""
+        connection = HTTPSConnection(self.address, 8008, timeout=30, context=self.tls_context)
         try:
-            members = fetch_json(f"http://{self.address}:8008/cluster")["members"]
-        except (OSError, json.JSONDecodeError):
+            with closing(connection):
+                connection.request("GET", "/cluster")
+                members = json.load(connection.getresponse())["members"]
+        except (OSError, HTTPException, json.JSONDecodeError):
             return {}
         return {item["role"]: item["name"] for item in members if item["state"] == "running"}
 
@@ -174,8 +182,11 @@ def run_database_cluster(log_directory: Path) -> Iterator[DatabaseCluster]:
     values = {f"ADDRESS_{index + 1}": address for index, address in enumerate(addresses)}
     values |= {"ADMIN_PASSWORD": secrets.token_hex(16), "LEDGER_PASSWORD": secrets.token_hex(16)}
     with _create_server_directory() as root, ExitStack() as stack:
-        for name in ("patroni.yml", "create_database.sh"):
+        for name in ("patroni.yml", "create_database.sh", "create_certificate.sh"):
             Path(shutil.copy(DEPLOY_DIRECTORY / name, root)).chmod(0o755)
+        # etcd checks the source address of a member, which is 127.0.0.1 on the loopback interface.
+        command = ["./create_certificate.sh", *addresses, "127.0.0.1"]
+        subprocess.run(command, check=True, cwd=root, capture_output=True, **_get_user_options())
         hosts = []
         for index in range(HOST_COUNT):
             hosts.append(DatabaseHost(root, index, values, log_directory))
