@@ -15,8 +15,9 @@ using Callback = absl::AnyInvocable<void()>;
 
 enum class TimerId : uint64_t { kNone = 0 };
 
-// Each kind has its own threads, so that a stalled disk does not stop hashing.
-enum class WorkKind { kCompute, kBlockingIo };
+// Each kind has its own threads, so that a stalled disk does not stop hashing, and a silent name
+// server or router does not stop the disk.
+enum class WorkKind { kCompute, kBlockingIo, kHostLookup, kPortMapping };
 
 // The clock and scheduler of one node, client or ledger. All methods are called on its one thread.
 class EventLoop {

@@ -3,7 +3,6 @@
 #include <set>
 
 #include "core/async.hpp"
-#include "core/scope_exit.hpp"
 #include "ledger/accounting/account_keys.hpp"
 #include "ledger/proof_codec.hpp"
 
@@ -66,6 +65,7 @@ PaymentService::PaymentService(const Context& context, RpcServer& server, NodeRe
 
 Task<Result<wire::PayResponse>> PaymentService::pay_batch(const wire::PayRequest& request,
                                                           IncomingRequest& incoming) {
+  CO_ASSIGN_OR_RETURN(auto chunks, parse_batch(request, context_.get_parameters().group_size));
   CO_ASSIGN_OR_RETURN(const auto caller,
                       co_await context_.read_books(accounting::resolve_caller, incoming.peer_key));
   accounting::PaymentBatch batch{.payer = caller.account,
@@ -74,10 +74,10 @@ Task<Result<wire::PayResponse>> PaymentService::pay_batch(const wire::PayRequest
                                                                        batch.payer.to_text()));
   const Result<> can_pay = accounting::check_spendable(account.value_or(accounting::Account()),
                                                        context_.get_parameters().price_floor);
-  CO_ASSIGN_OR_RETURN(auto chunks, parse_batch(request, context_.get_parameters().group_size));
   const PaymentAdmission::Claim claim{batch.payer, can_pay.has_value(), chunks.size()};
-  CO_RETURN_IF_ERROR(admission_.acquire_permits(claim));
-  const ScopeExit release([&] { admission_.release_permits(claim); });
+  CO_RETURN_IF_ERROR(admission_->acquire_permits(claim));
+  const Permits permits(
+      nullptr, [admission = admission_, claim](const void*) { admission->release_permits(claim); });
 
   // This also reads the index pages of the addresses, so that the write lock is not held during
   // disk reads. No signature is verified for paid content, or for a payer without funds.
@@ -89,7 +89,7 @@ Task<Result<wire::PayResponse>> PaymentService::pay_batch(const wire::PayRequest
     if (!chunks[index].quotes.empty()) CO_RETURN_IF_ERROR(can_pay);
   }
 
-  CO_ASSIGN_OR_RETURN(Prices prices, co_await compute_prices(std::move(chunks)));
+  CO_ASSIGN_OR_RETURN(Prices prices, co_await compute_prices(std::move(chunks), permits));
   for (size_t index = 0; index < prices.size(); ++index) {
     if (prices[index]) batch.orders[index].price = *prices[index];
   }
@@ -99,21 +99,21 @@ Task<Result<wire::PayResponse>> PaymentService::pay_batch(const wire::PayRequest
   co_return co_await run_offloaded(
       context_.loop, WorkKind::kCompute,
       [proofs = ProofCodec(context_.get_codec(), context_.key_pair), batch = std::move(batch),
-       prices = std::move(prices),
+       prices = std::move(prices), permits,
        outcome = std::move(outcome)] { return make_response(proofs, batch, prices, outcome); });
 }
 
-Task<Result<PaymentService::Prices>> PaymentService::compute_prices(
-    std::vector<QuotedChunk> chunks) {
+Task<Result<PaymentService::Prices>> PaymentService::compute_prices(std::vector<QuotedChunk> chunks,
+                                                                    Permits permits) {
   CO_ASSIGN_OR_RETURN(SignerMap signers, co_await find_signers(chunks));
   const auto input = std::make_shared<const PricingInput>(
       std::move(chunks), std::move(signers), context_.get_codec(), context_.get_parameters(),
       beacons_.get_beacon(), census_.get_snapshot());
   std::vector<Task<Prices>> slices;
   for (size_t first_index = 0; first_index < input->chunks.size(); first_index += kSliceSize) {
-    slices.push_back(run_offloaded(context_.loop, WorkKind::kCompute, [input, first_index] {
-      return price_slice(*input, first_index);
-    }));
+    slices.push_back(
+        run_offloaded(context_.loop, WorkKind::kCompute,
+                      [input, first_index, permits] { return price_slice(*input, first_index); }));
   }
   Prices prices;
   for (Prices& slice : co_await gather(context_.loop, std::move(slices))) {
@@ -125,18 +125,19 @@ Task<Result<PaymentService::Prices>> PaymentService::compute_prices(
     if (!input->snapshot || prices[index] || prices[index].error().code != ErrorCode::kNoAgreement)
       continue;
     lookups.push_back(run_with_timeout(context_.loop, kLookupTimeout,
-                                       reprice_after_lookup(input, index, prices[index])));
+                                       reprice_after_lookup(input, index, prices[index], permits)));
   }
   co_await gather(context_.loop, std::move(lookups));
   co_return prices;
 }
 
 Task<Result<>> PaymentService::reprice_after_lookup(std::shared_ptr<const PricingInput> input,
-                                                    size_t index, Result<Amount>& price) {
+                                                    size_t index, Result<Amount>& price,
+                                                    Permits permits) {
   CO_ASSIGN_OR_RETURN(auto nearest,
                       co_await context_.finder.find_nearest(
                           input->chunks[index].address, get_signer_rank_limit(input->parameters)));
-  auto compute = [input, index, nearest = std::move(nearest)] {
+  auto compute = [input, index, permits, nearest = std::move(nearest)] {
     return compute_price(*input, input->chunks[index], nearest);
   };
   price = co_await run_offloaded(context_.loop, WorkKind::kCompute, std::move(compute));

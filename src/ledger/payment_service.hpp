@@ -16,12 +16,14 @@ class PaymentService {
 
  private:
   using Prices = std::vector<Result<Amount>>;
+  // A batch's admission. Its offloaded work shares it, because that outlasts a cancelled request.
+  using Permits = std::shared_ptr<const void>;
 
   Task<Result<wire::PayResponse>> pay_batch(const wire::PayRequest& request,
                                             IncomingRequest& incoming);
-  Task<Result<Prices>> compute_prices(std::vector<QuotedChunk> chunks);
+  Task<Result<Prices>> compute_prices(std::vector<QuotedChunk> chunks, Permits permits);
   Task<Result<>> reprice_after_lookup(std::shared_ptr<const PricingInput> input, size_t index,
-                                      Result<Amount>& price);
+                                      Result<Amount>& price, Permits permits);
   Task<Result<SignerMap>> find_signers(const std::vector<QuotedChunk>& chunks);
   Task<Result<>> adopt_group(ChunkAddress address);
 
@@ -29,7 +31,7 @@ class PaymentService {
   NodeRegistry& registry_;
   const BeaconService& beacons_;
   const Census& census_;
-  PaymentAdmission admission_;
+  std::shared_ptr<PaymentAdmission> admission_ = std::make_shared<PaymentAdmission>();
 };
 
 }  // namespace larkspur::ledger

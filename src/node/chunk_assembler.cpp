@@ -1,5 +1,7 @@
 #include "node/chunk_assembler.hpp"
 
+#include <set>
+
 #include "core/async.hpp"
 #include "core/coverage_probe.hpp"
 #include "core/scope_exit.hpp"
@@ -13,6 +15,7 @@ using transfer::PartialChunk;
 // An assembly ends after this long without a request, or without a new block.
 constexpr Duration kResumeTimeout = 15s;
 constexpr Duration kBlockTimeout = 2min;
+constexpr Duration kDuplicateRetryDelay = 500ms;
 
 Result<> validate_range(const wire::StoreChunkRequest& request, size_t payload_size) {
   const size_t size = request.chunk_size();
@@ -87,9 +90,21 @@ class ChunkAssembler::Assembly final : public IncomingRequest {
     co_return make_busy_error("the chunk's earlier requests were cancelled");
   }
 
+  // The chunk's share of the pool covers one buffer per block. Each further one needs its own.
+  Task<Result<Payload>> read_within_pool(size_t index, IncomingRequest& incoming) {
+    while (!arriving_blocks_.insert(index).second) {
+      const auto permit =
+          co_await callbacks_.reserve_duplicate(incoming.peer_key, incoming.payload_size);
+      if (permit) co_return co_await incoming.read_payload();
+      co_await sleep_for(loop_, kDuplicateRetryDelay);
+    }
+    const ScopeExit finish([&] { arriving_blocks_.erase(index); });
+    co_return co_await incoming.read_payload();
+  }
+
   Task<Result<>> read_block(size_t index, IncomingRequest& incoming) {
     std::optional<Result<Payload>> block;
-    Task<> read = store_result(incoming.read_payload(), block, changed_);
+    Task<> read = store_result(read_within_pool(index, incoming), block, changed_);
     read.start();
     while (!block && !result_ && !chunk_->has_block(index)) co_await changed_.wait();
     if (!block) co_return {};
@@ -105,6 +120,7 @@ class ChunkAssembler::Assembly final : public IncomingRequest {
   Condition& changed_;
   bool is_admitted_ = false;
   size_t request_count_ = 0;
+  std::set<size_t> arriving_blocks_;
   TimePoint block_time_;
   TimePoint request_end_time_;
   std::optional<Result<Amount>> result_;

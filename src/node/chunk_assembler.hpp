@@ -19,6 +19,9 @@ class ChunkAssembler {
         write_chunk;
     // Is called once the chunk has its share of the pool, before any block has arrived.
     std::function<void(std::shared_ptr<transfer::PartialChunk>)> on_admitted;
+    // Reserves memory for a request that repeats a block which another one is still sending.
+    std::function<Task<Result<std::shared_ptr<const void>>>(PublicKey sender_key, size_t size)>
+        reserve_duplicate;
   };
 
   explicit ChunkAssembler(EventLoop& loop) : loop_(loop), scope_(loop) {}

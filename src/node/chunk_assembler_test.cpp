@@ -94,6 +94,35 @@ TEST_F(UnfinishedRangeTest, APushOfTheSameChunkDoesNotWait) {
   EXPECT_EQ(get_outcome_name(call_node(*holders[0], request, payload)), "success");
 }
 
+TEST_F(NodeTest, DuplicatesOfAnArrivingBlockAreChargedToThePool) {
+  user.host.link.up_bytes_per_second = 20e3;
+  wire::StoreChunkRequest request;
+  request.set_address(address.to_bytes());
+  *request.mutable_beacon() = beacon;
+  *request.mutable_proof() = proof;
+  request.set_chunk_size(kMaxChunkSize);
+  std::vector<Task<Result<Reply<wire::StoreChunkResponse>>>> calls(4);
+  for (auto& call : calls) {
+    call = call_rpc(process.transport,
+                    get_destination(*holders[0]->get_node()->get_status().record), request,
+                    {.timeout = 1min}, transfer::slice_payload(payload, 0, transfer::kBlockSize));
+    call.start();
+  }
+  world.run_for(2s);
+  EXPECT_EQ(holders[0]->get_node()->get_status().replication.pool_used_bytes,
+            kMaxChunkSize + 3 * transfer::kBlockSize);
+}
+
+TEST_F(NodeTest, RefusesPaddedRequestsThatItWouldKeep) {
+  ASSERT_TRUE(store(*holders[0], proof, payload));
+  beacon.mutable_signature()->resize(100 * kKiB);
+  EXPECT_EQ(get_outcome_name(store(*holders[0], proof, payload)), "protocol_error");
+  EXPECT_EQ(get_outcome_name(call_node(*holders[0], wire::CollectReceiptsRequest())),
+            "protocol_error");
+  EXPECT_EQ(get_outcome_name(call_node(*holders[0], wire::CollectAttestationsRequest())),
+            "protocol_error");
+}
+
 TEST_F(NodeTest, RefusesARangeThatIsNoBlockOfTheChunk) {
   EXPECT_EQ(get_outcome_name(store_block(*holders[0], 16, payload)), "protocol_error");
   EXPECT_EQ(get_outcome_name(store_block(*holders[0], 0, Payload::copy_from("short"))),

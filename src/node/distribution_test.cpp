@@ -40,6 +40,28 @@ TEST_F(NodeTest, AnOverdueForwardEndsOnceItsReceiverIsDisplaced) {
   EXPECT_EQ(holders[0]->get_node()->get_status().chunk_service.failed_forward_count, 1);
 }
 
+TEST_F(NodeTest, SlowDelegatedCopiesLeaveThePoolToOthers) {
+  holders[6]->host.link.down_bytes_per_second = 10e3;
+  wire::StoreChunkRequest store_request;
+  *store_request.mutable_proof() = proof;
+  ASSERT_TRUE(call_node(*holders[0], store_request, payload));
+  Process coordinator(world, world.add_host(), holders[1]->identity.key_pair.public_key,
+                      std::nullopt);
+  wire::ForwardChunkRequest request;
+  request.set_address(address.to_bytes());
+  *request.mutable_beacon() = beacon;
+  request.set_receiver_id(holders[6]->identity.id.to_bytes());
+  std::vector<Task<Result<Reply<wire::ForwardChunkResponse>>>> calls(11);
+  for (auto& call : calls) {
+    call = call_rpc(coordinator.transport,
+                    get_destination(*holders[0]->get_node()->get_status().record), request,
+                    {.timeout = 10min});
+    call.start();
+  }
+  world.run_for(25s);
+  EXPECT_LE(holders[0]->get_node()->get_status().replication.pool_used_bytes, 5 * kMaxChunkSize);
+}
+
 TEST_F(NodeTest, TheCoordinatorSendsACopyAgainAfterAFailedForward) {
   // The last holder refuses the forward, and its predecessor cannot offer it the chunk.
   world.get_network().set_partition([&](const Host& source, const Host& target) {

@@ -8,6 +8,8 @@ namespace {
 constexpr size_t kMaxExtraFlowCount = 16;
 // Several coordinators can act on the same spare_forward_count.
 constexpr size_t kMaxDelegatedQueueSize = 8;
+// Each holds a chunk in the common part of the payload pool, at the pace of its receiver.
+constexpr size_t kMaxOverdueDelegationCount = 4;
 constexpr Duration kCheckInterval = 500ms;
 // For a receiver that stays busy or silent.
 constexpr Duration kReceiverTimeout = 30s;
@@ -15,7 +17,9 @@ constexpr Duration kReceiverTimeout = 30s;
 }  // namespace
 
 Forwarder::Forwarder(ServiceContext context, RpcServer& server)
-    : context_(context), extra_flow_slots_(context.loop, kMaxExtraFlowCount) {
+    : context_(context),
+      extra_flow_slots_(context.loop, kMaxExtraFlowCount),
+      overdue_delegation_slots_(context.loop, kMaxOverdueDelegationCount) {
   server.add_method(this, &Forwarder::forward_chunk);
 }
 
@@ -31,16 +35,20 @@ Task<Result<wire::StoreChunkResponse>> Forwarder::send_copy(Copy copy, Semaphore
   std::optional<Result<wire::StoreChunkResponse>> response;
   Task<> transfer = store_result(push_with_retries(copy), response, finished);
   transfer.start();
+  std::optional<Semaphore::Permit> overdue_slot;
   while (!response) {
     if (links.is_overdue(receiver_id, start_time)) {
       share = {};
       if (const auto holder = find_other_holder(copy.request.address(), receiver_id); !holder)
         co_return std::unexpected(holder.error());
+      if (copy.is_delegated && !overdue_slot)
+        overdue_slot = overdue_delegation_slots_.try_acquire();
       // Repair costs a slow receiver more than the rest of its transfer does, so a forward is
       // abandoned only to free the pool for another upload, and only if the uplink could carry
       // that.
-      if (copy.has_majority() && context_.replicator.has_waiting_upload() &&
-          !links.is_uplink_busy()) {
+      const bool delays_upload = copy.has_majority() && context_.replicator.has_waiting_upload() &&
+                                 !links.is_uplink_busy();
+      if (delays_upload || (copy.is_delegated && !overdue_slot)) {
         links.record_abandonment(receiver_id);
         response = make_error(ErrorCode::kTimeout, "the forward was overdue");
         break;
@@ -111,7 +119,11 @@ Task<Result<wire::ForwardChunkResponse>> Forwarder::forward_chunk(
   *store.mutable_beacon() = request.beacon();
   CO_ASSIGN_OR_RETURN(*store.mutable_proof(), parse_message<wire::Signed>(stored.proof));
   transfer::PartialChunk chunk(context_.loop, stored.payload);
-  const Copy copy{receiver, store, chunk, [] { return false; }};
+  const Copy copy{.receiver = receiver,
+                  .request = store,
+                  .chunk = chunk,
+                  .has_majority = [] { return false; },
+                  .is_delegated = true};
   CO_RETURN_IF_ERROR(co_await send_copy(copy, share));
   co_return wire::ForwardChunkResponse();
 }

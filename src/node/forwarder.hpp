@@ -15,6 +15,7 @@ class Forwarder {
     // Returns whether the client has the receipts that it needs.
     std::function<bool()> has_majority;
     bool is_delivered = false;  // Another holder claims that the receiver has the chunk.
+    bool is_delegated = false;  // This node sends it for the coordinator.
   };
 
   Forwarder(ServiceContext context, RpcServer& server);
@@ -31,6 +32,7 @@ class Forwarder {
   ServiceContext context_;
   transfer::FlowTable flows_{context_.transport};
   Semaphore extra_flow_slots_;
+  Semaphore overdue_delegation_slots_;
 };
 
 }  // namespace larkspur::node

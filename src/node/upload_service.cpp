@@ -59,7 +59,8 @@ Task<Result<std::optional<Amount>>> UploadService::receive_payload(
       .on_admitted =
           [=, this](ChunkPtr chunk) {
             if (is_cut_through) distributor_.start_forwarding(key, request, std::move(chunk));
-          }};
+          },
+      .reserve_duplicate = std::bind_front(&Replicator::reserve_block, &context_.replicator)};
   co_return co_await assembler_.receive_range(request, incoming, std::move(callbacks));
 }
 

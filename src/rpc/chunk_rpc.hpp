@@ -21,4 +21,12 @@ LARKSPUR_DEFINE_RPC(ProveChunks, 35);
 LARKSPUR_DEFINE_RPC(ConfirmChunk, 36);
 LARKSPUR_DEFINE_RPC(Echo, 37);
 
+// The requests with a beacon, which a coordinator keeps and forwards. They have under 600 bytes.
+template <typename Request>
+  requires requires(const Request& request) {
+    request.address();
+    request.beacon();
+  }
+inline constexpr size_t kMaxRequestSize<Request> = 2 * kKiB;
+
 }  // namespace larkspur

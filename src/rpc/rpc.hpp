@@ -26,6 +26,11 @@ struct Rpc;
 template <typename Request>
 using ResponseOf = typename Rpc<Request>::Response;
 
+// A parsed message keeps its unknown fields. A request that its handler copies, forwards or keeps
+// after the response therefore needs a lower limit than the transport's.
+template <typename Request>
+inline constexpr size_t kMaxRequestSize = kMaxBodySize;
+
 template <typename Response>
 struct Reply {
   Response body;
@@ -86,6 +91,11 @@ class RpcServer final : public RequestHandler {
   static Task<Result<Message>> invoke_method(
       Service* service, Task<Result<Output>> (Service::*method)(const Request&, IncomingRequest&),
       IncomingRequest& incoming) {
+    if (incoming.body.size() > kMaxRequestSize<Request>) {
+      co_return make_error(ErrorCode::kProtocolError,
+                           "the request body has {} bytes, the limit of method {} is {}",
+                           incoming.body.size(), incoming.method, kMaxRequestSize<Request>);
+    }
     CO_ASSIGN_OR_RETURN(const auto request, parse_message<Request>(incoming.body));
     CO_ASSIGN_OR_RETURN(Output output, co_await (service->*method)(request, incoming));
     if constexpr (std::same_as<Output, ResponseOf<Request>>) {

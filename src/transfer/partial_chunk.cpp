@@ -39,6 +39,14 @@ Payload PartialChunk::get_block(size_t index) const {
                            : blocks_[index];
 }
 
+Payload PartialChunk::join_blocks() {
+  Payload joined = join_payloads(blocks_);
+  for (size_t index = 0; index < blocks_.size(); ++index) {
+    blocks_[index] = slice_payload(joined, index * kBlockSize, kBlockSize);
+  }
+  return joined;
+}
+
 void PartialChunk::add_block(size_t index, Payload block) {
   if (!has_block(index)) blocks_[index] = std::move(block);
   changed_.notify_all();

@@ -31,7 +31,8 @@ class PartialChunk {
   bool has_all_blocks() const;
   Payload get_block(size_t index) const;
   // Requires has_all_blocks(), and no verified payload.
-  Payload join_blocks() const { return join_payloads(blocks_); }
+  // The blocks become slices of the result, so the chunk is in memory once.
+  Payload join_blocks();
   // Is set once the whole chunk is known to match its address.
   const std::optional<Payload>& get_verified_payload() const { return verified_payload_; }
   bool is_aborted() const { return is_aborted_; }

@@ -8,7 +8,7 @@
 #include <boost/asio/signal_set.hpp>
 #include <boost/asio/thread_pool.hpp>
 #include <csignal>
-#include <optional>
+#include <map>
 #include <stop_token>
 #include <thread>
 #include <vector>
@@ -28,6 +28,7 @@ constexpr uint64_t kImmediateTimerBit = uint64_t{1} << 31;
 constexpr size_t kMaxImmediateBatchSize = 256;
 constexpr Duration kMinPollDuration = 200us;
 constexpr Duration kMaxPollDuration = 1s;
+constexpr size_t kHostLookupThreadCount = 4;
 
 // Returns to the loop, so that `work` is destroyed there.
 struct OffloadedWork {
@@ -63,13 +64,14 @@ struct AsioLoop::State {
 
   bool has_immediate_timer() const { return immediate_timers.get_next_deadline().has_value(); }
 
+  size_t get_thread_count(WorkKind kind) const {
+    if (kind == WorkKind::kCompute) return options.compute_thread_count;
+    if (kind == WorkKind::kBlockingIo) return options.blocking_io_thread_count;
+    return kind == WorkKind::kHostLookup ? kHostLookupThreadCount : 1;
+  }
+
   asio::thread_pool& get_pool(WorkKind kind) {
-    const bool is_compute = kind == WorkKind::kCompute;
-    std::optional<WorkerPool>& pool = is_compute ? compute_pool : blocking_io_pool;
-    if (!pool) {
-      pool.emplace(is_compute ? options.compute_thread_count : options.blocking_io_thread_count);
-    }
-    return pool->queue;
+    return pools.try_emplace(kind, get_thread_count(kind)).first->second.queue;
   }
 
   AsioLoopOptions options;
@@ -78,8 +80,7 @@ struct AsioLoop::State {
   TimerQueue delayed_timers;
   asio::io_context context{1};
   asio::executor_work_guard<asio::io_context::executor_type> work_guard{context.get_executor()};
-  std::optional<WorkerPool> compute_pool;
-  std::optional<WorkerPool> blocking_io_pool;
+  std::map<WorkKind, WorkerPool> pools;
 };
 
 AsioLoop::AsioLoop(AsioLoopOptions options) : state_(std::make_unique<State>(options)) {}

@@ -9,6 +9,7 @@
 #include "transport/incoming_message.hpp"
 #include "transport/rate_limiter.hpp"
 #include "transport/request_budget.hpp"
+#include "transport/request_throttle.hpp"
 #include "transport/send_queue.hpp"
 #include "transport/socket.hpp"
 #include "transport/tls_stream.hpp"
@@ -39,6 +40,7 @@ struct ConnectionContext {
   TlsBuffers buffers;
   RateLimiter upload_limiter;
   RateLimiter download_limiter;
+  RequestThrottle throttle{loop, upload_limiter, download_limiter};
   RequestBudget budget;
   RequestHandler* handler = nullptr;
   OfferedConnections offered_connections;

@@ -31,7 +31,7 @@ Task<Result<std::vector<Endpoint>>> HostResolver::resolve_host(HostPort host_por
 }
 
 Task<> HostResolver::refresh_entry(HostPort host_port, Entry& entry) {
-  auto answer = co_await run_offloaded(loop_, WorkKind::kBlockingIo,
+  auto answer = co_await run_offloaded(loop_, WorkKind::kHostLookup,
                                        [lookup = lookup_, host_port] { return lookup(host_port); });
   if (answer && proxy_) {
     for (const Endpoint& endpoint : *answer)

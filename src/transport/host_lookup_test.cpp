@@ -2,7 +2,11 @@
 
 #include <gtest/gtest.h>
 
+#include <latch>
+
+#include "core/async.hpp"
 #include "testing/support/virtual_loop.hpp"
+#include "transport/asio_loop.hpp"
 
 namespace larkspur::transport {
 namespace {
@@ -42,6 +46,23 @@ TEST_F(HostResolverTest, KeepsAnAnswerButNoFailure) {
   EXPECT_EQ(resolve_after(0s), 1);
   is_server_down = true;
   EXPECT_EQ(resolve_after(1h), 1);
+}
+
+TEST(HostResolver, BlockedLookupsDoNotDelayDiskWork) {
+  std::latch answer(1);
+  AsioLoop loop;
+  HostResolver resolver(loop, nullptr, [&](const HostPort&) -> Result<std::vector<Endpoint>> {
+    answer.wait();
+    return make_error(ErrorCode::kConnectionFailed, "no name server");
+  });
+  std::vector<Task<Result<std::vector<Endpoint>>>> lookups;
+  for (uint16_t port = 1; port <= 16; ++port) {
+    lookups.push_back(run_with_timeout(loop, 10ms, resolver.resolve_host({"node.test", port})));
+  }
+  loop.run_task(gather(loop, std::move(lookups)));
+  EXPECT_TRUE(loop.run_task(run_with_timeout(
+      loop, 30s, run_offloaded(loop, WorkKind::kBlockingIo, [] { return Result<>(); }))));
+  answer.count_down();
 }
 
 }  // namespace

@@ -7,9 +7,13 @@
 namespace larkspur::transport {
 namespace {
 
-// A handshake is not evicted before this age. Otherwise a burst of dials would evict each
-// handshake before it could finish.
+// No handshake is evicted before it or the backlog has this age. Otherwise a burst of dials would
+// evict each handshake before it could finish.
 constexpr Duration kMinHandshakeDuration = 2s;
+// Per subnet. One transfer opens up to this many connections.
+constexpr size_t kGuaranteedHandshakeCount = 4;
+constexpr Duration kBacklogCheckInterval = 100ms;
+constexpr size_t kHandshakeSize = 2 * kKiB;
 constexpr Duration kAcceptRetryDelay = 1s;
 constexpr size_t kSubnetShareDivisor = 4;
 
@@ -33,10 +37,13 @@ void Listener::cancel_requests() {
 
 void Listener::accept_connection() {
   if (pending_connections_.size() >= context_.limits.max_inbound_handshake_count) {
-    InboundConnection& oldest = *pending_connections_.front();
-    const Duration age = context_.loop.get_time() - oldest.get_last_use_time();
-    if (age < kMinHandshakeDuration) return pause_accepting(kMinHandshakeDuration - age);
-    oldest.close({ErrorCode::kTimeout, "evicted during the handshake"});
+    const TimePoint now = context_.loop.get_time();
+    if (now - std::exchange(last_backlog_time_, now) > kMinHandshakeDuration) {
+      backlog_start_time_ = now;
+    }
+    InboundConnection* evicted = select_handshake_eviction();
+    if (evicted == nullptr) return pause_accepting(kBacklogCheckInterval);
+    evicted->close({ErrorCode::kTimeout, "evicted during the handshake"});
   }
   const auto accepted = accept_socket(socket_.get_descriptor());
   if (!accepted) {
@@ -48,8 +55,30 @@ void Listener::accept_connection() {
     pending_connections_.push_back(
         std::make_shared<InboundConnection>(context_, owner, socket->peer_endpoint));
     pending_connections_.back()->start(socket->descriptor);
+    if (!context_.throttle.try_charge_bytes(socket->peer_endpoint.address, kHandshakeSize)) {
+      pending_connections_.back()->close({ErrorCode::kBusy, "its subnet exceeds the rate limit"});
+    }
   }
   socket_.watch_readable();
+}
+
+InboundConnection* Listener::select_handshake_eviction() const {
+  const TimePoint threshold = context_.loop.get_time() - kMinHandshakeDuration;
+  InboundConnection* oldest = pending_connections_.front().get();
+  // A burst of dials only waits. A lasting backlog is drained at the cost of the subnet with the
+  // most handshakes, because the diallers of all other subnets wait behind that one's.
+  if (backlog_start_time_ <= threshold) {
+    std::map<IpAddress, size_t> counts;
+    for (const auto& connection : pending_connections_) ++counts[get_subnet(*connection)];
+    const auto [subnet, count] =
+        *std::ranges::max_element(counts, {}, [](const auto& entry) { return entry.second; });
+    if (count > kGuaranteedHandshakeCount) {
+      return find_least_recently_used(pending_connections_, [&](const Connection& connection) {
+        return get_subnet(connection) == subnet;
+      });
+    }
+  }
+  return oldest->get_last_use_time() <= threshold ? oldest : nullptr;
 }
 
 void Listener::pause_accepting(Duration duration) {

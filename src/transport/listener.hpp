@@ -24,12 +24,17 @@ class Listener final : InboundConnection::Owner {
 
   // Returns the connection that gives way to `newcomer` at the connection limit, or null.
   InboundConnection* select_eviction(const InboundConnection& newcomer) const;
+  // Returns the connection that gives way to a waiting dial at the handshake limit, or null.
+  InboundConnection* select_handshake_eviction() const;
   void accept_connection();
   void pause_accepting(Duration duration);
 
   ConnectionContext& context_;
   WatchedSocket socket_;
   Timer resume_timer_;
+  // The period in which dials have kept arriving at the handshake limit.
+  TimePoint backlog_start_time_;
+  TimePoint last_backlog_time_;
   // In the handshake or not admitted, oldest first.
   ConnectionList pending_connections_;
   ConnectionList admitted_connections_;

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "transport/raw_peer_fixture.hpp"
+#include "transport/request_throttle.hpp"
 #include "transport/transport_fixture.hpp"
 
 namespace larkspur::transport {
@@ -107,6 +108,45 @@ TEST_F(ListenerTest, BoundsHandshakesAndStillServes) {
   ASSERT_TRUE(wait_for_connection_count(4));
   run_for(20ms);
   EXPECT_EQ(server->get_statistics().connection_count, 4);
+  EXPECT_THAT(send_heartbeat(), succeeds());
+}
+
+TEST_F(ListenerTest, SilentConnectionsOfFewSubnetsDoNotBlockAnother) {
+  start_server({.max_inbound_handshake_count = 16});
+  std::vector<int> descriptors;
+  const ScopeExit close_sockets([&] { std::ranges::for_each(descriptors, close); });
+  for (uint32_t index = 0; index < 300; ++index) {
+    const IpAddress source = IpAddress::from_v4(0x7f000101 + ((index % 3) << 8));
+    descriptors.push_back(open_dialling_socket(server.destination.endpoint, source).value());
+  }
+  EXPECT_THAT(send_heartbeat(), succeeds());
+}
+
+TEST_F(ListenerTest, ServesAnotherSubnetWhileManyKeysFillTheRequestLimit) {
+  start_server({.max_request_count = 64});
+  std::vector<Peer> peers;
+  std::vector<Task<Result<CallResult>>> calls;
+  // The first four use the limit, and the others the reserve.
+  for (uint32_t index = 0; index < 12; ++index) {
+    peers.push_back(start_peer({.source_address = IpAddress::from_v4(0x7f000101 + (index << 8))}));
+    for (int count = index < 4 ? 16 : 4; count > 0; --count) {
+      calls.push_back(start_call(peers.back(), server.destination, kHang));
+    }
+    ASSERT_TRUE(wait_until([&] { return handler.running_count == calls.size(); }));
+    ASSERT_THAT(call(start_peer(), server.destination, kDownload), succeeds());
+  }
+}
+
+TEST_F(ListenerTest, RequestFloodStaysWithinTheUploadLimit) {
+  constexpr uint64_t kRate = 64 * kKiB;
+  server = start_peer({.upload_rate_limit = kRate});
+  const Peer client = start_peer({.source_address = IpAddress::from_v4(0x7f000201)});
+  const TimePoint start_time = loop.get_time();
+  for (int index = 0; index < 200; ++index) {
+    std::ignore = call(client, server.destination, kLongResponse);
+  }
+  EXPECT_LT(server->get_statistics().sent_bytes,
+            2 * RequestThrottle::kBurstSize + 2 * kRate * ((loop.get_time() - start_time) / 1s));
   EXPECT_THAT(send_heartbeat(), succeeds());
 }
 

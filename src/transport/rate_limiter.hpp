@@ -23,6 +23,8 @@ class RateLimiter {
   // Keeps the tokens or the debt. `bytes_per_second` must be above zero.
   void set_rate(uint64_t bytes_per_second);
   bool is_limited() const { return bucket_.has_value(); }
+  // Returns whether the bytes that did not wait have put the limit over a second in debt.
+  bool is_exceeded() const { return bucket_ && bucket_->get_delay(0, loop_.get_time()) > 1s; }
   // Returns how many payload bytes may move now. If that is zero, `waiter` is called once at its
   // turn, and asks again. Background waiters have a turn only when no other is queued.
   size_t request_allowance(Waiter& waiter, bool is_background);

@@ -9,6 +9,7 @@
 namespace larkspur::transport {
 
 // Bounds the number of inbound requests and the bytes that they buffer, in total and per peer.
+// Anyone can create keys, so subnets that use little have a reserve beyond the total bounds.
 class RequestBudget {
   struct Usage {
     size_t request_count = 0;
@@ -16,6 +17,7 @@ class RequestBudget {
     size_t byte_count = 0;
   };
   using PeerMap = std::map<PublicKey, Usage>;
+  using SubnetMap = std::map<IpAddress, Usage>;
 
  public:
   // One admitted request. The budget must outlive it.
@@ -24,6 +26,7 @@ class RequestBudget {
     Reservation(Reservation&& other) noexcept
         : budget_(std::exchange(other.budget_, nullptr)),
           peer_(other.peer_),
+          subnet_(other.subnet_),
           is_control_(other.is_control_),
           byte_count_(other.byte_count_) {}
     ~Reservation();
@@ -33,11 +36,13 @@ class RequestBudget {
 
    private:
     friend RequestBudget;
-    Reservation(RequestBudget& budget, PeerMap::iterator peer, bool is_control, size_t byte_count);
+    Reservation(RequestBudget& budget, PeerMap::iterator peer, SubnetMap::iterator subnet,
+                bool is_control, size_t byte_count);
     void set_byte_count(size_t byte_count);
 
     RequestBudget* budget_;
     PeerMap::iterator peer_;
+    SubnetMap::iterator subnet_;
     bool is_control_;
     size_t byte_count_ = 0;
   };
@@ -51,16 +56,18 @@ class RequestBudget {
   explicit RequestBudget(const TransportLimits& limits)
       : max_request_count_(limits.max_request_count), max_byte_count_(limits.max_buffered_bytes) {}
 
-  std::optional<Reservation> try_reserve(const PublicKey& key, Priority priority,
-                                         size_t byte_count);
+  std::optional<Reservation> try_reserve(const PublicKey& key, const IpAddress& address,
+                                         Priority priority, size_t byte_count);
 
  private:
-  bool has_room(const Usage& peer, size_t request_count, size_t byte_count) const;
+  bool has_room(const Usage& peer, const Usage& subnet, size_t request_count,
+                size_t byte_count) const;
 
   size_t max_request_count_;
   size_t max_byte_count_;
   Usage total_;
   PeerMap peers_;
+  SubnetMap subnets_;
 };
 
 }  // namespace larkspur::transport

@@ -10,6 +10,9 @@
 namespace larkspur::transport {
 namespace {
 
+// The frames and TLS records of a request and its response.
+constexpr size_t kRequestOverheadSize = 100;
+
 Result<Message> validate_sizes(Result<Message> response) {
   if (!response ||
       (response->body.size() <= kMaxBodySize && response->payload.get_size() <= kMaxPayloadSize)) {
@@ -117,7 +120,10 @@ class ServingConnection::Request final : public IncomingRequest {
       head.error_code = error.code;
       head.retry_delay_ms = std::clamp<int64_t>(error.retry_delay / 1ms, 0, UINT32_MAX);
     }
-    if (!reservation_.try_resize(response_.body.size())) return refuse_response();
+    if (!reservation_.try_resize(response_.body.size()) ||
+        !connection_.try_charge_throttle(response_.body.size())) {
+      return refuse_response();
+    }
     head.body_size = response_.body.size();
     head.payload_size = response_.payload.get_bytes().size();
     connection_.send_message(outgoing_.emplace(head, response_, priority, response_credit_));
@@ -190,8 +196,16 @@ Result<> ServingConnection::begin_request(const RequestFrame& head) {
   };
   if (!try_admit()) return refuse_request(ResetReason::kConnectionLimit);
   if (get_context().handler == nullptr) return refuse_request(ResetReason::kNoHandler);
-  auto reservation = get_context().budget.try_reserve(*get_peer_key(), head.priority,
-                                                      head.body_size + head.get_inline_size());
+  const size_t request_size = kRequestOverheadSize + head.body_size + head.get_inline_size();
+  if (!try_charge_throttle(request_size)) {
+    throttled_bytes_ += request_size;
+    if (throttled_bytes_ <= RequestThrottle::kBurstSize)
+      return refuse_request(ResetReason::kRequestLimit);
+    return make_busy_error("the peer's refused requests exceed the rate limit");
+  }
+  auto reservation =
+      get_context().budget.try_reserve(*get_peer_key(), get_peer_endpoint().address, head.priority,
+                                       head.body_size + head.get_inline_size());
   if (!reservation) return refuse_request(ResetReason::kRequestLimit);
   // An inline payload needs no credit, so this is where it counts toward the download limit.
   get_context().download_limiter.charge_bytes(static_cast<int64_t>(head.get_inline_size()));
@@ -229,6 +243,7 @@ void ServingConnection::schedule_check() {
 Result<> ServingConnection::check_progress() {
   const TransportLimits& limits = get_context().limits;
   RETURN_IF_ERROR(check_idle_time());
+  throttled_bytes_ = 0;
   const Counters& current = get_counters();
   const Counters previous = std::exchange(counters_at_check_, current);
   const bool is_sending_slowly =

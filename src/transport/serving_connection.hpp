@@ -37,8 +37,13 @@ class ServingConnection : public Connection {
 
   Result<> begin_request(const RequestFrame& head);
   Result<> check_progress();
+  bool try_charge_throttle(size_t byte_count) {
+    return get_context().throttle.try_charge_bytes(get_peer_endpoint().address, byte_count);
+  }
 
   bool has_served_ = false;
+  // The requests that the throttle has refused since the last progress check.
+  size_t throttled_bytes_ = 0;
   Counters counters_at_check_;
   Timer check_timer_;
   std::map<StreamId, std::unique_ptr<Request>> requests_;

@@ -94,6 +94,12 @@ Result<PublicKey> TlsContext::get_peer_key(const SSL* session) const {
   unsigned int protocol_size = 0;
   SSL_get0_alpn_selected(session, &protocol, &protocol_size);
   const std::string_view selected(reinterpret_cast<const char*>(protocol), protocol_size);
+  // A listener of any version selects a protocol or sends an alert.
+  if (selected.empty() && SSL_is_server(session) == 0) {
+    return make_error(ErrorCode::kWrongPeer,
+                      "a TLS server that is no Larkspur program answered; a proxy or a firewall "
+                      "may intercept the connection");
+  }
   if (std::ranges::count(protocol_names_, selected) == 0) return make_version_error();
   const EVP_PKEY* peer_key = X509_get0_pubkey(SSL_get0_peer_certificate(session));
   PublicKey key;

@@ -17,6 +17,7 @@ constexpr size_t kMaxCoalescedSize = 4 * kKiB;
 // Fewer bytes arrive in two packets. More would make Linux resize the receive buffer.
 constexpr size_t kMinLowWatermark = 3 * kKiB;
 constexpr size_t kMaxLowWatermark = 32 * kKiB;
+constexpr size_t kMaxUnsentReplySize = 4 * kKiB;
 
 }  // namespace
 
@@ -54,7 +55,12 @@ Result<std::optional<PublicKey>> TlsStream::continue_handshake() {
   // SSL_get_error reports an error that another user of OpenSSL left on this thread.
   ERR_clear_error();
   const int status = SSL_do_handshake(session_.get());
-  if (status == 1) return context_.get_peer_key(session_.get());
+  if (status == 1) {
+    const Result<PublicKey> peer_key = context_.get_peer_key(session_.get());
+    // The dialler's last flight has its certificate, which a refused peer must not get.
+    if (!peer_key) buffers_.outgoing_ciphertext.clear();
+    return peer_key;
+  }
   if (SSL_get_error(session_.get(), status) == SSL_ERROR_WANT_READ) return std::nullopt;
   return context_.take_error();
 }
@@ -66,13 +72,17 @@ Result<std::string_view> TlsStream::decrypt() {
   size_t size = 0;
   ERR_clear_error();
   const int status = SSL_read_ex(session_.get(), buffer.data(), buffer.size(), &size);
+  // A read can write an alert or a KeyUpdate, which must not stay in the shared buffer.
+  unsent_reply_size_ += buffers_.outgoing_ciphertext.size();
+  retain_ciphertext();
+  if (unsent_reply_size_ > kMaxUnsentReplySize) {
+    return make_error(ErrorCode::kProtocolError, "the peer requests too many TLS key updates");
+  }
   if (status == 1) {
     partial_record_size_ = 0;
     return std::string_view(buffer.data(), size);
   }
   if (SSL_get_error(session_.get(), status) == SSL_ERROR_WANT_READ) return {};
-  // The alert must not be sent on the next stream that uses the buffer.
-  buffers_.outgoing_ciphertext.clear();
   return context_.take_error();
 }
 
@@ -105,6 +115,7 @@ Result<size_t> TlsStream::send() {
   // Unlike an assignment, this frees the old capacity.
   std::string(bytes.substr(sent_size)).swap(unsent_ciphertext_);
   is_blocked_ = !unsent_ciphertext_.empty();
+  if (!is_blocked_) unsent_reply_size_ = 0;
   buffers_.outgoing_ciphertext.clear();
   if (write_error_) return std::unexpected(*write_error_);
   return sent_size;

@@ -74,6 +74,7 @@ class TlsStream {
   std::unique_ptr<ProxyHandshake> tunnel_;
   std::string_view unread_ciphertext_;
   std::string unsent_ciphertext_;
+  size_t unsent_reply_size_ = 0;  // The unsent ciphertext that OpenSSL wrote during reads.
   size_t partial_record_size_ =
       0;  // The ciphertext that OpenSSL has read since its last plaintext.
   size_t low_watermark_ = 1;

@@ -1,6 +1,7 @@
 #include "transport/tls_stream.hpp"
 
 #include <gtest/gtest.h>
+#include <openssl/ssl.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
@@ -45,6 +46,56 @@ TEST(TlsStreamTest, UpdatesTheKeyOfEachDirectionAtTheRecordLimit) {
   const std::vector expected{kMaxRecordCountPerKey, 2 * kMaxRecordCountPerKey};
   EXPECT_EQ(find_key_updates(dialler, listener, 2 * kMaxRecordCountPerKey + 10), expected);
   EXPECT_EQ(find_key_updates(listener, dialler, 2 * kMaxRecordCountPerKey + 10), expected);
+}
+
+// A TlsStream whose peer is a plain OpenSSL session.
+class PlainPeerTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, descriptors.data()), 0);
+    stream.emplace(context, *buffers, descriptors[0], TlsRole::kDialler);
+    SSL_set_fd(peer.get(), descriptors[1]);
+  }
+  void TearDown() override { std::ranges::for_each(descriptors, close); }
+
+  Result<> run_handshake() {
+    for (int round = 0; round < 2; ++round) {
+      RETURN_IF_ERROR(stream->receive());
+      const auto peer_key = stream->continue_handshake();
+      RETURN_IF_ERROR(stream->send());
+      SSL_do_handshake(peer.get());
+      RETURN_IF_ERROR(peer_key);
+    }
+    return {};
+  }
+
+  std::array<int, 2> descriptors{};
+  TlsContext context{get_ed25519_scheme().derive_key_pair({}), {}, {}};
+  std::unique_ptr<TlsBuffers> buffers = std::make_unique<TlsBuffers>();
+  std::optional<TlsStream> stream;
+  SslPointer peer = context.create_session(TlsRole::kListener);
+};
+
+TEST_F(PlainPeerTest, KeyUpdateRepliesStayOnTheirStream) {
+  ASSERT_TRUE(run_handshake());
+  for (int index = 0; index < 5; ++index) {
+    SSL_key_update(peer.get(), SSL_KEY_UPDATE_REQUESTED);
+    SSL_do_handshake(peer.get());
+    ASSERT_TRUE(stream->receive() && stream->decrypt());
+    EXPECT_TRUE(buffers->outgoing_ciphertext.empty());
+  }
+  stream->encrypt("k");
+  ASSERT_TRUE(stream->send());
+  char byte = 0;
+  EXPECT_EQ(SSL_read(peer.get(), &byte, 1), 1);
+}
+
+TEST_F(PlainPeerTest, AServerWithoutProtocolGetsNoCertificate) {
+  SSL_CTX_set_alpn_select_cb(SSL_get_SSL_CTX(peer.get()), nullptr, nullptr);
+  const Result<> result = run_handshake();
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error().code, ErrorCode::kWrongPeer);
+  EXPECT_EQ(SSL_get0_peer_certificate(peer.get()), nullptr);
 }
 
 }  // namespace

@@ -27,7 +27,8 @@ struct TransportLimits {
   // At either bound the least recently used idle connection is closed.
   size_t max_outbound_connection_count = 640;
   size_t max_inbound_connection_count = 512;
-  // At this bound new connections wait in the kernel, until a handshake ends or is 2 s old.
+  // At this bound new connections wait in the kernel, until a handshake ends or is 2 s old. After
+  // 2 s of that, they replace the handshakes of the subnet that has the most.
   size_t max_inbound_handshake_count = 128;
   size_t max_concurrent_dial_count = 128;
   // Dials in any 120 s, the time for which a NAT router remembers a closed connection.
@@ -35,7 +36,7 @@ struct TransportLimits {
 
   // Inbound requests, and the bytes of their bodies, inline payloads and unsent response bodies,
   // over all connections. One key gets at most a quarter of each. Requests past a bound are
-  // answered with kBusy.
+  // answered with kBusy, unless RequestBudget has a reserve for their subnet.
   size_t max_request_count = 2048;
   size_t max_buffered_bytes = 8 * kMiB;
 

@@ -1,5 +1,7 @@
 #include "apps/cli/resource_exhaustion.hpp"
 
+#include <openssl/crypto.h>
+
 #include <cstdlib>
 #include <exception>
 #include <mutex>
@@ -26,6 +28,19 @@ std::terminate_handler default_terminate_handler = nullptr;
   std::_Exit(get_exit_status(ErrorCode::kResourceExhausted));
 }
 
+// OpenSSL reports a failed allocation as the failure of an operation that cannot fail otherwise.
+void* reallocate_or_exit(void* memory, size_t size, const char* /*file*/, int /*line*/) {
+  void* result = std::realloc(memory, size);
+  if (result == nullptr && size > 0) print_error_and_exit();
+  return result;
+}
+
+void* allocate_or_exit(size_t size, const char* file, int line) {
+  return reallocate_or_exit(nullptr, size, file, line);
+}
+
+void free_memory(void* memory, const char* /*file*/, int /*line*/) { std::free(memory); }
+
 void handle_terminate() {
   try {
     if (const auto exception = std::current_exception()) std::rethrow_exception(exception);
@@ -47,6 +62,7 @@ void exit_on_resource_exhaustion(bool is_json) {
   stdout_text = is_json ? format_json({{"error", format_error(error)}}) + "\n" : "";
   stderr_text = format_error_line(error) + "\n";
   std::set_new_handler(print_error_and_exit);
+  CRYPTO_set_mem_functions(allocate_or_exit, reallocate_or_exit, free_memory);
   if (default_terminate_handler == nullptr) {
     default_terminate_handler = std::set_terminate(handle_terminate);
   }

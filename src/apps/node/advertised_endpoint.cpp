@@ -21,20 +21,26 @@ void advertise_endpoint(Node& node, const Endpoint& endpoint) {
   if (is_undialable(node)) node.recheck_reachability();
 }
 
-}  // namespace
-
 // The minimum address is stable under round-robin DNS, and prefers IPv4.
-Task<std::optional<Endpoint>> resolve_name(EventLoop& loop, HostPort name) {
-  transport::HostResolver resolver(loop, nullptr);
+Task<std::optional<Endpoint>> find_endpoint(transport::HostResolver& resolver, HostPort name) {
   const auto endpoints = co_await resolver.resolve_host(std::move(name));
   if (endpoints) co_return std::ranges::min(*endpoints);
   spdlog::warn("{}; retrying", endpoints.error().message);
   co_return std::nullopt;
 }
 
+}  // namespace
+
+Task<std::optional<Endpoint>> resolve_name(EventLoop& loop, HostPort name) {
+  transport::HostResolver resolver(loop, nullptr);
+  co_return co_await find_endpoint(resolver, std::move(name));
+}
+
 Task<Endpoint> wait_for_name(EventLoop& loop, HostPort name) {
+  // With one resolver, an attempt that times out does not queue another lookup.
+  transport::HostResolver resolver(loop, nullptr);
   while (true) {
-    if (const auto endpoint = co_await resolve_name(loop, name)) co_return *endpoint;
+    if (const auto endpoint = co_await find_endpoint(resolver, name)) co_return *endpoint;
     co_await sleep_for(loop, kNameRetryInterval);
   }
 }

@@ -97,7 +97,7 @@ Task<> PortMapper::maintain_mapping() {
     const MappingRequest request{listen_endpoint_,
                                  mapping_ ? mapping_->external_port : listen_endpoint_.port,
                                  kRequestedLifetime};
-    auto result = co_await run_offloaded(loop_, WorkKind::kBlockingIo,
+    auto result = co_await run_offloaded(loop_, WorkKind::kPortMapping,
                                          [request, map = hooks_.map_port] { return map(request); });
     const Duration lifetime = result ? std::min(result->lifetime, kRequestedLifetime) : 0s;
     apply_result(std::move(result));

@@ -9,8 +9,6 @@ import socket
 import ssl
 import threading
 
-import pytest
-
 from harness import wire
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.ledger import LedgerNetwork
@@ -29,7 +27,6 @@ def run_proxy(listener: socket.socket, context: ssl.SSLContext) -> None:
             context.wrap_socket(connection, server_side=True).close()
 
 
-@pytest.mark.known_bug
 def test_account_key_sent_to_wrong_server(directory, stack):
     network = LedgerNetwork(directory, stack, 1, {})
     network.start_ledgers()

@@ -11,7 +11,6 @@ import subprocess
 import time
 
 import psutil
-import pytest
 from nacl.signing import SigningKey
 
 from harness import wire
@@ -26,7 +25,6 @@ DURATION_S = 30
 MAX_REMAINING_CPU_TIME_S = 5
 
 
-@pytest.mark.known_bug
 def test_cancelled_payments_queue_without_limit(directory, stack):
     network = LedgerNetwork(directory, stack, 1, {})
     # The ledger sizes its thread pool by this file.

@@ -9,7 +9,6 @@ import struct
 import time
 
 import psutil
-import pytest
 
 from harness import wire
 from harness.devnet import list_stored_addresses
@@ -45,7 +44,6 @@ def send_incomplete_blocks(connection: RpcConnection, body: bytes) -> None:
         return
 
 
-@pytest.mark.known_bug
 def test_duplicate_blocks_bypass_payload_pool(directory, stack):
     network = LedgerNetwork(directory, stack, 1, {}, addresses=ADDRESSES)
     network.start_ledgers()

@@ -12,8 +12,6 @@ import selectors
 import socket
 import time
 
-import pytest
-
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.ledger import NODE_PORT, LedgerNetwork
 
@@ -37,7 +35,6 @@ def hold_connections(host: str) -> None:
             key.fileobj.close()
 
 
-@pytest.mark.known_bug
 def test_idle_tcp_connections_block_listener(directory, stack):
     network = LedgerNetwork(directory, stack, 1, {}, addresses=ADDRESSES)
     network.start_ledgers()

@@ -13,8 +13,6 @@ import subprocess
 import time
 from pathlib import Path
 
-import pytest
-
 from harness import wire
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.ledger import NODE_PORT, LedgerNetwork
@@ -76,7 +74,6 @@ def run_during_key_updates(connections: list[UpdatingConnection], command: list[
         sender.join()
 
 
-@pytest.mark.known_bug
 def test_key_update_corrupts_other_connections(directory, stack):
     network = LedgerNetwork(directory, stack, 1, {}, addresses=ADDRESSES)
     network.start_ledgers()

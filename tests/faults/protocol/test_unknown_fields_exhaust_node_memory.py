@@ -9,7 +9,6 @@ import resource
 import time
 
 import psutil
-import pytest
 
 from harness import wire
 from harness.devnet import list_stored_addresses
@@ -30,7 +29,6 @@ def is_running(process: psutil.Process) -> bool:
     return process.status() != psutil.STATUS_ZOMBIE
 
 
-@pytest.mark.known_bug
 def test_unknown_fields_exhaust_node_memory(directory, stack):
     network = LedgerNetwork(directory, stack, 1, {}, addresses=ADDRESSES)
     network.start_ledgers()
