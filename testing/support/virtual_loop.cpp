@@ -6,7 +6,7 @@ namespace larkspur {
 
 UnixTime VirtualLoop::get_unix_time() const {
   constexpr UnixTime kStartTime(1'800'000'000s);
-  return kStartTime + time_.time_since_epoch();
+  return kStartTime + time_.time_since_epoch() + unix_offset_;
 }
 
 TimerId VirtualLoop::schedule_timer(Duration delay, Callback callback) {

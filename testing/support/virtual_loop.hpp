@@ -20,6 +20,9 @@ class VirtualLoop final : public EventLoop {
   // Advances the clock without running timers, as for a stopped process.
   void skip_time(Duration duration) { time_ += duration; }
 
+  // Changes the wall clock alone.
+  void step_unix_time(Duration offset) { unix_offset_ += offset; }
+
   // Runs timers until `task` is done, and returns its result.
   template <typename T>
   T run_task(Task<T> task) {
@@ -33,6 +36,7 @@ class VirtualLoop final : public EventLoop {
 
   TimerQueue timers_;
   TimePoint time_;
+  Duration unix_offset_{};
 };
 
 }  // namespace larkspur

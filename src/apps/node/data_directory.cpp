@@ -43,6 +43,8 @@ Result<> check_first_start(const NodeConfig& config) {
                             "empty directory",
                             kIdentityFileName, entry.path().filename().string()));
   }
+  if (error && !is_missing)
+    return make_directory_error(config, "is unreadable: " + error.message());
   if (!config.node_id && !config.invitation_token.empty()) return {};
   return make_directory_error(
       config, fmt::format("{}; check the path and that its disk is mounted. To create a new node, "

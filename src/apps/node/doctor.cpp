@@ -39,7 +39,8 @@ std::vector<Finding> diagnose_stopped_node(const NodeConfig& config, const Error
 Result<ReportedStatus> fetch_settled_status(const StatusClient& client) {
   RETURN_IF_ERROR(client.wait_for_status(kSettleTimeout, [](const ReportedStatus& status) {
     if (status.state == NodeState::kUnreachable) return is_off_or_failed(status.port_mapping);
-    return is_reachable(status) ||
+    return (is_reachable(status) &&
+            (has_positions(status) || status.is_leaving || status.has_disk_failed)) ||
            (status.state != NodeState::kProbing && status.uptime > kSettleTimeout);
   }));
   return client.wait_for_status(

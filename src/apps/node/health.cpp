@@ -11,11 +11,10 @@ bool has_passed_self_check(const ReportedStatus& status) {
 
 Finding check_reachability(const ReportedStatus& status) {
   if (is_reachable(status) && status.relay_count > 0) {
-    return {
-        "reachability", Verdict::kOk,
-        fmt::format("other nodes reach this one through {} relays, and it earns like any other; "
-                    "it is not dialled directly because {} (port mapping: {})",
-                    status.relay_count, status.undialable_reason, status.port_mapping)};
+    return {"reachability", Verdict::kOk,
+            fmt::format("other nodes reach this one through {} relays; "
+                        "it is not dialled directly because {} (port mapping: {})",
+                        status.relay_count, status.undialable_reason, status.port_mapping)};
   }
   if (is_reachable(status)) {
     return {"reachability", Verdict::kOk,
@@ -35,10 +34,17 @@ Finding check_state(const ReportedStatus& status) {
   const std::string& reason = status.state_reason;
   const bool is_active =
       status.state == NodeState::kActive && status.position_count != 0 && reason.empty();
-  return {
-      "state", is_active ? Verdict::kOk : Verdict::kWarning,
+  const std::string summary =
       fmt::format("{} with {} active positions and {} peers{}", get_state_name(status.state),
-                  status.position_count, status.peer_count, reason.empty() ? "" : ": " + reason)};
+                  status.position_count, status.peer_count, reason.empty() ? "" : ": " + reason);
+  if (status.is_leaving) {
+    return {"state", Verdict::kFailed,
+            summary + "; it earns nothing unless you run 'leave --cancel'"};
+  }
+  if (!has_positions(status)) {
+    return {"state", Verdict::kFailed, summary + "; it earns nothing without positions"};
+  }
+  return {"state", is_active ? Verdict::kOk : Verdict::kWarning, summary};
 }
 
 Finding check_disk(const ReportedStatus& status) {
@@ -110,6 +116,10 @@ Json Finding::to_json() const {
 
 bool is_reachable(const ReportedStatus& status) {
   return has_passed_self_check(status) && status.peer_count != 0;
+}
+
+bool has_positions(const ReportedStatus& status) {
+  return status.position_count + status.syncing_position_count != 0;
 }
 
 std::vector<Finding> assess_health(const ReportedStatus& status) {

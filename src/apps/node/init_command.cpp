@@ -1,6 +1,7 @@
 #include "apps/node/init_command.hpp"
 
 #include "apps/node/node_host.hpp"
+#include "core/utf8.hpp"
 
 namespace larkspur::node_app {
 namespace {
@@ -25,14 +26,22 @@ Result<CommandOutput> initialize_node(const SettingSources& sources) {
     return make_error(ErrorCode::kInvalidArgument, "init requires --config, the file to write");
   }
   const fs::path config_file = fs::absolute(sources.config_file);
-  std::error_code ignored;
   ASSIGN_OR_RETURN(SettingValues values,
-                   fs::exists(config_file, ignored) ? merge_settings(sources) : sources.flags);
+                   is_absent(config_file) ? sources.flags : merge_settings(sources));
   ASSIGN_OR_RETURN(NodeConfig config, parse_config(values));
   config.config_file = config_file;
+  for (const fs::path& path : {fs::absolute(config.data_directory / "."), config_file.filename()}) {
+    if (is_utf8(path.native())) continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the path '{}' is not UTF-8, so a TOML file cannot name it; rename it",
+                      escape_text(path.native()));
+  }
 
   AsioLoop loop;
   ASSIGN_OR_RETURN(const auto host, NodeHost::open(loop, config));
+  RETURN_IF_ERROR(loop.run_task(host->load_state()));
+  const bool was_registered = read_node_id(config.data_directory).has_value();
+  if (was_registered) loop.run_task(host->fetch_network_update());
   ASSIGN_OR_RETURN(const NodeIdentity identity, loop.run_task(host->ensure_registered()));
   RETURN_IF_ERROR(loop.run_task(host->check_payout_account()));
   loop.run_task(host->ensure_uplink_known());
@@ -45,11 +54,18 @@ Result<CommandOutput> initialize_node(const SettingSources& sources) {
   values.erase("payout_account");
   RETURN_IF_ERROR(
       write_file(config_file, format_config_file(values), Overwrite::kYes, kPublicFileMode));
+  std::string text = fmt::format("{} node {}.\nIts configuration is in {}.",
+                                 was_registered ? "Kept the registered" : "Registered",
+                                 values["node_id"], config_file.string());
+  if (was_registered && !config.invitation_token.empty())
+    text += "\nThe invitation was not needed, and has no effect.";
+  if (config.position_count > identity.position_limit) {
+    text += fmt::format("\nIts registration allows only {} positions.", identity.position_limit);
+  }
   return CommandOutput{{{"node_id", values["node_id"]},
                         {"config_file", config_file},
                         {"data_dir", values["data_dir"]}},
-                       fmt::format("Registered node {}.\nIts configuration is in {}.",
-                                   values["node_id"], config_file.string())};
+                       text};
 }
 
 }  // namespace larkspur::node_app

@@ -8,10 +8,15 @@ constexpr Duration kRetryDelay = 1min;
 
 }  // namespace
 
-Task<> NetworkStore::load_update() {
+Task<Result<>> NetworkStore::load_update() {
   const auto text = co_await state_.load_value(kValueName);
-  if (auto update = network_.verify_update(text.value_or(""), get_ed25519_scheme()))
-    network_ = std::move(*update);
+  auto update =
+      text ? network_.verify_update(*text, get_ed25519_scheme()) : std::unexpected(text.error());
+  if (update) network_ = std::move(*update);
+  // The peers replace a file that is missing, damaged or outdated.
+  if (update || update.error().code != ErrorCode::kUnsupportedVersion) co_return {};
+  co_return make_error(ErrorCode::kUnsupportedVersion, "state/{}: {}", kValueName,
+                       update.error().message);
 }
 
 void NetworkStore::apply_update(const NetworkConfig& update) {

@@ -13,8 +13,8 @@ class NetworkStore {
   NetworkStore(EventLoop& loop, StateStore& state, NetworkConfig& network)
       : loop_(loop), state_(state), network_(network), saves_(loop) {}
 
-  // Replaces the network by the stored one, if that is newer.
-  Task<> load_update();
+  // Replaces the network by the stored one, if that is newer. Fails if its format is newer.
+  Task<Result<>> load_update();
   void apply_update(const NetworkConfig& update);
 
  private:

@@ -2,9 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include "apps/node/state_version.hpp"
 #include "apps/node/uplink.hpp"
 #include "core/hash.hpp"
 #include "core/units.hpp"
+#include "protocol/invitation_token.hpp"
+#include "rpc/network_file_exchange.hpp"
 #include "transport/socket.hpp"
 
 namespace larkspur::node_app {
@@ -52,9 +55,25 @@ NodeHost::NodeHost(AsioLoop& loop, const NodeConfig& config, NetworkConfig netwo
       transport_(std::move(transport)),
       ledger_(get_environment(), *transport_, network_) {}
 
+Task<Result<>> NodeHost::load_state() {
+  CO_RETURN_IF_ERROR(
+      co_await check_state_versions(state_, config_.data_directory / kStateDirectoryName));
+  co_return co_await network_store_.load_update();
+}
+
+Task<> NodeHost::fetch_network_update() {
+  RecordVerifier records({get_ed25519_scheme(), network_}, network_.parameters, 1);
+  NetworkFileExchange files({get_environment(), network_, *transport_, records},
+                            std::bind_front(&NetworkStore::apply_update, &network_store_));
+  co_await files.fetch_update(ledger_);
+}
+
 Task<Result<NodeIdentity>> NodeHost::ensure_registered() {
   IdentityFile file = directory_.get_identity_file();
   if (file.certificate) co_return file.to_identity(network_);
+  CO_RETURN_IF_ERROR(validate_invitation_token(config_.invitation_token));
+  // The ledger may have moved since the invitation was sent.
+  co_await fetch_network_update();
   wire::RegisterNodeRequest request;
   request.set_invitation_token(config_.invitation_token);
   request.set_payout_account(config_.payout_account->key.to_bytes());
@@ -99,7 +118,9 @@ Task<Result<Earnings>> NodeHost::fetch_earnings() {
 
 Task<> NodeHost::ensure_uplink_known() {
   const bool is_test_network = network_.parameters.failure_domain == FailureDomain::kNode;
-  if (is_test_network || config_.position_count || config_.upload_limit || find_uplink()) co_return;
+  if (is_test_network || config_.position_count || config_.upload_limit ||
+      find_uplink().value_or(std::nullopt))
+    co_return;
   for (const HostPort& name : std::vector(network_.ledger_endpoints)) {
     const auto endpoints = co_await transport_->resolve_host(name);
     if (!endpoints) continue;
@@ -116,10 +137,22 @@ Task<> NodeHost::ensure_uplink_known() {
   spdlog::warn("cannot measure the uplink; set uplink if it is below 64Mbit");
 }
 
-std::optional<uint64_t> NodeHost::find_uplink() const {
+Result<uint64_t> NodeHost::get_disk_size() const {
+  std::error_code error;
+  const uint64_t size = std::filesystem::space(config_.data_directory, error).capacity;
+  if (error) return make_system_error(error.value(), "cannot get the size of the data disk");
+  return size;
+}
+
+Result<std::optional<uint64_t>> NodeHost::find_uplink() const {
+  if (config_.uplink) return config_.uplink;
   const auto saved = read_file(config_.data_directory / kUplinkFileName, kKiB);
-  const Result<uint64_t> rate = parse_size(saved.value_or(""));
-  return config_.uplink || !rate ? config_.uplink : *rate;
+  const Result<uint64_t> rate = saved ? parse_size(*saved) : std::unexpected(saved.error());
+  if (rate) return *rate;
+  if (rate.error().code == ErrorCode::kNotFound) return std::nullopt;
+  return make_error(ErrorCode::kInvalidDataDirectory,
+                    "cannot read the measured uplink in '{}' ({}); set uplink, or run init again",
+                    config_.data_directory.string(), rate.error().message);
 }
 
 Task<Result<>> NodeHost::send_padding(Endpoint ledger_endpoint, size_t byte_count) {

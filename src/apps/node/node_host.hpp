@@ -4,9 +4,11 @@
 
 #include "apps/node/data_directory.hpp"
 #include "apps/node/earnings_cache.hpp"
+#include "apps/node/network_store.hpp"
 #include "apps/node/settings.hpp"
 #include "core/environment.hpp"
 #include "rpc/ledger_client.hpp"
+#include "storage/file_state_store.hpp"
 #include "transport/tls_transport.hpp"
 
 namespace larkspur::node_app {
@@ -20,6 +22,10 @@ class NodeHost {
   NodeHost(AsioLoop& loop, const NodeConfig& config, NetworkConfig network, DataDirectory directory,
            std::unique_ptr<TlsTransport> transport);
 
+  // Refuses state of a newer format, and applies the stored network file.
+  Task<Result<>> load_state();
+  // Adopts a newer network file of the ledger or the bootstrap nodes, if one of them answers.
+  Task<> fetch_network_update();
   // Returns the node's identity. Only an unregistered node calls the ledger, and fails with
   // kLedgerUnavailable if that does not answer within 30 s.
   Task<Result<NodeIdentity>> ensure_registered();
@@ -30,11 +36,14 @@ class NodeHost {
   // Measures and saves the uplink, unless it is known or has no effect on the node's positions.
   Task<> ensure_uplink_known();
   // Returns the uplink setting, or else the saved measurement.
-  std::optional<uint64_t> find_uplink() const;
+  Result<std::optional<uint64_t>> find_uplink() const;
+  Result<uint64_t> get_disk_size() const;
 
   Environment get_environment() { return {loop_, random_, get_ed25519_scheme()}; }
   NetworkConfig& get_network() { return network_; }
   const storage::PinnedDirectory& get_directory() const { return directory_.get_directory(); }
+  StateStore& get_state() { return state_; }
+  NetworkStore& get_network_store() { return network_store_; }
   TlsTransport& get_transport() { return *transport_; }
 
  private:
@@ -47,6 +56,8 @@ class NodeHost {
   DataDirectory directory_;
   std::unique_ptr<TlsTransport> transport_;
   LedgerClient ledger_;
+  FileStateStore state_{loop_, get_directory(), kStateDirectoryName};
+  NetworkStore network_store_{loop_, state_, network_};
 };
 
 }  // namespace larkspur::node_app

@@ -9,7 +9,6 @@
 #include "apps/node/node_host.hpp"
 #include "apps/node/port_mapper.hpp"
 #include "apps/node/position_count.hpp"
-#include "apps/node/state_version.hpp"
 #include "apps/node/status_pages.hpp"
 #include "apps/node/status_server.hpp"
 #include "core/async.hpp"
@@ -17,7 +16,6 @@
 #include "core/units.hpp"
 #include "node/node.hpp"
 #include "platform/server_process.hpp"
-#include "storage/file_state_store.hpp"
 #include "storage/segment_store.hpp"
 
 namespace larkspur::node_app {
@@ -66,18 +64,13 @@ Task<> follow_intent_file(EventLoop& loop, Node& node, std::filesystem::path pat
 
 // A node that starts before the ledger, or while that is down, waits for it.
 Task<Result<NodeIdentity>> wait_for_registration(NodeHost& host) {
+  CO_RETURN_IF_ERROR(co_await host.load_state());
   while (true) {
     auto identity = co_await host.ensure_registered();
     if (identity || identity.error().code != ErrorCode::kLedgerUnavailable) co_return identity;
     spdlog::warn("not registered yet, retrying: {}", identity.error().message);
+    co_await sleep_for(host.get_environment().loop, identity.error().retry_delay);
   }
-}
-
-Result<uint64_t> get_disk_size(const std::filesystem::path& directory) {
-  std::error_code error;
-  const uint64_t size = std::filesystem::space(directory, error).capacity;
-  if (error) return make_system_error(error.value(), "cannot get the size of the data disk");
-  return size;
 }
 
 SegmentStoreOptions make_store_options(const NodeConfig& config, uint64_t disk_size) {
@@ -122,14 +115,13 @@ Task<Result<>> save_counters(TrafficMeter& traffic, HistoryRecorder& recorder) {
 Task<Result<>> serve_node(AsioLoop& loop, NodeConfig config, NodeHost& host,
                           const NodeIdentity& identity,
                           const TransportDecorator& decorate_transport, StopSignal stop) {
-  config.uplink = host.find_uplink();
+  CO_ASSIGN_OR_RETURN(config.uplink, host.find_uplink());
   const NetworkConfig& network = host.get_network();
-  FileStateStore state(loop, host.get_directory(), kStateDirectoryName);
-  CO_RETURN_IF_ERROR(co_await check_state_versions(state));
+  StateStore& state = host.get_state();
   TrafficMeter traffic(loop, config, state, make_traffic_hooks(host.get_transport()));
-  co_await traffic.start_metering();
+  CO_RETURN_IF_ERROR(co_await traffic.start_metering());
   History history = History::from_json((co_await state.load_value(kHistoryName)).value_or(""));
-  CO_ASSIGN_OR_RETURN(const uint64_t disk_size, get_disk_size(config.data_directory));
+  CO_ASSIGN_OR_RETURN(const uint64_t disk_size, host.get_disk_size());
   CO_ASSIGN_OR_RETURN(const auto chunks,
                       SegmentStore::open(loop, make_store_options(config, disk_size)));
 
@@ -138,10 +130,9 @@ Task<Result<>> serve_node(AsioLoop& loop, NodeConfig config, NodeHost& host,
                  format_size(room), format_size(*config.capacity_bytes));
   }
 
-  NetworkStore network_store(loop, state, host.get_network());
-  co_await network_store.load_update();
   NodeOptions options;
-  options.on_network_update = std::bind_front(&NetworkStore::apply_update, &network_store);
+  options.on_network_update =
+      std::bind_front(&NetworkStore::apply_update, &host.get_network_store());
   options.routing.listen_endpoint = *host.get_transport().get_listen_endpoint();
   if (config.advertise) {
     options.routing.advertised_endpoint = co_await resolve_name(loop, *config.advertise);

@@ -24,6 +24,7 @@ ReportedStatus read_members(const Json& json, NodeState state) {
                         .uptime = from_seconds(json.at("uptime_seconds")),
                         .configured_capacity_bytes = json.at("configured_capacity_bytes"),
                         .position_count = json.at("position_count"),
+                        .syncing_position_count = json.at("syncing_position_count"),
                         .peer_count = json.at("peer_count"),
                         .corrupt_chunk_count = json.at("corrupt_chunk_count"),
                         .sent_bytes = json.at("sent_bytes"),

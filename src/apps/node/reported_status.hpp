@@ -30,6 +30,7 @@ struct ReportedStatus {
   StoreUsage usage;
   uint64_t configured_capacity_bytes = 0;
   uint64_t position_count = 0;
+  uint64_t syncing_position_count = 0;
   uint64_t peer_count = 0;
   uint64_t corrupt_chunk_count = 0;
   uint64_t sent_bytes = 0;

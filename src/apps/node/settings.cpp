@@ -11,7 +11,9 @@
 namespace larkspur::node_app {
 namespace {
 
-Result<std::string> parse_token(std::string_view text) { return clean_pasted_token(text); }
+Result<std::string> parse_token(std::string_view text) {
+  return fold_case(clean_pasted_token(text));
+}
 
 Result<std::vector<std::string>> parse_names(std::string_view text) {
   std::string list = clean_pasted_text(text);

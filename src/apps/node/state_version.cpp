@@ -1,6 +1,6 @@
 #include "apps/node/state_version.hpp"
 
-#include "apps/node/history.hpp"
+#include "core/file.hpp"
 #include "membership/snapshot_writer.hpp"
 #include "replication/persistent_state.hpp"
 
@@ -15,10 +15,16 @@ Result<> check_version(const Result<T>& loaded) {
 
 }  // namespace
 
-Task<Result<>> check_state_versions(StateStore& store) {
+Task<Result<>> check_state_versions(StateStore& store, std::filesystem::path directory) {
   CO_RETURN_IF_ERROR(check_version(co_await membership::read_stored_state(store)));
   CO_RETURN_IF_ERROR(check_version(co_await replication::PersistentState::read_values(store)));
-  co_return check_version(co_await store.load_value(kHistoryName));
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error), end; entry != end;
+       entry.increment(error)) {
+    CO_RETURN_IF_ERROR(check_version(co_await store.load_value(entry->path().filename())));
+  }
+  if (!error || is_absent(directory)) co_return {};
+  co_return make_system_error(error.value(), fmt::format("cannot list '{}'", directory.string()));
 }
 
 }  // namespace larkspur::node_app

@@ -29,10 +29,19 @@ StatusClient::StatusClient(const NodeConfig& config)
       node_id_(config.node_id ? config.node_id : read_node_id(config.data_directory)) {}
 
 Result<ReportedStatus> StatusClient::fetch_status() const {
+  const bool is_denied = platform::is_entry_denied(data_directory_);
+  // Any node of this machine may answer at `url_`.
+  if (!node_id_ && !data_directory_.empty()) {
+    return make_error(
+        is_denied ? ErrorCode::kPermissionDenied : ErrorCode::kUnavailable,
+        "cannot read a registered node's identity in '{}'; {}", data_directory_.string(),
+        is_denied ? "repeat the command with sudo"
+                  : "check the path, that its disk is mounted, and that this user can read it");
+  }
   const auto body = http::fetch_url(url_ + "/status?max_age=1", kRequestTimeout);
   auto status = ReportedStatus::from_json(Json::parse(body.value_or(""), nullptr, false));
   if (status && (!node_id_ || status->node_id == node_id_->to_hex())) return std::move(*status);
-  if (platform::is_entry_denied(data_directory_)) {
+  if (is_denied) {
     return make_error(ErrorCode::kPermissionDenied,
                       "the node does not answer at {}, and this user cannot read its actual "
                       "address in '{}'; repeat the command with sudo",

@@ -16,7 +16,7 @@ class StatusClient {
   const std::string& get_url() const { return url_; }
 
   // Returns kUnavailable if that node is not running, or kPermissionDenied if this user cannot
-  // tell. Another node's answer is never returned if `config` has a node id or a readable identity.
+  // tell. Another node's answer is never returned if `config` has a node id or a data directory.
   Result<ReportedStatus> fetch_status() const;
   // Polls until `predicate` holds or `timeout` has elapsed, and returns the last status.
   Result<ReportedStatus> wait_for_status(

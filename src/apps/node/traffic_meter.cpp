@@ -9,6 +9,11 @@ namespace {
 
 // The value is the time of the count in Unix seconds and the count, as 8 bytes each.
 constexpr const char* kValueName = "traffic";
+constexpr size_t kCountSize = 2 * sizeof(uint64_t);
+// A sequence of such values.
+constexpr const char* kLeftMonthsName = "traffic-months";
+constexpr size_t kMaxLeftMonthCount = 8;
+constexpr Duration kMaxClockDrift = 24h;
 constexpr Duration kUpdateInterval = 5s;
 // The rates spend a surplus over this time. It covers both directions and a late update.
 constexpr Duration kSpendingDuration = 4 * kUpdateInterval;
@@ -22,6 +27,8 @@ constexpr double kUploadReserveShare = 0.25;
 constexpr double kMinRate = 1024;
 
 struct BillingMonth {
+  bool contains(UnixTime time) const { return start <= time && time < end; }
+
   UnixTime start;
   UnixTime end;
 };
@@ -36,39 +43,85 @@ BillingMonth find_billing_month(UnixTime time, unsigned reset_day) {
 
 }  // namespace
 
-Task<> TrafficMeter::start_metering() {
-  const std::string value = (co_await state_.load_value(kValueName)).value_or("");
-  if (value.size() == 2 * sizeof(uint64_t)) {
-    count_time_ = UnixTime(std::chrono::seconds(decode_big_endian<uint64_t>(value.data())));
-    used_bytes_ = decode_big_endian<uint64_t>(&value[sizeof(uint64_t)]);
+Task<Result<std::vector<TrafficMeter::Count>>> TrafficMeter::load_counts(std::string name) {
+  const Result<std::string> value = co_await state_.load_value(std::move(name));
+  if (!value && value.error().code != ErrorCode::kNotFound && config_.monthly_traffic_limit) {
+    co_return make_error(value.error().code,
+                         "{}; monthly_traffic_limit needs this file, or delete it to count from 0",
+                         value.error().message);
+  }
+  std::vector<Count> counts;
+  for (size_t offset = 0; value && offset + kCountSize <= value->size(); offset += kCountSize) {
+    const char* bytes = value->data() + offset;
+    counts.push_back({UnixTime(std::chrono::seconds(decode_big_endian<uint64_t>(bytes))),
+                      decode_big_endian<uint64_t>(bytes + sizeof(uint64_t))});
+  }
+  co_return counts;
+}
+
+Task<Result<>> TrafficMeter::save_counts(std::string name, const std::vector<Count>& counts) {
+  std::string value;
+  for (const Count& count : counts) {
+    value += encode_big_endian(static_cast<uint64_t>(to_unix_seconds(count.time)));
+    value += encode_big_endian(count.byte_count);
+  }
+  return state_.save_value(std::move(name), std::move(value));
+}
+
+Task<Result<>> TrafficMeter::start_metering() {
+  CO_ASSIGN_OR_RETURN(left_months_, co_await load_counts(kLeftMonthsName));
+  CO_ASSIGN_OR_RETURN(const auto counts, co_await load_counts(kValueName));
+  if (!counts.empty()) {
+    count_time_ = counts.front().time;
+    used_bytes_ = counts.front().byte_count;
   }
   update_count();
   apply_rates();
   tasks_.spawn(run_updates());
   tasks_.spawn(run_saves());
+  co_return {};
 }
 
 Task<Result<>> TrafficMeter::save_count() {
   update_count();
-  unsaved_bytes_ = 0;
-  const auto time_s = static_cast<uint64_t>(to_unix_seconds(count_time_));
-  return state_.save_value(kValueName, encode_big_endian(time_s) + encode_big_endian(used_bytes_));
+  const uint64_t saved_bytes = unsaved_bytes_;
+  const std::vector<Count> current{{count_time_, used_bytes_}};
+  if (!left_months_.empty())
+    CO_RETURN_IF_ERROR(co_await save_counts(kLeftMonthsName, left_months_));
+  CO_RETURN_IF_ERROR(co_await save_counts(kValueName, current));
+  unsaved_bytes_ -= std::min(unsaved_bytes_, saved_bytes);
+  co_return {};
 }
 
 bool TrafficMeter::is_pacing() const {
   return config_.monthly_traffic_limit && get_surplus(kDownloadReserveShare) < kGiB;
 }
 
+void TrafficMeter::change_month(UnixTime now) {
+  const Count left{count_time_, used_bytes_};
+  // A machine without a clock battery starts in the past, which must not reset the count.
+  if (now > count_time_) used_bytes_ = 0;
+  const BillingMonth month = find_billing_month(now, config_.traffic_reset_day);
+  const auto known = std::ranges::find_if(
+      left_months_, [&](const Count& count) { return month.contains(count.time); });
+  if (known != left_months_.end()) {
+    // A clock that was ahead leaves a count with a later time, or of a month that begins only now.
+    const bool is_rollover = now > count_time_ && now - count_time_ <= kSpendingDuration;
+    if (!is_rollover && known->time <= now + kMaxClockDrift) used_bytes_ = known->byte_count;
+    left_months_.erase(known);
+  }
+  if (left.byte_count > 0) left_months_.push_back(left);
+  if (left_months_.size() > kMaxLeftMonthCount) left_months_.erase(left_months_.begin());
+}
+
 void TrafficMeter::update_count() {
-  // A machine without a clock battery starts in the past, which must not reset the count. A count
-  // from a clock that was far ahead would never be reset, so its time yields after an hour of
-  // uptime.
   const UnixTime now = loop_.get_unix_time();
-  if (now >= find_billing_month(count_time_, config_.traffic_reset_day).end) used_bytes_ = 0;
-  count_time_ = loop_.get_time() - start_time_ < 1h ? std::max(count_time_, now) : now;
+  if (!find_billing_month(count_time_, config_.traffic_reset_day).contains(now)) change_month(now);
+  count_time_ = now;
   const uint64_t previous_bytes = std::exchange(process_bytes_, hooks_.count_bytes());
   const uint64_t added_bytes = (process_bytes_ - previous_bytes) * (100 + kOverheadPercent) / 100;
   used_bytes_ += added_bytes;
+  for (Count& count : left_months_) count.byte_count += added_bytes;
   unsaved_bytes_ += added_bytes;
 }
 

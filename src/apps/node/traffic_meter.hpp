@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <vector>
 
 #include "apps/node/settings.hpp"
 #include "core/task_scope.hpp"
@@ -30,8 +31,8 @@ class TrafficMeter {
   TrafficMeter(EventLoop& loop, const NodeConfig& config, StateStore& state, Hooks hooks)
       : loop_(loop), config_(config), state_(state), hooks_(std::move(hooks)), tasks_(loop) {}
 
-  // Returns once the saved count applies.
-  Task<> start_metering();
+  // Returns once the saved count applies. With a monthly limit, fails if that is unreadable.
+  Task<Result<>> start_metering();
   Task<Result<>> save_count();
 
   // Includes an allowance for packet headers.
@@ -40,7 +41,15 @@ class TrafficMeter {
   bool is_pacing() const;
 
  private:
+  struct Count {
+    UnixTime time;
+    uint64_t byte_count = 0;
+  };
+
+  Task<Result<std::vector<Count>>> load_counts(std::string name);
+  Task<Result<>> save_counts(std::string name, const std::vector<Count>& counts);
   void update_count();
+  void change_month(UnixTime now);
   void apply_rates() const;
   // Returns the bytes above `reserve_share` of the limit's share of the remaining time.
   double get_surplus(double reserve_share) const;
@@ -51,10 +60,12 @@ class TrafficMeter {
   const NodeConfig& config_;
   StateStore& state_;
   Hooks hooks_;
-  TimePoint start_time_ = loop_.get_time();
   // The latest time at which `used_bytes_` was updated.
   UnixTime count_time_;
   uint64_t used_bytes_ = 0;
+  // The months that the wall clock has left, with the time of that. A wrong clock returns to one,
+  // so their counts continue to rise.
+  std::vector<Count> left_months_;
   uint64_t process_bytes_ = 0;
   uint64_t unsaved_bytes_ = 0;
   TaskScope tasks_;

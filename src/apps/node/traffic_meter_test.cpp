@@ -15,12 +15,14 @@ class TrafficMeterTest : public testing::Test, StateStore {
  protected:
   void SetUp() override { restart_node(); }
 
-  void restart_node() {
+  void restart_node() { ASSERT_TRUE(try_restart_node()); }
+
+  Result<> try_restart_node() {
     process_bytes = 0;
     meter.emplace(loop, config, static_cast<StateStore&>(*this),
                   TrafficMeter::Hooks{[this] { return process_bytes; },
                                       [this](TrafficRates new_rates) { rates = new_rates; }});
-    loop.run_task(meter->start_metering());
+    return loop.run_task(meter->start_metering());
   }
 
   // Transfers all that the rates and `demand` allow, and returns the number of bytes.
@@ -35,15 +37,15 @@ class TrafficMeterTest : public testing::Test, StateStore {
     return process_bytes - initial_bytes;
   }
 
-  Task<Result<std::string>> load_value(std::string /*name*/) override { co_return saved_value; }
-  Task<Result<>> save_value(std::string /*name*/, std::string value) override {
-    saved_value = value;
+  Task<Result<std::string>> load_value(std::string name) override { co_return saved_values[name]; }
+  Task<Result<>> save_value(std::string name, std::string value) override {
+    saved_values[name] = value;
     co_return {};
   }
 
   VirtualLoop loop;
   NodeConfig config{.monthly_traffic_limit = kLimit, .traffic_reset_day = 15};
-  std::string saved_value;
+  std::map<std::string, Result<std::string>> saved_values;
   uint64_t process_bytes = 0;
   TrafficRates rates;
   std::optional<TrafficMeter> meter;
@@ -79,6 +81,31 @@ TEST_F(TrafficMeterTest, ALimitThatIsSetLaterCountsTheEarlierTraffic) {
   config.monthly_traffic_limit = kLimit;
   restart_node();
   EXPECT_LT(transfer_for(1h), 10 * kMiB);
+}
+
+TEST_F(TrafficMeterTest, TheCountSurvivesAWrongClockAndStillEndsWithItsMonth) {
+  transfer_for(2h, {kMiB, kMiB});
+  for (const bool should_restart : {false, true}) {
+    for (const int day_count : {31, 35, -35, 4000, -20000}) {
+      const uint64_t initial_bytes = meter->get_used_bytes();
+      loop.step_unix_time(day_count * 24h);
+      const uint64_t added_bytes = transfer_for(2h, {kKiB, kKiB});
+      ASSERT_TRUE(loop.run_task(meter->save_count()));
+      loop.step_unix_time(-day_count * 24h);
+      if (should_restart) restart_node();
+      transfer_for(1min, {});
+      EXPECT_EQ(meter->get_used_bytes(), initial_bytes + added_bytes * 11 / 10) << day_count;
+    }
+  }
+  transfer_for(31 * 24h, {});
+  EXPECT_EQ(meter->get_used_bytes(), 0);
+}
+
+TEST_F(TrafficMeterTest, AReadErrorDoesNotResetTheCountOfALimit) {
+  saved_values["traffic"] = make_error(ErrorCode::kIoError, "input/output error");
+  EXPECT_FALSE(try_restart_node());
+  config.monthly_traffic_limit.reset();
+  EXPECT_TRUE(try_restart_node());
 }
 
 TEST_F(TrafficMeterTest, KeepsTheRateSettings) {

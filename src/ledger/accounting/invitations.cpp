@@ -7,7 +7,6 @@
 namespace larkspur::accounting {
 namespace {
 
-constexpr size_t kTokenEntropySize = 16;
 constexpr size_t kIdDigitCount = 32;
 
 Result<> validate_request(const wire::CreateInvitationsRequest& request) {
@@ -39,7 +38,7 @@ Result<> validate_request(const wire::CreateInvitationsRequest& request) {
 }  // namespace
 
 std::string generate_invitation_token(Random& random) {
-  return std::string(kTokenPrefix) + encode_hex(random.generate_bytes(kTokenEntropySize));
+  return std::string(kTokenPrefix) + encode_hex(random.generate_bytes(kInvitationTokenEntropySize));
 }
 
 std::string compute_invitation_id(std::string_view token) {

@@ -4,11 +4,12 @@
 
 #include "core/random.hpp"
 #include "ledger/accounting/schema.hpp"
+#include "protocol/invitation_token.hpp"
 #include "wire/admin.pb.h"
 
 namespace larkspur::accounting {
 
-inline constexpr std::string_view kTokenPrefix = "lsi_";
+inline constexpr std::string_view kTokenPrefix = kInvitationTokenPrefix;
 inline constexpr Duration kDefaultInvitationLifetime = 30 * 24h;
 
 std::string generate_invitation_token(Random& random);

@@ -6,15 +6,12 @@ its disk is unmounted, as after a reboot without that disk. In the control the d
 
 import subprocess
 
-import pytest
-
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.ledger import LedgerNetwork
 from harness.node_process import NodeProcess
 from harness.programs import build_command, run_json_command
 
 
-@pytest.mark.known_bug
 def test_doctor_reports_another_node(directory, stack):
     network = LedgerNetwork(directory, stack, 1, {})
     network.start_ledgers()

@@ -10,8 +10,6 @@ import struct
 import subprocess
 import time
 
-import pytest
-
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.ledger import LedgerNetwork
 from harness.programs import wait_until
@@ -24,7 +22,6 @@ def encode_state_file(version: int, value: bytes) -> bytes:
     return hashlib.sha256(content).digest() + content
 
 
-@pytest.mark.known_bug
 def test_newer_state_files_ignored(directory, stack):
     network = LedgerNetwork(directory, stack, 1, {})
     network.start_ledgers()

@@ -2,14 +2,11 @@
 
 import subprocess
 
-import pytest
-
 from harness.devnet import run_devnet
 from harness.fault_test import assert_no_bug
 from harness.node_process import prepare_extra_node
 
 
-@pytest.mark.known_bug
 def test_node_pasted_token(stack, directory):
     devnet = stack.enter_context(run_devnet(directory / "network", 3))
     for name, template in {"nbsp": "{}\u00a0", "period": "{}.", "truncated": "{:.35}"}.items():

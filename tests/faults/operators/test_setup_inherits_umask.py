@@ -2,13 +2,10 @@
 In the control the umask is 022.
 """
 
-import pytest
-
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.service_host import create_service_host
 
 
-@pytest.mark.known_bug
 def test_setup_inherits_umask(directory):
     with create_service_host(directory) as run_setup:
         umask = 0o022 if IS_CONTROL else 0o027

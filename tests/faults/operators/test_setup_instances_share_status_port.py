@@ -2,13 +2,10 @@
 and cannot start. In the control the first instance has the default port.
 """
 
-import pytest
-
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.service_host import create_service_host
 
 
-@pytest.mark.known_bug
 def test_setup_instances_share_status_port(directory):
     with create_service_host(directory) as run_setup:
         options = () if IS_CONTROL else ("--listen", "0.0.0.0:7500")

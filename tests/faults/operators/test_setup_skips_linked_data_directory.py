@@ -2,13 +2,10 @@
 service cannot start. In the control it names the link's target.
 """
 
-import pytest
-
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.service_host import create_service_host
 
 
-@pytest.mark.known_bug
 def test_setup_skips_linked_data_directory(directory):
     with create_service_host(directory) as run_setup:
         (directory / "disk").mkdir()
