@@ -92,16 +92,7 @@ Task<Result<ChunkProbe>> Prober::probe_chunk(ChunkAddress address,
         continue;
       }
     }
-    // An error counts against its node only if it repeats after a successful lookup, because an
-    // outage of the client's own link causes the same errors.
-    bool is_confirmed = true;
-    for (const auto& [id, error] : round.errors) {
-      if (previous_errors.contains(id)) {
-        health_.update_health(id).record_error({ErrorCode::kTimeout, error.message},
-                                               context_.loop.get_time());
-      }
-      is_confirmed &= is_failing(id);
-    }
+    const bool is_confirmed = confirm_errors(round, previous_errors);
     const size_t holder_count = round.probe.holders.size();
     if (round.errors.empty() || (is_confirmed && holder_count > 0) ||
         holder_count >= context_.get_parameters().group_size) {
@@ -117,6 +108,20 @@ Task<Result<ChunkProbe>> Prober::probe_chunk(ChunkAddress address,
     previous_errors = std::move(round.errors);
     CO_RETURN_IF_ERROR(co_await wait_before_retry(context_, retry, std::move(error)));
   }
+}
+
+// An error counts against its node only if it repeats after a successful lookup, because an outage
+// of the client's own link causes the same errors.
+bool Prober::confirm_errors(const Round& round, const std::map<NodeId, Error>& previous_errors) {
+  bool is_confirmed = true;
+  for (const auto& [id, error] : round.errors) {
+    if (previous_errors.contains(id)) {
+      health_.update_health(id).record_error({ErrorCode::kTimeout, error.message},
+                                             context_.loop.get_time());
+    }
+    is_confirmed &= is_failing(id);
+  }
+  return is_confirmed;
 }
 
 Task<Result<>> Prober::run_round(Round& round) {

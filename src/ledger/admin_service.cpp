@@ -79,6 +79,10 @@ AdminService::AdminService(const Context& context, RpcServer& server, NodeRegist
 
 Task<Result<wire::RevokeNodeResponse>> AdminService::revoke_node(
     const wire::RevokeNodeRequest& request, IncomingRequest& /*incoming*/) {
+  CO_ASSIGN_OR_RETURN(const auto id, parse_id<NodeId>(request.node_id(), "node_id"));
+  const Semaphore::Permit lock = co_await revocation_mutex_.acquire();
+  if (!request.is_forced()) CO_RETURN_IF_ERROR(co_await last_copies_.check_node(id));
+  last_copies_.cancel_check();
   CO_ASSIGN_OR_RETURN(const auto response,
                       co_await context_.write_books(accounting::revoke_node, request));
   CO_RETURN_IF_ERROR(co_await registry_.load_revocations());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "ledger/census.hpp"
+#include "ledger/last_copy_check.hpp"
 #include "ledger/payment_recovery.hpp"
 #include "rpc/admin_rpc.hpp"
 
@@ -38,6 +39,8 @@ class AdminService {
   const Context& context_;
   NodeRegistry& registry_;
   Census& census_;
+  Semaphore revocation_mutex_{context_.loop, 1};
+  LastCopyCheck last_copies_{context_, registry_, census_};
   PaymentRecovery& recovery_;
 };
 

@@ -23,6 +23,7 @@ InspectionService::InspectionService(NetworkContext context, const Membership& m
   server.add_method(this, &InspectionService::find_stored_chunks);
   server.add_method(this, &InspectionService::get_usage);
   server.add_method(this, &InspectionService::list_proofs);
+  server.add_method(this, &InspectionService::list_stored_chunks);
 }
 
 Task<Result<wire::GetUsageResponse>> InspectionService::get_usage(
@@ -72,6 +73,17 @@ Task<Result<wire::FindStoredChunksResponse>> InspectionService::find_stored_chun
   CO_ASSIGN_OR_RETURN(const auto summaries, co_await store_.summarize_ranges(std::move(ranges)));
   wire::FindStoredChunksResponse response;
   for (const RangeSummary& summary : summaries) response.add_is_stored(summary.chunk_count > 0);
+  co_return response;
+}
+
+Task<Result<wire::ListStoredChunksResponse>> InspectionService::list_stored_chunks(
+    const wire::ListStoredChunksRequest& request, IncomingRequest& incoming) {
+  CO_RETURN_IF_ERROR(check_caller(incoming));
+  const auto after = ChunkAddress::from_bytes(request.after_address());
+  CO_ASSIGN_OR_RETURN(const auto entries,
+                      co_await store_.list_chunks({}, after, kMaxInspectionBatchSize));
+  wire::ListStoredChunksResponse response;
+  for (const ChunkEntry& entry : entries) response.add_addresses(entry.address.to_bytes());
   co_return response;
 }
 

@@ -20,6 +20,8 @@ class InspectionService {
                                                  IncomingRequest& incoming);
   Task<Result<wire::FindStoredChunksResponse>> find_stored_chunks(
       const wire::FindStoredChunksRequest& request, IncomingRequest& incoming);
+  Task<Result<wire::ListStoredChunksResponse>> list_stored_chunks(
+      const wire::ListStoredChunksRequest& request, IncomingRequest& incoming);
   Task<Result<wire::ListProofsResponse>> list_proofs(const wire::ListProofsRequest& request,
                                                      IncomingRequest& incoming);
   // Loads `certificate_`, and replaces it durably if `offered` has a higher sequence.

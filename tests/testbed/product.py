@@ -66,7 +66,7 @@ class LedgerCommands:
         return self._build("deposit", account, amount, "--reference", reference, "--json")
 
     def revoke_node(self, node_id: str) -> Command:
-        return self._build("revoke-node", node_id, "--json")
+        return self._build("revoke-node", node_id, "--force", "--json")
 
     def check(self) -> Command:
         return self._build("check", "--json")

@@ -23,6 +23,7 @@ struct InviteOptions {
 struct NodeOptions {
   NodeId id;
   std::string account;
+  bool is_forced = false;
 };
 
 struct RevokeOptions {
@@ -115,6 +116,7 @@ Result<CommandOutput> run_nodes(const AdminOptions& admin, const NoOptions& /*op
 
 Result<CommandOutput> run_revoke_node(const AdminOptions& admin, const NodeOptions& options) {
   wire::RevokeNodeRequest request;
+  request.set_is_forced(options.is_forced);
   request.set_node_id(options.id.to_bytes());
   ASSIGN_OR_RETURN(const auto response, call_ledger(admin, request));
   return make_record_output(
@@ -171,8 +173,10 @@ void add_node_commands(CommandLine& command_line) {
   command_line.add_command("nodes",
                            "List the registered nodes with their states, audits and earnings",
                            "--json", run_nodes);
-  add_node_argument(command_line.add_command(
+  const auto [revoke_node, revocation] = add_node_argument(command_line.add_command(
       "revoke-node", "Exclude a node from the network, permanently", "9a41...", run_revoke_node));
+  revoke_node.add_flag("--force", revocation.is_forced,
+                       "Do not check whether the node has the only copy of a chunk");
   const auto [command, options] = add_node_argument(command_line.add_command(
       "set-payout-account", "Credit a node's future earnings to another account", "9a41... 3b6a...",
       run_set_payout_account));

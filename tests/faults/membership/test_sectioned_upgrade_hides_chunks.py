@@ -5,8 +5,6 @@ The nodes' download limit stands for large stores. In the control, section_depth
 
 import time
 
-import pytest
-
 from harness.administration import select_released_programs, stop_for_upgrade
 from harness.devnet import Client
 from harness.fault_network import BALANCE, FaultNetwork
@@ -17,7 +15,6 @@ NODE_COUNT = 170
 OBSERVATION_DURATION_S = 150
 
 
-@pytest.mark.known_bug
 def test_sectioned_upgrade_hides_chunks(stack, directory):
     select_released_programs()
     network = FaultNetwork(directory, stack, [f"127.9.{i}.1" for i in range(NODE_COUNT + 1)])

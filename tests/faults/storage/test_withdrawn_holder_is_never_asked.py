@@ -20,7 +20,6 @@ from harness.programs import wait_until
 from harness.selected_chunks import upload_selected_chunks
 
 
-@pytest.mark.known_bug
 @pytest.mark.parametrize("fault", ["unmount", "leave"])
 def test_withdrawn_holder_is_never_asked(directory, fault):
     cluster = Cluster(directory)
