@@ -278,15 +278,20 @@ ReplicationStatus Replicator::get_status() const {
       .is_leaving = is_leaving,
       .is_safe_to_switch_off = verdict_age.has_value(),
       .leave_verdict_age = verdict_age,
-      .is_leave_blocked = parts.departure && parts.departure->lacks_holders(),
+      .is_leave_blocked = parts.departure && parts.departure->is_blocked(),
       .is_handing_off = !parts.handoff.is_complete(),
       .owed_bytes = parts.space.get_owed_usage().stored_bytes,
       .counters = parts.counters,
   };
+  const StoreUsage usage = parts.store.get_usage();
+  status.counters.corrupt_chunk_count += usage.lost_chunk_count;
   if (parts.departure) {
     status.state_reason = parts.departure->describe_progress();
   } else if (const Result<> space = check_free_space(); !space && status.state_reason.empty()) {
     status.state_reason = "too full to quote: " + space.error().message;
+  } else if (usage.unreadable_segment_count > 0 && status.state_reason.empty()) {
+    status.state_reason = fmt::format("{} segment files have read errors; check the disk",
+                                      usage.unreadable_segment_count);
   }
   return status;
 }

@@ -56,6 +56,9 @@ struct StoreUsage {
   uint64_t capacity_bytes = 0;
   // Rises whenever the store has lost or found chunks that no operation has named.
   uint64_t recovery_count = 0;
+  uint64_t lost_chunk_count = 0;  // In those events.
+  // These files could not be scanned yet, and may have chunks that the store does not list.
+  uint64_t unreadable_segment_count = 0;
 };
 
 // A node's chunks. It verifies no payment proof. A chunk is visible to every method only once it

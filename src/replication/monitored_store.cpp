@@ -8,6 +8,9 @@ namespace larkspur::replication {
 namespace {
 
 constexpr Duration kSuspicionDelay = 3s;
+// A disk without writes is probed at this interval.
+constexpr Duration kIdleProbeInterval = 20s;
+static_assert(kIdleProbeInterval + MonitoredStore::kTimeout < 1min);
 constexpr int kMaxFailedWriteCount = 3;
 constexpr Duration kProbeInterval = 10s;
 constexpr int kMaxRequiredProbeCount = 360;
@@ -16,6 +19,12 @@ constexpr Duration kTickInterval = 1s;
 constexpr Duration kMaxTickDelay = 500ms;
 // Bounds the time for which a lack of CPU time can hide a stalled disk.
 constexpr int kMaxTickCount = 180;
+
+template <typename T>
+bool is_read_failure(const Result<T>& result) {
+  return !result && (result.error().code == ErrorCode::kIoError ||
+                     result.error().code == ErrorCode::kCorruptData);
+}
 
 }  // namespace
 
@@ -45,6 +54,7 @@ Task<Result<T>> MonitoredStore::run_operation(Task<Result<T>> operation) {
 template <typename T>
 Task<Result<T>> MonitoredStore::run_read(ChunkAddress address, Task<Result<T>> read) {
   Result<T> result = co_await run_operation(std::move(read));
+  verifies_writes_ |= is_read_failure(result);
   if (!result && result.error().code == ErrorCode::kCorruptData) listeners_.on_corruption(address);
   if (!result && result.error().code == ErrorCode::kIoError && !failure_) {
     listeners_.on_read_error(address);
@@ -52,9 +62,25 @@ Task<Result<T>> MonitoredStore::run_read(ChunkAddress address, Task<Result<T>> r
   co_return result;
 }
 
+Task<Result<>> MonitoredStore::put_and_verify(ChunkAddress address, StoredChunk chunk) {
+  CO_RETURN_IF_ERROR(co_await store_.put_chunk(address, chunk));
+  const Result<StoredChunk> stored = co_await store_.get_chunk(address);
+  verifies_writes_ = is_read_failure(stored);
+  unreadable_write_.reset();
+  if (!verifies_writes_) co_return {};
+  unreadable_write_.emplace(address, std::move(chunk));
+  co_return make_error(ErrorCode::kIoError, "cannot read what was just written: {}",
+                       stored.error().message);
+}
+
 Task<Result<>> MonitoredStore::put_chunk(ChunkAddress address, StoredChunk chunk) {
-  Result<> result = co_await run_operation(store_.put_chunk(address, std::move(chunk)));
-  if (result) failed_write_count_ = 0;
+  Task<Result<>> write = verifies_writes_ ? put_and_verify(address, std::move(chunk))
+                                          : store_.put_chunk(address, std::move(chunk));
+  Result<> result = co_await run_operation(std::move(write));
+  if (result) {
+    failed_write_count_ = 0;
+    schedule_idle_probe();
+  }
   // A timeout is left to the probe, which waits behind the same writes.
   if (is_disk_fault(result) && result.error().code != ErrorCode::kTimeout) ++failed_write_count_;
   listeners_.on_write();
@@ -112,6 +138,13 @@ Task<Result<>> MonitoredStore::wait_for_stall() {
                        (loop_.get_time() - start_time) / 1s);
 }
 
+void MonitoredStore::schedule_idle_probe() {
+  idle_timer_.schedule(kIdleProbeInterval, [this] {
+    start_diagnosis();
+    schedule_idle_probe();
+  });
+}
+
 void MonitoredStore::start_diagnosis() {
   if (tasks_.get_task_count() == 0) tasks_.spawn(diagnose_disk());
 }
@@ -119,17 +152,23 @@ void MonitoredStore::start_diagnosis() {
 Task<> MonitoredStore::diagnose_disk() {
   const Result<> probe = co_await probe_disk();
   if (!is_disk_fault(probe) && failed_write_count_ < kMaxFailedWriteCount) co_return;
-  failure_ =
-      probe ? fmt::format("{} writes in a row failed", failed_write_count_) : probe.error().message;
+  failure_ = probe ? fmt::format("{} writes in a row {}", failed_write_count_,
+                                 unreadable_write_ ? "could not be read back" : "failed")
+                   : probe.error().message;
   spdlog::error("the disk failed, withdrawing all positions: {}", *failure_);
   listeners_.on_health_change();
 
-  for (int success_count = 0; success_count < required_probe_count_;) {
-    co_await sleep_for(loop_, kProbeInterval);
-    success_count = is_disk_fault(co_await probe_disk()) ? 0 : success_count + 1;
+  for (bool has_recovered = false; !has_recovered;) {
+    for (int success_count = 0; success_count < required_probe_count_;) {
+      co_await sleep_for(loop_, kProbeInterval);
+      success_count = is_disk_fault(co_await probe_disk()) ? 0 : success_count + 1;
+    }
+    // A disk that fails repeatedly stays out longer each time.
+    required_probe_count_ = std::min(2 * required_probe_count_, kMaxRequiredProbeCount);
+    has_recovered =
+        !unreadable_write_ || !is_disk_fault(co_await run_operation(put_and_verify(
+                                  unreadable_write_->first, unreadable_write_->second)));
   }
-  // A disk that fails repeatedly stays out longer each time.
-  required_probe_count_ = std::min(2 * required_probe_count_, kMaxRequiredProbeCount);
   failed_write_count_ = 0;
   failure_.reset();
   spdlog::info("the disk works again");

@@ -22,7 +22,13 @@ class MonitoredStore final : public ChunkStore {
   };
 
   MonitoredStore(EventLoop& loop, ChunkStore& store, Listeners listeners)
-      : loop_(loop), store_(store), listeners_(std::move(listeners)), tasks_(loop) {}
+      : loop_(loop),
+        store_(store),
+        listeners_(std::move(listeners)),
+        idle_timer_(loop),
+        tasks_(loop) {
+    schedule_idle_probe();
+  }
 
   Task<Result<>> put_chunk(ChunkAddress address, StoredChunk chunk) override;
   Task<Result<StoredChunk>> get_chunk(ChunkAddress address) override;
@@ -52,6 +58,9 @@ class MonitoredStore final : public ChunkStore {
   bool is_disk_fault(const Result<T>& result) const;
   // Returns the error of a probe that is still running.
   Task<Result<>> wait_for_stall();
+  // Writes the chunk, and fails with kIoError unless it can then be read.
+  Task<Result<>> put_and_verify(ChunkAddress address, StoredChunk chunk);
+  void schedule_idle_probe();
   void start_diagnosis();
   Task<> diagnose_disk();
 
@@ -61,6 +70,11 @@ class MonitoredStore final : public ChunkStore {
   std::optional<std::string> failure_;
   int failed_write_count_ = 0;  // Since the last successful write.
   int required_probe_count_ = 3;
+  // After a failed read, writes are read back until one is intact.
+  bool verifies_writes_ = false;
+  // The last chunk that was not. A probe would not show that fault.
+  std::optional<std::pair<ChunkAddress, StoredChunk>> unreadable_write_;
+  Timer idle_timer_;
   TaskScope tasks_;
 };
 

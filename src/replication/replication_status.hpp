@@ -40,7 +40,7 @@ struct ReplicationStatus {
   // The node is leaving, and the other holders have proved each of its chunks.
   bool is_safe_to_switch_off = false;
   std::optional<Duration> leave_verdict_age;  // Since the start of the last check of that.
-  bool is_leave_blocked = false;              // The other nodes are too few for that.
+  bool is_leave_blocked = false;              // See Departure::is_blocked.
   // It has chunks that no peer can fetch from it and that their members have not confirmed.
   bool is_handing_off = false;
   uint64_t owed_bytes = 0;  // The stored bytes of its own share, which set its price.

@@ -273,5 +273,25 @@ TEST(FailingDisk, AStalledDiskWithdrawsAndASlowOneDoesNot) {
   EXPECT_EQ(stalled.get_record()->active_mask, 0);
 }
 
+TEST(FailingDisk, OneThatCannotReadItsWritesStaysWithdrawn) {
+  TestNetwork network(10);
+  network.seed_chunks(100);
+  Machine& machine = network.nodes[5];
+  machine.host.disk.has_unreadable_writes = true;
+  for (auto& [address, replica] : machine.get_replicas()) replica.is_unreadable = true;
+  network.world.run_for(1min);
+  EXPECT_FALSE(network.wait_until([&] { return machine.get_record()->has_positions(); }, 5min));
+  machine.host.disk.has_unreadable_writes = false;
+  EXPECT_TRUE(network.wait_until_active(10min));
+}
+
+TEST(FailingDisk, OneWhoseSyncsHangWithdrawsWithinAMinuteWithoutAnyUpload) {
+  TestNetwork network(7);
+  Machine& machine = network.nodes[5];
+  machine.host.disk.sync_latency = 10min;
+  network.world.run_for(55s);
+  EXPECT_EQ(machine.get_record()->active_mask, 0);
+}
+
 }  // namespace
 }  // namespace larkspur::replication

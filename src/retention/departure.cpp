@@ -26,6 +26,14 @@ Departure::Departure(replication::ReplicationContext context, ChunkStore& store,
 }
 
 std::optional<Duration> Departure::get_verdict_age() const {
+  return store_.get_usage().unreadable_segment_count > 0 ? std::nullopt : get_confirmation_age();
+}
+
+bool Departure::is_blocked() const {
+  return lacks_holders() || (get_confirmation_age() && !get_verdict_age());
+}
+
+std::optional<Duration> Departure::get_confirmation_age() const {
   const auto age = verdict_age_.transform(&Stopwatch::get_elapsed_time);
   return age > kVerdictLifetime || store_.get_usage().recovery_count != recovery_count_
              ? std::nullopt
@@ -34,6 +42,12 @@ std::optional<Duration> Departure::get_verdict_age() const {
 
 std::string Departure::describe_progress() const {
   if (get_verdict_age()) return "all chunks are handed off: it is safe to switch off";
+  if (get_confirmation_age()) {
+    return fmt::format(
+        "the readable chunks are handed off, but {} segment files have read errors and may hold "
+        "others; check the disk, and keep the data directory",
+        store_.get_usage().unreadable_segment_count);
+  }
   if (lacks_holders()) {
     return fmt::format(
         "cannot hand chunks off: that takes active nodes in {} other failure domains, and there "

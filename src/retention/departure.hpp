@@ -26,8 +26,8 @@ class Departure {
   // Returns the time since the start of the check on which the verdict rests, or nothing while it
   // is not safe to switch off.
   std::optional<Duration> get_verdict_age() const;
-  // Returns whether the other nodes are too few to prove a chunk.
-  bool lacks_holders() const { return holder_count_ < context_.get_parameters().group_size; }
+  // Returns whether the other nodes are too few, or all that remains is unreadable segments.
+  bool is_blocked() const;
   // Describes the progress, for the operator.
   std::string describe_progress() const;
 
@@ -38,6 +38,9 @@ class Departure {
     std::optional<ChunkAddress> last;
   };
 
+  bool lacks_holders() const { return holder_count_ < context_.get_parameters().group_size; }
+  // As get_verdict_age, for the chunks that the store lists.
+  std::optional<Duration> get_confirmation_age() const;
   Task<> run_passes();
   // Renews or withdraws the verdict. It sends no chunk before that, which would hide a loss.
   Task<> update_verdict();

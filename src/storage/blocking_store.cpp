@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <map>
 
-#include "storage/recovery.hpp"
-
 namespace larkspur::storage {
 namespace {
 
@@ -33,11 +31,11 @@ Result<std::unique_ptr<BlockingStore>> BlockingStore::open(SegmentStoreOptions o
   ASSIGN_OR_RETURN(auto index, recover_index(options.directory / kIndexFileName, segments));
   auto store =
       std::make_unique<BlockingStore>(std::move(options), std::move(segments), std::move(index));
+  RETURN_IF_ERROR(store->update_segments());
   log_failure(store->index_->remove_hidden_records());
   log_failure(store->collect_garbage());
-  ASSIGN_OR_RETURN(store->segment_sizes_, store->segments_.list_segments());
-  for (const auto& [id, size] : store->segment_sizes_)
-    log_failure(store->segments_.remove_if_empty(id));
+  ASSIGN_OR_RETURN(const auto segment_sizes, store->segments_.list_segments());
+  for (const auto& [id, size] : segment_sizes) log_failure(store->segments_.remove_if_empty(id));
   RETURN_IF_ERROR(store->refresh_capacity());
   return store;
 }
@@ -96,7 +94,10 @@ Result<> BlockingStore::probe_disk() {
                    }));
   if (is_corrupt)
     return make_error(ErrorCode::kIoError, "the chunk index is corrupt, and will be rebuilt");
-  return segments_.probe_disk();
+  Result<> probe = segments_.probe_disk();
+  // The caller compares a lack of space with the capacity.
+  if (!probe && probe.error().code == ErrorCode::kDiskFull) RETURN_IF_ERROR(refresh_capacity());
+  return probe;
 }
 
 Result<> BlockingStore::refresh_capacity() {
@@ -116,7 +117,8 @@ Result<> BlockingStore::maintain_index() {
 StoreUsage BlockingStore::get_usage() const {
   const std::shared_lock lock(index_mutex_);
   if (!index_) return last_usage_;
-  return {index_->get_chunk_count(), index_->get_byte_count(), capacity_bytes_, recovery_count_};
+  return {index_->get_chunk_count(), index_->get_byte_count(), capacity_bytes_,
+          recovery_count_,           lost_chunk_count_,        unreadable_segment_count_};
 }
 
 bool BlockingStore::may_contain(const ChunkAddress& address) const {
@@ -148,13 +150,15 @@ Result<> BlockingStore::rebuild_index() {
 }
 
 Result<> BlockingStore::update_segments() {
-  ASSIGN_OR_RETURN(const bool has_changed, follow_segments(*index_, segments_, segment_sizes_));
-  if (writer_ && segment_sizes_[writer_->get_id()] != writer_->get_size()) writer_.reset();
-  if (has_changed) {
+  ASSIGN_OR_RETURN(const auto change, follower_.update_index(*index_, segments_));
+  if (writer_ && follower_.get_file_size(writer_->get_id()) != writer_->get_size()) writer_.reset();
+  lost_chunk_count_ += change.lost_chunk_count;
+  if (change.lost_chunk_count + change.found_chunk_count > 0) {
     spdlog::warn("segment files were lost or have returned; {} chunks are stored now",
                  index_->get_chunk_count());
     ++recovery_count_;
   }
+  unreadable_segment_count_ = follower_.count_unreadable_segments();
   return {};
 }
 
@@ -190,9 +194,9 @@ Result<> BlockingStore::discard_record(const RecordLocation& location) {
     const auto is_neighbor = [&](const RecordLocation& other) {
       return other.segment_id == location.segment_id && other != location;
     };
-    ASSIGN_OR_RETURN(const bool has_lost_others,
-                     hide_erased_records(*index_, segments_, is_neighbor));
-    if (has_lost_others) ++recovery_count_;
+    ASSIGN_OR_RETURN(const size_t lost_count, hide_erased_records(*index_, segments_, is_neighbor));
+    lost_chunk_count_ += lost_count;
+    if (lost_count > 0) ++recovery_count_;
   }
   Result<> removed = remove_record(location);
   if (!removed && index_->find_record(location.address).value_or(std::nullopt) == location) {

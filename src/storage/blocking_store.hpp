@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "storage/chunk_index.hpp"
+#include "storage/recovery.hpp"
 #include "storage/segment_directory.hpp"
 #include "storage/store_options.hpp"
 
@@ -88,10 +89,12 @@ class BlockingStore {
   StoreUsage last_usage_;
   mutable std::shared_mutex index_mutex_;
   std::atomic<uint64_t> recovery_count_ = 0;
+  std::atomic<uint64_t> lost_chunk_count_ = 0;
+  std::atomic<uint64_t> unreadable_segment_count_ = 0;
   std::atomic<uint64_t> capacity_bytes_ = 0;
   std::mutex write_mutex_;
   std::optional<SegmentWriter> writer_;
-  std::map<SegmentId, uint64_t> segment_sizes_;  // For follow_segments.
+  SegmentFollower follower_;
   // Only the next process tries these again: a bad sector must not delay every write.
   std::vector<RecordLocation> failed_erasures_;
 };

@@ -29,6 +29,12 @@ class OutageTest : public StoreFixture {
     options.sync_segment = sync_file_data;
   }
 
+  void make_unreadable(const File& segment) const {
+    const int write_only = open(segment_path.c_str(), O_WRONLY);
+    dup2(write_only, static_cast<int>(segment.get_handle().get_native_value()));
+    close(write_only);
+  }
+
   const std::vector<NewChunk> chunks = {make_chunk(1), make_chunk(2)};
   const fs::path other_path = directory.get_path() / "other";
   fs::path segment_path;
@@ -72,13 +78,22 @@ TEST_F(OutageTest, PayloadThatRecoveryCannotReadStaysListed) {
 }
 
 TEST_F(OutageTest, HeaderThatRecoveryCannotReadIsScannedAgain) {
-  recover_with_fault([this](const File& segment) {
-    const int write_only = open(segment_path.c_str(), O_WRONLY);
-    dup2(write_only, static_cast<int>(segment.get_handle().get_native_value()));
-    close(write_only);
-  });
+  recover_with_fault([this](const File& segment) { make_unreadable(segment); });
   ASSERT_THAT(list_chunks(), testing::IsEmpty());
   reopen_store();
+  expect_exact_content(chunks);
+}
+
+TEST_F(OutageTest, UnreadableSegmentIsReportedUntilTheRunningStoreHasScannedIt) {
+  const auto is_failing = std::make_shared<bool>(true);
+  recover_with_fault([this, is_failing](const File& segment) {
+    if (*is_failing) make_unreadable(segment);
+  });
+  loop.run_for(25s);
+  EXPECT_EQ(store->get_usage().unreadable_segment_count, 1);
+  *is_failing = false;
+  loop.run_for(25s);
+  EXPECT_EQ(store->get_usage().unreadable_segment_count, 0);
   expect_exact_content(chunks);
 }
 

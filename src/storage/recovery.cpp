@@ -8,6 +8,8 @@ namespace larkspur::storage {
 namespace {
 
 constexpr size_t kRecordsPerTransaction = 8192;
+// A bad sector delays writes, so the updates between two scans of it double up to this number.
+constexpr uint64_t kMaxRetryUpdateCount = 256;
 
 // Indexes the rest of one segment. A read error may be transient, so the indexed size stops before
 // the first one, and the next start scans from there again.
@@ -31,6 +33,8 @@ class SegmentIndexer {
         }));
     return commit_records(file_size_);
   }
+
+  bool has_read_error() const { return has_read_error_; }
 
  private:
   Result<> add_record(const RecordLocation& location) {
@@ -56,7 +60,7 @@ class SegmentIndexer {
       return !listed_copy;
     }
     if (may_grow_) {
-      note_read_error(location.offset, chunk.error());
+      readable_size_ = std::min(readable_size_, location.offset);
       return false;
     }
     spdlog::warn("discarding a copy of chunk {}: {}", location.address.to_hex(),
@@ -68,6 +72,7 @@ class SegmentIndexer {
   void note_read_error(uint64_t offset, const Error& error) {
     spdlog::warn("offset {}: {}", offset, error.message);
     readable_size_ = std::min(readable_size_, offset);
+    has_read_error_ = true;
   }
 
   Result<> commit_records(uint64_t scanned_size) {
@@ -81,6 +86,7 @@ class SegmentIndexer {
   uint64_t file_size_;
   uint64_t readable_size_;
   bool may_grow_;  // Another program may be restoring the file, so a torn record is not erased.
+  bool has_read_error_ = false;
   std::vector<RecordLocation> garbage_;
   std::vector<RecordLocation> locations_;
 };
@@ -140,32 +146,40 @@ Result<std::unique_ptr<ChunkIndex>> recover_index(const std::filesystem::path& i
   return memory_index;
 }
 
-Result<bool> follow_segments(ChunkIndex& index, const SegmentDirectory& segments,
-                             std::map<SegmentId, uint64_t>& file_sizes) {
-  ASSIGN_OR_RETURN(auto current_sizes, segments.list_segments());
+Result<SegmentFollower::Change> SegmentFollower::update_index(ChunkIndex& index,
+                                                              const SegmentDirectory& segments) {
+  ASSIGN_OR_RETURN(auto file_sizes, segments.list_segments());
   const uint64_t previous_count = index.get_chunk_count();
-  ASSIGN_OR_RETURN(auto indexed_sizes, index.retain_segments(current_sizes));
+  ASSIGN_OR_RETURN(auto indexed_sizes, index.retain_segments(file_sizes));
   const uint64_t retained_count = index.get_chunk_count();
-  for (auto& [id, file_size] : current_sizes) {
-    if (indexed_sizes[id] == file_size || file_sizes[id] == file_size) continue;
-    const Result<> indexed =
-        SegmentIndexer(index, segments, id, file_size, true).index_from(indexed_sizes[id]);
-    if (indexed) continue;
-    spdlog::warn("cannot index segment {:016x}: {}", std::to_underlying(id),
-                 indexed.error().message);
-    file_size = 0;  // The next call tries again.
+  auto update_counts = std::exchange(unreadable_update_counts_, {});
+  for (const auto& [id, file_size] : file_sizes) {
+    const uint64_t count = update_counts[id];
+    const bool has_same_size = file_sizes_[id] == file_size;
+    if (indexed_sizes[id] == file_size || (has_same_size && count == 0)) continue;
+    if (!has_same_size || std::has_single_bit(count) || count % kMaxRetryUpdateCount == 0) {
+      SegmentIndexer indexer(index, segments, id, file_size, true);
+      const Result<> indexed = indexer.index_from(indexed_sizes[id]);
+      if (indexed && !indexer.has_read_error()) continue;
+      if (!indexed)
+        spdlog::warn("cannot index segment {:016x}: {}", std::to_underlying(id),
+                     indexed.error().message);
+    }
+    unreadable_update_counts_[id] = count + 1;
   }
-  file_sizes = std::move(current_sizes);
-  return retained_count != previous_count || retained_count != index.get_chunk_count();
+  file_sizes_ = std::move(file_sizes);
+  const uint64_t chunk_count = index.get_chunk_count();
+  return Change{previous_count - std::min(previous_count, chunk_count),
+                chunk_count - retained_count};
 }
 
-Result<bool> hide_erased_records(ChunkIndex& index, const SegmentDirectory& segments,
-                                 const RecordFilter& is_suspect) {
+Result<size_t> hide_erased_records(ChunkIndex& index, const SegmentDirectory& segments,
+                                   const RecordFilter& is_suspect) {
   ASSIGN_OR_RETURN(auto locations, index.find_records(is_suspect));
   std::ranges::sort(locations, {}, [](const RecordLocation& location) {
     return std::pair(location.segment_id, location.offset);
   });
-  bool has_hidden_record = false;
+  size_t hidden_count = 0;
   std::optional<SegmentId> unreadable_id;  // Each bad sector can take seconds.
   for (const RecordLocation& location : locations) {
     if (location.segment_id == unreadable_id) continue;
@@ -173,12 +187,12 @@ Result<bool> hide_erased_records(ChunkIndex& index, const SegmentDirectory& segm
     if (proof) continue;
     if (proof.error().code == ErrorCode::kCorruptData) {
       index.hide_record(location);
-      has_hidden_record = true;
+      ++hidden_count;
     } else {
       unreadable_id = location.segment_id;
     }
   }
-  return has_hidden_record;
+  return hidden_count;
 }
 
 }  // namespace larkspur::storage

@@ -175,6 +175,7 @@ Result<> SimulatedStore::add_replica(const ChunkAddress& address, StoredChunk ch
         cached->second += RangeSummary::from_entry({address, size});
     }
   }
+  if (disk_.has_unreadable_writes) disk_.content.replicas.at(address).is_unreadable = true;
   ++disk_.put_count;
   disk_.put_bytes += size;
   return {};

@@ -29,10 +29,11 @@ struct Disk {
   uint64_t capacity_bytes = 1024 * kGiB;
   uint64_t ballast_bytes = 0;  // Counted as stored from the next start, without being chunks.
   Duration sync_latency = 5ms;
-  Duration read_duration{};    // Of one chunk. The disk reads one at a time.
-  bool is_failing = false;     // Writes fail with kIoError.
-  bool is_over_quota = false;  // New chunks fail with kDiskFull, whatever the capacity.
-  bool is_stalled = false;     // Reads and writes wait.
+  Duration read_duration{};            // Of one chunk. The disk reads one at a time.
+  bool is_failing = false;             // Writes fail with kIoError.
+  bool is_over_quota = false;          // New chunks fail with kDiskFull, whatever the capacity.
+  bool has_unreadable_writes = false;  // Chunks are written with is_unreadable.
+  bool is_stalled = false;             // Reads and writes wait.
   std::set<ChunkAddress> unremovable_addresses;  // Their removal fails with kDiskFull.
 
   uint64_t put_count = 0;  // Completed writes, duplicates included.

@@ -8,8 +8,6 @@ does, so only small messages reach it. The control leaves that rule out.
 import os
 import time
 
-import pytest
-
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.firewalled_cluster import FirewalledCluster, run_nft
 from harness.footage import MIB
@@ -17,7 +15,6 @@ from harness.footage import MIB
 REPAIR_DEADLINE_S = 600
 
 
-@pytest.mark.known_bug
 def test_stalled_joiner_activates(directory):
     cluster = FirewalledCluster(directory)
     for _ in range(9):

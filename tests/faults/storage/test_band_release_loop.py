@@ -7,8 +7,6 @@ The control that share takes 80%.
 import signal
 import time
 
-import pytest
-
 from harness.cluster import GROUP_SIZE, Cluster
 from harness.fault_test import IS_CONTROL, assert_no_bug, log_message
 from harness.footage import MIB
@@ -17,7 +15,6 @@ OBSERVATION_S = 300
 MAX_RELEASE_COUNT = 3
 
 
-@pytest.mark.known_bug
 def test_band_release_loop(directory):
     cluster = Cluster(directory)
     nodes = [cluster.add_node(positions=1) for _ in range(30)]

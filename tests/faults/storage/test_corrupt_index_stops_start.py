@@ -6,14 +6,11 @@ In the control the flipped bit is in the file's magic string, which causes a reb
 import shutil
 import signal
 
-import pytest
-
 from harness.cluster import Cluster
 from harness.fault_test import IS_CONTROL, assert_no_bug, log_message
 from harness.programs import wait_until
 
 
-@pytest.mark.known_bug
 def test_corrupt_index_stops_start(directory):
     cluster = Cluster(directory)
     *_, node = [cluster.add_node() for _ in range(5)]

@@ -8,8 +8,6 @@ import contextlib
 import multiprocessing
 import time
 
-import pytest
-
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.faulty_disk import fill_disk, mount_small_disk
@@ -31,7 +29,6 @@ def scan_segments(data_directory):
     }
 
 
-@pytest.mark.known_bug
 def test_crash_on_full_disk_leaves_phantom_copy(stack, directory):
     network = start_network(stack, directory, NODE_INDEX)
     disk = network.get_data_directory(NODE_INDEX)

@@ -8,8 +8,6 @@ import contextlib
 import os
 import time
 
-import pytest
-
 from harness.cluster import Cluster
 from harness.cluster_node import scan_segments
 from harness.fault_test import IS_CONTROL, BrokenPromiseError, log_message
@@ -17,7 +15,6 @@ from harness.faulty_disk import mount_tmpfs
 from harness.footage import MIB
 
 
-@pytest.mark.known_bug
 def test_full_disk_and_power_loss_stop_start(directory):
     cluster = Cluster(directory)
     for _ in range(4):

@@ -6,8 +6,6 @@ The segment file of one of 5 nodes is deleted. In the control the node is then r
 import signal
 import time
 
-import pytest
-
 from harness.cluster import Cluster
 from harness.cluster_node import scan_segments
 from harness.fault_test import IS_CONTROL, assert_no_bug, log_message
@@ -16,7 +14,6 @@ from harness.programs import wait_until
 REPAIR_TIMEOUT_S = 630
 
 
-@pytest.mark.known_bug
 def test_lost_segment_stays_listed(directory):
     cluster = Cluster(directory)
     *_, node = [cluster.add_node() for _ in range(5)]

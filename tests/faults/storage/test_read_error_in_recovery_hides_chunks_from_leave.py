@@ -9,8 +9,6 @@ import shutil
 import subprocess
 import time
 
-import pytest
-
 from harness.cluster import Cluster
 from harness.cluster_node import scan_segments
 from harness.fault_test import IS_CONTROL, assert_no_bug, log_message
@@ -20,7 +18,6 @@ from harness.programs import wait_until
 FAULT_DURATION_S = 5
 
 
-@pytest.mark.known_bug
 def test_read_error_in_recovery_hides_chunks_from_leave(directory):
     cluster = Cluster(directory)
     *other_nodes, holder = [cluster.add_node() for _ in range(6)]

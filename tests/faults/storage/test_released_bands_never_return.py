@@ -7,8 +7,6 @@ to the number that fits, and restarts it. In the control the restart keeps `posi
 import signal
 import time
 
-import pytest
-
 from harness.cluster import Cluster
 from harness.fault_test import IS_CONTROL, BrokenPromiseError, log_message
 from harness.footage import MIB
@@ -17,7 +15,6 @@ from harness.programs import wait_until
 ACTIVATION_TIMEOUT_S = 300
 
 
-@pytest.mark.known_bug
 def test_released_bands_never_return(directory):
     cluster = Cluster(directory)
     for _ in range(10):

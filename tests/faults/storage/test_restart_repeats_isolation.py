@@ -7,8 +7,6 @@ survivors restart. In the control they do not.
 import signal
 import time
 
-import pytest
-
 from harness.cluster import Cluster
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import MIB
@@ -19,7 +17,6 @@ def count_isolated_nodes(nodes):
     return sum(node.get_status().get("state_reason", "").startswith("isolated") for node in nodes)
 
 
-@pytest.mark.known_bug
 def test_restart_repeats_isolation(directory):
     cluster = Cluster(directory)
     nodes = [cluster.add_node() for _ in range(9)]

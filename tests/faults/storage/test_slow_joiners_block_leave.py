@@ -6,8 +6,6 @@ and one fast node runs `leave`. In the control the joiners have no limit.
 
 import time
 
-import pytest
-
 from harness.cluster import Cluster
 from harness.fault_test import IS_CONTROL, assert_no_bug, log_message
 from harness.footage import MIB
@@ -15,7 +13,6 @@ from harness.footage import MIB
 LEAVE_TIMEOUT_S = 300
 
 
-@pytest.mark.known_bug
 def test_slow_joiners_block_leave(directory):
     cluster = Cluster(directory)
     nodes = [cluster.add_node() for _ in range(8)]
