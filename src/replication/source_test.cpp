@@ -2,6 +2,7 @@
 #include "core/async.hpp"
 #include "replication/test_network.hpp"
 #include "rpc/peer_transport.hpp"
+#include "rpc/routing_rpc.hpp"
 #include "testing/cluster/delaying_transport.hpp"
 
 namespace larkspur::replication {
@@ -138,6 +139,35 @@ TEST(Source, AnActiveNodeOfAnotherSectionIsRead) {
   for (const Machine& machine : network.nodes)
     ASSERT_EQ(machine.get_node()->get_sibling_range().prefix_length, 1);
   EXPECT_TRUE(read_chunk(network, address));
+}
+
+TEST(Source, IsReadInAllSectionsThatAFewNodesShare) {
+  TestNetwork network(8, {.parameters = {.section_depth = 6}});
+  Machine& holder = network.nodes.back();
+  disable_handoff(holder);
+  restart_node(holder);
+  holder.get_node()->start_leaving();
+  for (int index = 0; index < 60; ++index) store_chunk(network, holder);
+  network.world.run_for(3min);
+  for (const ChunkAddress& address : network.addresses) EXPECT_TRUE(read_chunk(network, address));
+}
+
+TEST(Source, IsListedOnlyIfItsRecordLeadsToIt) {
+  TestNetwork network(3);
+  const Machine& sender = network.register_machine();
+  sim::Process process(network.world, sender.host, sender.identity.key_pair.public_key,
+                       std::nullopt);
+  wire::AnnounceSourceRequest request;
+  request.set_sender_record(sign_record(process.context.get_codec(), sender.identity,
+                                        {sim::get_endpoint(sender.host), NodeState::kLeaving}));
+  const auto announce_source = [&] {
+    return network.world.run_task(call_rpc(process.transport,
+                                           get_destination(*network.nodes.front().get_record()),
+                                           request, {.timeout = 1min}));
+  };
+  EXPECT_FALSE(announce_source().value().body.is_listed());
+  request.set_part_bitmap("short");
+  EXPECT_EQ(announce_source().error().code, ErrorCode::kInvalidArgument);
 }
 
 TEST(Source, AnUnreachableNodePushesASearchedChunkFirst) {

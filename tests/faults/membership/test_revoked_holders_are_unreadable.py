@@ -6,8 +6,6 @@ large stores. In the control, only two are revoked.
 
 import time
 
-import pytest
-
 from harness.devnet import Client
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
@@ -26,7 +24,6 @@ def restart_small_nodes(network, arguments):
         node.command = command
 
 
-@pytest.mark.known_bug
 def test_revoked_holders_are_unreadable(stack, directory):
     network = start_network(stack, directory, 0)
     network.add_nodes(len(SMALL_INDEXES), "--positions", 1)
