@@ -12,7 +12,7 @@ from harness.programs import Json, Outcome, build_command, run_json_command, wai
 STATE_TIMEOUT_S = 120
 
 
-@dataclass
+@dataclass(eq=False)
 class NodeProcess:
     """`settings` has the keys of the TOML file. `launcher` precedes each command line."""
 
