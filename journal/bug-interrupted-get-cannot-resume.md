@@ -10,4 +10,7 @@ unfinished run.
 **Fix:** Everything is synced before that step. A signal during it waits up to 60 s, so the command succeeds. After
 SIGKILL at that moment the output is complete, and `--update` confirms it.
 
+Random signals showed a gap in the first fix: the handler went with the command, so a signal just before the report
+killed the process. It now stays until the exit.
+
 **Tests:** `tests/faults/client/test_interrupted_get_cannot_resume.py`.

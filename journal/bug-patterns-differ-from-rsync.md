@@ -11,5 +11,7 @@ clips.
 empty pattern matches nothing instead of being dropped. One difference stays, and is documented: a pattern also matches
 its own text.
 
+A comparison with rsync on 500 random patterns found one more difference in the first fix, a leading `***/`.
+
 **Tests:** `tests/faults/client/test_patterns_differ_from_rsync.py`,
 `PathPatternsTest.WildcardsAndEscapesAreThoseOfRsync`.

@@ -64,7 +64,7 @@ bool is_drive_metadata(std::string_view path) {
   const bool has_user_files =
       first_name.starts_with(".Trash") || first_name.starts_with('$') || first_name == "lost+found";
   return is_system_name(first_name) && (!has_user_files || last_name == "desktop.ini" ||
-                                        last_name.starts_with("._") || is_system_name(last_name));
+                                        last_name.starts_with("._") || last_name == ".DS_Store");
 }
 
 }  // namespace larkspur

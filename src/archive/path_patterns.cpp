@@ -171,7 +171,10 @@ PathPatterns::PathPatterns(const std::vector<std::string>& patterns, PatternSynt
       pattern.text.resize(pattern.text.size() - 4);
       pattern.requires_directory = true;
     }
-    if (!pattern.is_anchored && pattern.text.starts_with("**/")) pattern.text.erase(0, 3);
+    if (const size_t count = count_leading_stars(pattern.text);
+        !pattern.is_anchored && count > 1 && pattern.text[count] == '/') {
+      pattern.text.erase(0, count + 1);
+    }
     // Without a wildcard, a backslash is an ordinary character.
     if (text.find_first_of("*?[") != text.npos) patterns_.push_back(pattern);
     pattern.is_literal = true;

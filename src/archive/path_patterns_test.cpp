@@ -42,6 +42,7 @@ TEST(PathPatternsTest, WildcardsAndEscapesAreThoseOfRsync) {
       {"CLIPS/**/*.mov", "x/CLIPS/a/b/1.mov", "CLIPS/1.mov"},
       {"/CLIPS/**.mov", "CLIPS/a/1.mov", "x/CLIPS/1.mov"},
       {"**/1.mov", "1.mov", "a1.mov"},
+      {"***/1.mov", "1.mov", "a1.mov"},
       {"a**z", "x/ab/yz", "xa/z"},
       {"a?b", "a-b", "a/b"},
       {"a[!x]b", "a-b", "a/b"},

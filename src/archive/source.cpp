@@ -42,7 +42,8 @@ Task<Result<std::optional<SourceEntry>>> SourceWalker::read_next() {
 
 Task<Result<SourceSnapshot>> SourceSnapshot::scan_tree(EventLoop& loop, std::filesystem::path root,
                                                        PathPatterns excluded,
-                                                       std::filesystem::path home) {
+                                                       std::filesystem::path home,
+                                                       size_t max_depth) {
   std::string home_path;
   if (!home.empty()) {
     home_path = co_await run_offloaded(loop, WorkKind::kBlockingIo,
@@ -62,6 +63,10 @@ Task<Result<SourceSnapshot>> SourceSnapshot::scan_tree(EventLoop& loop, std::fil
   while (true) {
     CO_ASSIGN_OR_RETURN(const auto entry, co_await walker.read_next());
     if (!entry) break;
+    if (entry->depth > max_depth) {
+      co_return make_error(ErrorCode::kSourceUnreadable,
+                           "'{}' exceeds the limit of {} directory levels", entry->path, max_depth);
+    }
     if (entry->depth == 0) snapshot.name_ = entry->metadata.name;
     snapshot.size_ += entry->size;
     if (!snapshot.has_user_data_ && entry->size > 0) {

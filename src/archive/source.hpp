@@ -19,7 +19,8 @@ class SourceSnapshot {
   // at once and before anything is paid. The directory `home` is omitted if it is in the tree.
   static Task<Result<SourceSnapshot>> scan_tree(EventLoop& loop, std::filesystem::path root,
                                                 PathPatterns excluded = {},
-                                                std::filesystem::path home = {});
+                                                std::filesystem::path home = {},
+                                                size_t max_depth = kMaxSourceDepth);
 
   const std::filesystem::path& get_root() const { return root_; }
   // Returns the absolute path of the root, without symbolic links.

@@ -89,7 +89,7 @@ Result<> SourceTraversal::visit_root() {
 }
 
 Result<> SourceTraversal::visit_entry(SourceEntry entry) {
-  if (entry.depth > kMaxSourceDepth || ++entry_count_ > kMaxEntryCount) {
+  if (entry.depth > kMaxTreeDepth || ++entry_count_ > kMaxEntryCount) {
     return make_error(ErrorCode::kSourceUnreadable,
                       "'{}' exceeds the limit of {} directory levels or {} entries", entry.path,
                       kMaxSourceDepth, kMaxEntryCount);

@@ -318,6 +318,8 @@ def test_report_lists_files_without_download_or_link(client, tmp_path):
     card = write_clips(tmp_path / "CARD", '=1+1,"x".mov', size=24 * MIB)
     client.run_command("put", card, "--into", "Film", "--verify")
     link = client.run_command("put", write_random_file(tmp_path / "unverified.wav", 10))["link"]
+    # `put` ends with three receipts, while the other copies are still on their way.
+    wait_until(lambda: client.run_command("verify", link)["result"] == "intact", 120, "5 copies")
     report = tmp_path / "report.csv"
     client.run_command("verify", link, "--report", report)
     assert link[:20] not in report.read_text()

@@ -18,7 +18,8 @@ Task<Result<>> write_mhl_generation(Session& session, const std::string& output_
   EventLoop& loop = session.get_loop();
   CO_ASSIGN_OR_RETURN(const SourceSnapshot tree,
                       co_await SourceSnapshot::scan_tree(
-                          loop, output_path, PathPatterns({fmt::format("{}*", kPartialPrefix)})));
+                          loop, output_path, PathPatterns({fmt::format("{}*", kPartialPrefix)}), {},
+                          kMaxTreeDepth));
   session.get_progress().start_phase("hashing", tree.get_size());
   mhl::TreeHasher hasher(loop, tree);
   CO_RETURN_IF_ERROR(co_await hasher.read_histories());
@@ -50,7 +51,8 @@ Task<bool> try_mhl_generation(Session& session, const std::string& output_path,
   if (result) co_return true;
   output.error = result.error();
   const ErrorCode code = result.error().code;
-  co_return code == ErrorCode::kHashMismatch || code == ErrorCode::kCorruptData;
+  co_return code == ErrorCode::kHashMismatch || code == ErrorCode::kCorruptData ||
+      code == ErrorCode::kAlreadyExists;
 }
 
 Result<> report_restore(Session& session, const RestoreResult& restored,

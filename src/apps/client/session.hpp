@@ -72,8 +72,11 @@ class Session final : public ChunkSource {
   }
 
   // For a command's last step, after which it could not be resumed: lets that step finish.
-  void defer_stop_signal() { is_stop_deferred_ = true; }
-  bool is_stop_deferred() const { return is_stop_deferred_; }
+  void defer_stop_signal() {
+    // This wait outlasts the command's own, so that no signal kills the process before its report.
+    deferred_signal_.emplace(loop_.wait_for_stop_signal()).start();
+  }
+  bool is_stop_deferred() const { return deferred_signal_.has_value(); }
 
   // See RetryPolicy::enable_offline_wait.
   void enable_offline_wait();
@@ -110,7 +113,7 @@ class Session final : public ChunkSource {
   NetworkConfig network_;
   std::optional<Amount> max_total_;
   TimePoint start_time_;
-  bool is_stop_deferred_ = false;
+  std::optional<Task<int>> deferred_signal_;
   SystemRandom random_;
   std::shared_ptr<Proxy> proxy_;
   std::optional<std::filesystem::path> peer_cache_path_;

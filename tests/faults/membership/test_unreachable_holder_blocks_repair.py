@@ -7,8 +7,6 @@ separates the client from one node. In the control there is no firewall.
 import os
 import time
 
-import pytest
-
 from harness.cluster_node import corrupt_chunks
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.firewalled_cluster import FirewalledCluster
@@ -18,7 +16,6 @@ from harness.programs import wait_until
 TAIL_SIZE = 300_000
 
 
-@pytest.mark.known_bug
 def test_unreachable_holder_blocks_repair(directory):
     cluster = FirewalledCluster(directory)
     nodes = [cluster.add_node() for _ in range(5)]
@@ -34,7 +31,7 @@ def test_unreachable_holder_blocks_repair(directory):
         0.5,
     )
     if not IS_CONTROL:
-        cluster.set_cut_pairs(list_partition_pairs([client], nodes[-1:]))
+        cluster.set_partition([client.ip], [nodes[-1].ip])
     for node in nodes:
         corrupt_chunks(node, TAIL_SIZE)
     start_time = time.monotonic()
