@@ -17,7 +17,7 @@ import time
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
 from harness import wire
-from harness.connectors import run_gateway, send_request
+from harness.connectors import run_gateway, run_mount, send_request
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import MIB  # fmt: skip
@@ -113,7 +113,7 @@ def save_chunk(devnet, key_path, chunk):
         call_method(context, devnet, node, STORE_CHUNK, request + encode_message((3, proof)), chunk)
 
 
-def create_manifest():
+def create_manifest(names=(b"a", b"b"), level_count=LEVEL_COUNT):
     """Returns the chunk and its link."""
     chunk, block_key = bytearray(), bytes(32)
 
@@ -143,9 +143,9 @@ def create_manifest():
     padding = encode_message((15, 0)) * (PADDING_SIZE // 2)
     append_ciphertext(block_key, encode_message((1, span)) + padding)
     fields = [(7, 1), (8, encode_span(offset, entry_count))]
-    for _ in range(LEVEL_COUNT):
-        entry_count = 2 * (entry_count + 1)
-        fields = [(8, encode_span(append_directories([b"a", b"b"], *fields), entry_count))]
+    for _ in range(level_count):
+        entry_count = len(names) * (entry_count + 1)
+        fields = [(8, encode_span(append_directories(names, *fields), entry_count))]
     offset = append_directories([b"card"], *fields)
     body = hashlib.sha256(chunk).digest() + derive_record_key(0)
     body += struct.pack(">IHB", offset, len(chunk) - offset, 0)
@@ -171,3 +171,15 @@ def test_padded_manifest_freezes_gateway(directory):
         exit_status = gateway.process.poll()
     message = f"home page: {status} after {duration_s:.0f} s"
     assert_no_bug(status != 200, f"{message}; exit status 5 s after SIGTERM: {exit_status}")
+
+
+def test_mount_has_the_depth_limit_of_other_readers(directory):
+    max_depth = 273
+    chunk, link = create_manifest([b"a"], 2 * max_depth)
+    with run_devnet(directory / "net", 5) as devnet:
+        save_chunk(devnet, directory / "key.pem", chunk)
+        with run_mount(devnet, link, directory / "mount", directory / "mount.log"):
+            depth = 0
+            while os.access(directory / "mount" / ("a/" * (depth + 1)), os.F_OK):
+                depth += 1
+    assert_no_bug(depth != max_depth, f"the mount shows {depth} levels, expected {max_depth}")
