@@ -4,6 +4,7 @@
 
 #include "ledger/accounting/nodes.hpp"
 #include "ledger/accounting/sanctions.hpp"
+#include "ledger/copy_counter.hpp"
 #include "rpc/replication_rpc.hpp"
 
 namespace larkspur::ledger {
@@ -90,6 +91,15 @@ Task<Result<>> Auditor::audit_payment(accounting::StoredPayment payment) {
   if (report.health == accounting::ChunkHealth::kMissing && payment.unconfirmed_journal_id != 0) {
     co_return make_error(ErrorCode::kNotFound, "its payer has not sent it");
   }
+  // While the holders are syncing, all copies may still be on earlier ones.
+  if (report.health == accounting::ChunkHealth::kMissing &&
+      std::ranges::count(holders, Holder::Role::kSubstitute, &Holder::role) > 0) {
+    const SnapshotPtr snapshot = census_.get_snapshot();
+    if (!snapshot ||
+        (co_await count_copies(context_, snapshot, {payment.address}, {})).front() > 0) {
+      co_return make_error(ErrorCode::kSyncing, "its holders are still syncing");
+    }
+  }
   report.price = payment.price;
   report.unix_time_s = context_.get_unix_seconds();
   report.repeat_unix_time_s = report.unix_time_s + compute_repeat_delay(0s) / 1s;
@@ -173,12 +183,13 @@ Task<Auditor::Repetition> Auditor::judge_repetition(const accounting::OpenChalle
                                                     const std::vector<Holder>& holders) {
   const NodeId& id = challenge.node_id;
   const SnapshotPtr snapshot = census_.get_snapshot();
-  if (!snapshot) co_return Repetition::kInconclusive;
+  // Other nodes may list one that the ledger cannot reach.
+  const RecordPtr record = snapshot ? snapshot->find_record(id) : nullptr;
+  if (!record) co_return Repetition::kInconclusive;
   const auto holder =
       std::ranges::find(holders, id, [](const Holder& item) { return item.record->id; });
   if (holder == holders.end()) {
-    const RecordPtr record = snapshot->find_record(id);
-    const bool is_displaced = record && record->state == NodeState::kActive;
+    const bool is_displaced = record->state == NodeState::kActive;
     co_return is_displaced ? Repetition::kSettled : Repetition::kInconclusive;
   }
   const auto report = co_await challenge_holders(context_, challenge.address, holders);

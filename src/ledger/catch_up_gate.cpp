@@ -1,5 +1,6 @@
 #include "ledger/catch_up_gate.hpp"
 
+#include "ledger/accounting/checkpoints.hpp"
 #include "rpc/admin_rpc.hpp"
 #include "rpc/catalog_rpc.hpp"
 #include "rpc/ledger_rpc.hpp"
@@ -64,16 +65,18 @@ Task<Result<Message>> CatchUpGate::handle_request(IncomingRequest& request) {
   if (is_always_served(method)) co_return co_await inner_.handle_request(request);
   CO_RETURN_IF_ERROR(co_await witnesses_.compare_books());
   const Result<> check = co_await check_current(method);
-  if (!check && !accepts_unknown_state(request)) co_return std::unexpected(check.error());
+  const bool is_state_unknown = !check && accepts_unknown_state(request);
+  if (!check && !is_state_unknown && !co_await may_precede_nodes(method))
+    co_return std::unexpected(check.error());
   CO_ASSIGN_OR_RETURN(Message response, co_await inner_.handle_request(request));
-  if (!check) {
+  if (is_state_unknown) {
     wire::OpenAccountResponse unknown;
     unknown.set_is_state_unknown(true);
     response.body = unknown.SerializeAsString();
   }
   if (may_have_changed_books(request, response)) {
     CO_RETURN_IF_ERROR(co_await witnesses_.store_checkpoint());
-    if (needs_recovered_books(method)) CO_RETURN_IF_ERROR(co_await check_recovered());
+    if (check && needs_recovered_books(method)) CO_RETURN_IF_ERROR(co_await check_recovered());
   }
   co_return response;
 }
@@ -86,6 +89,14 @@ Task<Result<>> CatchUpGate::check_current(MethodId method) {
   }
 
   co_return {};
+}
+
+Task<bool> CatchUpGate::may_precede_nodes(MethodId method) {
+  if (!is_any_of<wire::OpenAccountRequest, wire::RegisterNodeRequest>(method) ||
+      !recovery_.has_found_no_node())
+    co_return false;
+  const auto has_witnesses = co_await context_.read_books(accounting::has_witnesses);
+  co_return !has_witnesses.value_or(true);
 }
 
 Task<Result<>> CatchUpGate::check_recovered() {

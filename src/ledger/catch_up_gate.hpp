@@ -18,6 +18,9 @@ class CatchUpGate final : public RequestHandler {
 
  private:
   Task<Result<>> check_current(MethodId method);
+  // A restored network may never have had a node. It then needs registrations, and shows balances
+  // with is_restore_pending.
+  Task<bool> may_precede_nodes(MethodId method);
   Task<Result<>> check_recovered();
 
   const Context& context_;

@@ -31,6 +31,7 @@ struct Answers {
   std::vector<RecordPtr> records;
   std::vector<accounting::NodeContact> contacts;
   NodeMap recertified_nodes;
+  std::vector<NodeId> upgrading_ids;
   std::map<AddressRange, int64_t> section_node_counts;
   std::vector<int64_t> band_capacities;
 };
@@ -70,8 +71,10 @@ Task<Result<>> inspect_node(const Context& context, NetworkFileExchange& network
   const RecordPtr record = is_usable ? *own_record : listed;
   answers.records.push_back(record);
   if (usage.has_certificate()) answers.recertified_nodes[record->id] = record;
+  const bool is_syncing = record->syncing_mask != 0 || record->state == NodeState::kSyncing ||
+                          record->state == NodeState::kProbing;
   answers.contacts.push_back({record->id, std::string(get_state_name(record->state)),
-                              escape_text(usage.version().substr(0, kMaxVersionSize))});
+                              escape_text(usage.version().substr(0, kMaxVersionSize)), is_syncing});
   const auto clamp = [](uint64_t count) {
     return static_cast<int64_t>(std::min(count, kMaxNodeBytes));
   };
@@ -89,10 +92,12 @@ Task<Result<>> inspect_node(const Context& context, NetworkFileExchange& network
   census.set_largest_section_node_count(
       std::max(census.largest_section_node_count(), section_node_count));
   if (!is_current) census.set_outdated_node_count(census.outdated_node_count() + 1);
-  if (!repair || repair->body.is_handing_off()) {
+  const bool is_upgrading =
+      is_syncing && std::ranges::binary_search(answers.upgrading_ids, record->id);
+  if (!repair || repair->body.is_handing_off() || is_upgrading) {
     census.set_handing_off_node_count(census.handing_off_node_count() + 1);
   }
-  if (is_splitting(*record, context.get_parameters())) {
+  if (is_splitting(*record, context.get_parameters()) || is_upgrading) {
     census.set_splitting_node_count(census.splitting_node_count() + 1);
   }
   co_return {};
@@ -166,6 +171,8 @@ Task<> Census::run_requested() {
 
 Task<Result<wire::Census>> Census::run_census() {
   Answers answers;
+  CO_ASSIGN_OR_RETURN(answers.upgrading_ids,
+                      co_await context_.read_books(accounting::list_upgrading_nodes));
   const auto inspect = [&](RecordPtr record) {
     return inspect_node(context_, network_files_, witnesses_, std::move(record), answers);
   };
@@ -178,10 +185,8 @@ Task<Result<wire::Census>> Census::run_census() {
   const Result<> search = co_await find_all_nodes(context_, nodes);
   std::erase_if(nodes, [&](const auto& entry) { return registry_.is_revoked(entry.first); });
   co_await visit_nodes(context_, registry_, nodes, kConcurrency, inspect);
-  if (previous || !answers.contacts.empty()) {
-    CO_RETURN_IF_ERROR(co_await context_.write_books(
-        accounting::record_contacts, std::move(answers.contacts), context_.get_unix_seconds()));
-  }
+  CO_RETURN_IF_ERROR(co_await context_.write_books(
+      accounting::record_contacts, std::move(answers.contacts), context_.get_unix_seconds()));
   if (answers.records.empty()) {
     snapshot_ = nullptr;
     CO_RETURN_IF_ERROR(search);

@@ -37,6 +37,8 @@ std::optional<accounting::AuditReport> grade_answers(const Challenge& challenge,
         answer->body.digest() ==
             compute_possession_digest(challenge.nonce, record->id, copy.get_bytes()).get_view()) {
       report.passed_nodes.push_back(record->id);
+    } else if (role == Role::kSubstitute && !answer) {
+      continue;
     } else if (role == Role::kMember ? is_busy(answer) : !answer) {
       report.deferred_nodes.push_back(record->id);
     } else {
@@ -90,6 +92,9 @@ Task<Result<std::vector<Holder>>> find_holders(const Context& context,
   const NetworkParameters& parameters = context.get_parameters();
   CO_ASSIGN_OR_RETURN(const auto nearest,
                       co_await context.finder.find_nearest(address, parameters.get_copy_count()));
+  CO_ASSIGN_OR_RETURN(const auto final_holders,
+                      co_await context.finder.find_nearest(address, parameters.get_copy_count(),
+                                                           PositionSet::kActiveAndSyncing));
   const auto get_distance = [&](const RecordPtr& record) {
     return compute_distance(*record, address.get_prefix(), PositionSet::kActive);
   };
@@ -100,8 +105,11 @@ Task<Result<std::vector<Holder>>> find_holders(const Context& context,
         !is_plausible_distance(*get_distance(record), beacon)) {
       continue;
     }
-    holders.push_back(
-        {record, holders.size() < parameters.group_size ? Role::kMember : Role::kStandby});
+    const size_t final_rank =
+        std::ranges::find(final_holders, record->id, &NodeRecord::id) - final_holders.begin();
+    const Role role = std::max(holders.size(), final_rank) < parameters.group_size ? Role::kMember
+                                                                                   : Role::kStandby;
+    holders.push_back({record, final_rank < final_holders.size() ? role : Role::kSubstitute});
   }
   if (!snapshot) co_return holders;
   const uint64_t radius =

@@ -13,7 +13,8 @@ struct Holder {
   enum class Role {
     kMember,
     kStandby,
-    // A suspended node is audited so that it can return.
+    kSubstitute,  // It has its rank only while nearer nodes are syncing, and owes no copy.
+                  // A suspended node is audited so that it can return.
     kSuspendedMember,
     kSuspendedStandby,
   };

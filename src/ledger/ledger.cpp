@@ -28,7 +28,9 @@ Task<Result<Message>> refuse_caller() {
 
 Result<std::shared_ptr<Database>> open_books(const std::string& url, const NetworkId& network_id,
                                              CreateBooks create) {
-  ASSIGN_OR_RETURN(auto database, Database::from_url(url));
+  ASSIGN_OR_RETURN(auto database,
+                   Database::from_url(url, create == CreateBooks::kReadOnly ? sql::Access::kRead
+                                                                            : sql::Access::kWrite));
   const bool may_create = create == CreateBooks::kIfMissing;
   const auto prepare_books = [&](sql::Connection& connection) -> Result<> {
     ASSIGN_OR_RETURN(const bool has_books, accounting::has_books(connection));

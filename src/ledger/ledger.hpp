@@ -13,7 +13,7 @@ class Database;
 }
 using Database = sql::Database;
 
-enum class CreateBooks { kNo, kIfMissing };
+enum class CreateBooks { kNo, kIfMissing, kReadOnly };
 
 // Opens the books at `url`, which is "sqlite:PATH", "sqlite::memory:" or "postgresql://...". Fails
 // with kUnavailable while the database does. Blocks.

@@ -116,7 +116,10 @@ Task<Result<>> NetworkPublisher::check_split(int new_depth) {
   if (new_depth == depth) co_return {};
   const Result<wire::Census> counted = co_await census_.get_fresh_result();
   // An upgrade from release 0.1.0 sets the first depth while the nodes are stopped.
-  if (depth == 0 && !counted && counted.error().code == ErrorCode::kNetworkUnreachable)
+  CO_ASSIGN_OR_RETURN(const bool has_seen_node,
+                      co_await context_.read_books(accounting::has_seen_node));
+  if (depth == 0 && !has_seen_node && !counted &&
+      counted.error().code == ErrorCode::kNetworkUnreachable)
     co_return {};
   if (new_depth > depth + 1) {
     co_return make_error(ErrorCode::kInvalidArgument,

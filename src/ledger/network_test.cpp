@@ -177,5 +177,26 @@ TEST_F(NetworkTest, HoldersThatLedgerCannotReachDoNotMakeChunkMissing) {
               fails_with(ErrorCode::kUnavailable));
 }
 
+TEST_F(NetworkTest, HolderWhoseRankSyncingNodesWillTakeIsSubstitute) {
+  start_nodes(8);
+  upload_file("clip", 20, kMiB);
+  const std::string token = create_token(8);
+  for (int index = 0; index < 8; ++index) {
+    sim::Host& host = world.add_host();
+    host.link.down_bytes_per_second = 100e3;
+    hosts
+        .emplace_back(world, host, register_node(world.generate_key_pair(), token).value(),
+                      sim::TransportWrapper())
+        .start_node();
+  }
+  world.run_for(15s);
+  ledger.reset();
+  sql::TransactionQueue transactions(ledger_host.loop, database, {});
+  GroupFinder finder(ledger_process.context);
+  const Context context{ledger_process.context, world.get_ledger_key_pair(), transactions, finder};
+  EXPECT_THAT(world.run_task(find_holders(context, {}, {}, nullptr, {})).value(),
+              testing::Contains(testing::Field(&Holder::role, Holder::Role::kSubstitute)));
+}
+
 }  // namespace
 }  // namespace larkspur::ledger

@@ -117,6 +117,7 @@ Task<> PaymentRecovery::follow_books() {
     if (state && state->restore_state == RestoreState::kRestored) {
       std::set<NodeId> listed_ids;
       const Result<> result = co_await catch_up(listed_ids);
+      has_found_no_node_ = !result && listed_ids.empty();
       const std::string previous_failure =
           std::exchange(failure_, result ? "" : result.error().message);
       if (result) {

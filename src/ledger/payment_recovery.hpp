@@ -19,6 +19,7 @@ class PaymentRecovery {
 
   // Returns when the next attempt at the first scan has ended, or after `timeout`.
   Task<> wait_for_attempt(Duration timeout);
+  bool has_found_no_node() const { return has_found_no_node_; }
   // Returns a suffix for an error message, which is empty unless the last attempt has failed.
   std::string describe_failure() const { return failure_.empty() ? "" : ": " + failure_; }
 
@@ -44,6 +45,7 @@ class PaymentRecovery {
   NetworkFileExchange& network_files_;
   wire::RecoverPaymentsResponse totals_;
   std::string failure_;
+  bool has_found_no_node_ = false;  // In the last attempt.
   std::set<NodeId> running_ids_;
   std::weak_ptr<const NodeSnapshot> scanned_snapshot_;
   TimePoint rescan_time_;

@@ -250,5 +250,16 @@ TEST_F(PayoutTest, PayoutThatIsNamedAfterRestoreHasEndedIsNotRepeated) {
   EXPECT_EQ(export_payout("second").items_size(), 0);
 }
 
+TEST_F(PayoutTest, ImportsPayoutsWhoseReferencesDifferInCase) {
+  run_epoch({100});
+  auto payout = export_payout("march");
+  serve_without_nodes(copy_database(*database));
+  payout.mutable_payout()->set_reference("March");
+  EXPECT_THAT(call(administrator, payout), fails_with(ErrorCode::kAlreadyExists));
+  payout.mutable_payout()->set_number(2);
+  EXPECT_EQ(call(administrator, payout).value().imported_amount(), 1000);
+  EXPECT_THAT(finish_restore("March"), succeeds());
+}
+
 }  // namespace
 }  // namespace larkspur::ledger

@@ -14,8 +14,8 @@ class SuspensionTest : public SuspensionFixture {
 
 TEST_F(SuspensionTest, CheatersAreSuspendedWithinThreeDaysAndEarnNoMore) {
   start_standby_dropper();
-  const auto chunks = upload_file("clip", 120);
   start_dishonest_node(dishonest::Behavior::kReceiptWithoutStoring);
+  const auto chunks = upload_file("clip", 120);
   start_dishonest_node(dishonest::Behavior::kEndlessBusy);
   world.run_for(2 * kDay);
   EXPECT_THAT(list_suspended_indexes(), testing::IsEmpty());
@@ -130,6 +130,33 @@ TEST_F(SuspensionTest, FloodOfReadersOnSlowLinkSuspendsNobody) {
 TEST_F(SuspensionTest, SlowDiskOnDslWithNightsOffIsNotSuspended) {
   EXPECT_GT(run_slow_node(6, 10).passed_audit_count(), 10);
   EXPECT_EQ(count_sanctions(), 0);
+}
+
+TEST_F(SuspensionTest, NodeThatOnlyLedgerCannotReachIsNotSuspended) {
+  upload_file("clip", 60);
+  world.get_network().set_partition([&](const sim::Host& source, const sim::Host& target) {
+    return &source == &ledger_host && &target == &hosts.back().host;
+  });
+  world.run_for(5 * kDay);
+  EXPECT_GT(get_earnings(hosts.back()).failed_audit_count(), 0);
+  EXPECT_EQ(count_sanctions(), 0);
+}
+
+TEST_F(SuspensionTest, SuspendedNodeReturnsAlthoughItIsTooFullForStandbyCopies) {
+  start_nodes(1, [&](NetworkContext context, const NodeIdentity&) {
+    return std::make_unique<DroppingTransport>(context.transport,
+                                               [&](const ChunkAddress&) { return is_dropping; });
+  });
+  upload_file("clip", 150, kMiB);
+  sim::NodeHost& node = hosts.back();
+  const size_t copy_count = node.get_replicas().size();
+  node.host.disk.capacity_bytes = node.get_process().store.get_usage().stored_bytes * 9 / 10;
+  world.run_for(4 * kDay);
+  ASSERT_LT(node.get_replicas().size(), copy_count * 9 / 10);
+  ASSERT_THAT(list_suspended_indexes(), testing::ElementsAre(10));
+  is_dropping = false;
+  world.run_for(3 * kDay);
+  EXPECT_THAT(list_suspended_indexes(), testing::IsEmpty());
 }
 
 }  // namespace

@@ -244,3 +244,25 @@ def test_put_that_starts_in_a_ledger_outage_waits(network, tmp_path):
             put.wait(17)  # One call to the ledger lasts 15 s.
         network.start_ledgers()
         assert put.wait(60) == 0
+
+
+def test_directory_that_has_served_gets_no_empty_books(network):
+    network.start_ledgers()
+    network.run_command("publish", "--param", "price_floor=200")
+    network.stop_ledgers()
+    for name in ("database.url", "ledger.sqlite"):
+        (network.ledger_directory / name).unlink()
+    outcome = network.try_command("serve", "--listen", network.endpoints[0])
+    assert outcome.get_error_code() == "not_initialized"
+
+
+def test_restore_replaces_damaged_keys(network, tmp_path):
+    network.start_ledgers()
+    network.run_command("backup", tmp_path / "backup")
+    network.stop_ledgers()
+    (network.ledger_directory / "ledger.sqlite").unlink()
+    for name in ("ledger.key", "admin.key", "admin.pub"):
+        (network.ledger_directory / name).write_bytes(bytes(64))
+    network.run_command("restore", tmp_path / "backup")
+    network.start_ledgers()
+    assert network.run_command("check")["is_balanced"]

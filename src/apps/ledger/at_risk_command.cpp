@@ -1,3 +1,5 @@
+#include <spdlog/spdlog.h>
+
 #include <deque>
 #include <map>
 #include <unordered_set>
@@ -121,6 +123,11 @@ Result<CommandOutput> run_at_risk(const AdminOptions& admin, const AtRiskOptions
                    scan_payments(*client, min_copy_count, true, deadline, report));
   ASSIGN_OR_RETURN(report.is_complete,
                    scan_payments(*client, min_copy_count, false, deadline, report));
+  if (!report.is_complete) {
+    spdlog::warn(
+        "only {} chunks were checked within --max-duration, so further payers may be at risk",
+        report.checked_chunk_count);
+  }
   ASSIGN_OR_RETURN(const Json payers, describe_payers(*client, report));
   CommandOutput output = make_record_output({{"checked_chunk_count", report.checked_chunk_count},
                                              {"is_complete", report.is_complete},

@@ -1,6 +1,8 @@
 #include "apps/ledger/backup.hpp"
 
+#include <csignal>
 #include <cstdio>
+#include <regex>
 
 #include "core/async.hpp"
 #include "core/file.hpp"
@@ -10,6 +12,7 @@
 #include "ledger/accounting/restore.hpp"
 #include "ledger/ledger.hpp"
 #include "ledger/sql/database.hpp"
+#include "platform/server_process.hpp"
 #include "transport/asio_loop.hpp"
 
 namespace larkspur::ledger_app {
@@ -18,10 +21,11 @@ namespace {
 namespace fs = std::filesystem;
 
 Result<std::shared_ptr<Database>> open_existing_books(const LedgerDirectory& directory,
-                                                      const std::string& database_url) {
+                                                      const std::string& database_url,
+                                                      CreateBooks mode = CreateBooks::kReadOnly) {
   ASSIGN_OR_RETURN(const NetworkConfig network, directory.read_network());
   ASSIGN_OR_RETURN(const std::string url, directory.resolve_database_url(database_url));
-  return open_books(url, network.id, CreateBooks::kNo);
+  return open_books(url, network.id, mode);
 }
 
 Result<> copy_database(Database& source, const std::string& destination_url) {
@@ -33,6 +37,25 @@ Result<> copy_database(Database& source, const std::string& destination_url) {
         sql::kScanTimeout);
   };
   return source.run_transaction(sql::Access::kRead, copy_from, sql::kScanTimeout);
+}
+
+Result<File> lock_directory(const fs::path& path) {
+  ASSIGN_OR_RETURN(File directory, File::open(path, FileAccess::kRead));
+  RETURN_IF_ERROR(directory.lock());
+  return directory;
+}
+
+// Removes what killed backups have left. A running one holds the lock of its directory.
+void remove_partial_backups(const fs::path& parent) {
+  static const std::regex kPartialExtension(R"(\.partial-[0-9a-f]{8})");
+  std::error_code ignored;
+  for (const auto& entry : fs::directory_iterator(parent, ignored)) {
+    const fs::path& path = entry.path();
+    if (!std::regex_match(path.extension().string(), kPartialExtension) ||
+        is_absent(path / "ledger.sqlite"))
+      continue;
+    if (const auto lock = lock_directory(path)) fs::remove_all(path, ignored);
+  }
 }
 
 // A scan cannot be cancelled, so a signal removes `partial_path` and ends the process.
@@ -53,15 +76,20 @@ Result<> create_backup(const LedgerDirectory& directory, const std::string& data
     return make_error(ErrorCode::kAlreadyExists, "'{}' exists; a backup needs a new directory",
                       destination.string());
   }
-  ASSIGN_OR_RETURN(const auto database, open_existing_books(directory, database_url));
+  ASSIGN_OR_RETURN(const auto database,
+                   open_existing_books(directory, database_url, CreateBooks::kNo));
   ASSIGN_OR_RETURN(const NetworkConfig network, directory.read_network());
   RETURN_IF_ERROR(directory.read_ledger_key(network));
   RETURN_IF_ERROR(ensure_directory(destination.parent_path()));
+  remove_partial_backups(destination.parent_path());
+  if (!platform::is_signal_ignored(SIGHUP)) std::signal(SIGHUP, [](int) { std::raise(SIGTERM); });
   const std::string partial_path = fmt::format("{}.partial-{:08x}", destination.string(),
                                                static_cast<uint32_t>(SystemRandom()()));
   RETURN_IF_ERROR(
       describe_failure(platform::create_directory(partial_path, 0700), "create", partial_path));
   const ScopeExit remove_partial([&] { fs::remove_all(partial_path, ignored); });
+  // Where a directory cannot be locked, as on NFS, no other backup removes it either.
+  const Result<File> lock = lock_directory(partial_path);
   const LedgerDirectory partial(partial_path);
   ASSIGN_OR_RETURN(const std::string url, partial.resolve_database_url(""));
   AsioLoop loop;

@@ -29,6 +29,10 @@ Result<KeyPair> read_key(const fs::path& path, std::string_view kind) {
   return get_ed25519_scheme().derive_key_pair(seed);
 }
 
+bool is_damaged(const auto& key) {
+  return !key && key.error().code != ErrorCode::kUnsupportedVersion;
+}
+
 Result<> copy_file_if_missing(const fs::path& source, const fs::path& destination, FileMode mode) {
   if (!is_absent(destination)) return {};
   ASSIGN_OR_RETURN(const std::string bytes, read_file(source, kMaxFileSize));
@@ -72,6 +76,17 @@ Result<> LedgerDirectory::copy_network(const LedgerDirectory& destination) const
   if (destination_network.id != network.id) {
     return make_error(ErrorCode::kInvalidDataDirectory, "'{}' belongs to another network",
                       destination.path_.string());
+  }
+  // The fault that has damaged the books may have damaged a key too.
+  const std::array<std::pair<const char*, bool>, 3> keys = {
+      {{kLedgerKeyName, is_damaged(destination.read_ledger_key(network))},
+       {kAdminKeyName, read_admin_key() && is_damaged(destination.read_admin_key())},
+       {kAdminPublicKeyName,
+        read_admin_public_key() && is_damaged(destination.read_admin_public_key())}}};
+  for (const auto& [name, needs_replacement] : keys) {
+    if (!needs_replacement || is_absent(destination.path_ / name)) continue;
+    RETURN_IF_ERROR(
+        rename_sibling(name, destination.path_ / fmt::format("{}.damaged", name), Overwrite::kYes));
   }
   const std::string peer_cache_name = get_peer_cache_file().filename();
   for (const char* name :

@@ -27,12 +27,14 @@ Result<Endpoint> get_listen_endpoint(const ServeOptions& options, const NetworkC
 
 Result<std::shared_ptr<Database>> open_database(const LedgerDirectory& directory,
                                                 const std::string& given_url,
-                                                const NetworkId& network_id) {
+                                                const NetworkConfig& network) {
   ASSIGN_OR_RETURN(const std::string url, directory.resolve_database_url(given_url));
   const bool is_recorded = directory.has_recorded_database();
+  const bool has_served =
+      is_recorded || network.sequence > 0 || !is_absent(directory.get_peer_cache_file());
   ASSIGN_OR_RETURN(
       auto database,
-      open_books(url, network_id, is_recorded ? CreateBooks::kNo : CreateBooks::kIfMissing));
+      open_books(url, network.id, has_served ? CreateBooks::kNo : CreateBooks::kIfMissing));
   RETURN_IF_ERROR(upgrade_books(*database));
   if (!is_recorded || !given_url.empty()) RETURN_IF_ERROR(directory.record_database_url(url));
   return database;
@@ -48,6 +50,10 @@ LedgerOptions make_ledger_options(const LedgerDirectory& directory, const ServeO
   if (options.suspension_grace_period)
     result.suspension_grace_period = *options.suspension_grace_period;
   result.on_network_update = [&, log_failure](const NetworkConfig& update) {
+    const uint16_t port = update.ledger_endpoints.front().port;
+    if (!options.listen_endpoint && port != network.ledger_endpoints.front().port) {
+      spdlog::error("the network file now names port {}; restart the ledger to serve it", port);
+    }
     network = update;
     log_failure(directory.write_network(update));
   };
@@ -69,7 +75,7 @@ Result<> serve_ledger(const LedgerDirectory& directory, const ServeOptions& opti
   ASSIGN_OR_RETURN(const KeyPair key_pair, directory.read_ledger_key(network));
   ASSIGN_OR_RETURN(const PublicKey administrator_key, directory.read_admin_public_key());
   ASSIGN_OR_RETURN(Endpoint endpoint, get_listen_endpoint(options, network));
-  ASSIGN_OR_RETURN(auto database, open_database(directory, options.database_url, network.id));
+  ASSIGN_OR_RETURN(auto database, open_database(directory, options.database_url, network));
 
   // One more blocking thread resolves names and writes files.
   AsioLoop loop({.compute_thread_count = std::clamp(std::thread::hardware_concurrency(), 2U, 16U),

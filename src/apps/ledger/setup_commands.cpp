@@ -1,3 +1,5 @@
+#include <spdlog/spdlog.h>
+
 #include "apps/ledger/admin_client.hpp"
 #include "apps/ledger/backup.hpp"
 #include "apps/ledger/commands.hpp"
@@ -58,8 +60,27 @@ Result<CommandOutput> run_init(const AdminOptions& admin, const InitOptions& opt
                   network.id.to_hex(), network_file)};
 }
 
+// With --connect it only warns, since the host may be unable to reach its own public name.
+Result<> check_new_endpoints(const AdminOptions& admin, const std::vector<HostPort>& endpoints) {
+  constexpr Duration kProbeTimeout = 5s;
+  if (endpoints.empty()) return {};
+  for (const HostPort& endpoint : endpoints) {
+    if (AdminClient::create({admin.directory, endpoint, kProbeTimeout})) return {};
+  }
+  if (admin.endpoint) {
+    spdlog::warn(
+        "no ledger answers at any --endpoint from this host; uploads stop unless clients reach "
+        "one");
+    return {};
+  }
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "no ledger answers at any --endpoint, so uploads would stop; first start one there, with "
+      "`serve --listen` for a new port, and then repeat this command with --connect");
+}
+
 Result<CommandOutput> run_publish(const AdminOptions& admin, const NetworkOptions& options) {
-  RETURN_IF_ERROR(parse_endpoints(options.ledger_endpoints));
+  ASSIGN_OR_RETURN(const auto endpoints, parse_endpoints(options.ledger_endpoints));
   RETURN_IF_ERROR(parse_endpoints(options.bootstrap_endpoints));
   const LedgerDirectory directory(admin.directory);
   RETURN_IF_ERROR(directory.check_owner());
@@ -68,6 +89,7 @@ Result<CommandOutput> run_publish(const AdminOptions& admin, const NetworkOption
   for (const std::string& text : options.ledger_endpoints) request.add_ledger_endpoints(text);
   for (const std::string& text : options.bootstrap_endpoints) request.add_bootstrap_endpoints(text);
   ASSIGN_OR_RETURN(const auto client, AdminClient::create(admin));
+  RETURN_IF_ERROR(check_new_endpoints(admin, endpoints));
   ASSIGN_OR_RETURN(const auto response, client->call_long_running(request));
   ASSIGN_OR_RETURN(const NetworkConfig network, NetworkConfig::from_json(response.file()));
   RETURN_IF_ERROR(directory.write_network(network));
@@ -97,6 +119,13 @@ Result<CommandOutput> run_serve(const AdminOptions& admin, const ServeOptions& o
 }
 
 Result<CommandOutput> run_backup(const AdminOptions& admin, const BackupOptions& options) {
+  // Root may write a backup anywhere else.
+  std::error_code error;
+  const auto relative_path = std::filesystem::relative(
+      std::filesystem::absolute(options.backup_directory, error), admin.directory, error);
+  if (relative_path.empty() || *relative_path.begin() != "..") {
+    RETURN_IF_ERROR(LedgerDirectory(admin.directory).check_owner());
+  }
   RETURN_IF_ERROR(create_backup(LedgerDirectory(admin.directory), options.database_url,
                                 options.backup_directory));
   const std::string path = options.backup_directory;

@@ -8,6 +8,16 @@
 namespace larkspur::accounting {
 namespace {
 
+Result<std::vector<NodeId>> select_node_ids(Connection& connection, std::string_view condition) {
+  ASSIGN_OR_RETURN(const auto rows,
+                   connection.query_rows(fmt::format(
+                       "SELECT node_id FROM nodes WHERE {} ORDER BY node_id", condition)));
+  std::vector<NodeId> ids(rows.size());
+  std::ranges::transform(rows, ids.begin(),
+                         [](const sql::Row& row) { return row[0].get_id<NodeId>(); });
+  return ids;
+}
+
 uint64_t get_invitation_prefix(std::string_view invitation_id) {
   const std::string bytes = decode_hex(invitation_id).value_or("");
   return bytes.size() < sizeof(uint64_t) ? 0 : decode_big_endian<uint64_t>(bytes.data());
@@ -133,14 +143,18 @@ Result<> recover_payout_account(Connection& connection, const Registration& regi
 }
 
 Result<std::vector<NodeId>> list_recertified_nodes(Connection& connection) {
+  return select_node_ids(connection, "certificate_sequence > 0");
+}
+
+Result<std::vector<NodeId>> list_upgrading_nodes(Connection& connection) {
+  return select_node_ids(connection, "is_upgrading = 1");
+}
+
+Result<bool> has_seen_node(Connection& connection) {
   ASSIGN_OR_RETURN(
-      const auto rows,
-      connection.query_rows(
-          "SELECT node_id FROM nodes WHERE certificate_sequence > 0 ORDER BY node_id"));
-  std::vector<NodeId> ids(rows.size());
-  std::ranges::transform(rows, ids.begin(),
-                         [](const sql::Row& row) { return row[0].get_id<NodeId>(); });
-  return ids;
+      const auto row,
+      connection.find_row("SELECT 1 FROM nodes WHERE last_seen_unix_time_s > 0 LIMIT 1"));
+  return row.has_value();
 }
 
 Result<NodeId> resolve_node(Connection& connection, std::string_view id_bytes) {
@@ -153,12 +167,13 @@ Result<NodeId> resolve_node(Connection& connection, std::string_view id_bytes) {
 Result<> record_contacts(Connection& connection, std::span<const NodeContact> contacts,
                          int64_t unix_time_s) {
   std::vector<sql::Row> rows;
-  for (const auto& [id, state, version] : contacts)
-    rows.push_back({id, state, version, unix_time_s});
+  for (const auto& [id, state, version, is_syncing] : contacts)
+    rows.push_back({id, state, version, unix_time_s, is_syncing});
   RETURN_IF_ERROR(
       connection.execute("UPDATE nodes SET state = 'offline' WHERE state <> 'offline'"));
   return connection.insert_rows(
-      "UPDATE nodes SET state = column2, version = column3, last_seen_unix_time_s = column4 "
+      "UPDATE nodes SET state = column2, version = column3, last_seen_unix_time_s = column4, "
+      "is_upgrading = is_upgrading * column5 "
       "FROM (VALUES {}) AS contacts WHERE node_id = column1",
       rows);
 }

@@ -51,11 +51,16 @@ struct NodeContact {
   NodeId id;
   std::string state;
   std::string version;
+  bool is_syncing = false;
 };
 
 // Records `contacts`, and every other node as offline.
 Result<> record_contacts(Connection& connection, std::span<const NodeContact> contacts,
                          int64_t unix_time_s);
+
+// Returns the nodes of release 0.1.0 that no census has seen with their whole new share.
+Result<std::vector<NodeId>> list_upgrading_nodes(Connection& connection);
+Result<bool> has_seen_node(Connection& connection);
 
 Result<int64_t> count_nodes(Connection& connection);
 Result<wire::ListNodesResponse> list_nodes(Connection& connection,

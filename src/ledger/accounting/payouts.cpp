@@ -99,7 +99,8 @@ std::unexpected<Error> make_conflict_error(const wire::Payout& payout) {
 
 Result<> import_payout_header(Connection& connection, const wire::Payout& payout) {
   ASSIGN_OR_RETURN(const auto stored, find_payout(connection, payout.reference()));
-  if (stored) {
+  // Release 0.1.0 has recorded references that differ only in case.
+  if (stored && stored->reference() == payout.reference()) {
     if (stored->SerializeAsString() == payout.SerializeAsString()) return {};
     return make_conflict_error(payout);
   }

@@ -1,14 +1,19 @@
 #include "ledger/sql/database.hpp"
 
+#include "core/file.hpp"
 #include "ledger/sql/drivers.hpp"
 
 namespace larkspur::sql {
 
-Result<std::shared_ptr<Database>> Database::from_url(const std::string& url) {
+Result<std::shared_ptr<Database>> Database::from_url(const std::string& url, Access access) {
   constexpr std::string_view kSqliteScheme = "sqlite:";
   if (url.starts_with(kSqliteScheme) && url != kSqliteScheme) {
     const std::string path = url.substr(kSqliteScheme.size());
-    return std::make_shared<Database>([path] { return connect_to_sqlite(path); },
+    std::error_code error;
+    // SQLite keeps the log beside the target of a symbolic link.
+    const std::string target = std::filesystem::canonical(path, error);
+    const bool is_immutable = access == Access::kRead && !error && is_absent(target + "-wal");
+    return std::make_shared<Database>([=] { return connect_to_sqlite(path, is_immutable); },
                                       path == ":memory:");
   }
   if (url.starts_with("postgresql://") || url.starts_with("postgres://")) {

@@ -15,7 +15,9 @@ using TransactionBody = std::function<Result<>(Connection&)>;
 class Database {
  public:
   // `url` is "sqlite:PATH", "sqlite::memory:" or "postgresql://...". Does not connect yet.
-  static Result<std::shared_ptr<Database>> from_url(const std::string& url);
+  // With Access::kRead, an SQLite file that no process has open may be on a read-only mount.
+  static Result<std::shared_ptr<Database>> from_url(const std::string& url,
+                                                    Access access = Access::kWrite);
 
   using Connector = std::function<Result<std::unique_ptr<Connection>>()>;
   Database(Connector connect, bool is_in_memory)

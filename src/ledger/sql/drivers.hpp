@@ -7,7 +7,8 @@
 
 namespace larkspur::sql {
 
-Result<std::unique_ptr<Connection>> connect_to_sqlite(const std::string& path);
+Result<std::unique_ptr<Connection>> connect_to_sqlite(const std::string& path,
+                                                      bool is_immutable = false);
 
 // `url` may list several hosts, of which the primary is used.
 Result<std::unique_ptr<Connection>> connect_to_postgresql(const std::string& url);

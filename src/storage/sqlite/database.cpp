@@ -84,6 +84,17 @@ void Database::Deleter::operator()(sqlite3* connection) const { sqlite3_close_v2
 void Database::Deleter::operator()(sqlite3_stmt* statement) const { sqlite3_finalize(statement); }
 
 Result<Database> Database::open(const std::filesystem::path& path, const Options& options) {
+  if (options.is_immutable) {
+    std::string uri = "file:";
+    for (const unsigned char byte : path.string()) uri += fmt::format("%{:02x}", byte);
+    sqlite3* connection = nullptr;
+    const int code =
+        sqlite3_open_v2((uri + "?immutable=1").c_str(), &connection,
+                        SQLITE_OPEN_READONLY | SQLITE_OPEN_URI | SQLITE_OPEN_NOMUTEX, {});
+    Database database(connection, path);
+    if (code != SQLITE_OK) return database.get_last_error();
+    return database;
+  }
   const bool is_file = path != ":memory:";
   if (is_file) RETURN_IF_ERROR(create_private_file(path));
   // Debian's build takes a name that starts with "file:" for a URI.

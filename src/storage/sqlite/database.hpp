@@ -64,6 +64,8 @@ struct Options {
   bool is_commit_durable = true;
   // Excludes other connections, and so needs no shared-memory file: it opens on a full disk.
   bool is_exclusive = false;
+  // Only reads, without any lock or side file. The file must have no log and must not change.
+  bool is_immutable = false;
   size_t cache_size = 2 * kMiB;
   // How long a statement waits for the lock of another connection.
   Duration busy_timeout = 10s;

@@ -1,0 +1,11 @@
+# `backup` as root blocked later backups
+
+**Found by** an independent tester (a model), operators.
+
+**Symptom.** It created `backups/` for root in the service's directory.
+
+**Cause.** It lacked the check of the other commands.
+
+**Fix.** It refuses root for a destination inside that directory.
+
+**Tests.** `tests/faults/operators/test_backup_as_root_blocks_later_backups.py`.
