@@ -5,8 +5,6 @@ restore that backup nor write another one. In the control the first backup is th
 import shutil
 import subprocess
 
-import pytest
-
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.ledger import create_ledger_network
 from harness.programs import build_command
@@ -14,7 +12,6 @@ from harness.programs import build_command
 USER_ID = 65534
 
 
-@pytest.mark.known_bug
 def test_backup_as_root_blocks_later_backups(directory):
     with create_ledger_network(directory) as network:
         network.start_ledgers()

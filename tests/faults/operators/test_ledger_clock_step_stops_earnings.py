@@ -4,8 +4,6 @@ node earns. In the control the clock stays right.
 
 import time
 
-import pytest
-
 from harness.devnet import Client
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import write_random_file
@@ -18,7 +16,6 @@ OBSERVED_EPOCH_COUNT = 10
 SERVE_ARGUMENTS = ("--audit-interval", "0.1s")
 
 
-@pytest.mark.known_bug
 def test_ledger_clock_step_stops_earnings(directory):
     with create_ledger_network(directory, epoch_s=EPOCH_S) as network:
         start_ledger_with_clock(network, *SERVE_ARGUMENTS)

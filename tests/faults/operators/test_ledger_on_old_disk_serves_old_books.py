@@ -9,15 +9,12 @@ import shutil
 import subprocess
 import time
 
-import pytest
-
 from harness.fault_test import IS_CONTROL, assert_no_bug, log_message
 from harness.firewalled_cluster import BoundClient, FirewalledCluster
 from harness.footage import MIB
 from harness.programs import build_command
 
 
-@pytest.mark.known_bug
 def test_ledger_on_old_disk_serves_old_books(directory):
     cluster = FirewalledCluster(directory, serve_arguments=("--audit-interval", "1s"))
     for _ in range(7):

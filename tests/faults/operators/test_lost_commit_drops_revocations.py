@@ -10,8 +10,6 @@ import shutil
 import subprocess
 from pathlib import Path
 
-import pytest
-
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.ledger import LedgerNetwork, create_ledger_network
 from harness.postgresql import BIN_DIRECTORY, run_postgresql
@@ -44,7 +42,6 @@ def wait_for_peer_count(network: LedgerNetwork, peer_count: int) -> None:
     )
 
 
-@pytest.mark.known_bug
 def test_lost_commit_drops_revocations(directory):
     with run_postgresql() as url, create_ledger_network(directory) as network:
         server_directory = Path(url.split("host=")[1])

@@ -5,15 +5,12 @@ In the control, the ledger process keeps running while the lagging copy replaces
 
 import time
 
-import pytest
-
 from harness.database_server import DatabaseServer
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 from harness.footage import write_random_file
 
 
-@pytest.mark.known_bug
 def test_lost_commits_unnoticed_after_restart(stack, directory):
     primary, copy = (DatabaseServer(stack, directory / "database", port) for port in (5433, 5434))
     primary.create_cluster()

@@ -7,8 +7,6 @@ the old copy stays stopped.
 import shutil
 import subprocess
 
-import pytest
-
 from harness.daemon import Daemon
 from harness.fault_network import FaultNetwork
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome, require_condition
@@ -21,7 +19,6 @@ HOST_NAME = "ledger.example.test"
 OLD_ADDRESS, NEW_ADDRESS = "127.9.9.1", "127.9.9.2"
 
 
-@pytest.mark.known_bug
 def test_moved_ledger_old_copy_takes_payments(stack, directory):
     hosts, stale_hosts = directory / "hosts", directory / "stale-hosts"
     for path in (hosts, stale_hosts):

@@ -5,8 +5,6 @@ payout number 2027, so each later `payout` claims a rollback. In the control it 
 import shutil
 from pathlib import Path
 
-import pytest
-
 from harness.devnet import Client
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import write_random_file
@@ -14,7 +12,6 @@ from harness.ledger import create_ledger_network
 from harness.programs import wait_until
 
 
-@pytest.mark.known_bug
 def test_payout_file_name_blocks_payouts(directory):
     first, second = ("2027-01", "2027-02") if IS_CONTROL else ("2027_01", "2027_02")
     with create_ledger_network(directory, epoch_s=1) as network:

@@ -7,8 +7,6 @@ instead of being used.
 
 import time
 
-import pytest
-
 from harness.devnet import Client
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import write_random_file
@@ -20,7 +18,6 @@ CREDIT = 500_000_000
 SMALL_UPLOAD_COST = 4 * PRICE
 
 
-@pytest.mark.known_bug
 def test_payout_pays_deposit(directory):
     parameters = {"currency": "EUR", "epoch_s": 1, "price_floor": 10**8, "price_ceiling": 10**9}
     with create_ledger_network(directory, **parameters) as network:

@@ -4,8 +4,6 @@
 checks nothing. Both exit with 0 and no warning. In the control `reconcile` runs first.
 """
 
-import pytest
-
 from harness.administration import restore_in_place
 from harness.devnet import Client
 from harness.fault_test import IS_CONTROL, assert_no_bug
@@ -24,7 +22,6 @@ def is_silent_success(outcome: Outcome) -> bool:
     return outcome.exit_status == 0 and "warning" not in outcome.stderr
 
 
-@pytest.mark.known_bug
 def test_pending_restore_serves_stale_catalog(directory):
     cards = [write_random_file(directory / name / f"{name}.mov", 1000).parent for name in "AB"]
     with create_ledger_network(directory) as network:

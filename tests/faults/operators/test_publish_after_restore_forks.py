@@ -9,8 +9,6 @@ import json
 import time
 from contextlib import ExitStack
 
-import pytest
-
 from harness.administration import restore_on_empty_disk
 from harness.fault_test import IS_CONTROL, assert_no_bug, log_message
 from harness.footage import write_random_file
@@ -21,7 +19,6 @@ from harness.programs import wait_until
 ADOPTION_DELAY_S = 45
 
 
-@pytest.mark.known_bug
 def test_publish_after_restore_forks(directory):
     addresses = choose_loopback_addresses(9)
     old_bootstrap, *endpoints = (f"{address}:{NODE_PORT}" for address in addresses[1:])

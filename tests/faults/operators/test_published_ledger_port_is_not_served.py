@@ -4,8 +4,6 @@ the old one, so uploads stop. In the control the ledger is restarted after `publ
 
 from contextlib import ExitStack
 
-import pytest
-
 from harness.daemon import Daemon
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import write_random_file
@@ -13,7 +11,6 @@ from harness.ledger import LEDGER_PORT, create_ledger_network
 from harness.programs import build_command
 
 
-@pytest.mark.known_bug
 def test_published_ledger_port_is_not_served(directory):
     with create_ledger_network(directory) as network, ExitStack() as stack:
         # The packaged service passes no --listen.

@@ -1,13 +1,10 @@
 """`restore` fails if the backup is on a read-only mount. In the control it is writable."""
 
-import pytest
-
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.ledger import create_ledger_network
 from harness.programs import build_command, run_json_command
 
 
-@pytest.mark.known_bug
 def test_read_only_backup_cannot_be_restored(directory):
     backup = directory / "backup"
     with create_ledger_network(directory) as network:

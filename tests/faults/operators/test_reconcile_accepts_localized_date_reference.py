@@ -5,8 +5,6 @@ the old one. In the control the spreadsheet is English.
 
 import shutil
 
-import pytest
-
 from harness.administration import restore_on_empty_disk
 from harness.fault_test import IS_CONTROL, assert_no_bug, log_message
 from harness.footage import write_random_file
@@ -21,7 +19,6 @@ def record_payout(network: LedgerNetwork, reference: str) -> Json:
     return network.run_command("payout", "--reference", reference)
 
 
-@pytest.mark.known_bug
 def test_reconcile_accepts_localized_date_reference(directory):
     parameters = {"epoch_s": 1, "price_floor": 10**6, "price_ceiling": 10**7}
     with create_ledger_network(directory, **parameters) as network:

@@ -5,8 +5,6 @@ Half of 14 nodes are off. In the control, all are on.
 
 import time
 
-import pytest
-
 from harness.administration import restore_in_place
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
@@ -16,7 +14,6 @@ from harness.programs import wait_until
 NODE_COUNT = 14
 
 
-@pytest.mark.known_bug
 def test_reconcile_ignores_absent_holders(stack, directory):
     network = start_network(stack, directory, NODE_COUNT)
     client = network.create_client("client", BALANCE)

@@ -7,8 +7,6 @@ import json
 import subprocess
 import time
 
-import pytest
-
 from harness.administration import restore_in_place
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome, require_condition
@@ -23,7 +21,6 @@ add rule inet faults input tcp dport {NODE_PORT} meta length > 8000 drop
 """
 
 
-@pytest.mark.known_bug
 def test_reconcile_misses_prepaid_chunks(stack, directory):
     network = start_network(stack, directory)
     client = network.create_client("client", BALANCE)

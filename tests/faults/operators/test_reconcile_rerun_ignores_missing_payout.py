@@ -7,8 +7,6 @@ The first `reconcile` names the payout before the last. In the control it names 
 import shutil
 import time
 
-import pytest
-
 from harness.administration import restore_on_empty_disk
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import write_random_file
@@ -20,7 +18,6 @@ def wait_for_earnings(network: LedgerNetwork) -> None:
     wait_until(lambda: network.run_command("payout", "--dry-run")["items"], 240, "nodes earn")
 
 
-@pytest.mark.known_bug
 def test_reconcile_rerun_ignores_missing_payout(directory):
     parameters = {"epoch_s": 1, "price_floor": 10**6, "price_ceiling": 10**7}
     with create_ledger_network(directory, **parameters) as network:

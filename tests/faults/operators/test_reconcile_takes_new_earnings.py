@@ -4,8 +4,6 @@ the earnings that the payout covered. In the control `reconcile` runs before tho
 
 import time
 
-import pytest
-
 from harness.administration import restore_in_place
 from harness.devnet import Client
 from harness.fault_test import IS_CONTROL, assert_no_bug
@@ -25,7 +23,6 @@ def accrue_earnings(network: LedgerNetwork, volunteer: Client, min_balance: int)
     return volunteer.get_balance()
 
 
-@pytest.mark.known_bug
 def test_reconcile_takes_new_earnings(directory):
     parameters = {"epoch_s": 1, "price_floor": 10**6, "price_ceiling": 10**7}
     with create_ledger_network(directory, **parameters) as network:

@@ -2,8 +2,6 @@
 backup's last journal entry. In the control the clock stays right.
 """
 
-import pytest
-
 from harness.administration import restore_in_place
 from harness.devnet import Client
 from harness.fault_test import IS_CONTROL, assert_no_bug
@@ -12,7 +10,6 @@ from harness.ledger import create_ledger_network
 from harness.ledger_clock import set_clock_offset, start_ledger_with_clock
 
 
-@pytest.mark.known_bug
 def test_reconcile_trusts_ledger_clock(directory):
     with create_ledger_network(directory) as network:
         start_ledger_with_clock(network)

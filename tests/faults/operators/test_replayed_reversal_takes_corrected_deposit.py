@@ -3,14 +3,11 @@ restore, the repeated reversal takes the right deposit back. In the control the 
 mistyped deposit.
 """
 
-import pytest
-
 from harness.administration import restore_in_place
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.ledger import create_ledger_network
 
 
-@pytest.mark.known_bug
 def test_replayed_reversal_takes_corrected_deposit(directory):
     with create_ledger_network(directory, currency="EUR") as network:
         network.start_ledgers()

@@ -2,14 +2,11 @@
 reversed again leaves it credited. In the control the history ends with the first reversal.
 """
 
-import pytest
-
 from harness.administration import restore_in_place
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.ledger import create_ledger_network
 
 
-@pytest.mark.known_bug
 def test_replayed_undo_reversal_credits_again(directory):
     with create_ledger_network(directory, currency="EUR") as network:
         network.start_ledgers()

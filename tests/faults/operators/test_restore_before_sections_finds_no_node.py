@@ -7,8 +7,6 @@ In the control N is 1 instead of 2.
 
 import time
 
-import pytest
-
 from harness.administration import restore_on_empty_disk, select_released_programs, stop_for_upgrade
 from harness.devnet import Client
 from harness.fault_network import wait_for_active_nodes
@@ -20,7 +18,6 @@ NODE_COUNT = 32
 RETRY_DURATION_S = 240
 
 
-@pytest.mark.known_bug
 def test_restore_before_sections_finds_no_node(directory):
     select_released_programs()
     with create_ledger_network(directory) as network:

@@ -6,8 +6,6 @@ The control, they are never full.
 
 import time
 
-import pytest
-
 from harness.administration import restore_in_place
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
@@ -22,7 +20,6 @@ def upload_file(client, path):
     return link
 
 
-@pytest.mark.known_bug
 def test_restore_charges_second_manifest(stack, directory):
     network = start_network(stack, directory, 12)
     client = network.create_client("client", BALANCE)

@@ -5,8 +5,6 @@ In the control, the replaced secret is used only after `reconcile`.
 
 import shutil
 
-import pytest
-
 from harness.administration import restore_in_place
 from harness.devnet import Client
 from harness.fault_network import BALANCE, start_network
@@ -14,7 +12,6 @@ from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 from harness.footage import MIB, write_random_file
 
 
-@pytest.mark.known_bug
 def test_restore_revives_replaced_secret(stack, directory):
     network = start_network(stack, directory)
     owner = network.create_client("owner", BALANCE)

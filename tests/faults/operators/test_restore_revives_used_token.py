@@ -2,8 +2,6 @@
 `restore` and `reconcile`. In the control the backup is taken after the first registration.
 """
 
-import pytest
-
 from harness.administration import restore_in_place
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.ledger import LedgerNetwork, create_ledger_network
@@ -23,7 +21,6 @@ def prepare_node(network: LedgerNetwork, index: int, token: str) -> NodeProcess:
     return NodeProcess(settings, network.directory / f"extra{index}.log")
 
 
-@pytest.mark.known_bug
 def test_restore_revives_used_token(directory):
     with create_ledger_network(directory) as network:
         network.start_ledgers()

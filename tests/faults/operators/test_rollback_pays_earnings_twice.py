@@ -6,8 +6,6 @@ In the control, the ledger restarts on its current directory.
 import shutil
 import time
 
-import pytest
-
 from harness.devnet import Client
 from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
@@ -15,7 +13,6 @@ from harness.footage import write_random_file
 from harness.programs import wait_until
 
 
-@pytest.mark.known_bug
 def test_rollback_pays_earnings_twice(stack, directory):
     parameters = {"epoch_s": 1, "price_floor": 10**8, "price_ceiling": 10**9}
     network = start_network(stack, directory, 7, ("--audit-interval", "0.05s"), **parameters)

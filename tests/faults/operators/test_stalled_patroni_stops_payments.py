@@ -8,7 +8,6 @@ import time
 from contextlib import ExitStack, suppress
 
 import psutil
-import pytest
 
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.ledger import create_ledger_network
@@ -25,7 +24,6 @@ def list_host_processes(host: DatabaseHost) -> list[psutil.Process]:
     return [*daemons, server, *server.children()]
 
 
-@pytest.mark.known_bug
 def test_stalled_patroni_stops_payments(directory):
     with ExitStack() as stack:
         database = stack.enter_context(run_database_cluster(directory))

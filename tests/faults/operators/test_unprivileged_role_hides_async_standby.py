@@ -5,8 +5,6 @@ In the control, the role is a member of pg_read_all_stats.
 
 import time
 
-import pytest
-
 from harness.database_server import DatabaseServer
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, BrokenPromiseError, describe_outcome, log_message
@@ -15,7 +13,6 @@ from harness.postgresql import query_database
 from harness.programs import wait_until
 
 
-@pytest.mark.known_bug
 def test_unprivileged_role_hides_async_standby(stack, directory):
     primary, standby = (
         DatabaseServer(stack, directory / "database", port) for port in (5433, 5434)

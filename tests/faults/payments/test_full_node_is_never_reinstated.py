@@ -8,8 +8,6 @@ until it is suspended, and is restarted as an honest node. In the control, the n
 import contextlib
 import time
 
-import pytest
-
 from harness.fault_network import FaultNetwork
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.programs import wait_until
@@ -26,7 +24,6 @@ def restart_node(node, command):
     node.start()
 
 
-@pytest.mark.known_bug
 def test_full_node_is_never_reinstated(stack, directory):
     network = FaultNetwork(directory, stack, epoch_s=10, standby_refill_delay_s=1)
 
