@@ -25,6 +25,16 @@ struct Prober::Round {
   std::map<NodeId, Error> errors{};  // Of those members and standbys that could not be asked.
   bool has_silent_node = false;      // Whether any other node could not be asked.
   bool has_claim = false;            // Whether a node claims the chunk that none has supplied.
+
+  // The chunk's holder may be restarting, if it is silent or has just supplied the chunk.
+  bool may_lack_holder(bool is_challenge_fetched) const {
+    return probe.holders.empty() && errors.empty() &&
+           (has_silent_node || (challenge && is_challenge_fetched));
+  }
+  Error describe_missing_proof() const {
+    return {ErrorCode::kUnavailable,
+            fmt::format("no node has proved chunk {} yet", address.to_hex())};
+  }
 };
 
 Prober::Prober(ClientContext context, GroupLocator& locator, ChunkReader& reader,
@@ -73,24 +83,11 @@ Task<Result<ChunkProbe>> Prober::probe_chunk(ChunkAddress address,
     }
     if (round.has_claim) {
       CO_ASSIGN_OR_RETURN(challenge, co_await fetch_challenge(address));
-      if (challenge) continue;
     }
-    // The chunk's holder may be restarting, if it has just supplied the chunk or is silent.
-    if (round.probe.holders.empty() && round.errors.empty() &&
-        (round.has_silent_node || (challenge && !is_given))) {
-      Error error{ErrorCode::kUnavailable,
-                  fmt::format("no node has proved chunk {} yet", address.to_hex())};
-      if (co_await wait_before_retry(context_, retry, std::move(error))) continue;
-    }
-    if (context_.options.has_proxy && !round.errors.empty() && round.dialable_holder &&
-        round.probe.holders.size() < context_.get_parameters().group_size) {
-      if (const Result<> result =
-              co_await proxy_check_.get_or_load(check_proxy(round.dialable_holder));
-          !result) {
-        previous_errors.clear();
-        CO_RETURN_IF_ERROR(co_await wait_before_retry(context_, retry, result.error()));
-        continue;
-      }
+    if (round.has_claim && challenge) continue;
+    if (round.may_lack_holder(!is_given) &&
+        co_await wait_before_retry(context_, retry, round.describe_missing_proof())) {
+      continue;
     }
     const bool is_confirmed = confirm_errors(round, previous_errors);
     const size_t holder_count = round.probe.holders.size();
@@ -138,7 +135,15 @@ Task<Result<>> Prober::run_round(Round& round) {
     (is_member ? round.probe.group : round.probe.standbys).push_back(node->id);
   }
   co_await challenge_nodes(round, round.nodes);
-  if (!round.probe.holders.empty()) co_return {};
+  if (round.probe.holders.empty()) CO_RETURN_IF_ERROR(co_await challenge_section(round));
+  if (context_.options.has_proxy && !round.errors.empty() && round.dialable_holder &&
+      round.probe.holders.size() < context_.get_parameters().group_size) {
+    co_return co_await proxy_check_.get_or_load(check_proxy(round.dialable_holder));
+  }
+  co_return {};
+}
+
+Task<Result<>> Prober::challenge_section(Round& round) {
   CO_ASSIGN_OR_RETURN(auto nodes, co_await locator_.find_neighborhood(round.address));
   CO_ASSIGN_OR_RETURN(const auto sources, co_await locator_.find_sources(round.address));
   for (const RecordPtr& source : sources) {

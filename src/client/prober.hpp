@@ -26,6 +26,7 @@ class Prober {
   Task<Result<std::optional<ChunkChallenge>>> fetch_challenge(ChunkAddress address);
   bool confirm_errors(const Round& round, const std::map<NodeId, Error>& previous_errors);
   Task<Result<>> run_round(Round& round);
+  Task<Result<>> challenge_section(Round& round);
   Task<> challenge_nodes(Round& round, std::vector<RecordPtr> nodes);
   // Fails if the proxy opens no new connection even to `holder`, which has just answered.
   Task<Result<>> check_proxy(RecordPtr holder);
