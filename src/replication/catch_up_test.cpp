@@ -71,7 +71,7 @@ class BlockedFetchTransport final : public ForwardingTransport {
                                 CallOptions options) override {
     if (!is_blocked_ || method != Rpc<wire::FetchChunkRequest>::kMethod) {
       co_return co_await ForwardingTransport::call(std::move(destination), method,
-                                                   std::move(request), std::move(options));
+                                                   std::move(request), options);
     }
     co_await sleep_for(loop_, options.timeout);
     Error error{ErrorCode::kTimeout, "no byte has arrived"};

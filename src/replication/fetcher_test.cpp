@@ -41,26 +41,30 @@ TEST(Fetcher, RunsFewTransfersOnASlowDownlink) {
 }
 
 TEST(Fetcher, ANodeWithSlowTransfersServesOnlyChunksWithoutAnotherSource) {
-  TestNetwork network(6);
-  TestNetwork::Machine& slow_node = network.nodes[5];
-  network.seed_chunks(200);
-  slow_node.kill_node();
-  for (size_t index = 0; index < 100; ++index)
-    slow_node.get_replicas().erase(network.addresses[index]);
-  const TestNetwork::Chunk chunk = network.make_chunk();
-  slow_node.get_replicas()[chunk.address] = {{chunk.payload, chunk.proof.SerializeAsString()}};
-  slow_node.host.link.down_bytes_per_second = 187'500;
-  slow_node.start_node();
-  network.world.run_for(90s);
+  for (const size_t node_count : {5, 6}) {
+    SCOPED_TRACE(node_count);
+    TestNetwork network(node_count);
+    TestNetwork::Machine& slow_node = network.nodes.back();
+    network.seed_chunks(200);
+    slow_node.kill_node();
+    for (size_t index = 0; index < 100; ++index)
+      slow_node.get_replicas().erase(network.addresses[index]);
+    const TestNetwork::Chunk chunk = network.make_chunk();
+    slow_node.get_replicas()[chunk.address] = {{chunk.payload, chunk.proof.SerializeAsString()}};
+    slow_node.host.link.down_bytes_per_second = 187'500;
+    slow_node.start_node();
+    network.world.run_for(90s);
 
-  for (size_t index = 0; index < 5; ++index)
-    network.nodes[index].get_replicas().at(chunk.address).is_unreadable = true;
-  const uint64_t served_bytes = get_counters(slow_node).served_bytes;
-  network.start_new_nodes(1);
-  network.world.run_for(90s);
-  EXPECT_EQ(network.nodes.back().get_replicas().size(), 201);
-  // The other nodes replace their unreadable copies too.
-  EXPECT_LE(get_counters(slow_node).served_bytes - served_bytes, 6 * kMiB);
+    for (size_t index = 0; index + 1 < node_count; ++index)
+      network.nodes[index].get_replicas().at(chunk.address).is_unreadable = true;
+    const uint64_t served_bytes = get_counters(slow_node).served_bytes;
+    network.start_new_nodes(1);
+    network.world.run_for(30s);
+    EXPECT_EQ(network.nodes.back().get_replicas().size(), 201);
+    network.world.run_for(60s);
+    // The other nodes replace their unreadable copies too.
+    EXPECT_LE(get_counters(slow_node).served_bytes - served_bytes, node_count * kMiB);
+  }
 }
 
 TEST(Fetcher, APausedJoinerFetchesNothingByItsOldView) {

@@ -164,20 +164,26 @@ std::set<uint32_t> RemoteLists::select_slots(Urgency urgency, const PeerFilter& 
   return slots;
 }
 
+std::map<uint32_t, Position> RemoteLists::find_refill_positions(const PeerFilter& is_usable) const {
+  std::map<uint32_t, Position> positions;
+  for (const auto& [peer, lists] : lists_by_peer_) {
+    if (!is_usable(peer)) continue;
+    for (const List& list : lists) {
+      if (!list.is_refill() || list.state != State::kUnread) continue;
+      Position& position = positions.try_emplace(list.get_slot(), UINT64_MAX).first->second;
+      position = std::min(position, list.next_position);
+    }
+  }
+  return positions;
+}
+
 ListingRound RemoteLists::start_round(Urgency urgency, const PeerFilter& is_usable) {
   const std::set<uint32_t> slots = select_slots(urgency, is_usable);
   const bool is_refill = urgency == Urgency::kRefill;
   ListingRound round{.number = ++round_count_};
   // The lists of a refill continue together.
-  std::map<uint32_t, Position> refill_positions;
-  for (const auto& [peer, lists] : lists_by_peer_) {
-    if (!is_refill || !is_usable(peer)) continue;
-    for (const List& list : lists) {
-      if (!list.is_refill() || list.state != State::kUnread) continue;
-      Position& position = refill_positions.try_emplace(list.get_slot(), UINT64_MAX).first->second;
-      position = std::min(position, list.next_position);
-    }
-  }
+  auto refill_positions =
+      is_refill ? find_refill_positions(is_usable) : std::map<uint32_t, Position>();
   for (auto& [peer, lists] : lists_by_peer_) {
     if (!is_usable(peer)) continue;
     for (List& list : lists) {

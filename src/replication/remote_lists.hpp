@@ -100,6 +100,8 @@ class RemoteLists {
   };
 
   Urgency get_urgency(const List& list) const;
+  // Maps each slot to the least next_position of its unread refill lists.
+  std::map<uint32_t, Position> find_refill_positions(const PeerFilter& is_usable) const;
   std::set<uint32_t> select_slots(Urgency urgency, const PeerFilter& is_usable);
 
   const placement::SlotIndex& index_;

@@ -4,6 +4,7 @@
 
 #include "core/scope_exit.hpp"
 #include "placement/slot_ranking.hpp"
+#include "replication/stored_sections.hpp"
 
 namespace larkspur::retention {
 namespace {
@@ -27,16 +28,12 @@ Task<Result<std::vector<ChunkAddress>>> CopyMonitor::find_unconfirmed_chunks() {
     if (!is_finished) forget_confirmations();
   });
   std::vector<ChunkAddress> addresses;
-  for (std::optional<ChunkAddress> after; addresses.size() < kMaxUnconfirmedCount;) {
-    CO_ASSIGN_OR_RETURN(const auto entries, co_await store_.list_chunks({}, after, 1));
-    is_finished = entries.empty();
-    if (is_finished) break;
-    const auto section = AddressRange::from_prefix(entries.front().address.get_prefix(),
-                                                   context_.get_parameters().section_depth);
+  CO_ASSIGN_OR_RETURN(const auto sections,
+                      co_await replication::list_stored_sections(
+                          store_, context_.get_parameters().section_depth, std::nullopt));
+  for (const AddressRange section : sections)
     CO_RETURN_IF_ERROR(co_await check_section(section, addresses));
-    after.emplace().bytes.fill(0xff);
-    std::ranges::copy(encode_big_endian(section.get_last()), after->bytes.begin());
-  }
+  is_finished = addresses.size() < kMaxUnconfirmedCount;
   const TimePoint now = context_.get_time();
   if (is_full_check) full_check_time_ = now + kFullCheckDelayFactor * (now - start_time);
   unconfirmed_addresses_ = addresses;

@@ -51,20 +51,23 @@ def test_read_error_in_recovery_hides_chunks_from_leave(directory):
         )
     except TimeoutError:
         log_message(
-            holder.describe_status(), "; doctor exits with", holder.try_command("doctor")[0]
+            holder.describe_status(),
+            "; doctor exits with",
+            holder.try_command("doctor").exit_status,
         )
 
     intact_count = len(scan_segments(holder))
-    exit_status, output = holder.try_command("leave", "--timeout", "60s")
-    if exit_status != 0:
-        log_message(f"leave refuses: {output['error']['message']}")
+    outcome = holder.try_command("leave", "--timeout", "60s")
+    if outcome.exit_status != 0:
+        log_message(f"leave refuses: {outcome.output['error']['message']}")
         return
     holder.stop_process()
     shutil.rmtree(holder.data_directory)
     lost_count = len(addresses - set(cluster.map_holders()))
-    get_status, _ = cluster.try_client_command("get", link, directory / "copy", "--retry-for", "0s")
+    download = cluster.try_client_command("get", link, directory / "copy", "--retry-for", "0s")
     assert_no_bug(
         lost_count > 0,
         f"leave exited with 0 while {lost_count} of the node's {intact_count} intact chunks had no "
-        f"other copy; after the deletion of the data directory, get exits with {get_status}",
+        f"other copy; after the deletion of the data directory, "
+        f"get exits with {download.exit_status}",
     )

@@ -32,11 +32,10 @@ def test_restart_repeats_isolation(directory):
     for node in [] if IS_CONTROL else survivors[2:]:
         node.stop_process(signal.SIGTERM)
         node.start_process()
-    exit_status, output = cluster.try_client_command(
-        "put", cluster.create_file(MIB), "--retry-for", "60s"
-    )
+    outcome = cluster.try_client_command("put", cluster.create_file(MIB), "--retry-for", "60s")
     isolated_count = count_isolated_nodes(survivors)
     assert_no_bug(
         isolated_count > 0,
-        f"{isolated_count} nodes are isolated; put exits with {exit_status}: {output.get('error')}",
+        f"{isolated_count} nodes are isolated; put exits with {outcome.exit_status}: "
+        f"{outcome.output.get('error')}",
     )

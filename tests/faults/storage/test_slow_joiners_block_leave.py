@@ -23,12 +23,13 @@ def test_slow_joiners_block_leave(directory):
         cluster.add_node(download_limit="off" if IS_CONTROL else "64K")
     time.sleep(15)
     start_time = time.monotonic()
-    exit_status, output = nodes[-1].try_command("leave", "--timeout", f"{LEAVE_TIMEOUT_S}s")
+    outcome = nodes[-1].try_command("leave", "--timeout", f"{LEAVE_TIMEOUT_S}s")
     duration_s = time.monotonic() - start_time
     log_message("busy answers:", [node.get_status()["busy_response_count"] for node in nodes])
     copy_count = min(map(len, cluster.map_holders(nodes[:-1]).values()))
     assert_no_bug(
-        exit_status != 0,
-        f"every chunk has {copy_count} or more other copies; leave exits with {exit_status} "
-        f"after {duration_s:.0f} s: {output.get('error')}",
+        outcome.exit_status != 0,
+        f"every chunk has {copy_count} or more other copies; "
+        f"leave exits with {outcome.exit_status} "
+        f"after {duration_s:.0f} s: {outcome.output.get('error')}",
     )

@@ -7,8 +7,6 @@ Clients keep uploading and verifying. In the control no read fails.
 import subprocess
 import time
 
-import pytest
-
 from harness.cluster import Cluster
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import MIB
@@ -16,7 +14,6 @@ from harness.footage import MIB
 ROUND_COUNT = 6
 
 
-@pytest.mark.known_bug
 def test_unreadable_disk_stays_member(directory):
     cluster = Cluster(directory)
     node = [cluster.add_node() for _ in range(6)][-1]
@@ -41,5 +38,5 @@ def test_unreadable_disk_stays_member(directory):
     assert_no_bug(
         copy_count < 6 and status["position_count"] > 0,
         f"{node.describe_status()}; it has signed {status['receipt_count'] - receipt_count} more "
-        f"receipts, and doctor exits with {node.try_command('doctor')[0]}",
+        f"receipts, and doctor exits with {node.try_command('doctor').exit_status}",
     )
