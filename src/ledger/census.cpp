@@ -31,6 +31,7 @@ struct Answers {
   std::vector<RecordPtr> records;
   std::vector<accounting::NodeContact> contacts;
   NodeMap recertified_nodes;
+  std::map<NodeId, Amount> prices;
   std::vector<NodeId> upgrading_ids;
   std::map<AddressRange, int64_t> section_node_counts;
   std::vector<int64_t> band_capacities;
@@ -70,6 +71,7 @@ Task<Result<>> inspect_node(const Context& context, NetworkFileExchange& network
                          get_failure_domain(**own_record) == get_failure_domain(*listed);
   const RecordPtr record = is_usable ? *own_record : listed;
   answers.records.push_back(record);
+  answers.prices[record->id] = {usage.price()};
   if (usage.has_certificate()) answers.recertified_nodes[record->id] = record;
   const bool is_syncing = record->syncing_mask != 0 || record->state == NodeState::kSyncing ||
                           record->state == NodeState::kProbing;
@@ -193,7 +195,7 @@ Task<Result<wire::Census>> Census::run_census() {
     co_return make_error(ErrorCode::kNetworkUnreachable, "no node has answered");
   }
 
-  store_snapshot(std::move(answers.records));
+  store_snapshot(std::move(answers.records), std::move(answers.prices));
   summarize_bands(*snapshot_, answers);
   CO_RETURN_IF_ERROR(co_await exchange_certificates(std::move(answers.recertified_nodes)));
   CO_ASSIGN_OR_RETURN(const size_t confirmed_count,
@@ -216,7 +218,7 @@ Task<Result<>> Census::exchange_certificates(NodeMap nodes) {
   co_return {};
 }
 
-void Census::store_snapshot(std::vector<RecordPtr> records) {
+void Census::store_snapshot(std::vector<RecordPtr> records, std::map<NodeId, Amount> prices) {
   GroupFinder sample(context_, kPeerCacheSize);
   for (const RecordPtr& record : records) {
     if (context_.random.generate_below(records.size()) < kPeerCacheSize) sample.add_record(record);
@@ -229,8 +231,9 @@ void Census::store_snapshot(std::vector<RecordPtr> records) {
   for (const RecordPtr& record : records) {
     if (registry_.get_sanctions().has_open_suspension(record->id)) suspended_ids.insert(record->id);
   }
-  snapshot_ = std::make_shared<const NodeSnapshot>(
-      std::move(records), snapshot_.get(), context_.loop.get_time(), std::move(suspended_ids));
+  snapshot_ = std::make_shared<const NodeSnapshot>(std::move(records), snapshot_.get(),
+                                                   context_.loop.get_time(),
+                                                   std::move(suspended_ids), std::move(prices));
 }
 
 }  // namespace larkspur::ledger

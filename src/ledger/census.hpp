@@ -35,7 +35,7 @@ class Census {
   Task<Result<wire::Census>> run_census();
   // Covers `nodes`, and those of the snapshot whose certificate sequence in the books is not 0.
   Task<Result<>> exchange_certificates(NodeMap nodes);
-  void store_snapshot(std::vector<RecordPtr> records);
+  void store_snapshot(std::vector<RecordPtr> records, std::map<NodeId, Amount> prices);
 
   const Context& context_;
   NodeRegistry& registry_;

@@ -94,6 +94,38 @@ TEST_F(NetworkTest, FewNodesCannotPriceAddressesFarFromThem) {
   }
 }
 
+TEST_F(NetworkTest, NodesBeyondGroupCannotUndercutItsPrice) {
+  start_nodes(10);
+  upload_file("clip", 60, kMiB);
+  world.run_for(1min);
+  for (sim::NodeHost& host : hosts) {
+    host.host.disk.capacity_bytes = host.get_process().store.get_usage().stored_bytes * 3 / 2;
+  }
+  world.run_for(2min);
+  get_status();
+  const ChunkAddress address = compute_chunk_address("content");
+  const auto ranking = rank_hosts(address);
+  const auto pay_with_last_ranks = [&](int64_t price) {
+    wire::PayRequest request = make_batch(0);
+    wire::ChunkPayment& chunk = *request.add_chunks();
+    chunk.set_address(address.to_bytes());
+    wire::Quote quote;
+    quote.set_address(chunk.address());
+    quote.set_price(price);
+    quote.set_expiry_unix_time_s(get_beacon().unix_time_s() + 60);
+    const auto signers = std::span(ranking).last(3);
+    for (const RecordPtr& signer : signers) quote.add_group(signer->id.to_bytes());
+    for (const sim::NodeHost& host : hosts) {
+      if (std::ranges::count(signers, host.identity.id, &NodeRecord::id) == 0) continue;
+      quote.set_node_id(host.identity.id.to_bytes());
+      *chunk.add_quotes() = codec.sign(host.identity.key_pair, quote);
+    }
+    return call(payer, request).value().results(0).has_proof();
+  };
+  EXPECT_FALSE(pay_with_last_ranks(100));
+  EXPECT_TRUE(pay_with_last_ranks(424));
+}
+
 TEST_F(NetworkTest, RestartedLedgerAuditsWithoutBootstrapNode) {
   ledger_options.write_peer_cache = [&](std::string cache) {
     ledger_options.peer_cache = std::move(cache);

@@ -11,8 +11,11 @@ Position get_id_prefix(const RecordPtr& record) { return record->id.get_prefix()
 }  // namespace
 
 NodeSnapshot::NodeSnapshot(std::vector<RecordPtr> records, const NodeSnapshot* previous,
-                           TimePoint now, std::set<NodeId> suspended_ids)
-    : records_(std::move(records)), suspended_ids_(std::move(suspended_ids)) {
+                           TimePoint now, std::set<NodeId> suspended_ids,
+                           std::map<NodeId, Amount> prices)
+    : records_(std::move(records)),
+      suspended_ids_(std::move(suspended_ids)),
+      prices_(std::move(prices)) {
   std::ranges::sort(records_, {}, &NodeRecord::id);
   for (const RecordPtr& record : records_) {
     if (!record->has_positions()) continue;
@@ -24,6 +27,11 @@ NodeSnapshot::NodeSnapshot(std::vector<RecordPtr> records, const NodeSnapshot* p
   std::erase_if(departed_nodes_, [&](const DepartedNode& node) {
     return find_record(node.record->id) || now - node.departure_time > kMaxAbsence;
   });
+}
+
+Amount NodeSnapshot::get_price(const NodeId& id) const {
+  const auto found = prices_.find(id);
+  return found == prices_.end() ? Amount{} : found->second;
 }
 
 RecordPtr NodeSnapshot::find_record(const NodeId& id) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <span>
 #include <vector>
@@ -18,7 +19,8 @@ class NodeSnapshot {
 
   // The nodes that `previous` has and `records` lack have departed at `now`.
   explicit NodeSnapshot(std::vector<RecordPtr> records, const NodeSnapshot* previous = nullptr,
-                        TimePoint now = {}, std::set<NodeId> suspended_ids = {});
+                        TimePoint now = {}, std::set<NodeId> suspended_ids = {},
+                        std::map<NodeId, Amount> prices = {});
 
   std::span<const RecordPtr> get_records() const { return records_; }
   // Returns the nodes that answered an earlier census of the last days, but not this one.
@@ -29,6 +31,9 @@ class NodeSnapshot {
     return !suspended_ids_.contains(record.id) &&
            (record.has_positions() || record.state == NodeState::kLeaving);
   }
+  // Returns 0 if the node has named no price.
+  Amount get_price(const NodeId& id) const;
+
   // Returns null unless the node has answered.
   RecordPtr find_record(const NodeId& id) const;
   // Returns the nodes among which the holders of `target` are: those of its section, or of a wider
@@ -38,6 +43,7 @@ class NodeSnapshot {
  private:
   std::vector<RecordPtr> records_;  // In id order.
   std::set<NodeId> suspended_ids_;
+  std::map<NodeId, Amount> prices_;
   std::vector<DepartedNode> departed_nodes_;
   int min_section_depth_ = kMaxSectionDepth;
 };

@@ -29,6 +29,29 @@ Result<QuotedChunk> parse_chunk(const wire::ChunkPayment& payment, size_t group_
   return chunk;
 }
 
+// A signer beyond the group is tolerated, but must not undercut the prices that the group's members
+// have named in the last census. Of the signers, only members count with their quotes instead.
+Result<> check_group_price(const PricingInput& input, const Agreement& agreement,
+                           std::span<const RecordPtr> nearest) {
+  const size_t group_size = input.parameters.group_size;
+  if (nearest.size() < group_size) return {};
+  std::vector<Amount> prices;
+  size_t member_quote_count = 0;
+  for (const RecordPtr& member : nearest.first(group_size)) {
+    const auto quote = std::ranges::find(agreement.quotes, member->id, &VerifiedQuote::node_id);
+    const bool has_quoted = quote != agreement.quotes.end();
+    member_quote_count += has_quoted ? 1 : 0;
+    prices.push_back(has_quoted ? quote->price : input.snapshot->get_price(member->id));
+  }
+  std::ranges::sort(prices);
+  const Amount group_price =
+      std::min(prices[input.parameters.get_majority() - 1], input.parameters.price_ceiling);
+  if (member_quote_count == agreement.quotes.size() || agreement.price >= group_price) return {};
+  return make_error(ErrorCode::kNoAgreement,
+                    "quotes from beyond the close group give the price {}, but its members ask {}",
+                    agreement.price.value, group_price.value);
+}
+
 // `certified` has all bands that its certificate allows. A census knows those that it really has.
 bool is_within_rank_limit(const PricingInput& input, const NodeRecord& certified, Position target,
                           std::span<const RecordPtr> nearest) {
@@ -80,7 +103,10 @@ Result<Amount> compute_price(const PricingInput& input, const QuotedChunk& chunk
     }
   }
   const auto agreement = compute_agreement(chunk.address, verified, input.parameters, input.beacon);
-  if (agreement) return agreement->price;
+  if (agreement) {
+    RETURN_IF_ERROR(check_group_price(input, *agreement, nearest));
+    return agreement->price;
+  }
   return make_error(agreement.error().code, "{}{}", agreement.error().message, defects);
 }
 

@@ -18,8 +18,13 @@ int64_t get_sequence(const wire::Signed& certificate) {
 }  // namespace
 
 InspectionService::InspectionService(NetworkContext context, const Membership& membership,
-                                     ChunkStore& store, StateStore& state, RpcServer& server)
-    : context_(context), membership_(membership), store_(store), state_(state) {
+                                     ChunkStore& store, StateStore& state,
+                                     std::function<Amount()> get_price, RpcServer& server)
+    : context_(context),
+      membership_(membership),
+      store_(store),
+      state_(state),
+      get_price_(std::move(get_price)) {
   server.add_method(this, &InspectionService::find_stored_chunks);
   server.add_method(this, &InspectionService::get_usage);
   server.add_method(this, &InspectionService::list_proofs);
@@ -37,6 +42,7 @@ Task<Result<wire::GetUsageResponse>> InspectionService::get_usage(
   response.set_capacity_bytes(usage.capacity_bytes);
   response.set_chunk_count(usage.chunk_count);
   response.set_version(LARKSPUR_VERSION);
+  response.set_price(get_price_().value);
   response.set_record(membership_.get_own_record()->encoded);
   response.set_network_sequence(context_.network.sequence);
   if (certificate_ && !certificate_->body().empty())

@@ -13,7 +13,7 @@ namespace larkspur::node {
 class InspectionService {
  public:
   InspectionService(NetworkContext context, const Membership& membership, ChunkStore& store,
-                    StateStore& state, RpcServer& server);
+                    StateStore& state, std::function<Amount()> get_price, RpcServer& server);
 
  private:
   Task<Result<wire::GetUsageResponse>> get_usage(const wire::GetUsageRequest& request,
@@ -32,6 +32,7 @@ class InspectionService {
   const Membership& membership_;
   ChunkStore& store_;
   StateStore& state_;
+  std::function<Amount()> get_price_;
   Semaphore certificate_mutex_{context_.loop, 1};
   std::optional<wire::Signed> certificate_;  // Its body is empty if the node has stored none.
 };

@@ -18,8 +18,9 @@ struct Node::Components {
         forward_links(network_context.loop, options.uplink_bytes_per_second),
         context{router.get_context(), identity,   router,       replicator,
                 chunk_store,          statistics, forward_links},
-        inspection_service(router.get_context(), router, replicator.get_store(), state_store,
-                           server),
+        inspection_service(
+            router.get_context(), router, replicator.get_store(), state_store,
+            [this] { return replicator.get_price(); }, server),
         checkpoint_service(router.get_context(), state_store, server),
         network_file_gossip(router.get_context(), router, options.on_network_update, server) {}
 

@@ -4,8 +4,6 @@ the ledger's start. In the control the ledger keeps running while the nodes are 
 
 import time
 
-import pytest
-
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.ledger import LedgerNetwork, create_ledger_network
 from harness.programs import wait_until
@@ -20,7 +18,6 @@ def count_active_nodes(network: LedgerNetwork) -> int:
     return sum(node["state"] == "active" for node in outcome.output["nodes"])
 
 
-@pytest.mark.known_bug
 def test_nodes_lists_dead_nodes_as_active(directory):
     with create_ledger_network(directory) as network:
         network.start_ledgers()

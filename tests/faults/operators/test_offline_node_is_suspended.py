@@ -6,8 +6,6 @@ import subprocess
 import time
 from urllib.parse import urlsplit
 
-import pytest
-
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import write_random_file
 from harness.ledger import create_ledger_network
@@ -16,7 +14,6 @@ GRACE_PERIOD_S = 20
 OBSERVATION_S = 120
 
 
-@pytest.mark.known_bug
 def test_offline_node_is_suspended(directory):
     with create_ledger_network(directory, epoch_s=2) as network:
         network.start_ledgers("--audit-interval", "0.1s", "--suspend-after", GRACE_PERIOD_S)

@@ -2,8 +2,6 @@
 one only in letter case. In the control the references differ in more.
 """
 
-import pytest
-
 from harness.administration import restore_in_place, select_released_programs, stop_for_upgrade
 from harness.devnet import Client
 from harness.fault_network import wait_for_active_nodes
@@ -13,7 +11,6 @@ from harness.ledger import create_ledger_network
 from harness.programs import wait_until
 
 
-@pytest.mark.known_bug
 def test_released_payout_case_blocks_reconcile(directory):
     references = ("march", "April" if IS_CONTROL else "March")
     select_released_programs()

@@ -4,8 +4,6 @@ honest nodes. In the control the nodes have no download limit, so the move ends 
 
 import time
 
-import pytest
-
 from harness.administration import select_released_programs, stop_for_upgrade
 from harness.fault_network import wait_for_active_nodes
 from harness.fault_test import IS_CONTROL, assert_no_bug
@@ -15,7 +13,6 @@ from harness.ledger import create_ledger_network
 OBSERVATION_S = 25
 
 
-@pytest.mark.known_bug
 def test_upgrade_fails_audits_of_honest_nodes(directory):
     select_released_programs()
     with create_ledger_network(directory, epoch_s=15) as network:

@@ -1,0 +1,13 @@
+# A payer could pay less than the chunk's group asked
+
+**Found by** a review of the project's records (a model).
+
+**Symptom.** Floor quotes of three nodes at ranks 6 to 15 were accepted, whatever the five members quoted.
+
+**Cause.** The ledger accepts signers up to rank 15, for clients whose view of the group differs from its own.
+
+**Fix.** The census records each node's price. A price to which a node beyond the group has contributed must
+not be below that of the group's majority, which a fresh lookup confirms. Accepting only members would refuse
+honest payments during churn. The check needs a census, so it is absent until a process's first one.
+
+**Tests.** `NetworkTest.NodesBeyondGroupCannotUndercutItsPrice`.
