@@ -21,7 +21,7 @@ struct Prober::Round {
   std::optional<ChunkChallenge> challenge;  // Absent if no node has supplied the chunk.
   std::vector<RecordPtr> nodes{};           // The members and standbys.
   ChunkProbe probe{};
-  RecordPtr dialable_holder{};
+  RecordPtr responder{};             // A dialable node that has answered.
   std::map<NodeId, Error> errors{};  // Of those members and standbys that could not be asked.
   bool has_silent_node = false;      // Whether any other node could not be asked.
   bool has_claim = false;            // Whether a node claims the chunk that none has supplied.
@@ -136,9 +136,9 @@ Task<Result<>> Prober::run_round(Round& round) {
   }
   co_await challenge_nodes(round, round.nodes);
   if (round.probe.holders.empty()) CO_RETURN_IF_ERROR(co_await challenge_section(round));
-  if (context_.options.has_proxy && !round.errors.empty() && round.dialable_holder &&
-      round.probe.holders.size() < context_.get_parameters().group_size) {
-    co_return co_await proxy_check_.get_or_load(check_proxy(round.dialable_holder));
+  if (context_.options.has_proxy && (!round.errors.empty() || round.has_silent_node) &&
+      round.responder && round.probe.holders.size() < context_.get_parameters().group_size) {
+    co_return co_await proxy_check_.get_or_load(check_proxy(round.responder));
   }
   co_return {};
 }
@@ -162,6 +162,7 @@ Task<> Prober::challenge_nodes(Round& round, std::vector<RecordPtr> nodes) {
   for (size_t index = 0; index < nodes.size(); ++index) {
     const NodeId& id = nodes[index]->id;
     Result<std::string> digest = co_await digests[index].wait_for_result();
+    if (digest && !nodes[index]->is_relayed()) round.responder = nodes[index];
     if (digest && is_failing(id)) health_.update_health(id).record_success();
     if (digest && !digest->empty() && !round.challenge) {
       round.has_claim = true;
@@ -171,7 +172,6 @@ Task<> Prober::challenge_nodes(Round& round, std::vector<RecordPtr> nodes) {
     }
     if (digest && *digest == compute_possession_digest(challenge.content_digest, id).get_view()) {
       round.probe.holders.push_back(id);
-      if (!nodes[index]->is_relayed()) round.dialable_holder = nodes[index];
     } else if (!digest && std::ranges::count(round.nodes, id, &NodeRecord::id) > 0) {
       round.errors.emplace(id, digest.error());
     } else if (!digest) {
@@ -180,9 +180,9 @@ Task<> Prober::challenge_nodes(Round& round, std::vector<RecordPtr> nodes) {
   }
 }
 
-Task<Result<>> Prober::check_proxy(RecordPtr holder) {
+Task<Result<>> Prober::check_proxy(RecordPtr node) {
   const auto reply =
-      co_await call_rpc(context_.transport, get_destination(*holder), wire::PingRequest(),
+      co_await call_rpc(context_.transport, get_destination(*node), wire::PingRequest(),
                         {.timeout = kProbeCallTimeout / 2, .use_fresh_connection = true});
   if (reply || reply.error().is_answer) co_return {};
   co_return make_error(ErrorCode::kNetworkUnreachable,

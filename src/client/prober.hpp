@@ -28,8 +28,8 @@ class Prober {
   Task<Result<>> run_round(Round& round);
   Task<Result<>> challenge_section(Round& round);
   Task<> challenge_nodes(Round& round, std::vector<RecordPtr> nodes);
-  // Fails if the proxy opens no new connection even to `holder`, which has just answered.
-  Task<Result<>> check_proxy(RecordPtr holder);
+  // Fails if the proxy opens no new connection even to `node`, which has just answered.
+  Task<Result<>> check_proxy(RecordPtr node);
   bool is_failing(const NodeId& id) const;
   Task<std::vector<RepairBacklog>> list_backlogs(std::vector<RecordPtr> nodes);
   Task<Result<std::optional<RepairBacklog>>> fetch_backlog(RecordPtr node);

@@ -202,6 +202,7 @@ Task<> FileSystem::read_file(Request request, InodePtr file, uint64_t handle, ui
     parts.push_back(*std::move(part));
   }
   std::vector<iovec> vectors;
+  vectors.reserve(parts.size());
   for (const Payload& part : parts) {
     vectors.push_back({const_cast<char*>(part.get_bytes().data()), part.get_bytes().size()});
   }

@@ -7,8 +7,6 @@ every chunk request with `busy`. In the control that node is switched off instea
 import os
 import time
 
-import pytest
-
 from harness.cluster_node import corrupt_chunks
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.firewalled_cluster import FirewalledCluster
@@ -18,7 +16,6 @@ from harness.programs import wait_until
 TAIL_SIZE = 300_000
 
 
-@pytest.mark.known_bug
 def test_busy_member_blocks_parity(directory):
     cluster = FirewalledCluster(directory)
     nodes = [cluster.add_node() for _ in range(5)]
