@@ -152,7 +152,9 @@ std::unexpected<Error> GroupCaller::record_error(GroupView& view, const NodeReco
 
 Task<> GroupCaller::request_attestation(GroupView& view, RecordPtr member, Duration timeout,
                                         size_t& pending_count, Condition& changed) {
-  std::ignore = co_await call_node(view, std::move(member), wire::GetAttestationRequest(), timeout);
+  wire::GetAttestationRequest request;
+  request.set_accepts_refusal(true);
+  std::ignore = co_await call_node(view, std::move(member), std::move(request), timeout);
   --pending_count;
   changed.notify_all();
 }

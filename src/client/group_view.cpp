@@ -24,6 +24,12 @@ void GroupView::remove_unconfirmed_nodes() {
 
 void GroupView::add_attestation(VerifiedAttestation attestation) {
   Candidate& candidate = add_candidate(attestation.signer);
+  if (attestation.quote && attestation.quote->is_refusal) {
+    candidate.refusal = std::move(attestation.quote);
+    return add_error(attestation.signer->id,
+                     {ErrorCode::kNetworkFull,
+                      fmt::format("node {} is full", attestation.signer->endpoint.to_text())});
+  }
   candidate.error.reset();
   if (!candidate.receipt) failed_ids_.erase(attestation.signer->id);
   if (attestation.quote) candidate.quote = std::move(attestation.quote);
@@ -39,7 +45,10 @@ void GroupView::add_error(const NodeId& id, Error error) {
 }
 
 void GroupView::clear_quotes() {
-  for (auto& [id, candidate] : candidates_) candidate.quote.reset();
+  for (auto& [id, candidate] : candidates_) {
+    candidate.quote.reset();
+    candidate.refusal.reset();
+  }
 }
 
 std::vector<RecordPtr> GroupView::rank_candidates(size_t count) const {
@@ -107,7 +116,9 @@ bool GroupView::is_confirmed() const {
 Result<Agreement> GroupView::compute_agreement() const {
   std::vector<VerifiedQuote> quotes;
   for (const RecordPtr& member : list_members()) {
-    if (const auto& quote = candidates_.at(member->id).quote) quotes.push_back(*quote);
+    const Candidate& candidate = candidates_.at(member->id);
+    if (const auto& quote = candidate.quote ? candidate.quote : candidate.refusal)
+      quotes.push_back(*quote);
   }
   Result<Agreement> agreement =
       larkspur::compute_agreement(address_, quotes, parameters_, beacon_.body);

@@ -85,6 +85,7 @@ class GroupView {
   struct Candidate {
     RecordPtr record;
     std::optional<VerifiedQuote> quote;
+    std::optional<VerifiedQuote> refusal;  // It counts only for the price.
     std::optional<NodeStatement> receipt;
     std::optional<Error> error;
     bool is_unconfirmed = false;

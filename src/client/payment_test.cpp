@@ -250,5 +250,10 @@ TEST_F(PaymentTest, SettledStatisticsIncludeTheBatchesOfCancelledCalls) {
   EXPECT_EQ(client.get_statistics().paid_amount, fetch_spent_amount(user));
 }
 
+TEST_F(PaymentTest, TheRefusalOfAFullMemberCountsAsTheCeiling) {
+  add_nodes(5, {10, 10, 55, 55, 100});
+  EXPECT_EQ(sum_prices(upload(*cluster.start_client(user), {"file", 20})), Amount{20 * 136});
+}
+
 }  // namespace
 }  // namespace larkspur::sim

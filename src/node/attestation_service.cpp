@@ -45,7 +45,8 @@ AttestationService::AttestationService(ServiceContext context, Attester& atteste
 
 Task<Result<wire::GetAttestationResponse>> AttestationService::get_attestation(
     const wire::GetAttestationRequest& request, IncomingRequest& /*incoming*/) {
-  CO_ASSIGN_OR_RETURN(const AttestationQuery query, attester_.parse_query(request));
+  CO_ASSIGN_OR_RETURN(AttestationQuery query, attester_.parse_query(request));
+  query.accepts_refusal = request.accepts_refusal();
   wire::GetAttestationResponse response;
   CO_ASSIGN_OR_RETURN(*response.mutable_attestation(),
                       co_await attester_.create_attestation(query));

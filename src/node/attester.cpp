@@ -23,7 +23,7 @@ Task<Result<wire::Attestation>> Attester::create_attestation(AttestationQuery qu
     if (code == ErrorCode::kBusy || code == ErrorCode::kTimeout) {
       co_return std::unexpected(encoded_proof.error());
     }
-    co_return sign_quote(query.address, query.beacon);
+    co_return sign_quote(query);
   }
   CO_ASSIGN_OR_RETURN(auto proof, parse_message<wire::Signed>(*encoded_proof));
   CO_ASSIGN_OR_RETURN(const auto payment, parse_message<wire::PaymentProof>(proof.body()));
@@ -46,14 +46,17 @@ Result<wire::Attestation> Attester::sign_receipt(const AttestationQuery& query, 
   return attestation;
 }
 
-Result<wire::Attestation> Attester::sign_quote(const ChunkAddress& address,
-                                               const wire::Signed& beacon) {
-  ASSIGN_OR_RETURN(const AttestationInputs inputs, check_attestation(address, beacon));
-  RETURN_IF_ERROR(context_.replicator.check_free_space());
+Result<wire::Attestation> Attester::sign_quote(const AttestationQuery& query) {
+  ASSIGN_OR_RETURN(const AttestationInputs inputs, check_attestation(query.address, query.beacon));
+  const Result<> space = context_.replicator.check_free_space();
+  if (!space && (!query.accepts_refusal || space.error().code != ErrorCode::kNetworkFull))
+    return std::unexpected(space.error());
   wire::Quote quote;
-  quote.set_address(address.to_bytes());
+  quote.set_address(query.address.to_bytes());
   quote.set_node_id(context_.identity.id.to_bytes());
-  quote.set_price(context_.replicator.get_price().value);
+  quote.set_is_refusal(!space);
+  quote.set_price(
+      (space ? context_.replicator.get_price() : context_.get_parameters().price_ceiling).value);
   quote.set_expiry_unix_time_s(inputs.ledger_unix_time_s + kQuoteLifetime / 1s);
   for (const RecordPtr& member : inputs.members) quote.add_group(member->id.to_bytes());
 

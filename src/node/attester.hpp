@@ -19,6 +19,7 @@ struct AttestationQuery {
   ChunkAddress address;
   wire::Signed beacon;
   std::string nonce;
+  bool accepts_refusal = false;
 };
 
 // The only signer of a node's quotes and receipts.
@@ -52,7 +53,7 @@ class Attester {
   Result<wire::Beacon> verify_beacon(const wire::Signed& envelope);
   Result<AttestationInputs> check_attestation(const ChunkAddress& address,
                                               const wire::Signed& envelope);
-  Result<wire::Attestation> sign_quote(const ChunkAddress& address, const wire::Signed& beacon);
+  Result<wire::Attestation> sign_quote(const AttestationQuery& query);
 
   ServiceContext context_;
   // A client sends the same beacon with every request for minutes.

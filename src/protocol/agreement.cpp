@@ -84,7 +84,8 @@ Result<VerifiedQuote> verify_quote(const StatementCodec& codec, const wire::Sign
                        .expiry_unix_time_s = body.expiry_unix_time_s(),
                        .group = std::move(group),
                        .distance = *distance,
-                       .envelope = envelope};
+                       .envelope = envelope,
+                       .is_refusal = body.is_refusal()};
 }
 
 Result<Agreement> compute_agreement(const ChunkAddress& address,
@@ -118,6 +119,10 @@ Result<Agreement> compute_agreement(const ChunkAddress& address,
   for (QuoteMask rest = consensus.counted_mask; rest != 0; rest &= rest - 1) {
     agreement.quotes.push_back(std::move(usable[std::countr_zero(rest)]));
   }
+  if (std::cmp_less(std::ranges::count(agreement.quotes, false, &VerifiedQuote::is_refusal),
+                    majority))
+    return make_error(ErrorCode::kNoAgreement, "fewer than {} members have space{}", majority,
+                      defects);
   // High values of the missing quotes would leave this price; low ones would give `lowest_price`.
   agreement.price = agreement.quotes[majority - 1].price;
   const size_t missing_count = consensus.member_count - agreement.quotes.size();

@@ -21,6 +21,7 @@ struct VerifiedQuote {
   std::vector<NodeId> group;
   uint64_t distance = 0;  // From the signer's nearest position to `address`.
   wire::Signed envelope;
+  bool is_refusal = false;
 };
 
 // Returns the quote if `signer` signed it in its own name. A client passes the
@@ -39,6 +40,7 @@ struct Agreement {
 // floor and ceiling, from an implausible distance, or a signer's second one. Of the others, a
 // majority must list each other, and a quote counts if all of that majority list its signer.
 // If members' quotes are missing, there is a price only if no values of those could change it.
+// A refusal is a quote at the ceiling, but a majority of the group must not have refused.
 //
 // Fails with kInvalidQuote if there are more than group_size quotes. Otherwise it fails with
 // kNoAgreement, whose message gives the reason.

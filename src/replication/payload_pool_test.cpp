@@ -136,5 +136,23 @@ TEST_F(PayloadPoolTest, APermitLivesAsLongAsAnyCopyOfItsPayload) {
   EXPECT_EQ(pool.get_used_bytes(), 0);
 }
 
+TEST_F(PayloadPoolTest, PreemptionSparesTheOldestSlowPayloads) {
+  std::vector<PayloadPool::PermitPtr> permits;
+  while (auto permit = pool.try_acquire(PayloadClass::kCoordinatorWrite,
+                                        PublicKey{{0, static_cast<uint8_t>(permits.size())}}, kMiB))
+    permits.push_back(permit);
+  std::vector<Task<>> preemptions;
+  for (const auto& permit : permits) {
+    preemptions.push_back(pool.wait_for_preemption(*permit));
+    preemptions.back().start();
+  }
+  loop.run_for(1min);
+  for (int attempt_index = 0; attempt_index < 10; ++attempt_index)
+    EXPECT_FALSE(
+        loop.run_task(pool.acquire(PayloadClass::kCoordinatorWrite, PublicKey{{1}}, kMiB)));
+  EXPECT_FALSE(preemptions.front().is_done());
+  EXPECT_TRUE(preemptions.back().is_done());
+}
+
 }  // namespace
 }  // namespace larkspur::replication

@@ -54,7 +54,9 @@ Task<Result<std::string>> LedgerClient::call_other_endpoints(size_t attempt_inde
                                                              std::string body) {
   EventLoop& loop = environment_.loop;
   co_await sleep_for(loop, kHedgeDelay);
-  if (!transport_.is_connected(network_.ledger_key)) {
+  // A concurrent call may just have connected to another endpoint.
+  if (!transport_.is_connected(network_.ledger_key)) stalled_index_ = attempt_index;
+  if (stalled_index_ == attempt_index) {
     // The last one is the next address of the stalled host.
     std::vector<Task<Result<Result<std::string>>>> attempts;
     for (size_t offset = 1; offset <= network_.ledger_endpoints.size(); ++offset)

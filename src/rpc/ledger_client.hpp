@@ -48,6 +48,7 @@ class LedgerClient {
   const NetworkConfig& network_;
   // Selects the endpoint and its address. It is kept, so later calls start where one succeeded.
   size_t attempt_index_ = 0;
+  std::optional<size_t> stalled_index_;
 };
 
 }  // namespace larkspur

@@ -57,5 +57,14 @@ TEST_F(DishonestTest, AnUploadCompletesWhileFivePercentOfTheNodesRefuseQuotes) {
   expect_upload_despite_refusals(20, 1500);
 }
 
+TEST_F(DishonestTest, AnUploadCompletesWhileOneOfSixNodesRefusesQuotes) {
+  for (const uint64_t percent : {10, 10, 55, 65, 75}) cluster.register_node().set_fullness(percent);
+  add_nodes(0, {Behavior::kRefusedQuotes});
+  const Chunks chunks = upload(*cluster.start_client(user), {"file", 200});
+  EXPECT_EQ(chunks.size(), 200);
+  EXPECT_GT(std::ranges::max_element(variants, {}, &VariantChoices::value_type::second)->second,
+            15);
+}
+
 }  // namespace
 }  // namespace larkspur::sim

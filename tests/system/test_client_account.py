@@ -1,14 +1,19 @@
 """The home, recovery, spending limits and verification."""
 
+import hashlib
+import itertools
 import json
 import os
 import re
 import stat
+import subprocess
+import tempfile
+from pathlib import Path
 
 import pytest
 
 from harness.devnet import Client
-from harness.footage import MIB, write_card, write_random_file
+from harness.footage import MIB, write_card, write_clips, write_random_file
 
 PRICE_FLOOR = 100
 
@@ -164,3 +169,42 @@ def test_only_identical_source_is_safe_to_erase(devnet, client, tmp_path):
     outcome = client.try_command("verify", upload["link"], "--source", card)
     assert (outcome.exit_status, outcome.output["safe_to_erase"]) == (1, False)
     assert {item["path"] for item in outcome.output["differences"]} == {"clip", "late-take"}
+
+
+def test_funds_check_counts_project_and_anchors(client, tmp_path):
+    clip = write_random_file(tmp_path / "clip", 1000)
+    outcome = client.try_command("put", clip, "--into", "Film", "--max-total", 4 * PRICE_FLOOR)
+    assert outcome.get_error_code() == "spending_limit"
+
+    size = 32 * 1024
+
+    def is_anchor(name):
+        digest = hashlib.sha256(size.to_bytes(8, "big") + name.encode()).digest()
+        return int.from_bytes(digest[:8], "big") % (32 * MIB) < size
+
+    name = next(filter(is_anchor, map(str, itertools.count())))
+    card = write_clips(tmp_path / "card", *(f"{index}/{name}" for index in range(300)), size=size)
+    outcome = client.try_command("put", card, "--max-total", 200 * PRICE_FLOOR)
+    assert outcome.get_error_code() == "spending_limit"
+    assert client.get_balance() == 10**9
+
+
+def test_dry_run_asks_once_for_equal_chunks(client, tmp_path):
+    with (tmp_path / "zeros").open("wb") as file:
+        file.truncate(400 * MIB)
+    empty_run = client.run_command("put", write_random_file(tmp_path / "clip", 1), "--dry-run")
+    result = client.run_command("put", tmp_path / "zeros", "--dry-run")
+    assert result["sent_bytes"] < empty_run["sent_bytes"] + 400 * 100
+
+
+@pytest.mark.skipif(not os.access("/dev/fuse", os.W_OK), reason="needs a FUSE mount")
+def test_init_refuses_drive_without_private_files(devnet, tmp_path):
+    with tempfile.TemporaryDirectory(dir="/tmp") as mount_point:
+        options = ["--no-allow-other", "--perms=a+rX"]
+        subprocess.run(["bindfs", *options, tmp_path, mount_point], check=True)
+        try:
+            outcome = init_home(devnet, Path(mount_point) / "home")
+        finally:
+            subprocess.run(["fusermount3", "-u", mount_point], check=True)
+    assert outcome.get_error_code() == "permission_denied"
+    assert not list((tmp_path / "home").iterdir())

@@ -125,7 +125,7 @@ class CommandLine : public CommandBuilder {
     add_size_option(cat, "--offset", offset_, "The first byte");
     add_size_option(cat, "--length", length_, "The most bytes to write");
 
-    add_link_action("share", "Print a link to one file or subdirectory that reveals nothing else",
+    add_link_action("share", "Print a link to one file or subdirectory that opens no other entry",
                     "LINK/CLIPS/A001.mov", [this] { return run_on_link(run_share); });
   }
 

@@ -6,8 +6,6 @@ In the control, the commands run one after another.
 import json
 import subprocess
 
-import pytest
-
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import MIB, write_random_file
@@ -29,7 +27,6 @@ def run_puts(client, argument_lists, input_paths, is_concurrent):
     return [json.loads(process.communicate(timeout=120)[0]) for process in processes]
 
 
-@pytest.mark.known_bug
 def test_concurrent_puts_share_upload_state(stack, directory):
     devnet = stack.enter_context(
         run_devnet(directory / "network", 3, group_size=3, standby_count=0)

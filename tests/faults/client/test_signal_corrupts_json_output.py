@@ -7,14 +7,11 @@ import json
 import select
 import time
 
-import pytest
-
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, BrokenPromiseError, assert_no_bug, require_condition
 from harness.footage import write_random_file
 
 
-@pytest.mark.known_bug
 def test_signal_corrupts_json_output(stack, directory):
     devnet = stack.enter_context(
         run_devnet(directory / "network", 3, group_size=3, standby_count=0)

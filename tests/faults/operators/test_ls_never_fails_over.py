@@ -5,8 +5,6 @@ The packets to the dead host are dropped. In the control it refuses connections 
 
 import subprocess
 
-import pytest
-
 from harness.devnet import Client
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import write_random_file
@@ -16,7 +14,6 @@ from harness.postgresql import run_postgresql
 COMMANDS = [("ls",), ("find", "clip")] * 3
 
 
-@pytest.mark.known_bug
 def test_ls_never_fails_over(directory):
     with run_postgresql() as url, create_ledger_network(directory, ledger_count=2) as network:
         network.start_ledgers("--database", url)

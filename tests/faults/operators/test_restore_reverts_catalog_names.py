@@ -2,8 +2,6 @@
 the backup, so `get NAME` fetches another upload. In the control the backup follows those commands.
 """
 
-import pytest
-
 from harness.administration import restore_in_place
 from harness.devnet import Client
 from harness.fault_test import IS_CONTROL, assert_no_bug
@@ -11,7 +9,6 @@ from harness.footage import write_random_file
 from harness.ledger import create_ledger_network
 
 
-@pytest.mark.known_bug
 def test_restore_reverts_catalog_names(directory):
     with create_ledger_network(directory) as network:
         network.start_ledgers()

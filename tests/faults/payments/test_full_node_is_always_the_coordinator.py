@@ -6,8 +6,6 @@ is full. In the control, the fifth has room too.
 
 import time
 
-import pytest
-
 from harness.fault_network import FaultNetwork
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import MIB, write_random_file
@@ -15,7 +13,6 @@ from harness.footage import MIB, write_random_file
 FULL_NODE_INDEX = 4
 
 
-@pytest.mark.known_bug
 def test_full_node_is_always_the_coordinator(stack, directory):
     network = FaultNetwork(directory, stack)
     network.start_ledgers()

@@ -5,14 +5,11 @@ Four nodes quote 100, 100, 136 and 136, and the fifth is 97% full. In the contro
 
 import time
 
-import pytest
-
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 from harness.footage import MIB, write_random_file
 
 
-@pytest.mark.known_bug
 def test_one_full_node_of_five_fails_upload(stack, directory):
     network = start_network(stack, directory, 5)
     client = network.create_client("client", BALANCE)

@@ -6,8 +6,6 @@ network_full. In the control, the seventh quotes too.
 
 import time
 
-import pytest
-
 from harness.fault_network import FaultNetwork
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import MIB, write_random_file
@@ -15,7 +13,6 @@ from harness.footage import MIB, write_random_file
 FULLNESS_VALUES = (0.3, 0.3, 0.52, 0.62, 0.72, 0.72)
 
 
-@pytest.mark.known_bug
 def test_one_refusing_node_exhausts_variants(stack, directory):
     network = FaultNetwork(directory, stack)
     network.start_ledgers()

@@ -6,8 +6,6 @@ killed.
 
 import time
 
-import pytest
-
 from harness.fault_network import FaultNetwork
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import MIB, write_random_file
@@ -17,7 +15,6 @@ PRICE = 100
 MAX_PREPAID_COUNT = 64
 
 
-@pytest.mark.known_bug
 def test_outage_pays_whole_buffer(stack, directory):
     network = FaultNetwork(directory, stack)
     network.start_ledgers()

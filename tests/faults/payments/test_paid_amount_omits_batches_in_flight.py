@@ -5,8 +5,6 @@ The ledger is healthy, and its replies take 100 ms. In the control, the balance 
 
 import os
 
-import pytest
-
 from harness.fault_network import FaultNetwork
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import MIB
@@ -14,7 +12,6 @@ from harness.footage import MIB
 RUN_COUNT = 12
 
 
-@pytest.mark.known_bug
 def test_paid_amount_omits_batches_in_flight(stack, directory):
     network = FaultNetwork(directory, stack)
     network.start_proxied_ledger()

@@ -7,8 +7,6 @@ In the control, three nodes are, and about one group in twenty does.
 import collections
 import time
 
-import pytest
-
 from harness.fault_network import FaultNetwork
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import MIB, write_random_file
@@ -18,7 +16,6 @@ UPLOAD_COUNT = 120
 DEFAULT_PRICE_CAP = 550
 
 
-@pytest.mark.known_bug
 def test_price_sample_aborts_affordable_upload(stack, directory):
     network = FaultNetwork(directory, stack)
     network.start_ledgers()
