@@ -27,8 +27,8 @@ Result<> link_imported_row(Connection& connection, const wire::DepositRequest& r
 Result<> check_manual_deposits(Connection& connection, const wire::DepositRequest& row,
                                const Transfer& transfer) {
   constexpr std::string_view kQuery = R"(
-    SELECT reference FROM journal
-    WHERE credit_account = $1 AND kind = 'deposit' AND amount = $2 AND unix_time_s >= $3
+    SELECT reference FROM manual_deposits AS manual CROSS JOIN journal
+    WHERE account = $1 AND manual.amount = $2 AND id = manual.journal_id AND unix_time_s >= $3
       AND NOT EXISTS (SELECT 1 FROM journal_references
                       WHERE journal_id = id AND (is_reversed <> 0 OR reference_key LIKE 'row:%'))
     LIMIT 1)";

@@ -184,10 +184,18 @@ constexpr std::array kVersion3Tables = {
       unix_time_s BIGINT NOT NULL,
       change_count BIGINT NOT NULL,
       PRIMARY KEY (number, id))"},
+    Table{"manual_deposits", R"(
+      account TEXT NOT NULL,
+      amount BIGINT NOT NULL,
+      journal_id BIGINT NOT NULL,
+      PRIMARY KEY (account, amount, journal_id))"},
 };
 
 constexpr std::array kVersion3Statements = {
     "CREATE INDEX journal_references_entries ON journal_references (journal_id)",
+    R"(INSERT INTO manual_deposits SELECT credit_account, amount, id FROM journal
+       WHERE debit_account = 'system:deposits' AND NOT EXISTS (
+         SELECT 1 FROM journal_references WHERE journal_id = id AND reference_key LIKE 'row:%'))",
     "ALTER TABLE accounts ADD COLUMN spent_earnings BIGINT NOT NULL DEFAULT 0",
     "ALTER TABLE accounts ADD COLUMN backup_earnings BIGINT NOT NULL DEFAULT 0",
     "ALTER TABLE nodes ADD COLUMN was_online BIGINT NOT NULL DEFAULT 0",

@@ -6,8 +6,6 @@ import signal
 import subprocess
 import time
 
-import pytest
-
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.ledger import create_ledger_network
 from harness.programs import build_command
@@ -15,7 +13,6 @@ from harness.programs import build_command
 DEPOSIT_COUNT = 30_000
 
 
-@pytest.mark.known_bug
 def test_backup_hangup_leaves_partial_copy(directory):
     with create_ledger_network(directory) as network:
         network.start_ledgers()

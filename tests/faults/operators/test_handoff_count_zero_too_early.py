@@ -4,8 +4,6 @@ chunks have moved. The nodes have slow uplinks; in the control they have no limi
 
 import time
 
-import pytest
-
 from harness.administration import select_released_programs, stop_for_upgrade
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import write_random_file
@@ -23,7 +21,6 @@ def is_reported_as_moved(network: LedgerNetwork) -> bool:
     return [status[name] for name in names] == [NODE_COUNT, 0, 0]
 
 
-@pytest.mark.known_bug
 def test_handoff_count_zero_too_early(directory):
     select_released_programs()
     with create_ledger_network(directory) as network:
