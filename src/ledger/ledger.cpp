@@ -106,7 +106,7 @@ struct Ledger::Components final : RequestHandler {
   ledger::Census census;
   ledger::PaymentRecovery recovery{context, registry, census, witnesses, network_files};
   ledger::CatchUpGate gate{context, witnesses, recovery, server};
-  ledger::RequestAdmission admission{gate};
+  ledger::RequestAdmission admission{context, gate};
   ledger::NetworkPublisher publisher{context, server, network_files, census, witnesses};
   ledger::AccountService accounts{context, server};
   ledger::CatalogService catalogs{context, server};

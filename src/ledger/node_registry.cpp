@@ -168,6 +168,8 @@ Task<Result<wire::RegisterNodeResponse>> NodeRegistry::register_node(
                                         {account_key},
                                         kMaxPositionCount,
                                         request.installation_id()};
+  registration.is_implicit = request.is_implicit();
+  if (request.position_count() > 0) registration.position_limit = request.position_count();
   CO_ASSIGN_OR_RETURN(
       registration,
       co_await context_.write_books(accounting::register_node, registration,
@@ -192,8 +194,10 @@ wire::Signed NodeRegistry::sign_certificate(const accounting::Registration& regi
 
 Task<Result<wire::GetEarningsResponse>> NodeRegistry::get_earnings(
     const wire::GetEarningsRequest& /*request*/, IncomingRequest& incoming) {
-  return context_.read_books(accounting::get_earnings,
-                             compute_node_id(incoming.peer_key, derive_salt(incoming.peer_key)));
+  const NodeId id = compute_node_id(incoming.peer_key, derive_salt(incoming.peer_key));
+  CO_ASSIGN_OR_RETURN(auto response, co_await context_.read_books(accounting::get_earnings, id));
+  response.set_is_revoked(is_revoked(id));
+  co_return response;
 }
 
 Task<Result<wire::ListRevocationsResponse>> NodeRegistry::list_revocations(

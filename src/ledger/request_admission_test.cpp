@@ -44,5 +44,36 @@ TEST_P(RequestAdmissionTest, KeysWithoutAccountCannotFillTheTransactionQueue) {
 
 INSTANTIATE_TEST_SUITE_P(, RequestAdmissionTest, testing::Values(1, 40));
 
+TEST_F(LedgerTest, StrangersInAnyNumberOfSubnetsLeaveSlotsToAnAccountWithFunds) {
+  const Destination destination{sim::get_endpoint(ledger_host),
+                                world.get_ledger_key_pair().public_key};
+  std::deque<sim::Process> strangers;
+  while (strangers.size() < 400) {
+    strangers.emplace_back(world, world.add_host(), world.generate_key_pair().public_key,
+                           std::nullopt);
+  }
+  sim::Process client(world, caller_host, payer, std::nullopt);
+  Task<Result<Reply<wire::PayResponse>>> payment;
+  // The first round connects, and the second one makes the ledger load the known keys.
+  for (const int request_count : {1, 20, 20}) {
+    ledger_host.loop.set_paused(true);
+    std::deque<Task<Result<Reply<wire::ListHistoryResponse>>>> reads;
+    for (size_t index = 0; index < request_count * strangers.size(); ++index) {
+      reads
+          .emplace_back(call_rpc(strangers[index % strangers.size()].transport, destination,
+                                 wire::ListHistoryRequest()))
+          .start();
+    }
+    world.run_for(500ms);
+    payment = call_rpc(client.transport, destination, make_batch(1));
+    payment.start();
+    world.run_for(500ms);
+    ledger_host.loop.set_paused(false);
+    world.run_for(10s);
+  }
+  ASSERT_TRUE(payment.is_done());
+  EXPECT_THAT(payment.await_resume(), succeeds());
+}
+
 }  // namespace
 }  // namespace larkspur::ledger

@@ -116,7 +116,9 @@ Task<Result<std::vector<RangeSummary>>> MonitoredStore::summarize_ranges(
 }
 
 Task<Result<>> MonitoredStore::probe_disk() {
-  return race(loop_, store_.probe_disk(), wait_for_stall());
+  const Result<> result = co_await race(loop_, store_.probe_disk(), wait_for_stall());
+  if (is_disk_fault(result)) start_diagnosis();
+  co_return result;
 }
 
 Task<Result<>> MonitoredStore::wait_for_stall() {

@@ -146,7 +146,9 @@ Task<> SegmentStore::refresh_capacity_periodically() {
       const Result<> refreshed = store->refresh_capacity();
       return maintained ? refreshed : maintained;
     });
-    if (!result) spdlog::warn("chunk store: {}", result.error().message);
+    if (result) continue;
+    spdlog::warn("chunk store: {}", result.error().message);
+    maintenance_failed_.notify_all();
   }
 }
 

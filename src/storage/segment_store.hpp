@@ -38,6 +38,9 @@ class SegmentStore final : public ChunkStore {
       std::vector<AddressRange> ranges) override;
   Task<Result<>> probe_disk() override;
   StoreUsage get_usage() const override;
+  // Returns when the periodic maintenance next fails, which no operation may report on an idle
+  // node.
+  Task<> wait_for_maintenance_error() { co_await maintenance_failed_.wait(); }
 
  private:
   struct PendingPut;
@@ -54,6 +57,7 @@ class SegmentStore final : public ChunkStore {
   storage::BoundedOffloader writer_;
   std::list<std::shared_ptr<PendingPut>> pending_puts_;
   Condition put_queued_;
+  Condition maintenance_failed_{loop_};
   TaskScope tasks_;
 };
 

@@ -8,7 +8,8 @@ from contextlib import contextmanager
 
 import pytest
 
-from harness.programs import wait_until
+from harness.ledger import create_ledger_network
+from harness.programs import build_command, run_json_command, wait_until
 
 
 def start_node(node):
@@ -88,6 +89,31 @@ def test_unmounted_disk_is_refused_despite_invitation_with_uses_left(devnet, nod
 
     node.settings["invite"] = devnet.run_ledger_command("invite")["tokens"][0]
     assert start_node(node) != node_id
+
+
+def test_init_refuses_a_path_that_is_not_utf8(node, tmp_path):
+    node.settings["data_dir"] = tmp_path / os.fsdecode(b"donn\xe9es")
+    outcome = node.try_command("init", "--config", tmp_path / "node.toml")
+    assert "is not UTF-8" in outcome.output["error"]["message"]
+    assert not node.data_directory.exists()
+
+
+def test_small_nodes_share_the_position_limit_of_their_account(tmp_path):
+    with create_ledger_network(tmp_path) as network:
+        network.start_ledgers()
+        network.run_command("publish", "--param", "account_position_limit=32")
+        command = build_command(
+            *("larkspur-node", "init", "--capacity", "1G", "--positions", 16),
+            *("--network", network.network_file, "--listen", "127.0.0.1:0"),
+            *("--invite", network.run_command("invite", "--uses", 3)["tokens"][0]),
+            *("--payout-account", network.create_client("volunteer").get_account()),
+        )
+        outcomes = [
+            run_json_command([*command, f"--config={path}.toml", f"--data-dir={path}"])
+            for path in (tmp_path / name for name in "abc")
+        ]
+        assert [outcome.exit_status == 0 for outcome in outcomes] == [True, True, False]
+        assert "account_position_limit" in outcomes[-1].output["error"]["message"]
 
 
 def test_chunks_without_identity_are_refused_despite_invitation(node):

@@ -66,6 +66,19 @@ def test_doctor_fails_while_the_disk_has_failed(devnet, node, tmp_path):
     assert "the disk has failed" in outcome.output["error"]["message"]
 
 
+def test_lack_of_memory_violates_no_invariant(node):
+    messages = [
+        subprocess.run(
+            ["prlimit", "--core=0", f"--data={limit_kib * 1024}", *node.build_command()],
+            capture_output=True,
+            timeout=60,
+        ).stderr
+        for limit_kib in range(800, 3000, 20)
+    ]
+    assert not [message for message in messages if b"invariant violated" in message]
+    assert b"resource_exhausted" in messages[-1]
+
+
 def test_unsuitable_file_system_does_not_use_the_invitation(node, tmp_path):
     init = ("init", "--config", tmp_path / "node.toml")
     # Like exFAT, ramfs cannot punch holes.

@@ -14,7 +14,13 @@ struct Earnings {
   uint64_t failed_audit_count = 0;
   AccountId payout_account;
   std::string suspension_reason;  // Empty unless the ledger has suspended the node.
+  bool is_revoked = false;
 };
+
+inline constexpr std::string_view kRevocationMessage =
+    "the network's administrator has revoked this node's identity. A new one needs a new "
+    "invitation, "
+    "an empty data directory, and a configuration without the old node_id";
 
 // The ledger's last answer about this node. It asks on demand, so a node that nobody watches never
 // calls the ledger.

@@ -86,6 +86,7 @@ Finding check_ledger(const ReportedStatus& status) {
             "pause. If this lasts, tell the network's administrator"};
   }
   const Earnings& earnings = *status.earnings;
+  if (earnings.is_revoked) return {"ledger", Verdict::kFailed, std::string(kRevocationMessage)};
   if (!earnings.suspension_reason.empty()) {
     return {"ledger", Verdict::kFailed,
             fmt::format(

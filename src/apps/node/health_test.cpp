@@ -29,6 +29,16 @@ TEST_F(HealthTest, AnActiveNodeWithoutPeersOrLedgerIsNotHealthy) {
   EXPECT_THAT(list_problems(), ElementsAre("reachability failed", "ledger warning"));
 }
 
+TEST_F(HealthTest, ANodeThatCannotEarnFailsUnlessItIsCatchingUp) {
+  status.position_count = 0;
+  EXPECT_THAT(list_problems(), ElementsAre("state failed"));
+  status.syncing_position_count = 16;
+  EXPECT_THAT(list_problems(), ElementsAre("state warning"));
+  status.is_leaving = true;
+  status.earnings->is_revoked = true;
+  EXPECT_THAT(list_problems(), ElementsAre("state failed", "ledger failed"));
+}
+
 TEST_F(HealthTest, ReportsPacingFailedAuditsAndASuspension) {
   status.is_paced = true;
   status.earnings->failed_audit_count = 5;

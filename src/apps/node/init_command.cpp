@@ -42,8 +42,9 @@ Result<CommandOutput> initialize_node(const SettingSources& sources) {
   RETURN_IF_ERROR(loop.run_task(host->load_state()));
   const bool was_registered = read_node_id(config.data_directory).has_value();
   if (was_registered) loop.run_task(host->fetch_network_update());
-  ASSIGN_OR_RETURN(const NodeIdentity identity, loop.run_task(host->ensure_registered()));
-  RETURN_IF_ERROR(loop.run_task(host->check_payout_account()));
+  ASSIGN_OR_RETURN(const NodeIdentity identity,
+                   loop.run_task(host->ensure_registered(/*is_implicit=*/false)));
+  RETURN_IF_ERROR(loop.run_task(host->check_registration()));
   loop.run_task(host->ensure_uplink_known());
 
   RETURN_IF_ERROR(ensure_directory(config_file.parent_path(), kPublicDirectoryMode));

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "apps/node/position_count.hpp"
 #include "apps/node/state_version.hpp"
 #include "apps/node/uplink.hpp"
 #include "core/hash.hpp"
@@ -18,12 +19,14 @@ constexpr Duration kEarningsTimeout = 5s;
 constexpr Duration kPaddingTimeout = 60s;
 
 // Stays the same if the content of `data_directory` is lost. Containers can share a machine id or
-// have none, so the host name counts too.
-Digest compute_installation_id(const std::filesystem::path& data_directory) {
+// have none, so the host name counts too, in the second half.
+std::string compute_installation_id(const std::filesystem::path& data_directory) {
   std::error_code ignored;
-  return compute_sha256({read_file("/etc/machine-id", kKiB).value_or(""),
-                         read_file("/proc/sys/kernel/hostname", kKiB).value_or(""),
-                         std::filesystem::absolute(data_directory / "", ignored).native()});
+  const std::string path = std::filesystem::absolute(data_directory / "", ignored);
+  const std::string machine_id = read_file("/etc/machine-id", kKiB).value_or("");
+  const std::string host_name = read_file("/proc/sys/kernel/hostname", kKiB).value_or("");
+  return compute_sha256({machine_id, path}).to_bytes().substr(0, Digest::kSize / 2) +
+         compute_sha256({machine_id, host_name, path}).to_bytes().substr(Digest::kSize / 2);
 }
 
 }  // namespace
@@ -68,7 +71,7 @@ Task<> NodeHost::fetch_network_update() {
   co_await files.fetch_update(ledger_);
 }
 
-Task<Result<NodeIdentity>> NodeHost::ensure_registered() {
+Task<Result<NodeIdentity>> NodeHost::ensure_registered(bool is_implicit) {
   IdentityFile file = directory_.get_identity_file();
   if (file.certificate) co_return file.to_identity(network_);
   CO_RETURN_IF_ERROR(validate_invitation_token(config_.invitation_token));
@@ -77,7 +80,11 @@ Task<Result<NodeIdentity>> NodeHost::ensure_registered() {
   wire::RegisterNodeRequest request;
   request.set_invitation_token(config_.invitation_token);
   request.set_payout_account(config_.payout_account->key.to_bytes());
-  request.set_installation_id(compute_installation_id(config_.data_directory).to_bytes());
+  request.set_installation_id(compute_installation_id(config_.data_directory));
+  request.set_is_implicit(is_implicit);
+  CO_ASSIGN_OR_RETURN(const uint64_t disk_size, get_disk_size());
+  request.set_position_count(
+      choose_position_count(config_, network_.parameters, disk_size, kMaxPositionCount));
   CO_ASSIGN_OR_RETURN(const auto response, co_await ledger_.call(request, kRegistrationTimeout));
   file.certificate = response.certificate();
   CO_ASSIGN_OR_RETURN(NodeIdentity identity, file.to_identity(network_));
@@ -90,9 +97,12 @@ Task<Result<NodeIdentity>> NodeHost::ensure_registered() {
   co_return identity;
 }
 
-Task<Result<>> NodeHost::check_payout_account() {
-  if (!config_.payout_account) co_return {};
+Task<Result<>> NodeHost::check_registration() {
   const Result<Earnings> earnings = co_await fetch_earnings();
+  if (earnings && earnings->is_revoked) {
+    co_return make_error(ErrorCode::kPermissionDenied, "{}", kRevocationMessage);
+  }
+  if (!config_.payout_account) co_return {};
   // The certificate does not show a change by the administrator.
   const std::optional<AccountId> account =
       earnings ? earnings->payout_account : directory_.get_identity_file().get_payout_account();
@@ -113,7 +123,8 @@ Task<Result<Earnings>> NodeHost::fetch_earnings() {
                      .passed_audit_count = response.passed_audit_count(),
                      .failed_audit_count = response.failed_audit_count(),
                      .payout_account{key},
-                     .suspension_reason = response.suspension_reason()};
+                     .suspension_reason = response.suspension_reason(),
+                     .is_revoked = response.is_revoked()};
 }
 
 Task<> NodeHost::ensure_uplink_known() {

@@ -27,10 +27,10 @@ class NodeHost {
   // Adopts a newer network file of the ledger or the bootstrap nodes, if one of them answers.
   Task<> fetch_network_update();
   // Returns the node's identity. Only an unregistered node calls the ledger, and fails with
-  // kLedgerUnavailable if that does not answer within 30 s.
-  Task<Result<NodeIdentity>> ensure_registered();
-  // Fails if the payout_account setting is not the account of the registered node.
-  Task<Result<>> check_payout_account();
+  // kLedgerUnavailable if that does not answer within 30 s. `is_implicit` is false for `init`.
+  Task<Result<NodeIdentity>> ensure_registered(bool is_implicit);
+  // Fails if the registered node is revoked, or the payout_account setting is not its account.
+  Task<Result<>> check_registration();
   Task<Result<Earnings>> fetch_earnings();
 
   // Measures and saves the uplink, unless it is known or has no effect on the node's positions.

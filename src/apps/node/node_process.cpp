@@ -40,12 +40,19 @@ Task<> trim_memory_periodically(EventLoop& loop) {
   }
 }
 
+// A probe that fails through the node's store withdraws the positions.
+Task<> probe_disk_after_errors(SegmentStore& chunks, Node& node) {
+  while (true) {
+    co_await chunks.wait_for_maintenance_error();
+    std::ignore = co_await node.get_replicator().get_store().probe_disk();
+  }
+}
+
 // The file also applies at the start, because the node may have stopped before it saved its state.
 // Each run of `leave` changes its modification time.
 Task<> follow_intent_file(EventLoop& loop, Node& node, std::filesystem::path path) {
   std::ignore = co_await run_offloaded(loop, WorkKind::kBlockingIo, [path] {
-    return is_absent(path) ? write_file(path, kNoIntent, Overwrite::kNo, kIntentFileMode)
-                           : Result<>();
+    return is_absent(path) ? write_file(path, kNoIntent, Overwrite::kNo) : Result<>();
   });
   for (std::filesystem::file_time_type previous_time;;) {
     const auto [write_time, intent] = co_await run_offloaded(loop, WorkKind::kBlockingIo, [path] {
@@ -66,7 +73,7 @@ Task<> follow_intent_file(EventLoop& loop, Node& node, std::filesystem::path pat
 Task<Result<NodeIdentity>> wait_for_registration(NodeHost& host) {
   CO_RETURN_IF_ERROR(co_await host.load_state());
   while (true) {
-    auto identity = co_await host.ensure_registered();
+    auto identity = co_await host.ensure_registered(/*is_implicit=*/true);
     if (identity || identity.error().code != ErrorCode::kLedgerUnavailable) co_return identity;
     spdlog::warn("not registered yet, retrying: {}", identity.error().message);
     co_await sleep_for(host.get_environment().loop, identity.error().retry_delay);
@@ -100,8 +107,8 @@ void publish_status_url(const NodeConfig& config, const std::string& url) {
   if (!written) spdlog::warn("{}", written.error().message);
 }
 
-Task<> warn_of_other_account(NodeHost& host) {
-  if (const Result<> checked = co_await host.check_payout_account(); !checked) {
+Task<> warn_of_invalid_registration(NodeHost& host) {
+  if (const Result<> checked = co_await host.check_registration(); !checked) {
     spdlog::warn("{}", checked.error().message);
   }
 }
@@ -162,7 +169,8 @@ Task<Result<>> serve_node(AsioLoop& loop, NodeConfig config, NodeHost& host,
   publish_status_url(config, status_server.get_url());
 
   TaskScope tasks(loop);
-  tasks.spawn(warn_of_other_account(host));
+  tasks.spawn(warn_of_invalid_registration(host));
+  tasks.spawn(probe_disk_after_errors(*chunks, node));
   tasks.spawn(trim_memory_periodically(loop));
   tasks.spawn(follow_intent_file(loop, node, config.data_directory / kIntentFileName));
   if (config.advertise) {

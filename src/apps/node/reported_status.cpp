@@ -43,7 +43,8 @@ ReportedStatus read_members(const Json& json, NodeState state) {
                        .passed_audit_count = json.at("passed_audit_count"),
                        .failed_audit_count = json.at("failed_audit_count"),
                        .payout_account = AccountId::from_text(account).value_or(AccountId{}),
-                       .suspension_reason = json.at("suspension_reason")};
+                       .suspension_reason = json.at("suspension_reason"),
+                       .is_revoked = json.value("is_revoked", false)};
   }
   return status;
 }

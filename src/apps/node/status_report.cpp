@@ -162,6 +162,7 @@ Json format_status(const NodeStatus& status, const ProcessStatus& process) {
       {"earned_text", earnings ? format_amount(earnings->earned_amount, process.currency) : ""},
       {"price_text", format_amount(status.price, process.currency)},
       {"payout_account", earnings ? Json(earnings->payout_account.to_text()) : Json()},
+      {"is_revoked", earnings && earnings->is_revoked},
       {"suspension_reason", earnings ? earnings->suspension_reason : ""},
       {"is_paced", process.is_paced},
       {"is_handing_off", status.replication.is_handing_off},

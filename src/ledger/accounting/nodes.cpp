@@ -38,18 +38,25 @@ Result<> insert_node(Connection& connection, const Registration& registration,
 
 // A node whose disk is not mounted has no identity, and repeats its first registration with a new
 // key. Only the ledger can tell that from a first start.
-Result<> check_new_installation(Connection& connection, const std::string& installation_id,
+Result<> check_new_installation(Connection& connection, const Registration& registration,
                                 std::string_view invitation_id) {
-  if (installation_id.empty()) return {};
-  ASSIGN_OR_RETURN(const auto row,
-                   connection.find_row("SELECT node_id FROM nodes "
-                                       "WHERE installation_id = $1 AND invitation_id = $2",
-                                       {sql::Blob{installation_id}, invitation_id}));
+  const std::string& id = registration.installation_id;
+  if (id.empty()) return {};
+  // A container that is created again has another host name.
+  const std::string machine_part = registration.is_implicit ? id.substr(0, 16) : "none";
+  const std::string host_part = id.substr(16);
+  ASSIGN_OR_RETURN(
+      const auto row,
+      connection.find_row("SELECT node_id FROM nodes "
+                          "WHERE invitation_id = $1 AND (substr(installation_id, 1, 16) = $2 OR "
+                          "substr(installation_id, 17) = $3)",
+                          {invitation_id, sql::Blob{machine_part}, sql::Blob{host_part}}));
   if (!row) return {};
   return make_error(ErrorCode::kInvalidDataDirectory,
                     "this invitation has registered node {} with the same machine and data "
                     "directory, which no longer holds its identity; check that the disk is "
-                    "mounted, or restore identity.json. A new node there needs a new invitation",
+                    "mounted, or restore identity.json. A new node there needs a new invitation, "
+                    "or `larkspur-node init` under another host name",
                     row->front().get_id<NodeId>().to_hex());
 }
 
@@ -82,8 +89,7 @@ Result<Registration> register_node(Connection& connection, const Registration& r
   }
   ASSIGN_OR_RETURN(const auto earlier, find_registrations(connection, {&registration.id, 1}));
   if (earlier.empty()) {
-    RETURN_IF_ERROR(
-        check_new_installation(connection, registration.installation_id, invitation_id));
+    RETURN_IF_ERROR(check_new_installation(connection, registration, invitation_id));
     RETURN_IF_ERROR(redeem_invitation(connection, invitation_id, unix_time_s));
     Registration limited = registration;
     ASSIGN_OR_RETURN(limited.position_limit, check_registration_limits(connection, registration,

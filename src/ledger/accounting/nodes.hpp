@@ -17,6 +17,7 @@ struct Registration {
   std::string installation_id{};  // Empty if unknown. find_registrations does not read it.
   int64_t certificate_sequence = 0;
   uint64_t invitation_prefix = 0;  // The first 8 bytes of its invitation's id, or 0 if unknown.
+  bool is_implicit = false;        // See RegisterNodeRequest.
 };
 
 Result<std::vector<Registration>> find_registrations(Connection& connection,

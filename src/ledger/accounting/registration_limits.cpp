@@ -62,7 +62,8 @@ Result<uint32_t> check_registration_limits(Connection& connection, const Registr
                    connection.query_integer("SELECT position_limit FROM invitations WHERE id = $1",
                                             {invitation_id}));
   if (parameters.account_position_limit > 0) {
-    position_limit = std::min(position_limit, parameters.account_position_limit - position_count);
+    position_limit = std::min<int64_t>({position_limit, registration.position_limit,
+                                        parameters.account_position_limit - position_count});
   }
   if (node_count < node_limit && position_limit > 0) return position_limit;
   return make_error(ErrorCode::kPermissionDenied,

@@ -7,13 +7,10 @@ the clock stays right.
 import time
 from pathlib import Path
 
-import pytest
-
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.routed_network import RoutedNetwork
 
 
-@pytest.mark.known_bug
 def test_clock_step_resets_monthly_traffic(stack, directory):
     network = RoutedNetwork(stack, directory)
     offset_path = directory / "clock-offset"

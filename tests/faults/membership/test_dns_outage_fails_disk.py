@@ -7,8 +7,6 @@ disks and links work throughout.
 
 import time
 
-import pytest
-
 from harness.fault_test import IS_CONTROL, assert_no_bug, log_message
 from harness.name_server import NameServer
 from harness.routed_network import RoutedNetwork
@@ -16,7 +14,6 @@ from harness.routed_network import RoutedNetwork
 OUTAGE_DURATION_S = 420
 
 
-@pytest.mark.known_bug
 def test_dns_outage_fails_disk(stack, directory):
     bootstrap = [f"node{index}.example.test:7400" for index in range(1, 6)]
     network = RoutedNetwork(stack, directory, bootstrap, "ledger.example.test:7000")

@@ -3,13 +3,10 @@
 A node behind NAT completes `leave`; the control omits that.
 """
 
-import pytest
-
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.routed_network import RoutedNetwork
 
 
-@pytest.mark.known_bug
 def test_doctor_passes_without_positions(stack, directory):
     network = RoutedNetwork(stack, directory)
     for _ in range(6):

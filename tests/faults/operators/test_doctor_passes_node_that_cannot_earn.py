@@ -10,8 +10,6 @@ import os
 import subprocess
 import time
 
-import pytest
-
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.ledger import LedgerNetwork
 from harness.network import fetch_text
@@ -20,7 +18,6 @@ from harness.programs import build_command, run_json_command, run_program, wait_
 CASE_NAMES = ["full disk", "unmounted disk", "finished leave"]
 
 
-@pytest.mark.known_bug
 def test_doctor_passes_node_that_cannot_earn(directory, stack):
     network = LedgerNetwork(directory, stack, 1, {})
     data_directories = [network.get_data_directory(index) for index in range(len(CASE_NAMES))]

@@ -4,14 +4,11 @@ In the control the data directory is emptied first.
 
 import shutil
 
-import pytest
-
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.ledger import create_ledger_network
 from harness.programs import Outcome, build_command, run_json_command
 
 
-@pytest.mark.known_bug
 def test_init_reports_revoked_node_as_registered(directory):
     with create_ledger_network(directory) as network:
         network.start_ledgers()

@@ -6,14 +6,11 @@ The node has a standing --invite with unused registrations. In the control, the 
 import socket
 import subprocess
 
-import pytest
-
 from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, log_message
 from harness.node_process import NodeProcess
 
 
-@pytest.mark.known_bug
 def test_new_hostname_gives_new_identity(stack, directory):
     network = start_network(stack, directory, 3)
     disk, mount_point = directory / "disk", directory / "mount"

@@ -5,14 +5,11 @@ published file.
 
 import shutil
 
-import pytest
-
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.ledger import create_ledger_network
 from harness.programs import build_command, run_json_command, wait_until
 
 
-@pytest.mark.known_bug
 def test_new_node_never_finds_moved_ledger(directory):
     with create_ledger_network(directory) as network:
         network.start_ledgers()
