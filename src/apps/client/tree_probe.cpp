@@ -10,6 +10,7 @@ namespace larkspur::client_app {
 namespace {
 
 constexpr int kMaxListingCount = 5;
+constexpr size_t kMaxNamedFileCount = 20;  // In the message of an error.
 
 Digest compute_fingerprint(const std::vector<Slice>& pieces) {
   std::string ranges;
@@ -41,6 +42,25 @@ Task<Result<bool>> has_returned_chunk(ChunkProber& prober, const ChunkList& list
     const std::optional<ChunkCopies> copies = prober.find_result(address);
     return copies && copies->count > 0;
   });
+}
+
+// For a probe that has failed: names the files of its undecided chunk, and those known to be
+// damaged.
+std::string describe_affected_files(const ChunkProber& prober, const std::vector<ProbedFile>& files,
+                                    const std::vector<std::vector<ChunkAddress>>& file_addresses) {
+  std::string text;
+  for (size_t index = 0, named_count = 0; index < files.size() && named_count < kMaxNamedFileCount;
+       ++index) {
+    ChunkCounts counts = files[index].chunks;
+    count_results(prober, file_addresses[index], counts);
+    if (counts.is_damaged() ||
+        std::ranges::binary_search(file_addresses[index], prober.get_failed_address())) {
+      text += fmt::format("; '{}' {}", files[index].get_shown_path(),
+                          counts.is_damaged() ? "is DAMAGED" : "was not checked");
+      ++named_count;
+    }
+  }
+  return text;
 }
 
 }  // namespace
@@ -121,12 +141,8 @@ Task<Result<TreeProbe>> probe_tree(Session& session, ChunkProber& prober, LinkPa
   }
   for (const ChunkAddress& address : sample) co_await prober.start_probe(address, {});
   Result<ProbeSummary> summary = co_await prober.wait_for_summary();
-  for (size_t index = 0; !summary && index < probe.files.size(); ++index) {
-    if (!std::ranges::binary_search(file_addresses[index], prober.get_failed_address())) continue;
-    summary.error().message +=
-        fmt::format("; so '{}' was not checked", probe.files[index].get_shown_path());
-    break;
-  }
+  if (!summary)
+    summary.error().message += describe_affected_files(prober, probe.files, file_addresses);
   CO_ASSIGN_OR_RETURN(probe.summary, summary);
 
   probe.manifest_error = list.manifest_error;
