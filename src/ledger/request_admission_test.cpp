@@ -1,4 +1,5 @@
 #include "ledger/ledger_fixture.hpp"
+#include "rpc/ledger_client.hpp"
 
 namespace larkspur::ledger {
 namespace {
@@ -43,6 +44,18 @@ TEST_P(RequestAdmissionTest, KeysWithoutAccountCannotFillTheTransactionQueue) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, RequestAdmissionTest, testing::Values(1, 40));
+
+TEST_F(LedgerTest, ARateLimitedCallerLearnsTheCauseAndTheRetryDelay) {
+  world.get_config().parameters.failure_domain = FailureDomain::kSubnet;
+  sim::Process process(world, caller_host, payer, std::nullopt);
+  LedgerClient client(process.context, process.transport, world.get_config());
+  Error error;
+  for (int index = 0; index < 21; ++index) {
+    error = world.run_task(client.call(wire::RegisterNodeRequest(), 5s)).error();
+  }
+  EXPECT_THAT(error.message, testing::StartsWith("the ledger refuses the request for now: subnet"));
+  EXPECT_GT(error.retry_delay, 5s);
+}
 
 TEST_F(LedgerTest, StrangersInAnyNumberOfSubnetsLeaveSlotsToAnAccountWithFunds) {
   const Destination destination{sim::get_endpoint(ledger_host),

@@ -42,6 +42,13 @@ Task<Result<std::string>> LedgerClient::call_with_retries(MethodId method, std::
     const Duration retry_delay =
         environment_.random.add_jitter(std::max(backoff.take_delay(), error.retry_delay));
     if (loop.get_time() + retry_delay >= deadline) {
+      if (error.is_answer) {
+        co_return std::unexpected(
+            Error{ErrorCode::kLedgerUnavailable,
+                  fmt::format("the ledger refuses the request for now: {}; try again later",
+                              error.message),
+                  error.retry_delay});
+      }
       co_return make_error(ErrorCode::kLedgerUnavailable,
                            "the ledger did not answer within {:.0f} s: {}", to_seconds(timeout),
                            error.message);

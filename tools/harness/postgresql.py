@@ -115,7 +115,7 @@ class DatabaseHost:
             "DIRECTORY": str(root / self.name),
         }
         self.tls_context = ssl.create_default_context(cafile=root / "larkspur.crt")
-        options = {"cwd": root, **_get_user_options(self.group_id)}
+        options: dict[str, Any] = {"cwd": root, **_get_user_options(self.group_id)}
         copy_files = "mkdir $0 && cp larkspur.crt larkspur.key $0 && cp larkspur.key $0/etcd.key"
         subprocess.run(["sh", "-c", copy_files, self.name], check=True, **options)
         self._etcd = Daemon(
