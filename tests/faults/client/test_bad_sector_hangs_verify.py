@@ -27,6 +27,7 @@ def run_tool(*command):
     subprocess.run(list(map(str, command)), check=True)
 
 
+@pytest.mark.slow
 def test_bad_sector_hangs_verify(stack, directory):
     devnet = stack.enter_context(
         run_devnet(directory / "network", 3, group_size=3, standby_count=0)

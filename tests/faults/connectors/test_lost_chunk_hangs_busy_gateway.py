@@ -48,6 +48,7 @@ def read_mounted_file(path, expected_path):
     return status, b"", time.monotonic() - start_time
 
 
+@pytest.mark.slow
 def test_lost_chunk_hangs_busy_gateway(directory):
     card = directory / "card"
     rebuildable = write_random_file(card / "rebuildable.mov", 3 * MIB, 1)

@@ -21,6 +21,7 @@ CLIP_COUNT = 12
 TIMEOUT_S = 180
 
 
+@pytest.mark.slow
 def test_lost_files_block_whole_mount(directory):
     mount_point = directory / "mount"
     for index in range(CLIP_COUNT):

@@ -22,6 +22,7 @@ RETRY_DURATION_S = 30
 MAX_READ_DURATION_S = RETRY_DURATION_S + 35
 
 
+@pytest.mark.slow
 def test_mount_read_outlasts_retry_for(directory):
     clip = write_random_file(directory / "clip.mov", 3 * MIB, 1)
     options = ["--retry-for", f"{RETRY_DURATION_S}s"]

@@ -153,6 +153,7 @@ def create_manifest(names=(b"a", b"b"), level_count=LEVEL_COUNT):
     return bytes(chunk), "lark1" + word.decode().rstrip("=")
 
 
+@pytest.mark.slow
 def test_padded_manifest_freezes_gateway(directory):
     chunk, link = create_manifest()
     with (
@@ -173,6 +174,7 @@ def test_padded_manifest_freezes_gateway(directory):
     assert_no_bug(status != 200, f"{message}; exit status 5 s after SIGTERM: {exit_status}")
 
 
+@pytest.mark.slow
 def test_mount_has_the_depth_limit_of_other_readers(directory):
     max_depth = 273
     chunk, link = create_manifest([b"a"], 2 * max_depth)

@@ -13,6 +13,7 @@ NODE_COUNT = 16
 PROXY_OPTIONS = ("--proxy", "http://127.0.0.1:8888", "--retry-for", 20)
 
 
+@pytest.mark.slow
 def test_proxy_tunnel_limit_undercounts_copies(directory):
     config_path = directory / "tinyproxy.conf"
     config_path.write_text(

@@ -25,6 +25,7 @@ def open_url(address, path):
     return connection.getresponse()
 
 
+@pytest.mark.slow
 def test_zip_aborts_after_outage_has_ended(directory):
     write_random_file(directory / "card/clip.mov", 290 * MIB, 1)
     with (

@@ -16,6 +16,7 @@ NETWORK_COUNT = 5
 JOIN_TIMEOUT_S = 180
 
 
+@pytest.mark.slow
 def test_bootstrap_node_adopts_loopback_address(stack, directory):
     networks = []
     for network_index in range(NETWORK_COUNT):

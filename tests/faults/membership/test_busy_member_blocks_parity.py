@@ -16,6 +16,7 @@ from harness.programs import wait_until
 TAIL_SIZE = 300_000
 
 
+@pytest.mark.slow
 def test_busy_member_blocks_parity(directory):
     cluster = FirewalledCluster(directory)
     nodes = [cluster.add_node() for _ in range(5)]

@@ -14,6 +14,7 @@ from harness.routed_network import RoutedNetwork
 OUTAGE_DURATION_S = 420
 
 
+@pytest.mark.slow
 def test_dns_outage_fails_disk(stack, directory):
     bootstrap = [f"node{index}.example.test:7400" for index in range(1, 6)]
     network = RoutedNetwork(stack, directory, bootstrap, "ledger.example.test:7000")

@@ -18,6 +18,7 @@ from harness.programs import run_json_command, wait_until
 FILE_COUNT = 8
 
 
+@pytest.mark.slow
 def test_leaving_holders_are_not_asked(directory):
     cluster = FirewalledCluster(directory)
     holders = [cluster.add_node() for _ in range(3)]

@@ -16,6 +16,7 @@ FILE_COUNT = 30
 READ_COUNT = 6
 
 
+@pytest.mark.slow
 def test_mass_join_hides_holders(stack, directory):
     network = RoutedNetwork(stack, directory, section_depth=0 if IS_CONTROL else 1)
     identities = network.register_identities(43)

@@ -14,6 +14,7 @@ from harness.footage import MIB
 from harness.programs import wait_until
 
 
+@pytest.mark.slow
 def test_minority_joiners_sign_receipts(directory):
     cluster = FirewalledCluster(directory)
     nodes = [cluster.add_node() for _ in range(21 if IS_CONTROL else 18)]

@@ -13,6 +13,7 @@ from harness.routed_network import RoutedNetwork
 MAX_CHANGE_COUNT = 20
 
 
+@pytest.mark.slow
 def test_relayed_section_depth_livelock(stack, directory):
     network = RoutedNetwork(stack, directory, section_depth=1, slot_count=64)
     identities = network.register_identities(41)

@@ -24,6 +24,7 @@ def restart_small_nodes(network, arguments):
         node.command = command
 
 
+@pytest.mark.slow
 def test_revoked_holders_are_unreadable(stack, directory):
     network = start_network(stack, directory, 0)
     network.add_nodes(len(SMALL_INDEXES), "--positions", 1)

@@ -15,6 +15,7 @@ NODE_COUNT = 170
 OBSERVATION_DURATION_S = 150
 
 
+@pytest.mark.slow
 def test_sectioned_upgrade_hides_chunks(stack, directory):
     select_released_programs()
     network = FaultNetwork(directory, stack, [f"127.9.{i}.1" for i in range(NODE_COUNT + 1)])

@@ -21,6 +21,7 @@ MAX_SENT_MIB = 2.25 * FILE_MIB
 TIMEOUT_S = 1200
 
 
+@pytest.mark.slow
 def test_slow_relayed_holder_unreadable(directory):
     cluster = FirewalledCluster(directory)
     others = [cluster.add_node() for _ in range(4)]

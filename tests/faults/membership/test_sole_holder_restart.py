@@ -14,6 +14,7 @@ from harness.routed_network import RoutedNetwork
 RECOVERY_TIMEOUT_S = 240
 
 
+@pytest.mark.slow
 def test_sole_holder_restart(stack, directory):
     network = RoutedNetwork(stack, directory)
     survivor, *others = [network.add_node() for _ in range(5)]

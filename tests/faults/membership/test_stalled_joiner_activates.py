@@ -15,6 +15,7 @@ from harness.footage import MIB
 REPAIR_DEADLINE_S = 600
 
 
+@pytest.mark.slow
 def test_stalled_joiner_activates(directory):
     cluster = FirewalledCluster(directory)
     for _ in range(9):

@@ -18,6 +18,7 @@ from harness.programs import build_command, run_json_command, run_program, wait_
 CASE_NAMES = ["full disk", "unmounted disk", "finished leave"]
 
 
+@pytest.mark.slow
 def test_doctor_passes_node_that_cannot_earn(directory, stack):
     network = LedgerNetwork(directory, stack, 1, {})
     data_directories = [network.get_data_directory(index) for index in range(len(CASE_NAMES))]

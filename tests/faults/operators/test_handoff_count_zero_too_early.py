@@ -21,6 +21,7 @@ def is_reported_as_moved(network: LedgerNetwork) -> bool:
     return [status[name] for name in names] == [NODE_COUNT, 0, 0]
 
 
+@pytest.mark.slow
 def test_handoff_count_zero_too_early(directory):
     select_released_programs()
     with create_ledger_network(directory) as network:

@@ -42,6 +42,7 @@ def wait_for_peer_count(network: LedgerNetwork, peer_count: int) -> None:
     )
 
 
+@pytest.mark.slow
 def test_lost_commit_drops_revocations(directory):
     with run_postgresql() as url, create_ledger_network(directory) as network:
         server_directory = Path(url.split("host=")[1])

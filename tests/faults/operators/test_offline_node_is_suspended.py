@@ -14,6 +14,7 @@ GRACE_PERIOD_S = 20
 OBSERVATION_S = 120
 
 
+@pytest.mark.slow
 def test_offline_node_is_suspended(directory):
     with create_ledger_network(directory, epoch_s=2) as network:
         network.start_ledgers("--audit-interval", "0.1s", "--suspend-after", GRACE_PERIOD_S)

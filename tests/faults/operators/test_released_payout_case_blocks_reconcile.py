@@ -11,6 +11,7 @@ from harness.ledger import create_ledger_network
 from harness.programs import wait_until
 
 
+@pytest.mark.slow
 def test_released_payout_case_blocks_reconcile(directory):
     references = ("march", "April" if IS_CONTROL else "March")
     select_released_programs()

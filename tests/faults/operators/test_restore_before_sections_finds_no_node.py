@@ -18,6 +18,7 @@ NODE_COUNT = 32
 RETRY_DURATION_S = 240
 
 
+@pytest.mark.slow
 def test_restore_before_sections_finds_no_node(directory):
     select_released_programs()
     with create_ledger_network(directory) as network:

@@ -38,6 +38,7 @@ def list_saved_names(client: Client) -> set[str]:
     return {entry["name"] for entry in entries if entry["state"] == "saved"}
 
 
+@pytest.mark.slow
 def test_saved_link_never_reaches_nodes(directory):
     paths = [write_random_file(directory / name, 1000) for name in ("old", "interrupted")]
     select_released_programs()

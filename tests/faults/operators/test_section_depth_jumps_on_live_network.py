@@ -21,6 +21,7 @@ add rule inet faults output meta skgid {LEDGER_GROUP_ID} tcp dport {NODE_PORT} r
 """
 
 
+@pytest.mark.slow
 def test_section_depth_jumps_on_live_network(stack, directory):
     network = start_network(stack, directory, NODE_COUNT)
     ledger = network.ledgers[0]

@@ -24,6 +24,7 @@ def list_host_processes(host: DatabaseHost) -> list[psutil.Process]:
     return [*daemons, server, *server.children()]
 
 
+@pytest.mark.slow
 def test_stalled_patroni_stops_payments(directory):
     with ExitStack() as stack:
         database = stack.enter_context(run_database_cluster(directory))

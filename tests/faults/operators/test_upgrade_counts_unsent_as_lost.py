@@ -27,6 +27,7 @@ def cancel_upload(client: Client, path: Path) -> None:
 
 
 @pytest.mark.known_bug
+@pytest.mark.slow
 def test_upgrade_counts_unsent_as_lost(directory):
     select_released_programs()
     with create_ledger_network(directory) as network:

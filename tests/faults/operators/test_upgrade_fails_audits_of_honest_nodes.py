@@ -13,6 +13,7 @@ from harness.ledger import create_ledger_network
 OBSERVATION_S = 25
 
 
+@pytest.mark.slow
 def test_upgrade_fails_audits_of_honest_nodes(directory):
     select_released_programs()
     with create_ledger_network(directory, epoch_s=15) as network:

@@ -24,6 +24,7 @@ def restart_node(node, command):
     node.start()
 
 
+@pytest.mark.slow
 def test_full_node_is_never_reinstated(stack, directory):
     network = FaultNetwork(directory, stack, epoch_s=10, standby_refill_delay_s=1)
 

@@ -25,6 +25,7 @@ DURATION_S = 30
 MAX_REMAINING_CPU_TIME_S = 5
 
 
+@pytest.mark.slow
 def test_cancelled_payments_queue_without_limit(directory, stack):
     network = LedgerNetwork(directory, stack, 1, {})
     # The ledger sizes its thread pool by this file.

@@ -11,6 +11,7 @@ from harness.fault_test import IS_CONTROL, BrokenPromiseError, log_message
 from harness.footage import MIB
 
 
+@pytest.mark.slow
 def test_all_holders_leaving_unreadable(directory):
     cluster = Cluster(directory)
     nodes = [cluster.add_node() for _ in range(5)]

@@ -15,6 +15,7 @@ OBSERVATION_S = 300
 MAX_RELEASE_COUNT = 3
 
 
+@pytest.mark.slow
 def test_band_release_loop(directory):
     cluster = Cluster(directory)
     nodes = [cluster.add_node(positions=1) for _ in range(30)]

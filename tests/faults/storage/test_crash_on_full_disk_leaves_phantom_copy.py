@@ -29,6 +29,7 @@ def scan_segments(data_directory):
     }
 
 
+@pytest.mark.slow
 def test_crash_on_full_disk_leaves_phantom_copy(stack, directory):
     network = start_network(stack, directory, NODE_INDEX)
     disk = network.get_data_directory(NODE_INDEX)

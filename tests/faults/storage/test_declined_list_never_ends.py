@@ -41,6 +41,7 @@ def select_ranges(cluster):
     return max(candidates, key=lambda candidate: len(candidate[1]))
 
 
+@pytest.mark.slow
 def test_declined_list_never_ends(directory):
     cluster = Cluster(directory, slot_count=SLOT_COUNT)
     for _ in range(7):

@@ -18,6 +18,7 @@ from harness.programs import wait_until
 PAUSE_S = 120
 
 
+@pytest.mark.slow
 def test_deletion_on_stale_proofs(directory):
     cluster = Cluster(directory)
     node, *other_nodes = [cluster.add_node() for _ in range(7)]

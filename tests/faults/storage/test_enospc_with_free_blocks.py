@@ -24,6 +24,7 @@ def exhaust_inodes(directory):
             return
 
 
+@pytest.mark.slow
 def test_enospc_with_free_blocks(directory):
     cluster = Cluster(directory)
     for _ in range(7):

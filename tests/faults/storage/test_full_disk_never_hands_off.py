@@ -16,6 +16,7 @@ REPAIR_TIMEOUT_S = 630
 RETRY_INTERVAL_S = 0.002
 
 
+@pytest.mark.slow
 def test_full_disk_never_hands_off(directory):
     cluster = Cluster(directory)
     other_nodes = [cluster.add_node() for _ in range(11)]

@@ -15,6 +15,7 @@ REPAIR_TIMEOUT_S = 630
 FAILED_INDICES = range(3, 11)
 
 
+@pytest.mark.slow
 def test_full_substitute_member(directory):
     cluster = Cluster(directory)
     for _ in range(16):

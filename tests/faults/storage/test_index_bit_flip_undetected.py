@@ -17,6 +17,7 @@ REPAIR_TIMEOUT_S = 620
 ROW_INDEX = 47
 
 
+@pytest.mark.slow
 def test_index_bit_flip_undetected(directory):
     cluster = Cluster(directory)
     *other_nodes, survivor = [cluster.add_node() for _ in range(6)]

@@ -16,6 +16,7 @@ from harness.programs import wait_until
 from harness.selected_chunks import upload_selected_chunks
 
 
+@pytest.mark.slow
 def test_leave_verdict_survives_outage(directory):
     cluster = Cluster(directory)
     other_nodes = [cluster.add_node() for _ in range(6)]

@@ -14,6 +14,7 @@ from harness.programs import wait_until
 REPAIR_TIMEOUT_S = 630
 
 
+@pytest.mark.slow
 def test_lost_segment_stays_listed(directory):
     cluster = Cluster(directory)
     *_, node = [cluster.add_node() for _ in range(5)]

@@ -18,6 +18,7 @@ from harness.programs import wait_until
 FAULT_DURATION_S = 5
 
 
+@pytest.mark.slow
 def test_read_error_in_recovery_hides_chunks_from_leave(directory):
     cluster = Cluster(directory)
     *other_nodes, holder = [cluster.add_node() for _ in range(6)]

@@ -15,6 +15,7 @@ from harness.programs import wait_until
 ACTIVATION_TIMEOUT_S = 300
 
 
+@pytest.mark.slow
 def test_released_bands_never_return(directory):
     cluster = Cluster(directory)
     for _ in range(10):

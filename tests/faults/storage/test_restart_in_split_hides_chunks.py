@@ -20,6 +20,7 @@ MIN_SECTION_SIZE = 38
 OBSERVATION_S = 300
 
 
+@pytest.mark.slow
 def test_restart_in_split_hides_chunks(directory):
     cluster = Cluster(directory, slot_count=16)
     sections = []

@@ -17,6 +17,7 @@ def count_isolated_nodes(nodes):
     return sum(node.get_status().get("state_reason", "").startswith("isolated") for node in nodes)
 
 
+@pytest.mark.slow
 def test_restart_repeats_isolation(directory):
     cluster = Cluster(directory)
     nodes = [cluster.add_node() for _ in range(9)]

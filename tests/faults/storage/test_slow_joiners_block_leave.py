@@ -13,6 +13,7 @@ from harness.footage import MIB
 LEAVE_TIMEOUT_S = 300
 
 
+@pytest.mark.slow
 def test_slow_joiners_block_leave(directory):
     cluster = Cluster(directory)
     nodes = [cluster.add_node() for _ in range(8)]

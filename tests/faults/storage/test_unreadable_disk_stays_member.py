@@ -14,6 +14,7 @@ from harness.footage import MIB
 ROUND_COUNT = 6
 
 
+@pytest.mark.slow
 def test_unreadable_disk_stays_member(directory):
     cluster = Cluster(directory)
     node = [cluster.add_node() for _ in range(6)][-1]

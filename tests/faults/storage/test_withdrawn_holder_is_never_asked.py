@@ -21,6 +21,7 @@ from harness.selected_chunks import upload_selected_chunks
 
 
 @pytest.mark.parametrize("fault", ["unmount", "leave"])
+@pytest.mark.slow
 def test_withdrawn_holder_is_never_asked(directory, fault):
     cluster = Cluster(directory)
     disk = mount_tmpfs(directory / "disk", "size=1g")
