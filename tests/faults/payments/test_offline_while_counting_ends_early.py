@@ -9,8 +9,6 @@ import os
 import subprocess
 import time
 
-import pytest
-
 from harness.fault_network import FaultNetwork
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import MIB, write_random_file
@@ -24,7 +22,6 @@ DROP_RULES = f"""
     add rule ip offline input ip saddr {CLIENT_ADDRESS} drop"""
 
 
-@pytest.mark.known_bug
 def test_offline_while_counting_ends_early(stack, directory):
     network = FaultNetwork(directory, stack)
     network.start_proxied_ledger()
