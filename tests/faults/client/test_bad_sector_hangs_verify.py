@@ -11,6 +11,8 @@ import os
 import subprocess
 from contextlib import ExitStack
 
+import pytest
+
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, BrokenPromiseError, assert_no_bug, require_condition
 from harness.faulty_disk import serve_unreadable_image

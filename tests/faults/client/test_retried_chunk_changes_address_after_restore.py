@@ -11,6 +11,8 @@ import os
 import subprocess
 import time
 
+import pytest
+
 from harness.fault_test import IS_CONTROL, assert_no_bug, log_message
 from harness.firewalled_cluster import FirewalledCluster, run_nft
 from harness.footage import MIB
@@ -26,6 +28,7 @@ def restart_with_capacity(node, capacity):
     node.start_process(capacity=capacity)
 
 
+@pytest.mark.slow
 def test_retried_chunk_changes_address_after_restore(directory):
     cluster = FirewalledCluster(directory)
     nodes = [cluster.add_node() for _ in range(7)]

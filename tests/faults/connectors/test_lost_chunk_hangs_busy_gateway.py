@@ -12,6 +12,8 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from harness.connectors import run_gateway, run_mount, send_request
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug

@@ -7,6 +7,8 @@ timeout does. No reader is left, and then `cmp` reads an intact file. The contro
 import subprocess
 import time
 
+import pytest
+
 from harness.connectors import run_mount
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug

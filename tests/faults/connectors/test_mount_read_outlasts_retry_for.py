@@ -8,6 +8,8 @@ The control loses no chunk.
 import os
 import time
 
+import pytest
+
 from harness.connectors import run_mount
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug

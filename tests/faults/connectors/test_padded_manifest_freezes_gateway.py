@@ -14,6 +14,7 @@ import struct
 import subprocess
 import time
 
+import pytest
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
 from harness import wire

@@ -3,6 +3,8 @@
 In the control, the proxy allows 1,000 tunnels instead of 10. Needs tinyproxy.
 """
 
+import pytest
+
 from harness.connectors import run_server
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug

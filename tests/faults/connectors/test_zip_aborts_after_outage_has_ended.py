@@ -8,6 +8,8 @@ speed. The control omits the outage.
 import http.client
 import time
 
+import pytest
+
 from harness.connectors import run_gateway, signal_nodes
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug

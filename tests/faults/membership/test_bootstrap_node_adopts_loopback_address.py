@@ -7,6 +7,8 @@ names in random order, so the test starts several networks at once.
 
 import time
 
+import pytest
+
 from harness.fault_test import IS_CONTROL, BrokenPromiseError, log_message
 from harness.name_server import NameServer
 from harness.programs import wait_until

@@ -7,6 +7,8 @@ every chunk request with `busy`. In the control that node is switched off instea
 import os
 import time
 
+import pytest
+
 from harness.cluster_node import corrupt_chunks
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.firewalled_cluster import FirewalledCluster

@@ -7,6 +7,8 @@ disks and links work throughout.
 
 import time
 
+import pytest
+
 from harness.fault_test import IS_CONTROL, assert_no_bug, log_message
 from harness.name_server import NameServer
 from harness.routed_network import RoutedNetwork

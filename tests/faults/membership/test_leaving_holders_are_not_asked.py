@@ -10,6 +10,8 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.firewalled_cluster import FirewalledCluster
 from harness.footage import MIB

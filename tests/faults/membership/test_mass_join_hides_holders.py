@@ -8,6 +8,8 @@ runs a minute later. No node fails. In the control the network has section_depth
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from harness.fault_test import IS_CONTROL, assert_no_bug, log_message
 from harness.programs import wait_until
 from harness.routed_network import RoutedNetwork

@@ -8,6 +8,8 @@ are isolated.
 
 import os
 
+import pytest
+
 from harness.fault_test import IS_CONTROL, BrokenPromiseError, log_message
 from harness.firewalled_cluster import FirewalledCluster
 from harness.footage import MIB

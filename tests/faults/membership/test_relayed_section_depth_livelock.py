@@ -6,6 +6,8 @@ In the control one of the three survives.
 
 import time
 
+import pytest
+
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.programs import wait_until
 from harness.routed_network import RoutedNetwork

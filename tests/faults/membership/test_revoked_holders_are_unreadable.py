@@ -6,6 +6,8 @@ large stores. In the control, only two are revoked.
 
 import time
 
+import pytest
+
 from harness.devnet import Client
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome

@@ -5,6 +5,8 @@ The nodes' download limit stands for large stores. In the control, section_depth
 
 import time
 
+import pytest
+
 from harness.administration import select_released_programs, stop_for_upgrade
 from harness.devnet import Client
 from harness.fault_network import BALANCE, FaultNetwork

@@ -10,6 +10,8 @@ import shutil
 import subprocess
 import time
 
+import pytest
+
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.firewalled_cluster import FirewalledCluster
 from harness.footage import MIB

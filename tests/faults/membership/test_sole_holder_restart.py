@@ -7,6 +7,8 @@ file.
 
 import time
 
+import pytest
+
 from harness.fault_test import IS_CONTROL, BrokenPromiseError, log_message
 from harness.programs import wait_until
 from harness.routed_network import RoutedNetwork

@@ -8,6 +8,8 @@ does, so only small messages reach it. The control leaves that rule out.
 import os
 import time
 
+import pytest
+
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.firewalled_cluster import FirewalledCluster, run_nft
 from harness.footage import MIB

@@ -10,6 +10,8 @@ import os
 import subprocess
 import time
 
+import pytest
+
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.ledger import LedgerNetwork
 from harness.network import fetch_text

@@ -4,6 +4,8 @@ chunks have moved. The nodes have slow uplinks; in the control they have no limi
 
 import time
 
+import pytest
+
 from harness.administration import select_released_programs, stop_for_upgrade
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import write_random_file

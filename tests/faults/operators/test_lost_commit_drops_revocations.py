@@ -10,6 +10,8 @@ import shutil
 import subprocess
 from pathlib import Path
 
+import pytest
+
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.ledger import LedgerNetwork, create_ledger_network
 from harness.postgresql import BIN_DIRECTORY, run_postgresql

@@ -6,6 +6,8 @@ import subprocess
 import time
 from urllib.parse import urlsplit
 
+import pytest
+
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import write_random_file
 from harness.ledger import create_ledger_network

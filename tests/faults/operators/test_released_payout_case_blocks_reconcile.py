@@ -2,6 +2,8 @@
 one only in letter case. In the control the references differ in more.
 """
 
+import pytest
+
 from harness.administration import restore_in_place, select_released_programs, stop_for_upgrade
 from harness.devnet import Client
 from harness.fault_network import wait_for_active_nodes

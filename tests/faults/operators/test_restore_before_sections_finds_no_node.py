@@ -7,6 +7,8 @@ In the control N is 1 instead of 2.
 
 import time
 
+import pytest
+
 from harness.administration import restore_on_empty_disk, select_released_programs, stop_for_upgrade
 from harness.devnet import Client
 from harness.fault_network import wait_for_active_nodes

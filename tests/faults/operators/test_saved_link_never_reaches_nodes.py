@@ -12,6 +12,8 @@ import time
 from contextlib import closing
 from pathlib import Path
 
+import pytest
+
 from harness.administration import restore_in_place, select_released_programs, stop_for_upgrade
 from harness.devnet import Client
 from harness.fault_network import wait_for_active_nodes

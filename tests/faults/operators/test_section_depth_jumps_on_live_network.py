@@ -6,6 +6,8 @@ The ledger restarts, and cannot dial the nodes during `publish`. In the control,
 import subprocess
 import time
 
+import pytest
+
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, BrokenPromiseError, describe_outcome, log_message
 from harness.footage import MIB, write_random_file

@@ -8,6 +8,7 @@ import time
 from contextlib import ExitStack, suppress
 
 import psutil
+import pytest
 
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.ledger import create_ledger_network

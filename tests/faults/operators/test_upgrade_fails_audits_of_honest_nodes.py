@@ -4,6 +4,8 @@ honest nodes. In the control the nodes have no download limit, so the move ends 
 
 import time
 
+import pytest
+
 from harness.administration import select_released_programs, stop_for_upgrade
 from harness.fault_network import wait_for_active_nodes
 from harness.fault_test import IS_CONTROL, assert_no_bug

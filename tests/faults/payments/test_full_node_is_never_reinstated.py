@@ -8,6 +8,8 @@ until it is suspended, and is restarted as an honest node. In the control, the n
 import contextlib
 import time
 
+import pytest
+
 from harness.fault_network import FaultNetwork
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.programs import wait_until

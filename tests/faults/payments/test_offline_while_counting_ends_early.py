@@ -5,9 +5,10 @@ for OFFLINE_DURATION_S in that phase. In the control, it goes offline in the pha
 """
 
 import contextlib
-import os
 import subprocess
 import time
+
+import pytest
 
 from harness.fault_network import FaultNetwork
 from harness.fault_test import IS_CONTROL, assert_no_bug
@@ -22,6 +23,7 @@ DROP_RULES = f"""
     add rule ip offline input ip saddr {CLIENT_ADDRESS} drop"""
 
 
+@pytest.mark.slow
 def test_offline_while_counting_ends_early(stack, directory):
     network = FaultNetwork(directory, stack)
     network.start_proxied_ledger()

@@ -11,6 +11,7 @@ import subprocess
 import time
 
 import psutil
+import pytest
 from nacl.signing import SigningKey
 
 from harness import wire

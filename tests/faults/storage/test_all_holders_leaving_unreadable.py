@@ -6,6 +6,8 @@ the link for 240 s. In the control one node stays.
 
 import time
 
+import pytest
+
 from harness.cluster import Cluster
 from harness.fault_test import IS_CONTROL, BrokenPromiseError, log_message
 from harness.footage import MIB

@@ -7,6 +7,8 @@ The control that share takes 80%.
 import signal
 import time
 
+import pytest
+
 from harness.cluster import GROUP_SIZE, Cluster
 from harness.fault_test import IS_CONTROL, assert_no_bug, log_message
 from harness.footage import MIB

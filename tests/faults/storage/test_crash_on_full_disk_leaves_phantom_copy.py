@@ -8,6 +8,8 @@ import contextlib
 import multiprocessing
 import time
 
+import pytest
+
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.faulty_disk import fill_disk, mount_small_disk

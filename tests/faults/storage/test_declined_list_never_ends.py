@@ -11,6 +11,8 @@ import itertools
 import signal
 import time
 
+import pytest
+
 from harness.cluster import GROUP_SIZE, Cluster
 from harness.fault_test import IS_CONTROL, assert_no_bug, log_message
 from harness.footage import MIB

@@ -7,6 +7,8 @@ uploaded. In the control the inodes stay free.
 import itertools
 import time
 
+import pytest
+
 from harness.cluster import Cluster
 from harness.fault_test import IS_CONTROL, BrokenPromiseError, log_message
 from harness.faulty_disk import mount_tmpfs

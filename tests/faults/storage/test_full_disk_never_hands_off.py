@@ -7,6 +7,8 @@ ENOSPC. A file is then uploaded. In the control the program fills the disk once 
 import threading
 import time
 
+import pytest
+
 from harness.cluster import Cluster
 from harness.fault_test import IS_CONTROL, assert_no_bug, log_message
 from harness.faulty_disk import fill_disk, mount_small_disk

@@ -7,6 +7,8 @@ of the 16 nodes are killed. In the control that node has 2 GiB too.
 import signal
 import time
 
+import pytest
+
 from harness.cluster import GROUP_SIZE, Cluster
 from harness.fault_test import IS_CONTROL, BrokenPromiseError, log_message
 from harness.footage import MIB

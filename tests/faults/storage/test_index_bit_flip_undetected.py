@@ -9,6 +9,8 @@ import shutil
 import signal
 import time
 
+import pytest
+
 from harness.cluster import Cluster
 from harness.fault_test import IS_CONTROL, BrokenPromiseError, log_message
 from harness.programs import wait_until

@@ -8,6 +8,8 @@ the data directory if it succeeds, and a client reads the file. In the control t
 import shutil
 import time
 
+import pytest
+
 from harness.cluster import Cluster
 from harness.cluster_node import get_read_bytes
 from harness.fault_test import IS_CONTROL, assert_no_bug, log_message

@@ -6,6 +6,8 @@ The segment file of one of 5 nodes is deleted. In the control the node is then r
 import signal
 import time
 
+import pytest
+
 from harness.cluster import Cluster
 from harness.cluster_node import scan_segments
 from harness.fault_test import IS_CONTROL, assert_no_bug, log_message

@@ -9,6 +9,8 @@ import shutil
 import subprocess
 import time
 
+import pytest
+
 from harness.cluster import Cluster
 from harness.cluster_node import scan_segments
 from harness.fault_test import IS_CONTROL, assert_no_bug, log_message

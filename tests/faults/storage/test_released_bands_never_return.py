@@ -7,6 +7,8 @@ to the number that fits, and restarts it. In the control the restart keeps `posi
 import signal
 import time
 
+import pytest
+
 from harness.cluster import Cluster
 from harness.fault_test import IS_CONTROL, BrokenPromiseError, log_message
 from harness.footage import MIB

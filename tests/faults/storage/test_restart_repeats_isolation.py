@@ -7,6 +7,8 @@ survivors restart. In the control they do not.
 import signal
 import time
 
+import pytest
+
 from harness.cluster import Cluster
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import MIB

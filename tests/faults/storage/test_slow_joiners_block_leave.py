@@ -6,6 +6,8 @@ and one fast node runs `leave`. In the control the joiners have no limit.
 
 import time
 
+import pytest
+
 from harness.cluster import Cluster
 from harness.fault_test import IS_CONTROL, assert_no_bug, log_message
 from harness.footage import MIB

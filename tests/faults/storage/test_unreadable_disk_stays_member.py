@@ -7,6 +7,8 @@ Clients keep uploading and verifying. In the control no read fails.
 import subprocess
 import time
 
+import pytest
+
 from harness.cluster import Cluster
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import MIB
