@@ -29,8 +29,7 @@ bool run_input(std::string_view input) {
                     "an amount survives a round trip");
     is_accepted = true;
   }
-  for (const BankRow& row :
-       parse_bank_export(input, {}, currency).value_or(std::vector<BankRow>())) {
+  for (const BankRow& row : parse_bank_export(input, {}, currency).value_or(BankExport()).rows) {
     check_invariant(!row.deposit || row.deposit->amount() > 0, "a deposit is positive");
     is_accepted |= row.deposit.has_value();
   }

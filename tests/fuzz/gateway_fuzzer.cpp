@@ -24,6 +24,8 @@ class MemorySocket final : public http::Socket {
   void shut_down_sending() override {}
   Task<> wait_for_reset() override { co_await std::suspend_always(); }
 
+  bool has_peer_closed() override { return false; }
+
  private:
   std::string_view input_;
   std::string& output_;
