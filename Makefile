@@ -31,7 +31,7 @@ test-unit: release packages-test
 
 test-system: release packages-test
 	$(PYTHON) -m pytest -q --numprocesses $$((($(JOBS) + 3) / 4)) --dist loadfile \
-	  --ignore tests/faults
+	  --ignore tests/faults -m 'not slow'
 
 test-sanitize: sanitize
 	ctest --preset sanitize --parallel $(JOBS)

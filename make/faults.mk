@@ -1,4 +1,4 @@
-.PHONY: test-faults test-faults-quick
+.PHONY: test-faults test-faults-quick test-open-scenarios
 
 # The fault tests mostly wait.
 FAULT_TESTS = $(PYTHON) -m pytest -q -rfEX tests/faults --numprocesses $$((($(JOBS) + 1) / 2)) \
@@ -9,3 +9,6 @@ test-faults-quick: release packages-test
 
 test-faults: release packages-test build/released/build/release/bin
 	RELEASED_BIN=$(abspath $(RELEASED_BIN)) $(FAULT_TESTS)
+
+test-open-scenarios: release packages-test
+	$(PYTHON) -m pytest -rfEX tests/scenarios
