@@ -133,5 +133,15 @@ TEST(Fetcher, DoesNotWaitForAnUploadThatNeverEnds) {
   EXPECT_TRUE(member.has_chunk(address));
 }
 
+TEST(Fetcher, AFastNodeUsesOverTwentySlowSourcesAtOnce) {
+  TestNetwork network(40, {}, {.up_bytes_per_second = 1e6});
+  network.seed_chunks(3000);
+  TestNetwork::Machine& joiner = network.register_machine();
+  joiner.host.link.down_bytes_per_second = 125e6;
+  joiner.start_node();
+  EXPECT_TRUE(network.wait_until(
+      [&] { return joiner.get_replicator().get_status().pool_used_bytes > 20 * kMiB; }, 40s));
+}
+
 }  // namespace
 }  // namespace larkspur::replication

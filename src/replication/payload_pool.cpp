@@ -34,7 +34,8 @@ struct ClassLimits {
 constexpr std::array<ClassLimits, 11> kClassLimits{{
     {2 * kMiB, 3 * kMiB, 12s, true, 2 * kMiB},
     {3 * kMiB, PayloadPool::kCapacity, 8s},
-    {3 * kMiB, 7 * kMiB, 6s},
+    // A fast node has many bands, and fetches their chunks from slow and busy sources.
+    {17 * kMiB, 7 * kMiB, 6s},
     {2 * kMiB, 4 * kMiB, 4s, true},
     {2 * kMiB, 2 * kMiB, 2s, false, 0, 5 * kMiB},
     {1 * kMiB, 1 * kMiB, 1s, false, 0, 2 * kMiB},

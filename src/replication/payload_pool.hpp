@@ -33,7 +33,7 @@ class PayloadPool {
   class State;
 
  public:
-  static constexpr uint64_t kCapacity = 25 * kMiB;
+  static constexpr uint64_t kCapacity = 39 * kMiB;
   static constexpr Duration kMaxWait = 2s;
 
   // Returns its bytes when destroyed, on the loop's thread. It may outlive the pool.
