@@ -20,7 +20,9 @@ struct Client::Components {
                 options,
                 ledger,
                 delays,
-                statistics} {}
+                statistics} {
+    peer_transport.list_known_records = [this] { return finder.sample_cached(); };
+  }
 
   ClientOptions options;
   client::DelayLog delays;

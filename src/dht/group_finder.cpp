@@ -165,6 +165,11 @@ std::vector<RecordPtr> GroupFinder::list_cached_section(Position target) const {
 
 RecordPtr GroupFinder::find_cached(const NodeId& id) const { return state_->cache.find_record(id); }
 
+std::vector<RecordPtr> GroupFinder::sample_cached() const {
+  constexpr size_t kSampleSize = 48;
+  return state_->cache.get_index().sample_dialable(state_->context.random, kSampleSize);
+}
+
 void GroupFinder::add_record(RecordPtr record) {
   state_->cache.store_record(std::move(record), false);
 }

@@ -60,6 +60,8 @@ class GroupFinder {
   std::vector<RecordPtr> list_cached_section(Position target) const;
   // Returns null unless the node is cached.
   RecordPtr find_cached(const NodeId& id) const;
+  // Returns a few random dialable nodes of the cache.
+  std::vector<RecordPtr> sample_cached() const;
   // Caches a record that was learned elsewhere, unless a newer one is known.
   void add_record(RecordPtr record);
   // Reports that the caller's own call to a node got no answer. The node leaves the cache, and for

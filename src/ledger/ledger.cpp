@@ -68,6 +68,7 @@ struct Ledger::Components final : RequestHandler {
         census(context, registry, network_files, witnesses, options.write_peer_cache),
         auditor(context, options, registry, beacons, census),
         background(network.loop) {
+    transport.list_known_records = [this] { return finder.sample_cached(); };
     if (!options.peer_cache.empty() && !finder.import_cache(options.peer_cache)) {
       spdlog::warn("ignoring the peer cache, which is damaged or has a newer format");
     }

@@ -1,6 +1,7 @@
 #include "membership/admission.hpp"
 
 #include "core/hedge.hpp"
+#include "rpc/error_class.hpp"
 
 namespace larkspur::membership {
 namespace {
@@ -103,6 +104,8 @@ Task<> Admission::dial_candidate(RecordPtr record, Semaphore::Permit /*slot*/) {
     const Result<> result = co_await probe_with_hedge(record);
     record_dial(*record, view_.get_time() - start_time, result);
     if (result) break;
+    if (classify_error(result.error()) == ErrorClass::kUnreachable)
+      view_.undialable_peers.record_failure(record);
     // After its own outage or pause, a node would take its table for complete without the
     // candidates that it dialled meanwhile.
     const bool was_offline = result.error().code == ErrorCode::kTimeout && attempt == 0 &&

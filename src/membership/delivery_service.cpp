@@ -134,8 +134,7 @@ Result<PublicKey> DeliveryService::identify_caller(const wire::DeliverRequest& r
 
 Task<Result<wire::DialBackResponse>> DeliveryService::dial_back(
     const wire::DialBackRequest& request, IncomingRequest& incoming) {
-  if (std::ranges::count(view_.get_own_record()->route.relays, incoming.peer_key,
-                         &RelayAddress::key) == 0) {
+  if (!is_relay(incoming.peer_key)) {
     co_return make_error(ErrorCode::kConnectionFailed, "the caller is not a relay of this node");
   }
   CO_ASSIGN_OR_RETURN(const auto key, parse_id<PublicKey>(request.caller_key(), "caller_key"));

@@ -15,6 +15,9 @@ class DeliveryService {
  public:
   DeliveryService(const LocalView& view, PeerTransport& transport, RpcServer& server);
 
+  // Returns whether the node with this key may ask for a dial-back.
+  std::function<bool(const PublicKey&)> is_relay;
+
  private:
   Task<Result<Reply<wire::DeliverResponse>>> deliver_request(const wire::DeliverRequest& request,
                                                              IncomingRequest& incoming);

@@ -225,7 +225,15 @@ Task<> Discovery::run_comparison(RecordPtr peer) {
   auto listing = co_await dht::query_section(view_.context, peer, view_.table.get_depth(), members);
   if (!listing) co_return;
   std::ranges::sort(listing->records, {}, &NodeRecord::id);
+  monitor_.resend_missed_reports(peer, listing->records);
   const bool is_overloaded = view_.suspects_overload(peer->id.get_prefix());
+  // An omission is news if another peer makes it, or this one has listed the member since.
+  const uint64_t key_offset =
+      is_overloaded || view_.health.is_near_overload() ? 0 : dht::compute_fingerprint(*peer);
+  if (key_offset != 0) {
+    for (const RecordPtr& record : listing->records)
+      checked_omissions_.erase_key(record->id.get_prefix() + key_offset);
+  }
   std::erase_if(members, [&](const RecordPtr& member) {
     const uint64_t id_prefix = member->id.get_prefix();
     // Under overload a joining node is missing from many tables for minutes.
@@ -233,7 +241,7 @@ Task<> Discovery::run_comparison(RecordPtr peer) {
         view_.context.random.generate_fraction() >= kJoinerCheckFraction)
       return true;
     return !listing->range.contains(id_prefix) || view_.was_admitted_recently(id_prefix) ||
-           checked_omissions_.contains(id_prefix) ||
+           checked_omissions_.contains(id_prefix + key_offset) ||
            std::ranges::binary_search(listing->records, member->id, {}, &NodeRecord::id);
   });
   std::ranges::shuffle(members, view_.context.random);
@@ -241,7 +249,7 @@ Task<> Discovery::run_comparison(RecordPtr peer) {
   const size_t limit = is_overloaded ? 1 : kMaxOmissionCheckCount;
   members.resize(std::min(members.size(), limit));
   for (const RecordPtr& omitted : members) {
-    checked_omissions_.insert_key(omitted->id.get_prefix());
+    checked_omissions_.insert_key(omitted->id.get_prefix() + key_offset);
     monitor_.raise_suspicion(omitted->id.get_prefix());
   }
   nominate_candidates(std::move(listing->records), Admission::Source::kHearsay);

@@ -95,11 +95,13 @@ Verdict FailureDetector::judge_refusal(Checking& check, const Evidence& evidence
 Verdict FailureDetector::judge_timeout(Checking& check, const Probe& probe,
                                        const Evidence& evidence) const {
   const Duration duration = evidence.now - check.start_time;
-  if (check.is_excused && duration < kMaxGracePeriod) {
+  const Duration grace_period = evidence.is_overload_isolated ? kReportDelay : kMaxGracePeriod;
+  if (check.is_excused && duration < grace_period) {
     record_coverage<"failure_detector.overload_grace">();
     // A routine probe may have used an open connection, on which a dead host looks the same.
-    check.probe_time = std::min(evidence.now + (probe.is_routine ? 0s : duration),
-                                check.start_time + kMaxGracePeriod);
+    check.probe_time =
+        std::min(evidence.now + (probe.is_routine || evidence.is_overload_isolated ? 0s : duration),
+                 check.start_time + kMaxGracePeriod);
     return Verdict::kNone;
   }
   // Without hedges, one stall in a burst of load would evict a peer that others reported wrongly.
@@ -121,7 +123,7 @@ void FailureDetector::record_message() {
 
 bool FailureDetector::is_suspect() const {
   const auto* check = std::get_if<Checking>(&state_);
-  return check != nullptr && check->probe_count > 1 && !check->is_excused;
+  return check != nullptr && check->probe_count > 1 && (!check->is_excused || check->is_reported);
 }
 
 bool FailureDetector::is_disposable(TimePoint now) const {

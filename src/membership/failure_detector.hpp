@@ -20,6 +20,8 @@ class FailureDetector {
     bool is_confirmed = false;                // Two nodes have reported the peer.
     bool is_overloaded = false;               // See LocalView::suspects_overload.
     Duration hedge_delay = kProbeHedgeDelay;  // After which its dials to any node are late.
+    // Only the peer's own announcement suggests overload, which does not explain its silence.
+    bool is_overload_isolated = false;
   };
   struct Probe {
     TimePoint start_time;

@@ -48,10 +48,17 @@ bool Gossip::is_confirmed(uint64_t id_prefix) const {
 }
 
 bool Gossip::is_confirmed_by_relays(const NodeRecord& subject) const {
-  return std::ranges::count_if(reports_, [&, now = view_.get_time()](const Report& report) {
-           return report.is_from_relay && report.subject_sequence == subject.sequence &&
-                  report.accuses(subject.id.get_prefix(), now);
-         }) >= kConfirmationCount;
+  int report_count = 0;
+  for (const RelayAddress& relay : subject.route.relays) {
+    const bool has_reported =
+        std::ranges::any_of(reports_, [&, now = view_.get_time()](const Report& report) {
+          return report.accuses(subject.id.get_prefix(), now) &&
+                 report.subject_sequence == subject.sequence && report.reporter_key == relay.key;
+        });
+    if (!has_reported && !view_.evicted_keys.contains(relay.key.get_prefix())) return false;
+    if (has_reported) ++report_count;
+  }
+  return report_count >= kConfirmationCount;
 }
 
 void Gossip::record_eviction(RecordPtr record) {
@@ -65,10 +72,11 @@ void Gossip::refute_reports(uint64_t id_prefix) {
   for (Report& report : reports_) report.is_refuted |= report.subject_id_prefix == id_prefix;
 }
 
-void Gossip::resend_reports(const RecordPtr& receiver) {
+void Gossip::resend_reports(const RecordPtr& receiver, const std::set<uint64_t>* subjects) {
   wire::GossipRequest request;
   for (const Report& report : reports_) {
-    if (report.accuses(report.subject_id_prefix, view_.get_time()))
+    if (report.accuses(report.subject_id_prefix, view_.get_time()) &&
+        (subjects == nullptr || subjects->contains(report.subject_id_prefix)))
       *request.add_failure_reports() = report.envelope;
     const int count = request.failure_reports_size();
     if (count == kMaxBatchSize || (count > 0 && &report == &reports_.back()))
@@ -119,6 +127,7 @@ Gossip::Report Gossip::decode_report(const wire::FailureReport& message,
   const RecordPtr subject =
       id_prefix == own_record->id.get_prefix() ? own_record : view_.find_peer(id_prefix);
   return {.reporter_id_prefix = message.reporter_id_prefix(),
+          .reporter_key = reporter_key,
           .subject_id_prefix = id_prefix,
           .sequence = message.sequence(),
           .subject_sequence = message.subject_sequence(),

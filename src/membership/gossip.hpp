@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "membership/admission.hpp"
 
@@ -20,17 +21,20 @@ class Gossip {
   void report_failure(const NodeRecord& subject);
   // Returns whether two nodes have recently reported the node.
   bool is_confirmed(uint64_t id_prefix) const;
-  // Returns whether two relays of the node have recently reported this very record. A node that
-  // hears such a report refutes it with a new record, as in SWIM (DSN 2002).
+  // Returns whether the relays of the node, at least two and all that this node has not evicted,
+  // have recently reported this very record. A node that hears such a report refutes it with a new
+  // record, as in SWIM (DSN 2002).
   bool is_confirmed_by_relays(const NodeRecord& subject) const;
   void record_eviction(RecordPtr record);
   void refute_reports(uint64_t id_prefix);
   // Sends the recent reports to a node that may have had no working monitor or route meanwhile.
-  void resend_reports(const RecordPtr& receiver);
+  // With `subjects`, it sends only those about the nodes with these id prefixes.
+  void resend_reports(const RecordPtr& receiver, const std::set<uint64_t>* subjects = nullptr);
 
  private:
   struct Report {
     uint64_t reporter_id_prefix;
+    PublicKey reporter_key;
     uint64_t subject_id_prefix;
     uint64_t sequence;
     uint64_t subject_sequence;

@@ -11,6 +11,7 @@ constexpr int kMinLateDialCount = 5;
 // A dial and its first answer need about a dozen turns of the event loops at both ends.
 constexpr Duration kMaxLag = kMaxQueueingDelay / 12;
 constexpr size_t kMaxPathCount = 8192;
+constexpr size_t kMaxConditionCount = 32;
 constexpr double kMinWindowSize = 2;
 constexpr uint64_t kInitialWindowSize = 8;
 constexpr double kMaxWindowSize = 56;
@@ -45,9 +46,16 @@ void LocalHealth::record_contact() {
   if (was_cut_off) on_reconnect();
 }
 
-void LocalHealth::record_peer_condition(bool is_overloaded) {
-  overload_flags_ <<= 1;
-  overload_flags_.set(0, is_overloaded);
+void LocalHealth::record_peer_condition(uint64_t id_prefix, bool is_overloaded) {
+  const TimePoint now = loop_.get_time();
+  std::erase_if(peer_conditions_, [&](const PeerCondition& condition) {
+    return condition.id_prefix == id_prefix || now - condition.time > kOverloadHoldTime;
+  });
+  if (peer_conditions_.size() == kMaxConditionCount)
+    peer_conditions_.erase(peer_conditions_.begin());
+  peer_conditions_.push_back({id_prefix, now, is_overloaded});
+  overloaded_peer_count_ =
+      std::ranges::count(peer_conditions_, true, &PeerCondition::is_overloaded);
 }
 
 // A sample is capped, so that one or two pauses of the process do not count as overload.

@@ -1,8 +1,8 @@
 #pragma once
 
-#include <bitset>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <functional>
+#include <vector>
 
 #include "core/endpoint.hpp"
 #include "core/rtt_estimator.hpp"
@@ -21,7 +21,8 @@ class LocalHealth {
   std::function<void()> on_reconnect;
 
   void record_contact();
-  void record_peer_condition(bool is_overloaded);
+  // Requires an admitted peer.
+  void record_peer_condition(uint64_t id_prefix, bool is_overloaded);
   // `duration` ends with the first answer. In the first dial to a peer, the node's shortest dial to
   // any peer stands for the path's minimum.
   void record_dial(const IpAddress& address, Duration duration);
@@ -40,18 +41,26 @@ class LocalHealth {
   // slow peer explains.
   bool is_delayed() const;
   bool is_overloaded() const { return loop_.get_time() < overload_end_time_; }
-  // Returns whether most recent messages of peers have announced overload.
+  // Returns whether most of the recently heard peers, and at least three, have announced overload.
   bool is_overload_widespread() const {
-    return 2 * overload_flags_.count() > overload_flags_.size();
+    return 2 * overloaded_peer_count_ > std::max<size_t>(peer_conditions_.size(), 4);
   }
   // Returns whether this node is overloaded, or a peer has recently said that it is.
-  bool is_near_overload() const { return is_overloaded() || overload_flags_.any(); }
+  bool is_near_overload() const { return is_overloaded() || overloaded_peer_count_ > 0; }
+  // The same, but one or two peers do not suffice.
+  bool is_overload_shared() const { return is_overloaded() || overloaded_peer_count_ > 2; }
 
   // Bounds the concurrent admission dials by additive increase and multiplicative decrease.
   // Otherwise handshakes that queue for a CPU time out, and their repetitions sustain the queue.
   Task<Semaphore::Permit> acquire_dial_slot() { return dial_slots_.acquire(); }
 
  private:
+  struct PeerCondition {
+    uint64_t id_prefix;
+    TimePoint time;
+    bool is_overloaded;
+  };
+
   void record_lag(RttEstimator& estimator, Duration lag);
   void record_late_answer(Duration duration);
   void extend_overload();
@@ -70,7 +79,8 @@ class LocalHealth {
   int late_dial_count_ = 0;  // Consecutive.
   TimePoint prompt_dial_time_;
   TimePoint overload_end_time_;
-  std::bitset<32> overload_flags_;  // Of the latest messages.
+  std::vector<PeerCondition> peer_conditions_;  // One per peer, the oldest first.
+  size_t overloaded_peer_count_ = 0;
   double dial_window_size_;
   Semaphore dial_slots_;
 };

@@ -13,6 +13,7 @@ LocalView::LocalView(NetworkContext network_context, NodeIdentity identity, Endp
       health(context.loop),
       overloaded_peers(context.loop, kMaxGracePeriod, dht::kMaxPeerCount),
       revocations(context.get_codec()),
+      evicted_keys(context.loop, kMaxGracePeriod, dht::kMaxPeerCount),
       table_(own.get_record()->id.get_prefix()),
       admissions_(context.loop, kMaxFailureDetectionTime, dht::kMaxPeerCount) {}
 
@@ -60,9 +61,16 @@ double LocalView::estimate_node_count() const {
 }
 
 Result<RecordPtr> LocalView::identify_node(std::string_view encoded, const PublicKey& key) const {
-  ASSIGN_OR_RETURN(RecordPtr record, dht::verify_record_of(context, encoded, key));
-  if (!revocations.is_revoked(record->id)) return record;
-  return make_error(ErrorCode::kPermissionDenied, "node {} is revoked", record->id.to_hex());
+  return reject_if_revoked(dht::verify_record_of(context, encoded, key));
+}
+
+Result<RecordPtr> LocalView::verify_unrevoked_record(std::string_view encoded) const {
+  return reject_if_revoked(context.records.verify_record(encoded));
+}
+
+Result<RecordPtr> LocalView::reject_if_revoked(Result<RecordPtr> record) const {
+  if (!record || !revocations.is_revoked((*record)->id)) return record;
+  return make_error(ErrorCode::kPermissionDenied, "node {} is revoked", (*record)->id.to_hex());
 }
 
 void LocalView::reset_table(int depth) {
@@ -88,6 +96,7 @@ void LocalView::admit_peer(const dht::VerifiedPeer& peer) {
   const bool is_new = !find_peer(record->id);
   table_.insert_peer(peer);
   admissions_.insert_key(record->id.get_prefix());
+  evicted_keys.erase_key(record->key.get_prefix());
   if (is_new) ++admission_count;
   on_admission(record);
   report_table_change();
@@ -99,6 +108,7 @@ void LocalView::admit_peer(const dht::VerifiedPeer& peer) {
 }
 
 void LocalView::apply_record(const RecordPtr& record) {
+  undialable_peers.apply_record(record);
   const RecordPtr known = find_peer(record->id);
   if (!known || known->sequence >= record->sequence) return;
   if (!table.has_room_for(*record)) {
@@ -116,6 +126,8 @@ void LocalView::evict_peer(RecordPtr record, std::string_view reason) {
   spdlog::info("evicting peer {} at {}: {}", record->id.to_hex(), record->endpoint.to_text(),
                reason);
   ++eviction_count;
+  evicted_keys.insert_key(record->key.get_prefix());
+  if (!revocations.is_revoked(record->id)) undialable_peers.record_failure(record);
   table_.erase_peer(record->id);
   report_table_change();
   context.transport.disconnect(record->key);

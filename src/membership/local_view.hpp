@@ -9,6 +9,7 @@
 #include "membership/change_notifier.hpp"
 #include "membership/local_health.hpp"
 #include "membership/own_record.hpp"
+#include "membership/undialable_peers.hpp"
 
 namespace larkspur::membership {
 
@@ -33,7 +34,9 @@ class LocalView {
   RecordPtr find_peer(uint64_t id_prefix) const { return table.get_index().find_record(id_prefix); }
   // Changes with each change of the table.
   uint64_t get_table_version() const { return table_version_; }
-  bool has_complete_view() const { return known_depth && !health.is_cut_off(); }
+  bool has_complete_view() const {
+    return known_depth && !health.is_cut_off() && !is_outbound_blocked;
+  }
   // See Membership::get_known_range.
   AddressRange get_known_range() const;
   // Both cover the nodes with an id in `range`: the peers, and this node if it has positions.
@@ -44,6 +47,8 @@ class LocalView {
   double estimate_node_count() const;
   // Returns the record, or an error unless it is valid, belongs to `key` and is not revoked.
   Result<RecordPtr> identify_node(std::string_view encoded, const PublicKey& key) const;
+  // The same for the record of a third node.
+  Result<RecordPtr> verify_unrevoked_record(std::string_view encoded) const;
 
   // Empties the table. Until the first call, the node admits no peer.
   void reset_table(int depth);
@@ -69,16 +74,22 @@ class LocalView {
   dht::ExpiringSet overloaded_peers;  // The id prefixes of those whose last message said so.
   dht::RevocationList revocations;
   const dht::PeerTable& table = table_;
+  UndialablePeers undialable_peers{context.loop, table};
+  dht::ExpiringSet evicted_keys;     // The key prefixes of the recently evicted peers.
+  bool is_outbound_blocked = false;  // The Router sets it, by `undialable_peers`.
   // Discovery sets both: the depth of the subtree whose nodes it has all dialled, and that of
   // NodeCondition::dense_depth.
   std::optional<int> known_depth;
   std::optional<int> dense_depth;
-  wire::NatVerdict nat_verdict = wire::NAT_VERDICT_UNKNOWN;  // The self-check sets it.
+  // The self-check sets both.
+  wire::NatVerdict nat_verdict = wire::NAT_VERDICT_UNKNOWN;
+  TimePoint self_check_pass_time;
   uint64_t admission_count = 0;
   uint64_t eviction_count = 0;
 
  private:
   bool is_member_of(AddressRange range) const;
+  Result<RecordPtr> reject_if_revoked(Result<RecordPtr> record) const;
   void report_table_change();
 
   dht::PeerTable table_;

@@ -23,6 +23,10 @@ class Membership {
   // Returns the cause and the fix, for the operator, unless the node is dialable.
   virtual std::string get_reachability_reason() const = 0;
 
+  // Fails, with the cause and the fix, while admission works in one direction only: many siblings
+  // cannot dial this node, or it cannot dial most of them. It must then have no active positions.
+  virtual Result<> check_mutual_admission() const = 0;
+
   // Signs a new own record and gossips it to the section. `state` is kSyncing,
   // kActive or kLeaving. While the node is not reachable, its record has the state kProbing or
   // kUnreachable and no positions instead, and the caller must publish again afterwards.
@@ -54,11 +58,16 @@ class Membership {
   virtual RecordPtr find_peer(const NodeId& id) const = 0;
   // Returns the table, without the own record, in id order.
   virtual std::vector<RecordPtr> list_peers() const = 0;
+  // While this node cannot dial most members, returns those that have recently called it. They are
+  // not in the table, but need its chunks.
+  virtual std::vector<RecordPtr> list_undialable_callers() const = 0;
   // Returns the nodes that a suspension has removed from all groups, which can include this one.
   virtual std::vector<NodeId> list_suspended() const = 0;
 
   // Reports that a call to a peer got no answer. Routing confirms that before it evicts the peer.
   virtual void report_failure(const NodeId& id) = 0;
+  // Reports a request that only members send.
+  virtual void report_caller(const PublicKey& key) = 0;
 
   // Adds a function that is called from the loop after a burst of changes to the table, a record,
   // the reachability or has_complete_view().

@@ -35,6 +35,7 @@ Monitor::Monitor(LocalView& view, Pinger& pinger, Gossip& gossip)
       scope_(view.context.loop) {
   view.changes.add_listener([this] { woken_.notify_all(); });
   scope_.spawn(run_checks());
+  scope_.spawn(ping_monitors_while_overloaded());
 }
 
 std::vector<RecordPtr> Monitor::list_subjects() {
@@ -71,6 +72,15 @@ void Monitor::handle_admission(const RecordPtr& peer) {
   if (is_subject(peer->id.get_prefix())) gossip_.resend_reports(peer);
 }
 
+void Monitor::resend_missed_reports(const RecordPtr& peer, const std::vector<RecordPtr>& listed) {
+  std::set<uint64_t> subjects;
+  for (const RecordPtr& record : listed) {
+    if (view_.evicted_keys.contains(record->key.get_prefix()))
+      subjects.insert(record->id.get_prefix());
+  }
+  gossip_.resend_reports(peer, &subjects);
+}
+
 void Monitor::record_message(uint64_t id_prefix) {
   const auto entry = detectors_.find(id_prefix);
   if (entry != detectors_.end()) entry->second.record_message();
@@ -86,6 +96,25 @@ Task<> Monitor::run_checks() {
     } else if (!co_await woken_.wait_for(next_time - view_.get_time())) {
       view_.health.record_timer_lag(view_.get_time() - next_time);
     }
+  }
+}
+
+// Their handshakes may stall, and only a message tells them that this node has not stopped.
+Task<> Monitor::ping_monitors_while_overloaded() {
+  const uint64_t own_id_prefix = view_.get_own_record()->id.get_prefix();
+  while (true) {
+    co_await sleep_for(view_.context.loop, kProbeTimeout);
+    if (!view_.health.is_overloaded() || view_.health.is_overload_widespread()) continue;
+    std::set<uint64_t> monitors;
+    const auto siblings = view_.table.get_index().get_id_prefixes(view_.table.get_sibling_range());
+    for (size_t ring_index = 0; ring_index < kSubjectCount && !siblings.empty(); ++ring_index) {
+      const uint64_t own_position = compute_ring_position(own_id_prefix, ring_index);
+      monitors.insert(std::ranges::min(siblings, {}, [&](uint64_t id_prefix) {
+        return own_position - compute_ring_position(id_prefix, ring_index);
+      }));
+    }
+    for (const uint64_t id_prefix : monitors)
+      scope_.spawn(ping_open_connection(view_.find_peer(id_prefix)));
   }
 }
 
@@ -182,7 +211,7 @@ TimePoint Monitor::start_due_probes() {
     if (!is_subject(id_prefix) && !has_relay(*record, view_.get_own_record()->key) &&
         gossip_.is_confirmed_by_relays(*record)) {
       record_coverage<"monitor.confirmed_by_relays">();
-      view_.evict_peer(record, "two of its relays report that it has failed");
+      view_.evict_peer(record, "its relays report that it has failed");
       continue;
     }
     if (probe_count_ >= limit) continue;
@@ -231,6 +260,8 @@ Task<> Monitor::run_probe(RecordPtr record, FailureDetector::Probe probe) {
   FailureDetector& detector = detectors_.at(id_prefix);
   const bool was_suspect = detector.is_suspect();
   const auto verdict = detector.finish_probe(probe, outcome, get_evidence(id_prefix));
+  if (detector.is_checking() && (is_refusal(outcome) || outcome == wire::DIAL_OUTCOME_DROPPED))
+    view_.undialable_peers.record_failure(peer);
   has_new_suspects_ |= was_suspect != detector.is_suspect();
   if (verdict == FailureDetector::Verdict::kAlive) {
     if (options.use_fresh_connection) {
@@ -271,10 +302,13 @@ bool Monitor::is_suspect(uint64_t id_prefix) const {
 FailureDetector::Evidence Monitor::get_evidence(uint64_t id_prefix) const {
   // The reporters know of the peer's overload, but not of the section's probes that they cause.
   const bool is_confirmed = gossip_.is_confirmed(id_prefix);
-  return {view_.get_time(), view_.health.get_contact_time(), is_confirmed,
+  return {view_.get_time(),
+          view_.health.get_contact_time(),
+          is_confirmed,
           is_confirmed ? view_.health.is_overload_widespread() : view_.suspects_overload(id_prefix),
-          is_confirmed && view_.health.is_near_overload() ? kProbeTimeout
-                                                          : view_.health.get_hedge_delay()};
+          is_confirmed && view_.health.is_overload_shared() ? kProbeTimeout
+                                                            : view_.health.get_hedge_delay(),
+          !view_.health.is_overload_widespread() && !view_.health.is_delayed()};
 }
 
 }  // namespace larkspur::membership

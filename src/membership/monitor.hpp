@@ -23,10 +23,13 @@ class Monitor {
   // Checks a peer if the reports about it require that.
   void handle_report(uint64_t id_prefix);
   void handle_admission(const RecordPtr& peer);
+  // Sends `peer` the reports about those of its `listed` nodes that this node has evicted.
+  void resend_missed_reports(const RecordPtr& peer, const std::vector<RecordPtr>& listed);
   void record_message(uint64_t id_prefix);
 
  private:
   Task<> run_checks();
+  Task<> ping_monitors_while_overloaded();
   void select_peers();
   void check_further_successors(size_t ring_index);
   void schedule_bucket_checks();

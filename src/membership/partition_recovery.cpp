@@ -5,7 +5,6 @@
 namespace larkspur::membership {
 namespace {
 
-constexpr size_t kMaxEvictedPeerCount = 256;
 // How many nodes of a section dial an evicted peer in each interval.
 constexpr size_t kRetryingNodeCount = 64;
 // How many nodes of the whole network visit a bootstrap node in each interval.
@@ -38,16 +37,18 @@ Task<> PartitionRecovery::retry_evicted_peers() {
     co_await sleep_for(view_.context.loop, random.add_jitter(kRecoveryInterval));
     if (random.generate_below(view_.table.get_siblings().size() + 1) >= kRetryingNodeCount)
       continue;
-    std::erase_if(evicted_peers_, [&](const RecordPtr& peer) { return view_.find_peer(peer->id); });
-    if (evicted_peers_.empty()) continue;
+    std::erase_if(evicted_peers_, [&](const RecordPtr& peer) {
+      return view_.find_peer(peer->id) || view_.revocations.is_revoked(peer->id);
+    });
+    // Before the node has joined, a dial admits nobody, and uses up an uncontacted witness.
+    if (evicted_peers_.empty() || view_.get_table_version() == 0) continue;
     scope_.spawn(retry_peer(evicted_peers_[random.generate_below(evicted_peers_.size())]));
   }
 }
 
 Task<> PartitionRecovery::retry_peer(RecordPtr record) {
-  const auto result = co_await pinger_.ping_node(record);
-  if (!result && is_temporary(result.error().code)) co_return;
-  if (std::erase(evicted_peers_, record) == 0 || !result) co_return;
+  // No error is final, because a captive portal answers for every address.
+  if (!co_await pinger_.ping_node(record) || std::erase(evicted_peers_, record) == 0) co_return;
   record_coverage<"partition_recovery.peer_returned">();
   if (view_.table.is_sibling(*record)) {
     discovery_.compare_tables(record);

@@ -9,9 +9,12 @@ namespace larkspur::membership {
 // finds.
 class PartitionRecovery {
  public:
+  static constexpr size_t kMaxEvictedPeerCount = 256;
+
   PartitionRecovery(LocalView& view, Pinger& pinger, SeedList& seeds, Discovery& discovery);
 
   void record_eviction(RecordPtr record);
+  const std::vector<RecordPtr>& get_evicted_peers() const { return evicted_peers_; }
 
  private:
   Task<> retry_evicted_peers();

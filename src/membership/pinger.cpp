@@ -14,6 +14,12 @@ Task<Result<>> Pinger::ping_node(RecordPtr record, PingOptions options) {
   }
   if (dht::has_same_route(*record, *current) || !current->has_positions()) co_return {};
   on_candidate(current);
+  // A peer has just answered, so its probe must not fail while the new route waits for a dial.
+  if (view_.find_peer(record->id)) {
+    options.use_fresh_connection = true;
+    CO_ASSIGN_OR_RETURN(const RecordPtr newest, co_await send_ping(current, options, false));
+    if (dht::has_same_route(*current, *newest)) co_return {};
+  }
   co_return make_error(ErrorCode::kWrongPeer, "the node now advertises another route, from {}",
                        current->endpoint.to_text());
 }
@@ -25,6 +31,7 @@ Task<Result<RecordPtr>> Pinger::send_ping(RecordPtr record, PingOptions options,
   request.set_receiver_sequence(record->sequence);
   if (is_record_obsolete) request.set_obsolete_record(record->encoded);
   *request.mutable_condition() = get_own_condition();
+  request.set_requests_probe(options.requests_probe);
   if (options.compares_tables) request.set_digest_min_depth(view_.table.get_depth());
   const CallOptions call_options{.timeout = options.timeout,
                                  .use_fresh_connection = options.use_fresh_connection,
@@ -47,9 +54,12 @@ Task<Result<RecordPtr>> Pinger::send_ping(RecordPtr record, PingOptions options,
   view_.own.supersede_record(response.obsolete_record());
   view_.apply_record(current);
   if (options.use_fresh_connection && dht::has_same_route(*record, *current)) {
+    view_.undialable_peers.record_success(*current);
     view_.admit_peer(dht::VerifiedPeer(current));
   }
   on_message(current, response.condition());
+  if (response.has_is_sender_admitted())
+    on_admission_status(current, response.is_sender_admitted());
   // A relayed node sees the address of a relay, or the one that it was told to dial.
   const auto observed_address = IpAddress::from_bytes(response.observed_address());
   if (observed_address && !record->is_relayed()) on_observed_address(*observed_address);
@@ -79,6 +89,12 @@ Task<Result<wire::PingResponse>> Pinger::answer_ping(const wire::PingRequest& re
   view_.health.record_contact();
   const RecordPtr known = view_.find_peer(sender->id);
   if (known && known->sequence > sender->sequence) response.set_obsolete_record(known->encoded);
+  if (view_.has_complete_view() && view_.undialable_peers.has_failed(*sender)) {
+    response.set_is_sender_admitted(false);
+  } else if (known && dht::has_same_route(*known, *sender)) {
+    response.set_is_sender_admitted(true);
+  }
+  if (request.requests_probe()) on_probe_request(sender->id.get_prefix());
   on_candidate(sender);
   on_message(sender, request.condition());
   response.set_observed_address(incoming.peer_endpoint.address.to_bytes());
@@ -98,6 +114,8 @@ wire::NodeCondition Pinger::get_own_condition() const {
   condition.set_is_overloaded(view_.health.is_overloaded());
   if (view_.dense_depth) condition.set_dense_depth(*view_.dense_depth);
   condition.set_nat_verdict(view_.nat_verdict);
+  condition.set_has_stale_self_check(view_.get_time() - view_.self_check_pass_time >
+                                     kMaxSelfCheckAge);
   return condition;
 }
 

@@ -11,6 +11,7 @@ struct PingOptions {
   bool use_fresh_connection = true;  // Only then does the answer admit the node.
   bool keeps_connection = false;
   bool compares_tables = false;
+  bool requests_probe = false;
   Duration timeout = kProbeTimeout;
 };
 
@@ -27,6 +28,10 @@ class Pinger {
   std::function<void(const IpAddress&)> on_observed_address = [](const IpAddress&) {};
   // Is called with a subject whose sibling list differs from this node's.
   std::function<void(RecordPtr)> on_table_mismatch = [](const RecordPtr&) {};
+  // Is called with a node whose answer says whether it has admitted this one.
+  std::function<void(const RecordPtr&, bool)> on_admission_status = [](auto&&...) {};
+  // Is called with the id prefix of a node that asks to be probed.
+  std::function<void(uint64_t)> on_probe_request = [](uint64_t) {};
   // Must succeed before a relayed node is admitted.
   std::function<Task<Result<>>(RecordPtr)> verify_subnet;
 

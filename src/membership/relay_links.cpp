@@ -26,12 +26,30 @@ RelayLinks::RelayLinks(LocalView& view, Discovery& discovery, const SeedList& se
       scope_(view.context.loop) {}
 
 void RelayLinks::set_enabled(bool is_enabled) {
-  if (is_enabled == (scope_.get_task_count() > 0)) return;
+  if (std::exchange(is_enabled_, is_enabled) == is_enabled) return;
   is_searching_ = is_enabled;
   scope_.cancel_all();
   links_.clear();
-  route_ = {};
-  if (is_enabled) scope_.spawn(run_renewals());
+  former_relays_ = std::exchange(route_, {}).relays;
+  scope_.spawn(is_enabled ? run_renewals() : keep_former_relays());
+}
+
+bool RelayLinks::is_relay(const PublicKey& key) const {
+  return has_relay(*view_.get_own_record(), key) ||
+         std::ranges::count(former_relays_, key, &RelayAddress::key) > 0;
+}
+
+Task<> RelayLinks::keep_former_relays() {
+  const TimePoint end_time = view_.get_time() + kMaxGracePeriod;
+  while (!former_relays_.empty() && view_.get_time() < end_time) {
+    std::vector<Task<Result<IpAddress>>> requests;
+    requests.reserve(former_relays_.size());
+    for (const RelayAddress& relay : former_relays_)
+      requests.push_back(request_reservation({relay.endpoint, relay.key}, false));
+    co_await gather(view_.context.loop, std::move(requests));
+    co_await sleep_for(view_.context.loop, kRelayRenewalInterval);
+  }
+  former_relays_.clear();
 }
 
 Task<> RelayLinks::run_renewals() {
@@ -58,6 +76,8 @@ Task<> RelayLinks::run_renewals() {
 Task<> RelayLinks::renew_links() {
   std::vector<Link> slow_links;
   TaskScope renewals(view_.context.loop);
+  std::erase_if(links_,
+                [&](const Link& link) { return view_.revocations.is_revoked(link.relay->id); });
   for (Link& link : std::exchange(links_, {}))
     renewals.spawn(renew_link(std::move(link), slow_links));
   co_await renewals.wait_for_all();
@@ -143,6 +163,7 @@ std::vector<RecordPtr> RelayLinks::select_relays(std::vector<RecordPtr> options)
     };
     if (selected.size() < kOptionCount && !option->is_relayed() &&
         is_valid_destination(option->endpoint) && option->id != view_.get_own_record()->id &&
+        !view_.revocations.is_revoked(option->id) &&
         !relay_health_.get_health(option->key).is_backing_off(view_.get_time()) &&
         std::ranges::none_of(links_, fails_together, &Link::relay) &&
         std::ranges::none_of(selected, fails_together)) {
@@ -152,25 +173,32 @@ std::vector<RecordPtr> RelayLinks::select_relays(std::vector<RecordPtr> options)
   return selected;
 }
 
-// A new connection shows that callers can dial the relay, and the call through it that it
-// delivers.
-Task<Result<RelayLinks::Link>> RelayLinks::reserve_relay(RecordPtr relay,
-                                                         bool use_fresh_connection) {
+Task<Result<IpAddress>> RelayLinks::request_reservation(Destination destination,
+                                                        bool use_fresh_connection) {
   wire::ReserveRelayRequest request;
   request.set_sender_record(view_.get_own_record()->encoded);
-  const Destination destination = get_destination(*relay);
   const CallOptions options{.timeout = kProbeTimeout,
                             .use_fresh_connection = use_fresh_connection,
                             .keeps_connection = true};
   CO_ASSIGN_OR_RETURN(const auto reply,
                       co_await call_rpc(view_.context.transport, destination, request, options));
   CO_ASSIGN_OR_RETURN(const Endpoint observed, decode_endpoint(reply.body.observed_address(), 1));
+  co_return observed.address;
+}
+
+// A new connection shows that callers can dial the relay, and the call through it that it
+// delivers.
+Task<Result<RelayLinks::Link>> RelayLinks::reserve_relay(RecordPtr relay,
+                                                         bool use_fresh_connection) {
+  const Destination destination = get_destination(*relay);
+  CO_ASSIGN_OR_RETURN(const IpAddress observed_address,
+                      co_await request_reservation(destination, use_fresh_connection));
   // Any signed answer will do, so the call has no valid method.
   RelayedCall call{.options = {.timeout = kProbeTimeout}};
   call.destination.key = view_.get_own_record()->key;
   call.destination.route.relays.push_back({relay->endpoint, relay->key});
   CO_RETURN_IF_ERROR(co_await call_through_relay(view_.context, destination, std::move(call)));
-  co_return Link{std::move(relay), observed.address, view_.get_time()};
+  co_return Link{std::move(relay), observed_address, view_.get_time()};
 }
 
 void RelayLinks::record_observed_address(const IpAddress& address) {

@@ -13,7 +13,10 @@ class RelayLinks {
   // Is called after each renewal of the relays.
   std::function<void()> on_renewal;
 
+  // Once disabled, the node keeps its reservations until its siblings have dialled its new route.
   void set_enabled(bool is_enabled);
+  // Returns whether a sibling's record of this node can name `key` as a relay.
+  bool is_relay(const PublicKey& key) const;
   // Renews the relays now, as after a change of the node's address.
   void expedite_renewal() { expedited_.notify_all(); }
   // Records the address from which a peer got a connection of this node.
@@ -34,6 +37,7 @@ class RelayLinks {
   };
 
   Task<> run_renewals();
+  Task<> keep_former_relays();
   Task<> renew_links();
   Task<> renew_link(Link link, std::vector<Link>& slow_links);
   // These three succeed once no relay is missing.
@@ -41,6 +45,8 @@ class RelayLinks {
   Task<Result<>> try_options(std::vector<RecordPtr> options);
   Task<Result<>> add_link(RecordPtr relay);
   std::vector<RecordPtr> select_relays(std::vector<RecordPtr> options) const;
+  // Returns the address at which the relay sees this node.
+  Task<Result<IpAddress>> request_reservation(Destination destination, bool use_fresh_connection);
   Task<Result<Link>> reserve_relay(RecordPtr relay, bool use_fresh_connection);
   void update_route();
 
@@ -48,11 +54,13 @@ class RelayLinks {
   Discovery& discovery_;
   const SeedList& seeds_;
   std::vector<Link> links_;
+  std::vector<RelayAddress> former_relays_;
   PeerHealthTable<PublicKey> relay_health_;
   RelayRoute route_;
   IpAddress address_;
   IpAddress last_observed_address_;
   TimePoint address_pool_end_time_;
+  bool is_enabled_ = false;
   bool is_searching_ = false;
   Condition expedited_;
   TaskScope scope_;

@@ -34,13 +34,15 @@ size_t RelayService::count_reservations() const {
 
 Task<Result<wire::ReserveRelayResponse>> RelayService::reserve_relay(
     const wire::ReserveRelayRequest& request, IncomingRequest& incoming) {
-  CO_RETURN_IF_ERROR(view_.identify_node(request.sender_record(), incoming.peer_key));
+  CO_ASSIGN_OR_RETURN(const RecordPtr sender,
+                      view_.identify_node(request.sender_record(), incoming.peer_key));
   // A leaving node remains a relay only while no other node can be one.
   const bool is_replaceable =
       view_.get_own_record()->state == NodeState::kLeaving &&
       !std::ranges::all_of(view_.table.get_index().get_records(), &NodeRecord::is_relayed);
   if (!view_.context.get_parameters().allows_relayed_nodes ||
-      !self_check_.get_state().is_dialable() || is_replaceable) {
+      !self_check_.get_state().is_dialable() || is_replaceable ||
+      view_.revocations.is_revoked(view_.get_own_record()->id)) {
     co_return make_error(ErrorCode::kUnavailable, "this node does not serve as a relay");
   }
   std::erase_if(reservations_, [&](const auto& entry) {
@@ -53,6 +55,7 @@ Task<Result<wire::ReserveRelayResponse>> RelayService::reserve_relay(
   Reservation& reservation =
       reservations_.try_emplace(incoming.peer_key, view_.context.loop).first->second;
   reservation.expiry_time = view_.get_time() + kRelayReservationLifetime;
+  reservation.node_id = sender->id;
   reservation.endpoint = incoming.peer_endpoint;
   wire::ReserveRelayResponse response;
   response.set_observed_address(incoming.peer_endpoint.address.to_bytes());
@@ -108,7 +111,11 @@ Task<Result<Reply<wire::RelayResponse>>> RelayService::relay_request(
 Result<RelayService::Forwarding> RelayService::admit_reserved_call(std::string_view target_key) {
   ASSIGN_OR_RETURN(const auto key, parse_id<PublicKey>(target_key, "target_key"));
   const auto entry = reservations_.find(key);
-  if (entry == reservations_.end() || entry->second.expiry_time <= view_.get_time()) {
+  // A refusal would evict a node that has not yet renewed its reservation of the previous process.
+  if (entry == reservations_.end() && view_.get_time() - start_time_ < kMaxRelayRecoveryTime)
+    return make_busy_error("this relay has just started, and awaits the node's reservation");
+  if (entry == reservations_.end() || entry->second.expiry_time <= view_.get_time() ||
+      view_.revocations.is_revoked(entry->second.node_id)) {
     return make_error(ErrorCode::kConnectionFailed, "the node has no reservation at this relay");
   }
   auto slot = entry->second.call_slots.try_acquire();

@@ -25,6 +25,7 @@ class RelayService {
   struct Reservation {
     explicit Reservation(EventLoop& loop);
     TimePoint expiry_time;
+    NodeId node_id;
     Endpoint endpoint;
     Semaphore call_slots;
   };
@@ -48,6 +49,7 @@ class RelayService {
   std::map<PublicKey, Reservation> reservations_;
   Semaphore dialled_call_slots_;
   TokenBucket dial_bucket_;
+  TimePoint start_time_ = view_.get_time();
   uint64_t relayed_payload_bytes_ = 0;
 };
 

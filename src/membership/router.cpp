@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "dht/group_finder.hpp"
+#include "membership/admission_survey.hpp"
 #include "membership/delivery_service.hpp"
 #include "membership/lookup_service.hpp"
 #include "membership/paced_transport.hpp"
@@ -33,6 +34,7 @@ struct Router::Components {
         witness(view, self_check, server),
         pinger(view, server),
         admission(view, pinger),
+        survey(view, pinger),
         subnet_check(view, admission, server),
         gossip(view, admission, server),
         monitor(view, pinger, gossip),
@@ -43,13 +45,16 @@ struct Router::Components {
         relay_links(view, discovery, seeds),
         relay_service(view, self_check, server),
         delivery_service(view, transport, server),
-        snapshot_writer(view, seeds, revocations, self_check, state_store) {
+        snapshot_writer(view, seeds, revocations, self_check, recovery, state_store) {
     connect_table();
     connect_reachability();
+    connect_mutual_admission();
   }
 
   void connect_table();
   void connect_reachability();
+  void connect_mutual_admission();
+  void update_outbound_state();
   // Brings the own record in line with the self-check and the relays.
   void update_reachability();
   std::string get_reachability_reason() const;
@@ -66,6 +71,7 @@ struct Router::Components {
   WitnessService witness;
   Pinger pinger;
   Admission admission;
+  AdmissionSurvey survey;
   SubnetCheck subnet_check;
   Gossip gossip;
   Monitor monitor;
@@ -115,7 +121,10 @@ void Router::Components::connect_table() {
     const uint64_t id_prefix = peer->id.get_prefix();
     view.overloaded_peers.erase_key(id_prefix);
     if (condition.is_overloaded()) view.overloaded_peers.insert_key(id_prefix);
-    view.health.record_peer_condition(condition.is_overloaded());
+    if (view.find_peer(peer->id))
+      view.health.record_peer_condition(id_prefix, condition.is_overloaded());
+    view.undialable_peers.record_ping(*peer, condition.has_stale_self_check());
+    if (view.is_outbound_blocked || !view.find_peer(peer->id)) update_outbound_state();
     monitor.record_message(id_prefix);
     discovery.record_dense_depth(*peer, condition);
     witness.record_verdict(*peer, condition.nat_verdict());
@@ -138,8 +147,11 @@ void Router::Components::connect_reachability() {
   };
   view.changes.add_listener([this, update_relays] {
     if (is_revoked()) update_relays();
+    seeds.remove_revoked_contacts();
   });
+  transport.list_known_records = [this] { return seeds.list_records(); };
   transport.on_call = [this](const IpAddress& address) { seeds.record_dial(address); };
+  delivery_service.is_relay = std::bind_front(&RelayLinks::is_relay, &relay_links);
   relay_links.on_renewal = [this] { update_reachability(); };
   view.health.on_reconnect = [this] {
     discovery.invalidate_view();
@@ -153,6 +165,35 @@ void Router::Components::connect_reachability() {
       self_check.expedite_check();
     }
   };
+}
+
+void Router::Components::connect_mutual_admission() {
+  pinger.on_admission_status = std::bind_front(&AdmissionSurvey::record_answer, &survey);
+  pinger.on_probe_request = [this](uint64_t id_prefix) { monitor.raise_suspicion(id_prefix); };
+  self_check.on_partial_pass = [this] { survey.suggest_survey(); };
+  survey.on_rejection = [this](const std::vector<RecordPtr>& siblings) {
+    if (!self_check.get_state().is_dialable()) return;
+    self_check.add_failed_witnesses(siblings);
+    self_check.expedite_check();
+  };
+  // A node with only one address family can reach a bootstrap node by name, and yet not by its
+  // record. No member that it cannot dial would ever call it.
+  seeds.on_other_address_family = [this](RecordPtr bootstrap_node) {
+    view.undialable_peers.record_message(bootstrap_node->key, true);
+    admission.nominate_candidate(std::move(bootstrap_node), Admission::Source::kListing);
+    update_outbound_state();
+  };
+}
+
+void Router::Components::update_outbound_state() {
+  const UndialablePeers& peers = view.undialable_peers;
+  const bool is_blocked =
+      peers.is_outbound_blocked(true) ||
+      (!view.get_own_record()->endpoint.address.is_v4() && peers.is_outbound_blocked(false));
+  if (std::exchange(view.is_outbound_blocked, is_blocked) == is_blocked) return;
+  if (is_blocked) spdlog::warn("this node cannot dial most nodes that call it");
+  discovery.invalidate_view();
+  view.changes.report_own_change();
 }
 
 void Router::Components::update_reachability() {
@@ -215,6 +256,19 @@ std::string Router::get_reachability_reason() const {
   return components_->get_reachability_reason();
 }
 
+Result<> Router::check_mutual_admission() const {
+  if (components_->view.is_outbound_blocked) {
+    return make_error(ErrorCode::kSyncing,
+                      "this node cannot dial most other nodes, although they run; allow outbound "
+                      "TCP connections to all ports, and give the host an IPv4 route");
+  }
+  if (!components_->survey.is_rejected()) return {};
+  return make_error(ErrorCode::kSyncing,
+                    "many nodes of the section cannot reach this node, and have not admitted it; "
+                    "check that no firewall filters by address, and that all its connections "
+                    "leave through one provider");
+}
+
 void Router::publish_positions(NodeState state, const Bands& bands) {
   if (get_reachability() != Reachability::kReachable) return;
   const bool was_member = get_own_record()->has_positions();
@@ -271,6 +325,15 @@ std::vector<RecordPtr> Router::list_peers() const {
   return dht::copy_records(components_->view.table.get_index().get_records());
 }
 
+std::vector<RecordPtr> Router::list_undialable_callers() const {
+  const LocalView& view = components_->view;
+  if (!view.is_outbound_blocked) return {};
+  std::vector<RecordPtr> callers = view.undialable_peers.list_live_peers();
+  std::erase_if(callers,
+                [&](const RecordPtr& caller) { return view.revocations.is_revoked(caller->id); });
+  return callers;
+}
+
 std::vector<NodeId> Router::list_suspended() const {
   return components_->view.revocations.get_sanctions().list_suspended(
       get_context().get_parameters().section_depth);
@@ -278,6 +341,15 @@ std::vector<NodeId> Router::list_suspended() const {
 
 void Router::report_failure(const NodeId& id) {
   components_->monitor.raise_suspicion(id.get_prefix());
+}
+
+void Router::report_caller(const PublicKey& key) {
+  LocalView& view = components_->view;
+  RecordPtr caller = view.undialable_peers.record_message(key);
+  if (!caller) return;
+  components_->admission.nominate_candidate(std::move(caller), Admission::Source::kHearsay);
+  components_->update_outbound_state();
+  if (view.is_outbound_blocked) view.changes.report_table_change();
 }
 
 void Router::nominate_candidate(RecordPtr record) {

@@ -49,6 +49,7 @@ class Router final : public Membership {
   RecordPtr get_own_record() const override;
   Reachability get_reachability() const override;
   std::string get_reachability_reason() const override;
+  Result<> check_mutual_admission() const override;
   void publish_positions(NodeState state, const Bands& bands) override;
   bool has_complete_view() const override;
   AddressRange get_known_range() const override;
@@ -61,8 +62,10 @@ class Router final : public Membership {
   void start_table() override;
   RecordPtr find_peer(const NodeId& id) const override;
   std::vector<RecordPtr> list_peers() const override;
+  std::vector<RecordPtr> list_undialable_callers() const override;
   std::vector<NodeId> list_suspended() const override;
   void report_failure(const NodeId& id) override;
+  void report_caller(const PublicKey& key) override;
   void add_change_listener(std::function<void()> listener) override;
 
   // Replaces RouterOptions::advertised_endpoint, as after a port mapping, and repeats the

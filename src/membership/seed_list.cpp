@@ -24,7 +24,8 @@ SeedList::SeedList(LocalView& view, RpcServer& server)
 }
 
 SeedList::Contact* SeedList::add_contact(RecordPtr record) {
-  if (record->id == view_.get_own_record()->id) return nullptr;
+  if (record->id == view_.get_own_record()->id || view_.revocations.is_revoked(record->id))
+    return nullptr;
   const auto known = std::ranges::find_if(
       contacts_, [&](const Contact& contact) { return contact.record->id == record->id; });
   if (known != contacts_.end()) {
@@ -82,6 +83,18 @@ void SeedList::set_failure(const NodeId& id, Duration retry_delay) {
     contact.has_failed = true;
     contact.retry_time = std::max(contact.retry_time, view_.get_time() + retry_delay);
   }
+}
+
+void SeedList::remove_revoked_contacts() {
+  std::erase_if(contacts_, [&](const Contact& contact) {
+    return view_.revocations.is_revoked(contact.record->id);
+  });
+}
+
+std::vector<RecordPtr> SeedList::list_records() const {
+  std::vector<RecordPtr> records(contacts_.size());
+  std::ranges::transform(contacts_, records.begin(), &Contact::record);
+  return records;
 }
 
 std::vector<RecordPtr> SeedList::list_usable_records() const {
@@ -240,9 +253,13 @@ Task<Result<IpAddress>> SeedList::fetch_from(Destination destination, bool may_r
     add_contact(std::move(record));
   }
   Contact* contact = add_contact(std::move(responder));
-  if (contact == nullptr) co_return make_error(ErrorCode::kWrongPeer, "this node dialled itself");
+  if (contact == nullptr)
+    co_return make_error(ErrorCode::kWrongPeer, "the responder is this node, or is revoked");
   contact->is_bootstrap |= !destination.key;
   contact->has_failed = contact->record->is_relayed();
+  if (!destination.key &&
+      contact->record->endpoint.address.is_v4() != destination.endpoint.address.is_v4())
+    on_other_address_family(contact->record);
   const IpAddress observed =
       IpAddress::from_bytes(response.observed_address()).value_or(IpAddress());
   // The responder introduces this node only by a record with the address that it sees.

@@ -24,7 +24,7 @@ class SeedList {
 
   SeedList(LocalView& view, RpcServer& server);
 
-  // Returns the contact, or null for this node's own record.
+  // Returns the contact, or null for this node's own record and a revoked node's.
   Contact* add_contact(RecordPtr record);
   // Adds a node that has sent a request, and notifies `caller_added`.
   void add_caller(RecordPtr record);
@@ -32,7 +32,9 @@ class SeedList {
   // for long, so that does not clear the mark at once.
   void mark_failed(const NodeId& id);
   const std::vector<Contact>& get_contacts() const { return contacts_; }
+  std::vector<RecordPtr> list_records() const;
   std::vector<RecordPtr> list_usable_records() const;
+  void remove_revoked_contacts();
 
   // Returns when this process last sent a packet to `address`, if within a NAT's timeout.
   std::optional<TimePoint> get_contact_time(const IpAddress& address) const;
@@ -65,6 +67,9 @@ class SeedList {
   Task<bool> confirm_own_address(IpAddress address);
 
   Condition caller_added;
+  // Is called with a bootstrap node that has answered in another address family than its record
+  // has.
+  std::function<void(RecordPtr)> on_other_address_family = [](const RecordPtr&) {};
 
  private:
   Task<Result<wire::ListContactsResponse>> list_contacts(const wire::ListContactsRequest& request,

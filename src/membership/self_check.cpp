@@ -11,6 +11,7 @@ constexpr std::string_view kProbingReason = "asking other nodes to dial this one
 // A dialable node counts a round as failed after reports from this many servers.
 constexpr size_t kFailureReportCount = 3;
 constexpr int kMaxInconclusiveCount = 4;
+constexpr size_t kMaxFailedWitnessCount = 4;
 // This many rounds ask 24 witnesses, of which some are strangers or siblings of an earlier process.
 constexpr int kMaxUnprovenRoundCount = 4;
 // A caller shortens the delay after an inconclusive check by at most this factor.
@@ -102,6 +103,16 @@ void SelfCheck::set_advertised_endpoint(std::optional<Endpoint> endpoint) {
   restart_checks();
 }
 
+void SelfCheck::add_failed_witnesses(const std::vector<RecordPtr>& witnesses) {
+  for (const RecordPtr& witness : witnesses) {
+    if (witness->is_relayed()) continue;
+    std::erase_if(failed_witnesses_,
+                  [&](const RecordPtr& other) { return other->id == witness->id; });
+    failed_witnesses_.insert(failed_witnesses_.begin(), witness);
+  }
+  failed_witnesses_.resize(std::min(failed_witnesses_.size(), kMaxFailedWitnessCount));
+}
+
 std::optional<Endpoint> SelfCheck::get_endpoint() const {
   return state_.is_dialable() ? confirmed_endpoint_ : std::nullopt;
 }
@@ -190,9 +201,17 @@ Task<RoundReport> SelfCheck::run_round() {
   if (result.dialled_address) {
     if (!result.is_proven && !accept_unproven_pass(result)) co_return report;
     if (!co_await confirm_address(result)) co_return report;
-    confirmed_endpoint_ = {*result.dialled_address, endpoint.port};
-    pass_time_ = view_.get_time();
+    const Endpoint dialled_endpoint{*result.dialled_address, endpoint.port};
     report.outcome = wire::DIAL_OUTCOME_ANSWERED;
+    if (is_dialable_after(report)) {
+      if (const auto failure = co_await recheck_failed_witnesses(dialled_endpoint)) {
+        last_failure_ = *failure;
+        co_return RoundReport{.outcome = failure->failure};
+      }
+    }
+    if (result.has_skipped_attempt) on_partial_pass();
+    confirmed_endpoint_ = dialled_endpoint;
+    view_.self_check_pass_time = view_.get_time();
   } else if (result.failure_count >= (state_.is_dialable() ? failure_limit : 1)) {
     // In a small network, a node that has not joined may get no more than a single report.
     last_failure_ = result;
@@ -201,8 +220,32 @@ Task<RoundReport> SelfCheck::run_round() {
     report.has_stalled_dial = result.has_stalled_dial;
     report.has_late_report = result.late_count > 0 && result.failure_count - result.late_count < 2;
     report.has_few_reports = plan.is_full() && result.failure_count < failure_limit;
+    if (!is_dialable_after(report)) add_failed_witnesses(result.failed_witnesses);
   }
   co_return report;
+}
+
+bool SelfCheck::is_dialable_after(const RoundReport& report) const {
+  Dialability next_state = state_;
+  next_state.apply_round(report, view_.get_time());
+  return next_state.is_dialable();
+}
+
+// A firewall can admit some addresses, such as those of one provider or country.
+Task<std::optional<RoundResult>> SelfCheck::recheck_failed_witnesses(Endpoint endpoint) {
+  std::erase_if(failed_witnesses_, [&](const RecordPtr& witness) {
+    return view_.revocations.is_revoked(witness->id);
+  });
+  if (failed_witnesses_.size() > 1) {
+    RoundResult result = co_await rounds_.run_round(plan_round_with(failed_witnesses_), endpoint,
+                                                    failed_witnesses_.size());
+    if (!result.dialled_address && result.failure_count > 1 && !result.has_stalled_dial &&
+        result.failure != wire::DIAL_OUTCOME_UNANSWERED) {
+      co_return result;
+    }
+  }
+  failed_witnesses_.clear();
+  co_return std::nullopt;
 }
 
 Task<RoundPlan> SelfCheck::prepare_plan() {
@@ -274,13 +317,16 @@ bool SelfCheck::accept_unproven_pass(const RoundResult& result) {
 
 size_t SelfCheck::get_failure_limit(const RoundPlan& plan) const {
   if (state_.is_undialable()) return 1;
+  // A relayed peer is never a dial-back server.
+  const size_t server_count =
+      std::ranges::count(view_.table.get_index().get_records(), false, &NodeRecord::is_relayed);
   // A last peer, as in a partition, suffices once nobody has reached this node for a long time.
-  if (state_.is_dialable() && view_.table.get_peer_count() <= 1 &&
-      view_.get_time() - pass_time_ > kMaxFailureDetectionTime) {
+  if (state_.is_dialable() && server_count <= 1 &&
+      view_.get_time() - view_.self_check_pass_time > kMaxFailureDetectionTime) {
     return 1;
   }
   // In a network of three nodes only two can report.
-  const size_t known_count = std::max(view_.table.get_peer_count(), plan.attempts.size());
+  const size_t known_count = std::max(server_count, plan.attempts.size());
   return std::clamp<size_t>(known_count, 2, kFailureReportCount);
 }
 

@@ -16,6 +16,8 @@ class SelfCheck {
 
   // Is called after each round.
   std::function<void()> on_round;
+  // Is called after a round in which one witness passed, but an earlier one did not.
+  std::function<void()> on_partial_pass = [] {};
 
   // Checks now and then periodically. `stored_verdict` is that of the previous process.
   void start_checks(wire::NatVerdict stored_verdict);
@@ -25,6 +27,8 @@ class SelfCheck {
   // Checks soon, unless a check ran a moment ago.
   void expedite_check();
   void set_advertised_endpoint(std::optional<Endpoint> endpoint);
+  // Names nodes that have failed to dial this one. No pass counts while they all still fail.
+  void add_failed_witnesses(const std::vector<RecordPtr>& witnesses);
 
   const Dialability& get_state() const { return state_; }
   // Returns the endpoint at which the node is dialable, if it is.
@@ -50,6 +54,10 @@ class SelfCheck {
   size_t get_failure_limit(const RoundPlan& plan) const;
   // Returns whether a second node, or the configuration, supports the address of a passed round.
   Task<bool> confirm_address(const RoundResult& result);
+  // Asks the failed witnesses again. Returns their failure, or nullopt if the pass at `endpoint`
+  // counts.
+  Task<std::optional<RoundResult>> recheck_failed_witnesses(Endpoint endpoint);
+  bool is_dialable_after(const RoundReport& report) const;
   // Returns the endpoint to check. Its address is a wildcard unless the operator named one.
   Endpoint get_checked_endpoint() const;
   void update_reason();
@@ -59,7 +67,7 @@ class SelfCheck {
   WitnessRounds& rounds_;
   RouterOptions options_;
   Dialability state_;
-  TimePoint pass_time_;
+  std::vector<RecordPtr> failed_witnesses_;  // The most recent first.
   bool is_running_ = false;
   bool has_earlier_process_ = false;  // Whether one is known to have run at this endpoint.
   bool has_fetched_contacts_ = false;

@@ -17,11 +17,13 @@ Task<Result<wire::RoutingSnapshot>> read_stored_state(StateStore& store) {
 }
 
 SnapshotWriter::SnapshotWriter(LocalView& view, SeedList& seeds, Revocations& revocations,
-                               SelfCheck& self_check, StateStore& store)
+                               SelfCheck& self_check, PartitionRecovery& recovery,
+                               StateStore& store)
     : view_(view),
       seeds_(seeds),
       revocations_(revocations),
       self_check_(self_check),
+      recovery_(recovery),
       store_(store),
       woken_(view.context.loop),
       scope_(view.context.loop) {
@@ -54,9 +56,18 @@ Task<> SnapshotWriter::run() {
 
 Task<Result<>> SnapshotWriter::load_state() {
   CO_ASSIGN_OR_RETURN(const auto state, co_await read_stored_state(store_));
+  const AddressRange section =
+      view_.table.get_own_subtree(view_.context.get_parameters().section_depth);
   for (RecordPtr& record :
        dht::verify_records(view_.context, state.records(), SeedList::kCapacity)) {
+    // A partition can have begun after the snapshot, or while the node was off.
+    if (record->has_positions() && section.contains(record->id.get_prefix()))
+      recovery_.record_eviction(record);
     seeds_.add_contact(std::move(record));
+  }
+  for (RecordPtr& record : dht::verify_records(view_.context, state.evicted_records(),
+                                               PartitionRecovery::kMaxEvictedPeerCount)) {
+    recovery_.record_eviction(std::move(record));
   }
   view_.own.supersede_record(state.own_record());
   revocations_.extend_list(state.revocations());
@@ -72,6 +83,8 @@ wire::RoutingSnapshot SnapshotWriter::make_state() const {
     }
   }
   wire::RoutingSnapshot state = dht::make_snapshot(view_.context, records);
+  for (const RecordPtr& peer : recovery_.get_evicted_peers())
+    state.add_evicted_records(peer->encoded);
   state.set_nat_verdict(stored_verdict_);
   state.set_own_record(view_.get_own_record()->encoded);
   for (const wire::Signed& revocation : view_.revocations.get_envelopes()) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "membership/partition_recovery.hpp"
 #include "membership/revocations.hpp"
 #include "membership/self_check.hpp"
 #include "protocol/state_store.hpp"
@@ -9,13 +10,13 @@ namespace larkspur::membership {
 // Fails with kNotFound, kCorruptData or kUnsupportedVersion, or as `store` does.
 Task<Result<wire::RoutingSnapshot>> read_stored_state(StateStore& store);
 
-// Stores known nodes, the record sequence, the revocations and a detected NAT. All of it can be
-// learned again, so a damaged or stalled store delays nothing for long.
+// Stores known nodes, evicted peers, the record sequence, the revocations and a detected NAT. All
+// of it can be learned again, so a damaged or stalled store delays nothing for long.
 class SnapshotWriter {
  public:
   // Starts `self_check` once the stored state is applied or has been given up.
   SnapshotWriter(LocalView& view, SeedList& seeds, Revocations& revocations, SelfCheck& self_check,
-                 StateStore& store);
+                 PartitionRecovery& recovery, StateStore& store);
 
   // Saves now if the self-check's verdict is not the stored one.
   void save_changed_verdict();
@@ -29,6 +30,7 @@ class SnapshotWriter {
   SeedList& seeds_;
   Revocations& revocations_;
   SelfCheck& self_check_;
+  PartitionRecovery& recovery_;
   StateStore& store_;
   wire::NatVerdict stored_verdict_ = wire::NAT_VERDICT_UNKNOWN;
   Condition woken_;

@@ -56,13 +56,18 @@ Task<Result<>> SubnetCheck::request_confirmation(Destination sibling, RecordPtr 
 
 // The responder would dial a new sibling anyway, so a request causes no additional dial.
 Task<Result<wire::ConfirmSubnetResponse>> SubnetCheck::confirm_subnet(
-    const wire::ConfirmSubnetRequest& request, IncomingRequest& /*incoming*/) {
+    const wire::ConfirmSubnetRequest& request, IncomingRequest& incoming) {
   CO_ASSIGN_OR_RETURN(const RecordPtr target,
                       view_.context.records.verify_record(request.target_record()));
   wire::ConfirmSubnetResponse response;
   if (view_.get_own_record()->is_relayed()) co_return response;
-  if (!has_admitted_subnet(*target) &&
-      admission_.nominate_candidate(target, Admission::Source::kListing)) {
+  // Anyone can send this request to the whole section, so only a relay of the caller dials at once.
+  const bool is_callers_relay =
+      std::ranges::any_of(view_.table.get_siblings(), [&](const RecordPtr& peer) {
+        return peer->key == incoming.peer_key && has_relay(*peer, view_.get_own_record()->key);
+      });
+  const auto source = is_callers_relay ? Admission::Source::kListing : Admission::Source::kHearsay;
+  if (!has_admitted_subnet(*target) && admission_.nominate_candidate(target, source)) {
     std::vector<RecordPtr> targets = {target};
     co_await admission_.wait_for_dials(std::move(targets));
   }

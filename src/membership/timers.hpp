@@ -39,6 +39,7 @@ inline constexpr Backoff kCandidateBackoff(20s, 40s);
 inline constexpr Backoff kJoinBackoff(100ms, 8s);
 inline constexpr Backoff kRefreshBackoff(250ms, 1min);
 inline constexpr Backoff kNotificationBackoff(100ms, 3200ms);
+inline constexpr Duration kMinSurveyInterval = 2min;
 inline constexpr Duration kRecoveryInterval = 8s;
 inline constexpr Duration kBootstrapVisitInterval = 1min;
 inline constexpr Duration kSeedFailureLifetime = 3min;
@@ -48,6 +49,7 @@ inline constexpr Backoff kSnapshotBackoff(2s, 10min);
 
 // The self-check. Its timeouts grow by the path delays of the nodes involved.
 inline constexpr Duration kSelfCheckInterval = 30s;
+inline constexpr Duration kMaxSelfCheckAge = 50s;
 inline constexpr Backoff kUndialableBackoff(5s, 1min);
 inline constexpr Duration kWitnessDialTimeout = 5s;
 inline constexpr Duration kSeedHedgeDelay = 1s;
@@ -61,6 +63,8 @@ inline constexpr Duration kMaxNatTimeout = 10min;
 
 // Relays.
 inline constexpr Duration kRelayRenewalInterval = 20s;
+inline constexpr Duration kMaxRelayRecoveryTime =
+    add_max_jitter(kRelayRenewalInterval) + kProbeHedgeDelay;
 // A relay that only times out is kept this long while another one works, or the node is overloaded.
 inline constexpr Duration kSlowRelayGracePeriod = 100s;
 inline constexpr Duration kRelayReservationLifetime = kMaxGracePeriod;

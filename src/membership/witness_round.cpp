@@ -51,6 +51,12 @@ std::vector<Option> list_options(const LocalView& view, const SeedList& seeds, b
   avoid_options(options, [&](const Option& option) {
     return option.record->endpoint.address == own_address;
   });
+  // A node in the own subnet is probably behind the same perimeter firewall.
+  const auto is_neighbor = [&](const Option& option) {
+    return option.record->endpoint.address.get_subnet() == own_address.get_subnet();
+  };
+  if (std::ranges::count_if(options, std::not_fn(is_neighbor)) > 1)
+    std::erase_if(options, is_neighbor);
   // Nobody has verified that a node without positions is dialable.
   const auto is_member = [](const Option& option) { return option.record->has_positions(); };
   if (std::cmp_greater(std::ranges::count_if(options, is_member), kMaxAttemptCount)) {
@@ -79,6 +85,12 @@ RoundPlan plan_contacted_round(const LocalView& view, const SeedList& seeds, boo
   options.resize(std::min(options.size(), kMaxAttemptCount));
   RoundPlan plan;
   for (const Option& option : options) plan.attempts.push_back({option.record, nullptr});
+  return plan;
+}
+
+RoundPlan plan_round_with(const std::vector<RecordPtr>& witnesses) {
+  RoundPlan plan;
+  for (const RecordPtr& witness : witnesses) plan.attempts.push_back({witness, nullptr});
   return plan;
 }
 
@@ -180,6 +192,7 @@ Task<Result<>> WitnessRounds::run_attempt(RoundAttempt attempt) {
     round.result.is_proven |=
         round.evidence.has_proof(round.plan.attempts.size() < kMaxAttemptCount);
   }
+  round.result.has_skipped_attempt = index > 0;
   if (round.result.is_proven) co_return {};
   if (reply)
     co_return apply_report(attempt, reply->body, view_.get_time() - start_time - 3 * path_delay);
@@ -209,6 +222,7 @@ Result<> WitnessRounds::apply_report(const RoundAttempt& attempt,
     if (is_timeout(outcome) && duration > kMaxWitnessRoundTime) ++result.late_count;
   }
   result.failure = outcome;
+  result.failed_witnesses.push_back(attempt.witness ? attempt.witness : attempt.server);
   result.observed_address = *observed_address;
   // After a stalled dial, the remaining witnesses may well get through.
   if (result.failure_count >= round_->failure_limit && !result.has_stalled_dial) return {};

@@ -34,17 +34,23 @@ RoundPlan plan_round(const LocalView& view, const SeedList& seeds, bool uses_v4)
 // Asks contacted nodes, the least recently contacted first, to dial this node themselves.
 RoundPlan plan_contacted_round(const LocalView& view, const SeedList& seeds, bool uses_v4);
 
+// Asks each of `witnesses` to dial this node itself.
+RoundPlan plan_round_with(const std::vector<RecordPtr>& witnesses);
+
 struct RoundResult {
   // The address at which the nonce arrived, if it did and no dropped dial outweighs that.
   std::optional<IpAddress> dialled_address;
   // Whether it cannot have passed through a mapping of an earlier process.
   bool is_proven = false;
+  // Whether an earlier attempt had not passed by then, so that its dial may have been dropped.
+  bool has_skipped_attempt = false;
   // What the servers and witnesses remember of a peer at this endpoint.
   wire::NatVerdict remembered_verdict = wire::NAT_VERDICT_UNKNOWN;
   // The number of distinct servers that reported a failure, and the last such report.
   size_t failure_count = 0;
   wire::DialOutcome failure = wire::DIAL_OUTCOME_DROPPED;
   IpAddress observed_address;
+  std::vector<RecordPtr> failed_witnesses;
   // Whether any witness had its TCP connection accepted, and then the handshake timed out.
   bool has_stalled_dial = false;
   // The reports of a timeout that took seconds to arrive, so that load may explain both.

@@ -47,7 +47,7 @@ Task<Result<wire::CheckReachabilityResponse>> WitnessService::check_reachability
                       decode_endpoint(incoming.peer_endpoint.address.to_bytes(), request.port()));
   RecordPtr witness;
   if (!request.witness_record().empty()) {
-    CO_ASSIGN_OR_RETURN(witness, view_.context.records.verify_record(request.witness_record()));
+    CO_ASSIGN_OR_RETURN(witness, view_.verify_unrevoked_record(request.witness_record()));
   }
   wire::CheckReachabilityResponse response;
   response.set_observed_address(endpoint.address.to_bytes());
@@ -77,7 +77,7 @@ Task<Result<wire::DialNodeResponse>> WitnessService::dial_node(const wire::DialN
   CO_ASSIGN_OR_RETURN(const RecordPtr sender,
                       view_.identify_node(request.sender_record(), incoming.peer_key));
   CO_ASSIGN_OR_RETURN(const RecordPtr target,
-                      view_.context.records.verify_record(request.target_record()));
+                      view_.verify_unrevoked_record(request.target_record()));
   CO_ASSIGN_OR_RETURN(const Endpoint endpoint,
                       decode_endpoint(request.ip_address(), request.port()));
   if (sender->id == target->id) {
@@ -130,7 +130,7 @@ Task<wire::DialOutcome> WitnessService::deliver_nonce(RecordPtr target, Endpoint
 Task<wire::DialOutcome> WitnessService::run_admitted(const IncomingRequest& incoming,
                                                      IpAddress address,
                                                      Task<wire::DialOutcome> dial) {
-  if (running_callers_.size() >= kMaxDialCount ||
+  if (view_.is_outbound_blocked || running_callers_.size() >= kMaxDialCount ||
       running_callers_.count(incoming.peer_key) >= kMaxCallerDialCount ||
       !self_check_.permit_witness_dial(incoming.peer_endpoint.address, address)) {
     co_return wire::DIAL_OUTCOME_INCONCLUSIVE;

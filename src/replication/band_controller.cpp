@@ -58,6 +58,7 @@ Result<> BandController::check_ready() const {
   }
   if (get_target_mask() == 0)
     return make_error(ErrorCode::kSyncing, "the disk is too full for any position");
+  RETURN_IF_ERROR(context_.membership.check_mutual_admission());
   if (!can_fetch_)
     return make_error(
         ErrorCode::kSyncing,
@@ -129,7 +130,10 @@ void BandController::update_bands() {
               .section_depth = depth};
   }
   // A node that cannot fetch its chunks leaves its ranks to nodes that can.
-  can_fetch_ = reconciler_.can_fetch();
+  const bool could_fetch = can_fetch_;
+  can_fetch_ = reconciler_.can_fetch() && context_.membership.check_mutual_admission();
+  // The running catch-up has given up chunks meanwhile.
+  if (can_fetch_ && !could_fetch) is_catch_up_running_ = false;
   if (!can_fetch_) bands_.active_mask = bands_.parent_mask = 0;
   const uint64_t new_mask = target_mask & ~bands_.active_mask & ~bands_.syncing_mask;
   bands_.active_mask &= target_mask;

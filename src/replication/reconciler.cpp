@@ -221,7 +221,14 @@ Task<> Reconciler::run_anti_entropy() {
     const bool is_retry_due = round % (kRetryInterval / kAntiEntropyInterval) == 0;
     if (co_await section_.update_index()) comparer_.compare_next_peer(is_retry_due);
     if (is_in_minority()) compare_peers_in({});
-    if (is_retry_due) retry_failed_ranges();
+    if (!is_retry_due) continue;
+    retry_failed_ranges();
+    // A holder that stays without active positions may be unable to dial, and so to announce.
+    for (const SectionNode& node : section_.get_view()->nodes) {
+      if (node.record && node.held_mask != 0 && !node.record->has_active_positions() &&
+          context_.get_time() - node.change_time > kRetryInterval)
+        comparer_.request_comparison(node.id_prefix);
+    }
   }
 }
 

@@ -72,6 +72,7 @@ Result<uint64_t> RepairService::identify_peer(const PublicKey& key, uint32_t sec
 
 Task<Result<wire::CompareListsResponse>> RepairService::handle_compare_lists(
     const wire::CompareListsRequest& request, IncomingRequest& incoming) {
+  context_.membership.report_caller(incoming.peer_key);
   wire::CompareListsResponse response;
   const auto caller_range = AddressRange::from_prefix(
       context_.get_own_id().get_prefix(),

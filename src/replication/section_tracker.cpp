@@ -94,7 +94,9 @@ void SectionTracker::update_view() {
   is_view_complete_ = membership.has_complete_view();
   view_time_ = context_.get_time();
   own_sequence_ = membership.get_own_record()->sequence;
-  history_.update_view(view_time_, membership.get_own_record(), membership.list_peers(),
+  std::vector<RecordPtr> peers = membership.list_peers();
+  std::ranges::move(membership.list_undialable_callers(), std::back_inserter(peers));
+  history_.update_view(view_time_, membership.get_own_record(), std::move(peers),
                        membership.get_known_range(), context_.get_parameters(),
                        membership.list_suspended());
   save_nodes();

@@ -67,7 +67,11 @@ Task<> PeerTransport::update_network_scope() {
   for (const HostPort& host : std::vector(context_.network.bootstrap_endpoints)) {
     const auto endpoints = co_await resolve_host(host);
     is_complete &= endpoints.has_value();
-    if (!endpoints) continue;
+    if (!endpoints) {
+      for (const RecordPtr& record : list_known_records())
+        name_scope = std::max(name_scope, {get_address_scope(record->endpoint.address)});
+      continue;
+    }
     AddressScope scope = AddressScope::kGlobal;
     for (const Endpoint& endpoint : *endpoints)
       scope = std::min(scope, get_address_scope(endpoint.address));

@@ -30,6 +30,12 @@ class PeerTransport final : public ForwardingTransport {
   // Is called with the address of each direct call, before it starts.
   std::function<void(const IpAddress&)> on_call;
 
+  // Returns stored and learned records. The widest scope of their addresses stands in for that of a
+  // bootstrap name that does not resolve.
+  std::function<std::vector<RecordPtr>()> list_known_records = [] {
+    return std::vector<RecordPtr>();
+  };
+
   // While it returns true, no call tries a second relay unless the first has failed.
   std::function<bool()> is_congested = [] { return false; };
 

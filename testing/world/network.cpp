@@ -37,9 +37,15 @@ Host* Network::find_route(const Host& source, const IpAddress& address) const {
                                                                                    : target;
 }
 
+bool Network::drops_dial(const Host& source, const IpAddress& address) const {
+  const Host* target = dial_filter_ ? find_route(source, address) : nullptr;
+  return target != nullptr && dial_filter_(source, *target);
+}
+
 bool Network::accepts_connection(const Host& source, const Endpoint& endpoint) const {
   const Host* target = find_route(source, endpoint.address);
   return target != nullptr && acknowledges_bytes(source, endpoint) &&
+         !drops_dial(source, endpoint.address) &&
          (target->firewall == Firewall::kOpen || target->firewall == Firewall::kStall);
 }
 

@@ -95,6 +95,10 @@ class Network {
   // An empty function heals the partition.
   void set_partition(Partition partition) { partition_ = std::move(partition); }
 
+  // The same for new connections only, from the first host to the second.
+  void set_dial_filter(Partition filter) { dial_filter_ = std::move(filter); }
+  bool drops_dial(const Host& source, const IpAddress& address) const;
+
   // Returns whether the kernel at `address` would accept a TCP connection from `source` now. It
   // does so for a paused process too. A NAT mapping does not count.
   bool accepts_connection(const Host& source, const Endpoint& endpoint) const;
@@ -145,6 +149,7 @@ class Network {
   std::map<uint32_t, Host*> hosts_in_shared_subnets_;  // All but the first of each, by address.
   std::vector<Host*> hosts_by_subnet_;
   Partition partition_;
+  Partition dial_filter_;
 };
 
 // Returns the low 32 bits, which identify a simulated host's address.

@@ -277,6 +277,7 @@ void SimulatedTransport::send_request(const IpAddress& address, RequestPacket pa
   host_.loop.charge_cpu(&CpuCosts::message);
   statistics_.sent_bytes += size;
   connections_.record_packet(address);
+  if (is_dial && network_.drops_dial(host_, address)) return;
   network_.send_packet(
       host_, address, size, false, is_dial ? 2 : 0,
       [&network = network_, packet = std::move(packet)](Host& host, Duration) mutable {

@@ -106,6 +106,24 @@ TEST_F(FailureReportTest, SecondDeathWithinAMinuteIsReportedAgain) {
   EXPECT_TRUE(world.run_until([&] { return network.count_holders(member) == 0; }, 60s, 1s));
 }
 
+TEST_F(FailureReportTest, NodesThatMissedTheReportsGetThemAgain) {
+  start_network(40);
+  // The peer is so new that its omission from another table starts no probe.
+  Member& member = network.members.back();
+  for (const Member& other : network.members | std::views::take(8)) {
+    other.running->interceptor = [](const IncomingRequest& request) {
+      const bool is_gossip = request.method == Rpc<wire::GossipRequest>::kMethod;
+      return is_gossip ? std::optional(answer_with(Message())) : std::nullopt;
+    };
+  }
+  member.running.reset();
+  world.run_for(18s);
+  ASSERT_GT(network.count_holders(member), 0);
+  for (const Member& other : network.members | std::views::take(8))
+    other.running->interceptor = nullptr;
+  EXPECT_TRUE(world.run_until([&] { return network.count_holders(member) == 0; }, 20s));
+}
+
 TEST_F(FailureReportTest, KilledRelayedNodeIsEvictedWithoutTheSectionCallingItsRelays) {
   start_mixed_network(network, 75);
   for (Member& member : network.members)

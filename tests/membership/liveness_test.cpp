@@ -305,6 +305,22 @@ TEST_F(LivenessTest, PartitionHealsAfterBothSidesHaveRestarted) {
   EXPECT_TRUE(network.wait_until_converged(120s));
 }
 
+TEST_F(LivenessTest, PartitionHealsAfterRestartsWithoutABootstrapNode) {
+  start_network(9);
+  RouterNetwork::power_off(network.members.front());
+  partition_by_parity();
+  for (int round = 0; round < 2; ++round) {
+    world.run_for(30min);
+    for (size_t index = 1; index < network.members.size(); ++index) {
+      network.start_member(network.members[index]);
+      world.run_for(1min);
+    }
+  }
+  world.run_for(30min);
+  world.get_network().set_partition({});
+  EXPECT_TRUE(network.wait_until_converged(60s));
+}
+
 TEST_F(LivenessTest, AllNodesRestartAfterTheBootstrapNodeHasDied) {
   start_network(30);
   for (Member& member : network.members) RouterNetwork::power_off(member);

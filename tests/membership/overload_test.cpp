@@ -1,6 +1,9 @@
 #include <gmock/gmock.h>
 
+#include <ranges>
+
 #include "rpc/routing_rpc.hpp"
+#include "testing/support/known_bug.hpp"
 #include "tests/membership/fixture.hpp"
 
 namespace larkspur::membership_sim {
@@ -21,6 +24,27 @@ class OverloadTest : public RouterFixture {
     return world.run_until(
         [&] { return member.get_router().get_reachability() == Reachability::kUnreachable; },
         timeout, 500ms);
+  }
+
+  // Stops the last member, while the first `overloaded_count` keep announcing overload to all.
+  bool is_stopped_peer_evicted_in_time(size_t overloaded_count) {
+    const Member& stopped = network.members.back();
+    stopped.host.loop.set_paused(true);
+    for (int round = 0; round < 240; ++round) {
+      std::vector<Task<Result<Reply<wire::PingResponse>>>> pings;
+      for (const Member& sender : network.members | std::views::take(overloaded_count)) {
+        wire::PingRequest request;
+        request.set_sender_record(sender.get_router().get_own_record()->encoded);
+        request.mutable_condition()->set_is_overloaded(true);
+        for (const RecordPtr& peer : sender.get_router().list_peers()) {
+          pings.push_back(
+              call_rpc(sender.running->process.transport, get_destination(*peer), request));
+          pings.back().start();
+        }
+      }
+      world.run_for(250ms);
+    }
+    return network.count_holders(stopped) == 0;
   }
 
   // Replaces the answer of each member as a dial-back server by that of `answer`.
@@ -121,15 +145,24 @@ TEST_F(OverloadTest, StoppedCoHolderIsOutWithinOneMinute) {
   }
 }
 
-TEST_F(OverloadTest, PeerThatAnnouncedItsOverloadMayBeSilentForLonger) {
+TEST_F(OverloadTest, StoppedPeerThatAnnouncedItsOverloadIsOutWithinOneMinute) {
   start_network(12);
   Member& member = network.members[5];
   member.host.link.latency = 600ms;
   world.run_for(3min);
-  member.host.loop.set_paused(true);
-  world.run_for(2min);
   EXPECT_EQ(count_evictions(), 0);
-  EXPECT_TRUE(world.run_until([&] { return network.count_holders(member) == 0; }, 2min, 1s));
+  member.host.loop.set_paused(true);
+  EXPECT_TRUE(world.run_until([&] { return network.count_holders(member) == 0; }, 60s, 1s));
+}
+
+TEST_F(OverloadTest, FalseOverloadOfOnePeerDelaysNoEviction) {
+  start_network(12);
+  EXPECT_TRUE(is_stopped_peer_evicted_in_time(1));
+}
+
+TEST_F(OverloadTest, OverloadOfMostPeersDelaysNoEviction) {
+  start_network(12);
+  EXPECT_KNOWN_BUG(is_stopped_peer_evicted_in_time(11));
 }
 
 TEST_F(OverloadTest, NodeOnALongPathWithdrawsWithinTwoMinutesOnceItIsUndialable) {

@@ -34,7 +34,7 @@ class PacedTransportTest : public RouterFixture {
 };
 
 TEST_F(PacedTransportTest, ShedsCallsWhileDialsStallAndThenRecovers) {
-  health.record_peer_condition(true);
+  health.record_peer_condition(1, true);
   EXPECT_EQ(count_shed_calls(1), 0);
   EXPECT_EQ(count_shed_calls(2), 0);
   EXPECT_EQ(count_shed_calls(3), 8);
@@ -61,7 +61,7 @@ TEST_F(PacedTransportTest, StallsWithoutAnnouncedOverloadShedNothing) {
 }
 
 TEST_F(PacedTransportTest, OneStalledPeerShedsNothing) {
-  health.record_peer_condition(true);
+  health.record_peer_condition(1, true);
   for (int round = 0; round < 3; ++round) EXPECT_EQ(count_shed_calls(1), 0);
 }
 

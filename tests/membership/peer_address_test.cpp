@@ -17,6 +17,7 @@ class HostsFileTransport final : public ForwardingTransport {
   using ForwardingTransport::ForwardingTransport;
 
   Task<Result<std::vector<Endpoint>>> resolve_host(HostPort host) override {
+    if (host.host == "missing") co_return make_error(ErrorCode::kConnectionFailed, "no such host");
     co_return std::vector<Endpoint>{
         {host.host == "own" ? kLoopbackAddress : IpAddress::from_v4(0x0b090909), host.port}};
   }
@@ -69,6 +70,35 @@ TEST_F(PeerAddressTest, OneLocalBootstrapNameDoesNotPermitDialsToLoopback) {
   };
   EXPECT_FALSE(may_dial_loopback({{"own", 1}, {"other", 1}}));
   EXPECT_TRUE(may_dial_loopback({{"own", 1}, {"own", 2}}));
+}
+
+TEST_F(PeerAddressTest, KnownRecordsStandInForBootstrapNamesThatDoNotResolve) {
+  Client& client = network.add_client();
+  HostsFileTransport inner(client.process.transport);
+  const auto may_dial = [&](const IpAddress& target,
+                            const std::vector<IpAddress>& known_addresses) {
+    const NetworkContext context = world.make_context(client.host, inner);
+    std::vector<RecordPtr> records(known_addresses.size());
+    std::ranges::transform(known_addresses, records.begin(), [&](const IpAddress& address) {
+      return context.records
+          .verify_record(
+              sign_record(context.get_codec(), world.issue_identity(), {.endpoint = {address, 1}}))
+          .value();
+    });
+    PeerTransport transport(context);
+    transport.list_known_records = [&] { return records; };
+    const Destination destination{{target, 22}, world.generate_key_pair().public_key};
+    return world.run_task(transport.call(destination, 1, {}, {})).has_value();
+  };
+  const IpAddress private_address = IpAddress::from_v4(0x0a000001);
+  const IpAddress public_address = IpAddress::from_v4(0x0b000001);
+  world.get_config().bootstrap_endpoints = {{"missing", 1}};
+  EXPECT_TRUE(may_dial(private_address, {private_address}));
+  EXPECT_FALSE(may_dial(private_address, {}));
+  EXPECT_FALSE(may_dial(private_address, {private_address, public_address}));
+  EXPECT_FALSE(may_dial(kLoopbackAddress, {private_address, kLoopbackAddress}));
+  world.get_config().bootstrap_endpoints.push_back({"own", 1});
+  EXPECT_FALSE(may_dial(kLoopbackAddress, {public_address}));
 }
 
 TEST_F(PeerAddressTest, DeadHostsDoNotDelayTheRequestForANewerNetworkFile) {

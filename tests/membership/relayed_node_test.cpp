@@ -2,7 +2,9 @@
 
 #include "rpc/peer_transport.hpp"
 #include "rpc/relay_rpc.hpp"
+#include "testing/support/known_bug.hpp"
 #include "tests/membership/fixture.hpp"
+#include "tests/membership/revoking_ledger.hpp"
 
 namespace larkspur::membership_sim {
 namespace {
@@ -178,6 +180,133 @@ TEST_F(RelayedNodeTest, NodeBehindStatefulNatStaysRelayedAfterANewAddressAndALos
   network.start_member(member);
   EXPECT_FALSE(world.run_until(is_direct, 100s, 1s));
   EXPECT_TRUE(get_record(member)->is_relayed());
+}
+
+TEST_F(RelayedNodeTest, NodeBehindStatefulNatStaysRelayedAfterANewAddressAndANewIdentity) {
+  start_network(7);
+  Member& member = network.start_new_member(sim::Firewall::kStatefulNat);
+  ASSERT_TRUE(network.wait_until_converged(1min));
+  member.running.reset();
+  const auto mapping_times = member.host.nat_mapping_times;
+  world.get_network().assign_new_address(member.host);
+  member.host.nat_mapping_times = mapping_times;
+  member.host.disk.content = {};
+  member.identity = world.issue_identity();
+  network.start_member(member);
+  world.run_for(100s);
+  EXPECT_KNOWN_BUG(get_record(member)->is_relayed());
+}
+
+TEST_F(RelayedNodeTest, RevokedRelaysAreReplacedAndNoLongerCalled) {
+  RevokingLedger ledger(world);
+  start_network(14);
+  const Member& member = network.start_new_member(sim::Firewall::kReject);
+  ASSERT_TRUE(network.wait_until_converged(30s));
+  const std::vector<Member*> revoked = list_relays(member);
+  for (const Member* relay : revoked) ledger.revoke_node(relay->identity.id);
+  world.run_for(3min);
+  EXPECT_THAT(list_relays(member),
+              testing::AllOf(testing::SizeIs(3),
+                             testing::Each(testing::Not(testing::AnyOfArray(revoked)))));
+
+  size_t request_count = 0;
+  const Member& target = *revoked.back();  // It is not the bootstrap node.
+  for (Member* relay : revoked) {
+    if (relay != &target) relay->running.reset();
+  }
+  const RecordPtr record = get_record(target);
+  target.running->interceptor = [&](const IncomingRequest&) {
+    ++request_count;
+    return std::nullopt;
+  };
+  wire::CheckReachabilityRequest check;
+  check.set_sender_record(get_record(member)->encoded);
+  check.set_port(sim::kListenPort);
+  check.set_witness_record(record->encoded);
+  EXPECT_FALSE(
+      world.run_task(call_rpc(member.running->process.transport,
+                              get_destination(*get_record(*list_relays(member).at(0))), check)));
+  world.run_for(12min);
+  EXPECT_EQ(request_count, 0);
+}
+
+TEST_F(RelayedNodeTest, RestartOfAllRelaysDoesNotEvictTheNode) {
+  start_network(14);
+  const Member& member = network.start_new_member(sim::Firewall::kReject);
+  for (int round = 0; round < 8; ++round) {
+    ASSERT_TRUE(network.wait_until_converged(30s));
+    for (Member* relay : list_relays(member)) network.start_member(*relay);
+    ASSERT_FALSE(world.run_until([&] { return network.count_holders(member) < 11; }, 1min))
+        << round;
+  }
+}
+
+TEST_F(RelayedNodeTest, OldRouteWorksForMinutesAfterThePortOpens) {
+  start_network(14);
+  const Member& member = network.start_new_member(sim::Firewall::kReject);
+  ASSERT_TRUE(network.wait_until_converged(30s));
+  const Destination old_route = get_destination(*get_record(member));
+  member.host.firewall = sim::Firewall::kOpen;
+  ASSERT_TRUE(world.run_until([&] { return !get_record(member)->is_relayed(); }, 2min));
+  const auto call_old_route = [&] {
+    return world
+        .run_task(call_rpc(network.members[1].get_router().get_context().transport, old_route,
+                           wire::ListSectionRequest(), {.use_fresh_connection = true}))
+        .has_value();
+  };
+  world.run_for(150s);
+  EXPECT_TRUE(call_old_route());
+  world.run_for(5min);
+  EXPECT_FALSE(call_old_route());
+  EXPECT_EQ(count_evictions(), 0);
+}
+
+TEST_F(RelayedNodeTest, ReportsOfTwoRelaysDoNotEvictANodeThatTheThirdReaches) {
+  start_network(20);
+  const Member& member = network.start_new_member(sim::Firewall::kReject);
+  ASSERT_TRUE(network.wait_until_converged(30s));
+  // The node does not get the reports, so it cannot refute them.
+  member.running->interceptor = [](const IncomingRequest& request) {
+    const bool is_gossip = request.method == Rpc<wire::GossipRequest>::kMethod;
+    return is_gossip ? std::optional(answer_with(Message())) : std::nullopt;
+  };
+  const std::vector<Member*> relays = list_relays(member);
+  for (const size_t index : {0, 1})
+    send_false_report(world, *relays.at(index), member, *relays.at(2),
+                      get_record(member)->sequence);
+  world.run_for(1min);
+  EXPECT_EQ(count_evictions(), 0);
+}
+
+TEST_F(RelayedNodeTest, RelayedPeersDoNotRaiseTheNumberOfReportsThatTheSelfCheckNeeds) {
+  start_network(3);
+  for (int index = 0; index < 5; ++index) network.start_new_member(sim::Firewall::kReject);
+  ASSERT_TRUE(network.wait_until_converged(1min));
+  const Member& member = network.members[2];
+  // The relayed peers still dial back, and so stay in its table.
+  world.get_network().set_dial_filter([&](const sim::Host& source, const sim::Host& target) {
+    return &target == &member.host && source.firewall == sim::Firewall::kOpen;
+  });
+  EXPECT_TRUE(world.run_until([&] { return get_record(member)->is_relayed(); }, 90s));
+}
+
+TEST_F(RelayedNodeTest, StrangerCannotMakeTheSectionDialAtOnce) {
+  start_network(30);
+  Client& stranger = network.add_client();
+  NodeAnnouncement announcement{.endpoint = sim::get_endpoint(world.add_host()),
+                                .state = NodeState::kSyncing};
+  announcement.set_bands({.syncing_mask = 1});
+  wire::ConfirmSubnetRequest request;
+  request.set_target_record(
+      sign_record(stranger.process.context.get_codec(), world.issue_identity(), announcement));
+  // The answer follows the dial, which the host refuses at once.
+  const auto answers_promptly = [&](const Member& member) {
+    const auto reply =
+        world.run_task(call_rpc(stranger.process.transport, get_destination(*get_record(member)),
+                                request, {.timeout = 1s}));
+    return reply || reply.error().code != ErrorCode::kTimeout;
+  };
+  EXPECT_LT(std::ranges::count_if(network.members, answers_promptly), 8);
 }
 
 TEST_F(RelayedNodeTest, HedgedRequestsCauseOneDialBack) {

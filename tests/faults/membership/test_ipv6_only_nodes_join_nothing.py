@@ -37,7 +37,6 @@ def start_node(network, has_ipv4):
     return node
 
 
-@pytest.mark.known_bug
 @pytest.mark.slow
 def test_ipv6_only_nodes_join_nothing(stack, directory):
     bootstrap = [f"node{index}.example.test:7400" for index in (1, 2, 3)]

@@ -10,8 +10,6 @@ import socket
 import threading
 import time
 
-import pytest
-
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.ledger import NODE_PORT, LedgerNetwork
 from harness.programs import wait_until
@@ -28,7 +26,6 @@ def encode_address(host: str) -> bytes:
     return bytes(10) + b"\xff\xff" + socket.inet_aton(host)
 
 
-@pytest.mark.known_bug
 def test_peer_makes_node_dial_revoked_node(directory, stack):
     network = LedgerNetwork(directory, stack, 1, {}, addresses=ADDRESSES)
     network.start_ledgers()

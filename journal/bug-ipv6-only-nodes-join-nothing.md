@@ -1,0 +1,18 @@
+# Nodes with only IPv6 became active without a chunk
+
+**Found by:** an independent tester (a model), membership.
+
+**Symptom:** They admitted only each other and were `active`. Where the others ranked them, 39 of 40 chunks lacked a
+member.
+
+**Cause:** A failed dial always counted against the dialled node, although that node kept calling.
+
+**Fix:** `UndialablePeers` counts the members whose dials fail while they keep sending requests, and bootstrap nodes
+that answer in another address family than their record has. If they outnumber the IPv4 peers of the table, the node
+deactivates its positions and names the cause. Only first-hand messages count, because anyone can gossip the records of
+dead nodes.
+
+**Cost:** Such a node stores nothing. It can be active for the few minutes that the evidence takes.
+
+**Tests:** `tests/faults/membership/test_ipv6_only_nodes_join_nothing.py`,
+`OneWayTest.MemberThatCannotDialKnowsItUntilItCan`. The simulated network has no IPv6.

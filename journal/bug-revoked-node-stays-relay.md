@@ -1,0 +1,14 @@
+# A revoked node stayed a relay
+
+**Found by:** an independent tester (a model), membership.
+
+**Symptom:** 15 minutes after their eviction, three revoked nodes were still a node's only relays.
+
+**Cause:** Neither end of a reservation, nor the list of contacts, looked at the revocations.
+
+**Fix:** A node drops revoked relays and contacts, and chooses none. A revoked node grants no reservation, and a relay
+passes nothing to a revoked node. A record names its relays by key and not by id, so callers rely on the relayed node to
+replace them.
+
+**Tests:** `tests/faults/membership/test_revoked_node_stays_relay.py`,
+`RelayedNodeTest.RevokedRelaysAreReplacedAndNoLongerCalled`.

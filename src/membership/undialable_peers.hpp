@@ -1,0 +1,52 @@
+#pragma once
+
+#include <map>
+
+#include "core/event_loop.hpp"
+#include "dht/peer_table.hpp"
+
+namespace larkspur::membership {
+
+// The members that this node has failed to dial. One that keeps sending requests is alive, so the
+// path works in one direction only. If that holds for most members, the fault is this node's.
+class UndialablePeers {
+ public:
+  UndialablePeers(EventLoop& loop, const dht::PeerTable& table) : loop_(loop), table_(table) {}
+
+  void record_failure(RecordPtr record);
+  void record_success(const NodeRecord& record);
+  // Applies a newer record. One without positions, or with another route, ends the entry.
+  void apply_record(const RecordPtr& record);
+  // Records a request or an answer of the node with `key`. Returns its record if it has an entry.
+  RecordPtr record_message(const PublicKey& key, bool is_bootstrap = false);
+  // The same for a ping. A node with a stale self-check may itself be at fault.
+  void record_ping(const NodeRecord& sender, bool has_stale_self_check);
+
+  // Returns whether a dial of this very record has recently failed, while other dials succeeded.
+  bool has_failed(const NodeRecord& record) const;
+  // Returns the members that have kept sending messages since their dials began to fail.
+  std::vector<RecordPtr> list_live_peers() const;
+  // Returns whether these outnumber the table's dialable peers, within one address family.
+  bool is_outbound_blocked(bool is_v4) const;
+
+ private:
+  struct Entry {
+    RecordPtr record;
+    TimePoint failure_time{};
+    uint64_t failed_sequence = 0;
+    std::optional<TimePoint> message_time{};
+    TimePoint first_message_time{};  // Since the last long silence.
+    bool has_stale_self_check = false;
+    bool is_bootstrap = false;
+  };
+
+  bool is_live(const Entry& entry) const;
+
+  EventLoop& loop_;
+  const dht::PeerTable& table_;
+  std::map<PublicKey, Entry> entries_;
+  std::optional<TimePoint> success_time_;
+  std::optional<TimePoint> v4_success_time_;
+};
+
+}  // namespace larkspur::membership

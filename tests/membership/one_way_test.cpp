@@ -1,0 +1,104 @@
+// Firewalls that drop only some of a node's new connections.
+#include "rpc/relay_rpc.hpp"
+#include "tests/membership/fixture.hpp"
+
+namespace larkspur::membership_sim {
+namespace {
+
+// The parameter is the seed.
+class OneWayTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  static constexpr size_t kNodeCount = 16;
+
+  OneWayTest() {
+    spdlog::set_level(spdlog::level::err);
+    world.get_config().parameters.allows_relayed_nodes = true;
+    for (size_t index = 0; index < kNodeCount; ++index) network.start_new_member();
+    EXPECT_TRUE(network.wait_until_converged(30s));
+    world.run_for(10s);
+  }
+
+  // Only the first `permitted_count` members can dial `member`, or with `is_outbound` be dialled by
+  // it.
+  void filter_dials(const Member& member, size_t permitted_count, bool is_outbound) {
+    world.get_network().set_dial_filter(
+        [=, &member](const sim::Host& source, const sim::Host& target) {
+          return &(is_outbound ? source : target) == &member.host &&
+                 (is_outbound ? target : source).index >= permitted_count;
+        });
+  }
+
+  static bool is_relayed(const Member& member) {
+    return member.get_router().get_own_record()->is_relayed();
+  }
+  static bool is_admitted(const Member& member) {
+    return member.get_router().check_mutual_admission().has_value();
+  }
+
+  bool is_other_member_affected(const Member& member) const {
+    return std::ranges::any_of(network.members, [&](const Member& other) {
+      return &other != &member && (is_relayed(other) || !is_admitted(other));
+    });
+  }
+
+  void expect_relayed_while_filtered(const Member& member) {
+    ASSERT_TRUE(world.run_until([&] { return is_relayed(member); }, 5min, 1s));
+    EXPECT_FALSE(world.run_until(
+        [&] { return !is_relayed(member) || is_other_member_affected(member); }, 20min, 1s));
+    EXPECT_EQ(network.count_holders(member), network.members.size() - 1);
+    EXPECT_TRUE(is_admitted(member));
+    world.get_network().set_dial_filter({});
+    EXPECT_TRUE(world.run_until([&] { return !is_relayed(member); }, 2min, 1s));
+  }
+
+  RouterNetwork network{{.seed = GetParam()}};
+  sim::World& world = network.world;
+};
+
+TEST_P(OneWayTest, MemberThatOnlyHalfOfItsSiblingsCanDialBecomesRelayed) {
+  filter_dials(network.members.back(), kNodeCount / 2, false);
+  expect_relayed_while_filtered(network.members.back());
+}
+
+TEST_P(OneWayTest, JoinerThatOnlyHalfOfItsSiblingsCanDialBecomesRelayed) {
+  const Member& joiner = network.start_new_member();
+  filter_dials(joiner, kNodeCount / 2, false);
+  ASSERT_TRUE(world.run_until([&] { return is_relayed(joiner); }, 5min, 1s));
+  // A single failed witness does not outweigh a later pass, so the node may go direct once more.
+  world.run_until([&] { return !is_relayed(joiner); }, 1h, 1s);
+  expect_relayed_while_filtered(joiner);
+}
+
+TEST_P(OneWayTest, MemberThatCannotDialKnowsItUntilItCan) {
+  const Member& member = network.members.back();
+  for (const size_t permitted_count : {0, 1}) {
+    filter_dials(member, permitted_count, true);
+    ASSERT_TRUE(world.run_until([&] { return !is_admitted(member); }, 5min, 1s));
+    EXPECT_FALSE(member.get_router().has_complete_view());
+    EXPECT_FALSE(world.run_until(
+        [&] { return is_admitted(member) || is_other_member_affected(member); }, 10min, 1s));
+    world.get_network().set_dial_filter({});
+    EXPECT_TRUE(network.wait_until_converged(90s));
+    EXPECT_TRUE(is_admitted(member));
+  }
+}
+
+TEST_P(OneWayTest, RelayedNodeThatManySiblingsCannotAdmitKnowsIt) {
+  const Member& member = network.start_new_member(sim::Firewall::kReject);
+  for (size_t index = 0; index < kNodeCount; index += 2) {
+    network.members[index].running->interceptor = [](const IncomingRequest& request) {
+      const bool is_dial_back = request.method == Rpc<wire::CompleteDialBackRequest>::kMethod;
+      return is_dial_back ? std::optional(answer_with(Message())) : std::nullopt;
+    };
+  }
+  ASSERT_TRUE(world.run_until([&] { return !is_admitted(member); }, 10min, 1s));
+  EXPECT_FALSE(world.run_until(
+      [&] { return is_admitted(member) || is_other_member_affected(member); }, 10min, 1s));
+  for (const Member& other : network.members) other.running->interceptor = nullptr;
+  EXPECT_TRUE(world.run_until([&] { return is_admitted(member); }, 1min, 1s));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, OneWayTest, testing::Range<uint64_t>(1, 5));
+
+}  // namespace
+}  // namespace larkspur::membership_sim
