@@ -206,6 +206,10 @@ void Replicator::cancel_offer(const ChunkAddress& address, const PublicKey& send
   components_->hinted_handoff.confirm_received_chunk(address, sender_key);
 }
 
+void Replicator::set_position_count(size_t position_count) {
+  components_->bands.set_band_count(position_count);
+}
+
 void Replicator::set_send_rate(uint64_t bytes_per_second) {
   components_->pool.set_send_rate(bytes_per_second);
 }

@@ -79,6 +79,8 @@ class Replicator {
 
   // Returns whether a write_chunk with a listener waits for a share of the pool.
   bool has_waiting_upload() const;
+  // Replaces ReplicationOptions::position_count.
+  void set_position_count(size_t position_count);
   // See PayloadPool::set_send_rate.
   void set_send_rate(uint64_t bytes_per_second);
   // Leaves a chunk that this node has forwarded to repair, which sends it to the holders that are

@@ -40,6 +40,12 @@ size_t BandController::count_kept_bands() const {
   return band_count_ - std::min(band_count_, state_.get_values().released_position_count);
 }
 
+void BandController::set_band_count(size_t band_count) {
+  const size_t kept_count = count_kept_bands();
+  if (band_count < std::exchange(band_count_, band_count)) set_kept_band_count(kept_count);
+  request_update();
+}
+
 void BandController::set_kept_band_count(size_t count) {
   PersistentState::Values& values = state_.change_values();
   values.position_count = band_count_;

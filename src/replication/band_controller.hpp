@@ -21,6 +21,8 @@ class BandController {
   size_t count_kept_bands() const;
   // Releases or takes back bands, so that `count` are kept, or all if there are fewer.
   void set_kept_band_count(size_t count);
+  // Has the effect of a restart with another `band_count`.
+  void set_band_count(size_t band_count);
 
   // Fails with kSyncing, and a message for the operator, if the node may not attest at all.
   Result<> check_ready() const;

@@ -48,6 +48,14 @@ Task<> probe_disk_after_errors(SegmentStore& chunks, Node& node) {
   }
 }
 
+Task<> follow_position_count(Node& node, Condition& network_changed,
+                             std::function<size_t()> count_positions) {
+  while (true) {
+    node.get_replicator().set_position_count(count_positions());
+    co_await network_changed.wait();
+  }
+}
+
 // The file also applies at the start, because the node may have stopped before it saved its state.
 // Each run of `leave` changes its modification time.
 Task<> follow_intent_file(EventLoop& loop, Node& node, std::filesystem::path path) {
@@ -138,14 +146,19 @@ Task<Result<>> serve_node(AsioLoop& loop, NodeConfig config, NodeHost& host,
   }
 
   NodeOptions options;
-  options.on_network_update =
-      std::bind_front(&NetworkStore::apply_update, &host.get_network_store());
+  Condition network_changed(loop);
+  options.on_network_update = [&](const NetworkConfig& update) {
+    host.get_network_store().apply_update(update);
+    network_changed.notify_all();
+  };
   options.routing.listen_endpoint = *host.get_transport().get_listen_endpoint();
   if (config.advertise) {
     options.routing.advertised_endpoint = co_await resolve_name(loop, *config.advertise);
   }
-  options.replication.position_count =
-      choose_position_count(config, network.parameters, disk_size, identity.position_limit);
+  const auto count_positions = [&] {
+    return choose_position_count(config, network.parameters, disk_size, identity.position_limit);
+  };
+  options.replication.position_count = count_positions();
   const uint64_t uplink = config.uplink.value_or(config.upload_limit.value_or(0));
   options.uplink_bytes_per_second = std::min(uplink, config.upload_limit.value_or(uplink));
   RecordVerifier records({get_ed25519_scheme(), network}, network.parameters, kRecordCacheSize);
@@ -171,6 +184,7 @@ Task<Result<>> serve_node(AsioLoop& loop, NodeConfig config, NodeHost& host,
   TaskScope tasks(loop);
   tasks.spawn(warn_of_invalid_registration(host));
   tasks.spawn(probe_disk_after_errors(*chunks, node));
+  tasks.spawn(follow_position_count(node, network_changed, count_positions));
   tasks.spawn(trim_memory_periodically(loop));
   tasks.spawn(follow_intent_file(loop, node, config.data_directory / kIntentFileName));
   if (config.advertise) {

@@ -16,7 +16,6 @@ NODE_COUNT = 5
 ADOPTION_TIMEOUT_S = 620
 
 
-@pytest.mark.known_bug
 @pytest.mark.slow
 def test_published_position_count_ignored(directory):
     with create_ledger_network(directory) as network:
