@@ -74,7 +74,8 @@ std::vector<std::string> generate_seeds() {
       "GET http://localhost/LINK/?format=zip HTTP/1.1\r\nHost: h\r\nRange: bytes=5-\r\n\r\n",
       "HEAD /LINK/day/ HTTP/1.0\r\n\r\n",
       ("PROPFIND /LINK/day/ HTTP/1.1\r\nHost: h\r\nDepth: 1\r\nTransfer-Encoding: chunked\r\n\r\n"
-       "2\r\n<>\r\n0\r\n\r\nOPTIONS / HTTP/1.1\r\nHost: h\r\nContent-Length: 1\r\n\r\nx")};
+       "2c\r\n<propfind xmlns=\"DAV:\"><allprop/></propfind>\r\n0\r\n\r\n"
+       "OPTIONS / HTTP/1.1\r\nHost: h\r\nContent-Length: 1\r\n\r\nx")};
 }
 
 bool run_input(std::string_view input) {

@@ -17,10 +17,10 @@ std::vector<std::string> generate_seeds() {
       "<hashlist><processinfo><ignore><pattern>**/[!a-c]*.mo?</pattern></ignore></processinfo>"
       "<hashes><hash><path>a/b.mov</path><previousPath>c.mov</previousPath>"
       "<xxh64 action=\"original\">0123456789abcdef</xxh64></hash></hashes></hashlist>";
-  return {generation,
-          fmt::format("{}{}<ascmhldirectory><hashlist><path>0001.mhl</path><c4>{}</c4>"
-                      "</hashlist></ascmhldirectory>",
-                      generation, kSeparator, compute_hash(HashFormat::kC4, generation))};
+  return {
+      fmt::format("{}{}<ascmhldirectory><hashlist><path>0001.mhl</path><c4>{}</c4>"
+                  "</hashlist></ascmhldirectory>",
+                  generation, kSeparator, compute_hash(HashFormat::kC4, generation))};
 }
 
 bool run_input(std::string_view input) {

@@ -72,6 +72,10 @@ void add_node_requests(Samples& samples, TappedCluster& tapped) {
   dial_back.set_nonce(1);
   add_request(samples, dial_back);
 
+  wire::GetDeliveryStatusRequest delivery_status;
+  delivery_status.set_request_digest(Digest().to_bytes());
+  add_request(samples, delivery_status);
+
   wire::GetUsageRequest usage;
   *usage.mutable_certificate() = tapped.cluster.nodes.front().identity.certificate;
   add_request(samples, usage);
