@@ -12,6 +12,9 @@ that answer in another address family than their record has. If they outnumber t
 deactivates its positions and names the cause. Only first-hand messages count, because anyone can gossip the records of
 dead nodes.
 
+**Failed attempt:** The evidence was first kept for each bootstrap node. Visits go to a random one, so in a network without
+an IPv6-only bootstrap node, 2 of 5 nodes were still active after 7 minutes.
+
 **Cost:** Such a node stores nothing. It can be active for the few minutes that the evidence takes.
 
 **Tests:** `tests/faults/membership/test_ipv6_only_nodes_join_nothing.py`,

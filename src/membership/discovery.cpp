@@ -281,6 +281,13 @@ void Discovery::record_dense_depth(const NodeRecord& peer, const wire::NodeCondi
   update_depth();
 }
 
+// Siblings with a narrower table send this node no news from outside it.
+void Discovery::record_subject_depth(int depth) {
+  narrower_subjects_ <<= 1;
+  narrower_subjects_.set(0, depth > view_.table.get_depth());
+  if (narrower_subjects_.test(0) && !needs_listing()) update_depth();
+}
+
 // One dishonest peer must not make this node dial the whole network.
 bool Discovery::is_sparse_bucket(int index) const {
   const auto peers = view_.table.get_index().get_id_prefixes(view_.table.get_bucket_range(index));
@@ -305,13 +312,15 @@ void Discovery::update_depth(const std::vector<RecordPtr>& candidates) {
   std::vector<RecordPtr> members = view_.list_members(table.get_sibling_range());
   std::ranges::copy_if(candidates, std::back_inserter(members),
                        [&](const RecordPtr& record) { return !view_.find_peer(record->id); });
-  const DepthChoice choice = choose_depth(table, members, parameters, max_depth);
+  const DepthChoice choice =
+      choose_depth(table, members, parameters, max_depth, narrower_subjects_.count() > 1);
   const bool is_wider = choice.table_depth < table.get_depth();
   if (is_wider && !candidates.empty()) return;
   view_.dense_depth = choice.dense_depth;
   if (choice.table_depth == table.get_depth()) return;
   spdlog::info("the sibling list now has depth {}", choice.table_depth);
   empty_buckets_.reset();
+  narrower_subjects_.reset();
   view_.set_table_depth(choice.table_depth);
   if (!is_wider) return;
   record_coverage<"discovery.table_widened">();

@@ -25,6 +25,7 @@ class Discovery {
   // Nominates the siblings that only `peer` has, and checks those that only this node has.
   void compare_tables(RecordPtr peer);
   void record_dense_depth(const NodeRecord& peer, const wire::NodeCondition& condition);
+  void record_subject_depth(int depth);
   // Nominates the siblings that a lookup from `seeds` alone finds, or without seeds one from a
   // bootstrap node. No peer may know those, as after a partition.
   Task<> merge_with(std::vector<RecordPtr> seeds);
@@ -60,7 +61,8 @@ class Discovery {
   SeedList& seeds_;
   uint64_t generation_ = 0;               // Changes when a running listing becomes insufficient.
   std::map<uint64_t, int> dense_depths_;  // Of the peers in buckets, by id prefix.
-  std::bitset<kMaxSectionDepth> empty_buckets_;  // As the latest lookups found them.
+  std::bitset<kMaxSectionDepth> empty_buckets_;            // As the latest lookups found them.
+  std::bitset<Monitor::kSubjectCount> narrower_subjects_;  // By their latest answers.
   dht::ExpiringSet checked_omissions_;
   bool is_comparing_ = false;
   Condition woken_;

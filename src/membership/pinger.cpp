@@ -69,6 +69,8 @@ Task<Result<RecordPtr>> Pinger::send_ping(RecordPtr record, PingOptions options,
               record->id.get_prefix(), dht::decode_depth(response.digest().depth())))) {
     on_table_mismatch(current);
   }
+  if (options.compares_tables && response.has_digest())
+    on_subject_depth(dht::decode_depth(response.digest().depth()));
   co_return current;
 }
 

@@ -32,6 +32,8 @@ class Pinger {
   std::function<void(const RecordPtr&, bool)> on_admission_status = [](auto&&...) {};
   // Is called with the id prefix of a node that asks to be probed.
   std::function<void(uint64_t)> on_probe_request = [](uint64_t) {};
+  // Is called with the depth of a subject's sibling list, or the own depth if that is greater.
+  std::function<void(int)> on_subject_depth = [](int) {};
   // Must succeed before a relayed node is admitted.
   std::function<Task<Result<>>(RecordPtr)> verify_subnet;
 

@@ -85,6 +85,7 @@ struct Router::Components {
   SnapshotWriter snapshot_writer;
   Reachability reachability = Reachability::kProbing;
   std::vector<RecordPtr> last_section_listing;
+  RecordPtr other_family_bootstrap_node;
 };
 
 void Router::Components::connect_table() {
@@ -130,6 +131,7 @@ void Router::Components::connect_table() {
     witness.record_verdict(*peer, condition.nat_verdict());
   };
   pinger.verify_subnet = std::bind_front(&SubnetCheck::verify_subnet, &subnet_check);
+  pinger.on_subject_depth = [this](int depth) { discovery.record_subject_depth(depth); };
   pinger.on_table_mismatch = [this](RecordPtr peer) { discovery.compare_tables(std::move(peer)); };
 }
 
@@ -179,8 +181,13 @@ void Router::Components::connect_mutual_admission() {
   // A node with only one address family can reach a bootstrap node by name, and yet not by its
   // record. No member that it cannot dial would ever call it.
   seeds.on_other_address_family = [this](RecordPtr bootstrap_node) {
-    view.undialable_peers.record_message(bootstrap_node->key, true);
-    admission.nominate_candidate(std::move(bootstrap_node), Admission::Source::kListing);
+    // Each visit goes to a random one, so the evidence of all is kept under one record.
+    RecordPtr& record = other_family_bootstrap_node;
+    if (!record || record->id == bootstrap_node->id || record->is_relayed() ||
+        !view.needs_dial(*record))
+      record = std::move(bootstrap_node);
+    view.undialable_peers.record_message(record->key, true);
+    admission.nominate_candidate(record, Admission::Source::kListing);
     update_outbound_state();
   };
 }

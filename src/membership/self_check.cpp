@@ -199,20 +199,9 @@ Task<RoundReport> SelfCheck::run_round() {
     report.remembered_verdict = result.remembered_verdict;
   }
   if (result.dialled_address) {
-    if (!result.is_proven && !accept_unproven_pass(result)) co_return report;
-    if (!co_await confirm_address(result)) co_return report;
-    const Endpoint dialled_endpoint{*result.dialled_address, endpoint.port};
-    report.outcome = wire::DIAL_OUTCOME_ANSWERED;
-    if (is_dialable_after(report)) {
-      if (const auto failure = co_await recheck_failed_witnesses(dialled_endpoint)) {
-        last_failure_ = *failure;
-        co_return RoundReport{.outcome = failure->failure};
-      }
-    }
-    if (result.has_skipped_attempt) on_partial_pass();
-    confirmed_endpoint_ = dialled_endpoint;
-    view_.self_check_pass_time = view_.get_time();
-  } else if (result.failure_count >= (state_.is_dialable() ? failure_limit : 1)) {
+    co_return co_await judge_pass(result, endpoint.port, report);
+  }
+  if (result.failure_count >= (state_.is_dialable() ? failure_limit : 1)) {
     // In a small network, a node that has not joined may get no more than a single report.
     last_failure_ = result;
     unproven_round_count_ = 0;
@@ -222,6 +211,24 @@ Task<RoundReport> SelfCheck::run_round() {
     report.has_few_reports = plan.is_full() && result.failure_count < failure_limit;
     if (!is_dialable_after(report)) add_failed_witnesses(result.failed_witnesses);
   }
+  co_return report;
+}
+
+Task<RoundReport> SelfCheck::judge_pass(const RoundResult& result, uint16_t port,
+                                        RoundReport report) {
+  if (!result.is_proven && !accept_unproven_pass(result)) co_return report;
+  if (!co_await confirm_address(result)) co_return report;
+  const Endpoint dialled_endpoint{*result.dialled_address, port};
+  report.outcome = wire::DIAL_OUTCOME_ANSWERED;
+  if (is_dialable_after(report)) {
+    if (const auto failure = co_await recheck_failed_witnesses(dialled_endpoint)) {
+      last_failure_ = *failure;
+      co_return RoundReport{.outcome = failure->failure};
+    }
+  }
+  if (result.has_skipped_attempt) on_partial_pass();
+  confirmed_endpoint_ = dialled_endpoint;
+  view_.self_check_pass_time = view_.get_time();
   co_return report;
 }
 

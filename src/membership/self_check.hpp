@@ -46,6 +46,8 @@ class SelfCheck {
  private:
   Task<> run_checks();
   Task<RoundReport> run_round();
+  // Completes the `report` of a round whose nonce has arrived.
+  Task<RoundReport> judge_pass(const RoundResult& result, uint16_t port, RoundReport report);
   Task<RoundPlan> prepare_plan();
   // Returns whether a joining node should still wait for an uncontacted witness.
   bool awaits_witness(const RoundPlan& plan) const;

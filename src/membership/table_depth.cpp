@@ -40,14 +40,16 @@ bool is_dense(AddressRange range, std::span<const RecordPtr> members,
 }  // namespace
 
 DepthChoice choose_depth(const dht::PeerTable& table, std::span<const RecordPtr> members,
-                         const NetworkParameters& parameters, int max_depth) {
+                         const NetworkParameters& parameters, int max_depth,
+                         bool follows_siblings) {
   // During a split, both halves keep the parent's table while a node has bands in it.
   const bool is_splitting = std::ranges::any_of(members, [&](const RecordPtr& member) {
     return get_section(*member).prefix_length < parameters.section_depth;
   });
   const int old_depth = table.get_depth();
   const auto has_enough_nodes = [&](AddressRange range) {
-    const size_t margin = range.prefix_length > old_depth ? kHysteresisCount : 0;
+    const size_t margin =
+        range.prefix_length > old_depth && !follows_siblings ? kHysteresisCount : 0;
     return is_dense(range, members, parameters, kMinSectionSize + margin);
   };
   // The table says nothing about a larger subtree than its own, so it widens one step at a time.

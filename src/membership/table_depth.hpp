@@ -17,8 +17,9 @@ struct DepthChoice {
 };
 
 // `members` are the nodes of the sibling range, this one included. `max_depth` is the index of the
-// first bucket whose subtree is known to be sparse, if that is below the network's depth.
+// first bucket whose subtree is known to be sparse, if that is below the network's depth. With
+// `follows_siblings`, the table splits as soon as it may, because theirs already have.
 DepthChoice choose_depth(const dht::PeerTable& table, std::span<const RecordPtr> members,
-                         const NetworkParameters& parameters, int max_depth);
+                         const NetworkParameters& parameters, int max_depth, bool follows_siblings);
 
 }  // namespace larkspur::membership

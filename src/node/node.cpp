@@ -58,6 +58,7 @@ NodeStatus Node::get_status() {
           .state_reason = is_reachable ? replication.state_reason
                                        : components_->router.get_reachability_reason(),
           .undialable_reason = components_->router.get_reachability_reason(),
+          .has_one_way_admission = !components_->router.check_mutual_admission(),
           .price = components_->replicator.get_price(),
           .usage = usage,
           .replication = replication,

@@ -24,7 +24,8 @@ struct ChunkServiceStatistics {
 struct NodeStatus {
   RecordPtr record;  // The node's id, endpoint, state and positions.
   std::string state_reason;
-  std::string undialable_reason;  // Empty if other nodes can dial this one.
+  std::string undialable_reason;       // Empty if other nodes can dial this one.
+  bool has_one_way_admission = false;  // See Membership::check_mutual_admission.
   Amount price;
   StoreUsage usage;
   ReplicationStatus replication;

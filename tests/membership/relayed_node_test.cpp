@@ -138,6 +138,17 @@ TEST_F(RelayedNodeTest, RouteFollowsThePortAsItClosesAndOpens) {
   }
 }
 
+TEST_F(RelayedNodeTest, ClosedPortIsInNoTableAfterOneMinute) {
+  start_network(24);
+  for (size_t index = 1; index < 9; ++index) {
+    const Member& member = network.members[index];
+    member.host.firewall = sim::Firewall::kDrop;
+    world.run_for(60s);
+    EXPECT_EQ(network.count_invalid_entries(), 0) << index;
+    EXPECT_TRUE(get_record(member)->is_relayed() || !get_record(member)->has_positions()) << index;
+  }
+}
+
 TEST_F(RelayedNodeTest, NodeBehindStatefulNatStaysRelayedAcrossARestart) {
   start_network(12);
   Member& member = network.start_new_member(sim::Firewall::kStatefulNat);

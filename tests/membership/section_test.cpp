@@ -66,6 +66,29 @@ TEST_F(SectionTest, SiblingTakesOverAShrunkSectionAndReturnsIt) {
   }
 }
 
+TEST_F(SectionTest, NodeThatAloneHasWidenedItsTableNarrowsItAgain) {
+  section_depth = 1;
+  start_network(100);
+  const Member& member = network.members.front();
+  std::vector<Member*> siblings;
+  for (Member& other : network.members) {
+    if (member.get_router().get_known_range().contains(other.identity.id.get_prefix()))
+      siblings.push_back(&other);
+  }
+  // That is enough to keep a table of its own, but not to get one.
+  for (; siblings.size() > 32; siblings.pop_back()) siblings.back()->running.reset();
+  world.run_for(2min);
+  ASSERT_TRUE(has_depth(1));
+  const Member& hidden = *siblings.back();
+  world.get_network().set_dial_filter([&](const sim::Host& source, const sim::Host& target) {
+    return &source == &member.host && &target == &hidden.host;
+  });
+  member.get_router().report_failure(hidden.identity.id);
+  ASSERT_TRUE(world.run_until([&] { return !has_depth(1); }, 2min));
+  world.get_network().set_dial_filter({});
+  EXPECT_TRUE(world.run_until([&] { return has_depth(1); }, 2min));
+}
+
 TEST_F(SectionTest, ASectionWithoutADialableNodeSharesItsSiblingsTable) {
   section_depth = 1;
   world.get_config().parameters.allows_relayed_nodes = true;

@@ -10,6 +10,7 @@ bool has_passed_self_check(const ReportedStatus& status) {
 }
 
 Finding check_reachability(const ReportedStatus& status) {
+  if (status.has_one_way_admission) return {"reachability", Verdict::kFailed, status.state_reason};
   if (is_reachable(status) && status.relay_count > 0) {
     return {"reachability", Verdict::kOk,
             fmt::format("other nodes reach this one through {} relays; "

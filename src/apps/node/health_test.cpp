@@ -39,6 +39,11 @@ TEST_F(HealthTest, ANodeThatCannotEarnFailsUnlessItIsCatchingUp) {
   EXPECT_THAT(list_problems(), ElementsAre("state failed", "ledger failed"));
 }
 
+TEST_F(HealthTest, ANodeWithOneWayAdmissionFails) {
+  status.has_one_way_admission = true;
+  EXPECT_THAT(list_problems(), ElementsAre("reachability failed"));
+}
+
 TEST_F(HealthTest, ReportsPacingFailedAuditsAndASuspension) {
   status.is_paced = true;
   status.earnings->failed_audit_count = 5;

@@ -22,6 +22,7 @@ struct ReportedStatus {
   std::string endpoint;
   std::string port_mapping;  // PortMapper's description.
   std::string earned_text;   // In the network's currency.
+  bool has_one_way_admission = false;
   bool has_disk_failed = false;
   bool is_leaving = false;
   bool is_safe_to_switch_off = false;

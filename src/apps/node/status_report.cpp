@@ -156,6 +156,7 @@ Json format_status(const NodeStatus& status, const ProcessStatus& process) {
       {"reachability", get_reachability_name(record)},
       {"relays", list_relay_endpoints(record)},
       {"undialable_reason", status.undialable_reason},
+      {"has_one_way_admission", status.has_one_way_admission},
       {"endpoint", record.endpoint.to_text()},
       {"positions", positions},
       {"port_mapping", process.port_mapping},

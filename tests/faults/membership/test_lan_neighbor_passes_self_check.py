@@ -6,6 +6,8 @@ become `relayed`. In the control the first machine cannot dial it either.
 
 import time
 
+import pytest
+
 from harness.fault_test import IS_CONTROL, assert_no_bug, log_message
 from harness.routed_network import RoutedNetwork
 
@@ -15,6 +17,7 @@ SAMPLE_INTERVAL_S = 10
 MAX_FALSE_DURATION_S = 180
 
 
+@pytest.mark.slow
 def test_lan_neighbor_passes_self_check(stack, directory):
     network = RoutedNetwork(stack, directory)
     outsiders = [network.add_node() for _ in range(DIALABLE_NODE_COUNT - 1)]

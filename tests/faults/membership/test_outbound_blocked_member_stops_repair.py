@@ -6,6 +6,8 @@ stays open. Then the six other holders of one of its chunks die.
 
 import time
 
+import pytest
+
 from harness.fault_test import IS_CONTROL, assert_no_bug, log_message
 from harness.placement import rank_nodes
 from harness.routed_network import RoutedNetwork
@@ -13,6 +15,7 @@ from harness.routed_network import RoutedNetwork
 REPAIR_TIMEOUT_S = 660
 
 
+@pytest.mark.slow
 def test_outbound_blocked_member_stops_repair(stack, directory):
     network = RoutedNetwork(stack, directory)
     for _ in range(16):

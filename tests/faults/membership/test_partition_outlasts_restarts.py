@@ -6,6 +6,8 @@ each node restarts in turn (the control omits that), and the partition ends.
 
 import time
 
+import pytest
+
 from harness.fault_test import IS_CONTROL, BrokenPromiseError, log_message
 from harness.programs import wait_until
 from harness.routed_network import RoutedNetwork
@@ -13,6 +15,7 @@ from harness.routed_network import RoutedNetwork
 HEALING_TIMEOUT_S = 360
 
 
+@pytest.mark.slow
 def test_partition_outlasts_restarts(stack, directory):
     network = RoutedNetwork(stack, directory)
     for _ in range(11):

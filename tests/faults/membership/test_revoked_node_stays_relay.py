@@ -6,12 +6,15 @@ The control, three other nodes are revoked.
 
 import time
 
+import pytest
+
 from harness.fault_test import IS_CONTROL, assert_no_bug, log_message
 from harness.routed_network import RoutedNetwork
 
 REPLACEMENT_TIMEOUT_S = 240
 
 
+@pytest.mark.slow
 def test_revoked_node_stays_relay(stack, directory):
     network = RoutedNetwork(stack, directory, [f"11.{index}.0.2:7400" for index in (1, 2, 3, 4)])
     dialable = [network.add_node(positions=1) for _ in range(12)]

@@ -6,10 +6,13 @@ The control leaves the CPU starvation out.
 
 import time
 
+import pytest
+
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.firewalled_cluster import FirewalledCluster
 
 
+@pytest.mark.slow
 def test_starved_then_stopped_node_stays(directory):
     cluster = FirewalledCluster(directory)
     *survivors, victim = [cluster.add_node() for _ in range(10)]
