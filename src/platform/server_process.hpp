@@ -39,7 +39,8 @@ SystemResult<ProcessId> start_daemon(const CommandLine& command_line,
 // the process have exited and closed their files.
 std::optional<std::string> get_start_time(ProcessId id);
 void send_signal(ProcessId id, int signal_number);
-// Returns whether the thread has a pending signal that asks it to end, or cannot be examined.
+// Returns whether the thread has a pending signal that asks it to end. Returns false if /proc does
+// not show `thread_id`, as for a thread outside this PID namespace.
 bool is_termination_pending(ProcessId thread_id);
 bool is_signal_ignored(int signal_number);
 

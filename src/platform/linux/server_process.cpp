@@ -85,7 +85,7 @@ void send_signal(ProcessId id, int signal_number) { kill(id, signal_number); }
 
 bool is_termination_pending(ProcessId thread_id) {
   const auto file = open_file("/proc/" + std::to_string(thread_id) + "/status", FileAccess::kRead);
-  if (!file) return true;
+  if (!file) return false;
   uint64_t pending_mask = 0;
   std::istringstream stream(read_from_start(*file));
   for (std::string line; std::getline(stream, line);) {
