@@ -77,6 +77,94 @@ std::set<std::filesystem::path> read_fstab_targets() {
   return targets;
 }
 
+// Returns the lower and upper directories of the overlay that has `file`.
+std::vector<std::string> list_overlay_layers(const FileHandle& file) {
+  // The st_dev of a file on an overlay need not be that of the mount.
+  std::ifstream information("/proc/self/fdinfo/" + std::to_string(get_descriptor(file)));
+  std::string mount_id;
+  while (information >> mount_id && mount_id != "mnt_id:") continue;
+  information >> mount_id;
+  std::vector<std::string> layers;
+  std::ifstream mounts("/proc/self/mountinfo");
+  for (std::string line; std::getline(mounts, line);) {
+    if (!line.starts_with(mount_id + " ")) continue;
+    std::istringstream options(line.substr(line.rfind(' ') + 1));
+    for (std::string option; std::getline(options, option, ',');) {
+      if (!option.starts_with("lowerdir") && !option.starts_with("upperdir")) continue;
+      std::istringstream values(option.substr(option.find('=') + 1));
+      for (std::string value; std::getline(values, value, ':');) {
+        if (value.starts_with('/')) layers.push_back(unescape_mount_field(value));
+      }
+    }
+  }
+  return layers;
+}
+
+// Descends through overlays, FUSE drivers, partitions, mapped devices and loop devices.
+struct CacheSearch {
+  SystemResult<> visit_file(const FileHandle& file);
+  // Skips a `path` that this process cannot see, such as a layer of its container's root.
+  SystemResult<> visit_path(const std::filesystem::path& path);
+  SystemResult<> visit_device(const std::filesystem::path& sysfs_path);
+
+  std::vector<std::filesystem::path> paths;
+  std::set<uint64_t> visited_ids;
+};
+
+SystemResult<> CacheSearch::visit_file(const FileHandle& file) {
+  const SystemResult<FileStatus> status = get_status(file);
+  if (!status) return std::unexpected(status.error());
+  if (!visited_ids.insert(status->file_system_id).second) return {};
+  struct statfs file_system{};
+  if (fstatfs(get_descriptor(file), &file_system) != 0) return get_last_error();
+  if (has_type(file_system,
+               {NFS_SUPER_MAGIC, CIFS_SUPER_MAGIC, SMB2_SUPER_MAGIC, V9FS_MAGIC, CEPH_SUPER_MAGIC,
+                AFS_FS_MAGIC, AFS_SUPER_MAGIC, kLustreMagic, kVirtualBoxShareMagic, kZfsMagic})) {
+    return make_failure(std::errc::not_supported);
+  }
+  if (has_type(file_system, {OVERLAYFS_SUPER_MAGIC})) {
+    for (const std::string& path : list_overlay_layers(file)) {
+      if (const auto result = visit_path(path); !result) return result;
+    }
+    return {};
+  }
+  uint64_t device_id = status->file_system_id;
+  if (has_type(file_system, {FUSE_SUPER_MAGIC})) {
+    const std::filesystem::path source = find_mount_source(status->file_system_id);
+    struct stat device{};
+    const bool exists = source.is_absolute() && stat(source.c_str(), &device) == 0;
+    // The source of other drivers is a server, a directory or the character device /dev/fuse.
+    if (!exists || (!S_ISBLK(device.st_mode) && !S_ISREG(device.st_mode))) {
+      return make_failure(std::errc::not_supported);
+    }
+    paths.push_back(source);
+    if (S_ISREG(device.st_mode)) return visit_path(source);
+    device_id = device.st_rdev;
+  }
+  return visit_device("/sys/dev/block/" + format_device_id(device_id));
+}
+
+SystemResult<> CacheSearch::visit_path(const std::filesystem::path& path) {
+  const auto file = open_at(AT_FDCWD, path.c_str(), O_PATH);
+  return file ? visit_file(*file) : SystemResult<>();
+}
+
+SystemResult<> CacheSearch::visit_device(const std::filesystem::path& sysfs_path) {
+  if (access((sysfs_path / "partition").c_str(), F_OK) == 0) return visit_device(sysfs_path / "..");
+  std::ifstream loop_file(sysfs_path / "loop/backing_file");
+  if (std::string image; std::getline(loop_file, image)) {
+    if (access(image.c_str(), R_OK) != 0) return make_failure(std::errc::not_supported);
+    paths.emplace_back(image);
+    return visit_path(image);
+  }
+  std::error_code error;
+  for (std::filesystem::directory_iterator item(sysfs_path / "slaves", error);
+       !error && item != end(item); item.increment(error)) {
+    if (const auto result = visit_device(item->path()); !result) return result;
+  }
+  return {};
+}
+
 }  // namespace
 
 SystemResult<> disable_caching(const FileHandle& file) {
@@ -113,34 +201,9 @@ SystemResult<> evict_cached_pages(const FileHandle& file, uint64_t offset, uint6
 }
 
 SystemResult<std::vector<std::filesystem::path>> list_cached_devices(const FileHandle& file) {
-  const SystemResult<FileStatus> status = get_status(file);
-  if (!status) return std::unexpected(status.error());
-  struct statfs file_system{};
-  if (fstatfs(get_descriptor(file), &file_system) != 0) return get_last_error();
-  if (has_type(file_system,
-               {NFS_SUPER_MAGIC, CIFS_SUPER_MAGIC, SMB2_SUPER_MAGIC, V9FS_MAGIC, CEPH_SUPER_MAGIC,
-                AFS_FS_MAGIC, AFS_SUPER_MAGIC, kLustreMagic, kVirtualBoxShareMagic, kZfsMagic})) {
-    return make_failure(std::errc::not_supported);
-  }
-  std::vector<std::filesystem::path> paths;
-  uint64_t device_id = status->file_system_id;
-  if (has_type(file_system, {FUSE_SUPER_MAGIC})) {
-    const std::filesystem::path source = find_mount_source(status->file_system_id);
-    struct stat device{};
-    const bool exists = source.is_absolute() && stat(source.c_str(), &device) == 0;
-    // The source of other drivers is a server, a directory or the character device /dev/fuse.
-    if (!exists || (!S_ISBLK(device.st_mode) && !S_ISREG(device.st_mode))) {
-      return make_failure(std::errc::not_supported);
-    }
-    paths.push_back(source);
-    device_id = device.st_rdev;
-  }
-  std::ifstream loop_file("/sys/dev/block/" + format_device_id(device_id) + "/loop/backing_file");
-  if (std::string image; std::getline(loop_file, image)) {
-    if (access(image.c_str(), R_OK) != 0) return make_failure(std::errc::not_supported);
-    paths.emplace_back(image);
-  }
-  return paths;
+  CacheSearch search;
+  if (const auto result = search.visit_file(file); !result) return std::unexpected(result.error());
+  return std::move(search.paths);
 }
 
 int rename_exclusively(int old_directory, const char* old_name, int new_directory,
