@@ -87,6 +87,16 @@ TEST_F(GraftTest, RecognizesCardThatIsPackedDifferently) {
   EXPECT_EQ(add_card(project, "", save_card("B"))->path, "B (2)");
 }
 
+TEST_F(GraftTest, AddsCardWhoseEarlierPackIsLost) {
+  for (const char* path : {"A/clip", "B/clip"}) create_file(path, 400'000);
+  const Link project = write_source(source).value();
+  const Slice piece = open_entry(project, "B/clip")->spans.front().slice;
+  ASSERT_NE(piece.chunk.address, project.record.chunk.address);
+  remove_redundancy(piece);
+  network.chunks.erase(piece.chunk.address);
+  EXPECT_EQ(add_card(project, "", save_card("B"))->path, "B (2)");
+}
+
 TEST_F(GraftTest, ChunkIsRebuiltFromAnyOfItsStripes) {
   create_file("A/1.mov", 3 * kMiB);
   const Link first = add_card({}, "", save_card("A"))->link;

@@ -3,32 +3,53 @@
 namespace larkspur {
 namespace {
 
-// Keys derive from the content, whereas a block's address also depends on the root's name and time.
-bool has_same_keys(const Entry& left, const Entry& right) {
-  const auto get_key = [](const Span& span) { return span.slice.key; };
-  return std::ranges::equal(left.spans, right.spans, {}, get_key, get_key);
+// Equal keys would prove equal content, but not that the chunks of both entries exist.
+bool has_same_slices(const Entry& left, const Entry& right) {
+  return std::ranges::equal(left.spans, right.spans, {}, &Span::slice, &Span::slice);
 }
 
-// Returns the keys of the full pieces of `file`, which identify them, and then its tail.
-Task<Result<std::string>> summarize_file(ArchiveReader& reader, const Entry& file) {
-  std::string summary;
-  for (LeafCursor pieces(reader, file);;) {
-    CO_ASSIGN_OR_RETURN(const auto leaf, co_await pieces.read_next());
-    if (!leaf) co_return summary;
-    const Slice& piece = leaf->span.slice;
-    if (piece.length == kPieceSize) {
-      summary += piece.key.get_view();
-    } else {
-      CO_ASSIGN_OR_RETURN(const Payload bytes, co_await reader.read_piece(piece));
-      summary += bytes.get_bytes();
-    }
+Task<Result<std::vector<Slice>>> list_pieces(ArchiveReader& reader, const Entry& file) {
+  std::vector<Slice> pieces;
+  for (LeafCursor cursor(reader, file);;) {
+    CO_ASSIGN_OR_RETURN(const auto leaf, co_await cursor.read_next());
+    if (!leaf) co_return pieces;
+    pieces.push_back(leaf->span.slice);
   }
+}
+
+Task<Result<std::string>> read_tail(ArchiveReader& reader, std::span<const Slice> pieces) {
+  std::string tail;
+  for (const Slice& piece : pieces) {
+    CO_ASSIGN_OR_RETURN(const Payload bytes, co_await reader.read_piece(piece));
+    tail += bytes.get_bytes();
+  }
+  co_return tail;
+}
+
+// Requires equal sizes. A key identifies a full piece, whereas a tail may be split anywhere.
+Task<Result<bool>> has_same_bytes(ArchiveReader& reader, const Entry& left, const Entry& right) {
+  CO_ASSIGN_OR_RETURN(const auto left_pieces, co_await list_pieces(reader, left));
+  CO_ASSIGN_OR_RETURN(const auto right_pieces, co_await list_pieces(reader, right));
+  size_t index = 0;
+  for (; index < std::min(left_pieces.size(), right_pieces.size()); ++index) {
+    const Slice& piece = left_pieces[index];
+    if (piece.key != right_pieces[index].key) {
+      if (piece.length == kPieceSize) co_return false;
+      break;
+    }
+    if (piece != right_pieces[index]) CO_RETURN_IF_ERROR(co_await reader.read_piece(piece));
+  }
+  CO_ASSIGN_OR_RETURN(const std::string left_tail,
+                      co_await read_tail(reader, std::span(left_pieces).subspan(index)));
+  CO_ASSIGN_OR_RETURN(const std::string right_tail,
+                      co_await read_tail(reader, std::span(right_pieces).subspan(index)));
+  co_return left_tail == right_tail;
 }
 
 }  // namespace
 
 Task<Result<bool>> has_same_content(ArchiveReader& reader, Entry left, Entry right) {
-  if (left.metadata.type == right.metadata.type && has_same_keys(left, right)) co_return true;
+  if (left.metadata.type == right.metadata.type && has_same_slices(left, right)) co_return true;
   TreeCursor left_cursor(reader, std::move(left));
   TreeCursor right_cursor(reader, std::move(right));
   while (true) {
@@ -42,10 +63,9 @@ Task<Result<bool>> has_same_content(ArchiveReader& reader, Entry left, Entry rig
         (left_item->depth > 0 && first.metadata != second.metadata)) {
       co_return false;
     }
-    if (first.metadata.type != EntryType::kFile || has_same_keys(first, second)) continue;
-    CO_ASSIGN_OR_RETURN(const std::string first_summary, co_await summarize_file(reader, first));
-    CO_ASSIGN_OR_RETURN(const std::string second_summary, co_await summarize_file(reader, second));
-    if (first_summary != second_summary) co_return false;
+    if (first.metadata.type != EntryType::kFile || has_same_slices(first, second)) continue;
+    CO_ASSIGN_OR_RETURN(const bool is_same, co_await has_same_bytes(reader, first, second));
+    if (!is_same) co_return false;
   }
 }
 

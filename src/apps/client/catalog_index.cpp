@@ -121,6 +121,8 @@ Result<> CatalogIndex::add_records(std::map<ChunkAddress, std::string> records) 
 
 void CatalogIndex::add_entry(const ChunkAddress& address, wire::CatalogEntry entry) {
   last_revision_ = std::max(last_revision_, entry.revision());
+  wire::CatalogEntry& first_entry = first_entries_.try_emplace(entry.link(), entry).first->second;
+  if (entry.revision() < first_entry.revision()) first_entry = entry;
   if (!entry.replaced_link().empty()) {
     auto& successor = successors_[entry.replaced_link()];
     successor = std::max(successor, {entry.revision(), entry.link()});

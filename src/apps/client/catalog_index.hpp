@@ -44,6 +44,10 @@ class CatalogIndex {
 
   // Returns the oldest upload first.
   std::vector<wire::CatalogEntry> list_uploads(UploadState state = UploadState::kListed) const;
+  // Returns the earliest entry of each link, with its `replaced_link` and its name at that time.
+  const std::map<std::string, wire::CatalogEntry>& get_first_entries() const {
+    return first_entries_;
+  }
   // Returns the upload that has exactly `link`, in any state.
   std::optional<wire::CatalogEntry> find_entry(const std::string& link) const;
   // Returns the listed upload that has `link` or has replaced it.
@@ -72,7 +76,8 @@ class CatalogIndex {
   std::map<int64_t, Amount> counted_charges_;
   std::set<ChunkAddress> decrypted_addresses_;
   std::map<ChunkAddress, std::string> undecrypted_records_;
-  std::map<std::string, Item> items_;  // By link.
+  std::map<std::string, Item> items_;                        // By link.
+  std::map<std::string, wire::CatalogEntry> first_entries_;  // By link.
   // By replaced link: the revision and the link of the replacement.
   std::map<std::string, std::pair<uint64_t, std::string>> successors_;
   uint64_t last_revision_ = 0;

@@ -35,27 +35,55 @@ class RootKeepingSink final : public ChunkSink {
 // Returns the entries whose links have `size` bytes more than those that they replaced.
 std::vector<wire::CatalogEntry> list_additions(const CatalogIndex& index, uint64_t size) {
   std::vector<wire::CatalogEntry> additions;
-  for (const UploadState state : {UploadState::kReplaced, UploadState::kListed}) {
-    for (const wire::CatalogEntry& entry : index.list_uploads(state)) {
-      const auto replaced = index.find_entry(entry.replaced_link());
-      if (entry.size() == (replaced ? replaced->size() : 0) + size) additions.push_back(entry);
-    }
+  for (const auto& [link, entry] : index.get_first_entries()) {
+    const auto replaced = index.find_entry(entry.replaced_link());
+    if (entry.size() == (replaced ? replaced->size() : 0) + size) additions.push_back(entry);
   }
   return additions;
 }
 
-Task<Result<bool>> restore_addition(Session& session, const wire::CatalogEntry& addition,
-                                    std::string directory_path, Entry root) {
+// Returns the times that `addition` may have given its root, so that its link differs from those of
+// earlier projects with the same content.
+std::set<int64_t> list_root_times(const CatalogIndex& index, const wire::CatalogEntry& addition) {
+  const auto find_current_link = [&](const std::string& link) {
+    return index.find_link(link).value_or(wire::CatalogEntry()).link();
+  };
+  std::multiset<std::string> project_links;
+  for (const auto& [link, entry] : index.get_first_entries()) {
+    if (entry.revision() < addition.revision() && entry.size() == addition.size()) {
+      project_links.insert(find_current_link(link));
+    }
+  }
+  std::set<int64_t> times;
+  for (const auto& [link, entry] : index.get_first_entries()) {
+    if (entry.revision() >= addition.revision() || !project_links.contains(find_current_link(link)))
+      continue;
+    for (int64_t offset = 0; offset < std::ssize(project_links); ++offset) {
+      times.insert(entry.unix_time_s() + offset);
+    }
+  }
+  return times;
+}
+
+Task<Result<bool>> restore_addition(Session& session, const CatalogIndex& index,
+                                    const wire::CatalogEntry& addition, std::string directory_path,
+                                    Entry root) {
   CO_ASSIGN_OR_RETURN(const Link link, Link::from_text(addition.link()));
   std::optional<Link> replaced_link;
   if (!addition.replaced_link().empty()) {
     CO_ASSIGN_OR_RETURN(replaced_link, Link::from_text(addition.replaced_link()));
   }
-  CO_ASSIGN_OR_RETURN(const GraftPoint point,
+  CO_ASSIGN_OR_RETURN(GraftPoint point,
                       co_await GraftPoint::open(session.get_reader(), replaced_link,
                                                 addition.name(), std::move(directory_path)));
-  co_return co_await point.restore_addition(session.get_secret().derive_archive_key(),
-                                            std::move(root), link);
+  const CipherKey key = session.get_secret().derive_archive_key();
+  CO_ASSIGN_OR_RETURN(bool is_restored, co_await point.restore_addition(key, root, link));
+  for (const int64_t time_s : list_root_times(index, addition)) {
+    if (is_restored) break;
+    point.set_root_time({time_s});
+    CO_ASSIGN_OR_RETURN(is_restored, co_await point.restore_addition(key, root, link));
+  }
+  co_return is_restored;
 }
 
 }  // namespace
@@ -78,7 +106,8 @@ Task<Result<>> replay_addition(Session& session, const CatalogIndex& index, cons
   const std::string directory_path =
       project_path.substr(std::min(project_path.find('/'), project_path.size()));
   for (const wire::CatalogEntry& addition : additions) {
-    const Result<bool> result = co_await restore_addition(session, addition, directory_path, root);
+    const Result<bool> result =
+        co_await restore_addition(session, index, addition, directory_path, root);
     // The addition of another source may have a lost predecessor, or a file at this path.
     if (result || is_missing_chunk(result.error().code) ||
         result.error().code == ErrorCode::kAlreadyExists)
