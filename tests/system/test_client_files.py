@@ -10,8 +10,9 @@ from pathlib import Path
 
 import pytest
 
-from harness.devnet import Client
+from harness.devnet import Client, run_devnet
 from harness.footage import MIB, describe_tree, write_card, write_random_file
+from harness.formats import corrupt_all_copies
 from harness.programs import build_command, run_json_command, wait_until
 
 
@@ -144,9 +145,20 @@ def test_get_never_overwrites(client, card, tmp_path):
     assert (tmp_path / "edit").read_text() == "the only copy"
 
 
-def test_killed_get_resumes(client, tmp_path):
+@pytest.fixture
+def private_devnet(tmp_path):
+    with run_devnet(tmp_path / "network", 3, group_size=3, standby_count=0) as network:
+        yield network
+
+
+def test_killed_get_resumes(private_devnet, tmp_path):
+    client = private_devnet.client
+
+    def list_addresses(link):
+        return {chunk["address"] for chunk in client.run_command("receipts", link)["chunks"]}
+
     source = write_random_file(tmp_path / "clip", 24 * MIB)
-    link = client.run_command("put", source)["link"]
+    link = client.run_command("put", source, "--verify")["link"]
     output = tmp_path / "output" / "clip"
     process = client.start_command("get", link, output, "--bwlimit", "4M")
     wait_until(
@@ -157,7 +169,20 @@ def test_killed_get_resumes(client, tmp_path):
     process.kill()
     process.communicate()
     assert not output.exists()
-    assert client.run_command("get", link, output)["received_bytes"] < 22 * MIB
+
+    # The pieces that were written become unavailable, and one parity chunk cannot replace them.
+    (partial_path,) = output.parent.iterdir()
+    content, partial = source.read_bytes(), partial_path.read_bytes()
+    ranges = [slice(offset, offset + MIB) for offset in range(0, len(content), MIB)]
+    pieces = [content[item] for item in ranges if partial[item] == content[item]]
+    (tmp_path / "pieces").write_bytes(b"".join(pieces))
+    pieces_link = client.run_command("put", tmp_path / "pieces", "--verify")["link"]
+    addresses = list_addresses(link) & list_addresses(pieces_link)
+    assert len(addresses) == len(pieces) >= 2
+    corrupt_all_copies(private_devnet.directory, list(map(bytes.fromhex, addresses)))
+    assert client.try_command("get", link, tmp_path / "new", "--retry-for", 0).exit_status == 75
+
+    client.run_command("get", link, output)
     assert describe_tree(output) == describe_tree(source)
     assert list(output.parent.iterdir()) == [output]
 
