@@ -7,6 +7,7 @@
 
 #include "archive/path_patterns.hpp"
 #include "core/hash.hpp"
+#include "core/scope_exit.hpp"
 #include "core/unicode.hpp"
 #include "core/utf8.hpp"
 
@@ -26,11 +27,14 @@ bool is_device_name(std::string_view name) {
                              [&](const char* pattern) { return matches_glob(pattern, folded); });
 }
 
-bool is_forbidden_on_windows(std::string_view name, size_t index) {
+bool is_forbidden_byte(std::string_view name, size_t index, platform::NameRules rules) {
+  if (rules == platform::NameRules::kUnicode) return false;
   const char byte = name[index];
-  return static_cast<unsigned char>(byte) < ' ' || std::string_view(R"("*:<>?\|)").contains(byte) ||
-         (index + 1 == name.size() && (byte == '.' || byte == ' ')) ||
-         (index == 0 && is_device_name(name));
+  if (static_cast<unsigned char>(byte) < ' ' || std::string_view(R"("*:<>?\|)").contains(byte))
+    return true;
+  return rules == platform::NameRules::kWindows &&
+         ((index + 1 == name.size() && (byte == '.' || byte == ' ')) ||
+          (index == 0 && is_device_name(name)));
 }
 
 bool is_continuation_byte(char byte) { return (byte & 0xc0) == 0x80; }
@@ -58,6 +62,23 @@ Result<bool> accepts_name(const File& directory, std::string_view suffix) {
   return make_file_error(result.error(), "create an entry in", directory.get_path());
 }
 
+// Returns whether a final dot, a final space and a device name are stored unchanged. A driver may
+// alter them without an error, which only a listing shows.
+Result<bool> preserves_reserved_names(const File& directory) {
+  const std::filesystem::path path = directory.get_path() / fmt::format("{}probe", kPartialPrefix);
+  RETURN_IF_ERROR(ensure_directory(path, 0700));
+  const ScopeExit remove_probe([&] { std::ignore = platform::remove_tree(path); });
+  ASSIGN_OR_RETURN(const File probe, File::open(path, FileAccess::kDirectory));
+  const std::array<std::string, 3> expected_names = {"AUX", "dot.", "space "};
+  for (const std::string& name : expected_names) {
+    if (!platform::create_child_directory(probe.get_handle(), name, 0700)) return false;
+  }
+  ASSIGN_OR_RETURN(auto names,
+                   describe_failure(platform::list_names(probe.get_handle()), "list", path));
+  std::ranges::sort(names);
+  return std::ranges::includes(names, expected_names);
+}
+
 }  // namespace
 
 std::string get_output_name(std::string_view name, platform::NameRules rules) {
@@ -67,8 +88,7 @@ std::string get_output_name(std::string_view name, platform::NameRules rules) {
   std::string output_name;
   for (size_t index = 0; index < name.size(); ++index) {
     const auto byte = static_cast<unsigned char>(name[index]);
-    const bool is_escaped = (!is_text && byte >= 0x80) || (rules == platform::NameRules::kWindows &&
-                                                           is_forbidden_on_windows(name, index));
+    const bool is_escaped = (!is_text && byte >= 0x80) || is_forbidden_byte(name, index, rules);
     output_name += is_escaped ? fmt::format("%{:02X}", byte) : std::string(1, name[index]);
   }
   return output_name;
@@ -93,7 +113,10 @@ Result<NameLimits> probe_name_limits(const File& directory) {
   RETURN_IF_ERROR(accepts_name(directory, ""));
   if (limits.rules != NameRules::kWindows) {
     ASSIGN_OR_RETURN(const bool is_accepted, accepts_name(directory, "?"));
-    if (!is_accepted) limits.rules = NameRules::kWindows;
+    if (!is_accepted) {
+      ASSIGN_OR_RETURN(const bool is_preserved, preserves_reserved_names(directory));
+      limits.rules = is_preserved ? NameRules::kWindowsCharacters : NameRules::kWindows;
+    }
   }
   if (limits.rules == NameRules::kAnyBytes) {
     ASSIGN_OR_RETURN(const bool is_accepted, accepts_name(directory, "\xe9-"));

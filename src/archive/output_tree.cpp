@@ -1,5 +1,7 @@
 #include "archive/output_tree.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <ranges>
 
@@ -351,10 +353,33 @@ Result<OutputTree::Listing> OutputTree::enter_existing_directory(const std::stri
   return listing;
 }
 
+Result<std::string> OutputTree::convert_link_target(const File& directory, const std::string& path,
+                                                    const std::string& target) const {
+  // Names outside the tree are unchanged.
+  if (path.empty() || target.starts_with('/')) return target;
+  auto depth = std::ranges::count(path, '/');
+  std::vector<std::string> names;
+  for (const auto component : std::views::split(target, '/')) {
+    std::string& name = names.emplace_back(component.begin(), component.end());
+    if (name == "..") {
+      if (--depth < 0) return target;
+    } else if (!name.empty() && name != ".") {
+      ++depth;
+      ASSIGN_OR_RETURN(name, choose_name(directory, name));
+    }
+  }
+  return fmt::to_string(fmt::join(names, "/"));
+}
+
 Result<> OutputTree::create_symbolic_link(const std::string& path, const Metadata& metadata,
                                           bool is_listed) {
   ASSIGN_OR_RETURN(const Location location, locate_path(path));
-  return metadata_writer_.create_symbolic_link(location.directory, location.name, metadata,
+  Metadata stored = metadata;
+  if (!is_listed || platform::read_symbolic_link(location.get_path()) != metadata.link_target) {
+    ASSIGN_OR_RETURN(stored.link_target,
+                     convert_link_target(location.directory, path, metadata.link_target));
+  }
+  return metadata_writer_.create_symbolic_link(location.directory, location.name, stored,
                                                is_listed);
 }
 
@@ -369,14 +394,6 @@ Result<> OutputTree::sync_all() {
   const File& base = staging_.base;
   if (!traits_.can_sync_at_once) return sync_file(base);
   return describe_failure(platform::sync_file_system(base.get_handle()), "sync", base.get_path());
-}
-
-Result<> OutputTree::remove_staging() {
-  // NFS, FUSE and Windows keep a removed file in its directory while it is open. No content was
-  // written through this handle.
-  std::ignore = staging_.lock.close();
-  const fs::path path = staging_.base.get_path() / staging_.name;
-  return remove_path(path);
 }
 
 }  // namespace larkspur

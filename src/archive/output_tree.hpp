@@ -104,8 +104,9 @@ class OutputTree {
   // Makes the finished partial files durable, and the entries of finished directories.
   Result<> sync_all();
   Result<> check_lock() const { return staging_.check_lock(); }
-  // Removes the marks of an unfinished restore. No other call may run meanwhile.
-  Result<> remove_staging();
+  // Removes the marks of this restore, and returns false if those of another remain. No other call
+  // may run meanwhile.
+  Result<bool> remove_staging() { return staging_.release_ownership(); }
   std::vector<std::string> list_warnings() { return metadata_writer_.list_warnings(); }
 
  private:
@@ -120,6 +121,9 @@ class OutputTree {
   Result<Location> locate_path(const std::string& path) const;
   Result<File> open_published(const std::string& path, FileAccess access) const;
   Result<std::string> choose_name(const File& directory, std::string_view manifest_name) const;
+  // Returns the `target` of the link at `path` in `directory` with the names that are stored.
+  Result<std::string> convert_link_target(const File& directory, const std::string& path,
+                                          const std::string& target) const;
   Result<Location> locate_partial(const Target& target) const;
   Result<File> open_partial(const Target& target, FileAccess access) const;
   Result<> examine_published(Target& target) const;

@@ -333,7 +333,13 @@ class Restorer {
 
   Task<Result<>> remove_staging() {
     options_.on_commit();
-    return call_output(&OutputTree::remove_staging);
+    CO_ASSIGN_OR_RETURN(const bool is_removed, co_await call_output(&OutputTree::remove_staging));
+    if (!is_removed) {
+      summary_.warnings.push_back(fmt::format(
+          "another `get` to this directory is unfinished; repeat it, or delete '{}' to abandon it",
+          kStagingDirectoryName));
+    }
+    co_return {};
   }
 
   EventLoop& loop_;

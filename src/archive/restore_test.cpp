@@ -316,6 +316,38 @@ TEST_F(RestoreTest, OnlyTheSameArgumentResumesUnderAnotherLink) {
   EXPECT_EQ(describe_tree(output), describe_tree(source));
 }
 
+TEST_F(RestoreTest, OtherLinkLeavesUnfinishedRestoreResumable) {
+  create_file("A/clip", 9 * kMiB);
+  create_file("B/sound", 10);
+  const Link link = write_source(source / "A").value();
+  const Link other_link = write_source(source / "B").value();
+  auto chunk = remove_piece(link, "clip", 4);
+  ASSERT_EQ(restore(link).value().count, 1);
+  network.chunks.insert(std::move(chunk));
+  EXPECT_EQ(get_outcome(restore(other_link)), "already_exists");
+  EXPECT_EQ(restore(other_link, {.is_update = true}).value().count, 0);
+  EXPECT_EQ(restored.warnings.size(), 1);
+  EXPECT_EQ(get_outcome(restore(other_link)), "already_exists");
+  network.fetch_count = 0;
+  EXPECT_EQ(restore(link).value().count, 0);
+  EXPECT_EQ(network.fetch_count, 2);
+  EXPECT_FALSE(fs::exists(output / ".larkspur-partial-tree"));
+}
+
+TEST_F(RestoreTest, SymbolicLinkFollowsRenamedTarget) {
+  const std::string target = "../.larkspur-partial-tree/clip";
+  create_file(".larkspur-partial-tree/clip", 10);
+  fs::create_directory(source / "selects");
+  fs::create_symlink(target, source / "selects/internal");
+  fs::create_symlink(target, source / "external");
+  const Link link = write_source(source).value();
+  for (const bool is_update : {false, true}) {
+    EXPECT_EQ(restore(link, {.is_update = is_update}).value().count, 0);
+    EXPECT_TRUE(fs::is_regular_file(output / "selects/internal"));
+    EXPECT_EQ(fs::read_symlink(output / "external"), target);
+  }
+}
+
 TEST_F(RestoreTest, UnfinishedLastStepResumesAndProtectsDirectories) {
   create_file("clips/a", 10);
   for (const fs::path& path : {source, source / "clips"}) fs::permissions(path, fs::perms{0555});

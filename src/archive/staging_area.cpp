@@ -14,6 +14,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kHexadecimalDigits = "0123456789abcdef";
+constexpr std::string_view kOwnerPrefix = "owner-";
 
 std::string compute_short_hash(std::string_view first, std::string_view second) {
   return compute_sha256({first, second}).to_hex().substr(0, 32);
@@ -26,11 +27,14 @@ std::string compute_content_hash(std::string_view path, const Entry& file) {
   return compute_short_hash(compute_short_hash(keys, ""), path);
 }
 
+Result<std::vector<std::string>> list_directory(const fs::path& path) {
+  ASSIGN_OR_RETURN(const File directory, File::open(path, FileAccess::kDirectory));
+  return describe_failure(platform::list_names(directory.get_handle()), "list", path);
+}
+
 // The root of a new drive is not literally empty.
 bool is_unused_directory(const fs::path& path) {
-  const auto directory = platform::open_file(path, FileAccess::kDirectory);
-  if (!directory) return false;
-  const auto names = platform::list_names(*directory);
+  const auto names = list_directory(path);
   return names && std::ranges::all_of(*names, [](const std::string& name) {
            return is_system_name(name) || name == kStagingDirectoryName;
          });
@@ -83,9 +87,8 @@ bool has_marker(const fs::path& base_path, std::string_view kind, std::string_vi
       .has_value();
 }
 
-Result<> add_marker(const File& base, std::string_view kind, std::string_view value) {
-  ASSIGN_OR_RETURN(File marker,
-                   open_child(base, format_marker_name(kind, value), FileAccess::kCreate));
+Result<> add_marker(const File& base, const std::string& name) {
+  ASSIGN_OR_RETURN(File marker, open_child(base, name, FileAccess::kCreate));
   return marker.close();
 }
 
@@ -97,15 +100,31 @@ Result<bool> grant_owner_access(const File& directory) {
          platform::set_mode(directory.get_handle(), status.mode | 0700);
 }
 
-// Records whose restore this is.
-Result<> add_owner_markers(const File& base, const StagingRequest& request) {
-  RETURN_IF_ERROR(add_marker(base, "owner", Link{request.root.record}.to_text()));
-  return request.argument.empty() ? Result<>() : add_marker(base, "owner", request.argument);
+// One marker for each unfinished restore.
+struct OwnerMarkers {
+  std::vector<fs::path> own_paths;
+  size_t foreign_count = 0;
+};
+
+Result<OwnerMarkers> list_owner_markers(const fs::path& path, const StagingArea::Owner& owner) {
+  OwnerMarkers markers;
+  if (is_absent(path)) return markers;
+  ASSIGN_OR_RETURN(const auto names, list_directory(path));
+  for (const std::string& name : names) {
+    if (!name.starts_with(kOwnerPrefix)) continue;
+    if (name.contains(owner.link_hash) || name.contains(owner.argument_hash)) {
+      markers.own_paths.push_back(path / name);
+    } else {
+      ++markers.foreign_count;
+    }
+  }
+  return markers;
 }
 
-Result<> check_output_reusable(const StagingRequest& request, bool is_tree, bool is_own) {
+Result<> check_output_reusable(const StagingRequest& request, bool is_tree, bool is_own,
+                               bool has_foreign_owner) {
   const fs::path& path = request.output_path;
-  if (is_tree ? request.is_update || is_own || is_unused_directory(path)
+  if (is_tree ? request.is_update || is_own || (!has_foreign_owner && is_unused_directory(path))
               : (request.is_update || is_own) && path.has_filename()) {
     return {};
   }
@@ -157,10 +176,16 @@ Result<StagingArea> StagingArea::open(const StagingRequest& request) {
   const std::string old_name = prefix + compute_short_hash(link, root_name);
   const bool has_old_name = is_absent(base_path / name) && !is_absent(base_path / old_name);
   const bool is_resumed = has_old_name || !is_absent(base_path / name);
-  const bool is_own = is_tree ? has_old_name || has_marker(base_path, "owner", link) ||
-                                    has_marker(base_path, "owner", argument)
-                              : is_resumed;
-  if (has_output) RETURN_IF_ERROR(check_output_reusable(request, is_tree, is_own));
+  const Owner owner{compute_short_hash(link, ""),
+                    compute_short_hash(argument.empty() ? link : argument, "")};
+  OwnerMarkers markers;
+  if (is_tree && is_resumed) {
+    ASSIGN_OR_RETURN(markers, list_owner_markers(base_path / name, owner));
+  }
+  const bool is_own = is_tree ? has_old_name || !markers.own_paths.empty() : is_resumed;
+  if (has_output) {
+    RETURN_IF_ERROR(check_output_reusable(request, is_tree, is_own, markers.foreign_count > 0));
+  }
   RETURN_IF_ERROR(ensure_directory(parent_path, 0777));
   if (!is_resumed && !(is_update && has_output)) {
     RETURN_IF_ERROR(check_free_space(has_output ? output_path : parent_path, totals));
@@ -174,8 +199,12 @@ Result<StagingArea> StagingArea::open(const StagingRequest& request) {
   }
   if (is_tree) RETURN_IF_ERROR(create_staging_directory(base, name));
   ASSIGN_OR_RETURN(File lock, open_lock(base, is_tree ? name + "/journal" : name));
-  StagingArea area{std::move(base), root_name, name, std::move(lock), is_resumed, has_output};
-  if (is_tree) RETURN_IF_ERROR(add_owner_markers(area.base, request));
+  StagingArea area{std::move(base), root_name,  name, std::move(lock),
+                   is_resumed,      has_output, owner};
+  if (is_tree) {
+    RETURN_IF_ERROR(add_marker(area.base, fmt::format("{}/{}{}-{}", name, kOwnerPrefix,
+                                                      owner.link_hash, owner.argument_hash)));
+  }
   if (is_protected) RETURN_IF_ERROR(area.mark_protected(""));
   return area;
 }
@@ -209,8 +238,25 @@ Result<> StagingArea::remove_partial_files() const {
   return {};
 }
 
+Result<bool> StagingArea::release_ownership() {
+  const fs::path path = base.get_path() / name;
+  if (is_tree()) {
+    ASSIGN_OR_RETURN(const OwnerMarkers markers, list_owner_markers(path, owner));
+    if (markers.foreign_count > 0) {
+      for (const fs::path& marker_path : markers.own_paths)
+        RETURN_IF_ERROR(remove_path(marker_path));
+      return false;
+    }
+  }
+  // NFS, FUSE and Windows keep a removed file in its directory while it is open. No content was
+  // written through this handle.
+  std::ignore = lock.close();
+  RETURN_IF_ERROR(remove_path(path));
+  return true;
+}
+
 Result<> StagingArea::mark_protected(const std::string& path) const {
-  return add_marker(base, "protected", path);
+  return add_marker(base, format_marker_name("protected", path));
 }
 
 Result<bool> StagingArea::lift_protection(const std::string& path, const File& directory) const {

@@ -20,6 +20,12 @@ struct StagingRequest {
 // Where a restore keeps its partial files. Their names identify their content, so a later run
 // resumes them, also under another link. A tree's area has markers, which are empty files.
 struct StagingArea {
+  // Two runs belong to the same restore if either hash is equal.
+  struct Owner {
+    std::string link_hash;
+    std::string argument_hash;
+  };
+
   // Blocks. Unless `is_update`, returns kAlreadyExists if `output_path` is neither absent, an empty
   // directory for a tree, nor an unfinished restore of `root` or `argument`, and kDiskFull if
   // `totals` cannot fit. Returns kBusy if another process uses the area.
@@ -31,6 +37,9 @@ struct StagingArea {
   // Fails if the area was removed, after which another process may have created its names again.
   Result<> check_lock() const;
   Result<> remove_partial_files() const;
+  // Removes the area, or only the markers of `owner` if another restore is unfinished. Returns
+  // whether it has removed the area.
+  Result<bool> release_ownership();
 
   // Records that the directory at `path` is writable only until the restore has finished.
   Result<> mark_protected(const std::string& path) const;
@@ -44,6 +53,7 @@ struct StagingArea {
   File lock;         // A tree's PieceJournal, or the one partial file.
   bool is_resumed = false;
   bool has_output = false;  // The output path existed before this run.
+  Owner owner;
 };
 
 // Opens an entry of `directory` without following a symbolic link.

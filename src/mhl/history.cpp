@@ -88,6 +88,8 @@ Result<std::vector<Generation>> parse_chain(const fs::path& path, std::string_vi
 
 Result<> add_generation(History& history, const fs::path& path) {
   ASSIGN_OR_RETURN(const std::string text, read_document(path));
+  // A killed writer may leave only the name. check_chain fails if the chain file lists it.
+  if (text.empty() && !is_absent(path.parent_path() / kChainFileName)) return {};
   ASSIGN_OR_RETURN(const pugi::xml_document document, parse_document(path, text, "hashlist"));
   for (const pugi::xml_node& element : find_child(document.document_element(), "hashes")) {
     if (get_local_name(element) == "hash") add_file(history, element);

@@ -16,7 +16,7 @@ constexpr size_t kConcurrentReadCount = 4;
 std::vector<std::string> list_output_paths(const std::string& path) {
   using enum platform::NameRules;
   std::vector<std::string> paths;
-  for (const auto rules : {kAnyBytes, kWindows}) {
+  for (const auto rules : {kAnyBytes, kWindowsCharacters, kWindows}) {
     for (const NameUnit unit : {NameUnit::kUtf16, NameUnit::kByte}) {
       std::string output_path;
       for (const std::string& name : split_path(path)) {
@@ -112,6 +112,22 @@ void TreeHasher::locate_references() {
       if (known_ids.insert(reference.c4).second) absent_paths_.push_back(prefix + reference.path);
     }
   }
+}
+
+std::vector<std::string> TreeHasher::dismiss_absent_generations() {
+  std::set<std::string> directories;
+  for (const auto& [prefix, history] : histories_) {
+    if (!history.generations.empty())
+      directories.insert(normalize_unicode(prefix + kHistoryDirectoryName));
+  }
+  std::vector<std::string> dismissed_paths;
+  for (std::string& path : std::exchange(absent_paths_, {})) {
+    const bool has_history = std::ranges::any_of(
+        list_output_paths(path.substr(0, path.rfind('/'))),
+        [&](const std::string& directory) { return directories.contains(directory); });
+    (has_history ? dismissed_paths : absent_paths_).push_back(std::move(path));
+  }
+  return dismissed_paths;
 }
 
 Task<> TreeHasher::add_piece(const SourceEntry& file, uint64_t offset, Payload bytes) {

@@ -47,6 +47,9 @@ class TreeHasher {
   // Adds the files and nested histories that a history names, but the tree neither has nor
   // excludes. With patterns in `included`, only those that match.
   void add_absent_files(FailureList& differences, const PathPatterns& included = {}) const;
+  // Returns the referenced generations that are absent from a history that has others, and makes
+  // add_absent_files omit them.
+  std::vector<std::string> dismiss_absent_generations();
 
  private:
   struct OpenFile {

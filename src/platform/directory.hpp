@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <optional>
 #include <vector>
 
@@ -28,11 +29,14 @@ SystemResult<> make_writable(const FileHandle& directory, const std::string& nam
 enum class Overwrite { kNo, kYes };
 
 // With Overwrite::kNo it fails with file_exists if `new_name` exists. Atomic, except on a file
-// system without an exclusive rename: there a crash may leave both names, or `new_name` as an empty
-// file.
+// system without an exclusive rename: there a crash may leave both names, or, on a share without
+// hard links, `new_name` as an empty file.
 SystemResult<> rename_child(const FileHandle& old_directory, const std::string& old_name,
                             const FileHandle& new_directory, const std::string& new_name,
                             Overwrite overwrite);
+// Precedes an exit that does not join the threads. Waits up to `timeout` for the calls of
+// rename_child that have created an empty `new_name`, and makes later ones of that kind fail.
+void finish_renames(std::chrono::milliseconds timeout);
 // Returns the names without "." and "..", in no particular order.
 SystemResult<std::vector<std::string>> list_names(const FileHandle& directory);
 // Returns whether list_names returns Unicode NFD whatever form a name was written in, as macOS does
@@ -46,8 +50,9 @@ std::vector<std::filesystem::path> list_mount_points();
 // Removes a file or a tree. An absent `path` is no error.
 SystemResult<> remove_tree(const std::filesystem::path& path);
 
-// The names that a file system stores unchanged.
-enum class NameRules { kAnyBytes, kUnicode, kWindows };
+// The names that a file system stores unchanged. Unlike kWindows, kWindowsCharacters allows device
+// names and a final dot or space.
+enum class NameRules { kAnyBytes, kUnicode, kWindowsCharacters, kWindows };
 
 struct FileSystemTraits {
   NameRules name_rules = NameRules::kAnyBytes;

@@ -14,7 +14,7 @@ namespace {
 
 // Reads the output back from its device, compares it with its histories, and records the result.
 Task<Result<>> write_mhl_generation(Session& session, const std::string& output_path,
-                                    const PathPatterns& included, CommandOutput& output) {
+                                    const RestoreOptions& options, CommandOutput& output) {
   EventLoop& loop = session.get_loop();
   CO_ASSIGN_OR_RETURN(const SourceSnapshot tree,
                       co_await SourceSnapshot::scan_tree(
@@ -35,7 +35,14 @@ Task<Result<>> write_mhl_generation(Session& session, const std::string& output_
 
   FailureList differences;
   output.json["mhl_verified_count"] = hasher.compare_files(differences);
-  hasher.add_absent_files(differences, included);
+  // A card that was deleted and fetched again lacks the generations that only this copy had.
+  if (options.is_update) {
+    for (const std::string& path : hasher.dismiss_absent_generations()) {
+      spdlog::warn("the ASC MHL generation '{}' is absent; the remaining ones were checked",
+                   escape_text(path));
+    }
+  }
+  hasher.add_absent_files(differences, options.included);
   set_name_member(output.json, "mhl", written.paths.back().string());
   output.text += fmt::format("Wrote '{}'.\n", escape_text(written.paths.back().string()));
   add_failures(output, "difference", differences);
@@ -46,8 +53,8 @@ Task<Result<>> write_mhl_generation(Session& session, const std::string& output_
 
 // Puts any error into `output`. Returns false if the same command may still write the generation.
 Task<bool> try_mhl_generation(Session& session, const std::string& output_path,
-                              const PathPatterns& included, CommandOutput& output) {
-  const Result<> result = co_await write_mhl_generation(session, output_path, included, output);
+                              const RestoreOptions& options, CommandOutput& output) {
+  const Result<> result = co_await write_mhl_generation(session, output_path, options, output);
   if (result) co_return true;
   output.error = result.error();
   const ErrorCode code = result.error().code;
@@ -137,7 +144,7 @@ Task<Result<>> run_get(Session& session, std::string link, GetOptions options) {
   CommandOutput mhl_output;
   const auto write_mhl = [&]() -> Task<bool> {
     fetched_size = progress.get_completed();
-    return try_mhl_generation(session, options.output_path, restore_options.included, mhl_output);
+    return try_mhl_generation(session, options.output_path, restore_options, mhl_output);
   };
   if (options.writes_mhl) restore_options.on_files_restored = write_mhl;
   CO_ASSIGN_OR_RETURN(const RestoreResult restored,

@@ -1,10 +1,15 @@
 #include "platform/directory.hpp"
 
 #include <dirent.h>
+#include <sys/file.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <cstdio>
 #include <memory>
+#include <mutex>
+#include <shared_mutex>
+#include <thread>
 
 #include "native_names.hpp"
 #include "system_call.hpp"
@@ -12,23 +17,35 @@
 namespace larkspur::platform {
 namespace {
 
-// For NFS and the many FUSE file systems that have no exclusive rename. Only the creation of an
-// entry is exclusive there, also among the computers of a share.
-SystemResult<> rename_by_creation(int source, const char* old_name, int destination,
-                                  const char* new_name) {
+constexpr int kLockAttemptCount = 100;
+constexpr std::chrono::milliseconds kLockRetryInterval(5);
+
+std::shared_timed_mutex reservation_mutex;
+std::atomic<bool> is_exiting = false;
+
+SystemResult<> check_absence(int directory, const char* name) {
   struct stat status{};
-  if (fstatat(destination, new_name, &status, AT_SYMLINK_NOFOLLOW) == 0) {
+  if (fstatat(directory, name, &status, AT_SYMLINK_NOFOLLOW) == 0) {
     return make_failure(std::errc::file_exists);
   }
-  if (errno != ENOENT || fstatat(source, old_name, &status, AT_SYMLINK_NOFOLLOW) != 0) {
-    return get_last_error();
-  }
-  // A directory can replace nothing but an empty directory.
-  if (S_ISDIR(status.st_mode)) return check_call(renameat(source, old_name, destination, new_name));
-  if (linkat(source, old_name, destination, new_name, 0) == 0) {
-    return check_call(unlinkat(source, old_name, 0));
-  }
-  if (errno == EEXIST) return get_last_error();
+  if (errno != ENOENT) return get_last_error();
+  return {};
+}
+
+// For a drive that no other computer writes. The kernel releases the lock of a killed process.
+SystemResult<> rename_under_lock(int source, const char* old_name, int destination,
+                                 const char* new_name) {
+  const auto lock = open_at(destination, ".", O_RDONLY | O_DIRECTORY);
+  if (!lock) return std::unexpected(lock.error());
+  if (flock(get_descriptor(*lock), LOCK_EX | LOCK_NB) != 0) return get_last_error();
+  if (const auto result = check_absence(destination, new_name); !result) return result;
+  return check_call(renameat(source, old_name, destination, new_name));
+}
+
+SystemResult<> rename_over_reservation(int source, const char* old_name, int destination,
+                                       const char* new_name) {
+  const std::shared_lock lock(reservation_mutex);
+  if (is_exiting) return make_failure(std::errc::operation_canceled);
   if (const auto reservation = open_at(destination, new_name, O_WRONLY | O_CREAT | O_EXCL, 0600);
       !reservation) {
     return std::unexpected(reservation.error());
@@ -36,6 +53,30 @@ SystemResult<> rename_by_creation(int source, const char* old_name, int destinat
   const SystemResult<> result = check_call(renameat(source, old_name, destination, new_name));
   if (!result) unlinkat(destination, new_name, 0);
   return result;
+}
+
+// For NFS and the many FUSE file systems that have no exclusive rename. Only the creation of an
+// entry is exclusive there, also among the computers of a share.
+SystemResult<> rename_by_creation(int source, const char* old_name, const FileHandle& new_directory,
+                                  const char* new_name) {
+  const int destination = get_descriptor(new_directory);
+  if (const auto result = check_absence(destination, new_name); !result) return result;
+  struct stat status{};
+  if (fstatat(source, old_name, &status, AT_SYMLINK_NOFOLLOW) != 0) return get_last_error();
+  // A directory can replace nothing but an empty directory.
+  if (S_ISDIR(status.st_mode)) return check_call(renameat(source, old_name, destination, new_name));
+  if (linkat(source, old_name, destination, new_name, 0) == 0) {
+    return check_call(unlinkat(source, old_name, 0));
+  }
+  if (errno == EEXIST) return get_last_error();
+  const bool is_local = list_cached_devices(new_directory).has_value();
+  // Another program, such as flock(1) around this one, may hold the directory's lock indefinitely.
+  for (int attempt = 0; is_local && attempt < kLockAttemptCount; ++attempt) {
+    const SystemResult<> result = rename_under_lock(source, old_name, destination, new_name);
+    if (result || result.error() != std::errc::operation_would_block) return result;
+    std::this_thread::sleep_for(kLockRetryInterval);
+  }
+  return rename_over_reservation(source, old_name, destination, new_name);
 }
 
 }  // namespace
@@ -80,9 +121,14 @@ SystemResult<> rename_child(const FileHandle& old_directory, const std::string& 
   if (overwrite == Overwrite::kNo) {
     const int status = rename_exclusively(source, old_name.c_str(), destination, new_name.c_str());
     if (status == 0 || (errno != EINVAL && errno != ENOTSUP)) return check_call(status);
-    return rename_by_creation(source, old_name.c_str(), destination, new_name.c_str());
+    return rename_by_creation(source, old_name.c_str(), new_directory, new_name.c_str());
   }
   return check_call(renameat(source, old_name.c_str(), destination, new_name.c_str()));
+}
+
+void finish_renames(std::chrono::milliseconds timeout) {
+  is_exiting = true;
+  const std::unique_lock lock(reservation_mutex, timeout);
 }
 
 SystemResult<std::vector<std::string>> list_names(const FileHandle& directory) {
