@@ -1,13 +1,21 @@
-# Chunks that are lost before a census count as unsent (open)
+# Chunks that were lost before a census counted as unsent
 
 **Found by** a review of the project's records (a model).
 
-**Symptom.** `at-risk` lists them as unsent, and `at_risk_share` stays 0.
+**Symptom.** `at-risk` listed them as unsent, and `at_risk_share` stayed 0, even after SAFE TO ERASE.
 
-**Cause.** Only a copy that the ledger has seen confirms a payment.
+**Cause.** Only a copy that the ledger had seen confirmed a payment.
 
-**Fix.** None yet. The ledger cannot tell alone: a catalog record is encrypted, and confirming all of a
-payer's payments at its next record would count every cancelled upload as lost. The client has to report its
-saved addresses, for example with its next payment and at the end of `put`.
+**Fix.** The client reports each saved address with its next payment, and the rest before it exits. The ledger
+confirms those that this account has paid. It cannot tell alone: a catalog record is encrypted, and confirming all of a
+payer's payments at its next record would count every cancelled upload as lost.
 
-**Tests.** `tests/faults/operators/test_lost_chunks_count_as_unsent.py`.
+The report has no receipts, which would cost three more signature checks per chunk. A payer who lies pays for a false alarm
+under their own name, and no node fails an audit for a chunk that nobody has.
+
+**Cost.** One added wire field, one more transaction per batch, and a round trip (3 s at most) at the end of a command
+that saved a chunk. Not benchmarked. The census remains the only evidence for older clients, and for the last chunks of
+a command that is interrupted or cannot reach the ledger (`HealthTest.UnreportedChunkThatNoCensusHasSeenIsMissing`).
+
+**Tests.** `tests/faults/operators/test_lost_chunks_count_as_unsent.py`,
+`HealthTest.SavedChunkThatNoCensusHasSeenIsMissing`, `HealthTest.OnlyItsPayerCanReportChunkAsSaved`.

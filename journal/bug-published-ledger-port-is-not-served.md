@@ -6,7 +6,8 @@
 
 **Cause.** Nothing checked a published endpoint.
 
-**Fix.** `publish` refuses unless the ledger answers at one of them. With `--connect` it only warns, since a
-host may be unable to reach its own public name.
+**Fix.** `publish` refuses unless the ledger answers at one of them. A host that cannot reach its own
+public name passes `--force`. The first fix took `--connect` for that, but every move uses `--connect`, so a mistyped
+endpoint was still published.
 
-**Tests.** `tests/faults/operators/test_published_ledger_port_is_not_served.py`.
+**Tests.** `tests/faults/operators/test_published_ledger_port_is_not_served.py`, `test_dead_endpoint_needs_force`.

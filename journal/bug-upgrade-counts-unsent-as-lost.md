@@ -1,13 +1,17 @@
-# Chunks that were never sent under 0.1.0 count as lost (open)
+# Chunks that were never sent under 0.1.0 counted as lost
 
 **Found by** an independent tester (a model), operators.
 
-**Symptom.** `at_risk_share` stays above 0 after the upgrade.
+**Symptom.** `at_risk_share` stayed above 0 after the upgrade, so its alert could not show a new loss.
 
-**Cause.** The books of 0.1.0 do not say which paid chunks were sent.
+**Cause.** The books of 0.1.0 do not say which paid chunks were sent, and the conversion took all for sent.
 
-**Fix.** None. A chunk that was never sent and one that was lost before or during the upgrade have the same
-row and no copy. Marking all old payments as unconfirmed would hide such losses, which is the worse error.
-Repeating the cancelled `put` clears the count.
+**Fix.** A chunk that was never sent and one that was lost before the upgrade have the same row and no copy. Marking
+all as unsent would hide such losses, so there is a third class. The conversion marks each payment as undetermined
+until a census sees a copy. `status` counts the rest apart, and `at-risk` warns and lists their addresses and payers.
 
-**Tests.** `tests/faults/operators/test_upgrade_counts_unsent_as_lost.py`.
+**Cost.** The conversion writes one row per payment, which the first census deletes. Books that 0.2.0 has converted do not
+record when that was, so their unsent chunks of 0.1.0 still count as lost until the cancelled `put` is repeated.
+
+**Tests.** `tests/faults/operators/test_upgrade_counts_unsent_as_lost.py`, `MigrationTest.MarksPaymentsUndetermined`,
+`HealthTest.PaymentOfVersion1IsUndeterminedUntilCopyIsSeen`.

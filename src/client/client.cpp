@@ -84,6 +84,10 @@ Task<> Client::settle_payments(Duration timeout) {
   return components_->uploader.get_payer().settle_payments(timeout);
 }
 
+Task<> Client::report_saved_chunks(Duration timeout) {
+  return components_->uploader.get_payer().report_saved_chunks(timeout);
+}
+
 Amount Client::get_unconfirmed_amount() const {
   return components_->uploader.get_payer().get_unconfirmed_amount();
 }

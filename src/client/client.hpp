@@ -54,6 +54,9 @@ class Client {
   // Waits until the ledger has answered the payments that were sent, so that the statistics have
   // them.
   Task<> settle_payments(Duration timeout);
+  // Tells the ledger of the saved chunks that no payment has reported yet, so that it can tell
+  // their loss from a cancelled upload. If that fails, its next census finds them.
+  Task<> report_saved_chunks(Duration timeout);
   // Returns the sum of the payments that were sent, and that the ledger has not answered.
   Amount get_unconfirmed_amount() const;
 

@@ -98,6 +98,19 @@ Task<> Payer::settle_payments(Duration timeout) {
                       [&] { return get_unconfirmed_amount() == Amount(); });
 }
 
+Task<> Payer::report_saved_chunks(Duration timeout) {
+  const TimePoint deadline = context_.loop.get_time() + timeout;
+  while (context_.loop.get_time() < deadline) {
+    if (!unreported_addresses_.empty() && batches_.get_task_count() < kMaxConcurrentBatchCount) {
+      batches_.spawn(settle_batch({}, make_request()));
+    } else if (unreported_addresses_.empty() && pending_report_count_ == 0) {
+      break;
+    } else {
+      co_await order_released_.wait_for(deadline - context_.loop.get_time());
+    }
+  }
+}
+
 Amount Payer::get_unconfirmed_amount() const {
   Amount amount = reserved_amount_;
   for (const auto& order : queue_) {
@@ -122,14 +135,28 @@ Task<> Payer::dispatch_batches() {
       co_await queue_changed_.wait_for(dispatch_time_ - loop.get_time());
     } else {
       const auto end = queue_.begin() + static_cast<ptrdiff_t>(std::min(queue_.size(), kBatchSize));
-      batches_.spawn(settle_batch({queue_.begin(), end}));
+      batches_.spawn(settle_batch({queue_.begin(), end}, make_request()));
       queue_.erase(queue_.begin(), end);
     }
   }
 }
 
-Task<> Payer::settle_batch(Batch batch) {
-  const auto outcomes = co_await send_batch(batch);
+wire::PayRequest Payer::make_request() {
+  wire::PayRequest request;
+  while (!unreported_addresses_.empty() &&
+         std::cmp_less(request.saved_addresses_size(), kMaxPaymentBatchSize)) {
+    request.add_saved_addresses(unreported_addresses_.front().to_bytes());
+    unreported_addresses_.pop_front();
+    ++pending_report_count_;
+  }
+  return request;
+}
+
+Task<> Payer::settle_batch(Batch batch, wire::PayRequest request) {
+  const size_t report_count = request.saved_addresses_size();
+  const auto outcomes = co_await send_batch(batch, std::move(request));
+  pending_report_count_ -= report_count;
+  order_released_.notify_all();
   for (size_t index = 0; index < batch.size(); ++index) {
     Order& order = *batch[index];
     release_order(order);
@@ -152,8 +179,8 @@ Task<> Payer::settle_batch(Batch batch) {
   }
 }
 
-Task<Result<std::vector<PaymentOutcome>>> Payer::send_batch(const Batch& batch) {
-  wire::PayRequest request;
+Task<Result<std::vector<PaymentOutcome>>> Payer::send_batch(const Batch& batch,
+                                                            wire::PayRequest request) {
   request.set_batch_id(context_.random.generate_bytes(32));
   for (const auto& order : batch) {
     wire::ChunkPayment& chunk = *request.add_chunks();

@@ -29,7 +29,10 @@ class Payer {
   // Returns the quotes of this Payer's charge for `address`, once. They are kept until then,
   // because the call that paid may fail or be cancelled before a later one saves the chunk.
   std::vector<NodeStatement> take_quotes(const ChunkAddress& address);
+  // A later request tells the ledger that the chunk is saved, so that its loss counts as one.
+  void record_saved_chunk(const ChunkAddress& address) { unreported_addresses_.push_back(address); }
   // These are the methods of Client.
+  Task<> report_saved_chunks(Duration timeout);
   void stop_payments() { dispatcher_.cancel_all(); }
   Task<> settle_payments(Duration timeout);
   Amount get_unconfirmed_amount() const;
@@ -44,8 +47,11 @@ class Payer {
   Task<Result<PaymentOutcome>> place_order(PaymentOrder request, Duration max_delay);
   bool fits_limit(Amount amount) const;
   Task<> dispatch_batches();
-  Task<> settle_batch(Batch batch);
-  Task<Result<std::vector<PaymentOutcome>>> send_batch(const Batch& batch);
+  // Returns a request without chunks that takes the oldest of unreported_addresses_.
+  wire::PayRequest make_request();
+  Task<> settle_batch(Batch batch, wire::PayRequest request);
+  Task<Result<std::vector<PaymentOutcome>>> send_batch(const Batch& batch,
+                                                       wire::PayRequest request);
   void release_order(const Order& order);
 
   ClientContext context_;
@@ -56,6 +62,8 @@ class Payer {
   std::set<ChunkAddress> pending_addresses_;
   Amount reserved_amount_;
   std::map<ChunkAddress, std::vector<NodeStatement>> charged_quotes_;
+  std::deque<ChunkAddress> unreported_addresses_;
+  size_t pending_report_count_ = 0;  // The saved addresses in unanswered requests.
   Condition order_released_;
   TaskScope batches_;
   TaskScope dispatcher_;

@@ -39,6 +39,7 @@ Task<Result<SavedChunk>> Uploader::save_chunk(ChunkAddress address, Payload payl
   Result<SavedChunk> saved = co_await run_upload(upload, job);
   if (saved) {
     unsaved_payments_.erase(address);
+    payer_.record_saved_chunk(saved->reference.address);
   } else if (upload.get_final_payment()) {
     unsaved_payments_.emplace(address, *upload.get_final_payment());
   }

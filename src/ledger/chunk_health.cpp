@@ -68,7 +68,11 @@ Result<std::vector<StoredPayment>> read_page(sql::Connection& connection,
 }
 
 bool is_unsent(const StoredPayment& payment, size_t copy_count) {
-  return copy_count == 0 && payment.unconfirmed_journal_id != 0;
+  return copy_count == 0 && payment.unconfirmed_journal_id > 0;
+}
+
+bool is_undetermined(const StoredPayment& payment, size_t copy_count) {
+  return copy_count == 0 && payment.unconfirmed_journal_id == accounting::kUndeterminedJournalId;
 }
 
 }  // namespace
@@ -105,6 +109,8 @@ Task<Result<>> sample_copy_counts(const Context& context, SnapshotPtr snapshot,
   for (size_t index = 0; index < sample.size(); ++index) {
     if (is_unsent(sample[index], counts[index])) {
       census.set_unsent_count(census.unsent_count() + 1);
+    } else if (is_undetermined(sample[index], counts[index])) {
+      census.set_undetermined_count(census.undetermined_count() + 1);
     } else {
       ++histogram[std::min(counts[index], full_count)];
     }
@@ -139,6 +145,7 @@ Task<Result<wire::ListAtRiskResponse>> list_chunks_at_risk(const Context& contex
     item.set_payment_unix_time_s(page[index].unix_time_s);
     item.set_copy_count(counts[index]);
     item.set_is_unsent(is_unsent(page[index], counts[index]));
+    item.set_is_undetermined(is_undetermined(page[index], counts[index]));
   }
   co_return response;
 }

@@ -10,7 +10,8 @@ namespace larkspur::ledger {
 // Confirms the unconfirmed payments whose chunks have a copy, and returns their number.
 Task<Result<size_t>> confirm_stored_payments(const Context& context, SnapshotPtr snapshot);
 
-// Sets copy_histogram and unsent_count of `census`, from all payments or a sample of them.
+// Sets copy_histogram, unsent_count and undetermined_count of `census`, from all payments or a
+// sample of them.
 Task<Result<>> sample_copy_counts(const Context& context, SnapshotPtr snapshot,
                                   wire::Census& census);
 

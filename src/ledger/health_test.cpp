@@ -1,5 +1,7 @@
+#include "ledger/accounting/confirmations.hpp"
 #include "ledger/accounting/sanctions.hpp"
 #include "ledger/network_fixture.hpp"
+#include "testing/support/known_bug.hpp"
 
 namespace larkspur::ledger {
 namespace {
@@ -28,6 +30,15 @@ class HealthTest : public NetworkTest {
       chunks.insert(chunks.end(), page.items().begin(), page.items().end());
     }
     return chunks;
+  }
+
+  void erase_all_disks() {
+    for (sim::NodeHost& host : hosts) host.kill_node();
+    for (sim::NodeHost& host : hosts) {
+      host.host.disk.content = {};
+      host.start_node();
+    }
+    world.run_for(4min);
   }
 };
 
@@ -63,15 +74,54 @@ TEST_F(HealthTest, ChunkThatWasNeverSentIsNotMissingAndFailsNobody) {
 }
 
 TEST_F(HealthTest, ChunkThatAllHoldersLostIsMissing) {
-  for (sim::NodeHost& host : hosts) host.kill_node();
-  for (sim::NodeHost& host : hosts) {
-    host.host.disk.content = {};
-    host.start_node();
-  }
-  world.run_for(4min);
+  erase_all_disks();
   const auto status = get_status();
   EXPECT_GT(status.books().missing_count(), 0);
   EXPECT_EQ(status.census().copy_histogram(0), kChunkCount);
+}
+
+TEST_F(HealthTest, SavedChunkThatNoCensusHasSeenIsMissing) {
+  constexpr size_t kNewChunkCount = 3 * kMaxPaymentBatchSize;
+  sim::ClientProcess process(world, user, {}, {});
+  sim::VariantChoices variants;
+  ASSERT_THAT(world.run_task(sim::upload_file(user.host.loop, process.client,
+                                              {"new", kNewChunkCount, kKiB}, variants)),
+              succeeds());
+  world.run_task(process.client.report_saved_chunks(3s));
+  erase_all_disks();
+  EXPECT_EQ(get_status().census().copy_histogram(0), kChunkCount + kNewChunkCount);
+}
+
+// Like a client of release 0.2.0, upload_file does not call report_saved_chunks.
+TEST_F(HealthTest, UnreportedChunkThatNoCensusHasSeenIsMissing) {
+  upload_file("new", 1);
+  erase_all_disks();
+  EXPECT_KNOWN_BUG(get_status().census().copy_histogram(0) == kChunkCount + 1);
+}
+
+TEST_F(HealthTest, OnlyItsPayerCanReportChunkAsSaved) {
+  wire::PayRequest request = make_batch(1);
+  ASSERT_THAT(call(payer, request), succeeds());
+  request.add_saved_addresses(request.chunks(0).address());
+  request.clear_chunks();
+  ASSERT_THAT(call(user.account_key.public_key, request), succeeds());
+  EXPECT_EQ(get_status().census().unsent_count(), 1);
+  ASSERT_THAT(call(payer, request), succeeds());
+  world.run_for(3min);
+  EXPECT_EQ(get_status().census().copy_histogram(0), 1);
+  EXPECT_EQ(get_earnings(hosts.front()).failed_audit_count(), 0);
+}
+
+TEST_F(HealthTest, PaymentOfVersion1IsUndeterminedUntilCopyIsSeen) {
+  ASSERT_THAT(call(payer, make_batch(10)), succeeds());
+  change_books(&sql::Connection::execute, "DELETE FROM unconfirmed_payments", sql::Row());
+  change_books(accounting::mark_payments_undetermined);
+  const auto census = get_status().census();
+  EXPECT_EQ(census.undetermined_count(), 10);
+  EXPECT_EQ(census.unsent_count() + census.copy_histogram(0), 0);
+  EXPECT_EQ(std::ranges::count_if(list_at_risk(), &wire::ChunkAtRisk::is_undetermined), 10);
+  erase_all_disks();
+  EXPECT_EQ(get_status().census().copy_histogram(0), kChunkCount);
 }
 
 TEST_F(HealthTest, BusyNodeFailsAudits) {

@@ -1,3 +1,4 @@
+#include "ledger/accounting/confirmations.hpp"
 #include "ledger/accounting/journal.hpp"
 #include "ledger/ledger_fixture.hpp"
 
@@ -59,6 +60,14 @@ TEST_P(MigrationTest, KnowsEarlierReferencesAndReversesOneThatWasCreditedTwice) 
   request.set_number(2);
   EXPECT_EQ(call(administrator, request).value().balance(), 900);
   EXPECT_FALSE(deposit(payer, 1000, "bank-1").value().is_new());
+}
+
+TEST_P(MigrationTest, MarksPaymentsUndetermined) {
+  change_books([](sql::Connection& connection) {
+    auto journal_id = connection.query_integer("SELECT journal_id FROM unconfirmed_payments");
+    EXPECT_EQ(journal_id.value_or(0), accounting::kUndeterminedJournalId);
+    return journal_id;
+  });
 }
 
 INSTANTIATE_TEST_SUITE_P(, MigrationTest, testing::Bool());

@@ -4,6 +4,7 @@
 
 #include "core/async.hpp"
 #include "ledger/accounting/account_keys.hpp"
+#include "ledger/accounting/confirmations.hpp"
 #include "ledger/proof_codec.hpp"
 
 namespace larkspur::ledger {
@@ -55,6 +56,24 @@ wire::PayResponse make_response(const ProofCodec& proofs, const accounting::Paym
   return response;
 }
 
+Task<Result<>> confirm_saved_chunks(const Context& context, AccountId payer,
+                                    const wire::PayRequest& request) {
+  if (request.saved_addresses().empty()) co_return {};
+  if (std::cmp_greater(request.saved_addresses_size(), kMaxPaymentBatchSize)) {
+    co_return make_error(ErrorCode::kInvalidArgument, "saved_addresses has {} elements, over {}",
+                         request.saved_addresses_size(), kMaxPaymentBatchSize);
+  }
+  std::vector<ChunkAddress> addresses;
+  for (const std::string& bytes : request.saved_addresses()) {
+    CO_ASSIGN_OR_RETURN(addresses.emplace_back(), parse_id<ChunkAddress>(bytes, "saved_addresses"));
+  }
+  CO_ASSIGN_OR_RETURN(
+      const auto payments,
+      co_await context.read_books(accounting::find_unconfirmed_payments, payer, addresses));
+  if (payments.empty()) co_return {};
+  co_return co_await context.write_books(accounting::confirm_payments, payments);
+}
+
 }  // namespace
 
 PaymentService::PaymentService(const Context& context, RpcServer& server, NodeRegistry& registry,
@@ -78,6 +97,7 @@ Task<Result<wire::PayResponse>> PaymentService::pay_batch(const wire::PayRequest
   CO_RETURN_IF_ERROR(admission_->acquire_permits(claim));
   const Permits permits(
       nullptr, [admission = admission_, claim](const void*) { admission->release_permits(claim); });
+  CO_RETURN_IF_ERROR(co_await confirm_saved_chunks(context_, batch.payer, request));
 
   // This also reads the index pages of the addresses, so that the write lock is not held during
   // disk reads. No signature is verified for paid content, or for a payer without funds.

@@ -152,6 +152,8 @@ def test_at_risk_names_payer_of_footage_that_outage_endangers(network):
 
     wait_for_copies(NODE_COUNT)
     assert network.run_command("at-risk")["payers"] == []
+    incomplete = network.try_command("at-risk", "--max-duration", "0s")
+    assert (incomplete.exit_status, incomplete.output["is_complete"]) == (75, False)
     for node in network.nodes[:-2]:
         node.kill()
     report = network.run_command("at-risk")

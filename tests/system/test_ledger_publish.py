@@ -109,6 +109,14 @@ def test_client_finds_ledger_that_has_moved(network):
     assert stored["ledger"]["endpoints"] == network.endpoints
 
 
+def test_dead_endpoint_needs_force(network):
+    endpoint = network.endpoints[0].rpartition(":")[0] + ":7999"
+    publish = ("publish", "--connect", network.endpoints[0], "--endpoint", endpoint)
+    assert network.try_command(*publish).get_error_code() == "invalid_argument"
+    assert network.run_command("status")["network_sequence"] == 0
+    assert network.run_command(*publish, "--force")["sequence"] == 1
+
+
 def test_older_and_forged_files_are_refused(network, tmp_path):
     client = network.create_client("client")
     published = network.run_command("publish", "--param", "price_floor=200")["network_file"]

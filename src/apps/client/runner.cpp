@@ -53,6 +53,8 @@ Result<CommandOutput> run_command(const SessionOptions& options, Access access,
   int signal_number = 0;
   const Result<> result = loop.run_task(
       race(loop, wait_for_stop(*session, stop_signal, signal_number), std::move(task)));
+  if (signal_number == 0 && (result || result.error().code != ErrorCode::kLedgerUnavailable))
+    loop.run_task(session->get_client().report_saved_chunks(kSettlementTimeout));
   loop.run_task(session->close());
   const int exit_status = session->get_report().finish(result);
   if (signal_number == SIGINT && !result) platform::exit_by_signal(SIGINT);

@@ -26,6 +26,7 @@ struct PayerRisk {
   int64_t chunk_count = 0;
   int64_t missing_count = 0;
   int64_t unsent_count = 0;
+  int64_t undetermined_count = 0;
   uint32_t fewest_copy_count = std::numeric_limits<uint32_t>::max();
   // The payment times tell the payer which uploads to verify.
   int64_t first_unix_time_s = std::numeric_limits<int64_t>::max();
@@ -34,8 +35,11 @@ struct PayerRisk {
   void add_chunk(const wire::ChunkAtRisk& chunk) {
     first_unix_time_s = std::min(first_unix_time_s, chunk.payment_unix_time_s());
     last_unix_time_s = std::max(last_unix_time_s, chunk.payment_unix_time_s());
-    ++(chunk.is_unsent() ? unsent_count : chunk_count);
-    if (chunk.is_unsent()) return;
+    if (chunk.is_unsent() || chunk.is_undetermined()) {
+      ++(chunk.is_unsent() ? unsent_count : undetermined_count);
+      return;
+    }
+    ++chunk_count;
     if (chunk.copy_count() == 0) ++missing_count;
     fewest_copy_count = std::min(fewest_copy_count, chunk.copy_count());
   }
@@ -62,7 +66,8 @@ struct RiskReport {
       if (chunk.is_unsent() || chunks.size() == kMaxListedChunkCount) continue;
       chunks.push_back({{"address", encode_hex(chunk.address())},
                         {"payer", chunk.payer()},
-                        {"copy_count", chunk.copy_count()}});
+                        {"copy_count", chunk.copy_count()},
+                        {"is_undetermined", chunk.is_undetermined()}});
     }
   }
 };
@@ -105,6 +110,7 @@ Result<Json> describe_payers(AdminClient& client, const RiskReport& report) {
          {"at_risk_count", risk.chunk_count},
          {"missing_count", risk.missing_count},
          {"unsent_count", risk.unsent_count},
+         {"undetermined_count", risk.undetermined_count},
          {"fewest_copy_count", risk.chunk_count > 0 ? Json(risk.fewest_copy_count) : Json()},
          {"first_paid", format_unix_time(risk.first_unix_time_s)},
          {"last_paid", format_unix_time(risk.last_unix_time_s)},
@@ -123,19 +129,28 @@ Result<CommandOutput> run_at_risk(const AdminOptions& admin, const AtRiskOptions
                    scan_payments(*client, min_copy_count, true, deadline, report));
   ASSIGN_OR_RETURN(report.is_complete,
                    scan_payments(*client, min_copy_count, false, deadline, report));
-  if (!report.is_complete) {
+  if (report.total.undetermined_count > 0) {
     spdlog::warn(
-        "only {} chunks were checked within --max-duration, so further payers may be at risk",
-        report.checked_chunk_count);
+        "{} chunks that were paid under release 0.1.0 have no copy, and are either lost or were "
+        "never sent; their payers can tell with `larkspur verify --all`",
+        report.total.undetermined_count);
   }
   ASSIGN_OR_RETURN(const Json payers, describe_payers(*client, report));
-  CommandOutput output = make_record_output({{"checked_chunk_count", report.checked_chunk_count},
-                                             {"is_complete", report.is_complete},
-                                             {"is_outage_complete", report.is_outage_complete},
-                                             {"min_copy_count", min_copy_count},
-                                             {"at_risk_count", report.total.chunk_count},
-                                             {"missing_count", report.total.missing_count},
-                                             {"unsent_count", report.total.unsent_count}});
+  CommandOutput output =
+      make_record_output({{"checked_chunk_count", report.checked_chunk_count},
+                          {"is_complete", report.is_complete},
+                          {"is_outage_complete", report.is_outage_complete},
+                          {"min_copy_count", min_copy_count},
+                          {"at_risk_count", report.total.chunk_count},
+                          {"missing_count", report.total.missing_count},
+                          {"unsent_count", report.total.unsent_count},
+                          {"undetermined_count", report.total.undetermined_count}});
+  if (!report.is_complete) {
+    output.error = {ErrorCode::kTimeout,
+                    fmt::format("only {} chunks were checked within --max-duration, so further "
+                                "payers may be at risk",
+                                report.checked_chunk_count)};
+  }
   output.json["payers"] = payers;
   output.json["chunks"] = std::move(report.chunks);
   if (!payers.empty()) output.text += "\n" + make_table_output("payers", payers).text;
@@ -153,7 +168,7 @@ void add_at_risk_command(CommandLine& command_line) {
                   "A chunk with fewer copies is at risk (default: group_size)")
       ->check(CLI::Range(1, 16));
   add_duration_option(command, "--max-duration", options.max_duration,
-                      "Report the chunks that are checked by then (default: 5m)");
+                      "Report the chunks that are checked by then, and fail (default: 5m)");
 }
 
 }  // namespace larkspur::ledger_app

@@ -69,6 +69,7 @@ Json describe_status(const wire::GetLedgerStatusResponse& response, const Networ
       {"at_risk_share",
        compute_ratio(count_below(network.parameters.group_size), count_below(histogram.size()))},
       {"unsent_chunk_count", get_if_counted(census.unsent_count())},
+      {"undetermined_chunk_count", get_if_counted(census.undetermined_count())},
       {"sampled_chunk_count", books.sampled_chunk_count()},
       {"under_replicated_share",
        compute_ratio(books.under_replicated_count(), books.sampled_chunk_count())},

@@ -14,6 +14,10 @@ struct NetworkOptions {
   std::vector<std::string> assignments;
 };
 
+struct PublishOptions : NetworkOptions {
+  bool is_forced = false;
+};
+
 struct InitOptions : NetworkOptions {
   bool is_test_network = false;
 };
@@ -60,26 +64,20 @@ Result<CommandOutput> run_init(const AdminOptions& admin, const InitOptions& opt
                   network.id.to_hex(), network_file)};
 }
 
-// With --connect it only warns, since the host may be unable to reach its own public name.
 Result<> check_new_endpoints(const AdminOptions& admin, const std::vector<HostPort>& endpoints) {
   constexpr Duration kProbeTimeout = 5s;
   if (endpoints.empty()) return {};
   for (const HostPort& endpoint : endpoints) {
     if (AdminClient::create({admin.directory, endpoint, kProbeTimeout})) return {};
   }
-  if (admin.endpoint) {
-    spdlog::warn(
-        "no ledger answers at any --endpoint from this host; uploads stop unless clients reach "
-        "one");
-    return {};
-  }
   return make_error(
       ErrorCode::kInvalidArgument,
       "no ledger answers at any --endpoint, so uploads would stop; first start one there, with "
-      "`serve --listen` for a new port, and then repeat this command with --connect");
+      "`serve --listen` for a new port, and then repeat this command with --connect. If "
+      "only this host cannot reach it, add --force");
 }
 
-Result<CommandOutput> run_publish(const AdminOptions& admin, const NetworkOptions& options) {
+Result<CommandOutput> run_publish(const AdminOptions& admin, const PublishOptions& options) {
   ASSIGN_OR_RETURN(const auto endpoints, parse_endpoints(options.ledger_endpoints));
   RETURN_IF_ERROR(parse_endpoints(options.bootstrap_endpoints));
   const LedgerDirectory directory(admin.directory);
@@ -89,7 +87,7 @@ Result<CommandOutput> run_publish(const AdminOptions& admin, const NetworkOption
   for (const std::string& text : options.ledger_endpoints) request.add_ledger_endpoints(text);
   for (const std::string& text : options.bootstrap_endpoints) request.add_bootstrap_endpoints(text);
   ASSIGN_OR_RETURN(const auto client, AdminClient::create(admin));
-  RETURN_IF_ERROR(check_new_endpoints(admin, endpoints));
+  if (!options.is_forced) RETURN_IF_ERROR(check_new_endpoints(admin, endpoints));
   ASSIGN_OR_RETURN(const auto response, client->call_long_running(request));
   ASSIGN_OR_RETURN(const NetworkConfig network, NetworkConfig::from_json(response.file()));
   RETURN_IF_ERROR(directory.write_network(network));
@@ -203,6 +201,8 @@ void add_setup_commands(CommandLine& command_line) {
       "publish", "Sign a changed network file, which all running programs adopt",
       "--param price_floor=200 price_ceiling=2000", run_publish);
   add_network_options(publish.command, publish.options);
+  publish.command.add_flag("--force", publish.options.is_forced,
+                           "Publish an --endpoint that this host cannot reach");
   add_backup_options(command_line.add_command("backup",
                                               "Copy the books and the keys, while the ledger runs",
                                               "/mnt/backups/2027-01-31 --dir ledger", run_backup));

@@ -1,5 +1,7 @@
 #include "ledger/accounting/confirmations.hpp"
 
+#include "ledger/accounting/payments.hpp"
+
 namespace larkspur::accounting {
 
 Result<std::vector<UnconfirmedPayment>> list_unconfirmed(Connection& connection,
@@ -26,6 +28,22 @@ Result<> confirm_payments(Connection& connection, std::span<const UnconfirmedPay
       "DELETE FROM unconfirmed_payments "
       "WHERE (journal_id, address) IN (SELECT column1, column2 FROM (VALUES {}) AS confirmed)",
       rows);
+}
+
+Result<std::vector<UnconfirmedPayment>> find_unconfirmed_payments(
+    Connection& connection, const AccountId& payer, std::span<const ChunkAddress> addresses) {
+  ASSIGN_OR_RETURN(const PaymentMap payments, find_payments(connection, addresses));
+  std::vector<UnconfirmedPayment> unconfirmed;
+  for (const auto& [address, payment] : payments) {
+    if (payment.payer == payer && payment.unconfirmed_journal_id != 0)
+      unconfirmed.push_back({payment.unconfirmed_journal_id, address});
+  }
+  return unconfirmed;
+}
+
+Result<> mark_payments_undetermined(Connection& connection) {
+  return connection.execute(fmt::format(
+      "INSERT INTO unconfirmed_payments SELECT {}, address FROM payments", kUndeterminedJournalId));
 }
 
 }  // namespace larkspur::accounting

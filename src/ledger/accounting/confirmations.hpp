@@ -1,13 +1,17 @@
 #pragma once
 
-#include "ledger/accounting/schema.hpp"
+#include "ledger/accounting/accounts.hpp"
 
-// A payment is unconfirmed until the ledger has seen a copy of its chunk. This tells a lost chunk
-// from one that a cancelled upload paid for and never sent.
+// A payment is unconfirmed until the ledger has seen a copy of its chunk, or its payer has reported
+// the chunk as saved. This tells a lost chunk from one that a cancelled upload never sent.
 namespace larkspur::accounting {
 
+// Replaces the journal id of an unconfirmed payment from books of format version 1, which did not
+// record whether a chunk was sent.
+inline constexpr int64_t kUndeterminedJournalId = -1;
+
 struct UnconfirmedPayment {
-  int64_t journal_id = 0;
+  int64_t journal_id = kUndeterminedJournalId;
   ChunkAddress address{};
 };
 
@@ -17,5 +21,12 @@ Result<std::vector<UnconfirmedPayment>> list_unconfirmed(Connection& connection,
                                                          size_t limit);
 
 Result<> confirm_payments(Connection& connection, std::span<const UnconfirmedPayment> payments);
+
+// Returns the unconfirmed payments that `payer` has made for `addresses`.
+Result<std::vector<UnconfirmedPayment>> find_unconfirmed_payments(
+    Connection& connection, const AccountId& payer, std::span<const ChunkAddress> addresses);
+
+// Converts books of format version 1.
+Result<> mark_payments_undetermined(Connection& connection);
 
 }  // namespace larkspur::accounting

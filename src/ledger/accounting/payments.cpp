@@ -9,11 +9,12 @@ namespace larkspur::accounting {
 namespace {
 
 // SQLite keeps the order of a CROSS JOIN, and so always starts from the address.
+// The -1 is kUndeterminedJournalId.
 constexpr std::string_view kSelectPayments = R"(
   SELECT address, price, debit_account, unix_time_s, reference,
          (SELECT tag FROM payment_tags WHERE payment_tags.address = payments.address),
          (SELECT unconfirmed.journal_id FROM unconfirmed_payments AS unconfirmed
-          WHERE unconfirmed.journal_id = payments.journal_id
+          WHERE unconfirmed.journal_id IN (payments.journal_id, -1)
             AND unconfirmed.address = payments.address),
          (SELECT base_address FROM payment_tags WHERE payment_tags.address = payments.address)
   FROM payments CROSS JOIN journal WHERE journal.id = journal_id AND )";

@@ -25,7 +25,7 @@ struct Payment {
 
 struct StoredPayment : Payment {
   std::string reference;  // Of its journal entry: the batch id in hex, or "recovered".
-  // Its journal id until the ledger has seen a copy of the chunk, and from then on 0.
+  // Its journal id, or kUndeterminedJournalId, until it is confirmed, and from then on 0.
   int64_t unconfirmed_journal_id = 0;
 };
 

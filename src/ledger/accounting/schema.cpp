@@ -4,6 +4,7 @@
 
 #include "ledger/accounting/accounts.hpp"
 #include "ledger/accounting/catalog.hpp"
+#include "ledger/accounting/confirmations.hpp"
 #include "ledger/accounting/references.hpp"
 #include "ledger/accounting/restore.hpp"
 #include "ledger/accounting/spent_earnings.hpp"
@@ -174,6 +175,7 @@ constexpr std::array kVersion2Statements = {
 
 Result<> convert_version_1_rows(Connection& connection) {
   RETURN_IF_ERROR(index_deposit_references(connection));
+  RETURN_IF_ERROR(mark_payments_undetermined(connection));
   return migrate_catalog_entries(connection);
 }
 

@@ -5,15 +5,12 @@ In the control, a census sees the chunks before they are lost.
 
 import shutil
 
-import pytest
-
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome, require_condition
 from harness.footage import MIB, write_random_file
 from harness.programs import wait_until
 
 
-@pytest.mark.known_bug
 def test_lost_chunks_count_as_unsent(stack, directory):
     network = start_network(stack, directory)
     client = network.create_client("client", BALANCE)

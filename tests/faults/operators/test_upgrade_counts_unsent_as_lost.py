@@ -26,7 +26,6 @@ def cancel_upload(client: Client, path: Path) -> None:
         process.communicate()
 
 
-@pytest.mark.known_bug
 @pytest.mark.slow
 def test_upgrade_counts_unsent_as_lost(directory):
     select_released_programs()
@@ -45,10 +44,12 @@ def test_upgrade_counts_unsent_as_lost(directory):
             cancel_upload(client, directory / "clip")
         time.sleep(20)
         report, status = network.run_command("at-risk"), network.run_command("status")
-        if report["missing_count"] + report["unsent_count"] == 0:
+        if report["missing_count"] + report["unsent_count"] + report["undetermined_count"] == 0:
             raise RuntimeError("the cancelled upload has left no prepaid chunk")
         assert_no_bug(
-            report["missing_count"] > 0,
+            report["missing_count"] > 0
+            or sum(chunk["is_undetermined"] for chunk in report["chunks"])
+            != report["undetermined_count"],
             f"missing_count {report['missing_count']}, unsent_count {report['unsent_count']}, "
             f"at_risk_share {status['at_risk_share']}",
         )
