@@ -188,9 +188,6 @@ class RowReader {
 
   // A note has no amount, or nothing but an amount, or calls itself a total and has no id.
   bool is_note(const CsvRow& row) const {
-    const auto has_digits = [](const std::string& cell) {
-      return cell.find_first_of("0123456789") != std::string::npos;
-    };
     const bool has_id = columns_.references.size() == 1 && has_digits(join_reference(row));
     if (!has_digits(row.get_cell(columns_.amount))) return !has_id;
     const auto names_total = [&](const std::string& cell) {
@@ -270,7 +267,10 @@ Result<BankExport> parse_bank_export(std::string_view text, const BankExportForm
   const TransferMarks marks(table, columns.amount, columns.references, currency,
                             format.accepted_cells);
   const bool has_currency_column = marks.has_column(ColumnRole::kCurrency);
-  RETURN_IF_ERROR(check_export_currency(table, columns.amount, has_currency_column, currency));
+  const bool has_row_currencies = std::ranges::all_of(table.rows, [&](const CsvRow& row) {
+    return marks.has_currency(row) || find_accounts(row).empty();
+  });
+  RETURN_IF_ERROR(check_export_currency(table, columns.amount, has_row_currencies, currency));
   ASSIGN_OR_RETURN(const BareNumber bare_number,
                    format.bare_number
                        ? *format.bare_number

@@ -130,6 +130,12 @@ TEST(BankExportTest, RefusesAnotherCurrencyAnywhereAboveTheRows) {
               ElementsAre(HasSubstr("another currency")));
 }
 
+TEST(BankExportTest, NameIsNoCurrencyAndTotalIsNoHeading) {
+  EXPECT_THAT(describe_rows("Account holder,Ron Weber\nPending amount,0.00\n"
+                            "id,text,amount,Pending\nA1,@,5.00,false\n"),
+              ElementsAre("4 A1 500"));
+}
+
 TEST(BankExportTest, AccountsForEveryRow) {
   const auto result = parse_bank_export(
       "date,id,text,amount\n2027-01-02,A1,rent,-5.00\n2027-01-03,,RF9001,5.00\n"

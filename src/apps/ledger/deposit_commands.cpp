@@ -56,6 +56,24 @@ Result<std::vector<wire::DepositOutcome>> import_rows(AdminClient& client,
   return outcomes;
 }
 
+// A hand-entered deposit holds rows back until its own row is found, which may come later.
+Result<> retry_refused_rows(AdminClient& client, std::span<const BankRow> rows, bool is_dry_run,
+                            std::vector<wire::DepositOutcome>& outcomes) {
+  std::vector<size_t> indexes;
+  for (const auto status : {wire::DEPOSIT_STATUS_RECORDED, wire::DEPOSIT_STATUS_REFUSED}) {
+    const size_t earlier_count = indexes.size();
+    for (size_t index = 0; index < rows.size(); ++index) {
+      if (rows[index].deposit && outcomes[index].status() == status) indexes.push_back(index);
+    }
+    if (indexes.size() == earlier_count) return {};
+  }
+  std::vector<BankRow> selected_rows(indexes.size());
+  std::ranges::transform(indexes, selected_rows.begin(), [&](size_t index) { return rows[index]; });
+  ASSIGN_OR_RETURN(const auto retried, import_rows(client, selected_rows, is_dry_run));
+  for (size_t index = 0; index < indexes.size(); ++index) outcomes[indexes[index]] = retried[index];
+  return {};
+}
+
 CommandOutput describe_import(const BankExport& bank_export,
                               std::span<const wire::DepositOutcome> outcomes, bool is_dry_run,
                               const Currency& currency) {
@@ -113,7 +131,8 @@ Result<CommandOutput> import_file(AdminClient& client, const DepositOptions& opt
     return make_error(parsed.error().code, "'{}': {}", options.csv_path.string(),
                       parsed.error().message);
   }
-  ASSIGN_OR_RETURN(const auto outcomes, import_rows(client, parsed->rows, options.is_dry_run));
+  ASSIGN_OR_RETURN(auto outcomes, import_rows(client, parsed->rows, options.is_dry_run));
+  RETURN_IF_ERROR(retry_refused_rows(client, parsed->rows, options.is_dry_run, outcomes));
   return describe_import(*parsed, outcomes, options.is_dry_run, client.get_currency());
 }
 

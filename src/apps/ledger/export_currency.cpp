@@ -26,34 +26,56 @@ std::vector<std::string> find_currencies(const std::string& text) {
   return names;
 }
 
-Result<> check_cell(const CsvRow& row, size_t index, const Currency& currency) {
-  const std::string cell = row.get_cell(index);
-  for (const std::string& name : find_currencies(cell)) {
-    if (parse_amount("1 " + name, currency)) continue;
-    return make_error(ErrorCode::kCorruptData,
-                      "'{}' in row {} names another currency than the network's; if the amounts "
-                      "are not in that currency, remove it from that cell",
-                      cell, row.number);
-  }
-  return {};
+std::string to_upper_case(std::string text) {
+  std::ranges::transform(text, text.begin(), [](unsigned char byte) { return std::toupper(byte); });
+  return text;
+}
+
+Result<> check_text(const std::string& text, size_t row_number, const Currency& currency) {
+  if (!names_other_currency(text, currency)) return {};
+  return make_error(ErrorCode::kCorruptData,
+                    "'{}' in row {} names another currency than the network's; if the amounts "
+                    "are not in that currency, remove it from that cell",
+                    text, row_number);
 }
 
 Result<> check_row(const CsvRow& row, const Currency& currency) {
   for (size_t index = 0; index < row.cells.size(); ++index) {
-    RETURN_IF_ERROR(check_cell(row, index, currency));
+    RETURN_IF_ERROR(check_text(row.get_cell(index), row.number, currency));
   }
   return {};
 }
 
 }  // namespace
 
-Result<> check_export_currency(const CsvTable& table, size_t amount_index, bool has_currency_column,
+bool is_money(const std::string& cell) {
+  std::string text = cell;
+  std::erase_if(text, [](unsigned char byte) { return std::isdigit(byte) != 0; });
+  return split_words(text).size() <= 1 && !find_currencies(text).empty();
+}
+
+bool names_other_currency(const std::string& text, const Currency& currency) {
+  return std::ranges::any_of(find_currencies(text), [&](const std::string& name) {
+    // "Ron Weber" is a name.
+    return (text.contains(to_upper_case(name)) || is_money(text)) &&
+           !parse_amount("1 " + name, currency);
+  });
+}
+
+Result<> check_export_currency(const CsvTable& table, size_t amount_index, bool has_row_currencies,
                                const Currency& currency) {
-  if (has_currency_column || !find_currencies(table.header.get_cell(amount_index)).empty()) {
-    return check_cell(table.header, amount_index, currency);
+  const CsvRow& header = table.header;
+  const bool is_settled =
+      has_row_currencies || !find_currencies(header.get_cell(amount_index)).empty();
+  for (size_t index = 0; index < header.cells.size(); ++index) {
+    if (is_settled && index != amount_index) continue;
+    RETURN_IF_ERROR(check_text(to_upper_case(header.get_cell(index)), header.number, currency));
   }
-  for (const CsvRow& row : table.preamble) RETURN_IF_ERROR(check_row(row, currency));
-  return check_row(table.header, currency);
+  if (is_settled) return {};
+  for (const CsvRow* row : table.list_headings(amount_index)) {
+    RETURN_IF_ERROR(check_row(*row, currency));
+  }
+  return {};
 }
 
 }  // namespace larkspur::ledger_app

@@ -1,8 +1,12 @@
 #include "apps/ledger/transfer_marks.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
+#include "apps/ledger/export_currency.hpp"
 #include "core/unicode.hpp"
+#include "core/utf8.hpp"
 
 namespace larkspur::ledger_app {
 namespace {
@@ -18,7 +22,7 @@ constexpr auto kColumnWords = std::to_array<std::pair<ColumnRole, std::string_vi
      "*reference* *referenz* id payer payee sender recipient beneficiary counter* partner merchant "
      "from to *account* *konto* iban bic swift bank address city country category tags emoji "
      "*time* *zone *zweck auftraggeber* empfänger* *nstigter* zahlungs* libellé concepto causale "
-     "descrizione naam omschrijving* mededelingen"},
+     "debtor creditor descrizione naam omschrijving* mededelingen"},
 });
 constexpr auto kDebitColumns =
     std::to_array<std::string_view>({"debit", "debit amount", "paid out", "money out", "soll"});
@@ -33,19 +37,17 @@ constexpr std::string_view kIncomingWords =
 constexpr std::string_view kIncomingAbbreviations = "c h";
 constexpr std::string_view kCompletedWords =
     "completed complete booked book posted settled cleared paid success successful succeeded "
-    "executed gebucht abgeschlossen terminé";
+    "executed gebucht* abgeschlossen terminé";
 constexpr std::string_view kNeutralWords =
     "transaction transfer bank sepa wire instant faster standing order umsatz *überweisung "
     "*ueberweisung dauerauftrag virement transferencia bonifico overschrijving";
 // Words that make a row doubtful even as the whole of a descriptive cell.
 constexpr std::string_view kUnsettledWords =
-    "pending vorgemerkt declined rejected failed cancelled canceled reversed returned refund";
+    "pending vorgemerkt* declined rejected failed cancelled canceled revers* return* refund* "
+    "chargeback unbooked rück* rueck* storno* retour*";
+constexpr std::string_view kFalseWords = "0 00 false no n nein";
 // A longer text without digits is a description.
 constexpr size_t kMaxMarkWordCount = 4;
-
-bool has_digits(std::string_view text) {
-  return text.find_first_of("0123456789") != std::string_view::npos;
-}
 
 // "50,-" is a whole amount, and "50.00 (EUR)" is not in accountants' parentheses.
 bool is_negative(const std::string& cell) {
@@ -95,6 +97,15 @@ TransferMarks::TransferMarks(const CsvTable& table, size_t amount_index,
   if (const auto index = header_.find_column(kDebitColumns))
     roles_[*index] = ColumnRole::kDebitAmount;
   roles_[amount_index] = ColumnRole::kAmount;
+  for (const CsvRow* row : table.list_headings(amount_index)) {
+    // "Pending amount; 0.00" is a total.
+    if (has_digits(row->get_cell(1))) continue;
+    const std::string text = decode_legacy_text(fmt::to_string(fmt::join(row->cells, " ")));
+    const bool is_unsettled = has_listed_word(text, kUnsettledWords);
+    if (is_unsettled || has_listed_word(text, kCompletedWords)) {
+      status_headings_[row->number] = is_unsettled;
+    }
+  }
   has_directed_amounts_ =
       has_column(ColumnRole::kDebitAmount) ||
       has_listed_word(header_.get_cell(amount_index), "credit paid money haben") ||
@@ -107,16 +118,47 @@ TransferMarks::TransferMarks(const CsvTable& table, size_t amount_index,
 }
 
 Result<Direction> TransferMarks::get_direction(const CsvRow& row) const {
+  const bool is_direction_known = has_directed_amounts_ || is_marked_incoming(row);
   std::optional<Error> doubt;
+  if (auto next = status_headings_.upper_bound(row.number);
+      next != status_headings_.begin() && std::prev(next)->second) {
+    doubt = Error{ErrorCode::kCorruptData,
+                  fmt::format("the heading in row {} marks it as not completed; if the amount has "
+                              "arrived, remove that heading",
+                              std::prev(next)->first)};
+  }
   for (size_t index = 0; index < roles_.size(); ++index) {
     const std::string cell = row.get_cell(index);
     if (is_outgoing_mark(index, cell)) return Direction::kOutgoing;
-    if (!doubt && !is_harmless_mark(index, cell) && !is_accepted(index, cell)) {
+    if (!doubt && !is_harmless_mark(index, cell, is_direction_known) && !is_accepted(index, cell)) {
       doubt = describe_doubt(index, cell);
     }
   }
   if (doubt) return std::unexpected(*doubt);
   return Direction::kIncoming;
+}
+
+bool TransferMarks::has_currency(const CsvRow& row) const {
+  for (size_t index = 0; index < roles_.size(); ++index) {
+    if (roles_[index] == ColumnRole::kCurrency && !row.get_cell(index).empty() &&
+        !has_listed_word(header_.get_cell(index), "orig* foreign local")) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool TransferMarks::is_marked_incoming(const CsvRow& row) const {
+  for (size_t index = 0; index < roles_.size(); ++index) {
+    const std::string cell = row.get_cell(index);
+    const bool is_direction = roles_[index] == ColumnRole::kDirection;
+    if (((is_direction || roles_[index] == ColumnRole::kType) &&
+         consists_of(cell, kIncomingWords)) ||
+        (is_direction && consists_of(cell, kIncomingAbbreviations))) {
+      return true;
+    }
+  }
+  return false;
 }
 
 bool TransferMarks::is_outgoing_mark(size_t index, const std::string& cell) const {
@@ -136,8 +178,15 @@ bool TransferMarks::is_outgoing_mark(size_t index, const std::string& cell) cons
   }
 }
 
-bool TransferMarks::is_harmless_mark(size_t index, const std::string& cell) const {
-  if (cell.empty()) return true;
+bool TransferMarks::is_harmless_mark(size_t index, const std::string& cell,
+                                     bool is_direction_known) const {
+  if (cell.empty() || roles_[index] == ColumnRole::kAmount) return true;
+  if (is_money(cell) && names_other_currency(cell, currency_)) return false;
+  // In a column such as "Pending" or "Booked", the name is the mark and the cell is a flag.
+  const std::string column = header_.get_cell(index);
+  const bool is_false = consists_of(cell, kFalseWords);
+  if (has_listed_word(column, kUnsettledWords)) return is_false;
+  if (is_false && consists_of(column, kCompletedWords)) return false;
   const auto is_own_currency = [&] {
     return !has_digits(cell) && parse_amount("1 " + cell, currency_).has_value();
   };
@@ -152,7 +201,7 @@ bool TransferMarks::is_harmless_mark(size_t index, const std::string& cell) cons
   switch (roles_[index]) {
     case ColumnRole::kAmount:
     case ColumnRole::kDebitAmount:
-      return true;
+      return is_false || has_digits(cell) || cell == "-";
     case ColumnRole::kCurrency:
       return is_own_currency();
     case ColumnRole::kStatus:
@@ -160,16 +209,15 @@ bool TransferMarks::is_harmless_mark(size_t index, const std::string& cell) cons
     case ColumnRole::kDirection:
       return is_incoming() || consists_of(cell, kIncomingAbbreviations);
     case ColumnRole::kType:
-      return has_directed_amounts_ ? !is_adverse() && !has_listed_word(cell, kUnsettledWords)
-                                   : is_incoming();
+      return is_direction_known ? !is_adverse() && !has_listed_word(cell, kUnsettledWords)
+                                : is_incoming();
     case ColumnRole::kDescription:
       return !is_adverse();
     case ColumnRole::kUnknown:
       break;
   }
   return has_digits(cell) || split_words(cell).size() > kMaxMarkWordCount || is_own_currency() ||
-         is_incoming() || consists_of(cell, kCompletedWords) ||
-         (has_directed_amounts_ && cell == "-");
+         is_incoming() || consists_of(cell, kCompletedWords) || (is_direction_known && cell == "-");
 }
 
 bool TransferMarks::is_accepted(size_t index, const std::string& cell) const {

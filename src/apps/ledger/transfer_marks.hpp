@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -37,10 +38,12 @@ class TransferMarks {
   Result<Direction> get_direction(const CsvRow& row) const;
 
   bool has_column(ColumnRole role) const { return std::ranges::count(roles_, role) > 0; }
+  bool has_currency(const CsvRow& row) const;
 
  private:
+  bool is_marked_incoming(const CsvRow& row) const;
   bool is_outgoing_mark(size_t index, const std::string& cell) const;
-  bool is_harmless_mark(size_t index, const std::string& cell) const;
+  bool is_harmless_mark(size_t index, const std::string& cell, bool is_direction_known) const;
   bool is_accepted(size_t index, const std::string& cell) const;
   Error describe_doubt(size_t index, const std::string& cell) const;
 
@@ -50,6 +53,8 @@ class TransferMarks {
   std::vector<ColumnRole> roles_;
   // By column: whether some row is marked as incoming there, so that other words may mean outgoing.
   std::vector<bool> has_incoming_marks_;
+  // By row number: each heading that states a status, and whether that is not "completed".
+  std::map<size_t, bool> status_headings_;
   // Whether outgoing amounts are negative or in another column, so that the amounts show direction.
   bool has_directed_amounts_ = false;
 };
