@@ -32,5 +32,5 @@ def test_every_report_shows_the_loss_of_all_peers_and_of_the_ledger(browser, tmp
 
         browser.get(node.status_url)
         banner = browser.find_element(By.ID, "banner")
-        wait_until(lambda: "earns nothing" in banner.text, 30, "the dashboard warns")
+        wait_until(lambda: "reduces or ends its earnings" in banner.text, 30, "the dashboard warns")
         assert "ledger does not answer" in banner.text

@@ -7,6 +7,8 @@ another node restarts, with four live nodes among its stored contacts.
 
 import time
 
+import pytest
+
 from harness.fault_test import IS_CONTROL, BrokenPromiseError, log_message
 from harness.name_server import NameServer
 from harness.programs import wait_until
@@ -15,6 +17,7 @@ from harness.routed_network import RoutedNetwork
 REJOIN_TIMEOUT_S = 240
 
 
+@pytest.mark.slow
 def test_private_network_needs_bootstrap_names(stack, directory):
     names = [f"node{index}.example.test" for index in (1, 2, 3)]
     network = RoutedNetwork(stack, directory, [f"{name}:7400" for name in names])
