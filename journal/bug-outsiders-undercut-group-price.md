@@ -10,4 +10,4 @@
 not be below that of the group's majority, which a fresh lookup confirms. Accepting only members would refuse
 honest payments during churn. The check needs a census, so it is absent until a process's first one.
 
-**Tests.** `NetworkTest.NodesBeyondGroupCannotUndercutItsPrice`.
+**Tests.** `UndercutTest.NodesBeyondGroupCannotUndercutItsPrice`.

@@ -1,5 +1,6 @@
 #include "ledger/ledger_fixture.hpp"
 #include "rpc/catalog_rpc.hpp"
+#include "testing/support/known_bug.hpp"
 
 namespace larkspur::ledger {
 namespace {
@@ -164,6 +165,16 @@ TEST_F(CatalogTest, LeaseExcludesOtherWritersUntilItsReleaseOrExpiry) {
   EXPECT_TRUE(request_lease(2));
   world.run_for(kCatalogLeaseDuration);
   EXPECT_TRUE(request_lease(3));
+}
+
+// Each writer that wrongly has the lease pays for a project manifest that is then replaced.
+TEST_F(CatalogTest, LeaseExcludesWritersOfAnotherLedgerProcess) {
+  wire::SyncCatalogRequest request;
+  request.set_lease_id(1);
+  ASSERT_FALSE(call(payer, request).value().is_lease_refused());
+  start_ledger();
+  request.set_lease_id(2);
+  EXPECT_KNOWN_BUG(call(payer, request).value().is_lease_refused());
 }
 
 }  // namespace

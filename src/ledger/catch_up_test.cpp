@@ -1,4 +1,6 @@
+#include "core/async.hpp"
 #include "ledger/network_fixture.hpp"
+#include "testing/support/known_bug.hpp"
 
 namespace larkspur::ledger {
 namespace {
@@ -7,8 +9,8 @@ constexpr CallOptions kLongCall{.timeout = 1h};
 
 class CatchUpTest : public NetworkTest {
  protected:
-  CatchUpTest() : NetworkTest(24h) {
-    start_nodes(14);
+  explicit CatchUpTest(int node_count = 14) : NetworkTest(24h) {
+    start_nodes(node_count);
     get_status();
   }
 
@@ -172,6 +174,66 @@ TEST_F(CatchUpTest, RecoversPaymentsAfterClockWasAheadOrBehind) {
   ledger_host.loop.set_clock_offset(0s);
   serve_books(backup);
   EXPECT_EQ(get_debit(), 500);
+}
+
+TEST_F(CatchUpTest, LossOfChangeThatReachedNoNodeIsNoticed) {
+  const auto snapshot = snapshot_database(*database);
+  set_ledger_isolated(true);
+  ASSERT_THAT(deposit(payer, 1, "lost"), succeeds());
+  ledger.reset();
+  world.run_for(1min);
+  set_ledger_isolated(false);
+  serve_books(snapshot);
+  world.run_for(11min);
+  EXPECT_KNOWN_BUG(is_restore_pending());
+}
+
+TEST_F(CatchUpTest, DepositOutlivesRestore) {
+  const auto backup = copy_database(*database);
+  ASSERT_THAT(deposit(payer, 1, "after the backup"), succeeds());
+  serve_books(backup);
+  EXPECT_KNOWN_BUG(get_balance(payer) == kBalance + 1);
+}
+
+TEST_F(CatchUpTest, TokenOfNodeThatHasNotRunStaysUsedAfterRestore) {
+  const std::string token = create_token(1);
+  const auto backup = copy_database(*database);
+  ASSERT_THAT(register_node(world.generate_key_pair(), token), succeeds());
+  serve_books(backup);
+  ASSERT_THAT(open_account(), succeeds());
+  EXPECT_KNOWN_BUG(!register_node(world.generate_key_pair(), token).has_value());
+}
+
+// So few nodes run that the ledger accepts the signers of make_batch.
+class SmallNetworkCatchUpTest : public CatchUpTest {
+ protected:
+  SmallNetworkCatchUpTest() : CatchUpTest(7) {}
+};
+
+TEST_F(SmallNetworkCatchUpTest, TwoRunningCopiesDoNotOverspendBalance) {
+  const PublicKey account = create_payer(300);
+  sim::Host& host = world.add_host();
+  sim::Process process(world, host, world.get_ledger_key_pair().public_key);
+  const Ledger copy(process.context, world.get_ledger_key_pair(), snapshot_database(*database));
+  world.run_for(5s);
+  sim::Process caller(world, caller_host, account, std::nullopt);
+  const std::array batches = {make_batch(1), make_batch(1)};
+  const auto send_batch = [&](const sim::Host& target, const wire::PayRequest& batch) {
+    return call_rpc(caller.transport, {sim::get_endpoint(target), {}}, batch);
+  };
+  std::vector<decltype(send_batch(host, batches[0]))> calls;
+  calls.push_back(send_batch(ledger_host, batches[0]));
+  calls.push_back(send_batch(host, batches[1]));
+  world.run_task(gather(caller_host.loop, std::move(calls)));
+  // A client repeats its batch until the ledger has caught up.
+  world.run_for(1min);
+  const auto first = world.run_task(send_batch(ledger_host, batches[0]));
+  const auto second = world.run_task(send_batch(host, batches[1]));
+  const auto is_charged = [](const auto& reply) {
+    return reply && reply->body.results(0).is_charged();
+  };
+  ASSERT_TRUE(is_charged(first) || is_charged(second));
+  EXPECT_KNOWN_BUG(is_charged(first) != is_charged(second));
 }
 
 }  // namespace

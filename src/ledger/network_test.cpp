@@ -1,6 +1,7 @@
 #include "ledger/challenge.hpp"
 #include "ledger/network_fixture.hpp"
 #include "rpc/inspection_rpc.hpp"
+#include "testing/support/known_bug.hpp"
 
 namespace larkspur::ledger {
 namespace {
@@ -94,7 +95,11 @@ TEST_F(NetworkTest, FewNodesCannotPriceAddressesFarFromThem) {
   }
 }
 
-TEST_F(NetworkTest, NodesBeyondGroupCannotUndercutItsPrice) {
+// The parameter is whether the ledger has just restarted.
+class UndercutTest : public NetworkTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, UndercutTest, testing::Bool());
+
+TEST_P(UndercutTest, NodesBeyondGroupCannotUndercutItsPrice) {
   start_nodes(10);
   upload_file("clip", 60, kMiB);
   world.run_for(1min);
@@ -122,6 +127,10 @@ TEST_F(NetworkTest, NodesBeyondGroupCannotUndercutItsPrice) {
     }
     return call(payer, request).value().results(0).has_proof();
   };
+  if (GetParam()) {
+    start_ledger();
+    EXPECT_KNOWN_BUG(!pay_with_last_ranks(100));
+  }
   EXPECT_FALSE(pay_with_last_ranks(100));
   EXPECT_TRUE(pay_with_last_ranks(424));
 }

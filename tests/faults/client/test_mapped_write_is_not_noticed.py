@@ -8,18 +8,24 @@ import mmap
 import os
 import subprocess
 
+import pytest
+
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug, log_message, require_condition
 from harness.footage import MIB, write_random_file
 from harness.programs import wait_until
 
 
-def test_mapped_write_is_not_noticed(stack, directory):
+@pytest.mark.parametrize("is_tmpfs", [False, pytest.param(True, marks=pytest.mark.known_bug)])
+def test_mapped_write_is_not_noticed(stack, directory, is_tmpfs):
     devnet = stack.enter_context(
         run_devnet(directory / "network", 3, group_size=3, standby_count=0)
     )
     client = devnet.client
-    path = write_random_file(directory / "render.mov", 8 * MIB)
+    (source_directory := directory / "source").mkdir()
+    if is_tmpfs:
+        subprocess.run(["mount", "-t", "tmpfs", "tmpfs", source_directory], check=True)
+    path = write_random_file(source_directory / "render.mov", 8 * MIB)
     with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
         # Until the next write-back, further stores to this page update neither mtime nor ctime.
         mapping[0] = 1

@@ -6,6 +6,8 @@ In the control, the producer succeeds.
 import json
 import subprocess
 
+import pytest
+
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import MIB, write_random_file
@@ -29,4 +31,16 @@ def test_truncated_stream_is_saved(stack, directory):
         size != 6 * MIB and not has_warning,
         f"producer status {producer.returncode}, put status 0, warning: {has_warning}; "
         f"{size} of {6 * MIB} bytes are saved",
+    )
+
+
+@pytest.mark.known_bug
+def test_failed_producer_fails_put(stack, directory):
+    client = start_network(stack, directory).create_client("client", BALANCE)
+    script = f"echo partial; exit {0 if IS_CONTROL else 1}"
+    with subprocess.Popen(["sh", "-c", script], stdout=subprocess.PIPE) as producer:
+        process = subprocess.run(client.build_command("put", "-"), stdin=producer.stdout)
+    assert_no_bug(
+        producer.returncode != 0 and process.returncode == 0,
+        f"producer status {producer.returncode}, put status {process.returncode}",
     )

@@ -5,13 +5,23 @@ The node has a standing --invite with unused registrations. In the control, the 
 
 import socket
 import subprocess
+from pathlib import Path
+
+import pytest
 
 from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, log_message
 from harness.node_process import NodeProcess
 
+MACHINE_ID_PATH = Path("/etc/machine-id")
 
-def test_new_hostname_gives_new_identity(stack, directory):
+
+@pytest.mark.parametrize(
+    "has_new_machine_id", [False, pytest.param(True, marks=pytest.mark.known_bug)]
+)
+def test_new_hostname_gives_new_identity(stack, directory, has_new_machine_id):
+    if has_new_machine_id and not MACHINE_ID_PATH.exists():
+        pytest.skip(f"a bind mount needs an existing {MACHINE_ID_PATH}")
     network = start_network(stack, directory, 3)
     disk, mount_point = directory / "disk", directory / "mount"
     for path in (disk, mount_point):
@@ -35,6 +45,9 @@ def test_new_hostname_gives_new_identity(stack, directory):
     subprocess.run(["umount", mount_point], check=True)
     if not IS_CONTROL:
         socket.sethostname("second-host")
+        if has_new_machine_id:
+            (machine_id := directory / "machine-id").write_text("0123456789abcdef" * 2 + "\n")
+            subprocess.run(["mount", "--bind", machine_id, MACHINE_ID_PATH], check=True)
     node.start()
     try:
         second_id = node.wait_for_state("active")["node_id"]
