@@ -131,6 +131,39 @@ def test_treasurer_returns_stolen_account(network, client, tmp_path, is_thief_fi
     assert list_saved_uploads(recover_home(client, tmp_path / "recovered")) == expected
 
 
+def fail_rotation(network, client):
+    network.stop_ledgers()
+    assert client.try_command("key", "rotate", "--retry-for", 0).exit_status == 75
+    network.start_ledgers()
+
+
+def test_rotation_after_resumed_one_disables_copies(network, client, tmp_path):
+    fail_rotation(network, client)
+    copy = Client(shutil.copytree(client.home, tmp_path / "copy"))
+    assert client.run_command("key", "rotate")["is_resumed"]
+    assert not client.run_command("key", "rotate")["is_resumed"]
+    assert copy.try_command("key", "rotate").get_error_code() == "permission_denied"
+
+
+@pytest.mark.parametrize("kit_state", ["pending", "replaced", "current"])
+def test_rotation_uses_all_secrets_of_kit(network, client, tmp_path, kit_state):
+    other = Client(shutil.copytree(client.home, tmp_path / "other"))
+    fail_rotation(network, client)
+    shutil.copy(client.home / "recovery-kit.txt", other.home)
+    client.run_command("key", "rotate")
+    client.run_command("put", write_random_file(tmp_path / "later", 1000))
+    expected = list_saved_uploads(client)
+    if kit_state == "current":
+        shutil.copy(client.home / "recovery-kit.txt", other.home)
+    elif kit_state == "replaced":
+        client.run_command("key", "rotate")
+        message = other.try_command("key", "rotate").output["error"]["message"]
+        network.run_command(*message.split("`larkspur-ledger ")[1].split("`")[0].split())
+    other.run_command("key", "rotate")
+    assert client.try_command("ls").get_error_code() == "permission_denied"
+    assert list_saved_uploads(recover_home(other, tmp_path / "recovered")) == expected
+
+
 def test_upload_replaces_kit_that_lacks_the_secret(client, tmp_path):
     kit = client.home / "recovery-kit.txt"
     old_kit = kit.read_text()

@@ -113,13 +113,8 @@ Task<Result<>> run_open_account(Session& session, bool is_recovery) {
   Result<> result = co_await report_account(session, is_recovery);
   if (result || result.error().code != ErrorCode::kPermissionDenied) co_return result;
   CO_RETURN_IF_ERROR(co_await resume_rotation(session, result.error()));
-  Progress progress(session.get_loop(), ProgressMode::kNone);
-  CO_ASSIGN_OR_RETURN(const auto rotated, Session::open(session.get_loop(), progress,
-                                                        session.get_options(), Access::kAccount));
-  result = co_await report_account(*rotated, is_recovery);
-  session.get_report().get_output() = rotated->get_report().get_output();
-  co_await rotated->close();
-  co_return result;
+  co_return co_await run_with_current_secret(
+      session, [is_recovery](Session& rotated) { return report_account(rotated, is_recovery); });
 }
 
 Result<CommandOutput> export_key(const SessionOptions& options) {

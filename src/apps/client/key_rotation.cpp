@@ -11,21 +11,28 @@ constexpr std::string_view kAdvice =
     R"(The old secret can no longer spend the balance or list the catalog. The account id is unchanged.
 
 Copy the new '{}' to a safe place AWAY FROM THIS COMPUTER.
-Earlier recovery kits no longer work. On your other computers, run
-`larkspur init --recovery-key` with the new one.
+On your other computers, run `larkspur init --recovery-key` with it.
+
+{}
 
 This cannot undo what has happened. Whoever has the old home can still read the uploads whose
 links are in it, and can recognize a later upload of a file that they also have. What they have
 spent is not refunded. See `larkspur wallet history` and `larkspur ls --forgotten`.
 )";
 
-wire::RotateKeyRequest make_request(const Session& session, const Secret& new_secret) {
+constexpr std::string_view kNewRotationNote = "Earlier recovery kits no longer work.";
+constexpr std::string_view kResumedRotationNote =
+    R"(This completed an earlier `key rotate`. A kit or a home that was copied since that attempt has
+the new secret and STILL WORKS. To disable those too, run `larkspur key rotate` once more.)";
+
+wire::RotateKeyRequest make_request(const Session& session, const Secret& old_secret,
+                                    const Secret& new_secret) {
   const KeyPair key_pair = new_secret.derive_account_key_pair();
   wire::KeyAcceptance acceptance;
   acceptance.set_account(session.get_account().key.to_bytes());
   // The old secret's holder has seen the existing records, so they are not encrypted again.
   wire::CatalogEntry entry;
-  entry.set_previous_catalog_key(session.get_secret().derive_catalog_key().to_bytes());
+  entry.set_previous_catalog_key(old_secret.derive_catalog_key().to_bytes());
 
   wire::RotateKeyRequest request;
   request.set_public_key(key_pair.public_key.to_bytes());
@@ -35,19 +42,33 @@ wire::RotateKeyRequest make_request(const Session& session, const Secret& new_se
   return request;
 }
 
-Task<Result<>> rotate_secret(Session& session, const Home& home, const Secret& new_secret) {
-  const wire::RotateKeyRequest request = make_request(session, new_secret);
+// For a key that it already has, the ledger only adds the request's catalog record.
+Task<Result<>> submit_rotation(Session& session, const Home& home, wire::RotateKeyRequest request) {
   CO_ASSIGN_OR_RETURN(const auto response, co_await session.call_ledger(request));
-  // The home changes its secret last, so that a repeated command completes this rotation instead of
-  // starting another. After a ledger restore, only this record leads to the previous catalog key.
+  // After a ledger restore, only this record leads to the previous catalog key.
   const Result<> stored =
       co_await store_record_on_nodes(session, request.catalog_value(), response.proof());
   if (!stored) {
     co_return make_error(stored.error().code,
                          "the old secret is disabled, so copy '{}' away from this computer now, "
-                         "and repeat `larkspur key rotate`: {}",
+                         "and repeat this command: {}",
                          home.get_recovery_kit_path().string(), stored.error().message);
   }
+  co_return {};
+}
+
+Task<Result<>> rotate_secret(Session& session, const Home& home, const Secret& new_secret) {
+  CO_ASSIGN_OR_RETURN(const RecoveryKit kit, home.read_secrets());
+  // Another home may have completed the rotation to a pending secret, and written records under it.
+  std::vector<Secret> old_secrets = kit.pending_secrets;
+  std::erase(old_secrets, new_secret);
+  old_secrets.insert(old_secrets.begin(), session.get_secret());
+  for (const Secret& old_secret : old_secrets) {
+    CO_RETURN_IF_ERROR(
+        co_await submit_rotation(session, home, make_request(session, old_secret, new_secret)));
+  }
+  // The home changes its secret last, so that a repeated command completes this rotation instead of
+  // starting another.
   co_return home.initialize(session.get_network(), RecoveryKit{new_secret});
 }
 
@@ -63,13 +84,35 @@ Task<Result<>> resume_rotation(Session& session, Error refusal) {
   co_return std::unexpected(std::move(refusal));
 }
 
+Task<Result<>> run_with_current_secret(Session& session, Command command) {
+  Progress progress(session.get_loop(), ProgressMode::kNone);
+  CO_ASSIGN_OR_RETURN(const auto current, Session::open(session.get_loop(), progress,
+                                                        session.get_options(), Access::kAccount));
+  const Result<> result = co_await command(*current);
+  session.get_report().get_output() = current->get_report().get_output();
+  co_await current->close();
+  co_return result;
+}
+
 Task<Result<>> run_rotate_key(Session& session) {
   CO_ASSIGN_OR_RETURN(const Home home, Home::locate(session.get_options().home));
+  CO_ASSIGN_OR_RETURN(const RecoveryKit earlier_kit, home.read_secrets());
   CO_ASSIGN_OR_RETURN(const Secret new_secret, home.prepare_next_secret());
+  // That call adopts the secret of a newer kit in the home.
+  CO_ASSIGN_OR_RETURN(const Secret secret, home.read_secret());
+  if (secret != session.get_secret() && secret != new_secret)
+    co_return co_await run_with_current_secret(session, run_rotate_key);
   const std::string kit_path = home.get_recovery_kit_path().string();
   spdlog::info("'{}' now has the new secret; keep a copy of it even if this command fails",
                kit_path);
-  if (Result<> result = co_await rotate_secret(session, home, new_secret); !result) {
+  Result<> result = co_await rotate_secret(session, home, new_secret);
+  if (!result && result.error().code == ErrorCode::kPermissionDenied) {
+    // The ledger may have a pending secret of a recovered kit. The kit's home knows that one, so it
+    // is replaced in turn.
+    result = co_await resume_rotation(session, result.error());
+    if (result) co_return co_await run_with_current_secret(session, run_rotate_key);
+  }
+  if (!result) {
     if (result.error().code == ErrorCode::kAccountFrozen ||
         result.error().code == ErrorCode::kPermissionDenied) {
       result.error().message += fmt::format(
@@ -80,9 +123,12 @@ Task<Result<>> run_rotate_key(Session& session) {
     }
     co_return result;
   }
+  const bool is_resumed = earlier_kit.contains_secret(new_secret);
   session.get_report().get_output() = {
-      {{"account", session.get_account().to_text()}, {"recovery_kit", kit_path}},
-      fmt::format(kAdvice, kit_path)};
+      {{"account", session.get_account().to_text()},
+       {"recovery_kit", kit_path},
+       {"is_resumed", is_resumed}},
+      fmt::format(kAdvice, kit_path, is_resumed ? kResumedRotationNote : kNewRotationNote)};
   co_return {};
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "apps/client/runner.hpp"
 #include "apps/client/session.hpp"
 
 namespace larkspur::client_app {
@@ -11,5 +12,8 @@ Task<Result<>> run_rotate_key(Session& session);
 // For a home whose secret the ledger refuses: completes the rotation to one of its pending secrets.
 // Returns `refusal` if the ledger accepts none. `session` keeps the old secret.
 Task<Result<>> resume_rotation(Session& session, Error refusal);
+
+// Runs `command` with the secret that the home has now, and gives `session` its output.
+Task<Result<>> run_with_current_secret(Session& session, Command command);
 
 }  // namespace larkspur::client_app
