@@ -149,7 +149,15 @@ Task<Result<>> Catalog::replicate_link(Link link) {
   CO_RETURN_IF_ERROR(index_.add_records(log_.take_new_records()));
   CO_RETURN_IF_ERROR(get_upload(link.to_text()));
   CO_ASSIGN_OR_RETURN(const Home home, Home::locate(session_->get_options().home));
-  co_return home.ensure_recovery_kit();
+  // The link depends on the secret, not on the home's copy of the kit.
+  if (const Result<> result = home.ensure_recovery_kit(); !result) {
+    session_->get_progress().clear_line();
+    spdlog::warn(
+        "cannot check the recovery kit: {}; make sure that your copy has the key that "
+        "`larkspur key export` prints",
+        result.error().message);
+  }
+  co_return {};
 }
 
 Result<wire::CatalogEntry> Catalog::get_upload(const std::string& link) const {
