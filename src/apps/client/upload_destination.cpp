@@ -4,6 +4,7 @@
 
 #include "apps/client/path_output.hpp"
 #include "archive/graft.hpp"
+#include "core/unicode.hpp"
 
 namespace larkspur::client_app {
 namespace {
@@ -15,6 +16,21 @@ Task<Result<GraftPoint>> open_project(Session& session, const wire::CatalogEntry
     CO_ASSIGN_OR_RETURN(link, Link::from_text(project.link()));
   }
   co_return co_await GraftPoint::open(session.get_reader(), link, project.name(), std::move(path));
+}
+
+// Returns whether `name` is "NAME@ID" with the NAME or the ID of an upload. Any other name of that
+// form, such as "Shoot@20270108", is an ordinary one.
+bool is_partial_match(const CatalogIndex& index, std::string_view name) {
+  if (!has_upload_id(name)) return false;
+  const size_t separator_index = name.rfind('@');
+  const auto named = index.find_name(name.substr(0, separator_index));
+  if (!named || named->has_value()) return true;
+  const std::string id = fold_case(name.substr(separator_index + 1));
+  return std::ranges::any_of(
+      std::array{UploadState::kListed, UploadState::kForgotten, UploadState::kReplaced},
+      [&](UploadState state) {
+        return std::ranges::count(index.list_uploads(state), id, compute_upload_id) > 0;
+      });
 }
 
 }  // namespace
@@ -39,7 +55,7 @@ Result<wire::CatalogEntry> UploadDestination::find_project() {
   if (!project) {
     ASSIGN_OR_RETURN(project, index.find_name(*project_name_));
   }
-  if (!project && has_upload_id(*project_name_)) {
+  if (!project && is_partial_match(index, *project_name_)) {
     return make_error(ErrorCode::kNotFound, "no upload has the name and ID '{}'; see `larkspur ls`",
                       *project_name_);
   }
