@@ -46,6 +46,7 @@ Result<CommandOutput> initialize_node(const SettingSources& sources) {
                    loop.run_task(host->ensure_registered(/*is_implicit=*/false)));
   RETURN_IF_ERROR(loop.run_task(host->check_registration()));
   loop.run_task(host->ensure_uplink_known());
+  RETURN_IF_ERROR(host->find_uplink());
 
   RETURN_IF_ERROR(ensure_directory(config_file.parent_path(), kPublicDirectoryMode));
   ASSIGN_OR_RETURN(values["network"], copy_network_file(host->get_network(), config_file));

@@ -129,8 +129,9 @@ Task<Result<Earnings>> NodeHost::fetch_earnings() {
 
 Task<> NodeHost::ensure_uplink_known() {
   const bool is_test_network = network_.parameters.failure_domain == FailureDomain::kNode;
-  if (is_test_network || config_.position_count || config_.upload_limit ||
-      find_uplink().value_or(std::nullopt))
+  const auto uplink = find_uplink();
+  if (uplink &&
+      (uplink->has_value() || is_test_network || config_.position_count || config_.upload_limit))
     co_return;
   for (const HostPort& name : std::vector(network_.ledger_endpoints)) {
     const auto endpoints = co_await transport_->resolve_host(name);

@@ -34,6 +34,7 @@ class NodeHost {
   Task<Result<Earnings>> fetch_earnings();
 
   // Measures and saves the uplink, unless it is known or has no effect on the node's positions.
+  // It always replaces an unreadable measurement.
   Task<> ensure_uplink_known();
   // Returns the uplink setting, or else the saved measurement.
   Result<std::optional<uint64_t>> find_uplink() const;
