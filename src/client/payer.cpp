@@ -36,6 +36,15 @@ Result<std::vector<PaymentOutcome>> verify_payment_results(const StatementCodec&
   return outcomes;
 }
 
+// Omits the orders that only ask whether a chunk is paid.
+std::vector<ChunkAddress> list_offered_addresses(const auto& batch) {
+  std::vector<ChunkAddress> addresses;
+  for (const auto& order : batch) {
+    if (order->agreement) addresses.push_back(order->address);
+  }
+  return addresses;
+}
+
 }  // namespace
 
 Payer::Payer(ClientContext context)
@@ -177,6 +186,11 @@ Task<> Payer::settle_batch(Batch batch, wire::PayRequest request) {
                                      outcome.is_charged);
     }
   }
+  const bool is_answered = outcomes || outcomes.error().code == ErrorCode::kInsufficientFunds ||
+                           outcomes.error().code == ErrorCode::kAccountFrozen;
+  if (const auto addresses = list_offered_addresses(batch);
+      is_answered && !addresses.empty() && context_.options.on_payments_answered)
+    context_.options.on_payments_answered(addresses);
 }
 
 Task<Result<std::vector<PaymentOutcome>>> Payer::send_batch(const Batch& batch,
@@ -193,6 +207,9 @@ Task<Result<std::vector<PaymentOutcome>>> Payer::send_batch(const Batch& batch,
     for (const VerifiedQuote& quote : order->agreement->quotes)
       *chunk.add_quotes() = quote.envelope;
   }
+  if (const auto addresses = list_offered_addresses(batch);
+      !addresses.empty() && context_.options.prepare_payments)
+    CO_RETURN_IF_ERROR(co_await context_.options.prepare_payments(addresses));
   const DelayLog::Entry delay(context_.delays, make_ledger_delay_reason());
   Result<wire::PayResponse> response;
   do {

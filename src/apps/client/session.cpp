@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "apps/client/proxy_option.hpp"
+#include "apps/client/upload_log.hpp"
 #include "core/file.hpp"
 #include "platform/process.hpp"
 #include "transport/threaded_transport.hpp"
@@ -99,6 +100,14 @@ Result<> Session::connect() {
   options.on_chunk_paid = [this](const ChunkAddress& address, Amount price, bool is_charged) {
     if (payment_observer_) payment_observer_(address, price, is_charged);
   };
+  if (state_) {
+    options.prepare_payments = [this](const std::vector<ChunkAddress>& addresses) {
+      return count_unanswered_payments(*state_, addresses, 1).wait_for_result();
+    };
+    options.on_payments_answered = [this](const std::vector<ChunkAddress>& addresses) {
+      count_unanswered_payments(*state_, addresses, -1);
+    };
+  }
   client_.emplace(NetworkContext{environment, network_, *node_transport_, records_}, *ledger_,
                   std::move(options));
   if (peer_cache_path_) {

@@ -112,7 +112,38 @@ TEST_F(StateDatabaseTest, StreamMergesEarlierAttemptButNoRunningOne) {
   EXPECT_EQ(collect_amount(later), 100);
 }
 
+TEST_F(StateDatabaseTest, LargerUploadMergesOnlyAttemptsThatItCanContain) {
+  const auto root = directory.get_path();
+  for (const char* name : {"day/A001", "day2"}) std::filesystem::create_directories(root / name);
+  const auto is_merged = [&](const std::filesystem::path& source, uint64_t size) {
+    const ChunkAddress address = compute_chunk_address(source.string());
+    begin_upload(source.string(), size).record_payment(address, {100}, true);
+    const UploadLog log = begin_upload((root / "day").string(), 10);
+    log.record_payment(address, {100}, false);
+    const int64_t amount = collect_amount(log);
+    EXPECT_TRUE(loop.run_task(log.finish_upload()));
+    return amount == 100;
+  };
+  EXPECT_TRUE(is_merged(root / "renamed", 9));
+  EXPECT_TRUE(is_merged(root / "day" / "A001", 5));
+  EXPECT_TRUE(is_merged("-", 0));
+  EXPECT_FALSE(is_merged(root / "day2", 5));
+  EXPECT_FALSE(is_merged(root, 20));
+}
+
+TEST_F(StateDatabaseTest, TransferOfChunkThatAnotherHomePaidAddsNoCharge) {
+  const UploadLog log = begin_upload("/card");
+  count_unanswered_payments(*state, {prepaid}, 1);
+  count_unanswered_payments(*state, {prepaid}, -1);
+  for (const ChunkAddress& address : {saved, prepaid}) {
+    log.record_payment(address, {100}, false);
+    ASSERT_TRUE(loop.run_task(log.record_transfer(address)));
+  }
+  EXPECT_EQ(collect_amount(log), 0);
+}
+
 TEST_F(StateDatabaseTest, UnansweredChargeCountsOnceAfterSeveralInterruptions) {
+  count_unanswered_payments(*state, {prepaid}, 1);
   begin_upload("/card").record_payment(prepaid, {100}, false);
   for (int run_index = 0; run_index < 2; ++run_index) {
     const UploadLog log = begin_upload("/card");

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "apps/client/evidence_dictionary.hpp"
+#include "core/file.hpp"
 #include "core/random.hpp"
 
 namespace larkspur::client_app {
@@ -82,6 +83,15 @@ struct UploadLog::Run {
     return id;
   }
 
+  // Returns whether this upload can have all the content of an attempt with another size and path:
+  // a stream, a part of this source, or a path that was renamed.
+  bool can_contain_source(const std::string& source) const {
+    return source == "-" ||
+           (std::filesystem::path(source).is_absolute() &&
+            (source.starts_with((std::filesystem::path(upload.source) / "").string()) ||
+             is_absent(source)));
+  }
+
   // Returns the id of the upload's row.
   Result<int64_t> merge_attempts(Database& database,
                                  std::map<int64_t, Amount> counted_charges) const {
@@ -89,12 +99,16 @@ struct UploadLog::Run {
     for (const auto& [other_id, chunk_count] : similar_chunk_counts) {
       std::optional<Amount> amount;
       RETURN_IF_ERROR(database.for_each_row(
-          "SELECT paid_amount, token FROM unfinished_uploads WHERE id = ?2"
+          "SELECT paid_amount, token, source = ?4 OR size = ?6, source"
+          " FROM unfinished_uploads WHERE id = ?2"
           " AND ?3 = (SELECT count(*) FROM upload_chunks WHERE upload_id = ?2)"
           " AND (source = ?4 AND (?5 OR ?3 = 0) OR size = 0 AND ?3 = 0 OR ?3 BETWEEN 1 AND 2 *"
           "  (SELECT count(*) FROM upload_chunks AS own JOIN upload_chunks AS other"
           "   USING (address) WHERE own.upload_id = ?1 AND other.upload_id = ?2))",
-          {id, other_id, chunk_count, Blob{upload.source}, is_file}, [&](const Row& row) {
+          {id, other_id, chunk_count, Blob{upload.source}, is_file, upload.size},
+          [&](const Row& row) {
+            if (row.get_integer(2) == 0 && !can_contain_source(decode_source(row.get_bytes(3))))
+              return;
             amount = Amount{row.get_integer(0)} - counted_charges[row.get_integer(1)];
           }));
       if (!amount) continue;
@@ -107,7 +121,8 @@ struct UploadLog::Run {
   // A stream's source has a zero byte and a random suffix, which make its row unique.
   UnfinishedUpload upload;
   bool is_file = false;
-  // By id, for the other uploads of the same size or path: their chunk count when this run began.
+  // By id, for the other uploads of the same path or of at most this size: their chunk count when
+  // this run began.
   std::map<int64_t, int64_t> similar_chunk_counts{};
 };
 
@@ -125,7 +140,7 @@ Task<Result<UploadLog>> UploadLog::begin_upload(StateDatabase& state, Unfinished
                                            {Blob{upload.name}, id}));
           RETURN_IF_ERROR(database.for_each_row(
               "SELECT id, (SELECT count(*) FROM upload_chunks WHERE upload_id = id)"
-              " FROM unfinished_uploads WHERE id != ? AND (source = ? OR size = ?)",
+              " FROM unfinished_uploads WHERE id != ? AND (source = ? OR size <= ?)",
               {id, Blob{upload.source}, upload.size}, [&](const Row& row) {
                 run->similar_chunk_counts[row.get_integer(0)] = row.get_integer(1);
               }));
@@ -174,7 +189,8 @@ Task<Result<>> UploadLog::record_transfer(const ChunkAddress& address) const {
     ASSIGN_OR_RETURN(const int64_t id, run->ensure_row(database));
     ASSIGN_OR_RETURN(const auto price,
                      database.query_integer("UPDATE prepaid_chunks SET payer_id = ? WHERE address "
-                                            "= ? AND payer_id IS NULL RETURNING price",
+                                            "= ? AND payer_id IS NULL AND address IN (SELECT "
+                                            "address FROM unanswered_payments) RETURNING price",
                                             {id, address}));
     if (!price) return {};
     return add_paid_amount(database, id, {*price});
@@ -197,6 +213,8 @@ Task<Result<>> UploadLog::record_saved_chunk(const ChunkAddress& address, size_t
         " quotes = iif(length(quotes) = 0, excluded.quotes, quotes)",
         {address, id, size, chunk.price.value, Blob{chunk.proof.SerializeAsString()}, Blob{quotes},
          Blob{receipts}}));
+    RETURN_IF_ERROR(
+        database.execute("DELETE FROM unanswered_payments WHERE address = ?", {address}));
     return database.execute("DELETE FROM prepaid_chunks WHERE address = ?", {address});
   };
   return state_->submit_mutation(std::move(insert)).wait_for_result();
@@ -224,6 +242,23 @@ Task<Result<>> UploadLog::finish_upload() const {
     return remove_upload(database, id);
   };
   return state_->submit_mutation(remove).wait_for_result();
+}
+
+SharedResult<void> count_unanswered_payments(StateDatabase& state,
+                                             std::vector<ChunkAddress> addresses,
+                                             int64_t increment) {
+  return state.submit_mutation([addresses = std::move(addresses),
+                                increment](Database& database) -> Result<> {
+    for (const ChunkAddress& address : addresses) {
+      RETURN_IF_ERROR(
+          database.execute("INSERT INTO unanswered_payments VALUES (?1, ?2)"
+                           " ON CONFLICT DO UPDATE SET request_count = request_count + ?2",
+                           {address, increment}));
+      RETURN_IF_ERROR(database.execute(
+          "DELETE FROM unanswered_payments WHERE address = ? AND request_count <= 0", {address}));
+    }
+    return {};
+  });
 }
 
 Task<Result<std::vector<UnfinishedUpload>>> list_unfinished_uploads(StateDatabase& state) {

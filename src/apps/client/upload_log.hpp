@@ -38,13 +38,13 @@ class UploadLog {
 
   void record_payment(const ChunkAddress& address, Amount price, bool is_charged) const;
   // Returns once the payment of a chunk that is about to be sent is durable. If the home has no
-  // charge for it, a run of this upload ended before the ledger's answer, so it adds that charge.
+  // charge for it but an unanswered payment request, it adds that charge.
   Task<Result<>> record_transfer(const ChunkAddress& address) const;
   Task<Result<>> record_saved_chunk(const ChunkAddress& address, size_t size,
                                     SavedChunk chunk) const;
   // Both first merge into this upload its earlier attempts from another path or before a file
-  // changed: the unfinished uploads of the same size or path that have been idle since this run
-  // began, and at least half of whose chunks it has.
+  // changed: the unfinished uploads of the same size or path, or that it can contain, that have
+  // been idle since this run began, and at least half of whose chunks it has.
   //
   // Returns what this upload has paid in all its runs. `counted_charges` is from the CatalogIndex.
   Task<Result<wire::UploadCharge>> collect_charge(std::map<int64_t, Amount> counted_charges) const;
@@ -59,6 +59,11 @@ class UploadLog {
   std::shared_ptr<const Run> run_;
   std::map<ChunkAddress, Amount> earlier_chunks_;
 };
+
+// Adds `increment` to the number of this home's unanswered payment requests for each address.
+SharedResult<void> count_unanswered_payments(StateDatabase& state,
+                                             std::vector<ChunkAddress> addresses,
+                                             int64_t increment);
 
 Task<Result<std::vector<UnfinishedUpload>>> list_unfinished_uploads(StateDatabase& state);
 // Returns whether the home had an unfinished upload of `source`.
