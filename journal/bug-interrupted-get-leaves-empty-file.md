@@ -13,3 +13,4 @@ harmless too. On a share without hard links, the exit waits for the renames that
 **Cost:** On such a share, or while another program keeps the directory locked, SIGKILL can still leave an empty file.
 
 **Tests:** `tests/faults/client/test_interrupted_get_leaves_empty_file.py`, with SIGINT and SIGKILL.
+On a share: `tests/faults/client/test_interrupted_get_on_share.py`.

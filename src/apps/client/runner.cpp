@@ -6,6 +6,7 @@
 
 #include "apps/client/connectivity_monitor.hpp"
 #include "core/async.hpp"
+#include "platform/directory.hpp"
 #include "platform/process.hpp"
 
 namespace larkspur::client_app {
@@ -16,6 +17,7 @@ constexpr int kMaxComputeThreadCount = 8;
 constexpr size_t kBlockingIoThreadCount = 6;
 constexpr Duration kSettlementTimeout = 3s;
 constexpr Duration kDeferredStopTimeout = 60s;
+constexpr auto kRenameTimeout = 30s;
 
 // Leaves a core to the loop and the transport, whose latency otherwise starves the pipeline.
 size_t choose_compute_thread_count() {
@@ -57,6 +59,7 @@ Result<CommandOutput> run_command(const SessionOptions& options, Access access,
     loop.run_task(session->get_client().report_saved_chunks(kSettlementTimeout));
   loop.run_task(session->close());
   const int exit_status = session->get_report().finish(result);
+  platform::finish_renames(kRenameTimeout);
   if (signal_number == SIGINT && !result) platform::exit_by_signal(SIGINT);
   // The loop's destructor would wait for a worker that is blocked on a pipe or on a failing card.
   std::_Exit(exit_status);
