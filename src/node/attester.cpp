@@ -47,14 +47,16 @@ Result<wire::Attestation> Attester::sign_receipt(const AttestationQuery& query, 
 }
 
 Result<wire::Attestation> Attester::sign_quote(const AttestationQuery& query) {
-  ASSIGN_OR_RETURN(const AttestationInputs inputs, check_attestation(query.address, query.beacon));
   const Result<> space = context_.replicator.check_free_space();
-  if (!space && (!query.accepts_refusal || space.error().code != ErrorCode::kNetworkFull))
-    return std::unexpected(space.error());
+  const bool is_refusal =
+      !space && query.accepts_refusal && space.error().code == ErrorCode::kNetworkFull;
+  ASSIGN_OR_RETURN(const AttestationInputs inputs,
+                   check_attestation(query.address, query.beacon, is_refusal));
+  if (!space && !is_refusal) return std::unexpected(space.error());
   wire::Quote quote;
   quote.set_address(query.address.to_bytes());
   quote.set_node_id(context_.identity.id.to_bytes());
-  quote.set_is_refusal(!space);
+  quote.set_is_refusal(is_refusal);
   quote.set_price(
       (space ? context_.replicator.get_price() : context_.get_parameters().price_ceiling).value);
   quote.set_expiry_unix_time_s(inputs.ledger_unix_time_s + kQuoteLifetime / 1s);
@@ -67,9 +69,10 @@ Result<wire::Attestation> Attester::sign_quote(const AttestationQuery& query) {
 }
 
 Result<Attester::AttestationInputs> Attester::check_attestation(const ChunkAddress& address,
-                                                                const wire::Signed& envelope) {
+                                                                const wire::Signed& envelope,
+                                                                bool is_refusal) {
   ASSIGN_OR_RETURN(const wire::Beacon beacon, verify_beacon(envelope));
-  ASSIGN_OR_RETURN(Placement placement, context_.replicator.check_attestation(address));
+  ASSIGN_OR_RETURN(Placement placement, context_.replicator.check_attestation(address, is_refusal));
   const auto distance = compute_distance(*context_.membership.get_own_record(),
                                          address.get_prefix(), PositionSet::kActive);
   if (!distance || !is_plausible_distance(*distance, beacon)) {

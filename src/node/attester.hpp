@@ -52,7 +52,8 @@ class Attester {
 
   Result<wire::Beacon> verify_beacon(const wire::Signed& envelope);
   Result<AttestationInputs> check_attestation(const ChunkAddress& address,
-                                              const wire::Signed& envelope);
+                                              const wire::Signed& envelope,
+                                              bool is_refusal = false);
   Result<wire::Attestation> sign_quote(const AttestationQuery& query);
 
   ServiceContext context_;

@@ -118,7 +118,8 @@ Replicator::Replicator(NetworkContext context, Membership& membership, ChunkStor
 
 Replicator::~Replicator() = default;
 
-Result<Placement> Replicator::check_attestation(const ChunkAddress& address) const {
+Result<Placement> Replicator::check_attestation(const ChunkAddress& address,
+                                                bool is_refusal) const {
   RETURN_IF_ERROR(components_->bands.check_ready());
   Placement placement = get_placement(address);
   if (std::ranges::find(placement.members, components_->context.get_own_id(), &NodeRecord::id) ==
@@ -126,7 +127,7 @@ Result<Placement> Replicator::check_attestation(const ChunkAddress& address) con
     return make_error(ErrorCode::kWrongGroup, "the node is not in the group of address {}",
                       address.to_hex());
   }
-  if (!components_->bands.has_caught_up(address.get_prefix())) {
+  if (!is_refusal && !components_->bands.has_caught_up(address.get_prefix())) {
     return make_error(ErrorCode::kSyncing, "the node has not caught up at address {}",
                       address.to_hex());
   }

@@ -41,8 +41,9 @@ class Replicator {
   ~Replicator();
 
   // Succeeds if this node may sign a quote or a receipt for `address`. Fails with kSyncing (not
-  // reachable, not caught up, or isolated) or kWrongGroup.
-  Result<Placement> check_attestation(const ChunkAddress& address) const;
+  // reachable, not caught up, or isolated) or kWrongGroup. A refusal states nothing about the
+  // chunk, so with `is_refusal` the node need not have caught up, which a full node cannot.
+  Result<Placement> check_attestation(const ChunkAddress& address, bool is_refusal = false) const;
   // Succeeds if this node may quote for a chunk that it does not have. Fails with kNetworkFull or
   // kIoError. Paid chunks may still be written: they use the reserve.
   Result<> check_free_space() const;
