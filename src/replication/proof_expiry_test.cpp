@@ -1,5 +1,6 @@
 // No copy is given up on proofs that have become old or false.
 #include "replication/test_network.hpp"
+#include "testing/support/known_bug.hpp"
 
 namespace larkspur::replication {
 namespace {
@@ -97,6 +98,18 @@ TEST_F(LeaveVerdict, IsWithdrawnForOneLostChunk) {
   restart_other_nodes(
       [&](Machine& machine) { machine.get_replicas().erase(network.addresses.front()); });
   expect_new_handoff();
+}
+
+// The latency makes full checks slow, and thus rare, as a large store does.
+TEST_F(LeaveVerdict, IsWithdrawnForOneChunkThatRunningHoldersLose) {
+  leaver.host.link.latency = 1s;
+  network.world.run_for(1min);
+  ASSERT_TRUE(is_safe_to_switch_off(leaver));
+  for (size_t index = 0; index < 6; ++index)
+    ASSERT_EQ(network.nodes[index].get_replicas().erase(network.addresses.front()), 1);
+  const bool is_noticed =
+      wait_for_verdict(false, 50s) || network.nodes[0].has_chunk(network.addresses.front());
+  EXPECT_KNOWN_BUG(is_noticed);
 }
 
 TEST_F(LeaveVerdict, IsWithdrawnIfTheListedCopiesAreCorrupt) {

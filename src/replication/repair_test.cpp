@@ -1,6 +1,7 @@
 // Repair after failures, and the life cycle of positions.
 #include "replication/comparison_fixture.hpp"
 #include "replication/test_network.hpp"
+#include "testing/support/known_bug.hpp"
 
 namespace larkspur::replication {
 namespace {
@@ -331,6 +332,45 @@ TEST(Isolation, AMinorityStopsAttestingAndTheHealedNetworkAgrees) {
     EXPECT_EQ(isolated.get_placement(address).members.front()->id,
               network.rank_holders(address).front()->identity.id);
   }
+}
+
+// A third of the nodes is cut off from the others.
+class PartitionedMinority : public ::testing::Test {
+ protected:
+  PartitionedMinority() {
+    network.seed_chunks(100);
+    network.world.get_network().set_partition([](const sim::Host& source, const sim::Host& target) {
+      return is_in_minority(source) != is_in_minority(target);
+    });
+  }
+
+  static bool is_in_minority(const sim::Host& host) { return host.index <= 8; }
+
+  bool attests_any_chunk() {
+    return std::ranges::any_of(network.addresses, [&](const ChunkAddress& address) {
+      return network.nodes[4].get_replicator().check_attestation(address).has_value();
+    });
+  }
+
+  TestNetwork network{24};
+};
+
+TEST_F(PartitionedMinority, DoesNotAttestAfterTenMinutes) {
+  network.world.run_for(10min);
+  EXPECT_KNOWN_BUG(!attests_any_chunk());
+}
+
+TEST_F(PartitionedMinority, DoesNotAttestAfterItsStateIsLost) {
+  for (Machine& machine : network.nodes) {
+    if (is_in_minority(machine.host)) machine.kill_node();
+  }
+  for (Machine& machine : network.nodes) {
+    if (!is_in_minority(machine.host)) continue;
+    machine.host.disk.content = {};
+    machine.start_node();
+  }
+  network.world.run_for(100s);
+  EXPECT_KNOWN_BUG(!attests_any_chunk());
 }
 
 TEST(Handoff, AnUnreachableNodePushesTheOnlyCopy) {
