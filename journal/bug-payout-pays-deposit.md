@@ -10,7 +10,8 @@ of that deposit to the bank.
 **Fix.** After each payment or transfer, the earnings that the balance no longer covers move to `spent_earnings`. The
 migration replays each earner's journal. The first idea, to do this in `post_transfers` for every debit, is wrong twice: a reversal
 that precedes its corrected deposit, and a recovered payment that precedes its repeated deposit, would take
-real earnings for good. So a reversal spends nothing, and during a restore the deduction waits for `reconcile`.
+real earnings for good. So both are deducted later ([reversals](bug-payout-after-reversal-pays-deposit.md),
+[restores](bug-payout-after-restore-pays-deposit.md)).
 
 **Cost.** Books of format version 3; one more statement in the payment of an account with earnings.
 

@@ -34,5 +34,7 @@ Restored books catch up by themselves, without `reconcile`, so that uploads resu
   treasurer repeats them. Earnings that no payout covered return to the escrow.
 - A change that reached no witness, because the ledger reached none, can be lost unnoticed. `reconcile` then
   still recovers the payments.
+- Three nodes that all missed a change can confirm old books for balances and payments, until another node answers.
+  Payouts need [a majority](bug-stale-nodes-confirm-old-books.md).
 - Two copies that take payments within the same round trip can both spend one balance, by one batch each. Both then
   catch up, and the balance is negative.

@@ -33,6 +33,9 @@ bool needs_confirmed_books(MethodId method) {
                    wire::FinishRestoreRequest>(method);
 }
 
+// A payout cannot be undone, so no rollback may hide it.
+bool needs_quorum(MethodId method) { return is_any_of<wire::RecordPayoutRequest>(method); }
+
 bool accepts_unknown_state(const IncomingRequest& request) {
   if (!is_any_of<wire::OpenAccountRequest>(request.method)) return false;
   const auto body = parse_message<wire::OpenAccountRequest>(request.body);
@@ -76,6 +79,7 @@ Task<Result<Message>> CatchUpGate::handle_request(IncomingRequest& request) {
   }
   if (may_have_changed_books(request, response)) {
     CO_RETURN_IF_ERROR(co_await witnesses_.store_checkpoint());
+    if (needs_quorum(method)) CO_RETURN_IF_ERROR(co_await witnesses_.check_quorum());
     if (check && needs_recovered_books(method)) CO_RETURN_IF_ERROR(co_await check_recovered());
   }
   co_return response;
@@ -83,6 +87,7 @@ Task<Result<Message>> CatchUpGate::handle_request(IncomingRequest& request) {
 
 Task<Result<>> CatchUpGate::check_current(MethodId method) {
   if (needs_confirmed_books(method)) CO_RETURN_IF_ERROR(co_await witnesses_.check_confirmed());
+  if (needs_quorum(method)) CO_RETURN_IF_ERROR(co_await witnesses_.check_quorum());
   if (needs_recovered_books(method) && !co_await check_recovered()) {
     co_await recovery_.wait_for_attempt(kRecoveryTimeout);
     CO_RETURN_IF_ERROR(co_await check_recovered());

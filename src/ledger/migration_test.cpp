@@ -72,6 +72,21 @@ TEST_P(MigrationTest, MarksPaymentsUndetermined) {
 
 INSTANTIATE_TEST_SUITE_P(, MigrationTest, testing::Bool());
 
+TEST_F(LedgerTest, MigratedBooksWaitForTheirNodes) {
+  database = *Database::from_url(sql::create_test_database());
+  change_books(accounting::create_tables, 2);
+  change_books(accounting::insert_books_row, world.get_config().id, 2);
+  for (const std::string_view account :
+       {accounting::kDepositsAccount, accounting::kEscrowAccount, accounting::kPayoutsAccount})
+    change_books(accounting::create_account, account);
+  change_books(&sql::Connection::execute,
+               "INSERT INTO nodes VALUES ($1, $2, '', '', 1, $2, 64, 'offline', '0.2.0', 1, 0, 0)",
+               sql::Row{nodes[0].id, nodes[0].key_pair.public_key});
+  ASSERT_THAT(upgrade_books(*database), succeeds());
+  start_ledger();
+  EXPECT_THAT(call(payer, wire::OpenAccountRequest()), fails_with(ErrorCode::kUnavailable));
+}
+
 TEST_F(LedgerTest, MigrationFindsSpentEarningsInJournal) {
   database = *Database::from_url(sql::create_test_database());
   const std::string name = AccountId{payer}.to_text();

@@ -16,6 +16,7 @@ struct ModelAccount {
   int64_t payable_amount = 0;
   int64_t earned_total = 0;
   int64_t payout_total = 0;
+  int deposit_count = 0;
   bool is_frozen = false;
 
   std::string get_name() const { return AccountId{keys.front().public_key}.to_text(); }
@@ -59,7 +60,9 @@ class ModelTest : public NetworkTest, public testing::WithParamInterface<uint64_
     request.set_amount(1 + draw_below(300));
     request.set_reference(create_name());
     ASSERT_THAT(call(administrator, request), succeeds());
+    account.spend_amount(0);  // Earnings that cover a debt are spent.
     account.balance += request.amount();
+    ++account.deposit_count;
   }
 
   void upload_chunks(ModelAccount& account) {
@@ -159,7 +162,10 @@ class ModelTest : public NetworkTest, public testing::WithParamInterface<uint64_
       const int64_t proved_amount = std::max<int64_t>(paid_amount - old.payable_amount, 0);
       const int64_t returned_amount = account.earned_total - old.earned_total - proved_amount;
       account.earned_total -= returned_amount;
-      account.payable_amount = old.payable_amount + proved_amount - paid_amount;
+      ModelAccount replayed = old;
+      if (account.deposit_count > old.deposit_count) replayed.spend_amount(0);
+      account.payable_amount =
+          std::max<int64_t>(replayed.payable_amount + proved_amount - paid_amount, 0);
       account.spend_amount(returned_amount);
       escrow += returned_amount;
     }

@@ -1,6 +1,7 @@
 #include "ledger/network_publisher.hpp"
 
 #include "core/async.hpp"
+#include "ledger/accounting/checkpoints.hpp"
 #include "ledger/accounting/network_files.hpp"
 #include "ledger/accounting/restore.hpp"
 #include "ledger/bootstrap_files.hpp"
@@ -91,7 +92,13 @@ Task<Result<>> NetworkPublisher::fetch_newest_file(const wire::PublishNetworkReq
   if (fetched || has_host_answered) co_return {};
   CO_ASSIGN_OR_RETURN(const auto state,
                       co_await context_.read_books(accounting::get_restore_state));
-  if (state != accounting::RestoreState::kRestored) co_return co_await witnesses_.check_confirmed();
+  if (state != accounting::RestoreState::kRestored) {
+    // The upgrade from release 0.1.0 publishes section_depth before any node starts.
+    CO_ASSIGN_OR_RETURN(const bool is_upgrading,
+                        co_await context_.read_books(accounting::has_assumed_witnesses));
+    if (is_upgrading) co_return {};
+    co_return co_await witnesses_.check_confirmed();
+  }
   co_return make_error(ErrorCode::kUnavailable,
                        "the restored books may lack a network file, and no node has answered; name "
                        "a running one with --bootstrap");

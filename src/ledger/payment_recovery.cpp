@@ -169,6 +169,10 @@ Task<Result<wire::RecoverPaymentsResponse>> PaymentRecovery::recover_payments(
     CO_RETURN_IF_ERROR(co_await context_.write_books(
         accounting::mark_payments_recovered, state.restore_count, context_.get_unix_seconds()));
   }
+  if (ignores_absent_nodes && !co_await witnesses_.check_quorum()) {
+    CO_RETURN_IF_ERROR(
+        co_await context_.write_books(accounting::replace_witnesses, std::set<NodeId>()));
+  }
   if (ignores_absent_nodes && !co_await witnesses_.check_confirmed()) {
     CO_RETURN_IF_ERROR(co_await context_.write_books(accounting::set_has_witnesses, false));
   }

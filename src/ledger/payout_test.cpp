@@ -1,6 +1,7 @@
 #include "ledger/accounting/audits.hpp"
 #include "ledger/accounting/payments.hpp"
 #include "ledger/ledger_fixture.hpp"
+#include "testing/support/known_bug.hpp"
 
 namespace larkspur::ledger {
 namespace {
@@ -44,6 +45,23 @@ class PayoutTest : public LedgerTest {
     request.set_reference(reference);
     *exported.mutable_items() = call(administrator, request).value().items();
     return exported;
+  }
+
+  Result<wire::TransferResponse> transfer_to_payer(int64_t amount, const std::string& reference) {
+    wire::TransferRequest request;
+    request.set_source_account(AccountId{get_account(0)}.to_text());
+    request.set_destination_account(AccountId{payer}.to_text());
+    request.set_amount(amount);
+    request.set_reference(reference);
+    return call(administrator, request);
+  }
+
+  void spend_wrong_deposit(int64_t amount) {
+    ASSERT_THAT(deposit(get_account(0), amount, "wrong"), succeeds());
+    ASSERT_THAT(transfer_to_payer(amount, "gift"), succeeds());
+    wire::ReverseDepositRequest request;
+    request.set_reference("wrong");
+    ASSERT_THAT(call(administrator, request), succeeds());
   }
 
   Result<wire::FinishRestoreResponse> finish_restore(const std::string& last_reference) {
@@ -215,6 +233,51 @@ TEST_F(PayoutTest, CorrectedDepositLeavesEarningsPayable) {
   ASSERT_THAT(call(administrator, reversal), succeeds());
   ASSERT_THAT(deposit(get_account(0), 700, "bank-1"), succeeds());
   EXPECT_EQ(export_payout("first").payout().total_amount(), 1000);
+}
+
+TEST_F(PayoutTest, DepositDoesNotReplaceEarningsThatCoveredReversal) {
+  run_epoch({100});
+  spend_wrong_deposit(600);
+  ASSERT_THAT(deposit(get_account(0), 9000, "unrelated"), succeeds());
+  EXPECT_EQ(export_payout("first").payout().total_amount(), 400);
+}
+
+TEST_F(PayoutTest, DepositDoesNotReplaceEarningsThatCoveredDebt) {
+  spend_wrong_deposit(600);
+  run_epoch({100});
+  ASSERT_THAT(deposit(get_account(0), 9000, "unrelated"), succeeds());
+  EXPECT_EQ(export_payout("first").payout().total_amount(), 400);
+}
+
+TEST_F(PayoutTest, DepositDoesNotReplaceEarningsThatWereSpentDuringRestore) {
+  run_epoch({100});
+  serve_without_nodes(copy_database(*database));
+  ASSERT_THAT(transfer_to_payer(100, "gift"), succeeds());
+  ASSERT_EQ(call(get_account(0), make_batch(1)).value().balance(), 600);
+  ASSERT_THAT(deposit(get_account(0), 9000, "unrelated"), succeeds());
+  ASSERT_THAT(finish_restore(""), succeeds());
+  EXPECT_EQ(export_payout("first").payout().total_amount(), 600);
+}
+
+// The order of a recovered payment among the repeated deposits is unknown.
+TEST_F(PayoutTest, DepositDoesNotReplaceEarningsThatRecoveredPaymentSpent) {
+  run_epoch({100});
+  serve_without_nodes(copy_database(*database));
+  const std::vector<accounting::Payment> payments = {{ChunkAddress(), {300}, {get_account(0)}, 1}};
+  change_books(accounting::recover_payments, payments);
+  ASSERT_THAT(deposit(get_account(0), 9000, "later"), succeeds());
+  ASSERT_THAT(finish_restore(""), succeeds());
+  EXPECT_KNOWN_BUG(export_payout("first").payout().total_amount() == 700);
+}
+
+TEST_F(PayoutTest, TransferIgnoresPaymentsSinceBackupOnlyDuringRestore) {
+  run_epoch({100});
+  serve_without_nodes(copy_database(*database));
+  ASSERT_EQ(call(get_account(0), make_batch(1)).value().balance(), 700);
+  EXPECT_THAT(transfer_to_payer(1001, "excess"), fails_with(ErrorCode::kInsufficientFunds));
+  EXPECT_THAT(transfer_to_payer(900, "repeated"), succeeds());
+  ASSERT_THAT(finish_restore(""), succeeds());
+  EXPECT_THAT(transfer_to_payer(1, "new"), fails_with(ErrorCode::kInsufficientFunds));
 }
 
 TEST_F(PayoutTest, EpochsContinueAfterClockWasAhead) {

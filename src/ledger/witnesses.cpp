@@ -17,6 +17,7 @@ constexpr size_t kConfirmationAnswerCount = 3;
 constexpr CallOptions kCallOptions{.timeout = 4s};
 constexpr int kMaxSwapAttemptCount = 4;
 constexpr Duration kRoundTimeout = 1s;
+constexpr Duration kQuorumTimeout = 2s;
 constexpr Duration kFirstLookupTimeout = 4s;
 constexpr Duration kMinLookupInterval = 1s;
 constexpr Duration kMaxLookupInterval = 30s;
@@ -40,6 +41,8 @@ Task<> Witnesses::follow_nodes() {
     progress_.notify_all();
     if (is_confirmed_) {
       co_await run_round();
+      // The next lookup and each payout repeat it.
+      std::ignore = co_await record_witnesses();
       const auto is_needed =
           co_await context_.read_books(accounting::needs_checkpoint, newest_.number());
       if (is_needed.value_or(false) && co_await create_checkpoint()) co_await run_round();
@@ -54,6 +57,9 @@ Task<Result<>> Witnesses::compare_books() {
   co_await run_round();
   if (newest_.number() == 0) co_return {};
   // The database can also go back under a running process.
+  CO_ASSIGN_OR_RETURN(const bool is_known,
+                      co_await context_.read_books(accounting::has_checkpoint, newest_));
+  if (is_known) co_return {};
   co_return co_await adopt_if_missing(newest_);
 }
 
@@ -72,6 +78,45 @@ Task<Result<>> Witnesses::check_confirmed() {
                        "the ledger has reached too few nodes since its start to tell whether its "
                        "books are current; if they are gone for good, "
                        "its administrator runs `larkspur-ledger reconcile --ignore-absent-nodes`");
+}
+
+Task<Result<>> Witnesses::check_quorum() {
+  const uint64_t round = requested_round_ + 1;
+  co_await run_round();
+  CO_RETURN_IF_ERROR(co_await record_witnesses());
+  CO_ASSIGN_OR_RETURN(const auto ids, co_await context_.read_books(accounting::list_witnesses));
+  const auto has_quorum = [&] { return ids.empty() || 2 * count_answers(ids, round) > ids.size(); };
+  if (co_await wait_until(context_.loop, progress_, kQuorumTimeout, has_quorum)) co_return {};
+  co_return make_error(
+      ErrorCode::kUnavailable,
+      "a payout needs a majority of the {} nodes that store the ledger's "
+      "checkpoint, but only {} have answered; if the others are gone for good, run "
+      "`larkspur-ledger reconcile --ignore-absent-nodes`",
+      ids.size(), count_answers(ids, round));
+}
+
+size_t Witnesses::count_answers(std::span<const NodeId> ids, uint64_t min_round) const {
+  return std::ranges::count_if(ids, [&](const NodeId& id) {
+    const auto found = answered_rounds_.find(id);
+    return found != answered_rounds_.end() && found->second >= min_round;
+  });
+}
+
+Task<Result<>> Witnesses::record_witnesses() {
+  CO_ASSIGN_OR_RETURN(const auto recorded_ids,
+                      co_await context_.read_books(accounting::list_witnesses));
+  if (!recorded_ids.empty() && 2 * count_answers(recorded_ids, 0) <= recorded_ids.size())
+    co_return {};
+  std::set<NodeId> ids;
+  for (const auto& [id, witness] : witnesses_) {
+    if (answered_rounds_.contains(id)) ids.insert(id);
+  }
+  // An outage must not shrink the quorum.
+  for (const NodeId& id : recorded_ids) {
+    if (ids.size() < kWitnessCount) ids.insert(id);
+  }
+  if (std::ranges::is_permutation(ids, recorded_ids)) co_return {};
+  co_return co_await context_.write_books(accounting::replace_witnesses, std::move(ids));
 }
 
 Task<> Witnesses::find_witnesses() {
@@ -99,7 +144,11 @@ Task<> Witnesses::confirm_books(std::vector<RecordPtr> nodes) {
   const auto results = co_await gather(context_.loop, std::move(exchanges));
   const size_t answer_count =
       std::ranges::count_if(results, [](const Result<>& result) { return result.has_value(); });
-  is_confirmed_ = answer_count >= std::min(kConfirmationAnswerCount, nodes.size() / 2 + 1);
+  const auto recorded_ids = co_await context_.read_books(accounting::list_witnesses);
+  if (!recorded_ids) co_return;
+  // A lookup omits the nodes that are down.
+  const size_t node_count = std::max(nodes.size(), recorded_ids->size());
+  is_confirmed_ = answer_count >= std::min(kConfirmationAnswerCount, node_count / 2 + 1);
 }
 
 Task<> Witnesses::wait_for_lookup() {
@@ -145,6 +194,14 @@ Task<> Witnesses::update_witness(std::shared_ptr<Witness> witness) {
 }
 
 Task<Result<>> Witnesses::exchange_checkpoint(RecordPtr node) {
+  const uint64_t round = requested_round_;
+  CO_RETURN_IF_ERROR(co_await swap_checkpoint(node));
+  uint64_t& answered_round = answered_rounds_[node->id];
+  answered_round = std::max(answered_round, round);
+  co_return {};
+}
+
+Task<Result<>> Witnesses::swap_checkpoint(RecordPtr node) {
   StoredCheckpoint& stored = stored_checkpoints_[node->id];
   for (int attempt = 0; attempt < kMaxSwapAttemptCount; ++attempt) {
     const StoredCheckpoint offered{newest_.number(), newest_.id()};
@@ -184,6 +241,10 @@ Task<Result<>> Witnesses::create_checkpoint() {
   const uint64_t request_number = ++requested_checkpoint_;
   const Semaphore::Permit lock = co_await checkpoint_mutex_.acquire();
   if (finished_checkpoint_ >= request_number) co_return {};
+  co_return co_await commit_checkpoint();
+}
+
+Task<Result<>> Witnesses::commit_checkpoint() {
   const uint64_t covered_number = requested_checkpoint_;
   CO_ASSIGN_OR_RETURN(
       const wire::Checkpoint checkpoint,
@@ -196,11 +257,15 @@ Task<Result<>> Witnesses::create_checkpoint() {
 }
 
 Task<Result<>> Witnesses::adopt_if_missing(wire::Checkpoint checkpoint) {
+  // No exchange may overwrite `checkpoint` until `newest_` includes what it states.
+  const Semaphore::Permit lock = co_await checkpoint_mutex_.acquire();
   CO_ASSIGN_OR_RETURN(const bool is_known,
                       co_await context_.read_books(accounting::has_checkpoint, checkpoint));
   if (is_known) co_return {};
-  co_return co_await context_.write_books(accounting::adopt_checkpoint, std::move(checkpoint),
-                                          context_.key_pair.seed);
+  CO_RETURN_IF_ERROR(co_await context_.write_books(accounting::adopt_checkpoint, checkpoint,
+                                                   context_.key_pair.seed));
+  if (newest_.number() < checkpoint.number() || newest_.id() == checkpoint.id()) co_return {};
+  co_return co_await commit_checkpoint();
 }
 
 void Witnesses::keep_if_newest(const wire::Checkpoint& checkpoint, const wire::Signed& envelope) {

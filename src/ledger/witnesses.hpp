@@ -27,6 +27,9 @@ class Witnesses {
 
   // Fails with kUnavailable if the books have witnesses, but this process has not reached them yet.
   Task<Result<>> check_confirmed();
+  // Fails with kUnavailable unless a majority of the recorded witnesses now store the newest
+  // checkpoint. Any two majorities intersect, so a later call finds it even on old books.
+  Task<Result<>> check_quorum();
 
  private:
   struct Witness {
@@ -42,10 +45,17 @@ class Witnesses {
 
   Task<> find_witnesses();
   Task<> confirm_books(std::vector<RecordPtr> nodes);
+  // Replaces recorded witnesses with current ones, once a majority has answered this process.
+  Task<Result<>> record_witnesses();
+  // Counts the `ids` that have completed an exchange which began in `min_round` or later.
+  size_t count_answers(std::span<const NodeId> ids, uint64_t min_round) const;
+  Task<Result<>> swap_checkpoint(RecordPtr node);
   Task<> wait_for_lookup();
   Task<> run_round();
   Task<> update_witness(std::shared_ptr<Witness> witness);
   Task<Result<>> create_checkpoint();
+  // The caller holds `checkpoint_mutex_`.
+  Task<Result<>> commit_checkpoint();
   Task<Result<>> adopt_if_missing(wire::Checkpoint checkpoint);
   void keep_if_newest(const wire::Checkpoint& checkpoint, const wire::Signed& envelope);
 
@@ -53,6 +63,7 @@ class Witnesses {
   NetworkFileExchange& network_files_;
   std::map<NodeId, std::shared_ptr<Witness>> witnesses_;
   std::unordered_map<NodeId, StoredCheckpoint> stored_checkpoints_;
+  std::unordered_map<NodeId, uint64_t> answered_rounds_;
   wire::Checkpoint newest_;  // Its number is 0 if there is none.
   wire::Signed newest_envelope_;
   bool is_confirmed_ = false;

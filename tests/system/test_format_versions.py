@@ -423,6 +423,7 @@ def test_init_refuses_newer_network_file_in_home_or_kit(network, client):
 
 def test_newer_variant_is_refused(network, client):
     network.start_ledgers()
+    network.add_nodes(3)
     abandon_address(client.home, bytes(32), NEWER_VERSION)
     assert_version_error(client.try_command("put", "-", stdin=b"x"))
 

@@ -55,6 +55,20 @@ Result<std::string> resolve_payment_code(Connection& connection, std::string_vie
                     "several accounts have payment code {}; use the whole account instead", text);
 }
 
+// A restored freeze is the account's last known state, so each repeated `unfreeze` preceded it.
+Result<> check_unfreeze_allowed(Connection& connection, std::string_view name) {
+  ASSIGN_OR_RETURN(const auto is_restored,
+                   connection.find_row("SELECT 1 FROM accounts, books WHERE account = $1 AND "
+                                       "is_freeze_restored = 1 AND restore_state <> 'none'",
+                                       {name}));
+  if (!is_restored) return {};
+  return make_error(
+      ErrorCode::kPermissionDenied,
+      "account {} was still frozen before the restore, so a repeated `unfreeze` would "
+      "end a later freeze; to end it anyway, run `freeze` or `reconcile` first",
+      name);
+}
+
 }  // namespace
 
 Result<> create_account(Connection& connection, std::string_view name) {
@@ -100,13 +114,15 @@ Result<> check_spendable(const Account& account, Amount amount) {
 Result<wire::FreezeAccountResponse> freeze_account(Connection& connection,
                                                    const wire::FreezeAccountRequest& request) {
   ASSIGN_OR_RETURN(const std::string name, resolve_account(connection, request.account()));
+  if (!request.is_frozen()) RETURN_IF_ERROR(check_unfreeze_allowed(connection, name));
   if (request.has_new_key()) {
     ASSIGN_OR_RETURN(const AccountId account, AccountId::from_text(name));
     ASSIGN_OR_RETURN(const AccountId new_key, AccountId::from_text(request.new_key()));
     RETURN_IF_ERROR(assign_key(connection, account, new_key.key));
   }
-  RETURN_IF_ERROR(connection.execute("UPDATE accounts SET is_frozen = $1 WHERE account = $2",
-                                     {request.is_frozen(), name}));
+  RETURN_IF_ERROR(connection.execute(
+      "UPDATE accounts SET is_frozen = $1, is_freeze_restored = 0 WHERE account = $2",
+      {request.is_frozen(), name}));
   wire::FreezeAccountResponse response;
   response.set_account(name);
   return response;

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "core/hash.hpp"
+#include "ledger/accounting/accounts.hpp"
 #include "ledger/accounting/restore.hpp"
 
 namespace larkspur::accounting {
@@ -42,6 +43,43 @@ Result<> apply_tags(Connection& connection, std::string_view query, std::string_
   for (const sql::Row& row : rows) {
     if (tag_set.contains(compute_tag(secret, row)))
       RETURN_IF_ERROR(connection.execute(statement, row));
+  }
+  return {};
+}
+
+// Encrypts or decrypts the frozen account at `index` of the checkpoint with `checkpoint_id`.
+PublicKey apply_key_stream(PublicKey key, const KeySeed& secret, int64_t checkpoint_id, int index) {
+  const Digest key_stream =
+      compute_hmac(secret.get_view(), fmt::format("frozen account {} {}", checkpoint_id, index));
+  std::ranges::transform(key.bytes, key_stream.bytes, key.bytes.begin(), std::bit_xor());
+  return key;
+}
+
+Result<> add_freezes(Connection& connection, const KeySeed& secret, wire::Checkpoint& checkpoint) {
+  ASSIGN_OR_RETURN(const auto rows, connection.query_rows(
+                                        "SELECT account FROM accounts WHERE is_frozen = 1 LIMIT $1",
+                                        {kMaxTagCount}));
+  for (int index = 0; index < std::ssize(rows); ++index) {
+    ASSIGN_OR_RETURN(const AccountId account, AccountId::from_text(rows[index][0].get_text()));
+    checkpoint.add_sealed_frozen_accounts(
+        apply_key_stream(account.key, secret, checkpoint.id(), index).to_bytes());
+  }
+  return {};
+}
+
+// Creates the frozen accounts that the books lack.
+Result<> adopt_freezes(Connection& connection, const wire::Checkpoint& checkpoint,
+                       const KeySeed& secret) {
+  RETURN_IF_ERROR(
+      connection.execute("UPDATE accounts SET is_freeze_restored = 0 WHERE is_frozen = 1"));
+  for (int index = 0; index < checkpoint.sealed_frozen_accounts_size(); ++index) {
+    ASSIGN_OR_RETURN(const auto key, parse_id<PublicKey>(checkpoint.sealed_frozen_accounts(index),
+                                                         "sealed_frozen_accounts"));
+    const std::string name =
+        AccountId{apply_key_stream(key, secret, checkpoint.id(), index)}.to_text();
+    RETURN_IF_ERROR(create_account(connection, name));
+    RETURN_IF_ERROR(connection.execute(
+        "UPDATE accounts SET is_frozen = 1, is_freeze_restored = 1 WHERE account = $1", {name}));
   }
   return {};
 }
@@ -100,8 +138,7 @@ Result<wire::Checkpoint> create_checkpoint(Connection& connection, int64_t id,
   checkpoint.set_online_node_count(row[3].get_integer());
   checkpoint.set_clock_step_count(row[4].get_integer());
   checkpoint.set_clock_step_unix_time_s(row[5].get_integer());
-  RETURN_IF_ERROR(add_tags(connection, "SELECT account FROM accounts WHERE is_frozen = 1", {},
-                           secret, *checkpoint.mutable_frozen_account_tags()));
+  RETURN_IF_ERROR(add_freezes(connection, secret, checkpoint));
   RETURN_IF_ERROR(add_tags(
       connection, "SELECT id FROM invitations WHERE is_revoked = 1 AND expiry_unix_time_s > $1",
       {unix_time_s}, secret, *checkpoint.mutable_revoked_invitation_tags()));
@@ -151,9 +188,7 @@ Result<> adopt_checkpoint(Connection& connection, const wire::Checkpoint& checkp
       connection.execute("UPDATE books SET min_node_count = $1, min_payout_number = "
                          "CASE WHEN min_payout_number < $2 THEN $2 ELSE min_payout_number END",
                          {checkpoint.online_node_count(), checkpoint.payout_number()}));
-  RETURN_IF_ERROR(apply_tags(connection, "SELECT account FROM accounts",
-                             "UPDATE accounts SET is_frozen = 1 WHERE account = $1", secret,
-                             checkpoint.frozen_account_tags()));
+  RETURN_IF_ERROR(adopt_freezes(connection, checkpoint, secret));
   RETURN_IF_ERROR(apply_tags(connection, "SELECT id FROM invitations",
                              "UPDATE invitations SET is_revoked = 1 WHERE id = $1", secret,
                              checkpoint.revoked_invitation_tags()));
@@ -162,10 +197,35 @@ Result<> adopt_checkpoint(Connection& connection, const wire::Checkpoint& checkp
   return insert_checkpoint(connection, checkpoint, backup_time, checkpoint.number());
 }
 
+Result<std::vector<NodeId>> list_witnesses(Connection& connection) {
+  constexpr std::string_view kQuery = R"(
+    SELECT node_id FROM witnesses WHERE NOT EXISTS (
+      SELECT 1 FROM sanctions WHERE sanctions.node_id = witnesses.node_id AND kind = 0)
+    ORDER BY node_id)";
+  ASSIGN_OR_RETURN(const auto rows, connection.query_rows(kQuery));
+  std::vector<NodeId> ids;
+  ids.reserve(rows.size());
+  for (const sql::Row& row : rows) ids.push_back(row[0].get_id<NodeId>());
+  return ids;
+}
+
+Result<> replace_witnesses(Connection& connection, const std::set<NodeId>& ids) {
+  RETURN_IF_ERROR(connection.execute("DELETE FROM witnesses"));
+  for (const NodeId& id : ids)
+    RETURN_IF_ERROR(connection.execute("INSERT INTO witnesses VALUES ($1)", {id}));
+  return {};
+}
+
 Result<bool> has_witnesses(Connection& connection) {
   ASSIGN_OR_RETURN(const int64_t value,
                    connection.query_integer("SELECT has_witnesses FROM books"));
   return value != 0;
+}
+
+Result<bool> has_assumed_witnesses(Connection& connection) {
+  ASSIGN_OR_RETURN(const auto row,
+                   connection.find_row("SELECT 1 FROM books WHERE has_witnesses = 2"));
+  return row.has_value();
 }
 
 Result<> set_has_witnesses(Connection& connection, bool value) {

@@ -1,11 +1,14 @@
 #pragma once
 
+#include <set>
+
 #include "core/signature.hpp"
 #include "ledger/accounting/schema.hpp"
 #include "wire/checkpoint.pb.h"
 
 // The recent points in the history of the books. Books that lack a checkpoint which the ledger has
-// signed are an old copy, or have diverged from another copy. `secret` is the key of the tags.
+// signed are an old copy, or have diverged from another copy. `secret` is the key of the tags and
+// sealed accounts.
 namespace larkspur::accounting {
 
 inline constexpr std::string_view kLastCheckpointTimeQuery =
@@ -23,8 +26,14 @@ Result<bool> has_checkpoint(Connection& connection, const wire::Checkpoint& chec
 Result<> adopt_checkpoint(Connection& connection, const wire::Checkpoint& checkpoint,
                           const KeySeed& secret);
 
+// The recorded witnesses, of which a payout needs a majority. The list omits revoked nodes.
+Result<std::vector<NodeId>> list_witnesses(Connection& connection);
+Result<> replace_witnesses(Connection& connection, const std::set<NodeId>& ids);
+
 // Whether nodes store checkpoints of these books, so that a new process has to ask some.
 Result<bool> has_witnesses(Connection& connection);
+// Whether that is only assumed, because the books were converted from format version 1.
+Result<bool> has_assumed_witnesses(Connection& connection);
 Result<> set_has_witnesses(Connection& connection, bool value);
 
 }  // namespace larkspur::accounting

@@ -105,6 +105,9 @@ Result<wire::DepositOutcome> apply_deposit(Connection& connection,
       earlier = std::move(same_rows);
     }
   }
+  const bool is_correction = std::ranges::any_of(earlier, [&](const ReferencedTransfer& entry) {
+    return entry.is_reversed && entry.credit_account == transfer.credit_account;
+  });
   if (request.undoes_reversal()) {
     RETURN_IF_ERROR(erase_undone_reversals(earlier, transfer, request.undone_number()));
   }
@@ -112,6 +115,7 @@ Result<wire::DepositOutcome> apply_deposit(Connection& connection,
   if (status == wire::DEPOSIT_STATUS_NEW) {
     RETURN_IF_ERROR(validate_amount(connection, transfer.amount));
     if (is_unknown_row) RETURN_IF_ERROR(check_manual_deposits(connection, request, transfer));
+    if (!is_correction) RETURN_IF_ERROR(deduct_spent_earnings(connection, transfer.credit_account));
     RETURN_IF_ERROR(post_with_reference(connection, transfer, alternative));
   } else if (is_unknown_row) {
     std::erase_if(earlier, std::not_fn(std::bind_front(has_same_effect, transfer)));
@@ -213,7 +217,11 @@ Result<wire::TransferResponse> record_transfer(Connection& connection,
   if (response.is_new()) {
     // A freeze does not stop the administrator, who may be rescuing a stolen account's balance.
     ASSIGN_OR_RETURN(const Account source, get_account(connection, transfer.debit_account));
-    RETURN_IF_ERROR(check_spendable({.balance = source.balance}, transfer.amount));
+    // A transfer that is repeated after a restore may have preceded all payments since the backup.
+    ASSIGN_OR_RETURN(const auto payments,
+                     sum_payments_since_backup(connection, transfer.debit_account));
+    RETURN_IF_ERROR(check_spendable({.balance = source.balance + payments.total}, transfer.amount));
+    RETURN_IF_ERROR(deduct_spent_earnings(connection, transfer.credit_account));
     RETURN_IF_ERROR(post_with_reference(connection, transfer));
     RETURN_IF_ERROR(deduct_spent_earnings(connection, transfer.debit_account));
   }

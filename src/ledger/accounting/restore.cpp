@@ -90,6 +90,8 @@ Result<> record_backup_values(Connection& connection) {
   RETURN_IF_ERROR(
       connection.execute("UPDATE accounts SET backup_earnings = unpaid_earnings WHERE "
                          "backup_earnings <> unpaid_earnings"));
+  RETURN_IF_ERROR(
+      connection.execute("UPDATE accounts SET is_freeze_restored = 1 WHERE is_frozen = 1"));
   RETURN_IF_ERROR(connection.execute(
       "UPDATE books SET min_node_count = 0, backup_journal_id = last_journal_id"));
   // The clock may have been set back since the last journal entry.

@@ -186,6 +186,7 @@ constexpr std::array kVersion3Tables = {
       unix_time_s BIGINT NOT NULL,
       change_count BIGINT NOT NULL,
       PRIMARY KEY (number, id))"},
+    Table{"witnesses", "node_id BYTEA PRIMARY KEY CHECK (length(node_id) = 32)"},
     Table{"manual_deposits", R"(
       account TEXT NOT NULL,
       amount BIGINT NOT NULL,
@@ -200,6 +201,7 @@ constexpr std::array kVersion3Statements = {
          SELECT 1 FROM journal_references WHERE journal_id = id AND reference_key LIKE 'row:%'))",
     "ALTER TABLE accounts ADD COLUMN spent_earnings BIGINT NOT NULL DEFAULT 0",
     "ALTER TABLE accounts ADD COLUMN backup_earnings BIGINT NOT NULL DEFAULT 0",
+    "ALTER TABLE accounts ADD COLUMN is_freeze_restored BIGINT NOT NULL DEFAULT 0",
     "ALTER TABLE nodes ADD COLUMN was_online BIGINT NOT NULL DEFAULT 0",
     "ALTER TABLE nodes ADD COLUMN is_upgrading BIGINT NOT NULL DEFAULT 0",
     "UPDATE nodes SET is_upgrading = 1 WHERE last_seen_unix_time_s = 0",
@@ -214,6 +216,14 @@ constexpr std::array kVersion3Statements = {
     "UPDATE nodes SET is_reconciled = 2 WHERE (SELECT restore_state FROM books) <> 'restored'",
     "INSERT INTO checkpoints SELECT 0, 0, unix_time_s, 0 FROM journal, books WHERE id = "
     "last_journal_id",
+    // These books may be a snapshot from before an earlier upgrade, whose checkpoints nodes store.
+    R"(INSERT INTO witnesses SELECT node_id FROM nodes LEFT JOIN earnings USING (node_id)
+       WHERE (last_seen_unix_time_s > 0 OR passed_audit_count > 0)
+         AND node_id NOT IN (SELECT node_id FROM sanctions WHERE kind = 0)
+       ORDER BY last_seen_unix_time_s DESC, registration_unix_time_s DESC, node_id LIMIT 8)",
+    "UPDATE books SET has_witnesses = 2 WHERE payment_count > 0 AND EXISTS (SELECT 1 FROM nodes)",
+    "UPDATE books SET has_witnesses = 1 WHERE EXISTS (SELECT 1 FROM nodes WHERE "
+    "last_seen_unix_time_s > 0)",
     "CREATE INDEX accounts_frozen ON accounts (account) WHERE is_frozen = 1",
     "CREATE INDEX invitations_revoked ON invitations (expiry_unix_time_s) WHERE is_revoked = 1",
 };
