@@ -21,6 +21,8 @@ SystemResult<> punch_hole(const FileHandle& file, uint64_t offset, uint64_t size
 SystemResult<std::optional<uint64_t>> find_data(const FileHandle& file, uint64_t offset);
 // Returns the first offset at or after `offset` that is in a hole, or else the size of the file.
 SystemResult<uint64_t> find_hole(const FileHandle& file, uint64_t offset);
+// Returns st_blksize, which is at least the unit in which the file system makes holes.
+SystemResult<uint64_t> get_block_size(const FileHandle& file);
 
 // Returns whether `path` leads to the open `file`.
 bool is_same_file(const FileHandle& file, const std::filesystem::path& path);

@@ -74,7 +74,7 @@ class ChunkStore {
   virtual Task<Result<>> put_chunk(ChunkAddress address, StoredChunk chunk) = 0;
 
   // Returns only a payload that hashes to `address`, with an intact proof. Fails with kNotFound,
-  // kIoError, or kCorruptData after it has removed the damaged chunk.
+  // kIoError, or kCorruptData after it has unlisted the damaged chunk.
   virtual Task<Result<StoredChunk>> get_chunk(ChunkAddress address) = 0;
 
   // Returns the proof without reading the payload. Fails as get_chunk does.
@@ -101,6 +101,10 @@ class ChunkStore {
 
   // Succeeds if a small write and sync succeed, which tells when a failed disk works again.
   virtual Task<Result<>> probe_disk() = 0;
+
+  // Finds the chunks that another program has restored or deleted, ahead of the periodic check. A
+  // store without files has none.
+  virtual Task<Result<>> refresh_index() { co_return {}; }
 
   virtual StoreUsage get_usage() const = 0;
 };

@@ -121,6 +121,8 @@ Task<Result<>> MonitoredStore::probe_disk() {
   co_return result;
 }
 
+Task<Result<>> MonitoredStore::refresh_index() { return run_operation(store_.refresh_index()); }
+
 Task<Result<>> MonitoredStore::wait_for_stall() {
   const TimePoint start_time = loop_.get_time();
   TimePoint stall_start_time = start_time;

@@ -69,6 +69,9 @@ Task<> Departure::run_passes() {
     // The first delay lets the other holders learn that this node has withdrawn.
     if (!is_check_requested_) co_await check_requested_.wait_for(delay.take_delay(context_.random));
     is_check_requested_ = false;
+    // The verdict must cover a segment that was just restored. A disk that fails here can still
+    // hand its readable chunks off.
+    std::ignore = co_await store_.refresh_index();
     if (const uint64_t count = store_.get_usage().recovery_count;
         std::exchange(recovery_count_, count) != count)
       restart_checks();

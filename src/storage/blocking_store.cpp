@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <chrono>
 #include <map>
 
 namespace larkspur::storage {
@@ -11,6 +12,8 @@ namespace {
 constexpr const char* kIndexFileName = "index.sqlite";
 // Far more than one change of the index needs.
 constexpr uint64_t kMaxHiddenBytes = kMiB;
+// A newer empty segment may be one that another program has begun to restore.
+constexpr std::chrono::hours kMinEmptySegmentAge{24};
 
 // For steps whose failure costs only disk space.
 void log_failure(const Result<>& result) {
@@ -31,11 +34,18 @@ Result<std::unique_ptr<BlockingStore>> BlockingStore::open(SegmentStoreOptions o
   ASSIGN_OR_RETURN(auto index, recover_index(options.directory / kIndexFileName, segments));
   auto store =
       std::make_unique<BlockingStore>(std::move(options), std::move(segments), std::move(index));
-  RETURN_IF_ERROR(store->update_segments());
   log_failure(store->index_->remove_hidden_records());
   log_failure(store->collect_garbage());
+  RETURN_IF_ERROR(store->update_segments());
   ASSIGN_OR_RETURN(const auto segment_sizes, store->segments_.list_segments());
-  for (const auto& [id, size] : segment_sizes) log_failure(store->segments_.remove_if_empty(id));
+  for (const auto& [id, size] : segment_sizes) {
+    const auto status = store->segments_.get_status(id);
+    if (status &&
+        std::chrono::sys_seconds(std::chrono::seconds(status->modification_time.seconds)) +
+                kMinEmptySegmentAge <
+            std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()))
+      store->remove_segment_if_empty(id);
+  }
   RETURN_IF_ERROR(store->refresh_capacity());
   return store;
 }
@@ -105,6 +115,12 @@ Result<> BlockingStore::refresh_capacity() {
   return update_capacity();
 }
 
+Result<> BlockingStore::refresh_index() {
+  const std::scoped_lock lock(write_mutex_);
+  RETURN_IF_ERROR(check_index());
+  return update_segments();
+}
+
 Result<> BlockingStore::maintain_index() {
   const std::scoped_lock lock(write_mutex_);
   RETURN_IF_ERROR(segments_.check_attached());
@@ -142,6 +158,7 @@ Result<> BlockingStore::rebuild_index() {
   lock.unlock();
   index.reset();
   writer_.reset();
+  follower_ = {};
   ASSIGN_OR_RETURN(index, recover_index(options_.directory / kIndexFileName, segments_));
   lock.lock();
   index_ = std::move(index);
@@ -159,6 +176,8 @@ Result<> BlockingStore::update_segments() {
     ++recovery_count_;
   }
   unreadable_segment_count_ = follower_.count_unreadable_segments();
+  // A copy that the scan has replaced is erased while the replacement is known to be intact.
+  log_failure(collect_garbage());
   return {};
 }
 
@@ -185,11 +204,8 @@ Result<T> BlockingStore::read_or_discard(const ChunkAddress& address, ReadMethod
 }
 
 // Repair skips what is listed, so the other records that the same damage has taken are unlisted
-// too.
+// too. Nothing is erased: the file may be restored, or the disk may return the right bytes later.
 Result<> BlockingStore::discard_record(const RecordLocation& location) {
-  RETURN_IF_ERROR(update_segments());
-  ASSIGN_OR_RETURN(const auto current, index_->find_record(location.address));
-  if (current != location) return {};
   if (!segments_.read_proof(location)) {
     const auto is_neighbor = [&](const RecordLocation& other) {
       return other.segment_id == location.segment_id && other != location;
@@ -198,12 +214,11 @@ Result<> BlockingStore::discard_record(const RecordLocation& location) {
     lost_chunk_count_ += lost_count;
     if (lost_count > 0) ++recovery_count_;
   }
-  Result<> removed = remove_record(location);
-  if (!removed && index_->find_record(location.address).value_or(std::nullopt) == location) {
-    index_->hide_record(location);
-    return {};
-  }
-  return removed;
+  index_->hide_record(location);
+  log_failure(index_->remove_hidden_records());
+  // Each append would cause another scan of the segment, and a restore would overwrite it.
+  if (writer_ && writer_->get_id() == location.segment_id) writer_.reset();
+  return {};
 }
 
 Result<> BlockingStore::update_capacity() {
@@ -270,6 +285,7 @@ Result<> BlockingStore::remove_record(const RecordLocation& location) {
     }
     RETURN_IF_ERROR(segments_.erase_record(location));
     index_->hide_record(location);
+    remove_segment_if_empty(location.segment_id);
     RETURN_IF_ERROR(index_->remove_hidden_records());
   }
   RETURN_IF_ERROR(collect_garbage());
@@ -278,18 +294,29 @@ Result<> BlockingStore::remove_record(const RecordLocation& location) {
 
 Result<> BlockingStore::collect_garbage() {
   ASSIGN_OR_RETURN(const auto locations, index_->list_garbage());
+  // A record can leave the garbage, be listed again, and be removed later.
+  std::erase_if(failed_erasures_, [&](const RecordLocation& location) {
+    return std::ranges::count(locations, location) == 0;
+  });
   for (const RecordLocation& location : locations) {
     if (std::ranges::count(failed_erasures_, location) > 0) continue;
+    ASSIGN_OR_RETURN(const auto replacement, index_->find_record(location.address));
+    if (replacement && !segments_.read_chunk(*replacement)) {
+      failed_erasures_.push_back(location);
+      continue;
+    }
     if (const auto erased = segments_.erase_record(location); !erased) {
       failed_erasures_.push_back(location);
       return std::unexpected(erased.error());
     }
-    if (!writer_ || writer_->get_id() != location.segment_id) {
-      log_failure(segments_.remove_if_empty(location.segment_id));
-    }
+    remove_segment_if_empty(location.segment_id);
     RETURN_IF_ERROR(index_->forget_garbage(location));
   }
   return {};
+}
+
+void BlockingStore::remove_segment_if_empty(SegmentId id) {
+  if (!writer_ || writer_->get_id() != id) log_failure(segments_.remove_if_empty(id));
 }
 
 }  // namespace larkspur::storage

@@ -43,6 +43,7 @@ class BlockingStore {
   Result<std::string> get_proof(const ChunkAddress& address);
   Result<> remove_chunk(const ChunkAddress& address);
   Result<> probe_disk();
+  Result<> refresh_index();
 
   // Calls `query` with the index. Fails with kIoError while that is being rebuilt.
   template <typename Query>
@@ -81,6 +82,7 @@ class BlockingStore {
   void close_segment();
   Result<> remove_record(const RecordLocation& location);
   Result<> collect_garbage();
+  void remove_segment_if_empty(SegmentId id);
 
   const SegmentStoreOptions options_;
   const SegmentDirectory segments_;

@@ -22,14 +22,22 @@ RecordLocation get_location(const sqlite::Row& row) {
           static_cast<uint32_t>(row.get_integer(4))};
 }
 
+void add_record_size(std::map<SegmentId, int64_t>& sizes, const RecordLocation& location,
+                     int sign) {
+  sizes[location.segment_id] += sign * static_cast<int64_t>(location.get_record_size());
+}
+
 }  // namespace
 
 Result<std::unique_ptr<ChunkIndex>> ChunkIndex::open(const std::filesystem::path& path) {
   ASSIGN_OR_RETURN(auto database, open_index_database(path));
   auto index = std::make_unique<ChunkIndex>(std::move(database));
-  RETURN_IF_ERROR(index->database_.for_each_row(
-      "SELECT address FROM chunks", {},
-      [&](const auto& row) { index->prefixes_.add_prefix(get_address(row).get_prefix()); }));
+  RETURN_IF_ERROR(
+      index->database_.for_each_row("SELECT * FROM chunks", {}, [&](const sqlite::Row& row) {
+        const RecordLocation location = get_location(row);
+        index->prefixes_.add_prefix(location.address.get_prefix());
+        add_record_size(index->record_sizes_, location, 1);
+      }));
   RETURN_IF_ERROR(index->load_totals());
   return index;
 }
@@ -73,7 +81,7 @@ Result<std::vector<RecordLocation>> ChunkIndex::find_records(const RecordFilter&
 Result<> ChunkIndex::add_records(SegmentId segment_id, uint64_t indexed_size,
                                  const std::vector<RecordLocation>& locations) {
   const std::scoped_lock lock(mutex_);
-  RETURN_IF_ERROR(move_hidden_to_garbage());
+  RETURN_IF_ERROR(delete_hidden_rows());
   RangeSummary added;
   RETURN_IF_ERROR(run_transaction([&]() -> Result<> {
     RETURN_IF_ERROR(
@@ -108,7 +116,7 @@ void ChunkIndex::hide_record(const RecordLocation& location) {
 
 Result<> ChunkIndex::remove_hidden_records() {
   const std::scoped_lock lock(mutex_);
-  return move_hidden_to_garbage();
+  return delete_hidden_rows();
 }
 
 uint64_t ChunkIndex::get_hidden_size() {
@@ -116,6 +124,15 @@ uint64_t ChunkIndex::get_hidden_size() {
   uint64_t size = 0;
   for (const auto& [address, location] : hidden_records_) size += location.get_record_size();
   return size;
+}
+
+Result<std::map<SegmentId, int64_t>> ChunkIndex::sum_record_sizes() {
+  const std::scoped_lock lock(mutex_);
+  ASSIGN_OR_RETURN(const auto garbage, select_locations("SELECT * FROM garbage", {}));
+  auto sizes = record_sizes_;
+  for (const RecordLocation& location : garbage) add_record_size(sizes, location, 1);
+  for (const auto& [address, location] : hidden_records_) add_record_size(sizes, location, -1);
+  return sizes;
 }
 
 Result<> ChunkIndex::remove_record(const RecordLocation& location) {
@@ -164,9 +181,14 @@ Result<std::map<SegmentId, uint64_t>> ChunkIndex::retain_segments(
     for (const int64_t id : lost_ids) {
       RETURN_IF_ERROR(database_.execute("DELETE FROM segments WHERE id = ?", {id}));
     }
+    // A replaced record is the last copy once its replacement is lost.
+    RETURN_IF_ERROR(database_.execute(
+        "DELETE FROM garbage WHERE EXISTS (SELECT 1 FROM chunks WHERE address = garbage.address "
+        "AND segment_id NOT IN (SELECT id FROM segments))"));
     return database_.execute(
         "DELETE FROM chunks WHERE segment_id NOT IN (SELECT id FROM segments)");
   }));
+  for (const int64_t id : lost_ids) record_sizes_.erase(static_cast<SegmentId>(id));
   if (database_.get_changed_row_count() > 0) RETURN_IF_ERROR(load_totals());
   return retained_sizes;
 }
@@ -227,6 +249,9 @@ Result<> ChunkIndex::run_transaction(const std::function<Result<>()>& body) {
   IndexVerifier previous_verifier = verifier_;
   Result<> result = database_.run_transaction(body);
   if (!result) verifier_ = std::move(previous_verifier);
+  for (const auto& [id, change] : std::exchange(record_size_changes_, {})) {
+    if (result) record_sizes_[id] += change;
+  }
   return result;
 }
 
@@ -238,16 +263,24 @@ Result<> ChunkIndex::change_row(std::string_view sql, const sqlite::Parameters& 
     segment_id = row.get_integer(1);
     checksum = sign * compute_row_checksum(row);
     verifier_.record_change(row.get_bytes(0), checksum);
+    add_record_size(record_size_changes_, get_location(row), sign);
   }));
   return database_.execute("UPDATE segments SET checksum = checksum + ? WHERE id = ?",
                            {checksum, segment_id});
 }
 
-Result<> ChunkIndex::move_hidden_to_garbage() {
+Result<> ChunkIndex::delete_row(const ChunkAddress& address) {
+  return change_row("DELETE FROM chunks WHERE address = ? RETURNING *", {address}, -1);
+}
+
+Result<> ChunkIndex::delete_hidden_rows() {
   if (hidden_records_.empty()) return {};
   RETURN_IF_ERROR(run_transaction([&]() -> Result<> {
-    for (const auto& [address, location] : hidden_records_)
-      RETURN_IF_ERROR(move_to_garbage(address));
+    for (const auto& [address, location] : hidden_records_) {
+      RETURN_IF_ERROR(delete_row(address));
+      // A record that the hidden one has replaced may be intact.
+      RETURN_IF_ERROR(database_.execute("DELETE FROM garbage WHERE address = ?", {address}));
+    }
     return {};
   }));
   hidden_records_.clear();
@@ -261,7 +294,7 @@ Result<bool> ChunkIndex::move_to_garbage(const ChunkAddress& address) {
                         "payload_size FROM chunks WHERE address = ?",
                         {address}));
   if (database_.get_changed_row_count() == 0) return false;
-  RETURN_IF_ERROR(change_row("DELETE FROM chunks WHERE address = ? RETURNING *", {address}, -1));
+  RETURN_IF_ERROR(delete_row(address));
   return true;
 }
 

@@ -40,12 +40,15 @@ class ChunkIndex {
   // Durably makes the current record of a chunk garbage.
   Result<> remove_record(const RecordLocation& location);
 
-  // Unlists an erased record without a write, so also on a full disk. Its row stays until
-  // remove_hidden_records.
+  // Unlists an erased or damaged record without a write, so also on a full disk. Its row stays
+  // until remove_hidden_records. It does not become garbage, because it may be intact again later.
   void hide_record(const RecordLocation& location);
   Result<> remove_hidden_records();
   // Returns the sum of the sizes of the hidden records.
   uint64_t get_hidden_size();
+
+  // Returns the total size of the listed records and the garbage of each segment.
+  Result<std::map<SegmentId, int64_t>> sum_record_sizes();
 
   // Garbage is the records that must still be erased from their segments.
   Result<std::vector<RecordLocation>> list_garbage();
@@ -79,13 +82,17 @@ class ChunkIndex {
   // Runs a statement that returns the row of `chunks` that it inserts (`sign` 1) or deletes (-1).
   Result<> change_row(std::string_view sql, const sqlite::Parameters& parameters, int sign);
   Result<bool> move_to_garbage(const ChunkAddress& address);
-  Result<> move_hidden_to_garbage();
+  Result<> delete_row(const ChunkAddress& address);
+  Result<> delete_hidden_rows();
 
   std::mutex mutex_;
   sqlite::Database database_;
   IndexVerifier verifier_;
   int failed_verification_count_ = 0;  // In a row.
   std::map<ChunkAddress, RecordLocation> hidden_records_;
+  // The total record size of each segment's rows in `chunks`, and its uncommitted changes.
+  std::map<SegmentId, int64_t> record_sizes_;
+  std::map<SegmentId, int64_t> record_size_changes_;
   SummaryTree summaries_;
   // Also has the chunks that were removed since the index was opened.
   PrefixFilter prefixes_;

@@ -16,13 +16,13 @@ constexpr uint64_t kMaxRetryUpdateCount = 256;
 class SegmentIndexer {
  public:
   SegmentIndexer(ChunkIndex& index, const SegmentDirectory& segments, SegmentId id,
-                 uint64_t file_size, bool may_grow)
+                 uint64_t file_size, uint64_t indexed_size)
       : index_(index),
         segments_(segments),
         id_(id),
         file_size_(file_size),
         readable_size_(file_size),
-        may_grow_(may_grow) {}
+        indexed_size_(indexed_size) {}
 
   Result<> index_from(uint64_t offset) {
     ASSIGN_OR_RETURN(garbage_, index_.list_garbage());
@@ -45,13 +45,13 @@ class SegmentIndexer {
     return {};
   }
 
-  // Returns whether the index must add a scanned record, and erases one that is torn. A payload is
-  // read only if it may be torn or would replace another copy: the scrubber verifies the others.
+  // Returns whether the index must add a scanned record. A payload is read only if it may be torn,
+  // was rejected before or would replace another copy: the scrubber verifies the others.
   Result<bool> admit_record(const RecordLocation& location) {
     ASSIGN_OR_RETURN(const auto listed_copy, index_.find_record(location.address));
     if (listed_copy == location || std::ranges::count(garbage_, location) > 0) return false;
     const bool may_be_torn = location.offset + kMaxBatchSize >= file_size_;
-    if (!may_be_torn && !listed_copy) return true;
+    if (!may_be_torn && !listed_copy && location.offset >= indexed_size_) return true;
     const auto chunk = segments_.read_chunk(location);
     if (chunk) return true;
     if (chunk.error().code != ErrorCode::kCorruptData) {
@@ -59,13 +59,12 @@ class SegmentIndexer {
       // Each later read verifies the record.
       return !listed_copy;
     }
-    if (may_grow_) {
-      readable_size_ = std::min(readable_size_, location.offset);
-      return false;
+    // A corrupt record may become intact, so only a verified copy permits its erasure.
+    if (listed_copy && segments_.read_chunk(*listed_copy)) {
+      if (const auto erased = segments_.erase_record(location); !erased)
+        spdlog::warn("cannot erase a corrupt copy of chunk {}: {}", location.address.to_hex(),
+                     erased.error().message);
     }
-    spdlog::warn("discarding a copy of chunk {}: {}", location.address.to_hex(),
-                 chunk.error().message);
-    RETURN_IF_ERROR(segments_.erase_record(location));
     return false;
   }
 
@@ -76,8 +75,10 @@ class SegmentIndexer {
   }
 
   Result<> commit_records(uint64_t scanned_size) {
-    return index_.add_records(id_, std::min(scanned_size, readable_size_),
-                              std::exchange(locations_, {}));
+    const uint64_t size = std::max(indexed_size_, std::min(scanned_size, readable_size_));
+    // A scan that finds nothing must succeed on a full disk.
+    if (locations_.empty() && size == indexed_size_) return {};
+    return index_.add_records(id_, size, std::exchange(locations_, {}));
   }
 
   ChunkIndex& index_;
@@ -85,7 +86,7 @@ class SegmentIndexer {
   SegmentId id_;
   uint64_t file_size_;
   uint64_t readable_size_;
-  bool may_grow_;  // Another program may be restoring the file, so a torn record is not erased.
+  uint64_t indexed_size_;  // Before this scan.
   bool has_read_error_ = false;
   std::vector<RecordLocation> garbage_;
   std::vector<RecordLocation> locations_;
@@ -108,8 +109,8 @@ Result<> update_index(ChunkIndex& index, const SegmentDirectory& segments) {
     if (indexed_sizes[id] == file_size) continue;
     spdlog::info("indexing {} bytes of segment {:016x}", file_size - indexed_sizes[id],
                  std::to_underlying(id));
-    RETURN_IF_ERROR(
-        SegmentIndexer(index, segments, id, file_size, false).index_from(indexed_sizes[id]));
+    RETURN_IF_ERROR(SegmentIndexer(index, segments, id, file_size, indexed_sizes[id])
+                        .index_from(indexed_sizes[id]));
   }
   return {};
 }
@@ -152,25 +153,50 @@ Result<SegmentFollower::Change> SegmentFollower::update_index(ChunkIndex& index,
   const uint64_t previous_count = index.get_chunk_count();
   ASSIGN_OR_RETURN(auto indexed_sizes, index.retain_segments(file_sizes));
   const uint64_t retained_count = index.get_chunk_count();
-  auto update_counts = std::exchange(unreadable_update_counts_, {});
+  ASSIGN_OR_RETURN(auto record_sizes, index.sum_record_sizes());
+  std::erase_if(states_, [&](const auto& entry) { return !file_sizes.contains(entry.first); });
   for (const auto& [id, file_size] : file_sizes) {
-    const uint64_t count = update_counts[id];
-    const bool has_same_size = file_sizes_[id] == file_size;
-    if (indexed_sizes[id] == file_size || (has_same_size && count == 0)) continue;
-    if (!has_same_size || std::has_single_bit(count) || count % kMaxRetryUpdateCount == 0) {
-      SegmentIndexer indexer(index, segments, id, file_size, true);
-      const Result<> indexed = indexer.index_from(indexed_sizes[id]);
-      if (indexed && !indexer.has_read_error()) continue;
-      if (!indexed)
-        spdlog::warn("cannot index segment {:016x}: {}", std::to_underlying(id),
-                     indexed.error().message);
-    }
-    unreadable_update_counts_[id] = count + 1;
+    const auto time = segments.get_status(id).value_or(platform::FileStatus{}).change_time;
+    const SegmentVersion version{file_size, {time.seconds, time.nanoseconds}, record_sizes[id]};
+    SegmentState& state = states_[id];
+    const bool has_changed = std::exchange(state.version, version) != version;
+    state.update_count = has_changed ? 0 : state.update_count + 1;
+    if (!has_changed && !state.is_retry_due()) continue;
+    const auto coverage = index_segment(index, segments, id, version, indexed_sizes[id]);
+    if (!coverage)
+      spdlog::warn("cannot index segment {:016x}: {}", std::to_underlying(id),
+                   coverage.error().message);
+    state.coverage = coverage.value_or(Coverage::kUnreadable);
   }
-  file_sizes_ = std::move(file_sizes);
   const uint64_t chunk_count = index.get_chunk_count();
   return Change{previous_count - std::min(previous_count, chunk_count),
                 chunk_count - retained_count};
+}
+
+size_t SegmentFollower::count_unreadable_segments() const {
+  return std::ranges::count(states_, Coverage::kUnreadable,
+                            [](const auto& entry) { return entry.second.coverage; });
+}
+
+bool SegmentFollower::SegmentState::is_retry_due() const {
+  // A write within one clock tick of the previous one leaves the change time as it is.
+  if (coverage == Coverage::kComplete) return update_count == 1;
+  return std::has_single_bit(update_count) ||
+         (coverage == Coverage::kUnreadable && update_count % kMaxRetryUpdateCount == 0);
+}
+
+Result<SegmentFollower::Coverage> SegmentFollower::index_segment(ChunkIndex& index,
+                                                                 const SegmentDirectory& segments,
+                                                                 SegmentId id,
+                                                                 const SegmentVersion& version,
+                                                                 uint64_t indexed_size) {
+  if (indexed_size == version.file_size) {
+    ASSIGN_OR_RETURN(const uint64_t data_bytes, segments.count_data_bytes(id));
+    if (std::cmp_less_equal(data_bytes, version.record_bytes)) return Coverage::kComplete;
+  }
+  SegmentIndexer indexer(index, segments, id, version.file_size, indexed_size);
+  RETURN_IF_ERROR(indexer.index_from(0));
+  return indexer.has_read_error() ? Coverage::kUnreadable : Coverage::kIncomplete;
 }
 
 Result<size_t> hide_erased_records(ChunkIndex& index, const SegmentDirectory& segments,

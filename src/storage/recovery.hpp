@@ -15,7 +15,8 @@ Result<std::unique_ptr<ChunkIndex>> recover_index(const std::filesystem::path& i
                                                   const SegmentDirectory& segments);
 
 // Makes the index of a running store follow the segments that were lost, shortened or restored, and
-// scans those again that had a read error.
+// scans those again that had a read error or have data that the index does not account for. No scan
+// is final: another program may be writing the file, or the disk may have returned wrong bytes.
 class SegmentFollower {
  public:
   struct Change {
@@ -25,13 +26,32 @@ class SegmentFollower {
 
   Result<Change> update_index(ChunkIndex& index, const SegmentDirectory& segments);
   // Both describe the last update.
-  uint64_t get_file_size(SegmentId id) { return file_sizes_[id]; }
-  size_t count_unreadable_segments() const { return unreadable_update_counts_.size(); }
+  uint64_t get_file_size(SegmentId id) { return states_[id].version.file_size; }
+  size_t count_unreadable_segments() const;
 
  private:
-  std::map<SegmentId, uint64_t> file_sizes_;
-  // The segments whose last scan had a read error, each with the updates since its first one.
-  std::map<SegmentId, uint64_t> unreadable_update_counts_;
+  struct SegmentVersion {
+    uint64_t file_size = 0;
+    std::pair<int64_t, uint32_t> change_time;
+    int64_t record_bytes = 0;  // From ChunkIndex::sum_record_sizes.
+
+    bool operator==(const SegmentVersion&) const = default;
+  };
+  enum class Coverage { kComplete, kIncomplete, kUnreadable };
+  struct SegmentState {
+    SegmentVersion version;
+    Coverage coverage = Coverage::kComplete;
+    uint64_t update_count = 0;  // Since `version` changed.
+
+    bool is_retry_due() const;
+  };
+
+  // Scans the segment unless the index accounts for all of its data.
+  static Result<Coverage> index_segment(ChunkIndex& index, const SegmentDirectory& segments,
+                                        SegmentId id, const SegmentVersion& version,
+                                        uint64_t indexed_size);
+
+  std::map<SegmentId, SegmentState> states_;
 };
 
 // Hides those records that pass `is_suspect` and have no intact header. Returns their number.

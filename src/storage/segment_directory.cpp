@@ -164,6 +164,28 @@ Result<std::map<uint64_t, uint64_t>> SegmentDirectory::list_extents(SegmentId id
   }
 }
 
+Result<uint64_t> SegmentDirectory::count_data_bytes(SegmentId id) const {
+  ASSIGN_OR_RETURN(const auto extents, list_extents(id));
+  ASSIGN_OR_RETURN(const File file, open_segment(id, FileAccess::kRead));
+  ASSIGN_OR_RETURN(const platform::FileStatus status, file.get_status());
+  ASSIGN_OR_RETURN(const uint64_t block_size,
+                   describe_failure(platform::get_block_size(file.get_handle()),
+                                    "get the block size of", file.get_path()));
+  const uint64_t margin = block_size - std::min<uint64_t>(block_size, kBlockSize);
+  uint64_t byte_count = 0;
+  for (const auto& [end, start] : extents) {
+    const uint64_t margins = (start > 0 ? margin : 0) + (end < status.size ? margin : 0);
+    byte_count += end - start - std::min(end - start, margins);
+  }
+  return byte_count;
+}
+
+Result<platform::FileStatus> SegmentDirectory::get_status(SegmentId id) const {
+  const std::filesystem::path path = directory_.get_path() / get_segment_name(id);
+  return describe_failure(platform::get_status(path, platform::FollowLink::kYes),
+                          "get the status of", path);
+}
+
 Result<SegmentWriter> SegmentDirectory::create_segment() const {
   const SegmentId id{SystemRandom()()};
   ASSIGN_OR_RETURN(File file, open_segment(id, FileAccess::kCreateNew));

@@ -70,6 +70,10 @@ class SegmentDirectory {
   Result<std::map<SegmentId, uint64_t>> list_segments() const;
   // Maps the end of each range of a segment that is not a hole to its start.
   Result<std::map<uint64_t, uint64_t>> list_extents(SegmentId id) const;
+  // Returns the size of a segment without its holes. If blocks exceed kBlockSize, as on ZFS, it
+  // also subtracts the most zeros that an erasure can leave on each side of a hole.
+  Result<uint64_t> count_data_bytes(SegmentId id) const;
+  Result<platform::FileStatus> get_status(SegmentId id) const;
   Result<SegmentWriter> create_segment() const;
   // Deletes the segment file if all of it is a hole.
   Result<> remove_if_empty(SegmentId id) const;

@@ -110,6 +110,10 @@ Task<Result<>> SegmentStore::probe_disk() {
   return writer_.run([store = store_] { return map_to_disk_error(store->probe_disk()); });
 }
 
+Task<Result<>> SegmentStore::refresh_index() {
+  return writer_.run([store = store_] { return map_to_disk_error(store->refresh_index()); });
+}
+
 StoreUsage SegmentStore::get_usage() const { return store_->get_usage(); }
 
 Task<> SegmentStore::commit_batches() {

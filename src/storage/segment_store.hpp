@@ -37,6 +37,7 @@ class SegmentStore final : public ChunkStore {
   Task<Result<std::vector<RangeSummary>>> summarize_ranges(
       std::vector<AddressRange> ranges) override;
   Task<Result<>> probe_disk() override;
+  Task<Result<>> refresh_index() override;
   StoreUsage get_usage() const override;
   // Returns when the periodic maintenance next fails, which no operation may report on an idle
   // node.

@@ -43,6 +43,12 @@ SystemResult<uint64_t> find_hole(const FileHandle& file, uint64_t offset) {
   return hole_offset;
 }
 
+SystemResult<uint64_t> get_block_size(const FileHandle& file) {
+  struct stat status{};
+  if (fstat(get_descriptor(file), &status) != 0) return get_last_error();
+  return status.st_blksize;
+}
+
 bool is_same_file(const FileHandle& file, const std::filesystem::path& path) {
   struct stat opened{};
   struct stat named{};
