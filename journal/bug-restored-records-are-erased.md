@@ -3,6 +3,7 @@
 **Found by** an independent tester (a model), storage. The fix of [lost-segment-stays-listed](bug-lost-segment-stays-listed.md) caused it.
 
 **Symptom.** A segment read as zeros, and the operator restored it from a backup. The next start punched 27 of 28 intact last copies.
+Reads that returned no bytes for a moment had the same result.
 
 **Cause.** Records that were unlisted for a bad header became garbage, and garbage is punched whenever its header is valid. A review found
 four more paths that destroyed bytes because they looked wrong at one moment: a read punched a record with a wrong payload, a start
@@ -15,4 +16,4 @@ if it is a day old. [A scan](bug-restored-segment-stays-unindexed.md) lists the 
 
 **Cost.** A corrupt or torn record keeps its space until the node stores that chunk again: up to 8 MiB for a power loss. Replacing a copy takes one more read.
 
-**Tests.** `src/storage/restore_test.cpp`; `tests/faults/storage/test_restored_records_are_erased.py`.
+**Tests.** `src/storage/restore_test.cpp`; `test_restored_records_are_erased.py` and `test_transient_misread_erases_segment.py` in `tests/faults/storage`.

@@ -69,9 +69,6 @@ Task<> Departure::run_passes() {
     // The first delay lets the other holders learn that this node has withdrawn.
     if (!is_check_requested_) co_await check_requested_.wait_for(delay.take_delay(context_.random));
     is_check_requested_ = false;
-    // The verdict must cover a segment that was just restored. A disk that fails here can still
-    // hand its readable chunks off.
-    std::ignore = co_await store_.refresh_index();
     if (const uint64_t count = store_.get_usage().recovery_count;
         std::exchange(recovery_count_, count) != count)
       restart_checks();
@@ -92,6 +89,10 @@ Task<> Departure::run_passes() {
 
 Task<> Departure::update_verdict() {
   const Stopwatch age(context_.loop);
+  // The verdict must cover a segment that was just restored. A disk that fails here can still hand
+  // its readable chunks off.
+  std::ignore = co_await store_.refresh_index();
+  if (store_.get_usage().recovery_count != recovery_count_) co_return request_check();
   const bool is_sample_proved = co_await verify_sample();
   if (!is_sample_proved) verdict_age_.reset();
   const auto addresses = co_await monitor_.find_unconfirmed_chunks();
