@@ -13,6 +13,14 @@ inline constexpr size_t kDirectoryCount = 5;
 // Of wire::AnnounceSourceResponse::requested_addresses.
 inline constexpr size_t kMaxRequestedAddressCount = 1024;
 
+// Returns the address for which the directories of `position` list all of their sources: the
+// position followed by zeros, which no payload hashes to.
+inline ChunkAddress make_wildcard_address(Position position) {
+  std::string bytes = encode_big_endian(position);
+  bytes.resize(ChunkAddress::kSize);
+  return ChunkAddress::from_bytes(bytes).value_or(ChunkAddress{});
+}
+
 // The addresses at which a source may have chunks.
 struct SourceCoverage {
   static constexpr int kPartBitCount = 8;

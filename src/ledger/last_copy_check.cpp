@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "core/async.hpp"
+#include "dht/section_listing.hpp"
+#include "dht/source_coverage.hpp"
 #include "ledger/copy_counter.hpp"
 #include "rpc/error_class.hpp"
 #include "rpc/inspection_rpc.hpp"
@@ -12,6 +14,32 @@ namespace {
 
 // A check for which nobody has asked in this time starts over.
 constexpr Duration kMaxCallInterval = 5min;
+
+// Returns the record that the directories of the node's section list as a source, or null. Fails if
+// none of them answers.
+Task<Result<RecordPtr>> find_source_record(NetworkContext context, SnapshotPtr snapshot,
+                                           NodeId id) {
+  const NetworkParameters& parameters = context.get_parameters();
+  const Position target =
+      AddressRange::from_prefix(id.get_prefix(), parameters.section_depth).first;
+  std::vector<Task<Result<dht::SectionListing>>> queries;
+  for (const RecordPtr& directory :
+       rank_nodes(snapshot->get_neighbors(target), target, 2 * dht::kDirectoryCount,
+                  parameters.failure_domain, PositionSet::kActiveAndSyncing))
+    queries.push_back(
+        dht::query_section(context, directory, 0, {}, dht::make_wildcard_address(target)));
+  const auto listings = co_await gather(context.loop, std::move(queries));
+  RecordPtr newest;
+  size_t failure_count = 0;
+  for (const auto& listing : listings) {
+    if (!listing && ++failure_count == listings.size()) co_return std::unexpected(listing.error());
+    if (!listing) continue;
+    for (const RecordPtr& record : listing->records) {
+      if (record->id == id && (!newest || record->sequence > newest->sequence)) newest = record;
+    }
+  }
+  co_return newest;
+}
 
 }  // namespace
 
@@ -27,6 +55,12 @@ Task<Result<>> LastCopyCheck::check_node(NodeId id) {
   const Result<> result = *check_->result;
   cancel_check();
   if (result) co_return {};
+  if (result.error().code == ErrorCode::kUnsupportedVersion) {
+    co_return make_error(ErrorCode::kPermissionDenied,
+                         "node {} was not revoked, because its release cannot list its chunks, and "
+                         "it may have the only copy of one; have it upgraded, or use --force",
+                         id.to_hex());
+  }
   co_return make_error(ErrorCode::kPermissionDenied,
                        "node {} was not revoked, because nobody reads from a revoked node: {}; "
                        "repeat this once repair has made other copies, or use --force",
@@ -35,9 +69,17 @@ Task<Result<>> LastCopyCheck::check_node(NodeId id) {
 
 Task<Result<>> LastCopyCheck::run_check(NodeId id) {
   if (registry_.is_revoked(id)) co_return {};
-  std::ignore = co_await census_.get_latest_result();
+  const auto latest = co_await census_.get_latest_result();
+  // The first census of a process may still be running.
+  if (!census_.get_snapshot() && !latest && latest.error().code == ErrorCode::kUnavailable)
+    std::ignore = co_await census_.get_fresh_result();
   const SnapshotPtr snapshot = census_.get_snapshot();
-  const RecordPtr node = snapshot ? snapshot->find_record(id) : nullptr;
+  if (!snapshot) co_return {};
+  RecordPtr node = snapshot->find_record(id);
+  if (!node) {
+    // A census can miss a node without positions.
+    CO_ASSIGN_OR_RETURN(node, co_await find_source_record(context_, snapshot, id));
+  }
   if (!node) co_return {};
   std::vector<RecordPtr> records;
   std::ranges::copy_if(snapshot->get_records(), std::back_inserter(records),

@@ -1,5 +1,6 @@
 #include "ledger/network_fixture.hpp"
 #include "rpc/inspection_rpc.hpp"
+#include "testing/support/known_bug.hpp"
 
 namespace larkspur::ledger {
 namespace {
@@ -35,6 +36,19 @@ TEST_F(NetworkTest, ANodeThatDoesNotAnswerIsRevoked) {
   ASSERT_EQ(get_status().census().reachable_node_count(), 3);
   hosts[2].host.is_online = false;
   EXPECT_THAT(revoke_node(hosts[2].identity.id), succeeds());
+}
+
+TEST_F(NetworkTest, ALastHolderThatIsBrieflyOfflineIsNotRevoked) {
+  start_nodes(3);
+  upload_file("clip", 1);
+  ASSERT_EQ(get_status().census().reachable_node_count(), 3);
+  const ChunkAddress address = hosts[2].get_replicas().begin()->first;
+  hosts[2].host.is_online = false;
+  for (const size_t index : {0, 1})
+    ASSERT_THAT(world.run_task(hosts[index].get_process().store.remove_chunk(address)), succeeds());
+  std::ignore = revoke_node(hosts[2].identity.id);
+  hosts[2].host.is_online = true;
+  EXPECT_KNOWN_BUG(!get_summary(hosts[2].identity.id).is_revoked());
 }
 
 }  // namespace

@@ -30,14 +30,18 @@ SourceDirectory::SourceDirectory(const LocalView& view, Pinger& pinger, RpcServe
 
 std::vector<RecordPtr> SourceDirectory::handle_search(const ChunkAddress& address) {
   remove_expired_entries();
-  std::erase_if(searches_, [&](const Search& search) { return search.address == address; });
-  if (searches_.size() == dht::kMaxRequestedAddressCount) searches_.pop_front();
-  searches_.emplace_back(address, view_.get_time() + dht::kSourceRenewalInterval);
+  const bool is_wildcard = address == dht::make_wildcard_address(address.get_prefix());
+  if (!is_wildcard) {
+    std::erase_if(searches_, [&](const Search& search) { return search.address == address; });
+    if (searches_.size() == dht::kMaxRequestedAddressCount) searches_.pop_front();
+    searches_.emplace_back(address, view_.get_time() + dht::kSourceRenewalInterval);
+  }
 
   std::vector<RecordPtr> records;
   for (const auto& [id, source] : sources_) {
     if (records.size() == dht::kMaxPeerCount) break;
-    if (source.coverage.contains(address.get_prefix()) && !view_.revocations.is_revoked(id))
+    if ((is_wildcard || source.coverage.contains(address.get_prefix())) &&
+        !view_.revocations.is_revoked(id))
       records.push_back(source.record);
   }
   return records;
