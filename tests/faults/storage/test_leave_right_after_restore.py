@@ -1,4 +1,4 @@
-"""The verdict of `leave` covers a segment that was restored since the node's last periodic check."""
+"""The verdict of `leave` covers a segment that was restored since the last periodic check."""
 
 import shutil
 
