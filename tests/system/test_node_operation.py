@@ -162,7 +162,9 @@ def test_start_syncs_the_names_of_existing_directories(node, tmp_path):
     node.data_directory.mkdir(parents=True)
     trace = tmp_path / "trace"
     node.launcher = ["strace", "-f", "-y", "-o", str(trace), "-e", "trace=fsync"]
-    node.try_command("init", "--config", tmp_path / "etc/larkspur/node.toml", "--uplink", "100Mbit").require_success()
+    node.try_command(
+        "init", "--config", tmp_path / "etc/larkspur/node.toml", "--uplink", "100Mbit"
+    ).require_success()
     assert f"<{node.data_directory.parent}>" in trace.read_text()
 
 

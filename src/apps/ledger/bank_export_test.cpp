@@ -6,6 +6,7 @@
 
 #include "apps/ledger/csv_table.hpp"
 #include "protocol/payment_code.hpp"
+#include "testing/support/known_bug.hpp"
 
 namespace larkspur::ledger_app {
 namespace {
@@ -134,6 +135,13 @@ TEST(BankExportTest, NameIsNoCurrencyAndTotalIsNoHeading) {
   EXPECT_THAT(describe_rows("Account holder,Ron Weber\nPending amount,0.00\n"
                             "id,text,amount,Pending\nA1,@,5.00,false\n"),
               ElementsAre("4 A1 500"));
+}
+
+TEST(BankExportTest, UnknownTypeOfUnsettledTransferIsHeldBack) {
+  const auto rows =
+      describe_rows("id,text,amount,Debit/Credit,Type\nA1,@,5.00,Credit,Katevaraus\n");
+  ASSERT_EQ(rows.size(), 1);
+  EXPECT_KNOWN_BUG(rows[0].contains("--accept"));
 }
 
 TEST(BankExportTest, AccountsForEveryRow) {

@@ -1,12 +1,9 @@
 #include "apps/ledger/transfer_marks.hpp"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 
 #include "apps/ledger/export_currency.hpp"
 #include "core/unicode.hpp"
-#include "core/utf8.hpp"
 
 namespace larkspur::ledger_app {
 namespace {
@@ -43,8 +40,12 @@ constexpr std::string_view kNeutralWords =
     "*ueberweisung dauerauftrag virement transferencia bonifico overschrijving";
 // Words that make a row doubtful even as the whole of a descriptive cell.
 constexpr std::string_view kUnsettledWords =
-    "pending vorgemerkt* declined rejected failed cancelled canceled revers* return* refund* "
-    "chargeback unbooked rück* rueck* storno* retour*";
+    "pending scheduled hold authorization authorisation unbooked uncleared declined rejected "
+    "failed "
+    "cancelled canceled reversal reversed return returned refund* chargeback vorgemerkt* "
+    "vormerkung* "
+    "rücküberweisung rueckueberweisung rückbuchung rueckbuchung rücklastschrift storno* retoure";
+constexpr std::string_view kNegationWords = "not no without excluding nicht ohne keine non";
 constexpr std::string_view kFalseWords = "0 00 false no n nein";
 // A longer text without digits is a description.
 constexpr size_t kMaxMarkWordCount = 4;
@@ -98,12 +99,15 @@ TransferMarks::TransferMarks(const CsvTable& table, size_t amount_index,
     roles_[*index] = ColumnRole::kDebitAmount;
   roles_[amount_index] = ColumnRole::kAmount;
   for (const CsvRow* row : table.list_headings(amount_index)) {
-    // "Pending amount; 0.00" is a total.
-    if (has_digits(row->get_cell(1))) continue;
-    const std::string text = decode_legacy_text(fmt::to_string(fmt::join(row->cells, " ")));
-    const bool is_unsettled = has_listed_word(text, kUnsettledWords);
-    if (is_unsettled || has_listed_word(text, kCompletedWords)) {
-      status_headings_[row->number] = is_unsettled;
+    // "Pending amount; 0.00" is a total, and in "Account; Return Films" only the label counts.
+    if (parse_amount(row->get_cell(1), currency_) || row->get_cell(1).starts_with('-')) continue;
+    const auto label = std::ranges::find_if_not(row->cells, &std::string::empty);
+    const std::string text = row->get_cell(label - row->cells.begin());
+    const bool is_negated = has_listed_word(text, kNegationWords);
+    if (has_listed_word(text, kUnsettledWords)) {
+      if (!is_negated) status_headings_[row->number] = true;
+    } else if (has_listed_word(text, kCompletedWords)) {
+      status_headings_[row->number] = is_negated;
     }
   }
   has_directed_amounts_ =

@@ -25,7 +25,8 @@ enum class ColumnRole {
 
 // Reads the marks of a bank export: the cells that state a transfer's direction, currency or
 // status. Any column of unknown meaning may hold marks, and a mark must be understood or accepted
-// before its row is credited. So a word that the lists lack causes a question, and never a credit.
+// before its row is credited. Only descriptions, headings and the type of a row with a known
+// direction are free text, in which an unknown word is harmless.
 class TransferMarks {
  public:
   // Each of `accepted_cells` is "COLUMN=VALUE", or "COLUMN" for all its values.

@@ -11,8 +11,6 @@ import os
 import subprocess
 from contextlib import ExitStack
 
-import pytest
-
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, BrokenPromiseError, assert_no_bug, require_condition
 from harness.faulty_disk import serve_unreadable_image
@@ -29,7 +27,6 @@ def run_tool(*command):
     subprocess.run(list(map(str, command)), check=True)
 
 
-@pytest.mark.slow
 def test_bad_sector_hangs_verify(stack, directory):
     devnet = stack.enter_context(
         run_devnet(directory / "network", 3, group_size=3, standby_count=0)

@@ -14,7 +14,6 @@ import struct
 import subprocess
 import time
 
-import pytest
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
 from harness import wire
@@ -154,7 +153,6 @@ def create_manifest(names=(b"a", b"b"), level_count=LEVEL_COUNT):
     return bytes(chunk), "lark1" + word.decode().rstrip("=")
 
 
-@pytest.mark.slow
 def test_padded_manifest_freezes_gateway(directory):
     chunk, link = create_manifest()
     with (
@@ -175,7 +173,6 @@ def test_padded_manifest_freezes_gateway(directory):
     assert_no_bug(status != 200, f"{message}; exit status 5 s after SIGTERM: {exit_status}")
 
 
-@pytest.mark.slow
 def test_mount_has_the_depth_limit_of_other_readers(directory):
     max_depth = 273
     chunk, link = create_manifest([b"a"], 2 * max_depth)

@@ -6,8 +6,6 @@ In the control all nodes restart.
 
 import time
 
-import pytest
-
 from harness.fault_network import wait_for_active_nodes
 from harness.fault_test import IS_CONTROL, assert_no_bug, log_message
 from harness.ledger import create_ledger_network
@@ -16,7 +14,6 @@ NODE_COUNT = 5
 ADOPTION_TIMEOUT_S = 620
 
 
-@pytest.mark.slow
 def test_published_position_count_ignored(directory):
     with create_ledger_network(directory) as network:
         network.start_ledgers()

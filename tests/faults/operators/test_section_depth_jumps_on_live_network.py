@@ -6,8 +6,6 @@ The ledger restarts, and cannot dial the nodes during `publish`. In the control,
 import subprocess
 import time
 
-import pytest
-
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, BrokenPromiseError, describe_outcome, log_message
 from harness.footage import MIB, write_random_file
@@ -23,7 +21,6 @@ add rule inet faults output meta skgid {LEDGER_GROUP_ID} tcp dport {NODE_PORT} r
 """
 
 
-@pytest.mark.slow
 def test_section_depth_jumps_on_live_network(stack, directory):
     network = start_network(stack, directory, NODE_COUNT)
     ledger = network.ledgers[0]

@@ -9,8 +9,6 @@ import shutil
 import signal
 import time
 
-import pytest
-
 from harness.cluster import Cluster
 from harness.fault_test import IS_CONTROL, BrokenPromiseError, log_message
 from harness.programs import wait_until
@@ -19,7 +17,6 @@ REPAIR_TIMEOUT_S = 620
 ROW_INDEX = 47
 
 
-@pytest.mark.slow
 def test_index_bit_flip_undetected(directory):
     cluster = Cluster(directory)
     *other_nodes, survivor = [cluster.add_node() for _ in range(6)]
