@@ -13,3 +13,5 @@ no copy, a chunk is missing only if no other node lists it.
 
 **Tests.** `NetworkTest.HolderWhoseRankSyncingNodesWillTakeIsSubstitute`,
 `tests/faults/operators/test_upgrade_fails_audits_of_honest_nodes.py`.
+
+**Still open:** after the fix, the test passed twice and then failed once, with 2 failed audits on a saturated machine. The cause is not known, so it has its `known_bug` marker again.

@@ -364,3 +364,19 @@ but their number unbounded, so the record now bounds it.
 ## The price cap of `nights-full`
 
 The raised price cap is undone, so the recovery is judged with the clients' defaults again. That form failed on 129 nodes with seed 1, and has not been rerun.
+
+## Changes since release 0.2.0
+
+Each verdict is that of an independent tester (a model) who did not write the change.
+
+| Test | Verdict |
+|---|---|
+| `smoke` observes a late repair; the test bed's `revoke` passes `--force` | As strict |
+| 14 of the fault tests in `tests/faults/`, compared with their finders' scripts | The same triggers and verdicts. As in the scripts, `ledger_on_old_disk_serves_old_books` and `minority_joiners_sign_receipts` pass on any refusal |
+| `path_patterns_test`, `network_test` (stale balance), `test_client_outage` (`ls` without the ledger), `test_client_gateway` (`Last-Modified`), `test_client_drive` (`--trust-cache`) | The old ones asserted, or relied on, the bug |
+| `hostile_manifest_test` | Slightly looser, as the fix requires: the failure of one entry counts |
+| `test_killed_get_resumes` | Stricter: it proves that the written pieces are reused |
+| `payout_file_test` | Stricter on dates |
+| `test_client_variants` | Stricter on money, but only a unit test now covers the refund of a second variant |
+| `SuspensionTest.Cheaters*` starts its cheater before the upload | The same assertions, but it no longer covers a cheater that joins later, which now never becomes active |
+| `test_upgrade_counts_unsent_as_lost`, `test_node_health`, `test_format_versions`, and the set-up of the ledger's, the HTTP server's and the node's unit tests | As strict |
