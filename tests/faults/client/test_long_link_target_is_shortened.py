@@ -22,7 +22,7 @@ def test_long_link_target_is_shortened(stack, directory):
     (card / "link").symlink_to(expected_target)
     client.run_command("put", card)
     output = client.run_command("get", "A001", directory / "copy")
-    target = os.readlink(directory / "copy/link")
+    target = os.readlink(directory / "copy/link")  # noqa: PTH115
     assert_no_bug(
         target != expected_target,
         f"the target has {len(target)} bytes; {output['warnings']=}, {output['renamed']=}",
