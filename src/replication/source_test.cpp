@@ -4,7 +4,6 @@
 #include "rpc/peer_transport.hpp"
 #include "rpc/routing_rpc.hpp"
 #include "testing/cluster/delaying_transport.hpp"
-#include "testing/support/known_bug.hpp"
 
 namespace larkspur::replication {
 namespace {
@@ -187,8 +186,9 @@ TEST(Source, AnUnreachableNodePushesASearchedChunkFirst) {
   EXPECT_TRUE(read_chunk(network, address));
 }
 
-TEST(Source, ItsHandoffKeepsTheBandwidthBoundOfRepair) {
-  TestNetwork network(12);
+void check_handoff_duration(const sim::WorldOptions& options) {
+  SCOPED_TRACE(options.seed);
+  TestNetwork network(12, options);
   Machine& holder = network.nodes.back();
   holder.get_node()->start_leaving();
   network.world.run_for(10s);
@@ -199,8 +199,12 @@ TEST(Source, ItsHandoffKeepsTheBandwidthBoundOfRepair) {
   restart_node(holder);
   const TimePoint start_time = network.world.get_time();
   ASSERT_TRUE(network.wait_until_repaired(10min));
-  // A leaving node sends some chunks twice, so other seeds miss this bound by seconds.
-  EXPECT_KNOWN_BUG(network.world.get_time() - start_time <= 300s * 13 / 10 + 1min);
+  EXPECT_LE(network.world.get_time() - start_time, 300s * 13 / 10 + 1min);
+  EXPECT_LE(holder.get_process().transport.get_statistics().sent_payload_bytes, 360 * kMiB);
+}
+
+TEST(Source, ItsHandoffKeepsTheBandwidthBoundOfRepair) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) check_handoff_duration({.seed = seed});
 }
 
 // The rate of the holder's uplink in KiB/s.
