@@ -1,13 +1,11 @@
 """No two copies of a chunk share an IPv4 /24.
 
-A dialable node and a relayed one are in 11.5.0.0/24. The relayed node's NAT has a pool, and uses
-11.5.1.2 for one of its three relays. In the control, it has one address.
+A dialable node is in the /24 that a relayed one announces. The relayed node's NAT has a pool: it
+uses 11.5.1.2 for one of its three relays, and otherwise 11.5.0.2. In the control, it has no pool.
 """
 
 import json
 import time
-
-import pytest
 
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import MIB, write_random_file
@@ -34,15 +32,15 @@ def test_one_subnet_holds_two_copies(stack, directory):
     for node in network.nodes[3:]:
         node.stop()
     relayed = network.start_node(home, "relayed", **settings)
-    for _ in range(10):
-        if relayed.wait_for_state("active")["endpoint"].startswith("11.5.0."):
-            break
-        relayed.stop()
-        relayed.start()
+    # Which address of the pool the relayed node announces depends on the order of its relays.
+    subnet = relayed.wait_for_state("active")["endpoint"].rpartition(".")[0]
+    assert subnet in ("11.5.0", "11.5.1")
     for node in network.nodes[3:]:
         node.start()
-    network.internet.run_script("ip address add 11.5.0.9/32 dev lo")
-    dialable = network.start_node(network.internet, "dialable", listen="11.5.0.9:7400", **settings)
+    network.internet.run_script(f"ip address add {subnet}.9/32 dev lo")
+    dialable = network.start_node(
+        network.internet, "dialable", listen=f"{subnet}.9:7400", **settings
+    )
     for node in (*network.nodes, dialable, relayed):
         node.wait_for_status(
             lambda status: (status["state"], status["peer_count"]) == ("active", 6),
@@ -54,9 +52,6 @@ def test_one_subnet_holds_two_copies(stack, directory):
     )
     time.sleep(10)
     statuses = [node.try_command("status").output for node in (dialable, relayed)]
-    # Which address of the pool the relayed node announces depends on its choice of relays.
-    if not all(item["endpoint"].startswith("11.5.0.") for item in statuses):
-        pytest.skip("the relayed node announces the pool's other /24")
     node_ids = {status["node_id"] for status in statuses}
     chunks = network.run_client_command(network.internet, "receipts", output["link"])["chunks"]
     signed_count = sum(
