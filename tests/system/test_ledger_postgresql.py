@@ -3,6 +3,7 @@
 import os
 import subprocess
 from concurrent.futures import ThreadPoolExecutor, wait
+from functools import partial
 
 import psutil
 import pytest
@@ -19,13 +20,26 @@ def url():
         yield server_url
 
 
-@pytest.mark.parametrize("program", ["sql_test", "postgresql_test", "ledger_test"])
-def test_unit_tests_pass_on_postgresql(url, program):
-    query_database(url, "ALTER SYSTEM SET fsync = off")
-    query_database(url, "SELECT pg_reload_conf()")
-    command = [PROGRAM_DIRECTORY.parent / "test" / program, "--gtest_brief=1"]
-    subprocess.run(command, env=os.environ | {"LARKSPUR_TEST_POSTGRESQL": url}, check=True)
-    assert query_database(url, "SELECT 1 FROM pg_database WHERE datname LIKE 'test_%'")
+def run_test_shard(program, shard_count, shard_index):
+    with run_postgresql() as url:
+        query_database(url, "ALTER SYSTEM SET fsync = off")
+        query_database(url, "SELECT pg_reload_conf()")
+        command = [PROGRAM_DIRECTORY.parent / "test" / program, "--gtest_brief=1"]
+        variables = {
+            "LARKSPUR_TEST_POSTGRESQL": url,
+            "GTEST_TOTAL_SHARDS": str(shard_count),
+            "GTEST_SHARD_INDEX": str(shard_index),
+        }
+        subprocess.run(command, env=os.environ | variables, check=True)
+        assert query_database(url, "SELECT 1 FROM pg_database WHERE datname LIKE 'test_%'")
+
+
+@pytest.mark.parametrize(
+    ("program", "shard_count"), [("sql_test", 1), ("postgresql_test", 1), ("ledger_test", 6)]
+)
+def test_unit_tests_pass_on_postgresql(program, shard_count):
+    with ThreadPoolExecutor(shard_count) as executor:
+        list(executor.map(partial(run_test_shard, program, shard_count), range(shard_count)))
 
 
 @pytest.mark.parametrize(
