@@ -56,7 +56,7 @@ class Nights {
     if (options_.measures_goodput && day == options_.day_count - 1)
       goodput_meter_.emplace(simulation_, *scale_);
     plan_night();
-    figures_ = {{"max_activation_s", 0}, {"max_median_price", 0}};
+    figures_ = {{"max_activation_s", 0}, {"max_median_price", 0}, {"replaced_share", 0.0}};
     const uint64_t initial_count = count_repaired_replicas();
     for (Duration time{}; time < 24h; time += kStepDuration) {
       run_step();
@@ -74,6 +74,7 @@ class Nights {
     figures_["moved_share"] = static_cast<double>(count_repaired_replicas() - initial_count) /
                               chunk_count /
                               static_cast<double>(simulation_.get_parameters().get_copy_count());
+    figures_["median_share_price"] = compute_median_share_price().value;
     return figures_;
   }
 
@@ -157,6 +158,8 @@ class Nights {
   }
 
   void replace_node() {
+    figures_["replaced_share"] =
+        figures_["replaced_share"].get<double>() + 1 / static_cast<double>(node_count_);
     NodeMachine& node = simulation_.draw_responsive_node();
     node.cut_power();
     NodeMachine& joiner = *simulation_.add_nodes(1).front();
@@ -168,15 +171,36 @@ class Nights {
     churn_ = {"replacement", simulation_.world.get_time()};
   }
 
-  Amount get_median_price() {
+  Amount get_median_price() const {
+    return compute_median_price(
+        [](const NodeMachine* node) { return node->get_node().get_status().price; });
+  }
+
+  Amount compute_median_price(const std::function<Amount(const NodeMachine*)>& get_price) const {
     std::vector<Amount> prices;
     for (const NodeMachine* node : simulation_.list_nodes(&NodeMachine::is_responsive))
-      prices.push_back(node->get_node().get_status().price);
+      prices.push_back(get_price(node));
     std::ranges::sort(prices);
     return prices[prices.size() / 2];
   }
 
+  // Returns the median price if each node stored only the chunks of which it is a true holder. At
+  // the end of a day no node is switched off, so this is the price without nights.
+  Amount compute_median_share_price() const {
+    std::map<const NodeMachine*, uint64_t> share_bytes;
+    for (const ChunkAddress& address : simulation_.checker.get_saved_addresses()) {
+      for (const NodeMachine* holder : simulation_.get_truth().get_holders(address))
+        share_bytes[holder] += kMaxChunkSize;
+    }
+    return compute_median_price([&](const NodeMachine* node) {
+      return compute_node_price(
+          {.stored_bytes = share_bytes[node], .capacity_bytes = node->host.disk.capacity_bytes},
+          simulation_.get_parameters());
+    });
+  }
+
   Simulation& simulation_;
+  size_t node_count_ = simulation_.nodes.size();  // Without the replaced ones.
   Options options_;
   std::shared_ptr<RepairScale> scale_ = std::make_shared<RepairScale>();
   MissingReplicaTracker missing_replicas_{simulation_, *scale_};
@@ -233,18 +257,24 @@ void run_nights(Simulation& simulation) {
   check_days(simulation, days, simulation.get_parameters().price_floor);
 }
 
-// One replacement moves a node's share twice, which can alone exceed 2%, so the mean is judged.
 void run_two_weeks(Simulation& simulation) {
   const Json days = run_days(simulation, {.day_count = 14});
-  // The uploads fill the disks beyond half, where the price has its first step.
-  const Amount max_price =
-      compute_node_price({.stored_bytes = 1, .capacity_bytes = 2}, simulation.get_parameters());
-  check_days(simulation, days, max_price);
+  // The uploads alone fill the disks beyond half, where the price has its first step.
+  check_days(simulation, days, Amount{days.back()["median_share_price"]});
   double mean_moved_share = 0;
+  // A replacement moves a node's share twice: to its substitutes, and to the joiner. What a day
+  // has not moved of that may follow on the next one.
+  double pending_share = 2 * days[6]["replaced_share"].get<double>();
   for (size_t day = 7; day < days.size(); ++day) {
-    mean_moved_share += days[day]["moved_share"].get<double>() / 7;
-    simulation.expect_that(days[day]["max_median_price"] <= max_price.value,
-                           "the price stays within one step");
+    const double moved_share = days[day]["moved_share"];
+    const double forced_share = 2 * days[day]["replaced_share"].get<double>();
+    pending_share = std::min(forced_share, pending_share + forced_share + 0.02 - moved_share);
+    simulation.expect_that(
+        pending_share >= 0,
+        fmt::format("the repair of day {} is under 2%, apart from replacements", day + 1));
+    simulation.expect_that(days[day]["max_median_price"] <= days[day]["median_share_price"],
+                           fmt::format("the nights do not raise the price of day {}", day + 1));
+    mean_moved_share += moved_share / 7;
   }
   simulation.figures["second_week_moved_share"] = mean_moved_share;
   simulation.expect_that(mean_moved_share < 0.02,
