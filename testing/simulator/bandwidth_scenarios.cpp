@@ -138,11 +138,8 @@ void measure_repair(Simulation& simulation, double dropped_fraction) {
   figures["bound_s"] = bound_s;
   figures["repair_s"] = repair_s;
   check_repair_time(simulation, repair_s, bound_s);
-  // The bound lets relayed nodes exchange chunks directly, so it is exact only without them.
-  simulation.expect_that(
-      simulation.get_parameters().allows_relayed_nodes ||
-          repair_s - bound_s <= std::max(bound_s / 2, to_seconds(kDetectionDelay)),
-      "repair exceeds the bandwidth bound by at most half, or by the detection delay");
+  simulation.expect_that(repair_s <= 1.5 * bound_s,
+                         "repair takes at most 1.5 times the bandwidth bound");
   simulation.checker.check_repair_traffic();
   simulation.workload = {};
   simulation.wait_for_clients();

@@ -1,0 +1,23 @@
+# Short repairs miss the limit of 1.5 times the bandwidth bound (open)
+
+**Found by:** a review of the project's records (a model).
+
+**Symptom:** The `bandwidth` simulations had lost their limit of 1.5 times the bound after they failed it. It is back, next to the
+documented 1.3 times plus 60 s, which all four runs keep. Seed 1 at `c42e4b5`:
+
+| Scenario | Relayed nodes | Bound | Limit | Repair |
+|---|---|---|---|---|
+| `bandwidth-short` | on | 319 s | 478 s | 420 s |
+| `bandwidth-short` | off | 96 s | 143 s | **150 s** |
+| `bandwidth-short-mixed` | on | 81 s | 121 s | **135 s** |
+| `bandwidth-short-mixed` | off | 74 s | 111 s | **120 s** |
+
+**Cause:** The time includes the detection of the failures. In the third run the median eviction comes after 40 s, and a tenth after
+over 50 s. In the three that fail, half of the bound is 37 to 48 s, so detection alone takes about all that the limit allows beyond
+the bound. The chunks with the fewest copies get their first new one after 45 to 50 s, and from then the repair takes 1.0 to 1.1 times the bound.
+
+**Fix:** None. The transfers have next to nothing left to gain, so it takes a detection that is 10 to 15 s faster. Shorter probe timeouts
+were not tried: they would evict more healthy nodes on slow paths, which is the worse fault. Starting repair on two failure reports,
+before the node's own probe, would gain up to 12 s, but would let two liars move copies.
+
+**Tests:** `larkspur-sim run bandwidth-short-mixed` fails.
