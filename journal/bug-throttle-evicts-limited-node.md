@@ -1,11 +1,15 @@
-# throttle-evicts-limited-node
+# An upload of small chunks evicted a node with a download limit
 
-**Found by:** an independent tester (a model) of other fixes.
+**Found by:** an independent tester (a model), protocol.
 
-**Symptom:** An upload of many small chunks gets a node with `download_limit` evicted (a regression).
+**Symptom:** A live node with `download_limit=64K` was evicted 12 to 15 times in a minute.
 
-**Cause:** forwarded payloads use up their subnet's allowance, and the listener then resets its probes.
+**Cause:** Inline payloads used up their subnet's only allowance in the request throttle. The listener then
+closed that subnet's new connections, which probers count as refusals.
 
-**Fix:** open. Proposed: separate allowances for handshakes, control requests and transfers. That passed this test once, but its unit test was unfinished, so it is not included.
+**Fix:** Handshakes, control requests and other requests have separate allowances.
 
-**Tests:** `tests/faults/protocol/test_throttle_evicts_limited_node.py`, which is expected to fail.
+**Cost:** A flooding subnet can add 12 KiB/s instead of 4. A flood of handshakes still resets the probes of
+its own subnet.
+
+**Tests:** `ListenerTest.AcceptsProbeFromSubnetWhoseTransfersAreThrottled`, `test_throttle_evicts_limited_node.py`.

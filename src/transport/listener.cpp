@@ -55,7 +55,9 @@ void Listener::accept_connection() {
     pending_connections_.push_back(
         std::make_shared<InboundConnection>(context_, owner, socket->peer_endpoint));
     pending_connections_.back()->start(socket->descriptor);
-    if (!context_.throttle.try_charge_bytes(socket->peer_endpoint.address, kHandshakeSize)) {
+    if (!context_.throttle.try_charge_bytes(socket->peer_endpoint.address,
+                                            RequestThrottle::TrafficClass::kHandshake,
+                                            kHandshakeSize)) {
       pending_connections_.back()->close({ErrorCode::kBusy, "its subnet exceeds the rate limit"});
     }
   }

@@ -1,5 +1,6 @@
 #include <sys/socket.h>
 
+#include <ranges>
 #include <thread>
 
 #include "transport/raw_peer_fixture.hpp"
@@ -135,6 +136,17 @@ TEST_F(ListenerTest, ServesAnotherSubnetWhileManyKeysFillTheRequestLimit) {
     ASSERT_TRUE(wait_until([&] { return handler.running_count == calls.size(); }));
     ASSERT_THAT(call(start_peer(), server.destination, kDownload), succeeds());
   }
+}
+
+TEST_F(ListenerTest, AcceptsProbeFromSubnetWhoseTransfersAreThrottled) {
+  server = start_peer({.download_rate_limit = 16 * kKiB});
+  const TransportOptions options{.source_address = IpAddress::from_v4(0x7f000201)};
+  const Peer client = start_peer(options);
+  const Message request{std::string(kKiB, 'b'), {}};
+  ASSERT_TRUE(std::ranges::any_of(std::views::iota(0, 4000), [&](int) {
+    return !call(client, server.destination, kEcho, request, {.priority = Priority::kClient});
+  }));
+  EXPECT_THAT(call(start_peer(options), server.destination, kEcho, request), succeeds());
 }
 
 TEST_F(ListenerTest, RequestFloodStaysWithinTheUploadLimit) {

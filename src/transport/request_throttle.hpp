@@ -13,6 +13,8 @@ namespace larkspur::transport {
 class RequestThrottle {
  public:
   static constexpr size_t kBurstSize = kMiB;
+  // Each class has its own allowance, so that transfers cannot make a peer's probes fail.
+  enum class TrafficClass : uint8_t { kHandshake, kControl, kTransfer };
 
   // The references outlive this object.
   RequestThrottle(EventLoop& loop, const RateLimiter& upload_limiter,
@@ -20,13 +22,13 @@ class RequestThrottle {
       : loop_(loop), upload_limiter_(upload_limiter), download_limiter_(download_limiter) {}
 
   // Returns false, and charges nothing, if the subnet of `address` has used its allowance.
-  bool try_charge_bytes(const IpAddress& address, size_t byte_count);
+  bool try_charge_bytes(const IpAddress& address, TrafficClass traffic_class, size_t byte_count);
 
  private:
   EventLoop& loop_;
   const RateLimiter& upload_limiter_;
   const RateLimiter& download_limiter_;
-  std::map<IpAddress, TokenBucket> buckets_;
+  std::map<std::pair<IpAddress, TrafficClass>, TokenBucket> buckets_;
   TimePoint cleanup_time_;
 };
 

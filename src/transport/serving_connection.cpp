@@ -121,7 +121,7 @@ class ServingConnection::Request final : public IncomingRequest {
       head.retry_delay_ms = std::clamp<int64_t>(error.retry_delay / 1ms, 0, UINT32_MAX);
     }
     if (!reservation_.try_resize(response_.body.size()) ||
-        !connection_.try_charge_throttle(response_.body.size())) {
+        !connection_.try_charge_throttle(incoming_.get_priority(), response_.body.size())) {
       return refuse_response();
     }
     head.body_size = response_.body.size();
@@ -197,7 +197,7 @@ Result<> ServingConnection::begin_request(const RequestFrame& head) {
   if (!try_admit()) return refuse_request(ResetReason::kConnectionLimit);
   if (get_context().handler == nullptr) return refuse_request(ResetReason::kNoHandler);
   const size_t request_size = kRequestOverheadSize + head.body_size + head.get_inline_size();
-  if (!try_charge_throttle(request_size)) {
+  if (!try_charge_throttle(head.priority, request_size)) {
     throttled_bytes_ += request_size;
     if (throttled_bytes_ <= RequestThrottle::kBurstSize)
       return refuse_request(ResetReason::kRequestLimit);

@@ -37,8 +37,11 @@ class ServingConnection : public Connection {
 
   Result<> begin_request(const RequestFrame& head);
   Result<> check_progress();
-  bool try_charge_throttle(size_t byte_count) {
-    return get_context().throttle.try_charge_bytes(get_peer_endpoint().address, byte_count);
+  bool try_charge_throttle(Priority priority, size_t byte_count) {
+    using enum RequestThrottle::TrafficClass;
+    return get_context().throttle.try_charge_bytes(
+        get_peer_endpoint().address, priority == Priority::kControl ? kControl : kTransfer,
+        byte_count);
   }
 
   bool has_served_ = false;

@@ -19,7 +19,6 @@ CHUNK_SIZE = 4000
 OBSERVATION_DURATION_S = 20
 
 
-@pytest.mark.known_bug
 @pytest.mark.slow
 def test_throttle_evicts_limited_node(directory):
     cluster = FirewalledCluster(directory)
