@@ -1,11 +1,14 @@
-# restarted-relays-keep-dead-node
+# Restarted relays made a dead relayed node count as alive
 
-**Found by:** an independent tester (a model) of other fixes.
+**Found by:** an independent tester (a model), membership.
 
-**Symptom:** A dead relayed node stays in tables for 74 s if its relays restart (a regression).
+**Symptom:** After two restarts of all its relays, a dead node stayed in tables for over 70 s.
 
-**Cause:** a restarted relay's `busy` counts as the node's own answer.
+**Cause:** The `busy` of restarted relays counted as the node's answer, and each restart extended it by 29 s.
 
-**Fix:** open. Proposed: count it as a refusal after 29 s. That passed this test once, but was not checked further, so it is not included.
+**Fix:** That answer is inconclusive and refutes no report. 29 s after the first one, without an answer or
+message of the node, it is a refusal.
 
-**Tests:** `tests/faults/membership/test_restarted_relays_keep_dead_node.py`, which is expected to fail.
+**Cost:** Probers recognize the answer by its text, which is now part of the protocol.
+
+**Tests:** `test_restarted_relays_keep_dead_node.py`.

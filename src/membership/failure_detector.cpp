@@ -81,6 +81,7 @@ Verdict FailureDetector::finish_probe(const Probe& probe, wire::DialOutcome outc
 }
 
 Verdict FailureDetector::end_check(TimePoint now) {
+  relay_restart_time_.reset();
   state_ = Idle{TimePoint::max()};
   suspicion_time_ = now + kProbeInterval / 2;
   return Verdict::kAlive;
@@ -117,7 +118,14 @@ Verdict FailureDetector::judge_timeout(Checking& check, const Probe& probe,
                                                                   : Verdict::kNone;
 }
 
+wire::DialOutcome FailureDetector::record_relay_restart(TimePoint now) {
+  if (!relay_restart_time_) relay_restart_time_ = now;
+  return now - *relay_restart_time_ < kMaxRelayRecoveryTime ? wire::DIAL_OUTCOME_INCONCLUSIVE
+                                                            : wire::DIAL_OUTCOME_REJECTED;
+}
+
 void FailureDetector::record_message() {
+  relay_restart_time_.reset();
   if (auto* check = std::get_if<Checking>(&state_)) check->has_message = true;
 }
 

@@ -45,6 +45,9 @@ class FailureDetector {
   Verdict finish_probe(const Probe& probe, wire::DialOutcome outcome, const Evidence& evidence);
   // Records a message from the peer, on any connection.
   void record_message();
+  // Returns the outcome of a probe that only restarted relays answered: inconclusive for
+  // kMaxRelayRecoveryTime, in which a live peer renews its reservations, and then a refusal.
+  wire::DialOutcome record_relay_restart(TimePoint now);
 
   bool is_checking() const { return std::holds_alternative<Checking>(state_); }
   // Returns whether a probe of the running check is late or has failed, and not by overload.
@@ -78,6 +81,8 @@ class FailureDetector {
   RttEstimator probe_duration_;
   TimePoint suspicion_time_;  // Hearsay starts no check before it.
   int pending_count_ = 0;
+  // The first answer of restarted relays since the last answer or message of the peer.
+  std::optional<TimePoint> relay_restart_time_;
 };
 
 }  // namespace larkspur::membership

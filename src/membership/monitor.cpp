@@ -251,6 +251,8 @@ Task<> Monitor::run_probe(RecordPtr record, FailureDetector::Probe probe) {
       record->is_relayed() && gossip_.is_confirmed(id_prefix)) {
     record_coverage<"monitor.relays_saturated">();
     outcome = wire::DIAL_OUTCOME_UNANSWERED;
+  } else if (!result && is_relay_restart(result.error())) {
+    outcome = detectors_.at(id_prefix).record_relay_restart(view_.get_time());
   }
   const RecordPtr peer = view_.find_peer(id_prefix);
   if (!peer || !dht::has_same_route(*record, *peer)) outcome = wire::DIAL_OUTCOME_INCONCLUSIVE;

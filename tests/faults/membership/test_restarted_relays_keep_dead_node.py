@@ -16,7 +16,6 @@ MAX_EVICTION_TIME_S = 60
 TIMEOUT_S = 180
 
 
-@pytest.mark.known_bug
 @pytest.mark.slow
 def test_restarted_relays_keep_dead_node(stack, directory):
     network = RoutedNetwork(stack, directory)
