@@ -9,6 +9,7 @@
 **Fix:** That answer is inconclusive and refutes no report. 29 s after the first one, without an answer or
 message of the node, it is a refusal.
 
-**Cost:** Probers recognize the answer by its text, which is now part of the protocol.
+**Cost:** A restarted relay answers with the code `syncing`. Release 0.2.0 counts that as a timeout of that relay.
+A first version recognized the answer by its text.
 
-**Tests:** `test_restarted_relays_keep_dead_node.py`.
+**Tests:** `RelayedNodeTest.DeadNodeIsEvictedWhileItsRelaysRestart`, `test_restarted_relays_keep_dead_node.py`.

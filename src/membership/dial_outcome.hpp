@@ -8,15 +8,6 @@
 
 namespace larkspur::membership {
 
-// Part of the protocol: it distinguishes the kBusy of a restarted relay from that of a loaded one.
-constexpr std::string_view kRelayRestartMessage =
-    "this relay has just started, and awaits the node's reservation";
-
-inline bool is_relay_restart(const Error& error) {
-  return error.code == ErrorCode::kBusy && !error.is_answer &&
-         error.message.contains(kRelayRestartMessage);
-}
-
 inline bool is_timeout(wire::DialOutcome outcome) {
   return outcome == wire::DIAL_OUTCOME_DROPPED || outcome == wire::DIAL_OUTCOME_STALLED ||
          outcome == wire::DIAL_OUTCOME_UNANSWERED;

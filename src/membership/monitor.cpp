@@ -246,12 +246,17 @@ Task<> Monitor::run_probe(RecordPtr record, FailureDetector::Probe probe) {
   const Result<> result = co_await pinger_.ping_node(record, options);
   wire::DialOutcome outcome =
       result ? wire::DIAL_OUTCOME_ANSWERED : get_dial_outcome(result.error());
+  const auto have_relays_answered = [&](ErrorCode code) {
+    return !result && result.error().code == code && !result.error().is_answer &&
+           record->is_relayed();
+  };
+  const bool have_relays_restarted = have_relays_answered(ErrorCode::kSyncing);
   // The section's probes of a silent node occupy all call slots of its relays.
-  if (!result && result.error().code == ErrorCode::kBusy && !result.error().is_answer &&
-      record->is_relayed() && gossip_.is_confirmed(id_prefix)) {
+  if ((have_relays_restarted || have_relays_answered(ErrorCode::kBusy)) &&
+      gossip_.is_confirmed(id_prefix)) {
     record_coverage<"monitor.relays_saturated">();
     outcome = wire::DIAL_OUTCOME_UNANSWERED;
-  } else if (!result && is_relay_restart(result.error())) {
+  } else if (have_relays_restarted) {
     outcome = detectors_.at(id_prefix).record_relay_restart(view_.get_time());
   }
   const RecordPtr peer = view_.find_peer(id_prefix);

@@ -1,7 +1,5 @@
 #include "membership/relay_service.hpp"
 
-#include "membership/dial_outcome.hpp"
-
 namespace larkspur::membership {
 namespace {
 
@@ -114,8 +112,10 @@ Result<RelayService::Forwarding> RelayService::admit_reserved_call(std::string_v
   ASSIGN_OR_RETURN(const auto key, parse_id<PublicKey>(target_key, "target_key"));
   const auto entry = reservations_.find(key);
   // A refusal would evict a node that has not yet renewed its reservation of the previous process.
-  if (entry == reservations_.end() && view_.get_time() - start_time_ < kMaxRelayRecoveryTime)
-    return make_busy_error(std::string(kRelayRestartMessage));
+  if (entry == reservations_.end() && view_.get_time() - start_time_ < kMaxRelayRecoveryTime) {
+    return make_error(ErrorCode::kSyncing,
+                      "this relay has just started, and awaits the node's reservation");
+  }
   if (entry == reservations_.end() || entry->second.expiry_time <= view_.get_time() ||
       view_.revocations.is_revoked(entry->second.node_id)) {
     return make_error(ErrorCode::kConnectionFailed, "the node has no reservation at this relay");

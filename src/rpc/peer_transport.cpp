@@ -5,6 +5,7 @@
 #include "core/scope_exit.hpp"
 #include "rpc/ledger_rpc.hpp"
 #include "rpc/relay_rpc.hpp"
+#include "rpc/routing_rpc.hpp"
 
 namespace larkspur {
 namespace {
@@ -31,6 +32,7 @@ struct PeerTransport::Attempts {
   TimePoint hedge_time{};  // A transfer that is known to progress is not sent again before it.
   size_t refusal_count = 0;
   size_t busy_count = 0;
+  size_t restart_count = 0;      // Included in busy_count.
   size_t broken_path_count = 0;  // Failures that load does not explain.
 };
 
@@ -210,6 +212,9 @@ Task<Delivery> PeerTransport::run_attempts(const RelayedCall& call,
   if (2 * attempts.broken_path_count > relays.size()) error.timeout_phase = CallPhase::kConnect;
   if (attempts.refusal_count == relays.size()) error.code = ErrorCode::kConnectionFailed;
   if (attempts.busy_count == relays.size()) error.code = ErrorCode::kBusy;
+  // A prober would take kBusy for a sign of the target's life.
+  if (attempts.restart_count == relays.size() && call.method == Rpc<wire::PingRequest>::kMethod)
+    error.code = ErrorCode::kSyncing;
   error.message =
       fmt::format("no relay reached the node behind {}: {}",
                   call.destination.endpoint.address.to_text(), delivery.error().message);
@@ -239,6 +244,10 @@ Task<Delivery> PeerTransport::try_relay(RelayAddress relay, RelayedCall call, At
   Delivery delivery = co_await attempt;
   const TimePoint now = context_.loop.get_time();
   if (delivery && is_probe) delivery_duration_.add_sample(now - start_time, now);
+  if (!delivery && delivery.error().code == ErrorCode::kSyncing) {
+    ++attempts.restart_count;
+    delivery.error().code = ErrorCode::kBusy;
+  }
 
   const auto record_failure = [&](const PublicKey& key) {
     relay_health_.update_health(key).record_error({.code = ErrorCode::kTimeout}, now);

@@ -146,7 +146,9 @@ TEST_F(ListenerTest, AcceptsProbeFromSubnetWhoseTransfersAreThrottled) {
   ASSERT_TRUE(std::ranges::any_of(std::views::iota(0, 4000), [&](int) {
     return !call(client, server.destination, kEcho, request, {.priority = Priority::kClient});
   }));
-  EXPECT_THAT(call(start_peer(options), server.destination, kEcho, request), succeeds());
+  EXPECT_THAT(call(start_peer(options), server.destination, kEcho, request,
+                   make_options(kTestTimeout, Priority::kControl)),
+              succeeds());
 }
 
 TEST_F(ListenerTest, RequestFloodStaysWithinTheUploadLimit) {

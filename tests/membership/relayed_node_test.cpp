@@ -252,6 +252,19 @@ TEST_F(RelayedNodeTest, RestartOfAllRelaysDoesNotEvictTheNode) {
   }
 }
 
+TEST_F(RelayedNodeTest, DeadNodeIsEvictedWhileItsRelaysRestart) {
+  start_network(14);
+  Member& member = network.start_new_member(sim::Firewall::kReject);
+  ASSERT_TRUE(network.wait_until_converged(30s));
+  const std::vector<Member*> relays = list_relays(member);
+  RouterNetwork::power_off(member);
+  for (int round = 0; round < 3; ++round) {
+    for (Member* relay : relays) network.start_member(*relay);
+    world.run_for(20s);
+  }
+  EXPECT_EQ(network.count_holders(member), 0);
+}
+
 TEST_F(RelayedNodeTest, OldRouteWorksForMinutesAfterThePortOpens) {
   start_network(14);
   const Member& member = network.start_new_member(sim::Firewall::kReject);
