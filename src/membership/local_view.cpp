@@ -113,6 +113,7 @@ void LocalView::apply_record(const RecordPtr& record) {
   if (!known || known->sequence >= record->sequence) return;
   if (!table.has_room_for(*record)) {
     table_.erase_peer(record->id);
+    on_withdrawal(known);
   } else if (dht::has_same_route(*known, *record)) {
     table_.update_record(record);
   } else {

@@ -27,6 +27,8 @@ class LocalView {
   std::function<void(RecordPtr)> on_news = [](const RecordPtr&) {};
   std::function<void(const RecordPtr&)> on_admission = [](const RecordPtr&) {};
   std::function<void(RecordPtr)> on_eviction = [](const RecordPtr&) {};
+  // Is called with the last listed record of a peer that a newer record has removed.
+  std::function<void(RecordPtr)> on_withdrawal = [](const RecordPtr&) {};
 
   const RecordPtr& get_own_record() const { return own.get_record(); }
   TimePoint get_time() const { return context.loop.get_time(); }

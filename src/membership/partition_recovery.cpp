@@ -48,7 +48,10 @@ Task<> PartitionRecovery::retry_evicted_peers() {
 
 Task<> PartitionRecovery::retry_peer(RecordPtr record) {
   // No error is final, because a captive portal answers for every address.
-  if (!co_await pinger_.ping_node(record) || std::erase(evicted_peers_, record) == 0) co_return;
+  if (!co_await pinger_.ping_node(record)) co_return;
+  // It has no positions yet, as after a restart.
+  if (view_.table.is_sibling(*record) && !view_.find_peer(record->id)) co_return;
+  if (std::erase(evicted_peers_, record) == 0) co_return;
   record_coverage<"partition_recovery.peer_returned">();
   if (view_.table.is_sibling(*record)) {
     discovery_.compare_tables(record);

@@ -116,8 +116,8 @@ wire::NodeCondition Pinger::get_own_condition() const {
   condition.set_is_overloaded(view_.health.is_overloaded());
   if (view_.dense_depth) condition.set_dense_depth(*view_.dense_depth);
   condition.set_nat_verdict(view_.nat_verdict);
-  condition.set_has_stale_self_check(view_.get_time() - view_.self_check_pass_time >
-                                     kMaxSelfCheckAge);
+  condition.set_is_self_check_stale(view_.get_time() - view_.self_check_pass_time >
+                                    kMaxSelfCheckAge);
   return condition;
 }
 

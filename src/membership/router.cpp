@@ -102,6 +102,10 @@ void Router::Components::connect_table() {
     gossip.record_eviction(record);
     recovery.record_eviction(std::move(record));
   };
+  // A sibling that cannot dial out is unable to announce its return.
+  view.on_withdrawal = [this](RecordPtr record) {
+    if (view.table.is_sibling(*record)) recovery.record_eviction(std::move(record));
+  };
   view.own.on_change = [this] {
     gossip.spread_record(view.get_own_record());
     view.changes.report_own_change();
@@ -124,7 +128,9 @@ void Router::Components::connect_table() {
     if (condition.is_overloaded()) view.overloaded_peers.insert_key(id_prefix);
     if (view.find_peer(peer->id))
       view.health.record_peer_condition(id_prefix, condition.is_overloaded());
-    view.undialable_peers.record_ping(*peer, condition.has_stale_self_check());
+    view.undialable_peers.record_ping(*peer, condition.has_is_self_check_stale()
+                                                 ? std::optional(condition.is_self_check_stale())
+                                                 : std::nullopt);
     if (view.is_outbound_blocked || !view.find_peer(peer->id)) update_outbound_state();
     monitor.record_message(id_prefix);
     discovery.record_dense_depth(*peer, condition);

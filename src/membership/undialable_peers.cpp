@@ -52,7 +52,8 @@ RecordPtr UndialablePeers::record_message(const PublicKey& key, bool is_bootstra
   return entry->second.record;
 }
 
-void UndialablePeers::record_ping(const NodeRecord& sender, bool has_stale_self_check) {
+void UndialablePeers::record_ping(const NodeRecord& sender,
+                                  std::optional<bool> has_stale_self_check) {
   if (record_message(sender.key))
     entries_.at(sender.key).has_stale_self_check = has_stale_self_check;
 }
@@ -83,20 +84,22 @@ bool UndialablePeers::is_outbound_blocked(bool is_v4) const {
   const auto is_in_family = [&](const RecordPtr& record) {
     return !record->is_relayed() && needs_v4(*record) == is_v4;
   };
+  const ptrdiff_t dialable_count =
+      std::ranges::count_if(table_.get_index().get_records(), is_in_family);
   ptrdiff_t live_count = 0;
   bool has_bootstrap_node = false;
   for (const Entry& entry : std::views::values(entries_)) {
     // By then a node whose own port has closed has withdrawn, or its self-check is stale.
     const TimePoint min_time = entry.first_message_time + kMaxFailureDetectionTime;
     if (entry.message_time < min_time || entry.failure_time < min_time ||
-        entry.has_stale_self_check || !is_in_family(entry.record) || !is_live(entry)) {
+        entry.has_stale_self_check.value_or(dialable_count > 0) || !is_in_family(entry.record) ||
+        !is_live(entry)) {
       continue;
     }
     ++live_count;
     has_bootstrap_node |= entry.is_bootstrap;
   }
-  return (live_count > 1 || has_bootstrap_node) &&
-         live_count > std::ranges::count_if(table_.get_index().get_records(), is_in_family);
+  return (live_count > 1 || has_bootstrap_node) && live_count > dialable_count;
 }
 
 }  // namespace larkspur::membership

@@ -20,7 +20,7 @@ class UndialablePeers {
   // Records a request or an answer of the node with `key`. Returns its record if it has an entry.
   RecordPtr record_message(const PublicKey& key, bool is_bootstrap = false);
   // The same for a ping. A node with a stale self-check may itself be at fault.
-  void record_ping(const NodeRecord& sender, bool has_stale_self_check);
+  void record_ping(const NodeRecord& sender, std::optional<bool> has_stale_self_check);
 
   // Returns whether a dial of this very record has recently failed, while other dials succeeded.
   bool has_failed(const NodeRecord& record) const;
@@ -35,8 +35,8 @@ class UndialablePeers {
     TimePoint failure_time{};
     uint64_t failed_sequence = 0;
     std::optional<TimePoint> message_time{};
-    TimePoint first_message_time{};  // Since the last long silence.
-    bool has_stale_self_check = false;
+    TimePoint first_message_time{};                    // Since the last long silence.
+    std::optional<bool> has_stale_self_check = false;  // Release 0.2.0 does not report it.
     bool is_bootstrap = false;
   };
 

@@ -1,5 +1,6 @@
 // Firewalls that drop only some of a node's new connections.
 #include "rpc/relay_rpc.hpp"
+#include "testing/support/known_bug.hpp"
 #include "tests/membership/fixture.hpp"
 
 namespace larkspur::membership_sim {
@@ -81,6 +82,27 @@ TEST_P(OneWayTest, MemberThatCannotDialKnowsItUntilItCan) {
     EXPECT_TRUE(network.wait_until_converged(90s));
     EXPECT_TRUE(is_admitted(member));
   }
+}
+
+TEST_P(OneWayTest, UndialablePeersOfAnOldReleaseDoNotImplyAnOutboundBlock) {
+  const Member& member = network.members.back();
+  member.running->interceptor = [](IncomingRequest& request) {
+    if (request.method == Rpc<wire::PingRequest>::kMethod) {
+      auto ping = parse_message<wire::PingRequest>(request.body).value();
+      ping.mutable_condition()->clear_is_self_check_stale();
+      request.body = ping.SerializeAsString();
+    }
+    return std::nullopt;
+  };
+  filter_dials(member, 1, true);
+  EXPECT_FALSE(world.run_until([&] { return !is_admitted(member); }, 6min, 1s));
+}
+
+TEST_P(OneWayTest, MemberThatFewSiblingsCannotDialIsInAllTables) {
+  const Member& member = network.members.back();
+  filter_dials(member, kNodeCount - 3, false);
+  world.run_for(10min);
+  EXPECT_KNOWN_BUG(network.count_holders(member) == kNodeCount - 1);
 }
 
 TEST_P(OneWayTest, RelayedNodeThatManySiblingsCannotAdmitKnowsIt) {
