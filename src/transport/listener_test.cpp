@@ -3,6 +3,7 @@
 #include <ranges>
 #include <thread>
 
+#include "testing/support/known_bug.hpp"
 #include "transport/raw_peer_fixture.hpp"
 #include "transport/request_throttle.hpp"
 #include "transport/transport_fixture.hpp"
@@ -112,15 +113,54 @@ TEST_F(ListenerTest, BoundsHandshakesAndStillServes) {
   EXPECT_THAT(send_heartbeat(), succeeds());
 }
 
+// The result closes the connections.
+auto open_silent_connections(const Endpoint& endpoint, uint32_t subnet_count) {
+  std::vector<int> descriptors;
+  for (uint32_t index = 0; index < 300; ++index) {
+    const IpAddress source = IpAddress::from_v4(0x7f000101 + ((index % subnet_count) << 8));
+    descriptors.push_back(open_dialling_socket(endpoint, source).value());
+  }
+  return ScopeExit([descriptors] { std::ranges::for_each(descriptors, close); });
+}
+
 TEST_F(ListenerTest, SilentConnectionsOfFewSubnetsDoNotBlockAnother) {
   start_server({.max_inbound_handshake_count = 16});
-  std::vector<int> descriptors;
-  const ScopeExit close_sockets([&] { std::ranges::for_each(descriptors, close); });
-  for (uint32_t index = 0; index < 300; ++index) {
-    const IpAddress source = IpAddress::from_v4(0x7f000101 + ((index % 3) << 8));
-    descriptors.push_back(open_dialling_socket(server.destination.endpoint, source).value());
-  }
+  const auto sockets = open_silent_connections(server.destination.endpoint, 3);
   EXPECT_THAT(send_heartbeat(), succeeds());
+}
+
+TEST_F(ListenerTest, SilentConnectionsOfManySubnetsDoNotDelayAnother) {
+  start_server({.max_inbound_handshake_count = 16});
+  const auto sockets = open_silent_connections(server.destination.endpoint, 32);
+  const auto result = call(start_peer(), server.destination, kEcho, {}, make_options(4s));
+  EXPECT_KNOWN_BUG(result.has_value());
+}
+
+// TrafficMeter sets this rate once monthly_traffic_limit is exhausted.
+TEST_F(ListenerTest, PingsOfManySubnetsStayWithinTheUploadLimit) {
+  server = start_peer({.upload_rate_limit = kKiB});
+  const TimePoint start_time = loop.get_time();
+  for (uint32_t index = 0; index < 64; ++index) {
+    const Peer peer = start_peer({.source_address = IpAddress::from_v4(0x7f000101 + (index << 8))});
+    std::ignore =
+        call(peer, server.destination, kEcho, {}, make_options(kTestTimeout, Priority::kControl));
+  }
+  const uint64_t allowed_bytes = kKiB * (2 + (loop.get_time() - start_time) / 1s);
+  EXPECT_KNOWN_BUG(server->get_statistics().sent_bytes <= allowed_bytes);
+}
+
+TEST_F(ListenerTest, DialsWithDefaultLimitsFitIntoASmallNatTable) {
+  constexpr int kNatEntryCount = 512;
+  start_server({});
+  const Peer joiner = start_peer({.limits = TransportLimits::make_for_node()});
+  int dial_count = 0;
+  // Admission dials while half of the budget remains.
+  for (; dial_count < kNatEntryCount && joiner->get_dial_budget() >= 0.5; ++dial_count) {
+    ASSERT_THAT(call(joiner, server.destination, kEcho, {},
+                     {.timeout = kTestTimeout, .use_fresh_connection = true}),
+                succeeds());
+  }
+  EXPECT_KNOWN_BUG(dial_count < kNatEntryCount);
 }
 
 TEST_F(ListenerTest, ServesAnotherSubnetWhileManyKeysFillTheRequestLimit) {
