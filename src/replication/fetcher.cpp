@@ -99,6 +99,11 @@ bool Fetcher::is_failing() const {
   });
 }
 
+bool Fetcher::is_stalled() const {
+  return failure_count_ >= kMinConcurrency && !queue_.get_needs().empty() &&
+         context_.get_time() - first_failure_time_ >= kTransferIdleTimeout;
+}
+
 size_t Fetcher::get_concurrency_limit() const {
   return std::max(kMinConcurrency,
                   static_cast<size_t>(recent_count_.get_value(context_.get_time())));

@@ -40,6 +40,8 @@ class Fetcher {
   // Returns whether all transfers have failed for minutes, although most holders of a chunk list
   // it.
   bool is_failing() const;
+  // Returns whether all recent transfers have failed. Unlike is_failing, it is only reported.
+  bool is_stalled() const;
 
  private:
   struct Transfer {
