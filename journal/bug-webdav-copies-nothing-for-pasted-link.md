@@ -9,8 +9,7 @@
 asked for.
 
 **Fix.** Each `href` starts with the request's own path, decoded and encoded again. That also covers `//` and
-`/./`. A proxy that strips a path prefix has the same effect and cannot be detected, since RFC 4918 allows no
-relative `href`. The shipped configuration has none, and the guide says so.
+`/./`.
 
 **Tests.** `tests/faults/connectors/test_webdav_copies_nothing_for_pasted_link.py`;
 `test_rclone_lists_every_spelling_of_a_directory`.

@@ -81,7 +81,7 @@ std::pair<std::string, std::string> explain_status(unsigned status, std::optiona
 std::string render_home_page() {
   return render_page_start("Gateway") +
          "<h1>Open a link</h1><p>Browse, play or download footage straight from the network.</p>"
-         R"(<form action="/"><input name="link" aria-label="Link" placeholder="lark2..." )"
+         R"(<form action="./"><input name="link" aria-label="Link" placeholder="lark2..." )"
          R"(autocomplete="off" required autofocus><button>Open</button></form>)";
 }
 
@@ -97,7 +97,8 @@ std::string render_error_page(unsigned status, const std::string& message,
                                                 title, render_name(message), remedy, parent_link);
 }
 
-std::string render_player_page(const std::vector<std::string>& path, const Entry& file) {
+std::string render_player_page(const std::vector<std::string>& path, const Entry& file,
+                               std::string_view root_url) {
   const auto& time = file.metadata.modification_time;
   const auto [outage_title, outage_remedy] = explain_status(503, ErrorCode::kUnavailable);
   return render_entry_start(path, false) +
@@ -111,11 +112,11 @@ std::string render_player_page(const std::vector<std::string>& path, const Entry
              R"(<a href="">Reload the page</a> to try again.</section>)"
              R"(<section id="unavailable" hidden><h2>{4}</h2>{5}</section>)"
              R"(<p id="sound-only" hidden>The clip has no picture that this browser can show.</p>)"
-             R"(<script type="module" src="/player.js"></script>{3})",
+             R"(<script type="module" src="{6}player.js"></script>{3})",
              format_size(file.get_totals().size),
              time ? ", " + format_local_time(time->seconds) : "",
              get_kind(file.metadata) == "audio" ? "audio" : "video", kPageEnd, outage_title,
-             outage_remedy);
+             outage_remedy, root_url);
 }
 
 std::string DirectoryPageRenderer::render_start() {

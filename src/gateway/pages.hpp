@@ -13,7 +13,8 @@ std::string render_home_page();
 std::string render_error_page(unsigned status, const std::string& message,
                               std::optional<ErrorCode> code = {}, std::string_view parent_url = "");
 
-std::string render_player_page(const std::vector<std::string>& path, const Entry& file);
+std::string render_player_page(const std::vector<std::string>& path, const Entry& file,
+                               std::string_view root_url);
 
 class DirectoryPageRenderer final : public ListingRenderer {
  public:

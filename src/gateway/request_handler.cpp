@@ -14,9 +14,36 @@
 namespace larkspur::gateway {
 namespace {
 
+// Returns a relative reference to the gateway's root, which also holds behind a proxy that strips a
+// path prefix. It ends with a slash.
+std::string format_root_url(const http::Request& request) {
+  std::string url = "./";
+  for (auto count = std::ranges::count(request.path, '/'); count > 1; --count) url += "../";
+  return url;
+}
+
 // The result has no final slash.
-std::string format_url(const LinkPath& location) {
-  std::string url = "/" + location.link.to_text();
+std::string encode_path(std::string_view path) {
+  if (path.ends_with('/')) path.remove_suffix(1);
+  return boost::replace_all_copy(http::encode_percent(path), "%2F", "/");
+}
+
+// Returns the `href` of the decoded `path` of `request`, without a final slash. RFC 4918 requires
+// an absolute path, whose prefix only the proxy knows. rclone takes a listing with a wrong prefix
+// for an empty directory, but resolves a relative reference.
+std::string format_href(const http::Request& request, const std::string& path) {
+  if (request.get_header("user-agent").starts_with("rclone/") && request.path.ends_with('/'))
+    return ".";
+  const auto prefix = http::decode_percent(request.get_header("x-forwarded-prefix"));
+  std::string url;
+  for (const std::string& name : split_path(prefix.value_or("")))
+    url += "/" + http::encode_percent(name);
+  return url + encode_path(path);
+}
+
+// The result has no final slash.
+std::string format_url(const std::string& root_url, const LinkPath& location) {
+  std::string url = root_url + location.link.to_text();
   for (const std::string& name : split_path(location.path)) url += "/" + http::encode_percent(name);
   return url;
 }
@@ -57,7 +84,7 @@ Task<Result<>> RequestHandler::serve_home(http::Connection& connection,
                                           const http::Request& request) {
   // Windows examines each parent of the directory that it mounts.
   if (request.method == "PROPFIND") {
-    return send_properties(connection, request, reader_, "",
+    return send_properties(connection, request, reader_, format_href(request, "/"),
                            {.metadata = {.type = EntryType::kDirectory}});
   }
   const auto text = http::find_parameter(request.query, "link");
@@ -77,7 +104,7 @@ Task<Result<>> RequestHandler::redirect_to_pasted_link(http::Connection& connect
     }
     if (!entry) location.path.resize(size);
   }
-  co_return co_await send_status(connection, 303, "", {{"Location", format_url(location)}});
+  co_return co_await send_status(connection, 303, "", {{"Location", format_url("./", location)}});
 }
 
 Task<Result<>> RequestHandler::serve_link(http::Connection& connection,
@@ -95,12 +122,12 @@ Task<Result<>> RequestHandler::serve_link(http::Connection& connection,
     entry = make_error(ErrorCode::kNotFound, "the path is not a directory");
   }
   if (!entry) {
-    co_return co_await send_error(connection, entry.error(), format_url({.link = location->link}));
+    co_return co_await send_error(connection, entry.error(),
+                                  format_url(format_root_url(request), {.link = location->link}));
   }
   if (request.method == "PROPFIND") {
-    std::string url = boost::replace_all_copy(http::encode_percent(*path), "%2F", "/");
-    if (url.ends_with('/')) url.pop_back();
-    co_return co_await send_properties(connection, request, reader_, std::move(url), *entry);
+    co_return co_await send_properties(connection, request, reader_, format_href(request, *path),
+                                       *entry);
   }
   if (entry->metadata.type == EntryType::kDirectory) {
     co_return co_await serve_directory(connection, request, *location, *entry);
@@ -110,7 +137,7 @@ Task<Result<>> RequestHandler::serve_link(http::Connection& connection,
     co_return co_await send_status(connection, 400, "the formats of a file are raw and download");
   }
   if (!format && has_player(entry->metadata.name) && is_browser_navigation(request)) {
-    co_return co_await serve_page(connection, *location, *entry);
+    co_return co_await serve_page(connection, request, *location, *entry);
   }
   co_return co_await files_.send_file(connection, request, *location, *entry);
 }
@@ -122,19 +149,21 @@ Task<Result<>> RequestHandler::serve_directory(http::Connection& connection,
     if (format == "zip") return archives_.send_archive(connection, request, directory);
     return send_status(connection, 400, "the only format of a directory is zip");
   }
-  if (request.path.ends_with('/')) return serve_page(connection, location, directory);
-  return send_status(connection, 301, "", {{"Location", format_url(location) + "/"}});
+  if (request.path.ends_with('/')) return serve_page(connection, request, location, directory);
+  return send_status(connection, 301, "",
+                     {{"Location", format_url(format_root_url(request), location) + "/"}});
 }
 
-Task<Result<>> RequestHandler::serve_page(http::Connection& connection, const LinkPath& location,
+Task<Result<>> RequestHandler::serve_page(http::Connection& connection,
+                                          const http::Request& request, const LinkPath& location,
                                           const Entry& entry) {
   const auto root = co_await reader_.open_entry({.link = location.link});
   if (!root) co_return co_await send_error(connection, root.error());
   std::vector<std::string> names = split_path(location.path);
   names.insert(names.begin(), root->metadata.name);
   if (entry.metadata.type == EntryType::kFile) {
-    co_return co_await connection.write_response(make_page_response(200),
-                                                 render_player_page(names, entry));
+    co_return co_await connection.write_response(
+        make_page_response(200), render_player_page(names, entry, format_root_url(request)));
   }
   DirectoryPageRenderer renderer(names, entry);
   co_return co_await send_listing(connection, make_page_response(200), reader_, entry, renderer);

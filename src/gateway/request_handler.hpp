@@ -29,8 +29,8 @@ class RequestHandler final : public http::Handler {
   Task<Result<>> serve_directory(http::Connection& connection, const http::Request& request,
                                  const LinkPath& location, const Entry& directory);
   // Sends the listing of a directory, or the player of a file.
-  Task<Result<>> serve_page(http::Connection& connection, const LinkPath& location,
-                            const Entry& entry);
+  Task<Result<>> serve_page(http::Connection& connection, const http::Request& request,
+                            const LinkPath& location, const Entry& entry);
 
   ArchiveReader& reader_;
   LinkParser parse_link_;

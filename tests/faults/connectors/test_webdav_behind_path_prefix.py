@@ -4,8 +4,7 @@ In the control, the proxy serves the gateway at its root.
 """
 
 import subprocess
-
-import pytest
+import urllib.request
 
 from harness.connectors import run_gateway, run_server
 from harness.devnet import run_devnet
@@ -16,11 +15,11 @@ from harness.programs import wait_until
 PROXY_ADDRESS = "127.0.0.1:8090"
 
 
-@pytest.mark.known_bug
 def test_webdav_behind_path_prefix(stack, directory):
     devnet = stack.enter_context(run_devnet(directory / "net", 5))
     gateway = stack.enter_context(run_gateway(devnet, directory / "gateway.log"))
     card = write_random_file(directory / "card/clip.mov").parent
+    write_random_file(card / "a:b/take #1.mov", 100)
     link = devnet.client.run_command("put", card)["link"]
     prefix = "/" if IS_CONTROL else "/footage/"
     kinds = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"]
@@ -40,3 +39,10 @@ def test_webdav_behind_path_prefix(stack, directory):
     assert_no_bug(
         exit_status == 0 and not is_copied, f"rclone status {exit_status}; copied: {is_copied}"
     )
+    subprocess.run(["diff", "--recursive", card, directory / "copy"], check=True)
+
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    assert opener.open(url.rstrip("/")).url == url
+    headers = {"Depth": "1", "X-Forwarded-Prefix": prefix}
+    listing = opener.open(urllib.request.Request(url, None, headers, method="PROPFIND")).read()
+    assert f"<D:href>{prefix}{link}/clip.mov<" in listing.decode()
