@@ -1,9 +1,18 @@
-# A home is lost before its rotated kit is copied
+# A home was lost before its rotated kit was copied
 
 **Found by:** a review of a related fix (a model).
 
-**Symptom and cause:** the rotation disables the old kit while the new one exists only in the home. The treasurer's `unfreeze --key` returns the account, but not the uploads since.
+**Symptom:** Only the treasurer could return the account, and without the uploads since the rotation.
 
-**Fix:** none has been tried yet.
+**Cause:** The rotation disabled all kits while the new secret existed only in the home.
 
-**Tests:** `tests/faults/client/test_home_lost_after_rotation.py`, which is expected to fail.
+**Fix:** `key rotate` requires `--kit-copy PATH` outside the home, and makes the new kit durable there before it calls
+the ledger. It replaces only an earlier kit whose secrets the home has.
+
+**Rejected:** Letting the old kit work for a while, or reach the new catalog key. The old kit has the same bytes as the
+stolen home that the rotation is to disable.
+
+**Cost:** A script that runs `key rotate` needs the option. The program cannot know whether the path is on a drive that
+is kept elsewhere.
+
+**Tests:** `tests/faults/client/test_home_lost_after_rotation.py`.

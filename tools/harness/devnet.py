@@ -21,7 +21,14 @@ from harness.programs import (
 class Client:
     home: Path
 
+    @property
+    def kit_copy_path(self) -> Path:
+        """The default for the required --kit-copy of `key rotate`."""
+        return self.home.with_name(self.home.name + "-kit-copy.txt")
+
     def build_command(self, *arguments: object) -> list[str]:
+        if arguments[:2] == ("key", "rotate") and "--kit-copy" not in arguments:
+            arguments += ("--kit-copy", self.kit_copy_path)
         return build_command("larkspur", "--home", self.home, *arguments)
 
     def try_command(self, *arguments: object, stdin: bytes = b"") -> Outcome:

@@ -72,9 +72,16 @@ class CommandLine : public CommandBuilder {
     CLI::App& key = add_group("key", "Manage the secret", "export");
     add_action(key, "export", "Print the recovery key, which grants access to everything",
                "> recovery-key.txt", [this] { return export_key(get_options()); });
-    add_retry_option(add_action(key, "rotate",
-                                "Replace the secret, as after the theft of a computer", "",
-                                [this] { return run(Access::kAccount, run_rotate_key); }));
+    CLI::App& rotate =
+        add_action(key, "rotate", "Replace the secret, as after the theft of a computer",
+                   "--kit-copy /media/USB",
+                   [this] { return run(Access::kAccount, run_rotate_key, kit_copy_); });
+    rotate
+        .add_option(
+            "--kit-copy", kit_copy_,
+            "Required: a file or directory on another drive, which gets the new recovery kit first")
+        ->type_name("PATH");
+    add_retry_option(rotate);
 
     CLI::App& wallet = add_group("wallet", "Show the account", "balance");
     add_retry_option(add_action(wallet, "balance", "Show the account id and its balance", "",
@@ -264,6 +271,7 @@ class CommandLine : public CommandBuilder {
   }
 
   std::string recovery_key_file_;
+  std::string kit_copy_;
   PutOptions put_;
   GatewayOptions gateway_;
   MountArguments mount_;

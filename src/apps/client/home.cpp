@@ -40,11 +40,14 @@ void add_pending_secrets(RecoveryKit& kit, const RecoveryKit& other) {
   }
 }
 
-// Returns nullopt if `path` is absent or damaged.
+// Returns nullopt if `path` is absent, a dangling symbolic link, or damaged.
 Result<std::optional<RecoveryKit>> read_if_intact(const fs::path& path) {
   if (is_absent(path)) return std::nullopt;
   auto kit = RecoveryKit::from_file(path);
-  if (!kit && kit.error().code == ErrorCode::kInvalidRecoveryKey) return std::nullopt;
+  if (!kit && (kit.error().code == ErrorCode::kInvalidRecoveryKey ||
+               kit.error().code == ErrorCode::kNotFound)) {
+    return std::nullopt;
+  }
   return kit;
 }
 
@@ -170,6 +173,10 @@ Result<> Home::ensure_recovery_kit() const {
   ASSIGN_OR_RETURN(const Secret secret, read_secret());
   ASSIGN_OR_RETURN(const auto kit, read_if_intact(get_recovery_kit_path()));
   if (kit && kit->contains_secret(secret)) return {};
+  // A symbolic link to a drive that is not mounted stays until the secret changes.
+  if (const fs::path path = get_recovery_kit_path(); !is_absent(path)) {
+    RETURN_IF_ERROR(describe_failure(platform::resolve_path(path), "open", path));
+  }
   ASSIGN_OR_RETURN(const NetworkConfig network, read_network());
   RETURN_IF_ERROR(initialize(network, std::nullopt));
   spdlog::warn(
@@ -177,6 +184,44 @@ Result<> Home::ensure_recovery_kit() const {
       "THIS COMPUTER",
       get_recovery_kit_path().string());
   return {};
+}
+
+Result<> Home::check_kit_copy_path(const fs::path& path) const {
+  const fs::path parent = get_parent_directory(path);
+  ASSIGN_OR_RETURN(const fs::path resolved_parent,
+                   describe_failure(platform::resolve_path(parent), "open", parent));
+  ASSIGN_OR_RETURN(const fs::path home,
+                   describe_failure(platform::resolve_path(directory_), "open", directory_));
+  if (path == "-" || std::ranges::mismatch(home, resolved_parent).in1 == home.end()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--kit-copy '{}' is not a file outside the home; use another drive",
+                      path.string());
+  }
+  if (is_absent(path)) return {};
+  ASSIGN_OR_RETURN(const RecoveryKit kit, read_secrets());
+  const auto is_in_home = [&](const Secret& secret) {
+    return kit.contains_secret(secret) || secret == Secret{kit.secret.key} ||
+           !is_absent(get_secret_path("replaced", secret));
+  };
+  const auto status = platform::get_status(path, platform::FollowLink::kNo);
+  if (status && status->type == platform::FileType::kRegular) {
+    const auto existing = RecoveryKit::from_file(path);
+    if (existing && is_in_home(existing->secret) &&
+        std::ranges::all_of(existing->pending_secrets, is_in_home)) {
+      return {};
+    }
+  }
+  return make_error(ErrorCode::kAlreadyExists,
+                    "--kit-copy '{}' exists and is not an earlier kit of this home, so it is never "
+                    "overwritten; name a new file",
+                    path.string());
+}
+
+Result<> Home::write_kit_copy(const fs::path& path) const {
+  RETURN_IF_ERROR(check_kit_copy_path(path));
+  ASSIGN_OR_RETURN(const RecoveryKit kit, read_secrets());
+  ASSIGN_OR_RETURN(const NetworkConfig network, read_network());
+  return write_file(path, kit.to_text(network), Overwrite::kYes);
 }
 
 fs::path Home::get_secret_path(std::string_view role, const Secret& secret) const {

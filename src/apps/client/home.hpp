@@ -26,6 +26,10 @@ class Home {
   // Writes the recovery kit again, with a warning, if it lacks the home's secret. Returns
   // kAlreadyExists if it is the kit of another account.
   Result<> ensure_recovery_kit() const;
+  // Fails unless `path` is outside the home, and absent or a kit whose secrets the home has.
+  Result<> check_kit_copy_path(const std::filesystem::path& path) const;
+  // Durably writes the current and the pending secrets to such a `path`.
+  Result<> write_kit_copy(const std::filesystem::path& path) const;
 
   bool has_secret() const;
   // These return kNotInitialized if the file is missing.

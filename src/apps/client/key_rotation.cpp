@@ -10,7 +10,7 @@ namespace {
 constexpr std::string_view kAdvice =
     R"(The old secret can no longer spend the balance or list the catalog. The account id is unchanged.
 
-Copy the new '{}' to a safe place AWAY FROM THIS COMPUTER.
+Keep the new kit '{}' in a safe place AWAY FROM THIS COMPUTER.
 On your other computers, run `larkspur init --recovery-key` with it.
 
 {}
@@ -24,6 +24,21 @@ constexpr std::string_view kNewRotationNote = "Earlier recovery kits no longer w
 constexpr std::string_view kResumedRotationNote =
     R"(This completed an earlier `key rotate`. A kit or a home that was copied since that attempt has
 the new secret and STILL WORKS. To disable those too, run `larkspur key rotate` once more.)";
+
+Result<std::filesystem::path> resolve_kit_copy_path(const std::filesystem::path& path) {
+  if (path.empty()) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "`key rotate` disables all recovery kits, so it needs --kit-copy PATH, a file "
+        "or directory on another drive, to which it first writes the new kit; nothing "
+        "was changed");
+  }
+  const auto resolved = platform::resolve_path(path);
+  if (!resolved) return path;
+  const auto status = platform::get_status(*resolved, platform::FollowLink::kYes);
+  const bool is_directory = status && status->type == platform::FileType::kDirectory;
+  return is_directory ? *resolved / "recovery-kit.txt" : *resolved;
+}
 
 wire::RotateKeyRequest make_request(const Session& session, const Secret& old_secret,
                                     const Secret& new_secret) {
@@ -94,23 +109,29 @@ Task<Result<>> run_with_current_secret(Session& session, Command command) {
   co_return result;
 }
 
-Task<Result<>> run_rotate_key(Session& session) {
+Task<Result<>> run_rotate_key(Session& session, std::string kit_copy) {
   CO_ASSIGN_OR_RETURN(const Home home, Home::locate(session.get_options().home));
+  CO_ASSIGN_OR_RETURN(const std::filesystem::path copy_path, resolve_kit_copy_path(kit_copy));
+  CO_RETURN_IF_ERROR(home.check_kit_copy_path(copy_path));
+  const Command repeat_command = [&](Session& current) {
+    return run_rotate_key(current, kit_copy);
+  };
   CO_ASSIGN_OR_RETURN(const RecoveryKit earlier_kit, home.read_secrets());
   CO_ASSIGN_OR_RETURN(const Secret new_secret, home.prepare_next_secret());
   // That call adopts the secret of a newer kit in the home.
   CO_ASSIGN_OR_RETURN(const Secret secret, home.read_secret());
   if (secret != session.get_secret() && secret != new_secret)
-    co_return co_await run_with_current_secret(session, run_rotate_key);
+    co_return co_await run_with_current_secret(session, repeat_command);
   const std::string kit_path = home.get_recovery_kit_path().string();
-  spdlog::info("'{}' now has the new secret; keep a copy of it even if this command fails",
-               kit_path);
+  CO_RETURN_IF_ERROR(home.write_kit_copy(copy_path));
+  spdlog::info("'{}' now has the new secret; keep it even if this command fails",
+               copy_path.string());
   Result<> result = co_await rotate_secret(session, home, new_secret);
   if (!result && result.error().code == ErrorCode::kPermissionDenied) {
     // The ledger may have a pending secret of a recovered kit. The kit's home knows that one, so it
     // is replaced in turn.
     result = co_await resume_rotation(session, result.error());
-    if (result) co_return co_await run_with_current_secret(session, run_rotate_key);
+    if (result) co_return co_await run_with_current_secret(session, repeat_command);
   }
   if (!result) {
     if (result.error().code == ErrorCode::kAccountFrozen ||
@@ -123,12 +144,17 @@ Task<Result<>> run_rotate_key(Session& session) {
     }
     co_return result;
   }
+  if (const Result<> written = home.write_kit_copy(copy_path); !written) {
+    spdlog::warn("the kit's copy has the new secret only as its pending key, which also works: {}",
+                 written.error().message);
+  }
   const bool is_resumed = earlier_kit.contains_secret(new_secret);
   session.get_report().get_output() = {
       {{"account", session.get_account().to_text()},
        {"recovery_kit", kit_path},
        {"is_resumed", is_resumed}},
-      fmt::format(kAdvice, kit_path, is_resumed ? kResumedRotationNote : kNewRotationNote)};
+      fmt::format(kAdvice, copy_path.string(),
+                  is_resumed ? kResumedRotationNote : kNewRotationNote)};
   co_return {};
 }
 
