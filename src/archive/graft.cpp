@@ -39,11 +39,22 @@ class ReplaySink final : public ChunkSink {
   std::map<ChunkAddress, Payload> chunks_;
 };
 
-// Returns, for example, "A001 (2)" or "clip (2).mov".
-std::string format_numbered_name(const Metadata& metadata, int number) {
-  const std::string& name = metadata.name;
-  const size_t dot = metadata.type == EntryType::kFile ? name.rfind('.') : name.npos;
-  return std::string(name).insert(std::min(dot, name.size()), fmt::format(" ({})", number));
+size_t find_extension(const Metadata& metadata) {
+  const size_t size = metadata.name.size();
+  return metadata.type == EntryType::kFile ? std::min(metadata.name.rfind('.'), size) : size;
+}
+
+// Returns, for example, "A001", "A001 (2)" or "clip (unverified) (2).mov".
+std::string format_numbered_name(const Metadata& metadata, int number,
+                                 std::string_view label = "") {
+  return std::string(metadata.name)
+      .insert(find_extension(metadata),
+              number == 1 ? std::string(label) : fmt::format("{} ({})", label, number));
+}
+
+bool is_unverified_name(std::string_view name, const Metadata& original) {
+  return fold_case(name).starts_with(
+      fold_case(original.name.substr(0, find_extension(original)).append(kUnverifiedLabel)));
 }
 
 }  // namespace
@@ -102,23 +113,65 @@ Task<Result<>> GraftPoint::enter_directory(ArchiveReader& reader, std::optional<
   }
 }
 
-Task<Result<LinkPath>> GraftPoint::add_entry(WriteContext context, Entry entry) const {
+Task<Result<std::optional<Entry>>> GraftPoint::find_copy(const Entry& entry) const {
   const std::vector<Entry>& siblings = directories_.back().children;
-  const Metadata original = entry.metadata;
-  for (int number = 2;; ++number) {
-    const auto sibling = find_child(siblings, entry.metadata.name);
+  std::vector<const Entry*> candidates;
+  for (int number = 1;; ++number) {
+    const auto sibling = find_child(siblings, format_numbered_name(entry.metadata, number));
     if (sibling == siblings.end()) break;
+    candidates.push_back(&*sibling);
+  }
+  const std::string extension =
+      fold_case(entry.metadata.name.substr(find_extension(entry.metadata)));
+  for (const Entry& sibling : siblings) {
+    const std::string& name = sibling.metadata.name;
+    if (is_unverified_name(name, entry.metadata) && fold_case(name).ends_with(extension)) {
+      candidates.push_back(&sibling);
+    }
+  }
+  for (const Entry* candidate : candidates) {
     // An earlier copy that can no longer be read is no reason to omit this one.
-    const Result<bool> is_same = co_await has_same_content(*reader_, *sibling, entry);
+    const Result<bool> is_same = co_await has_same_content(*reader_, *candidate, entry);
     if (!is_same && !is_missing_chunk(is_same.error().code))
       co_return std::unexpected(is_same.error());
-    if (is_same && *is_same) {
-      for (const auto& [address, block] : blocks_) {
-        CO_RETURN_IF_ERROR(co_await reader_->get_chunk_loader().restore_manifest_chunk(block));
-      }
-      co_return LinkPath{*root_, path_prefix_ + sibling->metadata.name};
-    }
-    entry.metadata.name = format_numbered_name(original, number);
+    if (is_same && *is_same) co_return *candidate;
+  }
+  co_return std::nullopt;
+}
+
+Task<Result<LinkPath>> GraftPoint::add_entry(WriteContext context, Entry entry) const {
+  CO_ASSIGN_OR_RETURN(const auto copy, co_await find_copy(entry));
+  if (!copy) co_return co_await insert_entry(context, std::move(entry), "");
+  for (const auto& [address, block] : blocks_) {
+    CO_RETURN_IF_ERROR(co_await reader_->get_chunk_loader().restore_manifest_chunk(block));
+  }
+  co_return LinkPath{*root_, path_prefix_ + copy->metadata.name};
+}
+
+Task<Result<LinkPath>> GraftPoint::label_entry(WriteContext context, Entry entry,
+                                               bool is_verified) const {
+  CO_ASSIGN_OR_RETURN(auto copy, co_await find_copy(entry));
+  if (!copy) {
+    co_return make_error(ErrorCode::kNotFound, "the project has no readable copy of '{}'",
+                         entry.metadata.name);
+  }
+  const std::string name = std::exchange(copy->metadata.name, entry.metadata.name);
+  if (is_unverified_name(name, entry.metadata) != is_verified) {
+    co_return LinkPath{*root_, path_prefix_ + name};
+  }
+  GraftPoint point = *this;
+  std::erase_if(point.directories_.back().children,
+                [&](const Entry& sibling) { return sibling.metadata.name == name; });
+  co_return co_await point.insert_entry(context, *copy, is_verified ? "" : kUnverifiedLabel);
+}
+
+Task<Result<LinkPath>> GraftPoint::insert_entry(const WriteContext& context, Entry entry,
+                                                std::string_view label) const {
+  const std::vector<Entry>& siblings = directories_.back().children;
+  const Metadata original = entry.metadata;
+  for (int number = 1;; ++number) {
+    entry.metadata.name = format_numbered_name(original, number, label);
+    if (find_child(siblings, entry.metadata.name) == siblings.end()) break;
   }
   if (!is_valid_name(entry.metadata.name, kMaxNameSize)) {
     co_return make_error(ErrorCode::kAlreadyExists,
@@ -131,9 +184,13 @@ Task<Result<LinkPath>> GraftPoint::add_entry(WriteContext context, Entry entry) 
 Task<Result<bool>> GraftPoint::restore_addition(const CipherKey& secret_key, Entry entry,
                                                 Link expected) const {
   ReplaySink sink(expected);
-  CO_ASSIGN_OR_RETURN(
-      const LinkPath location,
-      co_await add_entry({reader_->get_loop(), sink, secret_key}, std::move(entry)));
+  const WriteContext context{reader_->get_loop(), sink, secret_key};
+  CO_ASSIGN_OR_RETURN(LinkPath location, co_await add_entry(context, entry));
+  if (location.link == root_) {
+    const bool has_label =
+        is_unverified_name(location.path.substr(path_prefix_.size()), entry.metadata);
+    CO_ASSIGN_OR_RETURN(location, co_await label_entry(context, entry, has_label));
+  }
   if (location.link != expected) co_return false;
   for (const auto& [address, chunk] : sink.get_chunks()) {
     CO_RETURN_IF_ERROR(co_await reader_->get_source().restore_chunk(address, chunk));

@@ -5,6 +5,8 @@
 
 namespace larkspur {
 
+inline constexpr std::string_view kUnverifiedLabel = " (unverified)";
+
 // A directory of a stored tree, with the directories above it, to which stored entries can be
 // added. Only those directories are written again, so the cost does not depend on their content.
 class GraftPoint {
@@ -20,8 +22,12 @@ class GraftPoint {
   // one of those names, the tree stays as it is, and the chunks that lead there are stored again.
   Task<Result<LinkPath>> add_entry(WriteContext context, Entry entry) const;
 
-  // Stores the directories of `expected` again, at no cost, if adding `entry` here has produced
-  // that link. Returns whether it has.
+  // Renames the directory's copy of `entry` to "NAME (unverified)", which frees its name for a
+  // better copy, or back if `is_verified`. add_entry also finds the same content under that name.
+  Task<Result<LinkPath>> label_entry(WriteContext context, Entry entry, bool is_verified) const;
+
+  // Stores the directories of `expected` again, at no cost, if adding or labeling `entry` here has
+  // produced that link. Returns whether it has.
   Task<Result<bool>> restore_addition(const CipherKey& secret_key, Entry entry,
                                       Link expected) const;
 
@@ -36,6 +42,9 @@ class GraftPoint {
 
   Task<Result<>> enter_directory(ArchiveReader& reader, std::optional<Entry> existing,
                                  std::string name);
+  Task<Result<std::optional<Entry>>> find_copy(const Entry& entry) const;
+  Task<Result<LinkPath>> insert_entry(const WriteContext& context, Entry entry,
+                                      std::string_view label) const;
   Task<Result<Link>> write_directories(const WriteContext& context, const Entry& new_entry) const;
 
   ArchiveReader* reader_ = nullptr;

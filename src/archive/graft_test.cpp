@@ -38,6 +38,32 @@ TEST_F(GraftTest, DeepestSourceIsReadableAtDeepestPath) {
   EXPECT_EQ(restored.file_count, 1);
 }
 
+TEST_F(GraftTest, LabelFreesNameAndCanBeReplayed) {
+  create_file("clip.mov", 11);
+  const Entry better_clip = save_card("clip.mov");
+  create_file("clip.mov", 10);
+  const Entry clip = save_card("clip.mov");
+  const auto label_clip = [&](const Link& project, bool is_verified) {
+    return loop
+        .run_task(
+            open_point(project, "Day").label_entry({loop, network, secret_key}, clip, is_verified))
+        .value();
+  };
+  const Link added = add_card({}, "Day", clip)->link;
+  const LinkPath labeled = label_clip(added, false);
+  EXPECT_EQ(labeled.path, "Day/clip (unverified).mov");
+  EXPECT_EQ(add_card(labeled.link, "Day", clip)->link, labeled.link);
+  EXPECT_EQ(label_clip(labeled.link, false).link, labeled.link);
+  EXPECT_EQ(label_clip(labeled.link, true).path, "Day/clip.mov");
+
+  remove_redundancy(labeled.link.record);
+  network.chunks.erase(labeled.link.record.chunk.address);
+  EXPECT_TRUE(
+      loop.run_task(open_point(added, "Day").restore_addition(secret_key, clip, labeled.link))
+          .value());
+  EXPECT_EQ(add_card(labeled.link, "Day", better_clip).value().path, "Day/clip.mov");
+}
+
 TEST_F(GraftTest, RefusesWhatAReaderWouldRefuse) {
   create_file("A/clip", 10);
   Entry card = save_card("A");

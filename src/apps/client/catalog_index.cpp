@@ -133,6 +133,9 @@ void CatalogIndex::add_entry(const ChunkAddress& address, wire::CatalogEntry ent
     amount = std::max(amount, Amount{entry.charge().amount()});
     entry.clear_charge();
   }
+  if (entry.verdict().result() == "safe_to_erase") {
+    verified_links_[entry.verdict().path()].insert(entry.link());
+  }
   Item& item = items_[entry.link()];
   if (std::pair(entry.revision(), address) > std::pair(item.entry.revision(), item.address)) {
     item = {address, std::move(entry)};
@@ -172,6 +175,16 @@ std::optional<wire::CatalogEntry> CatalogIndex::find_link(const std::string& lin
   while (const wire::CatalogEntry* successor = find_successor(*entry)) entry = successor;
   if (entry->is_forgotten()) return std::nullopt;
   return *entry;
+}
+
+bool CatalogIndex::was_safe_to_erase(const std::string& link, const std::string& path) const {
+  const auto upload = find_link(link);
+  const auto links = verified_links_.find(path);
+  return upload && links != verified_links_.end() &&
+         std::ranges::any_of(links->second, [&](const std::string& verified_link) {
+           const auto successor = find_link(verified_link);
+           return successor && successor->link() == upload->link();
+         });
 }
 
 Result<std::optional<wire::CatalogEntry>> CatalogIndex::find_name(std::string_view name) const {

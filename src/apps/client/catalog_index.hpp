@@ -52,6 +52,9 @@ class CatalogIndex {
   std::optional<wire::CatalogEntry> find_entry(const std::string& link) const;
   // Returns the listed upload that has `link` or has replaced it.
   std::optional<wire::CatalogEntry> find_link(const std::string& link) const;
+  // Returns whether any link of the listed upload of `link` has had that verdict for exactly
+  // `path`.
+  bool was_safe_to_erase(const std::string& link, const std::string& path) const;
   // Finds the listed upload "NAME" or "NAME@ID". Without an exact match, it ignores letter case
   // and what pasting changes. ID may be that of an earlier link. Fails with kInvalidArgument if
   // several uploads match.
@@ -80,6 +83,7 @@ class CatalogIndex {
   std::map<std::string, wire::CatalogEntry> first_entries_;  // By link.
   // By replaced link: the revision and the link of the replacement.
   std::map<std::string, std::pair<uint64_t, std::string>> successors_;
+  std::map<std::string, std::set<std::string>> verified_links_;  // By the path of the verdict.
   uint64_t last_revision_ = 0;
 };
 

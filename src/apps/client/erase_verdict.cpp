@@ -52,12 +52,16 @@ Result<> check_replicated(const Session& session, const TreeProbe& probe) {
                     format_count(probe.chunks.under_replicated_count, "chunk"));
 }
 
-Task<Result<>> check_upload(Session& session, ChunkProber& prober, const LinkPath& location,
-                            const SourceSnapshot& source, CommandOutput& output) {
+Task<Result<>> check_upload(Session& session, ChunkProber& prober, LinkPath& location,
+                            const SourceSnapshot& source,
+                            const EraseVerdict::Options& verdict_options, CommandOutput& output) {
   CO_RETURN_IF_ERROR(check_self_contained(source));
   mhl::TreeHasher hasher(session.get_loop(), source);
   const Result<> comparison =
       co_await compare_source(session, prober, hasher, location, source, output);
+  if (verdict_options.on_compared && output.json.contains("difference_count")) {
+    location = co_await verdict_options.on_compared(comparison.has_value());
+  }
   // Once the source has denied the verdict, no further chunk is probed: each would be downloaded.
   TreeProbeOptions options;
   if (!comparison && !is_temporary(comparison.error().code)) options.sample_size = 0;
@@ -187,18 +191,18 @@ void report_source(const SourceSnapshot& source, CommandOutput& output) {
 }
 
 EraseVerdict::EraseVerdict(Session& session, Catalog& catalog, LinkPath location,
-                           const SourceSnapshot& source, const Options& options)
+                           const SourceSnapshot& source, Options options)
     : session_(session),
       catalog_(catalog),
       location_(std::move(location)),
       source_(source),
-      options_(options),
-      prober_(session, options.lists_chunks, options.settle_duration) {
-  if (options.is_reported_later) prober_.enable_second_round();
+      options_(std::move(options)),
+      prober_(session, options_.lists_chunks, options_.settle_duration) {
+  if (options_.is_reported_later) prober_.enable_second_round();
 }
 
 Task<Result<>> EraseVerdict::check_source(CommandOutput& output) {
-  Result<> result = co_await check_upload(session_, prober_, location_, source_, output);
+  Result<> result = co_await check_upload(session_, prober_, location_, source_, options_, output);
   if (result && !options_.trusts_cache) result = check_uncached(source_);
   if (result) result = co_await catalog_.replicate_link(location_.link);
   if (result) result = co_await source_.check_unchanged(session_.get_loop());

@@ -34,10 +34,12 @@ class EraseVerdict {
     Duration settle_duration{};
     // Prepares for confirm_holders.
     bool is_reported_later = false;
+    // Runs once the whole source is compared, and returns the location that the verdict is about.
+    std::function<Task<LinkPath>(bool is_equal)> on_compared{};
   };
 
   EraseVerdict(Session& session, Catalog& catalog, LinkPath location, const SourceSnapshot& source,
-               const Options& options);
+               Options options);
 
   // Rereads the source, and fails unless it is safe to erase. Adds the evidence to `output`.
   Task<Result<>> check_source(CommandOutput& output);

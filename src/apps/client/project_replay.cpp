@@ -90,8 +90,10 @@ Task<Result<bool>> restore_addition(Session& session, const CatalogIndex& index,
 
 Task<Result<>> replay_addition(Session& session, const CatalogIndex& index, const Source& source,
                                const std::string& project_path) {
-  const std::vector<wire::CatalogEntry> additions = list_additions(index, source.get_size());
+  std::vector<wire::CatalogEntry> additions = list_additions(index, source.get_size());
   if (!source.snapshot || additions.empty()) co_return {};
+  // GraftPoint::label_entry adds no bytes.
+  std::ranges::move(list_additions(index, 0), std::back_inserter(additions));
   CO_ASSIGN_OR_RETURN(const auto variants, co_await load_variant_policy(session));
   CountingSink counter(session, variants, 0);
   RootKeepingSink sink(counter);

@@ -3,8 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include "apps/client/erase_verdict.hpp"
+#include "apps/client/path_output.hpp"
 #include "apps/client/project_replay.hpp"
 #include "apps/client/put_report.hpp"
+#include "archive/graft.hpp"
 #include "core/scope_exit.hpp"
 #include "core/utf8.hpp"
 
@@ -203,20 +205,48 @@ class PutCommand {
 
   Task<Result<>> verify_job(PutJob& job, UploadDestination& destination) {
     const Duration retry_duration = session_.get_options().retry_duration.value_or(0s);
-    const EraseVerdict::Options options{
+    EraseVerdict::Options options{
         .trusts_cache = options_.trusts_cache,
         .settle_duration = std::max(kNewUploadSettleDuration, retry_duration),
         .is_reported_later = &job != &jobs_.back()};
+    if (options_.project_path) {
+      options.on_compared =
+          std::bind_front(&PutCommand::label_copy, this, std::ref(job), std::ref(destination));
+    }
     const auto [verdict, is_new] = verdicts_.try_emplace(
         &job, session_, destination.get_catalog(), *job.location, *job.source.snapshot, options);
-    const Result<> result = co_await verdict->second.check_source(job.output);
-    if (options_.project_path && job.output.json.value("difference_count", 0) > 0) {
-      job.output.text += fmt::format(
-          "The project keeps this doubtful copy as '{}'. A different copy of the source gets a "
-          "number after that name.\n",
-          escape_text(job.location->path));
+    co_return co_await verdict->second.check_source(job.output);
+  }
+
+  // A copy that differs from its source stays in the project, because it may be the last that a
+  // dying card gives. It does not keep the card's name, unless it has passed a verification before.
+  Task<LinkPath> label_copy(PutJob& job, UploadDestination& destination, bool is_equal) {
+    const LinkPath old_location = *job.location;
+    const CatalogIndex& index = destination.get_catalog().get_index();
+    if (is_equal ? !old_location.path.contains(kUnverifiedLabel)
+                 : index.was_safe_to_erase(old_location.link.to_text(), old_location.path)) {
+      co_return old_location;
     }
-    co_return result;
+    const Result<LinkPath> location = co_await label_project_copy(
+        session_, job.source, destination, old_location, is_equal, job.output);
+    if (!location) {
+      log_warning(
+          job, {location.error().code, fmt::format("the {} copy keeps the path '{}': {}",
+                                                   is_equal ? "verified" : "doubtful",
+                                                   old_location.path, location.error().message)});
+      co_return old_location;
+    }
+    // The command reports the link of its last source as that of the project.
+    for (PutJob& other : jobs_) {
+      if (other.location && other.location->path == old_location.path) other.location = *location;
+      if (other.location) other.location->link = location->link;
+    }
+    job.output.json["link"] = location->link.to_text();
+    set_name_member(job.output.json, "path", location->path);
+    job.output.text += fmt::format("The project keeps this {} copy as '{}', and has the link\n{}\n",
+                                   is_equal ? "verified" : "doubtful", escape_text(location->path),
+                                   location->link.to_text());
+    co_return *location;
   }
 
   Session& session_;

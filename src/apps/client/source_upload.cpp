@@ -82,16 +82,7 @@ class Upload {
 
   Task<Result<LinkPath>> save_source(UploadDestination& destination) {
     CO_ASSIGN_OR_RETURN(const auto lock, lock_source());
-    const int64_t start_time = to_unix_seconds(session_.get_loop().get_unix_time());
-    CO_ASSIGN_OR_RETURN(const UploadLog log,
-                        co_await UploadLog::begin_upload(
-                            session_.get_state(),
-                            {.source = source_.path,
-                             .name = source_.name,
-                             .unix_time_s = start_time,
-                             .size = source_.get_size()},
-                            source_.snapshot && source_.snapshot->get_entry_count() == 1 &&
-                                source_.snapshot->get_file_count() == 1));
+    CO_ASSIGN_OR_RETURN(const UploadLog log, co_await begin_upload());
     SavingSink sink(session_, variants_, log);
     std::optional<Link> link;
     const ScopeExit report([&] { report_upload(sink, link); });
@@ -102,7 +93,45 @@ class Upload {
     co_return location;
   }
 
+  Task<Result<LinkPath>> label_copy(UploadDestination& destination, LinkPath location,
+                                    bool is_verified) {
+    CO_ASSIGN_OR_RETURN(const Entry copy, co_await session_.get_reader().open_entry(location));
+    CO_ASSIGN_OR_RETURN(const auto lock, lock_source());
+    CO_ASSIGN_OR_RETURN(const UploadLog log, co_await begin_upload());
+    SavingSink sink(session_, variants_, log);
+    const ScopeExit report([&] { report_further_payments(); });
+    const SavedSource saved{Link{copy.record},        source_.name, 0,          0, {}, log,
+                            make_write_context(sink), std::nullopt, is_verified};
+    CO_ASSIGN_OR_RETURN(location, co_await destination.add_source(saved));
+    CO_RETURN_IF_ERROR(co_await destination.get_catalog().replicate_link(location.link));
+    CO_RETURN_IF_ERROR(co_await log.finish_upload());
+    co_return location;
+  }
+
  private:
+  Task<Result<UploadLog>> begin_upload() {
+    return UploadLog::begin_upload(
+        session_.get_state(),
+        {.source = source_.path,
+         .name = source_.name,
+         .unix_time_s = to_unix_seconds(session_.get_loop().get_unix_time()),
+         .size = source_.get_size()},
+        source_.snapshot && source_.snapshot->get_entry_count() == 1 &&
+            source_.snapshot->get_file_count() == 1);
+  }
+
+  // Adds to the output of an earlier Upload of the same source.
+  void report_further_payments() {
+    const ClientStatistics statistics = session_.get_client().get_statistics();
+    const uint64_t count = statistics.paid_chunk_count - initial_statistics_.paid_chunk_count;
+    const Amount amount = statistics.paid_amount - initial_statistics_.paid_amount;
+    if (count == 0) return;
+    output_.json["paid_chunk_count"] = output_.json.value("paid_chunk_count", uint64_t{0}) + count;
+    output_.json["paid_amount"] = output_.json.value("paid_amount", int64_t{0}) + amount.value;
+    output_.text += fmt::format("Paid {} for {} to rename the copy.\n",
+                                session_.format_amount(amount), format_count(count, "chunk"));
+  }
+
   Result<std::optional<LockFile>> lock_source() const {
     if (source_.path == "-") return std::nullopt;
     ASSIGN_OR_RETURN(const Home home, Home::locate(session_.get_options().home));
@@ -226,6 +255,14 @@ Task<Result<>> estimate_upload(Session& session, const Source& source,
   CO_ASSIGN_OR_RETURN(auto variants, co_await load_variant_policy(session));
   Upload upload(session, source, std::move(variants), output);
   co_return co_await upload.report_estimate(destination);
+}
+
+Task<Result<LinkPath>> label_project_copy(Session& session, const Source& source,
+                                          UploadDestination& destination, LinkPath location,
+                                          bool is_verified, CommandOutput& output) {
+  CO_ASSIGN_OR_RETURN(auto variants, co_await load_variant_policy(session));
+  Upload upload(session, source, std::move(variants), output);
+  co_return co_await upload.label_copy(destination, std::move(location), is_verified);
 }
 
 Task<Result<LinkPath>> upload_source(Session& session, const Source& source,

@@ -27,4 +27,10 @@ Task<Result<>> estimate_upload(Session& session, const Source& source,
 Task<Result<LinkPath>> upload_source(Session& session, const Source& source,
                                      UploadDestination& destination, CommandOutput& output);
 
+// Applies GraftPoint::label_entry to the copy of `source` at `location` in the project of
+// `destination`, and returns its new location. Adds what it has spent to `output`.
+Task<Result<LinkPath>> label_project_copy(Session& session, const Source& source,
+                                          UploadDestination& destination, LinkPath location,
+                                          bool is_verified, CommandOutput& output);
+
 }  // namespace larkspur::client_app

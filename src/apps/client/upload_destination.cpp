@@ -156,14 +156,18 @@ Task<Catalog::Change> UploadDestination::compute_project_entry(const SavedSource
                                                                LinkPath& location) {
   CO_ASSIGN_OR_RETURN(wire::CatalogEntry project, find_project());
   CO_ASSIGN_OR_RETURN(GraftPoint point, co_await open_project(session_, project, directory_path_));
-  CO_ASSIGN_OR_RETURN(location, co_await point.add_entry(source.context, root));
+  const auto write_project = [&] {
+    return source.is_verified ? point.label_entry(source.context, root, *source.is_verified)
+                              : point.add_entry(source.context, root);
+  };
+  CO_ASSIGN_OR_RETURN(location, co_await write_project());
   // A link has only one entry, so it must not be that of another project with the same cards. The
   // chunks of such a link are already paid.
   for (int64_t offset = 0;; ++offset) {
     const auto other = catalog_.get_index().find_link(location.link.to_text());
     if (!other || other->link() == project.link()) break;
     point.set_root_time({other->unix_time_s() + offset});
-    CO_ASSIGN_OR_RETURN(location, co_await point.add_entry(source.context, root));
+    CO_ASSIGN_OR_RETURN(location, co_await write_project());
   }
   CO_ASSIGN_OR_RETURN(const wire::UploadCharge charge, co_await collect_charge(source));
   const Amount paid_amount = add_charge(project, charge);

@@ -16,6 +16,8 @@ struct SavedSource {
   const UploadLog& log;
   WriteContext context;               // Saves further chunks as a part of the same upload.
   std::optional<Link> replaced_link;  // Of the listed upload from which the source was read.
+  // If present, the project has the source already; see GraftPoint::label_entry.
+  std::optional<bool> is_verified{};
 };
 
 // Where `put` lists a source: under its own name in the catalog, or in a directory of a project.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "archive/same_content.hpp"
 #include "core/async.hpp"
 #include "protocol/signing.hpp"
 
@@ -55,15 +56,18 @@ Task<Result<wire::Verdict>> find_verdict(Session& session, const CatalogIndex& i
   co_return latest;
 }
 
-// A later link only adds entries, so equal totals mean equal content.
+// Also true if the path now leads to another copy of a card, or to none.
 Task<Result<bool>> has_grown(Session& session, const LinkPath& location,
                              const wire::CatalogEntry& upload) {
   CO_ASSIGN_OR_RETURN(const Link link, Link::from_text(upload.link()));
   if (link == location.link) co_return false;
   CO_ASSIGN_OR_RETURN(const Entry earlier, co_await session.get_reader().open_entry(location));
-  CO_ASSIGN_OR_RETURN(const Entry later,
-                      co_await session.get_reader().open_entry({link, location.path}));
-  co_return earlier.get_totals() != later.get_totals();
+  const Result<Entry> later = co_await session.get_reader().open_entry({link, location.path});
+  if (!later && later.error().code == ErrorCode::kNotFound) co_return true;
+  if (!later) co_return std::unexpected(later.error());
+  CO_ASSIGN_OR_RETURN(const bool is_same,
+                      co_await has_same_content(session.get_reader(), earlier, *later));
+  co_return !is_same;
 }
 
 void store_verdict(Session& session, const std::string& link, const wire::Verdict& verdict) {
