@@ -13,7 +13,4 @@ because most users may not.
 
 **Cost:** After a failed sync on FUSE, unfinished files are fetched from their start.
 
-One case remains, by reading: if another program syncs on that drive first, the driver gives it the error and `get` none.
-`get --mhl` or `verify --source` rereads the device, but only the second compares with the upload.
-
 **Tests:** `tests/faults/client/test_get_retry_trusts_fuse_device_cache.py`.

@@ -1,11 +1,13 @@
-# include-discards-unfinished-get
+# `get --include` discarded an unfinished `get`
 
-**Found by:** an independent tester (a model) of other fixes.
+**Found by:** an independent tester (a model), client.
 
-**Symptom:** `get --include` discards an interrupted full `get`, which then cannot resume.
+**Symptom:** The partial files and the mark of an interrupted `get` were gone, and it could not resume.
 
-**Cause:** `StagingArea::Owner` ignores the include patterns.
+**Cause:** Any run for the same upload counted as the completion of all earlier ones.
 
-**Fix:** open. Proposed: record the selection in the marker.
+**Fix:** The marker's name has a hash of the patterns. A run completes the markers with its own patterns, and a run
+without patterns all of that upload.
 
-**Tests:** `tests/faults/client/test_include_discards_unfinished_get.py`, which is expected to fail.
+**Tests:** `tests/faults/client/test_include_discards_unfinished_get.py`,
+`RestoreTest.SelectionCompletesOnlyItsOwnRestore`.

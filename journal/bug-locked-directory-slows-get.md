@@ -1,11 +1,11 @@
-# locked-directory-slows-get
+# A locked directory slowed `get`
 
-**Found by:** an independent tester (a model) of other fixes.
+**Found by:** an independent tester (a model), client.
 
-**Symptom:** `get` waits 0.5 s for each file in a locked exFAT directory (a regression).
+**Symptom:** Under `flock OUTPUT larkspur get`, each file on exfat-fuse waited 0.5 s (a regression).
 
-**Cause:** `rename_by_creation` repeats all lock attempts for every file.
+**Cause:** Each rename repeated all attempts to lock the directory.
 
-**Fix:** open. Proposed: remember the timeout for each directory.
+**Fix:** After one timeout, the renames in that directory make one attempt each, until one succeeds.
 
-**Tests:** `tests/faults/client/test_locked_directory_slows_get.py`, which is expected to fail.
+**Tests:** `tests/faults/client/test_locked_directory_slows_get.py`.

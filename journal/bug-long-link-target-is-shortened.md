@@ -1,11 +1,16 @@
-# long-link-target-is-shortened
+# `get` shortened a link's target
 
-**Found by:** an independent tester (a model) of other fixes.
+**Found by:** an independent tester (a model), client.
 
-**Symptom:** `get` silently shortens a symbolic link's target that has a component of over 255 bytes (a regression).
+**Symptom:** A target with a component of over 255 bytes was silently shortened (a regression).
 
-**Cause:** `OutputTree::convert_link_target` converts components without checking the manifest.
+**Cause:** Every component of a relative target was converted like the name of an entry, also if the upload had no such
+entry.
 
-**Fix:** open. Proposed: convert only components that name an entry of the upload.
+**Fix:** The target is resolved in the manifest, through other symbolic links too. Only the components that name entries
+are converted.
 
-**Tests:** `tests/faults/client/test_long_link_target_is_shortened.py`, which is expected to fail.
+**Cost:** A target with a name that is not portable reads the directories on its path.
+
+**Tests:** `tests/faults/client/test_long_link_target_is_shortened.py`,
+`RestoreTest.LinkTargetChangesOnlyInNamesOfEntries`.

@@ -9,6 +9,4 @@ with cached bytes.
 
 **Fix:** The search descends through overlay layers, partitions, mapped devices and the file system of each image.
 
-**Cost:** Layers that the process cannot see, such as those of its container's root, count as local drives.
-
 **Tests:** `tests/faults/client/test_verdict_reads_layered_cache.py`. Mapped devices have no test.

@@ -1,11 +1,16 @@
-# verdict-skips-relative-layer
+# The verdict skipped layers that it could not see
 
-**Found by:** an independent tester (a model) of other fixes.
+**Found by:** an independent tester (a model), client.
 
-**Symptom:** SAFE TO ERASE can come from a cache if the card is below an overlay with a relative `lowerdir`.
+**Symptom:** SAFE TO ERASE came from a cache if the card was below an overlay with a relative `lowerdir`.
 
-**Cause:** `list_overlay_layers` drops relative layers.
+**Cause:** The search for caches took whatever it could not examine for a local drive: a relative layer, an absent one,
+a path whose drive had been unmounted or covered, and a device without an entry in sysfs.
 
-**Fix:** open. Proposed: deny the verdict for such a layer.
+**Fix:** Each of these now denies the verdict. One layer must also have the examined file, with the same change time.
+Btrfs, whose device id is anonymous, is followed through its mount's source.
 
-**Tests:** `tests/faults/client/test_verdict_skips_relative_layer.py`, which is expected to fail.
+**Cost:** A source on a container's root needs `--trust-cache`. A volume does not.
+
+**Tests:** `tests/faults/client/test_verdict_skips_relative_layer.py`, `test_verdict_reads_layered_cache.py`. Btrfs has
+no test.

@@ -56,6 +56,12 @@ std::string format_sibling_name(std::string_view staged_name) {
   return fmt::format("{}{}", kPartialPrefix, staged_name.substr(staged_name.rfind('/') + 1));
 }
 
+// Only a FUSE driver or a share may lack both an exclusive rename and hard links.
+bool may_reserve_names(const File& directory) {
+  return platform::get_file_system_traits(directory.get_handle()).has_user_space_driver ||
+         !platform::list_cached_devices(directory.get_handle());
+}
+
 // After a failed write-back the page cache holds bytes that no later sync writes to the disk.
 Result<> evict_pages(const File& file) {
   return describe_failure(platform::evict_cached_pages(file.get_handle()), "write",
@@ -76,17 +82,23 @@ Result<std::shared_ptr<OutputTree>> OutputTree::open(StagingArea staging) {
     RETURN_IF_ERROR(tree->sync_file(area.base));
     RETURN_IF_ERROR(tree->journal_.load_records(area.lock));
   }
-  if (area.is_resumed || area.has_output) RETURN_IF_ERROR(tree->evict_device_caches());
+  RETURN_IF_ERROR(tree->open_device(area.base, area.is_resumed || area.has_output));
   return tree;
 }
 
-// A user who may not open the device relies on sync_file, which leaves no doubtful file behind.
-Result<> OutputTree::evict_device_caches() {
-  if (!traits_.has_user_space_driver) return {};
-  const auto paths = platform::list_cached_devices(staging_.base.get_handle());
-  if (!paths || paths->empty()) return {};
-  const Result<File> device = File::open(paths->front(), FileAccess::kReadRegular);
-  return device ? evict_pages(*device) : Result<>();
+// A user who may not open the device relies on the driver's own report to sync_file.
+Result<> OutputTree::open_device(const File& directory, bool evicts_cache) {
+  if (!platform::get_file_system_traits(directory.get_handle()).has_user_space_driver) return {};
+  ASSIGN_OR_RETURN(const platform::FileStatus status, directory.get_status());
+  const std::scoped_lock lock(sync_mutex_);
+  const auto [item, is_new] = devices_.try_emplace(status.file_system_id);
+  if (!is_new) return {};
+  const auto path = platform::find_mounted_device(directory.get_handle());
+  if (!path) return {};
+  Result<File> device = File::open(*path, FileAccess::kReadRegular);
+  if (!device) return {};
+  const File& file = item->second.emplace(*std::move(device));
+  return evicts_cache ? evict_pages(file) : Result<>();
 }
 
 OutputTree::OutputTree(StagingArea staging, uint64_t file_system_id)
@@ -191,7 +203,7 @@ Result<> OutputTree::examine_published(Target& target) const {
     ASSIGN_OR_RETURN(const File file, open_published(target.path, FileAccess::kReadRegular));
     return evict_pages(file);
   }
-  if (status.size > 0 || !target.had_partial || !traits_.has_user_space_driver) {
+  if (status.size > 0 || !target.had_partial || !may_reserve_names(location.directory)) {
     return make_conflict_error(target.path);
   }
   ASSIGN_OR_RETURN(const File partial, open_partial(target, FileAccess::kReadRegular));
@@ -265,9 +277,16 @@ Result<> OutputTree::sync_file(const File& file) {
   if (!platform::get_file_system_traits(file.get_handle()).has_user_space_driver)
     return file.sync();
   // The failed write may be one of any partial file, so no later sync may vouch for a file.
+  ASSIGN_OR_RETURN(const platform::FileStatus status, file.get_status());
   const std::scoped_lock lock(sync_mutex_);
   if (!drive_outcome_) return drive_outcome_;
   drive_outcome_ = file.sync();
+  // The kernel reports a failed write once to each handle of the device. The driver passes its
+  // report on to only one program.
+  const auto device = devices_.find(status.file_system_id);
+  if (drive_outcome_ && device != devices_.end() && device->second) {
+    drive_outcome_ = device->second->sync();
+  }
   if (drive_outcome_) return {};
   has_drive_failed_ = true;
   if (!staging_.remove_partial_files() || !remove_sibling_partials()) {
@@ -340,12 +359,13 @@ Result<> OutputTree::create_directory(const std::string& path, const Metadata& m
 }
 
 Result<OutputTree::Listing> OutputTree::enter_existing_directory(const std::string& path,
-                                                                 const Metadata& metadata) const {
+                                                                 const Metadata& metadata) {
   ASSIGN_OR_RETURN(const File directory, open_published(path, FileAccess::kDirectory));
   ASSIGN_OR_RETURN(const auto names, describe_failure(platform::list_names(directory.get_handle()),
                                                       "list", directory.get_path()));
   ASSIGN_OR_RETURN(const platform::FileStatus status, directory.get_status());
   Listing listing{.is_on_other_drive = status.file_system_id != file_system_id_};
+  if (listing.is_on_other_drive) RETURN_IF_ERROR(open_device(directory, true));
   for (const std::string& name : names) listing.names.insert(get_stored_name(name));
   if ((metadata.mode & 0700) != 0700) {
     ASSIGN_OR_RETURN(listing.is_protected, staging_.lift_protection(path, directory));
@@ -353,31 +373,25 @@ Result<OutputTree::Listing> OutputTree::enter_existing_directory(const std::stri
   return listing;
 }
 
-Result<std::string> OutputTree::convert_link_target(const File& directory, const std::string& path,
-                                                    const std::string& target) const {
-  // Names outside the tree are unchanged.
-  if (path.empty() || target.starts_with('/')) return target;
-  auto depth = std::ranges::count(path, '/');
+Result<std::string> OutputTree::convert_link_target(const File& directory, std::string_view target,
+                                                    size_t internal_size) const {
   std::vector<std::string> names;
-  for (const auto component : std::views::split(target, '/')) {
+  for (const auto component : std::views::split(target.substr(0, internal_size), '/')) {
     std::string& name = names.emplace_back(component.begin(), component.end());
-    if (name == "..") {
-      if (--depth < 0) return target;
-    } else if (!name.empty() && name != ".") {
-      ++depth;
+    if (!name.empty() && name != "." && name != "..") {
       ASSIGN_OR_RETURN(name, choose_name(directory, name));
     }
   }
-  return fmt::to_string(fmt::join(names, "/"));
+  return fmt::format("{}{}", fmt::join(names, "/"), target.substr(internal_size));
 }
 
 Result<> OutputTree::create_symbolic_link(const std::string& path, const Metadata& metadata,
-                                          bool is_listed) {
+                                          size_t internal_size, bool is_listed) {
   ASSIGN_OR_RETURN(const Location location, locate_path(path));
   Metadata stored = metadata;
   if (!is_listed || platform::read_symbolic_link(location.get_path()) != metadata.link_target) {
     ASSIGN_OR_RETURN(stored.link_target,
-                     convert_link_target(location.directory, path, metadata.link_target));
+                     convert_link_target(location.directory, metadata.link_target, internal_size));
   }
   return metadata_writer_.create_symbolic_link(location.directory, location.name, stored,
                                                is_listed);

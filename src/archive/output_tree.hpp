@@ -96,9 +96,11 @@ class OutputTree {
 
   Result<> create_directory(const std::string& path, const Metadata& metadata) const;
   // Makes it writable if it is protected.
-  Result<Listing> enter_existing_directory(const std::string& path, const Metadata& metadata) const;
-  // With `is_listed`, accepts an existing link that has the same target.
-  Result<> create_symbolic_link(const std::string& path, const Metadata& metadata, bool is_listed);
+  Result<Listing> enter_existing_directory(const std::string& path, const Metadata& metadata);
+  // The first `internal_size` bytes of the target name entries of the tree, and get their stored
+  // names. With `is_listed`, accepts an existing link that has the same target.
+  Result<> create_symbolic_link(const std::string& path, const Metadata& metadata,
+                                size_t internal_size, bool is_listed);
   Result<> finish_directory(const std::string& path, const Metadata& metadata);
 
   // Makes the finished partial files durable, and the entries of finished directories.
@@ -121,14 +123,13 @@ class OutputTree {
   Result<Location> locate_path(const std::string& path) const;
   Result<File> open_published(const std::string& path, FileAccess access) const;
   Result<std::string> choose_name(const File& directory, std::string_view manifest_name) const;
-  // Returns the `target` of the link at `path` in `directory` with the names that are stored.
-  Result<std::string> convert_link_target(const File& directory, const std::string& path,
-                                          const std::string& target) const;
+  Result<std::string> convert_link_target(const File& directory, std::string_view target,
+                                          size_t internal_size) const;
   Result<Location> locate_partial(const Target& target) const;
   Result<File> open_partial(const Target& target, FileAccess access) const;
   Result<> examine_published(Target& target) const;
   Result<> examine_partial(Target& target) const;
-  Result<> evict_device_caches();
+  Result<> open_device(const File& directory, bool evicts_cache);
   Result<> copy_to_other_drive(const TargetPointer& target);
   Result<> remove_sibling_partials() const;
   Result<> sync_file(const File& file);
@@ -145,6 +146,7 @@ class OutputTree {
   mutable std::mutex sibling_mutex_;
   mutable std::set<std::filesystem::path> sibling_partials_;  // Those outside the StagingArea.
   std::mutex sync_mutex_;
+  std::map<uint64_t, std::optional<File>> devices_;  // Of FUSE drivers, by file system id.
   Result<> drive_outcome_;
   std::atomic<bool> has_drive_failed_ = false;
 };

@@ -1,5 +1,6 @@
 #include "archive/restore.hpp"
 
+#include "archive/link_target.hpp"
 #include "archive/omission.hpp"
 #include "archive/output_tree.hpp"
 #include "archive/piece_window.hpp"
@@ -97,7 +98,7 @@ class Restorer {
   }
 
   Task<> walk_tree(Entry root) {
-    SelectionCursor cursor(reader_, std::move(root), options_.included);
+    SelectionCursor cursor(reader_, root, options_.included);
     while (true) {
       const auto item = co_await cursor.read_next();
       if (!item) {
@@ -105,7 +106,7 @@ class Restorer {
         if (!is_confined_to_one_path(item.error().code)) co_return;
       } else if (!*item) {
         break;
-      } else if (const Result<> result = co_await start_entry(**item); !result) {
+      } else if (const Result<> result = co_await start_entry(root, **item); !result) {
         report_failure((*item)->path, result.error());
         // Its entries would go into whatever has taken its name.
         if ((*item)->entry.metadata.type == EntryType::kDirectory) cursor.skip_directory();
@@ -116,7 +117,7 @@ class Restorer {
     publish_due_.notify_all();
   }
 
-  Task<Result<>> start_entry(const TreeEntry& item) {
+  Task<Result<>> start_entry(const Entry& root, const TreeEntry& item) {
     const Metadata& metadata = item.entry.metadata;
     listings_.resize(item.depth);
     bool is_listed = output_->had_root();
@@ -125,8 +126,15 @@ class Restorer {
     }
     if (metadata.type == EntryType::kDirectory) co_return co_await enter_directory(item, is_listed);
     if (metadata.type == EntryType::kFile) co_return co_await start_file(item, is_listed);
+    size_t internal_size = 0;
+    if (std::ranges::any_of(split_path(metadata.link_target), [&](const std::string& name) {
+          return name != ".." &&
+                 (!is_portable_name(name) || output_->get_stored_name(name) != name);
+        })) {
+      CO_ASSIGN_OR_RETURN(internal_size, co_await measure_internal_prefix(reader_, root, item));
+    }
     co_return co_await call_output(&OutputTree::create_symbolic_link, item.path, metadata,
-                                   is_listed);
+                                   internal_size, is_listed);
   }
 
   // Returns whether the entry's name existed before this run. Of two entries that get the same
@@ -377,7 +385,8 @@ Task<Result<RestoreResult>> restore_tree(ArchiveReader& reader, Entry root,
                                          std::filesystem::path output_path,
                                          RestoreOptions options) {
   CO_ASSIGN_OR_RETURN(const Totals totals, co_await sum_included(reader, root, options.included));
-  StagingRequest request{std::move(output_path), root, totals, options.is_update, options.argument};
+  StagingRequest request{std::move(output_path), root, totals, options.is_update, options.argument,
+                         options.selection};
   auto output = co_await open_output(reader.get_loop(), request);
   if (!output && output.error().code == ErrorCode::kDiskFull) {
     request.totals.size -=

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 
 #include "archive/failure_list.hpp"
 #include "archive/selection_cursor.hpp"
@@ -16,6 +17,7 @@ struct RestoreOptions {
   std::function<bool(std::string_view existing, std::string_view stored)> is_extension{};
   // See StagingRequest.
   std::string argument{};
+  std::set<std::string> selection{};
   ProgressCallback on_progress = [](uint64_t /*byte_count*/) {};
   // Runs once all files have their names, while all directories are still writable. If it returns
   // false, the restore stays unfinished, so that it can be resumed.

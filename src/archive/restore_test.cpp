@@ -348,6 +348,41 @@ TEST_F(RestoreTest, SymbolicLinkFollowsRenamedTarget) {
   }
 }
 
+TEST_F(RestoreTest, LinkTargetChangesOnlyInNamesOfEntries) {
+  const std::string name = ".larkspur-partial-tree";
+  create_file("day/card/" + name + "/clip", 10);
+  fs::create_symlink("day/card", source / "alias");
+  fs::create_symlink("alias/../card//" + name + "/clip", source / "indirect");
+  fs::create_symlink("/", source / "outside");
+  fs::create_symlink("loop", source / "loop");
+  const std::vector<std::string> targets = {name, "outside/" + name, "loop/" + name,
+                                            "day/" + std::string(300, 'z') + "/"};
+  for (size_t index = 0; index < targets.size(); ++index)
+    fs::create_symlink(targets[index], source / std::to_string(index));
+  EXPECT_EQ(restore(write_source(source).value()).value().count, 0);
+  EXPECT_TRUE(fs::is_regular_file(output / "indirect"));
+  for (size_t index = 0; index < targets.size(); ++index)
+    EXPECT_EQ(fs::read_symlink(output / std::to_string(index)).string(), targets[index]);
+}
+
+TEST_F(RestoreTest, SelectionCompletesOnlyItsOwnRestore) {
+  for (const char* name : {"a", "b"}) create_file(name, 10);
+  const Link link = write_source(source).value();
+  const auto restore_selection = [&](const std::vector<std::string>& names, bool is_finished) {
+    EXPECT_TRUE(
+        restore(link, {.is_update = true,
+                       .included = PathPatterns(names),
+                       .selection = {names.begin(), names.end()},
+                       .on_files_restored = [&]() -> Task<bool> { co_return is_finished; }}));
+    return !fs::exists(output / ".larkspur-partial-tree");
+  };
+  EXPECT_FALSE(restore_selection({"a"}, false));
+  EXPECT_FALSE(restore_selection({"b"}, true));
+  EXPECT_TRUE(restore_selection({"a"}, true));
+  EXPECT_FALSE(restore_selection({"a"}, false));
+  EXPECT_TRUE(restore_selection({}, true));
+}
+
 TEST_F(RestoreTest, UnfinishedLastStepResumesAndProtectsDirectories) {
   create_file("clips/a", 10);
   for (const fs::path& path : {source, source / "clips"}) fs::permissions(path, fs::perms{0555});

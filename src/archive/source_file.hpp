@@ -17,7 +17,9 @@ struct SourceEntry {
   size_t depth = 0;           // 0 for the root.
   Metadata metadata;
   uint64_t size = 0;
-  uint64_t fingerprint = 0;  // Changes whenever the file does.
+  uint64_t fingerprint = 0;  // Changes whenever the file does, if `has_reliable_times`.
+  // False if the walk has found that a store through a mapping may leave the times unchanged.
+  bool has_reliable_times = true;
 };
 
 uint64_t compute_fingerprint(const std::string& path, const platform::FileStatus& status);

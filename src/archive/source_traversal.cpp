@@ -143,13 +143,15 @@ SystemResult<> SourceTraversal::examine_entry(SourceEntry& entry,
     return {};
   }
   entry.size = status.size;
-  return mode_ == WalkMode::kInspect ? inspect_file(entry, status.file_system_id)
-                                     : SystemResult<>();
+  if (mode_ != WalkMode::kInspect && mode_ != WalkMode::kTrackWrites) return {};
+  return inspect_file(entry, status.file_system_id);
 }
 
-SystemResult<> SourceTraversal::inspect_file(const SourceEntry& file, uint64_t file_system_id) {
+SystemResult<> SourceTraversal::inspect_file(SourceEntry& file, uint64_t file_system_id) {
   ASSIGN_OR_RETURN(const auto handle, platform::open_file(file.path, FileAccess::kReadRegular));
-  RETURN_IF_ERROR(platform::track_mapped_writes(handle));
+  ASSIGN_OR_RETURN(file.has_reliable_times, platform::track_mapped_writes(handle));
+  if (mode_ != WalkMode::kInspect) return {};
+  findings_.has_reliable_times &= file.has_reliable_times;
   if (!inspected_file_system_ids_.insert(file_system_id).second) return {};
   const auto devices = platform::list_cached_devices(handle);
   if (devices) return {};
@@ -186,6 +188,7 @@ SystemResult<> SourceTraversal::enter_directory(const SourceEntry& entry, uint64
     if (file_system_id != parent_id) mount_levels_.emplace(entry.depth, parent_id);
     if (std::ranges::all_of(names, is_system_name)) {
       if (file_system_id == parent_id &&
+          std::ranges::none_of(split_path(entry.relative_path), is_system_name) &&
           platform::is_designated_mount_point(*canonical_root_ / entry.relative_path)) {
         findings_.omissions.push_back({entry.relative_path, OmissionReason::kEmptyMountPoint, ""});
       } else {

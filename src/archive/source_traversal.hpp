@@ -13,7 +13,9 @@ namespace larkspur {
 
 enum class WalkMode {
   kList,
-  // Also checks that each file is readable, and collects the omissions.
+  // Also calls platform::track_mapped_writes, after it has taken a file's fingerprint.
+  kTrackWrites,
+  // As kTrackWrites; also checks that each file is readable, and collects the omissions.
   kInspect,
   // Also prepares each file for read_source_uncached.
   kEvictCaches,
@@ -27,6 +29,7 @@ struct SourceFindings {
   std::vector<std::string> dangling_links;
   // The full path of a file whose reads come through a cache that cannot be bypassed.
   std::optional<std::string> cached_path;
+  bool has_reliable_times = true;  // Of all files; see SourceEntry.
 };
 
 // Lists a tree, each directory before its entries and those in byte order of their names. Only the
@@ -63,7 +66,7 @@ class SourceTraversal {
   Result<> check_all_readable() const;
 
   void find_mount_levels();
-  platform::SystemResult<> inspect_file(const SourceEntry& file, uint64_t file_system_id);
+  platform::SystemResult<> inspect_file(SourceEntry& file, uint64_t file_system_id);
   void inspect_link(const SourceEntry& link);
   bool is_external_link(const SourceEntry& link) const;
   void add_omission(const SourceEntry& entry, OmissionReason reason);

@@ -100,10 +100,17 @@ Result<bool> grant_owner_access(const File& directory) {
          platform::set_mode(directory.get_handle(), status.mode | 0700);
 }
 
+std::string format_selection_suffix(const std::set<std::string>& selection) {
+  std::string suffix;
+  for (const std::string& pattern : selection) suffix = "-" + compute_short_hash(suffix, pattern);
+  return suffix;
+}
+
 // One marker for each unfinished restore.
 struct OwnerMarkers {
-  std::vector<fs::path> own_paths;
+  std::vector<fs::path> own_paths;  // Of the restores that this run completes.
   size_t foreign_count = 0;
+  bool has_same_upload = false;
 };
 
 Result<OwnerMarkers> list_owner_markers(const fs::path& path, const StagingArea::Owner& owner) {
@@ -112,7 +119,10 @@ Result<OwnerMarkers> list_owner_markers(const fs::path& path, const StagingArea:
   ASSIGN_OR_RETURN(const auto names, list_directory(path));
   for (const std::string& name : names) {
     if (!name.starts_with(kOwnerPrefix)) continue;
-    if (name.contains(owner.link_hash) || name.contains(owner.argument_hash)) {
+    const bool is_same_upload =
+        name.contains(owner.link_hash) || name.contains(owner.argument_hash);
+    markers.has_same_upload |= is_same_upload;
+    if (is_same_upload && name.ends_with(owner.selection_suffix)) {
       markers.own_paths.push_back(path / name);
     } else {
       ++markers.foreign_count;
@@ -158,7 +168,7 @@ Result<> remove_path(const fs::path& path) {
 }
 
 Result<StagingArea> StagingArea::open(const StagingRequest& request) {
-  const auto& [output_path, root, totals, is_update, argument] = request;
+  const auto& [output_path, root, totals, is_update, argument, selection] = request;
   const bool is_tree = root.metadata.type == EntryType::kDirectory;
   const bool has_output = !is_absent(output_path);
   if (output_path.empty() || (!is_tree && !has_output && !output_path.has_filename())) {
@@ -177,12 +187,13 @@ Result<StagingArea> StagingArea::open(const StagingRequest& request) {
   const bool has_old_name = is_absent(base_path / name) && !is_absent(base_path / old_name);
   const bool is_resumed = has_old_name || !is_absent(base_path / name);
   const Owner owner{compute_short_hash(link, ""),
-                    compute_short_hash(argument.empty() ? link : argument, "")};
+                    compute_short_hash(argument.empty() ? link : argument, ""),
+                    format_selection_suffix(selection)};
   OwnerMarkers markers;
   if (is_tree && is_resumed) {
     ASSIGN_OR_RETURN(markers, list_owner_markers(base_path / name, owner));
   }
-  const bool is_own = is_tree ? has_old_name || !markers.own_paths.empty() : is_resumed;
+  const bool is_own = is_tree ? has_old_name || markers.has_same_upload : is_resumed;
   if (has_output) {
     RETURN_IF_ERROR(check_output_reusable(request, is_tree, is_own, markers.foreign_count > 0));
   }
@@ -202,8 +213,9 @@ Result<StagingArea> StagingArea::open(const StagingRequest& request) {
   StagingArea area{std::move(base), root_name,  name, std::move(lock),
                    is_resumed,      has_output, owner};
   if (is_tree) {
-    RETURN_IF_ERROR(add_marker(area.base, fmt::format("{}/{}{}-{}", name, kOwnerPrefix,
-                                                      owner.link_hash, owner.argument_hash)));
+    RETURN_IF_ERROR(
+        add_marker(area.base, fmt::format("{}/{}{}-{}{}", name, kOwnerPrefix, owner.link_hash,
+                                          owner.argument_hash, owner.selection_suffix)));
   }
   if (is_protected) RETURN_IF_ERROR(area.mark_protected(""));
   return area;

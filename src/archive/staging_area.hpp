@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 #include <string>
 
 #include "archive/manifest.hpp"
@@ -15,15 +16,18 @@ struct StagingRequest {
   bool is_update = false;
   // What the user has called `root`. It stays the same when a project gets a new link.
   std::string argument;
+  // The user's patterns for a part of the tree. Empty for all of it.
+  std::set<std::string> selection;
 };
 
 // Where a restore keeps its partial files. Their names identify their content, so a later run
 // resumes them, also under another link. A tree's area has markers, which are empty files.
 struct StagingArea {
-  // Two runs belong to the same restore if either hash is equal.
+  // Two runs belong to the same upload if either of the first two hashes is equal.
   struct Owner {
     std::string link_hash;
     std::string argument_hash;
+    std::string selection_suffix;  // Empty for the whole tree.
   };
 
   // Blocks. Unless `is_update`, returns kAlreadyExists if `output_path` is neither absent, an empty

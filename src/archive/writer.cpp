@@ -1,5 +1,6 @@
 #include "archive/writer.hpp"
 
+#include "archive/read_log.hpp"
 #include "archive/tree_writer.hpp"
 #include "core/async.hpp"
 
@@ -10,15 +11,27 @@ namespace {
 // the writes of receipts.
 constexpr uint64_t kConcurrentReadCount = 3;
 
-Result<PayloadBuffer> read_pieces(const std::vector<FilePiece>& pieces, size_t total_size) {
-  PayloadBuffer buffer(total_size);
-  std::span<char> remainder = buffer.get_span();
+struct IndexedEntry {
+  SourceEntry entry;
+  size_t index = 0;
+};
+
+struct ChunkInput {
+  PayloadBuffer buffer;
+  std::vector<ReadLog::Record> records{};
+};
+
+Result<ChunkInput> read_pieces(const std::vector<FilePiece>& pieces, size_t total_size) {
+  ChunkInput input{PayloadBuffer(total_size)};
+  std::span<char> remainder = input.buffer.get_span();
   for (const FilePiece& piece : pieces) {
-    const auto& file = *static_cast<const SourceEntry*>(piece.file.get());
-    RETURN_IF_ERROR(read_source_range(file, piece.file_offset, remainder.first(piece.size)));
+    const auto& file = *static_cast<const IndexedEntry*>(piece.file.get());
+    const std::span<char> bytes = remainder.first(piece.size);
+    RETURN_IF_ERROR(read_source_range(file.entry, piece.file_offset, bytes));
+    input.records.push_back(ReadLog::make_record(file.index, piece.file_offset, bytes));
     remainder = remainder.subspan(piece.size);
   }
-  return buffer;
+  return input;
 }
 
 Result<PayloadBuffer> read_stream_piece(const File& input) {
@@ -32,20 +45,25 @@ Result<PayloadBuffer> read_stream_piece(const File& input) {
 }
 
 Task<Result<PayloadBuffer>> read_pieces_in_turn(EventLoop& loop, Semaphore& read_slots,
-                                                std::vector<FilePiece> pieces, uint32_t size) {
+                                                ReadLog& log, std::vector<FilePiece> pieces,
+                                                uint32_t size) {
   const Semaphore::Permit slot = co_await read_slots.acquire();
   auto read = [pieces = std::move(pieces), size] { return read_pieces(pieces, size); };
-  co_return co_await run_offloaded(loop, WorkKind::kBlockingIo, std::move(read));
+  CO_ASSIGN_OR_RETURN(ChunkInput input,
+                      co_await run_offloaded(loop, WorkKind::kBlockingIo, std::move(read)));
+  for (const ReadLog::Record& record : input.records) log.add_record(record);
+  co_return std::move(input.buffer);
 }
 
-Task<Result<Link>> add_tree(EventLoop& loop, TreeWriter& writer, const SourceSnapshot& snapshot) {
+Task<Result<Link>> add_tree(EventLoop& loop, TreeWriter& writer, const SourceSnapshot& snapshot,
+                            ReadLog& log) {
   SourceWalker walker(loop, snapshot);
   for (size_t index = 0;; ++index) {
     CO_ASSIGN_OR_RETURN(auto entry, co_await walker.read_next());
     if (!entry) break;
     CO_RETURN_IF_ERROR(snapshot.check_entry(index, *entry));
-    const auto file = std::make_shared<const SourceEntry>(std::move(*entry));
-    co_await writer.add_entry(file->metadata, file->depth, file->size, file);
+    const auto file = std::make_shared<const IndexedEntry>(std::move(*entry), index);
+    co_await writer.add_entry(file->entry.metadata, file->entry.depth, file->entry.size, file);
   }
   co_await writer.finish_content();
   // The root is stored while the last data chunks are being sent. The first check avoids paying
@@ -53,7 +71,7 @@ Task<Result<Link>> add_tree(EventLoop& loop, TreeWriter& writer, const SourceSna
   // slow link is minutes.
   CO_RETURN_IF_ERROR(co_await snapshot.check_unchanged(loop));
   CO_ASSIGN_OR_RETURN(Link link, co_await writer.finish_manifest());
-  CO_RETURN_IF_ERROR(co_await snapshot.check_unchanged(loop));
+  CO_RETURN_IF_ERROR(co_await log.check_unchanged(loop, snapshot));
   co_return link;
 }
 
@@ -91,9 +109,10 @@ Task<Result<Link>> add_stream(EventLoop& loop, TreeWriter& writer,
 
 Task<Result<Link>> write_tree(WriteContext context, const SourceSnapshot& snapshot) {
   Semaphore read_slots(context.loop, kConcurrentReadCount);
-  TreeWriter writer(
-      context, std::bind_front(read_pieces_in_turn, std::ref(context.loop), std::ref(read_slots)));
-  co_return co_await writer.run_task(add_tree(context.loop, writer, snapshot));
+  ReadLog log;
+  TreeWriter writer(context, std::bind_front(read_pieces_in_turn, std::ref(context.loop),
+                                             std::ref(read_slots), std::ref(log)));
+  co_return co_await writer.run_task(add_tree(context.loop, writer, snapshot, log));
 }
 
 Task<Result<Link>> write_stream(WriteContext context, std::shared_ptr<const File> input,

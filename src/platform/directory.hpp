@@ -42,8 +42,8 @@ SystemResult<std::vector<std::string>> list_names(const FileHandle& directory);
 // Returns whether list_names returns Unicode NFD whatever form a name was written in, as macOS does
 // on camera cards.
 bool decomposes_names(const FileHandle& directory);
-// Returns whether the system's configuration or convention reserves the directory `resolved_path`
-// for mounting a drive.
+// Returns whether the system's configuration, a convention or its own attributes reserve the
+// directory `resolved_path` for mounting a drive.
 bool is_designated_mount_point(const std::filesystem::path& resolved_path);
 // Returns resolved paths. On Windows there are none, because a mount point is a link there.
 std::vector<std::filesystem::path> list_mount_points();

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -107,17 +108,19 @@ FileMode get_umask();
 SystemResult<> sync_durably(const FileHandle& file);
 // Starts to write the range to the device, so that a later sync has less to do.
 void start_writeback(const FileHandle& file, uint64_t offset, uint64_t size);
-// Makes the next store through a mapping update the file's times, which Linux does only for a page
-// that is not modified already.
-SystemResult<> track_mapped_writes(const FileHandle& file);
+// Makes a store through a mapping between two calls change the file's times by the end of the
+// second call. Returns false if only the content can show such a store.
+SystemResult<bool> track_mapped_writes(const FileHandle& file);
 // Writes the modified pages of the range, and drops the range from the page cache, except for pages
 // that a process maps. A `size` of 0 extends to the end of the file.
 SystemResult<> evict_cached_pages(const FileHandle& file, uint64_t offset = 0, uint64_t size = 0);
 // Returns the devices and images through whose page cache the bytes of `file` come even with
 // FileAccess::kReadUncached, the nearest first: that of a driver like ntfs-3g, and the file of a
 // loop device. Fails with not_supported if they come through a cache that no file stands for, such
-// as that of a file server.
+// as that of a file server, or through a layer that this process cannot examine.
 SystemResult<std::vector<std::filesystem::path>> list_cached_devices(const FileHandle& file);
+// Returns the device or image from which the file system of `file` is mounted. Only Linux tells.
+std::optional<std::filesystem::path> find_mounted_device(const FileHandle& file);
 
 // Takes an exclusive advisory lock until the file is closed. Returns false if another handle has
 // it. Only on Linux and macOS can `file` be a directory.

@@ -128,6 +128,7 @@ Task<Result<>> run_get(Session& session, std::string link, GetOptions options) {
       .kept = PathPatterns({fmt::format("{}/{}", mhl::kHistoryDirectoryName, mhl::kChainFileName)}),
       .is_extension = mhl::extends_chain,
       .argument = link,
+      .selection = {options.included.begin(), options.included.end()},
       .on_progress = progress.get_callback(),
       .on_commit = [&] { session.defer_stop_signal(); }};
   CO_ASSIGN_OR_RETURN(Totals totals,

@@ -39,8 +39,11 @@ SystemResult<> sync_durably(const FileHandle& file) {
 // macOS starts to write each completed cluster of pages by itself.
 void start_writeback(const FileHandle& /*file*/, uint64_t /*offset*/, uint64_t /*size*/) {}
 
-// macOS updates the times only when it writes the page.
-SystemResult<> track_mapped_writes(const FileHandle& /*file*/) { return {}; }
+// macOS updates the times only when it writes the page. POSIX requires that by the next msync(2) of
+// any process.
+SystemResult<bool> track_mapped_writes(const FileHandle& file) {
+  return evict_cached_pages(file).has_value();
+}
 
 SystemResult<> evict_cached_pages(const FileHandle& file, uint64_t offset, uint64_t size) {
   const SystemResult<FileStatus> status = get_status(file);
@@ -64,6 +67,8 @@ SystemResult<std::vector<std::filesystem::path>> list_cached_devices(const FileH
   }
   return {};
 }
+
+std::optional<std::filesystem::path> find_mounted_device(const FileHandle& /*file*/) { return {}; }
 
 int rename_exclusively(int old_directory, const char* old_name, int new_directory,
                        const char* new_name) {

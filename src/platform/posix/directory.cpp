@@ -8,6 +8,7 @@
 #include <cstdio>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <shared_mutex>
 #include <thread>
 
@@ -20,6 +21,8 @@ namespace {
 constexpr int kLockAttemptCount = 100;
 constexpr std::chrono::milliseconds kLockRetryInterval(5);
 
+std::mutex timeout_mutex;
+std::set<std::pair<uint64_t, uint64_t>> timed_out_directory_ids;
 std::shared_timed_mutex reservation_mutex;
 std::atomic<bool> is_exiting = false;
 
@@ -32,12 +35,33 @@ SystemResult<> check_absence(int directory, const char* name) {
   return {};
 }
 
+// Another program, such as flock(1) around this one, may hold the lock indefinitely. After one
+// timeout, calls for that directory do not wait until one of them gets the lock.
+SystemResult<> lock_directory(const FileHandle& directory) {
+  const SystemResult<FileStatus> status = get_status(directory);
+  if (!status) return std::unexpected(status.error());
+  const std::pair id(status->file_system_id, status->file_id);
+  for (int attempt = 1;; ++attempt) {
+    const SystemResult<> result = check_call(flock(get_descriptor(directory), LOCK_EX | LOCK_NB));
+    {
+      const std::scoped_lock lock(timeout_mutex);
+      if (attempt == kLockAttemptCount) timed_out_directory_ids.insert(id);
+      if (result) timed_out_directory_ids.erase(id);
+      if (result || result.error() != std::errc::operation_would_block ||
+          timed_out_directory_ids.contains(id)) {
+        return result;
+      }
+    }
+    std::this_thread::sleep_for(kLockRetryInterval);
+  }
+}
+
 // For a drive that no other computer writes. The kernel releases the lock of a killed process.
 SystemResult<> rename_under_lock(int source, const char* old_name, int destination,
                                  const char* new_name) {
   const auto lock = open_at(destination, ".", O_RDONLY | O_DIRECTORY);
   if (!lock) return std::unexpected(lock.error());
-  if (flock(get_descriptor(*lock), LOCK_EX | LOCK_NB) != 0) return get_last_error();
+  if (const auto result = lock_directory(*lock); !result) return result;
   if (const auto result = check_absence(destination, new_name); !result) return result;
   return check_call(renameat(source, old_name, destination, new_name));
 }
@@ -69,12 +93,9 @@ SystemResult<> rename_by_creation(int source, const char* old_name, const FileHa
     return check_call(unlinkat(source, old_name, 0));
   }
   if (errno == EEXIST) return get_last_error();
-  const bool is_local = list_cached_devices(new_directory).has_value();
-  // Another program, such as flock(1) around this one, may hold the directory's lock indefinitely.
-  for (int attempt = 0; is_local && attempt < kLockAttemptCount; ++attempt) {
+  if (list_cached_devices(new_directory)) {
     const SystemResult<> result = rename_under_lock(source, old_name, destination, new_name);
     if (result || result.error() != std::errc::operation_would_block) return result;
-    std::this_thread::sleep_for(kLockRetryInterval);
   }
   return rename_over_reservation(source, old_name, destination, new_name);
 }

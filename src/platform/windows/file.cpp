@@ -207,7 +207,15 @@ SystemResult<> sync_durably(const FileHandle& file) {
 void start_writeback(const FileHandle& /*file*/, uint64_t /*offset*/, uint64_t /*size*/) {}
 
 // Windows has no such call. FileAccess::kReadUncached fails while a writable mapping exists.
-SystemResult<> track_mapped_writes(const FileHandle& /*file*/) { return {}; }
+// Windows may never update the times for such a store. A writable mapping counts as a writer even
+// after its handle is closed, so an open that excludes writers detects it.
+SystemResult<bool> track_mapped_writes(const FileHandle& file) {
+  const HANDLE handle =
+      ReOpenFile(get_handle(file), GENERIC_READ, kShareAll & ~FILE_SHARE_WRITE, 0);
+  if (handle == INVALID_HANDLE_VALUE) return false;
+  CloseHandle(handle);
+  return true;
+}
 
 // Windows has no such call, and needs none: FILE_FLAG_NO_BUFFERING writes the modified pages of the
 // range and then reads the device, and the pages of a failed write stay modified.
@@ -215,6 +223,8 @@ SystemResult<> evict_cached_pages(const FileHandle& /*file*/, uint64_t /*offset*
                                   uint64_t /*size*/) {
   return {};
 }
+
+std::optional<std::filesystem::path> find_mounted_device(const FileHandle& /*file*/) { return {}; }
 
 SystemResult<std::vector<std::filesystem::path>> list_cached_devices(const FileHandle& file) {
   // The final path of a file on a mapped drive names its server too.

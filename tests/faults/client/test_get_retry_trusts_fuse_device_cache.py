@@ -7,13 +7,15 @@ the same, but the drive is mounted again between the two commands.
 
 import multiprocessing
 import os
+import stat
 import subprocess
 from contextlib import ExitStack, contextmanager
+from pathlib import Path
 
 import pytest
 
 from harness.devnet import run_devnet
-from harness.drive_image import FORMAT_COMMANDS, MOUNT_COMMANDS
+from harness.drive_image import FORMAT_COMMANDS, MOUNT_COMMANDS, UnprivilegedClient
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.faulty_disk import serve_unwritable_image
 from harness.footage import MIB, write_random_file
@@ -83,6 +85,53 @@ def test_get_retry_trusts_fuse_device_cache(stack, directory, file_system):
         )
 
 
+@pytest.mark.parametrize("file_system", ["exfat", "ntfs"])
+@pytest.mark.parametrize(
+    "can_read_device", [True, pytest.param(False, marks=pytest.mark.known_bug)]
+)
+def test_get_misses_shared_write_error(stack, directory, file_system, can_read_device):
+    """Another program's sync on the drive receives the error."""
+    devnet = stack.enter_context(
+        run_devnet(directory / "network", 3, group_size=3, standby_count=0)
+    )
+    client = UnprivilegedClient(devnet.client.home)
+    marker = os.urandom(32)
+    (clip := directory / "clip.mov").write_bytes(
+        b"".join(marker + os.urandom(MIB) for _ in range(8))
+    )
+    link = client.run_command("put", clip)["link"]
+    image_path, fault_path = directory / "image", directory / "fault"
+    for path in (fuse_directory := directory / "fuse", drive := directory / "drive"):
+        path.mkdir()
+    image_path.touch()
+    os.truncate(image_path, IMAGE_SIZE)
+    run_tool(*FORMAT_COMMANDS[file_system], image_path)
+    arguments = (fuse_directory, image_path, marker, fault_path)
+    (server := multiprocessing.Process(target=serve_unwritable_image, args=arguments)).start()
+    stack.callback(server.terminate)
+    wait_until(fuse_directory.is_mount, 30, "the image is served")
+    device = stack.enter_context(mount_drive(fuse_directory / "image", file_system, drive))
+    if not can_read_device:
+        os.mknod(directory / "device", stat.S_IFBLK, Path(device).stat().st_rdev)
+        run_tool("mount", "--bind", directory / "device", device)
+        stack.callback(run_tool, "umount", "--no-canonicalize", "--lazy", device)
+    other_file = stack.enter_context((drive / "other").open("wb"))
+    fault_path.touch()
+    process = client.start_command("get", link, drive / "clip.mov", "--bwlimit", "2M")
+
+    def receive_error():
+        try:
+            os.fsync(other_file.fileno())
+        except OSError:
+            return True
+        return process.poll() is not None
+
+    wait_until(receive_error, 120, "a sync fails")
+    process.communicate(timeout=120)
+    require_condition(not fault_path.exists(), "one write has failed")
+    assert_no_bug(process.returncode == 0, f"get ends with status {process.returncode}")
+
+
 @contextmanager
 def mount_drive(image_path, file_system, mount_point):
     with ExitStack() as cleanup:
@@ -90,4 +139,4 @@ def mount_drive(image_path, file_system, mount_point):
         cleanup.callback(run_tool, "losetup", "--detach", device)
         run_tool(*MOUNT_COMMANDS[file_system], device, mount_point)
         cleanup.callback(run_tool, "umount", mount_point)
-        yield
+        yield device

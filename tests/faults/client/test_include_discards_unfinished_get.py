@@ -14,7 +14,6 @@ from harness.footage import MIB, write_random_file
 from harness.programs import wait_until
 
 
-@pytest.mark.known_bug
 @pytest.mark.parametrize("options", [(), ("--update",)])
 def test_include_discards_unfinished_get(stack, directory, options):
     client = stack.enter_context(

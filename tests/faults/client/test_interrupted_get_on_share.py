@@ -5,7 +5,10 @@ import multiprocessing
 import signal
 import time
 
+import pytest
+
 from harness.devnet import run_devnet
+from harness.fault_test import assert_no_bug
 from harness.footage import write_random_file
 from harness.fuse_drive import FILES_NAME, FUSE, DriveOperations, FuseOSError
 from harness.programs import wait_until
@@ -24,7 +27,7 @@ class ShareOperations(DriveOperations):
         return descriptor
 
 
-def test_interrupted_get_on_share(stack, directory):
+def interrupt_get(stack, directory, signal_number):
     client = stack.enter_context(
         run_devnet(directory / "network", 3, group_size=3, standby_count=0)
     ).client
@@ -40,6 +43,20 @@ def test_interrupted_get_on_share(stack, directory):
     process = client.start_command("get", "A001", mount_point / "copy")
     copy = share / FILES_NAME / "copy/a1.mov"
     wait_until(copy.exists, 60, "the name is reserved")
-    process.send_signal(signal.SIGINT)
+    process.send_signal(signal_number)
     process.communicate()
+    return client, clip, copy
+
+
+def test_interrupted_get_on_share(stack, directory):
+    _, clip, copy = interrupt_get(stack, directory, signal.SIGINT)
     assert copy.read_bytes() == clip.read_bytes()
+
+
+@pytest.mark.known_bug
+def test_killed_get_leaves_empty_file_on_share(stack, directory):
+    client, clip, copy = interrupt_get(stack, directory, signal.SIGKILL)
+    size = copy.stat().st_size
+    client.run_command("get", "A001", directory / "mount/copy")
+    assert copy.read_bytes() == clip.read_bytes()
+    assert_no_bug(size == 0, f"until the repeated get, the file has {size} bytes")

@@ -6,8 +6,6 @@ In the control, flock(1) locks another directory.
 import subprocess
 import time
 
-import pytest
-
 from harness.devnet import run_devnet
 from harness.drive_image import mount_image
 from harness.fault_test import IS_CONTROL, assert_no_bug
@@ -16,7 +14,6 @@ from harness.footage import write_random_file
 FILE_COUNT = 40
 
 
-@pytest.mark.known_bug
 def test_locked_directory_slows_get(stack, directory):
     client = stack.enter_context(
         run_devnet(directory / "network", 3, group_size=3, standby_count=0)

@@ -5,14 +5,11 @@ In the control, the component has 200 bytes.
 
 import os
 
-import pytest
-
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import write_random_file
 
 
-@pytest.mark.known_bug
 def test_long_link_target_is_shortened(stack, directory):
     client = stack.enter_context(
         run_devnet(directory / "network", 3, group_size=3, standby_count=0)

@@ -16,15 +16,20 @@ from harness.footage import MIB, write_random_file
 from harness.programs import wait_until
 
 
-@pytest.mark.parametrize("is_tmpfs", [False, pytest.param(True, marks=pytest.mark.known_bug)])
-def test_mapped_write_is_not_noticed(stack, directory, is_tmpfs):
+@pytest.mark.parametrize("file_system", ["native", "tmpfs", "ramfs", "overlay"])
+def test_mapped_write_is_not_noticed(stack, directory, file_system):
     devnet = stack.enter_context(
         run_devnet(directory / "network", 3, group_size=3, standby_count=0)
     )
     client = devnet.client
     (source_directory := directory / "source").mkdir()
-    if is_tmpfs:
-        subprocess.run(["mount", "-t", "tmpfs", "tmpfs", source_directory], check=True)
+    options = []
+    if file_system == "overlay":
+        for name in ("lowerdir", "upperdir", "workdir"):
+            (directory / name).mkdir()
+            options += ["-o", f"{name}={directory / name}"]
+    if file_system != "native":
+        subprocess.run(["mount", "-t", file_system, *options, "none", source_directory], check=True)
     path = write_random_file(source_directory / "render.mov", 8 * MIB)
     with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
         # Until the next write-back, further stores to this page update neither mtime nor ctime.

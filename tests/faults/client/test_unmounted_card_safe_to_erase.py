@@ -7,9 +7,11 @@ import subprocess
 
 import pytest
 
+from harness.drive_image import OTHER_USER_ID, mount_image
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import write_random_file
+from harness.programs import run_json_command
 
 
 def test_unmounted_card_safe_to_erase(stack, directory):
@@ -32,6 +34,35 @@ def test_unmounted_card_safe_to_erase(stack, directory):
         f"SAFE TO ERASE: {is_safe}; the card's clip is saved: {is_saved}; cards/B is named: "
         f"{is_named}",
     )
+
+
+def test_marked_mount_point_denies_verdict(stack, directory):
+    client = start_network(stack, directory).create_client("client", BALANCE)
+    drive = stack.enter_context(mount_image(directory / "drive", "ext4"))
+    scripts = [
+        "chattr +i B",
+        "chmod 0 B",
+        f"chown {OTHER_USER_ID} .",
+        "mount -t tmpfs tmpfs /run; mkdir -p /run/systemd/system;"
+        "echo Where=$PWD/B >/run/systemd/system/card.mount",
+    ]
+    for index, script in enumerate(scripts):
+        shoot = write_random_file(drive.mount_point / f"{index}/A/a1.mov", 100).parents[1]
+        (shoot / "B").mkdir()
+        link = client.run_command("put", shoot, "--verify")["link"]
+        verify = client.build_command("verify", link, "--source", shoot)
+        outcome = run_json_command(
+            [
+                "unshare",
+                "--mount",
+                "sh",
+                "-ec",
+                f'cd "$0"; {script}; exec "$@"',
+                str(shoot),
+                *verify,
+            ]
+        )
+        assert "mount its card" in outcome.output["error"]["message"], script
 
 
 @pytest.mark.known_bug

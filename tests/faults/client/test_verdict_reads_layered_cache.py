@@ -28,9 +28,27 @@ def mount_directory(stack, mount_point, *command):
 
 def mount_overlay(stack, directory, card):
     lower = mount_directory(stack, directory / "lower", "bindfs", card)
+    return mount_layers(stack, directory, lower)
+
+
+def mount_layers(stack, directory, lower):
     (directory / "empty").mkdir()
     option = f"lowerdir={lower}:{directory / 'empty'}"
     return mount_directory(stack, directory / "source", "mount", "-toverlay", "-o", option, "none")
+
+
+def mount_overlay_of_detached_drive(stack, directory, card):
+    (lower := directory / "lower").mkdir()
+    run_tool("mount", "--bind", card, lower)
+    source = mount_layers(stack, directory, lower)
+    run_tool("umount", "--lazy", lower)
+    return source
+
+
+def mount_overlay_of_absent_path(stack, directory, card):
+    source = mount_overlay_of_detached_drive(stack, directory, card)
+    (directory / "lower").rmdir()
+    return source
 
 
 def mount_partition(stack, directory, card):
@@ -48,7 +66,10 @@ def mount_partition(stack, directory, card):
     return write_random_file(mount_point / "card/clip.mov", 2 * MIB).parent
 
 
-@pytest.mark.parametrize("mount_source", [mount_overlay, mount_partition])
+@pytest.mark.parametrize(
+    "mount_source",
+    [mount_overlay, mount_overlay_of_detached_drive, mount_overlay_of_absent_path, mount_partition],
+)
 def test_verdict_reads_layered_cache(stack, directory, mount_source):
     client = stack.enter_context(
         run_devnet(directory / "network", 3, group_size=3, standby_count=0)
@@ -61,3 +82,14 @@ def test_verdict_reads_layered_cache(stack, directory, mount_source):
     link = client.run_command("put", source)["link"]
     drive.damage_content(prefix)
     assert client.try_command("verify", link, "--source", source).output["safe_to_erase"] is False
+
+
+def test_overlay_of_visible_drive_is_safe_to_erase(stack, directory):
+    client = stack.enter_context(
+        run_devnet(directory / "network", 3, group_size=3, standby_count=0)
+    ).client
+    drive = stack.enter_context(mount_image(directory / "drive", "ext4"))
+    card = write_random_file(drive.mount_point / "my card/clips/clip.mov").parents[1]
+    source = mount_layers(stack, directory, card)
+    clips = mount_directory(stack, directory / "clips", "mount", "--bind", source / "clips")
+    assert client.run_command("put", source, clips, "--verify")["safe_to_erase"]

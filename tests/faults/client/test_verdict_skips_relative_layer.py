@@ -5,15 +5,12 @@ One byte of the card changes below all caches. In the control, `lowerdir` has ab
 
 import subprocess
 
-import pytest
-
 from harness.devnet import run_devnet
 from harness.drive_image import mount_image
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 from harness.footage import MIB, write_random_file
 
 
-@pytest.mark.known_bug
 def test_verdict_skips_relative_layer(stack, directory):
     client = stack.enter_context(
         run_devnet(directory / "network", 3, group_size=3, standby_count=0)

@@ -1,0 +1,45 @@
+#include "archive/read_log.hpp"
+
+#include <algorithm>
+
+#include "core/async.hpp"
+
+namespace larkspur {
+namespace {
+
+Result<> check_range(const SourceEntry& file, const ReadLog::Record& record) {
+  PayloadBuffer buffer(record.size);
+  RETURN_IF_ERROR(read_source_range(file, record.offset, buffer.get_span()));
+  const auto current = ReadLog::make_record(record.entry_index, record.offset, buffer.get_span());
+  return current.checksum == record.checksum ? Result<>() : make_changed_error(file);
+}
+
+}  // namespace
+
+ReadLog::Record ReadLog::make_record(size_t entry_index, uint64_t offset,
+                                     std::span<const char> bytes) {
+  return {static_cast<uint32_t>(entry_index), static_cast<uint32_t>(bytes.size()), offset,
+          std::hash<std::string_view>()({bytes.data(), bytes.size()})};
+}
+
+Task<Result<>> ReadLog::check_unchanged(EventLoop& loop, const SourceSnapshot& snapshot) {
+  std::ranges::sort(records_, {}, [](const Record& record) {
+    return std::pair(record.entry_index, record.offset);
+  });
+  SourceWalker walker(loop, snapshot, WalkMode::kTrackWrites);
+  for (uint32_t index = 0;; ++index) {
+    CO_ASSIGN_OR_RETURN(const auto entry, co_await walker.read_next());
+    if (!entry) break;
+    CO_RETURN_IF_ERROR(snapshot.check_entry(index, *entry));
+    if (entry->has_reliable_times && snapshot.get_findings().has_reliable_times) continue;
+    for (const Record& record :
+         std::ranges::equal_range(records_, index, {}, &Record::entry_index)) {
+      auto check = [file = *entry, record] { return check_range(file, record); };
+      CO_RETURN_IF_ERROR(co_await run_offloaded(loop, WorkKind::kBlockingIo, std::move(check)));
+    }
+  }
+  // That walk may itself have made the system update a file's times.
+  co_return co_await snapshot.check_unchanged(loop);
+}
+
+}  // namespace larkspur

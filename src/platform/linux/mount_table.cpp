@@ -1,0 +1,163 @@
+#include "mount_table.hpp"
+
+#include <mntent.h>
+#include <sys/sysmacros.h>
+
+#include <algorithm>
+#include <climits>
+#include <fstream>
+#include <set>
+#include <sstream>
+
+#include "platform/directory.hpp"
+#include "system_call.hpp"
+
+namespace larkspur::platform {
+namespace {
+
+// /proc/self/mountinfo writes white space and backslashes as three octal digits.
+std::string unescape_mount_field(std::string field) {
+  for (size_t index = 0; (index = field.find('\\', index)) != std::string::npos; ++index) {
+    const auto code = std::strtol(field.substr(index + 1, 3).c_str(), nullptr, 8);
+    field.replace(index, 4, 1, static_cast<char>(code));
+  }
+  return field;
+}
+
+std::vector<std::filesystem::path> parse_layers(const std::string& text) {
+  std::vector<std::filesystem::path> layers;
+  std::istringstream options(text);
+  for (std::string option; std::getline(options, option, ',');) {
+    const std::string name = option.substr(0, option.find_first_of("+="));
+    if (name != "lowerdir" && name != "upperdir" && name != "datadir") continue;
+    std::istringstream values(option.substr(option.find('=') + 1));
+    for (std::string value; std::getline(values, value, ':');) {
+      if (!value.empty()) layers.emplace_back(unescape_mount_field(value));
+    }
+  }
+  return layers;
+}
+
+std::vector<Mount> read_mounts() {
+  std::vector<Mount> mounts;
+  std::ifstream table("/proc/self/mountinfo");
+  for (std::string line; std::getline(table, line);) {
+    std::vector<std::string> fields;
+    std::istringstream stream(line);
+    for (std::string field; std::getline(stream, field, ' ');) fields.push_back(field);
+    mounts.push_back({.id = fields.at(0),
+                      .root = unescape_mount_field(fields.at(3)),
+                      .mount_point = unescape_mount_field(fields.at(4)),
+                      .source = unescape_mount_field(fields[fields.size() - 2]),
+                      .layers = parse_layers(fields.back())});
+  }
+  return mounts;
+}
+
+std::vector<std::filesystem::path> read_fstab_targets() {
+  std::vector<std::filesystem::path> targets;
+  FILE* table = setmntent(_PATH_MNTTAB, "re");
+  if (table == nullptr) return targets;
+  mntent entry{};
+  std::array<char, PATH_MAX> line{};
+  while (getmntent_r(table, &entry, line.data(), line.size()) != nullptr) {
+    targets.emplace_back(entry.mnt_dir);
+  }
+  endmntent(table);
+  return targets;
+}
+
+std::vector<std::filesystem::path> read_mount_unit_targets() {
+  constexpr std::string_view kKey = "Where=";
+  std::vector<std::filesystem::path> targets;
+  for (const char* directory :
+       {"/etc/systemd/system", "/run/systemd/system", "/run/systemd/transient"}) {
+    std::error_code error;
+    for (std::filesystem::directory_iterator item(directory, error); !error && item != end(item);
+         item.increment(error)) {
+      if (item->path().extension() != ".mount") continue;
+      std::ifstream unit(item->path());
+      for (std::string line; std::getline(unit, line);) {
+        if (line.starts_with(kKey)) targets.emplace_back(line.substr(kKey.size()));
+      }
+    }
+  }
+  return targets;
+}
+
+// Resolves only the parent of each target, because a mounted share may not answer.
+std::set<std::filesystem::path> read_configured_targets() {
+  std::set<std::filesystem::path> targets;
+  for (const auto& paths : {read_fstab_targets(), read_mount_unit_targets()}) {
+    for (const std::filesystem::path& path : paths) {
+      const auto target = (path / "").parent_path();
+      if (const auto parent = resolve_path(target.parent_path()); parent && target.is_absolute())
+        targets.insert(*parent / target.filename());
+    }
+  }
+  return targets;
+}
+
+// `chattr +i` and `chmod 0` keep programs from writing below an absent drive, and `sudo mkdir`
+// leaves a directory of root in one of a user. A camera does none of these.
+bool has_mount_point_attributes(const std::filesystem::path& path) {
+  struct statx directory{};
+  struct statx parent{};
+  if (statx(AT_FDCWD, path.c_str(), 0, STATX_MODE | STATX_UID, &directory) != 0 ||
+      statx(AT_FDCWD, path.parent_path().c_str(), 0, STATX_MODE | STATX_UID, &parent) != 0) {
+    return false;
+  }
+  return (directory.stx_attributes & ~parent.stx_attributes & STATX_ATTR_IMMUTABLE) != 0 ||
+         ((directory.stx_mode & 0777) == 0 && (parent.stx_mode & 0777) != 0) ||
+         (directory.stx_uid == 0 && parent.stx_uid != 0);
+}
+
+}  // namespace
+
+std::optional<Mount> find_mount(const FileHandle& file) {
+  // On an overlay and on Btrfs, the st_dev of a file need not be that of its mount.
+  std::ifstream information("/proc/self/fdinfo/" + std::to_string(get_descriptor(file)));
+  std::string id;
+  while (information >> id && id != "mnt_id:") continue;
+  information >> id;
+  const std::vector<Mount> mounts = read_mounts();
+  const auto mount = std::ranges::find(mounts, id, &Mount::id);
+  return mount == mounts.end() ? std::nullopt : std::optional(*mount);
+}
+
+std::string format_device_id(uint64_t id) {
+  return std::to_string(major(id)) + ":" + std::to_string(minor(id));
+}
+
+struct statfs describe_file_system(const FileHandle& file) {
+  struct statfs status{};
+  fstatfs(get_descriptor(file), &status);
+  return status;
+}
+
+bool has_type(const struct statfs& status, std::initializer_list<uint32_t> types) {
+  return std::ranges::count(types, static_cast<uint32_t>(status.f_type)) > 0;
+}
+
+bool is_designated_mount_point(const std::filesystem::path& resolved_path) {
+  static const std::set<std::filesystem::path> kTargets = read_configured_targets();
+  if (kTargets.contains(resolved_path) || has_mount_point_attributes(resolved_path)) return true;
+  // The conventions are BASE/NAME and BASE/USER/NAME. On a drive that is itself mounted at or below
+  // BASE, such a path is an ordinary directory.
+  const std::filesystem::path parent = resolved_path.parent_path();
+  for (const std::filesystem::path& base : {parent, parent.parent_path()}) {
+    if (base != "/media" && base != "/mnt" && base != "/run/media") continue;
+    const auto outer = get_status(base.parent_path(), FollowLink::kYes);
+    const auto inner = get_status(parent, FollowLink::kYes);
+    return outer && inner && outer->file_system_id == inner->file_system_id;
+  }
+  return false;
+}
+
+std::vector<std::filesystem::path> list_mount_points() {
+  std::vector<std::filesystem::path> paths;
+  std::ranges::transform(read_mounts(), std::back_inserter(paths), &Mount::mount_point);
+  return paths;
+}
+
+}  // namespace larkspur::platform
