@@ -14,7 +14,9 @@ class ChunkWalk {
         reader_(loop, source, [this](const Slice& block) {
           on_address_(block.chunk.address, block);
           if (block.mirror) on_address_(block.mirror->address, block);
-        }) {}
+        }) {
+    reader_.get_chunk_loader().enable_error_cache();
+  }
 
   // Returns why a part of the manifest is missing, if one is.
   Task<Result<std::optional<Error>>> visit_location(LinkPath location) {
@@ -157,6 +159,7 @@ Task<Result<SliceMap>> list_replaced_chunks(EventLoop& loop, ChunkSource& source
     slices.try_emplace({CipherKey(), block.chunk.address}, block);
     if (block.mirror) slices.try_emplace({CipherKey(), block.mirror->address}, block);
   });
+  reader.get_chunk_loader().enable_error_cache();
   BlockSet visited;
   CO_RETURN_IF_ERROR(co_await visit_new_directories(reader, link, visited));
   const SliceMap current = std::exchange(slices, {});

@@ -27,10 +27,26 @@ ChunkLoader::ChunkLoader(EventLoop& loop, ChunkSource& source, SliceObserver on_
       prefetches_(loop) {}
 
 Task<Result<Payload>> ChunkLoader::read_manifest_chunk(Slice block) {
+  const std::pair key(block.chunk, block.mirror);
+  if (const auto cached = manifest_errors_.find(key); cached != manifest_errors_.end()) {
+    Error error = cached->second;
+    prefetch_manifest_chunk(block);
+    co_return std::unexpected(std::move(error));
+  }
+  Result<Payload> chunk = co_await load_manifest_chunk(std::move(block));
+  if (has_error_cache_ && !chunk && is_missing_chunk(chunk.error().code)) {
+    manifest_errors_.emplace(key, chunk.error());
+  }
+  co_return chunk;
+}
+
+Task<Result<Payload>> ChunkLoader::load_manifest_chunk(Slice block) {
   // A block has no stripe. A forged one could make the load of a chunk wait for itself.
   block.stripe = nullptr;
   if (on_block_) on_block_(block);
-  return manifest_chunks_.read_value(block.chunk, load_chunk(block));
+  Result<Payload> chunk = co_await manifest_chunks_.read_value(block.chunk, load_chunk(block));
+  if (chunk) manifest_errors_.erase({block.chunk, block.mirror});
+  co_return chunk;
 }
 
 Task<Result<Payload>> ChunkLoader::read_data_chunk(const Slice& piece) {
@@ -39,7 +55,7 @@ Task<Result<Payload>> ChunkLoader::read_data_chunk(const Slice& piece) {
 
 void ChunkLoader::prefetch_manifest_chunk(const Slice& block) {
   if (manifest_chunks_.is_loading(block.chunk)) return;
-  prefetches_.spawn(forward_result(read_manifest_chunk(block), SharedResult<Payload>(loop_)));
+  prefetches_.spawn(forward_result(load_manifest_chunk(block), SharedResult<Payload>(loop_)));
 }
 
 Task<Result<Stripe>> ChunkLoader::read_stripe(Slice block) {
@@ -156,7 +172,8 @@ Task<Result<Payload>> ChunkLoader::rebuild_from_copy(ChunkReference copy, ChunkR
 }
 
 Task<Result<DecodedChunks>> ChunkLoader::rebuild_from_stripe(Slice block, ChunkAddress missing) {
-  CO_ASSIGN_OR_RETURN(Stripe stripe, co_await read_stripe(block));
+  CO_ASSIGN_OR_RETURN(const Payload chunk, co_await load_manifest_chunk(block));
+  CO_ASSIGN_OR_RETURN(Stripe stripe, decrypt_stripe_block(block, chunk.get_bytes()));
   Semaphore::Permit slot = co_await decoder_slots_.acquire();
   co_return co_await decode_stripe(loop_, source_, std::move(stripe), missing, std::move(slot));
 }

@@ -17,6 +17,10 @@ class ChunkLoader {
   // `on_block` gets each block of the manifest whose chunk is requested.
   ChunkLoader(EventLoop& loop, ChunkSource& source, SliceObserver on_block = {});
 
+  // For a traversal that continues after errors. From now on, once read_manifest_chunk has reported
+  // a chunk as missing, it repeats that error at once, and retries the chunk in the background.
+  void enable_error_cache() { has_error_cache_ = true; }
+
   // Both return the whole chunk in variant 0.
   Task<Result<Payload>> read_manifest_chunk(Slice block);
   Task<Result<Payload>> read_data_chunk(const Slice& piece);
@@ -36,6 +40,8 @@ class ChunkLoader {
   size_t count_recovered_chunks() const;
 
  private:
+  // Bypasses the error cache, as a load must whose error may never be reported.
+  Task<Result<Payload>> load_manifest_chunk(Slice block);
   Task<Result<Payload>> load_chunk(Slice slice);
   Task<Result<Payload>> fetch_or_rebuild_chunk(Slice slice);
   Task<> store_rebuilt_chunk(ChunkAddress address, Payload chunk);
@@ -53,6 +59,9 @@ class ChunkLoader {
   ResultCache<std::pair<ChunkReference, CipherKey>, Payload> data_chunks_;
   std::set<ChunkAddress> failed_addresses_;
   std::map<ChunkAddress, Slice> rebuilt_slices_;
+  bool has_error_cache_ = false;
+  // By the mirror too, because a chunk may have one in one manifest but not in another.
+  std::map<std::pair<ChunkReference, std::optional<ChunkReference>>, Error> manifest_errors_;
   TaskScope prefetches_;
 };
 

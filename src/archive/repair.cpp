@@ -51,19 +51,68 @@ Task<Result<Link>> add_stored_tree(TreeWriter& writer, ArchiveReader& reader, En
   co_return co_await writer.finish_manifest();
 }
 
+// Rebuilds missing chunks, and repeats no attempt whose outcome cannot have changed.
+class ChunkRebuilder {
+ public:
+  ChunkRebuilder(EventLoop& loop, ChunkSource& source)
+      : loop_(loop), source_(source), loader_(loop, source) {
+    loader_.enable_error_cache();
+  }
+
+  bool has_failed(const Slice& slice, const ChunkAddress& address) const {
+    return slice.stripe ? failed_stripes_.contains(slice.get_stripe_key())
+                        : failed_copies_.contains(address);
+  }
+
+  Task<Result<Payload>> rebuild_chunk(Slice slice, ChunkAddress address) {
+    if (!slice.stripe) {
+      Result<Payload> chunk = co_await loader_.rebuild_chunk(slice, address);
+      if (!chunk && is_missing_chunk(chunk.error().code)) failed_copies_.insert(address);
+      co_return chunk;
+    }
+    CO_ASSIGN_OR_RETURN(Stripe stripe, co_await loader_.read_stripe(*slice.stripe));
+    // The decoder counts `address` as missing, so its failure applies to the other members only if
+    // that chunk has not returned.
+    const SharedResult<Payload> fetched(loop_);
+    Task<> fetch = forward_result(source_.fetch_chunk(address), fetched);
+    fetch.start();
+    Result<Payload> rebuilt = co_await loader_.rebuild_chunk(slice, address);
+    if (rebuilt || !is_missing_chunk(rebuilt.error().code)) co_return rebuilt;
+    if (Result<Payload> chunk = co_await fetched.wait_for_result()) co_return chunk;
+    failed_stripes_.emplace(slice.get_stripe_key(), std::move(stripe));
+    co_return rebuilt;
+  }
+
+  // Allows a new attempt for the stripes of which `address` is a member.
+  void record_restored_chunk(const ChunkAddress& address) {
+    std::erase_if(failed_stripes_, [&](const auto& entry) {
+      return std::ranges::any_of(entry.second.members, [&](const StripeMember& member) {
+        return member.chunk.address == address;
+      });
+    });
+  }
+
+ private:
+  EventLoop& loop_;
+  ChunkSource& source_;
+  ChunkLoader loader_;
+  std::map<CipherKey, Stripe> failed_stripes_;
+  std::set<ChunkAddress> failed_copies_;  // The chunks without a stripe.
+};
+
 }  // namespace
 
 // Stripes overlap, so a chunk that one has rebuilt may be the one that another lacked.
 Task<Result<std::set<ChunkAddress>>> restore_slices(EventLoop& loop, ChunkSource& source,
                                                     const SliceMap& slices) {
-  ChunkLoader loader(loop, source);
+  ChunkRebuilder rebuilder(loop, source);
   std::set<ChunkAddress> restored;
   std::map<ChunkAddress, Error> errors;
   for (bool has_progressed = true; std::exchange(has_progressed, false);) {
     for (const auto& [key, slice] : slices) {
       const ChunkAddress& address = key.second;
-      if (restored.contains(address)) continue;
-      const Result<Payload> chunk = co_await loader.rebuild_chunk(slice, address);
+      if (restored.contains(address) || rebuilder.has_failed(slice, address)) continue;
+      const Result<Payload> chunk = co_await rebuilder.rebuild_chunk(slice, address);
       if (!chunk && is_missing_chunk(chunk.error().code)) continue;
       Result<> result;
       if (chunk) {
@@ -79,6 +128,7 @@ Task<Result<std::set<ChunkAddress>>> restore_slices(EventLoop& loop, ChunkSource
       }
       errors.erase(address);
       restored.insert(address);
+      rebuilder.record_restored_chunk(address);
       has_progressed = true;
     }
   }
