@@ -64,6 +64,21 @@ class MemoryChunks final : public ChunkSink, public ChunkSource {
     co_return {};
   }
 
+  FetchRank add_fetch_rank(const ChunkAddress& /*address*/, size_t rank) override {
+    auto handle = std::make_shared<size_t>(rank);
+    fetch_ranks_.emplace_back(handle);
+    return handle;
+  }
+
+  // Returns the existing ranks in the order of their creation.
+  std::vector<size_t> list_fetch_ranks() const {
+    std::vector<size_t> ranks;
+    for (const auto& handle : fetch_ranks_) {
+      if (const FetchRank rank = handle.lock()) ranks.push_back(*rank);
+    }
+    return ranks;
+  }
+
   std::map<ChunkAddress, Payload> chunks;
   std::vector<ChunkAddress> store_order;
   std::set<ChunkAddress> abandoned;
@@ -84,6 +99,7 @@ class MemoryChunks final : public ChunkSink, public ChunkSource {
   EventLoop& loop_;
   SeededRandom random_{1};
   Semaphore window_;
+  std::vector<std::weak_ptr<size_t>> fetch_ranks_;
 };
 
 class ArchiveTest : public testing::Test {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 
 #include "core/payload.hpp"
 #include "core/semaphore.hpp"
@@ -27,6 +28,9 @@ class ChunkSink {
   virtual void end_input() {}
 };
 
+// The number of pieces that one reader needs before a certain chunk. That reader keeps it current.
+using FetchRank = std::shared_ptr<size_t>;
+
 class ChunkSource {
  public:
   virtual ~ChunkSource() = default;
@@ -38,6 +42,11 @@ class ChunkSource {
   virtual Task<Result<Payload>> fetch_redundant_chunk(ChunkAddress address,
                                                       const std::function<void()>& /*on_overdue*/) {
     return fetch_chunk(address);
+  }
+  // Queued fetches start in the order of their chunk's lowest existing rank, or of 0 without any.
+  // So the read-ahead of one reader does not delay the chunk for which another waits.
+  virtual FetchRank add_fetch_rank(const ChunkAddress& /*address*/, size_t rank) {
+    return std::make_shared<size_t>(rank);
   }
   // Returns how many bytes of chunks a reader should keep pending to fill the link.
   virtual uint64_t get_read_ahead_bytes() const { return 224 * kMiB; }

@@ -1,6 +1,7 @@
 #include "archive/chunk_loader.hpp"
 
 #include "archive/archive_fixture.hpp"
+#include "archive/repair.hpp"
 
 namespace larkspur {
 namespace {
@@ -86,6 +87,69 @@ TEST_F(ChunkLoaderTest, ChunksThatReturnDuringTheRebuildAreUsed) {
   Timer outage_end(loop);
   outage_end.schedule(1min, [this] { network.chunks.merge(lost_chunks); });
   EXPECT_EQ(read_after_loss(piece), "ok");
+}
+
+TEST_F(ChunkLoaderTest, APieceQueueRanksFetchesByTheirPosition) {
+  const Slice piece = save_damaged_file(1);
+  ArchiveReader direct_reader(loop, network);
+  PieceQueue queue(direct_reader);
+  queue.set_window(3);
+  for (int count = 0; count < 5; ++count) queue.push_piece(piece);
+  queue.pop_first();
+  EXPECT_THAT(network.list_fetch_ranks(), testing::ElementsAre(0, 1, 2));
+}
+
+TEST_F(ChunkLoaderTest, ARepairAwaitsALostStripeOnce) {
+  save_damaged_file(3);
+  const Link link = write_source(source).value();
+  std::set<ChunkAddress> missing;
+  for (const auto& [address, chunk] : lost_chunks) {
+    network.chunks.erase(address);
+    missing.insert(address);
+  }
+  const auto count_lost_chunks = [&] {
+    return loop.run_task(restore_missing_chunks(loop, retrying_source, {link, ""}, missing))
+        .value()
+        .size();
+  };
+  const TimePoint start_time = loop.get_time();
+  EXPECT_EQ(count_lost_chunks(), 3);
+  EXPECT_LT(loop.get_time() - start_time, kRetryDuration * 3 / 2);
+
+  // All but the last chunk have returned since they were found missing.
+  network.chunks.insert(lost_chunks.begin(), std::prev(lost_chunks.end()));
+  EXPECT_EQ(count_lost_chunks(), 0);
+}
+
+class LostManifestTest : public ChunkLoaderTest {
+ protected:
+  LostManifestTest() {
+    create_file("clip", 10);
+    link = write_source(source).value();
+    lost_chunks.swap(network.chunks);
+    reader.get_chunk_loader().enable_error_cache();
+  }
+
+  std::string_view open_root() { return get_outcome(loop.run_task(reader.open_entry({link, ""}))); }
+
+  Link link;
+};
+
+TEST_F(LostManifestTest, IsAwaitedOnceAndUsedAfterItsReturn) {
+  EXPECT_EQ(open_root(), "unavailable");
+  const TimePoint start_time = loop.get_time();
+  EXPECT_EQ(open_root(), "unavailable");
+  EXPECT_EQ(loop.get_time(), start_time);
+  network.chunks.merge(lost_chunks);
+  loop.run_for(1s);
+  EXPECT_EQ(open_root(), "ok");
+}
+
+TEST_F(LostManifestTest, TheErrorOfAPrefetchIsNotCached) {
+  reader.get_chunk_loader().prefetch_manifest_chunk(link.record);
+  loop.run_for(2 * kRetryDuration);
+  network.chunks.merge(lost_chunks);
+  EXPECT_EQ(open_root(), "ok");
 }
 
 }  // namespace

@@ -28,12 +28,14 @@ Task<Result<Payload>> PieceQueue::read_first() {
 void PieceQueue::pop_first() {
   pieces_.pop_front();
   fetches_.pop_front();
+  for (const Fetch& fetch : fetches_) --*fetch.rank;
   fill_window();
 }
 
 void PieceQueue::start_fetch(size_t index) {
   Fetch& fetch = fetches_[index];
   fetch.bytes.reset();
+  fetch.rank = reader_.get_source().add_fetch_rank(pieces_[index].chunk.address, index);
   fetch.task = store_result(reader_.read_piece(pieces_[index]), fetch.bytes, fetch_ended_);
   fetch.task.start();
 }

@@ -26,6 +26,7 @@ class PieceQueue {
  private:
   struct Fetch {
     std::optional<Result<Payload>> bytes;
+    FetchRank rank;
     Task<> task;
   };
 

@@ -92,14 +92,23 @@ class StripeDecoder {
   Task<Result<>> fetch_member(size_t index) {
     const ChunkAddress address = stripe_->members[index].chunk.address;
     if (address == missing_) co_return count_missing_chunk(index);
+    fetch_ranks_.emplace(index, source_.add_fetch_rank(address, fetch_ranks_.size()));
     const Result<Payload> stored = co_await source_.fetch_redundant_chunk(
         address, [this, index] { record_overdue_chunk(index); });
+    remove_fetch_rank(index);
     if (stored) co_return co_await add_member(index, *stored);
     if (!is_missing_chunk(stored.error().code)) network_error_ = stored.error();
     co_return count_missing_chunk(index);
   }
 
+  void remove_fetch_rank(size_t index) {
+    fetch_ranks_.erase(index);
+    size_t next_rank = 0;
+    for (const auto& [member_index, rank] : fetch_ranks_) *rank = next_rank++;
+  }
+
   void record_overdue_chunk(size_t index) {
+    remove_fetch_rank(index);
     overdue_indexes_.insert(index);
     if (overdue_indexes_.size() + stripe_->data_count > stripe_->members.size()) slot_ = {};
   }
@@ -136,6 +145,7 @@ class StripeDecoder {
   ChunkAddress missing_;
   Semaphore::Permit slot_;
   std::set<size_t> overdue_indexes_;
+  std::map<size_t, FetchRank> fetch_ranks_;  // By index, of the fetches that are not overdue.
   std::shared_ptr<ReceivedChunks> received_ = std::make_shared<ReceivedChunks>();
   Semaphore received_lock_;
   size_t next_index_ = 0;

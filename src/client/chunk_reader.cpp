@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "client/holder_search.hpp"
@@ -57,7 +58,8 @@ class ChunkReader::Fetch {
       if (!search_.widen_search()) co_return std::unexpected(search_.describe_failure());
       co_await changed_.wait_for(kSilentLinkHedgeDelay);
     }
-    const Semaphore::Permit slot = co_await window_.acquire_slot(is_retry);
+    const Semaphore::Permit slot = co_await window_.acquire_slot(
+        is_retry, [this] { return reader_.get_fetch_rank(address_); });
     lead = {};
     // Wrong bytes from several sources blame none, so the next transfer takes whole payloads.
     for (bool uses_ranges = should_use_ranges();; uses_ranges = false) {
@@ -289,7 +291,8 @@ Task<Result<Payload>> ChunkReader::fetch_chunk(ChunkAddress address, RetryFilter
   // The first chunk is a manifest, and the chunks that it names can be in any section.
   if (!std::exchange(has_prefetched_routes_, true)) locator_.prefetch_routes(address);
   RetryBudget retry = context_.make_retry_budget(context_.options.read_retry_budget);
-  Semaphore::Permit lead = co_await window_.acquire_lead();
+  Semaphore::Permit lead =
+      co_await window_.acquire_lead(false, [&] { return get_fetch_rank(address); });
   while (true) {
     Result<Payload> payload =
         co_await Fetch(*this, address).run(std::exchange(lead, {}), retry.get_retry_count() > 0);
@@ -304,6 +307,17 @@ Task<Result<Payload>> ChunkReader::fetch_chunk(ChunkAddress address, RetryFilter
     }
     CO_RETURN_IF_ERROR(co_await wait_before_retry(context_, retry, std::move(payload).error()));
   }
+}
+
+std::shared_ptr<size_t> ChunkReader::add_fetch_rank(const ChunkAddress& address, size_t rank) {
+  const auto entry = fetch_ranks_.emplace(address, rank);
+  return {&entry->second, [this, entry](const size_t* /*rank*/) { fetch_ranks_.erase(entry); }};
+}
+
+size_t ChunkReader::get_fetch_rank(const ChunkAddress& address) const {
+  const auto [first, last] = fetch_ranks_.equal_range(address);
+  if (first == last) return 0;
+  return std::ranges::min(std::ranges::subrange(first, last) | std::views::values);
 }
 
 std::shared_ptr<Semaphore> ChunkReader::get_block_slots(const NodeRecord& node) {

@@ -15,11 +15,13 @@ class ChunkReader {
 
   // These are the methods of Client.
   Task<Result<Payload>> fetch_chunk(ChunkAddress address, RetryFilter may_retry = {});
+  std::shared_ptr<size_t> add_fetch_rank(const ChunkAddress& address, size_t rank);
   uint64_t get_read_ahead_bytes() const;
 
  private:
   class Fetch;
 
+  size_t get_fetch_rank(const ChunkAddress& address) const;
   // Returns whether the caller waits for the pending chunks, instead of keeping the link busy.
   bool is_latency_bound() const;
   // Returns whether they are so few that redundant dials cost less than round trips.
@@ -35,6 +37,7 @@ class ChunkReader {
   Semaphore hedge_slots_;
   PeerSelector holders_;
   std::map<NodeId, std::weak_ptr<Semaphore>> block_slots_;
+  std::multimap<ChunkAddress, size_t> fetch_ranks_;
   TimePoint busy_end_time_;
   size_t pending_count_ = 0;
   bool has_prefetched_routes_ = false;

@@ -105,6 +105,10 @@ Task<Result<Payload>> Client::fetch_chunk(ChunkAddress address, RetryFilter may_
   return components_->reader.fetch_chunk(address, std::move(may_retry));
 }
 
+std::shared_ptr<size_t> Client::add_fetch_rank(const ChunkAddress& address, size_t rank) {
+  return components_->reader.add_fetch_rank(address, rank);
+}
+
 uint64_t Client::get_read_ahead_bytes() const { return components_->reader.get_read_ahead_bytes(); }
 
 Task<ChunkChallenge> Client::prepare_challenge(Payload payload) {

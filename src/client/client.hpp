@@ -71,9 +71,13 @@ class Client {
   // Never kNotFound: only a link or a manifest supplies an address, so the chunk was saved, and no
   // node can know that its absent holders will not return.
   //
-  // Transfers start in call order as the link allows, so a caller keeps calls for
+  // Transfers of one rank start in call order as the link allows, so a caller keeps calls for
   // get_read_ahead_bytes() pending.
   Task<Result<Payload>> fetch_chunk(ChunkAddress address, RetryFilter may_retry = {});
+  // Transfers with a lower rank start first. A chunk has the lowest of its ranks, or 0 without any.
+  // The caller may change the rank through the result, which removes it when destroyed and must
+  // not outlive this Client.
+  std::shared_ptr<size_t> add_fetch_rank(const ChunkAddress& address, size_t rank);
   uint64_t get_read_ahead_bytes() const;
 
   // Hashes `payload`, so that a probe need not keep it in memory.

@@ -1,4 +1,5 @@
 #include "core/async.hpp"
+#include "core/shared_result.hpp"
 #include "rpc/chunk_rpc.hpp"
 #include "rpc/forwarding_transport.hpp"
 #include "testing/cluster/cluster_fixture.hpp"
@@ -53,6 +54,22 @@ class ReadTest : public ClusterTest {
 TEST_F(ReadTest, OneStandbySuffices) {
   for (size_t rank = 0; rank < 6; ++rank) holders[rank]->kill_node();
   EXPECT_EQ(fetch(address).value().get_bytes(), "file/0/0");
+}
+
+TEST_F(ReadTest, AChunkOfRankZeroPassesTheReadAhead) {
+  TaskScope read_ahead(process->context.loop);
+  const auto addresses = list_addresses(upload(*cluster.start_client(user), {"other", 200}));
+  Client& client = process->client;
+  std::vector<std::shared_ptr<size_t>> ranks;
+  for (const ChunkAddress& other : addresses) {
+    ranks.push_back(client.add_fetch_rank(other, ranks.size()));
+    read_ahead.spawn(
+        forward_result(client.fetch_chunk(other), SharedResult<Payload>(process->context.loop)));
+  }
+  ranks.push_back(client.add_fetch_rank(address, ranks.size()));
+  ranks.push_back(client.add_fetch_rank(address, 0));
+  ASSERT_TRUE(fetch(address));
+  EXPECT_LT(client.get_statistics().fetched_chunk_count, 50);
 }
 
 TEST_F(ReadTest, SlowReadersOfEveryHolderDoNotBlockAFastOne) {

@@ -23,12 +23,6 @@ constexpr int kStallRoundTripCount = 4;
 // An echo per 128 KiB keeps the probes below 0.5% of a slow link.
 constexpr double kProbeCountPerChunk = 8;
 
-Task<Semaphore::Permit> acquire_in_order(Semaphore& semaphore, Semaphore& gate, bool is_preferred) {
-  Semaphore::Permit turn;
-  if (!is_preferred) turn = co_await gate.acquire();
-  co_return co_await semaphore.acquire();
-}
-
 }  // namespace
 
 TransferWindow::TransferWindow(const NetworkContext& context, const ClientOptions& options,
@@ -42,8 +36,8 @@ TransferWindow::TransferWindow(const NetworkContext& context, const ClientOption
       memory_(loop_, kMinMemoryBytes),
       lead_(loop_, kInitialLeadCount),
       slots_(loop_, controller_.get_limit()),
-      lead_gate_(loop_, 1),
-      slot_gate_(loop_, 1),
+      lead_gate_(loop_, lead_),
+      slot_gate_(loop_, slots_),
       extra_flows_(loop_, options.max_transfer_count),
       slot_acquired_(loop_),
       sampler_(loop_) {
@@ -56,13 +50,15 @@ Task<Semaphore::Permit> TransferWindow::acquire_memory(uint64_t byte_count) {
   return memory_.acquire(byte_count);
 }
 
-Task<Semaphore::Permit> TransferWindow::acquire_lead(bool is_preferred) {
+Task<Semaphore::Permit> TransferWindow::acquire_lead(bool is_preferred, RankFunction get_rank) {
   if (lead_.get_used_count() > get_limit()) request_probes();
-  return acquire_in_order(lead_, lead_gate_, is_preferred);
+  return is_preferred ? lead_.acquire() : lead_gate_.acquire_permit(std::move(get_rank));
 }
 
-Task<Semaphore::Permit> TransferWindow::acquire_slot(bool is_preferred) {
-  Semaphore::Permit slot = co_await acquire_in_order(slots_, slot_gate_, is_preferred);
+Task<Semaphore::Permit> TransferWindow::acquire_slot(bool is_preferred, RankFunction get_rank) {
+  Task<Semaphore::Permit> acquisition =
+      is_preferred ? slots_.acquire() : slot_gate_.acquire_permit(std::move(get_rank));
+  Semaphore::Permit slot = co_await acquisition;
   slot_acquired_.notify_all();
   co_return slot;
 }

@@ -2,6 +2,7 @@
 
 #include "client/concurrency_controller.hpp"
 #include "client/queue_probe.hpp"
+#include "client/ranked_gate.hpp"
 #include "client/types.hpp"
 #include "core/semaphore.hpp"
 
@@ -18,12 +19,13 @@ class TransferWindow {
 
   Task<Semaphore::Permit> acquire_memory(uint64_t byte_count);
   // The lead is the chunks that the link will take within seconds. A chunk is paid or looked up
-  // under this permit, and releases it once it has a slot. A preferred chunk passes the others.
-  Task<Semaphore::Permit> acquire_lead(bool is_preferred = false);
+  // under this permit, and releases it once it has a slot. A preferred chunk passes the others,
+  // which follow in the order of `get_rank`.
+  Task<Semaphore::Permit> acquire_lead(bool is_preferred = false, RankFunction get_rank = {});
   // For a chunk that returns to the lead because its transfer has failed.
   Semaphore::Permit overcommit_lead() { return lead_.overcommit_unit(); }
   // Retries are preferred, so that an outage ends within one retry budget.
-  Task<Semaphore::Permit> acquire_slot(bool is_preferred);
+  Task<Semaphore::Permit> acquire_slot(bool is_preferred, RankFunction get_rank = {});
   // Returns a permit for a further flow of a running transfer, or null if other chunks need the
   // link.
   std::shared_ptr<const void> try_acquire_extra_flow();
@@ -74,8 +76,8 @@ class TransferWindow {
   Semaphore lead_;
   Semaphore slots_;
   // Of the chunks that are not preferred, these let one at a time wait for the lead and for a slot.
-  Semaphore lead_gate_;
-  Semaphore slot_gate_;
+  RankedGate lead_gate_;
+  RankedGate slot_gate_;
   Semaphore extra_flows_;
   Condition slot_acquired_;
   TaskScope sampler_;

@@ -49,6 +49,7 @@ Task<Result<Payload>> FileReader::read_some(InodePtr file, uint64_t handle, uint
                                             uint64_t max_size) {
   CO_ASSIGN_OR_RETURN(const PiecePtr piece, co_await request_piece(file, handle, offset));
   if (handle != kProbeHandle) record_read(piece, handle, offset);
+  const FetchRank rank = reader_.get_source().add_fetch_rank(piece->address, 0);
   ++piece->waiter_count;
   const ScopeExit end_wait([&] { --piece->waiter_count; });
   CO_ASSIGN_OR_RETURN(const Payload bytes, co_await piece->bytes.wait_for_result());

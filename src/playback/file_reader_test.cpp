@@ -28,6 +28,10 @@ class SlowLink final : public ChunkSource {
     return network_.restore_chunk(address, std::move(chunk));
   }
 
+  FetchRank add_fetch_rank(const ChunkAddress& address, size_t rank) override {
+    return network_.add_fetch_rank(address, rank);
+  }
+
   uint64_t byte_count = 0;
 
  private:
@@ -114,6 +118,16 @@ TEST_F(FileReaderTest, AProbeFetchesLittleAndASeekDoesNotWaitForTheReadAhead) {
   EXPECT_LT(slow_link.byte_count, 5 * kMiB);
   read_file(0, 0, 6 * kMiB);
   EXPECT_LT(read_file(0, 60 * kMiB - 5, 1), 1500ms);
+}
+
+TEST_F(FileReaderTest, AFetchRankIsTheDistanceFromThePrecedingRead) {
+  save_files(2, 4 * kMiB);
+  read_file(0, 0, kMiB + 1);
+  EXPECT_THAT(network.list_fetch_ranks(), testing::ElementsAre(0, 1, 2, 3, 4, 5, 6));
+  read_file(1, 0, 1);
+  EXPECT_THAT(network.list_fetch_ranks(), testing::ElementsAre(0, 1, 2, 0, 1, 2, 3));
+  read_file(0, 2 * kMiB, 1);
+  EXPECT_THAT(network.list_fetch_ranks(), testing::ElementsAre(0, 0, 1, 0, 1, 2, 3));
 }
 
 TEST_F(FileReaderTest, ClosingAFileEndsItsReadAhead) {

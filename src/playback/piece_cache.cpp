@@ -24,7 +24,8 @@ PiecePtr PieceCache::request_piece(const InodePtr& file, const Leaf& leaf) {
   const uint64_t size = leaf.span.totals.size;
   const std::pair key(file->number, leaf.offset + size);
   const std::shared_ptr<Piece> piece(
-      new Piece{file, leaf.offset, size, SharedResult<Payload>(reader_.get_loop())},
+      new Piece{file, leaf.offset, size, leaf.span.slice.chunk.address,
+                SharedResult<Payload>(reader_.get_loop())},
       [this, key](const Piece* released) {
         // A new piece may have replaced a failed one.
         const auto item = pieces_.find(key);

@@ -12,6 +12,7 @@ struct Piece {
   InodePtr file;
   uint64_t offset = 0;
   uint64_t size = 0;
+  ChunkAddress address;
   SharedResult<Payload> bytes;
   bool is_fetched = false;
   mutable size_t waiter_count = 0;

@@ -64,7 +64,7 @@ void ReadStream::record_read(const PiecePtr& piece, uint64_t max_window) {
   }
   // It differs if the prefetch failed.
   items_[index].piece = piece;
-  if (!std::exchange(items_[index].is_read, true)) read_bytes_ += get_weight(*piece);
+  if (!items_[index].is_read) mark_item_read(index);
   position_ = std::max(position_, index);
   window_ = std::min(compute_full_window(read_bytes_), max_window);
   // A piece that was skipped stays longer, because another thread of the reader may still need it.
@@ -95,7 +95,18 @@ void ReadStream::shrink_window(uint64_t max_window) {
 }
 
 void ReadStream::append_piece(const PiecePtr& piece) {
-  items_.push_back({piece, items_.back().end_weight + get_weight(*piece)});
+  const Item& last = items_.back();
+  items_.push_back({.piece = piece,
+                    .end_weight = last.end_weight + get_weight(*piece),
+                    .rank = reader_.get_source().add_fetch_rank(piece->address, *last.rank + 1)});
+}
+
+void ReadStream::mark_item_read(size_t index) {
+  read_bytes_ += get_weight(*items_[index].piece);
+  for (size_t next = index; next < items_.size() && !items_[next].is_read; ++next) {
+    *items_[next].rank = next - index;
+  }
+  items_[index].is_read = true;
 }
 
 bool ReadStream::is_starved() const {

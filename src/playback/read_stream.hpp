@@ -42,11 +42,14 @@ class ReadStream {
     PiecePtr piece;
     uint64_t end_weight = 0;  // The sum of the weights since the start of the stream.
     bool is_read = false;
+    // Counts from the nearest read item before it, because two clients can read one stream.
+    FetchRank rank = std::make_shared<size_t>(0);
   };
 
   // Returns the number of items for the piece that follows the last one.
   std::optional<size_t> find_index(const Inode& file, uint64_t offset) const;
   void append_piece(const PiecePtr& piece);
+  void mark_item_read(size_t index);
   uint64_t get_distance(size_t first_index, size_t last_index) const {
     return items_[last_index].end_weight - items_[first_index].end_weight;
   }

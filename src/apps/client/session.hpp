@@ -91,6 +91,9 @@ class Session final : public ChunkSource {
   Task<Result<Payload>> fetch_redundant_chunk(ChunkAddress address,
                                               const std::function<void()>& on_overdue) override;
   Task<Result<>> restore_chunk(ChunkAddress address, Payload chunk) override;
+  FetchRank add_fetch_rank(const ChunkAddress& address, size_t rank) override {
+    return client_->add_fetch_rank(address, rank);
+  }
   uint64_t get_read_ahead_bytes() const override { return client_->get_read_ahead_bytes(); }
 
   // Completes the writes to the home. The command must have ended.
