@@ -28,6 +28,16 @@ Task<Result<>> deliver_certificate(NodeRegistry& registry, Census& census, NodeI
   co_return make_error(ErrorCode::kUnavailable, "node {} is offline", id.to_hex());
 }
 
+// Another process may have revoked a node whose copies the check has counted.
+Result<wire::RevokeNodeResponse> revoke_checked_node(sql::Connection& connection,
+                                                     const wire::RevokeNodeRequest& request,
+                                                     int64_t expected_revocation_count) {
+  ASSIGN_OR_RETURN(const int64_t revocation_count, accounting::count_revocations(connection));
+  if (!request.is_forced() && revocation_count != expected_revocation_count)
+    return make_busy_error("another node was revoked during the check");
+  return accounting::revoke_node(connection, request);
+}
+
 }  // namespace
 
 template <typename Request, auto function>
@@ -81,10 +91,12 @@ Task<Result<wire::RevokeNodeResponse>> AdminService::revoke_node(
     const wire::RevokeNodeRequest& request, IncomingRequest& /*incoming*/) {
   CO_ASSIGN_OR_RETURN(const auto id, parse_id<NodeId>(request.node_id(), "node_id"));
   const Semaphore::Permit lock = co_await revocation_mutex_.acquire();
-  if (!request.is_forced()) CO_RETURN_IF_ERROR(co_await last_copies_.check_node(id));
-  last_copies_.cancel_check();
-  CO_ASSIGN_OR_RETURN(const auto response,
-                      co_await context_.write_books(accounting::revoke_node, request));
+  int64_t revocation_count = 0;
+  if (!request.is_forced()) {
+    CO_ASSIGN_OR_RETURN(revocation_count, co_await last_copies_.check_node(id));
+  }
+  CO_ASSIGN_OR_RETURN(const auto response, co_await context_.write_books(
+                                               revoke_checked_node, request, revocation_count));
   CO_RETURN_IF_ERROR(co_await registry_.load_revocations());
   co_return response;
 }

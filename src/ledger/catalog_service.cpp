@@ -2,6 +2,7 @@
 
 #include "core/hash.hpp"
 #include "ledger/accounting/catalog.hpp"
+#include "ledger/accounting/catalog_leases.hpp"
 
 namespace larkspur::ledger {
 namespace {
@@ -60,8 +61,13 @@ CatalogService::CatalogService(const Context& context, RpcServer& server) : cont
 Task<Result<wire::SyncCatalogResponse>> CatalogService::sync_catalog(
     const wire::SyncCatalogRequest& request, IncomingRequest& incoming) {
   // This precedes the transaction, so that a new holder sees all changes of the previous one.
-  const bool has_lease =
-      leases_.apply_request(incoming.peer_key, request, context_.loop.get_time());
+  bool has_lease = true;
+  if (request.lease_id() != 0) {
+    CO_ASSIGN_OR_RETURN(has_lease,
+                        co_await context_.write_books(
+                            accounting::update_catalog_lease, incoming.peer_key, request.lease_id(),
+                            request.releases_lease(), context_.get_unix_seconds()));
+  }
   const Amount floor = context_.get_parameters().price_floor;
   auto transaction =
       request.values().empty()

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "ledger/catalog_leases.hpp"
 #include "ledger/context.hpp"
 #include "rpc/catalog_rpc.hpp"
 
@@ -19,7 +18,6 @@ class CatalogService {
                                                    IncomingRequest& incoming);
 
   const Context& context_;
-  CatalogLeases leases_;
 };
 
 // Records in the books the catalog records and key rotations that `proofs` state, and removes those

@@ -1,6 +1,5 @@
 #include "ledger/ledger_fixture.hpp"
 #include "rpc/catalog_rpc.hpp"
-#include "testing/support/known_bug.hpp"
 
 namespace larkspur::ledger {
 namespace {
@@ -174,7 +173,7 @@ TEST_F(CatalogTest, LeaseExcludesWritersOfAnotherLedgerProcess) {
   ASSERT_FALSE(call(payer, request).value().is_lease_refused());
   start_ledger();
   request.set_lease_id(2);
-  EXPECT_KNOWN_BUG(call(payer, request).value().is_lease_refused());
+  EXPECT_TRUE(call(payer, request).value().is_lease_refused());
 }
 
 }  // namespace

@@ -23,10 +23,11 @@ bool is_always_served(MethodId method) {
 }
 
 bool needs_recovered_books(MethodId method) {
-  return method < kFirstAdminMethod || is_any_of<wire::RevokeNodeRequest>(method);
+  return method < kFirstAdminMethod ||
+         is_any_of<wire::RevokeNodeRequest, wire::TransferRequest>(method);
 }
 
-// Registration and bookkeeping work without any node.
+// Registration, and bookkeeping that spends no balance, work without any node.
 bool needs_confirmed_books(MethodId method) {
   return (needs_recovered_books(method) && !is_any_of<wire::RegisterNodeRequest>(method)) ||
          is_any_of<wire::RecordPayoutRequest, wire::PreviewPayoutRequest,
@@ -35,6 +36,20 @@ bool needs_confirmed_books(MethodId method) {
 
 // A payout cannot be undone, so no rollback may hide it.
 bool needs_quorum(MethodId method) { return is_any_of<wire::RecordPayoutRequest>(method); }
+
+// Returns whether an account asks for a change. It needs running nodes for that anyway, and a
+// rollback of a change that no node has seen would go unnoticed.
+bool needs_witness(const IncomingRequest& request) {
+  if (is_any_of<wire::PayRequest>(request.method)) {
+    const auto payment = parse_message<wire::PayRequest>(request.body);
+    return payment && std::ranges::any_of(payment->chunks(), &wire::ChunkPayment::quotes_size);
+  }
+  if (is_any_of<wire::SyncCatalogRequest>(request.method)) {
+    const auto sync = parse_message<wire::SyncCatalogRequest>(request.body);
+    return sync && !sync->values().empty();
+  }
+  return is_any_of<wire::PutEntryRequest, wire::RotateKeyRequest>(request.method);
+}
 
 bool accepts_unknown_state(const IncomingRequest& request) {
   if (!is_any_of<wire::OpenAccountRequest>(request.method)) return false;
@@ -47,14 +62,8 @@ bool may_have_changed_books(const IncomingRequest& request, const Message& respo
     const auto payment = parse_message<wire::PayResponse>(response.body);
     return !payment || std::ranges::any_of(payment->results(), &wire::PaymentResult::is_charged);
   }
-  if (is_any_of<wire::SyncCatalogRequest>(request.method)) {
-    const auto sync = parse_message<wire::SyncCatalogRequest>(request.body);
-    return !sync || !sync->values().empty();
-  }
-  if (request.method < kFirstAdminMethod) {
-    return is_any_of<wire::RegisterNodeRequest, wire::PutEntryRequest, wire::RotateKeyRequest>(
-        request.method);
-  }
+  if (request.method < kFirstAdminMethod)
+    return is_any_of<wire::RegisterNodeRequest>(request.method) || needs_witness(request);
   return !is_any_of<wire::ListInvitationsRequest, wire::ListNodesRequest, wire::ListAccountsRequest,
                     wire::ListPayoutItemsRequest, wire::PreviewPayoutRequest,
                     wire::CheckBooksRequest, wire::GetLedgerStatusRequest, wire::ListAtRiskRequest>(
@@ -66,7 +75,11 @@ bool may_have_changed_books(const IncomingRequest& request, const Message& respo
 Task<Result<Message>> CatchUpGate::handle_request(IncomingRequest& request) {
   const MethodId method = request.method;
   if (is_always_served(method)) co_return co_await inner_.handle_request(request);
-  CO_RETURN_IF_ERROR(co_await witnesses_.compare_books());
+  const bool needs_answer = needs_witness(request);
+  CO_RETURN_IF_ERROR(co_await witnesses_.compare_books(needs_answer));
+  // Even without quotes, a payment returns the proofs of an earlier one that was not confirmed.
+  if (needs_answer || is_any_of<wire::PayRequest>(method))
+    CO_RETURN_IF_ERROR(witnesses_.check_exclusive());
   const Result<> check = co_await check_current(method);
   const bool is_state_unknown = !check && accepts_unknown_state(request);
   if (!check && !is_state_unknown && !co_await may_precede_nodes(method))
@@ -78,7 +91,7 @@ Task<Result<Message>> CatchUpGate::handle_request(IncomingRequest& request) {
     response.body = unknown.SerializeAsString();
   }
   if (may_have_changed_books(request, response)) {
-    CO_RETURN_IF_ERROR(co_await witnesses_.store_checkpoint());
+    CO_RETURN_IF_ERROR(co_await witnesses_.store_checkpoint(needs_answer));
     if (needs_quorum(method)) CO_RETURN_IF_ERROR(co_await witnesses_.check_quorum());
     if (check && needs_recovered_books(method)) CO_RETURN_IF_ERROR(co_await check_recovered());
   }
@@ -97,7 +110,8 @@ Task<Result<>> CatchUpGate::check_current(MethodId method) {
 }
 
 Task<bool> CatchUpGate::may_precede_nodes(MethodId method) {
-  if (!is_any_of<wire::OpenAccountRequest, wire::RegisterNodeRequest>(method) ||
+  if (!is_any_of<wire::OpenAccountRequest, wire::RegisterNodeRequest, wire::TransferRequest>(
+          method) ||
       !recovery_.has_found_no_node())
     co_return false;
   const auto has_witnesses = co_await context_.read_books(accounting::has_witnesses);

@@ -192,7 +192,7 @@ TEST_F(CatchUpTest, DepositOutlivesRestore) {
   const auto backup = copy_database(*database);
   ASSERT_THAT(deposit(payer, 1, "after the backup"), succeeds());
   serve_books(backup);
-  EXPECT_KNOWN_BUG(get_balance(payer) == kBalance + 1);
+  EXPECT_EQ(get_balance(payer), kBalance + 1);
 }
 
 TEST_F(CatchUpTest, TokenOfNodeThatHasNotRunStaysUsedAfterRestore) {
@@ -201,39 +201,56 @@ TEST_F(CatchUpTest, TokenOfNodeThatHasNotRunStaysUsedAfterRestore) {
   ASSERT_THAT(register_node(world.generate_key_pair(), token), succeeds());
   serve_books(backup);
   ASSERT_THAT(open_account(), succeeds());
-  EXPECT_KNOWN_BUG(!register_node(world.generate_key_pair(), token).has_value());
+  EXPECT_THAT(register_node(world.generate_key_pair(), token),
+              fails_with(ErrorCode::kInvalidInvitation));
 }
 
 // So few nodes run that the ledger accepts the signers of make_batch.
 class SmallNetworkCatchUpTest : public CatchUpTest {
  protected:
   SmallNetworkCatchUpTest() : CatchUpTest(7) {}
+
+  // Sends one batch for an account's whole balance to each of two copies of the ledger, and returns
+  // the number of charged ones. With `is_partitioned`, the copies reach different nodes.
+  int pay_at_two_copies(bool is_partitioned) {
+    const PublicKey account = create_payer(300);
+    sim::Host& host = world.add_host();
+    sim::Process process(world, host, world.get_ledger_key_pair().public_key);
+    const Ledger copy(process.context, world.get_ledger_key_pair(), snapshot_database(*database));
+    world.run_for(5s);
+    world.get_network().set_partition([&](const sim::Host& source, const sim::Host& target) {
+      for (size_t index = 0; index < hosts.size() && is_partitioned; ++index) {
+        if (&target == &hosts[index].host) return &source == (index < 3 ? &ledger_host : &host);
+      }
+      return false;
+    });
+    sim::Process caller(world, caller_host, account, std::nullopt);
+    const std::array batches = {make_batch(1), make_batch(1)};
+    const auto send_batch = [&](const sim::Host& target, const wire::PayRequest& batch) {
+      return call_rpc(caller.transport, {sim::get_endpoint(target), {}}, batch);
+    };
+    std::vector<decltype(send_batch(host, batches[0]))> calls;
+    calls.push_back(send_batch(ledger_host, batches[0]));
+    calls.push_back(send_batch(host, batches[1]));
+    world.run_task(gather(caller_host.loop, std::move(calls)));
+    // A client repeats its batch until the ledger has caught up.
+    world.run_for(1min);
+    const auto first = world.run_task(send_batch(ledger_host, batches[0]));
+    const auto second = world.run_task(send_batch(host, batches[1]));
+    const auto is_charged = [](const auto& reply) {
+      return reply && reply->body.results(0).is_charged();
+    };
+    set_ledger_isolated(false);
+    return (is_charged(first) ? 1 : 0) + (is_charged(second) ? 1 : 0);
+  }
 };
 
 TEST_F(SmallNetworkCatchUpTest, TwoRunningCopiesDoNotOverspendBalance) {
-  const PublicKey account = create_payer(300);
-  sim::Host& host = world.add_host();
-  sim::Process process(world, host, world.get_ledger_key_pair().public_key);
-  const Ledger copy(process.context, world.get_ledger_key_pair(), snapshot_database(*database));
-  world.run_for(5s);
-  sim::Process caller(world, caller_host, account, std::nullopt);
-  const std::array batches = {make_batch(1), make_batch(1)};
-  const auto send_batch = [&](const sim::Host& target, const wire::PayRequest& batch) {
-    return call_rpc(caller.transport, {sim::get_endpoint(target), {}}, batch);
-  };
-  std::vector<decltype(send_batch(host, batches[0]))> calls;
-  calls.push_back(send_batch(ledger_host, batches[0]));
-  calls.push_back(send_batch(host, batches[1]));
-  world.run_task(gather(caller_host.loop, std::move(calls)));
-  // A client repeats its batch until the ledger has caught up.
-  world.run_for(1min);
-  const auto first = world.run_task(send_batch(ledger_host, batches[0]));
-  const auto second = world.run_task(send_batch(host, batches[1]));
-  const auto is_charged = [](const auto& reply) {
-    return reply && reply->body.results(0).is_charged();
-  };
-  ASSERT_TRUE(is_charged(first) || is_charged(second));
-  EXPECT_KNOWN_BUG(is_charged(first) != is_charged(second));
+  EXPECT_EQ(pay_at_two_copies(false), 1);
+}
+
+TEST_F(SmallNetworkCatchUpTest, TwoPartitionedCopiesDoNotOverspendBalance) {
+  EXPECT_KNOWN_BUG(pay_at_two_copies(true) <= 1);
 }
 
 }  // namespace

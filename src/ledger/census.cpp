@@ -21,6 +21,8 @@ constexpr Duration kMaxAgePerNode = 10ms;
 constexpr Duration kIntervalPerNode = 100ms;
 constexpr Duration kMinInterval = 10s;
 constexpr Duration kIdleInterval = 10min;
+// A node appears this long after its registration, and a chunk after its payment.
+constexpr Duration kActivityDuration = 30s;
 constexpr size_t kPeerCacheSize = 256;
 constexpr size_t kMaxVersionSize = 32;
 // Nodes report their own usage. This bound keeps one false report from overflowing the sums.
@@ -129,9 +131,13 @@ Census::Census(const Context& context, NodeRegistry& registry, NetworkFileExchan
       runs_(context.loop) {}
 
 Task<> Census::run_periodically() {
+  TimePoint activity_time;
   for (int64_t last_activity = 0;;) {
     const int64_t activity = (co_await context_.read_books(measure_activity)).value_or(0);
-    const bool is_idle = std::exchange(last_activity, activity) == activity && !has_seen_change_;
+    if (std::exchange(last_activity, activity) != activity)
+      activity_time = context_.loop.get_time();
+    const bool is_idle =
+        context_.loop.get_time() >= activity_time + kActivityDuration && !has_seen_change_;
     if (activity > 0 && (!is_idle || context_.loop.get_time() >= last_end_time_ + kIdleInterval)) {
       std::ignore = co_await get_fresh_result();
     }
@@ -187,6 +193,14 @@ Task<Result<wire::Census>> Census::run_census() {
   const Result<> search = co_await find_all_nodes(context_, nodes);
   std::erase_if(nodes, [&](const auto& entry) { return registry_.is_revoked(entry.first); });
   co_await visit_nodes(context_, registry_, nodes, kConcurrency, inspect);
+  NodeMap sources = co_await find_sources(context_, NodeSnapshot(answers.records));
+  for (const RecordPtr& record : answers.records) sources.erase(record->id);
+  std::erase_if(sources, [&](const auto& entry) {
+    const auto& [id, record] = entry;
+    return registry_.is_revoked(id) ||
+           (nodes.contains(id) && nodes[id]->sequence >= record->sequence);
+  });
+  co_await visit_nodes(context_, registry_, sources, kConcurrency, inspect);
   CO_RETURN_IF_ERROR(co_await context_.write_books(
       accounting::record_contacts, std::move(answers.contacts), context_.get_unix_seconds()));
   if (answers.records.empty()) {

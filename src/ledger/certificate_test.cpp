@@ -45,7 +45,13 @@ TEST_F(CertificateTest, NodeThatWasOffDuringChangeAndRestoreReturnsItsAccount) {
   const PublicKey account = change_payout_account();
   hosts.back().start_node();
   world.run_for(11min);
-  hosts.back().kill_node();
+  // Only the node's certificate remains of the change.
+  ledger.reset();
+  for (sim::NodeHost& host : hosts) {
+    host.kill_node();
+    host.host.disk.content.values.erase("changes");
+    if (&host != &hosts.back()) host.start_node();
+  }
   restore_backup();
   world.run_for(2min);
   EXPECT_NE(get_payout_account(), account);

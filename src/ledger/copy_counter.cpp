@@ -13,6 +13,7 @@ namespace {
 // Three quarters of the ledger's concurrent dials. The others remain for lookups and audits.
 constexpr size_t kConcurrency = 192;
 constexpr size_t kWideningFactor = 5;
+constexpr size_t kReadBatchSize = 8;
 constexpr CallOptions kCallOptions{.timeout = 5s};
 
 struct Tally {
@@ -60,10 +61,12 @@ Round plan_round(const NodeSnapshot& snapshot, std::span<const Tally> tallies,
 
 Task<> query_node(Search& search, RecordPtr node, std::span<const size_t> indexes,
                   std::span<Tally> tallies, Semaphore::Permit /*permit*/) {
+  const size_t batch_size = search.reads_chunks ? kReadBatchSize : kMaxInspectionBatchSize;
   while (!indexes.empty()) {
-    const auto batch = indexes.first(std::min(indexes.size(), kMaxInspectionBatchSize));
+    const auto batch = indexes.first(std::min(indexes.size(), batch_size));
     indexes = indexes.subspan(batch.size());
     wire::FindStoredChunksRequest request;
+    request.set_reads_chunks(search.reads_chunks);
     for (const size_t index : batch) request.add_addresses(tallies[index].address.to_bytes());
     const auto reply =
         co_await call_rpc(search.context.transport, get_destination(*node), request, kCallOptions);

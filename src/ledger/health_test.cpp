@@ -73,6 +73,15 @@ TEST_F(HealthTest, ChunkThatWasNeverSentIsNotMissingAndFailsNobody) {
   EXPECT_EQ(get_earnings(hosts.front()).failed_audit_count(), 0);
 }
 
+TEST_F(HealthTest, NewProcessCountsCopiesOfLeavingNode) {
+  hosts[0].get_replicator().start_leaving();
+  while (hosts.size() > 3) hosts.pop_back();
+  world.run_for(5min);
+  start_ledger();
+  EXPECT_THAT(get_status().census().copy_histogram(),
+              ElementsAre(0, 0, 0, kChunkCount, 0, 0, 0, 0));
+}
+
 TEST_F(HealthTest, ChunkThatAllHoldersLostIsMissing) {
   erase_all_disks();
   const auto status = get_status();

@@ -3,10 +3,10 @@
 #include <algorithm>
 
 #include "core/async.hpp"
-#include "dht/section_listing.hpp"
-#include "dht/source_coverage.hpp"
+#include "ledger/accounting/nodes.hpp"
+#include "ledger/accounting/payments.hpp"
+#include "ledger/accounting/sanctions.hpp"
 #include "ledger/copy_counter.hpp"
-#include "rpc/error_class.hpp"
 #include "rpc/inspection_rpc.hpp"
 
 namespace larkspur::ledger {
@@ -14,53 +14,75 @@ namespace {
 
 // A check for which nobody has asked in this time starts over.
 constexpr Duration kMaxCallInterval = 5min;
+constexpr size_t kPaymentPageSize = 16 * kKiB;
 
-// Returns the record that the directories of the node's section list as a source, or null. Fails if
-// none of them answers.
-Task<Result<RecordPtr>> find_source_record(NetworkContext context, SnapshotPtr snapshot,
-                                           NodeId id) {
-  const NetworkParameters& parameters = context.get_parameters();
-  const Position target =
-      AddressRange::from_prefix(id.get_prefix(), parameters.section_depth).first;
-  std::vector<Task<Result<dht::SectionListing>>> queries;
-  for (const RecordPtr& directory :
-       rank_nodes(snapshot->get_neighbors(target), target, 2 * dht::kDirectoryCount,
-                  parameters.failure_domain, PositionSet::kActiveAndSyncing))
-    queries.push_back(
-        dht::query_section(context, directory, 0, {}, dht::make_wildcard_address(target)));
-  const auto listings = co_await gather(context.loop, std::move(queries));
-  RecordPtr newest;
-  size_t failure_count = 0;
-  for (const auto& listing : listings) {
-    if (!listing && ++failure_count == listings.size()) co_return std::unexpected(listing.error());
-    if (!listing) continue;
-    for (const RecordPtr& record : listing->records) {
-      if (record->id == id && (!newest || record->sequence > newest->sequence)) newest = record;
+// An index can list a copy that its disk has lost, so the nodes read those chunks that have few.
+Task<std::optional<ChunkAddress>> find_missing_chunk(const Context& context, SnapshotPtr nodes,
+                                                     std::vector<ChunkAddress> addresses) {
+  for (const CopySearch& search :
+       {CopySearch{.sufficient_count = context.get_parameters().get_majority()},
+        CopySearch{.reads_chunks = true}}) {
+    const std::vector<size_t> counts = co_await count_copies(context, nodes, addresses, search);
+    std::vector<ChunkAddress> remaining;
+    for (size_t index = 0; index < counts.size(); ++index) {
+      if (counts[index] < search.sufficient_count) remaining.push_back(addresses[index]);
+    }
+    if (remaining.empty()) co_return std::nullopt;
+    addresses = std::move(remaining);
+  }
+  co_return addresses.front();
+}
+
+// Returns the addresses among whose neighbors the node would be.
+AddressRange get_possible_range(const NodeSnapshot& others, const NodeId& id, int section_depth) {
+  const auto neighbors = others.get_neighbors(id.get_prefix());
+  if (neighbors.size() == others.get_records().size()) return {};
+  const Position differing_bits = (neighbors.front()->id.get_prefix() ^ id.get_prefix()) |
+                                  (neighbors.back()->id.get_prefix() ^ id.get_prefix());
+  // The node may have been absent during the last split.
+  const int depth = std::min(std::countl_zero(differing_bits), std::max(section_depth - 1, 0));
+  return AddressRange::from_prefix(id.get_prefix(), depth);
+}
+
+// Fails unless `others` have each chunk of `range` that may have been sent.
+Task<Result<>> check_paid_chunks(const Context& context, SnapshotPtr others, AddressRange range) {
+  for (std::string after_address;;) {
+    CO_ASSIGN_OR_RETURN(const auto payments,
+                        co_await context.read_books(accounting::list_payments, range, after_address,
+                                                    kPaymentPageSize));
+    if (payments.empty()) co_return {};
+    after_address = payments.back().address.to_bytes();
+    std::vector<ChunkAddress> addresses;
+    for (const accounting::StoredPayment& payment : payments) {
+      if (payment.unconfirmed_journal_id <= 0) addresses.push_back(payment.address);
+    }
+    if (const auto missing = co_await find_missing_chunk(context, others, std::move(addresses))) {
+      co_return make_error(ErrorCode::kUnderReplicated,
+                           "it does not list its chunks, and may have the only copy of chunk {}",
+                           missing->to_hex());
     }
   }
-  co_return newest;
 }
 
 }  // namespace
 
-Task<Result<>> LastCopyCheck::check_node(NodeId id) {
+Task<Result<int64_t>> LastCopyCheck::check_node(NodeId id) {
+  CO_RETURN_IF_ERROR(co_await context_.read_books(accounting::resolve_node, id.to_bytes()));
+  CO_ASSIGN_OR_RETURN(const int64_t revocation_count,
+                      co_await context_.read_books(accounting::count_revocations));
+  CO_RETURN_IF_ERROR(co_await registry_.load_revocations());
   const TimePoint now = context_.loop.get_time();
-  if (!check_ || check_->id != id || now - check_->call_time > kMaxCallInterval) {
-    check_ = Check{id};
+  if (!check_ || check_->id != id || check_->revocation_count != revocation_count ||
+      now - check_->call_time > kMaxCallInterval) {
+    check_ = Check{id, revocation_count};
     check_->task = store_result(run_check(id), check_->result, finished_);
     check_->task.start();
   }
   check_->call_time = now;
   while (!check_->result) co_await finished_.wait();
   const Result<> result = *check_->result;
-  cancel_check();
-  if (result) co_return {};
-  if (result.error().code == ErrorCode::kUnsupportedVersion) {
-    co_return make_error(ErrorCode::kPermissionDenied,
-                         "node {} was not revoked, because its release cannot list its chunks, and "
-                         "it may have the only copy of one; have it upgraded, or use --force",
-                         id.to_hex());
-  }
+  check_.reset();
+  if (result) co_return revocation_count;
   co_return make_error(ErrorCode::kPermissionDenied,
                        "node {} was not revoked, because nobody reads from a revoked node: {}; "
                        "repeat this once repair has made other copies, or use --force",
@@ -73,14 +95,9 @@ Task<Result<>> LastCopyCheck::run_check(NodeId id) {
   // The first census of a process may still be running.
   if (!census_.get_snapshot() && !latest && latest.error().code == ErrorCode::kUnavailable)
     std::ignore = co_await census_.get_fresh_result();
-  const SnapshotPtr snapshot = census_.get_snapshot();
-  if (!snapshot) co_return {};
-  RecordPtr node = snapshot->find_record(id);
-  if (!node) {
-    // A census can miss a node without positions.
-    CO_ASSIGN_OR_RETURN(node, co_await find_source_record(context_, snapshot, id));
-  }
-  if (!node) co_return {};
+  SnapshotPtr snapshot = census_.get_snapshot();
+  if (!snapshot) snapshot = std::make_shared<const NodeSnapshot>(std::vector<RecordPtr>());
+  const RecordPtr node = snapshot->find_record(id);
   std::vector<RecordPtr> records;
   std::ranges::copy_if(snapshot->get_records(), std::back_inserter(records),
                        [&](const RecordPtr& record) {
@@ -89,32 +106,28 @@ Task<Result<>> LastCopyCheck::run_check(NodeId id) {
                        });
   const auto others = std::make_shared<const NodeSnapshot>(std::move(records));
 
-  for (std::optional<ChunkAddress> after;;) {
-    auto page = co_await list_chunks(node, after);
-    if (!page && !after && !page.error().is_answer && !is_caused_by_load(page.error()))
-      co_return {};
-    CO_ASSIGN_OR_RETURN(const auto addresses, std::move(page));
-    if (addresses.empty()) co_return {};
-    after = addresses.back();
-    const std::vector<size_t> counts = co_await count_copies(context_, others, addresses, {});
-    if (const auto zero = std::ranges::find(counts, 0); zero != counts.end()) {
+  for (std::optional<ChunkAddress> after; node;) {
+    const auto page = co_await list_chunks(node, after);
+    if (!page) break;
+    if (page->empty()) co_return {};
+    after = page->back();
+    if (const auto missing = co_await find_missing_chunk(context_, others, *page)) {
       co_return make_error(ErrorCode::kUnderReplicated, "it has the only copy of chunk {}",
-                           addresses[zero - counts.begin()].to_hex());
+                           missing->to_hex());
     }
   }
+  co_return co_await check_paid_chunks(
+      context_, others, get_possible_range(*others, id, context_.get_parameters().section_depth));
 }
 
 Task<Result<std::vector<ChunkAddress>>> LastCopyCheck::list_chunks(
     RecordPtr node, std::optional<ChunkAddress> after) {
   wire::ListStoredChunksRequest request;
   if (after) request.set_after_address(after->to_bytes());
-  auto reply = co_await call_rpc(context_.transport, get_destination(*node), request);
-  if (!reply) {
-    reply.error().message = "it has not listed its chunks: " + reply.error().message;
-    co_return std::unexpected(std::move(reply).error());
-  }
+  CO_ASSIGN_OR_RETURN(const auto reply,
+                      co_await call_rpc(context_.transport, get_destination(*node), request));
   std::vector<ChunkAddress> addresses;
-  for (const std::string& bytes : reply->body.addresses()) {
+  for (const std::string& bytes : reply.body.addresses()) {
     CO_ASSIGN_OR_RETURN(addresses.emplace_back(), parse_id<ChunkAddress>(bytes, "addresses"));
     if (std::exchange(after, addresses.back()) >= addresses.back())
       co_return make_error(ErrorCode::kProtocolError, "it lists its chunks out of order");

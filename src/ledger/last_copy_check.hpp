@@ -9,19 +9,20 @@ namespace larkspur::ledger {
 // Tells whether a node has the only copy of a chunk, which its revocation would make unreadable.
 class LastCopyCheck {
  public:
-  LastCopyCheck(const Context& context, const NodeRegistry& registry, Census& census)
+  LastCopyCheck(const Context& context, NodeRegistry& registry, Census& census)
       : context_(context), registry_(registry), census_(census), finished_(context.loop) {}
 
-  // Succeeds if other nodes list all chunks of the node, or if it does not answer, and otherwise
-  // fails with kPermissionDenied. A large store takes longer than a request, so the check outlives
-  // a cancelled call, and the next call for the node gets its result. Calls must not overlap.
-  Task<Result<>> check_node(NodeId id);
-  // Call it with each revocation, which may invalidate what a running check has counted.
-  void cancel_check() { check_.reset(); }
+  // Succeeds if other nodes have all chunks of the node, or, if it cannot list them, all chunks
+  // that it may hold. Otherwise fails with kPermissionDenied. A large store takes longer than a
+  // request, so the check outlives a cancelled call, and the next call for the node gets its
+  // result. Calls must not overlap. Returns the number of revocations that the check has
+  // considered.
+  Task<Result<int64_t>> check_node(NodeId id);
 
  private:
   struct Check {
     NodeId id;
+    int64_t revocation_count = 0;
     TimePoint call_time{};  // Of the latest call.
     std::optional<Result<>> result{};
     Task<> task{};
@@ -32,7 +33,7 @@ class LastCopyCheck {
                                                       std::optional<ChunkAddress> after);
 
   const Context& context_;
-  const NodeRegistry& registry_;
+  NodeRegistry& registry_;
   Census& census_;
   Condition finished_;
   std::optional<Check> check_;

@@ -1,6 +1,5 @@
 #include "ledger/network_fixture.hpp"
 #include "rpc/inspection_rpc.hpp"
-#include "testing/support/known_bug.hpp"
 
 namespace larkspur::ledger {
 namespace {
@@ -48,7 +47,45 @@ TEST_F(NetworkTest, ALastHolderThatIsBrieflyOfflineIsNotRevoked) {
     ASSERT_THAT(world.run_task(hosts[index].get_process().store.remove_chunk(address)), succeeds());
   std::ignore = revoke_node(hosts[2].identity.id);
   hosts[2].host.is_online = true;
-  EXPECT_KNOWN_BUG(!get_summary(hosts[2].identity.id).is_revoked());
+  EXPECT_FALSE(get_summary(hosts[2].identity.id).is_revoked());
+}
+
+TEST_F(NetworkTest, AStoppedLastHolderIsNotRevokedAfterRestartOfLedger) {
+  start_nodes(5);
+  upload_file("clip", 1);
+  get_status();
+  const ChunkAddress address = hosts[4].get_replicas().begin()->first;
+  hosts[4].kill_node();
+  for (size_t index = 0; index < 4; ++index)
+    ASSERT_THAT(world.run_task(hosts[index].get_process().store.remove_chunk(address)), succeeds());
+  world.run_for(5min);
+  start_ledger();
+  EXPECT_THAT(revoke_node(hosts[4].identity.id), fails_with(ErrorCode::kPermissionDenied));
+  hosts[4].start_node();
+  world.run_for(11min);
+  EXPECT_THAT(revoke_node(hosts[4].identity.id), succeeds());
+}
+
+TEST_F(NetworkTest, AnUnreadableCopyDoesNotAllowRevocation) {
+  ledger_options.audit_interval = 1000h;
+  start_ledger();
+  start_nodes(3);
+  upload_file("clip", 1);
+  for (const size_t index : {0, 1}) {
+    sim::Disk& disk = hosts[index].host.disk;
+    disk.content.replicas.begin()->second.is_unreadable = true;
+    disk.is_failing = true;
+  }
+  EXPECT_THAT(revoke_node(hosts[2].identity.id), fails_with(ErrorCode::kPermissionDenied));
+}
+
+TEST_F(NetworkTest, NoHolderIsRevokedWhileAllNodesAreDown) {
+  start_nodes(3);
+  upload_file("clip", 1);
+  get_status();
+  for (sim::NodeHost& host : hosts) host.kill_node();
+  world.run_for(11min);
+  EXPECT_THAT(revoke_node(hosts[2].identity.id), fails_with(ErrorCode::kPermissionDenied));
 }
 
 }  // namespace

@@ -7,6 +7,7 @@ namespace larkspur::ledger {
 namespace {
 
 constexpr int kStepCount = 150;
+constexpr uint64_t kSeedCount = 6;
 constexpr size_t kAccountCount = 3;
 constexpr int64_t kPrice = 100;
 
@@ -16,13 +17,21 @@ struct ModelAccount {
   int64_t payable_amount = 0;
   int64_t earned_total = 0;
   int64_t payout_total = 0;
-  int deposit_count = 0;
+  std::vector<int64_t> spent_at_payouts{};
+  std::vector<int64_t> postings{};  // Its deposits, transfers and uploads. Debits are negative.
   bool is_frozen = false;
 
   std::string get_name() const { return AccountId{keys.front().public_key}.to_text(); }
+  int64_t get_spent_earnings() const { return earned_total - payout_total - payable_amount; }
   void spend_amount(int64_t amount) {
     balance -= amount;
     payable_amount = std::min(payable_amount, std::max<int64_t>(balance, 0));
+  }
+  void post_amount(int64_t amount) {
+    // A credit does not replace the earnings that cover a debt.
+    spend_amount(0);
+    spend_amount(-amount);
+    postings.push_back(amount);
   }
 };
 
@@ -35,7 +44,8 @@ class ModelTest : public NetworkTest, public testing::WithParamInterface<uint64_
     std::vector<ModelAccount> accounts;
   };
 
-  ModelTest() : NetworkTest(1000h, GetParam()) {
+  // Each value of --gtest_random_seed gives other seeds.
+  ModelTest() : NetworkTest(1000h, GetParam() + kSeedCount * GTEST_FLAG_GET(random_seed)) {
     ledger_options.audit_interval = 1000h;
     start_ledger();
     start_nodes(7);
@@ -60,9 +70,22 @@ class ModelTest : public NetworkTest, public testing::WithParamInterface<uint64_
     request.set_amount(1 + draw_below(300));
     request.set_reference(create_name());
     ASSERT_THAT(call(administrator, request), succeeds());
-    account.spend_amount(0);  // Earnings that cover a debt are spent.
-    account.balance += request.amount();
-    ++account.deposit_count;
+    account.post_amount(request.amount());
+  }
+
+  void make_transfer(ModelAccount& source, ModelAccount& destination) {
+    wire::TransferRequest request;
+    request.set_source_account(source.get_name());
+    request.set_destination_account(destination.get_name());
+    request.set_amount(1 + draw_below(300));
+    request.set_reference(create_name());
+    if (request.amount() > source.balance) {
+      EXPECT_THAT(call(administrator, request), fails_with(ErrorCode::kInsufficientFunds));
+      return;
+    }
+    ASSERT_THAT(call(administrator, request), succeeds());
+    source.post_amount(-request.amount());
+    destination.post_amount(request.amount());
   }
 
   void upload_chunks(ModelAccount& account) {
@@ -75,7 +98,7 @@ class ModelTest : public NetworkTest, public testing::WithParamInterface<uint64_
     }
     user.account_key = account.keys.back();
     upload_file(create_name(), chunk_count);
-    account.spend_amount(chunk_count * kPrice);
+    account.post_amount(-chunk_count * kPrice);
     escrow += chunk_count * kPrice;
   }
 
@@ -101,6 +124,7 @@ class ModelTest : public NetworkTest, public testing::WithParamInterface<uint64_
       account.balance -= amount;
       account.payable_amount -= amount;
       account.payout_total += amount;
+      account.spent_at_payouts.push_back(account.get_spent_earnings());
     }
     wire::RecordPayoutRequest request;
     request.set_reference(create_name());
@@ -139,48 +163,70 @@ class ModelTest : public NetworkTest, public testing::WithParamInterface<uint64_
         {draw_below(2) == 0 ? copy_database(*database) : snapshot_database(*database), accounts});
   }
 
+  // The earnings since `copy` return to the escrow, unless a payout proves them. All else stays.
+  void forget_earnings(const Copy& copy) {
+    for (size_t index = 0; index < accounts.size(); ++index) {
+      ModelAccount& account = accounts[index];
+      const ModelAccount& old = copy.accounts[index];
+      const int64_t paid_amount = account.payout_total - old.payout_total;
+      int64_t spent_amount = 0;
+      for (const int64_t total :
+           std::span(account.spent_at_payouts).subspan(old.spent_at_payouts.size()))
+        spent_amount = std::max(spent_amount, total - old.get_spent_earnings());
+      const int64_t proved_amount =
+          std::max<int64_t>(paid_amount + spent_amount - old.payable_amount, 0);
+      escrow += account.earned_total - old.earned_total - proved_amount;
+      account.earned_total = old.earned_total + proved_amount;
+      account.balance = old.balance + proved_amount - paid_amount;
+      account.payable_amount = old.payable_amount + proved_amount - paid_amount - spent_amount;
+      const auto postings = std::exchange(account.postings, old.postings);
+      for (const int64_t amount : std::span(postings).subspan(old.postings.size()))
+        account.post_amount(amount);
+    }
+  }
+
   // Serves any earlier backup or disk snapshot, and follows the administrator's guide.
   void restore_books() {
     const Copy& copy = copies[draw_below(std::ssize(copies))];
     database = snapshot_database(*copy.books);
     start_ledger();
-    for (const wire::DepositRequest& request : deposits)
-      ASSERT_THAT(call(administrator, request), succeeds());
+    forget_earnings(copy);
+    if (draw_below(2) == 0) {
+      for (const wire::DepositRequest& request : deposits)
+        ASSERT_THAT(call(administrator, request), succeeds());
+    }
     ASSERT_THAT(call(administrator, wire::RecoverPaymentsRequest()), succeeds());
     wire::FinishRestoreRequest request;
     for (const wire::ImportPayoutRequest& file : payouts) {
       ASSERT_THAT(call(administrator, file), succeeds());
       request.set_last_payout_reference(file.payout().reference());
     }
+    for (int64_t count = draw_below(4); count > 0; --count) move_money();
+    const bool is_pending = get_status().books().is_restore_pending();
     ASSERT_EQ(call(administrator, request).value().missing_payout_count(), 0);
+    if (!is_pending) return;
+    for (ModelAccount& account : accounts) account.spend_amount(0);
+  }
 
-    // The earnings since the copy return to the escrow, unless a payout proves them.
-    for (size_t index = 0; index < accounts.size(); ++index) {
-      ModelAccount& account = accounts[index];
-      const ModelAccount& old = copy.accounts[index];
-      const int64_t paid_amount = account.payout_total - old.payout_total;
-      const int64_t proved_amount = std::max<int64_t>(paid_amount - old.payable_amount, 0);
-      const int64_t returned_amount = account.earned_total - old.earned_total - proved_amount;
-      account.earned_total -= returned_amount;
-      ModelAccount replayed = old;
-      if (account.deposit_count > old.deposit_count) replayed.spend_amount(0);
-      account.payable_amount =
-          std::max<int64_t>(replayed.payable_amount + proved_amount - paid_amount, 0);
-      account.spend_amount(returned_amount);
-      escrow += returned_amount;
+  void move_money() {
+    const size_t index = draw_below(kAccountCount);
+    const int64_t percentile = draw_below(100);
+    if (percentile < 20) {
+      make_deposit(accounts[index]);
+    } else if (percentile < 30) {
+      make_transfer(accounts[index], accounts[(index + 1) % kAccountCount]);
+    } else if (percentile < 65) {
+      upload_chunks(accounts[index]);
+    } else {
+      close_epoch(index);
     }
   }
 
   void apply_random_operation() {
-    const size_t index = draw_below(kAccountCount);
-    ModelAccount& account = accounts[index];
+    ModelAccount& account = accounts[draw_below(kAccountCount)];
     const int64_t percentile = draw_below(100);
-    if (percentile < 15) {
-      make_deposit(account);
-    } else if (percentile < 40) {
-      upload_chunks(account);
-    } else if (percentile < 65) {
-      close_epoch(index);
+    if (percentile < 65) {
+      move_money();
     } else if (percentile < 75) {
       pay_out();
     } else if (percentile < 80) {
@@ -192,10 +238,6 @@ class ModelTest : public NetworkTest, public testing::WithParamInterface<uint64_
       copy_books();
     } else {
       restore_books();
-      // A freeze returns from the nodes, but its end has to be repeated.
-      for (const ModelAccount& other : accounts) {
-        if (!other.is_frozen) set_frozen(other.keys.front().public_key, false);
-      }
     }
   }
 
@@ -230,7 +272,7 @@ TEST_P(ModelTest, BalancesAndPayoutsMatchModel) {
   EXPECT_FALSE(payouts.empty());
 }
 
-INSTANTIATE_TEST_SUITE_P(, ModelTest, testing::Range<uint64_t>(1, 7));
+INSTANTIATE_TEST_SUITE_P(, ModelTest, testing::Range<uint64_t>(1, kSeedCount + 1));
 
 }  // namespace
 }  // namespace larkspur::ledger

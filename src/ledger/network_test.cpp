@@ -1,7 +1,6 @@
 #include "ledger/challenge.hpp"
 #include "ledger/network_fixture.hpp"
 #include "rpc/inspection_rpc.hpp"
-#include "testing/support/known_bug.hpp"
 
 namespace larkspur::ledger {
 namespace {
@@ -127,10 +126,7 @@ TEST_P(UndercutTest, NodesBeyondGroupCannotUndercutItsPrice) {
     }
     return call(payer, request).value().results(0).has_proof();
   };
-  if (GetParam()) {
-    start_ledger();
-    EXPECT_KNOWN_BUG(!pay_with_last_ranks(100));
-  }
+  if (GetParam()) start_ledger();
   EXPECT_FALSE(pay_with_last_ranks(100));
   EXPECT_TRUE(pay_with_last_ranks(424));
 }

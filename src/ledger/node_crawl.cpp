@@ -1,6 +1,8 @@
 #include "ledger/node_crawl.hpp"
 
 #include "core/async.hpp"
+#include "dht/section_listing.hpp"
+#include "dht/source_coverage.hpp"
 
 namespace larkspur::ledger {
 namespace {
@@ -8,6 +10,7 @@ namespace {
 // The key space is divided into at most 2^4 ranges, which are searched concurrently.
 constexpr int kMaxRangePrefixLength = 4;
 constexpr int kMaxLookupAttemptCount = 3;
+constexpr size_t kDirectoryConcurrency = 128;
 
 Task<Result<>> search_range(GroupFinder& finder, AddressRange range, NodeMap& nodes) {
   int failure_count = 0;
@@ -43,6 +46,35 @@ Task<Result<>> find_all_nodes(const Context& context, NodeMap& nodes) {
     CO_RETURN_IF_ERROR(result);
   }
   co_return {};
+}
+
+Task<NodeMap> find_sources(const Context& context, const NodeSnapshot& nodes) {
+  const NetworkParameters& parameters = context.get_parameters();
+  std::set<Position> targets;
+  for (const RecordPtr& record : nodes.get_records())
+    targets.insert(
+        AddressRange::from_prefix(record->id.get_prefix(), parameters.section_depth).first);
+  NodeMap sources;
+  const auto query_directory = [&](RecordPtr directory, Position target) -> Task<> {
+    const auto listing =
+        co_await dht::query_section(context, directory, 0, {}, dht::make_wildcard_address(target));
+    if (!listing) co_return;
+    for (const RecordPtr& record : listing->records) {
+      RecordPtr& newest = sources[record->id];
+      if (!newest || record->sequence > newest->sequence) newest = record;
+    }
+  };
+  TaskScope queries(context.loop);
+  for (const Position target : targets) {
+    for (const RecordPtr& directory :
+         rank_nodes(nodes.get_neighbors(target), target, 2 * dht::kDirectoryCount,
+                    parameters.failure_domain, PositionSet::kActiveAndSyncing)) {
+      co_await queries.wait_until_fewer_than(kDirectoryConcurrency);
+      queries.spawn(query_directory(directory, target));
+    }
+  }
+  co_await queries.wait_for_all();
+  co_return sources;
 }
 
 Task<int64_t> visit_nodes(const Context& context, NodeRegistry& registry, const NodeMap& nodes,

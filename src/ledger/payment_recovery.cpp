@@ -171,13 +171,14 @@ Task<Result<wire::RecoverPaymentsResponse>> PaymentRecovery::recover_payments(
   }
   if (ignores_absent_nodes && !co_await witnesses_.check_quorum()) {
     CO_RETURN_IF_ERROR(
-        co_await context_.write_books(accounting::replace_witnesses, std::set<NodeId>()));
+        co_await context_.write_books(accounting::replace_witnesses, accounting::WitnessMap()));
   }
   if (ignores_absent_nodes && !co_await witnesses_.check_confirmed()) {
     CO_RETURN_IF_ERROR(co_await context_.write_books(accounting::set_has_witnesses, false));
   }
   CO_RETURN_IF_ERROR(co_await context_.write_books(
       accounting::replace_scan_state, NodeScanState::kScanned, NodeScanState::kReported));
+  witnesses_.reset_exclusion();
   totals_.set_scanned_node_count(node_count - failed_count);
   totals_.set_failed_node_count(failed_count);
   co_return std::exchange(totals_, {});
@@ -245,7 +246,8 @@ Task<Result<>> PaymentRecovery::start_scans(NodeMap nodes, ScanState state,
   for (const RecordPtr& record : records) {
     if (skips_scanned_nodes && !unscanned_ids.contains(record->id)) continue;
     co_await scans_.wait_until_fewer_than(kConcurrency);
-    if (running_ids_.insert(record->id).second) scans_.spawn(run_scan(record, state));
+    if (running_ids_.emplace(record->id, state.restore_count).second)
+      scans_.spawn(run_scan(record, state));
   }
   co_return {};
 }
@@ -256,7 +258,7 @@ Task<> PaymentRecovery::run_scan(RecordPtr node, ScanState state) {
   if (!result)
     spdlog::warn("cannot list the proofs of node {}: {}", node->id.to_hex(),
                  result.error().message);
-  running_ids_.erase(node->id);
+  running_ids_.erase({node->id, state.restore_count});
   scan_ended_.notify_all();
 }
 

@@ -46,7 +46,8 @@ class PaymentRecovery {
   wire::RecoverPaymentsResponse totals_;
   std::string failure_;
   bool has_found_no_node_ = false;  // In the last attempt.
-  std::set<NodeId> running_ids_;
+  // With the restore_count of each scan, since it does not count for a later restore.
+  std::set<std::pair<NodeId, int64_t>> running_ids_;
   std::weak_ptr<const NodeSnapshot> scanned_snapshot_;
   TimePoint rescan_time_;
   Condition attempt_requested_;

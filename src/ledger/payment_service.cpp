@@ -4,8 +4,10 @@
 
 #include "core/async.hpp"
 #include "ledger/accounting/account_keys.hpp"
+#include "ledger/accounting/checkpoints.hpp"
 #include "ledger/accounting/confirmations.hpp"
 #include "ledger/proof_codec.hpp"
+#include "rpc/inspection_rpc.hpp"
 
 namespace larkspur::ledger {
 namespace {
@@ -14,6 +16,7 @@ namespace {
 constexpr size_t kSliceSize = 16;
 constexpr Duration kAdoptionTimeout = 5s;
 constexpr Duration kLookupTimeout = 3s;
+constexpr CallOptions kPriceOptions{.timeout = 1s};
 
 std::vector<Result<Amount>> price_slice(const PricingInput& input, size_t first_index) {
   std::vector<Result<Amount>> prices;
@@ -72,6 +75,29 @@ Task<Result<>> confirm_saved_chunks(const Context& context, AccountId payer,
       co_await context.read_books(accounting::find_unconfirmed_payments, payer, addresses));
   if (payments.empty()) co_return {};
   co_return co_await context.write_books(accounting::confirm_payments, payments);
+}
+
+// Stands in for a census of `nearest`. It needs prices only if a signer is no member.
+Task<SnapshotPtr> inspect_group(const Context& context, const QuotedChunk& chunk,
+                                std::vector<RecordPtr> nearest) {
+  const auto members = std::span(nearest).first(
+      std::min<size_t>(nearest.size(), context.get_parameters().group_size));
+  const auto is_member = [&](const ClaimedQuote& quote) {
+    return std::ranges::count(members, quote.signer_id, &NodeRecord::id) > 0;
+  };
+  std::map<NodeId, Amount> prices;
+  const auto fetch_price = [&](RecordPtr member) -> Task<> {
+    const auto reply = co_await call_rpc(context.transport, get_destination(*member),
+                                         wire::GetUsageRequest(), kPriceOptions);
+    if (reply) prices[member->id] = {reply->body.price()};
+  };
+  if (!std::ranges::all_of(chunk.quotes, is_member)) {
+    TaskScope requests(context.loop);
+    for (const RecordPtr& member : members) requests.spawn(fetch_price(member));
+    co_await requests.wait_for_all();
+  }
+  co_return std::make_shared<const NodeSnapshot>(std::move(nearest), nullptr, TimePoint(),
+                                                 std::set<NodeId>(), std::move(prices));
 }
 
 }  // namespace
@@ -139,15 +165,26 @@ Task<Result<PaymentService::Prices>> PaymentService::compute_prices(std::vector<
   for (Prices& slice : co_await gather(context_.loop, std::move(slices))) {
     std::ranges::move(slice, std::back_inserter(prices));
   }
-  // The nodes of the last census may have died since, and others have taken their place.
+  // A process that has no census yet knows no group, although the network has nodes.
+  bool lacks_groups = false;
+  if (!input->snapshot) {
+    CO_ASSIGN_OR_RETURN(const auto ids, co_await context_.read_books(accounting::list_witnesses));
+    lacks_groups = !ids.empty();
+  }
   std::vector<Task<Result<>>> lookups;
   for (size_t index = 0; index < prices.size(); ++index) {
-    if (!input->snapshot || prices[index] || prices[index].error().code != ErrorCode::kNoAgreement)
-      continue;
+    // The nodes of the last census may have died since, and others have taken their place.
+    const bool needs_lookup =
+        prices[index] ? lacks_groups
+                      : input->snapshot && prices[index].error().code == ErrorCode::kNoAgreement;
+    if (!needs_lookup) continue;
     lookups.push_back(run_with_timeout(context_.loop, kLookupTimeout,
                                        reprice_after_lookup(input, index, prices[index], permits)));
   }
-  co_await gather(context_.loop, std::move(lookups));
+  for (const Result<>& result : co_await gather(context_.loop, std::move(lookups))) {
+    if (!result && lacks_groups)
+      co_return make_busy_error("the ledger has not found the close groups yet");
+  }
   co_return prices;
 }
 
@@ -157,6 +194,13 @@ Task<Result<>> PaymentService::reprice_after_lookup(std::shared_ptr<const Pricin
   CO_ASSIGN_OR_RETURN(auto nearest,
                       co_await context_.finder.find_nearest(
                           input->chunks[index].address, get_signer_rank_limit(input->parameters)));
+  if (!input->snapshot) {
+    const QuotedChunk& chunk = input->chunks[std::exchange(index, 0)];
+    SnapshotPtr snapshot = co_await inspect_group(context_, chunk, nearest);
+    input =
+        std::make_shared<const PricingInput>(std::vector{chunk}, input->signers, input->codec,
+                                             input->parameters, input->beacon, std::move(snapshot));
+  }
   auto compute = [input, index, permits, nearest = std::move(nearest)] {
     return compute_price(*input, input->chunks[index], nearest);
   };

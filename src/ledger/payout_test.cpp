@@ -1,7 +1,6 @@
 #include "ledger/accounting/audits.hpp"
 #include "ledger/accounting/payments.hpp"
 #include "ledger/ledger_fixture.hpp"
-#include "testing/support/known_bug.hpp"
 
 namespace larkspur::ledger {
 namespace {
@@ -259,7 +258,6 @@ TEST_F(PayoutTest, DepositDoesNotReplaceEarningsThatWereSpentDuringRestore) {
   EXPECT_EQ(export_payout("first").payout().total_amount(), 600);
 }
 
-// The order of a recovered payment among the repeated deposits is unknown.
 TEST_F(PayoutTest, DepositDoesNotReplaceEarningsThatRecoveredPaymentSpent) {
   run_epoch({100});
   serve_without_nodes(copy_database(*database));
@@ -267,15 +265,25 @@ TEST_F(PayoutTest, DepositDoesNotReplaceEarningsThatRecoveredPaymentSpent) {
   change_books(accounting::recover_payments, payments);
   ASSERT_THAT(deposit(get_account(0), 9000, "later"), succeeds());
   ASSERT_THAT(finish_restore(""), succeeds());
-  EXPECT_KNOWN_BUG(export_payout("first").payout().total_amount() == 700);
+  EXPECT_EQ(export_payout("first").payout().total_amount(), 700);
 }
 
-TEST_F(PayoutTest, TransferIgnoresPaymentsSinceBackupOnlyDuringRestore) {
+TEST_F(PayoutTest, NewDepositDoesNotCoverPaymentThatIsRecoveredAfterIt) {
+  run_epoch({100});
+  serve_without_nodes(copy_database(*database));
+  ASSERT_THAT(deposit(get_account(0), 9000, "later"), succeeds());
+  const std::vector<accounting::Payment> payments = {{ChunkAddress(), {300}, {get_account(0)}, 1}};
+  change_books(accounting::recover_payments, payments);
+  ASSERT_THAT(finish_restore(""), succeeds());
+  EXPECT_EQ(export_payout("first").payout().total_amount(), 700);
+}
+
+TEST_F(PayoutTest, TransferDuringRestoreDoesNotOverdraw) {
   run_epoch({100});
   serve_without_nodes(copy_database(*database));
   ASSERT_EQ(call(get_account(0), make_batch(1)).value().balance(), 700);
-  EXPECT_THAT(transfer_to_payer(1001, "excess"), fails_with(ErrorCode::kInsufficientFunds));
-  EXPECT_THAT(transfer_to_payer(900, "repeated"), succeeds());
+  EXPECT_THAT(transfer_to_payer(701, "excess"), fails_with(ErrorCode::kInsufficientFunds));
+  EXPECT_THAT(transfer_to_payer(700, "all"), succeeds());
   ASSERT_THAT(finish_restore(""), succeeds());
   EXPECT_THAT(transfer_to_payer(1, "new"), fails_with(ErrorCode::kInsufficientFunds));
 }
@@ -298,6 +306,18 @@ TEST_F(PayoutTest, ImportedPayoutSparesEarningsSinceRestore) {
   ASSERT_THAT(call(administrator, payout), succeeds());
   ASSERT_THAT(finish_restore("first"), succeeds());
   EXPECT_EQ(export_payout("second").payout().total_amount(), 1000);
+}
+
+TEST_F(PayoutTest, BackupFromDuringRestoreDoesNotRepeatPayout) {
+  serve_without_nodes(copy_database(*database));
+  run_epoch({100});
+  const auto backup = copy_database(*database);
+  ASSERT_THAT(finish_restore(""), succeeds());
+  const auto payout = export_payout("first");
+  serve_without_nodes(backup);
+  ASSERT_EQ(call(administrator, payout).value().imported_amount(), 1000);
+  ASSERT_THAT(finish_restore("first"), succeeds());
+  EXPECT_EQ(export_payout("second").items_size(), 0);
 }
 
 TEST_F(PayoutTest, PayoutThatIsNamedAfterRestoreHasEndedIsNotRepeated) {

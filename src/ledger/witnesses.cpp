@@ -3,6 +3,7 @@
 #include "core/async.hpp"
 #include "ledger/accounting/checkpoints.hpp"
 #include "ledger/bootstrap_files.hpp"
+#include "ledger/change_exchange.hpp"
 #include "rpc/checkpoint_rpc.hpp"
 
 namespace larkspur::ledger {
@@ -21,8 +22,13 @@ constexpr Duration kQuorumTimeout = 2s;
 constexpr Duration kFirstLookupTimeout = 4s;
 constexpr Duration kMinLookupInterval = 1s;
 constexpr Duration kMaxLookupInterval = 30s;
+// The chunks that another copy has been paid for reach the nodes in this time, unless a put stalls.
+constexpr Duration kExclusionDuration = 10min;
 
 }  // namespace
+
+using accounting::WitnessMap;
+using accounting::WitnessState;
 
 Witnesses::Witnesses(const Context& context, NetworkFileExchange& network_files)
     : context_(context),
@@ -40,9 +46,8 @@ Task<> Witnesses::follow_nodes() {
     lookup_end_time_ = context_.loop.get_time();
     progress_.notify_all();
     if (is_confirmed_) {
-      co_await run_round();
       // The next lookup and each payout repeat it.
-      std::ignore = co_await record_witnesses();
+      std::ignore = co_await record_witnesses(false);
       const auto is_needed =
           co_await context_.read_books(accounting::needs_checkpoint, newest_.number());
       if (is_needed.value_or(false) && co_await create_checkpoint()) co_await run_round();
@@ -52,9 +57,10 @@ Task<> Witnesses::follow_nodes() {
   }
 }
 
-Task<Result<>> Witnesses::compare_books() {
+Task<Result<>> Witnesses::compare_books(bool needs_answer) {
   co_await wait_for_lookup();
-  co_await run_round();
+  const uint64_t round = co_await run_round();
+  if (needs_answer) CO_RETURN_IF_ERROR(co_await check_answered(round));
   if (newest_.number() == 0) co_return {};
   // The database can also go back under a running process.
   CO_ASSIGN_OR_RETURN(const bool is_known,
@@ -63,10 +69,34 @@ Task<Result<>> Witnesses::compare_books() {
   co_return co_await adopt_if_missing(newest_);
 }
 
-Task<Result<>> Witnesses::store_checkpoint() {
+Task<Result<>> Witnesses::store_checkpoint(bool needs_answer) {
+  if (needs_answer) {
+    CO_RETURN_IF_ERROR(check_exclusive());
+    account_change_time_ = context_.loop.get_time();
+  }
   CO_RETURN_IF_ERROR(co_await create_checkpoint());
-  co_await run_round();
-  co_return {};
+  const uint64_t round = co_await run_round();
+  if (needs_answer) CO_RETURN_IF_ERROR(co_await check_answered(round));
+  co_return needs_answer ? check_exclusive() : Result<>();
+}
+
+Result<> Witnesses::check_exclusive() const {
+  if (!exclusion_end_time_ || context_.loop.get_time() >= *exclusion_end_time_) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "another copy of the ledger's books has been changed in the last {} minutes; "
+                    "its administrator must stop one copy and run `larkspur-ledger reconcile`",
+                    kExclusionDuration / 1min);
+}
+
+Task<Result<>> Witnesses::check_answered(uint64_t min_round) {
+  const auto has_answer = [&] { return count_answers(min_round) > 0; };
+  // check_confirmed decides for a process that has not reached its witnesses yet.
+  if (!is_confirmed_ || has_answer()) co_return {};
+  CO_ASSIGN_OR_RETURN(const auto ids, co_await context_.read_books(accounting::list_witnesses));
+  if (ids.empty() || co_await wait_until(context_.loop, progress_, kQuorumTimeout, has_answer))
+    co_return {};
+  co_return make_error(ErrorCode::kUnavailable,
+                       "the ledger reaches none of the nodes that store its checkpoint");
 }
 
 Task<Result<>> Witnesses::check_confirmed() {
@@ -82,44 +112,92 @@ Task<Result<>> Witnesses::check_confirmed() {
 
 Task<Result<>> Witnesses::check_quorum() {
   const uint64_t round = requested_round_ + 1;
-  co_await run_round();
-  CO_RETURN_IF_ERROR(co_await record_witnesses());
-  CO_ASSIGN_OR_RETURN(const auto ids, co_await context_.read_books(accounting::list_witnesses));
-  const auto has_quorum = [&] { return ids.empty() || 2 * count_answers(ids, round) > ids.size(); };
-  if (co_await wait_until(context_.loop, progress_, kQuorumTimeout, has_quorum)) co_return {};
+  CO_RETURN_IF_ERROR(co_await record_witnesses(true));
+  co_return co_await check_majority(round);
+}
+
+Task<Result<>> Witnesses::check_majority(uint64_t round) {
+  WitnessMap recorded;
+  const auto is_decided = [&] {
+    return has_majority(recorded, round) || std::ranges::all_of(witnesses_, [&](const auto& entry) {
+             return entry.second->finished_round >= round;
+           });
+  };
+  // An answer can show that its witness is erased.
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const auto current,
+                        co_await context_.read_books(accounting::list_witnesses));
+    if (std::exchange(recorded, current) == current) break;
+    co_await wait_until(context_.loop, progress_, kQuorumTimeout, is_decided);
+  }
+  if (has_majority(recorded, round)) co_return {};
   co_return make_error(
       ErrorCode::kUnavailable,
-      "a payout needs a majority of the {} nodes that store the ledger's "
-      "checkpoint, but only {} have answered; if the others are gone for good, run "
+      "a payout needs a majority of the {} nodes that store the ledger's checkpoint, but too few "
+      "have answered and still have one; if the others are gone for good, run "
       "`larkspur-ledger reconcile --ignore-absent-nodes`",
-      ids.size(), count_answers(ids, round));
+      recorded.size());
 }
 
-size_t Witnesses::count_answers(std::span<const NodeId> ids, uint64_t min_round) const {
-  return std::ranges::count_if(ids, [&](const NodeId& id) {
-    const auto found = answered_rounds_.find(id);
-    return found != answered_rounds_.end() && found->second >= min_round;
-  });
+bool Witnesses::has_answered(const NodeId& id, uint64_t min_round) const {
+  const auto found = answered_rounds_.find(id);
+  return found != answered_rounds_.end() && found->second >= min_round;
 }
 
-Task<Result<>> Witnesses::record_witnesses() {
-  CO_ASSIGN_OR_RETURN(const auto recorded_ids,
+size_t Witnesses::count_answers(uint64_t min_round) const {
+  return std::ranges::count_if(
+      witnesses_, [&](const auto& entry) { return has_answered(entry.first, min_round); });
+}
+
+bool Witnesses::has_majority(const WitnessMap& recorded, uint64_t min_round) const {
+  size_t voter_count = 0;
+  size_t vote_count = 0;
+  for (const auto& [id, state] : recorded) {
+    if (state != WitnessState::kAssumed) ++voter_count;
+    if (state == WitnessState::kIntact && has_answered(id, min_round)) ++vote_count;
+  }
+  if (voter_count > 0) return 2 * vote_count > voter_count;
+  // Witnesses that have stored nothing know no more than other nodes.
+  return recorded.empty() || 2 * count_answers(min_round) > recorded.size();
+}
+
+Task<Result<>> Witnesses::record_empty_node(NodeId id) {
+  CO_ASSIGN_OR_RETURN(const auto recorded,
                       co_await context_.read_books(accounting::list_witnesses));
-  if (!recorded_ids.empty() && 2 * count_answers(recorded_ids, 0) <= recorded_ids.size())
-    co_return {};
-  std::set<NodeId> ids;
+  if (!recorded.contains(id)) co_return {};
+  co_return co_await context_.write_books(accounting::mark_witness_erased, id);
+}
+
+Task<Result<>> Witnesses::record_witnesses(bool is_requested) {
+  const uint64_t round = co_await run_round();
+  CO_ASSIGN_OR_RETURN(const auto recorded,
+                      co_await context_.read_books(accounting::list_witnesses));
+  // A copy of the books that runs by mistake, and that nobody uses, must not disturb the other.
+  if (!is_requested && finished_checkpoint_ == 0 && !recorded.empty()) co_return {};
+  WitnessMap current;
   for (const auto& [id, witness] : witnesses_) {
-    if (answered_rounds_.contains(id)) ids.insert(id);
+    if (!witness->is_nearest || !has_answered(id, 0)) continue;
+    current[id] =
+        stored_checkpoints_[id].number > 0 ? WitnessState::kIntact : WitnessState::kAssumed;
   }
   // An outage must not shrink the quorum.
-  for (const NodeId& id : recorded_ids) {
-    if (ids.size() < kWitnessCount) ids.insert(id);
+  for (const auto& entry : recorded) {
+    if (current.size() < kWitnessCount) current.insert(entry);
   }
-  if (std::ranges::is_permutation(ids, recorded_ids)) co_return {};
-  co_return co_await context_.write_books(accounting::replace_witnesses, std::move(ids));
+  if (current == recorded) co_return {};
+  // A copy of the books with the old witnesses asks only those, so they get a checkpoint that it
+  // lacks.
+  CO_RETURN_IF_ERROR(co_await check_majority(round));
+  CO_RETURN_IF_ERROR(co_await context_.write_books(accounting::replace_witnesses, current));
+  if (recorded.empty()) co_return {};
+  co_return co_await store_checkpoint();
 }
 
 Task<> Witnesses::find_witnesses() {
+  if (const auto ids = co_await context_.read_books(accounting::list_witnesses)) {
+    auto previous = std::exchange(recorded_nodes_, {});
+    for (const auto& [id, state] : *ids) recorded_nodes_[id] = std::move(previous[id]);
+  }
   auto nodes = co_await context_.finder.find_nearest(
       Position{0}, is_confirmed_ ? kWitnessCount : kCandidateCount, PositionSet::kActiveAndSyncing);
   if (!nodes || nodes->empty()) {
@@ -130,10 +208,16 @@ Task<> Witnesses::find_witnesses() {
   if (!is_confirmed_) co_await confirm_books(*nodes);
   nodes->resize(std::min(nodes->size(), kWitnessCount));
   auto previous = std::exchange(witnesses_, {});
-  for (const RecordPtr& record : *nodes) {
+  const auto add_witness = [&](const RecordPtr& record, bool is_nearest) {
     std::shared_ptr<Witness>& witness = witnesses_[record->id] = std::move(previous[record->id]);
     if (!witness) witness = std::make_shared<Witness>();
     witness->record = record;
+    witness->is_nearest = is_nearest;
+  };
+  for (const RecordPtr& record : *nodes) add_witness(record, true);
+  for (auto& [id, record] : recorded_nodes_) {
+    if (!record && previous[id]) record = previous[id]->record;
+    if (record && !witnesses_.contains(id)) add_witness(record, false);
   }
 }
 
@@ -152,8 +236,9 @@ Task<> Witnesses::confirm_books(std::vector<RecordPtr> nodes) {
 }
 
 Task<> Witnesses::wait_for_lookup() {
-  const size_t usable_count = std::ranges::count_if(
-      witnesses_, [](const auto& entry) { return !entry.second->has_failed; });
+  const size_t usable_count = std::ranges::count_if(witnesses_, [](const auto& entry) {
+    return entry.second->is_nearest && !entry.second->has_failed;
+  });
   const bool must_wait = !is_confirmed_ || usable_count < kRoundAnswerCount;
   const bool is_recent = context_.loop.get_time() < lookup_end_time_ + kMinLookupInterval;
   if (!must_wait && (usable_count == kWitnessCount || is_recent)) co_return;
@@ -165,7 +250,7 @@ Task<> Witnesses::wait_for_lookup() {
                       [&] { return finished_lookup_ >= lookup; });
 }
 
-Task<> Witnesses::run_round() {
+Task<uint64_t> Witnesses::run_round() {
   const uint64_t round = ++requested_round_;
   const auto witnesses = witnesses_;
   for (const auto& [id, witness] : witnesses) {
@@ -179,6 +264,7 @@ Task<> Witnesses::run_round() {
     }
     return answer_count >= kRoundAnswerCount || pending_count == 0;
   });
+  co_return round;
 }
 
 Task<> Witnesses::update_witness(std::shared_ptr<Witness> witness) {
@@ -195,13 +281,20 @@ Task<> Witnesses::update_witness(std::shared_ptr<Witness> witness) {
 
 Task<Result<>> Witnesses::exchange_checkpoint(RecordPtr node) {
   const uint64_t round = requested_round_;
-  CO_RETURN_IF_ERROR(co_await swap_checkpoint(node));
+  CO_ASSIGN_OR_RETURN(const auto cursor, co_await swap_checkpoint(node));
+  if (recorded_nodes_.contains(node->id)) recorded_nodes_[node->id] = node;
+  if (StoredCheckpoint& stored = stored_checkpoints_[node->id]; cursor && !stored.has_changes) {
+    const int64_t checkpoint_id = stored.id;
+    const bool is_witness = witnesses_.contains(node->id);
+    CO_RETURN_IF_ERROR(co_await exchange_changes(context_, node, *cursor, is_witness));
+    if (is_witness && stored.id == checkpoint_id) stored.has_changes = true;
+  }
   uint64_t& answered_round = answered_rounds_[node->id];
   answered_round = std::max(answered_round, round);
   co_return {};
 }
 
-Task<Result<>> Witnesses::swap_checkpoint(RecordPtr node) {
+Task<Result<std::optional<std::string>>> Witnesses::swap_checkpoint(RecordPtr node) {
   StoredCheckpoint& stored = stored_checkpoints_[node->id];
   for (int attempt = 0; attempt < kMaxSwapAttemptCount; ++attempt) {
     const StoredCheckpoint offered{newest_.number(), newest_.id()};
@@ -212,17 +305,22 @@ Task<Result<>> Witnesses::swap_checkpoint(RecordPtr node) {
         co_await call_rpc(context_.transport, get_destination(*node), request, kCallOptions);
     if (!reply) {
       // A node of release 0.2.0 stores no checkpoint.
-      if (reply.error().is_answer && reply.error().code == ErrorCode::kUnsupportedVersion)
-        co_return {};
+      if (reply.error().is_answer && reply.error().code == ErrorCode::kUnsupportedVersion) {
+        if (std::exchange(stored, {}).number > 0 || !has_answered(node->id, 0))
+          CO_RETURN_IF_ERROR(co_await record_empty_node(node->id));
+        co_return std::nullopt;
+      }
       co_return std::unexpected(reply.error());
     }
+    if (reply->body.has_expected_id() ? request.expected_id() == 0 : !reply->body.has_checkpoint())
+      CO_RETURN_IF_ERROR(co_await record_empty_node(node->id));
     if (reply->body.has_expected_id()) {
       if (request.has_checkpoint()) stored = offered;
     } else if (reply->body.has_checkpoint()) {
       const wire::Signed& envelope = reply->body.checkpoint();
       CO_ASSIGN_OR_RETURN(const auto checkpoint,
                           context_.get_codec().verify_from_ledger<wire::Checkpoint>(envelope));
-      CO_RETURN_IF_ERROR(co_await adopt_if_missing(checkpoint));
+      CO_RETURN_IF_ERROR(co_await adopt_if_missing(checkpoint, stored.number > 0));
       keep_if_newest(checkpoint, envelope);
       stored = {checkpoint.number(), checkpoint.id()};
     } else {
@@ -232,7 +330,7 @@ Task<Result<>> Witnesses::swap_checkpoint(RecordPtr node) {
       CO_RETURN_IF_ERROR(co_await context_.write_books(accounting::set_has_witnesses, true));
       has_recorded_witnesses_ = true;
     }
-    if (stored.number >= offered.number) co_return {};
+    if (stored.number >= offered.number) co_return reply->body.change_cursor();
   }
   co_return make_busy_error("the node's checkpoint keeps changing");
 }
@@ -247,24 +345,35 @@ Task<Result<>> Witnesses::create_checkpoint() {
 Task<Result<>> Witnesses::commit_checkpoint() {
   const uint64_t covered_number = requested_checkpoint_;
   CO_ASSIGN_OR_RETURN(
-      const wire::Checkpoint checkpoint,
+      wire::Checkpoint checkpoint,
       co_await context_.write_books(accounting::create_checkpoint,
                                     static_cast<int64_t>(context_.random() | 1),
                                     context_.key_pair.seed, context_.get_unix_seconds()));
+  checkpoint.set_serves_accounts(account_change_time_ && check_exclusive() &&
+                                 context_.loop.get_time() <
+                                     *account_change_time_ + kExclusionDuration);
   keep_if_newest(checkpoint, context_.get_codec().sign(context_.key_pair, checkpoint));
   finished_checkpoint_ = covered_number;
   co_return {};
 }
 
-Task<Result<>> Witnesses::adopt_if_missing(wire::Checkpoint checkpoint) {
+Task<Result<>> Witnesses::adopt_if_missing(wire::Checkpoint checkpoint, bool is_recent) {
   // No exchange may overwrite `checkpoint` until `newest_` includes what it states.
   const Semaphore::Permit lock = co_await checkpoint_mutex_.acquire();
   CO_ASSIGN_OR_RETURN(const bool is_known,
                       co_await context_.read_books(accounting::has_checkpoint, checkpoint));
   if (is_known) co_return {};
+  // Of two copies that serve accounts at once, the one with the lower checkpoint yields.
+  const auto get_rank = [](const wire::Checkpoint& item) {
+    return std::tuple(item.serves_accounts(), item.number(), item.id());
+  };
+  const bool must_yield =
+      is_recent && checkpoint.serves_accounts() && get_rank(checkpoint) > get_rank(newest_);
+  if (must_yield) exclusion_end_time_ = context_.loop.get_time() + kExclusionDuration;
   CO_RETURN_IF_ERROR(co_await context_.write_books(accounting::adopt_checkpoint, checkpoint,
                                                    context_.key_pair.seed));
-  if (newest_.number() < checkpoint.number() || newest_.id() == checkpoint.id()) co_return {};
+  if (must_yield || newest_.number() < checkpoint.number() || newest_.id() == checkpoint.id())
+    co_return {};
   co_return co_await commit_checkpoint();
 }
 

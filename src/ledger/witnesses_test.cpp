@@ -1,3 +1,4 @@
+#include "ledger/accounting/checkpoints.hpp"
 #include "ledger/network_fixture.hpp"
 
 namespace larkspur::ledger {
@@ -33,6 +34,55 @@ TEST_F(WitnessesTest, PayoutNeedsMajorityOfRecordedWitnesses) {
   }
   hosts[3].start_node();
   world.run_for(2min);
+  EXPECT_THAT(record_payout(), succeeds());
+}
+
+TEST_F(WitnessesTest, AbsentMajorityIsNotReplacedByOtherNodes) {
+  start_nodes(8);
+  world.run_for(1min);
+  std::vector<sim::NodeHost*> absent_hosts;
+  change_books([&](sql::Connection& connection) -> Result<> {
+    ASSIGN_OR_RETURN(const auto witnesses, accounting::list_witnesses(connection));
+    for (sim::NodeHost& host : hosts) {
+      if (&host != &hosts.front() && absent_hosts.size() < 4 &&
+          witnesses.contains(host.identity.id))
+        absent_hosts.push_back(&host);
+    }
+    return {};
+  });
+  for (sim::NodeHost* host : absent_hosts) host->kill_node();
+  world.run_for(5min);
+  // Otherwise the absent nodes could confirm a snapshot that lacks this payout.
+  EXPECT_THAT(record_payout(), fails_with(ErrorCode::kUnavailable));
+  absent_hosts.at(0)->start_node();
+  world.run_for(11min);
+  absent_hosts[0]->kill_node();
+  EXPECT_THAT(record_payout(), succeeds());
+}
+
+TEST_F(WitnessesTest, ErasedWitnessCountsOnlyAfterMajorityHasAnswered) {
+  hosts[3].kill_node();
+  hosts[3].host.disk.content = {};
+  kill_majority();
+  hosts[3].start_node();
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    world.run_for(2min);
+    EXPECT_THAT(record_payout(), fails_with(ErrorCode::kUnavailable));
+    start_ledger();
+  }
+  hosts[4].start_node();
+  world.run_for(2min);
+  EXPECT_THAT(record_payout(), succeeds());
+  hosts[4].kill_node();
+  EXPECT_THAT(record_payout(), succeeds());
+}
+
+TEST_F(WitnessesTest, DisplacedWitnessesAreReplacedAfterRestart) {
+  set_ledger_isolated(true);
+  start_nodes(33);
+  set_ledger_isolated(false);
+  start_ledger();
+  world.run_for(1min);
   EXPECT_THAT(record_payout(), succeeds());
 }
 

@@ -8,15 +8,14 @@ constexpr const char* kValueName = "checkpoint";
 }  // namespace
 
 CheckpointService::CheckpointService(NetworkContext context, StateStore& state, RpcServer& server)
-    : context_(context), state_(state) {
+    : state_(state), change_log_(context, state, server) {
   server.add_method(this, &CheckpointService::exchange_checkpoint);
 }
 
 Task<Result<wire::ExchangeCheckpointResponse>> CheckpointService::exchange_checkpoint(
     const wire::ExchangeCheckpointRequest& request, IncomingRequest& incoming) {
-  if (incoming.peer_key != context_.network.ledger_key) {
-    co_return make_error(ErrorCode::kPermissionDenied, "only the ledger may exchange a checkpoint");
-  }
+  // This also refuses any caller but the ledger.
+  CO_ASSIGN_OR_RETURN(const std::string cursor, co_await change_log_.get_cursor(incoming));
   if (!checkpoint_) {
     const auto value = co_await state_.load_value(kValueName);
     // Other nodes have the checkpoint too, so a damaged one is replaced.
@@ -29,6 +28,7 @@ Task<Result<wire::ExchangeCheckpointResponse>> CheckpointService::exchange_check
   }
   CO_ASSIGN_OR_RETURN(const auto stored, parse_message<wire::Checkpoint>(checkpoint_->body()));
   wire::ExchangeCheckpointResponse response;
+  response.set_change_cursor(cursor);
   response.set_has_expected_id(stored.id() == request.expected_id());
   if (!response.has_expected_id()) {
     if (stored.id() != 0) *response.mutable_checkpoint() = *checkpoint_;

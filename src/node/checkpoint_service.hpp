@@ -1,5 +1,6 @@
 #pragma once
 
+#include "node/change_log_service.hpp"
 #include "protocol/state_store.hpp"
 #include "rpc/checkpoint_rpc.hpp"
 #include "rpc/network_context.hpp"
@@ -15,8 +16,8 @@ class CheckpointService {
   Task<Result<wire::ExchangeCheckpointResponse>> exchange_checkpoint(
       const wire::ExchangeCheckpointRequest& request, IncomingRequest& incoming);
 
-  NetworkContext context_;
   StateStore& state_;
+  ChangeLogService change_log_;
   std::optional<wire::Signed> checkpoint_;  // Its body is empty if the node has stored none.
 };
 

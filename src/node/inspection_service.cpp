@@ -71,13 +71,16 @@ Task<Result<wire::FindStoredChunksResponse>> InspectionService::find_stored_chun
     co_return make_error(ErrorCode::kInvalidArgument, "{} addresses exceed the limit of {}",
                          request.addresses_size(), kMaxInspectionBatchSize);
   }
+  wire::FindStoredChunksResponse response;
   std::vector<AddressRange> ranges;
   for (const std::string& bytes : request.addresses()) {
     CO_ASSIGN_OR_RETURN(const auto address, parse_id<ChunkAddress>(bytes, "addresses"));
     ranges.push_back({address.get_prefix(), std::numeric_limits<Position>::digits});
+    if (request.reads_chunks())
+      response.add_is_stored((co_await store_.get_chunk(address)).has_value());
   }
+  if (request.reads_chunks()) co_return response;
   CO_ASSIGN_OR_RETURN(const auto summaries, co_await store_.summarize_ranges(std::move(ranges)));
-  wire::FindStoredChunksResponse response;
   for (const RangeSummary& summary : summaries) response.add_is_stored(summary.chunk_count > 0);
   co_return response;
 }

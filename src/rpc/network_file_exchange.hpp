@@ -30,9 +30,10 @@ class NetworkFileExchange {
   Task<Result<>> exchange_with_node(Destination destination);
   // Asks the ledger for a newer file, or else the bootstrap nodes, which know where it has moved.
   Task<> fetch_update(LedgerClient& ledger);
+  // Asks only those, once `ledger_failed` is notified or the ledger has had 2 s to answer.
+  Task<> ask_bootstrap_nodes(Condition& ledger_failed);
 
  private:
-  Task<> ask_bootstrap_nodes(Condition& ledger_failed);
   Task<Result<>> exchange_with_host(HostPort host);
   Task<Result<wire::ExchangeNetworkFileResponse>> answer_exchange(
       const wire::ExchangeNetworkFileRequest& request, IncomingRequest& incoming);

@@ -75,7 +75,7 @@ def test_restore_recovers_payments_nodes_and_payouts(network, create_database, t
     assert result["imported_payout_amount"] == payout["total_amount"]
     assert network.run_command("payout", "--reference", "january") == payout
 
-    assert late_client.get_balance() == -late_upload["paid_amount"]
+    assert late_client.get_balance() == BALANCE - late_upload["paid_amount"]
     network.run_command("deposit", late_client.get_account(), BALANCE, "--reference", "late")
     assert late_client.get_balance() == BALANCE - late_upload["paid_amount"]
     assert client.run_command("put", "-", stdin=content)["paid_amount"] == 0

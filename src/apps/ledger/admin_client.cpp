@@ -1,6 +1,8 @@
 #include "apps/ledger/admin_client.hpp"
 
 #include "apps/ledger/ledger_directory.hpp"
+#include "core/task_scope.hpp"
+#include "rpc/network_file_exchange.hpp"
 
 namespace larkspur::ledger_app {
 
@@ -20,17 +22,34 @@ Result<std::unique_ptr<AdminClient>> AdminClient::create(const AdminOptions& opt
   client->timeout_ = options.timeout;
   client->ledger_.emplace(Environment{client->loop_, client->random_, get_ed25519_scheme()},
                           *client->transport_, network);
-  wire::ExchangeNetworkFileRequest request;
-  request.set_sequence(network.sequence);
-  ASSIGN_OR_RETURN(const auto response, client->call(request));
-  if (!response.file().empty()) {
-    ASSIGN_OR_RETURN(NetworkConfig update,
-                     network.verify_update(response.file(), get_ed25519_scheme()));
-    // The endpoint that has just answered stays in use.
-    update.ledger_endpoints = network.ledger_endpoints;
-    network = std::move(update);
-  }
+  RETURN_IF_ERROR(client->loop_.run_task(client->update_network(!options.endpoint)));
   return client;
+}
+
+Task<Result<>> AdminClient::update_network(bool follows_move) {
+  const Environment environment{loop_, random_, get_ed25519_scheme()};
+  RecordVerifier records(StatementCodec(environment.signatures, network_), network_.parameters, 1);
+  NetworkFileExchange files(
+      {environment, network_, *transport_, records}, [&](NetworkConfig update) {
+        // The old endpoints may be the only ones that this machine reaches.
+        std::ranges::copy(network_.ledger_endpoints, std::back_inserter(update.ledger_endpoints));
+        network_ = std::move(update);
+      });
+  Condition ledger_failed(loop_);
+  TaskScope fallback(loop_);
+  if (follows_move) fallback.spawn(files.ask_bootstrap_nodes(ledger_failed));
+
+  wire::ExchangeNetworkFileRequest request;
+  request.set_sequence(network_.sequence);
+  CO_ASSIGN_OR_RETURN(const auto response, co_await ledger_->call(request, timeout_));
+  if (response.sequence() > network_.sequence) {
+    CO_ASSIGN_OR_RETURN(NetworkConfig update,
+                        network_.verify_update(response.file(), get_ed25519_scheme()));
+    // The endpoint that has just answered stays in use.
+    update.ledger_endpoints = network_.ledger_endpoints;
+    network_ = std::move(update);
+  }
+  co_return {};
 }
 
 }  // namespace larkspur::ledger_app

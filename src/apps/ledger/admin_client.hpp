@@ -61,6 +61,9 @@ class AdminClient {
 
  private:
   AdminClient() = default;
+  // Fetches the ledger's network file. With `follows_move`, the bootstrap nodes name its endpoints
+  // if it does not answer.
+  Task<Result<>> update_network(bool follows_move);
 
   AsioLoop loop_;
   SystemRandom random_;

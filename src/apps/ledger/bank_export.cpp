@@ -27,7 +27,6 @@ constexpr auto kReferenceColumns =
 // Other reference columns may hold the payer's text, or a row number.
 constexpr auto kUniqueIdColumns =
     std::to_array<std::string_view>({"transaction id", "bank reference"});
-constexpr std::string_view kTotalWords = "*total* sum *summe balance *saldo kontostand solde";
 constexpr std::string_view kHexDigits = "0123456789abcdef";
 
 struct Columns {

@@ -6,7 +6,6 @@
 
 #include "apps/ledger/csv_table.hpp"
 #include "protocol/payment_code.hpp"
-#include "testing/support/known_bug.hpp"
 
 namespace larkspur::ledger_app {
 namespace {
@@ -141,7 +140,22 @@ TEST(BankExportTest, UnknownTypeOfUnsettledTransferIsHeldBack) {
   const auto rows =
       describe_rows("id,text,amount,Debit/Credit,Type\nA1,@,5.00,Credit,Katevaraus\n");
   ASSERT_EQ(rows.size(), 1);
-  EXPECT_KNOWN_BUG(rows[0].contains("--accept"));
+  EXPECT_THAT(rows[0], HasSubstr("--accept 'Type=Katevaraus'"));
+}
+
+TEST(BankExportTest, OrdinaryTypeOrCompletedStatusNeedsNoOption) {
+  for (const char* cells : {"FPI,", "SEPA Credit Transfer,", "Echtzeitüberweisung,", "ACH_CREDIT,",
+                            "Dauerauftragsgutschr,", "166,", "Tilisiirto,Booked"}) {
+    EXPECT_THAT(describe_rows(fmt::format("id,text,amount,Type,Status\nA1,@,+5.00,{}\n", cells)),
+                ElementsAre("2 A1 500"));
+  }
+}
+
+TEST(BankExportTest, RowsBelowUnknownHeadingAreHeldBack) {
+  EXPECT_THAT(describe_rows("Film Bank\nid,text,amount\nOpening balance,,\nTransfers,,\n"
+                            "Deposits,,\nA1,@,5.00\n,thank you,\nA2,@,6.00\nKatevaraukset,,\n"
+                            "A3,@,7.00\nBooked,,\nA4,@,8.00\n"),
+              ElementsAre("6 A1 500", "8 A2 600", HasSubstr("heading in row 9"), "12 A4 800"));
 }
 
 TEST(BankExportTest, AccountsForEveryRow) {

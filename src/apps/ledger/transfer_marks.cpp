@@ -38,10 +38,19 @@ constexpr std::string_view kCompletedWords =
 constexpr std::string_view kNeutralWords =
     "transaction transfer bank sepa wire instant faster standing order umsatz *überweisung "
     "*ueberweisung dauerauftrag virement transferencia bonifico overschrijving";
+// Further words in the names that banks give to the types of settled transfers.
+constexpr std::string_view kOrdinaryTypeWords =
+    "payment payments receipt general mobile website online internet banking express checkout "
+    "subscription donation mass recurring direct internal external international domestic foreign "
+    "electronic automated giro cash funds money account from top up credits deposits transfers "
+    "transactions fpi fps bgc tfr trf xfer dep so sto ct sct inst bacs chaps ach eft swift pmnt "
+    "rcdt esct *überweisung* *ueberweisung* *gutschr* dauerauftr* *übertrag *uebertrag umbuchung "
+    "*einzahlung *eingänge umsätze echtzeit vir recu instantané permanent de recibida inmediata "
+    "ingreso traspaso istantaneo ricevuto entrata overboeking bankieren bijschrijving ideal";
 // Words that make a row doubtful even as the whole of a descriptive cell.
 constexpr std::string_view kUnsettledWords =
     "pending scheduled hold authorization authorisation unbooked uncleared declined rejected "
-    "failed "
+    "failed unsettled upcoming provisional awaiting "
     "cancelled canceled reversal reversed return returned refund* chargeback vorgemerkt* "
     "vormerkung* "
     "rücküberweisung rueckueberweisung rückbuchung rueckbuchung rücklastschrift storno* retoure";
@@ -71,6 +80,15 @@ bool consists_of(std::string_view cell, std::string_view list) {
   const std::vector<std::string> words = split_significant_words(cell);
   return !words.empty() &&
          std::ranges::all_of(words, [&](const std::string& word) { return is_listed(word, list); });
+}
+
+bool is_ordinary_type(std::string_view cell) {
+  return std::ranges::all_of(split_significant_words(cell), [](const std::string& word) {
+    return has_digits(word) ||
+           std::ranges::any_of(std::array{kIncomingWords, kIncomingAbbreviations, kCompletedWords,
+                                          kOrdinaryTypeWords},
+                               std::bind_front(is_listed, word));
+  });
 }
 
 ColumnRole get_column_role(const std::string& name) {
@@ -105,9 +123,13 @@ TransferMarks::TransferMarks(const CsvTable& table, size_t amount_index,
     const std::string text = row->get_cell(label - row->cells.begin());
     const bool is_negated = has_listed_word(text, kNegationWords);
     if (has_listed_word(text, kUnsettledWords)) {
-      if (!is_negated) status_headings_[row->number] = true;
+      if (!is_negated) status_headings_[row->number] = Status::kUnsettled;
     } else if (has_listed_word(text, kCompletedWords)) {
-      status_headings_[row->number] = is_negated;
+      status_headings_[row->number] = is_negated ? Status::kUnsettled : Status::kCompleted;
+    } else if (is_unknown_heading(*row) &&
+               (status_headings_.empty() ||
+                status_headings_.rbegin()->second != Status::kUnsettled)) {
+      status_headings_[row->number] = Status::kUnknown;
     }
   }
   has_directed_amounts_ =
@@ -123,18 +145,24 @@ TransferMarks::TransferMarks(const CsvTable& table, size_t amount_index,
 
 Result<Direction> TransferMarks::get_direction(const CsvRow& row) const {
   const bool is_direction_known = has_directed_amounts_ || is_marked_incoming(row);
+  const bool is_completed = is_marked_completed(row);
   std::optional<Error> doubt;
   if (auto next = status_headings_.upper_bound(row.number);
-      next != status_headings_.begin() && std::prev(next)->second) {
-    doubt = Error{ErrorCode::kCorruptData,
-                  fmt::format("the heading in row {} marks it as not completed; if the amount has "
-                              "arrived, remove that heading",
-                              std::prev(next)->first)};
+      next != status_headings_.begin() &&
+      (std::prev(next)->second == Status::kUnsettled ||
+       (std::prev(next)->second == Status::kUnknown && !is_completed))) {
+    doubt =
+        Error{ErrorCode::kCorruptData,
+              fmt::format("the heading in row {} may mark it as not completed; if the amount has "
+                          "arrived, remove that heading",
+                          std::prev(next)->first)};
   }
   for (size_t index = 0; index < roles_.size(); ++index) {
     const std::string cell = row.get_cell(index);
     if (is_outgoing_mark(index, cell)) return Direction::kOutgoing;
-    if (!doubt && !is_harmless_mark(index, cell, is_direction_known) && !is_accepted(index, cell)) {
+    const bool is_harmless = is_harmless_mark(index, cell, is_direction_known) &&
+                             (is_completed || !is_unknown_type(index, cell));
+    if (!doubt && !is_harmless && !is_accepted(index, cell)) {
       doubt = describe_doubt(index, cell);
     }
   }
@@ -163,6 +191,30 @@ bool TransferMarks::is_marked_incoming(const CsvRow& row) const {
     }
   }
   return false;
+}
+
+bool TransferMarks::is_marked_completed(const CsvRow& row) const {
+  for (size_t index = 0; index < roles_.size(); ++index) {
+    if ((roles_[index] == ColumnRole::kStatus || roles_[index] == ColumnRole::kUnknown) &&
+        consists_of(row.get_cell(index), kCompletedWords)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// Above the header stand names and titles, and text in a later column continues a description.
+bool TransferMarks::is_unknown_heading(const CsvRow& row) const {
+  const std::string text = row.get_cell(0);
+  return row.number > header_.number && text != header_.get_cell(0) && !has_digits(text) &&
+         !has_listed_word(text, kTotalWords) && !is_ordinary_type(text) &&
+         std::ssize(row.cells) - std::ranges::count(row.cells, "") <= 2;
+}
+
+bool TransferMarks::is_unknown_type(size_t index, const std::string& cell) const {
+  // Some banks put the payer's text, with the payment code, into "Buchungstext".
+  const bool is_description = has_digits(cell) && has_listed_word(header_.get_cell(index), "*text");
+  return roles_[index] == ColumnRole::kType && !is_description && !is_ordinary_type(cell);
 }
 
 bool TransferMarks::is_outgoing_mark(size_t index, const std::string& cell) const {

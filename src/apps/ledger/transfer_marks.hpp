@@ -9,6 +9,9 @@
 
 namespace larkspur::ledger_app {
 
+inline constexpr std::string_view kTotalWords =
+    "*total* sum *summe balance *saldo kontostand solde";
+
 enum class Direction { kIncoming, kOutgoing };
 
 // What a column of a bank export says about a transfer.
@@ -25,8 +28,8 @@ enum class ColumnRole {
 
 // Reads the marks of a bank export: the cells that state a transfer's direction, currency or
 // status. Any column of unknown meaning may hold marks, and a mark must be understood or accepted
-// before its row is credited. Only descriptions, headings and the type of a row with a known
-// direction are free text, in which an unknown word is harmless.
+// before its row is credited. Only descriptions and the lines above the header are free text, in
+// which an unknown word is harmless. So are the type and heading of a row that is marked completed.
 class TransferMarks {
  public:
   // Each of `accepted_cells` is "COLUMN=VALUE", or "COLUMN" for all its values.
@@ -42,7 +45,12 @@ class TransferMarks {
   bool has_currency(const CsvRow& row) const;
 
  private:
+  enum class Status { kCompleted, kUnsettled, kUnknown };
+
   bool is_marked_incoming(const CsvRow& row) const;
+  bool is_marked_completed(const CsvRow& row) const;
+  bool is_unknown_heading(const CsvRow& row) const;
+  bool is_unknown_type(size_t index, const std::string& cell) const;
   bool is_outgoing_mark(size_t index, const std::string& cell) const;
   bool is_harmless_mark(size_t index, const std::string& cell, bool is_direction_known) const;
   bool is_accepted(size_t index, const std::string& cell) const;
@@ -54,8 +62,8 @@ class TransferMarks {
   std::vector<ColumnRole> roles_;
   // By column: whether some row is marked as incoming there, so that other words may mean outgoing.
   std::vector<bool> has_incoming_marks_;
-  // By row number: each heading that states a status, and whether that is not "completed".
-  std::map<size_t, bool> status_headings_;
+  // By row number: each heading that may state a status.
+  std::map<size_t, Status> status_headings_;
   // Whether outgoing amounts are negative or in another column, so that the amounts show direction.
   bool has_directed_amounts_ = false;
 };

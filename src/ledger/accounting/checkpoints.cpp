@@ -197,23 +197,28 @@ Result<> adopt_checkpoint(Connection& connection, const wire::Checkpoint& checkp
   return insert_checkpoint(connection, checkpoint, backup_time, checkpoint.number());
 }
 
-Result<std::vector<NodeId>> list_witnesses(Connection& connection) {
+Result<WitnessMap> list_witnesses(Connection& connection) {
   constexpr std::string_view kQuery = R"(
-    SELECT node_id FROM witnesses WHERE NOT EXISTS (
+    SELECT node_id, state FROM witnesses WHERE NOT EXISTS (
       SELECT 1 FROM sanctions WHERE sanctions.node_id = witnesses.node_id AND kind = 0)
     ORDER BY node_id)";
   ASSIGN_OR_RETURN(const auto rows, connection.query_rows(kQuery));
-  std::vector<NodeId> ids;
-  ids.reserve(rows.size());
-  for (const sql::Row& row : rows) ids.push_back(row[0].get_id<NodeId>());
-  return ids;
+  WitnessMap witnesses;
+  for (const sql::Row& row : rows)
+    witnesses[row[0].get_id<NodeId>()] = static_cast<WitnessState>(row[1].get_integer());
+  return witnesses;
 }
 
-Result<> replace_witnesses(Connection& connection, const std::set<NodeId>& ids) {
+Result<> replace_witnesses(Connection& connection, const WitnessMap& witnesses) {
   RETURN_IF_ERROR(connection.execute("DELETE FROM witnesses"));
-  for (const NodeId& id : ids)
-    RETURN_IF_ERROR(connection.execute("INSERT INTO witnesses VALUES ($1)", {id}));
+  for (const auto& [id, state] : witnesses)
+    RETURN_IF_ERROR(connection.execute("INSERT INTO witnesses VALUES ($1, $2)", {id, state}));
   return {};
+}
+
+Result<> mark_witness_erased(Connection& connection, const NodeId& id) {
+  return connection.execute("UPDATE witnesses SET state = $1 WHERE node_id = $2 AND state = $3",
+                            {WitnessState::kErased, id, WitnessState::kIntact});
 }
 
 Result<bool> has_witnesses(Connection& connection) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <set>
+#include <map>
 
 #include "core/signature.hpp"
 #include "ledger/accounting/schema.hpp"
@@ -26,9 +26,18 @@ Result<bool> has_checkpoint(Connection& connection, const wire::Checkpoint& chec
 Result<> adopt_checkpoint(Connection& connection, const wire::Checkpoint& checkpoint,
                           const KeySeed& secret);
 
+enum class WitnessState {
+  kAssumed,  // It has stored no checkpoint yet, as a node of release 0.2.0.
+  kIntact,
+  kErased  // It has lost a checkpoint, so it cannot tell whether the books are current.
+};
+using WitnessMap = std::map<NodeId, WitnessState>;
+
 // The recorded witnesses, of which a payout needs a majority. The list omits revoked nodes.
-Result<std::vector<NodeId>> list_witnesses(Connection& connection);
-Result<> replace_witnesses(Connection& connection, const std::set<NodeId>& ids);
+Result<WitnessMap> list_witnesses(Connection& connection);
+Result<> replace_witnesses(Connection& connection, const WitnessMap& witnesses);
+// Has no effect unless the node is an intact witness.
+Result<> mark_witness_erased(Connection& connection, const NodeId& id);
 
 // Whether nodes store checkpoints of these books, so that a new process has to ask some.
 Result<bool> has_witnesses(Connection& connection);

@@ -1,5 +1,6 @@
 #include "ledger/accounting/deposits.hpp"
 
+#include "ledger/accounting/change_log.hpp"
 #include "ledger/accounting/imported_rows.hpp"
 #include "ledger/accounting/references.hpp"
 #include "ledger/accounting/spent_earnings.hpp"
@@ -19,9 +20,33 @@ Result<> validate_amount(Connection& connection, Amount amount) {
                     max_amount.value);
 }
 
-bool has_same_effect(const Transfer& left, const Transfer& right) {
-  return left.debit_account == right.debit_account && left.credit_account == right.credit_account &&
-         left.amount == right.amount;
+// Describes the last of `entries`, which are the first ones of a reference.
+wire::Change make_change(std::span<const ReferencedTransfer> entries) {
+  const Transfer& entry = entries.back();
+  wire::Change change;
+  wire::TransferChange& content = *change.mutable_transfer();
+  content.set_debit_account(entry.debit_account);
+  content.set_credit_account(entry.credit_account);
+  content.set_amount(entry.amount.value);
+  content.set_reference(entry.reference);
+  content.set_index(std::ranges::count_if(entries, std::bind_front(has_same_effect, entry)) - 1);
+  return change;
+}
+
+Result<> post_and_log(Connection& connection, const Transfer& transfer,
+                      const std::string& alternative_reference = "", bool is_correction = false) {
+  int64_t deficit = 0;
+  if (!is_correction) {
+    RETURN_IF_ERROR(deduct_spent_earnings(connection, transfer.credit_account));
+    ASSIGN_OR_RETURN(deficit, get_deficit(connection, transfer.credit_account));
+  }
+  RETURN_IF_ERROR(post_with_reference(connection, transfer, alternative_reference));
+  ASSIGN_OR_RETURN(const auto entries,
+                   find_by_reference(connection, transfer.kind, transfer.reference));
+  wire::Change change = make_change(entries);
+  change.mutable_transfer()->set_alternative_reference(alternative_reference);
+  change.mutable_transfer()->set_deficit(deficit);
+  return record_change(connection, std::move(change), transfer.unix_time_s);
 }
 
 // Returns what `transfer` is to the `earlier` entries with its reference, or kAlreadyExists.
@@ -115,8 +140,7 @@ Result<wire::DepositOutcome> apply_deposit(Connection& connection,
   if (status == wire::DEPOSIT_STATUS_NEW) {
     RETURN_IF_ERROR(validate_amount(connection, transfer.amount));
     if (is_unknown_row) RETURN_IF_ERROR(check_manual_deposits(connection, request, transfer));
-    if (!is_correction) RETURN_IF_ERROR(deduct_spent_earnings(connection, transfer.credit_account));
-    RETURN_IF_ERROR(post_with_reference(connection, transfer, alternative));
+    RETURN_IF_ERROR(post_and_log(connection, transfer, alternative, is_correction));
   } else if (is_unknown_row) {
     std::erase_if(earlier, std::not_fn(std::bind_front(has_same_effect, transfer)));
     RETURN_IF_ERROR(link_imported_row(connection, request, earlier.back()));
@@ -187,7 +211,12 @@ Result<wire::ReverseDepositResponse> reverse_deposit(Connection& connection,
   }
   const ReferencedTransfer& deposit = deposits[index];
   RETURN_IF_ERROR(check_reversal(connection, request, deposit));
-  if (!deposit.is_reversed) RETURN_IF_ERROR(post_reversal(connection, deposit, unix_time_s));
+  if (!deposit.is_reversed) {
+    RETURN_IF_ERROR(post_reversal(connection, deposit, unix_time_s));
+    wire::Change change = make_change(std::span(deposits).first(index + 1));
+    change.mutable_transfer()->set_is_reversed(true);
+    RETURN_IF_ERROR(record_change(connection, std::move(change), unix_time_s));
+  }
   ASSIGN_OR_RETURN(const Account account, get_account(connection, deposit.credit_account));
   wire::ReverseDepositResponse response;
   response.set_account(deposit.credit_account);
@@ -217,12 +246,8 @@ Result<wire::TransferResponse> record_transfer(Connection& connection,
   if (response.is_new()) {
     // A freeze does not stop the administrator, who may be rescuing a stolen account's balance.
     ASSIGN_OR_RETURN(const Account source, get_account(connection, transfer.debit_account));
-    // A transfer that is repeated after a restore may have preceded all payments since the backup.
-    ASSIGN_OR_RETURN(const auto payments,
-                     sum_payments_since_backup(connection, transfer.debit_account));
-    RETURN_IF_ERROR(check_spendable({.balance = source.balance + payments.total}, transfer.amount));
-    RETURN_IF_ERROR(deduct_spent_earnings(connection, transfer.credit_account));
-    RETURN_IF_ERROR(post_with_reference(connection, transfer));
+    RETURN_IF_ERROR(check_spendable({.balance = source.balance}, transfer.amount));
+    RETURN_IF_ERROR(post_and_log(connection, transfer));
     RETURN_IF_ERROR(deduct_spent_earnings(connection, transfer.debit_account));
   }
   ASSIGN_OR_RETURN(*response.mutable_source(),

@@ -1,5 +1,6 @@
 #include "ledger/accounting/nodes.hpp"
 
+#include "ledger/accounting/change_log.hpp"
 #include "ledger/accounting/invitations.hpp"
 #include "ledger/accounting/node_scan.hpp"
 #include "ledger/accounting/registration_limits.hpp"
@@ -34,6 +35,20 @@ Result<> insert_node(Connection& connection, const Registration& registration,
       "VALUES ($1, $2, $3, $4, $5, $6, $7, $8) ON CONFLICT DO NOTHING",
       {registration.id, registration.key, account, invitation_id, unix_time_s,
        sql::Blob{registration.installation_id}, registration.position_limit, scan_state});
+}
+
+Result<> log_registration(Connection& connection, const Registration& registration,
+                          int64_t unix_time_s) {
+  wire::Change change;
+  wire::RegistrationChange& content = *change.mutable_registration();
+  content.set_node_id(registration.id.to_bytes());
+  content.set_public_key(registration.key.to_bytes());
+  content.set_payout_account(registration.payout_account.key.to_bytes());
+  content.set_position_limit(registration.position_limit);
+  content.set_installation_id(registration.installation_id);
+  content.set_certificate_sequence(registration.certificate_sequence);
+  content.set_invitation_prefix(registration.invitation_prefix);
+  return record_change(connection, std::move(change), unix_time_s);
 }
 
 // A node whose disk is not mounted has no identity, and repeats its first registration with a new
@@ -97,6 +112,7 @@ Result<Registration> register_node(Connection& connection, const Registration& r
     RETURN_IF_ERROR(
         insert_node(connection, limited, invitation_id, unix_time_s, NodeScanState::kReported));
     limited.invitation_prefix = get_invitation_prefix(invitation_id);
+    RETURN_IF_ERROR(log_registration(connection, limited, unix_time_s));
     return limited;
   }
   if (earlier.front().payout_account == registration.payout_account) {
@@ -134,6 +150,8 @@ Result<wire::SetPayoutAccountResponse> set_payout_account(
       "UPDATE nodes SET payout_account = $1, certificate_sequence = CASE "
       "WHEN certificate_sequence < $2 THEN $2 ELSE certificate_sequence + 1 END WHERE node_id = $3",
       {account, unix_time_s, id}));
+  ASSIGN_OR_RETURN(const auto registrations, find_registrations(connection, {&id, 1}));
+  RETURN_IF_ERROR(log_registration(connection, registrations.at(0), unix_time_s));
   wire::SetPayoutAccountResponse response;
   response.set_account(account);
   return response;

@@ -1,5 +1,6 @@
 #include "ledger/accounting/payouts.hpp"
 
+#include "ledger/accounting/change_log.hpp"
 #include "ledger/accounting/journal.hpp"
 #include "ledger/accounting/restore.hpp"
 #include "ledger/accounting/text.hpp"
@@ -65,6 +66,55 @@ wire::PayoutItem make_item(const std::string& account, int64_t amount, const std
   return item;
 }
 
+wire::Change make_change(const std::string& reference, const std::string& account,
+                         int64_t spent_earnings = 0) {
+  wire::Change change;
+  change.mutable_payout()->set_reference(reference);
+  change.mutable_payout()->set_account(account);
+  change.mutable_payout()->set_spent_earnings(spent_earnings);
+  return change;
+}
+
+Result<> log_spent_earnings(Connection& connection, const std::string& reference,
+                            int64_t unix_time_s) {
+  constexpr std::string_view kQuery = R"(
+    SELECT account, spent_earnings FROM journal CROSS JOIN accounts
+    WHERE kind = 'payout' AND reference = $1 AND account = debit_account AND spent_earnings > 0)";
+  ASSIGN_OR_RETURN(const auto rows, connection.query_rows(kQuery, {reference}));
+  for (const sql::Row& row : rows) {
+    RETURN_IF_ERROR(record_change(
+        connection, make_change(reference, row[0].get_text(), row[1].get_integer()), unix_time_s));
+  }
+  return {};
+}
+
+// Returns what `account` must have earned, beyond the earnings that the books have from before
+// `payout`, to be paid `amount` on top of what it had spent by then.
+Result<Amount> consume_backup_earnings(Connection& connection, const wire::Payout& payout,
+                                       const std::string& account, Amount amount) {
+  RETURN_IF_ERROR(create_account(connection, account));
+  RETURN_IF_ERROR(connection.execute(
+      "UPDATE accounts SET backup_earnings = backup_earnings + interim_earnings, "
+      "interim_earnings = 0 WHERE account = $1 AND interim_payout_number < $2",
+      {account, payout.number()}));
+  ASSIGN_OR_RETURN(const wire::Change change,
+                   get_latest_change(connection, make_change(payout.reference(), account)));
+  ASSIGN_OR_RETURN(
+      const auto rows,
+      connection.query_rows(
+          "SELECT backup_earnings, backup_spent_earnings FROM accounts WHERE account = $1",
+          {account}));
+  const int64_t spent_amount =
+      std::max<int64_t>(change.payout().spent_earnings() - rows.at(0)[1].get_integer(), 0);
+  const int64_t earned_amount = amount.value + spent_amount;
+  const int64_t known_amount = std::clamp<int64_t>(rows[0][0].get_integer(), 0, earned_amount);
+  RETURN_IF_ERROR(
+      connection.execute("UPDATE accounts SET backup_earnings = backup_earnings - $1, "
+                         "backup_spent_earnings = backup_spent_earnings + $2 WHERE account = $3",
+                         {known_amount, spent_amount, account}));
+  return Amount{earned_amount - known_amount};
+}
+
 Result<wire::Payout> create_payout(Connection& connection, const wire::RecordPayoutRequest& request,
                                    const Currency& currency, int64_t unix_time_s) {
   ASSIGN_OR_RETURN(const int64_t last_number,
@@ -88,6 +138,7 @@ Result<wire::Payout> create_payout(Connection& connection, const wire::RecordPay
   payout.set_number(last_number + 1);
   RETURN_IF_ERROR(post_transfers(connection, transfers));
   RETURN_IF_ERROR(insert_payout(connection, payout));
+  RETURN_IF_ERROR(log_spent_earnings(connection, request.reference(), unix_time_s));
   return payout;
 }
 
@@ -125,14 +176,8 @@ Result<Amount> import_item(Connection& connection, const wire::Payout& payout,
   if (stored_amount == amount.value) return Amount{};
   if (stored_amount != 0 || amount <= Amount{}) return make_conflict_error(payout);
 
-  ASSIGN_OR_RETURN(
-      const int64_t backup_earnings,
-      connection.query_integer("SELECT backup_earnings FROM accounts WHERE account = $1", {name}));
-  const Amount known_earnings{std::clamp<int64_t>(backup_earnings, 0, amount.value)};
-  RETURN_IF_ERROR(connection.execute(
-      "UPDATE accounts SET backup_earnings = backup_earnings - $1 WHERE account = $2",
-      {known_earnings.value, name}));
-  const Amount forgotten_earnings = amount - known_earnings;
+  ASSIGN_OR_RETURN(const Amount forgotten_earnings,
+                   consume_backup_earnings(connection, payout, name, amount));
   std::vector<Transfer> transfers;
   if (forgotten_earnings > Amount{}) {
     transfers.push_back({unix_time_s, TransferKind::kEarnings, std::string(kEscrowAccount), name,

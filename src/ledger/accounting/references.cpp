@@ -27,6 +27,11 @@ Result<std::string> parse_reference(std::string_view text) {
   return make_error(ErrorCode::kInvalidArgument, "the reference is empty");
 }
 
+bool has_same_effect(const Transfer& left, const Transfer& right) {
+  return left.debit_account == right.debit_account && left.credit_account == right.credit_account &&
+         left.amount == right.amount;
+}
+
 Result<std::vector<ReferencedTransfer>> find_by_reference(Connection& connection, TransferKind kind,
                                                           std::string_view reference) {
   constexpr std::string_view kQuery = R"(

@@ -15,6 +15,8 @@ std::string compute_reference_key(std::string_view reference);
 // Returns the trimmed reference, or kInvalidArgument.
 Result<std::string> parse_reference(std::string_view text);
 
+bool has_same_effect(const Transfer& left, const Transfer& right);
+
 struct ReferencedTransfer : Transfer {
   int64_t journal_id = 0;
   bool is_reversed = false;

@@ -77,6 +77,14 @@ Result<> mark_restored(Connection& connection) {
         "UPDATE books SET backup_unix_time_s = COALESCE((SELECT unix_time_s FROM journal "
         "WHERE id = last_journal_id), 1)"));
     if (version > 2) RETURN_IF_ERROR(record_backup_values(connection));
+  } else if (version > 2) {
+    // Their earnings since then followed the payouts of that restore, but precede all later ones.
+    RETURN_IF_ERROR(connection.execute(R"(
+      UPDATE accounts
+      SET interim_earnings = unpaid_earnings + spent_earnings - backup_earnings - backup_spent_earnings,
+          interim_payout_number = CASE interim_earnings
+            WHEN 0 THEN (SELECT min_payout_number FROM books) ELSE interim_payout_number END
+      WHERE unpaid_earnings + spent_earnings > backup_earnings + backup_spent_earnings)"));
   }
   if (version > 1)
     RETURN_IF_ERROR(
@@ -87,13 +95,13 @@ Result<> mark_restored(Connection& connection) {
 }
 
 Result<> record_backup_values(Connection& connection) {
-  RETURN_IF_ERROR(
-      connection.execute("UPDATE accounts SET backup_earnings = unpaid_earnings WHERE "
-                         "backup_earnings <> unpaid_earnings"));
-  RETURN_IF_ERROR(
-      connection.execute("UPDATE accounts SET is_freeze_restored = 1 WHERE is_frozen = 1"));
   RETURN_IF_ERROR(connection.execute(
-      "UPDATE books SET min_node_count = 0, backup_journal_id = last_journal_id"));
+      "UPDATE accounts SET backup_earnings = unpaid_earnings, interim_earnings = 0 "
+      "WHERE backup_earnings <> unpaid_earnings OR interim_earnings <> 0"));
+  RETURN_IF_ERROR(record_backup_spent_earnings(connection));
+  RETURN_IF_ERROR(
+      connection.execute("UPDATE accounts SET is_freeze_restored = 0 WHERE is_frozen = 1"));
+  RETURN_IF_ERROR(connection.execute("UPDATE books SET min_node_count = 0"));
   // The clock may have been set back since the last journal entry.
   RETURN_IF_ERROR(connection.execute(
       fmt::format("UPDATE books SET backup_unix_time_s = ({0}) WHERE backup_unix_time_s > ({0})",
@@ -109,8 +117,7 @@ Result<> record_backup_values(Connection& connection) {
 Result<> freeze_payouts(Connection& connection) {
   ASSIGN_OR_RETURN(const RestoreState state, get_restore_state(connection));
   if (state != RestoreState::kNone) return {};
-  ASSIGN_OR_RETURN(const int64_t backup_time, get_backup_time(connection));
-  if (backup_time == 0) RETURN_IF_ERROR(record_backup_values(connection));
+  RETURN_IF_ERROR(record_backup_values(connection));
   return connection.execute("UPDATE books SET restore_state = 'payments_recovered'");
 }
 
@@ -155,7 +162,7 @@ Result<wire::FinishRestoreResponse> finish_restore(Connection& connection,
   }
   RETURN_IF_ERROR(
       connection.execute("UPDATE books SET restore_state = 'none', min_payout_number = 0"));
-  RETURN_IF_ERROR(deduct_all_spent_earnings(connection));
+  RETURN_IF_ERROR(recompute_spent_earnings(connection));
   return response;
 }
 

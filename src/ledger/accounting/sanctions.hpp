@@ -23,6 +23,7 @@ Result<int64_t> append_sanction(Connection& connection, const NodeId& id, wire::
 
 Result<wire::RevokeNodeResponse> revoke_node(Connection& connection,
                                              const wire::RevokeNodeRequest& request);
+Result<int64_t> count_revocations(Connection& connection);
 
 // Ends the suspensions of the offline nodes that were last seen before `unix_time_s`. A section
 // honors only its oldest few, so those of departed nodes would disable all later ones.

@@ -186,12 +186,26 @@ constexpr std::array kVersion3Tables = {
       unix_time_s BIGINT NOT NULL,
       change_count BIGINT NOT NULL,
       PRIMARY KEY (number, id))"},
-    Table{"witnesses", "node_id BYTEA PRIMARY KEY CHECK (length(node_id) = 32)"},
+    Table{"witnesses", R"(
+      node_id BYTEA PRIMARY KEY CHECK (length(node_id) = 32),
+      state BIGINT NOT NULL)"},
     Table{"manual_deposits", R"(
       account TEXT NOT NULL,
       amount BIGINT NOT NULL,
       journal_id BIGINT NOT NULL,
       PRIMARY KEY (account, amount, journal_id))"},
+    Table{"change_log", R"(
+      sequence BIGINT PRIMARY KEY,
+      id BYTEA NOT NULL UNIQUE,
+      digest BYTEA NOT NULL UNIQUE,
+      version BIGINT NOT NULL,
+      subject TEXT NOT NULL,
+      content BYTEA NOT NULL)"},
+    Table{"recovered_entries", "journal_id BIGINT PRIMARY KEY, deficit BIGINT NOT NULL"},
+    Table{"catalog_leases", R"(
+      public_key BYTEA PRIMARY KEY,
+      id BIGINT NOT NULL,
+      unix_time_s BIGINT NOT NULL)"},
 };
 
 constexpr std::array kVersion3Statements = {
@@ -201,6 +215,9 @@ constexpr std::array kVersion3Statements = {
          SELECT 1 FROM journal_references WHERE journal_id = id AND reference_key LIKE 'row:%'))",
     "ALTER TABLE accounts ADD COLUMN spent_earnings BIGINT NOT NULL DEFAULT 0",
     "ALTER TABLE accounts ADD COLUMN backup_earnings BIGINT NOT NULL DEFAULT 0",
+    "ALTER TABLE accounts ADD COLUMN backup_spent_earnings BIGINT NOT NULL DEFAULT 0",
+    "ALTER TABLE accounts ADD COLUMN interim_earnings BIGINT NOT NULL DEFAULT 0",
+    "ALTER TABLE accounts ADD COLUMN interim_payout_number BIGINT NOT NULL DEFAULT 0",
     "ALTER TABLE accounts ADD COLUMN is_freeze_restored BIGINT NOT NULL DEFAULT 0",
     "ALTER TABLE nodes ADD COLUMN was_online BIGINT NOT NULL DEFAULT 0",
     "ALTER TABLE nodes ADD COLUMN is_upgrading BIGINT NOT NULL DEFAULT 0",
@@ -217,13 +234,15 @@ constexpr std::array kVersion3Statements = {
     "INSERT INTO checkpoints SELECT 0, 0, unix_time_s, 0 FROM journal, books WHERE id = "
     "last_journal_id",
     // These books may be a snapshot from before an earlier upgrade, whose checkpoints nodes store.
-    R"(INSERT INTO witnesses SELECT node_id FROM nodes LEFT JOIN earnings USING (node_id)
+    R"(INSERT INTO witnesses SELECT node_id, 0 FROM nodes LEFT JOIN earnings USING (node_id)
        WHERE (last_seen_unix_time_s > 0 OR passed_audit_count > 0)
          AND node_id NOT IN (SELECT node_id FROM sanctions WHERE kind = 0)
        ORDER BY last_seen_unix_time_s DESC, registration_unix_time_s DESC, node_id LIMIT 8)",
     "UPDATE books SET has_witnesses = 2 WHERE payment_count > 0 AND EXISTS (SELECT 1 FROM nodes)",
     "UPDATE books SET has_witnesses = 1 WHERE EXISTS (SELECT 1 FROM nodes WHERE "
     "last_seen_unix_time_s > 0)",
+    "CREATE INDEX change_log_versions ON change_log (version)",
+    "CREATE INDEX change_log_subjects ON change_log (subject, version)",
     "CREATE INDEX accounts_frozen ON accounts (account) WHERE is_frozen = 1",
     "CREATE INDEX invitations_revoked ON invitations (expiry_unix_time_s) WHERE is_revoked = 1",
 };
@@ -232,7 +251,8 @@ Result<> convert_version_2_rows(Connection& connection) {
   ASSIGN_OR_RETURN(const auto is_restored,
                    connection.find_row("SELECT 1 FROM books WHERE restore_state <> 'none'"));
   if (is_restored) RETURN_IF_ERROR(record_backup_values(connection));
-  return migrate_spent_earnings(connection);
+  RETURN_IF_ERROR(migrate_spent_earnings(connection));
+  return record_backup_spent_earnings(connection);
 }
 
 // The element at index i leads to version i + 1.

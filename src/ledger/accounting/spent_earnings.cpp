@@ -46,45 +46,96 @@ Result<int64_t> replay_unpaid_earnings(Connection& connection, const std::string
   return earnings;
 }
 
-}  // namespace
-
-Result<PaymentSums> sum_payments_since_backup(Connection& connection, std::string_view account) {
-  ASSIGN_OR_RETURN(
-      const auto backup,
-      connection.find_row("SELECT backup_journal_id FROM books WHERE restore_state <> 'none'"));
-  if (!backup) return PaymentSums{};
-  // Only recovered payments have refunds.
+// Proofs state only the second of a payment, so a recovered credit brings its own deficit. The time
+// decides only between recovered entries and new ones. No payout can follow a new one.
+Result<> recompute_account(Connection& connection, const std::string& account, int64_t balance,
+                           int64_t net_earnings, int64_t spent_amount) {
   constexpr std::string_view kQuery = R"(
-    SELECT CAST(SUM(amount) AS BIGINT),
-           CAST(SUM(CASE WHEN reference = 'recovered' THEN amount ELSE 0 END) AS BIGINT)
-    FROM (SELECT amount, reference FROM journal
-          WHERE debit_account = $1 AND id > $2 AND kind = 'payment'
-          UNION ALL SELECT -amount, 'recovered' FROM journal
-          WHERE credit_account = $1 AND id > $2 AND kind = 'refund') AS postings)";
-  ASSIGN_OR_RETURN(const auto rows, connection.query_rows(kQuery, {account, backup->front()}));
-  return PaymentSums{{rows.at(0)[0].get_integer()}, {rows.at(0)[1].get_integer()}};
+    SELECT kind, amount, reference, COALESCE(deficit, -1) FROM (
+      SELECT id, unix_time_s, kind, amount, reference FROM journal
+      WHERE credit_account = $1 AND id > (SELECT backup_journal_id FROM books)
+      UNION ALL SELECT id, unix_time_s, kind, -amount, reference FROM journal
+      WHERE debit_account = $1 AND id > (SELECT backup_journal_id FROM books)) AS postings
+    LEFT JOIN recovered_entries ON journal_id = id
+    ORDER BY kind = 'payout' OR (kind = 'earnings' AND reference = 'recovered') DESC,
+             journal_id IS NULL, unix_time_s, reference <> 'recovered', id)";
+  ASSIGN_OR_RETURN(const auto rows, connection.query_rows(kQuery, {account}));
+  const auto add_amount = [&](const sql::Row& row, int64_t sign) {
+    const std::string& kind = row[0].get_text();
+    balance += sign * row[1].get_integer();
+    if (kind == "earnings" || kind == "payout") net_earnings += sign * row[1].get_integer();
+  };
+  const auto cover_deficit = [&](int64_t deficit) {
+    spent_amount = std::min(std::max(spent_amount, deficit), net_earnings);
+  };
+  ASSIGN_OR_RETURN(const auto reversals,
+                   connection.query_rows("SELECT reference FROM journal WHERE debit_account = $1 "
+                                         "AND kind <> 'payment' AND kind = 'reversal'",
+                                         {account}));
+  std::set<std::string> reversed_keys;
+  for (const sql::Row& row : reversals)
+    reversed_keys.insert(compute_reference_key(row[0].get_text()));
+
+  for (const sql::Row& row : rows) add_amount(row, -1);
+  for (const sql::Row& row : rows) {
+    const std::string& kind = row[0].get_text();
+    if (const int64_t deficit = row[3].get_integer(); deficit >= 0) {
+      if (row[1].get_integer() > 0) cover_deficit(deficit);
+    } else if (kind == "transfer" ||
+               (kind == "deposit" &&
+                !reversed_keys.contains(compute_reference_key(row[2].get_text())))) {
+      cover_deficit(net_earnings - balance);
+    }
+    add_amount(row, 1);
+  }
+  cover_deficit(net_earnings - balance);
+  return set_unpaid_earnings(connection, account, net_earnings - spent_amount);
 }
+
+}  // namespace
 
 Result<> deduct_spent_earnings(Connection& connection, std::string_view account) {
   ASSIGN_OR_RETURN(const Account state, get_account(connection, account));
-  if (state.unpaid_earnings <= std::max(state.balance, Amount{})) return {};
-  ASSIGN_OR_RETURN(const auto payments, sum_payments_since_backup(connection, account));
-  return set_unpaid_earnings(
-      connection, account,
-      std::clamp(state.balance + payments.recovered, Amount{}, state.unpaid_earnings).value);
+  const Amount covered_amount = std::max(state.balance, Amount{});
+  if (state.unpaid_earnings <= covered_amount) return {};
+  return set_unpaid_earnings(connection, account, covered_amount.value);
 }
 
-Result<> deduct_all_spent_earnings(Connection& connection) {
-  // They are negative if an imported payout covers earnings that were deducted meanwhile.
-  ASSIGN_OR_RETURN(
-      const auto rows,
-      connection.query_rows(
-          "SELECT account, balance, unpaid_earnings FROM accounts "
-          "WHERE unpaid_earnings < 0 OR (unpaid_earnings > 0 AND unpaid_earnings > balance)"));
+Result<int64_t> get_deficit(Connection& connection, std::string_view account) {
+  return connection.query_integer(
+      "SELECT unpaid_earnings + spent_earnings - balance FROM accounts "
+      "WHERE account = $1 AND unpaid_earnings + spent_earnings > balance",
+      {account});
+}
+
+Result<> record_backup_spent_earnings(Connection& connection) {
+  RETURN_IF_ERROR(
+      connection.execute("UPDATE accounts SET backup_spent_earnings = spent_earnings "
+                         "WHERE backup_spent_earnings <> spent_earnings"));
+  RETURN_IF_ERROR(connection.execute("DELETE FROM recovered_entries"));
+  return connection.execute("UPDATE books SET backup_journal_id = last_journal_id");
+}
+
+Result<> mark_entry_recovered(Connection& connection, int64_t journal_id, int64_t deficit) {
+  return connection.execute("INSERT INTO recovered_entries VALUES ($1, $2) ON CONFLICT DO NOTHING",
+                            {journal_id, deficit});
+}
+
+Result<> recompute_spent_earnings(Connection& connection) {
+  // Unpaid earnings are negative if an imported payout covers some that were deducted meanwhile.
+  constexpr std::string_view kQuery = R"(
+    SELECT account, balance, unpaid_earnings + spent_earnings, backup_spent_earnings
+    FROM accounts, books
+    WHERE (unpaid_earnings <> 0 OR spent_earnings <> 0)
+      AND (unpaid_earnings NOT BETWEEN 0 AND balance OR spent_earnings <> backup_spent_earnings
+           OR EXISTS (SELECT 1 FROM journal WHERE debit_account = account
+                      AND id > backup_journal_id AND kind <> 'payout')
+           OR EXISTS (SELECT 1 FROM journal WHERE credit_account = account
+                      AND id > backup_journal_id AND kind <> 'earnings')))";
+  ASSIGN_OR_RETURN(const auto rows, connection.query_rows(kQuery));
   for (const sql::Row& row : rows) {
-    const int64_t amount = std::min(row[1].get_integer(), row[2].get_integer());
-    RETURN_IF_ERROR(
-        set_unpaid_earnings(connection, row[0].get_text(), std::max<int64_t>(amount, 0)));
+    RETURN_IF_ERROR(recompute_account(connection, row[0].get_text(), row[1].get_integer(),
+                                      row[2].get_integer(), row[3].get_integer()));
   }
   return {};
 }

@@ -7,20 +7,18 @@
 // transfer, unless that is the corrected deposit.
 namespace larkspur::accounting {
 
-struct PaymentSums {
-  Amount total;
-  Amount recovered;  // The part of `total` that was collected from the nodes.
-};
-
-// Returns zeros unless a restore is pending.
-Result<PaymentSums> sum_payments_since_backup(Connection& connection, std::string_view account);
-
 // Counts the unpaid earnings that the balance of `account` no longer covers as spent. During a
-// restore it omits the recovered payments, since the deposits that covered them may still be
-// missing.
+// restore the result is provisional.
 Result<> deduct_spent_earnings(Connection& connection, std::string_view account);
-// The same for all accounts, at the end of a restore.
-Result<> deduct_all_spent_earnings(Connection& connection);
+// Returns what `account` has spent beyond its deposits and incoming transfers, or 0.
+Result<int64_t> get_deficit(Connection& connection, std::string_view account);
+
+// At the start of a restore, from which on the journal is not in the order of the events.
+Result<> record_backup_spent_earnings(Connection& connection);
+// Marks an entry as one that the books had lost. `deficit` is what its credited account had then.
+Result<> mark_entry_recovered(Connection& connection, int64_t journal_id, int64_t deficit);
+// At the end of a restore, computes the spent earnings from the original order of the entries.
+Result<> recompute_spent_earnings(Connection& connection);
 
 // Computes the spent earnings of format version 2 from its journal.
 Result<> migrate_spent_earnings(Connection& connection);

@@ -5,14 +5,11 @@ In the control, that machine gets its copy of the directory after the move.
 
 import shutil
 
-import pytest
-
 from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 from harness.programs import wait_until
 
 
-@pytest.mark.known_bug
 def test_remote_administrator_misses_moved_ledger(stack, directory):
     network = start_network(stack, directory, 5)
 

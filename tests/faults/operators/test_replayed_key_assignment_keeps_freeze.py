@@ -3,15 +3,12 @@
 The owner has rotated the assigned key once more. In the control, the owner has not.
 """
 
-import pytest
-
 from harness.administration import restore_in_place
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 from harness.footage import write_random_file
 
 
-@pytest.mark.known_bug
 def test_replayed_key_assignment_keeps_freeze(stack, directory):
     network = start_network(stack, directory, 5)
     client = network.create_client("client", BALANCE)

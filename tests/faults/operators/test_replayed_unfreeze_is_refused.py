@@ -3,15 +3,12 @@
 The nodes return only after step 3. In the control, they stay up.
 """
 
-import pytest
-
 from harness.administration import restore_in_place
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 from harness.footage import write_random_file
 
 
-@pytest.mark.known_bug
 def test_replayed_unfreeze_is_refused(stack, directory):
     network = start_network(stack, directory, 5)
     client = network.create_client("client", BALANCE)

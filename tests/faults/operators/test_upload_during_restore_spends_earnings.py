@@ -5,8 +5,6 @@ In the control, the deposit is repeated before the upload.
 
 import time
 
-import pytest
-
 from harness.administration import restore_in_place
 from harness.devnet import Client
 from harness.fault_network import start_network
@@ -19,7 +17,6 @@ PRICE = 10**8
 DEPOSIT = 10**10
 
 
-@pytest.mark.known_bug
 def test_upload_during_restore_spends_earnings(stack, directory):
     parameters = {"epoch_s": 1, "price_floor": PRICE, "price_ceiling": 10 * PRICE}
     network = start_network(stack, directory, 5, ("--audit-interval", "0.05s"), **parameters)

@@ -1,0 +1,114 @@
+#include "ledger/accounting/change_replay.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "ledger/accounting/account_keys.hpp"
+#include "ledger/accounting/nodes.hpp"
+#include "ledger/accounting/references.hpp"
+#include "ledger/accounting/sanctions.hpp"
+#include "ledger/accounting/spent_earnings.hpp"
+
+namespace larkspur::accounting {
+namespace {
+
+// A change states all equal entries up to its own, so the order of the changes does not matter.
+Result<> replay_transfer(Connection& connection, const wire::TransferChange& change,
+                         int64_t unix_time_s) {
+  const Transfer transfer{
+      unix_time_s,
+      change.debit_account() == kDepositsAccount ? TransferKind::kDeposit : TransferKind::kTransfer,
+      change.debit_account(),
+      change.credit_account(),
+      {change.amount()},
+      change.reference()};
+  while (true) {
+    ASSIGN_OR_RETURN(auto entries,
+                     find_by_reference(connection, transfer.kind, transfer.reference));
+    if (entries.empty()) {
+      ASSIGN_OR_RETURN(
+          entries, find_by_reference(connection, transfer.kind, change.alternative_reference()));
+    }
+    const bool is_reference_free = std::ranges::all_of(entries, &ReferencedTransfer::is_reversed);
+    std::erase_if(entries, std::not_fn(std::bind_front(has_same_effect, transfer)));
+    if (entries.size() > change.index()) {
+      const ReferencedTransfer& entry = entries[change.index()];
+      if (!change.is_reversed())
+        return mark_entry_recovered(connection, entry.journal_id, change.deficit());
+      return entry.is_reversed ? Result<>() : post_reversal(connection, entry, unix_time_s);
+    }
+    if (!entries.empty() && !entries.back().is_reversed) {
+      RETURN_IF_ERROR(post_reversal(connection, entries.back(), unix_time_s));
+    } else if (is_reference_free || change.is_reversed()) {
+      RETURN_IF_ERROR(post_with_reference(connection, transfer, change.alternative_reference()));
+    } else {
+      spdlog::warn(
+          "the {} of {} units to account {} is not restored, because its reference '{}' has been "
+          "used for another one since",
+          get_kind_name(transfer.kind), change.amount(), change.credit_account(),
+          change.reference());
+      return {};
+    }
+  }
+}
+
+Result<> replay_freeze(Connection& connection, const wire::Change& change) {
+  const wire::FreezeChange& freeze = change.freeze();
+  RETURN_IF_ERROR(create_account(connection, freeze.account()));
+  if (const auto key = PublicKey::from_bytes(freeze.assigned_key())) {
+    ASSIGN_OR_RETURN(const AccountId account, AccountId::from_text(freeze.account()));
+    RETURN_IF_ERROR(record_key(connection, {account, *key, freeze.key_generation()}));
+  }
+  ASSIGN_OR_RETURN(const wire::Change latest, get_latest_change(connection, change));
+  if (latest.freeze().is_frozen() != freeze.is_frozen()) return {};
+  return connection.execute(
+      "UPDATE accounts SET is_frozen = $1, is_freeze_restored = $1 WHERE account = $2",
+      {freeze.is_frozen(), freeze.account()});
+}
+
+Result<> replay_label(Connection& connection, const wire::Change& change) {
+  RETURN_IF_ERROR(create_account(connection, change.label().account()));
+  ASSIGN_OR_RETURN(const wire::Change latest, get_latest_change(connection, change));
+  return connection.execute("UPDATE accounts SET label = $1 WHERE account = $2",
+                            {latest.label().label(), change.label().account()});
+}
+
+Result<> replay_registration(Connection& connection, const wire::RegistrationChange& change,
+                             int64_t unix_time_s) {
+  ASSIGN_OR_RETURN(const auto id, parse_id<NodeId>(change.node_id(), "node_id"));
+  ASSIGN_OR_RETURN(const auto key, parse_id<PublicKey>(change.public_key(), "public_key"));
+  ASSIGN_OR_RETURN(const auto account,
+                   parse_id<PublicKey>(change.payout_account(), "payout_account"));
+  const Registration registration{id,
+                                  key,
+                                  {account},
+                                  change.position_limit(),
+                                  change.installation_id(),
+                                  change.certificate_sequence(),
+                                  change.invitation_prefix()};
+  RETURN_IF_ERROR(recover_registrations(connection, {&registration, 1}, unix_time_s));
+  return recover_payout_account(connection, registration);
+}
+
+Result<> replay_change(Connection& connection, const wire::Change& change) {
+  if (change.has_transfer())
+    return replay_transfer(connection, change.transfer(), change.unix_time_s());
+  if (change.has_freeze()) return replay_freeze(connection, change);
+  if (change.has_sanction()) return recover_sanctions(connection, {&change.sanction(), 1});
+  if (change.has_payout()) return {};  // import_payout reads it from the log.
+  if (change.has_label()) return replay_label(connection, change);
+  if (change.has_registration())
+    return replay_registration(connection, change.registration(), change.unix_time_s());
+  return make_error(ErrorCode::kUnsupportedVersion, "a newer release has changed the books");
+}
+
+}  // namespace
+
+Result<> replay_changes(Connection& connection, std::span<const wire::Change> changes) {
+  for (const wire::Change& change : changes) {
+    ASSIGN_OR_RETURN(const bool is_new, append_change(connection, change));
+    if (is_new) RETURN_IF_ERROR(replay_change(connection, change));
+  }
+  return {};
+}
+
+}  // namespace larkspur::accounting
