@@ -13,8 +13,11 @@ after two probes. The second probe of a confirmed failure needs three overloaded
 **Failed attempt:** That alone evicted a node that runs for one second in 20, because monitors without an open connection
 never heard it. An overloaded node now pings its monitors.
 
-**Open:** If most peers are overloaded, a stopped node still stays for up to 4 minutes: there it looks like a live one,
-and evicting those [collapsed the section](overload.md). `OverloadTest.OverloadOfMostPeersDelaysNoEviction` shows it.
+**Second fix:** The announcements of most peers still kept a stopped node for 4 minutes, and those of three for 72 s. Both now
+count only if this node is delayed, or has measured a late answer within a minute (`OverloadTest.OverloadOfMostPeersDelaysNoEviction`).
+
+**Limit:** While most peers are overloaded and answers are late, a stopped node stays for up to 4 minutes: there it looks like a live one,
+and evicting those [collapsed the section](overload.md).
 
 **Cost:** An overloaded node that is completely silent for about 40 s is evicted, and catches up afterwards.
 

@@ -86,6 +86,7 @@ void LocalHealth::record_ping(const IpAddress& address, Duration duration) {
 // always end in a row.
 void LocalHealth::record_late_answer(Duration duration) {
   if (loop_.get_time() - duration >= prompt_dial_time_) ++late_dial_count_;
+  if (duration < kProbeTimeout) late_answer_expiry_time_ = loop_.get_time() + kOverloadHoldTime;
   if (is_delayed()) extend_overload();
 }
 
@@ -95,7 +96,8 @@ bool LocalHealth::is_cut_off() const {
          kMaxSilence;
 }
 
-void LocalHealth::record_dial(const IpAddress& address, Duration duration) {
+void LocalHealth::record_dial(const IpAddress& address, Duration duration,
+                              bool is_peer_overloaded) {
   const TimePoint now = loop_.get_time();
   dial_duration_.add_sample(std::min(duration, kProbeTimeout), now);
   if (path_minimums_ms_.size() >= kMaxPathCount) path_minimums_ms_.clear();
@@ -105,11 +107,11 @@ void LocalHealth::record_dial(const IpAddress& address, Duration duration) {
   // The node's own minimum expires, so a link that has become slower for good is no load either.
   const Duration minimum = std::max<Duration>(get_path_delay(), is_new ? 0ms : path->second * 1ms);
   const bool is_late = duration - minimum > kMaxQueueingDelay;
-  if (is_late) {
-    record_late_answer(duration);
-  } else {
+  if (!is_late) {
     late_dial_count_ = 0;
     prompt_dial_time_ = now;
+  } else if (!is_new || is_peer_overloaded) {
+    record_late_answer(duration);
   }
   if (is_delayed()) {
     dial_window_size_ = std::max(dial_window_size_ * kWindowDecreaseFactor, kMinWindowSize);

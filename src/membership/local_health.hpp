@@ -23,9 +23,10 @@ class LocalHealth {
   void record_contact();
   // Requires an admitted peer.
   void record_peer_condition(uint64_t id_prefix, bool is_overloaded);
-  // `duration` ends with the first answer. In the first dial to a peer, the node's shortest dial to
-  // any peer stands for the path's minimum.
-  void record_dial(const IpAddress& address, Duration duration);
+  // `duration` ends with the first answer. The first dial on a path cannot tell distance from load,
+  // so it is late only if `is_peer_overloaded`, and it exceeds the node's shortest dial to any
+  // peer.
+  void record_dial(const IpAddress& address, Duration duration, bool is_peer_overloaded = false);
   // The same for an open connection. It counts only if it would be late even as a dial.
   void record_ping(const IpAddress& address, Duration duration);
   // Unlike the lag of a running loop, that of a timer includes the wait for a core.
@@ -41,14 +42,18 @@ class LocalHealth {
   // slow peer explains.
   bool is_delayed() const;
   bool is_overloaded() const { return loop_.get_time() < overload_end_time_; }
-  // Returns whether most of the recently heard peers, and at least three, have announced overload.
+  // Returns whether most of the recently heard peers, and at least three, have announced overload,
+  // and this node has measured it.
   bool is_overload_widespread() const {
-    return 2 * overloaded_peer_count_ > std::max<size_t>(peer_conditions_.size(), 4);
+    return 2 * overloaded_peer_count_ > std::max<size_t>(peer_conditions_.size(), 4) &&
+           has_measured_delay();
   }
   // Returns whether this node is overloaded, or a peer has recently said that it is.
   bool is_near_overload() const { return is_overloaded() || overloaded_peer_count_ > 0; }
-  // The same, but one or two peers do not suffice.
-  bool is_overload_shared() const { return is_overloaded() || overloaded_peer_count_ > 2; }
+  // The same, but one or two peers do not suffice, and this node must have measured it.
+  bool is_overload_shared() const {
+    return (is_overloaded() || overloaded_peer_count_ > 2) && has_measured_delay();
+  }
 
   // Bounds the concurrent admission dials by additive increase and multiplicative decrease.
   // Otherwise handshakes that queue for a CPU time out, and their repetitions sustain the queue.
@@ -65,6 +70,11 @@ class LocalHealth {
   void record_late_answer(Duration duration);
   void extend_overload();
   bool is_lagging() const;
+  // Returns whether this node is delayed, or an answer has recently arrived late. While all answers
+  // are prompt, an announced overload explains no timeout.
+  bool has_measured_delay() const {
+    return is_delayed() || loop_.get_time() < late_answer_expiry_time_;
+  }
 
   EventLoop& loop_;
   Timer lag_timer_;
@@ -79,6 +89,7 @@ class LocalHealth {
   int late_dial_count_ = 0;  // Consecutive.
   TimePoint prompt_dial_time_;
   TimePoint overload_end_time_;
+  TimePoint late_answer_expiry_time_;
   std::vector<PeerCondition> peer_conditions_;  // One per peer, the oldest first.
   size_t overloaded_peer_count_ = 0;
   double dial_window_size_;

@@ -120,7 +120,10 @@ Task<Result<CallResult>> PeerTransport::call_relayed_node(RelayedCall call) {
   const bool is_single_use =
       call.options.use_fresh_connection && !call.options.keeps_connection && !is_connected(key);
   CO_RETURN_IF_ERROR(co_await request_dial_back(call, deadline));
-  auto result = co_await call_connected_node(call, deadline);
+  // On a long path the dial-back can leave less than a round trip of the timeout.
+  const Duration min_timeout = std::min(call.options.timeout / 4, kMaxRelayHedgeDelay);
+  auto result = co_await call_connected_node(
+      call, std::max(deadline, context_.loop.get_time() + min_timeout));
   if (is_single_use) release_connection(key);
   // The dial-back has shown that the node runs, so a reset now is no refusal.
   if (!result && !result.error().is_answer && result.error().code == ErrorCode::kConnectionFailed) {

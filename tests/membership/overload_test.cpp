@@ -3,7 +3,6 @@
 #include <ranges>
 
 #include "rpc/routing_rpc.hpp"
-#include "testing/support/known_bug.hpp"
 #include "tests/membership/fixture.hpp"
 
 namespace larkspur::membership_sim {
@@ -162,7 +161,7 @@ TEST_F(OverloadTest, FalseOverloadOfOnePeerDelaysNoEviction) {
 
 TEST_F(OverloadTest, OverloadOfMostPeersDelaysNoEviction) {
   start_network(12);
-  EXPECT_KNOWN_BUG(is_stopped_peer_evicted_in_time(11));
+  EXPECT_TRUE(is_stopped_peer_evicted_in_time(11));
 }
 
 TEST_F(OverloadTest, NodeOnALongPathWithdrawsWithinTwoMinutesOnceItIsUndialable) {

@@ -49,10 +49,14 @@ TEST_F(PacedTransportTest, ShedsCallsWhileDialsStallAndThenRecovers) {
 TEST_F(PacedTransportTest, DistantPeersAmongConcurrentDialsAreNoOverload) {
   health.record_dial(IpAddress::from_v4(1), 100ms);
   world.run_for(4s);
-  for (uint32_t index = 10; index < 20; ++index) health.record_dial(IpAddress::from_v4(index), 5s);
+  for (uint32_t index = 10; index < 20; ++index)
+    health.record_dial(IpAddress::from_v4(index), 5s, true);
   EXPECT_FALSE(health.is_overloaded());
   world.run_for(5s);
   for (uint32_t index = 20; index < 30; ++index) health.record_dial(IpAddress::from_v4(index), 5s);
+  EXPECT_FALSE(health.is_overloaded());
+  for (uint32_t index = 30; index < 40; ++index)
+    health.record_dial(IpAddress::from_v4(index), 5s, true);
   EXPECT_TRUE(health.is_overloaded());
 }
 
