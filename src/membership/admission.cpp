@@ -52,6 +52,14 @@ bool Admission::nominate_candidate(RecordPtr record, Source source) {
   return true;
 }
 
+void Admission::nominate_reached_node(RecordPtr record) {
+  if (view_.needs_dial(*record) && view_.evicted_peers.record_return(record, view_.get_time())) {
+    health_by_fingerprint_.update_health(dht::compute_fingerprint(*record)).record_success();
+    view_.on_news(record);
+  }
+  nominate_candidate(std::move(record), Source::kHearsay);
+}
+
 // A listing is dialled in random order, so that concurrent joiners do not all dial the same node.
 Duration Admission::draw_dial_delay(const NodeRecord& record, Source source) const {
   Duration window = 1ms;
@@ -99,11 +107,24 @@ Task<> Admission::dispatch_dials() {
 }
 
 Task<> Admission::dial_candidate(RecordPtr record, Semaphore::Permit /*slot*/) {
-  for (int attempt = 0; attempt < kMaxAttemptCount && view_.needs_dial(*record); ++attempt) {
+  const TimePoint recovery_deadline = view_.get_time() + kMaxRelayRecoveryTime;
+  const auto has_newer_record = [&] {
+    return candidates_.at(record->id.get_prefix()).record != record;
+  };
+  bool is_inconclusive = false;
+  for (int attempt = 0; view_.needs_dial(*record); ++attempt) {
     const TimePoint start_time = view_.get_time();
     const Result<> result = co_await probe_with_hedge(record);
     record_dial(*record, view_.get_time() - start_time, result);
+    is_inconclusive =
+        !result && is_caused_by_load(result.error()) && view_.health.is_near_overload();
     if (result) break;
+    // A joiner would otherwise complete its view without a node that is renewing its reservations.
+    if (result.error().code == ErrorCode::kSyncing && !result.error().is_answer &&
+        view_.get_time() < recovery_deadline && !has_newer_record()) {
+      co_await sleep_for(view_.context.loop, 2 * kSeedHedgeDelay);
+      continue;
+    }
     if (classify_error(result.error()) == ErrorClass::kUnreachable)
       view_.undialable_peers.record_failure(record);
     // After its own outage or pause, a node would take its table for complete without the
@@ -112,22 +133,25 @@ Task<> Admission::dial_candidate(RecordPtr record, Semaphore::Permit /*slot*/) {
                              (view_.health.get_contact_time() < start_time + kProbeHedgeDelay ||
                               view_.get_time() - start_time > 2 * kProbeTimeout);
     const bool may_repeat = result.error().code == ErrorCode::kBusy || was_offline;
-    if (!may_repeat || view_.health.is_near_overload()) break;
+    if (!may_repeat || attempt + 1 >= kMaxAttemptCount || view_.health.is_near_overload()) break;
     co_await sleep_for(view_.context.loop, view_.context.random.add_jitter(kRedialDelay));
   }
   if (view_.needs_dial(*record)) {
     health_by_fingerprint_.update_health(dht::compute_fingerprint(*record))
         .record_error({.code = ErrorCode::kConnectionFailed}, view_.get_time());
   }
+  if (!is_inconclusive && !has_newer_record()) view_.evicted_peers.cancel_return(record->id);
   remove_candidate(record);
 }
 
 void Admission::record_dial(const NodeRecord& record, Duration duration, const Result<>& result) {
   if (!result && !is_caused_by_load(result.error())) return;
   // A first dial is compared with this node's shortest, but a relay adds two paths.
-  if (!record.is_relayed()) view_.health.record_dial(record.endpoint.address, duration);
+  const bool suspects_overload = view_.suspects_overload(record.id.get_prefix());
+  if (!record.is_relayed())
+    view_.health.record_dial(record.endpoint.address, duration, suspects_overload);
   const bool is_late = duration > 2 * (kMaxQueueingDelay + view_.health.get_path_delay());
-  if (!result || (is_late && view_.suspects_overload(record.id.get_prefix()))) {
+  if (!result || (is_late && suspects_overload)) {
     pacer_.record_congestion(view_.get_time() - duration, view_.get_time());
   } else {
     pacer_.record_success();
@@ -139,6 +163,9 @@ Task<Result<>> Admission::probe_with_hedge(RecordPtr record) {
   // A joining node next compares its store with each sibling's, over the same connection.
   PingOptions options{.keeps_connection =
                           !view_.known_depth && !view_.context.transport.is_connected(record->key)};
+  // A dial-back follows the dial to the relay, and its other end may be as distant as this one.
+  if (record->is_relayed())
+    options.timeout += 2 * std::min(view_.health.get_path_delay(), kProbeHedgeDelay);
   attempts.push_back(pinger_.ping_node(record, options));
   const Duration delay = view_.health.get_hedge_delay();
   if (!view_.health.is_near_overload() && delay < kProbeTimeout / 2) {

@@ -25,6 +25,9 @@ class Admission {
   // Applies a peer's newer record, or queues a dial if the table has a use for the node. Returns
   // whether a dial is pending.
   bool nominate_candidate(RecordPtr record, Source source);
+  // The same for hearsay that another node has just reached the candidate. An evicted one becomes a
+  // returning peer, whose earlier failed dials cause no backoff.
+  void nominate_reached_node(RecordPtr record);
   // Returns once no dial to any of `records` is pending.
   Task<> wait_for_dials(std::vector<RecordPtr> records);
 

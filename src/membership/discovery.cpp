@@ -257,6 +257,31 @@ Task<> Discovery::run_comparison(RecordPtr peer) {
   if (view_.health.is_near_overload()) co_await sleep_for(view_.context.loop, kProbeInterval);
 }
 
+void Discovery::handle_readmission(const RecordPtr& peer) {
+  const TimePoint now = view_.get_time();
+  const EvictedPeers& evicted = view_.evicted_peers;
+  if (now < next_merge_time_ ||
+      evicted.count_evictions_since(now - EvictedPeers::kEvictionLifetime) <=
+          evicted.list_returning_peers(now).size() + view_.table.get_siblings().size() / 4) {
+    return;
+  }
+  next_merge_time_ = now + kRecoveryInterval;
+  scope_.spawn(merge_table_of(peer));
+}
+
+// A very different table is that of the partition's other side. A peer that was only paused has
+// nearly the same one, and may list a few dead nodes.
+Task<> Discovery::merge_table_of(RecordPtr peer) {
+  const std::vector<RecordPtr> members = view_.list_members(view_.table.get_sibling_range());
+  auto listing = co_await dht::query_section(view_.context, peer, view_.table.get_depth(), members);
+  if (!listing) co_return;
+  const size_t common_count = std::ranges::count_if(listing->records, [&](const RecordPtr& record) {
+    return view_.find_peer(record->id) != nullptr;
+  });
+  if (3 * common_count >= 2 * std::max(members.size(), listing->records.size())) co_return;
+  for (RecordPtr& record : listing->records) admission_.nominate_reached_node(std::move(record));
+}
+
 std::vector<RecordPtr> Discovery::nominate_candidates(std::vector<RecordPtr> records,
                                                       Admission::Source source) {
   std::erase_if(records, [&](const RecordPtr& record) {
@@ -315,7 +340,13 @@ void Discovery::update_depth(const std::vector<RecordPtr>& candidates) {
   const DepthChoice choice =
       choose_depth(table, members, parameters, max_depth, narrower_subjects_.count() > 1);
   const bool is_wider = choice.table_depth < table.get_depth();
-  if (is_wider && !candidates.empty()) return;
+  // In the minority of a partition, a wider table would multiply the dials after its healing.
+  const bool has_lost_quarter =
+      3 * view_.evicted_peers.count_evictions_since(view_.get_time() - kMaxGracePeriod) >
+      table.get_siblings().size();
+  const bool may_wait =
+      has_lost_quarter && table.get_siblings().size() >= parameters.get_copy_count();
+  if (is_wider && (!candidates.empty() || may_wait)) return;
   view_.dense_depth = choice.dense_depth;
   if (choice.table_depth == table.get_depth()) return;
   spdlog::info("the sibling list now has depth {}", choice.table_depth);

@@ -24,6 +24,8 @@ class Discovery {
   void invalidate_view();
   // Nominates the siblings that only `peer` has, and checks those that only this node has.
   void compare_tables(RecordPtr peer);
+  // Does so at once if many siblings were evicted, because a partition may have healed.
+  void handle_readmission(const RecordPtr& peer);
   void record_dense_depth(const NodeRecord& peer, const wire::NodeCondition& condition);
   void record_subject_depth(int depth);
   // Nominates the siblings that a lookup from `seeds` alone finds, or without seeds one from a
@@ -45,6 +47,7 @@ class Discovery {
   Task<> fill_buckets();
   Task<bool> fill_bucket(int index);
   Task<> run_comparison(RecordPtr peer);
+  Task<> merge_table_of(RecordPtr peer);
   // Returns the records for which a dial is pending.
   std::vector<RecordPtr> nominate_candidates(std::vector<RecordPtr> records,
                                              Admission::Source source);
@@ -64,6 +67,7 @@ class Discovery {
   std::bitset<kMaxSectionDepth> empty_buckets_;            // As the latest lookups found them.
   std::bitset<Monitor::kSubjectCount> narrower_subjects_;  // By their latest answers.
   dht::ExpiringSet checked_omissions_;
+  TimePoint next_merge_time_;
   bool is_comparing_ = false;
   Condition woken_;
   TaskScope scope_;

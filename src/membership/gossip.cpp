@@ -91,15 +91,19 @@ Task<Result<wire::GossipResponse>> Gossip::receive_gossip(const wire::GossipRequ
                          "records has {} and failure_reports {}, the limit of each is {}",
                          request.records_size(), request.failure_reports_size(), kMaxBatchSize);
   }
+  // A stranger must not be able to cause checks of reports, or to replay one or an evicted record.
+  const auto is_caller = [&](const RecordPtr& peer) { return peer->key == incoming.peer_key; };
+  const bool is_from_sibling = std::ranges::any_of(view_.table.get_siblings(), is_caller);
   for (const std::string& encoded : request.records()) {
     // An honest sender has verified them all, so the first invalid one ends the signature checks.
     CO_ASSIGN_OR_RETURN(RecordPtr record, view_.context.records.verify_record(encoded));
-    admission_.nominate_candidate(std::move(record), Admission::Source::kHearsay);
+    if (is_from_sibling) {
+      admission_.nominate_reached_node(std::move(record));
+    } else {
+      admission_.nominate_candidate(std::move(record), Admission::Source::kHearsay);
+    }
   }
-  // A stranger must not be able to cause signature checks, or to replay a report to a new node.
-  const auto is_caller = [&](const RecordPtr& peer) { return peer->key == incoming.peer_key; };
-  if (!request.failure_reports().empty() &&
-      std::ranges::any_of(view_.table.get_siblings(), is_caller)) {
+  if (is_from_sibling) {
     for (const wire::Signed& envelope : request.failure_reports()) receive_report(envelope);
   }
   co_return wire::GossipResponse();

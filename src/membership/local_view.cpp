@@ -41,10 +41,14 @@ std::vector<RecordPtr> LocalView::rank_members(const dht::Query& request) const 
   }
   const std::span<const RecordPtr> peers = table.get_index().get_records(range);
   std::vector<RecordPtr> nearest = query.rank_candidates(peers);
-  // If this node displaces an address pool, the pool's other subnets rank again.
+  // If a node added below displaces an address pool, the pool's other subnets rank again.
   const auto has_address_pool = [](const RecordPtr& peer) { return peer->route.has_address_pool; };
   if (std::ranges::any_of(nearest, has_address_pool)) nearest = dht::copy_records(peers);
   nearest.push_back(get_own_record());
+  for (RecordPtr& peer : evicted_peers.list_returning_peers(get_time())) {
+    if (range.contains(peer->id.get_prefix()) && needs_dial(*peer))
+      nearest.push_back(std::move(peer));
+  }
   return query.rank_candidates(nearest);
 }
 
@@ -97,6 +101,7 @@ void LocalView::admit_peer(const dht::VerifiedPeer& peer) {
   table_.insert_peer(peer);
   admissions_.insert_key(record->id.get_prefix());
   evicted_keys.erase_key(record->key.get_prefix());
+  if (evicted_peers.record_admission(record->id)) on_readmission(record);
   if (is_new) ++admission_count;
   on_admission(record);
   report_table_change();
@@ -127,6 +132,7 @@ void LocalView::evict_peer(RecordPtr record, std::string_view reason) {
   spdlog::info("evicting peer {} at {}: {}", record->id.to_hex(), record->endpoint.to_text(),
                reason);
   ++eviction_count;
+  if (table.is_sibling(*record)) evicted_peers.record_eviction(*record, get_time());
   evicted_keys.insert_key(record->key.get_prefix());
   if (!revocations.is_revoked(record->id)) undialable_peers.record_failure(record);
   table_.erase_peer(record->id);

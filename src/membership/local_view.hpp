@@ -7,6 +7,7 @@
 #include "dht/records.hpp"
 #include "dht/revocation_list.hpp"
 #include "membership/change_notifier.hpp"
+#include "membership/evicted_peers.hpp"
 #include "membership/local_health.hpp"
 #include "membership/own_record.hpp"
 #include "membership/undialable_peers.hpp"
@@ -26,6 +27,7 @@ class LocalView {
   // Is called with a sibling's record that the rest of the section may lack.
   std::function<void(RecordPtr)> on_news = [](const RecordPtr&) {};
   std::function<void(const RecordPtr&)> on_admission = [](const RecordPtr&) {};
+  std::function<void(const RecordPtr&)> on_readmission = [](const RecordPtr&) {};
   std::function<void(RecordPtr)> on_eviction = [](const RecordPtr&) {};
   // Is called with the last listed record of a peer that a newer record has removed.
   std::function<void(RecordPtr)> on_withdrawal = [](const RecordPtr&) {};
@@ -77,6 +79,7 @@ class LocalView {
   dht::RevocationList revocations;
   const dht::PeerTable& table = table_;
   UndialablePeers undialable_peers{context.loop, table};
+  EvictedPeers evicted_peers;
   dht::ExpiringSet evicted_keys;     // The key prefixes of the recently evicted peers.
   bool is_outbound_blocked = false;  // The Router sets it, by `undialable_peers`.
   // Discovery sets both: the depth of the subtree whose nodes it has all dialled, and that of

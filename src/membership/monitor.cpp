@@ -142,6 +142,7 @@ void Monitor::select_peers() {
   const bool has_lost_subject = std::ranges::any_of(old_subjects, [&](uint64_t id_prefix) {
     return is_suspect(id_prefix) || !view_.find_peer(id_prefix);
   });
+  if (has_lost_subject) on_lost_subject();
   for (const uint64_t id_prefix : subjects_) {
     if (std::ranges::count(old_subjects, id_prefix) > 0) continue;
     const Duration phase = draw_delay(view_.context.random, has_lost_subject ? 0s : kProbeInterval);

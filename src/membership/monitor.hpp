@@ -16,6 +16,9 @@ class Monitor {
 
   Monitor(LocalView& view, Pinger& pinger, Gossip& gossip);
 
+  // Is called when a subject has become a suspect, or has left the table.
+  std::function<void()> on_lost_subject;
+
   // Returns the subjects. A suspect is passed over, so that its own subjects stay monitored.
   std::vector<RecordPtr> list_subjects();
   // Checks a peer soon after `delay`.

@@ -56,8 +56,9 @@ Task<> RelayLinks::run_renewals() {
   Random& random = view_.context.random;
   Backoff backoff(kSeedHedgeDelay, kRelayRenewalInterval);
   while (true) {
-    co_await renew_links();
-    if (links_.size() < kMaxRelayCount) {
+    const bool are_replaced =
+        co_await race(view_.context.loop, renew_links(), replace_silent_relays());
+    if (!are_replaced && links_.size() < kMaxRelayCount) {
       std::ignore =
           co_await run_with_timeout(view_.context.loop, 2 * kProbeTimeout, replace_lost_relays());
     }
@@ -73,7 +74,7 @@ Task<> RelayLinks::run_renewals() {
 }
 
 // The whole section must learn of each new relay, which would add to the load that made one slow.
-Task<> RelayLinks::renew_links() {
+Task<bool> RelayLinks::renew_links() {
   std::vector<Link> slow_links;
   TaskScope renewals(view_.context.loop);
   std::erase_if(links_,
@@ -81,13 +82,31 @@ Task<> RelayLinks::renew_links() {
   for (Link& link : std::exchange(links_, {}))
     renewals.spawn(renew_link(std::move(link), slow_links));
   co_await renewals.wait_for_all();
-  if (links_.empty() && !view_.health.is_overloaded()) co_return;
+  if (links_.empty() && !view_.health.is_overloaded()) co_return false;
   for (Link& link : slow_links) {
     if (view_.suspects_overload(link.relay->id.get_prefix())) link.renewal_time = view_.get_time();
-    if (view_.get_time() - link.renewal_time > kSlowRelayGracePeriod) continue;
+    if (view_.get_time() - link.renewal_time > kSlowRelayGracePeriod ||
+        links_.size() == kMaxRelayCount || has_link_in_domain_of(*link.relay)) {
+      continue;
+    }
     record_coverage<"relay_links.slow_relay_kept">();
     links_.push_back(std::move(link));
   }
+  co_return false;
+}
+
+// While no relay works, the monitors' probes fail. So the search awaits no timeout of a renewal,
+// and its first results are published.
+Task<bool> RelayLinks::replace_silent_relays() {
+  const Duration delay = view_.health.get_hedge_delay() + kSeedHedgeDelay;
+  co_await sleep_for(view_.context.loop, delay);
+  if (links_.empty() && !view_.health.is_overload_shared()) {
+    std::ignore = co_await run_with_timeout(view_.context.loop, delay, replace_lost_relays());
+    const auto is_new = [&](const Link& link) { return !is_relay(link.relay->key); };
+    if (std::ranges::any_of(links_, is_new)) co_return true;
+  }
+  co_await std::suspend_always();
+  co_return false;
 }
 
 Task<> RelayLinks::renew_link(Link link, std::vector<Link>& slow_links) {
@@ -124,7 +143,8 @@ Task<Result<>> RelayLinks::add_link(RecordPtr relay) {
                                 run_hedged(view_.context.loop, hedge_delay, std::move(attempts)));
   if (link) {
     record_observed_address(link->observed_address);
-    if (links_.size() < kMaxRelayCount) links_.push_back(*std::move(link));
+    if (links_.size() < kMaxRelayCount && !has_link_in_domain_of(*relay))
+      links_.push_back(*std::move(link));
     if (links_.size() == kMaxRelayCount) co_return {};
     co_return make_error(ErrorCode::kUnavailable, "the node has only {} relays", links_.size());
   }
@@ -150,23 +170,31 @@ Task<Result<>> RelayLinks::replace_lost_relays() {
   co_return co_await try_options(seeds_.list_usable_records());
 }
 
+bool RelayLinks::share_failure_domain(const NodeRecord& left, const NodeRecord& right) const {
+  return view_.context.get_parameters().failure_domain == FailureDomain::kSubnet
+             ? get_failure_domain(left) == get_failure_domain(right)
+             : left.id == right.id;
+}
+
+bool RelayLinks::has_link_in_domain_of(const NodeRecord& relay) const {
+  return std::ranges::any_of(
+      links_, [&](const Link& link) { return share_failure_domain(*link.relay, relay); });
+}
+
 std::vector<RecordPtr> RelayLinks::select_relays(std::vector<RecordPtr> options) const {
   std::ranges::shuffle(options, view_.context.random);
   std::ranges::partition(options,
                          [](const RecordPtr& node) { return node->endpoint.address.is_v4(); });
-  const bool uses_subnets = view_.context.get_parameters().failure_domain == FailureDomain::kSubnet;
   std::vector<RecordPtr> selected;
   for (RecordPtr& option : options) {
     const auto fails_together = [&](const RecordPtr& other) {
-      return uses_subnets ? get_failure_domain(*other) == get_failure_domain(*option)
-                          : other->id == option->id;
+      return share_failure_domain(*other, *option);
     };
     if (selected.size() < kOptionCount && !option->is_relayed() &&
         is_valid_destination(option->endpoint) && option->id != view_.get_own_record()->id &&
         !view_.revocations.is_revoked(option->id) &&
         !relay_health_.get_health(option->key).is_backing_off(view_.get_time()) &&
-        std::ranges::none_of(links_, fails_together, &Link::relay) &&
-        std::ranges::none_of(selected, fails_together)) {
+        !has_link_in_domain_of(*option) && std::ranges::none_of(selected, fails_together)) {
       selected.push_back(std::move(option));
     }
   }

@@ -38,12 +38,16 @@ class RelayLinks {
 
   Task<> run_renewals();
   Task<> keep_former_relays();
-  Task<> renew_links();
+  // Both return whether the relays were replaced. The second does not return otherwise.
+  Task<bool> renew_links();
+  Task<bool> replace_silent_relays();
   Task<> renew_link(Link link, std::vector<Link>& slow_links);
   // These three succeed once no relay is missing.
   Task<Result<>> replace_lost_relays();
   Task<Result<>> try_options(std::vector<RecordPtr> options);
   Task<Result<>> add_link(RecordPtr relay);
+  bool share_failure_domain(const NodeRecord& left, const NodeRecord& right) const;
+  bool has_link_in_domain_of(const NodeRecord& relay) const;
   std::vector<RecordPtr> select_relays(std::vector<RecordPtr> options) const;
   // Returns the address at which the relay sees this node.
   Task<Result<IpAddress>> request_reservation(Destination destination, bool use_fresh_connection);

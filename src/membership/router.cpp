@@ -95,6 +95,7 @@ void Router::Components::connect_table() {
   };
   view.on_news = [this](RecordPtr record) { gossip.spread_record(std::move(record)); };
   view.on_admission = [this](const RecordPtr& record) { monitor.handle_admission(record); };
+  view.on_readmission = std::bind_front(&Discovery::handle_readmission, &discovery);
   view.on_eviction = [this](RecordPtr record) {
     if (has_relay(*view.get_own_record(), record->key)) {
       relay_links.expedite_renewal();
@@ -160,6 +161,10 @@ void Router::Components::connect_reachability() {
   transport.list_known_records = [this] { return seeds.list_records(); };
   transport.on_call = [this](const IpAddress& address) { seeds.record_dial(address); };
   delivery_service.is_relay = std::bind_front(&RelayLinks::is_relay, &relay_links);
+  // The same outage may have hit all relays, which must be replaced before this node is evicted.
+  monitor.on_lost_subject = [this] {
+    if (!view.health.is_overload_shared()) relay_links.expedite_renewal();
+  };
   relay_links.on_renewal = [this] { update_reachability(); };
   view.health.on_reconnect = [this] {
     discovery.invalidate_view();

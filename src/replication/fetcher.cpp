@@ -186,6 +186,17 @@ std::optional<uint64_t> Fetcher::select_source(const Need& need, bool avoids_rel
   return best_source;
 }
 
+bool Fetcher::is_displaced_by_returning_peers(const Need& need) const {
+  if (context_.get_time() - need.queue_time > kMaxDetectionDelay) return false;
+  const std::vector<RecordPtr> holders = context_.membership.rank_nearest(
+      need.entry.address.get_prefix(), context_.get_parameters().get_copy_count(),
+      PositionSet::kActiveAndSyncing);
+  return std::ranges::count(holders, context_.get_own_id(), &NodeRecord::id) == 0 &&
+         std::ranges::any_of(holders, [&](const RecordPtr& holder) {
+           return section_.get_view()->find_peer(holder->id.get_prefix()) == nullptr;
+         });
+}
+
 Task<> Fetcher::run_transfer(Transfer transfer, PayloadPool::PermitPtr permit) {
   const ChunkAddress& address = transfer.need.entry.address;
   const Result<> stored = co_await transfer_chunk(transfer, std::move(permit));
@@ -211,10 +222,11 @@ Task<Result<>> Fetcher::transfer_chunk(const Transfer& transfer, PayloadPool::Pe
     return true;
   });
   const ChunkAccess::Arrival arrival(access_, address);
-  Result<StoredChunk> chunk = make_error(ErrorCode::kBusy, "the chunk is arriving");
+  Result<StoredChunk> chunk = make_error(ErrorCode::kBusy, "the transfer is deferred");
   CO_ASSIGN_OR_RETURN(const bool is_listed, co_await contains_chunk(store_, address));
   const bool is_stored = is_listed && !transfer.need.replaces_stored_copy;
-  if (!is_stored && !is_arriving) chunk = co_await download_chunk(transfer);
+  if (!is_stored && !is_arriving && !is_displaced_by_returning_peers(transfer.need))
+    chunk = co_await download_chunk(transfer);
   if (!chunk) pool_.shrink_permit(*permit, 0);
   if (is_stored) co_return {};
   CO_RETURN_IF_ERROR(chunk);

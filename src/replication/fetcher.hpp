@@ -54,6 +54,8 @@ class Fetcher {
   std::optional<Transfer> select_transfer() const;
   // Returns nothing if waiting for a source is better than any that takes a request now.
   std::optional<uint64_t> select_source(const Need& need, bool avoids_relays) const;
+  // Returns whether this node lacks the duty once the peers that are returning are in its view.
+  bool is_displaced_by_returning_peers(const Need& need) const;
   Task<> run_transfer(Transfer transfer, PayloadPool::PermitPtr permit);
   Task<Result<>> transfer_chunk(const Transfer& transfer, PayloadPool::PermitPtr permit);
   Task<Result<StoredChunk>> download_chunk(const Transfer& transfer);

@@ -1,0 +1,22 @@
+# After a partition, the wrong nodes signed and got copies
+
+**Found by:** a review of the project's records (a model).
+
+**Symptom:** In `partitions`, on saturated cores, five chunks got a receipt from outside their group up to 50 s after
+the partition had healed. Both checkers had an exemption for what a node fetches just after it was cut off.
+
+**Cause:** A node ranked a peer of the other side only once it had dialled it, and under overload those dials take a minute.
+Dials that had failed during the partition added their backoff. The minority had also widened its tables, which doubled its dials.
+
+**Fix:** An evicted peer that a sibling has reached again is *returning*. That news is gossiped before any dial, and the peer
+keeps its rank in lookups, quotes and forwarding until the own dial decides. Repair defers a copy that such peers displace. A node that readmits a peer
+after many evictions asks for its table at once. A table that has just lost a quarter of its siblings widens only after 3 minutes, unless under 7 remain.
+The exemptions are gone.
+
+**Failed attempts:** Without the gossip, the minority of a simulated section needed 45 s. Trusting the list of any recently
+admitted peer marked nodes as returning while they were still being evicted.
+
+**Cost:** A dishonest sibling can make a node that died within the last hour rank for the length of one dial in each minute.
+A partition of over an hour heals as before.
+
+**Tests:** `PartitionTest.RankingsAreExact…`, `ReplayedRecordOfADeadPeer…` and `MinorityWidens…`; scenario `partitions`.

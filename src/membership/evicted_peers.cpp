@@ -1,0 +1,49 @@
+#include "membership/evicted_peers.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+#include "membership/timers.hpp"
+
+namespace larkspur::membership {
+
+void EvictedPeers::record_eviction(const NodeRecord& record, TimePoint now) {
+  evictions_[record.id] = {record.endpoint.address, now};
+  if (evictions_.size() <= dht::kMaxPeerCount) return;
+  evictions_.erase(std::ranges::min_element(evictions_, {},
+                                            [](const auto& entry) { return entry.second.time; }));
+}
+
+bool EvictedPeers::record_admission(const NodeId& id) {
+  returns_.erase(id);
+  return evictions_.erase(id) > 0;
+}
+
+bool EvictedPeers::record_return(const RecordPtr& record, TimePoint now) {
+  const auto eviction = evictions_.find(record->id);
+  if (eviction == evictions_.end() || eviction->second.address != record->endpoint.address ||
+      now - eviction->second.time > kEvictionLifetime || !record->has_active_positions()) {
+    return false;
+  }
+  std::erase_if(returns_, [&](const auto& entry) { return entry.second.expiry_time <= now; });
+  return returns_.try_emplace(record->id, record, now + kMaxFailureDetectionTime).second;
+}
+
+void EvictedPeers::cancel_return(const NodeId& id) {
+  if (const auto entry = returns_.find(id); entry != returns_.end()) entry->second.record = nullptr;
+}
+
+std::vector<RecordPtr> EvictedPeers::list_returning_peers(TimePoint now) const {
+  std::vector<RecordPtr> records;
+  for (const Return& entry : std::views::values(returns_)) {
+    if (entry.record && now < entry.expiry_time) records.push_back(entry.record);
+  }
+  return records;
+}
+
+size_t EvictedPeers::count_evictions_since(TimePoint time) const {
+  return std::ranges::count_if(std::views::values(evictions_),
+                               [&](const Eviction& eviction) { return eviction.time > time; });
+}
+
+}  // namespace larkspur::membership
