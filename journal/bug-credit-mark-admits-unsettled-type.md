@@ -6,8 +6,11 @@
 
 **Cause:** the type of a row with a known direction is judged by a list of adverse words, which lacked these.
 
-**Fix:** the list has them, which is no general fix. Doubting every unknown type would question ordinary exports, whose types are
-free text or codes such as `FPI`. An unsettled transfer that only an unknown type or heading marks is a known issue:
-`BankExportTest.UnknownTypeOfUnsettledTransferIsHeldBack`.
+**Fix:** the first one added these words, and left every other language open. Now a type, and a heading between the rows, must consist of
+words for ordinary transfers, such as `FPI` or `Echtzeitüberweisung`, unless the row's status says that it is completed.
 
-**Tests:** `tests/faults/operators/test_credit_mark_admits_unsettled_type.py`.
+**Cost:** a bank with other type names and no status column needs `--accept` for each.
+
+**Open:** an unknown title above the header cannot be told from the name of a bank or an account holder, nor one numeric type code from another.
+
+**Tests:** `tests/faults/operators/test_credit_mark_admits_unsettled_type.py`, `BankExportTest.UnknownTypeOfUnsettledTransferIsHeldBack` and the two tests after it.

@@ -6,9 +6,10 @@
 
 **Cause:** Each attempt of the compare-and-swap paid for a new root and mirror first.
 
-**Fix:** Additions take turns under an advisory lease of 15 s in the ledger's memory, which the holder renews.
-The compare-and-swap stays, so a lost lease costs two chunks and no addition: that takes a restart of the
-ledger, writers on two ledger processes or of an earlier release, or a holder that is stuck for 2 minutes.
+**Fix:** Additions take turns under an advisory lease of 15 s in the books, which the holder renews.
+The compare-and-swap stays, so a lost lease costs two chunks and no addition: that takes a writer of an earlier release,
+or a holder that is stuck for 2 minutes. The first fix kept the lease in one process's memory, which excluded no writer of another
+(`CatalogTest.LeaseExcludesWritersOfAnotherLedgerProcess`); each lease request now costs a commit.
 
 **Cost:** Three added wire fields, and two more round trips for an addition. After a killed addition, the next
 one waits up to 15 s.

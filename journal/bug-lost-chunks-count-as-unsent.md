@@ -19,3 +19,7 @@ a command that is interrupted or cannot reach the ledger (`HealthTest.Unreported
 
 **Tests.** `tests/faults/operators/test_lost_chunks_count_as_unsent.py`,
 `HealthTest.SavedChunkThatNoCensusHasSeenIsMissing`, `HealthTest.OnlyItsPayerCanReportChunkAsSaved`.
+
+**Why the rest has no fix.** If the client never reports and every disk with a copy is erased before the ledger asks, then the books and all
+nodes are in the same state as after a `put` that was killed before it sent the chunk. Only the window can shrink: the census now keeps
+running for 30 s after the last payment, where it could pause for 10 minutes before the chunk had arrived.

@@ -8,6 +8,7 @@
 
 **Fix.** The census records each node's price. A price to which a node beyond the group has contributed must
 not be below that of the group's majority, which a fresh lookup confirms. Accepting only members would refuse
-honest payments during churn. The check needs a census, so it is absent until a process's first one.
+honest payments during churn. Before a process's first census, each chunk costs a lookup, and the members are asked for their
+prices if a signer is not among them. A payment whose lookup fails then gets `busy`.
 
 **Tests.** `UndercutTest.NodesBeyondGroupCannotUndercutItsPrice`.

@@ -14,3 +14,5 @@ deposit.
 
 **Tests.** `PayoutTest.DepositDoesNotReplaceEarningsThatWereSpentDuringRestore`,
 `tests/faults/operators/test_payout_after_restore_pays_deposit.py`.
+
+**Later.** The [change log](ledger-change-log.md) has removed the cases that this fix left open.

@@ -1,9 +1,13 @@
-# The administrator's commands miss a moved ledger
+# The administrator's commands missed a moved ledger
 
-**Found by:** a review of a related fix (a model).
+**Found by** a review of a related fix (a model).
 
-**Symptom and cause:** on another machine they dial the endpoint in their own network file, and do not ask the bootstrap nodes for a newer one.
+**Symptom.** On another machine they needed `--connect`.
 
-**Fix:** none has been tried yet.
+**Cause.** They dialled only the endpoint in their own network file.
 
-**Tests:** `tests/faults/operators/test_remote_administrator_misses_moved_ledger.py`, which is expected to fail.
+**Fix.** After 2 s without an answer they ask the bootstrap nodes for a newer file, unless `--connect` is given.
+
+**Cost.** The file is not stored, so each such command takes 2 s longer.
+
+**Tests.** `tests/faults/operators/test_remote_administrator_misses_moved_ledger.py`.

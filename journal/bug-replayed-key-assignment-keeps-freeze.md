@@ -1,11 +1,11 @@
-# replayed-key-assignment-keeps-freeze
+# A repeated `unfreeze --key` failed after a later rotation
 
-**Found by:** an independent tester (a model) of other fixes.
+**Found by** an independent tester (a model) of other fixes.
 
-**Symptom:** After a restore, a repeated `unfreeze --key` fails if the owner has rotated again.
+**Symptom.** After a restore the account stayed frozen.
 
-**Cause:** `assign_key` is idempotent only for the account's newest key.
+**Cause.** `assign_key` was idempotent only for the account's newest key.
 
-**Fix:** open. Proposed: accept any earlier key of the account.
+**Fix.** During a restore it accepts any assigned or rotated key of the account, without effect. The [change log](ledger-change-log.md) returns the assignment by itself.
 
-**Tests:** `tests/faults/operators/test_replayed_key_assignment_keeps_freeze.py`, which is expected to fail.
+**Tests.** `tests/faults/operators/test_replayed_key_assignment_keeps_freeze.py`.

@@ -11,5 +11,6 @@
 **Cost.** The ledger cannot tell a new transfer from a repeated one, so until `reconcile` a new one can overdraw an
 account by those payments.
 
-**Tests.** `PayoutTest.TransferIgnoresPaymentsSinceBackupOnlyDuringRestore`,
-`tests/faults/operators/test_replayed_transfer_is_refused.py`.
+**Tests.** `tests/faults/operators/test_replayed_transfer_is_refused.py`.
+
+**Later.** The [change log](ledger-change-log.md) has removed the cases that this fix left open.

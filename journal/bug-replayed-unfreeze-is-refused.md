@@ -1,11 +1,11 @@
-# replayed-unfreeze-is-refused
+# A repeated `unfreeze` was refused while the nodes were down
 
-**Found by:** an independent tester (a model) of other fixes.
+**Found by** an independent tester (a model) of other fixes.
 
-**Symptom:** After a restore, a repeated `unfreeze` is wrongly refused while the nodes are down (a regression).
+**Symptom.** After a restore the account stayed frozen (a regression).
 
-**Cause:** every freeze of the backup stays marked until a checkpoint is adopted.
+**Cause.** Every freeze of the backup counted as the last known state until a checkpoint was adopted.
 
-**Fix:** open. Proposed: refuse only after a checkpoint is adopted.
+**Fix.** Only a freeze that the nodes report counts. The [change log](ledger-change-log.md) returns the `unfreeze` by itself.
 
-**Tests:** `tests/faults/operators/test_replayed_unfreeze_is_refused.py`, which is expected to fail.
+**Tests.** `tests/faults/operators/test_replayed_unfreeze_is_refused.py`.

@@ -13,3 +13,5 @@ certificate of an earlier release has none, and a node that never runs again is 
 
 **Tests.** `CatchUpTest.FreezeAndUsedOrRevokedTokensOutliveRestore`,
 `tests/faults/operators/test_restore_revives_used_token.py`.
+
+**Later.** The [change log](ledger-change-log.md) has removed the cases that this fix left open.

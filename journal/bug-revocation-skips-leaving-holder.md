@@ -11,8 +11,9 @@ no directory answers, and it waits for a first census that is still running. The
 
 **Cost.** Up to 10 requests. A `source_address` that ends in 24 zero bytes asks a directory for all of its sources.
 
-**Open.** A node that does not answer at that moment is still revoked unchecked (`ALastHolderThatIsBrieflyOfflineIsNotRevoked`), as is any node while the
-ledger reaches none. `status` and `at-risk` do not count the copies of a node that the census has lost.
+**Later.** The census itself now asks the directories, so `status` and `at-risk` count such a node's copies too
+(`HealthTest.NewProcessCountsCopiesOfLeavingNode`). It asks only directories that have just answered. A node that does not answer
+[is checked as well](bug-revocation-skips-moved-holder.md).
 
 **Attempts.** The reader's lookup waits for silent directories. Both after and during the census, it made the revocation of a silent node exceed one request's timeout.
 

@@ -1,11 +1,11 @@
-# upload-during-restore-spends-earnings
+# An upload during a restore spent earnings instead of a deposit
 
-**Found by:** an independent tester (a model) of other fixes.
+**Found by** an independent tester (a model) of other fixes.
 
-**Symptom:** An upload during a restore, before a deposit is repeated, spends earnings, so the payout is too small (a regression).
+**Symptom.** An upload that preceded the repetition of a deposit made the next payout too small (a regression).
 
-**Cause:** `deduct_spent_earnings` applies during a restore, and `reconcile` never undoes it.
+**Cause.** The restored books lacked the deposit, and `reconcile` never undid the deduction.
 
-**Fix:** open. Proposed: recompute spent earnings in `reconcile`.
+**Fix.** The [change log](ledger-change-log.md) returns the deposit before any account is served, and `reconcile` recomputes the spent earnings.
 
-**Tests:** `tests/faults/operators/test_upload_during_restore_spends_earnings.py`, which is expected to fail.
+**Tests.** `tests/faults/operators/test_upload_during_restore_spends_earnings.py`, `ModelTest`.

@@ -30,11 +30,11 @@ Restored books catch up by themselves, without `reconcile`, so that uploads resu
 
 ## What remains
 
-- Deposits, reversals, transfers, labels and ends of freezes are not on the nodes. Their loss is noticed, and the
-  treasurer repeats them. Earnings that no payout covered return to the escrow.
-- A change that reached no witness, because the ledger reached none, can be lost unnoticed. `reconcile` then
-  still recovers the payments.
-- Three nodes that all missed a change can confirm old books for balances and payments, until another node answers.
-  Payouts need [a majority](bug-stale-nodes-confirm-old-books.md).
-- Two copies that take payments within the same round trip can both spend one balance, by one batch each. Both then
-  catch up, and the balance is negative.
+Since the [change log](ledger-change-log.md), only earnings that no payout covered are forgotten; they return to the escrow. The other cases have
+one form: the ledger sees exactly what a ledger with intact books sees while some nodes are down. No mechanism can refuse in one and serve in the other.
+
+| Case | What it cannot be told from | The only fix |
+|---|---|---|
+| A deposit is entered while no node is reachable, and the disk is rolled back before one returns | no deposit: no machine has a trace of it | refuse all bookkeeping while the nodes are down. Payments [are refused](bug-change-reaches-no-node.md); a deposit is in the bank's export |
+| Of 7 nodes, 3 miss a change. After a rollback only those 3 are up, and confirm the books | intact books with 4 nodes down | serve nothing until a majority of the recorded witnesses is back. Payouts [do wait](bug-stale-nodes-confirm-old-books.md); the rest is corrected when a fourth node answers |
+| [Two copies](bug-two-copies-overspend.md) each reach other nodes | one ledger with those other nodes down | a majority of the witnesses for every payment |
