@@ -384,6 +384,7 @@ Task<Result<std::shared_ptr<OutputTree>>> open_output(EventLoop& loop,
 Task<Result<RestoreResult>> restore_tree(ArchiveReader& reader, Entry root,
                                          std::filesystem::path output_path,
                                          RestoreOptions options) {
+  reader.get_chunk_loader().enable_error_cache();
   CO_ASSIGN_OR_RETURN(const Totals totals, co_await sum_included(reader, root, options.included));
   StagingRequest request{std::move(output_path), root, totals, options.is_update, options.argument,
                          options.selection};
