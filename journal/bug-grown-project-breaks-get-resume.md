@@ -10,7 +10,7 @@
 Partial files are named after path and content. The staging entry of release 0.2.0 is adopted, and `--mhl` skips partial
 entries.
 
-**Cost:** A tree that release 0.2.0 began fetches its unfinished files again. An entry named `.larkspur-partial-tree` is
+**Cost:** An entry named `.larkspur-partial-tree` is
 restored under an escaped name.
 
 **Tests:** `tests/faults/client/test_grown_project_breaks_get_resume.py`,

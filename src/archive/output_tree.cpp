@@ -181,6 +181,9 @@ Result<> OutputTree::examine_target(const TargetPointer& target) const {
 }
 
 Result<> OutputTree::examine_partial(Target& target) const {
+  if (!target.is_on_other_drive) {
+    RETURN_IF_ERROR(staging_.migrate_partial_file(target.path, target.partial_name));
+  }
   ASSIGN_OR_RETURN(const Location location, locate_partial(target));
   // An earlier run may have made the file read-only. If this fails, an open reports it.
   std::ignore = platform::make_writable(location.directory.get_handle(), location.name);

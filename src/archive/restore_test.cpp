@@ -124,6 +124,24 @@ TEST_F(RestoreTest, RestoresOtherFilesAndResumes) {
   EXPECT_EQ(describe_tree(output), describe_tree(source));
 }
 
+TEST_F(RestoreTest, ResumesPartialFileOfEarlierRelease) {
+  create_file("clip", 3 * kMiB);
+  const Link link = write_source(source).value();
+  const auto compute_hash = [](std::string_view text) {
+    return compute_sha256({text}).to_hex().substr(0, 32);
+  };
+  const std::string name = compute_hash("clip");
+  const fs::path parent =
+      output / (".larkspur-partial-" + compute_hash(link.to_text())) / name.substr(0, 1);
+  fs::create_directories(parent);
+  fs::copy_file(source / "clip", parent / name);
+  flip_byte(parent / name, kMiB);
+  network.fetch_count = 0;
+  EXPECT_EQ(restore(link).value().count, 0);
+  EXPECT_EQ(network.fetch_count, 2);
+  EXPECT_EQ(describe_tree(output), describe_tree(source));
+}
+
 TEST_F(RestoreTest, RefetchesDamagedPartOfPartialFile) {
   create_file("clip", 3 * kMiB + 5);
   const Link link = write_source(source / "clip").value();

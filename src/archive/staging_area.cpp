@@ -77,6 +77,10 @@ Result<> lock_if_supported(const File& file) {
   return !result && result.error().code == ErrorCode::kBusy ? result : Result<>();
 }
 
+std::string format_partial_name(std::string_view hash) {
+  return fmt::format("{}/{}/{}", kStagingDirectoryName, hash.front(), hash);
+}
+
 std::string format_marker_name(std::string_view kind, std::string_view value) {
   return fmt::format("{}/{}-{}", kStagingDirectoryName, kind, compute_short_hash(value, ""));
 }
@@ -223,8 +227,18 @@ Result<StagingArea> StagingArea::open(const StagingRequest& request) {
 
 std::string StagingArea::get_partial_name(const std::string& path, const Entry& file) const {
   if (!is_tree()) return name;
-  const std::string hash = compute_content_hash(path, file);
-  return fmt::format("{}/{}/{}", name, hash.front(), hash);
+  return format_partial_name(compute_content_hash(path, file));
+}
+
+Result<> StagingArea::migrate_partial_file(const std::string& path,
+                                           const std::string& partial_name) const {
+  if (!is_tree()) return {};
+  const std::string old_name = format_partial_name(compute_short_hash(path, ""));
+  const fs::path old_path = base.get_path() / old_name;
+  if (is_absent(old_path) || !is_absent(base.get_path() / partial_name)) return {};
+  return describe_failure(platform::rename_child(base.get_handle(), old_name, base.get_handle(),
+                                                 partial_name, Overwrite::kYes),
+                          "rename", old_path);
 }
 
 Result<> StagingArea::check_lock() const {

@@ -38,6 +38,9 @@ struct StagingArea {
   bool is_tree() const { return root_name.empty(); }
   // Returns the path below `base` of the partial file for the entry at `path`.
   std::string get_partial_name(const std::string& path, const Entry& file) const;
+  // Renames the partial file that a release up to 0.2.0 left for the entry at `path`, if any, to
+  // `partial_name`, unless that exists.
+  Result<> migrate_partial_file(const std::string& path, const std::string& partial_name) const;
   // Fails if the area was removed, after which another process may have created its names again.
   Result<> check_lock() const;
   Result<> remove_partial_files() const;
