@@ -57,6 +57,7 @@ Task<Result<wire::ReserveRelayResponse>> RelayService::reserve_relay(
   reservation.expiry_time = view_.get_time() + kRelayReservationLifetime;
   reservation.node_id = sender->id;
   reservation.endpoint = incoming.peer_endpoint;
+  on_reservation(sender);
   wire::ReserveRelayResponse response;
   response.set_observed_address(incoming.peer_endpoint.address.to_bytes());
   co_return response;

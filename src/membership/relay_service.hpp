@@ -17,6 +17,8 @@ class RelayService {
 
   // Without it, no payload is relayed.
   TransitReserver reserve_transit;
+  // Is called with the record of each node that makes or renews a reservation.
+  std::function<void(RecordPtr)> on_reservation = [](const RecordPtr&) {};
 
   size_t count_reservations() const;
   uint64_t get_relayed_payload_bytes() const { return relayed_payload_bytes_; }

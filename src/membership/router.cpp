@@ -165,6 +165,11 @@ void Router::Components::connect_reachability() {
   monitor.on_lost_subject = [this] {
     if (!view.health.is_overload_shared()) relay_links.expedite_renewal();
   };
+  // Nobody pings a node without positions, so these may be the only members that it hears from.
+  relay_service.on_reservation = [this](RecordPtr record) {
+    if (!view.get_own_record()->has_positions())
+      admission.nominate_candidate(std::move(record), Admission::Source::kListing);
+  };
   relay_links.on_renewal = [this] { update_reachability(); };
   view.health.on_reconnect = [this] {
     discovery.invalidate_view();

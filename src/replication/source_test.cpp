@@ -106,6 +106,23 @@ TEST(Source, IsReadWhileNoNodeHasPositions) {
   EXPECT_TRUE(read_chunk(network, address));
 }
 
+TEST(Source, RelayedMembersAreReadAfterTheirLeavingRelaysHaveRestarted) {
+  TestNetwork network(3);
+  for (int index = 0; index < 5; ++index)
+    network.register_machine().host.firewall = sim::Firewall::kReject;
+  network.start_nodes();
+  for (size_t index = 0; index < 3; ++index) network.nodes[index].get_node()->start_leaving();
+  network.world.run_for(1min);
+  network.seed_chunks(1);
+  for (const Duration downtime : {0min, 10min}) {
+    for (size_t index = 0; index < 3; ++index) network.nodes[index].kill_node();
+    network.world.run_for(downtime);
+    for (size_t index = 0; index < 3; ++index) network.nodes[index].start_node();
+    network.world.run_for(4min);
+    EXPECT_TRUE(read_chunk(network, network.addresses.front())) << downtime / 1min;
+  }
+}
+
 TEST(Source, TheLastNodeIsReadAlthoughItHasNoWitnessAndNoAddress) {
   TestNetwork network(5);
   for (Machine& machine : network.nodes) machine.kill_node();
