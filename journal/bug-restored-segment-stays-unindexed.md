@@ -12,7 +12,7 @@ more. It does so at each start, when the file or that total changes, with backof
 Saving each file's modification time was rejected: `cp -p` restores it, and a disk that returns wrong bytes for a while does not change it.
 
 **Cost.** A segment with lasting damage has its headers read at each start, after each change, and at doubling intervals. No format changes.
-With blocks of over 4 KiB (ZFS), an erasure leaves zeros beside its hole, so the comparison allows one block on each side and can miss a
-few restored records in a segment with many holes. That was not tested on ZFS.
+With blocks of over 4 KiB (ZFS), an erasure leaves zeros beside its hole, which needed
+[another fix](bug-restored-records-on-zfs.md).
 
 **Tests.** `src/storage/restore_test.cpp`; `test_restored_segment_stays_unindexed.py` and `test_leave_right_after_restore.py` in `tests/faults/storage`.

@@ -106,6 +106,11 @@ class ChunkStore {
   // store without files has none.
   virtual Task<Result<>> refresh_index() { co_return {}; }
 
+  // Returns the unlisted chunks whose records read as corrupt, and may yet become intact.
+  virtual Task<Result<std::vector<ChunkAddress>>> list_corrupt_chunks() {
+    co_return std::vector<ChunkAddress>();
+  }
+
   virtual StoreUsage get_usage() const = 0;
 };
 

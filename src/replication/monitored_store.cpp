@@ -123,6 +123,10 @@ Task<Result<>> MonitoredStore::probe_disk() {
 
 Task<Result<>> MonitoredStore::refresh_index() { return run_operation(store_.refresh_index()); }
 
+Task<Result<std::vector<ChunkAddress>>> MonitoredStore::list_corrupt_chunks() {
+  return run_operation(store_.list_corrupt_chunks());
+}
+
 Task<Result<>> MonitoredStore::wait_for_stall() {
   const TimePoint start_time = loop_.get_time();
   TimePoint stall_start_time = start_time;

@@ -45,6 +45,7 @@ class MonitoredStore final : public ChunkStore {
   // Fails with kTimeout after kTimeout in which the process had CPU time and no write finished.
   Task<Result<>> probe_disk() override;
   Task<Result<>> refresh_index() override;
+  Task<Result<std::vector<ChunkAddress>>> list_corrupt_chunks() override;
   StoreUsage get_usage() const override { return store_.get_usage(); }
 
   // Returns the cause of the failure, until the disk has worked again for a while.

@@ -25,7 +25,7 @@ void log_failure(const Result<>& result) {
 Result<std::unique_ptr<BlockingStore>> BlockingStore::open(SegmentStoreOptions options) {
   RETURN_IF_ERROR(ensure_directory(options.directory));
   ASSIGN_OR_RETURN(PinnedDirectory directory, PinnedDirectory::open(options.directory));
-  SegmentDirectory segments(std::move(directory), options.sync_segment);
+  SegmentDirectory segments(std::move(directory), options.sync_segment, options.min_block_size);
   // Any other error is left to the first put, so that a full disk still serves reads.
   if (const auto probe = segments.probe_disk();
       !probe && probe.error().code == ErrorCode::kInvalidDataDirectory) {
@@ -36,7 +36,7 @@ Result<std::unique_ptr<BlockingStore>> BlockingStore::open(SegmentStoreOptions o
       std::make_unique<BlockingStore>(std::move(options), std::move(segments), std::move(index));
   log_failure(store->index_->remove_hidden_records());
   log_failure(store->collect_garbage());
-  RETURN_IF_ERROR(store->update_segments());
+  RETURN_IF_ERROR(store->update_segments(0));
   ASSIGN_OR_RETURN(const auto segment_sizes, store->segments_.list_segments());
   for (const auto& [id, size] : segment_sizes) {
     const auto status = store->segments_.get_status(id);
@@ -118,7 +118,18 @@ Result<> BlockingStore::refresh_capacity() {
 Result<> BlockingStore::refresh_index() {
   const std::scoped_lock lock(write_mutex_);
   RETURN_IF_ERROR(check_index());
-  return update_segments();
+  return update_segments(SIZE_MAX);
+}
+
+Result<std::vector<ChunkAddress>> BlockingStore::list_corrupt_chunks() {
+  const std::scoped_lock lock(write_mutex_);
+  RETURN_IF_ERROR(check_index());
+  std::vector<ChunkAddress> addresses;
+  for (const ChunkAddress& address : corrupt_addresses_) {
+    ASSIGN_OR_RETURN(const auto location, index_->find_record(address));
+    if (!location) addresses.push_back(address);
+  }
+  return addresses;
 }
 
 Result<> BlockingStore::maintain_index() {
@@ -126,7 +137,7 @@ Result<> BlockingStore::maintain_index() {
   RETURN_IF_ERROR(segments_.check_attached());
   if (index_) index_->verify_next_rows();
   if (!index_ || index_->is_corrupt()) RETURN_IF_ERROR(rebuild_index());
-  RETURN_IF_ERROR(update_segments());
+  RETURN_IF_ERROR(update_segments(1));
   return index_->remove_hidden_records();
 }
 
@@ -166,8 +177,10 @@ Result<> BlockingStore::rebuild_index() {
   return {};
 }
 
-Result<> BlockingStore::update_segments() {
-  ASSIGN_OR_RETURN(const auto change, follower_.update_index(*index_, segments_));
+Result<> BlockingStore::update_segments(size_t max_ambiguous_count) {
+  ASSIGN_OR_RETURN(
+      const auto change,
+      follower_.update_index(*index_, segments_, max_ambiguous_count, corrupt_addresses_));
   if (writer_ && follower_.get_file_size(writer_->get_id()) != writer_->get_size()) writer_.reset();
   lost_chunk_count_ += change.lost_chunk_count;
   if (change.lost_chunk_count + change.found_chunk_count > 0) {
@@ -210,10 +223,13 @@ Result<> BlockingStore::discard_record(const RecordLocation& location) {
     const auto is_neighbor = [&](const RecordLocation& other) {
       return other.segment_id == location.segment_id && other != location;
     };
-    ASSIGN_OR_RETURN(const size_t lost_count, hide_erased_records(*index_, segments_, is_neighbor));
-    lost_chunk_count_ += lost_count;
-    if (lost_count > 0) ++recovery_count_;
+    ASSIGN_OR_RETURN(AddressSet lost_addresses,
+                     hide_erased_records(*index_, segments_, is_neighbor));
+    lost_chunk_count_ += lost_addresses.size();
+    if (!lost_addresses.empty()) ++recovery_count_;
+    corrupt_addresses_.merge(lost_addresses);
   }
+  corrupt_addresses_.insert(location.address);
   index_->hide_record(location);
   log_failure(index_->remove_hidden_records());
   // Each append would cause another scan of the segment, and a restore would overwrite it.

@@ -44,6 +44,7 @@ class BlockingStore {
   Result<> remove_chunk(const ChunkAddress& address);
   Result<> probe_disk();
   Result<> refresh_index();
+  Result<std::vector<ChunkAddress>> list_corrupt_chunks();
 
   // Calls `query` with the index. Fails with kIoError while that is being rebuilt.
   template <typename Query>
@@ -75,7 +76,7 @@ class BlockingStore {
   // These expect write_mutex_ to be held.
   Result<> discard_record(const RecordLocation& location);
   Result<> rebuild_index();
-  Result<> update_segments();
+  Result<> update_segments(size_t max_ambiguous_count);
   Result<> update_capacity();
   Result<bool> admit_chunk(const NewChunk& chunk, uint64_t& admitted_bytes);
   Result<> append_chunks(const std::vector<const NewChunk*>& chunks);
@@ -97,6 +98,7 @@ class BlockingStore {
   std::mutex write_mutex_;
   std::optional<SegmentWriter> writer_;
   SegmentFollower follower_;
+  AddressSet corrupt_addresses_;  // May include chunks that are listed again.
   // Only the next process tries these again: a bad sector must not delay every write.
   std::vector<RecordLocation> failed_erasures_;
 };

@@ -35,6 +35,7 @@ class SegmentIndexer {
   }
 
   bool has_read_error() const { return has_read_error_; }
+  AddressSet take_corrupt_addresses() { return std::move(corrupt_addresses_); }
 
  private:
   Result<> add_record(const RecordLocation& location) {
@@ -59,6 +60,7 @@ class SegmentIndexer {
       // Each later read verifies the record.
       return !listed_copy;
     }
+    if (!listed_copy) corrupt_addresses_.insert(location.address);
     // A corrupt record may become intact, so only a verified copy permits its erasure.
     if (listed_copy && segments_.read_chunk(*listed_copy)) {
       if (const auto erased = segments_.erase_record(location); !erased)
@@ -88,6 +90,7 @@ class SegmentIndexer {
   uint64_t readable_size_;
   uint64_t indexed_size_;  // Before this scan.
   bool has_read_error_ = false;
+  AddressSet corrupt_addresses_;
   std::vector<RecordLocation> garbage_;
   std::vector<RecordLocation> locations_;
 };
@@ -148,7 +151,9 @@ Result<std::unique_ptr<ChunkIndex>> recover_index(const std::filesystem::path& i
 }
 
 Result<SegmentFollower::Change> SegmentFollower::update_index(ChunkIndex& index,
-                                                              const SegmentDirectory& segments) {
+                                                              const SegmentDirectory& segments,
+                                                              size_t max_ambiguous_count,
+                                                              AddressSet& corrupt_addresses) {
   ASSIGN_OR_RETURN(auto file_sizes, segments.list_segments());
   const uint64_t previous_count = index.get_chunk_count();
   ASSIGN_OR_RETURN(auto indexed_sizes, index.retain_segments(file_sizes));
@@ -161,8 +166,11 @@ Result<SegmentFollower::Change> SegmentFollower::update_index(ChunkIndex& index,
     SegmentState& state = states_[id];
     const bool has_changed = std::exchange(state.version, version) != version;
     state.update_count = has_changed ? 0 : state.update_count + 1;
-    if (!has_changed && !state.is_retry_due()) continue;
-    const auto coverage = index_segment(index, segments, id, version, indexed_sizes[id]);
+    const bool is_due =
+        state.coverage == Coverage::kAmbiguous ? max_ambiguous_count > 0 : state.is_retry_due();
+    if (!has_changed && !is_due) continue;
+    const auto coverage = index_segment(index, segments, id, version, indexed_sizes[id],
+                                        max_ambiguous_count, corrupt_addresses);
     if (!coverage)
       spdlog::warn("cannot index segment {:016x}: {}", std::to_underlying(id),
                    coverage.error().message);
@@ -185,27 +193,35 @@ bool SegmentFollower::SegmentState::is_retry_due() const {
          (coverage == Coverage::kUnreadable && update_count % kMaxRetryUpdateCount == 0);
 }
 
-Result<SegmentFollower::Coverage> SegmentFollower::index_segment(ChunkIndex& index,
-                                                                 const SegmentDirectory& segments,
-                                                                 SegmentId id,
-                                                                 const SegmentVersion& version,
-                                                                 uint64_t indexed_size) {
+Result<SegmentFollower::Coverage> SegmentFollower::index_segment(
+    ChunkIndex& index, const SegmentDirectory& segments, SegmentId id,
+    const SegmentVersion& version, uint64_t indexed_size, size_t& max_ambiguous_count,
+    AddressSet& corrupt_addresses) {
+  Coverage coverage = Coverage::kIncomplete;
   if (indexed_size == version.file_size) {
-    ASSIGN_OR_RETURN(const uint64_t data_bytes, segments.count_data_bytes(id));
-    if (std::cmp_less_equal(data_bytes, version.record_bytes)) return Coverage::kComplete;
+    ASSIGN_OR_RETURN(const auto data_bytes, segments.count_data_bytes(id));
+    if (std::cmp_less_equal(data_bytes.second, version.record_bytes)) return Coverage::kComplete;
+    if (std::cmp_less_equal(data_bytes.first, version.record_bytes)) {
+      if (max_ambiguous_count == 0) return Coverage::kAmbiguous;
+      --max_ambiguous_count;
+      coverage = Coverage::kComplete;
+    }
   }
   SegmentIndexer indexer(index, segments, id, version.file_size, indexed_size);
   RETURN_IF_ERROR(indexer.index_from(0));
-  return indexer.has_read_error() ? Coverage::kUnreadable : Coverage::kIncomplete;
+  AddressSet addresses = indexer.take_corrupt_addresses();
+  if (!addresses.empty()) coverage = Coverage::kIncomplete;
+  corrupt_addresses.merge(addresses);
+  return indexer.has_read_error() ? Coverage::kUnreadable : coverage;
 }
 
-Result<size_t> hide_erased_records(ChunkIndex& index, const SegmentDirectory& segments,
-                                   const RecordFilter& is_suspect) {
+Result<AddressSet> hide_erased_records(ChunkIndex& index, const SegmentDirectory& segments,
+                                       const RecordFilter& is_suspect) {
   ASSIGN_OR_RETURN(auto locations, index.find_records(is_suspect));
   std::ranges::sort(locations, {}, [](const RecordLocation& location) {
     return std::pair(location.segment_id, location.offset);
   });
-  size_t hidden_count = 0;
+  AddressSet hidden_addresses;
   std::optional<SegmentId> unreadable_id;  // Each bad sector can take seconds.
   for (const RecordLocation& location : locations) {
     if (location.segment_id == unreadable_id) continue;
@@ -213,12 +229,12 @@ Result<size_t> hide_erased_records(ChunkIndex& index, const SegmentDirectory& se
     if (proof) continue;
     if (proof.error().code == ErrorCode::kCorruptData) {
       index.hide_record(location);
-      ++hidden_count;
+      hidden_addresses.insert(location.address);
     } else {
       unreadable_id = location.segment_id;
     }
   }
-  return hidden_count;
+  return hidden_addresses;
 }
 
 }  // namespace larkspur::storage

@@ -2,11 +2,14 @@
 
 #include <filesystem>
 #include <memory>
+#include <set>
 
 #include "storage/chunk_index.hpp"
 #include "storage/segment_directory.hpp"
 
 namespace larkspur::storage {
+
+using AddressSet = std::set<ChunkAddress>;
 
 // Opens the index at `index_path` and brings it up to date with `segments`. A missing or corrupt
 // index is rebuilt, in memory if its disk is full or read-only. An interrupted recovery continues
@@ -24,7 +27,10 @@ class SegmentFollower {
     uint64_t found_chunk_count = 0;
   };
 
-  Result<Change> update_index(ChunkIndex& index, const SegmentDirectory& segments);
+  // Also scans up to `max_ambiguous_count` segments whose surplus data may only be the zeros beside
+  // their holes. Adds the unlisted chunks whose records are corrupt to `corrupt_addresses`.
+  Result<Change> update_index(ChunkIndex& index, const SegmentDirectory& segments,
+                              size_t max_ambiguous_count, AddressSet& corrupt_addresses);
   // Both describe the last update.
   uint64_t get_file_size(SegmentId id) { return states_[id].version.file_size; }
   size_t count_unreadable_segments() const;
@@ -37,7 +43,7 @@ class SegmentFollower {
 
     bool operator==(const SegmentVersion&) const = default;
   };
-  enum class Coverage { kComplete, kIncomplete, kUnreadable };
+  enum class Coverage { kComplete, kAmbiguous, kIncomplete, kUnreadable };
   struct SegmentState {
     SegmentVersion version;
     Coverage coverage = Coverage::kComplete;
@@ -49,13 +55,14 @@ class SegmentFollower {
   // Scans the segment unless the index accounts for all of its data.
   static Result<Coverage> index_segment(ChunkIndex& index, const SegmentDirectory& segments,
                                         SegmentId id, const SegmentVersion& version,
-                                        uint64_t indexed_size);
+                                        uint64_t indexed_size, size_t& max_ambiguous_count,
+                                        AddressSet& corrupt_addresses);
 
   std::map<SegmentId, SegmentState> states_;
 };
 
-// Hides those records that pass `is_suspect` and have no intact header. Returns their number.
-Result<size_t> hide_erased_records(ChunkIndex& index, const SegmentDirectory& segments,
-                                   const RecordFilter& is_suspect);
+// Hides those records that pass `is_suspect` and have no intact header. Returns their addresses.
+Result<AddressSet> hide_erased_records(ChunkIndex& index, const SegmentDirectory& segments,
+                                       const RecordFilter& is_suspect);
 
 }  // namespace larkspur::storage

@@ -142,6 +142,26 @@ TEST_P(RestoreTest, RefreshListsARestoredSegmentAtOnce) {
   expect_exact_content(chunks);
 }
 
+TEST_P(RestoreTest, CorruptChunkIsReportedUntilItIsIntact) {
+  corrupt_first_payload();
+  update_store();
+  EXPECT_EQ(loop.run_task(store->list_corrupt_chunks()).value(), std::vector{chunks[0].address});
+  restore_range(0);
+  update_store();
+  EXPECT_TRUE(loop.run_task(store->list_corrupt_chunks()).value().empty());
+}
+
+TEST_P(RestoreTest, RecordRestoredBesideAHoleIsListedWithLargeBlocks) {
+  options.min_block_size = kMiB;
+  reopen_store();
+  ASSERT_TRUE(remove_chunk(chunks[0]));
+  ASSERT_TRUE(remove_chunk(chunks[1]));
+  restore_range(record_size, record_size);
+  update_store();
+  loop.run_for(11s);
+  expect_exact_content({chunks[1], chunks[2]});
+}
+
 TEST_P(RestoreTest, HolesOfRemovedChunksCauseNoScan) {
   const auto sync_count = std::make_shared<int>(0);
   options.sync_segment = [sync_count](const File& file) {

@@ -164,20 +164,23 @@ Result<std::map<uint64_t, uint64_t>> SegmentDirectory::list_extents(SegmentId id
   }
 }
 
-Result<uint64_t> SegmentDirectory::count_data_bytes(SegmentId id) const {
+Result<std::pair<uint64_t, uint64_t>> SegmentDirectory::count_data_bytes(SegmentId id) const {
   ASSIGN_OR_RETURN(const auto extents, list_extents(id));
   ASSIGN_OR_RETURN(const File file, open_segment(id, FileAccess::kRead));
   ASSIGN_OR_RETURN(const platform::FileStatus status, file.get_status());
   ASSIGN_OR_RETURN(const uint64_t block_size,
                    describe_failure(platform::get_block_size(file.get_handle()),
                                     "get the block size of", file.get_path()));
-  const uint64_t margin = block_size - std::min<uint64_t>(block_size, kBlockSize);
-  uint64_t byte_count = 0;
+  const uint64_t margin =
+      std::max<uint64_t>({block_size, min_block_size_, kBlockSize}) - kBlockSize;
+  uint64_t min_count = 0;
+  uint64_t max_count = 0;
   for (const auto& [end, start] : extents) {
     const uint64_t margins = (start > 0 ? margin : 0) + (end < status.size ? margin : 0);
-    byte_count += end - start - std::min(end - start, margins);
+    min_count += end - start - std::min(end - start, margins);
+    max_count += end - start;
   }
-  return byte_count;
+  return std::pair(min_count, max_count);
 }
 
 Result<platform::FileStatus> SegmentDirectory::get_status(SegmentId id) const {

@@ -61,8 +61,8 @@ class SegmentDirectory {
   using RecordVisitor = std::function<Result<>(const RecordLocation&)>;
   using ReadErrorVisitor = std::function<void(uint64_t offset, const Error&)>;
 
-  SegmentDirectory(PinnedDirectory directory, SyncFunction sync)
-      : directory_(std::move(directory)), sync_(std::move(sync)) {}
+  SegmentDirectory(PinnedDirectory directory, SyncFunction sync, uint64_t min_block_size = 0)
+      : directory_(std::move(directory)), sync_(std::move(sync)), min_block_size_(min_block_size) {}
 
   Result<> check_attached() const { return directory_.check_attached(); }
 
@@ -70,9 +70,9 @@ class SegmentDirectory {
   Result<std::map<SegmentId, uint64_t>> list_segments() const;
   // Maps the end of each range of a segment that is not a hole to its start.
   Result<std::map<uint64_t, uint64_t>> list_extents(SegmentId id) const;
-  // Returns the size of a segment without its holes. If blocks exceed kBlockSize, as on ZFS, it
-  // also subtracts the most zeros that an erasure can leave on each side of a hole.
-  Result<uint64_t> count_data_bytes(SegmentId id) const;
+  // Returns a lower and an upper bound of a segment's size without its holes. They differ if blocks
+  // exceed kBlockSize, as on ZFS, where an erasure leaves zeros on each side of a hole.
+  Result<std::pair<uint64_t, uint64_t>> count_data_bytes(SegmentId id) const;
   Result<platform::FileStatus> get_status(SegmentId id) const;
   Result<SegmentWriter> create_segment() const;
   // Deletes the segment file if all of it is a hole.
@@ -101,6 +101,7 @@ class SegmentDirectory {
 
   PinnedDirectory directory_;
   SyncFunction sync_;
+  uint64_t min_block_size_;
 };
 
 }  // namespace larkspur::storage

@@ -114,6 +114,10 @@ Task<Result<>> SegmentStore::refresh_index() {
   return writer_.run([store = store_] { return map_to_disk_error(store->refresh_index()); });
 }
 
+Task<Result<std::vector<ChunkAddress>>> SegmentStore::list_corrupt_chunks() {
+  return writer_.run([store = store_] { return map_to_disk_error(store->list_corrupt_chunks()); });
+}
+
 StoreUsage SegmentStore::get_usage() const { return store_->get_usage(); }
 
 Task<> SegmentStore::commit_batches() {

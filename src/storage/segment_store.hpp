@@ -38,6 +38,7 @@ class SegmentStore final : public ChunkStore {
       std::vector<AddressRange> ranges) override;
   Task<Result<>> probe_disk() override;
   Task<Result<>> refresh_index() override;
+  Task<Result<std::vector<ChunkAddress>>> list_corrupt_chunks() override;
   StoreUsage get_usage() const override;
   // Returns when the periodic maintenance next fails, which no operation may report on an idle
   // node.

@@ -16,6 +16,8 @@ struct SegmentStoreOptions {
   // A segment that has reached this size gets no further records.
   uint64_t segment_size = kGiB;
   storage::SyncFunction sync_segment = storage::sync_file_data;
+  // Lets a test treat its file system as one with larger blocks.
+  uint64_t min_block_size = 0;
 };
 
 }  // namespace larkspur

@@ -47,6 +47,7 @@ Task<Result<StoredChunk>> SimulatedStore::get_chunk(ChunkAddress address) {
   if (entry->second.is_unreadable) co_return make_system_error(EIO, "read");
   if (!entry->second.is_corrupt) co_return entry->second.chunk;
   erase_replica(address);
+  corrupt_addresses_.insert(address);
   co_return make_error(ErrorCode::kCorruptData, "chunk {} was corrupt", address.to_hex());
 }
 
@@ -113,8 +114,15 @@ Task<Result<>> SimulatedStore::probe_disk() {
   return sync_write([] { return Result<>(); });
 }
 
+Task<Result<std::vector<ChunkAddress>>> SimulatedStore::list_corrupt_chunks() {
+  std::erase_if(corrupt_addresses_, [&](const ChunkAddress& address) {
+    return disk_.content.replicas.contains(address);
+  });
+  co_return std::vector(corrupt_addresses_.begin(), corrupt_addresses_.end());
+}
+
 StoreUsage SimulatedStore::get_usage() const {
-  return {disk_.content.replicas.size(), stored_bytes_, disk_.capacity_bytes};
+  return {disk_.content.replicas.size(), stored_bytes_, disk_.capacity_bytes, disk_.recovery_count};
 }
 
 Task<Result<std::string>> SimulatedStore::load_value(std::string name) {

@@ -36,6 +36,8 @@ struct Disk {
   bool is_stalled = false;             // Reads and writes wait.
   std::set<ChunkAddress> unremovable_addresses;  // Their removal fails with kDiskFull.
 
+  uint64_t recovery_count = 0;  // Raise it to have the store notice a change of `content`.
+
   uint64_t put_count = 0;  // Completed writes, duplicates included.
   uint64_t put_bytes = 0;
   uint64_t proof_read_count = 0;
@@ -61,6 +63,7 @@ class SimulatedStore final : public ChunkStore, public StateStore {
   Task<Result<std::vector<RangeSummary>>> summarize_ranges(
       std::vector<AddressRange> ranges) override;
   Task<Result<>> probe_disk() override;
+  Task<Result<std::vector<ChunkAddress>>> list_corrupt_chunks() override;
   StoreUsage get_usage() const override;
 
   Task<Result<std::string>> load_value(std::string name) override;
@@ -86,6 +89,7 @@ class SimulatedStore final : public ChunkStore, public StateStore {
   EventLoop& loop_;
   Random& random_;
   Disk& disk_;
+  std::set<ChunkAddress> corrupt_addresses_;
   uint64_t stored_bytes_;
   TimePoint read_end_time_;  // Of the last queued read.
   std::map<AddressRange, RangeSummary> summary_cache_;
