@@ -79,6 +79,7 @@ struct Replicator::Components {
     }
     response.set_has_spare_space(space.has_spare_space());
     response.set_has_member_space(space.has_member_space());
+    response.set_loss_count(counters.corrupt_chunk_count + store.get_usage().recovery_count);
     response.set_is_handing_off(!handoff.is_complete());
     co_return response;
   }

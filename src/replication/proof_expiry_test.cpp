@@ -1,6 +1,5 @@
 // No copy is given up on proofs that have become old or false.
 #include "replication/test_network.hpp"
-#include "testing/support/known_bug.hpp"
 
 namespace larkspur::replication {
 namespace {
@@ -105,11 +104,36 @@ TEST_F(LeaveVerdict, IsWithdrawnForOneChunkThatRunningHoldersLose) {
   leaver.host.link.latency = 1s;
   network.world.run_for(1min);
   ASSERT_TRUE(is_safe_to_switch_off(leaver));
-  for (size_t index = 0; index < 6; ++index)
+  for (size_t index = 0; index < 6; ++index) {
     ASSERT_EQ(network.nodes[index].get_replicas().erase(network.addresses.front()), 1);
+    ++network.nodes[index].host.disk.recovery_count;
+  }
   const bool is_noticed =
       wait_for_verdict(false, 50s) || network.nodes[0].has_chunk(network.addresses.front());
-  EXPECT_KNOWN_BUG(is_noticed);
+  EXPECT_TRUE(is_noticed);
+}
+
+TEST_F(LeaveVerdict, IsWithheldForALastCopyThatReadsAsCorrupt) {
+  const ChunkAddress address = network.addresses.front();
+  const auto replica = leaver.get_replicas().at(address);
+  for (Machine& machine : network.nodes) machine.get_replicas().at(address).is_corrupt = true;
+  for (Machine& machine : network.nodes)
+    ASSERT_FALSE(network.world.run_task(machine.get_replicator().get_store().get_chunk(address)));
+  ASSERT_TRUE(wait_for_verdict(false, 50s));
+  EXPECT_FALSE(wait_for_verdict(true, 5min));
+  EXPECT_TRUE(leaver.get_replicator().get_status().is_leave_blocked);
+
+  leaver.get_replicas()[address] = replica;
+  ++leaver.host.disk.recovery_count;
+  ASSERT_TRUE(wait_for_verdict(true, 5min));
+  EXPECT_TRUE(network.rank_holders(address).front()->has_chunk(address));
+}
+
+TEST_F(LeaveVerdict, IsGivenIfOtherNodesHaveTheCorruptChunks) {
+  for (auto& [address, replica] : leaver.get_replicas()) replica.is_corrupt = true;
+  ++leaver.host.disk.recovery_count;
+  ASSERT_FALSE(is_safe_to_switch_off(leaver));
+  EXPECT_TRUE(wait_for_verdict(true, 5min));
 }
 
 TEST_F(LeaveVerdict, IsWithdrawnIfTheListedCopiesAreCorrupt) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/scope_exit.hpp"
+#include "core/task_scope.hpp"
 #include "placement/slot_ranking.hpp"
 #include "replication/stored_sections.hpp"
 
@@ -12,6 +13,7 @@ namespace {
 constexpr size_t kMaxUnconfirmedCount = 65'536;
 // After a check of all chunks, the next one waits for this many times its duration.
 constexpr int kFullCheckDelayFactor = 20;
+constexpr size_t kMaxConcurrentQueryCount = 32;
 
 std::pair<NodeId, uint64_t> get_version(const RecordPtr& record) {
   return {record->id, record->sequence};
@@ -43,13 +45,23 @@ Task<Result<std::vector<ChunkAddress>>> CopyMonitor::find_unconfirmed_chunks() {
 Task<Result<>> CopyMonitor::check_section(AddressRange section,
                                           std::vector<ChunkAddress>& addresses) {
   CO_ASSIGN_OR_RETURN(auto records, co_await verifier_.list_other_nodes(section));
+  std::set<NodeId> changed_ids;
+  TaskScope queries(context_.loop);
+  for (const RecordPtr& record : records) {
+    co_await queries.wait_until_fewer_than(kMaxConcurrentQueryCount);
+    queries.spawn(update_loss_count(record, loss_counts_[section][record->id], changed_ids));
+  }
+  co_await queries.wait_for_all();
+  const auto has_lost_chunks = [&](const RecordPtr& node) {
+    return changed_ids.contains(node->id);
+  };
   const placement::SectionView view =
       placement::make_listed_view(std::move(records), context_.get_parameters());
   const placement::SectionView confirmed_view = std::exchange(confirmed_views_[section], view);
   const bool has_confirmations = !confirmed_view.nodes.empty();
   // A node with another record may have restarted with an empty disk.
   const auto get_node_version = [](const auto& node) { return get_version(node.record); };
-  if (has_confirmations && unconfirmed_addresses_.empty() &&
+  if (has_confirmations && unconfirmed_addresses_.empty() && changed_ids.empty() &&
       std::ranges::equal(view.nodes, confirmed_view.nodes, {}, get_node_version, get_node_version))
     co_return {};
 
@@ -71,6 +83,7 @@ Task<Result<>> CopyMonitor::check_section(AddressRange section,
       after = address;
       std::vector<RecordPtr> holders = rank_holders(ranking, address);
       if (!has_confirmations || std::ranges::binary_search(unconfirmed_addresses_, address) ||
+          std::ranges::any_of(holders, has_lost_chunks) ||
           !std::ranges::equal(holders, rank_holders(confirmed_ranking, address), {}, get_version,
                               get_version))
         offers.push_back({address, std::move(holders)});
@@ -81,6 +94,16 @@ Task<Result<>> CopyMonitor::check_section(AddressRange section,
     if (entries.empty()) break;
   }
   co_return {};
+}
+
+// A node that does not answer is asked again in the next check, unless it has left the section.
+Task<> CopyMonitor::update_loss_count(RecordPtr node, uint64_t& loss_count,
+                                      std::set<NodeId>& changed_ids) {
+  const auto reply =
+      co_await call_rpc(context_.transport, get_destination(*node), wire::GetRepairStatusRequest(),
+                        {.timeout = replication::kQueryTimeout});
+  if (reply && std::exchange(loss_count, reply->body.loss_count()) != reply->body.loss_count())
+    changed_ids.insert(node->id);
 }
 
 Task<std::vector<ChunkAddress>> CopyMonitor::query_holders(std::vector<replication::Offer> offers) {

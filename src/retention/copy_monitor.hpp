@@ -7,8 +7,8 @@ namespace larkspur::retention {
 
 // Finds the stored chunks that fewer than group_size other holders list in their indexes. Proving a
 // whole store takes days, and this tells within seconds whether those proofs still hold: it asks
-// about the chunks whose holders have changed or restarted, and about all as often as that is
-// cheap.
+// about the chunks whose holders have changed, restarted or reported a loss, and about all as
+// often as that is cheap.
 class CopyMonitor {
  public:
   CopyMonitor(replication::ReplicationContext context, ChunkStore& store, HoldingVerifier& verifier,
@@ -25,6 +25,8 @@ class CopyMonitor {
  private:
   // Appends the unconfirmed chunks of `section` to `addresses`.
   Task<Result<>> check_section(AddressRange section, std::vector<ChunkAddress>& addresses);
+  // Adds the id of `node` to `changed_ids` if its loss count differs from the last known one.
+  Task<> update_loss_count(RecordPtr node, uint64_t& loss_count, std::set<NodeId>& changed_ids);
 
   replication::ReplicationContext context_;
   ChunkStore& store_;
@@ -32,6 +34,7 @@ class CopyMonitor {
   replication::OfferSender& sender_;
   // By section. The holders in each view have confirmed its chunks, except unconfirmed_addresses_.
   std::map<AddressRange, placement::SectionView> confirmed_views_;
+  std::map<AddressRange, std::map<NodeId, uint64_t>> loss_counts_;  // Before those confirmations.
   std::vector<ChunkAddress> unconfirmed_addresses_;
   TimePoint full_check_time_;  // When all chunks are due again.
 };

@@ -26,7 +26,9 @@ Departure::Departure(replication::ReplicationContext context, ChunkStore& store,
 }
 
 std::optional<Duration> Departure::get_verdict_age() const {
-  return store_.get_usage().unreadable_segment_count > 0 ? std::nullopt : get_confirmation_age();
+  return store_.get_usage().unreadable_segment_count > 0 || corrupt_count_ > 0
+             ? std::nullopt
+             : get_confirmation_age();
 }
 
 bool Departure::is_blocked() const {
@@ -42,6 +44,12 @@ std::optional<Duration> Departure::get_confirmation_age() const {
 
 std::string Departure::describe_progress() const {
   if (get_verdict_age()) return "all chunks are handed off: it is safe to switch off";
+  if (get_confirmation_age() && corrupt_count_ > 0) {
+    return fmt::format(
+        "the intact chunks are handed off, but {} that read as corrupt lack {} other copies; check "
+        "the disk and its cable, restart the node, and keep the data directory",
+        corrupt_count_, context_.get_parameters().group_size);
+  }
   if (get_confirmation_age()) {
     return fmt::format(
         "the readable chunks are handed off, but {} segment files have read errors and may hold "
@@ -91,13 +99,17 @@ Task<> Departure::update_verdict() {
   const Stopwatch age(context_.loop);
   // The verdict must cover a segment that was just restored. A disk that fails here can still hand
   // its readable chunks off.
-  std::ignore = co_await store_.refresh_index();
+  const Result<> refreshed = co_await store_.refresh_index();
+  if (!refreshed && refreshed.error().code == ErrorCode::kTimeout) co_return;
   if (store_.get_usage().recovery_count != recovery_count_) co_return request_check();
   const bool is_sample_proved = co_await verify_sample();
   if (!is_sample_proved) verdict_age_.reset();
   const auto addresses = co_await monitor_.find_unconfirmed_chunks();
+  if (!addresses || !addresses->empty()) verdict_age_.reset();
+  const Result<size_t> corrupt_count = co_await count_corrupt_chunks();
   verdict_age_.reset();
-  if (!addresses || needs_full_pass_) co_return;
+  if (!addresses || !corrupt_count || needs_full_pass_) co_return;
+  corrupt_count_ = *corrupt_count;
   if (addresses->empty() && is_sample_proved) {
     verdict_age_ = age;
     holder_count_ = SIZE_MAX;
@@ -109,6 +121,19 @@ Task<> Departure::update_verdict() {
     unproved_count_ += co_await hand_off_chunks({batch.begin(), batch.end()});
     last_unproved_count_ = unproved_count_ + remaining.size();
   }
+}
+
+Task<Result<size_t>> Departure::count_corrupt_chunks() {
+  CO_ASSIGN_OR_RETURN(const auto addresses, co_await store_.list_corrupt_chunks());
+  size_t count = 0;
+  for (std::span remaining(addresses); !remaining.empty();) {
+    const auto batch = remaining.first(std::min(remaining.size(), kMaxOfferedAddressCount));
+    remaining = remaining.subspan(batch.size());
+    CO_ASSIGN_OR_RETURN(auto offers,
+                        co_await make_offers(batch, context_.get_parameters().get_copy_count()));
+    count += (co_await monitor_.query_holders(std::move(offers))).size();
+  }
+  co_return count;
 }
 
 Task<bool> Departure::verify_sample() {

@@ -26,7 +26,7 @@ class Departure {
   // Returns the time since the start of the check on which the verdict rests, or nothing while it
   // is not safe to switch off.
   std::optional<Duration> get_verdict_age() const;
-  // Returns whether the other nodes are too few, or all that remains is unreadable segments.
+  // Returns whether the other nodes are too few, or all that remains is unreadable or corrupt.
   bool is_blocked() const;
   // Describes the progress, for the operator.
   std::string describe_progress() const;
@@ -44,6 +44,8 @@ class Departure {
   Task<> run_passes();
   // Renews or withdraws the verdict. It sends no chunk before that, which would hide a loss.
   Task<> update_verdict();
+  // Returns how many of the chunks that read as corrupt lack group_size other copies.
+  Task<Result<size_t>> count_corrupt_chunks();
   // Returns whether the holders still prove one random batch.
   Task<bool> verify_sample();
   // Removes those of `addresses` that their holders prove.
@@ -63,6 +65,7 @@ class Departure {
   CopyMonitor monitor_;
   size_t holder_count_ = SIZE_MAX;  // Of the last chunk that was offered.
   uint64_t recovery_count_ = 0;     // Of the store, when the last full pass began.
+  size_t corrupt_count_ = 0;        // From the last count_corrupt_chunks.
   uint64_t checked_count_ = 0;
   uint64_t unproved_count_ = 0;                  // In the running pass.
   std::optional<uint64_t> last_unproved_count_;  // In the last complete pass.
