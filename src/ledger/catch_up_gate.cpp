@@ -19,7 +19,8 @@ bool is_any_of(MethodId method) {
 // Nodes and readers need these, and an old answer tells them no less than none.
 bool is_always_served(MethodId method) {
   return is_any_of<wire::GetBeaconRequest, wire::ExchangeNetworkFileRequest,
-                   wire::ListRevocationsRequest, wire::GetEarningsRequest>(method);
+                   wire::ListRevocationsRequest, wire::GetEarningsRequest,
+                   wire::CountLiveNodesRequest>(method);
 }
 
 bool needs_recovered_books(MethodId method) {

@@ -10,6 +10,7 @@
 #include "ledger/catalog_service.hpp"
 #include "ledger/catch_up_gate.hpp"
 #include "ledger/epoch_timer.hpp"
+#include "ledger/liveness_service.hpp"
 #include "ledger/network_publisher.hpp"
 #include "ledger/payment_service.hpp"
 #include "ledger/request_admission.hpp"
@@ -109,6 +110,7 @@ struct Ledger::Components final : RequestHandler {
   ledger::CatchUpGate gate{context, witnesses, recovery, server};
   ledger::RequestAdmission admission{context, gate};
   ledger::NetworkPublisher publisher{context, server, network_files, census, witnesses};
+  ledger::LivenessService liveness{context, server, registry, census};
   ledger::AccountService accounts{context, server};
   ledger::CatalogService catalogs{context, server};
   ledger::PaymentService payments{context, server, registry, beacons, census};

@@ -18,6 +18,7 @@ static_assert(2 * kPartialActivationInterval <= placement::kJoinerTimeout);
 // The old bands are withdrawn once this share of the nodes has its new ones. Earlier, the nodes
 // that have not moved would inherit chunks that they soon give up again.
 constexpr size_t kMovedPercent = 90;
+constexpr Duration kStallDuration = placement::kIsolationTimeout + kMaxDetectionDelay;
 
 }  // namespace
 
@@ -29,6 +30,7 @@ BandController::BandController(ReplicationContext context, PersistentState& stat
       store_(store),
       section_(section),
       reconciler_(reconciler),
+      majority_check_(context, state, section),
       band_count_(band_count),
       update_requested_(context.loop),
       tasks_(context.loop) {
@@ -75,6 +77,7 @@ Result<> BandController::check_ready() const {
         "isolated: many nodes of the section are missing; waiting up to {} minutes for them",
         placement::kIsolationTimeout / 1min);
   }
+  RETURN_IF_ERROR(majority_check_.get_result());
   if (((bands_.active_mask & ~pending_mask_) | bands_.parent_mask) == 0 ||
       !context_.membership.has_complete_view()) {
     return make_error(ErrorCode::kSyncing, "catching up with the other holders");
@@ -111,6 +114,10 @@ std::string BandController::get_state_reason() const {
   return {};
 }
 
+bool BandController::is_stalled() const {
+  return pending_mask_ != 0 && context_.get_time() - progress_time_ >= kStallDuration;
+}
+
 Task<> BandController::run_updates() {
   co_await state_.wait_until_loaded();
   const PersistentState::Values& values = state_.get_values();
@@ -129,6 +136,9 @@ Task<> BandController::run_updates() {
 }
 
 void BandController::update_bands() {
+  if (const uint64_t count = context_.counters.fetched_bytes;
+      std::exchange(fetched_bytes_, count) != count || pending_mask_ == 0)
+    progress_time_ = context_.get_time();
   const bool is_reachable = context_.membership.get_reachability() == Reachability::kReachable;
   const uint64_t target_mask = is_reachable ? get_target_mask() : 0;
   if (const int depth = context_.get_parameters().section_depth; depth != bands_.section_depth) {
@@ -162,6 +172,7 @@ void BandController::update_bands() {
     is_catch_up_running_ = false;
     activation_time_ = context_.get_time();
   }
+  majority_check_.update_state();
   advance_catch_up();
   if (bands_.parent_mask != 0 && can_leave_parent_section()) {
     record_coverage<"replication.parent_bands_withdrawn">();
@@ -181,7 +192,9 @@ void BandController::advance_catch_up() {
   const SectionNode* own = view.find_node(view.own_id_prefix);
   if (pending_mask_ == 0 || own == nullptr || own->bands != bands_) return;
   if (!std::exchange(is_catch_up_running_, true)) reconciler_.start_catch_up();
-  if (view.is_isolated || !can_fetch_ || !context_.membership.has_complete_view()) return;
+  if (view.is_isolated || majority_check_.is_pending() || !can_fetch_ ||
+      !context_.membership.has_complete_view())
+    return;
 
   const uint64_t ready_mask = pending_mask_ & ~reconciler_.compute_pending_mask();
   const bool is_batch_due = ready_mask == pending_mask_ ||
@@ -190,7 +203,7 @@ void BandController::advance_catch_up() {
   pending_mask_ &= ~ready_mask;
   bands_.active_mask |= ready_mask;
   bands_.syncing_mask &= ~ready_mask;
-  activation_time_ = context_.get_time();
+  progress_time_ = activation_time_ = context_.get_time();
   if (pending_mask_ == 0) reconciler_.end_catch_up();
 }
 

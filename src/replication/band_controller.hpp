@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "replication/majority_check.hpp"
 #include "replication/monitored_store.hpp"
 #include "replication/reconciler.hpp"
 
@@ -30,6 +31,8 @@ class BandController {
   bool has_caught_up(Position target) const;
   // Returns why the node is not simply active, or an empty string.
   std::string get_state_reason() const;
+  // Returns whether a catch-up has neither fetched a chunk nor activated a band for minutes.
+  bool is_stalled() const;
 
  private:
   Task<> run_updates();
@@ -44,6 +47,7 @@ class BandController {
   const MonitoredStore& store_;
   const SectionTracker& section_;
   Reconciler& reconciler_;
+  MajorityCheck majority_check_;
   size_t band_count_;
   Bands bands_;
   // The syncing bands, and after a pause or an outage the active ones, until they have caught up.
@@ -51,6 +55,8 @@ class BandController {
   bool is_catch_up_running_ = false;
   bool had_complete_view_ = false;  // At the previous update.
   bool can_fetch_ = true;
+  uint64_t fetched_bytes_ = 0;  // At the previous update.
+  TimePoint progress_time_ = context_.get_time();
   uint64_t recovery_count_ = 0;  // Of the store, at the previous update.
   TimePoint activation_time_;
   Condition update_requested_;

@@ -28,6 +28,7 @@ std::string encode_values(const PersistentState::Values& values) {
   state.set_released_position_count(static_cast<uint32_t>(values.released_position_count));
   state.set_declines_standby_copies(values.declines_standby_copies);
   state.set_position_count(static_cast<uint32_t>(values.position_count));
+  state.set_needs_majority_check(values.needs_majority_check);
   return state.SerializeAsString();
 }
 
@@ -44,7 +45,8 @@ Result<PersistentState::Values> decode_values(const Result<std::string>& encoded
                                  state.is_leaving(),
                                  state.released_position_count(),
                                  state.declines_standby_copies(),
-                                 state.position_count()};
+                                 state.position_count(),
+                                 state.needs_majority_check()};
   for (const wire::RememberedNode& node : state.nodes()) {
     const auto depth = static_cast<int>(std::min<uint32_t>(node.section_depth(), kMaxSectionDepth));
     values.nodes.push_back({node.id_prefix(), node.failure_domain(), node.held_mask(), depth,

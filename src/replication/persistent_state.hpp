@@ -17,6 +17,8 @@ class PersistentState {
     size_t released_position_count = 0;
     bool declines_standby_copies = false;
     size_t position_count = 0;  // From which released_position_count was taken, or 0 if unknown.
+    // The node began without a history or was in a minority, and no MajorityCheck has passed since.
+    bool needs_majority_check = true;
   };
 
   // Loads the values from the loop. Changes are saved only afterwards.

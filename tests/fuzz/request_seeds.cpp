@@ -89,6 +89,11 @@ void add_ledger_requests(Samples& samples, TappedCluster& tapped) {
   registration.set_installation_id(Digest().to_bytes());
   add_request(samples, registration);
 
+  wire::CountLiveNodesRequest liveness;
+  liveness.add_excluded_id_prefixes(1);
+  liveness.set_grace_period_s(1);
+  add_request(samples, liveness);
+
   wire::PutEntryRequest entry;
   entry.set_collection(wire::COLLECTION_VARIANTS);
   entry.set_key(Digest().to_bytes());

@@ -1,0 +1,104 @@
+#include "ledger/liveness_service.hpp"
+
+#include <algorithm>
+
+#include "rpc/error_class.hpp"
+#include "rpc/inspection_rpc.hpp"
+
+namespace larkspur::ledger {
+namespace {
+
+constexpr size_t kMaxSampleSize = 32;
+// Shorter than the timeout of a caller's attempt.
+constexpr Duration kProbeTimeout = 5s;
+constexpr Duration kProbeLifetime = 30s;
+
+}  // namespace
+
+LivenessService::LivenessService(const Context& context, RpcServer& server, NodeRegistry& registry,
+                                 Census& census)
+    : context_(context),
+      registry_(registry),
+      census_(census),
+      probe_ended_(context.loop),
+      probes_(context.loop) {
+  server.add_method(this, &LivenessService::count_live_nodes);
+}
+
+Task<Result<wire::CountLiveNodesResponse>> LivenessService::count_live_nodes(
+    const wire::CountLiveNodesRequest& request, IncomingRequest& /*incoming*/) {
+  if (!census_.get_snapshot()) {
+    const auto latest = co_await census_.get_latest_result();
+    if (!census_.get_snapshot() && !latest && latest.error().code == ErrorCode::kUnavailable)
+      co_return std::unexpected(latest.error());
+  }
+  std::vector<RecordPtr> sample = list_candidates(request);
+  const size_t candidate_count = sample.size();
+  wire::CountLiveNodesResponse response;
+  if (candidate_count == 0) co_return response;
+  // Ids are random, and the nodes of one side get the same sample.
+  std::ranges::sort(sample, {}, &NodeRecord::id);
+  sample.resize(std::min(candidate_count, kMaxSampleSize));
+  for (const RecordPtr& record : sample) {
+    ProbeState& state = states_[record->id];
+    if (context_.loop.get_time() >= state.expiry_time && !std::exchange(state.is_running, true))
+      probes_.spawn(probe_node(record));
+  }
+  size_t live_count = 0;
+  for (const RecordPtr& record : sample) {
+    const ProbeState& state = states_[record->id];
+    while (state.is_running) co_await probe_ended_.wait();
+    if (state.is_active && (!state.failure_time || context_.loop.get_time() - *state.failure_time <
+                                                       request.grace_period_s() * 1s))
+      ++live_count;
+  }
+  response.set_node_count(live_count * candidate_count / sample.size());
+  co_return response;
+}
+
+std::vector<RecordPtr> LivenessService::list_candidates(
+    const wire::CountLiveNodesRequest& request) {
+  const SnapshotPtr snapshot = census_.get_snapshot();
+  if (!snapshot) return {};
+  const auto range = AddressRange::from_prefix(
+      request.range_first(),
+      static_cast<int>(std::min<uint32_t>(request.range_prefix_length(), kMaxSectionDepth)));
+  const std::set<uint64_t> excluded_prefixes(request.excluded_id_prefixes().begin(),
+                                             request.excluded_id_prefixes().end());
+  const auto is_candidate = [&](const RecordPtr& record) {
+    const uint64_t prefix = record->id.get_prefix();
+    return range.contains(prefix) && !excluded_prefixes.contains(prefix) &&
+           !registry_.is_revoked(record->id);
+  };
+  std::vector<RecordPtr> candidates;
+  const auto add_candidate = [&](const RecordPtr& record, std::optional<TimePoint> failure_time) {
+    if (!is_candidate(record)) return;
+    candidates.push_back(record);
+    states_.try_emplace(
+        record->id, ProbeState{.is_active = record->has_positions(), .failure_time = failure_time});
+  };
+  for (const RecordPtr& record : snapshot->get_records()) add_candidate(record, std::nullopt);
+  for (const auto& [record, time] : snapshot->get_departed_nodes()) add_candidate(record, time);
+  return candidates;
+}
+
+Task<> LivenessService::probe_node(RecordPtr record) {
+  const auto reply = co_await call_rpc(context_.transport, get_destination(*record),
+                                       wire::GetUsageRequest(), {.timeout = kProbeTimeout});
+  ProbeState& state = states_[record->id];
+  const TimePoint now = context_.loop.get_time();
+  if (reply) {
+    const auto current = context_.records.verify_record(reply->body.record());
+    state.is_active = current && (*current)->has_active_positions();
+  }
+  if (reply || reply.error().is_answer) {
+    state.failure_time.reset();
+  } else if (!state.failure_time && classify_error(reply.error()) != ErrorClass::kLocal) {
+    state.failure_time = now;
+  }
+  state.expiry_time = now + kProbeLifetime;
+  state.is_running = false;
+  probe_ended_.notify_all();
+}
+
+}  // namespace larkspur::ledger
