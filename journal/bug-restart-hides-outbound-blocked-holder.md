@@ -1,11 +1,13 @@
-# restart-hides-outbound-blocked-holder
+# A restart removed a node that cannot dial out from all tables
 
-**Found by:** an independent tester (a model) of other fixes.
+**Found by:** an independent tester (a model), membership.
 
-**Symptom:** A node that cannot dial out leaves all tables when it restarts, and its last copies are not repaired.
+**Symptom:** After the restart, its last copies were not repaired.
 
-**Cause:** by reading, `LocalView` erases its probing record without an eviction, so nobody dials it again.
+**Cause:** Its first record has no positions. Peers erased it without an eviction, or took its answer for a return and stopped dialling it. It could not announce the next record.
 
-**Fix:** open. Proposed: dial such a node again.
+**Fix:** A sibling that withdraws is dialled like an evicted one, and both are until they are in the table again.
 
-**Tests:** `tests/faults/membership/test_restart_hides_outbound_blocked_holder.py`, which is expected to fail.
+**Cost:** Leaving nodes get some of those dials, whose total rate is unchanged.
+
+**Tests:** `OutboundBlock.LastCopiesOfARestartedMemberAreRepaired`, `test_restart_hides_outbound_blocked_holder.py`.

@@ -281,6 +281,7 @@ ReplicationStatus Replicator::get_status() const {
       .backlog_duration = parts.fetcher.estimate_backlog_duration(),
       .pool_used_bytes = parts.pool.get_used_bytes(),
       .has_disk_failed = parts.store.get_failure().has_value(),
+      .is_fetching_stalled = parts.fetcher.is_stalled() || parts.bands.is_stalled(),
       .is_leaving = is_leaving,
       .is_safe_to_switch_off = verdict_age.has_value(),
       .leave_verdict_age = verdict_age,

@@ -94,8 +94,10 @@ class BlockedFetches : public ::testing::Test {
   }
 
   void expect_recovery() {
+    EXPECT_TRUE(machine.get_replicator().get_status().is_fetching_stalled);
     is_blocked = false;
     EXPECT_TRUE(network.wait_until_active(5min));
+    EXPECT_FALSE(machine.get_replicator().get_status().is_fetching_stalled);
     EXPECT_EQ(network.count_missing_member_replicas(), 0);
   }
 

@@ -36,6 +36,7 @@ struct ReplicationStatus {
   std::optional<Duration> backlog_duration;
   uint64_t pool_used_bytes = 0;
   bool has_disk_failed = false;
+  bool is_fetching_stalled = false;  // Its downloads fail, or its catch-up does not progress.
   bool is_leaving = false;
   // The node is leaving, and the other holders have proved each of its chunks.
   bool is_safe_to_switch_off = false;

@@ -113,6 +113,9 @@ TEST_F(ListenerTest, BoundsHandshakesAndStillServes) {
   EXPECT_THAT(send_heartbeat(), succeeds());
 }
 
+// A silent dialler delays the last packet of the TCP handshake.
+constexpr Duration kAcceptDelay = 500ms;
+
 // The result closes the connections.
 auto open_silent_connections(const Endpoint& endpoint, uint32_t subnet_count) {
   std::vector<int> descriptors;
@@ -126,12 +129,14 @@ auto open_silent_connections(const Endpoint& endpoint, uint32_t subnet_count) {
 TEST_F(ListenerTest, SilentConnectionsOfFewSubnetsDoNotBlockAnother) {
   start_server({.max_inbound_handshake_count = 16});
   const auto sockets = open_silent_connections(server.destination.endpoint, 3);
+  run_for(kAcceptDelay);
   EXPECT_THAT(send_heartbeat(), succeeds());
 }
 
 TEST_F(ListenerTest, SilentConnectionsOfManySubnetsDoNotDelayAnother) {
   start_server({.max_inbound_handshake_count = 16});
   const auto sockets = open_silent_connections(server.destination.endpoint, 32);
+  run_for(kAcceptDelay);
   const auto result = call(start_peer(), server.destination, kEcho, {}, make_options(4s));
   EXPECT_KNOWN_BUG(result.has_value());
 }

@@ -45,6 +45,12 @@ Finding check_state(const ReportedStatus& status) {
   if (!has_positions(status)) {
     return {"state", Verdict::kFailed, summary + "; it earns nothing without positions"};
   }
+  if (status.syncing_position_count != 0 && status.is_fetching_stalled) {
+    return {"state", Verdict::kFailed,
+            summary +
+                "; no chunks arrive, so check the connection, its firewall and its MTU, and the "
+                "free space"};
+  }
   return {"state", is_active ? Verdict::kOk : Verdict::kWarning, summary};
 }
 

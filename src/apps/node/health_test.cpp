@@ -39,6 +39,13 @@ TEST_F(HealthTest, ANodeThatCannotEarnFailsUnlessItIsCatchingUp) {
   EXPECT_THAT(list_problems(), ElementsAre("state failed", "ledger failed"));
 }
 
+TEST_F(HealthTest, ANodeWhoseCatchUpHasStalledFails) {
+  status.is_fetching_stalled = true;
+  EXPECT_THAT(list_problems(), testing::IsEmpty());
+  status.syncing_position_count = 16;
+  EXPECT_THAT(list_problems(), ElementsAre("state failed"));
+}
+
 TEST_F(HealthTest, ANodeWithOneWayAdmissionFails) {
   status.has_one_way_admission = true;
   EXPECT_THAT(list_problems(), ElementsAre("reachability failed"));

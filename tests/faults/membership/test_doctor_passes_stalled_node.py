@@ -14,7 +14,7 @@ from harness.footage import MIB, write_random_file
 STALL_DURATION_S = 60
 
 
-@pytest.mark.known_bug
+@pytest.mark.slow
 def test_doctor_passes_stalled_node(directory):
     cluster = FirewalledCluster(directory)
     for _ in range(5):
