@@ -7,8 +7,8 @@ FAULT_TESTS = $(PYTHON) -m pytest -q -rfEX tests/faults --numprocesses $$((($(JO
 test-faults-quick: release packages-test
 	$(FAULT_TESTS) -m 'not slow'
 
-test-faults: release packages-test build/released/build/release/bin
-	RELEASED_BIN=$(abspath $(RELEASED_BIN)) $(FAULT_TESTS)
+test-faults: release packages-test $(RELEASED_BIN) $(PREVIOUS_BIN)
+	RELEASED_BIN=$(abspath $(RELEASED_BIN)) PREVIOUS_BIN=$(abspath $(PREVIOUS_BIN)) $(FAULT_TESTS)
 
 test-open-scenarios: release packages-test
 	$(PYTHON) -m pytest -rfEX tests/scenarios
