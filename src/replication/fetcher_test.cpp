@@ -105,7 +105,10 @@ TEST(Fetcher, AJoinerFinishesItsCatchUpAfterALongPauseOrOutage) {
     network.world.run_for(7min);
     joiner.host.is_online = true;
     joiner.host.loop.set_paused(false);
+    const TimePoint deadline = network.world.get_time() + 10min;
     ASSERT_TRUE(network.wait_until_active(10min));
+    EXPECT_EQ(network.count_missing_member_replicas(), 0);
+    network.world.run_for(deadline - network.world.get_time());
     EXPECT_EQ(joiner.get_replicas().size(), 400);
   }
 }

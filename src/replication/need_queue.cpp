@@ -13,6 +13,8 @@ constexpr size_t kMaxNeedCount = 8 * kWindowSize;
 constexpr size_t kMaxUnconfirmedCountPerPeer = kWindowSize / 32;
 // More copies make no difference to the order.
 constexpr size_t kSafeCopyCount = 5;
+// The attestations of a standby do not count, so a new band waits only this long for such a copy.
+constexpr Duration kStandbyCopyTimeout = 1min;
 
 auto get_order_key(const Need& need) {
   return std::tuple(need.get_priority(), !need.is_member, need.catch_up_mask);
@@ -117,10 +119,12 @@ bool NeedQueue::has_need(const std::function<bool(const Need&)>& predicate) cons
   return std::ranges::any_of(needs_, predicate, &NeedMap::value_type::second);
 }
 
-void NeedQueue::add_to_remainder(CatchUp::Remainder& remainder,
+void NeedQueue::add_to_remainder(TimePoint now, CatchUp::Remainder& remainder,
                                  const std::function<bool(const Need&)>& is_corroborated) const {
   for (const auto& [address, need] : needs_) {
     if ((need.catch_up_mask & ~remainder.corroborated_mask) == 0) continue;
+    if (!need.is_member && !need.is_resumption && now - need.queue_time >= kStandbyCopyTimeout)
+      continue;
     if (is_corroborated(need)) {
       remainder.corroborated_mask |= need.catch_up_mask;
     } else {

@@ -63,7 +63,7 @@ class NeedQueue {
   std::vector<ChunkAddress> evict_unconfirmed(const RemoteLists::PeerFilter& is_stalled);
   // Both visit the needs in address order.
   bool has_need(const std::function<bool(const Need&)>& predicate) const;
-  void add_to_remainder(CatchUp::Remainder& remainder,
+  void add_to_remainder(TimePoint now, CatchUp::Remainder& remainder,
                         const std::function<bool(const Need&)>& is_corroborated) const;
 
  private:

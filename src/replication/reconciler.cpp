@@ -96,7 +96,7 @@ uint64_t Reconciler::compute_pending_mask() const {
   const SectionView& view = *section_.get_view();
   const bool is_stalled = catch_up_->is_stalled(context_.get_time());
   placement::SlotRanking ranking(view);
-  fetcher_.get_queue().add_to_remainder(remainder, [&](const Need& need) {
+  fetcher_.get_queue().add_to_remainder(context_.get_time(), remainder, [&](const Need& need) {
     return is_stalled ? is_holder_majority(view, ranking, need.entry.address.get_prefix(),
                                            {need.sources.data(), need.sources.size()})
                       : need.sources.size() > 1;

@@ -101,6 +101,10 @@ TEST(Repair, AJoinerReportsItsBacklogAndItsDuration) {
   const size_t stored_count = joiner.get_replicas().size();
   const TimePoint start = network.world.get_time();
   ASSERT_TRUE(network.wait_until_active(600s));
+  EXPECT_EQ(network.count_missing_member_replicas(), 0);
+  ASSERT_TRUE(network.wait_until(
+      [&] { return joiner.get_replicator().get_status().backlog_chunk_count == 0; },
+      start + 600s - network.world.get_time()));
   EXPECT_NEAR(status.backlog_chunk_count, joiner.get_replicas().size() - stored_count, 4);
   EXPECT_EQ(status.backlog_bytes, status.backlog_chunk_count * kMiB);
   EXPECT_NEAR(to_seconds(status.backlog_duration.value()),

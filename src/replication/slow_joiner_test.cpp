@@ -1,5 +1,4 @@
 #include "replication/test_network.hpp"
-#include "testing/support/known_bug.hpp"
 
 namespace larkspur::replication {
 namespace {
@@ -19,7 +18,7 @@ TEST(SlowJoiner, IsActiveWithinTwoMinutesIfItsMemberCopiesTakeLess) {
         return std::ranges::find(holders, &joiner) - holders.begin() < 5;
       });
   ASSERT_LT(member_count, 115) << "each member copy takes one second";
-  EXPECT_KNOWN_BUG(is_active_in_time) << member_count << " member copies";
+  EXPECT_TRUE(is_active_in_time) << member_count << " member copies";
 }
 
 }  // namespace
