@@ -25,8 +25,11 @@ bool EvictedPeers::record_return(const RecordPtr& record, TimePoint now) {
       now - eviction->second.time > kEvictionLifetime || !record->has_active_positions()) {
     return false;
   }
-  std::erase_if(returns_, [&](const auto& entry) { return entry.second.expiry_time <= now; });
-  return returns_.try_emplace(record->id, record, now + kMaxFailureDetectionTime).second;
+  std::erase_if(returns_, [&](const auto& entry) {
+    const Duration age = now - entry.second.expiry_time + kMaxGracePeriod;
+    return age >= (entry.second.record ? kMaxGracePeriod : kMaxFailureDetectionTime);
+  });
+  return returns_.try_emplace(record->id, record, now + kMaxGracePeriod).second;
 }
 
 void EvictedPeers::cancel_return(const NodeId& id) {
