@@ -190,9 +190,6 @@ void Checker::check_transfer(const Transfer& transfer) {
     if (byte_count == 0) repair_traffic_.missing_bytes += transfer.size;
     byte_count += transfer.size;
   }
-  // A link outage is a partition with one node on its side, and that node has evicted its peers.
-  // That explains what it fetches, but not an upload to it.
-  if (transfer.is_repair && receiver->last_outage_time > transfer.time - kViewDelay) return;
   if (truth_.is_outranked(*receiver, transfer.address, fleet_.get_parameters().get_copy_count(),
                           transfer.time)) {
     spdlog::debug("the true holders are{}", describe_nodes(truth_.get_holders(transfer.address)));

@@ -84,7 +84,6 @@ void GroundTruth::update_stability() {
     }
     has_changed |= std::exchange(node.stable_bands, bands) != bands;
     if (node.is_dialable() || is_in_service) node.last_reachable_time = fleet_.world.get_time();
-    if (node.is_running() && !node.host.is_online) node.last_outage_time = fleet_.world.get_time();
   }
   if (!has_changed) return;
   active_nodes_ =
@@ -101,9 +100,7 @@ void GroundTruth::update_stability() {
 bool GroundTruth::has_working_path(const NodeMachine& node) const {
   const auto is_working = [&](const RelayAddress& address) {
     const NodeMachine& relay = *fleet_.find_node(address.key);
-    // A relay that is probing has restarted, and lost its reservations.
     return relay.is_alive() && relay.is_dialable() &&
-           relay.get_record()->state != NodeState::kProbing &&
            address.endpoint == sim::get_endpoint(relay.host);
   };
   const RecordPtr record = node.get_record();

@@ -75,7 +75,6 @@ class NodeMachine final : public TransferObserver {
   TimePoint stable_since;
   Bands stable_bands;
   std::optional<TimePoint> last_parent_time;  // When it last had bands of an earlier depth.
-  std::optional<TimePoint> last_outage_time;  // When it last ran without a link.
   TimePoint last_reachable_time;
 
  private:

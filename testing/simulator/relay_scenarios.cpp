@@ -164,6 +164,31 @@ void run_blocked_relays(Simulation& simulation) {
   simulation.verify_recovery();
 }
 
+void run_restarted_relays(Simulation& simulation) {
+  start_loaded_network(simulation);
+  simulation.run_for(kViewDelay);
+  NodeMachine& node = simulation.nodes.back();
+  const bool keeps_disks = simulation.get_random().generate_below(2) == 0;
+  NodeList observers = simulation.list_nodes(
+      [&](const NodeMachine& other) { return other.is_running() && lists_peer(other, node); });
+  const RecordPtr record = node.get_record();
+  for (const RelayAddress& address : record->route.relays) {
+    NodeMachine* relay = simulation.find_node(address.key);
+    std::erase(observers, relay);
+    keeps_disks ? relay->kill_process() : relay->replace_disk({});
+    relay->start_process();
+  }
+  for (const NodeMachine* observer : observers)
+    observer->get_node().get_membership().report_failure(node.identity.id);
+  const auto is_evicted = [&] {
+    return std::ranges::any_of(
+        observers, [&](const NodeMachine* observer) { return !lists_peer(*observer, node); });
+  };
+  simulation.expect_that(!simulation.run_until(is_evicted, 2min, 100ms),
+                         "the node whose relays restart is not evicted");
+  simulation.verify_recovery();
+}
+
 void use_mostly_relayed_nodes(FleetOptions& options, Random& /*random*/) {
   options.undialable_count = 2 * options.dialable_count;
   options.world.parameters.allows_relayed_nodes = true;
@@ -179,6 +204,8 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"faulty-relays", "two relays drop, delay or corrupt what they carry", run_faulty_relays, 8, 10,
      use_mostly_relayed_nodes},
     {"blocked-relays", "no relay delivers to one node for 4 minutes", run_blocked_relays, 8, 10,
+     use_mostly_relayed_nodes},
+    {"restarted-relays", "all relays of one node restart at once", run_restarted_relays, 8, 10,
      use_mostly_relayed_nodes},
 });
 

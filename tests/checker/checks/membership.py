@@ -18,6 +18,7 @@ MIN_EXACT_LOOKUP_FRACTION = 0.999
 SETTLING_S = CATCH_UP.bound_s
 """The time that a node gets after a start or a fault to reach its final state."""
 DISK_WITHDRAWAL_S = 60
+RELAY_RENEWAL_S = 29
 
 
 def check_undialable_peers(run: Run, verdict: Verdict) -> None:
@@ -267,24 +268,31 @@ def _get_settling_begin_s(node: Node, time_s: float) -> float:
 
 
 def _has_lost_all_relays(run: Run, node: Node, time_s: float) -> bool:
-    """Whether faults hit the path to every relay of a route of the last SETTLING_S seconds."""
-    routes = run.observations.nodes[node.name].status["relays"]
-    disturbed_endpoints = {
-        "{address}:{port}".format(**relay.plan["advertise"])
-        for relay in run.truth.nodes.values()
-        if not all(
-            condition.is_online
-            and condition.is_dialable
-            and not condition.is_revoked
-            and not condition.has_changed_link
-            for condition in relay.conditions.list_values(
-                _get_settling_begin_s(relay, time_s), time_s
-            )
-        )
-    }
-    return any(
-        endpoints and disturbed_endpoints.issuperset(endpoints)
-        for endpoints in routes.list_values(time_s - SETTLING_S, time_s)
+    """Whether all relays of a route of the last SETTLING_S seconds were unusable at one time."""
+    begin_s = time_s - SETTLING_S
+    nodes = {"{address}:{port}".format(**n.plan["advertise"]): n for n in run.truth.nodes.values()}
+    for route in run.observations.nodes[node.name].status["relays"].list_values(begin_s, time_s):
+        if route and nodes.keys() >= set(route):
+            relays = [nodes[endpoint] for endpoint in route]
+            change_times_s = {max(t, begin_s) for relay in relays for t in relay.conditions.times}
+            if any(
+                all(_is_unusable_relay(relay, t) for relay in relays)
+                for t in change_times_s
+                if t <= time_s
+            ):
+                return True
+    return False
+
+
+def _is_unusable_relay(relay: Node, time_s: float) -> bool:
+    """Whether it has a fault, or had one that a relayed node need not have noticed yet."""
+    begin_s = max(_get_settling_begin_s(relay, time_s), time_s - RELAY_RENEWAL_S)
+    return begin_s <= time_s and not all(
+        condition.is_online
+        and condition.is_dialable
+        and not condition.is_revoked
+        and not condition.has_changed_link
+        for condition in relay.conditions.list_values(begin_s, time_s)
     )
 
 

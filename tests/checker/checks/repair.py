@@ -21,7 +21,6 @@ from testbed.scenario import EXPECTED_REPAIR_S
 PROMISED_REPAIR_S = 600
 ISOLATION_FRACTION = 0.4
 """Nodes that lose more of their co-holders wait 5 minutes for them."""
-VIEW_RECOVERY_S = 60
 RESTART_WINDOW_S = 60
 # What a restarted node may receive besides chunks: handshakes, then heartbeats and acknowledgments.
 RESTART_OVERHEAD_BYTES = 4 * MIB
@@ -76,10 +75,6 @@ def check_copy_destinations(run: Run, verdict: Verdict) -> None:
     """No chunk is copied to an honest node outside its group and standbys."""
     for copy in list_copies(run):
         node_id = copy.node.node_ids.get_value(copy.end_s)
-        # A node that was cut off has a view of its own, in which it may be a member.
-        recent = copy.node.conditions.list_values(copy.begin_s - VIEW_RECOVERY_S, copy.end_s)
-        if any(condition.partitions for condition in recent):
-            continue
         if node_id and copy.node.is_healthy_throughout(copy.chunk.earliest_s, copy.end_s):
             begin_s = max(copy.chunk.earliest_s, copy.begin_s - EXPECTED_REPAIR_S)
             view = CommonView(run, copy.chunk.address, begin_s, copy.end_s)
