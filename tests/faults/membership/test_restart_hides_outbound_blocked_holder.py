@@ -15,7 +15,6 @@ from harness.routed_network import RoutedNetwork
 REPAIR_TIMEOUT_S = 605
 
 
-@pytest.mark.known_bug
 @pytest.mark.slow
 def test_restart_hides_outbound_blocked_holder(stack, directory):
     network = RoutedNetwork(stack, directory, group_size=3, standby_count=0)
