@@ -64,12 +64,17 @@ TEST_F(Minority, IsNotIsolatedAgainByALaterRestart) {
 // Lets every FetchChunk of its node time out while `is_blocked`, as a path MTU black hole does.
 class BlockedFetchTransport final : public ForwardingTransport {
  public:
-  BlockedFetchTransport(NetworkContext context, const bool& is_blocked)
-      : ForwardingTransport(context.transport), loop_(context.loop), is_blocked_(is_blocked) {}
+  BlockedFetchTransport(NetworkContext context, const bool& is_blocked,
+                        const Priority& min_priority)
+      : ForwardingTransport(context.transport),
+        loop_(context.loop),
+        is_blocked_(is_blocked),
+        min_priority_(min_priority) {}
 
   Task<Result<CallResult>> call(Destination destination, MethodId method, Message request,
                                 CallOptions options) override {
-    if (!is_blocked_ || method != Rpc<wire::FetchChunkRequest>::kMethod) {
+    if (!is_blocked_ || options.priority < min_priority_ ||
+        method != Rpc<wire::FetchChunkRequest>::kMethod) {
       co_return co_await ForwardingTransport::call(std::move(destination), method,
                                                    std::move(request), options);
     }
@@ -82,6 +87,7 @@ class BlockedFetchTransport final : public ForwardingTransport {
  private:
   EventLoop& loop_;
   const bool& is_blocked_;
+  const Priority& min_priority_;
 };
 
 class BlockedFetches : public ::testing::Test {
@@ -89,7 +95,7 @@ class BlockedFetches : public ::testing::Test {
   BlockedFetches() {
     network.seed_chunks(20);
     machine.wrapper = [this](NetworkContext context, const NodeIdentity&) {
-      return std::make_unique<BlockedFetchTransport>(context, is_blocked);
+      return std::make_unique<BlockedFetchTransport>(context, is_blocked, min_blocked_priority);
     };
   }
 
@@ -102,6 +108,7 @@ class BlockedFetches : public ::testing::Test {
   }
 
   bool is_blocked = false;
+  Priority min_blocked_priority = Priority::kControl;
   TestNetwork network{20};
   Machine& machine = network.register_machine();
 };
@@ -126,6 +133,18 @@ TEST_F(BlockedFetches, MakeAMemberLeaveItsRanksToOtherNodes) {
   network.world.run_for(9min);
   EXPECT_EQ(network.count_missing_member_replicas(), 0);
   expect_recovery();
+}
+
+TEST_F(BlockedFetches, OfBackgroundPriorityAloneDoNotDeactivateANode) {
+  is_blocked = true;
+  min_blocked_priority = Priority::kBackground;
+  network.seed_chunks(300);
+  machine.start_node();
+  const auto blames_own_link = [&] {
+    return machine.get_replicator().get_status().state_reason.starts_with("all downloads");
+  };
+  EXPECT_FALSE(network.wait_until(blames_own_link, 15min));
+  EXPECT_FALSE(machine.get_replicas().empty());
 }
 
 TEST(CatchUp, WaitsForASilentMinorityThatHasAllCopiesOfSomeChunks) {

@@ -89,7 +89,7 @@ Result<> Fetcher::check_spare_link() const {
 
 bool Fetcher::is_failing() const {
   const TimePoint limit_time = context_.get_time() - kMaxFailureDuration;
-  if (failure_count_ < kMaxFailureCount || first_failure_time_ > limit_time) return false;
+  if (urgent_failure_count_ < kMaxFailureCount || first_failure_time_ > limit_time) return false;
   const placement::SectionView& view = *section_.get_view();
   placement::SlotRanking ranking(view);
   return queue_.has_need([&](const Need& need) {
@@ -100,8 +100,17 @@ bool Fetcher::is_failing() const {
 }
 
 bool Fetcher::is_stalled() const {
-  return failure_count_ >= kMinConcurrency && !queue_.get_needs().empty() &&
+  return failure_count_ >= kMinConcurrency && urgent_failure_count_ > 0 &&
+         !queue_.get_needs().empty() &&
          context_.get_time() - first_failure_time_ >= kTransferIdleTimeout;
+}
+
+bool Fetcher::start_link_test() {
+  const TimePoint now = context_.get_time();
+  if (failure_count_ == 0 || (urgent_failure_count_ == 0 && now < next_link_test_time_))
+    return false;
+  next_link_test_time_ = now + kRetryInterval;
+  return true;
 }
 
 size_t Fetcher::get_concurrency_limit() const {
@@ -129,6 +138,8 @@ Task<> Fetcher::dispatch_transfers() {
       co_await changed_.wait_for(kPollInterval / 4);
       continue;
     }
+    transfer->is_urgent = transfer->need.is_endangered() ||
+                          transfer->need.get_urgency() <= Urgency::kRepair || start_link_test();
     running_addresses_.insert(transfer->need.entry.address);
     running_sources_.insert(transfer->source->id.get_prefix());
     tasks_.spawn(run_transfer(*std::move(transfer), *std::move(permit)));
@@ -235,7 +246,7 @@ Task<Result<>> Fetcher::transfer_chunk(const Transfer& transfer, PayloadPool::Pe
   chunk->payload = chunk->payload.attach_resource(std::move(permit));
   CO_RETURN_IF_ERROR(co_await arrival.store_chunk(*std::move(chunk), PayloadClass::kRepairWrite));
   ++context_.counters.fetched_chunk_count;
-  failure_count_ = 0;
+  failure_count_ = urgent_failure_count_ = 0;
   last_progress_time_ = context_.get_time();
   recent_bytes_.add_value(last_progress_time_, static_cast<double>(byte_count));
   recent_count_.add_value(last_progress_time_, 1);
@@ -251,14 +262,14 @@ Task<Result<StoredChunk>> Fetcher::download_chunk(const Transfer& transfer) {
   request.set_repair_rank(compute_request_rank(need));
   request.set_is_busy_retry(need.sources.size() == 1 ||
                             sources_.has_declined(transfer.source->id.get_prefix()));
-  const bool is_urgent = need.is_endangered() || need.get_urgency() <= Urgency::kRepair;
   const TimePoint start = context_.get_time();
   sources_.record_request(transfer.source->id);
-  auto call = call_rpc(context_.transport, get_destination(*transfer.source), request,
-                       {.timeout = kTransferIdleTimeout,
-                        .priority = is_urgent ? Priority::kUrgentRepair : Priority::kBackground,
-                        .max_response_payload_size = kMaxChunkSize,
-                        .is_idle_timeout = true});
+  auto call =
+      call_rpc(context_.transport, get_destination(*transfer.source), request,
+               {.timeout = kTransferIdleTimeout,
+                .priority = transfer.is_urgent ? Priority::kUrgentRepair : Priority::kBackground,
+                .max_response_payload_size = kMaxChunkSize,
+                .is_idle_timeout = true});
   const Duration limit =
       need.sources.size() == 1
           ? kMaxCallDuration
@@ -307,6 +318,7 @@ void Fetcher::record_error(const Transfer& transfer, const Error& error) {
     sources_.record_busy(transfer.source->id, error, transfer.need.sources.size() == 1);
   } else {
     sources_.record_failure(transfer.source->id, error);
+    if (transfer.is_urgent) ++urgent_failure_count_;
     if (failure_count_++ == 0) first_failure_time_ = context_.get_time();
   }
   if (sources_.is_suspended(peer)) queue_.update_needs(keep_unless_only_source);

@@ -47,9 +47,13 @@ class Fetcher {
   struct Transfer {
     Need need;
     RecordPtr source;
+    bool is_urgent = false;
   };
 
   size_t get_concurrency_limit() const;
+  // A background transfer also fails if other payloads fill a rate limit. So after failures, this
+  // returns true for some, which then run as urgent ones.
+  bool start_link_test();
   Task<> dispatch_transfers();
   std::optional<Transfer> select_transfer() const;
   // Returns nothing if waiting for a source is better than any that takes a request now.
@@ -81,6 +85,8 @@ class Fetcher {
   // Both count since the last transfer that succeeded, and neither counts a busy source.
   size_t failure_count_ = 0;
   TimePoint first_failure_time_;
+  size_t urgent_failure_count_ = 0;  // Part of failure_count_.
+  TimePoint next_link_test_time_;
   Condition changed_;
   TaskScope tasks_;
 };
