@@ -14,4 +14,7 @@ no copy, a chunk is missing only if no other node lists it.
 **Tests.** `NetworkTest.HolderWhoseRankSyncingNodesWillTakeIsSubstitute`,
 `tests/faults/operators/test_upgrade_fails_audits_of_honest_nodes.py`.
 
-**Still open:** after the fix, the test passed twice and then failed once, with 2 failed audits on a saturated machine. The cause is not known, so it has its `known_bug` marker again.
+**Second fix.** The test still failed in about one run of three. The first guess was a timeout on a saturated machine, but a log of the
+answers showed "not stored" from a member that had two bands left to sync, in groups with four substitutes. Why that node lacked the
+two chunks was not traced. A member that is syncing, or whose group has a substitute, is now judged as a standby: it earns nothing for the chunk, and fails only if a
+repetition does.

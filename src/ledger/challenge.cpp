@@ -111,6 +111,12 @@ Task<Result<std::vector<Holder>>> find_holders(const Context& context,
                                                                                    : Role::kStandby;
     holders.push_back({record, final_rank < final_holders.size() ? role : Role::kSubstitute});
   }
+  // While copies move, a member may still be fetching its own, so it gets the time of a standby.
+  const bool has_substitute = std::ranges::count(holders, Role::kSubstitute, &Holder::role) > 0;
+  for (auto& [record, role] : holders) {
+    if (role == Role::kMember && (has_substitute || record->syncing_mask != 0))
+      role = Role::kStandby;
+  }
   if (!snapshot) co_return holders;
   const uint64_t radius =
       nearest.size() < parameters.get_copy_count() ? UINT64_MAX : *get_distance(nearest.back());

@@ -231,8 +231,9 @@ TEST_F(NetworkTest, HolderWhoseRankSyncingNodesWillTakeIsSubstitute) {
   sql::TransactionQueue transactions(ledger_host.loop, database, {});
   GroupFinder finder(ledger_process.context);
   const Context context{ledger_process.context, world.get_ledger_key_pair(), transactions, finder};
-  EXPECT_THAT(world.run_task(find_holders(context, {}, {}, nullptr, {})).value(),
-              testing::Contains(testing::Field(&Holder::role, Holder::Role::kSubstitute)));
+  const auto holders = world.run_task(find_holders(context, {}, {}, nullptr, {})).value();
+  EXPECT_EQ(std::ranges::count(holders, Holder::Role::kMember, &Holder::role), 0);
+  EXPECT_THAT(holders, testing::Contains(testing::Field(&Holder::role, Holder::Role::kSubstitute)));
 }
 
 }  // namespace

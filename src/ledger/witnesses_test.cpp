@@ -77,6 +77,14 @@ TEST_F(WitnessesTest, ErasedWitnessCountsOnlyAfterMajorityHasAnswered) {
   EXPECT_THAT(record_payout(), succeeds());
 }
 
+TEST_F(WitnessesTest, AssumedWitnessesThatAreGoneAreReplaced) {
+  accounting::WitnessMap witnesses;
+  for (const NodeIdentity& node : nodes) witnesses[node.id] = accounting::WitnessState::kAssumed;
+  change_books(accounting::replace_witnesses, witnesses);
+  start_ledger();
+  EXPECT_THAT(record_payout(), succeeds());
+}
+
 TEST_F(WitnessesTest, DisplacedWitnessesAreReplacedAfterRestart) {
   set_ledger_isolated(true);
   start_nodes(33);

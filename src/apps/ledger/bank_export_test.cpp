@@ -6,6 +6,7 @@
 
 #include "apps/ledger/csv_table.hpp"
 #include "protocol/payment_code.hpp"
+#include "testing/support/known_bug.hpp"
 
 namespace larkspur::ledger_app {
 namespace {
@@ -156,6 +157,12 @@ TEST(BankExportTest, RowsBelowUnknownHeadingAreHeldBack) {
                             "Deposits,,\nA1,@,5.00\n,thank you,\nA2,@,6.00\nKatevaraukset,,\n"
                             "A3,@,7.00\nBooked,,\nA4,@,8.00\n"),
               ElementsAre("6 A1 500", "8 A2 600", HasSubstr("heading in row 9"), "12 A4 800"));
+}
+
+TEST(BankExportTest, UnknownTitleOfUnsettledTransfersHoldsThemBack) {
+  const auto rows = describe_rows("Katevaraukset\nid,text,amount\nA1,@,5.00\n");
+  ASSERT_EQ(rows.size(), 1);
+  EXPECT_KNOWN_BUG(rows[0].contains("heading"));
 }
 
 TEST(BankExportTest, AccountsForEveryRow) {

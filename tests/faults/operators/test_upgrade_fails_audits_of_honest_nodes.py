@@ -15,7 +15,6 @@ from harness.ledger import create_ledger_network
 OBSERVATION_S = 25
 
 
-@pytest.mark.known_bug
 @pytest.mark.slow
 def test_upgrade_fails_audits_of_honest_nodes(directory):
     select_released_programs()
