@@ -11,3 +11,5 @@
 **Cost.** One column.
 
 **Tests.** `tests/faults/operators/test_empty_witness_confirms_old_books.py`, `WitnessesTest.ErasedWitnessCountsOnlyAfterMajorityHasAnswered`.
+
+While only one witness is upgraded, a payout therefore needs that one. The error says so.

@@ -24,5 +24,5 @@ The first version applied a transfer's deficit to its source as well. The model 
 - Two RPCs, three tables in format version 3, and up to about 4 MiB on each of 8 nodes, which a new witness downloads.
 - A logged change takes a second round trip and `fsync` on the witnesses. Each checkpoint costs up to three reads of the books per witness. Not benchmarked.
 - `transfer` waits for the nodes, as a payment does.
-- A deposit that is not in the log, because release 0.2.0 or no node took part, counts as new when it is repeated. Earnings that it had spared
-  then count as spent. The account keeps that money as a deposit.
+- A deposit that is not in the log counts as new when it is repeated, unless [the backup had no log](bug-repeated-deposit-of-previous-release-spends-earnings.md).
+  Earnings that it had spared then count as spent, and the account keeps that money as a deposit.

@@ -71,6 +71,18 @@ bool may_have_changed_books(const IncomingRequest& request, const Message& respo
       request.method);
 }
 
+// The quorum of a new payout can reveal that another copy of the books has made one too.
+Result<> check_payout_exclusive(sql::Connection& connection, const std::string& response_body) {
+  ASSIGN_OR_RETURN(const auto response, parse_message<wire::RecordPayoutResponse>(response_body));
+  ASSIGN_OR_RETURN(const auto state, accounting::get_restore_state(connection));
+  if (!response.is_new() || state == accounting::RestoreState::kNone) return {};
+  return make_error(
+      ErrorCode::kPermissionDenied,
+      "payout '{}' is recorded, but another copy of the books has been changed and may "
+      "have paid the same earnings; keep only one copy, and send only its payout",
+      response.payout().reference());
+}
+
 }  // namespace
 
 Task<Result<Message>> CatchUpGate::handle_request(IncomingRequest& request) {
@@ -93,7 +105,10 @@ Task<Result<Message>> CatchUpGate::handle_request(IncomingRequest& request) {
   }
   if (may_have_changed_books(request, response)) {
     CO_RETURN_IF_ERROR(co_await witnesses_.store_checkpoint(needs_answer));
-    if (needs_quorum(method)) CO_RETURN_IF_ERROR(co_await witnesses_.check_quorum());
+    if (needs_quorum(method)) {
+      CO_RETURN_IF_ERROR(co_await witnesses_.check_quorum());
+      CO_RETURN_IF_ERROR(co_await context_.read_books(check_payout_exclusive, response.body));
+    }
     if (check && needs_recovered_books(method)) CO_RETURN_IF_ERROR(co_await check_recovered());
   }
   co_return response;

@@ -1,4 +1,5 @@
 #include "ledger/accounting/audits.hpp"
+#include "ledger/accounting/checkpoints.hpp"
 #include "ledger/accounting/payments.hpp"
 #include "ledger/ledger_fixture.hpp"
 
@@ -276,6 +277,19 @@ TEST_F(PayoutTest, NewDepositDoesNotCoverPaymentThatIsRecoveredAfterIt) {
   change_books(accounting::recover_payments, payments);
   ASSERT_THAT(finish_restore(""), succeeds());
   EXPECT_EQ(export_payout("first").payout().total_amount(), 700);
+}
+
+TEST_F(PayoutTest, RepeatedCommandsPrecedeRecoveredPaymentsWithoutChangeLog) {
+  run_epoch({100});
+  change_books(accounting::replace_witnesses,
+               accounting::WitnessMap{{nodes[1].id, accounting::WitnessState::kAssumed}});
+  serve_without_nodes(copy_database(*database));
+  const std::vector<accounting::Payment> payments = {{ChunkAddress(), {300}, {get_account(0)}, 1}};
+  change_books(accounting::recover_payments, payments);
+  ASSERT_THAT(transfer_to_payer(800, "repeated"), succeeds());
+  ASSERT_THAT(deposit(get_account(0), 9000, "repeated"), succeeds());
+  ASSERT_THAT(finish_restore(""), succeeds());
+  EXPECT_EQ(export_payout("first").payout().total_amount(), 200);
 }
 
 TEST_F(PayoutTest, TransferDuringRestoreDoesNotOverdraw) {

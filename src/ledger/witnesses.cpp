@@ -131,12 +131,13 @@ Task<Result<>> Witnesses::check_majority(uint64_t round) {
     co_await wait_until(context_.loop, progress_, kQuorumTimeout, is_decided);
   }
   if (has_majority(recorded, round)) co_return {};
-  co_return make_error(
-      ErrorCode::kUnavailable,
-      "a payout needs a majority of the {} nodes that store the ledger's checkpoint, but too few "
-      "have answered and still have one; if the others are gone for good, run "
-      "`larkspur-ledger reconcile --ignore-absent-nodes`",
-      recorded.size());
+  co_return make_error(ErrorCode::kUnavailable,
+                       "a payout needs a majority of those of its {} witness nodes that store the "
+                       "ledger's checkpoint, "
+                       "which nodes of 0.2.0 do not, but too few "
+                       "have answered and still have one; if the others are gone for good, run "
+                       "`larkspur-ledger reconcile --ignore-absent-nodes`",
+                       recorded.size());
 }
 
 bool Witnesses::has_answered(const NodeId& id, uint64_t min_round) const {

@@ -159,6 +159,11 @@ TEST(BankExportTest, RowsBelowUnknownHeadingAreHeldBack) {
               ElementsAre("6 A1 500", "8 A2 600", HasSubstr("heading in row 9"), "12 A4 800"));
 }
 
+TEST(BankExportTest, DateIsNoUnknownHeading) {
+  EXPECT_THAT(describe_rows("date,id,text,amount\n5 January 2027,,,\n5.1.27,A1,@,5.00\n"),
+              ElementsAre("3 A1 500"));
+}
+
 TEST(BankExportTest, UnknownTitleOfUnsettledTransfersHoldsThemBack) {
   const auto rows = describe_rows("Katevaraukset\nid,text,amount\nA1,@,5.00\n");
   ASSERT_EQ(rows.size(), 1);

@@ -96,6 +96,7 @@ Result<CsvTable> CsvTable::parse(std::string_view text,
                         parsed.rows.size());
     }
     CsvTable table{*header, {}, {parsed.rows.begin(), header}};
+    table.has_repeated_header = std::ranges::count(parsed.rows, header->cells, &CsvRow::cells) > 1;
     std::copy_if(header, parsed.rows.end(), std::back_inserter(table.rows), [&](const CsvRow& row) {
       return row.cells != header->cells && !std::ranges::all_of(row.cells, &std::string::empty);
     });

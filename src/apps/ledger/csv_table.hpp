@@ -29,6 +29,7 @@ struct CsvTable {
   CsvRow header;
   std::vector<CsvRow> rows;      // Without empty rows and repetitions of the header.
   std::vector<CsvRow> preamble;  // The rows above the header.
+  bool has_repeated_header = false;
 
   // The delimiter is the first of comma, semicolon, tab and "|" with which a row `is_header`.
   // Fails with kCorruptData if none does, which describes `expected_header`; if a second header

@@ -54,6 +54,8 @@ constexpr std::string_view kUnsettledWords =
     "cancelled canceled reversal reversed return returned refund* chargeback vorgemerkt* "
     "vormerkung* "
     "rücküberweisung rueckueberweisung rückbuchung rueckbuchung rücklastschrift storno* retoure";
+constexpr std::string_view kDateWords =
+    "jan* feb* mar* mär* apr* may mai jun* jul* aug* sep* oct* okt* nov* dec december dez*";
 constexpr std::string_view kNegationWords = "not no without excluding nicht ohne keine non";
 constexpr std::string_view kFalseWords = "0 00 false no n nein";
 // A longer text without digits is a description.
@@ -116,7 +118,13 @@ TransferMarks::TransferMarks(const CsvTable& table, size_t amount_index,
   if (const auto index = header_.find_column(kDebitColumns))
     roles_[*index] = ColumnRole::kDebitAmount;
   roles_[amount_index] = ColumnRole::kAmount;
-  for (const CsvRow* row : table.list_headings(amount_index)) {
+  const auto headings = table.list_headings(amount_index);
+  // Above the header stand names and titles, but also a heading if each section has its own header.
+  const bool has_sections =
+      table.has_repeated_header && std::ranges::any_of(headings, [](const CsvRow* row) {
+        return has_listed_word(row->get_cell(0), kCompletedWords);
+      });
+  for (const CsvRow* row : headings) {
     // "Pending amount; 0.00" is a total, and in "Account; Return Films" only the label counts.
     if (parse_amount(row->get_cell(1), currency_) || row->get_cell(1).starts_with('-')) continue;
     const auto label = std::ranges::find_if_not(row->cells, &std::string::empty);
@@ -126,7 +134,7 @@ TransferMarks::TransferMarks(const CsvTable& table, size_t amount_index,
       if (!is_negated) status_headings_[row->number] = Status::kUnsettled;
     } else if (has_listed_word(text, kCompletedWords)) {
       status_headings_[row->number] = is_negated ? Status::kUnsettled : Status::kCompleted;
-    } else if (is_unknown_heading(*row) &&
+    } else if ((has_sections || row->number > header_.number) && is_unknown_heading(*row) &&
                (status_headings_.empty() ||
                 status_headings_.rbegin()->second != Status::kUnsettled)) {
       status_headings_[row->number] = Status::kUnknown;
@@ -203,12 +211,17 @@ bool TransferMarks::is_marked_completed(const CsvRow& row) const {
   return false;
 }
 
-// Above the header stand names and titles, and text in a later column continues a description.
+// Text in a later column continues a description.
 bool TransferMarks::is_unknown_heading(const CsvRow& row) const {
   const std::string text = row.get_cell(0);
-  return row.number > header_.number && text != header_.get_cell(0) && !has_digits(text) &&
-         !has_listed_word(text, kTotalWords) && !is_ordinary_type(text) &&
-         std::ssize(row.cells) - std::ranges::count(row.cells, "") <= 2;
+  const auto names_total = [](const std::string& cell) {
+    return has_listed_word(cell, kTotalWords);
+  };
+  const bool is_date = std::ranges::all_of(split_words(text), [](const std::string& word) {
+    return has_digits(word) || is_listed(word, kDateWords);
+  });
+  return text != header_.get_cell(0) && !is_date && std::ranges::none_of(row.cells, names_total) &&
+         !is_ordinary_type(text) && std::ssize(row.cells) - std::ranges::count(row.cells, "") <= 2;
 }
 
 bool TransferMarks::is_unknown_type(size_t index, const std::string& cell) const {

@@ -51,6 +51,32 @@ Result<> replay_transfer(Connection& connection, const wire::TransferChange& cha
   }
 }
 
+// An import holds back a row that matches a manual deposit, but could not while the books lacked
+// that deposit. It is then reversed, as the treasurer would have done.
+Result<> reverse_if_imported(Connection& connection, wire::Change change) {
+  const wire::TransferChange& deposit = change.transfer();
+  if (deposit.debit_account() != kDepositsAccount || deposit.is_reversed() ||
+      !deposit.alternative_reference().empty()) {
+    return {};
+  }
+  constexpr std::string_view kQuery = R"(
+    SELECT reference FROM journal
+    WHERE credit_account = $1 AND amount = $2 AND unix_time_s >= $3
+      AND EXISTS (SELECT 1 FROM journal_references WHERE journal_id = id AND reference_key LIKE 'row:%')
+      AND NOT EXISTS (SELECT 1 FROM recovered_entries WHERE journal_id = id))";
+  ASSIGN_OR_RETURN(const auto row,
+                   connection.find_row(
+                       kQuery, {deposit.credit_account(), deposit.amount(), change.unix_time_s()}));
+  if (!row) return {};
+  spdlog::warn(
+      "deposit '{}' is reversed, because row '{}' with its account and amount was imported while "
+      "the books lacked it; if they are two transfers, repeat the deposit with --undo-reversal",
+      deposit.reference(), row->front().get_text());
+  change.mutable_transfer()->set_is_reversed(true);
+  RETURN_IF_ERROR(replay_transfer(connection, change.transfer(), change.unix_time_s()));
+  return record_change(connection, change, change.unix_time_s());
+}
+
 Result<> replay_freeze(Connection& connection, const wire::Change& change) {
   const wire::FreezeChange& freeze = change.freeze();
   RETURN_IF_ERROR(create_account(connection, freeze.account()));
@@ -59,10 +85,9 @@ Result<> replay_freeze(Connection& connection, const wire::Change& change) {
     RETURN_IF_ERROR(record_key(connection, {account, *key, freeze.key_generation()}));
   }
   ASSIGN_OR_RETURN(const wire::Change latest, get_latest_change(connection, change));
-  if (latest.freeze().is_frozen() != freeze.is_frozen()) return {};
   return connection.execute(
       "UPDATE accounts SET is_frozen = $1, is_freeze_restored = $1 WHERE account = $2",
-      {freeze.is_frozen(), freeze.account()});
+      {latest.freeze().is_frozen(), freeze.account()});
 }
 
 Result<> replay_label(Connection& connection, const wire::Change& change) {
@@ -90,8 +115,13 @@ Result<> replay_registration(Connection& connection, const wire::RegistrationCha
 }
 
 Result<> replay_change(Connection& connection, const wire::Change& change) {
-  if (change.has_transfer())
-    return replay_transfer(connection, change.transfer(), change.unix_time_s());
+  if (change.has_transfer()) {
+    ASSIGN_OR_RETURN(
+        const auto known_deposits,
+        find_by_reference(connection, TransferKind::kDeposit, change.transfer().reference()));
+    RETURN_IF_ERROR(replay_transfer(connection, change.transfer(), change.unix_time_s()));
+    return known_deposits.empty() ? reverse_if_imported(connection, change) : Result<>();
+  }
   if (change.has_freeze()) return replay_freeze(connection, change);
   if (change.has_sanction()) return recover_sanctions(connection, {&change.sanction(), 1});
   if (change.has_payout()) return {};  // import_payout reads it from the log.

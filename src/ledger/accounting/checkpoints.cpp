@@ -78,8 +78,12 @@ Result<> adopt_freezes(Connection& connection, const wire::Checkpoint& checkpoin
     const std::string name =
         AccountId{apply_key_stream(key, secret, checkpoint.id(), index)}.to_text();
     RETURN_IF_ERROR(create_account(connection, name));
-    RETURN_IF_ERROR(connection.execute(
-        "UPDATE accounts SET is_frozen = 1, is_freeze_restored = 1 WHERE account = $1", {name}));
+    // The change log decides for an account whose freeze these books have changed since the backup.
+    RETURN_IF_ERROR(connection.execute(R"(
+      UPDATE accounts SET is_frozen = 1, is_freeze_restored = 1 WHERE account = $1 AND NOT EXISTS (
+        SELECT 1 FROM change_log, books
+        WHERE subject = 'freeze ' || account AND version / 1000000 >= backup_unix_time_s))",
+                                       {name}));
   }
   return {};
 }

@@ -39,6 +39,10 @@ Result<> post_and_log(Connection& connection, const Transfer& transfer,
   if (!is_correction) {
     RETURN_IF_ERROR(deduct_spent_earnings(connection, transfer.credit_account));
     ASSIGN_OR_RETURN(deficit, get_deficit(connection, transfer.credit_account));
+  } else {
+    ASSIGN_OR_RETURN(
+        deficit, connection.query_integer("SELECT spent_earnings FROM accounts WHERE account = $1",
+                                          {transfer.credit_account}));
   }
   RETURN_IF_ERROR(post_with_reference(connection, transfer, alternative_reference));
   ASSIGN_OR_RETURN(const auto entries,
@@ -246,7 +250,15 @@ Result<wire::TransferResponse> record_transfer(Connection& connection,
   if (response.is_new()) {
     // A freeze does not stop the administrator, who may be rescuing a stolen account's balance.
     ASSIGN_OR_RETURN(const Account source, get_account(connection, transfer.debit_account));
-    RETURN_IF_ERROR(check_spendable({.balance = source.balance}, transfer.amount));
+    // Without a change log, this may be a repeated transfer that preceded the recovered payments.
+    constexpr std::string_view kQuery = R"(
+      SELECT CAST(SUM(amount) AS BIGINT) FROM books CROSS JOIN journal
+      WHERE restore_state <> 'none' AND lacks_change_log = 1 AND debit_account = $1
+        AND id > backup_journal_id AND kind = 'payment' AND reference = 'recovered')";
+    ASSIGN_OR_RETURN(const int64_t recovered_amount,
+                     connection.query_integer(kQuery, {transfer.debit_account}));
+    RETURN_IF_ERROR(
+        check_spendable({.balance = source.balance + Amount{recovered_amount}}, transfer.amount));
     RETURN_IF_ERROR(post_and_log(connection, transfer));
     RETURN_IF_ERROR(deduct_spent_earnings(connection, transfer.debit_account));
   }

@@ -101,7 +101,10 @@ Result<> record_backup_values(Connection& connection) {
   RETURN_IF_ERROR(record_backup_spent_earnings(connection));
   RETURN_IF_ERROR(
       connection.execute("UPDATE accounts SET is_freeze_restored = 0 WHERE is_frozen = 1"));
-  RETURN_IF_ERROR(connection.execute("UPDATE books SET min_node_count = 0"));
+  RETURN_IF_ERROR(
+      connection.execute("UPDATE books SET min_node_count = 0, lacks_change_log = "
+                         "CASE (SELECT MAX(state) FROM witnesses) WHEN $1 THEN 1 ELSE 0 END",
+                         {WitnessState::kAssumed}));
   // The clock may have been set back since the last journal entry.
   RETURN_IF_ERROR(connection.execute(
       fmt::format("UPDATE books SET backup_unix_time_s = ({0}) WHERE backup_unix_time_s > ({0})",

@@ -4,6 +4,7 @@
 
 #include "ledger/accounting/accounts.hpp"
 #include "ledger/accounting/catalog.hpp"
+#include "ledger/accounting/change_log.hpp"
 #include "ledger/accounting/confirmations.hpp"
 #include "ledger/accounting/references.hpp"
 #include "ledger/accounting/restore.hpp"
@@ -228,6 +229,7 @@ constexpr std::array kVersion3Statements = {
     "ALTER TABLE books ADD COLUMN min_node_count BIGINT NOT NULL DEFAULT 0",
     "ALTER TABLE books ADD COLUMN has_witnesses BIGINT NOT NULL DEFAULT 0",
     "ALTER TABLE books ADD COLUMN backup_journal_id BIGINT NOT NULL DEFAULT 0",
+    "ALTER TABLE books ADD COLUMN lacks_change_log BIGINT NOT NULL DEFAULT 0",
     "ALTER TABLE books ADD COLUMN clock_step_count BIGINT NOT NULL DEFAULT 0",
     "ALTER TABLE books ADD COLUMN clock_step_unix_time_s BIGINT NOT NULL DEFAULT 0",
     "UPDATE nodes SET is_reconciled = 2 WHERE (SELECT restore_state FROM books) <> 'restored'",
@@ -247,10 +249,29 @@ constexpr std::array kVersion3Statements = {
     "CREATE INDEX invitations_revoked ON invitations (expiry_unix_time_s) WHERE is_revoked = 1",
 };
 
+// Nodes may store an older `unfreeze`, from an upgrade that was abandoned, even in this second.
+Result<> log_freezes(Connection& connection) {
+  ASSIGN_OR_RETURN(const auto rows,
+                   connection.query_rows("SELECT account FROM accounts WHERE is_frozen = 1"));
+  for (const sql::Row& row : rows) {
+    wire::Change change;
+    change.mutable_freeze()->set_account(row[0].get_text());
+    change.mutable_freeze()->set_is_frozen(true);
+    RETURN_IF_ERROR(record_change(connection, std::move(change),
+                                  std::chrono::system_clock::now().time_since_epoch() / 1s + 1));
+  }
+  return {};
+}
+
 Result<> convert_version_2_rows(Connection& connection) {
   ASSIGN_OR_RETURN(const auto is_restored,
                    connection.find_row("SELECT 1 FROM books WHERE restore_state <> 'none'"));
-  if (is_restored) RETURN_IF_ERROR(record_backup_values(connection));
+  if (is_restored) {
+    RETURN_IF_ERROR(record_backup_values(connection));
+    RETURN_IF_ERROR(connection.execute("UPDATE books SET lacks_change_log = 1"));
+  } else {
+    RETURN_IF_ERROR(log_freezes(connection));
+  }
   RETURN_IF_ERROR(migrate_spent_earnings(connection));
   return record_backup_spent_earnings(connection);
 }

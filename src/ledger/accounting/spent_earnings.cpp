@@ -48,6 +48,7 @@ Result<int64_t> replay_unpaid_earnings(Connection& connection, const std::string
 
 // Proofs state only the second of a payment, so a recovered credit brings its own deficit. The time
 // decides only between recovered entries and new ones. No payout can follow a new one.
+// Without a change log, a new credit may be a repeated one, and precedes the recovered payments.
 Result<> recompute_account(Connection& connection, const std::string& account, int64_t balance,
                            int64_t net_earnings, int64_t spent_amount) {
   constexpr std::string_view kQuery = R"(
@@ -58,6 +59,7 @@ Result<> recompute_account(Connection& connection, const std::string& account, i
       WHERE debit_account = $1 AND id > (SELECT backup_journal_id FROM books)) AS postings
     LEFT JOIN recovered_entries ON journal_id = id
     ORDER BY kind = 'payout' OR (kind = 'earnings' AND reference = 'recovered') DESC,
+             reference = 'recovered' AND (SELECT lacks_change_log FROM books) = 1,
              journal_id IS NULL, unix_time_s, reference <> 'recovered', id)";
   ASSIGN_OR_RETURN(const auto rows, connection.query_rows(kQuery, {account}));
   const auto add_amount = [&](const sql::Row& row, int64_t sign) {
