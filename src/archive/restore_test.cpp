@@ -391,7 +391,8 @@ TEST_F(RestoreTest, SelectionCompletesOnlyItsOwnRestore) {
         restore(link, {.is_update = true,
                        .included = PathPatterns(names),
                        .selection = {names.begin(), names.end()},
-                       .on_files_restored = [&]() -> Task<bool> { co_return is_finished; }}));
+                       .on_files_restored = std::bind_front(
+                           [](bool result) -> Task<bool> { co_return result; }, is_finished)}));
     return !fs::exists(output / ".larkspur-partial-tree");
   };
   EXPECT_FALSE(restore_selection({"a"}, false));
