@@ -95,7 +95,8 @@ Task<Result<ChunkProbe>> Prober::probe_chunk(ChunkAddress address,
         holder_count >= context_.get_parameters().group_size) {
       if (holder_count + round.errors.size() < round.nodes.size())
         round.probe.backlogs = co_await list_backlogs(round.nodes);
-      context_.delays.record_progress();
+      // Otherwise each lost chunk would extend the retry budgets of the others.
+      if (holder_count > 0) context_.delays.record_progress();
       co_return std::move(round.probe);
     }
     Error error = round.errors.begin()->second;

@@ -72,6 +72,19 @@ TEST_F(ReadTest, AChunkOfRankZeroPassesTheReadAhead) {
   EXPECT_LT(client.get_statistics().fetched_chunk_count, 50);
 }
 
+TEST_F(ReadTest, ProbesOfLostChunksDoNotExtendEachOthersBudget) {
+  std::vector<Task<Result<ChunkProbe>>> probes(20);
+  for (auto& probe : probes) {
+    probe = process->client.probe_chunk(process->context.random.generate_id<ChunkAddress>(),
+                                        std::nullopt);
+  }
+  const TimePoint start_time = world.get_time();
+  for (const auto& probe : world.run_task(gather(process->context.loop, std::move(probes)))) {
+    EXPECT_TRUE(probe.value().holders.empty());
+  }
+  EXPECT_LT(world.get_time() - start_time, 2 * ClientOptions().read_retry_budget);
+}
+
 TEST_F(ReadTest, SlowReadersOfEveryHolderDoNotBlockAFastOne) {
   wire::FetchChunkRequest request;
   request.set_address(address.to_bytes());
