@@ -33,6 +33,17 @@ Task<> visit_node(NodeRegistry& registry, RecordPtr record, const NodeVisitor& v
   if (!result) ++failed_count;
 }
 
+Task<> query_directory(const Context& context, RecordPtr directory, Position target,
+                       NodeMap& sources) {
+  const auto listing =
+      co_await dht::query_section(context, directory, 0, {}, dht::make_wildcard_address(target));
+  if (!listing) co_return;
+  for (const RecordPtr& record : listing->records) {
+    RecordPtr& newest = sources[record->id];
+    if (!newest || record->sequence > newest->sequence) newest = record;
+  }
+}
+
 }  // namespace
 
 Task<Result<>> find_all_nodes(const Context& context, NodeMap& nodes) {
@@ -55,22 +66,13 @@ Task<NodeMap> find_sources(const Context& context, const NodeSnapshot& nodes) {
     targets.insert(
         AddressRange::from_prefix(record->id.get_prefix(), parameters.section_depth).first);
   NodeMap sources;
-  const auto query_directory = [&](RecordPtr directory, Position target) -> Task<> {
-    const auto listing =
-        co_await dht::query_section(context, directory, 0, {}, dht::make_wildcard_address(target));
-    if (!listing) co_return;
-    for (const RecordPtr& record : listing->records) {
-      RecordPtr& newest = sources[record->id];
-      if (!newest || record->sequence > newest->sequence) newest = record;
-    }
-  };
   TaskScope queries(context.loop);
   for (const Position target : targets) {
     for (const RecordPtr& directory :
          rank_nodes(nodes.get_neighbors(target), target, 2 * dht::kDirectoryCount,
                     parameters.failure_domain, PositionSet::kActiveAndSyncing)) {
       co_await queries.wait_until_fewer_than(kDirectoryConcurrency);
-      queries.spawn(query_directory(directory, target));
+      queries.spawn(query_directory(context, directory, target, sources));
     }
   }
   co_await queries.wait_for_all();

@@ -77,6 +77,12 @@ Task<Result<>> confirm_saved_chunks(const Context& context, AccountId payer,
   co_return co_await context.write_books(accounting::confirm_payments, payments);
 }
 
+Task<> fetch_price(const Context& context, RecordPtr member, std::map<NodeId, Amount>& prices) {
+  const auto reply = co_await call_rpc(context.transport, get_destination(*member),
+                                       wire::GetUsageRequest(), kPriceOptions);
+  if (reply) prices[member->id] = {reply->body.price()};
+}
+
 // Stands in for a census of `nearest`. It needs prices only if a signer is no member.
 Task<SnapshotPtr> inspect_group(const Context& context, const QuotedChunk& chunk,
                                 std::vector<RecordPtr> nearest) {
@@ -86,14 +92,9 @@ Task<SnapshotPtr> inspect_group(const Context& context, const QuotedChunk& chunk
     return std::ranges::count(members, quote.signer_id, &NodeRecord::id) > 0;
   };
   std::map<NodeId, Amount> prices;
-  const auto fetch_price = [&](RecordPtr member) -> Task<> {
-    const auto reply = co_await call_rpc(context.transport, get_destination(*member),
-                                         wire::GetUsageRequest(), kPriceOptions);
-    if (reply) prices[member->id] = {reply->body.price()};
-  };
   if (!std::ranges::all_of(chunk.quotes, is_member)) {
     TaskScope requests(context.loop);
-    for (const RecordPtr& member : members) requests.spawn(fetch_price(member));
+    for (const RecordPtr& member : members) requests.spawn(fetch_price(context, member, prices));
     co_await requests.wait_for_all();
   }
   co_return std::make_shared<const NodeSnapshot>(std::move(nearest), nullptr, TimePoint(),

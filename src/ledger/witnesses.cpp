@@ -25,6 +25,16 @@ constexpr Duration kMaxLookupInterval = 30s;
 // The chunks that another copy has been paid for reach the nodes in this time, unless a put stalls.
 constexpr Duration kExclusionDuration = 10min;
 
+// A node of release 0.2.0 stores no checkpoint.
+bool is_unsupported(const Result<Reply<wire::ExchangeCheckpointResponse>>& reply) {
+  return !reply && reply.error().is_answer && reply.error().code == ErrorCode::kUnsupportedVersion;
+}
+
+bool had_no_checkpoint(const wire::ExchangeCheckpointRequest& request,
+                       const wire::ExchangeCheckpointResponse& response) {
+  return response.has_expected_id() ? request.expected_id() == 0 : !response.has_checkpoint();
+}
+
 }  // namespace
 
 using accounting::WitnessMap;
@@ -304,16 +314,13 @@ Task<Result<std::optional<std::string>>> Witnesses::swap_checkpoint(RecordPtr no
     if (offered.number > stored.number) *request.mutable_checkpoint() = newest_envelope_;
     const auto reply =
         co_await call_rpc(context_.transport, get_destination(*node), request, kCallOptions);
-    if (!reply) {
-      // A node of release 0.2.0 stores no checkpoint.
-      if (reply.error().is_answer && reply.error().code == ErrorCode::kUnsupportedVersion) {
-        if (std::exchange(stored, {}).number > 0 || !has_answered(node->id, 0))
-          CO_RETURN_IF_ERROR(co_await record_empty_node(node->id));
-        co_return std::nullopt;
-      }
-      co_return std::unexpected(reply.error());
+    if (is_unsupported(reply)) {
+      if (std::exchange(stored, {}).number > 0 || !has_answered(node->id, 0))
+        CO_RETURN_IF_ERROR(co_await record_empty_node(node->id));
+      co_return std::nullopt;
     }
-    if (reply->body.has_expected_id() ? request.expected_id() == 0 : !reply->body.has_checkpoint())
+    if (!reply) co_return std::unexpected(reply.error());
+    if (had_no_checkpoint(request, reply->body))
       CO_RETURN_IF_ERROR(co_await record_empty_node(node->id));
     if (reply->body.has_expected_id()) {
       if (request.has_checkpoint()) stored = offered;

@@ -93,6 +93,14 @@ bool is_ordinary_type(std::string_view cell) {
   });
 }
 
+// Above the header stand names and titles, but also a heading if each section has its own header.
+bool has_sections(const CsvTable& table, size_t amount_index) {
+  return table.has_repeated_header &&
+         std::ranges::any_of(table.list_headings(amount_index), [](const CsvRow* row) {
+           return has_listed_word(row->get_cell(0), kCompletedWords);
+         });
+}
+
 ColumnRole get_column_role(const std::string& name) {
   for (const auto& [role, list] : kColumnWords) {
     if (has_listed_word(name, list)) return role;
@@ -118,13 +126,8 @@ TransferMarks::TransferMarks(const CsvTable& table, size_t amount_index,
   if (const auto index = header_.find_column(kDebitColumns))
     roles_[*index] = ColumnRole::kDebitAmount;
   roles_[amount_index] = ColumnRole::kAmount;
-  const auto headings = table.list_headings(amount_index);
-  // Above the header stand names and titles, but also a heading if each section has its own header.
-  const bool has_sections =
-      table.has_repeated_header && std::ranges::any_of(headings, [](const CsvRow* row) {
-        return has_listed_word(row->get_cell(0), kCompletedWords);
-      });
-  for (const CsvRow* row : headings) {
+  const size_t first_heading_number = has_sections(table, amount_index) ? 0 : header_.number;
+  for (const CsvRow* row : table.list_headings(amount_index)) {
     // "Pending amount; 0.00" is a total, and in "Account; Return Films" only the label counts.
     if (parse_amount(row->get_cell(1), currency_) || row->get_cell(1).starts_with('-')) continue;
     const auto label = std::ranges::find_if_not(row->cells, &std::string::empty);
@@ -134,7 +137,7 @@ TransferMarks::TransferMarks(const CsvTable& table, size_t amount_index,
       if (!is_negated) status_headings_[row->number] = Status::kUnsettled;
     } else if (has_listed_word(text, kCompletedWords)) {
       status_headings_[row->number] = is_negated ? Status::kUnsettled : Status::kCompleted;
-    } else if ((has_sections || row->number > header_.number) && is_unknown_heading(*row) &&
+    } else if (row->number >= first_heading_number && is_unknown_heading(*row) &&
                (status_headings_.empty() ||
                 status_headings_.rbegin()->second != Status::kUnsettled)) {
       status_headings_[row->number] = Status::kUnknown;

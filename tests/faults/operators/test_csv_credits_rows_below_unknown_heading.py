@@ -3,7 +3,6 @@
 "Katevaraukset" means pending transfers. In the control, the heading is that word alone.
 """
 
-
 from harness.bank_exports import ImportCase, check_imports
 from harness.fault_test import IS_CONTROL
 

@@ -3,7 +3,6 @@
 The nodes return after step 3 of "Restore" and a new `unfreeze`. In the control, they stay up.
 """
 
-
 from harness.administration import restore_in_place
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
