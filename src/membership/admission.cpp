@@ -72,6 +72,11 @@ Duration Admission::draw_dial_delay(const NodeRecord& record, Source source) con
   return from_seconds(view_.context.random.generate_fraction() * to_seconds(window));
 }
 
+RecordPtr Admission::find_candidate(uint64_t id_prefix) const {
+  const auto entry = candidates_.find(id_prefix);
+  return entry == candidates_.end() ? nullptr : entry->second.record;
+}
+
 Task<> Admission::wait_for_dials(std::vector<RecordPtr> records) {
   for (const RecordPtr& record : records) {
     while (candidates_.contains(record->id.get_prefix())) co_await finished_.wait();

@@ -28,6 +28,8 @@ class Admission {
   // The same for hearsay that another node has just reached the candidate. An evicted one becomes a
   // returning peer, whose earlier failed dials cause no backoff.
   void nominate_reached_node(RecordPtr record);
+  // Returns the record that awaits a dial, or null.
+  RecordPtr find_candidate(uint64_t id_prefix) const;
   // Returns once no dial to any of `records` is pending.
   Task<> wait_for_dials(std::vector<RecordPtr> records);
 

@@ -243,8 +243,11 @@ Task<> Monitor::run_probe(RecordPtr record, FailureDetector::Probe probe) {
   if (probe.is_repeated && view_.context.transport.is_connected(record->key)) {
     scope_.spawn(ping_open_connection(record));
   }
+  // Under overload, the dial of a new route can wait for longer than the old route works.
+  const RecordPtr moved = probe.is_routine ? nullptr : find_new_route(id_prefix);
+  const RecordPtr target = moved && moved->sequence > record->sequence ? moved : record;
   const PingOptions options = choose_ping_options(*record, probe.is_routine);
-  const Result<> result = co_await pinger_.ping_node(record, options);
+  const Result<> result = co_await pinger_.ping_node(target, options);
   wire::DialOutcome outcome =
       result ? wire::DIAL_OUTCOME_ANSWERED : get_dial_outcome(result.error());
   const auto have_relays_answered = [&](ErrorCode code) {

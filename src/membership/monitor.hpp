@@ -18,6 +18,8 @@ class Monitor {
 
   // Is called when a subject has become a suspect, or has left the table.
   std::function<void()> on_lost_subject;
+  // Returns a peer's record with a route that this node has yet to dial, or null.
+  std::function<RecordPtr(uint64_t id_prefix)> find_new_route;
 
   // Returns the subjects. A suspect is passed over, so that its own subjects stay monitored.
   std::vector<RecordPtr> list_subjects();

@@ -100,7 +100,7 @@ Task<bool> RelayLinks::renew_links() {
 Task<bool> RelayLinks::replace_silent_relays() {
   const Duration delay = view_.health.get_hedge_delay() + kSeedHedgeDelay;
   co_await sleep_for(view_.context.loop, delay);
-  if (links_.empty() && !view_.health.is_overload_shared()) {
+  if (links_.empty() && !view_.health.is_near_overload()) {
     std::ignore = co_await run_with_timeout(view_.context.loop, delay, replace_lost_relays());
     const auto is_new = [&](const Link& link) { return !is_relay(link.relay->key); };
     if (std::ranges::any_of(links_, is_new)) co_return true;

@@ -89,9 +89,10 @@ struct Router::Components {
 };
 
 void Router::Components::connect_table() {
+  // A call then tries one relay at a time, so the failure detector must require a second probe.
   transport.is_congested = [this] {
     return view.health.is_delayed() || view.health.is_overload_widespread() ||
-           paced_transport.is_pacing();
+           (paced_transport.is_pacing() && view.health.is_overload_shared());
   };
   view.on_news = [this](RecordPtr record) { gossip.spread_record(std::move(record)); };
   view.on_admission = [this](const RecordPtr& record) { monitor.handle_admission(record); };
@@ -111,6 +112,7 @@ void Router::Components::connect_table() {
     gossip.spread_record(view.get_own_record());
     view.changes.report_own_change();
   };
+  monitor.find_new_route = std::bind_front(&Admission::find_candidate, &admission);
   gossip.list_receivers = [this] { return monitor.list_subjects(); };
   gossip.on_report = [this](uint64_t id_prefix) {
     monitor.handle_report(id_prefix);

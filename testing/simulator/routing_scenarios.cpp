@@ -116,7 +116,8 @@ void run_synchronized_start(Simulation& simulation) {
   const uint64_t peak = std::ranges::max(byte_counts);
   simulation.expect_that(
       peak <= kMaxBurstFactor * mean,
-      fmt::format("the peak of {} bytes in 2 s is near the mean of {}", peak, mean));
+      fmt::format("the peak of {} bytes in 2 s, after {} s, is near the mean of {}", peak,
+                  2 * (std::ranges::find(byte_counts, peak) - byte_counts.begin()), mean));
   simulation.verify_recovery();
 }
 
