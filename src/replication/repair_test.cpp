@@ -338,7 +338,7 @@ TEST(Isolation, AMinorityStopsAttestingAndTheHealedNetworkAgrees) {
   }
 }
 
-// A third of the nodes is cut off from the others.
+// A third of the nodes and the ledger are cut off from the others.
 class PartitionedMinority : public ::testing::Test {
  protected:
   PartitionedMinority() {
@@ -374,7 +374,7 @@ TEST_F(PartitionedMinority, DoesNotAttestAfterItsStateIsLost) {
     machine.start_node();
   }
   network.world.run_for(100s);
-  EXPECT_KNOWN_BUG(!attests_any_chunk());
+  EXPECT_FALSE(attests_any_chunk());
 }
 
 TEST(Handoff, AnUnreachableNodePushesTheOnlyCopy) {
