@@ -9,5 +9,9 @@
 **Fix:** Every argument with a long word that starts like a link or a recovery key is hidden, so also a
 damaged one.
 
+**Limit:** The kernel publishes the arguments in `execve`, before the program's first instruction, so no program can hide
+them from the start. `test_link_is_hidden_from_first_instruction` shows that, and is expected to fail. A name in the catalog
+discloses nothing.
+
 **Tests:** `tests/faults/client/test_into_link_stays_in_process_list.py`,
 `PastedText.RecognizesKeyInOptionAndDamagedLink`.

@@ -5,9 +5,16 @@
 **Symptom:** `put -` exited with 0 after its producer had failed halfway.
 
 **Cause:** A pipe carries no exit status: `head -c 3M; exit 1` and `head -c 3M; exit 0` give the reader the same bytes
-and the same end. No reader can tell them apart.
+and the same end.
 
-**Fix:** With `--size`, any other size fails before the root is stored. Without it, `put` says how many bytes arrived,
-and that it cannot know whether that was all.
+**Fix:** With `--from-command`, `put` is the producer's parent, and any status but 0 fails before the root is stored.
+With `--size`, so does any other size. With neither, `put` says how many bytes arrived, and that it cannot know whether
+that was all.
 
-**Tests:** `tests/faults/client/test_truncated_stream_is_saved.py`, `test_stream_is_saved_only_with_the_expected_size`.
+**Why a plain pipe has no fix:** The status goes to the producer's parent. Linux 6.15 lets another process read it
+through a pidfd, but only one that has found the producer while it ran. A producer of less than a pipe's buffer may be
+gone before `put` starts; one behind `ssh` or a container is never visible. Refusing plain pipes would break every
+script that rightly uses `set -o pipefail`.
+
+**Tests:** `tests/faults/client/test_truncated_stream_is_saved.py`, in which `test_failed_producer_fails_put` is
+expected to fail; `test_stream_is_saved_only_with_the_expected_size`.
