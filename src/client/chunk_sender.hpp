@@ -86,10 +86,11 @@ class ChunkSender {
   PeerSelector coordinators_;
   RttEstimator transfer_durations_;
   RttEstimator forward_durations_{3s};
-  double busy_share_ = 0;       // Of the recent offers to coordinators.
-  uint64_t offered_bytes_ = 0;  // One payload for each chunk.
-  TimePoint handover_time_;     // When a coordinator last took a chunk.
-  TimePoint trial_time_;        // When the circuit breaker admits the next transfer.
+  double busy_share_ = 0;          // Of the recent offers to coordinators.
+  uint64_t offered_bytes_ = 0;     // One payload for each chunk.
+  TimePoint handover_time_;        // When a coordinator last took a chunk.
+  TimePoint trial_time_;           // When the circuit breaker admits the next transfer.
+  TimePoint receiver_trial_time_;  // When a slow transfer may next try a second receiver.
   // These two only count.
   Semaphore inputs_;
   Semaphore queued_chunks_;

@@ -8,7 +8,9 @@
 
 #include "client/chunk_sender.hpp"
 #include "client/route_schedule.hpp"
+#include "core/async.hpp"
 #include "core/coverage_probe.hpp"
+#include "core/scope_exit.hpp"
 #include "transfer/range_transfer.hpp"
 
 namespace larkspur::client {
@@ -24,6 +26,11 @@ constexpr Duration kMinUrgentHedgeDelay = 1s;
 // A dial, the admission, and the slow start of one block.
 constexpr int kFirstBlockRoundTripCount = 10;
 constexpr Duration kMaxBusyDuration = 45s;
+// A slow receiver looks like a slow link if no other transfer has been faster. Only a trial with a
+// second receiver tells them apart.
+constexpr Duration kMinSuspectDuration = 20s;
+constexpr Duration kMaxReceiverTrialDuration = 30s;
+constexpr Duration kReceiverTrialInterval = 10min;
 constexpr double kBusyShareGain = 1.0 / 32;
 // A dead coordinator is noticed after this long.
 constexpr Duration kReceiptWaitDuration = 5s;
@@ -50,6 +57,8 @@ class ChunkSender::Delivery {
         co_return std::unexpected(error_);
       if (step == RouteSchedule::Step::kStartCoordinator) {
         start_coordinator_route();
+      } else if (step == RouteSchedule::Step::kWait && is_receiver_suspect()) {
+        start_coordinator_route(true);
       } else if (step == RouteSchedule::Step::kWait || !try_start_copy()) {
         co_await changed_.wait_for(sender_.has_urgent_tail() ? transfer::kCheckInterval : 1s);
       }
@@ -95,12 +104,46 @@ class ChunkSender::Delivery {
     return members;
   }
 
-  void start_coordinator_route() {
+  bool is_receiver_suspect() const {
+    const TimePoint now = loop_.get_time();
+    return !schedule_.is_handed_over && !schedule_.is_waiting && schedule_.coordinator_count > 0 &&
+           schedule_.started_coordinator_count < RouteSchedule::kMaxCoordinatorCount &&
+           now - transfer_start_time_ >= kMinHedgeDelay && now >= sender_.receiver_trial_time_ &&
+           window_.estimate_transfer_duration() > kMinSuspectDuration &&
+           !sender_.is_network_overloaded();
+  }
+
+  // Ends the route unless it takes the chunk several times faster than the first one would.
+  Task<Result<>> run_trial_route() {
+    sender_.receiver_trial_time_ = loop_.get_time() + kReceiverTrialInterval;
+    const Duration timeout =
+        std::min(window_.estimate_transfer_duration().value_or(kMinSuspectDuration) / 4,
+                 kMaxReceiverTrialDuration);
+    const size_t route_number = schedule_.started_coordinator_count;
+    std::optional<Result<>> result;
+    // A saved chunk cancels its routes.
+    const ScopeExit allow_next_trial([&] {
+      if (schedule_.is_handed_over || (result && !*result)) sender_.receiver_trial_time_ = {};
+    });
+    Condition finished(loop_);
+    Task<> route = store_result(run_coordinator_route(true, false), result, finished);
+    route.start();
+    if (!result) co_await finished.wait_for(timeout);
+    if (!result && !schedule_.is_handed_over) {
+      if (route_number == schedule_.started_coordinator_count) schedule_.is_waiting = false;
+      co_return {};
+    }
+    if (!result) co_await finished.wait();
+    co_return *result;
+  }
+
+  void start_coordinator_route(bool is_trial = false) {
     const bool is_hedge = schedule_.started_coordinator_count++ > 0;
     if (is_hedge) ++sender_.context_.statistics.hedge_count;
     ++schedule_.coordinator_count;
     schedule_.is_waiting = true;
-    routes_.spawn(finish_route(run_coordinator_route(is_hedge), schedule_.coordinator_count));
+    routes_.spawn(finish_route(is_trial ? run_trial_route() : run_coordinator_route(is_hedge, true),
+                               schedule_.coordinator_count));
   }
 
   bool try_start_copy() {
@@ -157,10 +200,11 @@ class ChunkSender::Delivery {
     return choices;
   }
 
-  Task<Result<>> run_coordinator_route(bool is_hedge) {
+  Task<Result<>> run_coordinator_route(bool is_hedge, bool needs_slot) {
     std::vector<PeerSelector::Choice> choices = list_coordinator_choices();
     Semaphore::Permit slot;
-    if (!choices.empty() && !view_.is_saved() && !view_.has_receipt(choices.front().record->id)) {
+    if (needs_slot && !choices.empty() && !view_.is_saved() &&
+        !view_.has_receipt(choices.front().record->id)) {
       slot = co_await window_.acquire_slot(is_hedge || job_.retry.get_retry_count() > 0 ||
                                            needs_relayed_member(view_));
       choices = list_coordinator_choices();
@@ -224,6 +268,7 @@ class ChunkSender::Delivery {
 
   Task<Result<>> send_to_coordinator(RecordPtr coordinator) {
     record_progress(false);
+    transfer_start_time_ = loop_.get_time();
     if (!has_sent_ && job_.retry.get_retry_count() == 0)
       sender_.offered_bytes_ += chunk_.get_size();
     const std::optional<Duration> duration = window_.estimate_transfer_duration();
@@ -287,6 +332,7 @@ class ChunkSender::Delivery {
   RouteSchedule schedule_;
   std::set<NodeId> used_ids_;
   bool has_sent_ = false;
+  TimePoint transfer_start_time_;
   Error error_ = describe_missing_receipts();
   Condition changed_;
   TaskScope routes_;

@@ -76,6 +76,65 @@ TEST_F(DeliveryTest, AMemberThatHangsDuringTheLastChunkCostsAtMostFiveSeconds) {
   }
 }
 
+// The first node to which the client sends a payload takes its bytes at a low, steady rate.
+class SlowingTransport final : public ForwardingTransport {
+ public:
+  SlowingTransport(NetworkContext context, size_t bytes_per_second)
+      : ForwardingTransport(context.transport),
+        loop_(context.loop),
+        step_size_(bytes_per_second / 10) {}
+
+  Task<Result<CallResult>> call(Destination destination, MethodId method, Message request,
+                                CallOptions options) override {
+    const size_t size = request.payload.get_size();
+    if (size > 0 && !slow_key_) slow_key_ = destination.key;
+    if (size > 0 && destination.key == slow_key_) {
+      const Semaphore::Permit turn = co_await link_.acquire();
+      for (size_t offset = 0; offset < size; offset += step_size_) {
+        sent_bytes_ += step_size_;
+        co_await sleep_for(loop_, 100ms);
+      }
+    } else {
+      sent_bytes_ += size;
+    }
+    co_return co_await ForwardingTransport::call(destination, method, std::move(request), options);
+  }
+
+  TransportStatistics get_statistics() const override {
+    TransportStatistics statistics = ForwardingTransport::get_statistics();
+    statistics.sent_payload_bytes = sent_bytes_;
+    return statistics;
+  }
+
+ private:
+  EventLoop& loop_;
+  size_t step_size_;
+  Semaphore link_{loop_, 1};
+  std::optional<PublicKey> slow_key_;
+  uint64_t sent_bytes_ = 0;
+};
+
+// The latency in milliseconds, the slow rate in KiB/s, and the number of chunks.
+class SlowReceiverTest : public DeliveryTest,
+                         public testing::WithParamInterface<std::tuple<int, int, size_t>> {};
+
+TEST_P(SlowReceiverTest, DoesNotSetTheDurationOfASmallUpload) {
+  const auto [latency_ms, rate, chunk_count] = GetParam();
+  user.host.link.latency = latency_ms * 1ms;
+  cluster.add_nodes(7);
+  const auto process =
+      cluster.start_client(user, {}, [&](NetworkContext context, const NodeIdentity&) {
+        return std::make_unique<SlowingTransport>(context, rate * kKiB);
+      });
+  const TimePoint start_time = world.get_time();
+  upload(*process, {"file", chunk_count});
+  EXPECT_LT((world.get_time() - start_time) / 1s, 20);
+}
+
+INSTANTIATE_TEST_SUITE_P(Links, SlowReceiverTest,
+                         testing::Combine(testing::Values(1, 40), testing::Values(3, 7, 20),
+                                          testing::Values(1, 2, 6)));
+
 TEST_F(DeliveryTest, AFastStandbyCoordinatesForSlowMembers) {
   for (int index = 0; index < 7; ++index) {
     const double rate = index == 0 ? 12.5e6 : 125e3;
