@@ -12,8 +12,7 @@ a chunk with such a record is counted without an answer. A bound on the cost, as
 have covered a recovered home that stores lost chunks again.
 
 **Cost:** One commit of `state.sqlite` before each payment batch (not measured), and the table
-`unanswered_payments` in version 3. A chunk still counts twice if its request was lost, another home paid for
-it, and the first home then sends it.
+`unanswered_payments` in version 3. [A later fix](bug-unanswered-payment-counts-twice.md) asks the ledger about these requests.
 
 **Tests:** `tests/faults/payments/test_second_home_doubles_project_cost.py`,
 `StateDatabaseTest.TransferOfChunkThatAnotherHomePaidAddsNoCharge`.

@@ -43,9 +43,14 @@ void ChunkUpload::handle_payment(Result<PaymentOutcome> outcome) {
 void ChunkUpload::handle_comparison(const Result<>& other_groups) {
   const auto [error, is_timeout] = std::get<ComparingGroups>(state_);
   if (other_groups && is_timeout) ++timeout_count_;
+  if (other_groups && error.code == ErrorCode::kNetworkFull) ++full_group_count_;
   if (other_groups && timeout_count_ < kMaxTimeoutCount && content_.advance_variant()) {
     record_coverage<"upload.next_variant">();
     start_variant();
+  } else if (other_groups && 2 * full_group_count_ > content_.get_reference().variant) {
+    state_ = Failed{{ErrorCode::kNetworkFull,
+                     fmt::format("{} of the chunk's {} groups are full; {}", full_group_count_,
+                                 content_.get_reference().variant + 1, error.message)}};
   } else if (other_groups) {
     state_ = Failed{{ErrorCode::kNoAgreement, error.message}};
   } else if (const ErrorCode code = other_groups.error().code;

@@ -91,6 +91,7 @@ class ChunkUpload {
   SavedChunk saved_;
   std::optional<PaymentOutcome> final_payment_;
   int timeout_count_ = 0;  // Of the variants that were left only because their time had passed.
+  int full_group_count_ = 0;
   Duration retry_delay_{};
 };
 

@@ -88,6 +88,15 @@ TEST_F(ChunkUploadTest, FailsOnceEveryVariantIsTooExpensive) {
   EXPECT_EQ(get_error_code(upload), ErrorCode::kNoAgreement);
 }
 
+TEST_F(ChunkUploadTest, FailsWithNetworkFullIfMostGroupsAreFull) {
+  ChunkUpload upload = start_upload();
+  for (uint8_t variant = 0; variant < kVariantCount; ++variant) {
+    fail_round(upload, variant < 200 ? ErrorCode::kNetworkFull : ErrorCode::kPriceTooHigh);
+    upload.handle_comparison({});
+  }
+  EXPECT_EQ(get_error_code(upload), ErrorCode::kNetworkFull);
+}
+
 TEST_F(ChunkUploadTest, ANetworkWideFaultUsesNoVariantAndEndsAtTheDeadline) {
   ChunkUpload upload = start_upload();
   while (std::holds_alternative<ChunkUpload::Quoting>(upload.get_state())) {

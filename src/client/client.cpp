@@ -78,6 +78,10 @@ Task<Result<SavedChunk>> Client::save_paid_chunk(ChunkAddress address, Payload p
   return components_->uploader.save_paid_chunk(address, std::move(payload), std::move(proof));
 }
 
+Task<Result<>> Client::check_group(ChunkAddress address) {
+  return components_->quoter.check_group(address);
+}
+
 void Client::stop_payments() { components_->uploader.get_payer().stop_payments(); }
 
 Task<> Client::settle_payments(Duration timeout) {

@@ -48,6 +48,8 @@ class Client {
   // asks the group and the ledger for one, and fails with kNotFound if the address is unpaid.
   Task<Result<SavedChunk>> save_paid_chunk(ChunkAddress address, Payload payload,
                                            std::optional<wire::Signed> proof = {});
+  // Asks once, and fails unless a majority of the close group signs a quote or a receipt.
+  Task<Result<>> check_group(ChunkAddress address);
 
   // Sends no further payment to the ledger.
   void stop_payments();

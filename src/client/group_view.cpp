@@ -113,15 +113,19 @@ bool GroupView::is_confirmed() const {
          });
 }
 
-Result<Agreement> GroupView::compute_agreement() const {
+Result<Agreement> GroupView::compute_agreement(bool is_final) const {
   std::vector<VerifiedQuote> quotes;
   for (const RecordPtr& member : list_members()) {
     const Candidate& candidate = candidates_.at(member->id);
     if (const auto& quote = candidate.quote ? candidate.quote : candidate.refusal)
       quotes.push_back(*quote);
   }
+  // A lookup also returns the standbys.
+  const bool is_only_group =
+      is_final && parameters_.standby_count > 0 &&
+      rank_candidates(parameters_.group_size + 1).size() <= parameters_.group_size;
   Result<Agreement> agreement =
-      larkspur::compute_agreement(address_, quotes, parameters_, beacon_.body);
+      larkspur::compute_agreement(address_, quotes, parameters_, beacon_.body, is_only_group);
   if (agreement) return agreement;
   Error error{ErrorCode::kUnavailable, fmt::format("the group of chunk {} has no price: {}",
                                                    address_.to_hex(), agreement.error().message)};

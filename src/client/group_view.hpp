@@ -75,7 +75,8 @@ class GroupView {
   // Returns whether a majority has quoted, and each member's quote lists exactly list_members().
   bool is_confirmed() const;
   // Without an agreement, the error has the code of a majority of the members, or kUnavailable.
-  Result<Agreement> compute_agreement() const;
+  // `is_final` says that the missing quotes are not expected any more.
+  Result<Agreement> compute_agreement(bool is_final = false) const;
   std::vector<NodeStatement> list_quotes(const Agreement& agreement) const;
   // Returns the members' receipts for the paid price.
   std::vector<NodeStatement> list_receipts() const;

@@ -163,6 +163,8 @@ wire::PayRequest Payer::make_request() {
 
 Task<> Payer::settle_batch(Batch batch, wire::PayRequest request) {
   const size_t report_count = request.saved_addresses_size();
+  const std::string batch_id = context_.random.generate_bytes(32);
+  request.set_batch_id(batch_id);
   const auto outcomes = co_await send_batch(batch, std::move(request));
   pending_report_count_ -= report_count;
   order_released_.notify_all();
@@ -190,12 +192,11 @@ Task<> Payer::settle_batch(Batch batch, wire::PayRequest request) {
                            outcomes.error().code == ErrorCode::kAccountFrozen;
   if (const auto addresses = list_offered_addresses(batch);
       is_answered && !addresses.empty() && context_.options.on_payments_answered)
-    context_.options.on_payments_answered(addresses);
+    context_.options.on_payments_answered(batch_id, addresses);
 }
 
 Task<Result<std::vector<PaymentOutcome>>> Payer::send_batch(const Batch& batch,
                                                             wire::PayRequest request) {
-  request.set_batch_id(context_.random.generate_bytes(32));
   for (const auto& order : batch) {
     wire::ChunkPayment& chunk = *request.add_chunks();
     chunk.set_address(order->address.to_bytes());
@@ -209,7 +210,7 @@ Task<Result<std::vector<PaymentOutcome>>> Payer::send_batch(const Batch& batch,
   }
   if (const auto addresses = list_offered_addresses(batch);
       !addresses.empty() && context_.options.prepare_payments)
-    CO_RETURN_IF_ERROR(co_await context_.options.prepare_payments(addresses));
+    CO_RETURN_IF_ERROR(co_await context_.options.prepare_payments(request.batch_id(), addresses));
   const DelayLog::Entry delay(context_.delays, make_ledger_delay_reason());
   Result<wire::PayResponse> response;
   do {

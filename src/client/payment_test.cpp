@@ -250,6 +250,16 @@ TEST_F(PaymentTest, SettledStatisticsIncludeTheBatchesOfCancelledCalls) {
   EXPECT_EQ(client.get_statistics().paid_amount, fetch_spent_amount(user));
 }
 
+TEST_F(PaymentTest, CheckOfAGroupNeedsAMajority) {
+  add_nodes(5, {10});
+  const auto process = cluster.start_client(user);
+  for (const size_t index : {4, 3, 2}) {
+    EXPECT_TRUE(world.run_task(process->client.check_group({})));
+    cluster.nodes[index].host.loop.set_paused(true);
+  }
+  EXPECT_FALSE(world.run_task(process->client.check_group({})));
+}
+
 TEST_F(PaymentTest, TheRefusalOfAFullMemberCountsAsTheCeiling) {
   add_nodes(5, {10, 10, 55, 55, 100});
   EXPECT_EQ(sum_prices(upload(*cluster.start_client(user), {"file", 20})), Amount{20 * 136});

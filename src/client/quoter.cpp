@@ -37,7 +37,7 @@ Task<Result<Agreement>> Quoter::request_agreement(GroupView& view, const RetryBu
     CO_RETURN_IF_ERROR(co_await caller_.look_up_group(view, retry));
   }
   history_.record_attestations(view);
-  if (Result<Agreement> agreement = view.compute_agreement();
+  if (Result<Agreement> agreement = view.compute_agreement(is_outcome_final(view));
       agreement || view.get_payment() || is_outcome_final(view)) {
     co_return agreement;
   }
@@ -53,7 +53,23 @@ Task<Result<Agreement>> Quoter::request_agreement(GroupView& view, const RetryBu
   Result<Agreement> agreement = view.compute_agreement();
   history_.record_attestations(view);
   if (!agreement && !view.get_payment()) history_.record_failures(view, start_time);
-  co_return agreement;
+  co_return agreement ? agreement : view.compute_agreement(is_outcome_final(view));
+}
+
+Task<Result<>> Quoter::check_group(ChunkAddress address) {
+  CO_ASSIGN_OR_RETURN(VerifiedBeacon beacon, co_await beacons_.get_beacon_for_quotes());
+  GroupView view(address, context_.get_parameters(), std::move(beacon));
+  const RetryBudget retry = context_.make_retry_budget(context_.options.read_retry_budget);
+  CO_RETURN_IF_ERROR(co_await caller_.look_up_group(view, retry));
+  const auto has_majority = [&] {
+    return view.list_members().size() - view.list_silent_members().size() >=
+           context_.get_parameters().get_majority();
+  };
+  co_await caller_.request_attestations(view, view.list_ranked_nodes(), kMemberTimeout,
+                                        has_majority);
+  if (has_majority()) co_return {};
+  co_return make_error(ErrorCode::kUnavailable, "no majority of the group of chunk {} attests",
+                       address.to_hex());
 }
 
 Task<> Quoter::ask_coordinators(GroupView& view, Duration timeout) {

@@ -26,6 +26,9 @@ class Quoter {
     return history_.lacks_only_failing_members(view);
   }
 
+  // See Client::check_group.
+  Task<Result<>> check_group(ChunkAddress address);
+
   // Returns the prices of the groups of `count` random addresses. Ends early if `is_enough` accepts
   // the results so far.
   Task<PriceSample> sample_prices(size_t count, PricePredicate is_enough = {});

@@ -33,9 +33,12 @@ struct ClientOptions {
   // `is_charged` is false if an earlier run paid for it.
   std::function<void(const ChunkAddress& address, Amount price, bool is_charged)> on_chunk_paid;
   // Is awaited before a request that may charge for `addresses`. An error fails those payments.
-  std::function<Task<Result<>>(const std::vector<ChunkAddress>& addresses)> prepare_payments{};
+  std::function<Task<Result<>>(const std::string& batch_id,
+                               const std::vector<ChunkAddress>& addresses)>
+      prepare_payments{};
   // Is called with the same `addresses`, after on_chunk_paid, if the request's outcome is known.
-  std::function<void(const std::vector<ChunkAddress>& addresses)> on_payments_answered{};
+  std::function<void(const std::string& batch_id, const std::vector<ChunkAddress>& addresses)>
+      on_payments_answered{};
   // Fetches a newer network file. It is called when the ledger states another price range.
   std::function<Task<>()> refresh_network{};
   // A proxy that has no free tunnel fails a dial just as a dead node does.

@@ -90,8 +90,8 @@ Result<VerifiedQuote> verify_quote(const StatementCodec& codec, const wire::Sign
 
 Result<Agreement> compute_agreement(const ChunkAddress& address,
                                     std::span<const VerifiedQuote> quotes,
-                                    const NetworkParameters& parameters,
-                                    const wire::Beacon& beacon) {
+                                    const NetworkParameters& parameters, const wire::Beacon& beacon,
+                                    bool is_only_group) {
   if (quotes.size() > parameters.group_size) {
     return make_error(ErrorCode::kInvalidQuote, "{} quotes exceed the group size {}", quotes.size(),
                       parameters.group_size);
@@ -127,7 +127,7 @@ Result<Agreement> compute_agreement(const ChunkAddress& address,
   agreement.price = agreement.quotes[majority - 1].price;
   const size_t missing_count = consensus.member_count - agreement.quotes.size();
   const Amount lowest_price = agreement.quotes[majority - 1 - missing_count].price;
-  if (lowest_price != agreement.price) {
+  if (lowest_price != agreement.price && (!is_only_group || missing_count > 1)) {
     return make_error(ErrorCode::kNoAgreement,
                       "{} missing quotes leave the price undecided between {} and {}{}",
                       missing_count, lowest_price.value, agreement.price.value, defects);

@@ -41,12 +41,13 @@ struct Agreement {
 // majority must list each other, and a quote counts if all of that majority list its signer.
 // If members' quotes are missing, there is a price only if no values of those could change it.
 // A refusal is a quote at the ceiling, but a majority of the group must not have refused.
+// With `is_only_group`, no variant has another group, and one missing quote counts as a refusal.
 //
 // Fails with kInvalidQuote if there are more than group_size quotes. Otherwise it fails with
 // kNoAgreement, whose message gives the reason.
 Result<Agreement> compute_agreement(const ChunkAddress& address,
                                     std::span<const VerifiedQuote> quotes,
-                                    const NetworkParameters& parameters,
-                                    const wire::Beacon& beacon);
+                                    const NetworkParameters& parameters, const wire::Beacon& beacon,
+                                    bool is_only_group = false);
 
 }  // namespace larkspur

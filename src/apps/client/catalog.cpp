@@ -34,6 +34,7 @@ Task<Result<Catalog>> Catalog::open(Session& session, bool needs_ledger) {
   catalog.synchronization_ = co_await catalog.log_.synchronize(
       is_retried ? std::nullopt : std::optional(kReadRequestTimeout));
   CO_RETURN_IF_ERROR(catalog.index_.add_records(catalog.log_.take_new_records()));
+  catalog.log_.set_catalog_keys(catalog.index_.get_catalog_keys());
   if (catalog.synchronization_) {
     catalog.replication_ =
         co_await catalog.log_.replicate_backlog(catalog.index_.get_decrypted_addresses());

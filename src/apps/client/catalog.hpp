@@ -29,6 +29,7 @@ class Catalog {
   Result<> check_listing() const;
   // Also fails if the nodes may lack a record.
   Result<> check_complete() const;
+  const Result<>& get_replication_result() const { return replication_; }
 
   // Writes the result of `compute_change` by compare-and-swap: if another computer has changed the
   // catalog meanwhile, it updates the index and calls `compute_change` again.

@@ -13,6 +13,7 @@ namespace larkspur::client_app {
 namespace {
 
 constexpr uint32_t kFormatVersion = 2;
+constexpr uint32_t kRecordVariantCount = 8;
 constexpr size_t kUploadIdLength = 8;
 constexpr size_t kMaxSuggestionCount = 5;
 
@@ -71,6 +72,22 @@ std::string encrypt_catalog_entry(const CipherKey& catalog_key, wire::CatalogEnt
   return RecordCipher(catalog_key).encrypt_record(entry.SerializeAsString());
 }
 
+std::vector<std::string> list_record_variants(std::span<const CipherKey> catalog_keys,
+                                              const std::string& record) {
+  std::vector<std::string> variants{record};
+  for (const CipherKey& key : catalog_keys) {
+    const RecordCipher cipher(key);
+    const auto plaintext = cipher.decrypt_record(record);
+    wire::CatalogEntry entry;
+    if (!plaintext || !entry.ParseFromString(*plaintext)) continue;
+    while (variants.size() < kRecordVariantCount) {
+      entry.set_variant((entry.variant() + 1) % kRecordVariantCount);
+      variants.push_back(cipher.encrypt_record(entry.SerializeAsString()));
+    }
+  }
+  return variants;
+}
+
 std::string compute_upload_id(const wire::CatalogEntry& entry) {
   return compute_sha256({entry.link()}).to_hex().substr(0, kUploadIdLength);
 }
@@ -120,6 +137,7 @@ Result<> CatalogIndex::add_records(std::map<ChunkAddress, std::string> records) 
 }
 
 void CatalogIndex::add_entry(const ChunkAddress& address, wire::CatalogEntry entry) {
+  entry.clear_variant();
   last_revision_ = std::max(last_revision_, entry.revision());
   wire::CatalogEntry& first_entry = first_entries_.try_emplace(entry.link(), entry).first->second;
   if (entry.revision() < first_entry.revision()) first_entry = entry;

@@ -11,6 +11,10 @@ namespace larkspur::client_app {
 
 // Returns the record of `entry`, which depends only on the arguments.
 std::string encrypt_catalog_entry(const CipherKey& catalog_key, wire::CatalogEntry entry);
+// Returns `record`, followed by the other records of its entry if one of `catalog_keys` decrypts
+// it.
+std::vector<std::string> list_record_variants(std::span<const CipherKey> catalog_keys,
+                                              const std::string& record);
 
 // Returns the ID in "NAME@ID", which tells apart uploads of one name and does not reveal the link.
 std::string compute_upload_id(const wire::CatalogEntry& entry);
@@ -32,6 +36,7 @@ class CatalogIndex {
   // a record under the current key, so that the holder of a replaced one cannot block the catalog.
   Result<> add_records(std::map<ChunkAddress, std::string> records);
   size_t get_undecrypted_count() const { return undecrypted_records_.size(); }
+  const std::vector<CipherKey>& get_catalog_keys() const { return catalog_keys_; }
   uint64_t get_last_revision() const { return last_revision_; }
   // Returns whether the secret was rotated, and all its earlier keys are known. A record that does
   // not decrypt was then written under none of the owner's secrets, but by a thief.

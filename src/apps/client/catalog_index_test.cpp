@@ -32,6 +32,19 @@ std::vector<std::string> describe_uploads(const CatalogIndex& index) {
   return descriptions;
 }
 
+TEST(CatalogIndex, EachVariantOfARecordHasTheSameEntry) {
+  const std::array keys{kSecret.derive_variant_key(), kSecret.derive_catalog_key()};
+  const auto variants =
+      list_record_variants(keys, encrypt_catalog_entry(keys[1], make_entry(1, "a", "film")));
+  EXPECT_EQ(std::set(variants.begin(), variants.end()).size(), 8);
+  for (const std::string& record : variants) {
+    CatalogIndex index(kSecret);
+    ASSERT_TRUE(index.add_records({{compute_chunk_address(record), record}}));
+    EXPECT_THAT(describe_uploads(index), ElementsAre("film=a"));
+    EXPECT_THAT(list_record_variants(keys, record), testing::UnorderedElementsAreArray(variants));
+  }
+}
+
 TEST(CatalogIndex, ListsBothBranchesOfForkedProjectInAnyOrderOfRecords) {
   std::vector entries = {make_entry(1, "a", "film"), make_entry(2, "b", "film", "a"),
                          make_entry(2, "c", "film", "a"), make_entry(3, "b", "renamed"),

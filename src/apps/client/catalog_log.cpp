@@ -1,5 +1,8 @@
 #include "apps/client/catalog_log.hpp"
 
+#include "apps/client/catalog_index.hpp"
+#include "apps/client/record_storage.hpp"
+
 namespace larkspur::client_app {
 namespace {
 
@@ -167,8 +170,9 @@ Task<Result<>> CatalogLog::replicate_appended_records() {
 }
 
 Task<Result<>> CatalogLog::store_record(ChunkAddress address, wire::Signed proof) {
-  CO_RETURN_IF_ERROR(
-      co_await store_record_on_nodes(*session_, records_.at(address), std::move(proof)));
+  CO_RETURN_IF_ERROR(co_await store_record_on_nodes(
+      *session_, list_record_variants(catalog_keys_, records_.at(address)), std::move(proof),
+      std::bind_front(&CatalogLog::fetch_proof, this)));
   replicated_addresses_.insert(address);
   // If this write is lost, a later command stores the record again.
   session_->get_state().submit_mutation([address](Database& database) {
@@ -177,13 +181,18 @@ Task<Result<>> CatalogLog::store_record(ChunkAddress address, wire::Signed proof
   co_return {};
 }
 
-Task<Result<>> CatalogLog::store_backlog_record(ChunkAddress address) {
+Task<Result<wire::Signed>> CatalogLog::fetch_proof(std::string value) {
   // Several of these run at once, so none advances the cursor.
   wire::SyncCatalogRequest request;
   *request.mutable_after() = cursor_;
-  request.add_values(records_.at(address));
+  request.add_values(std::move(value));
   CO_ASSIGN_OR_RETURN(const auto response, co_await session_->call_ledger(request));
-  co_return co_await store_record(address, response.proof());
+  co_return response.proof();
+}
+
+Task<Result<>> CatalogLog::store_backlog_record(ChunkAddress address) {
+  CO_ASSIGN_OR_RETURN(wire::Signed proof, co_await fetch_proof(records_.at(address)));
+  co_return co_await store_record(address, std::move(proof));
 }
 
 Task<Result<>> CatalogLog::replicate_backlog(std::set<ChunkAddress> addresses) {
@@ -191,16 +200,20 @@ Task<Result<>> CatalogLog::replicate_backlog(std::set<ChunkAddress> addresses) {
     return replicated_addresses_.contains(address);
   });
   EventLoop& loop = session_->get_loop();
-  while (!addresses.empty()) {
+  Result<> outcome;
+  for (bool has_progress = true; has_progress && !addresses.empty();) {
     std::vector<Task<Result<>>> stores;
     while (!addresses.empty() && stores.size() < kBacklogBatchSize) {
       const ChunkAddress address = addresses.extract(addresses.begin()).value();
       stores.push_back(run_with_timeout(loop, kBacklogStoreTimeout, store_backlog_record(address)));
     }
-    for (const Result<>& result : co_await gather(loop, std::move(stores)))
-      CO_RETURN_IF_ERROR(result);
+    has_progress = false;
+    for (const Result<>& result : co_await gather(loop, std::move(stores))) {
+      has_progress |= result.has_value();
+      if (outcome) outcome = result;
+    }
   }
-  co_return {};
+  co_return outcome;
 }
 
 Task<Result<bool>> CatalogLog::try_acquire_lease(uint64_t lease_id) {
@@ -260,14 +273,6 @@ Task<Result<>> CatalogLog::apply_page(wire::SyncCatalogResponse page) {
                             {cursor.sequence(), Blob{cursor.digest()}});
   };
   co_return co_await session_->get_state().submit_mutation(std::move(write)).wait_for_result();
-}
-
-Task<Result<>> store_record_on_nodes(Session& session, std::string value, wire::Signed proof) {
-  const Payload chunk = Payload::copy_from(value);
-  CO_RETURN_IF_ERROR(co_await session.get_retry_policy().run_with_retries([&] {
-    return session.get_client().save_paid_chunk(compute_chunk_address(value), chunk, proof);
-  }));
-  co_return {};
 }
 
 }  // namespace larkspur::client_app

@@ -19,6 +19,8 @@ class CatalogLog {
 
   // Returns the intact records that no earlier call has returned.
   Records take_new_records() { return std::exchange(new_records_, {}); }
+  // With these keys, a record whose group does not answer is stored as another variant.
+  void set_catalog_keys(std::vector<CipherKey> keys) { catalog_keys_ = std::move(keys); }
   // Returns the number of records of which only the address is known.
   size_t get_absent_count() const { return absent_addresses_.size(); }
 
@@ -52,11 +54,13 @@ class CatalogLog {
       wire::SyncCatalogRequest request, std::optional<Duration> request_timeout = {});
   Task<Result<>> apply_page(wire::SyncCatalogResponse page);
   Task<Result<>> store_record(ChunkAddress address, wire::Signed proof);
+  Task<Result<wire::Signed>> fetch_proof(std::string value);
   Task<Result<>> store_backlog_record(ChunkAddress address);
   Task<> fetch_absent_records();
   Task<> fetch_absent_record(ChunkAddress address);
 
   Session* session_;
+  std::vector<CipherKey> catalog_keys_;
   wire::CatalogCursor cursor_;
   Records records_;
   Records new_records_;
@@ -66,8 +70,5 @@ class CatalogLog {
   std::set<ChunkAddress> replicated_addresses_;  // For which this home has seen receipts.
   std::map<ChunkAddress, wire::Signed> unused_proofs_;
 };
-
-// Stores a record on its group, under the `proof` that the ledger signed for it.
-Task<Result<>> store_record_on_nodes(Session& session, std::string value, wire::Signed proof);
 
 }  // namespace larkspur::client_app

@@ -40,6 +40,10 @@ class Home {
   std::filesystem::path get_recovery_kit_path() const { return directory_ / "recovery-kit.txt"; }
   std::filesystem::path get_state_path() const { return directory_ / "state.sqlite"; }
   std::filesystem::path get_network_path() const { return directory_ / "network.json"; }
+  // This file exists after a rotation whose record the nodes did not store.
+  std::filesystem::path get_rotation_marker_path() const {
+    return directory_ / "rotation-unreplicated";
+  }
   std::filesystem::path get_peer_cache_path() const { return directory_ / "peers.cache"; }
 
  private:

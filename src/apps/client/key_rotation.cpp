@@ -3,9 +3,14 @@
 #include <spdlog/spdlog.h>
 
 #include "apps/client/catalog.hpp"
+#include "apps/client/record_storage.hpp"
+#include "core/async.hpp"
 
 namespace larkspur::client_app {
 namespace {
+
+// Meanwhile the home has no secret that the ledger accepts.
+constexpr Duration kRecordStoreTimeout = 1min;
 
 constexpr std::string_view kAdvice =
     R"(The old secret can no longer spend the balance or list the catalog. The account id is unchanged.
@@ -58,29 +63,55 @@ wire::RotateKeyRequest make_request(const Session& session, const Secret& old_se
 }
 
 // For a key that it already has, the ledger only adds the request's catalog record.
-Task<Result<>> submit_rotation(Session& session, const Home& home, wire::RotateKeyRequest request) {
+Task<Result<wire::Signed>> submit_rotation(Session& session, wire::RotateKeyRequest request,
+                                           std::string catalog_value) {
+  request.set_catalog_value(std::move(catalog_value));
   CO_ASSIGN_OR_RETURN(const auto response, co_await session.call_ledger(request));
-  // After a ledger restore, only this record leads to the previous catalog key.
-  const Result<> stored =
-      co_await store_record_on_nodes(session, request.catalog_value(), response.proof());
-  if (!stored) {
-    co_return make_error(stored.error().code,
-                         "the old secret is disabled, so copy '{}' away from this computer now, "
-                         "and repeat this command: {}",
-                         home.get_recovery_kit_path().string(), stored.error().message);
-  }
-  co_return {};
+  co_return response.proof();
 }
 
-Task<Result<>> rotate_secret(Session& session, const Home& home, const Secret& new_secret) {
+std::unexpected<Error> make_unreplicated_error(const Error& cause) {
+  return make_error(
+      ErrorCode::kUnavailable,
+      "the new secret is in use and the old one is disabled, but a restore of the ledger would "
+      "undo that until "
+      "the nodes have stored its record; keep the new kit, and repeat this command: {}",
+      cause.message);
+}
+
+// Keeps the repetitions of a failed command from using up the account's rotations.
+Task<Result<>> replicate_previous_rotation(Session& session, const Home& home) {
+  const std::filesystem::path path = home.get_rotation_marker_path();
+  if (is_absent(path)) co_return {};
+  // If the ledger refuses the secret, the rotation itself names the remedy.
+  const auto catalog = co_await Catalog::open_synchronized(session);
+  if (!catalog && catalog.error().code == ErrorCode::kPermissionDenied) co_return {};
+  CO_RETURN_IF_ERROR(catalog);
+  if (const Result<>& result = catalog->get_replication_result(); !result)
+    co_return make_unreplicated_error(result.error());
+  co_return describe_failure(platform::remove_tree(path), "remove", path);
+}
+
+// It succeeds even if the nodes do not store the rotation's records, and then sets `replication`.
+Task<Result<>> rotate_secret(Session& session, const Home& home, const Secret& new_secret,
+                             Result<>& replication) {
   CO_ASSIGN_OR_RETURN(const RecoveryKit kit, home.read_secrets());
   // Another home may have completed the rotation to a pending secret, and written records under it.
   std::vector<Secret> old_secrets = kit.pending_secrets;
   std::erase(old_secrets, new_secret);
   old_secrets.insert(old_secrets.begin(), session.get_secret());
   for (const Secret& old_secret : old_secrets) {
-    CO_RETURN_IF_ERROR(
-        co_await submit_rotation(session, home, make_request(session, old_secret, new_secret)));
+    const wire::RotateKeyRequest request = make_request(session, old_secret, new_secret);
+    const RecordAppender append_record =
+        std::bind_front(submit_rotation, std::ref(session), request);
+    CO_ASSIGN_OR_RETURN(wire::Signed proof, co_await append_record(request.catalog_value()));
+    if (!replication) continue;
+    // After a ledger restore, only this record leads to the previous catalog key.
+    auto variants =
+        list_record_variants(std::array{new_secret.derive_catalog_key()}, request.catalog_value());
+    replication = co_await run_with_timeout(
+        session.get_loop(), kRecordStoreTimeout,
+        store_record_on_nodes(session, std::move(variants), std::move(proof), append_record));
   }
   // The home changes its secret last, so that a repeated command completes this rotation instead of
   // starting another.
@@ -93,13 +124,16 @@ Task<Result<>> resume_rotation(Session& session, Error refusal) {
   CO_ASSIGN_OR_RETURN(const Home home, Home::locate(session.get_options().home));
   CO_ASSIGN_OR_RETURN(const RecoveryKit kit, home.read_secrets());
   for (const Secret& secret : kit.pending_secrets) {
-    const Result<> result = co_await rotate_secret(session, home, secret);
+    // Opening the catalog stores the records that the nodes lack, or warns.
+    Result<> replication;
+    const Result<> result = co_await rotate_secret(session, home, secret, replication);
     if (result || result.error().code != ErrorCode::kPermissionDenied) co_return result;
   }
   co_return std::unexpected(std::move(refusal));
 }
 
 Task<Result<>> run_with_current_secret(Session& session, Command command) {
+  session.record_own_rotation();
   Progress progress(session.get_loop(), ProgressMode::kNone);
   CO_ASSIGN_OR_RETURN(const auto current, Session::open(session.get_loop(), progress,
                                                         session.get_options(), Access::kAccount));
@@ -116,6 +150,7 @@ Task<Result<>> run_rotate_key(Session& session, std::string kit_copy) {
   const Command repeat_command = [&](Session& current) {
     return run_rotate_key(current, kit_copy);
   };
+  CO_RETURN_IF_ERROR(co_await replicate_previous_rotation(session, home));
   CO_ASSIGN_OR_RETURN(const RecoveryKit earlier_kit, home.read_secrets());
   CO_ASSIGN_OR_RETURN(const Secret new_secret, home.prepare_next_secret());
   // That call adopts the secret of a newer kit in the home.
@@ -126,7 +161,8 @@ Task<Result<>> run_rotate_key(Session& session, std::string kit_copy) {
   CO_RETURN_IF_ERROR(home.write_kit_copy(copy_path));
   spdlog::info("'{}' now has the new secret; keep it even if this command fails",
                copy_path.string());
-  Result<> result = co_await rotate_secret(session, home, new_secret);
+  Result<> replication;
+  Result<> result = co_await rotate_secret(session, home, new_secret, replication);
   if (!result && result.error().code == ErrorCode::kPermissionDenied) {
     // The ledger may have a pending secret of a recovered kit. The kit's home knows that one, so it
     // is replaced in turn.
@@ -143,6 +179,11 @@ Task<Result<>> run_rotate_key(Session& session, std::string kit_copy) {
           AccountId{new_secret.derive_account_key_pair().public_key}.to_text());
     }
     co_return result;
+  }
+  if (!replication) {
+    // The copy keeps the old secret too, which a restored ledger may expect.
+    CO_RETURN_IF_ERROR(write_file(home.get_rotation_marker_path(), "", Overwrite::kYes));
+    co_return make_unreplicated_error(replication.error());
   }
   if (const Result<> written = home.write_kit_copy(copy_path); !written) {
     spdlog::warn("the kit's copy has the new secret only as its pending key, which also works: {}",

@@ -53,8 +53,14 @@ Result<CommandOutput> run_command(const SessionOptions& options, Access access,
     task = run_with_diagnosis(*session, std::move(task));
   }
   int signal_number = 0;
-  const Result<> result = loop.run_task(
+  Result<> result = loop.run_task(
       race(loop, wait_for_stop(*session, stop_signal, signal_number), std::move(task)));
+  if (!result && result.error().code == ErrorCode::kPermissionDenied &&
+      session->is_secret_outdated()) {
+    result = make_error(
+        ErrorCode::kBusy,
+        "another command has replaced the secret of this home; the same command resumes");
+  }
   if (signal_number == 0 && (result || result.error().code != ErrorCode::kLedgerUnavailable))
     loop.run_task(session->get_client().report_saved_chunks(kSettlementTimeout));
   loop.run_task(session->close());

@@ -101,11 +101,13 @@ Result<> Session::connect() {
     if (payment_observer_) payment_observer_(address, price, is_charged);
   };
   if (state_) {
-    options.prepare_payments = [this](const std::vector<ChunkAddress>& addresses) {
-      return count_unanswered_payments(*state_, addresses, 1).wait_for_result();
+    options.prepare_payments = [this](const std::string& batch_id,
+                                      const std::vector<ChunkAddress>& addresses) {
+      return record_payment_batch(*state_, batch_id, addresses, false).wait_for_result();
     };
-    options.on_payments_answered = [this](const std::vector<ChunkAddress>& addresses) {
-      count_unanswered_payments(*state_, addresses, -1);
+    options.on_payments_answered = [this](const std::string& batch_id,
+                                          const std::vector<ChunkAddress>& addresses) {
+      record_payment_batch(*state_, batch_id, addresses, true);
     };
   }
   client_.emplace(NetworkContext{environment, network_, *node_transport_, records_}, *ledger_,
@@ -139,6 +141,12 @@ TransportOptions Session::make_probe_options() {
 
 Duration Session::limit_to_retry_duration(Duration duration) const {
   return std::clamp(options_.retry_duration.value_or(duration), kMinAttemptDuration, duration);
+}
+
+bool Session::is_secret_outdated() const {
+  if (!secret_ || has_rotated_secret_) return false;
+  const auto home = Home::locate(options_.home);
+  return home && home->read_secret().value_or(*secret_) != *secret_;
 }
 
 void Session::enable_offline_wait() {

@@ -53,7 +53,7 @@ constexpr std::string_view kVersion3 = R"(
   ALTER TABLE prepaid_chunks ADD COLUMN payer_id INTEGER;
   UPDATE prepaid_chunks SET payer_id = upload_id;
   CREATE TABLE unanswered_payments (
-    address BLOB PRIMARY KEY, request_count INTEGER NOT NULL) WITHOUT ROWID;
+    address BLOB, batch_id BLOB, PRIMARY KEY (address, batch_id)) WITHOUT ROWID;
 )";
 
 Result<sqlite::Database> open_database(const std::filesystem::path& path) {

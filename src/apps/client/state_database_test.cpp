@@ -133,8 +133,8 @@ TEST_F(StateDatabaseTest, LargerUploadMergesOnlyAttemptsThatItCanContain) {
 
 TEST_F(StateDatabaseTest, TransferOfChunkThatAnotherHomePaidAddsNoCharge) {
   const UploadLog log = begin_upload("/card");
-  count_unanswered_payments(*state, {prepaid}, 1);
-  count_unanswered_payments(*state, {prepaid}, -1);
+  record_payment_batch(*state, "batch", {prepaid}, false);
+  record_payment_batch(*state, "batch", {prepaid}, true);
   for (const ChunkAddress& address : {saved, prepaid}) {
     log.record_payment(address, {100}, false);
     ASSERT_TRUE(loop.run_task(log.record_transfer(address)));
@@ -143,7 +143,7 @@ TEST_F(StateDatabaseTest, TransferOfChunkThatAnotherHomePaidAddsNoCharge) {
 }
 
 TEST_F(StateDatabaseTest, UnansweredChargeCountsOnceAfterSeveralInterruptions) {
-  count_unanswered_payments(*state, {prepaid}, 1);
+  record_payment_batch(*state, "batch", {prepaid}, false);
   begin_upload("/card").record_payment(prepaid, {100}, false);
   for (int run_index = 0; run_index < 2; ++run_index) {
     const UploadLog log = begin_upload("/card");
@@ -151,6 +151,17 @@ TEST_F(StateDatabaseTest, UnansweredChargeCountsOnceAfterSeveralInterruptions) {
     ASSERT_TRUE(loop.run_task(log.record_transfer(prepaid)));
     EXPECT_EQ(collect_amount(log), 100);
   }
+}
+
+TEST_F(StateDatabaseTest, ChargeAtAnotherPriceReplacesTheLostOne) {
+  const UploadLog first = begin_upload("/first", 1);
+  const UploadLog second = begin_upload("/second", 2);
+  first.record_payment(prepaid, {100}, true);
+  first.record_payment(prepaid, {136}, false);
+  EXPECT_EQ(collect_amount(first), 136);
+  second.record_payment(prepaid, {300}, true);
+  EXPECT_EQ(collect_amount(first), 0);
+  EXPECT_EQ(collect_amount(second), 300);
 }
 
 TEST_F(StateDatabaseTest, OnlyOneComputerAtATimeUsesTheDatabase) {

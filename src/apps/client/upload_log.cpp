@@ -167,21 +167,40 @@ void UploadLog::record_payment(const ChunkAddress& address, Amount price, bool i
   auto insert = [run = run_, address, price, is_charged](Database& database) -> Result<> {
     ASSIGN_OR_RETURN(const int64_t id, run->add_chunk(database, address));
     // payer_id is null while no upload has the charge, and 0 if the chunk was saved before.
-    ASSIGN_OR_RETURN(
-        const auto payer_id,
-        database.query_integer(
-            "INSERT INTO prepaid_chunks VALUES (?1, ?2, ?3, (SELECT 0 FROM saved_chunks WHERE "
-            "address = ?1))"
-            " ON CONFLICT DO UPDATE SET upload_id = ?2, price = ?3 RETURNING coalesce(payer_id, 0)",
-            {address, id, price.value}));
-    if (!is_charged) return {};
-    // A concurrent upload of the same chunk may have taken this charge for its own.
-    RETURN_IF_ERROR(add_paid_amount(database, *payer_id, Amount() - price));
-    RETURN_IF_ERROR(add_paid_amount(database, id, price));
-    return database.execute("UPDATE prepaid_chunks SET payer_id = ? WHERE address = ?",
-                            {id, address});
+    int64_t payer_id = 0;
+    Amount old_price;
+    RETURN_IF_ERROR(database.for_each_row(
+        "INSERT INTO prepaid_chunks VALUES (?1, ?2, ?3, (SELECT 0 FROM saved_chunks WHERE "
+        "address = ?1))"
+        " ON CONFLICT DO UPDATE SET upload_id = ?2 RETURNING coalesce(payer_id, 0), price",
+        {address, id, price.value}, [&](const Row& row) {
+          payer_id = row.get_integer(0);
+          old_price = {row.get_integer(1)};
+        }));
+    if (!is_charged && price == old_price) return {};
+    // A concurrent upload of the same chunk may have taken this charge for its own. The price
+    // differs if a restored ledger has lost the earlier charge.
+    RETURN_IF_ERROR(add_paid_amount(database, payer_id, Amount() - old_price));
+    RETURN_IF_ERROR(add_paid_amount(database, is_charged ? id : payer_id, price));
+    return database.execute(
+        "UPDATE prepaid_chunks SET payer_id = iif(?, ?, payer_id), price = ? WHERE address = ?",
+        {is_charged, id, price.value, address});
   };
   state_->submit_mutation(std::move(insert));
+}
+
+Task<Result<std::vector<std::string>>> UploadLog::list_unanswered_batches(
+    const ChunkAddress& address) const {
+  const auto ids = std::make_shared<std::vector<std::string>>();
+  // As a mutation, it follows the record of the payment.
+  auto select = [address, ids](Database& database) {
+    return database.for_each_row(
+        "SELECT batch_id FROM unanswered_payments JOIN prepaid_chunks USING (address)"
+        " WHERE address = ? AND payer_id IS NULL",
+        {address}, [&](const Row& row) { ids->emplace_back(row.get_bytes(0)); });
+  };
+  CO_RETURN_IF_ERROR(co_await state_->submit_mutation(std::move(select)).wait_for_result());
+  co_return std::move(*ids);
 }
 
 Task<Result<>> UploadLog::record_transfer(const ChunkAddress& address) const {
@@ -244,18 +263,15 @@ Task<Result<>> UploadLog::finish_upload() const {
   return state_->submit_mutation(remove).wait_for_result();
 }
 
-SharedResult<void> count_unanswered_payments(StateDatabase& state,
-                                             std::vector<ChunkAddress> addresses,
-                                             int64_t increment) {
-  return state.submit_mutation([addresses = std::move(addresses),
-                                increment](Database& database) -> Result<> {
+SharedResult<void> record_payment_batch(StateDatabase& state, std::string batch_id,
+                                        std::vector<ChunkAddress> addresses, bool is_answered) {
+  return state.submit_mutation([batch_id = std::move(batch_id), addresses = std::move(addresses),
+                                is_answered](Database& database) -> Result<> {
     for (const ChunkAddress& address : addresses) {
-      RETURN_IF_ERROR(
-          database.execute("INSERT INTO unanswered_payments VALUES (?1, ?2)"
-                           " ON CONFLICT DO UPDATE SET request_count = request_count + ?2",
-                           {address, increment}));
       RETURN_IF_ERROR(database.execute(
-          "DELETE FROM unanswered_payments WHERE address = ? AND request_count <= 0", {address}));
+          is_answered ? "DELETE FROM unanswered_payments WHERE address = ? AND batch_id = ?"
+                      : "INSERT INTO unanswered_payments VALUES (?, ?)",
+          {address, Blob{batch_id}}));
     }
     return {};
   });

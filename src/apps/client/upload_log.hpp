@@ -37,8 +37,10 @@ class UploadLog {
   std::optional<Amount> find_saved_chunk(const ChunkAddress& address) const;
 
   void record_payment(const ChunkAddress& address, Amount price, bool is_charged) const;
-  // Returns once the payment of a chunk that is about to be sent is durable. If the home has no
-  // charge for it but an unanswered payment request, it adds that charge.
+  // Returns once the chunk's payment is durable. If the home has no charge for it, returns the ids
+  // of its unanswered payment requests.
+  Task<Result<std::vector<std::string>>> list_unanswered_batches(const ChunkAddress& address) const;
+  // Adds the charge that one of those requests has made.
   Task<Result<>> record_transfer(const ChunkAddress& address) const;
   Task<Result<>> record_saved_chunk(const ChunkAddress& address, size_t size,
                                     SavedChunk chunk) const;
@@ -60,10 +62,9 @@ class UploadLog {
   std::map<ChunkAddress, Amount> earlier_chunks_;
 };
 
-// Adds `increment` to the number of this home's unanswered payment requests for each address.
-SharedResult<void> count_unanswered_payments(StateDatabase& state,
-                                             std::vector<ChunkAddress> addresses,
-                                             int64_t increment);
+// Adds the payment request for `addresses` to the unanswered ones, or removes it from them.
+SharedResult<void> record_payment_batch(StateDatabase& state, std::string batch_id,
+                                        std::vector<ChunkAddress> addresses, bool is_answered);
 
 Task<Result<std::vector<UnfinishedUpload>>> list_unfinished_uploads(StateDatabase& state);
 // Returns whether the home had an unfinished upload of `source`.

@@ -68,7 +68,7 @@ Task<Result<ChunkReference>> SavingSink::save_chunk(ChunkAddress address, Payloa
               record_payment(reference.address, price, false);
             if (!published) on_paid(published.emplace(reference));
           },
-      .prepare_transfer = std::bind_front(&UploadLog::record_transfer, &log_)};
+      .prepare_transfer = std::bind_front(&SavingSink::settle_charge, this)};
   CO_ASSIGN_OR_RETURN(SavedChunk saved,
                       co_await session_.get_retry_policy().run_with_retries(
                           [&] { return session_.get_client().save_chunk(address, chunk, options); },
@@ -81,12 +81,28 @@ Task<Result<ChunkReference>> SavingSink::save_chunk(ChunkAddress address, Payloa
   }
   const Amount price = saved.price;
   if (!saved.receipts.empty()) {
+    if (!saved.is_sent) CO_RETURN_IF_ERROR(co_await settle_charge(reference.address));
     CO_RETURN_IF_ERROR(
         co_await log_.record_saved_chunk(reference.address, chunk.get_size(), std::move(saved)));
   }
   prepaid_chunks_.erase(reference.address);
   cost_ += price;
   co_return reference;
+}
+
+Task<Result<>> SavingSink::settle_charge(ChunkAddress address) {
+  CO_ASSIGN_OR_RETURN(const auto batch_ids, co_await log_.list_unanswered_batches(address));
+  for (const std::string& batch_id : batch_ids) {
+    // Without quotes, it pays nothing.
+    wire::PayRequest request;
+    request.set_batch_id(batch_id);
+    request.add_chunks()->set_address(address.to_bytes());
+    const Semaphore::Permit slot = co_await query_slots_.acquire();
+    CO_ASSIGN_OR_RETURN(const auto response, co_await session_.call_ledger(request));
+    if (std::ranges::any_of(response.results(), &wire::PaymentResult::is_charged))
+      co_return co_await log_.record_transfer(address);
+  }
+  co_return {};
 }
 
 void SavingSink::record_payment(const ChunkAddress& address, Amount price, bool is_charged) {

@@ -32,12 +32,16 @@ class SavingSink final : public ChunkSink {
  private:
   Task<Result<ChunkReference>> save_chunk(ChunkAddress address, Payload chunk,
                                           ReferenceCallback on_paid);
+  // Returns once the payment is durable in the home. Asks the ledger whether a request whose answer
+  // was lost has made it.
+  Task<Result<>> settle_charge(ChunkAddress address);
   void record_payment(const ChunkAddress& address, Amount price, bool is_charged);
 
   Session& session_;
   const VariantPolicy& variants_;
   const UploadLog& log_;
   Semaphore::Permit input_;
+  Semaphore query_slots_{session_.get_loop(), 4};
   // These two are keyed by the address of variant 0.
   std::map<ChunkAddress, ChunkReference> saved_references_;
   std::map<ChunkAddress, SharedResult<ChunkReference>> running_saves_;

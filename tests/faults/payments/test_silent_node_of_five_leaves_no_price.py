@@ -3,15 +3,12 @@
 The other nodes quote 100, 100, 136 and 136. In the control, the fifth is honest.
 """
 
-import pytest
-
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import MIB, write_random_file
 from harness.programs import wait_until
 
 
-@pytest.mark.known_bug
 def test_silent_node_of_five_leaves_no_price(stack, directory):
     network = start_network(stack, directory, 0)
     network.add_custom_nodes([[]] * 4 + [[] if IS_CONTROL else ["--behavior", "refused-quotes"]])

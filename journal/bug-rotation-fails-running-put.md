@@ -1,0 +1,11 @@
+# A rotation ended a running `put` with a permanent error
+
+**Found by:** an independent tester (a model), client.
+
+**Symptom:** `put` ended with `permission_denied` and the advice to run `init`, although the same command resumed.
+
+**Cause:** A command reads the secret once.
+
+**Fix:** If the ledger refuses a command and the home has another secret by then, the error is `busy`.
+
+**Tests:** `tests/faults/client/test_rotation_fails_running_put.py`.
