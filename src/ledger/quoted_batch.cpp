@@ -102,7 +102,9 @@ Result<Amount> compute_price(const PricingInput& input, const QuotedChunk& chunk
       defects += "; " + quote.error().message;
     }
   }
-  const auto agreement = compute_agreement(chunk.address, verified, input.parameters, input.beacon);
+  const bool is_only_group = !nearest.empty() && nearest.size() <= input.parameters.group_size;
+  const auto agreement =
+      compute_agreement(chunk.address, verified, input.parameters, input.beacon, is_only_group);
   if (agreement) {
     RETURN_IF_ERROR(check_group_price(input, *agreement, nearest));
     return agreement->price;
