@@ -12,6 +12,7 @@ also *needs* an answer if it has no history, or lacks over 40% of the nodes that
 For a node without a history, the ledger counts a silent node for 5 minutes. Only attestations wait, so reads and repair still need no ledger.
 
 A fixed quorum was rejected, because a network that had really lost most nodes would never accept an upload again.
+A first version also started a census for the first question of a new network, which changed when its ledger records witnesses.
 
 **Still open:** If the ledger too is cut off with the minority, that side attests after 5 minutes. All of its programs then receive exactly the
 messages that they would after a real loss, so no rule can refuse in one case and recover in the other. Clients on the other side cannot pay meanwhile.

@@ -27,6 +27,7 @@ class Census {
   // Starts a run unless the last is recent, waits briefly for it, and returns the latest result.
   Task<Result<wire::Census>> get_latest_result();
 
+  bool is_running() const { return runs_.get_task_count() > 0; }
   // Returns null unless the last run has reached a node.
   SnapshotPtr get_snapshot() const { return snapshot_; }
 

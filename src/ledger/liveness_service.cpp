@@ -27,7 +27,8 @@ LivenessService::LivenessService(const Context& context, RpcServer& server, Node
 
 Task<Result<wire::CountLiveNodesResponse>> LivenessService::count_live_nodes(
     const wire::CountLiveNodesRequest& request, IncomingRequest& /*incoming*/) {
-  if (!census_.get_snapshot()) {
+  // A process whose books have nodes starts with a census.
+  if (!census_.get_snapshot() && census_.is_running()) {
     const auto latest = co_await census_.get_latest_result();
     if (!census_.get_snapshot() && !latest && latest.error().code == ErrorCode::kUnavailable)
       co_return std::unexpected(latest.error());
