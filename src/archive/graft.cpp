@@ -116,17 +116,23 @@ Task<Result<>> GraftPoint::enter_directory(ArchiveReader& reader, std::optional<
 Task<Result<std::optional<Entry>>> GraftPoint::find_copy(const Entry& entry) const {
   const std::vector<Entry>& siblings = directories_.back().children;
   std::vector<const Entry*> candidates;
-  for (int number = 1;; ++number) {
-    const auto sibling = find_child(siblings, format_numbered_name(entry.metadata, number));
-    if (sibling == siblings.end()) break;
-    candidates.push_back(&*sibling);
-  }
   const std::string extension =
       fold_case(entry.metadata.name.substr(find_extension(entry.metadata)));
   for (const Entry& sibling : siblings) {
     const std::string& name = sibling.metadata.name;
     if (is_unverified_name(name, entry.metadata) && fold_case(name).ends_with(extension)) {
       candidates.push_back(&sibling);
+    }
+  }
+  // Each labeled copy may have left a gap in the numbers. These copies are tried last.
+  const size_t labeled_count = candidates.size();
+  size_t gap_count = 0;
+  for (int number = 1; gap_count <= labeled_count; ++number) {
+    const auto sibling = find_child(siblings, format_numbered_name(entry.metadata, number));
+    if (sibling == siblings.end()) {
+      ++gap_count;
+    } else {
+      candidates.insert(candidates.end() - static_cast<ptrdiff_t>(labeled_count), &*sibling);
     }
   }
   for (const Entry* candidate : candidates) {

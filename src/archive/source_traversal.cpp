@@ -152,7 +152,9 @@ SystemResult<> SourceTraversal::inspect_file(SourceEntry& file, uint64_t file_sy
   ASSIGN_OR_RETURN(file.has_reliable_times, platform::track_mapped_writes(handle));
   if (mode_ != WalkMode::kInspect) return {};
   findings_.has_reliable_times &= file.has_reliable_times;
-  if (!inspected_file_system_ids_.insert(file_system_id).second) return {};
+  // The files of an overlay, whose times are never reliable, may share an id but not a layer.
+  const bool is_first = inspected_file_system_ids_.insert(file_system_id).second;
+  if (findings_.cached_path || (!is_first && file.has_reliable_times)) return {};
   const auto devices = platform::list_cached_devices(handle);
   if (devices) return {};
   if (devices.error() != std::errc::not_supported) return std::unexpected(devices.error());

@@ -104,10 +104,22 @@ Result<bool> grant_owner_access(const File& directory) {
          platform::set_mode(directory.get_handle(), status.mode | 0700);
 }
 
+// Has one word for each pattern, or one for all if the name would be too long.
 std::string format_selection_suffix(const std::set<std::string>& selection) {
+  constexpr size_t kMaxSuffixSize = 180;
   std::string suffix;
-  for (const std::string& pattern : selection) suffix = "-" + compute_short_hash(suffix, pattern);
-  return suffix;
+  for (const std::string& pattern : selection)
+    suffix += fmt::format("+{:.8}", compute_short_hash(pattern, ""));
+  return suffix.size() <= kMaxSuffixSize ? suffix : "+" + compute_short_hash(suffix, "");
+}
+
+bool covers_selection(std::string_view suffix, std::string_view marker_name) {
+  if (suffix.empty()) return true;
+  for (size_t index = 0; (index = marker_name.find('+', index + 1)) != marker_name.npos;) {
+    if (!suffix.contains(marker_name.substr(index, marker_name.find('+', index + 1) - index)))
+      return false;
+  }
+  return marker_name.contains('+');
 }
 
 // One marker for each unfinished restore.
@@ -126,7 +138,7 @@ Result<OwnerMarkers> list_owner_markers(const fs::path& path, const StagingArea:
     const bool is_same_upload =
         name.contains(owner.link_hash) || name.contains(owner.argument_hash);
     markers.has_same_upload |= is_same_upload;
-    if (is_same_upload && name.ends_with(owner.selection_suffix)) {
+    if (is_same_upload && covers_selection(owner.selection_suffix, name)) {
       markers.own_paths.push_back(path / name);
     } else {
       ++markers.foreign_count;

@@ -26,6 +26,19 @@ Result<> check_private(const fs::path& directory) {
                     directory.string());
 }
 
+// Fails if `path` is at or below the mount point of an absent drive.
+Result<> check_mounted(fs::path path) {
+  const std::vector<fs::path> mount_points = platform::list_mount_points();
+  for (; path.has_relative_path() && std::ranges::count(mount_points, path) == 0;
+       path = path.parent_path()) {
+    if (platform::is_designated_mount_point(path)) {
+      return make_error(ErrorCode::kNotFound,
+                        "--kit-copy '{}' is on no mounted drive; mount it first", path.string());
+    }
+  }
+  return {};
+}
+
 Result<RecoveryKit> read_home_secrets(const fs::path& path) {
   auto kit = RecoveryKit::from_file(path);
   if (!kit && kit.error().code == ErrorCode::kInvalidRecoveryKey)
@@ -197,6 +210,7 @@ Result<> Home::check_kit_copy_path(const fs::path& path) const {
                       "--kit-copy '{}' is not a file outside the home; use another drive",
                       path.string());
   }
+  RETURN_IF_ERROR(check_mounted(resolved_parent / path.filename()));
   if (is_absent(path)) return {};
   ASSIGN_OR_RETURN(const RecoveryKit kit, read_secrets());
   const auto is_in_home = [&](const Secret& secret) {

@@ -189,8 +189,15 @@ class PutCommand {
     if (options_.is_dry_run) {
       CO_RETURN_IF_ERROR(co_await estimate_upload(session_, job.source, destination, job.output));
     } else {
+      const CatalogIndex& index = destination.get_catalog().get_index();
+      const uint64_t revision = index.get_last_revision();
       CO_ASSIGN_OR_RETURN(job.location,
                           co_await upload_source(session_, job.source, destination, job.output));
+      const auto first = index.get_first_entries().find(job.location->link.to_text());
+      if (first != index.get_first_entries().end() && first->second.revision() > revision &&
+          job.output.json.value("paid_chunk_count", 0) > 0) {
+        added_jobs_.insert(&job);
+      }
     }
     if (job.argument == "-" && !options_.stream_size && !options_.stream_command &&
         !options_.is_dry_run && !is_input_regular_file()) {
@@ -221,12 +228,15 @@ class PutCommand {
   }
 
   // A copy that differs from its source stays in the project, because it may be the last that a
-  // dying card gives. It does not keep the card's name, unless it has passed a verification before.
+  // dying card gives. It loses the card's name only if this run has added it: an earlier copy may
+  // have been verified, and its source have decayed since.
   Task<LinkPath> label_copy(PutJob& job, UploadDestination& destination, bool is_equal) {
     const LinkPath old_location = *job.location;
     const CatalogIndex& index = destination.get_catalog().get_index();
-    if (is_equal ? !old_location.path.contains(kUnverifiedLabel)
-                 : index.was_safe_to_erase(old_location.link.to_text(), old_location.path)) {
+    if (is_equal ? !old_location.path.contains(kUnverifiedLabel) ||
+                       (!options_.trusts_cache && !check_uncached(*job.source.snapshot))
+                 : !added_jobs_.contains(&job) ||
+                       index.was_safe_to_erase(old_location.link.to_text(), old_location.path)) {
       co_return old_location;
     }
     const Result<LinkPath> location = co_await label_project_copy(
@@ -254,6 +264,7 @@ class PutCommand {
   Session& session_;
   const PutOptions& options_;
   std::vector<PutJob> jobs_;
+  std::set<const PutJob*> added_jobs_;  // Their copies were not in the catalog before.
   std::map<PutJob*, EraseVerdict> verdicts_;
 };
 

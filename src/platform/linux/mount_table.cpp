@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <climits>
 #include <fstream>
+#include <regex>
 #include <set>
 #include <sstream>
 
@@ -68,17 +69,18 @@ std::vector<std::filesystem::path> read_fstab_targets() {
 }
 
 std::vector<std::filesystem::path> read_mount_unit_targets() {
-  constexpr std::string_view kKey = "Where=";
+  const std::regex setting(R"(\s*Where\s*=\s*(.*\S)\s*)");
   std::vector<std::filesystem::path> targets;
-  for (const char* directory :
-       {"/etc/systemd/system", "/run/systemd/system", "/run/systemd/transient"}) {
+  for (const char* directory : {"/etc/systemd/system", "/run/systemd/system",
+                                "/run/systemd/transient", "/usr/lib/systemd/system"}) {
     std::error_code error;
     for (std::filesystem::directory_iterator item(directory, error); !error && item != end(item);
          item.increment(error)) {
       if (item->path().extension() != ".mount") continue;
       std::ifstream unit(item->path());
       for (std::string line; std::getline(unit, line);) {
-        if (line.starts_with(kKey)) targets.emplace_back(line.substr(kKey.size()));
+        if (std::smatch match; std::regex_match(line, match, setting))
+          targets.emplace_back(match.str(1));
       }
     }
   }
