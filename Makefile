@@ -2,7 +2,7 @@
 PYTHON := PYTHONPATH=tests:tools /usr/bin/python3
 JOBS ?= $(shell nproc)
 
-.PHONY: programs release sanitize test test-unit test-system test-sanitize lint format clean
+.PHONY: programs release sanitize test test-unit test-system test-sanitize lint lint-tools format clean
 .NOTPARALLEL:
 
 # The three programs, in build/release/bin, and what `cmake --install` adds to them.
@@ -42,7 +42,9 @@ build/ruff/bin/ruff:
 
 lint format: export PATH := $(CURDIR)/build/ruff/bin:$(PATH)
 
-lint: release packages-test packages-lint build/ruff/bin/ruff
+lint-tools: release packages-test packages-lint build/ruff/bin/ruff
+
+lint: lint-tools
 	tools/lint.sh
 
 format: packages-lint build/ruff/bin/ruff
