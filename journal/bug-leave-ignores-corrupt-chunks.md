@@ -8,8 +8,8 @@
 
 **Fix:** The store remembers such addresses, from reads and from the scan at each start. There is no verdict until five other holders list each.
 
-**Cost:** If the last copy of a chunk is corrupt for good, `leave` hands off all else and then fails with that reason. A record whose
-header is still wrong after a restart has no known address, and is not counted: it cannot be told from old damage that repair has replaced.
+**Cost:** If the last copy of a chunk is corrupt for good, `leave` hands off all else and then fails with that reason.
+A restart [needed another fix](bug-restart-forgets-corrupt-last-copies.md).
 
 **Tests:** `LeaveVerdict.IsWithheldForALastCopyThatReadsAsCorrupt`, `LeaveVerdict.IsGivenIfOtherNodesHaveTheCorruptChunks`,
 `RestoreTest.CorruptChunkIsReportedUntilItIsIntact`.

@@ -10,6 +10,8 @@ namespace larkspur::storage {
 namespace {
 
 constexpr const char* kIndexFileName = "index.sqlite";
+// A sequence of addresses. A scan cannot find those of records whose headers read wrong too.
+constexpr const char* kCorruptFileName = "corrupt-addresses";
 // Far more than one change of the index needs.
 constexpr uint64_t kMaxHiddenBytes = kMiB;
 // A newer empty segment may be one that another program has begun to restore.
@@ -18,6 +20,27 @@ constexpr std::chrono::hours kMinEmptySegmentAge{24};
 // For steps whose failure costs only disk space.
 void log_failure(const Result<>& result) {
   if (!result) spdlog::warn("chunk store: {}", result.error().message);
+}
+
+Result<> append_addresses(const std::filesystem::path& path, const AddressSet& addresses) {
+  std::string bytes;
+  for (const ChunkAddress& address : addresses) bytes += address.to_bytes();
+  ASSIGN_OR_RETURN(const File file, File::open(path, FileAccess::kCreate));
+  ASSIGN_OR_RETURN(const auto status, file.get_status());
+  RETURN_IF_ERROR(file.write_at(status.size - status.size % ChunkAddress::kSize, bytes));
+  RETURN_IF_ERROR(sync_file_data(file));
+  return status.size == 0 ? sync_directory(path.parent_path()) : Result<>();
+}
+
+AddressSet read_addresses(const std::filesystem::path& path) {
+  const std::string bytes = read_file(path, kGiB).value_or("");
+  AddressSet addresses;
+  for (size_t end = ChunkAddress::kSize; end <= bytes.size(); end += ChunkAddress::kSize) {
+    addresses.insert(
+        ChunkAddress::from_bytes(bytes.substr(end - ChunkAddress::kSize, ChunkAddress::kSize))
+            .value());
+  }
+  return addresses;
 }
 
 }  // namespace
@@ -34,6 +57,7 @@ Result<std::unique_ptr<BlockingStore>> BlockingStore::open(SegmentStoreOptions o
   ASSIGN_OR_RETURN(auto index, recover_index(options.directory / kIndexFileName, segments));
   auto store =
       std::make_unique<BlockingStore>(std::move(options), std::move(segments), std::move(index));
+  store->corrupt_addresses_ = read_addresses(store->options_.directory / kCorruptFileName);
   log_failure(store->index_->remove_hidden_records());
   log_failure(store->collect_garbage());
   RETURN_IF_ERROR(store->update_segments(0));
@@ -219,6 +243,7 @@ Result<T> BlockingStore::read_or_discard(const ChunkAddress& address, ReadMethod
 // Repair skips what is listed, so the other records that the same damage has taken are unlisted
 // too. Nothing is erased: the file may be restored, or the disk may return the right bytes later.
 Result<> BlockingStore::discard_record(const RecordLocation& location) {
+  AddressSet addresses{location.address};
   if (!segments_.read_proof(location)) {
     const auto is_neighbor = [&](const RecordLocation& other) {
       return other.segment_id == location.segment_id && other != location;
@@ -227,9 +252,11 @@ Result<> BlockingStore::discard_record(const RecordLocation& location) {
                      hide_erased_records(*index_, segments_, is_neighbor));
     lost_chunk_count_ += lost_addresses.size();
     if (!lost_addresses.empty()) ++recovery_count_;
-    corrupt_addresses_.merge(lost_addresses);
+    addresses.merge(lost_addresses);
   }
-  corrupt_addresses_.insert(location.address);
+  if (segments_.check_attached())
+    log_failure(append_addresses(options_.directory / kCorruptFileName, addresses));
+  corrupt_addresses_.merge(addresses);
   index_->hide_record(location);
   log_failure(index_->remove_hidden_records());
   // Each append would cause another scan of the segment, and a restore would overwrite it.

@@ -151,6 +151,13 @@ TEST_P(RestoreTest, CorruptChunkIsReportedUntilItIsIntact) {
   EXPECT_TRUE(loop.run_task(store->list_corrupt_chunks()).value().empty());
 }
 
+TEST_P(RestoreTest, ChunksWithCorruptHeadersAreReported) {
+  overwrite_bytes(segment_path, 0, std::string(backup.size(), 'x'));
+  ASSERT_FALSE(get_chunk(chunks[0]));
+  update_store();
+  EXPECT_EQ(loop.run_task(store->list_corrupt_chunks()).value().size(), chunks.size());
+}
+
 TEST_P(RestoreTest, RecordRestoredBesideAHoleIsListedWithLargeBlocks) {
   options.min_block_size = kMiB;
   reopen_store();
