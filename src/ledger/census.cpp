@@ -23,7 +23,8 @@ constexpr Duration kMinInterval = 10s;
 constexpr Duration kIdleInterval = 10min;
 // A node appears this long after its registration, and a chunk after its payment.
 constexpr Duration kActivityDuration = 30s;
-constexpr size_t kPeerCacheSize = 256;
+constexpr size_t kPeerCacheSize = 50'000;
+constexpr Duration kKnownNodeLifetime = 72h;
 constexpr size_t kMaxVersionSize = 32;
 // Nodes report their own usage. This bound keeps one false report from overflowing the sums.
 constexpr uint64_t kMaxNodeBytes = 256 * kKiB * kGiB;
@@ -130,7 +131,19 @@ Census::Census(const Context& context, NodeRegistry& registry, NetworkFileExchan
       write_peer_cache_(std::move(write_peer_cache)),
       runs_(context.loop) {}
 
+std::vector<RecordPtr> Census::list_known_nodes() const {
+  std::vector<RecordPtr> records;
+  records.reserve(known_nodes_.size());
+  for (const auto& [id, entry] : known_nodes_) records.push_back(entry.first);
+  return records;
+}
+
 Task<> Census::run_periodically() {
+  const int depth = context_.get_parameters().section_depth;
+  for (Position prefix = 0; prefix < Position{1} << depth; ++prefix) {
+    for (const RecordPtr& record : context_.finder.list_cached_section(std::rotr(prefix, depth)))
+      known_nodes_.try_emplace(record->id, record, context_.loop.get_time());
+  }
   TimePoint activity_time;
   for (int64_t last_activity = 0;;) {
     const int64_t activity = (co_await context_.read_books(measure_activity)).value_or(0);
@@ -234,8 +247,14 @@ Task<Result<>> Census::exchange_certificates(NodeMap nodes) {
 
 void Census::store_snapshot(std::vector<RecordPtr> records, std::map<NodeId, Amount> prices) {
   GroupFinder sample(context_, kPeerCacheSize);
-  for (const RecordPtr& record : records) {
-    if (context_.random.generate_below(records.size()) < kPeerCacheSize) sample.add_record(record);
+  const TimePoint now = context_.loop.get_time();
+  for (const RecordPtr& record : records) known_nodes_[record->id] = {record, now};
+  std::erase_if(known_nodes_, [&](const auto& entry) {
+    return now - entry.second.second > kKnownNodeLifetime || registry_.is_revoked(entry.first);
+  });
+  for (const RecordPtr& record : list_known_nodes()) {
+    if (context_.random.generate_below(known_nodes_.size()) < kPeerCacheSize)
+      sample.add_record(record);
   }
   if (write_peer_cache_) {
     context_.loop.offload_work(WorkKind::kBlockingIo,

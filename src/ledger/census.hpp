@@ -30,6 +30,8 @@ class Census {
   bool is_running() const { return runs_.get_task_count() > 0; }
   // Returns null unless the last run has reached a node.
   SnapshotPtr get_snapshot() const { return snapshot_; }
+  // Returns the nodes that any run of the last days has reached, also in an earlier process.
+  std::vector<RecordPtr> list_known_nodes() const;
 
  private:
   Task<> run_requested();
@@ -46,6 +48,8 @@ class Census {
   Result<wire::Census> latest_ =
       make_error(ErrorCode::kUnavailable, "the first count of the nodes is still running");
   SnapshotPtr snapshot_;
+  std::map<NodeId, std::pair<RecordPtr, TimePoint>>
+      known_nodes_;  // With the time of the last answer.
   bool is_requested_ = false;
   bool has_warned_ = false;
   bool has_seen_change_ = true;  // Whether the last run confirmed a payment or found other nodes.

@@ -59,8 +59,6 @@ Task<Result<wire::CountLiveNodesResponse>> LivenessService::count_live_nodes(
 
 std::vector<RecordPtr> LivenessService::list_candidates(
     const wire::CountLiveNodesRequest& request) {
-  const SnapshotPtr snapshot = census_.get_snapshot();
-  if (!snapshot) return {};
   const auto range = AddressRange::from_prefix(
       request.range_first(),
       static_cast<int>(std::min<uint32_t>(request.range_prefix_length(), kMaxSectionDepth)));
@@ -72,14 +70,18 @@ std::vector<RecordPtr> LivenessService::list_candidates(
            !registry_.is_revoked(record->id);
   };
   std::vector<RecordPtr> candidates;
-  const auto add_candidate = [&](const RecordPtr& record, std::optional<TimePoint> failure_time) {
-    if (!is_candidate(record)) return;
+  if (const SnapshotPtr snapshot = census_.get_snapshot()) {
+    for (const auto& [record, time] : snapshot->get_departed_nodes()) {
+      states_.try_emplace(record->id,
+                          ProbeState{.is_active = record->has_positions(), .failure_time = time});
+    }
+  }
+  for (const RecordPtr& record : census_.list_known_nodes()) {
+    if (!is_candidate(record)) continue;
     candidates.push_back(record);
-    states_.try_emplace(
-        record->id, ProbeState{.is_active = record->has_positions(), .failure_time = failure_time});
-  };
-  for (const RecordPtr& record : snapshot->get_records()) add_candidate(record, std::nullopt);
-  for (const auto& [record, time] : snapshot->get_departed_nodes()) add_candidate(record, time);
+    states_.try_emplace(record->id,
+                        ProbeState{.is_active = record->has_positions(), .failure_time = {}});
+  }
   return candidates;
 }
 

@@ -66,6 +66,14 @@ TEST_P(LongPartition, MinorityWithoutStateDoesNotAttest) {
   EXPECT_TRUE(wait_for_attestation(5min));
 }
 
+TEST_P(LongPartition, MinorityDoesNotAttestAfterACensusThatReachedNoNode) {
+  network.world.run_for(90s);
+  network.get_ledger_host().is_online = false;
+  network.world.run_for(15min);
+  network.get_ledger_host().is_online = true;
+  EXPECT_FALSE(wait_for_attestation(15min));
+}
+
 TEST_P(LongPartition, MinorityRecoversIfTheOthersAreLost) {
   network.world.run_for(7min);
   for (Machine& machine : network.nodes) {

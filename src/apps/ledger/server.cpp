@@ -13,7 +13,7 @@ namespace larkspur::ledger_app {
 namespace {
 
 constexpr size_t kRecordCacheSize = 32768;
-constexpr size_t kMaxPeerCacheSize = kMiB;
+constexpr size_t kMaxPeerCacheSize = 64 * kMiB;
 constexpr Duration kMinAuditInterval = 1ms;
 
 Result<Endpoint> get_listen_endpoint(const ServeOptions& options, const NetworkConfig& network) {
