@@ -7,9 +7,11 @@
 **Cause:** A pipe carries no exit status: `head -c 3M; exit 1` and `head -c 3M; exit 0` give the reader the same bytes
 and the same end.
 
-**Fix:** With `--from-command`, `put` is the producer's parent, and any status but 0 fails before the root is stored.
-With `--size`, so does any other size. With neither, `put` says how many bytes arrived, and that it cannot know whether
-that was all.
+**Partial fix:** With `--size`, any other size fails before the root is stored. Without it, `put` says how many bytes
+arrived, and that it cannot know whether that was all.
+
+**Failed attempt:** b2cae5a4 added `--from-command`, which made `put` the producer's parent. It worked, but was a new way to
+upload that left the plain pipe as it was, so it was removed.
 
 **Why a plain pipe has no fix:** The status goes to the producer's parent. Linux 6.15 lets another process read it
 through a pidfd, but only one that has found the producer while it ran. A producer of less than a pipe's buffer may be

@@ -77,8 +77,7 @@ Task<Result<Link>> add_tree(EventLoop& loop, TreeWriter& writer, const SourceSna
 
 Task<Result<Link>> add_stream(EventLoop& loop, TreeWriter& writer,
                               std::shared_ptr<const File> input, std::string name,
-                              std::optional<uint64_t> expected_size,
-                              std::function<Result<>()> check_producer) {
+                              std::optional<uint64_t> expected_size) {
   co_await writer.add_entry({.name = std::move(name), .mode = 0644}, 0, 0, nullptr);
   bool is_first_piece = true;
   uint64_t total_size = 0;
@@ -87,9 +86,6 @@ Task<Result<Link>> add_stream(EventLoop& loop, TreeWriter& writer,
                         co_await run_offloaded(loop, WorkKind::kBlockingIo,
                                                [input] { return read_stream_piece(*input); }));
     size = piece.get_span().size();
-    if (size < kPieceSize && check_producer) {
-      CO_RETURN_IF_ERROR(co_await run_offloaded(loop, WorkKind::kBlockingIo, check_producer));
-    }
     if (size == 0 && is_first_piece) {
       co_return make_error(
           ErrorCode::kSourceUnreadable,
@@ -120,12 +116,10 @@ Task<Result<Link>> write_tree(WriteContext context, const SourceSnapshot& snapsh
 }
 
 Task<Result<Link>> write_stream(WriteContext context, std::shared_ptr<const File> input,
-                                std::string name, std::optional<uint64_t> expected_size,
-                                std::function<Result<>()> check_producer) {
+                                std::string name, std::optional<uint64_t> expected_size) {
   TreeWriter writer(context, nullptr);
-  co_return co_await writer.run_task(add_stream(context.loop, writer, std::move(input),
-                                                std::move(name), expected_size,
-                                                std::move(check_producer)));
+  co_return co_await writer.run_task(
+      add_stream(context.loop, writer, std::move(input), std::move(name), expected_size));
 }
 
 uint64_t estimate_max_chunk_count(const SourceSnapshot& snapshot) {

@@ -24,11 +24,9 @@ struct WriteContext {
 Task<Result<Link>> write_tree(WriteContext context, const SourceSnapshot& snapshot);
 
 // Stores `input` as a file with `name` and no modification time. Returns kSourceChanged, without
-// storing the root, if its size is not `expected_size`. `check_producer` runs at the end of
-// `input`, may block, and its error has the same effect.
+// storing the root, if its size is not `expected_size`.
 Task<Result<Link>> write_stream(WriteContext context, std::shared_ptr<const File> input,
-                                std::string name, std::optional<uint64_t> expected_size = {},
-                                std::function<Result<>()> check_producer = {});
+                                std::string name, std::optional<uint64_t> expected_size = {});
 
 // Returns a generous estimate of the number of chunks that write_tree stores, without reading a
 // file.

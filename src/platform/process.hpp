@@ -1,10 +1,9 @@
 #pragma once
 
 #include <filesystem>
-#include <functional>
 #include <string_view>
 
-#include "platform/file.hpp"
+#include "platform/system_result.hpp"
 
 // The running process and its user.
 namespace larkspur::platform {
@@ -27,15 +26,6 @@ std::string get_system_id();
 bool is_world_readable(const std::filesystem::path& path);
 // Keeps the machine from sleeping while idle, until the process ends. Has no effect on Linux.
 void prevent_idle_sleep();
-
-// A command of the system's shell. It shares the standard input and error of this process.
-struct ShellCommand {
-  FileHandle output;
-  // Blocks, and returns the exit status, or 128 plus the number of a signal. Call it at most once.
-  std::function<SystemResult<int>()> wait_for_exit;
-};
-
-SystemResult<ShellCommand> start_shell_command(const std::string& command);
 
 enum class StandardStream { kInput, kOutput, kError };
 

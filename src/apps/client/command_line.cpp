@@ -111,9 +111,6 @@ class CommandLine : public CommandBuilder {
     put.add_flag("--trust-cache", put_.trusts_cache, kTrustCacheDescription)->needs("--verify");
     add_size_option(put, "--size", put_.stream_size,
                     "Fail unless standard input has exactly this size");
-    add_parsed_option(put, "--from-command", put_.stream_command, parse_nonempty_text,
-                      "Read the PATH - from this shell command, and fail unless it succeeds")
-        ->type_name("COMMAND");
     add_transfer_options(put);
   }
 

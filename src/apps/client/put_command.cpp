@@ -21,8 +21,8 @@ Result<> check_options(const PutOptions& options) {
   if (has_stream && options.should_verify) {
     return make_error(ErrorCode::kInvalidArgument, "--verify cannot reread standard input");
   }
-  if ((options.stream_size || options.stream_command) && !has_stream) {
-    return make_error(ErrorCode::kInvalidArgument, "--size and --from-command need the PATH -");
+  if (options.stream_size && !has_stream) {
+    return make_error(ErrorCode::kInvalidArgument, "--size needs the PATH -");
   }
   if (options.paths.size() > 1 && (has_stream || !options.name.empty())) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -82,7 +82,6 @@ class PutCommand {
     Source& source = job.source = {.path = job.argument,
                                    .name = options_.name.empty() ? "stdin" : options_.name};
     source.stream_size = options_.stream_size;
-    source.stream_command = options_.stream_command;
     if (job.argument == "-") co_return {};
     CO_ASSIGN_OR_RETURN(source.snapshot,
                         co_await scan_source_tree(session_, job.argument, options_.excluded));
@@ -199,13 +198,12 @@ class PutCommand {
         added_jobs_.insert(&job);
       }
     }
-    if (job.argument == "-" && !options_.stream_size && !options_.stream_command &&
-        !options_.is_dry_run && !is_input_regular_file()) {
+    if (job.argument == "-" && !options_.stream_size && !options_.is_dry_run &&
+        !is_input_regular_file()) {
       session_.get_progress().clear_line();
       spdlog::warn(
           "standard input ended after {} bytes, which are saved; a pipe does not tell whether "
-          "its writer had finished, so check that program's status, or pass --size or "
-          "--from-command",
+          "its writer had finished, so check that program's status, or pass --size",
           job.output.json.value("bytes", uint64_t{0}));
     }
     job.is_finished = !options_.should_verify;

@@ -15,7 +15,6 @@ struct PutOptions {
   bool should_verify = false;
   bool trusts_cache = false;
   std::optional<uint64_t> stream_size;
-  std::optional<std::string> stream_command;
 };
 
 // Saves the sources one after another. The failure of one does not stop the others.

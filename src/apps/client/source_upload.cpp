@@ -6,7 +6,6 @@
 #include "archive/repair.hpp"
 #include "core/scope_exit.hpp"
 #include "core/units.hpp"
-#include "platform/process.hpp"
 
 namespace larkspur::client_app {
 namespace {
@@ -18,24 +17,6 @@ constexpr int64_t kEstimateMarginPercent = 10;
 constexpr uint64_t kStoredBytesPerNewChunk = 40 * kMiB;
 
 constexpr Duration kSettlementTimeout = 30s;
-
-Task<Result<Link>> write_command_output(WriteContext context, const Source& source) {
-  auto command = platform::start_shell_command(*source.stream_command);
-  if (!command) {
-    co_return make_error(ErrorCode::kSourceUnreadable, "cannot start --from-command: {}",
-                         command.error().message());
-  }
-  auto check_status = [wait_for_exit = command->wait_for_exit]() -> Result<> {
-    const auto status = wait_for_exit();
-    if (status == 0) return {};
-    return make_error(ErrorCode::kSourceUnreadable,
-                      "--from-command failed with {}, so its output was not saved",
-                      status ? fmt::format("status {}", *status) : status.error().message());
-  };
-  co_return co_await write_stream(
-      context, std::make_shared<File>(std::move(command->output), "the output of --from-command"),
-      source.name, source.stream_size, std::move(check_status));
-}
 
 class Upload {
  public:
@@ -198,7 +179,6 @@ class Upload {
     if (source_.snapshot) return write_tree(context, *source_.snapshot);
     if (source_.stored_root)
       return rewrite_tree(context, session_.get_reader(), *source_.stored_root);
-    if (source_.stream_command) return write_command_output(context, source_);
     return write_stream(context, std::make_shared<File>(File::open_standard_input()), source_.name,
                         source_.stream_size);
   }

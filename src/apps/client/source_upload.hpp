@@ -10,8 +10,7 @@ struct Source {
   std::string name;
   std::optional<SourceSnapshot> snapshot;
   std::optional<Entry> stored_root;
-  std::optional<uint64_t> stream_size{};        // The expected size of standard input.
-  std::optional<std::string> stream_command{};  // Its output replaces standard input.
+  std::optional<uint64_t> stream_size{};  // The expected size of standard input.
 
   uint64_t get_size() const {
     if (stored_root) return stored_root->get_totals().size;

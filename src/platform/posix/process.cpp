@@ -3,7 +3,6 @@
 #include <poll.h>
 #include <spawn.h>
 #include <sys/resource.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -51,12 +50,7 @@ SystemResult<int> spawn_program(std::vector<std::string> command_line,
       close_other_descriptors(actions) | (session == Session::kNew ? POSIX_SPAWN_SETSID : 0);
   posix_spawnattr_t attributes;
   posix_spawnattr_init(&attributes);
-  // prepare_process ignores SIGPIPE, which a child would inherit.
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGPIPE);
-  posix_spawnattr_setsigdefault(&attributes, &signals);
-  posix_spawnattr_setflags(&attributes, static_cast<short>(flags | POSIX_SPAWN_SETSIGDEF));
+  posix_spawnattr_setflags(&attributes, static_cast<short>(flags));
   pid_t id = 0;
   const int error_number =
       posix_spawnp(&id, arguments.front(), &actions, &attributes, arguments.data(), environ);
@@ -64,25 +58,6 @@ SystemResult<int> spawn_program(std::vector<std::string> command_line,
   posix_spawnattr_destroy(&attributes);
   if (error_number != 0) return make_failure(std::errc{error_number});
   return id;
-}
-
-SystemResult<ShellCommand> start_shell_command(const std::string& command) {
-  std::array<int, 2> descriptors{};
-  if (pipe(descriptors.data()) != 0) return get_last_error();
-  FileHandle reader(descriptors[0]);
-  const FileHandle writer(descriptors[1]);
-  // With an inherited SIG_IGN, the system would discard the status.
-  std::signal(SIGCHLD, SIG_DFL);
-  const auto id = spawn_program({"/bin/sh", "-c", command},
-                                {STDIN_FILENO, descriptors[1], STDERR_FILENO}, Session::kShared);
-  if (!id) return std::unexpected(id.error());
-  return ShellCommand{std::move(reader), [id = *id]() -> SystemResult<int> {
-                        int status = 0;
-                        while (waitpid(id, &status, 0) < 0) {
-                          if (errno != EINTR) return get_last_error();
-                        }
-                        return WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status);
-                      }};
 }
 
 bool is_terminal(StandardStream stream) { return isatty(std::to_underlying(stream)) != 0; }

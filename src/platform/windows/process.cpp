@@ -5,7 +5,6 @@
 #include <winsock2.h>
 
 #include <bit>
-#include <cstdio>
 #include <cstdlib>
 #include <mutex>
 
@@ -76,22 +75,6 @@ std::string get_system_id() {
 bool is_world_readable(const std::filesystem::path& /*path*/) { return false; }
 
 void prevent_idle_sleep() { SetThreadExecutionState(ES_CONTINUOUS | ES_SYSTEM_REQUIRED); }
-
-SystemResult<ShellCommand> start_shell_command(const std::string& command) {
-  // cmd.exe removes the outer quotes.
-  const std::string quoted = '"' + command + '"';
-  FILE* stream =
-      _wpopen(std::filesystem::path(std::u8string(quoted.begin(), quoted.end())).c_str(), L"rb");
-  if (stream == nullptr) return make_failure(std::errc{errno});
-  HANDLE output = nullptr;
-  if (!DuplicateHandle(GetCurrentProcess(),
-                       reinterpret_cast<HANDLE>(_get_osfhandle(_fileno(stream))),
-                       GetCurrentProcess(), &output, 0, FALSE, DUPLICATE_SAME_ACCESS)) {
-    return get_last_error();
-  }
-  return ShellCommand{FileHandle(reinterpret_cast<intptr_t>(output)),
-                      [stream]() -> SystemResult<int> { return _pclose(stream); }};
-}
 
 bool is_terminal(StandardStream stream) {
   DWORD mode = 0;

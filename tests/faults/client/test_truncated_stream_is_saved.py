@@ -34,17 +34,6 @@ def test_truncated_stream_is_saved(stack, directory):
     )
 
 
-def test_failed_command_fails_put(stack, directory):
-    client = start_network(stack, directory).create_client("client", BALANCE)
-    clip = write_random_file(directory / "clip", 2 * MIB)
-    for ending in ("exit 1", "echo; kill -9 $$", "exec >&-; sleep 1; exit 2"):
-        outcome = client.try_command("put", "-", "--from-command", f"cat {clip}; {ending}")
-        assert outcome.get_error_code() == "source_unreadable"
-        assert "link" not in outcome.output
-    link = client.run_command("put", "-", "--from-command", f"cat {clip}")["link"]
-    assert subprocess.check_output(client.build_command("cat", link)) == clip.read_bytes()
-
-
 @pytest.mark.known_bug
 def test_failed_producer_fails_put(stack, directory):
     client = start_network(stack, directory).create_client("client", BALANCE)
