@@ -10,4 +10,5 @@
 
 **Cost.** In such a restore, a new transfer can overdraw, and a new deposit can replace spent earnings. Nothing tells the two cases apart.
 
-**Tests.** `PayoutTest.RepeatedCommandsPrecedeRecoveredPaymentsWithoutChangeLog`.
+**Tests.** `PayoutTest.RepeatedCommandsPrecedeRecoveredPaymentsWithoutChangeLog`;
+`tests/faults/operators/test_repeated_*_of_previous_release_*.py`.

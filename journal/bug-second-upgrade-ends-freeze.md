@@ -8,4 +8,4 @@
 
 **Fix.** It logs them.
 
-**Tests.** The tester's script, which needs the programs of 0.2.0 and so is not among the tests.
+**Tests.** `tests/faults/operators/test_second_upgrade_ends_freeze.py`.
