@@ -20,3 +20,7 @@ admitted peer marked nodes as returning while they were still being evicted.
 A partition of over an hour heals as before.
 
 **Tests:** `PartitionTest.RankingsAreExact…`, `ReplayedRecordOfADeadPeer…` and `MinorityWidens…`; scenario `partitions`.
+
+**Open:** On 8 saturated cores, the last run of `partitions` still had one copy of 12,395 at rank 7, on a node of the former minority.
+The run before showed that a return must last 3 minutes, not one. Its other two wrong signers were artifacts: status samples were 35 s apart, and
+the checker took a node that had withdrawn for active.

@@ -89,14 +89,15 @@ Json summarize_dial_counts(Simulation& simulation) {
 }
 
 CoreList start_on_shared_cores(Simulation& simulation, Duration duration,
-                               std::span<const double> cost_factors, size_t node_count_per_core) {
+                               std::span<const double> cost_factors, size_t node_count_per_core,
+                               Duration join_timeout = kJoinTimeout) {
   // The bootstrap nodes share no core, as they have a higher priority on the real machines.
   for (NodeMachine* node : simulation.list_bootstrap_nodes()) node->start_process();
   const CoreList cores =
       share_cores(simulation.world, simulation.list_nodes(std::not_fn(&NodeMachine::is_running)),
                   cost_factors, node_count_per_core);
   StartRecorder recorder(simulation, duration);
-  simulation.run_until([&] { return recorder.advance_nodes(); }, duration + 2 * kJoinTimeout,
+  simulation.run_until([&] { return recorder.advance_nodes(); }, duration + 2 * join_timeout,
                        250ms);
   const std::vector<double>& durations_s = recorder.get_durations_s();
   simulation.figures["start"] = {{"final_count", durations_s.size()},
@@ -106,8 +107,8 @@ CoreList start_on_shared_cores(Simulation& simulation, Duration duration,
                                  {"eviction_count", count_evictions(simulation)}};
   spdlog::info("the start is measured: {}", format_json(simulation.figures));
   simulation.expect_that(
-      recorder.advance_nodes() && std::ranges::max(durations_s) <= to_seconds(kJoinTimeout),
-      "each node reaches its final state within 5 minutes");
+      recorder.advance_nodes() && std::ranges::max(durations_s) <= to_seconds(join_timeout),
+      fmt::format("each node reaches its final state within {} minutes", join_timeout / 1min));
   return cores;
 }
 
@@ -220,6 +221,39 @@ void run_dense_sections(Simulation& simulation) {
   run_storm(simulation, cores, static_cast<size_t>(kKilledFraction * node_count), 10min);
 }
 
+// The start that collapsed on real machines (journal/scale-0.2.0.md), whose costs were 1.8 times
+// those of run_dense_sections. The slowest cores need about 15 minutes for their handshakes.
+void run_fast_start(Simulation& simulation) {
+  constexpr size_t kFastStartNodeCountPerCore = 43;
+  const CoreList cores = start_on_shared_cores(simulation, 330s, std::array{2.7, 1.8, 1.8, 1.8},
+                                               kFastStartNodeCountPerCore, 15min);
+  simulation.figures["core_load"] =
+      measure_core_load(simulation, cores, [&] { simulation.run_for(3min); });
+  simulation.figures["eviction_count"] = count_evictions(simulation);
+  simulation.expect_that(count_evictions(simulation) == 0, "no node is evicted");
+  check_lookups(simulation, measure_member_views(simulation, 2000));
+}
+
+// The first set-up of the test bed's section-storm, which had 24 hosts of 2 cores.
+void run_fast_restart(Simulation& simulation) {
+  constexpr size_t kSparseNodeCountPerCore = 10;
+  constexpr Duration kActivationTimeout = 2min;
+  start_on_shared_cores(simulation, 40s, std::array{1.0}, kSparseNodeCountPerCore,
+                        kActivationTimeout);
+  simulation.expect_that(count_evictions(simulation) == 0, "no node is evicted in the start");
+  simulation.preload_chunks(2000);
+  simulation.run_for(30s);
+  for (NodeMachine& node : simulation.nodes) node.kill_process();
+  simulation.run_for(10s);
+  StartRecorder recorder(simulation, 30s);
+  simulation.expect_that(simulation.run_until([&] { return recorder.advance_nodes(); },
+                                              30s + kActivationTimeout, 250ms),
+                         "all nodes are active within 2 minutes of the last restart");
+  simulation.figures["restart_duration_s"] = summarize_values(recorder.get_durations_s());
+  simulation.expect_that(count_evictions(simulation) == 0, "no node is evicted in the restart");
+  simulation.verify_recovery();
+}
+
 void use_full_sections(FleetOptions& options, Random& /*random*/) {
   constexpr size_t kSectionSize = 470;
   const size_t node_count = options.dialable_count + options.undialable_count;
@@ -235,6 +269,11 @@ constexpr auto kScenarios = std::to_array<Scenario>({
      run_shared_core_storm, 667, 667},
     {"dense-sections", "a start and a storm in sections of 470, with 45 nodes on each slow core",
      run_dense_sections, 314, 314, use_full_sections},
+    {"fast-start", "a section of 470 starts within 330 s, with 43 nodes on each slower core",
+     run_fast_start, 314, 314, use_full_sections},
+    {"fast-restart",
+     "a section of 470 starts within 40 s and restarts within 30 s, with 10 nodes on each core",
+     run_fast_restart, 314, 314, use_full_sections},
 });
 
 }  // namespace
