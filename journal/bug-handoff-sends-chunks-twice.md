@@ -1,4 +1,4 @@
-# A handoff sent many chunks twice
+# A handoff sends many chunks twice (open)
 
 **Found by:** the test of another fix ([bug-leaving-holders-are-not-asked.md](bug-leaving-holders-are-not-asked.md), which also has two failed attempts).
 
@@ -8,10 +8,13 @@ after 416 to 454 s, against the documented 450 s (simulated, seeds 1 to 8).
 **Cause:** The handoff and the departure each pushed a chunk to all members that lacked it, also while another member was receiving
 it, or had just received it and was about to pass it on.
 
-**Fix:** `OfferSender` sends one copy of a chunk first. Further copies wait for 8 times the duration of that transfer, at most 30 s,
-while other chunks are sent. A member that has fetched the chunk by then reads no payload. The same seeds now send 305 to 324 MiB in 332 to 398 s.
+**Attempt (`0608557`, undone):** `OfferSender` sends one copy of a chunk first. Further copies wait for 8 times the duration of that transfer, at most 30 s,
+while other chunks are sent. A member that has fetched the chunk by then reads no payload. The same seeds then sent 305 to 324 MiB in 332 to 398 s.
 
-**Cost:** Where the members cannot fetch from each other, each batch of a handoff takes up to that wait longer. A member that
-accepts the first copy and stalls delays the other copies by up to a minute.
+An independent tester (a model) found that one member with a slow downlink then claimed first copies, for which the fast ones waited: the last
+sole copy got its second after 70 s instead of 10. That is worse than a few seconds over the bound. In that test `leave` also waited for minutes
+after five copies existed, because `send_offers` awaits all pushes to the slow member. That wait is older than the attempt, and may remain.
+Untried: bound both waits by a multiple of the fastest recent push.
 
-**Tests:** `Source.ItsHandoffKeepsTheBandwidthBoundOfRepair` asserts the 450 s again, for four seeds, and also limits the bytes.
+**Tests:** `Source.ItsHandoffKeepsTheBandwidthBoundOfRepair` is an expected failure for four seeds, with a hard limit of 500 s;
+`test_slow_member_delays_handoff.py`.

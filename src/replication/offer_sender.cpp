@@ -1,6 +1,6 @@
 #include "replication/offer_sender.hpp"
 
-#include <algorithm>
+#include <map>
 
 #include "core/task_scope.hpp"
 
@@ -9,17 +9,11 @@ namespace {
 
 constexpr size_t kMaxConcurrentPeerCount = 8;
 constexpr Duration kPushTimeout = 60s;
-// After the first copy of a handoff, the other members get this multiple of its duration to fetch
-// it from their peer. So a slow uplink sends each chunk once, and a fast one does not wait.
-constexpr int kPropagationFactor = 8;
 
 }  // namespace
 
 Task<std::vector<OfferResult>> OfferSender::send_offers(std::vector<Offer> offers, OfferKind kind) {
   check_invariant(offers.size() <= kMaxOfferedAddressCount, "the offers fit into one request");
-  std::erase_if(propagation_deadlines_, [&](const auto& entry) {
-    return entry.second + kPushTimeout < context_.get_time();
-  });
   std::vector<OfferResult> results(offers.size());
   std::map<NodeId, PeerOffers> offers_by_peer;
   for (size_t index = 0; index < offers.size(); ++index) {
@@ -48,58 +42,27 @@ Task<> OfferSender::offer_to_peer(PeerOffers offers, OfferKind kind) {
   if (!reply) peers_.record_failure(offers.peer->id, reply.error());
   if (!reply || reply->body.answers_size() != request.addresses_size()) co_return;
 
-  const auto record_copy = [&](OfferResult& result) {
-    ++result.stored_count;
-    result.answered_ids.push_back(offers.peer->id);
-  };
-  std::vector<std::pair<ChunkAddress, OfferResult*>> missing_chunks;
+  bool can_push = kind != OfferKind::kQuery;
   for (int index = 0; index < request.addresses_size(); ++index) {
-    OfferResult& result = *offers.chunks[index].second;
+    const auto& [address, result] = offers.chunks[index];
     const wire::OfferAnswer answer = reply->body.answers(index);
-    if (answer == wire::OFFER_ANSWER_STORED) record_copy(result);
-    if (answer == wire::OFFER_ANSWER_MISSING) missing_chunks.push_back(offers.chunks[index]);
-    // A full target fetches the chunk once it has space, but no list has a chunk of a handoff.
-    if (answer == wire::OFFER_ANSWER_NO_SPACE && kind == OfferKind::kFreshUpload)
-      result.answered_ids.push_back(offers.peer->id);
-  }
-  while (kind != OfferKind::kQuery && !missing_chunks.empty()) {
-    const auto next = std::ranges::find_if_not(
-        missing_chunks, [&](const auto& chunk) { return is_propagating(chunk.first); });
-    if (next == missing_chunks.end()) {
-      co_await sleep_for(context_.loop, kPollInterval / 4);
-      continue;
+    bool is_stored = answer == wire::OFFER_ANSWER_STORED;
+    if (answer == wire::OFFER_ANSWER_MISSING && can_push) {
+      const Result<> pushed = co_await push_chunk(offers.peer, address, kind);
+      is_stored = pushed.has_value();
+      // The caller tries again later, so one slow peer does not delay the offers to the others.
+      can_push =
+          pushed || (pushed.error().code != ErrorCode::kTimeout && !pushed.error().is_answer);
     }
-    const auto [address, result] = *next;
-    missing_chunks.erase(next);
-    const Result<> pushed = co_await push_chunk(offers.peer, address, kind);
-    if (pushed) record_copy(*result);
-    // The caller tries again later, so one slow peer does not delay the offers to the others.
-    if (!pushed && (pushed.error().code == ErrorCode::kTimeout || pushed.error().is_answer)) break;
+    if (is_stored) ++result->stored_count;
+    // A full target fetches the chunk once it has space, but no list has a chunk of a handoff.
+    if (is_stored || (answer == wire::OFFER_ANSWER_NO_SPACE && kind == OfferKind::kFreshUpload)) {
+      result->answered_ids.push_back(offers.peer->id);
+    }
   }
-}
-
-bool OfferSender::is_propagating(const ChunkAddress& address) const {
-  const auto entry = propagation_deadlines_.find(address);
-  return entry != propagation_deadlines_.end() && context_.get_time() < entry->second;
 }
 
 Task<Result<>> OfferSender::push_chunk(RecordPtr peer, ChunkAddress address, OfferKind kind) {
-  const TimePoint start_time = context_.get_time();
-  const bool is_first_copy =
-      kind == OfferKind::kHandoff &&
-      propagation_deadlines_.try_emplace(address, start_time + kPushTimeout).second;
-  const Result<> pushed = co_await send_chunk(std::move(peer), address, kind);
-  if (is_first_copy && pushed) {
-    const TimePoint now = context_.get_time();
-    propagation_deadlines_[address] =
-        now + std::min(kPropagationFactor * (now - start_time), kMaxForwardingDelay);
-  } else if (is_first_copy) {
-    propagation_deadlines_.erase(address);
-  }
-  co_return pushed;
-}
-
-Task<Result<>> OfferSender::send_chunk(RecordPtr peer, ChunkAddress address, OfferKind kind) {
   CO_ASSIGN_OR_RETURN(StoredChunk chunk,
                       co_await access_.read_chunk(address, peer->key, Priority::kUrgentRepair));
   wire::PushChunkRequest request;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <vector>
 
 #include "replication/chunk_access.hpp"
@@ -38,15 +37,11 @@ class OfferSender {
   };
 
   Task<> offer_to_peer(PeerOffers offers, OfferKind kind);
-  // Returns whether one member is getting the chunk, or the others may still fetch it from there.
-  bool is_propagating(const ChunkAddress& address) const;
   Task<Result<>> push_chunk(RecordPtr peer, ChunkAddress address, OfferKind kind);
-  Task<Result<>> send_chunk(RecordPtr peer, ChunkAddress address, OfferKind kind);
 
   ReplicationContext context_;
   ChunkAccess& access_;
   SourceTracker& peers_;
-  std::map<ChunkAddress, TimePoint> propagation_deadlines_;  // Of recent handoffs.
 };
 
 }  // namespace larkspur::replication
