@@ -100,6 +100,10 @@ bool Fetcher::is_failing() const {
 }
 
 bool Fetcher::is_stalled() const {
+  // Pushed chunks can fill a slow link, so that the own transfers time out.
+  if (context_.transport.get_statistics().received_payload_bytes - received_bytes_at_failure_ >=
+      kMaxChunkSize / 4)
+    return false;
   return failure_count_ >= kMinConcurrency && urgent_failure_count_ > 0 &&
          !queue_.get_needs().empty() &&
          context_.get_time() - first_failure_time_ >= kTransferIdleTimeout;
@@ -319,7 +323,10 @@ void Fetcher::record_error(const Transfer& transfer, const Error& error) {
   } else {
     sources_.record_failure(transfer.source->id, error);
     if (transfer.is_urgent) ++urgent_failure_count_;
-    if (failure_count_++ == 0) first_failure_time_ = context_.get_time();
+    if (failure_count_++ == 0) {
+      first_failure_time_ = context_.get_time();
+      received_bytes_at_failure_ = context_.transport.get_statistics().received_payload_bytes;
+    }
   }
   if (sources_.is_suspended(peer)) queue_.update_needs(keep_unless_only_source);
 }

@@ -85,7 +85,8 @@ class Fetcher {
   // Both count since the last transfer that succeeded, and neither counts a busy source.
   size_t failure_count_ = 0;
   TimePoint first_failure_time_;
-  size_t urgent_failure_count_ = 0;  // Part of failure_count_.
+  uint64_t received_bytes_at_failure_ = 0;  // Of all payloads, at first_failure_time_.
+  size_t urgent_failure_count_ = 0;         // Part of failure_count_.
   TimePoint next_link_test_time_;
   Condition changed_;
   TaskScope tasks_;
