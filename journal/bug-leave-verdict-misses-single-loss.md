@@ -13,4 +13,4 @@ change with every upload. Deliberate deletions do not count, since each needs fi
 **Cost:** One added wire field, and one small request to each node of the section every 30 s. Holders of 0.2.0 report no count.
 A corrupt copy that nobody has read is still found only by the samples.
 
-**Tests:** `LeaveVerdict.IsWithdrawnForOneChunkThatRunningHoldersLose`.
+**Tests:** `LeaveVerdict.IsWithdrawnForOneChunkThatRunningHoldersLose`. `LeaveVerdict.IsWithdrawnForALossThatNoHolderHasNoticed` shows the open case.

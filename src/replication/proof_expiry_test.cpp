@@ -1,5 +1,6 @@
 // No copy is given up on proofs that have become old or false.
 #include "replication/test_network.hpp"
+#include "testing/support/known_bug.hpp"
 
 namespace larkspur::replication {
 namespace {
@@ -75,6 +76,18 @@ class LeaveVerdict : public ::testing::Test {
     }
   }
 
+  // The latency makes full checks slow, and thus rare, as a large store does.
+  bool reacts_to_single_loss(bool do_holders_notice) {
+    leaver.host.link.latency = 1s;
+    network.world.run_for(1min);
+    EXPECT_TRUE(is_safe_to_switch_off(leaver));
+    for (size_t index = 0; index < 6; ++index) {
+      EXPECT_EQ(network.nodes[index].get_replicas().erase(network.addresses.front()), 1);
+      if (do_holders_notice) ++network.nodes[index].host.disk.recovery_count;
+    }
+    return wait_for_verdict(false, 50s) || network.nodes[0].has_chunk(network.addresses.front());
+  }
+
   void restart_other_nodes(const std::function<void(Machine&)>& change_disk) {
     for (size_t index = 0; index < 6; ++index) {
       network.nodes[index].kill_node();
@@ -99,18 +112,12 @@ TEST_F(LeaveVerdict, IsWithdrawnForOneLostChunk) {
   expect_new_handoff();
 }
 
-// The latency makes full checks slow, and thus rare, as a large store does.
 TEST_F(LeaveVerdict, IsWithdrawnForOneChunkThatRunningHoldersLose) {
-  leaver.host.link.latency = 1s;
-  network.world.run_for(1min);
-  ASSERT_TRUE(is_safe_to_switch_off(leaver));
-  for (size_t index = 0; index < 6; ++index) {
-    ASSERT_EQ(network.nodes[index].get_replicas().erase(network.addresses.front()), 1);
-    ++network.nodes[index].host.disk.recovery_count;
-  }
-  const bool is_noticed =
-      wait_for_verdict(false, 50s) || network.nodes[0].has_chunk(network.addresses.front());
-  EXPECT_TRUE(is_noticed);
+  EXPECT_TRUE(reacts_to_single_loss(/*do_holders_notice=*/true));
+}
+
+TEST_F(LeaveVerdict, IsWithdrawnForALossThatNoHolderHasNoticed) {
+  EXPECT_KNOWN_BUG(reacts_to_single_loss(/*do_holders_notice=*/false));
 }
 
 TEST_F(LeaveVerdict, IsWithheldForALastCopyThatReadsAsCorrupt) {
