@@ -11,7 +11,7 @@ namespace {
 constexpr size_t kMaxSampleSize = 32;
 // Shorter than the timeout of a caller's attempt.
 constexpr Duration kProbeTimeout = 5s;
-constexpr Duration kProbeLifetime = 30s;
+constexpr Duration kProbeLifetime = 20s;
 
 }  // namespace
 

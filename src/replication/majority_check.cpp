@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kLedgerTimeout = 10s;
 constexpr Backoff kCheckBackoff(250ms, 20s);
+// A check that is not required runs less often in a network with more sections, up to this factor.
+constexpr int kMaxDelayFactor = 8;
 
 }  // namespace
 
@@ -19,23 +21,29 @@ void MajorityCheck::update_state() {
 }
 
 bool MajorityCheck::is_required() const {
+  return (!section_.get_view()->nodes.empty() && state_.get_values().needs_majority_check) ||
+         lacks_many_nodes(confirmation_time_);
+}
+
+bool MajorityCheck::lacks_many_nodes(TimePoint min_time) const {
   size_t present_count = 0;
   size_t missing_count = 0;
   const auto& nodes = section_.get_view()->nodes;
   for (const placement::SectionNode& node : nodes) {
     if (node.record && node.held_mask != 0) ++present_count;
-    if (!node.record && node.change_time > confirmation_time_) ++missing_count;
+    if (!node.record && node.change_time > min_time) ++missing_count;
   }
-  return (!nodes.empty() && state_.get_values().needs_majority_check) ||
-         placement::is_mass_absence(present_count, present_count + missing_count);
+  return placement::is_mass_absence(present_count, present_count + missing_count);
 }
 
 Task<> MajorityCheck::run_checks() {
   Backoff backoff = kCheckBackoff;
+  bool has_answer = false;
   do {
     const TimePoint start_time = context_.get_time();
     const Result<bool> is_minority = co_await query_minority();
     has_result_ = true;
+    has_answer |= is_minority.has_value();
     result_ = {};
     if (is_minority && *is_minority != state_.get_values().needs_majority_check)
       state_.change_values().needs_majority_check = *is_minority;
@@ -53,7 +61,11 @@ Task<> MajorityCheck::run_checks() {
                            is_minority.error().message);
     }
     co_await sleep_for(context_.loop, backoff.take_delay(context_.random));
-  } while (is_required());
+    const int factor = std::min(1 << context_.get_parameters().section_depth, kMaxDelayFactor);
+    for (int count = 1; count < factor && !is_required(); ++count)
+      co_await sleep_for(context_.loop, backoff.take_delay(context_.random));
+    // The ledger may reach the missing nodes later, so no confirmation is final.
+  } while (!has_answer || is_required() || lacks_many_nodes(TimePoint::min()));
   has_result_ = false;
 }
 

@@ -26,6 +26,8 @@ class MajorityCheck {
 
  private:
   bool is_required() const;
+  // Counts the nodes that have left after `min_time` as missing.
+  bool lacks_many_nodes(TimePoint min_time) const;
   Task<> run_checks();
   // Returns whether the ledger reaches so many other nodes that those of the view are a minority.
   Task<Result<bool>> query_minority();

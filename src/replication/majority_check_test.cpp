@@ -74,6 +74,22 @@ TEST_P(LongPartition, MinorityDoesNotAttestAfterACensusThatReachedNoNode) {
   EXPECT_FALSE(wait_for_attestation(15min));
 }
 
+TEST_P(LongPartition, ConfirmedMinorityStopsOnceTheLedgerReachesTheOthers) {
+  bool is_ledger_cut_off = true;
+  const sim::Host* ledger = &network.get_ledger_host();
+  network.world.get_network().set_partition([&](const sim::Host& source, const sim::Host& target) {
+    if (&source != ledger && &target != ledger)
+      return is_in_minority(source) != is_in_minority(target);
+    return is_ledger_cut_off && !is_in_minority(source) && !is_in_minority(target);
+  });
+  network.world.run_for(10min);
+  EXPECT_TRUE(attests_any_chunk(network.nodes[4]));
+  is_ledger_cut_off = false;
+  network.world.run_for(1min);
+  EXPECT_FALSE(wait_for_attestation(10min));
+  network.world.get_network().set_partition({});
+}
+
 TEST_P(LongPartition, MinorityRecoversIfTheOthersAreLost) {
   network.world.run_for(7min);
   for (Machine& machine : network.nodes) {

@@ -1,0 +1,9 @@
+# A majority check without an answer was not repeated
+
+**Found by:** an independent tester (a model), membership.
+
+**Symptom and cause:** Nodes with an old history started in a minority while they could not reach the ledger. They asked only once, and attested from then on.
+
+**Fix:** They ask until the ledger answers. Until then they still attest, because a restart must work without the ledger.
+
+**Tests:** `test_unanswered_majority_check_is_not_repeated.py`.
