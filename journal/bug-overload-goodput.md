@@ -2,7 +2,7 @@
 
 **Found by:** a review of the project's records (a model).
 
-**Symptom:** `overload-churn` fails `P5.goodput`, whose limit is 80% of the peak, with 61% in a run that shared its cores and was invalid. Every upload succeeds, and every other check passes.
+**Symptom:** `overload-churn` fails `P5.goodput`, whose limit is 80% of the peak, with 67% at `8064aa1`. The analysis below is of an invalid run with 61%. Every upload succeeds, and every other check passes.
 `overload` without relayed nodes leaves 16 of 32 uploads running at its end, at a steady 67 Mbit/s where it needs 73.
 
 **Cause:** Repair and uploads share the same full uplinks; nothing is sent twice or collapses. In `overload-churn`, six joiners, two
