@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "replication/chunk_access.hpp"
@@ -18,8 +19,9 @@ struct OfferResult {
   std::vector<NodeId> answered_ids;  // Those, and the full targets of a fresh upload.
 };
 
-// kQuery pushes nothing, so its result tells what the targets had before.
-enum class OfferKind { kFreshUpload, kHandoff, kQuery };
+// kQuery pushes nothing, so its result tells what the targets had before. kDeparture is a handoff
+// whose targets can replace each other, so it ends when only slow pushes remain.
+enum class OfferKind { kFreshUpload, kHandoff, kDeparture, kQuery };
 
 // Offers chunks to peers, and pushes those that they lack. It needs only outbound connections.
 class OfferSender {
@@ -34,14 +36,18 @@ class OfferSender {
   struct PeerOffers {
     RecordPtr peer;
     std::vector<std::pair<ChunkAddress, OfferResult*>> chunks;
+    std::optional<TimePoint> push_start_time;
   };
 
-  Task<> offer_to_peer(PeerOffers offers, OfferKind kind);
+  Task<> offer_to_peer(PeerOffers& offers, OfferKind kind);
   Task<Result<>> push_chunk(RecordPtr peer, ChunkAddress address, OfferKind kind);
+  bool is_push_slow(const PeerOffers& offers) const;
 
   ReplicationContext context_;
   ChunkAccess& access_;
   SourceTracker& peers_;
+  // For each target, the duration of the last handoff of a large chunk.
+  std::map<NodeId, Duration> push_durations_;
 };
 
 }  // namespace larkspur::replication

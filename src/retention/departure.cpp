@@ -1,6 +1,7 @@
 #include "retention/departure.hpp"
 
 #include <algorithm>
+#include <array>
 
 #include "core/backoff.hpp"
 
@@ -199,14 +200,20 @@ Task<Result<std::vector<replication::Offer>>> Departure::make_offers(
   co_return offers;
 }
 
-// A standby stands in for a member that fails, so that one such member cannot prevent leaving.
+// A standby stands in for a member that fails or is slow, so that one such member cannot prevent
+// leaving. The last attempt waits for slow targets.
 Task<size_t> Departure::hand_off_chunks(std::vector<ChunkAddress> addresses) {
   const NetworkParameters& parameters = context_.get_parameters();
-  for (const size_t target_count :
-       {size_t{0}, parameters.group_size, parameters.get_copy_count()}) {
+  using replication::OfferKind;
+  const std::array<std::pair<size_t, OfferKind>, 4> attempts = {
+      {{0, OfferKind::kDeparture},
+       {parameters.group_size, OfferKind::kDeparture},
+       {parameters.get_copy_count(), OfferKind::kDeparture},
+       {parameters.get_copy_count(), OfferKind::kHandoff}}};
+  for (const auto& [target_count, kind] : attempts) {
     auto offers = co_await make_offers(addresses, target_count);
     if (!offers) break;
-    co_await sender_.send_offers(*std::move(offers), replication::OfferKind::kHandoff);
+    co_await sender_.send_offers(*std::move(offers), kind);
     co_await remove_proved_addresses(addresses);
     if (addresses.empty()) break;
   }

@@ -14,7 +14,6 @@ from harness.footage import MIB
 from harness.programs import wait_until
 
 
-@pytest.mark.known_bug
 @pytest.mark.slow
 def test_slow_member_delays_handoff(directory):
     cluster = Cluster(directory)
