@@ -229,15 +229,15 @@ TEST(Source, ItsHandoffKeepsTheBandwidthBoundOfRepair) {
   for (uint64_t seed = 1; seed <= 4; ++seed) check_handoff_duration({.seed = seed});
 }
 
-// Returns whether the only holder of 44 chunks may switch off within `timeout`.
+// Returns whether the only holder of 200 chunks may switch off within `timeout`.
 bool leave_beside_slow_node(size_t node_count, Duration timeout) {
   TestNetwork network(node_count);
   Machine& holder = network.nodes.back();
   holder.get_node()->start_leaving();
   network.world.run_for(10s);
   holder.host.is_online = false;
-  for (int index = 0; index < 44; ++index) store_chunk(network, holder);
-  network.nodes[3].host.link.down_bytes_per_second = 64 * 1024;
+  for (int index = 0; index < 200; ++index) store_chunk(network, holder);
+  network.nodes[3].host.link.down_bytes_per_second = 128 * 1024;
   holder.host.is_online = true;
   restart_node(holder);
   return network.world.run_until([&] { return is_safe_to_switch_off(holder); }, timeout, 1s);
