@@ -164,6 +164,27 @@ TEST(BankExportTest, DateIsNoUnknownHeading) {
               ElementsAre("3 A1 500"));
 }
 
+TEST(BankExportTest, HeadingWithTotalHoldsRowsBack) {
+  for (const char* heading :
+       {"In progress,Total: 5.00", "In progress,not included in balance", "In progress,5.00",
+        "In progress (total 5.00),", "Not included in balance,", "Pending,5.00", "Pending,-"}) {
+    EXPECT_THAT(describe_rows(fmt::format("id,text,amount\n{},\nA1,@,5.00\n", heading)),
+                testing::Contains(HasSubstr("heading in row 2")))
+        << heading;
+  }
+}
+
+TEST(BankExportTest, PageNumberWeekdayOrTotalHoldsNoRowBack) {
+  for (const char* note :
+       {"Page 1 of 2,", "Seite 1 von 2,", "Monday 4 January 2027,", "Mo 04.01.2027,",
+        "Balance brought forward,", "Opening balance (EUR),9.00", "Alter Kontostand,",
+        "4.1.2027,Closing balance", "Pending amount,0.00"}) {
+    EXPECT_THAT(describe_rows(fmt::format("date,text,id,amount\n{},,\n4.1.27,@,A1,5.00\n", note)),
+                ElementsAre("3 A1 500"))
+        << note;
+  }
+}
+
 TEST(BankExportTest, UnknownTitleOfUnsettledTransfersHoldsThemBack) {
   const auto rows = describe_rows("Katevaraukset\nid,text,amount\nA1,@,5.00\n");
   ASSERT_EQ(rows.size(), 1);

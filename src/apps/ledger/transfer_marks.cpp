@@ -55,7 +55,16 @@ constexpr std::string_view kUnsettledWords =
     "vormerkung* "
     "rücküberweisung rueckueberweisung rückbuchung rueckbuchung rücklastschrift storno* retoure";
 constexpr std::string_view kDateWords =
-    "jan* feb* mar* mär* apr* may mai jun* jul* aug* sep* oct* okt* nov* dec december dez*";
+    "jan* feb* mar* mär* apr* may mai jun* jul* aug* sep* oct* okt* nov* dec december dez* "
+    "mon tue tues wed thu thur thurs fri sat sun monday tuesday wednesday thursday friday "
+    "saturday sunday today yesterday mo di mi do fr sa so tu we th su montag dienstag mittwoch "
+    "donnerstag freitag samstag sonnabend sonntag heute gestern";
+constexpr std::string_view kPageWords = "page sheet of continued seite blatt von fortsetzung";
+// Further words in the label of a total of settled transfers.
+constexpr std::string_view kTotalLabelWords =
+    "opening closing starting start beginning ending end initial final new old previous current "
+    "running daily day month period statement available brought carried forward as at on for the "
+    "amount out debit debits outgoing alter neuer aktueller am vom zum per den ancien nouveau au";
 constexpr std::string_view kNegationWords = "not no without excluding nicht ohne keine non";
 constexpr std::string_view kFalseWords = "0 00 false no n nein";
 // A longer text without digits is a description.
@@ -126,23 +135,7 @@ TransferMarks::TransferMarks(const CsvTable& table, size_t amount_index,
   if (const auto index = header_.find_column(kDebitColumns))
     roles_[*index] = ColumnRole::kDebitAmount;
   roles_[amount_index] = ColumnRole::kAmount;
-  const size_t first_heading_number = has_sections(table, amount_index) ? 0 : header_.number;
-  for (const CsvRow* row : table.list_headings(amount_index)) {
-    // "Pending amount; 0.00" is a total, and in "Account; Return Films" only the label counts.
-    if (parse_amount(row->get_cell(1), currency_) || row->get_cell(1).starts_with('-')) continue;
-    const auto label = std::ranges::find_if_not(row->cells, &std::string::empty);
-    const std::string text = row->get_cell(label - row->cells.begin());
-    const bool is_negated = has_listed_word(text, kNegationWords);
-    if (has_listed_word(text, kUnsettledWords)) {
-      if (!is_negated) status_headings_[row->number] = Status::kUnsettled;
-    } else if (has_listed_word(text, kCompletedWords)) {
-      status_headings_[row->number] = is_negated ? Status::kUnsettled : Status::kCompleted;
-    } else if (row->number >= first_heading_number && is_unknown_heading(*row) &&
-               (status_headings_.empty() ||
-                status_headings_.rbegin()->second != Status::kUnsettled)) {
-      status_headings_[row->number] = Status::kUnknown;
-    }
-  }
+  classify_headings(table, amount_index);
   has_directed_amounts_ =
       has_column(ColumnRole::kDebitAmount) ||
       has_listed_word(header_.get_cell(amount_index), "credit paid money haben") ||
@@ -152,6 +145,31 @@ TransferMarks::TransferMarks(const CsvTable& table, size_t amount_index,
         return (is_negative(amount) || amount.starts_with('+')) &&
                has_digits(row.get_cell(reference_indexes.front()));
       });
+}
+
+void TransferMarks::classify_headings(const CsvTable& table, size_t amount_index) {
+  const size_t first_heading_number = has_sections(table, amount_index) ? 0 : header_.number;
+  for (const CsvRow* row : table.list_headings(amount_index)) {
+    // "Pending amount; 0.00" is a total, and in "Account; Return Films" only the label counts.
+    // Below the header, another total than 0 may be that of the rows that follow.
+    const std::string total = row->get_cell(1);
+    const bool has_total = parse_amount(total, currency_) || total.starts_with('-');
+    const bool is_zero = total.find_first_of("123456789") == std::string::npos;
+    if (has_total && (row->number < header_.number || (is_zero && has_digits(total)))) continue;
+    const auto label = std::ranges::find_if_not(row->cells, &std::string::empty);
+    const std::string text = row->get_cell(label - row->cells.begin());
+    const bool is_negated = has_listed_word(text, kNegationWords);
+    if (has_listed_word(text, kUnsettledWords)) {
+      if (!is_negated) status_headings_[row->number] = Status::kUnsettled;
+    } else if (has_listed_word(text, kCompletedWords)) {
+      if (has_total && !is_negated) continue;
+      status_headings_[row->number] = is_negated ? Status::kUnsettled : Status::kCompleted;
+    } else if (row->number >= first_heading_number && is_unknown_heading(*row) &&
+               (status_headings_.empty() ||
+                status_headings_.rbegin()->second != Status::kUnsettled)) {
+      status_headings_[row->number] = Status::kUnknown;
+    }
+  }
 }
 
 Result<Direction> TransferMarks::get_direction(const CsvRow& row) const {
@@ -217,14 +235,17 @@ bool TransferMarks::is_marked_completed(const CsvRow& row) const {
 // Text in a later column continues a description.
 bool TransferMarks::is_unknown_heading(const CsvRow& row) const {
   const std::string text = row.get_cell(0);
-  const auto names_total = [](const std::string& cell) {
-    return has_listed_word(cell, kTotalWords);
+  const bool names_total = has_listed_word(text, kTotalWords);
+  const auto is_total_label = [&](const std::string& word) {
+    return is_listed(word, kTotalWords) || is_listed(word, kTotalLabelWords) ||
+           is_ordinary_type(word) || parse_amount("1 " + word, currency_);
   };
-  const bool is_date = std::ranges::all_of(split_words(text), [](const std::string& word) {
-    return has_digits(word) || is_listed(word, kDateWords);
+  const bool is_known = std::ranges::all_of(split_words(text), [&](const std::string& word) {
+    return has_digits(word) || is_listed(word, kDateWords) || is_listed(word, kPageWords) ||
+           (names_total && is_total_label(word));
   });
-  return text != header_.get_cell(0) && !is_date && std::ranges::none_of(row.cells, names_total) &&
-         !is_ordinary_type(text) && std::ssize(row.cells) - std::ranges::count(row.cells, "") <= 2;
+  return text != header_.get_cell(0) && !is_known && !is_ordinary_type(text) &&
+         std::ssize(row.cells) - std::ranges::count(row.cells, "") <= 2;
 }
 
 bool TransferMarks::is_unknown_type(size_t index, const std::string& cell) const {

@@ -49,6 +49,7 @@ class TransferMarks {
 
   bool is_marked_incoming(const CsvRow& row) const;
   bool is_marked_completed(const CsvRow& row) const;
+  void classify_headings(const CsvTable& table, size_t amount_index);
   bool is_unknown_heading(const CsvRow& row) const;
   bool is_unknown_type(size_t index, const std::string& cell) const;
   bool is_outgoing_mark(size_t index, const std::string& cell) const;
