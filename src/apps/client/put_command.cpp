@@ -55,7 +55,7 @@ class PutCommand {
     session_.get_progress().start_phase("scanning");
     for (PutJob& job : jobs_) record_failure(job, co_await scan_source(job));
     if (!std::ranges::all_of(jobs_, &PutJob::has_failed))
-      CO_RETURN_IF_ERROR(co_await save_sources());
+      CO_RETURN_IF_ERROR(co_await classify_outage(co_await save_sources()));
 
     const auto failed = std::ranges::find_if(jobs_, &PutJob::has_failed);
     if (failed == jobs_.end()) co_return {};
@@ -115,6 +115,19 @@ class PutCommand {
       session_.get_retry_policy().record_success();
   }
 
+  Task<> connect_to_ledger() {
+    has_ledger_answered_ = (co_await session_.call_ledger(wire::GetBeaconRequest())).has_value();
+  }
+
+  // A running ledger refuses requests while the nodes are down, and they are then the cause.
+  Task<Result<>> classify_outage(Result<> result) {
+    if (result || result.error().code != ErrorCode::kLedgerUnavailable || !has_ledger_answered_)
+      co_return result;
+    if (co_await session_.get_client().connect_to_nodes()) co_return result;
+    co_return make_error(ErrorCode::kNetworkUnreachable, "no node answers, and {}",
+                         result.error().message);
+  }
+
   Task<Result<>> save_sources() {
     session_.enable_offline_wait();
     auto connection = connect_to_nodes();
@@ -123,8 +136,7 @@ class PutCommand {
     // A ledger answers this without its database. That first success makes the other calls wait
     // through a database failover instead of failing.
     TaskScope beacon_call(session_.get_loop());
-    beacon_call.spawn(forward_result(session_.call_ledger(wire::GetBeaconRequest()),
-                                     SharedResult<wire::GetBeaconResponse>(session_.get_loop())));
+    beacon_call.spawn(connect_to_ledger());
     beacon_call.spawn(session_.get_client().prefetch_beacon());
     CO_ASSIGN_OR_RETURN(Catalog catalog, co_await Catalog::open_synchronized(session_));
     UploadDestination destination(session_, catalog, options_.project_path, !options_.name.empty());
@@ -177,7 +189,7 @@ class PutCommand {
         spdlog::info("{} source {} of {}: '{}'", verb, &job - jobs_.data() + 1, jobs_.size(),
                      escape_text(job.argument));
       }
-      const Result<> result = co_await (this->*step)(job, destination);
+      const Result<> result = co_await classify_outage(co_await (this->*step)(job, destination));
       record_failure(job, result);
       if (!result && is_outage(result.error().code)) co_return result;
     }
@@ -262,6 +274,7 @@ class PutCommand {
   Session& session_;
   const PutOptions& options_;
   std::vector<PutJob> jobs_;
+  bool has_ledger_answered_ = false;
   std::set<const PutJob*> added_jobs_;  // Their copies were not in the catalog before.
   std::map<PutJob*, EraseVerdict> verdicts_;
 };
