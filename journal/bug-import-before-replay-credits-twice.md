@@ -6,8 +6,10 @@
 
 **Cause.** The books lacked the manual deposit when the import looked for one.
 
-**Fix.** The replay makes the same comparison, reverses the manual deposit and logs a warning.
+**Fix.** An import waits until witnesses have answered, which includes the replay.
 
-**Cost.** If they were two transfers of one amount, the treasurer has to undo that reversal.
+**Cost.** No import while the ledger reaches no node.
+
+**Failed attempt.** The replay reversed the manual deposit, which [lost money](bug-replay-reverses-separate-deposit.md).
 
 **Tests.** `tests/faults/operators/test_import_before_replay_credits_twice.py`.

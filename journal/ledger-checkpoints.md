@@ -22,7 +22,7 @@ Restored books catch up by themselves, without `reconcile`, so that uploads resu
 - Each account request waits for one round trip to the second fastest witness. A change waits for a second one,
   one more commit, and that witness's `fsync`. Concurrent requests share all of these. This was not benchmarked.
 - A ledger that starts while it reaches no node serves no balance, catalog, payment or payout, even with intact
-  books, since it cannot know. Registration, deposits and reports work. The first version also refused `larkspur init`,
+  books, since it cannot know. Registration, single deposits and reports work. The first version also refused `larkspur init`,
   which broke `devnet up`: a volunteer needs an account before a node can run. `init` now reports an unknown balance.
 - After a restore no account is served until the scan has covered the nodes, or the administrator waives that.
   Books that never had witnesses and find no node still register nodes and show balances, with a warning: their network
@@ -36,5 +36,5 @@ one form: the ledger sees exactly what a ledger with intact books sees while som
 | Case | What it cannot be told from | The only fix |
 |---|---|---|
 | A deposit is entered while no node is reachable, and the disk is rolled back before one returns | no deposit: no machine has a trace of it | refuse all bookkeeping while the nodes are down. Payments [are refused](bug-change-reaches-no-node.md); a deposit is in the bank's export |
-| Of 7 nodes, 3 miss a change. After a rollback only those 3 are up, and confirm the books | intact books with 4 nodes down | serve nothing until a majority of the recorded witnesses is back. Payouts [do wait](bug-stale-nodes-confirm-old-books.md); the rest is corrected when a fourth node answers |
+| Of 7 nodes, 3 miss a change. After a rollback only those 3 are up, and confirm the books | intact books with 4 nodes down | serve nothing until a majority of the recorded witnesses is back. Payouts [do wait](bug-stale-nodes-confirm-old-books.md); the rest is corrected when a fourth node answers (`ThreeNodesThatMissedChangeDoNotConfirmOldBooks`) |
 | [Two copies](bug-two-copies-overspend.md) each reach other nodes | one ledger with those other nodes down | a majority of the witnesses for every payment |

@@ -28,9 +28,15 @@ bool needs_recovered_books(MethodId method) {
          is_any_of<wire::RevokeNodeRequest, wire::TransferRequest>(method);
 }
 
-// Registration, and bookkeeping that spends no balance, work without any node.
+// An import compares its rows with the manual deposits, which old books lack until their replay.
+bool needs_replayed_changes(MethodId method) {
+  return is_any_of<wire::ImportDepositsRequest>(method);
+}
+
+// Registration, and other bookkeeping that spends no balance, work without any node.
 bool needs_confirmed_books(MethodId method) {
   return (needs_recovered_books(method) && !is_any_of<wire::RegisterNodeRequest>(method)) ||
+         needs_replayed_changes(method) ||
          is_any_of<wire::RecordPayoutRequest, wire::PreviewPayoutRequest,
                    wire::FinishRestoreRequest>(method);
 }
@@ -71,15 +77,20 @@ bool may_have_changed_books(const IncomingRequest& request, const Message& respo
       request.method);
 }
 
-// The quorum of a new payout can reveal that another copy of the books has made one too.
+// The quorum of a new payout can reveal that another copy of the books has made one too. A
+// repetition of the last payout may follow an attempt that was not confirmed.
 Result<> check_payout_exclusive(sql::Connection& connection, const std::string& response_body) {
   ASSIGN_OR_RETURN(const auto response, parse_message<wire::RecordPayoutResponse>(response_body));
   ASSIGN_OR_RETURN(const auto state, accounting::get_restore_state(connection));
-  if (!response.is_new() || state == accounting::RestoreState::kNone) return {};
+  if (state == accounting::RestoreState::kNone) return {};
+  ASSIGN_OR_RETURN(const int64_t last_number,
+                   connection.query_integer("SELECT MAX(number) FROM payouts"));
+  if (!response.is_new() && std::cmp_less(response.payout().number(), last_number)) return {};
   return make_error(
       ErrorCode::kPermissionDenied,
-      "payout '{}' is recorded, but another copy of the books has been changed and may "
-      "have paid the same earnings; keep only one copy, and send only its payout",
+      "payout '{}' is recorded, but the books are restored or another copy of them has been "
+      "changed, which may have paid the same earnings; keep only one copy, run "
+      "`larkspur-ledger reconcile` there, and send only its payout",
       response.payout().reference());
 }
 
@@ -89,7 +100,8 @@ Task<Result<Message>> CatchUpGate::handle_request(IncomingRequest& request) {
   const MethodId method = request.method;
   if (is_always_served(method)) co_return co_await inner_.handle_request(request);
   const bool needs_answer = needs_witness(request);
-  CO_RETURN_IF_ERROR(co_await witnesses_.compare_books(needs_answer));
+  CO_RETURN_IF_ERROR(
+      co_await witnesses_.compare_books(needs_answer || needs_replayed_changes(method)));
   // Even without quotes, a payment returns the proofs of an earlier one that was not confirmed.
   if (needs_answer || is_any_of<wire::PayRequest>(method))
     CO_RETURN_IF_ERROR(witnesses_.check_exclusive());

@@ -87,6 +87,66 @@ TEST_F(CatchUpTest, RunningLedgerServesWithoutWitnesses) {
   }
 }
 
+TEST_F(CatchUpTest, ImportWaitsForReplayAndReversesNoManualDeposit) {
+  const auto snapshot = snapshot_database(*database);
+  for (const char* reference : {"bank-1", "bank-2", "bank-3"})
+    ASSERT_THAT(deposit(payer, 50, reference), succeeds());
+  wire::ImportDepositsRequest request;
+  wire::DepositRequest& row = *request.add_deposits();
+  row.set_account(AccountId{payer}.to_text());
+  row.set_amount(50);
+  row.set_reference("bank-3");
+  row.set_alternative_reference("row:3");
+  set_ledger_isolated(true);
+  EXPECT_THAT(call(administrator, request, kLongCall), fails_with(ErrorCode::kUnavailable));
+  serve_books(snapshot);
+  EXPECT_THAT(call(administrator, request, kLongCall), fails_with(ErrorCode::kUnavailable));
+  serve_without_nodes(snapshot);
+  EXPECT_THAT(call(administrator, request, kLongCall), succeeds());
+  set_ledger_isolated(false);
+  world.run_for(2min);
+  EXPECT_EQ(get_balance(payer), kBalance + 150);
+}
+
+TEST_F(CatchUpTest, RunningLedgerReplaysLostDepositReversalAndTransfer) {
+  const PublicKey recipient = create_payer(0);
+  ASSERT_THAT(deposit(payer, 100, "wrong"), succeeds());
+  const auto snapshot = snapshot_database(*database);
+  ASSERT_THAT(deposit(payer, 20, "lost"), succeeds());
+  wire::ReverseDepositRequest reversal;
+  reversal.set_reference("wrong");
+  ASSERT_THAT(call(administrator, reversal), succeeds());
+  wire::TransferRequest transfer;
+  transfer.set_source_account(AccountId{payer}.to_text());
+  transfer.set_destination_account(AccountId{recipient}.to_text());
+  transfer.set_amount(3);
+  transfer.set_reference("gift");
+  ASSERT_THAT(call(administrator, transfer), succeeds());
+  world.run_for(5s);
+
+  change_books([&](sql::Connection& destination) -> Result<> {
+    RETURN_IF_ERROR(destination.execute("UPDATE books SET format_version = $1",
+                                        {accounting::kIncompleteCopyVersion}));
+    return snapshot->run_transaction(sql::Access::kRead, [&](sql::Connection& source) {
+      return accounting::copy_tables(source, destination);
+    });
+  });
+  EXPECT_EQ(get_balance(payer), kBalance + 20 - 3);
+  EXPECT_EQ(get_balance(recipient), 3);
+  EXPECT_TRUE(is_restore_pending());
+}
+
+TEST_F(CatchUpTest, UnusedCopyDoesNotReplaceWitnesses) {
+  world.run_for(1min);
+  sim::Process process(world, world.add_host(), world.get_ledger_key_pair().public_key);
+  const Ledger copy(process.context, world.get_ledger_key_pair(), snapshot_database(*database));
+  for (size_t index = 1; index < 8; ++index) {
+    hosts[index].kill_node();
+    world.run_for(3min);
+  }
+  EXPECT_FALSE(is_restore_pending());
+}
+
 TEST_F(CatchUpTest, SecondRunningCopyDoesNotAnswerFromItsOwnBooks) {
   sim::Host& host = world.add_host();
   sim::Process process(world, host, world.get_ledger_key_pair().public_key);
@@ -247,6 +307,20 @@ class SmallNetworkCatchUpTest : public CatchUpTest {
 
 TEST_F(SmallNetworkCatchUpTest, TwoRunningCopiesDoNotOverspendBalance) {
   EXPECT_EQ(pay_at_two_copies(false), 1);
+}
+
+TEST_F(SmallNetworkCatchUpTest, ThreeNodesThatMissedChangeDoNotConfirmOldBooks) {
+  world.run_for(1min);
+  const auto snapshot = snapshot_database(*database);
+  for (size_t index = 0; index < 3; ++index) hosts[index].kill_node();
+  ASSERT_THAT(deposit(payer, 1, "lost"), succeeds());
+  ledger.reset();
+  for (size_t index = 3; index < hosts.size(); ++index) hosts[index].kill_node();
+  for (size_t index = 0; index < 3; ++index) hosts[index].start_node();
+  serve_books(snapshot);
+  world.run_for(5min);
+  const auto account = call(payer, wire::OpenAccountRequest());
+  EXPECT_KNOWN_BUG(!account || account->balance() == kBalance + 1);
 }
 
 TEST_F(SmallNetworkCatchUpTest, TwoPartitionedCopiesDoNotOverspendBalance) {

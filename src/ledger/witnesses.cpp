@@ -1,7 +1,9 @@
 #include "ledger/witnesses.hpp"
 
 #include "core/async.hpp"
+#include "ledger/accounting/change_log.hpp"
 #include "ledger/accounting/checkpoints.hpp"
+#include "ledger/accounting/restore.hpp"
 #include "ledger/bootstrap_files.hpp"
 #include "ledger/change_exchange.hpp"
 #include "rpc/checkpoint_rpc.hpp"
@@ -24,6 +26,12 @@ constexpr Duration kMinLookupInterval = 1s;
 constexpr Duration kMaxLookupInterval = 30s;
 // The chunks that another copy has been paid for reach the nodes in this time, unless a put stalls.
 constexpr Duration kExclusionDuration = 10min;
+// Longer than a process that makes changes takes to replace a witness.
+constexpr Duration kIdleReplacementDelay = 3 * kMaxLookupInterval / 2;
+
+constexpr std::string_view kReconcileCommand =
+    "`larkspur-ledger reconcile --ignore-absent-nodes --last-payout REFERENCE`, with the last "
+    "payout that the bank has seen, or with --no-payouts instead if there is none";
 
 // A node of release 0.2.0 stores no checkpoint.
 bool is_unsupported(const Result<Reply<wire::ExchangeCheckpointResponse>>& reply) {
@@ -33,6 +41,17 @@ bool is_unsupported(const Result<Reply<wire::ExchangeCheckpointResponse>>& reply
 bool had_no_checkpoint(const wire::ExchangeCheckpointRequest& request,
                        const wire::ExchangeCheckpointResponse& response) {
   return response.has_expected_id() ? request.expected_id() == 0 : !response.has_checkpoint();
+}
+
+struct CursorComparison {
+  bool has_cursor = false;
+  int64_t server_id = 0;
+};
+
+Result<CursorComparison> compare_cursor(sql::Connection& connection, const std::string& cursor) {
+  ASSIGN_OR_RETURN(const auto sequence, accounting::find_change_cursor(connection, cursor));
+  ASSIGN_OR_RETURN(const int64_t server_id, connection.get_server_id());
+  return CursorComparison{sequence.has_value(), server_id};
 }
 
 }  // namespace
@@ -55,7 +74,8 @@ Task<> Witnesses::follow_nodes() {
     finished_lookup_ = lookup;
     lookup_end_time_ = context_.loop.get_time();
     progress_.notify_all();
-    if (is_confirmed_) {
+    // A new checkpoint would hide a rollback.
+    if (is_confirmed_ && co_await detect_rollback()) {
       // The next lookup and each payout repeat it.
       std::ignore = co_await record_witnesses(false);
       const auto is_needed =
@@ -71,8 +91,21 @@ Task<Result<>> Witnesses::compare_books(bool needs_answer) {
   co_await wait_for_lookup();
   const uint64_t round = co_await run_round();
   if (needs_answer) CO_RETURN_IF_ERROR(co_await check_answered(round));
+  if (!check_exclusive()) CO_RETURN_IF_ERROR(co_await refresh_exclusion());
+  co_return co_await detect_rollback();
+}
+
+Task<Result<>> Witnesses::refresh_exclusion() {
+  // An exclusion begins under this lock, and marks the books as restored.
+  const Semaphore::Permit lock = co_await checkpoint_mutex_.acquire();
+  CO_ASSIGN_OR_RETURN(const auto state,
+                      co_await context_.read_books(accounting::get_restore_state));
+  if (state == accounting::RestoreState::kNone) reset_exclusion();
+  co_return {};
+}
+
+Task<Result<>> Witnesses::detect_rollback() {
   if (newest_.number() == 0) co_return {};
-  // The database can also go back under a running process.
   CO_ASSIGN_OR_RETURN(const bool is_known,
                       co_await context_.read_books(accounting::has_checkpoint, newest_));
   if (is_known) co_return {};
@@ -117,7 +150,8 @@ Task<Result<>> Witnesses::check_confirmed() {
   co_return make_error(ErrorCode::kUnavailable,
                        "the ledger has reached too few nodes since its start to tell whether its "
                        "books are current; if they are gone for good, "
-                       "its administrator runs `larkspur-ledger reconcile --ignore-absent-nodes`");
+                       "its administrator runs {}",
+                       kReconcileCommand);
 }
 
 Task<Result<>> Witnesses::check_quorum() {
@@ -145,9 +179,8 @@ Task<Result<>> Witnesses::check_majority(uint64_t round) {
                        "a payout needs a majority of those of its {} witness nodes that store the "
                        "ledger's checkpoint, "
                        "which nodes of 0.2.0 do not, but too few "
-                       "have answered and still have one; if the others are gone for good, run "
-                       "`larkspur-ledger reconcile --ignore-absent-nodes`",
-                       recorded.size());
+                       "have answered and still have one; if the others are gone for good, run {}",
+                       recorded.size(), kReconcileCommand);
 }
 
 bool Witnesses::has_answered(const NodeId& id, uint64_t min_round) const {
@@ -183,8 +216,6 @@ Task<Result<>> Witnesses::record_witnesses(bool is_requested) {
   const uint64_t round = co_await run_round();
   CO_ASSIGN_OR_RETURN(const auto recorded,
                       co_await context_.read_books(accounting::list_witnesses));
-  // A copy of the books that runs by mistake, and that nobody uses, must not disturb the other.
-  if (!is_requested && finished_checkpoint_ == 0 && !recorded.empty()) co_return {};
   WitnessMap current;
   for (const auto& [id, witness] : witnesses_) {
     if (!witness->is_nearest || !has_answered(id, 0)) continue;
@@ -195,13 +226,28 @@ Task<Result<>> Witnesses::record_witnesses(bool is_requested) {
   for (const auto& entry : recorded) {
     if (current.size() < kWitnessCount) current.insert(entry);
   }
-  if (current == recorded) co_return {};
+  if (current == recorded) {
+    idle_replacement_time_.reset();
+    co_return {};
+  }
+  const bool is_idle = !is_requested && finished_checkpoint_ == 0 && !recorded.empty();
+  if (is_idle && !co_await may_replace_while_idle()) co_return {};
   // A copy of the books with the old witnesses asks only those, so they get a checkpoint that it
   // lacks.
   CO_RETURN_IF_ERROR(co_await check_majority(round));
   CO_RETURN_IF_ERROR(co_await context_.write_books(accounting::replace_witnesses, current));
   if (recorded.empty()) co_return {};
   co_return co_await store_checkpoint();
+}
+
+// A copy of the books that runs by mistake, and that nobody uses, must not disturb the other. That
+// one replaces the witnesses first, and its checkpoint marks the unused copy as restored.
+Task<bool> Witnesses::may_replace_while_idle() {
+  const TimePoint now = context_.loop.get_time();
+  if (!idle_replacement_time_) idle_replacement_time_ = now + kIdleReplacementDelay;
+  if (now < *idle_replacement_time_) co_return false;
+  const auto state = co_await context_.read_books(accounting::get_restore_state);
+  co_return state == accounting::RestoreState::kNone;
 }
 
 Task<> Witnesses::find_witnesses() {
@@ -294,7 +340,13 @@ Task<Result<>> Witnesses::exchange_checkpoint(RecordPtr node) {
   const uint64_t round = requested_round_;
   CO_ASSIGN_OR_RETURN(const auto cursor, co_await swap_checkpoint(node));
   if (recorded_nodes_.contains(node->id)) recorded_nodes_[node->id] = node;
-  if (StoredCheckpoint& stored = stored_checkpoints_[node->id]; cursor && !stored.has_changes) {
+  StoredCheckpoint& stored = stored_checkpoints_[node->id];
+  CO_ASSIGN_OR_RETURN(const auto comparison,
+                      co_await context_.read_books(compare_cursor, cursor.value_or("")));
+  if (stored.number > 0) stored.server_id = comparison.server_id;
+  // The books are marked as restored before they replay a change.
+  if (!comparison.has_cursor) CO_RETURN_IF_ERROR(co_await detect_rollback());
+  if (cursor && (!stored.has_changes || !comparison.has_cursor)) {
     const int64_t checkpoint_id = stored.id;
     const bool is_witness = witnesses_.contains(node->id);
     CO_RETURN_IF_ERROR(co_await exchange_changes(context_, node, *cursor, is_witness));
@@ -328,7 +380,7 @@ Task<Result<std::optional<std::string>>> Witnesses::swap_checkpoint(RecordPtr no
       const wire::Signed& envelope = reply->body.checkpoint();
       CO_ASSIGN_OR_RETURN(const auto checkpoint,
                           context_.get_codec().verify_from_ledger<wire::Checkpoint>(envelope));
-      CO_RETURN_IF_ERROR(co_await adopt_if_missing(checkpoint, stored.number > 0));
+      CO_RETURN_IF_ERROR(co_await adopt_if_missing(checkpoint, stored.server_id));
       keep_if_newest(checkpoint, envelope);
       stored = {checkpoint.number(), checkpoint.id()};
     } else {
@@ -365,18 +417,23 @@ Task<Result<>> Witnesses::commit_checkpoint() {
   co_return {};
 }
 
-Task<Result<>> Witnesses::adopt_if_missing(wire::Checkpoint checkpoint, bool is_recent) {
+Task<Result<>> Witnesses::adopt_if_missing(wire::Checkpoint checkpoint,
+                                           std::optional<int64_t> server_id) {
   // No exchange may overwrite `checkpoint` until `newest_` includes what it states.
   const Semaphore::Permit lock = co_await checkpoint_mutex_.acquire();
   CO_ASSIGN_OR_RETURN(const bool is_known,
                       co_await context_.read_books(accounting::has_checkpoint, checkpoint));
   if (is_known) co_return {};
+  // After a failover, `checkpoint` can be a lost commit of another process on the same books.
+  CO_ASSIGN_OR_RETURN(const auto comparison,
+                      co_await context_.read_books(compare_cursor, std::string()));
+  const bool is_from_other_copy = server_id == comparison.server_id;
   // Of two copies that serve accounts at once, the one with the lower checkpoint yields.
   const auto get_rank = [](const wire::Checkpoint& item) {
     return std::tuple(item.serves_accounts(), item.number(), item.id());
   };
-  const bool must_yield =
-      is_recent && checkpoint.serves_accounts() && get_rank(checkpoint) > get_rank(newest_);
+  const bool must_yield = is_from_other_copy && checkpoint.serves_accounts() &&
+                          get_rank(checkpoint) > get_rank(newest_);
   if (must_yield) exclusion_end_time_ = context_.loop.get_time() + kExclusionDuration;
   CO_RETURN_IF_ERROR(co_await context_.write_books(accounting::adopt_checkpoint, checkpoint,
                                                    context_.key_pair.seed));

@@ -50,12 +50,15 @@ class Witnesses {
     int64_t number = 0;
     int64_t id = 0;
     bool has_changes = false;  // Whether the node stores all changes up to this checkpoint.
+    std::optional<int64_t> server_id = {};  // Of the database, when the node last answered.
   };
 
   Task<> find_witnesses();
   Task<> confirm_books(std::vector<RecordPtr> nodes);
   // Runs a round, and replaces recorded witnesses with current ones if a majority answers it.
   Task<Result<>> record_witnesses(bool is_requested);
+  // Returns whether a process that has made no change may replace witnesses now.
+  Task<bool> may_replace_while_idle();
   Task<Result<>> check_answered(uint64_t min_round);
   Task<Result<>> check_majority(uint64_t round);
   // Returns whether the node has completed an exchange which began in `min_round` or later.
@@ -72,8 +75,13 @@ class Witnesses {
   Task<Result<>> create_checkpoint();
   // The caller holds `checkpoint_mutex_`.
   Task<Result<>> commit_checkpoint();
-  // `is_recent` means that a node has stored `checkpoint` since this process first asked it.
-  Task<Result<>> adopt_if_missing(wire::Checkpoint checkpoint, bool is_recent = false);
+  // `server_id` is that of the previous StoredCheckpoint of the node that has `checkpoint`.
+  Task<Result<>> adopt_if_missing(wire::Checkpoint checkpoint,
+                                  std::optional<int64_t> server_id = std::nullopt);
+  // Adopts `newest_` if the database has gone back under this process.
+  Task<Result<>> detect_rollback();
+  // Ends the exclusion if `reconcile` has run in another process on the same books.
+  Task<Result<>> refresh_exclusion();
   void keep_if_newest(const wire::Checkpoint& checkpoint, const wire::Signed& envelope);
 
   const Context& context_;
@@ -96,6 +104,7 @@ class Witnesses {
   TimePoint lookup_end_time_;
   std::optional<TimePoint> exclusion_end_time_;
   std::optional<TimePoint> account_change_time_;
+  std::optional<TimePoint> idle_replacement_time_;
   Semaphore checkpoint_mutex_;
   Condition lookup_requested_;
   Condition progress_;

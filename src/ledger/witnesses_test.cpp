@@ -94,6 +94,25 @@ TEST_F(WitnessesTest, DisplacedWitnessesAreReplacedAfterRestart) {
   EXPECT_THAT(record_payout(), succeeds());
 }
 
+TEST_F(WitnessesTest, IdleLedgerReplacesDepartedWitnessesAfterRestart) {
+  start_nodes(8);
+  world.run_for(1min);
+  ASSERT_THAT(record_payout(), succeeds());
+  accounting::WitnessMap witnesses;
+  change_books([&](sql::Connection& connection) -> Result<> {
+    ASSIGN_OR_RETURN(witnesses, accounting::list_witnesses(connection));
+    return {};
+  });
+  start_ledger();
+  for (size_t index = 1, departed_count = 0; departed_count < 4; ++index) {
+    if (!witnesses.contains(hosts.at(index).identity.id)) continue;
+    hosts[index].kill_node();
+    ++departed_count;
+    world.run_for(2min);
+  }
+  EXPECT_THAT(record_payout(), succeeds());
+}
+
 TEST_F(WitnessesTest, AdministratorCanIgnoreAbsentWitnesses) {
   kill_majority();
   serve_without_nodes(database);

@@ -51,9 +51,9 @@ Result<> replay_transfer(Connection& connection, const wire::TransferChange& cha
   }
 }
 
-// An import holds back a row that matches a manual deposit, but could not while the books lacked
-// that deposit. It is then reversed, as the treasurer would have done.
-Result<> reverse_if_imported(Connection& connection, wire::Change change) {
+// An import precedes the replay of a manual deposit only if all nodes that store it were absent.
+// Only the treasurer can tell whether the row is the same transfer.
+Result<> warn_if_imported(Connection& connection, const wire::Change& change) {
   const wire::TransferChange& deposit = change.transfer();
   if (deposit.debit_account() != kDepositsAccount || deposit.is_reversed() ||
       !deposit.alternative_reference().empty()) {
@@ -69,12 +69,10 @@ Result<> reverse_if_imported(Connection& connection, wire::Change change) {
                        kQuery, {deposit.credit_account(), deposit.amount(), change.unix_time_s()}));
   if (!row) return {};
   spdlog::warn(
-      "deposit '{}' is reversed, because row '{}' with its account and amount was imported while "
-      "the books lacked it; if they are two transfers, repeat the deposit with --undo-reversal",
+      "deposit '{}' is restored, but row '{}' with its account and amount was imported while "
+      "the books lacked it; if they are the same transfer, reverse the deposit",
       deposit.reference(), row->front().get_text());
-  change.mutable_transfer()->set_is_reversed(true);
-  RETURN_IF_ERROR(replay_transfer(connection, change.transfer(), change.unix_time_s()));
-  return record_change(connection, change, change.unix_time_s());
+  return {};
 }
 
 Result<> replay_freeze(Connection& connection, const wire::Change& change) {
@@ -120,7 +118,7 @@ Result<> replay_change(Connection& connection, const wire::Change& change) {
         const auto known_deposits,
         find_by_reference(connection, TransferKind::kDeposit, change.transfer().reference()));
     RETURN_IF_ERROR(replay_transfer(connection, change.transfer(), change.unix_time_s()));
-    return known_deposits.empty() ? reverse_if_imported(connection, change) : Result<>();
+    return known_deposits.empty() ? warn_if_imported(connection, change) : Result<>();
   }
   if (change.has_freeze()) return replay_freeze(connection, change);
   if (change.has_sanction()) return recover_sanctions(connection, {&change.sanction(), 1});

@@ -74,6 +74,8 @@ class Connection {
   virtual Result<bool> has_table(std::string_view name) = 0;
   // Returns the clause of CREATE TABLE that stores the rows in the primary key's index, if any.
   virtual std::string_view get_clustering_clause() const = 0;
+  // Returns a value that changes with each restart or failover of the database server, if any.
+  virtual Result<int64_t> get_server_id() { return 0; }
 
   Result<> execute(std::string_view sql, const Row& parameters = {});
   Result<std::vector<Row>> query_rows(std::string_view sql, const Row& parameters = {});

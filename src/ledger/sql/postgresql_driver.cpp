@@ -122,6 +122,11 @@ class PostgresqlConnection final : public Connection {
     return row.has_value();
   }
 
+  Result<int64_t> get_server_id() override {
+    return query_integer(
+        "SELECT CAST(EXTRACT(EPOCH FROM pg_postmaster_start_time()) * 1000000 AS BIGINT)");
+  }
+
   std::string_view get_clustering_clause() const override { return ""; }
 
  private:

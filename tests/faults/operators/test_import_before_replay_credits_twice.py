@@ -27,7 +27,7 @@ def test_import_before_replay_credits_twice(stack, directory):
     shutil.rmtree(network.ledger_directory)
     snapshot.rename(network.ledger_directory)
     network.start_ledgers()
-    outcome = network.try_command("deposit", "--csv", export)
+    outcome = network.try_command("deposit", "--csv", export, "--timeout", "10s")
     if not IS_CONTROL:
         network.start_nodes()
     network.run_command("reconcile", "--no-payouts")
