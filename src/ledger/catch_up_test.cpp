@@ -25,6 +25,16 @@ class CatchUpTest : public NetworkTest {
   int64_t get_debit() { return kBalance - open_account().value().balance(); }
   bool is_restore_pending() { return get_status().books().is_restore_pending(); }
 
+  wire::ImportDepositsRequest make_import_request() const {
+    wire::ImportDepositsRequest request;
+    wire::DepositRequest& row = *request.add_deposits();
+    row.set_account(AccountId{payer}.to_text());
+    row.set_amount(50);
+    row.set_reference("bank-3");
+    row.set_alternative_reference("row:3");
+    return request;
+  }
+
   Result<wire::RecordPayoutResponse> record_payout() {
     wire::RecordPayoutRequest request;
     request.set_reference("january");
@@ -91,12 +101,7 @@ TEST_F(CatchUpTest, ImportWaitsForReplayAndReversesNoManualDeposit) {
   const auto snapshot = snapshot_database(*database);
   for (const char* reference : {"bank-1", "bank-2", "bank-3"})
     ASSERT_THAT(deposit(payer, 50, reference), succeeds());
-  wire::ImportDepositsRequest request;
-  wire::DepositRequest& row = *request.add_deposits();
-  row.set_account(AccountId{payer}.to_text());
-  row.set_amount(50);
-  row.set_reference("bank-3");
-  row.set_alternative_reference("row:3");
+  const wire::ImportDepositsRequest request = make_import_request();
   set_ledger_isolated(true);
   EXPECT_THAT(call(administrator, request, kLongCall), fails_with(ErrorCode::kUnavailable));
   serve_books(snapshot);
@@ -106,6 +111,17 @@ TEST_F(CatchUpTest, ImportWaitsForReplayAndReversesNoManualDeposit) {
   set_ledger_isolated(false);
   world.run_for(2min);
   EXPECT_EQ(get_balance(payer), kBalance + 150);
+}
+
+TEST_F(CatchUpTest, ImportAfterIgnoringAbsentNodesCreditsManualDepositOnce) {
+  const auto snapshot = snapshot_database(*database);
+  ASSERT_THAT(deposit(payer, 50, "by-phone"), succeeds());
+  set_ledger_isolated(true);
+  serve_without_nodes(snapshot);
+  ASSERT_THAT(call(administrator, make_import_request(), kLongCall), succeeds());
+  set_ledger_isolated(false);
+  world.run_for(2min);
+  EXPECT_KNOWN_BUG(get_balance(payer) == kBalance + 50);
 }
 
 TEST_F(CatchUpTest, RunningLedgerReplaysLostDepositReversalAndTransfer) {
