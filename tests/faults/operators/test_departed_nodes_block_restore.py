@@ -1,6 +1,6 @@
 """Nodes that finished `leave` after the backup must not keep a restored ledger from serving.
 
-In the control, they keep running.
+In the control, no node leaves.
 """
 
 import pytest
@@ -18,11 +18,10 @@ def test_departed_nodes_block_restore(stack, directory):
     network = start_network(stack, directory, 8)
     client = network.create_client("client", BALANCE)
     backup = network.create_backup()
-    for node in network.nodes[5:]:
+    for node in [] if IS_CONTROL else network.nodes[5:]:
         data_directory = node.command[node.command.index("--data-dir") + 1]
         run_program("larkspur-node", "leave", "--data-dir", data_directory)
-        if not IS_CONTROL:
-            node.stop()
+        node.stop()
     client.run_command("put", write_random_file(directory / "first"))
 
     restore_in_place(network, backup)
