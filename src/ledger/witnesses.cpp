@@ -24,10 +24,14 @@ constexpr Duration kQuorumTimeout = 2s;
 constexpr Duration kFirstLookupTimeout = 4s;
 constexpr Duration kMinLookupInterval = 1s;
 constexpr Duration kMaxLookupInterval = 30s;
+// While a recorded witness is absent or is to be replaced.
+constexpr Duration kReplacementLookupInterval = 5s;
 // The chunks that another copy has been paid for reach the nodes in this time, unless a put stalls.
 constexpr Duration kExclusionDuration = 10min;
 // Longer than a process that makes changes takes to replace a witness.
 constexpr Duration kIdleReplacementDelay = 3 * kMaxLookupInterval / 2;
+// The same, once that process has noticed the absence.
+constexpr Duration kMinIdleReplacementDelay = 4 * kReplacementLookupInterval;
 
 constexpr std::string_view kReconcileCommand =
     "`larkspur-ledger reconcile --ignore-absent-nodes --last-payout REFERENCE`, with the last "
@@ -82,7 +86,9 @@ Task<> Witnesses::follow_nodes() {
           co_await context_.read_books(accounting::needs_checkpoint, newest_.number());
       if (is_needed.value_or(false) && co_await create_checkpoint()) co_await run_round();
     }
-    co_await wait_until(context_.loop, lookup_requested_, kMaxLookupInterval,
+    const bool awaits_replacement = has_absent_witness() || idle_replacement_time_;
+    co_await wait_until(context_.loop, lookup_requested_,
+                        awaits_replacement ? kReplacementLookupInterval : kMaxLookupInterval,
                         [this] { return requested_lookup_ > finished_lookup_; });
   }
 }
@@ -188,6 +194,13 @@ bool Witnesses::has_answered(const NodeId& id, uint64_t min_round) const {
   return found != answered_rounds_.end() && found->second >= min_round;
 }
 
+bool Witnesses::has_absent_witness() const {
+  return std::ranges::any_of(recorded_nodes_, [this](const auto& entry) {
+    const auto found = witnesses_.find(entry.first);
+    return found == witnesses_.end() || found->second->has_failed;
+  });
+}
+
 size_t Witnesses::count_answers(uint64_t min_round) const {
   return std::ranges::count_if(
       witnesses_, [&](const auto& entry) { return has_answered(entry.first, min_round); });
@@ -227,7 +240,11 @@ Task<Result<>> Witnesses::record_witnesses(bool is_requested) {
     if (current.size() < kWitnessCount) current.insert(entry);
   }
   if (current == recorded) {
-    idle_replacement_time_.reset();
+    // Lookups list a dead node until the others have evicted it.
+    const TimePoint now = context_.loop.get_time();
+    idle_replacement_time_ = std::max(idle_replacement_time_.value_or(now + kIdleReplacementDelay),
+                                      now + kMinIdleReplacementDelay);
+    if (!has_absent_witness()) idle_replacement_time_.reset();
     co_return {};
   }
   const bool is_idle = !is_requested && finished_checkpoint_ == 0 && !recorded.empty();

@@ -59,6 +59,7 @@ class Witnesses {
   Task<Result<>> record_witnesses(bool is_requested);
   // Returns whether a process that has made no change may replace witnesses now.
   Task<bool> may_replace_while_idle();
+  bool has_absent_witness() const;
   Task<Result<>> check_answered(uint64_t min_round);
   Task<Result<>> check_majority(uint64_t round);
   // Returns whether the node has completed an exchange which began in `min_round` or later.
