@@ -69,15 +69,15 @@ class ChunkReader::Fetch {
             const Payload joined = transfer::join_payloads(blocks);
             return std::pair(joined, compute_chunk_address(joined.get_bytes()));
           });
+      const SourcePtr sole_supplier = suppliers_.size() == 1 ? suppliers_.front() : nullptr;
       if (hash == address_) {
         spdlog::debug("fetched {:016x} from {} nodes in {:.3f} s", address_.get_prefix(),
                       suppliers_.size(), to_seconds(context_.loop.get_time() - start_time_));
         // The duration of a small chunk says nothing about that of a full one.
-        if (suppliers_.size() == 1 && payload.get_size() > kBlockSize)
-          suppliers_.front()->lease.record_success();
+        if (sole_supplier && payload.get_size() > kBlockSize) sole_supplier->lease.record_success();
         co_return std::move(payload);
       }
-      if (suppliers_.size() == 1) report_wrong_bytes(*suppliers_.front());
+      if (sole_supplier) report_wrong_bytes(*sole_supplier);
       search_.forget_requests();
     }
   }
@@ -88,6 +88,7 @@ class ChunkReader::Fetch {
     transfer::FlowTable::Lease flow;
     std::shared_ptr<const void> permit;
     std::shared_ptr<Semaphore> block_slots;
+    bool has_failed = false;
   };
   using SourcePtr = std::shared_ptr<Source>;
 
@@ -115,6 +116,10 @@ class ChunkReader::Fetch {
     for (size_t previous_block_count = 0;;) {
       transfer.schedule_blocks(reader_.is_urgent());
       if (has_all_blocks()) co_return {};
+      // Fetches that kept the lease of a failed flow while they wait for another would deadlock.
+      for (SourcePtr& supplier : suppliers_) {
+        if (supplier && supplier->has_failed) supplier = nullptr;
+      }
       if (transfer.get_flow_count() > 0) {
         if (try_add_source(transfer)) continue;
       } else if (std::vector<RecordPtr> candidates = list_candidates(); !candidates.empty()) {
@@ -254,6 +259,7 @@ class ChunkReader::Fetch {
     spdlog::debug("fetch of {:016x} failed after {:.3f} s: {}", address_.get_prefix(),
                   to_seconds(source.lease.get_elapsed_time()), error.message);
     has_busy_holder_ |= classify_error(error) == ErrorClass::kBusy;
+    source.has_failed = true;
     source.lease.record_error(error);
     search_.record_error(source.lease.get_record()->id, error);
   }
@@ -274,7 +280,7 @@ class ChunkReader::Fetch {
   TimePoint start_time_;
   std::vector<Payload> blocks_;  // One, unless the transfer uses ranges.
   std::set<size_t> received_indices_;
-  std::vector<SourcePtr> suppliers_;
+  std::vector<SourcePtr> suppliers_;  // An entry is null once its flow has failed.
   bool has_busy_holder_ = false;
 };
 

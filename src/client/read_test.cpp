@@ -300,6 +300,44 @@ TEST_F(ReadTest, AProbeCountsNoImplausibleNodeAsMemberOrStandby) {
   EXPECT_TRUE(probe.group.empty() && probe.standbys.empty());
 }
 
+// Refuses whole chunks, so that the client uses ranges, and fails each flow after its first block.
+class TruncatingTransport final : public ForwardingTransport {
+ public:
+  explicit TruncatingTransport(const NetworkContext& context)
+      : ForwardingTransport(context.transport), loop_(context.loop) {}
+
+  Task<Result<CallResult>> call(Destination destination, MethodId method, Message request,
+                                CallOptions options) override {
+    if (method == Rpc<wire::FetchChunkRequest>::kMethod) {
+      const auto body = parse_message<wire::FetchChunkRequest>(request.body).value();
+      if (body.length() == 0 || body.offset() > 0) {
+        co_await sleep_for(loop_, body.length() == 0 ? 1ms : 500ms);
+        co_return std::unexpected(
+            Error{.code = ErrorCode::kBusy, .message = "", .is_answer = true});
+      }
+    }
+    co_return co_await ForwardingTransport::call(destination, method, std::move(request), options);
+  }
+
+ private:
+  EventLoop& loop_;
+};
+
+TEST_F(ReadTest, FetchesWhoseFlowsFailAfterOneBlockDoNotDeadlock) {
+  const auto addresses = list_addresses(upload(*process, {"other", 20}));
+  process = cluster.start_client(user, {}, [](NetworkContext context, const NodeIdentity&) {
+    return std::make_unique<TruncatingTransport>(context);
+  });
+  std::vector<Task<Result<Payload>>> fetches;
+  fetches.reserve(addresses.size());
+  for (const ChunkAddress& other : addresses) {
+    fetches.push_back(
+        run_with_timeout(process->context.loop, 10min, process->client.fetch_chunk(other)));
+  }
+  for (const auto& payload : world.run_task(gather(process->context.loop, std::move(fetches))))
+    EXPECT_EQ(get_outcome_name(payload), "overloaded");
+}
+
 TEST_F(ReadTest, APeerCacheReplacesDeadBootstrapNodes) {
   ASSERT_TRUE(fetch(address));
   const std::string cache = process->client.export_peer_cache();
