@@ -196,6 +196,16 @@ std::optional<wire::CatalogEntry> CatalogIndex::find_link(const std::string& lin
 }
 
 bool CatalogIndex::was_safe_to_erase(const std::string& link, const std::string& path) const {
+  std::set later_links{link};
+  auto next = successors_.find(link);
+  while (next != successors_.end() && later_links.insert(next->second.second).second)
+    next = successors_.find(next->second.second);
+  for (const auto& [directory, verified_links] : verified_links_) {
+    if (!directory.empty() && !path.starts_with(directory + "/")) continue;
+    for (const std::string& verified_link : verified_links) {
+      if (later_links.contains(verified_link)) return true;
+    }
+  }
   const auto upload = find_link(link);
   const auto links = verified_links_.find(path);
   return upload && links != verified_links_.end() &&

@@ -58,7 +58,7 @@ class CatalogIndex {
   // Returns the listed upload that has `link` or has replaced it.
   std::optional<wire::CatalogEntry> find_link(const std::string& link) const;
   // Returns whether any link of the listed upload of `link` has had that verdict for exactly
-  // `path`.
+  // `path`, or `link` or one of its successors has had it for a directory above `path`.
   bool was_safe_to_erase(const std::string& link, const std::string& path) const;
   // Finds the listed upload "NAME" or "NAME@ID". Without an exact match, it ignores letter case
   // and what pasting changes. ID may be that of an earlier link. Fails with kInvalidArgument if

@@ -60,6 +60,18 @@ TEST(CatalogIndex, ListsBothBranchesOfForkedProjectInAnyOrderOfRecords) {
   } while (std::ranges::next_permutation(order).found);
 }
 
+TEST(CatalogIndex, AVerdictForADirectoryCoversOnlyEarlierAdditions) {
+  CatalogIndex index(kSecret);
+  wire::CatalogEntry verified = make_entry(2, "b", "film", "a");
+  verified.mutable_verdict()->set_result("safe_to_erase");
+  verified.mutable_verdict()->set_path("day1");
+  for (const auto& entry : {make_entry(1, "a", "film"), verified, make_entry(3, "c", "film", "b")})
+    add_entry(index, entry);
+  EXPECT_TRUE(index.was_safe_to_erase("a", "day1/A001"));
+  EXPECT_FALSE(index.was_safe_to_erase("a", "day10/A001"));
+  EXPECT_FALSE(index.was_safe_to_erase("c", "day1/A002"));
+}
+
 TEST(CatalogIndex, FollowsRotationRecordsToEarlierKeys) {
   const Secret second{kSecret.key, derive_key({}, "second")};
   const Secret third{kSecret.key, derive_key({}, "third")};

@@ -100,8 +100,8 @@ class Upload {
     CO_ASSIGN_OR_RETURN(const UploadLog log, co_await begin_upload());
     SavingSink sink(session_, variants_, log);
     const ScopeExit report([&] { report_further_payments(); });
-    const SavedSource saved{Link{copy.record},        source_.name, 0,          0, {}, log,
-                            make_write_context(sink), std::nullopt, is_verified};
+    const SavedSource saved{Link{copy.record},        source_.name, 0,           0,       {}, log,
+                            make_write_context(sink), std::nullopt, is_verified, location};
     CO_ASSIGN_OR_RETURN(location, co_await destination.add_source(saved));
     CO_RETURN_IF_ERROR(co_await destination.get_catalog().replicate_link(location.link));
     CO_RETURN_IF_ERROR(co_await log.finish_upload());

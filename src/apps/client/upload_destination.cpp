@@ -155,6 +155,11 @@ Task<Catalog::Change> UploadDestination::compute_project_entry(const SavedSource
                                                                const Entry& root,
                                                                LinkPath& location) {
   CO_ASSIGN_OR_RETURN(wire::CatalogEntry project, find_project());
+  if (source.is_verified == false &&
+      catalog_.get_index().was_safe_to_erase(source.copy_location.link.to_text(),
+                                             source.copy_location.path)) {
+    co_return make_error(ErrorCode::kAlreadyExists, "another command has verified it meanwhile");
+  }
   CO_ASSIGN_OR_RETURN(GraftPoint point, co_await open_project(session_, project, directory_path_));
   const auto write_project = [&] {
     return source.is_verified ? point.label_entry(source.context, root, *source.is_verified)

@@ -18,6 +18,7 @@ struct SavedSource {
   std::optional<Link> replaced_link;  // Of the listed upload from which the source was read.
   // If present, the project has the source already; see GraftPoint::label_entry.
   std::optional<bool> is_verified{};
+  LinkPath copy_location{};  // With `is_verified`: the copy that was compared.
 };
 
 // Where `put` lists a source: under its own name in the catalog, or in a directory of a project.
