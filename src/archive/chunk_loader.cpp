@@ -34,7 +34,8 @@ Task<Result<Payload>> ChunkLoader::read_manifest_chunk(Slice block) {
     co_return std::unexpected(std::move(error));
   }
   Result<Payload> chunk = co_await load_manifest_chunk(std::move(block));
-  if (has_error_cache_ && !chunk && is_missing_chunk(chunk.error().code)) {
+  if (max_attempt_count_ && !chunk && is_missing_chunk(chunk.error().code) &&
+      ++failed_attempt_counts_[key.first.address] >= *max_attempt_count_) {
     manifest_errors_.emplace(key, chunk.error());
   }
   co_return chunk;

@@ -18,8 +18,9 @@ class ChunkLoader {
   ChunkLoader(EventLoop& loop, ChunkSource& source, SliceObserver on_block = {});
 
   // For a traversal that continues after errors. From now on, once read_manifest_chunk has reported
-  // a chunk as missing, it repeats that error at once, and retries the chunk in the background.
-  void enable_error_cache() { has_error_cache_ = true; }
+  // a chunk as missing `attempt_count` times, it repeats that error at once, and retries the chunk
+  // in the background.
+  void enable_error_cache(size_t attempt_count = 1) { max_attempt_count_ = attempt_count; }
 
   // Both return the whole chunk in variant 0.
   Task<Result<Payload>> read_manifest_chunk(Slice block);
@@ -59,7 +60,8 @@ class ChunkLoader {
   ResultCache<std::pair<ChunkReference, CipherKey>, Payload> data_chunks_;
   std::set<ChunkAddress> failed_addresses_;
   std::map<ChunkAddress, Slice> rebuilt_slices_;
-  bool has_error_cache_ = false;
+  std::optional<size_t> max_attempt_count_;
+  std::map<ChunkAddress, size_t> failed_attempt_counts_;
   // By the mirror too, because a chunk may have one in one manifest but not in another.
   std::map<std::pair<ChunkReference, std::optional<ChunkReference>>, Error> manifest_errors_;
   TaskScope prefetches_;

@@ -1,6 +1,7 @@
 #include "archive/chunk_loader.hpp"
 
 #include "archive/archive_fixture.hpp"
+#include "archive/graft.hpp"
 #include "archive/repair.hpp"
 
 namespace larkspur {
@@ -121,6 +122,25 @@ TEST_F(ChunkLoaderTest, ARepairAwaitsALostStripeOnce) {
   EXPECT_EQ(count_lost_chunks(), 0);
 }
 
+TEST_F(ChunkLoaderTest, AnOutageFailsOneDirectoryOfARestorePerRetryDuration) {
+  for (int index = 0; index < 1200; ++index) create_file(fmt::format("{}/{}", index % 6, index), 1);
+  const Link card = write_source(source).value();
+  lost_chunks = network.chunks;
+  // The listing of this root is in another chunk than those of its six directories.
+  std::optional<Link> project;
+  for (int index = 0; index < 6; ++index) {
+    const auto point = loop.run_task(GraftPoint::open(reader, project, "film", "")).value();
+    const Entry entry = open_entry(card, std::to_string(index)).value();
+    project = loop.run_task(point.add_entry({loop, network, secret_key}, entry)).value().link;
+  }
+  for (const auto& [address, chunk] : lost_chunks) network.chunks.erase(address);
+  Timer outage_end(loop);
+  outage_end.schedule(kRetryDuration * 3 / 2, [&] { network.chunks.merge(lost_chunks); });
+  ArchiveReader cold_reader(loop, retrying_source);
+  const Entry root = open_entry(*project).value();
+  EXPECT_EQ(loop.run_task(restore_tree(cold_reader, root, output, {})).value().file_count, 1000);
+}
+
 class LostManifestTest : public ChunkLoaderTest {
  protected:
   LostManifestTest() {
@@ -143,6 +163,15 @@ TEST_F(LostManifestTest, IsAwaitedOnceAndUsedAfterItsReturn) {
   network.chunks.merge(lost_chunks);
   loop.run_for(1s);
   EXPECT_EQ(open_root(), "ok");
+}
+
+TEST_F(LostManifestTest, IsAwaitedUpToTheAttemptCount) {
+  reader.get_chunk_loader().enable_error_cache(3);
+  for (int attempt_index = 0; attempt_index < 4; ++attempt_index) {
+    const TimePoint start_time = loop.get_time();
+    EXPECT_EQ(open_root(), "unavailable");
+    EXPECT_EQ(loop.get_time() > start_time, attempt_index < 3);
+  }
 }
 
 TEST_F(LostManifestTest, TheErrorOfAPrefetchIsNotCached) {

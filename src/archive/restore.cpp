@@ -11,6 +11,8 @@
 namespace larkspur {
 namespace {
 
+// A cached error fails all directories of a manifest chunk at once, which a short outage must not.
+constexpr size_t kManifestAttemptCount = 4;
 // Complete files wait this long, or for this many others, to share their sync.
 constexpr Duration kPublishInterval = 2s;
 constexpr size_t kPublishBatchSize = 4096;
@@ -384,7 +386,7 @@ Task<Result<std::shared_ptr<OutputTree>>> open_output(EventLoop& loop,
 Task<Result<RestoreResult>> restore_tree(ArchiveReader& reader, Entry root,
                                          std::filesystem::path output_path,
                                          RestoreOptions options) {
-  reader.get_chunk_loader().enable_error_cache();
+  reader.get_chunk_loader().enable_error_cache(kManifestAttemptCount);
   CO_ASSIGN_OR_RETURN(const Totals totals, co_await sum_included(reader, root, options.included));
   StagingRequest request{std::move(output_path), root, totals, options.is_update, options.argument,
                          options.selection};
