@@ -86,15 +86,19 @@ std::string render_home_page() {
 }
 
 std::string render_error_page(unsigned status, const std::string& message,
-                              std::optional<ErrorCode> code, std::string_view parent_url) {
+                              std::string_view root_url, std::optional<ErrorCode> code,
+                              std::string_view parent_url) {
   const auto [title, remedy] = explain_status(status, code);
   const std::string parent_link =
       parent_url.empty()
           ? ""
           : fmt::format(R"(<a class="button" href="{}">Back to the link</a>)", parent_url);
+  const std::string root_link =
+      root_url.empty() ? "" : fmt::format(R"(<a href="{}">Open another link</a>)", root_url);
   return render_page_start(title) + fmt::format(R"(<h1>{}</h1><p class="message">{}.</p><p>{}</p>)"
-                                                R"(<nav>{}<a href="/">Open another link</a></nav>)",
-                                                title, render_name(message), remedy, parent_link);
+                                                R"(<nav>{}{}</nav>)",
+                                                title, render_name(message), remedy, parent_link,
+                                                root_link);
 }
 
 std::string render_player_page(const std::vector<std::string>& path, const Entry& file,

@@ -9,9 +9,10 @@
 namespace larkspur::gateway {
 
 std::string render_home_page();
-// `code` selects the advice.
+// `code` selects the advice. An empty URL gets no link.
 std::string render_error_page(unsigned status, const std::string& message,
-                              std::optional<ErrorCode> code = {}, std::string_view parent_url = "");
+                              std::string_view root_url, std::optional<ErrorCode> code = {},
+                              std::string_view parent_url = "");
 
 std::string render_player_page(const std::vector<std::string>& path, const Entry& file,
                                std::string_view root_url);

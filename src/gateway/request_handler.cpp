@@ -14,14 +14,6 @@
 namespace larkspur::gateway {
 namespace {
 
-// Returns a relative reference to the gateway's root, which also holds behind a proxy that strips a
-// path prefix. It ends with a slash.
-std::string format_root_url(const http::Request& request) {
-  std::string url = "./";
-  for (auto count = std::ranges::count(request.path, '/'); count > 1; --count) url += "../";
-  return url;
-}
-
 // The result has no final slash.
 std::string encode_path(std::string_view path) {
   if (path.ends_with('/')) path.remove_suffix(1);
@@ -122,8 +114,9 @@ Task<Result<>> RequestHandler::serve_link(http::Connection& connection,
     entry = make_error(ErrorCode::kNotFound, "the path is not a directory");
   }
   if (!entry) {
-    co_return co_await send_error(connection, entry.error(),
-                                  format_url(format_root_url(request), {.link = location->link}));
+    co_return co_await send_error(
+        connection, entry.error(),
+        format_url(format_root_url(request.path), {.link = location->link}));
   }
   if (request.method == "PROPFIND") {
     co_return co_await send_properties(connection, request, reader_, format_href(request, *path),
@@ -151,7 +144,7 @@ Task<Result<>> RequestHandler::serve_directory(http::Connection& connection,
   }
   if (request.path.ends_with('/')) return serve_page(connection, request, location, directory);
   return send_status(connection, 301, "",
-                     {{"Location", format_url(format_root_url(request), location) + "/"}});
+                     {{"Location", format_url(format_root_url(request.path), location) + "/"}});
 }
 
 Task<Result<>> RequestHandler::serve_page(http::Connection& connection,
@@ -163,7 +156,7 @@ Task<Result<>> RequestHandler::serve_page(http::Connection& connection,
   names.insert(names.begin(), root->metadata.name);
   if (entry.metadata.type == EntryType::kFile) {
     co_return co_await connection.write_response(
-        make_page_response(200), render_player_page(names, entry, format_root_url(request)));
+        make_page_response(200), render_player_page(names, entry, format_root_url(request.path)));
   }
   DirectoryPageRenderer renderer(names, entry);
   co_return co_await send_listing(connection, make_page_response(200), reader_, entry, renderer);

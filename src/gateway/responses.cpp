@@ -13,7 +13,19 @@ constexpr std::string_view kPagePolicy =
     "default-src 'none'; style-src 'unsafe-inline'; script-src 'self'; media-src 'self'; "
     "connect-src 'self'; img-src data:; form-action 'self'; frame-ancestors 'none'";
 
+// Returns no URL for a request that could not be read, whose depth is unknown.
+std::string format_home_url(const http::Connection& connection) {
+  const std::string& path = connection.get_request_path();
+  return path.empty() ? "" : format_root_url(path);
+}
+
 }  // namespace
+
+std::string format_root_url(std::string_view request_path) {
+  std::string url = "./";
+  for (auto count = std::ranges::count(request_path, '/'); count > 1; --count) url += "../";
+  return url;
+}
 
 http::Response make_response(unsigned status, std::string_view media_type) {
   // The address is the key to the footage, so it must not reach other sites or shared caches.
@@ -40,14 +52,17 @@ Task<Result<>> send_status(http::Connection& connection, unsigned status,
                            const std::string& message, std::optional<http::Header> header) {
   http::Response response = make_page_response(status);
   if (header) response.headers.push_back(*header);
-  return connection.write_response(std::move(response), render_error_page(status, message));
+  return connection.write_response(std::move(response),
+                                   render_error_page(status, message, format_home_url(connection)));
 }
 
 Task<Result<>> send_error(http::Connection& connection, const Error& error,
                           std::string_view parent_url) {
   const unsigned status = http::get_error_status(error.code);
   return connection.write_response(
-      make_page_response(status), render_error_page(status, error.message, error.code, parent_url));
+      make_page_response(status),
+      render_error_page(status, error.message, format_home_url(connection), error.code,
+                        parent_url));
 }
 
 std::string compute_entity_tag(const Entry& file) {

@@ -9,6 +9,10 @@
 // What all responses of the gateway share.
 namespace larkspur::gateway {
 
+// Returns a relative reference to the gateway's root, which also holds behind a proxy that strips a
+// path prefix. It ends with a slash.
+std::string format_root_url(std::string_view request_path);
+
 http::Response make_response(unsigned status, std::string_view media_type);
 http::Response make_page_response(unsigned status);
 // `disposition` is "inline" or "attachment".

@@ -81,6 +81,7 @@ Task<Result<Request>> Connection::read_request() {
 
 Task<Result<Request>> Connection::parse_request() {
   is_keep_alive_ = is_head_ = false;
+  request_path_.clear();
   Parser parser;
   parser.header_limit(kMaxHeaderSize);
   while (!parser.is_header_done() || (!parser.is_done() && is_body_readable(parser))) {
@@ -106,6 +107,7 @@ Task<Result<Request>> Connection::parse_request() {
   is_head_ = message.method() == beast::verb::head;
   can_chunk_ = message.version() >= 11;
   CO_ASSIGN_OR_RETURN(Request request, convert_request(message));
+  request_path_ = request.path;
   if (parser.is_done()) request.body = message.body();
   co_return request;
 }

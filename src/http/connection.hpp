@@ -29,6 +29,8 @@ class Connection {
   // connection, and the peer would lose the response.
   Task<> close_gracefully();
 
+  // Returns the path of the current request, which is empty if none could be read.
+  const std::string& get_request_path() const { return request_path_; }
   bool is_keep_alive() const { return is_keep_alive_; }
   // Returns since when the connection awaits a request or the peer's reading, or has sent nothing
   // to a peer that has closed its side.
@@ -49,6 +51,7 @@ class Connection {
   EventLoop& loop_;
   std::unique_ptr<Socket> socket_;
   std::string input_;
+  std::string request_path_;
   std::optional<TimePoint> stall_time_;
   TimePoint progress_time_ = loop_.get_time();
   bool is_keep_alive_ = false;

@@ -3,8 +3,13 @@
 In the control, the proxy serves the gateway at its root.
 """
 
+import re
 import subprocess
+import urllib.error
+import urllib.parse
 import urllib.request
+
+import pytest
 
 from harness.connectors import run_gateway, run_server
 from harness.devnet import run_devnet
@@ -46,3 +51,9 @@ def test_webdav_behind_path_prefix(stack, directory):
     headers = {"Depth": "1", "X-Forwarded-Prefix": prefix}
     listing = opener.open(urllib.request.Request(url, None, headers, method="PROPFIND")).read()
     assert f"<D:href>{prefix}{link}/clip.mov<" in listing.decode()
+
+    for path in ("absent/clip.mov", "clip.mov?format=unknown"):
+        with pytest.raises(urllib.error.HTTPError) as failure:
+            opener.open(url + path)
+        (reference,) = re.findall('href="([^"]*)">Open another link', failure.value.read().decode())
+        assert urllib.parse.urljoin(url + path, reference) == f"http://{PROXY_ADDRESS}{prefix}"
