@@ -25,8 +25,11 @@ AccountService::AccountService(const Context& context, RpcServer& server)
 }
 
 Task<Result<wire::OpenAccountResponse>> AccountService::open_account(
-    const wire::OpenAccountRequest& /*request*/, IncomingRequest& incoming) {
-  CO_ASSIGN_OR_RETURN(const std::string name, co_await read_account_name(context_, incoming));
+    const wire::OpenAccountRequest& request, IncomingRequest& incoming) {
+  CO_ASSIGN_OR_RETURN(const auto owner,
+                      co_await context_.read_books(accounting::resolve_owner, incoming.peer_key,
+                                                   request.is_rotated_key()));
+  const std::string name = owner.account.to_text();
   CO_ASSIGN_OR_RETURN(const auto account,
                       co_await context_.read_books(accounting::find_account, name));
   CO_ASSIGN_OR_RETURN(const auto state,

@@ -119,7 +119,7 @@ Task<Result<>> run_open_account(Session& session, bool is_recovery) {
 
 Result<CommandOutput> export_key(const SessionOptions& options) {
   ASSIGN_OR_RETURN(const Home home, Home::locate(options.home));
-  ASSIGN_OR_RETURN(const RecoveryKit kit, home.read_secrets());
+  ASSIGN_OR_RETURN(const RecoveryKit kit, home.read_recovery_secrets());
   std::string keys = kit.secret.to_recovery_key();
   for (const Secret& pending : kit.pending_secrets) keys += " " + pending.to_pending_key();
   return CommandOutput{{{"recovery_key", keys}}, keys};

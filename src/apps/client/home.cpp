@@ -103,7 +103,8 @@ Result<> Home::initialize(const NetworkConfig& network,
 
   RecoveryKit kit = collect_secrets(*secret);
   if (recovered) add_pending_secrets(kit, *recovered);
-  RETURN_IF_ERROR(replace_secret_file(get_recovery_kit_path(), kit, kit.to_text(network)));
+  RETURN_IF_ERROR(
+      replace_secret_file(get_recovery_kit_path(), kit, add_previous_secret(kit).to_text(network)));
   RETURN_IF_ERROR(replace_secret_file(get_secret_path(), kit, secret->to_recovery_key() + "\n"));
   return write_file(get_network_path(), network.to_json(), Overwrite::kYes, 0644);
 }
@@ -233,9 +234,39 @@ Result<> Home::check_kit_copy_path(const fs::path& path) const {
 
 Result<> Home::write_kit_copy(const fs::path& path) const {
   RETURN_IF_ERROR(check_kit_copy_path(path));
-  ASSIGN_OR_RETURN(const RecoveryKit kit, read_secrets());
+  ASSIGN_OR_RETURN(const RecoveryKit kit, read_recovery_secrets());
   ASSIGN_OR_RETURN(const NetworkConfig network, read_network());
   return write_file(path, kit.to_text(network), Overwrite::kYes);
+}
+
+Result<> Home::write_rotation_marker(const Secret& new_secret) const {
+  ASSIGN_OR_RETURN(const RecoveryKit kit, read_recovery_secrets());
+  if (kit.secret == new_secret) return {};
+  return write_file(
+      get_rotation_marker_path(),
+      fmt::format("{} {}\n", kit.secret.to_recovery_key(), new_secret.to_pending_key()),
+      Overwrite::kYes);
+}
+
+RecoveryKit Home::add_previous_secret(const RecoveryKit& kit) const {
+  auto marker = RecoveryKit::from_file(get_rotation_marker_path());
+  if (!marker || marker->pending_secrets != std::vector{kit.secret}) return kit;
+  std::ranges::copy(kit.pending_secrets, std::back_inserter(marker->pending_secrets));
+  return *marker;
+}
+
+Result<bool> Home::revert_rotation() const {
+  ASSIGN_OR_RETURN(const RecoveryKit kit, read_secrets());
+  const RecoveryKit previous = add_previous_secret(kit);
+  if (previous.secret == kit.secret) return false;
+  ASSIGN_OR_RETURN(const NetworkConfig network, read_network());
+  RETURN_IF_ERROR(initialize(network, std::nullopt));
+  RETURN_IF_ERROR(replace_secret_file(get_secret_path("next", previous.secret), previous,
+                                      kit.secret.to_recovery_key() + "\n"));
+  RETURN_IF_ERROR(write_secret(get_secret_path(), previous.secret, Overwrite::kYes));
+  const fs::path marker_path = get_rotation_marker_path();
+  RETURN_IF_ERROR(describe_failure(platform::remove_tree(marker_path), "remove", marker_path));
+  return true;
 }
 
 fs::path Home::get_secret_path(std::string_view role, const Secret& secret) const {
@@ -276,6 +307,11 @@ Result<Secret> Home::read_secret() const {
 Result<RecoveryKit> Home::read_secrets() const {
   ASSIGN_OR_RETURN(const Secret secret, read_secret());
   return collect_secrets(secret);
+}
+
+Result<RecoveryKit> Home::read_recovery_secrets() const {
+  ASSIGN_OR_RETURN(const RecoveryKit kit, read_secrets());
+  return add_previous_secret(kit);
 }
 
 Result<NetworkConfig> Home::read_network() const {

@@ -31,9 +31,18 @@ class Home {
   // Durably writes the current and the pending secrets to such a `path`.
   Result<> write_kit_copy(const std::filesystem::path& path) const;
 
+  // To be called before `new_secret` replaces the home's secret, if the nodes lack the record of
+  // that rotation. A restored ledger would expect the old secret, so the recovery kit keeps both.
+  Result<> write_rotation_marker(const Secret& new_secret) const;
+  // Makes the old secret of that rotation the home's again, and the new one its next secret.
+  // Returns false if no marker names the home's secret.
+  Result<bool> revert_rotation() const;
+
   bool has_secret() const;
   // These return kNotInitialized if the file is missing.
   Result<RecoveryKit> read_secrets() const;
+  // Also has the old secret of an unreplicated rotation.
+  Result<RecoveryKit> read_recovery_secrets() const;
   Result<Secret> read_secret() const;
   Result<NetworkConfig> read_network() const;
 
@@ -56,6 +65,8 @@ class Home {
   // Returns the secret that initialize gives the home, or nullopt for a home without any.
   Result<std::optional<Secret>> select_secret(const std::optional<RecoveryKit>& recovered) const;
   RecoveryKit collect_secrets(const Secret& secret) const;
+  // Returns `kit` unchanged unless the rotation marker names its secret as the new one.
+  RecoveryKit add_previous_secret(const RecoveryKit& kit) const;
   // Writes `text`, which has the secrets `kept`. Any other secret in `path` stays in a file of its
   // own, and so does a damaged content.
   Result<> replace_secret_file(const std::filesystem::path& path, const RecoveryKit& kept,

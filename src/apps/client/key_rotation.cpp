@@ -113,6 +113,7 @@ Task<Result<>> rotate_secret(Session& session, const Home& home, const Secret& n
         session.get_loop(), kRecordStoreTimeout,
         store_record_on_nodes(session, std::move(variants), std::move(proof), append_record));
   }
+  if (!replication) CO_RETURN_IF_ERROR(home.write_rotation_marker(new_secret));
   // The home changes its secret last, so that a repeated command completes this rotation instead of
   // starting another.
   co_return home.initialize(session.get_network(), RecoveryKit{new_secret});
@@ -150,7 +151,13 @@ Task<Result<>> run_rotate_key(Session& session, std::string kit_copy) {
   const Command repeat_command = [&](Session& current) {
     return run_rotate_key(current, kit_copy);
   };
-  CO_RETURN_IF_ERROR(co_await replicate_previous_rotation(session, home));
+  const Result<> previous = co_await replicate_previous_rotation(session, home);
+  if (!previous && previous.error().code == ErrorCode::kNotFound) {
+    // A restore has made the ledger lose that rotation.
+    CO_ASSIGN_OR_RETURN(const bool is_reverted, home.revert_rotation());
+    if (is_reverted) co_return co_await run_with_current_secret(session, repeat_command);
+  }
+  CO_RETURN_IF_ERROR(previous);
   CO_ASSIGN_OR_RETURN(const RecoveryKit earlier_kit, home.read_secrets());
   CO_ASSIGN_OR_RETURN(const Secret new_secret, home.prepare_next_secret());
   // That call adopts the secret of a newer kit in the home.
@@ -180,11 +187,7 @@ Task<Result<>> run_rotate_key(Session& session, std::string kit_copy) {
     }
     co_return result;
   }
-  if (!replication) {
-    // The copy keeps the old secret too, which a restored ledger may expect.
-    CO_RETURN_IF_ERROR(write_file(home.get_rotation_marker_path(), "", Overwrite::kYes));
-    co_return make_unreplicated_error(replication.error());
-  }
+  if (!replication) co_return make_unreplicated_error(replication.error());
   if (const Result<> written = home.write_kit_copy(copy_path); !written) {
     spdlog::warn("the kit's copy has the new secret only as its pending key, which also works: {}",
                  written.error().message);

@@ -86,6 +86,8 @@ class Session final : public ChunkSource {
 
   template <typename Request>
   Task<Result<ResponseOf<Request>>> call_ledger(Request request) {
+    if constexpr (requires { request.is_rotated_key(); })
+      request.set_is_rotated_key(secret_ && secret_->rotated_key);
     const auto delay = client_->record_ledger_wait();
     co_return co_await retry_policy_.run_with_retries(
         [&] { return ledger_->call(request, limit_to_retry_duration(kLedgerTimeout)); });

@@ -63,6 +63,17 @@ Result<AccountKey> resolve_caller(Connection& connection, const PublicKey& publi
                     "--recovery-key` with the new recovery kit, or repeat an interrupted rotation");
 }
 
+Result<AccountKey> resolve_owner(Connection& connection, const PublicKey& public_key,
+                                 bool is_rotated_key) {
+  ASSIGN_OR_RETURN(AccountKey key, resolve_caller(connection, public_key));
+  if (!is_rotated_key || key.generation > 0) return key;
+  return make_error(
+      ErrorCode::kNotFound,
+      "the ledger lacks the `larkspur key rotate` that created this secret, as after a restore "
+      "from an earlier backup; repeat that command in the home that ran it, or run `larkspur init "
+      "--recovery-key` with the previous recovery kit and a new --home");
+}
+
 Result<bool> rotate_key(Connection& connection, const PublicKey& caller, const AccountId& account,
                         const PublicKey& new_key) {
   ASSIGN_OR_RETURN(const AccountKey old_key, look_up_key(connection, caller));

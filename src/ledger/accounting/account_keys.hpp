@@ -13,6 +13,9 @@ struct AccountKey {
 
 // Returns the account for which `public_key` acts, or kPermissionDenied if the key was replaced.
 Result<AccountKey> resolve_caller(Connection& connection, const PublicKey& public_key);
+// The same, but returns kNotFound if `is_rotated_key` and the books lack the rotation to that key.
+Result<AccountKey> resolve_owner(Connection& connection, const PublicKey& public_key,
+                                 bool is_rotated_key);
 
 // Makes `new_key` the credential of `account` instead of `caller`, and returns false if it is that
 // already. Fails with kAccountFrozen, because a frozen account's `caller` may be stolen.

@@ -110,7 +110,8 @@ Result<CatalogSync> sync_catalog(Connection& connection, const PublicKey& caller
                       "the request has {} catalog records, more than {}", request.values_size(),
                       kMaxCatalogBatchSize);
   }
-  ASSIGN_OR_RETURN(const AccountKey owner, resolve_caller(connection, caller));
+  ASSIGN_OR_RETURN(const AccountKey owner,
+                   resolve_owner(connection, caller, request.is_rotated_key()));
   const std::string account = owner.account.to_text();
   ASSIGN_OR_RETURN(const wire::CatalogCursor end, get_log_end(connection, account));
   const bool may_append = !request.is_conditional() || request.after().digest() == end.digest();
