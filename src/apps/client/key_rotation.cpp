@@ -145,6 +145,7 @@ Task<Result<>> run_with_current_secret(Session& session, Command command) {
 }
 
 Task<Result<>> run_rotate_key(Session& session, std::string kit_copy) {
+  session.record_own_rotation();
   CO_ASSIGN_OR_RETURN(const Home home, Home::locate(session.get_options().home));
   CO_ASSIGN_OR_RETURN(const std::filesystem::path copy_path, resolve_kit_copy_path(kit_copy));
   CO_RETURN_IF_ERROR(home.check_kit_copy_path(copy_path));

@@ -50,7 +50,9 @@ Result<std::unique_ptr<Session>> Session::open(AsioLoop& loop, Progress& progres
     session->peer_cache_path_ = home.get_peer_cache_path();
     if (options.network_file.empty()) session->network_path_ = home.get_network_path();
     if (access == Access::kAccount) {
-      ASSIGN_OR_RETURN(session->secret_, home.read_secret());
+      ASSIGN_OR_RETURN(const RecoveryKit kit, home.read_secrets());
+      session->secret_ = kit.secret;
+      session->initial_pending_secrets_ = kit.pending_secrets;
       ASSIGN_OR_RETURN(session->state_, StateDatabase::open(loop, home.get_state_path()));
     }
   }
@@ -146,7 +148,9 @@ Duration Session::limit_to_retry_duration(Duration duration) const {
 bool Session::is_secret_outdated() const {
   if (!secret_ || has_rotated_secret_) return false;
   const auto home = Home::locate(options_.home);
-  return home && home->read_secret().value_or(*secret_) != *secret_;
+  if (!home) return false;
+  const auto kit = home->read_secrets();
+  return kit && (kit->secret != *secret_ || kit->pending_secrets != initial_pending_secrets_);
 }
 
 void Session::enable_offline_wait() {

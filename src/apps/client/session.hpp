@@ -67,7 +67,8 @@ class Session final : public ChunkSource {
   const Secret& get_secret() const { return *secret_; }
   StateDatabase& get_state() { return *state_; }
   AccountId get_account() const { return secret_->derive_account_id(); }
-  // Returns whether another command has given the home a new secret since this one started.
+  // Returns whether another command has given the home a new secret since this one started. A
+  // pending one counts, because the ledger adopts it before the home does.
   bool is_secret_outdated() const;
   void record_own_rotation() { has_rotated_secret_ = true; }
   void set_payment_observer(decltype(ClientOptions::on_chunk_paid) observer) {
@@ -127,6 +128,7 @@ class Session final : public ChunkSource {
   std::optional<std::filesystem::path> peer_cache_path_;
   std::optional<std::filesystem::path> network_path_;  // Where a published file is stored.
   std::optional<Secret> secret_;
+  std::vector<Secret> initial_pending_secrets_;
   bool has_rotated_secret_ = false;
   std::unique_ptr<StateDatabase> state_;
   decltype(ClientOptions::on_chunk_paid) payment_observer_;
