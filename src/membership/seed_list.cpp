@@ -154,10 +154,12 @@ std::vector<RecordPtr> SeedList::select_sources(bool uses_v4, bool spares_witnes
   std::ranges::shuffle(sources, view_.context.random);
   std::ranges::sort(sources, {}, [&](const Contact& contact) {
     // Failed contacts stay in random order, so that repeated fetches try all of them.
-    if (contact.has_failed) return std::tuple(true, true, true, true, uint64_t{0});
+    if (contact.has_failed) return std::tuple(true, true, true, true, true, uint64_t{0});
+    // A sibling lists mostly siblings, which a member has contacted and cannot use as witnesses.
     return std::tuple(false, contact.record->endpoint.address.is_v4() != uses_v4,
                       contact.is_bootstrap != is_initial_node,
-                      !transport.is_connected(contact.record->key), get_call_rank(*contact.record));
+                      !transport.is_connected(contact.record->key),
+                      view_.table.is_sibling(*contact.record), get_call_rank(*contact.record));
   });
   std::vector<RecordPtr> records;
   for (Contact& source : sources) {

@@ -179,9 +179,6 @@ Task<RoundReport> SelfCheck::run_round() {
   // rounds.
   seeds_.expire_dials(state_.is_dialable() ? kProbeTimeout : kMaxNatTimeout);
   RoundPlan plan = co_await prepare_plan();
-  plan.has_unknown_contacts = plan.has_uncontacted_witnesses &&
-                              state_.get_nat_verdict() != wire::NAT_VERDICT_ABSENT &&
-                              state_.has_short_log(view_.get_time());
   RoundReport report{.has_uncontacted_witnesses = plan.has_uncontacted_witnesses &&
                                                   state_.trusts_contact_log(view_.get_time()),
                      .has_unsolicited_request = seeds_.has_unsolicited_request()};
@@ -190,9 +187,11 @@ Task<RoundReport> SelfCheck::run_round() {
        (state_.choose_witnesses() == WitnessChoice::kUncontacted || awaits_witness(plan)))) {
     co_return report;
   }
-  const size_t failure_limit = get_failure_limit(plan);
+  size_t failure_limit = get_failure_limit(plan);
   const Endpoint endpoint = get_checked_endpoint();
-  const RoundResult result = co_await rounds_.run_round(plan, endpoint, failure_limit);
+  RoundResult result = co_await run_plan(plan, failure_limit);
+  if (result.dialled_address && plan.needs_neighbor_round())
+    co_await run_neighbor_round(plan, failure_limit, result, report);
   has_earlier_process_ |=
       !confirmed_endpoint_ && result.remembered_verdict != wire::NAT_VERDICT_UNKNOWN;
   if (!plan.has_uncontacted_witnesses || !result.is_proven) {
@@ -212,6 +211,31 @@ Task<RoundReport> SelfCheck::run_round() {
     if (!is_dialable_after(report)) add_failed_witnesses(result.failed_witnesses);
   }
   co_return report;
+}
+
+// A neighbor's pass says nothing about a perimeter firewall, but its dropped dial refutes a pass.
+Task<> SelfCheck::run_neighbor_round(RoundPlan& plan, size_t& failure_limit, RoundResult& result,
+                                     RoundReport& report) {
+  if (state_.choose_witnesses() == WitnessChoice::kContacted) co_return;
+  RoundPlan neighbor_plan = plan_round(view_, seeds_, prefers_v4(), true);
+  if (!neighbor_plan.has_uncontacted_witnesses) co_return;
+  failure_limit = get_failure_limit(neighbor_plan);
+  RoundResult neighbor_result = co_await run_plan(neighbor_plan, failure_limit);
+  if (!neighbor_result.dialled_address && neighbor_result.failure == wire::DIAL_OUTCOME_DROPPED &&
+      neighbor_result.failure_count >= (state_.is_dialable() ? failure_limit : 1)) {
+    plan = std::move(neighbor_plan);
+    result = std::move(neighbor_result);
+    report.has_uncontacted_witnesses = state_.trusts_contact_log(view_.get_time());
+  } else if (state_.get_nat_verdict() != wire::NAT_VERDICT_ABSENT) {
+    result.is_proven &= neighbor_result.is_proven;
+  }
+}
+
+Task<RoundResult> SelfCheck::run_plan(RoundPlan plan, size_t failure_limit) {
+  plan.has_unknown_contacts = plan.has_uncontacted_witnesses &&
+                              state_.get_nat_verdict() != wire::NAT_VERDICT_ABSENT &&
+                              state_.has_short_log(view_.get_time());
+  return rounds_.run_round(std::move(plan), get_checked_endpoint(), failure_limit);
 }
 
 Task<RoundReport> SelfCheck::judge_pass(const RoundResult& result, uint16_t port,
@@ -255,9 +279,13 @@ Task<std::optional<RoundResult>> SelfCheck::recheck_failed_witnesses(Endpoint en
   co_return std::nullopt;
 }
 
-Task<RoundPlan> SelfCheck::prepare_plan() {
+bool SelfCheck::prefers_v4() const {
   const IpAddress address = options_.advertised_endpoint.value_or(options_.listen_endpoint).address;
-  const bool uses_v4 = address.is_v4() || address.is_unspecified();
+  return address.is_v4() || address.is_unspecified();
+}
+
+Task<RoundPlan> SelfCheck::prepare_plan() {
+  const bool uses_v4 = prefers_v4();
   if (state_.choose_witnesses() == WitnessChoice::kContacted && inconclusive_count_ == 0) {
     co_return plan_contacted_round(view_, seeds_, uses_v4);
   }

@@ -46,8 +46,14 @@ class SelfCheck {
  private:
   Task<> run_checks();
   Task<RoundReport> run_round();
+  // Checks the pass in `result` with neighbors. If they refute it, the arguments describe their
+  // round.
+  Task<> run_neighbor_round(RoundPlan& plan, size_t& failure_limit, RoundResult& result,
+                            RoundReport& report);
+  Task<RoundResult> run_plan(RoundPlan plan, size_t failure_limit);
   // Completes the `report` of a round whose nonce has arrived.
   Task<RoundReport> judge_pass(const RoundResult& result, uint16_t port, RoundReport report);
+  bool prefers_v4() const;
   Task<RoundPlan> prepare_plan();
   // Returns whether a joining node should still wait for an uncontacted witness.
   bool awaits_witness(const RoundPlan& plan) const;

@@ -29,8 +29,9 @@ void avoid_options(std::vector<Option>& options, Predicate predicate) {
   if (!std::ranges::all_of(options, predicate)) std::erase_if(options, predicate);
 }
 
-// Returns the usable nodes, the least recently contacted first.
-std::vector<Option> list_options(const LocalView& view, const SeedList& seeds, bool uses_v4) {
+// Returns the usable nodes, the least recently contacted first. Sets `plan.omits_neighbors`.
+std::vector<Option> list_options(const LocalView& view, const SeedList& seeds, bool uses_v4,
+                                 bool uses_neighbors, RoundPlan& plan) {
   Random& random = view.context.random;
   std::vector<Option> options;
   for (const SeedList::Contact& contact : seeds.get_contacts()) {
@@ -55,8 +56,8 @@ std::vector<Option> list_options(const LocalView& view, const SeedList& seeds, b
   const auto is_neighbor = [&](const Option& option) {
     return option.record->endpoint.address.get_subnet() == own_address.get_subnet();
   };
-  if (std::ranges::count_if(options, std::not_fn(is_neighbor)) > 1)
-    std::erase_if(options, is_neighbor);
+  if (!uses_neighbors && std::ranges::count_if(options, std::not_fn(is_neighbor)) > 1)
+    plan.omits_neighbors = std::erase_if(options, is_neighbor) > 0;
   // Nobody has verified that a node without positions is dialable.
   const auto is_member = [](const Option& option) { return option.record->has_positions(); };
   if (std::cmp_greater(std::ranges::count_if(options, is_member), kMaxAttemptCount)) {
@@ -79,11 +80,15 @@ bool RoundPlan::is_full() const {
   return server_ids.size() == kMaxAttemptCount;
 }
 
+bool RoundPlan::needs_neighbor_round() const {
+  return omits_neighbors && (!has_uncontacted_witnesses || attempts.size() < kMaxAttemptCount);
+}
+
 RoundPlan plan_contacted_round(const LocalView& view, const SeedList& seeds, bool uses_v4) {
-  std::vector<Option> options = list_options(view, seeds, uses_v4);
+  RoundPlan plan;
+  std::vector<Option> options = list_options(view, seeds, uses_v4, false, plan);
   avoid_options(options, [](const Option& option) { return option.contact_time == kNever; });
   options.resize(std::min(options.size(), kMaxAttemptCount));
-  RoundPlan plan;
   for (const Option& option : options) plan.attempts.push_back({option.record, nullptr});
   return plan;
 }
@@ -94,12 +99,13 @@ RoundPlan plan_round_with(const std::vector<RecordPtr>& witnesses) {
   return plan;
 }
 
-RoundPlan plan_round(const LocalView& view, const SeedList& seeds, bool uses_v4) {
-  const std::vector<Option> options = list_options(view, seeds, uses_v4);
+RoundPlan plan_round(const LocalView& view, const SeedList& seeds, bool uses_v4,
+                     bool uses_neighbors) {
+  RoundPlan plan;
+  const std::vector<Option> options = list_options(view, seeds, uses_v4, uses_neighbors, plan);
   const size_t uncontacted_count = std::ranges::count(options, kNever, &Option::contact_time);
   if (uncontacted_count == 0 || options.size() == 1)
     return plan_contacted_round(view, seeds, uses_v4);
-  RoundPlan plan;
   const size_t witness_count = std::min({uncontacted_count, kMaxAttemptCount, options.size() - 1});
   std::vector<Option> servers(options.rbegin(), options.rend() - static_cast<int>(witness_count));
   if (servers.size() > 3)

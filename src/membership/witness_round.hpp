@@ -23,14 +23,19 @@ struct RoundPlan {
   bool has_uncontacted_witnesses = false;
   // Whether an earlier process may have contacted them, so that a pass needs their own statement.
   bool has_unknown_contacts = false;
+  // Whether usable neighbors, which are the nodes in this node's subnet, were excluded.
+  bool omits_neighbors = false;
 
   // Returns whether there are as many attempts as a round allows, each with a server of its own.
   bool is_full() const;
+  // Returns whether the exclusion of neighbors has left too few witnesses to rule out a NAT.
+  bool needs_neighbor_round() const;
 };
 
 // Uses uncontacted witnesses if there are any, and otherwise returns plan_contacted_round. Both
 // prefer nodes of one address family: IPv4 if `uses_v4`, because every peer can dial that.
-RoundPlan plan_round(const LocalView& view, const SeedList& seeds, bool uses_v4);
+RoundPlan plan_round(const LocalView& view, const SeedList& seeds, bool uses_v4,
+                     bool uses_neighbors = false);
 // Asks contacted nodes, the least recently contacted first, to dial this node themselves.
 RoundPlan plan_contacted_round(const LocalView& view, const SeedList& seeds, bool uses_v4);
 
