@@ -11,6 +11,7 @@ dialled the new route when the old reservations expired, and reported it.
 **Fix:** A repeated probe uses a route that awaits its dial. The early search is off while any peer is overloaded. The two were not measured apart.
 
 **Open:** In `fast-start` the last join takes 851 s, and the mean core works for 710 s. The first run missed the 5 minutes of the other starts,
-so the limit was set to 15. It has no storm, and neither schedule has run again on real machines.
+and the limit was set to 15. A second reader restored the 5 minutes, so the scenario is an expected failure.
+It has no storm, and neither schedule has run again on real machines.
 
-**Tests:** `larkspur-sim run fast-start` and `fast-restart` (seed 1, no eviction). CI runs neither.
+**Tests:** `larkspur-sim run fast-start` and `fast-restart` (seed 1, no eviction). `tests/scenarios/test_open_bugs.py` has the first. CI runs neither.

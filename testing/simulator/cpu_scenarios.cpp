@@ -222,11 +222,11 @@ void run_dense_sections(Simulation& simulation) {
 }
 
 // The start that collapsed on real machines (journal/scale-0.2.0.md), whose costs were 1.8 times
-// those of run_dense_sections. The slowest cores need about 15 minutes for their handshakes.
+// those of run_dense_sections. It exceeds kJoinTimeout, which is an open bug.
 void run_fast_start(Simulation& simulation) {
   constexpr size_t kFastStartNodeCountPerCore = 43;
   const CoreList cores = start_on_shared_cores(simulation, 330s, std::array{2.7, 1.8, 1.8, 1.8},
-                                               kFastStartNodeCountPerCore, 15min);
+                                               kFastStartNodeCountPerCore);
   simulation.figures["core_load"] =
       measure_core_load(simulation, cores, [&] { simulation.run_for(3min); });
   simulation.figures["eviction_count"] = count_evictions(simulation);

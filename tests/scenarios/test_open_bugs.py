@@ -43,7 +43,8 @@ def test_scenario_passes_every_check(tmp_path, scenario):
 
 
 @pytest.mark.parametrize(
-    ("name", "seed"), [("nights-full", 1), ("year-one-nat", 7), ("year-one-nat-dialable", 1)]
+    ("name", "seed"),
+    [("fast-start", 1), ("nights-full", 1), ("year-one-nat", 7), ("year-one-nat-dialable", 1)],
 )
 def test_simulation_has_no_violation(name, seed):
     command = build_command("larkspur-sim", "run", name, "--seed", seed, "--log-level", "off")

@@ -276,7 +276,7 @@ def _has_lost_all_relays(run: Run, node: Node, time_s: float) -> bool:
             relays = [nodes[endpoint] for endpoint in route]
             change_times_s = {max(t, begin_s) for relay in relays for t in relay.conditions.times}
             if any(
-                all(_is_unusable_relay(relay, t) for relay in relays)
+                all(_is_unusable_relay(relay, t, time_s) for relay in relays)
                 for t in change_times_s
                 if t <= time_s
             ):
@@ -284,9 +284,9 @@ def _has_lost_all_relays(run: Run, node: Node, time_s: float) -> bool:
     return False
 
 
-def _is_unusable_relay(relay: Node, time_s: float) -> bool:
-    """Whether it has a fault, or had one that a relayed node need not have noticed yet."""
-    begin_s = max(_get_settling_begin_s(relay, time_s), time_s - RELAY_RENEWAL_S)
+def _is_unusable_relay(relay: Node, time_s: float, sample_s: float) -> bool:
+    """Whether it had a fault in RELAY_RENEWAL_S before time_s that has not settled by sample_s."""
+    begin_s = max(_get_settling_begin_s(relay, sample_s), time_s - RELAY_RENEWAL_S)
     return begin_s <= time_s and not all(
         condition.is_online
         and condition.is_dialable
