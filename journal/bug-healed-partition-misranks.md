@@ -21,6 +21,11 @@ A partition of over an hour heals as before.
 
 **Tests:** `PartitionTest.RankingsAreExact…`, `ReplayedRecordOfADeadPeer…` and `MinorityWidens…`; scenario `partitions`.
 
-**Open:** On 8 saturated cores, the last run of `partitions` still had one copy of 12,395 at rank 7, on a node of the former minority.
-The run before showed that a return must last 3 minutes, not one. Its other two wrong signers were artifacts: status samples were 35 s apart, and
-the checker took a node that had withdrawn for active.
+**Second fix:** On 8 saturated cores, `partitions` still had one copy of 12,395 at rank 7, on a node of the former minority. Its record does not show why, but
+a simulated section on a slow core showed two causes. A dial that had begun during the partition cancelled a return that was reported meanwhile; it is now repeated.
+And the query of the other side's table needed a second handshake and timed out; it now uses the connection of the dial (`PartitionTest.AllNodesKeepTheirRanks…`).
+Repeating each dial that load can explain had no effect.
+
+**Open:** The next run of `partitions`, with all 32 cores of the machine saturated, had no misplaced copy, but failed `P1.group` (5 of 1,574 chunks), `P5.silence` (2) and
+`liveness.healthy_peers` (3). Four of the chunks were signed by two nodes whose ports had been closed. Status samples were up to 58 s apart, and the checker takes stale values for true.
+In the simulation, a node of the minority still ranks wrongly until it hears of the healing, for up to 50 s on the slowest core.

@@ -111,7 +111,7 @@ Task<> Admission::dispatch_dials() {
   }
 }
 
-Task<> Admission::dial_candidate(RecordPtr record, Semaphore::Permit /*slot*/) {
+Task<> Admission::dial_candidate(RecordPtr record, Semaphore::Permit slot) {
   const TimePoint recovery_deadline = view_.get_time() + kMaxRelayRecoveryTime;
   const auto has_newer_record = [&] {
     return candidates_.at(record->id.get_prefix()).record != record;
@@ -119,15 +119,22 @@ Task<> Admission::dial_candidate(RecordPtr record, Semaphore::Permit /*slot*/) {
   bool is_inconclusive = false;
   for (int attempt = 0; view_.needs_dial(*record); ++attempt) {
     const TimePoint start_time = view_.get_time();
+    const bool was_returning = view_.evicted_peers.is_returning(record->id, start_time);
     const Result<> result = co_await probe_with_hedge(record);
     record_dial(*record, view_.get_time() - start_time, result);
     is_inconclusive =
         !result && is_caused_by_load(result.error()) && view_.health.is_near_overload();
     if (result) break;
+    // A dial that started before the report of the peer's return does not refute that report.
+    if (!was_returning && view_.evicted_peers.is_returning(record->id, view_.get_time())) continue;
     // A joiner would otherwise complete its view without a node that is renewing its reservations.
     if (result.error().code == ErrorCode::kSyncing && !result.error().is_answer &&
         view_.get_time() < recovery_deadline && !has_newer_record()) {
+      // Under overload the window has two slots, which the other candidates need meanwhile.
+      slot = {};
       co_await sleep_for(view_.context.loop, 2 * kSeedHedgeDelay);
+      if (has_newer_record()) break;
+      slot = co_await view_.health.acquire_dial_slot();
       continue;
     }
     if (classify_error(result.error()) == ErrorClass::kUnreachable)
@@ -150,7 +157,7 @@ Task<> Admission::dial_candidate(RecordPtr record, Semaphore::Permit /*slot*/) {
 }
 
 void Admission::record_dial(const NodeRecord& record, Duration duration, const Result<>& result) {
-  if (!result && !is_caused_by_load(result.error())) return;
+  if (!result && !indicates_congestion(result.error(), duration)) return;
   // A first dial is compared with this node's shortest, but a relay adds two paths.
   const bool suspects_overload = view_.suspects_overload(record.id.get_prefix());
   if (!record.is_relayed())
@@ -166,8 +173,10 @@ void Admission::record_dial(const NodeRecord& record, Duration duration, const R
 Task<Result<>> Admission::probe_with_hedge(RecordPtr record) {
   std::vector<Task<Result<>>> attempts;
   // A joining node next compares its store with each sibling's, over the same connection.
+  // After a partition, the query of the peer's table must not wait for a second handshake either.
+  const bool expects_call = !view_.known_depth || view_.evicted_peers.is_absent(record->id);
   PingOptions options{.keeps_connection =
-                          !view_.known_depth && !view_.context.transport.is_connected(record->key)};
+                          expects_call && !view_.context.transport.is_connected(record->key)};
   // A dial-back follows the dial to the relay, and its other end may be as distant as this one.
   if (record->is_relayed())
     options.timeout += 2 * std::min(view_.health.get_path_delay(), kProbeHedgeDelay);

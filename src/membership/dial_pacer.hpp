@@ -3,8 +3,16 @@
 #include <cmath>
 
 #include "membership/timers.hpp"
+#include "rpc/error_class.hpp"
 
 namespace larkspur::membership {
+
+// Returns whether a dial that failed with `error` after `duration` is a sign of congestion. A call
+// through relays also ends with kTimeout if they refuse it at once, but for different reasons.
+inline bool indicates_congestion(const Error& error, Duration duration) {
+  return is_caused_by_load(error) &&
+         (error.code == ErrorCode::kBusy || duration > kMaxQueueingDelay);
+}
 
 // Congestion control for dials. A handshake that times out in a queue is wasted and then repeated,
 // so the repetitions alone can keep a section saturated. A window cannot prevent that, because one

@@ -36,6 +36,11 @@ void EvictedPeers::cancel_return(const NodeId& id) {
   if (const auto entry = returns_.find(id); entry != returns_.end()) entry->second.record = nullptr;
 }
 
+bool EvictedPeers::is_returning(const NodeId& id, TimePoint now) const {
+  const auto entry = returns_.find(id);
+  return entry != returns_.end() && entry->second.record && now < entry->second.expiry_time;
+}
+
 std::vector<RecordPtr> EvictedPeers::list_returning_peers(TimePoint now) const {
   std::vector<RecordPtr> records;
   for (const Return& entry : std::views::values(returns_)) {

@@ -22,6 +22,11 @@ class EvictedPeers {
   bool record_return(const RecordPtr& record, TimePoint now);
   void cancel_return(const NodeId& id);
 
+  // Returns whether the peer is evicted, and no other node has reported that it has reached it.
+  bool is_absent(const NodeId& id) const {
+    return evictions_.contains(id) && !returns_.contains(id);
+  }
+  bool is_returning(const NodeId& id, TimePoint now) const;
   std::vector<RecordPtr> list_returning_peers(TimePoint now) const;
   // Counts the peers that were evicted after `time`, and not admitted since.
   size_t count_evictions_since(TimePoint time) const;

@@ -48,6 +48,7 @@ Task<Result<CallResult>> PacedTransport::call_with_dial(Destination destination,
   if (result) {
     pacer_.record_success();
   } else if (!is_transfer && classify_error(result.error()) == ErrorClass::kSlow &&
+             indicates_congestion(result.error(), loop_.get_time() - now - delay) &&
              !stalled_peers_.contains(key_prefix)) {
     // Each peer counts once, so that one stopped process does not slow the dials to all others.
     stalled_peers_.insert_key(key_prefix);

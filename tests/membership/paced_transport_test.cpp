@@ -1,6 +1,7 @@
 #include "membership/paced_transport.hpp"
 
 #include "core/async.hpp"
+#include "rpc/peer_transport.hpp"
 #include "tests/membership/fixture.hpp"
 
 namespace larkspur::membership_sim {
@@ -62,6 +63,31 @@ TEST_F(PacedTransportTest, DistantPeersAmongConcurrentDialsAreNoOverload) {
 
 TEST_F(PacedTransportTest, StallsWithoutAnnouncedOverloadShedNothing) {
   for (int round = 0; round < 2; ++round) EXPECT_EQ(count_shed_calls(8), 0);
+}
+
+TEST_F(PacedTransportTest, PromptRefusalsByRelaysShedNothing) {
+  world.get_config().parameters.allows_relayed_nodes = true;
+  for (Member& member : network.members) member.host.firewall = sim::Firewall::kOpen;
+  world.run_for(membership::kMaxRelayRecoveryTime);
+  // One relay has restarted and awaits reservations, and the other one has none.
+  network.start_member(network.members[1]);
+  ASSERT_TRUE(network.wait_until_converged(5s));
+  Destination destination{sim::get_endpoint(host), std::nullopt};
+  for (const size_t index : {1, 2}) {
+    const RecordPtr relay = network.members[index].get_router().get_own_record();
+    destination.route.relays.push_back({.endpoint = relay->endpoint, .key = relay->key});
+  }
+  PeerTransport peer_transport(process.context);
+  membership::PacedTransport relaying_transport(host.loop, peer_transport, health);
+  health.record_peer_condition(1, true);
+  for (int index = 0; index < 5; ++index) {
+    destination.key = world.generate_key_pair().public_key;
+    const auto reply =
+        world.run_task(call_rpc(relaying_transport, destination, wire::ListSectionRequest()));
+    ASSERT_FALSE(reply);
+    ASSERT_EQ(classify_error(reply.error()), ErrorClass::kSlow) << reply.error().message;
+  }
+  EXPECT_FALSE(relaying_transport.is_pacing());
 }
 
 TEST_F(PacedTransportTest, OneStalledPeerShedsNothing) {

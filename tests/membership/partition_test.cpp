@@ -35,6 +35,24 @@ TEST_F(PartitionTest, RankingsAreExactBeforeBusyNodesHaveDialledTheOtherSide) {
   EXPECT_TRUE(network.wait_until_converged(2min));
 }
 
+TEST_F(PartitionTest, AllNodesKeepTheirRanksAlthoughDialsTimeOutAfterTheHealing) {
+  constexpr size_t kNodeCount = 80;
+  world.get_config().parameters.allows_relayed_nodes = true;
+  for (size_t index = 0; index < kNodeCount; ++index)
+    network.start_new_member(index % 3 == 2 ? sim::Firewall::kReject : sim::Firewall::kOpen);
+  ASSERT_TRUE(network.wait_until_converged(1min));
+  world.run_for(20s);
+  start_partition();
+  world.run_for(70s);
+  sim::Processor& core = world.add_processor({.handshake = 5ms, .message = 100us});
+  for (Member& member : network.members) member.host.loop.set_processor(core);
+  world.get_network().set_partition({});
+  world.run_for(30s);
+  for (const Member& member : network.members)
+    EXPECT_EQ(member.get_router().rank_nearest(0, kNodeCount, PositionSet::kActive).size(),
+              kNodeCount);
+}
+
 TEST_F(PartitionTest, ReplayedRecordOfADeadPeerRanksOnlyUntilItsDialFails) {
   start_network(12);
   Member& dead = network.members[5];
