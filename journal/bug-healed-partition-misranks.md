@@ -27,5 +27,6 @@ And the query of the other side's table needed a second handshake and timed out;
 Repeating each dial that load can explain had no effect.
 
 **Open:** The next run of `partitions`, with all 32 cores of the machine saturated, had no misplaced copy, but failed `P1.group` (5 of 1,574 chunks), `P5.silence` (2) and
-`liveness.healthy_peers` (3). Four of the chunks were signed by two nodes whose ports had been closed. Status samples were up to 58 s apart, and the checker takes stale values for true.
+`liveness.healthy_peers` (3). The five come from samples that took up to a minute: for four, the checker dates a receipt after the chunk was saved,
+and for one it takes a syncing node for active. The checker is unchanged, and the other failures were not traced.
 In the simulation, a node of the minority still ranks wrongly until it hears of the healing, for up to 50 s on the slowest core.
