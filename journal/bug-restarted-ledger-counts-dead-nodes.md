@@ -1,0 +1,11 @@
+# A restarted ledger counts dead nodes as live
+
+**Found by** an independent tester (a model), membership. A regression of 8772d248.
+
+**Symptom** 10 of 15 nodes fail for good, the ledger restarts, and 9 nodes join. The joiners report that they are isolated and refuse uploads; by the code, until 5 minutes after the restart.
+
+**Cause** `Census::run_periodically` loads the nodes of `peers.cache` without the time of their last answer, and `LivenessService::probe_node` dates their failure from its first probe, which is within a joiner's grace period. By reading, the load also restarts the 72 hours after which the ledger forgets a node.
+
+**Fix** None yet. Proposed: store the time of the last answer, and start both periods from it.
+
+**Tests** `tests/faults/membership/test_restarted_ledger_counts_dead_nodes.py` (`known_bug`, `slow`).
