@@ -363,7 +363,7 @@ but their number unbounded, so the record now bounds it.
 
 ## The price cap of `nights-full`
 
-The raised price cap is undone, so the recovery is judged with the clients' defaults again. That form failed on 129 nodes with seed 1, and has not been rerun.
+The raised price cap is undone, so the recovery is judged with the clients' defaults again. That form failed on 129 nodes with seed 1 in 0.2.0, and passed at c42e4b5.
 
 ## Changes since release 0.2.0
 
@@ -381,8 +381,13 @@ Each verdict is that of an independent tester (a model) who did not write the ch
 | `SuspensionTest.Cheaters*` starts its cheater before the upload | The same assertions, but it no longer covers a cheater that joins later, which now never becomes active |
 | `test_upgrade_counts_unsent_as_lost`, `test_node_health`, `test_format_versions`, and the set-up of the ledger's, the HTTP server's and the node's unit tests | As strict |
 | The storage, catch-up and overload tests of the nodes | Stricter, or the old ones asserted the bug |
-| `Source.ItsHandoffKeepsTheBandwidthBoundOfRepair`, a new test | Weaker than at first: 450 s is an expected failure, and only 600 s fails |
+| `Source.ItsHandoffKeepsTheBandwidthBoundOfRepair`, a new test | Weaker than at first: 450 s is an expected failure, and only 500 s fails. It has four seeds and a limit on bytes |
 | `ModelTest` | Exact, but it copies the rule for spent earnings |
-
-Not yet reviewed: `one_subnet_holds_two_copies` failed once in its set-up, because the relayed node announced the pool's other
-address. It now skips in that case; its verdict is unchanged. The set-up should fix that address instead.
+| `test_one_subnet_holds_two_copies` puts the dialable node into the announced subnet | As strict; it fails on 0.2.0 |
+| `test_ledger_postgresql` in shards; `certificate_test`; `state_database_test` | As strict |
+| `bank_export_test`, `catalog_test`, `last_copy_check_test`, `network_test`, `catch_up_test`, `model_test`, `overload_test`, `listener_test`; the tests of mapped writes, layered caches and the path prefix | Stricter |
+| `test_ledger_administration` (balance after a restore), `paced_transport_test`, `test_home_lost_after_rotation` | The old ones asserted the bug, or required a disabled kit to work |
+| `PayoutTest.TransferDuringRestoreDoesNotOverdraw` | One tester saw a lost guarantee: repeated transfers were refused. After that fix, another judged it stricter |
+| `test_misread_card_keeps_its_name` | Its case now ends with `source_changed`; an added case covers the rename |
+| `LeaveVerdict.IsWithdrawnForOneChunk*` lets the holders notice their loss | Narrower. The other case is now an expected failure of its own |
+| The simulator's `bandwidth*` limit of 1.5 times the bound, and the daily checks of `nights-long` | Stricter than in 0.2.0 |

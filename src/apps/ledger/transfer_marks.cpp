@@ -102,6 +102,26 @@ bool is_ordinary_type(std::string_view cell) {
   });
 }
 
+bool is_date_or_page_word(const std::string& word) {
+  return has_digits(word) || is_listed(word, kDateWords) || is_listed(word, kPageWords);
+}
+
+// Returns the first cell that is more than a date or a page number.
+std::string get_heading_label(const CsvRow& row) {
+  const auto label = std::ranges::find_if_not(row.cells, [](const std::string& cell) {
+    return std::ranges::all_of(split_words(cell), is_date_or_page_word);
+  });
+  return row.get_cell(label - row.cells.begin());
+}
+
+// A row like "Pending; Total; 7.00", which unlike a transfer has neither a date nor a reference.
+bool is_unsettled_total(const CsvRow& row, size_t amount_index) {
+  const std::string label = get_heading_label(row);
+  return row.get_cell(amount_index).find_first_of("123456789") != std::string::npos &&
+         std::ranges::count_if(row.cells, has_digits) == 1 &&
+         has_listed_word(label, kUnsettledWords) && !has_listed_word(label, kNegationWords);
+}
+
 // Above the header stand names and titles, but also a heading if each section has its own header.
 bool has_sections(const CsvTable& table, size_t amount_index) {
   return table.has_repeated_header &&
@@ -155,9 +175,9 @@ void TransferMarks::classify_headings(const CsvTable& table, size_t amount_index
     const std::string total = row->get_cell(1);
     const bool has_total = parse_amount(total, currency_) || total.starts_with('-');
     const bool is_zero = total.find_first_of("123456789") == std::string::npos;
-    if (has_total && (row->number < header_.number || (is_zero && has_digits(total)))) continue;
-    const auto label = std::ranges::find_if_not(row->cells, &std::string::empty);
-    const std::string text = row->get_cell(label - row->cells.begin());
+    if (has_total && (row->number < first_heading_number || (is_zero && has_digits(total))))
+      continue;
+    const std::string text = get_heading_label(*row);
     const bool is_negated = has_listed_word(text, kNegationWords);
     if (has_listed_word(text, kUnsettledWords)) {
       if (!is_negated) status_headings_[row->number] = Status::kUnsettled;
@@ -169,6 +189,9 @@ void TransferMarks::classify_headings(const CsvTable& table, size_t amount_index
                 status_headings_.rbegin()->second != Status::kUnsettled)) {
       status_headings_[row->number] = Status::kUnknown;
     }
+  }
+  for (const CsvRow& row : table.rows) {
+    if (is_unsettled_total(row, amount_index)) status_headings_[row.number] = Status::kUnsettled;
   }
 }
 
@@ -241,8 +264,7 @@ bool TransferMarks::is_unknown_heading(const CsvRow& row) const {
            is_ordinary_type(word) || parse_amount("1 " + word, currency_);
   };
   const bool is_known = std::ranges::all_of(split_words(text), [&](const std::string& word) {
-    return has_digits(word) || is_listed(word, kDateWords) || is_listed(word, kPageWords) ||
-           (names_total && is_total_label(word));
+    return is_date_or_page_word(word) || (names_total && is_total_label(word));
   });
   return text != header_.get_cell(0) && !is_known && !is_ordinary_type(text) &&
          std::ssize(row.cells) - std::ranges::count(row.cells, "") <= 2;
