@@ -1,0 +1,13 @@
+# A restored key assignment lost the previous catalog key
+
+**Found by:** an independent tester (a model), client.
+
+**Symptom:** After `unfreeze --key`, a `key rotate` whose record no node stored, and a ledger restore, the repeated
+`key rotate` succeeded, but uploads under the previous secret were no longer listed (`corrupt_data`).
+
+**Cause:** The restored ledger regains the assignment without its `previous_catalog_key` record.
+`replicate_previous_rotation` found no backlog, and removed the marker that had the old secret.
+
+**Fix:** None yet. Proposed: submit the record again before removing the marker.
+
+**Tests:** `tests/faults/client/test_restored_key_assignment_loses_catalog_key.py`.
