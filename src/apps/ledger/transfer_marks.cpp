@@ -156,6 +156,9 @@ TransferMarks::TransferMarks(const CsvTable& table, size_t amount_index,
     roles_[*index] = ColumnRole::kDebitAmount;
   roles_[amount_index] = ColumnRole::kAmount;
   classify_headings(table, amount_index);
+  for (const CsvRow& row : table.rows) {
+    if (is_unsettled_total(row, amount_index)) status_headings_[row.number] = Status::kUnsettled;
+  }
   has_directed_amounts_ =
       has_column(ColumnRole::kDebitAmount) ||
       has_listed_word(header_.get_cell(amount_index), "credit paid money haben") ||
@@ -189,9 +192,6 @@ void TransferMarks::classify_headings(const CsvTable& table, size_t amount_index
                 status_headings_.rbegin()->second != Status::kUnsettled)) {
       status_headings_[row->number] = Status::kUnknown;
     }
-  }
-  for (const CsvRow& row : table.rows) {
-    if (is_unsettled_total(row, amount_index)) status_headings_[row.number] = Status::kUnsettled;
   }
 }
 
