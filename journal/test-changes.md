@@ -391,3 +391,7 @@ Each verdict is that of an independent tester (a model) who did not write the ch
 | `test_misread_card_keeps_its_name` | Its case now ends with `source_changed`; an added case covers the rename |
 | `LeaveVerdict.IsWithdrawnForOneChunk*` lets the holders notice their loss | Narrower. The other case is now an expected failure of its own |
 | The simulator's `bandwidth*` limit of 1.5 times the bound, and the daily checks of `nights-long` | Stricter than in 0.2.0 |
+| `Repair.AJoinerReportsItsBacklog*`, `Fetcher.AJoinerFinishesItsCatchUp*` | Looser on purpose: standby copies may follow the activation. Member copies and the deadline are still checked |
+| `fast-start`, a new simulation of the old start of `one-section`, without its storm | Its limit was raised from 5 to 15 minutes after a failure. The reviewer restored 5, and it is an expected failure |
+| The checkers' exemption after a partition, and the excuse for lost relays | Stricter. The reviewer shortened the excuse from 149 s to the former 120 s; nobody has checked that edit |
+| `test_replay_reverses_separate_deposit`, `test_import_before_replay_credits_twice` | The same verdicts. The early import is now refused, so a unit test covers the reversal |

@@ -22,13 +22,10 @@ SIMULATION_TIMEOUT_S = 4 * 3600
     "scenario",
     [
         "absent-holders",
-        "hung-disks",
         "overload --set parameters.relayed_nodes='off'",
         "overload-churn",
         "partitions",
         "slow-downlinks",
-        "slow-links",
-        "slow-nodes-fail",
     ],
 )
 def test_scenario_passes_every_check(tmp_path, scenario):
@@ -44,7 +41,7 @@ def test_scenario_passes_every_check(tmp_path, scenario):
 
 @pytest.mark.parametrize(
     ("name", "seed"),
-    [("fast-start", 1), ("nights-full", 1), ("year-one-nat", 7), ("year-one-nat-dialable", 1)],
+    [("bandwidth-short-mixed", 1), ("fast-start", 1), ("overload-churn", 1)],
 )
 def test_simulation_has_no_violation(name, seed):
     command = build_command("larkspur-sim", "run", name, "--seed", seed, "--log-level", "off")
