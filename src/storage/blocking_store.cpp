@@ -12,6 +12,7 @@ namespace {
 constexpr const char* kIndexFileName = "index.sqlite";
 // A sequence of addresses. A scan cannot find those of records whose headers read wrong too.
 constexpr const char* kCorruptFileName = "corrupt-addresses";
+constexpr const char* kCorruptLocationsFileName = "corrupt-locations";
 // Far more than one change of the index needs.
 constexpr uint64_t kMaxHiddenBytes = kMiB;
 // A newer empty segment may be one that another program has begun to restore.
@@ -57,7 +58,8 @@ Result<std::unique_ptr<BlockingStore>> BlockingStore::open(SegmentStoreOptions o
   ASSIGN_OR_RETURN(auto index, recover_index(options.directory / kIndexFileName, segments));
   auto store =
       std::make_unique<BlockingStore>(std::move(options), std::move(segments), std::move(index));
-  store->corrupt_addresses_ = read_addresses(store->options_.directory / kCorruptFileName);
+  store->corrupt_records_ = {read_addresses(store->options_.directory / kCorruptFileName),
+                             read_addresses(store->options_.directory / kCorruptLocationsFileName)};
   log_failure(store->index_->remove_hidden_records());
   log_failure(store->collect_garbage());
   RETURN_IF_ERROR(store->update_segments(0));
@@ -149,7 +151,7 @@ Result<std::vector<ChunkAddress>> BlockingStore::list_corrupt_chunks() {
   const std::scoped_lock lock(write_mutex_);
   RETURN_IF_ERROR(check_index());
   std::vector<ChunkAddress> addresses;
-  for (const ChunkAddress& address : corrupt_addresses_) {
+  for (const ChunkAddress& address : corrupt_records_.addresses) {
     ASSIGN_OR_RETURN(const auto location, index_->find_record(address));
     if (!location) addresses.push_back(address);
   }
@@ -204,7 +206,7 @@ Result<> BlockingStore::rebuild_index() {
 Result<> BlockingStore::update_segments(size_t max_ambiguous_count) {
   ASSIGN_OR_RETURN(
       const auto change,
-      follower_.update_index(*index_, segments_, max_ambiguous_count, corrupt_addresses_));
+      follower_.update_index(*index_, segments_, max_ambiguous_count, corrupt_records_));
   if (writer_ && follower_.get_file_size(writer_->get_id()) != writer_->get_size()) writer_.reset();
   lost_chunk_count_ += change.lost_chunk_count;
   if (change.lost_chunk_count + change.found_chunk_count > 0) {
@@ -244,19 +246,28 @@ Result<T> BlockingStore::read_or_discard(const ChunkAddress& address, ReadMethod
 // too. Nothing is erased: the file may be restored, or the disk may return the right bytes later.
 Result<> BlockingStore::discard_record(const RecordLocation& location) {
   AddressSet addresses{location.address};
+  AddressSet location_hashes{hash_location(location.segment_id, location.offset)};
   if (!segments_.read_proof(location)) {
     const auto is_neighbor = [&](const RecordLocation& other) {
       return other.segment_id == location.segment_id && other != location;
     };
-    ASSIGN_OR_RETURN(AddressSet lost_addresses,
+    ASSIGN_OR_RETURN(const auto lost_locations,
                      hide_erased_records(*index_, segments_, is_neighbor));
-    lost_chunk_count_ += lost_addresses.size();
-    if (!lost_addresses.empty()) ++recovery_count_;
-    addresses.merge(lost_addresses);
+    lost_chunk_count_ += lost_locations.size();
+    if (!lost_locations.empty()) ++recovery_count_;
+    for (const RecordLocation& lost : lost_locations) {
+      addresses.insert(lost.address);
+      location_hashes.insert(hash_location(lost.segment_id, lost.offset));
+    }
   }
-  if (segments_.check_attached())
-    log_failure(append_addresses(options_.directory / kCorruptFileName, addresses));
-  corrupt_addresses_.merge(addresses);
+  if (segments_.check_attached()) {
+    Result<> appended = append_addresses(options_.directory / kCorruptFileName, addresses);
+    if (appended)
+      appended = append_addresses(options_.directory / kCorruptLocationsFileName, location_hashes);
+    log_failure(appended);
+  }
+  corrupt_records_.addresses.merge(addresses);
+  corrupt_records_.location_hashes.merge(location_hashes);
   index_->hide_record(location);
   log_failure(index_->remove_hidden_records());
   // Each append would cause another scan of the segment, and a restore would overwrite it.

@@ -98,7 +98,7 @@ class BlockingStore {
   std::mutex write_mutex_;
   std::optional<SegmentWriter> writer_;
   SegmentFollower follower_;
-  AddressSet corrupt_addresses_;  // May include chunks that are listed again.
+  CorruptRecords corrupt_records_;
   // Only the next process tries these again: a bad sector must not delay every write.
   std::vector<RecordLocation> failed_erasures_;
 };

@@ -97,5 +97,31 @@ TEST_F(OutageTest, UnreadableSegmentIsReportedUntilTheRunningStoreHasScannedIt) 
   expect_exact_content(chunks);
 }
 
+TEST_F(OutageTest, RebuildReportsCorruptHeadersUntilTheyAreIntact) {
+  store.reset();
+  const std::string bytes = read_file(segment_path, kMiB).value();
+  for (const size_t offset : {size_t{0}, bytes.size() / 2})
+    overwrite_bytes(segment_path, offset + kRecordHeaderSize, "x");
+  reopen_without_index();
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    EXPECT_THAT(loop.run_task(store->list_corrupt_chunks()).value(),
+                testing::UnorderedElementsAre(chunks[0].address, chunks[1].address));
+    reopen_store();
+  }
+  overwrite_bytes(segment_path, 0, bytes);
+  reopen_store();
+  EXPECT_TRUE(loop.run_task(store->list_corrupt_chunks()).value().empty());
+  expect_exact_content(chunks);
+}
+
+TEST_F(OutageTest, RebuildReportsOverwrittenHeaderButNotUnwrittenHeader) {
+  for (const char byte : {'x', '\0'}) {
+    store.reset();
+    overwrite_bytes(segment_path, fs::file_size(segment_path) / 2, std::string(kBlockSize, byte));
+    reopen_without_index();
+    EXPECT_EQ(loop.run_task(store->list_corrupt_chunks()).value().size(), byte == 'x' ? 1 : 0);
+  }
+}
+
 }  // namespace
 }  // namespace larkspur::storage

@@ -93,4 +93,13 @@ Result<RecordLocation> decode_record_header(SegmentId segment_id, uint64_t offse
   return location;
 }
 
+bool has_record_magic(std::span<const char, kBlockSize> block) {
+  return std::string_view(block.data(), block.size()).starts_with(kMagic);
+}
+
+ChunkAddress decode_unverified_address(std::span<const char, kBlockSize> block) {
+  return ChunkAddress::from_bytes(std::string_view(&block[kAddressOffset], ChunkAddress::kSize))
+      .value();
+}
+
 }  // namespace larkspur::storage

@@ -58,4 +58,8 @@ size_t get_payload_offset(const RecordLocation& location, std::string_view recor
 Result<RecordLocation> decode_record_header(SegmentId segment_id, uint64_t offset,
                                             std::string_view bytes);
 
+// Both inspect a block that decode_record_header has rejected. The address may be wrong too.
+bool has_record_magic(std::span<const char, kBlockSize> block);
+ChunkAddress decode_unverified_address(std::span<const char, kBlockSize> block);
+
 }  // namespace larkspur::storage

@@ -28,14 +28,17 @@ class SegmentIndexer {
     ASSIGN_OR_RETURN(garbage_, index_.list_garbage());
     RETURN_IF_ERROR(segments_.scan_segment(
         id_, offset, [this](const RecordLocation& location) { return add_record(location); },
-        [this](uint64_t error_offset, const Error& error) {
-          note_read_error(error_offset, error);
+        [this](uint64_t error_offset, const Error& error) { note_read_error(error_offset, error); },
+        [this](uint64_t header_offset, const ChunkAddress& address) {
+          corrupt_headers_[header_offset] = address;
         }));
     return commit_records(file_size_);
   }
 
   bool has_read_error() const { return has_read_error_; }
   AddressSet take_corrupt_addresses() { return std::move(corrupt_addresses_); }
+  // Returns their unverified addresses by offset.
+  const std::map<uint64_t, ChunkAddress>& get_corrupt_headers() const { return corrupt_headers_; }
 
  private:
   Result<> add_record(const RecordLocation& location) {
@@ -91,6 +94,7 @@ class SegmentIndexer {
   uint64_t indexed_size_;  // Before this scan.
   bool has_read_error_ = false;
   AddressSet corrupt_addresses_;
+  std::map<uint64_t, ChunkAddress> corrupt_headers_;
   std::vector<RecordLocation> garbage_;
   std::vector<RecordLocation> locations_;
 };
@@ -129,6 +133,10 @@ Result<std::unique_ptr<ChunkIndex>> open_empty_index(const std::filesystem::path
 
 }  // namespace
 
+ChunkAddress hash_location(SegmentId id, uint64_t offset) {
+  return compute_chunk_address(fmt::format("{:016x}:{}", std::to_underlying(id), offset));
+}
+
 Result<std::unique_ptr<ChunkIndex>> recover_index(const std::filesystem::path& index_path,
                                                   const SegmentDirectory& segments) {
   using enum ErrorCode;
@@ -153,7 +161,7 @@ Result<std::unique_ptr<ChunkIndex>> recover_index(const std::filesystem::path& i
 Result<SegmentFollower::Change> SegmentFollower::update_index(ChunkIndex& index,
                                                               const SegmentDirectory& segments,
                                                               size_t max_ambiguous_count,
-                                                              AddressSet& corrupt_addresses) {
+                                                              CorruptRecords& corrupt_records) {
   ASSIGN_OR_RETURN(auto file_sizes, segments.list_segments());
   const uint64_t previous_count = index.get_chunk_count();
   ASSIGN_OR_RETURN(auto indexed_sizes, index.retain_segments(file_sizes));
@@ -170,7 +178,7 @@ Result<SegmentFollower::Change> SegmentFollower::update_index(ChunkIndex& index,
         state.coverage == Coverage::kAmbiguous ? max_ambiguous_count > 0 : state.is_retry_due();
     if (!has_changed && !is_due) continue;
     const auto coverage = index_segment(index, segments, id, version, indexed_sizes[id],
-                                        max_ambiguous_count, corrupt_addresses);
+                                        max_ambiguous_count, corrupt_records);
     if (!coverage)
       spdlog::warn("cannot index segment {:016x}: {}", std::to_underlying(id),
                    coverage.error().message);
@@ -196,7 +204,7 @@ bool SegmentFollower::SegmentState::is_retry_due() const {
 Result<SegmentFollower::Coverage> SegmentFollower::index_segment(
     ChunkIndex& index, const SegmentDirectory& segments, SegmentId id,
     const SegmentVersion& version, uint64_t indexed_size, size_t& max_ambiguous_count,
-    AddressSet& corrupt_addresses) {
+    CorruptRecords& corrupt_records) {
   Coverage coverage = Coverage::kIncomplete;
   if (indexed_size == version.file_size) {
     ASSIGN_OR_RETURN(const auto data_bytes, segments.count_data_bytes(id));
@@ -210,18 +218,23 @@ Result<SegmentFollower::Coverage> SegmentFollower::index_segment(
   SegmentIndexer indexer(index, segments, id, version.file_size, indexed_size);
   RETURN_IF_ERROR(indexer.index_from(0));
   AddressSet addresses = indexer.take_corrupt_addresses();
+  for (const auto& [offset, address] : indexer.get_corrupt_headers()) {
+    if (!corrupt_records.location_hashes.contains(hash_location(id, offset)))
+      addresses.insert(address);
+  }
   if (!addresses.empty()) coverage = Coverage::kIncomplete;
-  corrupt_addresses.merge(addresses);
+  corrupt_records.addresses.merge(addresses);
   return indexer.has_read_error() ? Coverage::kUnreadable : coverage;
 }
 
-Result<AddressSet> hide_erased_records(ChunkIndex& index, const SegmentDirectory& segments,
-                                       const RecordFilter& is_suspect) {
+Result<std::vector<RecordLocation>> hide_erased_records(ChunkIndex& index,
+                                                        const SegmentDirectory& segments,
+                                                        const RecordFilter& is_suspect) {
   ASSIGN_OR_RETURN(auto locations, index.find_records(is_suspect));
   std::ranges::sort(locations, {}, [](const RecordLocation& location) {
     return std::pair(location.segment_id, location.offset);
   });
-  AddressSet hidden_addresses;
+  std::vector<RecordLocation> hidden_locations;
   std::optional<SegmentId> unreadable_id;  // Each bad sector can take seconds.
   for (const RecordLocation& location : locations) {
     if (location.segment_id == unreadable_id) continue;
@@ -229,12 +242,12 @@ Result<AddressSet> hide_erased_records(ChunkIndex& index, const SegmentDirectory
     if (proof) continue;
     if (proof.error().code == ErrorCode::kCorruptData) {
       index.hide_record(location);
-      hidden_addresses.insert(location.address);
+      hidden_locations.push_back(location);
     } else {
       unreadable_id = location.segment_id;
     }
   }
-  return hidden_addresses;
+  return hidden_locations;
 }
 
 }  // namespace larkspur::storage

@@ -11,6 +11,14 @@ namespace larkspur::storage {
 
 using AddressSet = std::set<ChunkAddress>;
 
+struct CorruptRecords {
+  AddressSet addresses;  // May include chunks that are listed again.
+  // Of the records whose address came from the index. A scan ignores their corrupt headers.
+  AddressSet location_hashes;
+};
+
+ChunkAddress hash_location(SegmentId id, uint64_t offset);
+
 // Opens the index at `index_path` and brings it up to date with `segments`. A missing or corrupt
 // index is rebuilt, in memory if its disk is full or read-only. An interrupted recovery continues
 // at the next call.
@@ -28,9 +36,9 @@ class SegmentFollower {
   };
 
   // Also scans up to `max_ambiguous_count` segments whose surplus data may only be the zeros beside
-  // their holes. Adds the unlisted chunks whose records are corrupt to `corrupt_addresses`.
+  // their holes. Adds the unlisted chunks whose records are corrupt to `corrupt_records`.
   Result<Change> update_index(ChunkIndex& index, const SegmentDirectory& segments,
-                              size_t max_ambiguous_count, AddressSet& corrupt_addresses);
+                              size_t max_ambiguous_count, CorruptRecords& corrupt_records);
   // Both describe the last update.
   uint64_t get_file_size(SegmentId id) { return states_[id].version.file_size; }
   size_t count_unreadable_segments() const;
@@ -56,13 +64,14 @@ class SegmentFollower {
   static Result<Coverage> index_segment(ChunkIndex& index, const SegmentDirectory& segments,
                                         SegmentId id, const SegmentVersion& version,
                                         uint64_t indexed_size, size_t& max_ambiguous_count,
-                                        AddressSet& corrupt_addresses);
+                                        CorruptRecords& corrupt_records);
 
   std::map<SegmentId, SegmentState> states_;
 };
 
-// Hides those records that pass `is_suspect` and have no intact header. Returns their addresses.
-Result<AddressSet> hide_erased_records(ChunkIndex& index, const SegmentDirectory& segments,
-                                       const RecordFilter& is_suspect);
+// Hides those records that pass `is_suspect` and have no intact header. Returns their locations.
+Result<std::vector<RecordLocation>> hide_erased_records(ChunkIndex& index,
+                                                        const SegmentDirectory& segments,
+                                                        const RecordFilter& is_suspect);
 
 }  // namespace larkspur::storage

@@ -1,5 +1,6 @@
 #include "storage/segment_directory.hpp"
 
+#include <algorithm>
 #include <array>
 #include <memory>
 
@@ -43,8 +44,8 @@ Result<std::optional<uint64_t>> find_data_block(const File& file, uint64_t offse
   return data_offset.transform([](uint64_t value) { return value / kBlockSize * kBlockSize; });
 }
 
-Result<RecordLocation> read_header(const File& file, SegmentId id, uint64_t offset) {
-  std::array<char, kBlockSize> block;
+Result<RecordLocation> read_header(const File& file, SegmentId id, uint64_t offset,
+                                   std::span<char, kBlockSize> block) {
   ASSIGN_OR_RETURN(const size_t size, file.read_at(offset, block));
   return decode_record_header(id, offset, {block.data(), size});
 }
@@ -223,22 +224,37 @@ Result<std::string> SegmentDirectory::read_proof(const RecordLocation& location)
 }
 
 Result<> SegmentDirectory::scan_segment(SegmentId id, uint64_t offset, const RecordVisitor& visit,
-                                        const ReadErrorVisitor& visit_error) const {
+                                        const ReadErrorVisitor& visit_error,
+                                        const AddressVisitor& visit_corrupt_header) const {
   ASSIGN_OR_RETURN(const File file, open_segment(id, FileAccess::kRead));
   // The previous process may have ended before its sync, or its sync may have failed and left
   // pages in the cache that are not on the disk.
   RETURN_IF_ERROR(sync_(file));
   std::ignore = platform::evict_cached_pages(file.get_handle(), offset);
+  ASSIGN_OR_RETURN(const platform::FileStatus status, file.get_status());
+  // The end of the last record, until a block with data follows it.
+  std::optional<uint64_t> record_end = offset;
   while (true) {
-    const auto location = read_header(file, id, offset);
+    std::array<char, kBlockSize> block{};
+    const auto location = read_header(file, id, offset, block);
     if (location) {
       RETURN_IF_ERROR(visit(*location));
       offset += location->get_record_size();
+      record_end = offset;
       continue;
     }
     const Error& error = location.error();
     if (error.code == ErrorCode::kUnsupportedVersion) return std::unexpected(error);
-    if (error.code == ErrorCode::kIoError) visit_error(offset, error);
+    if (error.code == ErrorCode::kIoError) {
+      visit_error(offset, error);
+      record_end.reset();
+    } else if (std::ranges::any_of(block, [](char byte) { return byte != 0; })) {
+      // The first data after a record is a header, unless a torn write has left a gap before it.
+      const bool may_be_torn = offset + kMaxBatchSize >= status.size;
+      if (has_record_magic(block) || record_end == offset || (record_end && !may_be_torn))
+        visit_corrupt_header(offset, decode_unverified_address(block));
+      record_end.reset();
+    }
     ASSIGN_OR_RETURN(const auto next_offset, find_data_block(file, offset + kBlockSize));
     if (!next_offset) return {};
     offset = *next_offset;

@@ -59,6 +59,7 @@ class SegmentWriter {
 class SegmentDirectory {
  public:
   using RecordVisitor = std::function<Result<>(const RecordLocation&)>;
+  using AddressVisitor = std::function<void(uint64_t offset, const ChunkAddress&)>;
   using ReadErrorVisitor = std::function<void(uint64_t offset, const Error&)>;
 
   SegmentDirectory(PinnedDirectory directory, SyncFunction sync, uint64_t min_block_size = 0)
@@ -82,10 +83,11 @@ class SegmentDirectory {
   Result<StoredChunk> read_chunk(const RecordLocation& location) const;
   Result<std::string> read_proof(const RecordLocation& location) const;
 
-  // Syncs the segment, then visits each record from `offset` on whose header is intact, and
-  // each block that cannot be read.
+  // Syncs the segment, then visits each record from `offset` on whose header is intact, each
+  // block that cannot be read, and the unverified address in each corrupt header.
   Result<> scan_segment(SegmentId id, uint64_t offset, const RecordVisitor& visit,
-                        const ReadErrorVisitor& visit_error) const;
+                        const ReadErrorVisitor& visit_error,
+                        const AddressVisitor& visit_corrupt_header) const;
 
   // Durably replaces the record by a hole. Does nothing unless its header confirms `location`, so
   // a damaged index cannot destroy another record.

@@ -24,7 +24,6 @@ def flip_bits(path):
         file.write(data)
 
 
-@pytest.mark.known_bug
 @pytest.mark.slow
 def test_index_rebuild_forgets_corrupt_last_copies(directory):
     cluster = Cluster(directory)
