@@ -7,6 +7,10 @@ entries (a regression).
 
 **Cause:** `ListHistoryRequest` has no `is_rotated_key`, so the ledger takes the key for a new account.
 
-**Fix:** None yet.
+**Fix:** With a rotated key, the command first sends `OpenAccount`, which fails with `not_found` and the remedy.
+The ledger's `ListHistory`, `PutEntry`, `ListEntries` and payment requests still take such a key for a new account; their
+other callers were not tested.
+
+**Cost:** One more request.
 
 **Tests:** `tests/faults/client/test_lost_rotation_empties_history.py`.

@@ -8,6 +8,7 @@
 **Cause:** The restored ledger regains the assignment without its `previous_catalog_key` record.
 `replicate_previous_rotation` found no backlog, and removed the marker that had the old secret.
 
-**Fix:** None yet. Proposed: submit the record again before removing the marker.
+**Fix:** Before it removes the marker, `key rotate` appends and replicates that record if the catalog lacks the old
+secret's key. Until then, `ls` fails with `corrupt_data` and advises that command.
 
 **Tests:** `tests/faults/client/test_restored_key_assignment_loses_catalog_key.py`.

@@ -132,6 +132,9 @@ Task<Result<>> run_balance(Session& session) {
 }
 
 Task<Result<>> run_history(Session& session) {
+  // Unlike ListHistory, OpenAccount fails if a restored ledger lacks the rotation to this key.
+  if (session.get_secret().rotated_key)
+    CO_RETURN_IF_ERROR(co_await session.call_ledger(wire::OpenAccountRequest()));
   Report& report = session.get_report();
   report.begin_list("entries");
   wire::ListHistoryRequest request;

@@ -79,16 +79,28 @@ std::unexpected<Error> make_unreplicated_error(const Error& cause) {
       cause.message);
 }
 
+Task<Catalog::Change> compute_missing_key_entry(const Catalog& catalog, CipherKey previous_key) {
+  const auto& keys = catalog.get_index().get_catalog_keys();
+  if (std::ranges::find(keys, previous_key) != keys.end()) co_return std::nullopt;
+  wire::CatalogEntry entry;
+  entry.set_previous_catalog_key(previous_key.to_bytes());
+  co_return entry;
+}
+
 // Keeps the repetitions of a failed command from using up the account's rotations.
 Task<Result<>> replicate_previous_rotation(Session& session, const Home& home) {
   const std::filesystem::path path = home.get_rotation_marker_path();
   if (is_absent(path)) co_return {};
   // If the ledger refuses the secret, the rotation itself names the remedy.
-  const auto catalog = co_await Catalog::open_synchronized(session);
+  auto catalog = co_await Catalog::open_synchronized(session);
   if (!catalog && catalog.error().code == ErrorCode::kPermissionDenied) co_return {};
   CO_RETURN_IF_ERROR(catalog);
   if (const Result<>& result = catalog->get_replication_result(); !result)
     co_return make_unreplicated_error(result.error());
+  // A restored ledger regains a key assignment without the rotation's catalog record.
+  CO_ASSIGN_OR_RETURN(const RecoveryKit kit, home.read_recovery_secrets());
+  CO_RETURN_IF_ERROR(co_await catalog->apply_replicated_change(
+      [&] { return compute_missing_key_entry(*catalog, kit.secret.derive_catalog_key()); }));
   co_return describe_failure(platform::remove_tree(path), "remove", path);
 }
 

@@ -3,8 +3,6 @@
 In the control, the nodes have free space, so they store the rotation's record.
 """
 
-import pytest
-
 from harness.administration import restore_in_place
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
@@ -21,7 +19,6 @@ def restart_nodes(network, min_free_space):
         network.wait_for_nodes()
 
 
-@pytest.mark.known_bug
 def test_lost_rotation_empties_history(stack, directory):
     network = start_network(stack, directory, 5)
     client = network.create_client("client", BALANCE)
@@ -36,3 +33,8 @@ def test_lost_rotation_empties_history(stack, directory):
         outcome.exit_status == 0 and not outcome.output["entries"],
         f"wallet history lists no entries: {describe_outcome(outcome)}",
     )
+    if not IS_CONTROL:
+        assert outcome.get_error_code() == "not_found"
+        restart_nodes(network, "1M")
+        client.run_command("key", "rotate")
+    assert client.run_command("wallet", "history")["entries"]

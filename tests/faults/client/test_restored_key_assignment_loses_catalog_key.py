@@ -3,8 +3,6 @@
 In the control, the nodes have free space.
 """
 
-import pytest
-
 from harness.administration import restore_in_place
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
@@ -21,7 +19,6 @@ def restart_nodes(network, min_free_space):
         network.wait_for_nodes()
 
 
-@pytest.mark.known_bug
 def test_restored_key_assignment_loses_catalog_key(stack, directory):
     network = start_network(stack, directory, 5)
     client = network.create_client("client", BALANCE)
