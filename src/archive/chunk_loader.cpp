@@ -46,7 +46,10 @@ Task<Result<Payload>> ChunkLoader::load_manifest_chunk(Slice block) {
   block.stripe = nullptr;
   if (on_block_) on_block_(block);
   Result<Payload> chunk = co_await manifest_chunks_.read_value(block.chunk, load_chunk(block));
-  if (chunk) manifest_errors_.erase({block.chunk, block.mirror});
+  if (chunk) {
+    manifest_errors_.erase({block.chunk, block.mirror});
+    failed_attempt_counts_.erase(block.chunk.address);
+  }
   co_return chunk;
 }
 

@@ -174,6 +174,22 @@ TEST_F(LostManifestTest, IsAwaitedUpToTheAttemptCount) {
   }
 }
 
+TEST_F(LostManifestTest, ASuccessResetsTheAttemptCount) {
+  reader.get_chunk_loader().enable_error_cache(2);
+  for (int outage_index = 0; outage_index < 2; ++outage_index) {
+    for (const auto& [address, chunk] : lost_chunks) network.chunks.erase(address);
+    EXPECT_EQ(open_root(), "unavailable");
+    network.chunks.insert(lost_chunks.begin(), lost_chunks.end());
+    EXPECT_EQ(open_root(), "ok");
+    // Other manifests evict the chunk from the cache.
+    for (size_t size = 100; size < 140; ++size) {
+      create_file("clip", size);
+      const Link other_link = write_source(source).value();
+      ASSERT_EQ(get_outcome(loop.run_task(reader.open_entry({other_link, ""}))), "ok");
+    }
+  }
+}
+
 TEST_F(LostManifestTest, TheErrorOfAPrefetchIsNotCached) {
   reader.get_chunk_loader().prefetch_manifest_chunk(link.record);
   loop.run_for(2 * kRetryDuration);
