@@ -4,6 +4,7 @@ The deadlock depends on timing, so many downloads start at different times. Each
 In the control, there are 4 downloads and no node fails.
 """
 
+import filecmp
 import time
 
 import pytest
@@ -33,6 +34,7 @@ def test_ranged_get_deadlocks(stack, directory, has_outage):
         network.stop_nodes()
         time.sleep(3)
         network.start_nodes()
+    downloads = list(enumerate(processes))
     deadline = time.monotonic() + TIMEOUT_S
     while processes and time.monotonic() < deadline:
         time.sleep(1)
@@ -43,3 +45,8 @@ def test_ranged_get_deadlocks(stack, directory, has_outage):
         stalled_lines,
         f"{len(processes)} downloads still run, {len(stalled_lines)} stalled: {stalled_lines[:1]}",
     )
+    completed_indexes = [index for index, process in downloads if process.poll() == 0]
+    print(f"{len(completed_indexes)} of {DOWNLOAD_COUNT} downloads succeeded")
+    assert completed_indexes, "no download succeeded"
+    for index in completed_indexes:
+        assert filecmp.cmp(directory / "clip", directory / f"copy{index}", shallow=False)
