@@ -240,17 +240,22 @@ Result<> Home::write_kit_copy(const fs::path& path) const {
 }
 
 Result<> Home::write_rotation_marker(const Secret& new_secret) const {
-  ASSIGN_OR_RETURN(const RecoveryKit kit, read_recovery_secrets());
-  if (kit.secret == new_secret) return {};
-  return write_file(
-      get_rotation_marker_path(),
-      fmt::format("{} {}\n", kit.secret.to_recovery_key(), new_secret.to_pending_key()),
-      Overwrite::kYes);
+  ASSIGN_OR_RETURN(const Secret secret, read_secret());
+  const RecoveryKit kit = add_previous_secret(RecoveryKit{secret});
+  if (kit.contains_secret(new_secret)) return {};
+  // The marker lists the secrets of all unreplicated rotations, oldest first.
+  std::string keys = kit.secret.to_recovery_key();
+  for (const Secret& pending : kit.pending_secrets) keys += " " + pending.to_pending_key();
+  return write_file(get_rotation_marker_path(),
+                    fmt::format("{} {}\n", keys, new_secret.to_pending_key()), Overwrite::kYes);
 }
 
 RecoveryKit Home::add_previous_secret(const RecoveryKit& kit) const {
   auto marker = RecoveryKit::from_file(get_rotation_marker_path());
-  if (!marker || marker->pending_secrets != std::vector{kit.secret}) return kit;
+  if (!marker) return kit;
+  const auto current = std::ranges::find(marker->pending_secrets, kit.secret);
+  if (current == marker->pending_secrets.end()) return kit;
+  marker->pending_secrets.erase(std::next(current), marker->pending_secrets.end());
   std::ranges::copy(kit.pending_secrets, std::back_inserter(marker->pending_secrets));
   return *marker;
 }

@@ -99,8 +99,14 @@ Task<Result<>> replicate_previous_rotation(Session& session, const Home& home) {
     co_return make_unreplicated_error(result.error());
   // A restored ledger regains a key assignment without the rotation's catalog record.
   CO_ASSIGN_OR_RETURN(const RecoveryKit kit, home.read_recovery_secrets());
-  CO_RETURN_IF_ERROR(co_await catalog->apply_replicated_change(
-      [&] { return compute_missing_key_entry(*catalog, kit.secret.derive_catalog_key()); }));
+  std::vector<Secret> secrets = kit.pending_secrets;
+  secrets.insert(secrets.begin(), kit.secret);
+  for (const Secret& secret : secrets) {
+    // The current secret must not lead to the catalog key of a later one.
+    if (secret == session.get_secret()) break;
+    CO_RETURN_IF_ERROR(co_await catalog->apply_replicated_change(
+        [&] { return compute_missing_key_entry(*catalog, secret.derive_catalog_key()); }));
+  }
   co_return describe_failure(platform::remove_tree(path), "remove", path);
 }
 
