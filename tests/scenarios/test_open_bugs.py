@@ -41,7 +41,12 @@ def test_scenario_passes_every_check(tmp_path, scenario):
 
 @pytest.mark.parametrize(
     ("name", "seed"),
-    [("bandwidth-short-mixed", 1), ("fast-start", 1), ("overload-churn", 1)],
+    [
+        ("bandwidth-short-mixed", 1),
+        ("fast-start", 1),
+        ("overload-churn", 1),
+        ("synchronized-start", 729),
+    ],
 )
 def test_simulation_has_no_violation(name, seed):
     command = build_command("larkspur-sim", "run", name, "--seed", seed, "--log-level", "off")
