@@ -10,4 +10,6 @@
 
 **Cost.** One more lookup before such a failure is reported.
 
-**Tests.** `tests/faults/operators/test_put_without_nodes_blames_ledger.py`.
+**Failed attempt.** Only the command made that distinction, so the library's result depended on whether a payment or a transfer failed first.
+
+**Tests.** `UploadTest.AnOutageEndsTransfersWithinTheirRetryBudgets`; `tests/faults/operators/test_put_without_nodes_blames_ledger.py`.

@@ -58,6 +58,12 @@ Task<bool> Client::connect_to_nodes() {
   co_return nodes || nodes.error().code != ErrorCode::kNetworkUnreachable;
 }
 
+Task<Error> Client::classify_outage(Error error) {
+  if (error.code != ErrorCode::kLedgerUnavailable || co_await connect_to_nodes()) co_return error;
+  co_return make_error(ErrorCode::kNetworkUnreachable, "no node answers, and {}", error.message)
+      .error();
+}
+
 Task<> Client::prefetch_beacon() { std::ignore = co_await components_->beacons.get_beacon(); }
 
 Task<Semaphore::Permit> Client::acquire_upload_permit(uint64_t byte_count) {
@@ -70,7 +76,10 @@ Semaphore::Permit Client::announce_input() { return components_->sender.announce
 
 Task<Result<SavedChunk>> Client::save_chunk(ChunkAddress address, Payload payload,
                                             SaveOptions options) {
-  return components_->uploader.save_chunk(address, std::move(payload), std::move(options));
+  auto saved =
+      co_await components_->uploader.save_chunk(address, std::move(payload), std::move(options));
+  if (saved || get_statistics().paid_amount == Amount{}) co_return saved;
+  co_return std::unexpected(co_await classify_outage(saved.error()));
 }
 
 Task<Result<SavedChunk>> Client::save_paid_chunk(ChunkAddress address, Payload payload,

@@ -23,6 +23,9 @@ class Client {
   // Optional. Connects to the first nodes, which a caller can overlap with its other preparations.
   // Returns whether any node answered.
   Task<bool> connect_to_nodes();
+  // For an error after the ledger has answered. A running ledger refuses requests while the nodes
+  // are down, so kLedgerUnavailable becomes kNetworkUnreachable if no node answers.
+  Task<Error> classify_outage(Error error);
   // Optional. Saves the first save_chunk two round trips to the ledger.
   Task<> prefetch_beacon();
 

@@ -119,13 +119,9 @@ class PutCommand {
     has_ledger_answered_ = (co_await session_.call_ledger(wire::GetBeaconRequest())).has_value();
   }
 
-  // A running ledger refuses requests while the nodes are down, and they are then the cause.
   Task<Result<>> classify_outage(Result<> result) {
-    if (result || result.error().code != ErrorCode::kLedgerUnavailable || !has_ledger_answered_)
-      co_return result;
-    if (co_await session_.get_client().connect_to_nodes()) co_return result;
-    co_return make_error(ErrorCode::kNetworkUnreachable, "no node answers, and {}",
-                         result.error().message);
+    if (result || !has_ledger_answered_) co_return result;
+    co_return std::unexpected(co_await session_.get_client().classify_outage(result.error()));
   }
 
   Task<Result<>> save_sources() {
