@@ -21,6 +21,7 @@ AdmissionSurvey::AdmissionSurvey(LocalView& view, Pinger& pinger)
 void AdmissionSurvey::record_answer(const RecordPtr& sibling, bool is_admitted) {
   if (const auto answer = answers_.find(sibling->id); answer != answers_.end())
     answer->second = is_admitted;
+  has_negative_answer_ |= !is_admitted;
   if (!is_admitted) requested_.notify_all();
 }
 
@@ -64,6 +65,7 @@ Task<> AdmissionSurvey::run_surveys() {
       }
     }
     set_rejected(false);
+    has_negative_answer_ = false;
     co_await sleep_for(view_.context.loop, kSelfCheckInterval);
   }
 }
@@ -73,14 +75,15 @@ Task<std::optional<std::vector<RecordPtr>>> AdmissionSurvey::survey_siblings() {
   std::vector<RecordPtr> sample;
   std::ranges::sample(view_.table.get_siblings(), std::back_inserter(sample), kSampleSize,
                       view_.context.random);
+  // Each ping costs several handshakes, so a survey without a negative answer spreads its pings.
+  const Duration ping_interval = has_negative_answer_ ? 0s : kProbeInterval / kSampleSize;
   for (const Duration delay : {Duration(), kProbeInterval}) {
     co_await sleep_for(view_.context.loop, delay);
     answers_.clear();
     std::vector<Task<Result<>>> pings;
     for (const RecordPtr& sibling : sample) {
       answers_.try_emplace(sibling->id);
-      pings.push_back(pinger_.ping_node(
-          sibling, {.use_fresh_connection = false, .requests_probe = delay == 0s}));
+      pings.push_back(ping_sibling(sibling, std::ssize(pings) * ping_interval, delay == 0s));
     }
     co_await gather(view_.context.loop, std::move(pings));
   }
@@ -95,6 +98,13 @@ Task<std::optional<std::vector<RecordPtr>>> AdmissionSurvey::survey_siblings() {
                    : std::max(std::min(kMinRejectionCount, verdict_count), (verdict_count + 2) / 3);
   if (sample.size() < limit) sample.clear();
   co_return sample;
+}
+
+Task<Result<>> AdmissionSurvey::ping_sibling(RecordPtr sibling, Duration delay,
+                                             bool requests_probe) {
+  co_await sleep_for(view_.context.loop, delay);
+  co_return co_await pinger_.ping_node(
+      std::move(sibling), {.use_fresh_connection = false, .requests_probe = requests_probe});
 }
 
 void AdmissionSurvey::set_rejected(bool is_rejected) {

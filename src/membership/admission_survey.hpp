@@ -27,11 +27,13 @@ class AdmissionSurvey {
   // Returns the siblings that cannot dial this node, or none if they are few. Returns nullopt if
   // too few siblings have a verdict.
   Task<std::optional<std::vector<RecordPtr>>> survey_siblings();
+  Task<Result<>> ping_sibling(RecordPtr sibling, Duration delay, bool requests_probe);
   void set_rejected(bool is_rejected);
 
   LocalView& view_;
   Pinger& pinger_;
   std::map<NodeId, std::optional<bool>> answers_;  // Of the running survey's sample.
+  bool has_negative_answer_ = false;               // Since the last survey that did not fail.
   bool is_rejected_ = false;
   std::optional<TimePoint> survey_time_;
   RecordPtr surveyed_record_;

@@ -20,6 +20,14 @@ TEST(Scenario, ASeedReproducesARunOnAnyNumberOfThreads) {
   EXPECT_NE(figures["trace_digest"], run(2, 1)["trace_digest"]);
 }
 
+TEST(Scenario, SurveysOfASynchronizedStartCauseNoTrafficPeak) {
+  spdlog::set_level(spdlog::level::off);
+  const Scenario& scenario =
+      *std::ranges::find(list_routing_scenarios(), "synchronized-start", &Scenario::name);
+  for (const uint64_t seed : {721, 729})
+    EXPECT_THAT(run_scenario(scenario, {.seed = seed}).violations, testing::IsEmpty()) << seed;
+}
+
 TEST(Campaign, ReportsTheSeedsThatViolateACheckOrAbort) {
   const auto run = [](void (*body)(Simulation&)) {
     return run_campaign({.first_seed = 7,

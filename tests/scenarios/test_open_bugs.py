@@ -45,7 +45,6 @@ def test_scenario_passes_every_check(tmp_path, scenario):
         ("bandwidth-short-mixed", 1),
         ("fast-start", 1),
         ("overload-churn", 1),
-        ("synchronized-start", 729),
     ],
 )
 def test_simulation_has_no_violation(name, seed):
