@@ -100,8 +100,7 @@ Task<Result<Message>> CatchUpGate::handle_request(IncomingRequest& request) {
   const MethodId method = request.method;
   if (is_always_served(method)) co_return co_await inner_.handle_request(request);
   const bool needs_answer = needs_witness(request);
-  CO_RETURN_IF_ERROR(
-      co_await witnesses_.compare_books(needs_answer || needs_replayed_changes(method)));
+  CO_RETURN_IF_ERROR(co_await witnesses_.compare_books(needs_answer));
   // Even without quotes, a payment returns the proofs of an earlier one that was not confirmed.
   if (needs_answer || is_any_of<wire::PayRequest>(method))
     CO_RETURN_IF_ERROR(witnesses_.check_exclusive());
@@ -129,6 +128,7 @@ Task<Result<Message>> CatchUpGate::handle_request(IncomingRequest& request) {
 Task<Result<>> CatchUpGate::check_current(MethodId method) {
   if (needs_confirmed_books(method)) CO_RETURN_IF_ERROR(co_await witnesses_.check_confirmed());
   if (needs_quorum(method)) CO_RETURN_IF_ERROR(co_await witnesses_.check_quorum());
+  if (needs_replayed_changes(method)) CO_RETURN_IF_ERROR(co_await witnesses_.check_replayed());
   if (needs_recovered_books(method) && !co_await check_recovered()) {
     co_await recovery_.wait_for_attempt(kRecoveryTimeout);
     CO_RETURN_IF_ERROR(co_await check_recovered());

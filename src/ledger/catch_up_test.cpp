@@ -19,6 +19,17 @@ class CatchUpTest : public NetworkTest {
     start_ledger();
   }
 
+  // Replaces the books of the running ledger, as a failover to a lagging database does.
+  void roll_back_books(Database& snapshot) {
+    change_books([&](sql::Connection& destination) -> Result<> {
+      RETURN_IF_ERROR(destination.execute("UPDATE books SET format_version = $1",
+                                          {accounting::kIncompleteCopyVersion}));
+      return snapshot.run_transaction(sql::Access::kRead, [&](sql::Connection& source) {
+        return accounting::copy_tables(source, destination);
+      });
+    });
+  }
+
   Result<wire::OpenAccountResponse> open_account() {
     return call(user.account_key.public_key, wire::OpenAccountRequest());
   }
@@ -140,13 +151,7 @@ TEST_F(CatchUpTest, RunningLedgerReplaysLostDepositReversalAndTransfer) {
   ASSERT_THAT(call(administrator, transfer), succeeds());
   world.run_for(5s);
 
-  change_books([&](sql::Connection& destination) -> Result<> {
-    RETURN_IF_ERROR(destination.execute("UPDATE books SET format_version = $1",
-                                        {accounting::kIncompleteCopyVersion}));
-    return snapshot->run_transaction(sql::Access::kRead, [&](sql::Connection& source) {
-      return accounting::copy_tables(source, destination);
-    });
-  });
+  roll_back_books(*snapshot);
   EXPECT_EQ(get_balance(payer), kBalance + 20 - 3);
   EXPECT_EQ(get_balance(recipient), 3);
   EXPECT_TRUE(is_restore_pending());
@@ -323,6 +328,42 @@ class SmallNetworkCatchUpTest : public CatchUpTest {
 
 TEST_F(SmallNetworkCatchUpTest, TwoRunningCopiesDoNotOverspendBalance) {
   EXPECT_EQ(pay_at_two_copies(false), 1);
+}
+
+// The parameter is the number of witnesses that miss the manual deposit.
+class StaleWitnessTest : public SmallNetworkCatchUpTest, public testing::WithParamInterface<int> {};
+
+TEST_P(StaleWitnessTest, ImportWaitsForReplayFromSlowerWitnesses) {
+  world.run_for(1min);
+  const auto snapshot = snapshot_database(*database);
+  world.get_network().set_partition([&](const sim::Host& source, const sim::Host& target) {
+    return &source == &ledger_host &&
+           std::any_of(hosts.begin(), hosts.begin() + GetParam(),
+                       [&](const sim::NodeHost& node) { return &node.host == &target; });
+  });
+  ASSERT_THAT(deposit(payer, 50, "by-phone"), succeeds());
+  world.run_for(10s);
+
+  roll_back_books(*snapshot);
+  set_ledger_isolated(false);
+  for (size_t index = GetParam(); index < hosts.size(); ++index)
+    hosts[index].host.link.latency = 700ms;
+  std::ignore = call(administrator, make_import_request(), kLongCall);
+  world.run_for(1min);
+  const auto response = call(administrator, make_import_request(), kLongCall);
+  EXPECT_THAT(response.value().outcomes(0).error_message(), testing::HasSubstr("by-phone"));
+  EXPECT_EQ(get_totals().deposits(), 2 * kBalance + 50);
+}
+
+INSTANTIATE_TEST_SUITE_P(, StaleWitnessTest, testing::Values(2, 5));
+
+TEST_F(SmallNetworkCatchUpTest, ImportNeedsMajorityOfWitnesses) {
+  world.run_for(1min);
+  for (size_t index = 4; index < hosts.size(); ++index) hosts[index].kill_node();
+  EXPECT_THAT(call(administrator, make_import_request(), {.timeout = 5s}), succeeds());
+  hosts[3].kill_node();
+  EXPECT_THAT(call(administrator, make_import_request(), kLongCall),
+              fails_with(ErrorCode::kUnavailable));
 }
 
 TEST_F(SmallNetworkCatchUpTest, ThreeNodesThatMissedChangeDoNotConfirmOldBooks) {

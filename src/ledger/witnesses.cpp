@@ -1,6 +1,7 @@
 #include "ledger/witnesses.hpp"
 
 #include "core/async.hpp"
+#include "core/scope_exit.hpp"
 #include "ledger/accounting/change_log.hpp"
 #include "ledger/accounting/checkpoints.hpp"
 #include "ledger/accounting/restore.hpp"
@@ -166,13 +167,30 @@ Task<Result<>> Witnesses::check_quorum() {
   co_return co_await check_majority(round);
 }
 
+Task<Result<>> Witnesses::check_replayed() {
+  const uint64_t round = requested_round_ + 1;
+  CO_RETURN_IF_ERROR(co_await record_witnesses(true));
+  // A deposit needs no majority, and the witnesses that have nothing to replay answer first.
+  co_await wait_until(context_.loop, progress_, kQuorumTimeout,
+                      [&] { return is_round_finished(round) && running_replay_count_ == 0; });
+  CO_RETURN_IF_ERROR(co_await check_majority(round));
+  if (running_replay_count_ == 0) co_return {};
+  // A cursor is not signed, so it delays only books that a checkpoint has shown to be old.
+  CO_ASSIGN_OR_RETURN(const auto state,
+                      co_await context_.read_books(accounting::get_restore_state));
+  if (state == accounting::RestoreState::kNone) co_return {};
+  co_return make_error(ErrorCode::kUnavailable,
+                       "the ledger's books are still replaying changes from the nodes");
+}
+
+bool Witnesses::is_round_finished(uint64_t round) const {
+  return std::ranges::all_of(
+      witnesses_, [&](const auto& entry) { return entry.second->finished_round >= round; });
+}
+
 Task<Result<>> Witnesses::check_majority(uint64_t round) {
   WitnessMap recorded;
-  const auto is_decided = [&] {
-    return has_majority(recorded, round) || std::ranges::all_of(witnesses_, [&](const auto& entry) {
-             return entry.second->finished_round >= round;
-           });
-  };
+  const auto is_decided = [&] { return has_majority(recorded, round) || is_round_finished(round); };
   // An answer can show that its witness is erased.
   while (true) {
     CO_ASSIGN_OR_RETURN(const auto current,
@@ -182,10 +200,10 @@ Task<Result<>> Witnesses::check_majority(uint64_t round) {
   }
   if (has_majority(recorded, round)) co_return {};
   co_return make_error(ErrorCode::kUnavailable,
-                       "a payout needs a majority of those of its {} witness nodes that store the "
-                       "ledger's checkpoint, "
-                       "which nodes of 0.2.0 do not, but too few "
-                       "have answered and still have one; if the others are gone for good, run {}",
+                       "a payout or `deposit --csv` needs a majority of those of the {} witness "
+                       "nodes that store the ledger's checkpoint, which nodes of 0.2.0 do not, but "
+                       "too few have answered and still have one; if the others are gone for good, "
+                       "run {}",
                        recorded.size(), kReconcileCommand);
 }
 
@@ -366,6 +384,9 @@ Task<Result<>> Witnesses::exchange_checkpoint(RecordPtr node) {
   if (cursor && (!stored.has_changes || !comparison.has_cursor)) {
     const int64_t checkpoint_id = stored.id;
     const bool is_witness = witnesses_.contains(node->id);
+    const size_t replay_count = comparison.has_cursor ? 0 : 1;
+    running_replay_count_ += replay_count;
+    const ScopeExit end_replay([&] { running_replay_count_ -= replay_count; });
     CO_RETURN_IF_ERROR(co_await exchange_changes(context_, node, *cursor, is_witness));
     if (is_witness && stored.id == checkpoint_id) stored.has_changes = true;
   }

@@ -32,6 +32,9 @@ class Witnesses {
   // Fails with kUnavailable unless a majority of the recorded witnesses now store the newest
   // checkpoint. Any two majorities intersect, so a later call finds it even on old books.
   Task<Result<>> check_quorum();
+  // Fails with kUnavailable unless the books have the changes of a majority of the recorded
+  // witnesses, and of every other witness that answers within the quorum's timeout.
+  Task<Result<>> check_replayed();
   // Fails with kUnavailable while another running copy of the books is making changes. Its payments
   // reach these books only with their chunks, so both could spend one balance.
   Result<> check_exclusive() const;
@@ -60,6 +63,7 @@ class Witnesses {
   // Returns whether a process that has made no change may replace witnesses now.
   Task<bool> may_replace_while_idle();
   bool has_absent_witness() const;
+  bool is_round_finished(uint64_t round) const;
   Task<Result<>> check_answered(uint64_t min_round);
   Task<Result<>> check_majority(uint64_t round);
   // Returns whether the node has completed an exchange which began in `min_round` or later.
@@ -96,6 +100,7 @@ class Witnesses {
   wire::Signed newest_envelope_;
   bool is_confirmed_ = false;
   bool has_recorded_witnesses_ = false;
+  size_t running_replay_count_ = 0;  // Exchanges with nodes whose cursor the books lack.
   // Callers that wait together share the next lookup, round or checkpoint.
   uint64_t requested_lookup_ = 1;
   uint64_t finished_lookup_ = 0;

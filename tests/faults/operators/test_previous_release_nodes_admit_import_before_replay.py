@@ -21,7 +21,6 @@ from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_previous_release_nodes_admit_import_before_replay(stack, directory):
     primary, copy = (DatabaseServer(stack, directory / "database", port) for port in (5433, 5434))
     primary.create_cluster()

@@ -8,8 +8,6 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from harness.bank_exports import UNITS_PER_EURO
 from harness.database_server import DatabaseServer
 from harness.fault_network import start_network
@@ -18,7 +16,6 @@ from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 STALE_INDEXES = () if IS_CONTROL else (5, 6)
 
 
-@pytest.mark.known_bug
 def test_stale_witnesses_admit_import_before_replay(stack, directory):
     primary, copy = (DatabaseServer(stack, directory / "database", port) for port in (5433, 5434))
     primary.create_cluster()
