@@ -6,6 +6,10 @@
 
 **Cause** `Census::run_periodically` loads the nodes of `peers.cache` without the time of their last answer, and `LivenessService::probe_node` dates their failure from its first probe, which is within a joiner's grace period. By reading, the load also restarts the 72 hours after which the ledger forgets a node.
 
-**Fix** None yet. Proposed: store the time of the last answer, and start both periods from it. No code was tried. By reading, `last_seen_unix_time_s` of the books is not enough for the grace period: an idle census runs every 10 minutes, so a node that has just failed can already seem absent for over 5. The time of the first failure must be stored too.
+**Fix** The census keeps one time per node, that of the first failed census or probe since its last answer, and stores it in the books. The grace period and the 72 hours both start there. A census dials every known node without such a time, so a new process does not take the other side of a partition for failed. A census that reaches no node sets no time.
 
-**Tests** `tests/faults/membership/test_restarted_ledger_counts_dead_nodes.py` (`known_bug`, `slow`).
+**Rejected** `last_seen_unix_time_s`: an idle census runs every 10 minutes, so a node that has just failed can already seem absent for over 5.
+
+**Cost** One column in version 3 of the books, and one write when a probe finds a change. Nodes that fail while the ledger is down still get their 5 minutes from its start.
+
+**Tests** `tests/faults/membership/test_restarted_ledger_counts_dead_nodes.py` (`slow`), `LivenessTest.*`.

@@ -129,20 +129,54 @@ Census::Census(const Context& context, NodeRegistry& registry, NetworkFileExchan
       network_files_(network_files),
       witnesses_(witnesses),
       write_peer_cache_(std::move(write_peer_cache)),
-      runs_(context.loop) {}
+      runs_(context.loop),
+      probe_writes_(context.loop) {}
 
 std::vector<RecordPtr> Census::list_known_nodes() const {
   std::vector<RecordPtr> records;
   records.reserve(known_nodes_.size());
-  for (const auto& [id, entry] : known_nodes_) records.push_back(entry.first);
+  for (const auto& [id, entry] : known_nodes_) records.push_back(entry.record);
   return records;
+}
+
+std::optional<TimePoint> Census::find_failure_time(const NodeId& id) const {
+  const auto found = known_nodes_.find(id);
+  return found == known_nodes_.end() ? std::nullopt : found->second.failure_time;
+}
+
+void Census::record_probe(const NodeId& id, bool has_answered) {
+  const auto found = known_nodes_.find(id);
+  if (found == known_nodes_.end() || found->second.failure_time.has_value() != has_answered) return;
+  found->second.failure_time =
+      has_answered ? std::nullopt : std::optional(context_.loop.get_time());
+  probe_writes_.spawn(save_probe(id, has_answered));
+}
+
+Task<> Census::save_probe(NodeId id, bool has_answered) {
+  // After a failed write, the next run records the node's state.
+  std::ignore = co_await context_.write_books(accounting::record_probe, id, has_answered,
+                                              context_.get_unix_seconds());
+}
+
+Task<Result<>> Census::load_failure_times() {
+  if (has_loaded_failure_times_) co_return {};
+  CO_ASSIGN_OR_RETURN(const auto times,
+                      co_await context_.read_books(accounting::list_failure_times));
+  for (const auto& [id, unix_time_s] : times) {
+    const auto found = known_nodes_.find(id);
+    if (found == known_nodes_.end()) continue;
+    const Duration age = std::max<int64_t>(context_.get_unix_seconds() - unix_time_s, 0) * 1s;
+    found->second.failure_time = context_.loop.get_time() - age;
+  }
+  has_loaded_failure_times_ = true;
+  co_return {};
 }
 
 Task<> Census::run_periodically() {
   const int depth = context_.get_parameters().section_depth;
   for (Position prefix = 0; prefix < Position{1} << depth; ++prefix) {
     for (const RecordPtr& record : context_.finder.list_cached_section(std::rotr(prefix, depth)))
-      known_nodes_.try_emplace(record->id, record, context_.loop.get_time());
+      known_nodes_.try_emplace(record->id, KnownNode{record});
   }
   TimePoint activity_time;
   for (int64_t last_activity = 0;;) {
@@ -191,14 +225,18 @@ Task<> Census::run_requested() {
 }
 
 Task<Result<wire::Census>> Census::run_census() {
+  CO_RETURN_IF_ERROR(co_await load_failure_times());
   Answers answers;
   CO_ASSIGN_OR_RETURN(answers.upgrading_ids,
                       co_await context_.read_books(accounting::list_upgrading_nodes));
   const auto inspect = [&](RecordPtr record) {
     return inspect_node(context_, network_files_, witnesses_, std::move(record), answers);
   };
-  // Lookups omit a node that is leaving, and can fail in an outage. The last run's nodes do not.
+  // Lookups omit a node that is leaving, and can fail in an outage. The known nodes do not.
   NodeMap nodes;
+  for (const auto& [id, node] : known_nodes_) {
+    if (!node.failure_time) nodes[id] = node.record;
+  }
   const SnapshotPtr previous = snapshot_;
   if (previous) {
     for (const RecordPtr& record : previous->get_records()) nodes[record->id] = record;
@@ -248,9 +286,11 @@ Task<Result<>> Census::exchange_certificates(NodeMap nodes) {
 void Census::store_snapshot(std::vector<RecordPtr> records, std::map<NodeId, Amount> prices) {
   GroupFinder sample(context_, kPeerCacheSize);
   const TimePoint now = context_.loop.get_time();
-  for (const RecordPtr& record : records) known_nodes_[record->id] = {record, now};
+  for (auto& [id, node] : known_nodes_) node.failure_time = node.failure_time.value_or(now);
+  for (const RecordPtr& record : records) known_nodes_[record->id] = {record};
   std::erase_if(known_nodes_, [&](const auto& entry) {
-    return now - entry.second.second > kKnownNodeLifetime || registry_.is_revoked(entry.first);
+    return now - entry.second.failure_time.value_or(now) > kKnownNodeLifetime ||
+           registry_.is_revoked(entry.first);
   });
   for (const RecordPtr& record : list_known_nodes()) {
     if (context_.random.generate_below(known_nodes_.size()) < kPeerCacheSize)

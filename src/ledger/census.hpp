@@ -32,8 +32,20 @@ class Census {
   SnapshotPtr get_snapshot() const { return snapshot_; }
   // Returns the nodes that any run of the last days has reached, also in an earlier process.
   std::vector<RecordPtr> list_known_nodes() const;
+  // Returns when a known node first failed a run or a probe since its last answer, if it has.
+  std::optional<TimePoint> find_failure_time(const NodeId& id) const;
+  // Records the result of a request to a known node outside a run.
+  void record_probe(const NodeId& id, bool has_answered);
 
  private:
+  struct KnownNode {
+    RecordPtr record;
+    std::optional<TimePoint> failure_time = {};
+  };
+
+  // Applies the failure times of the books to the known nodes, once per process.
+  Task<Result<>> load_failure_times();
+  Task<> save_probe(NodeId id, bool has_answered);
   Task<> run_requested();
   Task<Result<wire::Census>> run_census();
   // Covers `nodes`, and those of the snapshot whose certificate sequence in the books is not 0.
@@ -48,13 +60,14 @@ class Census {
   Result<wire::Census> latest_ =
       make_error(ErrorCode::kUnavailable, "the first count of the nodes is still running");
   SnapshotPtr snapshot_;
-  std::map<NodeId, std::pair<RecordPtr, TimePoint>>
-      known_nodes_;  // With the time of the last answer.
+  std::map<NodeId, KnownNode> known_nodes_;
+  bool has_loaded_failure_times_ = false;
   bool is_requested_ = false;
   bool has_warned_ = false;
   bool has_seen_change_ = true;  // Whether the last run confirmed a payment or found other nodes.
   TimePoint last_end_time_;
   TaskScope runs_;
+  TaskScope probe_writes_;
 };
 
 }  // namespace larkspur::ledger

@@ -49,5 +49,57 @@ TEST_F(NetworkTest, CensusIgnoresOwnRecordWithAnotherSubnet) {
   }
 }
 
+// Five of eight nodes have just failed.
+class LivenessTest : public NetworkTest {
+ protected:
+  LivenessTest() : NetworkTest(24h) {
+    ledger_options.write_peer_cache = [this](std::string cache) {
+      ledger_options.peer_cache = std::move(cache);
+    };
+    start_ledger();
+    start_nodes(8);
+    world.run_for(2min);
+    for (size_t index = 3; index < hosts.size(); ++index) hosts[index].kill_node();
+  }
+
+  uint64_t count_live_nodes() {
+    wire::CountLiveNodesRequest request;
+    request.set_grace_period_s(300);
+    return call(payer, request, {.timeout = 1min}).value().node_count();
+  }
+
+  void restart_ledger() {
+    world.run_for(1s);
+    start_ledger();
+    world.run_for(30s);
+  }
+};
+
+TEST_F(LivenessTest, GracePeriodFromProbeContinuesAfterRestart) {
+  EXPECT_EQ(count_live_nodes(), 8);
+  world.run_for(3min);
+  restart_ledger();
+  EXPECT_EQ(count_live_nodes(), 8);
+  world.run_for(2min);
+  EXPECT_EQ(count_live_nodes(), 3);
+}
+
+TEST_F(LivenessTest, NodesThatFailedCensusStayDeadAfterRestart) {
+  world.run_for(20min);
+  restart_ledger();
+  EXPECT_EQ(count_live_nodes(), 3);
+}
+
+TEST_F(LivenessTest, NodeThatReturnedGetsNewGracePeriod) {
+  world.run_for(20min);
+  EXPECT_EQ(count_live_nodes(), 3);
+  hosts.back().start_node();
+  world.run_for(15min);
+  hosts.back().kill_node();
+  EXPECT_EQ(count_live_nodes(), 4);
+  restart_ledger();
+  EXPECT_EQ(count_live_nodes(), 4);
+}
+
 }  // namespace
 }  // namespace larkspur::ledger

@@ -49,8 +49,9 @@ Task<Result<wire::CountLiveNodesResponse>> LivenessService::count_live_nodes(
   for (const RecordPtr& record : sample) {
     const ProbeState& state = states_[record->id];
     while (state.is_running) co_await probe_ended_.wait();
-    if (state.is_active && (!state.failure_time || context_.loop.get_time() - *state.failure_time <
-                                                       request.grace_period_s() * 1s))
+    const auto failure_time = census_.find_failure_time(record->id);
+    if (state.is_active &&
+        (!failure_time || context_.loop.get_time() - *failure_time < request.grace_period_s() * 1s))
       ++live_count;
   }
   response.set_node_count(live_count * candidate_count / sample.size());
@@ -70,17 +71,10 @@ std::vector<RecordPtr> LivenessService::list_candidates(
            !registry_.is_revoked(record->id);
   };
   std::vector<RecordPtr> candidates;
-  if (const SnapshotPtr snapshot = census_.get_snapshot()) {
-    for (const auto& [record, time] : snapshot->get_departed_nodes()) {
-      states_.try_emplace(record->id,
-                          ProbeState{.is_active = record->has_positions(), .failure_time = time});
-    }
-  }
   for (const RecordPtr& record : census_.list_known_nodes()) {
     if (!is_candidate(record)) continue;
     candidates.push_back(record);
-    states_.try_emplace(record->id,
-                        ProbeState{.is_active = record->has_positions(), .failure_time = {}});
+    states_.try_emplace(record->id, ProbeState{.is_active = record->has_positions()});
   }
   return candidates;
 }
@@ -94,11 +88,9 @@ Task<> LivenessService::probe_node(RecordPtr record) {
     const auto current = context_.records.verify_record(reply->body.record());
     state.is_active = current && (*current)->has_active_positions();
   }
-  if (reply || reply.error().is_answer) {
-    state.failure_time.reset();
-  } else if (!state.failure_time && classify_error(reply.error()) != ErrorClass::kLocal) {
-    state.failure_time = now;
-  }
+  const bool has_answered = reply || reply.error().is_answer;
+  if (has_answered || classify_error(reply.error()) != ErrorClass::kLocal)
+    census_.record_probe(record->id, has_answered);
   state.expiry_time = now + kProbeLifetime;
   state.is_running = false;
   probe_ended_.notify_all();

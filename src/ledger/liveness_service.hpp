@@ -17,7 +17,6 @@ class LivenessService {
     bool is_running = false;
     bool is_active = true;
     TimePoint expiry_time = TimePoint::min();
-    std::optional<TimePoint> failure_time;  // Of the first failure since the last answer.
   };
 
   Task<Result<wire::CountLiveNodesResponse>> count_live_nodes(

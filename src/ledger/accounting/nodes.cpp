@@ -195,11 +195,35 @@ Result<> record_contacts(Connection& connection, std::span<const NodeContact> co
     rows.push_back({id, state, version, unix_time_s, is_syncing});
   RETURN_IF_ERROR(
       connection.execute("UPDATE nodes SET state = 'offline' WHERE state <> 'offline'"));
-  return connection.insert_rows(
+  if (rows.empty()) return {};
+  RETURN_IF_ERROR(connection.insert_rows(
       "UPDATE nodes SET state = column2, version = column3, last_seen_unix_time_s = column4, "
-      "is_upgrading = is_upgrading * column5 "
+      "is_upgrading = is_upgrading * column5, failure_unix_time_s = 0 "
       "FROM (VALUES {}) AS contacts WHERE node_id = column1",
-      rows);
+      rows));
+  return connection.execute(
+      "UPDATE nodes SET failure_unix_time_s = $1 "
+      "WHERE state = 'offline' AND failure_unix_time_s = 0",
+      {unix_time_s});
+}
+
+Result<> record_probe(Connection& connection, const NodeId& id, bool has_answered,
+                      int64_t unix_time_s) {
+  if (has_answered)
+    return connection.execute("UPDATE nodes SET failure_unix_time_s = 0 WHERE node_id = $1", {id});
+  return connection.execute(
+      "UPDATE nodes SET failure_unix_time_s = $1 WHERE node_id = $2 AND failure_unix_time_s = 0",
+      {unix_time_s, id});
+}
+
+Result<std::map<NodeId, int64_t>> list_failure_times(Connection& connection) {
+  ASSIGN_OR_RETURN(
+      const auto rows,
+      connection.query_rows("SELECT node_id, failure_unix_time_s FROM nodes "
+                            "WHERE failure_unix_time_s > 0 AND last_seen_unix_time_s > 0"));
+  std::map<NodeId, int64_t> times;
+  for (const sql::Row& row : rows) times[row[0].get_id<NodeId>()] = row[1].get_integer();
+  return times;
 }
 
 Result<int64_t> count_nodes(Connection& connection) {

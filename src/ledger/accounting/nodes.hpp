@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <span>
 #include <string>
 #include <vector>
@@ -55,9 +56,15 @@ struct NodeContact {
   bool is_syncing = false;
 };
 
-// Records `contacts`, and every other node as offline.
+// Records `contacts`, and every other node as offline. Those have also failed, unless `contacts` is
+// empty: the ledger itself may then be disconnected.
 Result<> record_contacts(Connection& connection, std::span<const NodeContact> contacts,
                          int64_t unix_time_s);
+// Clears the node's failure time if it `has_answered`, and otherwise sets it unless it has one.
+Result<> record_probe(Connection& connection, const NodeId& id, bool has_answered,
+                      int64_t unix_time_s);
+// Returns, for each node that has failed since its last answer, the Unix time of its first failure.
+Result<std::map<NodeId, int64_t>> list_failure_times(Connection& connection);
 
 // Returns the nodes of release 0.1.0 that no census has seen with their whole new share.
 Result<std::vector<NodeId>> list_upgrading_nodes(Connection& connection);

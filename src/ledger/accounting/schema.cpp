@@ -221,6 +221,7 @@ constexpr std::array kVersion3Statements = {
     "ALTER TABLE accounts ADD COLUMN interim_payout_number BIGINT NOT NULL DEFAULT 0",
     "ALTER TABLE accounts ADD COLUMN is_freeze_restored BIGINT NOT NULL DEFAULT 0",
     "ALTER TABLE nodes ADD COLUMN was_online BIGINT NOT NULL DEFAULT 0",
+    "ALTER TABLE nodes ADD COLUMN failure_unix_time_s BIGINT NOT NULL DEFAULT 0",
     "ALTER TABLE nodes ADD COLUMN is_upgrading BIGINT NOT NULL DEFAULT 0",
     "UPDATE nodes SET is_upgrading = 1 WHERE last_seen_unix_time_s = 0",
     "ALTER TABLE books ADD COLUMN restore_count BIGINT NOT NULL DEFAULT 0",
